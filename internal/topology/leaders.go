@@ -1,0 +1,93 @@
+package topology
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// LeaderReport states that Node led Group in Term. Reports only direct requests: a wrong one
+// costs a redirect, never a wrong answer.
+type LeaderReport struct {
+	Group base.GroupID
+	Term  uint64
+	Node  base.NodeID
+}
+
+// leaderEntry is the report with the highest term for one group. The zero value means no report.
+type leaderEntry struct {
+	term uint64
+	node base.NodeID
+	// stamp is the leaderStamp at which this process learned the entry.
+	stamp uint32
+}
+
+// GetLeader returns the last known leader of shard. That node may be down or, briefly, removed.
+func (t *Topology) GetLeader(shard base.ShardID) base.NodeID {
+	if node := t.leaders[shard].node; node != 0 {
+		return node
+	}
+	return t.shards[shard].InitialLeader
+}
+
+// GetCoordinator returns the last known leader of the system group and the term of its report.
+func (t *Topology) GetCoordinator() (node base.NodeID, term uint64) {
+	return t.GetLeader(SystemShard), t.leaders[SystemShard].term
+}
+
+// GetLeaderStamp returns a process-local counter that increases whenever a leader is learned.
+func (t *Topology) GetLeaderStamp() uint32 { return t.leaderStamp }
+
+// MergeLeaders returns t with the reports that have a higher term than its own, or t itself if
+// there is none. Reports for another generation are ignored.
+func (t *Topology) MergeLeaders(reports []LeaderReport) *Topology {
+	merged := t
+	for _, report := range reports {
+		if !t.HasGroup(report.Group) || report.Node == 0 || report.Term <= merged.leaders[report.Group.Shard()].term {
+			continue
+		}
+		if merged == t {
+			merged = new(*t)
+			merged.leaders = slices.Clone(t.leaders)
+			merged.leaderStamp++
+		}
+		merged.leaders[report.Group.Shard()] = leaderEntry{term: report.Term, node: report.Node, stamp: merged.leaderStamp}
+	}
+	return merged
+}
+
+// EncodeLeaders encodes the reports that were learned after GetLeaderStamp returned sinceStamp.
+func (t *Topology) EncodeLeaders(sinceStamp uint32) []byte {
+	if sinceStamp >= t.leaderStamp {
+		return nil
+	}
+	var buffer []byte
+	for shard, entry := range t.leaders {
+		if entry.stamp > sinceStamp {
+			buffer = appendUvarints(buffer, uint64(t.GetGroupID(base.ShardID(shard))), entry.term, uint64(entry.node))
+		}
+	}
+	return buffer
+}
+
+// DecodeLeaders decodes the result of EncodeLeaders.
+func DecodeLeaders(data []byte) ([]LeaderReport, error) {
+	var reports []LeaderReport
+	decoder := base.NewDecoder(data)
+	for decoder.Len() > 0 {
+		reports = append(reports, LeaderReport{
+			Group: base.GroupID(decoder.ReadUvarint()),
+			Term:  decoder.ReadUvarint(),
+			Node:  base.NodeID(decoder.ReadUvarint()),
+		})
+	}
+	return reports, decoder.Err()
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}

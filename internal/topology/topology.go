@@ -1,0 +1,223 @@
+// Package topology defines the immutable description of a cluster that every node holds: its
+// nodes, the placement of its shards and their last known leaders. It performs no I/O.
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// SystemShard is the shard id under which GetShard and GetLeader describe the system group.
+const SystemShard base.ShardID = 0
+
+// MaxReplicationFactor is the largest number of replicas per shard.
+const MaxReplicationFactor = 7
+
+// Mode is the administrative state of a node.
+type Mode uint8
+
+const (
+	// ModeActive nodes store and lead shards.
+	ModeActive Mode = iota
+	// ModeLeadersDrained nodes keep their replicas, even while they are down, and lead nothing.
+	ModeLeadersDrained
+	// ModeDrained nodes lead nothing and give up every replica that another node can take.
+	ModeDrained
+	// ModeRemoving nodes give up all replicas and then leave the cluster.
+	ModeRemoving
+)
+
+func (m Mode) String() string {
+	return [...]string{"ACTIVE", "LEADERS_DRAINED", "DRAINED", "REMOVING"}[m]
+}
+
+// Endpoint is what a server process states about itself.
+type Endpoint struct {
+	// Token identifies the data directory, so that a repeated join yields the same node id.
+	Token         string
+	ClientAddress string
+	PeerAddress   string
+	AdminAddress  string
+	Zone          string
+}
+
+// Node is one member of the cluster.
+type Node struct {
+	ID base.NodeID
+	Endpoint
+	Mode Mode
+	// IsDown is set while the coordinator cannot reach the node.
+	IsDown bool
+	// IsSlow is set while the node is excluded from leadership because it delays snapshots.
+	IsSlow bool
+	// Version is the topology version that last changed this entry.
+	Version uint64
+}
+
+// CanLead reports whether leadership may be given to the node. A nil node cannot lead.
+func (n *Node) CanLead() bool { return n.CanStore() && !n.IsSlow }
+
+// CanStore reports whether replicas may be given to the node. A nil node cannot store.
+func (n *Node) CanStore() bool { return n != nil && n.Mode == ModeActive && !n.IsDown }
+
+// Shard is the placement of one Raft group.
+type Shard struct {
+	// Replicas is the target voter set. A node has at most one entry in Replicas and Departing.
+	Replicas []base.ReplicaID
+	// Departing lists replicas that must be kept until the group has reached Replicas.
+	Departing []base.ReplicaID
+	// IsMoving is set from a change of Replicas until the group has reached it.
+	IsMoving bool
+	// IsPinned exempts a shard that an operator moved from balancing.
+	IsPinned bool
+	// LastSerial is the highest serial number given to a replica of the group.
+	LastSerial uint32
+	// InitialCount is the number of replicas that the group was created with.
+	InitialCount uint32
+	// InitialLeader is assumed to lead until a leader reports otherwise.
+	InitialLeader base.NodeID
+	// PreferredLeader leads whenever it can. Zero means no preference.
+	PreferredLeader base.NodeID
+	// Version is the topology version that last changed this entry.
+	Version uint64
+}
+
+// NewShard returns the placement of a new group on nodes, the first of which leads.
+func NewShard(nodes []base.NodeID) *Shard {
+	count := uint32(len(nodes))
+	shard := &Shard{LastSerial: count, InitialCount: count, InitialLeader: nodes[0], PreferredLeader: nodes[0]}
+	for index, node := range nodes {
+		shard.Replicas = append(shard.Replicas, base.NewReplicaID(uint32(index+1), node))
+	}
+	return shard
+}
+
+// IsInitial reports whether Replicas is still the voter set that the group was created with.
+func (s *Shard) IsInitial() bool {
+	return s.LastSerial == s.InitialCount && len(s.Replicas) == int(s.InitialCount)
+}
+
+// FindReplica returns the target or departing replica on node, or 0.
+func (s *Shard) FindReplica(node base.NodeID) base.ReplicaID {
+	for _, replicas := range [...][]base.ReplicaID{s.Replicas, s.Departing} {
+		for _, replica := range replicas {
+			if replica.Node() == node {
+				return replica
+			}
+		}
+	}
+	return 0
+}
+
+// HasTarget reports whether node is in the target voter set.
+func (s *Shard) HasTarget(node base.NodeID) bool {
+	return slices.ContainsFunc(s.Replicas, func(replica base.ReplicaID) bool { return replica.Node() == node })
+}
+
+// ListNodes returns the nodes of the target voter set.
+func (s *Shard) ListNodes() []base.NodeID {
+	nodes := make([]base.NodeID, len(s.Replicas))
+	for index, replica := range s.Replicas {
+		nodes[index] = replica.Node()
+	}
+	return nodes
+}
+
+// Layout is the initial placement of one generation.
+type Layout struct {
+	Generation base.Generation `json:"generation"`
+	// Shards[i] lists the nodes of shard i+1, leader first. NewShard gives their replica ids.
+	Shards [][]base.NodeID `json:"shards"`
+}
+
+// Topology is one state of the cluster. It and everything reachable from it is read-only, so a
+// consumer can cache derived data by pointer identity.
+type Topology struct {
+	ClusterID string
+	// Version counts the changes committed by the system group. Leader reports do not change it.
+	Version           uint64
+	Generation        base.Generation
+	ReplicationFactor int
+	RepositoryURL     string
+	// LastNodeID is the highest node id ever assigned.
+	LastNodeID base.NodeID
+	// Nodes is sorted by id.
+	Nodes []*Node
+	// Documents holds the system group's documents whose key starts with cluster.SharedPrefix.
+	Documents map[string][]byte
+
+	// shards and leaders are indexed by shard id, including SystemShard.
+	shards  []*Shard
+	leaders []leaderEntry
+	// leaderStamp counts the calls of MergeLeaders that changed an entry, in this process.
+	leaderStamp uint32
+	// removalVersion and documentsVersion are the versions that last removed a node and last
+	// changed Documents.
+	removalVersion   uint64
+	documentsVersion uint64
+}
+
+// GetShardCount returns the number of shards, excluding the system group.
+func (t *Topology) GetShardCount() int { return len(t.shards) - 1 }
+
+// GetShard returns the placement of shard, which is SystemShard or from 1 to GetShardCount.
+func (t *Topology) GetShard(shard base.ShardID) *Shard { return t.shards[shard] }
+
+// Shards iterates over all shards in slot order, excluding the system group.
+func (t *Topology) Shards(yield func(base.ShardID, *Shard) bool) {
+	for index, shard := range t.shards[1:] {
+		if !yield(base.ShardID(index+1), shard) {
+			return
+		}
+	}
+}
+
+// Groups iterates over the system group, as SystemShard, and then over all shards.
+func (t *Topology) Groups(yield func(base.ShardID, *Shard) bool) {
+	if yield(SystemShard, t.shards[SystemShard]) {
+		t.Shards(yield)
+	}
+}
+
+// GetGroupID returns the Raft group that serves shard in the current generation.
+func (t *Topology) GetGroupID(shard base.ShardID) base.GroupID {
+	if shard == SystemShard {
+		return base.SystemGroup
+	}
+	return base.NewGroupID(t.Generation, shard)
+}
+
+// HasGroup reports whether group is the system group or a shard of the current generation.
+func (t *Topology) HasGroup(group base.GroupID) bool {
+	return int(group.Shard()) < len(t.shards) && t.GetGroupID(group.Shard()) == group
+}
+
+// GetNode returns the node with the given id, or nil.
+func (t *Topology) GetNode(id base.NodeID) *Node {
+	if index, found := t.searchNodes(id); found {
+		return t.Nodes[index]
+	}
+	return nil
+}
+
+// IsUp reports whether id is a member that is not marked as down.
+func (t *Topology) IsUp(id base.NodeID) bool {
+	node := t.GetNode(id)
+	return node != nil && !node.IsDown
+}
+
+// FindToken returns the node whose data directory has the given token, or nil.
+func (t *Topology) FindToken(token string) *Node {
+	for _, node := range t.Nodes {
+		if node.Token == token {
+			return node
+		}
+	}
+	return nil
+}
+
+func (t *Topology) searchNodes(id base.NodeID) (index int, found bool) {
+	return slices.BinarySearchFunc(t.Nodes, id, func(node *Node, id base.NodeID) int { return cmp.Compare(node.ID, id) })
+}

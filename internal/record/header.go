@@ -1,0 +1,68 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// formatVersion is the first byte of a header, an intent and a transaction record.
+const formatVersion = 1
+
+const (
+	headerHasExpiries = 1 << iota
+	headerIsFenced
+)
+
+// Header is the state of a shard as a whole.
+//
+// A restore writes Header{HasExpiries: x} at the first slot of each new shard, where x is true if
+// it is true in any source shard that overlaps the new one (always true is also correct).
+type Header struct {
+	// ClockMillis is the shard's replicated time, in Unix milliseconds. It never decreases.
+	ClockMillis int64
+	// HasExpiries is false only if no value of the shard has ever had an expiry time.
+	HasExpiries bool
+	// IsFenced is true while a restore keeps clients out of the shard.
+	IsFenced bool
+	// FenceEpoch is the highest epoch that has fenced or unfenced the shard.
+	FenceEpoch uint64
+	// ReclaimedAttempt is the highest attempt whose abort record was reclaimed. No attempt up to
+	// it may commit.
+	ReclaimedAttempt Attempt
+}
+
+// AppendHeader appends the encoding of header to buffer.
+func AppendHeader(buffer []byte, header Header) []byte {
+	var flags byte
+	if header.HasExpiries {
+		flags |= headerHasExpiries
+	}
+	if header.IsFenced {
+		flags |= headerIsFenced
+	}
+	buffer = binary.AppendVarint(append(buffer, formatVersion, flags), header.ClockMillis)
+	return AppendAttempt(binary.AppendUvarint(buffer, header.FenceEpoch), header.ReclaimedAttempt)
+}
+
+// DecodeHeader decodes a record of KindHeader.
+func DecodeHeader(data []byte) (Header, error) {
+	decoder := newVersionedDecoder(data)
+	flags := decoder.ReadUint8()
+	header := Header{
+		HasExpiries:      flags&headerHasExpiries != 0,
+		IsFenced:         flags&headerIsFenced != 0,
+		ClockMillis:      decoder.ReadVarint(),
+		FenceEpoch:       decoder.ReadUvarint(),
+		ReclaimedAttempt: ReadAttempt(&decoder),
+	}
+	return header, decoder.Err()
+}
+
+func newVersionedDecoder(data []byte) base.Decoder {
+	decoder := base.NewDecoder(data)
+	if decoder.ReadUint8() != formatVersion {
+		decoder.Fail("record version")
+	}
+	return decoder
+}

@@ -1,0 +1,72 @@
+// Package record defines the stored encodings that the engine and snapshot pieces share, and the
+// recovery rule that decides the transactions in flight.
+//
+// A record key is slot (2 bytes, big-endian) | kind (1 byte) | name. Shard-level records use the
+// first slot of their shard and the lowest kinds, so they sort before all other records of the shard.
+//
+// To resolve the contents of a shard: read its Header and its intents; for each intent, look up the
+// Transaction of Intent.ID (on the shard of the id's slot); if IsCommitted, pass each of the
+// intent's effects through Effect.Apply, in any order; then drop the values for which
+// Value.IsExpired(Header.ClockMillis).
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// Kind is the type of a record.
+type Kind uint8
+
+// The kinds of records. The numbers are a stored format.
+const (
+	// KindHeader is the Header of a shard. Its name is empty. A missing header is the zero Header.
+	KindHeader Kind = 0x00
+	// KindIntent is an Intent. Its name is a reused 4-byte number without meaning to readers.
+	KindIntent Kind = 0x01
+	// KindWaiter is an unapplied command that waits for an intent. Snapshot readers ignore it.
+	KindWaiter Kind = 0x02
+	// KindWatch is the state of one WATCH command. Snapshot readers ignore it.
+	KindWatch Kind = 0x03
+	// KindValue is a Value. Its name is the user's key.
+	KindValue Kind = 0x10
+	// KindTransaction is a Transaction. Its name is the transaction id.
+	KindTransaction Kind = 0x11
+)
+
+// PrefixLength is the number of bytes before the name in a record key.
+const PrefixLength = 3
+
+// IsShardLevel reports whether records of this kind belong to a shard rather than to a slot.
+// A restore does not copy them.
+func (k Kind) IsShardLevel() bool { return k < KindValue }
+
+// AppendKey appends a record key to buffer. With an empty name, it is the lower bound of all
+// records of that slot and kind. slot may be base.SlotCount, to form an upper bound.
+func AppendKey(buffer []byte, slot base.Slot, kind Kind, name []byte) []byte {
+	return append(append(buffer, byte(slot>>8), byte(slot), byte(kind)), name...)
+}
+
+// AppendValueKey appends the record key of a user's key to buffer.
+func AppendValueKey(buffer, key []byte) []byte {
+	return AppendKey(buffer, base.ComputeSlot(key), KindValue, key)
+}
+
+// AppendTransactionKey appends the record key of a transaction id to buffer.
+func AppendTransactionKey(buffer, id []byte) []byte {
+	return AppendKey(buffer, base.ComputeSlot(id), KindTransaction, id)
+}
+
+// ParseKey splits a record key. name aliases key.
+func ParseKey(key []byte) (slot base.Slot, kind Kind, name []byte, err error) {
+	if len(key) < PrefixLength {
+		return 0, 0, nil, fmt.Errorf("record key has %d bytes, expected at least %d: %w", len(key), PrefixLength, base.ErrCorrupt)
+	}
+	slot, kind = base.Slot(binary.BigEndian.Uint16(key)), Kind(key[2])
+	if slot >= base.SlotCount || kind > KindTransaction || (kind > KindWatch && kind < KindValue) {
+		return 0, 0, nil, fmt.Errorf("record key has invalid slot %d or kind %d: %w", slot, kind, base.ErrCorrupt)
+	}
+	return slot, kind, key[PrefixLength:], nil
+}

@@ -1,0 +1,80 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// The first byte of a stored value selects its layout.
+const (
+	valuePersistent = 0 // data
+	valueExpiring   = 1 // expiry time (8 bytes, big-endian) | data
+)
+
+// Value is the value of a user's key.
+type Value struct {
+	Data []byte
+	// ExpiresAtMillis is a Unix time in milliseconds, or 0 if the key does not expire.
+	ExpiresAtMillis int64
+}
+
+// IsExpired reports whether the value no longer exists when its shard's clock is at clockMillis.
+func (v Value) IsExpired(clockMillis int64) bool {
+	return v.ExpiresAtMillis != 0 && v.ExpiresAtMillis <= clockMillis
+}
+
+// AppendValue appends the encoding of value to buffer.
+func AppendValue(buffer []byte, value Value) []byte {
+	if value.ExpiresAtMillis == 0 {
+		return append(append(buffer, valuePersistent), value.Data...)
+	}
+	buffer = binary.BigEndian.AppendUint64(append(buffer, valueExpiring), uint64(value.ExpiresAtMillis))
+	return append(buffer, value.Data...)
+}
+
+// DecodeValue decodes a record of KindValue. The result aliases data.
+func DecodeValue(data []byte) (Value, error) {
+	switch {
+	case len(data) >= 1 && data[0] == valuePersistent:
+		return Value{Data: data[1:]}, nil
+	case len(data) >= 9 && data[0] == valueExpiring:
+		return Value{Data: data[9:], ExpiresAtMillis: int64(binary.BigEndian.Uint64(data[1:]))}, nil
+	}
+	return Value{}, fmt.Errorf("value record of %d bytes has an unknown layout: %w", len(data), base.ErrCorrupt)
+}
+
+// ParseInteger parses a signed 64-bit decimal integer as Valkey does: it accepts no plus sign,
+// space, leading zero or negative zero.
+func ParseInteger(data []byte) (value int64, ok bool) {
+	isNegative := len(data) > 0 && data[0] == '-'
+	digits, limit := data, uint64(math.MaxInt64)
+	if isNegative {
+		digits, limit = data[1:], limit+1
+	}
+	if len(digits) == 0 || len(digits) > 19 || (digits[0] == '0' && len(data) > 1) {
+		return 0, false
+	}
+	var magnitude uint64
+	for _, digit := range digits {
+		if digit < '0' || digit > '9' {
+			return 0, false
+		}
+		magnitude = magnitude*10 + uint64(digit-'0')
+	}
+	if magnitude > limit {
+		return 0, false
+	}
+	if isNegative {
+		return -int64(magnitude), true
+	}
+	return int64(magnitude), true
+}
+
+// AddIntegers returns left+right, and false if the sum overflows.
+func AddIntegers(left, right int64) (sum int64, ok bool) {
+	sum = left + right
+	return sum, (sum > left) == (right > 0)
+}

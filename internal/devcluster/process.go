@@ -1,0 +1,34 @@
+package devcluster
+
+import (
+	"os/exec"
+	"runtime"
+	"sync"
+)
+
+// spawnMutex is write-locked from the fork of a child process to its exec.
+var spawnMutex sync.RWMutex
+
+// getSpawnQueue returns the queue of a goroutine that owns an operating system thread for the
+// life of the process. Linux sends the parent-death signal when the forking thread exits.
+var getSpawnQueue = sync.OnceValue(func() chan<- func() {
+	queue := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for spawn := range queue {
+			spawnMutex.Lock()
+			spawn()
+			spawnMutex.Unlock()
+		}
+	}()
+	return queue
+})
+
+// StartProcess starts command in a process group of its own, so that a terminal's SIGINT reaches
+// only this process. On Linux the child is killed when this process ends for any reason.
+func StartProcess(command *exec.Cmd) error {
+	command.SysProcAttr = newProcessAttributes()
+	result := make(chan error)
+	getSpawnQueue() <- func() { result <- command.Start() }
+	return <-result
+}

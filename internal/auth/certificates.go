@@ -1,0 +1,130 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// Certificates holds a node's key pair and its certificate authority (CA). A nil *Certificates
+// means that TLS is off, and its methods then return nil.
+type Certificates struct {
+	caFile, certificateFile, keyFile string
+	current                          atomic.Pointer[loadedCertificates]
+}
+
+type loadedCertificates struct {
+	authorities *x509.CertPool
+	keyPair     tls.Certificate
+}
+
+// LoadCertificates reads three PEM files.
+func LoadCertificates(caFile, certificateFile, keyFile string) (*Certificates, error) {
+	certificates := &Certificates{caFile: caFile, certificateFile: certificateFile, keyFile: keyFile}
+	if err := certificates.Reload(); err != nil {
+		return nil, err
+	}
+	return certificates, nil
+}
+
+// Reload reads the files again. New connections use the result. After an error the previous
+// certificates remain in effect.
+func (c *Certificates) Reload() error {
+	authorities, err := readAuthorities(c.caFile)
+	if err != nil {
+		return err
+	}
+	keyPair, err := readKeyPair(c.certificateFile, c.keyFile)
+	if err != nil {
+		return err
+	}
+	intermediates := x509.NewCertPool()
+	for _, encoded := range keyPair.Certificate[1:] {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return fmt.Errorf("parse the chain in %s: %w", c.certificateFile, err)
+		}
+		intermediates.AddCert(certificate)
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{Roots: authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if _, err := keyPair.Leaf.Verify(options); err != nil {
+			return fmt.Errorf("certificate %s is not valid for server and client authentication under CA %s: %w",
+				c.certificateFile, c.caFile, err)
+		}
+	}
+	c.current.Store(&loadedCertificates{authorities, keyPair})
+	return nil
+}
+
+// GetExpiryTime returns the end of the node certificate's validity.
+func (c *Certificates) GetExpiryTime() time.Time { return c.current.Load().keyPair.Leaf.NotAfter }
+
+// NewServerConfig returns the configuration of the client and admin listeners.
+func (c *Certificates) NewServerConfig() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.current.Load().keyPair, nil },
+	}
+}
+
+// NewPeerConfig returns the mutual TLS configuration of one peer connection, for either end.
+// serverName is the host that is dialed, and is empty on the accepting end.
+func (c *Certificates) NewPeerConfig(serverName string) *tls.Config {
+	if c == nil {
+		return nil
+	}
+	loaded := c.current.Load()
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{loaded.keyPair},
+		RootCAs:                     loaded.authorities,
+		ClientCAs:                   loaded.authorities,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		ServerName:                  serverName,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// NewClientConfig returns the configuration of a client that trusts the CA in caFile.
+func NewClientConfig(caFile string) (*tls.Config, error) {
+	authorities, err := readAuthorities(caFile)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: authorities}, nil
+}
+
+func readAuthorities(caFile string) (*x509.CertPool, error) {
+	text, err := ReadTextFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("read CA certificate: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM([]byte(text)) {
+		return nil, fmt.Errorf("CA file %s contains no PEM certificate", caFile)
+	}
+	return authorities, nil
+}
+
+func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificateText, err := ReadTextFile(certificateFile)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("read certificate: %w", err)
+	}
+	keyText, err := ReadTextFile(keyFile)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("read private key: %w", err)
+	}
+	keyPair, err := tls.X509KeyPair([]byte(certificateText), []byte(keyText))
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("load certificate %s with key %s: %w", certificateFile, keyFile, err)
+	}
+	return keyPair, nil
+}

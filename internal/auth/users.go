@@ -1,0 +1,140 @@
+package auth
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/crypto/bcrypt"
+)
+
+// ErrWrongCredentials is returned for an unknown user and for a wrong password alike.
+var ErrWrongCredentials = errors.New("wrong user name or password")
+
+// unknownUserHash makes the refusal of an unknown user take as long as that of a wrong password.
+const unknownUserHash = "$2a$10$AAAAAAAAAAAAAAAAAAAAAOAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+
+// User is an authenticated identity. Its roles follow the users file: a user who is removed, or
+// whose password changes, loses all roles on existing connections.
+type User struct {
+	Name         string
+	passwordHash string
+	roles        atomic.Uint32
+	// verifiedDigest is the keyed digest of the password that bcrypt accepted.
+	verifiedDigest atomic.Pointer[[]byte]
+}
+
+// HasRole reports whether the user holds role. It is one atomic load. A nil user holds none.
+func (u *User) HasRole(role Role) bool {
+	return u != nil && Role(u.roles.Load())&role == role
+}
+
+// Anonymous holds every role. It is the user of a node without a users file.
+var Anonymous = func() *User {
+	user := &User{Name: "anonymous"}
+	user.roles.Store(uint32(RoleAdmin.addImpliedRoles()))
+	return user
+}()
+
+// Users authenticates against a users file. A nil *Users means that authentication is off.
+type Users struct {
+	path      string
+	digestKey []byte
+	byName    atomic.Pointer[map[string]*User]
+	// hashSlot limits bcrypt to one core, so wrong passwords cannot starve the node.
+	hashSlot chan struct{}
+}
+
+// LoadUsers reads the users file at path.
+func LoadUsers(path string) (*Users, error) {
+	users := &Users{path: path, digestKey: []byte(rand.Text()), hashSlot: make(chan struct{}, 1)}
+	users.byName.Store(&map[string]*User{})
+	if err := users.Reload(); err != nil {
+		return nil, err
+	}
+	return users, nil
+}
+
+// Reload reads the users file again. After an error the previous users remain in effect.
+func (u *Users) Reload() error {
+	accounts, err := ReadAccounts(u.path)
+	if err != nil {
+		return err
+	}
+	if len(accounts) == 0 {
+		return fmt.Errorf("users file %s defines no user; add one with `stillpoint user add`", u.path)
+	}
+	previous, next := *u.byName.Load(), make(map[string]*User, len(accounts))
+	for _, account := range accounts {
+		user := previous[account.Name]
+		if user == nil || user.passwordHash != account.PasswordHash {
+			user = &User{Name: account.Name, passwordHash: account.PasswordHash}
+		}
+		user.roles.Store(uint32(account.Roles.addImpliedRoles()))
+		next[account.Name] = user
+	}
+	u.byName.Store(&next)
+	for name, user := range previous {
+		if next[name] != user {
+			user.roles.Store(0)
+		}
+	}
+	return nil
+}
+
+// GetInitialUser returns the user of a new connection: Anonymous if authentication is off, else nil.
+func (u *Users) GetInitialUser() *User {
+	if u == nil {
+		return Anonymous
+	}
+	return nil
+}
+
+// Authenticate returns the named user if password matches, and Anonymous if authentication is off.
+// A password that has not been accepted before blocks for about 60 ms; a repeated one takes 1 µs.
+func (u *Users) Authenticate(ctx context.Context, name, password string) (*User, error) {
+	if u == nil {
+		return Anonymous, nil
+	}
+	if len(password) > maxPasswordBytes {
+		return nil, ErrWrongCredentials
+	}
+	user := (*u.byName.Load())[name]
+	hasher := hmac.New(sha256.New, u.digestKey)
+	hasher.Write([]byte(password))
+	digest := hasher.Sum(nil)
+	if user.hasVerifiedDigest(digest) {
+		return user, nil
+	}
+	select {
+	case u.hashSlot <- struct{}{}:
+		defer func() { <-u.hashSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	// A client pool opens many connections at once; only the first needs bcrypt.
+	if user.hasVerifiedDigest(digest) {
+		return user, nil
+	}
+	hash := unknownUserHash
+	if user != nil {
+		hash = user.passwordHash
+	}
+	if bcrypt.CompareHashAndPassword([]byte(hash), []byte(password)) != nil || user == nil {
+		return nil, ErrWrongCredentials
+	}
+	user.verifiedDigest.Store(&digest)
+	return user, nil
+}
+
+func (u *User) hasVerifiedDigest(digest []byte) bool {
+	if u == nil {
+		return false
+	}
+	verified := u.verifiedDigest.Load()
+	return verified != nil && hmac.Equal(*verified, digest)
+}

@@ -1,0 +1,151 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"golang.org/x/crypto/bcrypt"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	usersFileHeader = "# Stillpoint users, format 1. One user per line: name:roles:bcrypt-hash\n"
+	// maxPasswordBytes is the input limit of bcrypt.
+	maxPasswordBytes = 72
+	minPasswordBytes = 8
+)
+
+var userNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}$`)
+
+// Account is one line of a users file.
+type Account struct {
+	Name         string
+	Roles        Role
+	PasswordHash string
+}
+
+// NewAccount validates its arguments and hashes password.
+func NewAccount(name, password string, roles Role) (Account, error) {
+	if !userNamePattern.MatchString(name) {
+		return Account{}, fmt.Errorf("invalid user name %q: expected 1 to 64 letters, digits or characters of _.@-", name)
+	}
+	if len(password) < minPasswordBytes || len(password) > maxPasswordBytes {
+		return Account{}, fmt.Errorf("the password must have %d to %d bytes", minPasswordBytes, maxPasswordBytes)
+	}
+	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
+	return Account{Name: name, Roles: roles, PasswordHash: string(hash)}, err
+}
+
+// ReadTextFile reads a file that a user wrote. A byte-order mark selects the encoding and is removed.
+func ReadTextFile(path string) (string, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return "", fmt.Errorf("decode %s: %w", path, err)
+	}
+	return string(data), nil
+}
+
+// ReadPasswordFile returns the only line of the file at path, without its line ending.
+func ReadPasswordFile(path string) (string, error) {
+	text, err := ReadTextFile(path)
+	if err != nil {
+		return "", fmt.Errorf("read password file: %w", err)
+	}
+	password := strings.Trim(text, "\r\n")
+	if password == "" || strings.ContainsAny(password, "\r\n") {
+		return "", fmt.Errorf("password file %s must contain exactly one line", path)
+	}
+	return password, nil
+}
+
+// ReadAccounts reads the users file at path.
+func ReadAccounts(path string) ([]Account, error) {
+	text, err := ReadTextFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read users file: %w", err)
+	}
+	accounts, err := parseAccounts(text)
+	if err != nil {
+		return nil, fmt.Errorf("users file %s: %w", path, err)
+	}
+	return accounts, nil
+}
+
+func parseAccounts(text string) ([]Account, error) {
+	var accounts []Account
+	isDefined := map[string]bool{}
+	for index, line := range strings.Split(text, "\n") {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
+			continue
+		}
+		account, err := parseAccount(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+		if isDefined[account.Name] {
+			return nil, fmt.Errorf("line %d: user %q is defined twice", index+1, account.Name)
+		}
+		isDefined[account.Name] = true
+		accounts = append(accounts, account)
+	}
+	return accounts, nil
+}
+
+// parseAccount quotes no part of line in its errors, because a malformed line may hold a password.
+func parseAccount(line string) (Account, error) {
+	fields := strings.Split(line, ":")
+	if len(fields) != 3 {
+		return Account{}, fmt.Errorf("found %d fields, expected name:roles:bcrypt-hash", len(fields))
+	}
+	account := Account{Name: strings.TrimSpace(fields[0]), PasswordHash: strings.TrimSpace(fields[2])}
+	if !userNamePattern.MatchString(account.Name) {
+		return Account{}, errors.New("the user name must be 1 to 64 letters, digits or characters of _.@-")
+	}
+	var err error
+	if account.Roles, err = ParseRoles(strings.Split(fields[1], ",")); err != nil {
+		return Account{}, errors.New("the second field must list roles out of read, write, snapshot and admin")
+	}
+	if _, err := bcrypt.Cost([]byte(account.PasswordHash)); err != nil || len(account.PasswordHash) != 60 {
+		return Account{}, errors.New("the third field is not a bcrypt hash; set the password with `stillpoint user add`")
+	}
+	return account, nil
+}
+
+// WriteAccounts atomically replaces the users file at path.
+func WriteAccounts(path string, accounts []Account) error {
+	text := []byte(usersFileHeader)
+	for _, account := range accounts {
+		text = fmt.Appendf(text, "%s:%s:%s\n", account.Name, account.Roles, account.PasswordHash)
+	}
+	return writePrivateFile(path, text)
+}
+
+// writePrivateFile atomically replaces path with a file of mode 0600.
+func writePrivateFile(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}

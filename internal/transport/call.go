@@ -1,0 +1,240 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// Calls are HTTP/1.1 requests with JSON bodies on connections that passed the peer handshake.
+// net/http supplies the connection pool and cancellation.
+const (
+	callIdleTimeout = 30 * time.Second
+	// nodeHostSuffix marks a URL host as a node id. The top-level domain is reserved (RFC 2606).
+	nodeHostSuffix = ".node.invalid"
+)
+
+// Method is a typed remote call. Request and Response are encoded as JSON. Declare it once:
+//
+//	var joinMethod = transport.Method[JoinRequest, JoinResponse]{Name: "cluster.join"}
+type Method[Request, Response any] struct {
+	Name string
+}
+
+type callHandler func(ctx context.Context, from base.NodeID, request []byte) ([]byte, error)
+
+// RemoteError is an error that the handler of a call returned.
+type RemoteError struct {
+	Message string `json:"message"`
+	// Causes has the text of every error in the handler's error tree.
+	Causes []string `json:"causes"`
+}
+
+func (e *RemoteError) Error() string { return e.Message }
+
+// Is matches by text, so errors.Is finds the handler's sentinel errors without registration.
+// ErrUnreachable never matches, because the request did arrive.
+func (e *RemoteError) Is(target error) bool {
+	return target.Error() != ErrUnreachable.Error() && slices.Contains(e.Causes, target.Error())
+}
+
+func listCauses(err error) []string {
+	if err == nil {
+		return nil
+	}
+	causes := []string{err.Error()}
+	switch wrapper := err.(type) { //nolint:errorlint // This walks the tree one level at a time.
+	case *RemoteError:
+		causes = append(causes, wrapper.Causes...)
+	case interface{ Unwrap() error }:
+		causes = append(causes, listCauses(wrapper.Unwrap())...)
+	case interface{ Unwrap() []error }:
+		for _, cause := range wrapper.Unwrap() {
+			causes = append(causes, listCauses(cause)...)
+		}
+	}
+	return causes
+}
+
+// Handle sets the method's handler on t. ctx ends when the caller cancels or disconnects. from is
+// 0 for a caller without an id in this cluster.
+func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context.Context, from base.NodeID, request Request) (Response, error)) {
+	t.callHandlers.Store(m.Name, callHandler(func(ctx context.Context, from base.NodeID, body []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			return nil, fmt.Errorf("decode request of %s: %w", m.Name, err)
+		}
+		response, err := handler(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(response)
+	}))
+}
+
+// Call runs the method at most once on a node, which may be this one. ctx is its only timeout. The
+// error is a *RemoteError if the handler failed, and wraps ErrUnreachable if the handler did not run.
+func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, to base.NodeID, request Request) (Response, error) {
+	return m.CallAddress(ctx, t, strconv.FormatUint(uint64(to), 10)+nodeHostSuffix, request)
+}
+
+// CallAddress is like Call, for a peer address. Either end may still be without an identity.
+func (m Method[Request, Response]) CallAddress(ctx context.Context, t *Transport, address string, request Request) (Response, error) {
+	var response Response
+	body, err := json.Marshal(request)
+	if err != nil {
+		return response, fmt.Errorf("encode request of %s: %w", m.Name, err)
+	}
+	if body, err = t.call(ctx, address, m.Name, body); err == nil {
+		err = json.Unmarshal(body, &response)
+	}
+	if _, isRemote := errors.AsType[*RemoteError](err); err != nil && !isRemote {
+		if node, isNode := strings.CutSuffix(address, nodeHostSuffix); isNode {
+			address = "node " + node
+		}
+		err = fmt.Errorf("call %s on %s: %w", m.Name, address, err)
+	}
+	return response, err
+}
+
+func (t *Transport) call(ctx context.Context, host, method string, body []byte) ([]byte, error) {
+	if self := t.GetNodeID(); host == strconv.FormatUint(uint64(self), 10)+nodeHostSuffix && self != 0 {
+		return t.runHandler(ctx, self, method, body)
+	}
+	target := url.URL{Scheme: "http", Host: host, Path: "/" + method}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	response, err := t.callClient.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, MaxPayloadBytes)); err != nil {
+		return nil, err
+	}
+	switch response.StatusCode {
+	case http.StatusOK:
+		return body, nil
+	case http.StatusNotFound:
+		return nil, errNoHandler
+	}
+	remoteErr := &RemoteError{}
+	if err := json.Unmarshal(body, remoteErr); err != nil {
+		return nil, fmt.Errorf("decode response with status %d: %w", response.StatusCode, err)
+	}
+	return nil, remoteErr
+}
+
+var errNoHandler = fmt.Errorf("%w: the method has no handler yet", ErrUnreachable)
+
+// runHandler returns errNoHandler or a *RemoteError on failure.
+func (t *Transport) runHandler(ctx context.Context, from base.NodeID, method string, body []byte) ([]byte, error) {
+	handler, isPresent := t.callHandlers.Load(method)
+	if !isPresent {
+		return nil, errNoHandler
+	}
+	body, err := handler.(callHandler)(ctx, from, body)
+	if err != nil {
+		return nil, &RemoteError{Message: err.Error(), Causes: listCauses(err)}
+	}
+	return body, nil
+}
+
+type peerContextKey struct{}
+
+func (t *Transport) serveCall(writer http.ResponseWriter, request *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxPayloadBytes))
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	from := request.Context().Value(peerContextKey{}).(base.NodeID)
+	body, err = t.runHandler(request.Context(), from, strings.TrimPrefix(request.URL.Path, "/"), body)
+	if remoteErr, isRemote := errors.AsType[*RemoteError](err); isRemote {
+		writer.WriteHeader(http.StatusInternalServerError)
+		body, _ = json.Marshal(remoteErr)
+	} else if err != nil {
+		writer.WriteHeader(http.StatusNotFound)
+	}
+	_, _ = writer.Write(body)
+}
+
+func (t *Transport) startCalls() {
+	t.callClient = &http.Transport{
+		DialContext:         t.dialForCall,
+		MaxIdleConnsPerHost: 4,
+		IdleConnTimeout:     callIdleTimeout,
+		DisableCompression:  true,
+	}
+	t.callListener = &connectionQueue{transport: t, connections: make(chan net.Conn)}
+	server := &http.Server{
+		Handler:           http.HandlerFunc(t.serveCall),
+		ReadHeaderTimeout: 2 * callIdleTimeout,
+		IdleTimeout:       2 * callIdleTimeout, // the caller closes first, so no request meets a closing connection
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelError),
+		BaseContext:       func(net.Listener) context.Context { return t.ctx },
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, peerContextKey{}, connection.(acceptedConnection).peer)
+		},
+	}
+	go func() { _ = server.Serve(t.callListener) }()
+}
+
+func (t *Transport) dialForCall(ctx context.Context, _, address string) (net.Conn, error) {
+	var connection *connection
+	var err error
+	if text, _, isNode := strings.Cut(address, nodeHostSuffix); isNode {
+		node, _ := strconv.ParseUint(text, 10, 32) // node 0 has no address
+		connection, err = t.dialNode(ctx, handshakeRequest{purpose: purposeCall, to: base.NodeID(node)})
+	} else {
+		connection, err = t.dialAddress(ctx, address, handshakeRequest{purpose: purposeCall})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.applyFaults(connection), nil
+}
+
+type acceptedConnection struct {
+	net.Conn
+	peer base.NodeID
+}
+
+// connectionQueue is the net.Listener through which the HTTP server receives call connections.
+type connectionQueue struct {
+	transport   *Transport
+	connections chan net.Conn
+}
+
+func (q *connectionQueue) add(connection *connection) {
+	select {
+	case q.connections <- acceptedConnection{q.transport.applyFaults(connection), connection.peer}:
+	case <-q.transport.ctx.Done():
+	}
+}
+
+func (q *connectionQueue) Accept() (net.Conn, error) {
+	select {
+	case connection := <-q.connections:
+		return connection, nil
+	case <-q.transport.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (q *connectionQueue) Close() error   { return nil }
+func (q *connectionQueue) Addr() net.Addr { return q.transport.listener.Addr() }

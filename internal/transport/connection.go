@@ -1,0 +1,186 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// A lane frame is: payload length (4 bytes, big-endian), kind (1), payload.
+const frameHeaderBytes = 5
+
+// maxBufferedBytes is the most that is copied or encrypted before a write to the socket.
+const maxBufferedBytes = 256 << 10
+
+type frameKind uint8
+
+const (
+	frameMessage frameKind = iota
+	// frameEpoch precedes a sender's other frames on a connection: incarnation (8 bytes), epoch (8).
+	frameEpoch
+	// framePing asks for a framePong with the same payload: a sequence number (8 bytes).
+	framePing
+	framePong
+)
+
+type frame struct {
+	kind    frameKind
+	payload []byte
+}
+
+func readFrame(reader io.Reader, header *[frameHeaderBytes]byte) (frame, error) {
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return frame{}, err
+	}
+	length, kind := binary.BigEndian.Uint32(header[:]), frameKind(header[4])
+	isValid := kind == frameMessage && length <= MaxPayloadBytes ||
+		kind == frameEpoch && length == 16 ||
+		(kind == framePing || kind == framePong) && length == 8
+	if !isValid {
+		return frame{}, fmt.Errorf("invalid peer frame of kind %d with %d bytes: %w", kind, length, base.ErrCorrupt)
+	}
+	payload := make([]byte, length)
+	_, err := io.ReadFull(reader, payload)
+	return frame{kind, payload}, err
+}
+
+// socket is a TCP connection whose writes can be diverted to a buffer. It lies below TLS, so
+// encrypted lanes can write without blocking too.
+type socket struct {
+	*net.TCPConn
+	raw        syscall.RawConn
+	unregister func() bool
+	isBuffered atomic.Bool
+
+	// mu guards pending against a TLS alert, which the reading goroutine writes.
+	mu      sync.Mutex
+	pending []byte
+	// writePending is allocated once, because RawConn.Write makes its argument escape.
+	writePending func(descriptor uintptr) bool
+	writeErr     error
+}
+
+func (t *Transport) newSocket(raw net.Conn) *socket {
+	s := &socket{TCPConn: raw.(*net.TCPConn)}
+	s.raw, _ = s.SyscallConn() // fails only for a nil connection
+	s.unregister = context.AfterFunc(t.ctx, func() { _ = s.TCPConn.Close() })
+	s.writePending = func(descriptor uintptr) bool {
+		count, err := writeNonblocking(descriptor, s.pending)
+		if err == nil {
+			s.pending = s.pending[:copy(s.pending, s.pending[count:])]
+		} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
+			s.writeErr = err
+		}
+		return true
+	}
+	return s
+}
+
+func (s *socket) Close() error {
+	s.unregister()
+	return s.TCPConn.Close()
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.isBuffered.Load() {
+		return s.TCPConn.Write(data)
+	}
+	s.mu.Lock()
+	s.pending = append(s.pending, data...)
+	s.mu.Unlock()
+	return len(data), nil
+}
+
+// tryFlush writes as much of the buffer as the kernel accepts at once, and reports whether that was all.
+func (s *socket) tryFlush() (isComplete bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.raw.Write(s.writePending); err != nil {
+		return false, err
+	}
+	return len(s.pending) == 0, s.writeErr
+}
+
+// flush blocks until the kernel has accepted the whole buffer.
+func (s *socket) flush() error {
+	s.mu.Lock()
+	data := s.pending
+	s.pending = nil
+	s.mu.Unlock()
+	var err error
+	if len(data) > 0 {
+		_, err = s.TCPConn.Write(data)
+	}
+	s.mu.Lock()
+	if s.pending == nil {
+		s.pending = data[:0]
+	}
+	s.mu.Unlock()
+	return err
+}
+
+// connection is a socket after the handshake. Conn is the socket itself or TLS on top of it.
+type connection struct {
+	net.Conn
+	socket *socket
+	peer   base.NodeID // 0 if the other end has no id in this cluster
+
+	// The remaining fields are used by lanes only.
+	plaintext []byte      // frames not yet passed to Conn; owned by the link's writer
+	wasUsed   atomic.Bool // since the last idle check
+	isClosed  bool        // guarded by link.mu
+}
+
+func (c *connection) appendHeader(f frame) {
+	c.plaintext = append(binary.BigEndian.AppendUint32(c.plaintext, uint32(len(f.payload))), byte(f.kind))
+}
+
+// moveToSocket encrypts plaintext, if TLS is on, into the socket's buffer.
+func (c *connection) moveToSocket() error {
+	c.wasUsed.Store(true)
+	_, err := c.Write(c.plaintext)
+	c.plaintext = c.plaintext[:0]
+	return err
+}
+
+// tryWriteFrame never blocks. If isComplete is false, writeFrames sends the remainder.
+func (c *connection) tryWriteFrame(f frame) (isComplete bool, err error) {
+	c.appendHeader(f)
+	c.plaintext = append(c.plaintext, f.payload...)
+	if err := c.moveToSocket(); err != nil {
+		return false, err
+	}
+	return c.socket.tryFlush()
+}
+
+// writeFrames blocks until the kernel has accepted everything that is buffered, and frames.
+func (c *connection) writeFrames(frames []frame) error {
+	for _, f := range frames {
+		c.appendHeader(f)
+		remaining := f.payload
+		for len(c.plaintext)+len(remaining) > maxBufferedBytes {
+			count := max(maxBufferedBytes-len(c.plaintext), 0)
+			c.plaintext, remaining = append(c.plaintext, remaining[:count]...), remaining[count:]
+			if err := c.flush(); err != nil {
+				return err
+			}
+		}
+		c.plaintext = append(c.plaintext, remaining...)
+	}
+	return c.flush()
+}
+
+func (c *connection) flush() error {
+	if err := c.moveToSocket(); err != nil {
+		return err
+	}
+	return c.socket.flush()
+}

@@ -1,0 +1,207 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// Both handshake messages are: magic (4 bytes), protocol version (1), body length (2, big-endian),
+// body. A reader ignores unknown trailing fields of the body.
+const (
+	handshakeMagic       = "STLP"
+	protocolVersion      = 1
+	handshakeHeaderBytes = 7
+	handshakeTimeout     = 5 * time.Second
+	// connectTimeout is below the kernel's second SYN retransmission, so a healed partition is noticed within 1 s.
+	connectTimeout = 2 * time.Second
+)
+
+type purpose uint8
+
+const (
+	purposeLane purpose = iota
+	purposeStream
+	purposeCall
+	purposeProbe
+)
+
+type handshakeRequest struct {
+	purpose   purpose
+	lane      Lane
+	clusterID string
+	from      base.NodeID
+	to        base.NodeID // 0 accepts any node
+	method    string
+}
+
+type handshakeStatus uint8
+
+const (
+	statusAccepted handshakeStatus = iota
+	statusOtherCluster
+	statusOtherNode
+	statusUnknownMethod
+)
+
+var errOtherNode = errors.New("the address does not belong to the expected node")
+
+func (r handshakeRequest) encode() []byte {
+	body := base.AppendBytes([]byte{byte(r.purpose), byte(r.lane)}, []byte(r.clusterID))
+	body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(r.from)), uint64(r.to))
+	return base.AppendBytes(body, []byte(r.method))
+}
+
+func decodeHandshakeRequest(body []byte) (handshakeRequest, error) {
+	decoder := base.NewDecoder(body)
+	request := handshakeRequest{
+		purpose:   purpose(decoder.ReadUint8()),
+		lane:      Lane(decoder.ReadUint8()),
+		clusterID: string(decoder.ReadBytes()),
+		from:      base.NodeID(decoder.ReadUvarint()),
+		to:        base.NodeID(decoder.ReadUvarint()),
+		method:    string(decoder.ReadBytes()),
+	}
+	if request.purpose > purposeProbe || request.lane >= laneCount {
+		decoder.Fail("handshake purpose or lane")
+	}
+	if request.purpose != purposeCall && (request.from == 0 || request.to == 0) {
+		decoder.Fail("handshake node id")
+	}
+	return request, decoder.Err()
+}
+
+func writeHandshake(writer io.Writer, body []byte) error {
+	message := binary.BigEndian.AppendUint16(append([]byte(handshakeMagic), protocolVersion), uint16(len(body)))
+	_, err := writer.Write(append(message, body...))
+	return err
+}
+
+func readHandshake(reader io.Reader) ([]byte, error) {
+	var header [handshakeHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return nil, err
+	}
+	if string(header[:4]) != handshakeMagic {
+		return nil, errors.New("the other end does not use the peer protocol; check that this is a peer address and that both nodes have TLS on or off")
+	}
+	if header[4] != protocolVersion {
+		return nil, fmt.Errorf("peer protocol version is %d, expected %d", header[4], protocolVersion)
+	}
+	body := make([]byte, binary.BigEndian.Uint16(header[5:]))
+	_, err := io.ReadFull(reader, body)
+	return body, err
+}
+
+func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeRequest, error) {
+	connection := &connection{Conn: socket, socket: socket}
+	if config := t.options.Certificates.NewPeerConfig(""); config != nil {
+		connection.Conn = tls.Server(socket, config)
+	}
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	body, err := readHandshake(connection)
+	if err != nil {
+		// A reply lets the other end name the mismatch instead of reporting a closed connection.
+		_ = writeHandshake(socket, nil)
+		return nil, handshakeRequest{}, err
+	}
+	request, err := decodeHandshakeRequest(body)
+	if err != nil {
+		return nil, request, err
+	}
+	self, status := t.identity.Load(), statusAccepted
+	isSameCluster := request.clusterID == self.clusterID
+	_, hasStreamHandler := t.streamHandlers.Load(request.method)
+	switch {
+	case !isSameCluster && request.clusterID != "" && self.clusterID != "":
+		status = statusOtherCluster
+	case request.to != 0 && (request.to != self.node || !isSameCluster):
+		status = statusOtherNode
+	case request.purpose == purposeStream && !hasStreamHandler:
+		status = statusUnknownMethod
+	}
+	if err := writeHandshake(connection, binary.AppendUvarint([]byte{byte(status)}, uint64(self.node))); err != nil {
+		return nil, request, err
+	}
+	if isSameCluster {
+		connection.peer = request.from
+	}
+	_ = socket.SetDeadline(time.Time{})
+	return connection, request, request.describeRefusal(status)
+}
+
+func (r handshakeRequest) describeRefusal(status handshakeStatus) error {
+	switch status {
+	case statusAccepted:
+		return nil
+	case statusOtherCluster:
+		return fmt.Errorf("connection from cluster %q: %w", r.clusterID, ErrOtherCluster)
+	case statusOtherNode:
+		return fmt.Errorf("connection to node %d: %w", r.to, errOtherNode)
+	case statusUnknownMethod:
+		return fmt.Errorf("stream method %q has no handler", r.method)
+	}
+	return fmt.Errorf("handshake refused with status %d", status)
+}
+
+func (t *Transport) dialAddress(ctx context.Context, address string, request handshakeRequest) (*connection, error) {
+	self := t.identity.Load()
+	request.clusterID, request.from = self.clusterID, self.node
+	if t.ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, net.ErrClosed)
+	}
+	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	socket := t.newSocket(raw)
+	connection := &connection{Conn: socket, socket: socket}
+	host, _, _ := net.SplitHostPort(address)
+	if config := t.options.Certificates.NewPeerConfig(host); config != nil {
+		connection.Conn = tls.Client(socket, config)
+	}
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	stopWatching := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	err = connection.requestHandshake(request)
+	if !stopWatching() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("%w: handshake with %s: %w", ErrUnreachable, address, err)
+	}
+	_ = socket.SetDeadline(time.Time{})
+	return connection, nil
+}
+
+func (c *connection) requestHandshake(request handshakeRequest) error {
+	if err := writeHandshake(c, request.encode()); err != nil {
+		return err
+	}
+	body, err := readHandshake(c)
+	if err != nil {
+		return err
+	}
+	if len(body) == 0 {
+		return errors.New("the peer refused the handshake; check that both nodes have TLS on or off")
+	}
+	decoder := base.NewDecoder(body)
+	status := handshakeStatus(decoder.ReadUint8())
+	c.peer = base.NodeID(decoder.ReadUvarint())
+	return errors.Join(decoder.Err(), request.describeRefusal(status))
+}
+
+// isPeerGone reports whether err shows that no process serves the other end. A process that is
+// being killed may accept a connection and then reset it.
+func isPeerGone(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) ||
+		errors.Is(err, syscall.EPIPE) || errors.Is(err, io.EOF)
+}

@@ -1,0 +1,148 @@
+package barrier
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// claim is a node's report that it leads a shard.
+type claim struct {
+	member *memberState
+	term   uint64
+}
+
+// sendPrepare asks all candidates which shards they lead. Each round builds a new tree, with
+// relays that answered before, so a dead relay costs one round and not the attempt.
+func (c *Coordinator) sendPrepare(now time.Duration) {
+	var responsive, silent []base.NodeID
+	for _, member := range c.members {
+		if member.reportRound != 0 {
+			responsive = append(responsive, member.node)
+		} else {
+			silent = append(silent, member.node)
+		}
+	}
+	if c.round > 0 && len(silent) > 0 {
+		// The front of the list held the last round's relays.
+		offset := int(c.round) * len(c.tree) % len(silent)
+		silent = slices.Concat(silent[offset:], silent[:offset])
+	}
+	c.round++
+	c.tree = buildTree(append(responsive, silent...), c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
+	c.deadline = min(now+discoveryInterval*time.Duration(c.round), c.status.Phases[0].StartTime+discoveryTimeout)
+	c.sendToTree(Message{Kind: KindPrepare, Round: c.round, Generation: c.plan.Generation}, func(*memberState) Assignment { return Assignment{} })
+}
+
+// receiveReport starts the probe as soon as every shard has a leader. Candidates that have not
+// answered by then are not members. Of two claims to a shard, the lower term is a deposed leader's.
+func (c *Coordinator) receiveReport(now time.Duration, member *memberState, report *Message) {
+	if c.probeCount > 0 || report.Round <= member.reportRound {
+		return
+	}
+	for _, leadership := range member.leaderships {
+		if current := &c.claims[leadership.Shard-1]; current.member == member {
+			current.member = nil
+			c.claimedShardCount--
+		}
+	}
+	member.reportRound, member.incarnation, member.leaderships = report.Round, report.Incarnation, nil
+	for _, leadership := range report.Leaderships {
+		if leadership.Shard == 0 || int(leadership.Shard) > len(c.claims) || leadership.Term < c.claims[leadership.Shard-1].term {
+			continue
+		}
+		if c.claims[leadership.Shard-1].member == nil {
+			c.claimedShardCount++
+		}
+		c.claims[leadership.Shard-1] = claim{member: member, term: leadership.Term}
+		member.leaderships = append(member.leaderships, leadership)
+	}
+	if c.claimedShardCount == len(c.claims) {
+		c.selectMembers()
+		c.sendProbe(now)
+	}
+}
+
+// selectMembers assigns each shard to its leader and releases the other candidates.
+func (c *Coordinator) selectMembers() {
+	for _, member := range c.members {
+		member.leaderships = nil
+	}
+	for index, current := range c.claims {
+		current.member.leaderships = append(current.member.leaderships, Leadership{Shard: base.ShardID(index + 1), Term: current.term})
+	}
+	var nodes, others []base.NodeID
+	for _, member := range c.members {
+		if len(member.leaderships) > 0 {
+			nodes = append(nodes, member.node)
+		} else {
+			others = append(others, member.node)
+		}
+	}
+	c.tree = buildTree(others, c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
+	c.sendEnd()
+	for _, node := range others {
+		delete(c.membersByNode, node)
+	}
+	c.members = slices.DeleteFunc(c.members, func(member *memberState) bool { return len(member.leaderships) == 0 })
+	c.tree = buildTree(nodes, c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
+	c.status.MemberCount = len(nodes)
+}
+
+func (c *Coordinator) sendProbe(now time.Duration) {
+	c.round++
+	c.probeCount++
+	c.probeFailure = nil
+	c.sendToTree(Message{Kind: KindProbe, Round: c.round, HoldTimeout: c.plan.HoldTimeout}, func(member *memberState) Assignment {
+		return Assignment{Incarnation: member.incarnation, Leaderships: member.leaderships}
+	})
+	c.startCollection(now, KindReady, c.round, probeTimeout)
+}
+
+// finishProbe starts ACQUIRE if the probe was fast enough. A hold lasts about one such round trip.
+func (c *Coordinator) finishProbe(now time.Duration) {
+	roundTrip, limit := now-c.confirmations.startTime, c.plan.HoldTimeout*3/4
+	if roundTrip > limit {
+		c.retryProbe(now, newFailure(c.confirmations.findStraggler(c.plan.Attempt.Coordinator, limit), CauseSlowMember,
+			"the round trip before the hold took %v, the limit is %v", roundTrip.Round(time.Microsecond), limit))
+		return
+	}
+	c.startPhase(now, PhaseAcquire)
+	c.sendToTree(Message{Kind: KindAcquire}, nil)
+	c.startCollection(now, KindHeld, 0, c.plan.HoldTimeout)
+}
+
+func (c *Coordinator) retryProbe(now time.Duration, failure Failure) {
+	if c.probeCount < maxProbeCount {
+		c.sendProbe(now)
+	} else {
+		c.abort(failure)
+	}
+}
+
+func (c *Coordinator) handlePrepareTimeout(now time.Duration) {
+	switch {
+	case c.probeFailure != nil:
+		c.retryProbe(now, *c.probeFailure)
+	case c.probeCount > 0:
+		straggler := c.confirmations.findStraggler(c.plan.Attempt.Coordinator, probeTimeout)
+		c.retryProbe(now, newFailure(straggler, CauseSlowMember, "PREPARE was not confirmed within %v", probeTimeout))
+	case now < c.status.Phases[0].StartTime+discoveryTimeout:
+		c.sendPrepare(now)
+	default:
+		c.abort(c.explainMissingLeader())
+	}
+}
+
+func (c *Coordinator) explainMissingLeader() Failure {
+	index := slices.IndexFunc(c.claims, func(current claim) bool { return current.member == nil })
+	missingCount := len(c.claims) - c.claimedShardCount
+	if index < len(c.plan.KnownLeaders) {
+		if leader := c.membersByNode[c.plan.KnownLeaders[index]]; leader != nil && leader.reportRound == 0 {
+			return newFailure(leader.node, CauseSlowMember, "PREPARE was not answered within %v; shard %d and %d others have no other leader",
+				discoveryTimeout, index+1, missingCount-1)
+		}
+	}
+	return newFailure(0, CauseNoLeader, "no leader was found within %v for shard %d and %d others", discoveryTimeout, index+1, missingCount-1)
+}

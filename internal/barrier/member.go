@@ -1,0 +1,207 @@
+package barrier
+
+import (
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// maxPiecesPerMessage keeps progress messages far below the transport's size limit.
+const maxPiecesPerMessage = 1024
+
+type step uint8
+
+const (
+	stepIdle step = iota
+	stepPrepared
+	stepProbed
+	stepClosingGate
+	stepHolding
+	stepPinning
+	stepValidating
+	stepValidated
+	stepExporting
+	stepExported
+)
+
+func (s step) isHolding() bool { return s >= stepClosingGate && s <= stepPinning }
+
+func (n *Node) isAt(attempt AttemptID, expected step) bool {
+	return attempt == n.attempt && n.step == expected
+}
+
+func (n *Node) prepare(now time.Duration, from base.NodeID, request *Message) {
+	if n.step != stepPrepared || request.Round <= n.round {
+		return
+	}
+	n.parent, n.round, n.generation, n.deadline = from, request.Round, request.Generation, now+prepareLease
+	n.actions = append(n.actions, SuspendChanges{Timeout: prepareLease}, ListLeaderships{Attempt: n.attempt, Generation: n.generation})
+}
+
+// OnLeadershipsListed answers ListLeaderships.
+func (n *Node) OnLeadershipsListed(_ time.Duration, attempt AttemptID, leaderships []Leadership) []Action {
+	if n.isAt(attempt, stepPrepared) {
+		n.send(n.parent, Message{Kind: KindReport, Round: n.round, Incarnation: n.incarnation, Leaderships: leaderships})
+	}
+	return n.takeActions()
+}
+
+func (n *Node) acceptProbe(now time.Duration, from base.NodeID, request *Message) {
+	if n.step > stepProbed || request.Round <= n.round {
+		return
+	}
+	n.parent = from
+	switch {
+	case request.Assignments[0].Incarnation != n.incarnation:
+		n.fail(CauseMemberLost, "the member restarted during the attempt")
+		return
+	case now < n.nextHoldTime:
+		n.fail(CauseHoldRate, "the member held writes less than %v ago", MinHoldInterval)
+		return
+	}
+	n.step, n.round, n.probeTime, n.deadline = stepProbed, request.Round, now, now+prepareLease
+	n.leaderships, n.holdTimeout, n.children = request.Assignments[0].Leaderships, min(request.HoldTimeout, MaxHoldTimeout), nil
+	for _, child := range request.Assignments[1:] {
+		n.children = append(n.children, child.Node)
+	}
+	n.startCollection(now, KindReady, n.round, probeTimeout*3/4)
+	n.collect(now, Message{Kind: KindReady, Round: n.round, Origin: n.id})
+}
+
+func (n *Node) acquire(now time.Duration) {
+	n.step, n.holdStartTime, n.nextHoldTime = stepClosingGate, now, now+MinHoldInterval
+	n.deadline = now + n.holdTimeout
+	n.actions = append(n.actions, CloseGate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships, Timeout: n.deadline - now})
+}
+
+// OnGateClosed answers CloseGate. appliedTerms has one entry for each of its leaderships: the term
+// of the last entry that this node has applied as the shard's leader, or 0.
+func (n *Node) OnGateClosed(now time.Duration, attempt AttemptID, appliedTerms []uint64, err error) []Action {
+	if !n.isAt(attempt, stepClosingGate) {
+		return nil
+	}
+	if err != nil {
+		n.fail(CauseHoldBroken, "close the apply gate: %v", err)
+		return n.takeActions()
+	}
+	// The own-term rule: until then, writes that an earlier leader acknowledged may be unapplied.
+	for index, leadership := range n.leaderships {
+		if appliedTerms[index] != leadership.Term {
+			n.fail(CauseLeadershipChanged, "the member does not serve shard %d in term %d", leadership.Shard, leadership.Term)
+			return n.takeActions()
+		}
+	}
+	n.step = stepHolding
+	n.collect(now, Message{Kind: KindHeld, Origin: n.id})
+	return n.takeActions()
+}
+
+func (n *Node) cut() {
+	n.step = stepPinning
+	n.actions = append(n.actions, Pin{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
+}
+
+// OnPinned answers Pin. isHoldUnbroken must be read from the gate after the pin has returned.
+func (n *Node) OnPinned(now time.Duration, attempt AttemptID, isHoldUnbroken bool, err error) []Action {
+	switch {
+	case !n.isAt(attempt, stepPinning):
+	case err != nil:
+		n.fail(CauseStorage, "pin the engine: %v", err)
+	case !isHoldUnbroken:
+		n.fail(CauseHoldBroken, "the hold timer or an election opened the gate before the pin, %v into the hold", (now - n.holdStartTime).Round(time.Microsecond))
+	default:
+		n.step, n.holdDuration, n.deadline = stepValidating, now-n.holdStartTime, now+ExportLease
+		n.actions = append(n.actions, OpenGate{}, Validate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
+	}
+	return n.takeActions()
+}
+
+// OnValidated answers Validate. err is nil only if every shard was confirmed.
+func (n *Node) OnValidated(now time.Duration, attempt AttemptID, err error) []Action {
+	switch {
+	case !n.isAt(attempt, stepValidating):
+	case err != nil:
+		n.fail(CauseLeadershipChanged, "confirm leadership after the cut: %v", err)
+	default:
+		n.step = stepValidated
+		n.collect(now, Message{Kind: KindValidated, Origin: n.id, LongestHold: Measurement{Node: n.id, Duration: n.holdDuration}})
+		n.actions = append(n.actions, ResumeChanges{})
+	}
+	return n.takeActions()
+}
+
+func (n *Node) acceptPoll(now time.Duration, receivedPieceCount int) {
+	if n.step < stepValidated {
+		return
+	}
+	n.deadline = now + ExportLease
+	if n.step == stepValidated {
+		n.step, n.progressTime = stepExporting, now
+		n.actions = append(n.actions, Export{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
+		return
+	}
+	n.sentPieceCount = min(receivedPieceCount, len(n.pieces))
+	n.sendProgress()
+}
+
+// OnExportProgress reports that the export is alive: it has processed processedBytes in all, and
+// pieces, which may be empty, have become durable since the last call.
+func (n *Node) OnExportProgress(now time.Duration, attempt AttemptID, processedBytes int64, pieces []Piece) []Action {
+	if n.isAt(attempt, stepExporting) {
+		n.progressTime, n.processedBytes, n.pieces = now, processedBytes, append(n.pieces, pieces...)
+	}
+	return nil
+}
+
+// OnExportFinished reports the end of the export. cause classifies err, if that is not nil.
+func (n *Node) OnExportFinished(_ time.Duration, attempt AttemptID, cause Cause, err error) []Action {
+	if !n.isAt(attempt, stepExporting) {
+		return nil
+	}
+	if err != nil {
+		n.sendProgress() // A retry can build on the pieces that were finished.
+		n.fail(cause, "%v", err)
+		return n.takeActions()
+	}
+	n.step = stepExported
+	n.sendProgress()
+	n.actions = append(n.actions, Unpin{})
+	return n.takeActions()
+}
+
+func (n *Node) sendProgress() {
+	for isLast := false; !isLast; {
+		start, end := n.sentPieceCount, min(n.sentPieceCount+maxPiecesPerMessage, len(n.pieces))
+		n.sentPieceCount, isLast = end, end == len(n.pieces)
+		n.send(n.parent, Message{Kind: KindProgress, FirstPieceIndex: start, Pieces: n.pieces[start:end:end],
+			ProcessedBytes: n.processedBytes, IsFinished: isLast && n.step == stepExported})
+	}
+}
+
+func (n *Node) expire() {
+	if n.step.isHolding() {
+		n.fail(CauseHoldBroken, "the hold timer fired after %v, before the cut", n.holdTimeout)
+		return
+	}
+	n.endAttempt()
+}
+
+// fail ends the attempt on this node at once, and tells the coordinator, which ends it on the others.
+func (n *Node) fail(cause Cause, format string, arguments ...any) {
+	parent := n.parent
+	n.endAttempt()
+	n.send(parent, Message{Kind: KindRefusal, Failure: newFailure(n.id, cause, format, arguments...)})
+}
+
+func (n *Node) endAttempt() {
+	if n.step.isHolding() {
+		n.actions = append(n.actions, OpenGate{})
+	}
+	if n.step > stepIdle && n.step < stepValidated {
+		n.actions = append(n.actions, ResumeChanges{})
+	}
+	if n.step >= stepPinning && n.step < stepExported {
+		n.actions = append(n.actions, Unpin{})
+	}
+	n.attemptState = attemptState{}
+}

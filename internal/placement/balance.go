@@ -1,0 +1,78 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// canBalance reports whether replacing from with to in shard evens their loads without
+// concentrating the shard in a zone.
+func (p *planner) canBalance(shard base.ShardID, from, to *nodeLoad) bool {
+	slotCount := p.countSlots(shard)
+	return from.CanStore() && from.getRatio(-slotCount) >= to.getRatio(slotCount) &&
+		p.countInZone(shard, to.zone, from) <= p.countInZone(shard, from.zone, from)
+}
+
+// fillUnderloadedNodes gives shards to the nodes that store too little, emptiest first.
+func (p *planner) fillUnderloadedNodes() {
+	receivers := slices.Clone(p.receivers)
+	slices.SortStableFunc(receivers, func(a, b *nodeLoad) int { return cmp.Compare(a.getRatio(0), b.getRatio(0)) })
+	for _, to := range receivers {
+		for to.getRatio(0) < 1-p.Tolerance && to.receivingCount < maxMovesPerNode && p.movingCount < maxBalancingMoves {
+			shard, from := p.chooseDonor(to)
+			if from == nil || !p.planMove(shard, from, to) {
+				break
+			}
+		}
+	}
+}
+
+// chooseDonor returns the replica that to should take, or a nil node. It favours loaded donors,
+// but continues a run of adjacent shards, or stays with known peers, for as long as the donor
+// remains within the tolerance.
+func (p *planner) chooseDonor(to *nodeLoad) (bestShard base.ShardID, bestDonor *nodeLoad) {
+	var bestScore float64
+	for id, shard := range p.editor.Shards {
+		if slices.Contains(p.targets[id], to) {
+			continue
+		}
+		for _, from := range p.targets[id] {
+			if !from.CanStore() || (from.getRatio(0) <= 1 && from.getRatio(-p.countSlots(id)) < 1-p.Tolerance) {
+				continue
+			}
+			affinity := 1.5*float64(min(1, p.countAdjacent(id, to))) - 0.2*float64(p.countAdjacent(id, from))
+			if shard.PreferredLeader == from.ID {
+				affinity -= 0.1
+			}
+			score := from.getRatio(0) + p.Tolerance*affinity
+			if bestDonor != nil && score <= bestScore {
+				continue
+			}
+			score -= p.Tolerance * float64(p.countNewPeers(id, from, to))
+			if (bestDonor == nil || score > bestScore) && p.canBalance(id, from, to) && p.isSettled(id) &&
+				(p.getSender(id).sendingCount < maxMovesPerNode || p.countAdjacent(id, to) > 0) {
+				bestShard, bestDonor, bestScore = id, from, score
+			}
+		}
+	}
+	return bestShard, bestDonor
+}
+
+// relieveOverloadedNodes takes shards from the nodes that store too much, from the start of each
+// run of adjacent shards.
+func (p *planner) relieveOverloadedNodes() {
+	for id := range p.editor.Shards {
+		index := slices.IndexFunc(p.targets[id], func(node *nodeLoad) bool {
+			return node.CanStore() && node.getRatio(0) > 1+p.Tolerance
+		})
+		if index < 0 || !p.isSettled(id) || p.movingCount >= maxBalancingMoves {
+			continue
+		}
+		from := p.targets[id][index]
+		if to := p.chooseReceiver(id, from); to != nil && p.canBalance(id, from, to) {
+			p.planMove(id, from, to)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package driver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// writebackBytes is the amount of data after which a writer starts writeback. It keeps the final
+// fsync of a large object from delaying other users of the disk.
+const writebackBytes = 2 << 20
+
+// directory stores each object as a file. Every operation goes through an os.Root, so no name or
+// symbolic link leads outside path. The root is opened per operation, so a remount takes effect.
+type directory struct{ path string }
+
+func (d directory) openRoot(ctx context.Context) (*os.Root, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", d.path, ErrNoDirectory)
+	}
+	return root, err
+}
+
+func (d directory) Close() error { return nil }
+
+func (d directory) Create(ctx context.Context, name string) (Writer, error) {
+	if err := CreateDirectory(d.path); err != nil {
+		return nil, err
+	}
+	root, err := d.openRoot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	writer := &fileWriter{ctx: ctx, root: root, name: name, temporaryName: name + "." + rand.Text()[:8] + ".tmp"}
+	// A concurrent Delete can remove the parent directory while it is empty.
+	for range 3 {
+		if err = root.MkdirAll(path.Dir(name), 0o700); err == nil {
+			writer.file, err = root.OpenFile(writer.temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create %s in %s: %w", name, d.path, err), root.Close())
+	}
+	return writer, nil
+}
+
+// CreateDirectory durably creates the directory at the absolute directoryPath, with its parents.
+func CreateDirectory(directoryPath string) error {
+	if _, err := os.Stat(directoryPath); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(directoryPath)
+	if err := CreateDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(directoryPath, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncAndClose(os.Open(parent))
+}
+
+func syncAndClose(file *os.File, openErr error) error {
+	if openErr != nil {
+		return openErr
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (d directory) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	root, err := d.openRoot(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = root.Close() }()
+	// O_NONBLOCK keeps a FIFO in an untrusted repository from blocking the open.
+	file, err := root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("%s: %w", filepath.Join(d.path, name), ErrNotFound)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read from %s: %w", d.path, err)
+	}
+	defer func() { _ = file.Close() }()
+	count, err := file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return count, err
+}
+
+func (d directory) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+	root, err := d.openRoot(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = root.Close() }()
+	parent, namePrefix := path.Split(prefix)
+	return listFiles(ctx, root, parent, namePrefix, visit)
+}
+
+// listFiles visits the files below the entries of parent whose names start with namePrefix. parent
+// is empty or ends in a slash. An unreadable directory is an error, never an empty result.
+func listFiles(ctx context.Context, root *os.Root, parent, namePrefix string, visit func(string, int64) error) error {
+	file, err := root.OpenFile(path.Clean(parent), os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("list %s: %w", root.Name(), err)
+	}
+	defer func() { _ = file.Close() }()
+	for ctx.Err() == nil {
+		entries, err := file.Readdir(1024)
+		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			switch name := entry.Name(); {
+			case !strings.HasPrefix(name, namePrefix):
+			case entry.IsDir():
+				err = listFiles(ctx, root, parent+name+"/", "", visit)
+			default:
+				err = visit(parent+name, entry.Size())
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (d directory) Delete(ctx context.Context, name string) error {
+	root, err := d.openRoot(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = root.Close() }()
+	if err = root.Remove(name); err == nil {
+		err = syncAndClose(root.Open(path.Dir(name)))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("delete from %s: %w", d.path, err)
+	}
+	removeEmptyParent(root, name)
+	return nil
+}
+
+// removeEmptyParent removes the directory of name if it is empty and not at the top level.
+func removeEmptyParent(root *os.Root, name string) {
+	if parent := path.Dir(name); strings.Contains(parent, "/") {
+		_ = root.Remove(parent)
+	}
+}
+
+// fileWriter writes a temporary file and hard-links it to its name, which fails if the name exists.
+type fileWriter struct {
+	ctx                 context.Context
+	root                *os.Root
+	file                *os.File
+	name, temporaryName string
+	size                int64
+	writebackOffset     int64
+}
+
+func (w *fileWriter) Write(data []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	count, err := w.file.Write(data)
+	w.size += int64(count)
+	if length := w.size - w.writebackOffset; err == nil && length >= writebackBytes {
+		startWriteback(w.file, w.writebackOffset, length)
+		w.writebackOffset = w.size
+	}
+	return count, err
+}
+
+func (w *fileWriter) Commit() error {
+	if w.root == nil {
+		return fmt.Errorf("commit %s: %w", w.name, fs.ErrClosed)
+	}
+	defer w.Abort()
+	if err := errors.Join(syncAndClose(w.file, nil), w.ctx.Err()); err != nil {
+		return err
+	}
+	linkErr := w.root.Link(w.temporaryName, w.name)
+	if errors.Is(linkErr, fs.ErrExist) {
+		// The directories are still synced: the first writer may have crashed after its link.
+		linkErr = fmt.Errorf("%s: %w", w.name, ErrExists)
+	} else if linkErr != nil {
+		return linkErr
+	}
+	if err := w.root.Remove(w.temporaryName); err != nil {
+		return err
+	}
+	for parent := w.name; parent != "."; {
+		parent = path.Dir(parent)
+		if err := syncAndClose(w.root.Open(parent)); err != nil {
+			return err
+		}
+	}
+	return linkErr
+}
+
+func (w *fileWriter) Abort() {
+	if w.root == nil {
+		return
+	}
+	_ = w.file.Close()
+	if w.root.Remove(w.temporaryName) == nil {
+		removeEmptyParent(w.root, w.name)
+	}
+	_ = w.root.Close()
+	w.root = nil
+}

@@ -1,0 +1,191 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/smithy-go"
+	"gocloud.dev/blob"
+	_ "gocloud.dev/blob/s3blob" // Registers the s3 scheme.
+	"gocloud.dev/gcerrors"
+)
+
+const (
+	// s3PartBytes and s3PartConcurrency bound the memory of one upload. S3 allows 10,000 parts, so
+	// an object can have 78 GiB.
+	s3PartBytes       = 8 << 20
+	s3PartConcurrency = 3
+	// s3RequestTimeout bounds one read, page or deletion, with the SDK's retries.
+	s3RequestTimeout = time.Minute
+	// s3BodyAttemptCount bounds the requests for one range whose response body is cut short. The SDK
+	// retries only failures that precede the body.
+	s3BodyAttemptCount = 3
+)
+
+// s3Parameters lists the query parameters of an s3:// URL. None of them holds a secret, so the URL
+// can appear in logs and in status output.
+var s3Parameters = []string{
+	"accelerate", "anonymous", "disable_https", "dualstack", "endpoint", "fips", "hostname_immutable",
+	"kmskeyid", "prefix", "profile", "region", "request_checksum_calculation",
+	"response_checksum_validation", "s3ForcePathStyle", "ssetype", "use_path_style",
+}
+
+func validateS3URL(location *url.URL) error {
+	query, err := url.ParseQuery(location.RawQuery)
+	if err != nil || location.Host == "" {
+		return errors.New("repository URL is not of the form s3://BUCKET/PREFIX?region=REGION")
+	}
+	for name := range query {
+		if !slices.Contains(s3Parameters, name) {
+			return fmt.Errorf("repository URL has unknown parameter %q, expected one of %s", name, strings.Join(s3Parameters, ", "))
+		}
+	}
+	if strings.Contains(query.Get("endpoint"), "@") {
+		return errors.New("repository endpoint contains credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead")
+	}
+	return nil
+}
+
+type s3Bucket struct{ bucket *blob.Bucket }
+
+func openS3(ctx context.Context, location string) (Driver, error) {
+	parsed, err := url.Parse(location)
+	if err != nil {
+		return nil, err
+	}
+	query := parsed.Query()
+	if prefix := strings.Trim(strings.Trim(parsed.Path, "/")+"/"+query.Get("prefix"), "/"); prefix != "" {
+		query.Set("prefix", prefix+"/")
+	}
+	if query.Has("endpoint") && !query.Has("use_path_style") && !query.Has("s3ForcePathStyle") {
+		query.Set("use_path_style", "true")
+	}
+	if !query.Has("response_checksum_validation") {
+		// Ranged responses carry no checksum, which the SDK would log. The format has its own.
+		query.Set("response_checksum_validation", "when_required")
+	}
+	parsed.Path, parsed.RawQuery = "", query.Encode()
+	bucket, err := blob.OpenBucket(ctx, parsed.String())
+	if err != nil {
+		return nil, fmt.Errorf("open repository: %w", err)
+	}
+	return s3Bucket{bucket}, nil
+}
+
+func (s s3Bucket) Close() error { return s.bucket.Close() }
+
+// getS3ErrorCode returns the error code that the server sent. gcerrors.NotFound is not enough to
+// conclude that an object is lost: it also covers a missing bucket, a redirect and an archived object.
+func getS3ErrorCode(err error) string {
+	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
+		return apiError.ErrorCode()
+	}
+	return ""
+}
+
+func (s s3Bucket) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (count int, err error) {
+	for range s3BodyAttemptCount {
+		var isBodyError bool
+		if count, isBodyError, err = s.readRange(ctx, name, buffer, offset); !isBodyError {
+			break
+		}
+	}
+	switch getS3ErrorCode(err) {
+	case "NoSuchKey":
+		return 0, fmt.Errorf("%s: %w", name, ErrNotFound)
+	case "InvalidRange":
+		return 0, nil
+	}
+	return count, err
+}
+
+func (s s3Bucket) readRange(ctx context.Context, name string, buffer []byte, offset int64) (count int, isBodyError bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, s3RequestTimeout)
+	defer cancel()
+	reader, err := s.bucket.NewRangeReader(ctx, name, offset, int64(len(buffer)), nil)
+	if err != nil {
+		return 0, false, err
+	}
+	defer func() { _ = reader.Close() }()
+	count, err = io.ReadFull(reader, buffer[:max(0, min(int64(len(buffer)), reader.Size()-offset))])
+	if err != nil {
+		return 0, true, fmt.Errorf("read %s at offset %d: %w", name, offset, err)
+	}
+	return count, false, nil
+}
+
+func (s s3Bucket) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+	for token := blob.FirstPageToken; len(token) > 0; {
+		pageContext, cancel := context.WithTimeout(ctx, s3RequestTimeout)
+		page, nextToken, err := s.bucket.ListPage(pageContext, token, 1000, &blob.ListOptions{Prefix: prefix})
+		cancel()
+		if err != nil {
+			return err
+		}
+		for _, object := range page {
+			if err := visit(object.Key, object.Size); err != nil {
+				return err
+			}
+		}
+		token = nextToken
+	}
+	return nil
+}
+
+func (s s3Bucket) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, s3RequestTimeout)
+	defer cancel()
+	if err := s.bucket.Delete(ctx, name); gcerrors.Code(err) != gcerrors.NotFound {
+		return err
+	}
+	return nil
+}
+
+func (s s3Bucket) Create(ctx context.Context, name string) (Writer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	writer, err := s.bucket.NewWriter(ctx, name, &blob.WriterOptions{
+		ContentType:    "application/octet-stream",
+		IfNotExist:     true,
+		BufferSize:     s3PartBytes,
+		MaxConcurrency: s3PartConcurrency,
+	})
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	return &s3Writer{Writer: writer, name: name, cancel: cancel}, nil
+}
+
+type s3Writer struct {
+	*blob.Writer
+	name     string
+	cancel   context.CancelFunc
+	isClosed bool
+}
+
+func (w *s3Writer) Commit() error {
+	if w.isClosed {
+		return fmt.Errorf("commit %s: writer is closed", w.name)
+	}
+	defer w.cancel()
+	w.isClosed = true
+	err := w.Close()
+	if getS3ErrorCode(err) == "PreconditionFailed" {
+		return fmt.Errorf("%s: %w", w.name, ErrExists)
+	}
+	return err
+}
+
+func (w *s3Writer) Abort() {
+	if !w.isClosed {
+		w.isClosed = true
+		w.cancel()
+		_ = w.Close()
+	}
+}

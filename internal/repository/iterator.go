@@ -1,0 +1,140 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// The first piece of a chain is usually by far the largest, so it gets the largest reads.
+	baseWindowBytes      = 2 << 20
+	incrementWindowBytes = 256 << 10
+	// openParallelism is the number of pieces of one chain that are opened concurrently.
+	openParallelism = 8
+)
+
+// Iterator merges the pieces of a chain. For each key it yields the record of the newest piece that
+// has the key, which may be a tombstone. It moves only forward, holds no file or connection, and is
+// not safe for concurrent use.
+type Iterator struct {
+	ctx context.Context
+	// heap has the unfinished pieces, ordered by key and then newest first.
+	heap      []*pieceIterator
+	isStarted bool
+	err       error
+}
+
+// NewIterator returns an iterator that is positioned before the first record of pieces, which are
+// ordered oldest first. It reads nothing until the first call of Next or SeekGE.
+func (r *Repository) NewIterator(ctx context.Context, pieces []Piece) *Iterator {
+	iterator := &Iterator{ctx: ctx, heap: make([]*pieceIterator, len(pieces))}
+	for index, piece := range pieces {
+		iterator.heap[index] = &pieceIterator{
+			piece:          piece,
+			reader:         packReader{ctx: ctx, repository: r, pack: piece.Pack},
+			chainIndex:     index,
+			maxWindowBytes: incrementWindowBytes,
+		}
+	}
+	if len(pieces) > 0 {
+		iterator.heap[0].maxWindowBytes = baseWindowBytes
+	}
+	return iterator
+}
+
+// Key returns the current key, which is valid until the iterator moves.
+func (i *Iterator) Key() []byte { return i.heap[0].key }
+
+// Value returns the current value, which is read-only and valid until the iterator moves.
+func (i *Iterator) Value() []byte { return i.heap[0].value }
+
+// IsTombstone reports whether the current key is deleted.
+func (i *Iterator) IsTombstone() bool { return i.heap[0].isTombstone }
+
+// Err returns the error that made Next or SeekGE return false, or nil at the end of the records.
+func (i *Iterator) Err() error { return i.err }
+
+// SeekGE moves to the first key that is at least target, unless the current key already is. It
+// reports whether the iterator is at a record.
+func (i *Iterator) SeekGE(target []byte) bool {
+	if !i.isStarted {
+		i.start(target)
+	}
+	for i.isValid() && bytes.Compare(i.heap[0].key, target) < 0 {
+		i.restoreHeap(0, i.heap[0].seek(target))
+	}
+	return i.isValid()
+}
+
+// Next moves to the next key. It reports whether the iterator is at a record.
+func (i *Iterator) Next() bool {
+	if !i.isStarted {
+		return i.SeekGE(nil)
+	}
+	// If older pieces have the current key, one of them is a child of the root of the heap.
+	for child := 1; child <= 2; child++ {
+		for i.err == nil && child < len(i.heap) && bytes.Equal(i.heap[child].key, i.heap[0].key) {
+			i.restoreHeap(child, i.heap[child].next())
+		}
+	}
+	if i.isValid() {
+		i.restoreHeap(0, i.heap[0].next())
+	}
+	return i.isValid()
+}
+
+func (i *Iterator) isValid() bool { return i.err == nil && len(i.heap) > 0 }
+
+// start opens all pieces at target and builds the heap.
+func (i *Iterator) start(target []byte) {
+	i.isStarted = true
+	hasRecord := make([]bool, len(i.heap))
+	var group errgroup.Group
+	group.SetLimit(openParallelism)
+	for index, piece := range i.heap {
+		group.Go(func() error {
+			hasRecord[index] = piece.open() == nil && piece.seek(target)
+			return piece.err
+		})
+	}
+	if i.err = group.Wait(); i.err == nil {
+		i.err = i.ctx.Err()
+	}
+	unfinished := i.heap[:0]
+	for index, piece := range i.heap {
+		if hasRecord[index] {
+			unfinished = append(unfinished, piece)
+		}
+	}
+	i.heap = unfinished
+	for index := len(i.heap)/2 - 1; index >= 0; index-- {
+		i.restoreHeap(index, true)
+	}
+}
+
+// restoreHeap moves the piece at index down after it has advanced, or removes it if it has no more
+// records. A removal requires that index is the root or one of its children.
+func (i *Iterator) restoreHeap(index int, hasRecord bool) {
+	if !hasRecord {
+		last := len(i.heap) - 1
+		i.err = i.heap[index].err
+		i.heap[index] = i.heap[last]
+		i.heap = i.heap[:last]
+	}
+	for child := 2*index + 1; child < len(i.heap); index, child = child, 2*child+1 {
+		if child+1 < len(i.heap) && isBefore(i.heap[child+1], i.heap[child]) {
+			child++
+		}
+		if !isBefore(i.heap[child], i.heap[index]) {
+			return
+		}
+		i.heap[index], i.heap[child] = i.heap[child], i.heap[index]
+	}
+}
+
+func isBefore(first, second *pieceIterator) bool {
+	order := bytes.Compare(first.key, second.key)
+	return order < 0 || order == 0 && first.chainIndex > second.chainIndex
+}

@@ -1,0 +1,231 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+// Link names a manifest and fixes its contents. The zero Link names none.
+type Link struct {
+	ID   string `json:"id"`
+	Hash Hash   `json:"hash"`
+}
+
+// Manifest describes a snapshot. Its size does not depend on the number of shards.
+type Manifest struct {
+	ID         string          `json:"id"`
+	Generation base.Generation `json:"generation"`
+	ShardCount int             `json:"shard_count"`
+	// The cut fell between CutStartTime and CutEndTime. All three are by the coordinator's clock.
+	CutTime      time.Time `json:"cut_time"`
+	CutStartTime time.Time `json:"cut_start_time"`
+	CutEndTime   time.Time `json:"cut_end_time"`
+	// Predecessor is the manifest that the cluster published before this one.
+	Predecessor Link `json:"predecessor,omitzero"`
+
+	// StageManifest sets the remaining fields.
+	ShardTableSize int64 `json:"shard_table_size"`
+	ShardTableHash Hash  `json:"shard_table_hash"`
+
+	// storedHash is the hash of a manifest that was read from a repository. It covers fields that
+	// this version does not know.
+	storedHash Hash
+}
+
+func (m Manifest) getSnapshotID() string { return m.ID }
+
+// GetLink returns the Predecessor of the next manifest of the cluster.
+func (m Manifest) GetLink() Link {
+	if m.storedHash != (Hash{}) {
+		return Link{ID: m.ID, Hash: m.storedHash}
+	}
+	// Encoding fails only for a time that StageManifest has refused.
+	statement, _ := encodeStatement(manifestKind, m)
+	return Link{ID: m.ID, Hash: sha256.Sum256(statement)}
+}
+
+func (m Manifest) validate() error {
+	if m.ShardCount < 1 || m.ShardCount > base.SlotCount {
+		return fmt.Errorf("shard_count is %d, expected 1 to %d", m.ShardCount, base.SlotCount)
+	}
+	if limit := computeFrameLimit(maxShardTableBytes); m.ShardTableSize < 1 || m.ShardTableSize > limit {
+		return fmt.Errorf("shard_table_size is %d, expected 1 to %d", m.ShardTableSize, limit)
+	}
+	return checkPredecessor(m.ID, m.Predecessor)
+}
+
+// checkPredecessor returns an error unless predecessor is zero or an earlier attempt of id's cluster.
+func checkPredecessor(id string, predecessor Link) error {
+	clusterID, attemptNumber, err := ParseID(id)
+	if err != nil || predecessor == (Link{}) {
+		return err
+	}
+	earlierClusterID, earlierNumber, err := ParseID(predecessor.ID)
+	if err != nil || earlierClusterID != clusterID || earlierNumber >= attemptNumber {
+		return fmt.Errorf("predecessor %.100q is not an earlier snapshot of the same cluster", predecessor.ID)
+	}
+	return nil
+}
+
+// StageManifest does every check that could stop Publish, uploads the shard table, and returns the
+// finished manifest. shards may be in any order. They must cover each shard exactly once, and their
+// packs must be in this repository. The snapshot does not exist until Publish.
+func (r *Repository) StageManifest(ctx context.Context, manifest Manifest, shards []Shard) (Manifest, error) {
+	manifest, err := r.stageManifest(ctx, manifest, shards)
+	if err != nil {
+		return Manifest{}, fmt.Errorf("stage snapshot %s: %w", manifest.ID, err)
+	}
+	return manifest, nil
+}
+
+func (r *Repository) stageManifest(ctx context.Context, manifest Manifest, shards []Shard) (Manifest, error) {
+	table := EncodeShards(slices.SortedFunc(slices.Values(shards), func(a, b Shard) int { return cmp.Compare(a.ID, b.ID) }))
+	manifest.ShardTableSize, manifest.ShardTableHash = int64(len(table)), sha256.Sum256(table)
+	manifest.CutTime, manifest.CutStartTime, manifest.CutEndTime = manifest.CutTime.UTC(), manifest.CutStartTime.UTC(), manifest.CutEndTime.UTC()
+	manifest.storedHash = Hash{}
+	if _, err := encodeStatement(manifestKind, manifest); err != nil {
+		return manifest, err
+	}
+	if err := manifest.validate(); err != nil {
+		return manifest, err
+	}
+	if _, err := decodeShardTable(manifest, table); err != nil {
+		return manifest, err
+	}
+	missing, err := r.FindMissingPacks(ctx, shards)
+	if err != nil {
+		return manifest, err
+	}
+	if len(missing) > 0 {
+		return manifest, fmt.Errorf("the coordinator does not see %d packs, such as %s; every node must reach the same repository: %w",
+			len(missing), missing[0].GetPath(), ErrNotFound)
+	}
+	if slices.ContainsFunc(ListPacks(shards), func(pack Pack) bool { return pack.KeyID == "" }) {
+		if err := r.enforcePolicy(ctx, encryptedMarker, false, errPlaintextRefused); err != nil {
+			return manifest, err
+		}
+	}
+	if err := r.enforceSigning(ctx, manifest.ID); err != nil {
+		return manifest, err
+	}
+	err = r.writeObject(ctx, dataPrefix+manifest.ID+"/"+ShardTableName, table)
+	if errors.Is(err, driver.ErrExists) {
+		_, err = r.ReadShards(ctx, manifest)
+	}
+	return manifest, err
+}
+
+// Publish makes a staged snapshot COMPLETE. It is idempotent, so a successor of the coordinator can
+// repeat it. It refuses a snapshot that has been deleted, or whose shard table is not in this
+// repository.
+func (r *Repository) Publish(ctx context.Context, manifest Manifest) error {
+	if err := r.publish(ctx, manifest); err != nil {
+		return fmt.Errorf("publish snapshot %s: %w", manifest.ID, err)
+	}
+	return nil
+}
+
+func (r *Repository) publish(ctx context.Context, manifest Manifest) error {
+	if err := manifest.validate(); err != nil {
+		return err
+	}
+	if isDeleted, err := r.hasObject(ctx, formatEnvelopeName(deletionKind, manifest.ID)); err != nil {
+		return err
+	} else if isDeleted {
+		return fmt.Errorf("it has been deleted: %w", ErrNotFound)
+	}
+	if err := r.readExactly(ctx, dataPrefix+manifest.ID+"/"+ShardTableName, make([]byte, 1), manifest.ShardTableSize-1); err != nil {
+		return err
+	}
+	if err := r.writeEnvelope(ctx, manifestKind, manifest); !errors.Is(err, driver.ErrExists) {
+		return err
+	}
+	stored, err := r.loadManifest(ctx, manifest.ID)
+	if err == nil && stored.GetLink() != manifest.GetLink() {
+		return fmt.Errorf("a different manifest has the same id: %w", base.ErrCorrupt)
+	}
+	return err
+}
+
+// loadManifest reads a manifest, even if its snapshot is marked FAILED.
+func (r *Repository) loadManifest(ctx context.Context, id string) (manifest Manifest, err error) {
+	if manifest.storedHash, err = r.readEnvelope(ctx, manifestKind, id, &manifest); err != nil {
+		return Manifest{}, err
+	}
+	if err := manifest.validate(); err != nil {
+		return Manifest{}, fmt.Errorf("manifest of snapshot %s: %w: %w", id, err, base.ErrCorrupt)
+	}
+	return manifest, nil
+}
+
+// ReadManifest returns the manifest of the COMPLETE snapshot id, which may be Latest. It returns
+// ErrFailed for a snapshot that has been marked FAILED.
+func (r *Repository) ReadManifest(ctx context.Context, id string) (Manifest, error) {
+	if id == Latest {
+		return r.findLatest(ctx)
+	}
+	manifest, err := r.loadManifest(ctx, id)
+	if errors.Is(err, ErrNotFound) {
+		var deletion Deletion
+		if _, deletionErr := r.readEnvelope(ctx, deletionKind, id, &deletion); deletionErr == nil {
+			return Manifest{}, fmt.Errorf("snapshot %s was deleted at %s: %w", id, deletion.Time.Format(time.RFC3339), ErrNotFound)
+		}
+		return Manifest{}, fmt.Errorf("no COMPLETE snapshot has id %s: %w", id, r.confirmNotFound(ctx, ErrNotFound))
+	}
+	if err != nil {
+		return Manifest{}, err
+	}
+	var failure failureRecord
+	switch _, err = r.readEnvelope(ctx, failureKind, id, &failure); {
+	case errors.Is(err, ErrNotFound):
+		return manifest, nil
+	case err == nil:
+		err = fmt.Errorf("%s: %w: %q", id, ErrFailed, failure.Reason)
+	}
+	return Manifest{}, err
+}
+
+// ReadShards returns the shards of manifest, ordered by id.
+func (r *Repository) ReadShards(ctx context.Context, manifest Manifest) ([]Shard, error) {
+	if err := manifest.validate(); err != nil {
+		return nil, err
+	}
+	name := dataPrefix + manifest.ID + "/" + ShardTableName
+	// The extra byte detects appended data.
+	table := make([]byte, manifest.ShardTableSize+1)
+	length, err := r.driver.ReadAt(ctx, name, table, 0)
+	if err != nil {
+		return nil, r.confirmNotFound(ctx, err)
+	}
+	shards, err := decodeShardTable(manifest, table[:length])
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return shards, nil
+}
+
+func decodeShardTable(manifest Manifest, table []byte) ([]Shard, error) {
+	if sha256.Sum256(table) != manifest.ShardTableHash {
+		return nil, fmt.Errorf("checksum mismatch in the shard table: %w", base.ErrCorrupt)
+	}
+	shards, err := DecodeShards(table)
+	if err != nil {
+		return nil, err
+	}
+	clusterID, _, err := ParseID(manifest.ID)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkCoverage(shards, manifest.ShardCount, clusterID); err != nil {
+		return nil, fmt.Errorf("%w: %w", err, base.ErrCorrupt)
+	}
+	return shards, nil
+}

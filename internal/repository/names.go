@@ -1,0 +1,75 @@
+package repository
+
+import (
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"strconv"
+)
+
+const (
+	// Latest stands for the id of the newest COMPLETE snapshot.
+	Latest = "latest"
+	// ShardTableName is the name of the shard table among the objects of a snapshot.
+	ShardTableName = "shards"
+
+	snapshotPrefix  = "snapshots/"
+	manifestSuffix  = ".manifest"
+	failureSuffix   = ".failed"
+	deletionPrefix  = "deletions/"
+	deletionSuffix  = ".deleted"
+	dataPrefix      = "data/"
+	encryptedMarker = "policy/encrypted"
+	signedPrefix    = "policy/signed-"
+)
+
+// The patterns admit no separator and no leading dot, so a stored name cannot leave its directory.
+var (
+	idPattern         = regexp.MustCompile(`^([0-9a-z]{1,64})-([0-9]{6,20})$`)
+	objectNamePattern = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]{0,99}$`)
+)
+
+// FormatID returns the id of a snapshot attempt. clusterID has 1 to 64 digits and lowercase letters.
+// A later attempt of the same cluster must have a higher attemptNumber.
+func FormatID(clusterID string, attemptNumber uint64) string {
+	return fmt.Sprintf("%s-%06d", clusterID, attemptNumber)
+}
+
+// ParseID is the inverse of FormatID.
+func ParseID(id string) (clusterID string, attemptNumber uint64, err error) {
+	if match := idPattern.FindStringSubmatch(id); match != nil {
+		attemptNumber, err := strconv.ParseUint(match[2], 10, 64)
+		if err == nil && FormatID(match[1], attemptNumber) == id {
+			return match[1], attemptNumber, nil
+		}
+	}
+	return "", 0, fmt.Errorf("snapshot id %.100q is not of the form CLUSTER-NUMBER, such as %s", id, FormatID("5f3a9c01", 42))
+}
+
+// formatDataName returns the full name of the pack or shard table name of a snapshot.
+func formatDataName(snapshotID, name string) (string, error) {
+	if _, _, err := ParseID(snapshotID); err != nil {
+		return "", err
+	}
+	if !objectNamePattern.MatchString(name) {
+		return "", fmt.Errorf("object name %.100q does not match %s", name, objectNamePattern)
+	}
+	return dataPrefix + snapshotID + "/" + name, nil
+}
+
+// Hash is a SHA-256 hash. Its text form is hexadecimal.
+type Hash [32]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != 2*len(h) {
+		return fmt.Errorf("hash has %d characters, expected %d", len(text), 2*len(h))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}

@@ -1,0 +1,226 @@
+package repository
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"filippo.io/age"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+const (
+	// targetBlockBytes is the decompressed size at which a block ends.
+	targetBlockBytes = 64 << 10
+	maxKeyBytes      = 64 << 10
+	maxValueBytes    = 32 << 20
+	maxBlockBytes    = maxValueBytes + 4*targetBlockBytes
+	maxRootBytes     = 128 << 20
+	writeBufferBytes = 256 << 10
+	// saltBytes is the length of the random field in the root of an encrypted piece. Without it,
+	// the root hash in the plaintext shard table would confirm a guess of a small piece.
+	saltBytes = 16
+)
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	errWriterClosed = errors.New("pack writer is closed")
+)
+
+// PackWriter writes a sequence of pieces as one object. It is not safe for concurrent use. After an
+// error, every method returns that error.
+type PackWriter struct {
+	object    *packObject
+	buffered  *bufio.Writer
+	encrypter io.WriteCloser
+	// output receives the plaintext, of which size bytes have been written.
+	output io.Writer
+	size   int64
+	pieces []Piece
+	err    error
+
+	// The remaining fields describe the unfinished piece. Its first block goes into the root.
+	piece             Piece
+	lastKey           []byte
+	block, firstBlock []byte
+	separator         []byte
+	index             []byte
+	blockCount        int
+	frame             []byte
+}
+
+// packObject computes the size and checksum of the stored bytes.
+type packObject struct {
+	writer driver.Writer
+	pack   Pack
+}
+
+func (o *packObject) Write(data []byte) (int, error) {
+	o.pack.Size += int64(len(data))
+	o.pack.Checksum = crc32.Update(o.pack.Checksum, castagnoliTable, data)
+	return o.writer.Write(data)
+}
+
+// NewPackWriter starts the pack name of the attempt snapshotID. The pack is encrypted for recipients,
+// which are age public keys. Once a repository has had an encrypted pack, recipients must not be
+// empty. The caller must call Commit or Abort.
+func (r *Repository) NewPackWriter(ctx context.Context, snapshotID, name string, recipients []string) (*PackWriter, error) {
+	path, err := formatDataName(snapshotID, name)
+	if err != nil {
+		return nil, err
+	}
+	parsedRecipients, err := parseRecipients(recipients)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.enforcePolicy(ctx, encryptedMarker, len(recipients) > 0, errPlaintextRefused); err != nil {
+		return nil, err
+	}
+	writer, err := r.driver.Create(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	w := &PackWriter{object: &packObject{writer, Pack{SnapshotID: snapshotID, Name: name, KeyID: ComputeKeyID(recipients)}}}
+	w.buffered = bufio.NewWriterSize(w.object, writeBufferBytes)
+	w.output = w.buffered
+	if len(recipients) > 0 {
+		if w.encrypter, err = age.Encrypt(w.buffered, parsedRecipients...); err != nil {
+			writer.Abort()
+			return nil, fmt.Errorf("encrypt %s: %w", path, err)
+		}
+		w.output = w.encrypter
+	}
+	return w, nil
+}
+
+// Size returns the number of compressed bytes written so far.
+func (w *PackWriter) Size() int64 { return w.size }
+
+// Add appends a record to the current piece. Keys must be strictly ascending and not empty.
+func (w *PackWriter) Add(key, value []byte) error { return w.addRecord(key, value, len(value)+1) }
+
+// AddTombstone records that key, which an earlier piece of the chain may have, is deleted.
+func (w *PackWriter) AddTombstone(key []byte) error { return w.addRecord(key, nil, 0) }
+
+func (w *PackWriter) addRecord(key, value []byte, valueTag int) error {
+	switch {
+	case w.err != nil:
+	case len(key) > maxKeyBytes || len(value) > maxValueBytes:
+		w.err = fmt.Errorf("record has a key of %d bytes and a value of %d, the limits are %d and %d", len(key), len(value), maxKeyBytes, maxValueBytes)
+	case bytes.Compare(key, w.lastKey) <= 0:
+		w.err = fmt.Errorf("key of record %d of the piece is not greater than the previous key", w.piece.RecordCount)
+	}
+	if w.err != nil {
+		return w.err
+	}
+	sharedLength := 0
+	for sharedLength < len(w.lastKey) && key[sharedLength] == w.lastKey[sharedLength] {
+		sharedLength++
+	}
+	w.lastKey = append(w.lastKey[:sharedLength], key[sharedLength:]...)
+	if len(w.block) == 0 {
+		w.separator = append(w.separator[:0], key[:sharedLength+1]...)
+		sharedLength = 0
+	}
+	block := base.AppendBytes(binary.AppendUvarint(w.block, uint64(sharedLength)), key[sharedLength:])
+	w.block = append(binary.AppendUvarint(block, uint64(valueTag)), value...)
+	w.piece.RecordCount++
+	w.piece.LogicalBytes += int64(len(key) + len(value))
+	if len(w.block) >= targetBlockBytes {
+		w.finishBlock()
+	}
+	return w.err
+}
+
+func (w *PackWriter) finishBlock() {
+	if len(w.block) == 0 {
+		return
+	}
+	if len(w.firstBlock) == 0 {
+		w.firstBlock, w.block = w.block, w.firstBlock
+		return
+	}
+	length, hash := w.writeFrame(w.block)
+	w.index = base.AppendBytes(binary.AppendUvarint(base.AppendBytes(w.index, w.separator), uint64(length)), hash[:])
+	w.blockCount++
+	w.piece.MemoryBytes = max(w.piece.MemoryBytes, int64(len(w.block)))
+	w.block = w.block[:0]
+}
+
+func (w *PackWriter) writeFrame(data []byte) (length int64, hash Hash) {
+	w.frame = appendCompressed(w.frame[:0], data)
+	if w.err == nil {
+		_, w.err = w.output.Write(w.frame)
+	}
+	w.size += int64(len(w.frame))
+	return int64(len(w.frame)), sha256.Sum256(w.frame)
+}
+
+// FinishPiece ends the current piece, which may be empty, and starts the next one.
+func (w *PackWriter) FinishPiece(appliedIndex uint64) error {
+	w.finishBlock()
+	var salt []byte
+	if w.encrypter != nil {
+		salt = make([]byte, saltBytes)
+		_, _ = rand.Read(salt) // It never returns an error.
+	}
+	root := binary.AppendUvarint(base.AppendBytes(w.block, salt), uint64(w.blockCount))
+	root = append(append(root, w.index...), w.firstBlock...)
+	if w.err == nil && len(root) > maxRootBytes {
+		w.err = fmt.Errorf("root of a piece with %d blocks has %d bytes, the limit is %d", w.blockCount, len(root), maxRootBytes)
+	}
+	w.piece.RootLength, w.piece.RootHash = w.writeFrame(root)
+	w.piece.Length = w.size - w.piece.Offset
+	w.piece.AppliedIndex = appliedIndex
+	w.piece.MemoryBytes += int64(len(root))
+	w.pieces = append(w.pieces, w.piece)
+
+	w.piece, w.blockCount = Piece{Offset: w.size}, 0
+	w.lastKey, w.block, w.firstBlock, w.index = w.lastKey[:0], root[:0], w.firstBlock[:0], w.index[:0]
+	return w.err
+}
+
+// Commit makes the pack durable and returns its pieces in the order of the FinishPiece calls. A
+// pack without pieces is not stored.
+func (w *PackWriter) Commit() ([]Piece, error) {
+	defer w.Abort()
+	if w.err == nil && w.piece.RecordCount > 0 {
+		w.err = fmt.Errorf("%d records were added after the last FinishPiece", w.piece.RecordCount)
+	}
+	if w.err == nil && len(w.pieces) == 0 {
+		return nil, nil
+	}
+	if w.err == nil && w.encrypter != nil {
+		w.err = w.encrypter.Close()
+	}
+	if w.err == nil {
+		w.err = w.buffered.Flush()
+	}
+	if w.err == nil {
+		w.err = w.object.writer.Commit()
+	}
+	if w.err != nil {
+		return nil, fmt.Errorf("write %s: %w", w.object.pack.GetPath(), w.err)
+	}
+	for index := range w.pieces {
+		w.pieces[index].Pack = w.object.pack
+	}
+	return w.pieces, nil
+}
+
+// Abort discards the pack. It does nothing after Commit.
+func (w *PackWriter) Abort() {
+	w.object.writer.Abort()
+	if w.err == nil {
+		w.err = errWriterClosed
+	}
+}

@@ -1,0 +1,98 @@
+// Package pace limits a node's background work (export, flush, compaction, replica transfer and
+// deletion) to a rate at which the latency of its foreground log syncs stays near the quiet level.
+package pace
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// maxCredit bounds the unused time that a caller may spend later, and so the size of a burst. It
+// exceeds the timer resolution, so that oversleeping does not reduce the rate.
+const maxCredit = 2 * time.Millisecond
+
+var (
+	rateGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_background_rate_limit_bytes_per_second",
+		Help: "Current limit on background I/O.",
+	})
+	bytesCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_background_bytes_total",
+		Help: "Bytes of paced background work.",
+	})
+)
+
+// Options configures a Pacer. The zero value selects the defaults.
+type Options struct {
+	// FloorBytesPerSecond is the lowest limit, which guarantees that background work ends. The
+	// default is 16 MiB/s.
+	FloorBytesPerSecond float64
+}
+
+// Pacer is shared by all background work of one node. A nil *Pacer is unpaced.
+type Pacer struct {
+	mutex      sync.Mutex
+	controller controller
+	// nextStart is the time at which the bytes granted so far have been paid for.
+	nextStart time.Time
+}
+
+// New returns a pacer. It starts no goroutine.
+func New(options Options) *Pacer {
+	if options.FloorBytesPerSecond <= 0 {
+		options.FloorBytesPerSecond = 16 << 20
+	}
+	return &Pacer{controller: newController(options.FloorBytesPerSecond)}
+}
+
+// ObserveSync records the duration of one foreground log sync.
+func (p *Pacer) ObserveSync(duration time.Duration) {
+	if p == nil {
+		return
+	}
+	now := time.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.controller.observeSync(now, duration)
+}
+
+// Wait blocks until the caller may process byteCount bytes, or until ctx ends. It always yields the
+// processor. Callers pass about 256 KiB at a time, which bounds bursts of both I/O and CPU.
+func (p *Pacer) Wait(ctx context.Context, byteCount int) error {
+	if p == nil {
+		return ctx.Err()
+	}
+	bytesCounter.Add(float64(byteCount))
+	delay := p.reserve(time.Now(), byteCount)
+	if delay <= 0 {
+		runtime.Gosched()
+		return ctx.Err()
+	}
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// reserve grants byteCount bytes and returns the delay after which the caller may use them.
+func (p *Pacer) reserve(now time.Time, byteCount int) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	rate := p.controller.observeBackground(now, byteCount)
+	rateGauge.Set(rate)
+	if earliest := now.Add(-maxCredit); p.nextStart.Before(earliest) {
+		p.nextStart = earliest
+	}
+	delay := p.nextStart.Sub(now)
+	p.nextStart = p.nextStart.Add(time.Duration(float64(byteCount) / rate * float64(time.Second)))
+	return delay
+}

@@ -1,0 +1,60 @@
+// Package storage stores the state of all Raft groups of one node. Each group is an ordered map of
+// byte strings. The engine has no write-ahead log: after a crash a group has the state of some
+// earlier Commit, and its owner replays the Raft log from that Commit's applied index.
+package storage
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/pace"
+)
+
+// DefaultMemoryBytes is the default of Options.MemoryBytes.
+const DefaultMemoryBytes = 512 << 20
+
+var (
+	// ErrClosed is returned by operations on a closed Engine or Pin.
+	ErrClosed = errors.New("storage is closed")
+	// ErrNoGroup is returned by operations on a group that was dropped or is not part of a Pin.
+	ErrNoGroup = errors.New("group is not stored")
+	// ErrChangeLogGap means that the change log does not reach back to the requested index.
+	ErrChangeLogGap = errors.New("change log has a gap")
+)
+
+// Reader reads one consistent state of one group. It is not safe for concurrent use. Damaged files
+// cause errors that wrap base.ErrCorrupt.
+type Reader interface {
+	// Get returns the value of key. The value stays valid and must not be modified.
+	Get(key []byte) (value []byte, found bool, err error)
+	// Scan calls visit for the keys in [lower, upper) in ascending order, until visit returns false.
+	// A nil upper means no bound. key and value are valid only during the call. visit may read, but
+	// must not write.
+	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
+}
+
+// Writer is a Reader that also reads its own writes. Set and Delete copy their arguments.
+type Writer interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+}
+
+// Applied identifies the last Raft entry that a group's state includes. It is stored atomically with
+// that state. It is zero for a group that was never committed.
+type Applied struct {
+	Index, Term uint64
+	// Configuration is opaque to the engine. Callers must not modify one that the engine returns.
+	Configuration []byte
+}
+
+// Options configures an Engine. The zero value selects the defaults.
+type Options struct {
+	// MemoryBytes bounds unflushed writes plus cached blocks. Memory is allocated on demand.
+	MemoryBytes int64
+	// Pacer paces flushes, compactions and deletions. Nil means unpaced.
+	Pacer *pace.Pacer
+	// FileSystem defaults to that of the operating system.
+	FileSystem vfs.FS
+}

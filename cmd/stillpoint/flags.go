@@ -1,0 +1,103 @@
+package main
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/auth"
+)
+
+const passwordVariable = variablePrefix + "PASSWORD"
+
+// credentialFlags are the settings with which a command connects to a secured cluster.
+type credentialFlags struct {
+	caFile, user, passwordFile string
+}
+
+// credentials is the loaded form of credentialFlags. Each field is zero if it is not configured.
+type credentials struct {
+	tls            *tls.Config
+	user, password string
+}
+
+func addCredentialFlags(command *cobra.Command) *credentialFlags {
+	var f credentialFlags
+	command.Flags().StringVar(&f.caFile, "tls-ca", "", "connect with TLS, and trust the CA certificate in this `file`")
+	command.Flags().StringVar(&f.user, "user", "", "user `name`")
+	command.Flags().StringVar(&f.passwordFile, "password-file", "", "`file` with the user's password (or set "+passwordVariable+")")
+	return &f
+}
+
+func (f *credentialFlags) loadCredentials() (credentials, error) {
+	result := credentials{user: f.user}
+	var err error
+	if f.caFile != "" {
+		if result.tls, err = auth.NewClientConfig(f.caFile); err != nil {
+			return credentials{}, err
+		}
+	}
+	if f.user == "" {
+		if f.passwordFile != "" {
+			return credentials{}, newUsageError("--password-file needs --user")
+		}
+		return result, nil
+	}
+	if result.password, err = loadPassword(f.passwordFile); err == nil && result.password == "" {
+		err = newUsageError("--user needs --password-file or %s", passwordVariable)
+	}
+	return result, err
+}
+
+// loadPassword returns the password in passwordFile, or else in the environment, or else "".
+func loadPassword(passwordFile string) (string, error) {
+	if passwordFile != "" {
+		return auth.ReadPasswordFile(passwordFile)
+	}
+	return strings.TrimRight(os.Getenv(passwordVariable), "\r\n"), nil
+}
+
+// adminFlags are --admin and the credential flags.
+type adminFlags struct {
+	*credentialFlags
+	addresses []string
+}
+
+func addAdminFlags(command *cobra.Command) *adminFlags {
+	f := &adminFlags{credentialFlags: addCredentialFlags(command)}
+	command.Flags().StringSliceVar(&f.addresses, "admin", nil, "comma-separated admin `addresses`; one that responds is enough")
+	return f
+}
+
+// newClient returns a usage error if --admin is missing.
+func (f *adminFlags) newClient() (*admin.Client, error) {
+	if len(f.addresses) == 0 {
+		return nil, newUsageError("--admin is required: give the admin address of any node, such as 127.0.0.1:7002")
+	}
+	loaded, err := f.loadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.NewClient(admin.ClientOptions{Addresses: f.addresses, TLS: loaded.tls, User: loaded.user, Password: loaded.password})
+	if err != nil {
+		return nil, usageError{err}
+	}
+	if client.SendsPasswordInPlaintext() {
+		slog.Warn("the password is sent without TLS; give --tls-ca")
+	}
+	return client, nil
+}
+
+// addSecurityFlags adds the flags of a server's listeners. Pass options to auth.Open.
+func addSecurityFlags(command *cobra.Command, options *auth.Options) {
+	flags := command.Flags()
+	flags.StringVar(&options.CAFile, "tls-ca", "", "`file` with the CA certificate that signed all nodes")
+	flags.StringVar(&options.CertificateFile, "tls-cert", "", "`file` with this node's certificate; turns on TLS on all ports")
+	flags.StringVar(&options.KeyFile, "tls-key", "", "`file` with this node's private key")
+	flags.StringVar(&options.UsersFile, "users-file", "", "`file` with users and roles; turns on authentication")
+	flags.BoolVar(&options.IsInsecure, "insecure", false, "allow non-loopback addresses without TLS and authentication")
+}

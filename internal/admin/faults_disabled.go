@@ -1,0 +1,5 @@
+//go:build !faults
+
+package admin
+
+func (s *Server) addFaultRoutes() {}

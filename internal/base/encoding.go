@@ -86,3 +86,14 @@ func (d *Decoder) ReadRest() []byte {
 	d.remaining = nil
 	return value
 }
+
+// ReadUint64 reads eight bytes in little-endian order.
+func (d *Decoder) ReadUint64() uint64 {
+	if len(d.remaining) < 8 {
+		d.Fail("64-bit integer")
+		return 0
+	}
+	value := binary.LittleEndian.Uint64(d.remaining)
+	d.remaining = d.remaining[8:]
+	return value
+}

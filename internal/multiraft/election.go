@@ -1,0 +1,172 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// Followers are never ticked, so an idle group costs nothing. A follower keeps its leader until
+// the leader's node is down or says that it does not lead. It then campaigns on the Core's timer.
+
+const (
+	// electionStagger separates the first campaigns of a group's voters after a leader is lost.
+	electionStagger = 30 * time.Millisecond
+	// initialElectionStagger is longer, because the replicas of a new group start at different times.
+	initialElectionStagger = 200 * time.Millisecond
+	// A repeated campaign waits between one and two times a delay that doubles within these bounds.
+	minElectionRetry = 80 * time.Millisecond
+	maxElectionRetry = 640 * time.Millisecond
+	// leaderQueryInterval is how often an idle follower asks whether its leader still leads. The
+	// question covers a lost resignation, and travels inside a node heartbeat.
+	leaderQueryInterval = 5 * time.Second
+)
+
+type electionState struct {
+	// leaderLossTime is when the replica began to wait for its first campaign.
+	leaderLossTime time.Duration
+	stagger        time.Duration
+	// retryTime is the earliest time of another campaign, and retryDelay is 0 before the first.
+	retryTime, retryDelay time.Duration
+	leaderQueryTime       time.Duration
+}
+
+func (c *Core) handleRoleChange(r *replica, state *raft.SoftState, previousTerm uint64) {
+	wasLeader, previousLeader := r.isLeader(), r.leader
+	if state != nil {
+		r.role, r.leader = state.RaftState, base.ReplicaID(state.Lead)
+	}
+	hasNewTerm := r.hardState.Term != previousTerm
+	if wasLeader && (!r.isLeader() || hasNewTerm) {
+		c.finishConfirmations(r, len(r.confirmations), ErrNotLeader)
+		for _, id := range r.membership.voters {
+			c.sendSignal(id, signal{kind: itemResignation, group: r.group, term: previousTerm})
+		}
+	}
+	switch {
+	case r.isLeader():
+		c.startLeading(r)
+	case r.leader != 0:
+		r.leaderQueryTime = c.now + leaderQueryInterval
+		if !c.getPeer(r.leader.Node()).isNeeded {
+			c.arePeersStale = true
+		}
+	case hasNewTerm:
+		// A candidate is collecting votes. Another campaign now would only disturb it.
+		if previousLeader != 0 {
+			r.retryDelay = 0
+		}
+		c.delayCampaign(r)
+	case previousLeader != 0:
+		c.armElectionTimer(r, electionStagger)
+	}
+	if r.leader != previousLeader || hasNewTerm {
+		c.publishStatus(r)
+	}
+}
+
+func (c *Core) armElectionTimer(r *replica, stagger time.Duration) {
+	r.electionState = electionState{leaderLossTime: c.now, stagger: stagger}
+	c.scheduleWait(0)
+}
+
+func (c *Core) delayCampaign(r *replica) {
+	r.retryDelay = max(r.retryDelay, minElectionRetry)
+	r.retryTime = c.now + r.retryDelay + time.Duration(c.Random.Int64N(int64(r.retryDelay)))
+	c.scheduleWait(r.retryTime - c.now)
+}
+
+func (c *Core) runElectionTimer(r *replica) {
+	if r.leader != 0 || r.install != nil || !c.isAvailable || !slices.Contains(r.membership.voters, r.id) {
+		return
+	}
+	if !r.membership.hasQuorum(c.isUp) {
+		return // A peer that comes up restarts the timer.
+	}
+	campaignTime := r.retryTime
+	if r.retryDelay == 0 {
+		campaignTime = r.leaderLossTime + time.Duration(c.getElectionRank(r))*r.stagger
+	}
+	if c.now < campaignTime {
+		c.scheduleWait(max(campaignTime-c.now, waitInterval))
+		return
+	}
+	if r.lastWrite <= c.finishedWriteCount {
+		// Otherwise the previous vote is still being synced, and a new campaign would discard it.
+		_ = r.node.Campaign()
+		c.markDirty(r)
+		r.retryDelay = min(2*r.retryDelay, maxElectionRetry)
+	}
+	c.delayCampaign(r)
+}
+
+// getElectionRank returns how many voters should campaign before r: first the preferred leader,
+// then the others in an order that splits a dead node's shards between the survivors in runs.
+func (c *Core) getElectionRank(r *replica) int {
+	var candidates []base.ReplicaID
+	for _, id := range r.membership.voters {
+		if c.canLead(id) {
+			candidates = append(candidates, id)
+		}
+	}
+	index := slices.Index(candidates, r.id)
+	if index < 0 {
+		return len(r.membership.voters)
+	}
+	first := slices.IndexFunc(candidates, func(id base.ReplicaID) bool { return id.Node() == r.target.Leader })
+	if first < 0 {
+		first = int(r.group.Shard()/4) % len(candidates)
+	}
+	return (index - first + len(candidates)) % len(candidates)
+}
+
+func (c *Core) forgetLeader(r *replica) {
+	if r.install == nil {
+		_ = r.node.ForgetLeader()
+		c.markDirty(r)
+	}
+}
+
+// handlePreVote runs before Raft sees the request, which it ignores while it has a leader.
+func (c *Core) handlePreVote(r *replica, from base.ReplicaID) {
+	switch {
+	case r.isLeader():
+		r.isQuiescent = false
+	case from == r.leader:
+		c.forgetLeader(r)
+	default:
+		r.leaderQueryTime = c.now
+	}
+}
+
+func (c *Core) tickFollower(r *replica) {
+	switch {
+	case r.leader == 0:
+	case !c.isUp(r.leader):
+		c.forgetLeader(r)
+	case c.now >= r.leaderQueryTime:
+		r.leaderQueryTime = c.now + leaderQueryInterval
+		c.sendSignal(r.leader, signal{kind: itemLeaderQuery, group: r.group, term: r.hardState.Term})
+	}
+}
+
+// handlePeerChange updates the groups that have a replica on node, which went up or down.
+func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
+	for _, r := range c.ordered {
+		id := r.membership.findReplica(node)
+		switch {
+		case r.isLeader() && id != 0:
+			r.isQuiescent = false
+			if !isUp {
+				r.node.ReportUnreachable(uint64(id))
+			}
+		case !isUp && r.leader.Node() == node:
+			c.forgetLeader(r)
+		case isUp && r.leader == 0 && id != 0:
+			c.armElectionTimer(r, max(r.stagger, electionStagger))
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package multiraft
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Errors of Host.Hold.
+var (
+	ErrAlreadyHeld = errors.New("the apply gate is already closed")
+	ErrHoldBroken  = errors.New("the hold ended before the running apply batches did")
+)
+
+// gate separates apply batches from holds. Only the in-memory commit of a batch runs inside it, so
+// closing it waits for no I/O.
+type gate struct {
+	mutex   sync.Mutex
+	changed sync.Cond
+	hold    *Hold
+	// commitCount is the number of batches that are being committed.
+	commitCount int
+	// releaseTime is nil before the first hold, and points to the zero time during a hold.
+	releaseTime atomic.Pointer[time.Time]
+}
+
+// Hold keeps the apply gate closed: no shard's applied state changes while it is unbroken.
+type Hold struct {
+	gate  *gate
+	timer *time.Timer
+}
+
+func newGate() *gate {
+	g := &gate{}
+	g.changed.L = &g.mutex
+	return g
+}
+
+func (g *gate) enter() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for g.hold != nil {
+		g.changed.Wait()
+	}
+	g.commitCount++
+}
+
+func (g *gate) exit() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.commitCount--; g.commitCount == 0 && g.hold != nil {
+		g.changed.Broadcast()
+	}
+}
+
+func (g *gate) close(timeout time.Duration) (*Hold, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.hold != nil {
+		return nil, ErrAlreadyHeld
+	}
+	hold := &Hold{gate: g}
+	g.releaseTime.Store(&time.Time{})
+	g.hold, hold.timer = hold, time.AfterFunc(timeout, hold.Release)
+	for g.commitCount > 0 && g.hold == hold {
+		g.changed.Wait()
+	}
+	if g.hold != hold {
+		return nil, ErrHoldBroken
+	}
+	return hold, nil
+}
+
+// breakHold ends the current hold, if any.
+func (g *gate) breakHold() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.openLocked()
+}
+
+func (g *gate) openLocked() {
+	if g.hold != nil {
+		g.hold.timer.Stop()
+		g.hold = nil
+		g.releaseTime.Store(new(time.Now()))
+		g.changed.Broadcast()
+	}
+}
+
+func (g *gate) getLastHoldTime() time.Time {
+	switch releaseTime := g.releaseTime.Load(); {
+	case releaseTime == nil:
+		return time.Time{}
+	case releaseTime.IsZero():
+		return time.Now()
+	default:
+		return *releaseTime
+	}
+}
+
+// IsUnbroken reports whether the gate has stayed closed since the hold began.
+func (h *Hold) IsUnbroken() bool {
+	h.gate.mutex.Lock()
+	defer h.gate.mutex.Unlock()
+	return h.gate.hold == h
+}
+
+// Release opens the gate, unless the hold has already ended.
+func (h *Hold) Release() {
+	h.gate.mutex.Lock()
+	defer h.gate.mutex.Unlock()
+	if h.gate.hold == h {
+		h.gate.openLocked()
+	}
+}

@@ -1,0 +1,229 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const (
+	// maxLeaderTransfersPerTick paces the return of leaderships to their preferred nodes.
+	maxLeaderTransfersPerTick = 8
+	// leaderSettleTime is how long a leader has led, and its preferred successor has been up, before
+	// a transfer. It bounds the transfers between two nodes that disagree on the preference.
+	leaderSettleTime = 500 * time.Millisecond
+)
+
+// leaderState is meaningful only while the replica leads.
+type leaderState struct {
+	electionTime time.Duration
+	// isQuiescent is set while every live follower knows that the whole log is committed.
+	isQuiescent bool
+	// allowsEmptyAppend is set while Raft's empty appends are probes rather than commit notices.
+	allowsEmptyAppend bool
+	// previousCommit is the commit index at the previous tick. A follower that has it is current.
+	previousCommit uint64
+	// changeIndex is the index up to which the log may hold an unapplied membership change.
+	changeIndex uint64
+	// retainedIndex is the lowest index that a live follower still needs from the log, or 0.
+	retainedIndex uint64
+	// transferring lists the followers that are being sent the applied state.
+	transferring []pendingTransfer
+}
+
+// SetTarget sets the membership that group converges on while this node leads it.
+func (c *Core) SetTarget(group base.GroupID, target Target) {
+	if r := c.replicas[group]; r != nil {
+		target.Voters = slices.Sorted(slices.Values(target.Voters))
+		r.target = target
+	}
+}
+
+// SuspendChanges stops voluntary leadership and membership changes of shards for timeout.
+// A timeout of 0 resumes them.
+func (c *Core) SuspendChanges(timeout time.Duration) {
+	c.suspendedUntil = c.Environment.GetElapsed() + timeout
+}
+
+// BeginHandOver makes this node pass its leaderships on, and decline new ones.
+func (c *Core) BeginHandOver() { c.isHandingOver = true }
+
+// IsHandOverDone reports whether no proposal is undecided and no group that this node leads has
+// another voter that could lead.
+func (c *Core) IsHandOverDone() bool {
+	return !slices.ContainsFunc(c.ordered, func(r *replica) bool {
+		hasSuccessor := slices.ContainsFunc(r.membership.voters, c.canLead) && r.membership.hasQuorum(c.isUp)
+		return hasSuccessor && (r.isLeader() || r.leader == 0 || r.hasUndecidedProposal())
+	})
+}
+
+func (c *Core) startLeading(r *replica) {
+	r.leaderState = leaderState{electionTime: c.now, changeIndex: r.lastIndex + 1, transferring: r.transferring}
+	r.confirmedRounds = r.confirmedRounds[:0]
+	if r.group != base.SystemGroup {
+		c.Environment.BreakHold()
+	}
+}
+
+func (c *Core) tickLeader(r *replica, handOverBudget *int) {
+	c.expireTransfers(r)
+	isTransferring := r.node.BasicStatus().LeadTransferee != raft.None
+	isSuspended := c.now < c.suspendedUntil && r.group != base.SystemGroup
+	if !isTransferring && !isSuspended && r.log.appliedIndex >= r.changeIndex {
+		if !c.changeMembership(r) {
+			isTransferring = c.transferLeadership(r, handOverBudget)
+		}
+	}
+	r.previousCommit = r.hardState.Commit
+	if r.isQuiescent && !isTransferring {
+		return
+	}
+	r.isQuiescent = !isTransferring && r.hardState.Commit == r.lastIndex && r.membership.hasQuorum(c.isUp)
+	r.retainedIndex = 0
+	r.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		id := base.ReplicaID(raftID)
+		if id == r.id || !c.isUp(id) || progress.Match == r.lastIndex {
+			return
+		}
+		r.isQuiescent = false
+		if progress.Next > r.log.compactedIndex {
+			r.retainFrom(max(progress.Match+1, r.log.compactedIndex+1))
+		} else if progress.RecentActive {
+			c.startTransfer(r, id)
+		}
+	})
+	for _, transfer := range r.transferring {
+		r.retainFrom(transfer.firstNeededIndex)
+	}
+	r.node.Tick()
+	c.markDirty(r)
+}
+
+func (r *replica) retainFrom(index uint64) {
+	if r.retainedIndex == 0 || index < r.retainedIndex {
+		r.retainedIndex = index
+	}
+}
+
+// isCurrent reports whether follower is live and lags by no more than one tick.
+func (c *Core) isCurrent(r *replica, follower base.ReplicaID) bool {
+	isCurrent := false
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == uint64(follower) {
+			isCurrent = progress.Match >= max(r.previousCommit, 1)
+		}
+	})
+	return isCurrent && c.isUp(follower)
+}
+
+// hasUsableTarget reports whether r.target is set and not older than the membership.
+func (r *replica) hasUsableTarget() bool {
+	return len(r.target.Voters) > 0 && r.target.Version >= r.membership.targetVersion
+}
+
+// changeMembership proposes the next step towards r.target, and reports whether there was one.
+func (c *Core) changeMembership(r *replica) bool {
+	current := &r.membership
+	if current.isJoint() {
+		// Raft proposes to leave by itself, but drops that proposal during a leadership transfer.
+		c.proposeChange(r, nil)
+		return true
+	}
+	if !r.hasUsableTarget() || slices.Equal(current.voters, r.target.Voters) && len(current.learners) == 0 {
+		return false
+	}
+	changes := c.planChanges(r)
+	if len(changes) > 0 {
+		c.proposeChange(r, changes)
+	}
+	return len(changes) > 0
+}
+
+func (c *Core) planChanges(r *replica) (changes []raftpb.ConfChangeSingle) {
+	current, voters := &r.membership, r.target.Voters
+	add := func(changeType raftpb.ConfChangeType, id base.ReplicaID) {
+		changes = append(changes, raftpb.ConfChangeSingle{Type: changeType, NodeID: uint64(id)})
+	}
+	for _, id := range current.learners {
+		if !slices.Contains(voters, id) {
+			add(raftpb.ConfChangeRemoveNode, id)
+			return changes
+		}
+	}
+	for _, id := range voters {
+		if existing := current.findReplica(id.Node()); existing != id {
+			// A replica on the same node is one that the target replaces; it has to leave first.
+			if existing != 0 && existing != r.id && id > current.highestID {
+				add(raftpb.ConfChangeRemoveNode, existing)
+			} else if existing == 0 && id > current.highestID {
+				add(raftpb.ConfChangeAddLearnerNode, id)
+			}
+			return changes
+		}
+	}
+	for _, id := range current.learners {
+		if !c.isCurrent(r, id) {
+			return nil
+		}
+		add(raftpb.ConfChangeAddNode, id)
+	}
+	// A leader never removes itself: it passes leadership on, and its successor does.
+	if slices.Contains(voters, r.id) && hasMajority(voters, c.isUp) {
+		for _, id := range current.voters {
+			if !slices.Contains(voters, id) {
+				add(raftpb.ConfChangeRemoveNode, id)
+			}
+		}
+	}
+	return changes
+}
+
+func (c *Core) proposeChange(r *replica, changes []raftpb.ConfChangeSingle) {
+	change := raftpb.ConfChangeV2{Changes: changes}
+	if len(changes) > 0 {
+		change.Context = binary.AppendUvarint(nil, r.target.Version)
+	}
+	if r.node.ProposeConfChange(change) == nil {
+		c.markDirty(r)
+		c.processReplica(r)
+		r.changeIndex = r.lastIndex
+	}
+}
+
+// transferLeadership starts a transfer if another voter should lead, and reports whether it did.
+func (c *Core) transferLeadership(r *replica, budget *int) bool {
+	isTargeted := func(id base.ReplicaID) bool { return !r.hasUsableTarget() || slices.Contains(r.target.Voters, id) }
+	isUnfit := !c.canLead(r.id)
+	isReplaced := !isTargeted(r.id) && len(r.membership.learners) == 0
+	isPreferred := r.target.Leader == 0 || r.target.Leader == c.Node || !r.hasUsableTarget()
+	if !isUnfit && (*budget == 0 || !isReplaced && isPreferred || !c.isExpired(r.electionTime, leaderSettleTime)) {
+		return false
+	}
+	var successor base.ReplicaID
+	voters := r.membership.voters
+	for offset := range voters {
+		id := voters[(offset+int(r.group.Shard()/4))%len(voters)]
+		if id == r.id || !c.canLead(id) || !isUnfit && !isTargeted(id) || !c.isCurrent(r, id) {
+			continue
+		}
+		if id.Node() == r.target.Leader && c.isExpired(c.getPeer(id.Node()).upTime, leaderSettleTime) {
+			successor = id
+			break
+		}
+		if successor == 0 && (isUnfit || isReplaced) {
+			successor = id
+		}
+	}
+	if successor == 0 {
+		return false
+	}
+	*budget = max(*budget-1, 0)
+	r.node.TransferLeader(uint64(successor))
+	return true
+}

@@ -1,0 +1,31 @@
+package multiraft
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	logSyncSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "stillpoint_raft_log_sync_seconds", Help: "Duration of one write and sync of the shared Raft log.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15),
+	})
+	logWrittenBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_raft_log_written_bytes_total", Help: "Bytes written to the shared Raft log.",
+	})
+	logRetainedBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_raft_log_retained_bytes", Help: "Size of the retained Raft log.",
+	})
+	applyQueueBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_raft_apply_queue_bytes", Help: "Size of the committed entries that await apply.",
+	})
+	sentBatches = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_raft_sent_batches_total", Help: "Message batches sent to peers.",
+	})
+	electionsWon = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_raft_elections_won_total", Help: "Elections that this node won.",
+	})
+	transferredBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_raft_state_transfer_sent_bytes_total", Help: "Bytes sent to replicas that needed a state transfer.",
+	})
+)

@@ -1,0 +1,251 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// ErrReplicaRemoved means that the replica id, or a later one, was removed from this node.
+var ErrReplicaRemoved = errors.New("the replica was removed")
+
+// bootstrapIndex is the index and term of a new group's initial state. It is not 0, so that a
+// replica added later always needs a state transfer: a restored group starts with data.
+const bootstrapIndex = 1
+
+// replica is the Core's state for one group.
+type replica struct {
+	group base.GroupID
+	id    base.ReplicaID
+	node  *raft.RawNode
+	log   *replicaLog
+
+	// hardState is Raft's latest. It may not be durable yet.
+	hardState raftpb.HardState
+	role      raft.StateType
+	leader    base.ReplicaID
+	// lastIndex includes entries that are not durable yet.
+	lastIndex uint64
+	// lastWrite numbers the latest log write that has a record of this replica.
+	lastWrite uint64
+
+	// initialVoters is the membership until the first entry is applied.
+	initialVoters []base.ReplicaID
+	membership    membership
+	target        Target
+
+	proposalQueue
+	confirmationQueue
+	electionState
+	leaderState
+	// install is set while a received state replaces the replica, which then ignores messages.
+	install *Offer
+
+	isDirty, isRemoved bool
+}
+
+func (r *replica) isLeader() bool { return r.role == raft.StateLeader }
+
+// CreateReplica starts a replica. initialVoters is empty for one that waits for a state transfer.
+// done is completed once the replica is durable.
+func (c *Core) CreateReplica(group base.GroupID, id base.ReplicaID, initialVoters []base.ReplicaID, done Completer) error {
+	if err := c.checkNewReplica(group, id); err != nil {
+		return err
+	}
+	stored := &storedReplica{id: id, initialVoters: slices.Sorted(slices.Values(initialVoters))}
+	if len(initialVoters) > 0 {
+		stored.hardState = raftpb.HardState{Term: bootstrapIndex, Commit: bootstrapIndex}
+		stored.log.reset(bootstrapIndex, bootstrapIndex)
+	}
+	c.now = c.Environment.GetElapsed()
+	r, err := c.addReplica(group, stored)
+	if err != nil {
+		return err
+	}
+	c.writeReset(r)
+	c.next.waiters = append(c.next.waiters, done)
+	return nil
+}
+
+func (c *Core) checkNewReplica(group base.GroupID, id base.ReplicaID) error {
+	switch existing := c.replicas[group]; {
+	case id.Node() != c.Node:
+		return fmt.Errorf("create replica %#x of %s: it belongs to node %d, not node %d", uint64(id), group, id.Node(), c.Node)
+	case id <= c.removed[group]:
+		return fmt.Errorf("create replica %#x of %s: %w", uint64(id), group, ErrReplicaRemoved)
+	case existing != nil:
+		return fmt.Errorf("create replica %#x of %s: this node already has replica %#x", uint64(id), group, uint64(existing.id))
+	}
+	return nil
+}
+
+// RemoveReplica stops a replica for good. done is completed once the removal is durable; only then
+// may the applied state be erased.
+func (c *Core) RemoveReplica(group base.GroupID, id base.ReplicaID, done Completer) {
+	if r := c.replicas[group]; r != nil && r.id <= id {
+		c.abandonRequests(r, ErrNotLeader)
+		if r.install != nil && !r.install.isAccepted {
+			c.completed = append(c.completed, r.install.Done)
+		}
+		r.isRemoved = true
+		delete(c.replicas, group)
+		index := c.findOrderedIndex(group)
+		c.ordered = slices.Delete(c.ordered, index, index+1)
+		c.arePeersStale = true
+	}
+	c.removed[group] = max(c.removed[group], id)
+	c.writeRemoval(group)
+	c.next.waiters = append(c.next.waiters, done)
+}
+
+func (c *Core) addReplica(group base.GroupID, stored *storedReplica) (*replica, error) {
+	r := &replica{
+		group: group, id: stored.id, log: &stored.log, hardState: stored.hardState,
+		initialVoters: stored.initialVoters, lastIndex: stored.log.getLastIndex(),
+	}
+	if err := r.loadMembership(stored.applied); err != nil {
+		return nil, err
+	}
+	r.log.appliedIndex = max(stored.applied.Index, r.log.compactedIndex)
+	r.hardState.Commit = max(r.hardState.Commit, r.log.appliedIndex)
+	r.log.initialHardState, r.log.initialConfState = r.hardState, r.membership.confState
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.id), Storage: r.log, Applied: r.log.appliedIndex,
+		// Only leaders are ticked. Followers rely on node liveness; see election.go.
+		ElectionTick: 10, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxEntryBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 8 * maxEntryBytes,
+		MaxCommittedSizePerReady: 4 * maxEntryBytes,
+		Logger:                   newRaftLogger(c.Logger, group),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", group, err)
+	}
+	r.node = node
+	c.replicas[group] = r
+	c.ordered = slices.Insert(c.ordered, c.findOrderedIndex(group), r)
+	c.arePeersStale = true
+	c.publishStatus(r)
+	c.armElectionTimer(r, initialElectionStagger)
+	c.markDirty(r)
+	return r, nil
+}
+
+func (r *replica) loadMembership(applied storage.Applied) error {
+	if len(applied.Configuration) == 0 {
+		r.membership = newMembership(r.initialVoters)
+		return nil
+	}
+	var err error
+	if r.membership, err = decodeMembership(applied.Configuration); err != nil {
+		return fmt.Errorf("load the membership of %s: %w", r.group, err)
+	}
+	return nil
+}
+
+func (c *Core) publishStatus(r *replica) {
+	c.Environment.UpdateStatus(ReplicaStatus{
+		Group: r.group, Replica: r.id, Term: r.hardState.Term, Leader: r.leader.Node(),
+		Voters: r.membership.voters, Learners: r.membership.learners, TargetVersion: r.membership.targetVersion,
+	})
+}
+
+// stepReplica passes message to Raft. Raft returns an error only for a message that it ignores.
+func (c *Core) stepReplica(r *replica, message *raftpb.Message) {
+	_ = r.node.Step(*message)
+	c.markDirty(r)
+}
+
+// processReplica carries out everything that Raft has ready.
+func (c *Core) processReplica(r *replica) {
+	for !r.isRemoved && r.install == nil && r.node.HasReady() {
+		c.processReady(r, nil)
+	}
+	if r.isRemoved {
+		return
+	}
+	r.allowsEmptyAppend = false
+	c.startFetch(r)
+	c.sendConfirmationRequests(r)
+}
+
+// processReady carries out one Ready. offer is the state that Raft was just offered, if any.
+func (c *Core) processReady(r *replica, offer *Offer) {
+	ready := r.node.Ready()
+	previous := r.hardState
+	if !raft.IsEmptyHardState(ready.HardState) {
+		r.hardState = ready.HardState
+		r.isQuiescent = false
+	}
+	if ready.SoftState != nil || r.hardState.Term != previous.Term {
+		c.handleRoleChange(r, ready.SoftState, previous.Term)
+	}
+	for index := range ready.Messages {
+		switch message := &ready.Messages[index]; {
+		case message.Type == raftpb.MsgStorageAppend && message.Snapshot != nil:
+			r.hardState.Commit = previous.Commit
+			c.beginInstall(r, offer, message.Responses)
+		case message.Type == raftpb.MsgStorageAppend:
+			c.writeEntries(r, message.Entries, raft.MustSync(r.hardState, previous, len(message.Entries)), message.Responses)
+		case message.Type == raftpb.MsgStorageApply:
+			c.queueApply(r, message.Entries)
+			// The Core does its own flow control, so Raft need not wait for the state machine.
+			c.deliverResponses(r, message.Responses)
+		default:
+			c.sendMessage(r, message)
+		}
+	}
+	r.log.evictApplied()
+}
+
+func (c *Core) deliverResponses(r *replica, responses []raftpb.Message) {
+	for index := range responses {
+		if message := &responses[index]; message.To == uint64(r.id) {
+			c.stepReplica(r, message)
+		} else {
+			c.sendMessage(r, message)
+		}
+	}
+}
+
+func (c *Core) sendMessage(r *replica, message *raftpb.Message) {
+	to := c.getPeer(base.ReplicaID(message.To).Node())
+	if !to.isUp {
+		return
+	}
+	if message.Type == raftpb.MsgApp {
+		// Raft announces each commit with an empty append, which doubles the message count. The next
+		// append or heartbeat carries the commit index instead; only leaders answer clients.
+		if len(message.Entries) == 0 && !r.allowsEmptyAppend {
+			return
+		}
+		if to.isDiskFull() && r.group != base.SystemGroup && r.membership.hasQuorum(c.isWritable) {
+			return
+		}
+	}
+	c.queueItem(to, appendRaftItem(c.openBatch(to), r.group, message))
+}
+
+// receiveMessage handles a Raft message from a peer.
+func (c *Core) receiveMessage(r *replica, message *raftpb.Message) {
+	from := base.ReplicaID(message.From)
+	switch {
+	case message.Type == raftpb.MsgPreVote:
+		c.handlePreVote(r, from)
+	case message.Type == raftpb.MsgHeartbeatResp, message.Type == raftpb.MsgAppResp && message.Reject:
+		r.allowsEmptyAppend = true
+	case from == r.leader:
+		r.leaderQueryTime = c.now + leaderQueryInterval
+	}
+	c.stepReplica(r, message)
+}
+
+// isExpired reports whether timeout has passed since start.
+func (c *Core) isExpired(start, timeout time.Duration) bool { return c.now-start >= timeout }

@@ -17,6 +17,8 @@ import (
 type Listing struct {
 	// Manifests has the COMPLETE snapshots, oldest first.
 	Manifests []Manifest
+	// FailedIDs has the snapshots that are marked FAILED. ReadFailedManifest returns their manifests.
+	FailedIDs []string
 	// Unreadable has the snapshots whose manifests are damaged or cannot be read.
 	Unreadable []UnreadableManifest
 }
@@ -50,13 +52,13 @@ func (r *Repository) listIDs(ctx context.Context, directory, idPrefix string) (m
 }
 
 // listSeries returns, for each cluster, the ids that have a manifest and no failure record, in
-// order of attempt number.
-func (r *Repository) listSeries(ctx context.Context) ([][]string, error) {
+// order of attempt number. It also returns the ids that have a failure record.
+func (r *Repository) listSeries(ctx context.Context) (series [][]string, failedIDs []string, err error) {
 	idsBySuffix, err := r.listIDs(ctx, snapshotPrefix, "")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	failedIDs := slices.Sorted(slices.Values(idsBySuffix[failureSuffix]))
+	failedIDs = slices.Sorted(slices.Values(idsBySuffix[failureSuffix]))
 	idsByCluster := make(map[string][]string)
 	for _, id := range idsBySuffix[manifestSuffix] {
 		if _, isFailed := slices.BinarySearch(failedIDs, id); !isFailed {
@@ -64,11 +66,10 @@ func (r *Repository) listSeries(ctx context.Context) ([][]string, error) {
 			idsByCluster[clusterID] = append(idsByCluster[clusterID], id)
 		}
 	}
-	var series [][]string
 	for _, clusterID := range slices.Sorted(maps.Keys(idsByCluster)) {
 		series = append(series, slices.SortedFunc(slices.Values(idsByCluster[clusterID]), compareIDs))
 	}
-	return series, nil
+	return series, failedIDs, nil
 }
 
 // runParallel calls task for each index below count, requestParallelism at a time, until one fails.
@@ -84,16 +85,16 @@ func runParallel(ctx context.Context, count int, task func(ctx context.Context, 
 // ListSnapshots reads all manifests. The snapshots of one cluster are ordered by attempt number,
 // whatever its clock did, and those of different clusters are interleaved by cut time.
 func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
-	series, err := r.listSeries(ctx)
+	series, failedIDs, err := r.listSeries(ctx)
 	if err != nil {
 		return Listing{}, err
 	}
-	var listing Listing
+	listing := Listing{FailedIDs: failedIDs}
 	sortTimes := make(map[string]time.Time)
 	for _, ids := range series {
 		manifests, errs := make([]Manifest, len(ids)), make([]error, len(ids))
 		if err := runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
-			manifests[index], errs[index] = r.loadManifest(ctx, ids[index])
+			manifests[index], errs[index] = r.loadLiveManifest(ctx, ids[index])
 			return nil
 		}); err != nil {
 			return Listing{}, err
@@ -109,7 +110,7 @@ func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
 		for index, err := range errs {
 			if err == nil {
 				listing.Manifests = append(listing.Manifests, manifests[index])
-			} else if !errors.Is(err, ErrNotFound) { // Otherwise it was deleted after the listing.
+			} else if !errors.Is(err, ErrNotFound) { // Otherwise it has been deleted.
 				listing.Unreadable = append(listing.Unreadable, UnreadableManifest{ID: ids[index], Err: err})
 			}
 		}
@@ -121,18 +122,24 @@ func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
 // findLatest returns the last snapshot of ListSnapshots, reading one manifest per cluster. If such
 // a manifest is unreadable it fails, because silently restoring an older snapshot would lose data.
 func (r *Repository) findLatest(ctx context.Context) (Manifest, error) {
-	series, err := r.listSeries(ctx)
+	series, _, err := r.listSeries(ctx)
 	if err != nil {
 		return Manifest{}, err
 	}
 	var latest Manifest
 	for _, ids := range series {
-		manifest, err := r.loadManifest(ctx, ids[len(ids)-1])
-		if err != nil {
-			return Manifest{}, fmt.Errorf("the latest snapshot is unreadable; choose an id from `stillpoint snapshot list`: %w", err)
-		}
-		if latest.ID == "" || !manifest.CutTime.Before(latest.CutTime) {
-			latest = manifest
+		for _, id := range slices.Backward(ids) {
+			manifest, err := r.loadLiveManifest(ctx, id)
+			if errors.Is(err, ErrNotFound) {
+				continue
+			}
+			if err != nil {
+				return Manifest{}, fmt.Errorf("the latest snapshot is unreadable; choose an id from `stillpoint snapshot list`: %w", err)
+			}
+			if latest.ID == "" || !manifest.CutTime.Before(latest.CutTime) {
+				latest = manifest
+			}
+			break
 		}
 	}
 	if latest.ID == "" {

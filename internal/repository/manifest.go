@@ -137,10 +137,8 @@ func (r *Repository) publish(ctx context.Context, manifest Manifest) error {
 	if err := manifest.validate(); err != nil {
 		return err
 	}
-	if isDeleted, err := r.hasObject(ctx, formatEnvelopeName(deletionKind, manifest.ID)); err != nil {
+	if err := r.checkNotDeleted(ctx, manifest.ID); err != nil {
 		return err
-	} else if isDeleted {
-		return fmt.Errorf("it has been deleted: %w", ErrNotFound)
 	}
 	if err := r.readExactly(ctx, dataPrefix+manifest.ID+"/"+ShardTableName, make([]byte, 1), manifest.ShardTableSize-1); err != nil {
 		return err
@@ -166,18 +164,35 @@ func (r *Repository) loadManifest(ctx context.Context, id string) (manifest Mani
 	return manifest, nil
 }
 
+// checkNotDeleted returns errDeleted if the snapshot id has a deletion record.
+func (r *Repository) checkNotDeleted(ctx context.Context, id string) error {
+	if _, _, err := ParseID(id); err != nil {
+		return err
+	}
+	isDeleted, err := r.hasObject(ctx, formatEnvelopeName(deletionKind, id))
+	if isDeleted {
+		return fmt.Errorf("%s: %w", id, errDeleted)
+	}
+	return err
+}
+
+// loadLiveManifest reads the manifest of a snapshot that has no deletion record. A manifest exists
+// beside such a record after an interrupted deletion, or if a deposed coordinator published it late.
+func (r *Repository) loadLiveManifest(ctx context.Context, id string) (Manifest, error) {
+	if err := r.checkNotDeleted(ctx, id); err != nil {
+		return Manifest{}, err
+	}
+	return r.loadManifest(ctx, id)
+}
+
 // ReadManifest returns the manifest of the COMPLETE snapshot id, which may be Latest. It returns
 // ErrFailed for a snapshot that has been marked FAILED.
 func (r *Repository) ReadManifest(ctx context.Context, id string) (Manifest, error) {
 	if id == Latest {
 		return r.findLatest(ctx)
 	}
-	manifest, err := r.loadManifest(ctx, id)
-	if errors.Is(err, ErrNotFound) {
-		var deletion Deletion
-		if _, deletionErr := r.readEnvelope(ctx, deletionKind, id, &deletion); deletionErr == nil {
-			return Manifest{}, fmt.Errorf("snapshot %s was deleted at %s: %w", id, deletion.Time.Format(time.RFC3339), ErrNotFound)
-		}
+	manifest, err := r.loadLiveManifest(ctx, id)
+	if errors.Is(err, ErrNotFound) && !errors.Is(err, errDeleted) {
 		return Manifest{}, fmt.Errorf("no COMPLETE snapshot has id %s: %w", id, r.confirmNotFound(ctx, ErrNotFound))
 	}
 	if err != nil {
@@ -191,6 +206,11 @@ func (r *Repository) ReadManifest(ctx context.Context, id string) (Manifest, err
 		err = fmt.Errorf("%s: %w: %q", id, ErrFailed, failure.Reason)
 	}
 	return Manifest{}, err
+}
+
+// ReadFailedManifest returns the manifest of the snapshot id, even if it is marked FAILED.
+func (r *Repository) ReadFailedManifest(ctx context.Context, id string) (Manifest, error) {
+	return r.loadLiveManifest(ctx, id)
 }
 
 // ReadShards returns the shards of manifest, ordered by id.

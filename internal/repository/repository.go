@@ -31,6 +31,8 @@ var (
 	ErrWrongKey = errors.New("wrong or missing decryption key")
 	// ErrBadSignature means that a record is not signed by any of Options.PublicKeys.
 	ErrBadSignature = errors.New("signature check failed")
+
+	errDeleted = fmt.Errorf("snapshot was deleted: %w", ErrNotFound)
 )
 
 // requestParallelism is the number of concurrent requests for small objects.
@@ -50,6 +52,14 @@ type Options struct {
 	SigningKey ed25519.PrivateKey
 	// PublicKeys, if not empty, makes reading a record fail unless one of these keys signed it.
 	PublicKeys []ed25519.PublicKey
+}
+
+// GetSigningPublicKey returns the public half of SigningKey, or nil.
+func (o Options) GetSigningPublicKey() ed25519.PublicKey {
+	if o.SigningKey == nil {
+		return nil
+	}
+	return o.SigningKey.Public().(ed25519.PublicKey)
 }
 
 // Repository is a client of one repository. It is safe for concurrent use.

@@ -1,0 +1,107 @@
+package contents
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"io"
+	"strconv"
+	"sync"
+	"time"
+	"unicode/utf8"
+)
+
+const (
+	// outputBufferBytes is the amount of lines that a worker collects before it writes them.
+	outputBufferBytes = 128 << 10
+	// timeLayout is RFC 3339 with nanoseconds. maxTimeMillis is the last time that it can express.
+	timeLayout    = "2006-01-02T15:04:05.000000000Z07:00"
+	maxTimeMillis = 253402300799999
+)
+
+// AppendJSON appends entry to buffer as a JSON object, in the format of Dump.
+func (e Entry) AppendJSON(buffer []byte) []byte {
+	buffer = appendBytesField(append(buffer, '{'), "key", e.Key)
+	return append(appendValueFields(append(buffer, ','), e), '}')
+}
+
+func appendValueFields(buffer []byte, entry Entry) []byte {
+	buffer = appendBytesField(buffer, "value", entry.Value)
+	if entry.ExpiresAtMillis == 0 {
+		return buffer
+	}
+	buffer = append(buffer, `,"expires_at":"`...)
+	buffer = append(time.UnixMilli(min(entry.ExpiresAtMillis, maxTimeMillis)).UTC().AppendFormat(buffer, timeLayout), '"')
+	if entry.ExpiresAtMillis > maxTimeMillis {
+		buffer = strconv.AppendInt(append(buffer, `,"expires_at_ms":`...), entry.ExpiresAtMillis, 10)
+	}
+	return buffer
+}
+
+// appendBytesField appends the field name if data is UTF-8, and otherwise the field name_base64.
+func appendBytesField(buffer []byte, name string, data []byte) []byte {
+	buffer = append(append(buffer, '"'), name...)
+	if !utf8.Valid(data) {
+		return append(base64.StdEncoding.AppendEncode(append(buffer, `_base64":"`...), data), '"')
+	}
+	buffer = append(buffer, `":"`...)
+	for {
+		length := countUnescaped(data)
+		buffer = append(buffer, data[:length]...)
+		if length == len(data) {
+			return append(buffer, '"')
+		}
+		const hexDigits = "0123456789abcdef"
+		switch character := data[length]; character {
+		case '"', '\\':
+			buffer = append(buffer, '\\', character)
+		case '\n':
+			buffer = append(buffer, `\n`...)
+		default:
+			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
+		}
+		data = data[length+1:]
+	}
+}
+
+// countUnescaped returns the length of the longest prefix of data that a JSON string can hold as is.
+func countUnescaped(data []byte) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	length := 0
+	// (word - n*ones) &^ word has a high bit set if and only if some byte of word is less than n.
+	for ; length+8 <= len(data); length += 8 {
+		word := binary.LittleEndian.Uint64(data[length:])
+		quotes, backslashes := word^('"'*ones), word^('\\'*ones)
+		if ((word-' '*ones)&^word|(quotes-ones)&^quotes|(backslashes-ones)&^backslashes)&highBits != 0 {
+			break
+		}
+	}
+	for length < len(data) && data[length] >= ' ' && data[length] != '"' && data[length] != '\\' {
+		length++
+	}
+	return length
+}
+
+// lineWriter lets concurrent workers write whole lines to one output.
+type lineWriter struct {
+	mutex  sync.Mutex
+	output io.Writer
+}
+
+// endLine appends a newline to lines, and writes them if they fill the buffer. It returns the
+// unwritten lines.
+func (w *lineWriter) endLine(lines []byte) ([]byte, error) {
+	if lines = append(lines, '\n'); len(lines) < outputBufferBytes {
+		return lines, nil
+	}
+	return lines[:0], w.write(lines)
+}
+
+func (w *lineWriter) write(lines []byte) error {
+	if len(lines) == 0 {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, err := w.output.Write(lines)
+	return err
+}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // An envelope is the stored form of a manifest, a deletion record or a failure record. It has four
@@ -138,7 +139,7 @@ func (r *Repository) writeEnvelope(ctx context.Context, kind string, body docume
 	if err != nil {
 		return err
 	}
-	return r.writeObject(ctx, formatEnvelopeName(kind, body.getSnapshotID()), sealStatement(statement, r.options.SigningKey))
+	return driver.WriteObject(ctx, r.driver, formatEnvelopeName(kind, body.getSnapshotID()), sealStatement(statement, r.options.SigningKey))
 }
 
 // truncateReason keeps an envelope within maxEnvelopeBytes, even if JSON escapes every byte.

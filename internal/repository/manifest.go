@@ -116,7 +116,7 @@ func (r *Repository) stageManifest(ctx context.Context, manifest Manifest, shard
 	if err := r.enforceSigning(ctx, manifest.ID); err != nil {
 		return manifest, err
 	}
-	err = r.writeObject(ctx, dataPrefix+manifest.ID+"/"+ShardTableName, table)
+	err = driver.WriteObject(ctx, r.driver, dataPrefix+manifest.ID+"/"+ShardTableName, table)
 	if errors.Is(err, driver.ErrExists) {
 		_, err = r.ReadShards(ctx, manifest)
 	}

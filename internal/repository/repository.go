@@ -90,19 +90,6 @@ func NormalizeLocation(location string) (string, error) { return driver.Normaliz
 // Close releases the connections of the client.
 func (r *Repository) Close() error { return r.driver.Close() }
 
-// writeObject durably stores data under name. It returns driver.ErrExists instead of overwriting.
-func (r *Repository) writeObject(ctx context.Context, name string, data []byte) error {
-	writer, err := r.driver.Create(ctx, name)
-	if err != nil {
-		return err
-	}
-	defer writer.Abort()
-	if _, err := writer.Write(data); err != nil {
-		return err
-	}
-	return writer.Commit()
-}
-
 // readExactly fills buffer from offset in the object name. A shorter object is corrupt.
 func (r *Repository) readExactly(ctx context.Context, name string, buffer []byte, offset int64) error {
 	count, err := r.driver.ReadAt(ctx, name, buffer, offset)
@@ -145,7 +132,7 @@ func (r *Repository) enforcePolicy(ctx context.Context, marker string, isProtect
 	case isRequired:
 		return refusal
 	}
-	if err := r.writeObject(ctx, marker, nil); !errors.Is(err, driver.ErrExists) {
+	if err := driver.WriteObject(ctx, r.driver, marker, nil); !errors.Is(err, driver.ErrExists) {
 		return err
 	}
 	return nil

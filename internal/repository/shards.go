@@ -51,6 +51,9 @@ type Piece struct {
 	// RecordCount includes tombstones. LogicalBytes is the total length of the keys and values.
 	RecordCount  int64 `json:"record_count"`
 	LogicalBytes int64 `json:"logical_bytes"`
+	// LiveBytes is the exporter's estimate of the shard's logical size at AppliedIndex. It decides when
+	// a chain is replaced by a full piece; readers ignore it.
+	LiveBytes int64 `json:"live_bytes"`
 	// MemoryBytes is the decompressed size of the root plus that of the largest block.
 	MemoryBytes int64 `json:"memory_bytes"`
 }
@@ -107,7 +110,7 @@ func EncodeShards(shards []Shard) []byte {
 		data = appendUvarints(data, uint64(shard.ID), shard.AppliedIndex, shard.Term, uint64(shard.Node), uint64(len(shard.Pieces)))
 		for _, piece := range shard.Pieces {
 			data = appendUvarints(data, uint64(packIndexes[piece.Pack]), uint64(piece.Offset), uint64(piece.Length), uint64(piece.RootLength),
-				piece.AppliedIndex, uint64(piece.RecordCount), uint64(piece.LogicalBytes), uint64(piece.MemoryBytes))
+				piece.AppliedIndex, uint64(piece.RecordCount), uint64(piece.LogicalBytes), uint64(max(piece.LiveBytes, 0)), uint64(piece.MemoryBytes))
 			data = base.AppendBytes(data, piece.RootHash[:])
 		}
 	}
@@ -200,6 +203,7 @@ func decodeShard(decoder *base.Decoder, packs []Pack) Shard {
 		piece.AppliedIndex = decoder.ReadUvarint()
 		piece.RecordCount = readBounded(decoder, "record count", maxPackBytes)
 		piece.LogicalBytes = readBounded(decoder, "logical bytes", maxPackBytes)
+		piece.LiveBytes = readBounded(decoder, "live bytes", maxPackBytes)
 		piece.MemoryBytes = readBounded(decoder, "memory bytes", availableMemory)
 		piece.RootHash = *readHash(decoder)
 		availableMemory -= piece.MemoryBytes

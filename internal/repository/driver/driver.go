@@ -84,3 +84,16 @@ func Open(ctx context.Context, location string) (Driver, error) {
 	}
 	return directory{path: location}, nil
 }
+
+// WriteObject durably stores data under name. It returns ErrExists instead of overwriting.
+func WriteObject(ctx context.Context, store Driver, name string, data []byte) error {
+	writer, err := store.Create(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer writer.Abort()
+	if _, err := writer.Write(data); err != nil {
+		return err
+	}
+	return writer.Commit()
+}

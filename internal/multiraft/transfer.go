@@ -28,7 +28,7 @@ type Transfer struct {
 // CanSend reports whether the state described by applied is of use to the follower.
 func (t Transfer) CanSend(applied storage.Applied) bool {
 	stored, err := decodeMembership(applied.Configuration)
-	return err == nil && applied.Term == t.Term && stored.findReplica(t.To.Node()) == t.To
+	return err == nil && applied.Term <= t.Term && stored.findReplica(t.To.Node()) == t.To
 }
 
 type pendingTransfer struct {

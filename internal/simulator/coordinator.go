@@ -1,0 +1,207 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/barrier"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// systemMachine replicates the catalog as an index into simulation.catalogs. A command is a
+// coordinator's number and an index, which is 0 to take over. It replies with the stored index, or
+// with nothing if a later coordinator has taken over.
+type systemMachine struct{}
+
+func (systemMachine) Publish() {}
+
+func (systemMachine) Apply(writer storage.Writer, command multiraft.Command) ([]byte, error) {
+	value, _, err := writer.Get(nil)
+	stored, proposed := base.NewDecoder(value), base.NewDecoder(command.Data)
+	storedTerm, index, term := stored.ReadUvarint(), stored.ReadUvarint(), proposed.ReadUvarint()
+	if term < storedTerm {
+		return nil, err
+	}
+	if newIndex := proposed.ReadUvarint(); newIndex != 0 {
+		index = newIndex
+	}
+	writer.Set(nil, binary.AppendUvarint(binary.AppendUvarint(nil, term), index))
+	return binary.AppendUvarint(nil, index), err
+}
+
+// coordinator carries out the actions of the production catalog.Manager for one term.
+type coordinator struct {
+	process *process
+	// raftTerm is the term of the system group. term also counts the restarts within it.
+	raftTerm, term uint64
+	// manager is nil until the takeover has committed.
+	manager *catalog.Manager
+}
+
+func (p *process) readClock() catalog.Clock {
+	return catalog.Clock{Monotonic: p.GetElapsed(), Wall: p.GetWallTime()}
+}
+
+func (p *process) tickCoordinator() {
+	raftTerm, isServing := p.GetServingTerm(base.SystemGroup)
+	if c := p.coordinator; c != nil && (!isServing || c.raftTerm != raftTerm) {
+		p.coordinator = nil
+	}
+	if c := p.coordinator; c == nil && isServing {
+		c = &coordinator{process: p, raftTerm: raftTerm, term: raftTerm<<40 + uint64(p.GetElapsed())}
+		p.coordinator = c
+		c.store(0, c.takeOver)
+	} else if c != nil && c.manager != nil && p.GetElapsed() >= c.manager.GetDeadline() {
+		c.runActions(c.manager.Tick(p.readClock()))
+	}
+}
+
+func (c *coordinator) isCurrent() bool { return c.process.coordinator == c }
+
+func (c *coordinator) store(index uint64, onStored func(index uint64)) {
+	p := c.process
+	proposal := &multiraft.Proposal{Command: binary.AppendUvarint(binary.AppendUvarint(nil, c.term), index)}
+	proposal.Done = multiraft.CompleterFunc(func() {
+		p.schedule(0, func() {
+			if stored, length := binary.Uvarint(proposal.Reply); c.isCurrent() && length > 0 {
+				onStored(stored)
+			} else if c.isCurrent() {
+				p.coordinator = nil
+			}
+		})
+	})
+	p.Propose(proposal)
+}
+
+func (c *coordinator) takeOver(index uint64) {
+	p, s := c.process, c.process.simulation
+	c.manager = catalog.NewManager(catalog.Config{
+		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: s.describeCluster, MinReusedBytes: catalog.DefaultMinReusedBytes,
+		FormatID: func(number uint64) string { return strconv.FormatUint(number, 10) },
+	}, s.catalogs[index].Clone(), p.readClock())
+	c.runActions(c.manager.Tick(p.readClock()))
+	// A low limit makes even these small clusters use relays.
+	maxFlatFanOut := 1 + s.random.IntN(4)
+	actions, err := c.manager.UpdateSettings(p.readClock(), func(settings *catalog.Settings) {
+		settings.MaxFlatFanOut, settings.Interval = maxFlatFanOut, 0
+	})
+	s.fail(err)
+	c.runActions(actions)
+}
+
+func (s *simulation) describeCluster() catalog.Cluster {
+	cluster := catalog.Cluster{Generation: generation, ShardCount: s.shardCount}
+	for _, n := range s.nodes {
+		if !n.isRetired {
+			cluster.Candidates = append(cluster.Candidates, n.id)
+		}
+	}
+	return cluster
+}
+
+func (c *coordinator) runActions(actions []catalog.Action) {
+	p, s := c.process, c.process.simulation
+	// The repository call takes effect even if the coordinator is deposed while it runs.
+	useRepository := func(effect func() error, answer func(err error) []catalog.Action) {
+		s.useRepository(p, func(err error) {
+			if err == nil {
+				err = effect()
+			}
+			if c.isCurrent() {
+				c.runActions(answer(err))
+			}
+		})
+	}
+	for _, action := range actions {
+		switch action := action.(type) {
+		case catalog.Send:
+			p.sendBarrierMessage(barrier.Send(action))
+		case catalog.Store:
+			s.catalogs = append(s.catalogs, action.Catalog)
+			c.store(uint64(len(s.catalogs)-1), func(uint64) { c.runActions(c.manager.OnStored(p.readClock())) })
+		case catalog.Stage:
+			s.reachPoint(pointStage, p)
+			var result catalog.StageResult
+			useRepository(func() (err error) { result, err = s.stageSnapshot(action); return err },
+				func(err error) []catalog.Action {
+					return c.manager.OnStaged(p.readClock(), action.Attempt.ID, result, err)
+				})
+		case catalog.Publish:
+			s.reachPoint(pointPublish, p)
+			useRepository(func() error { s.publishSnapshot(action); return nil },
+				func(err error) []catalog.Action { return c.manager.OnPublished(p.readClock(), action.ID, err) })
+		case catalog.Reclaim:
+			useRepository(func() error { s.reclaimSnapshots(action.IDs); return nil },
+				func(err error) []catalog.Action { return c.manager.OnReclaimed(p.readClock(), action.IDs, err) })
+		case catalog.Sweep:
+			useRepository(func() error { s.sweepRepository(action); return nil },
+				func(err error) []catalog.Action { return c.manager.OnSwept(p.readClock(), err) })
+		case catalog.ReportAttempt:
+			s.observeAttempt(action.Attempt)
+		case catalog.MarkSlow, catalog.ApplyRetention:
+		default:
+			s.fail(fmt.Errorf("unhandled catalog action %T", action))
+		}
+	}
+}
+
+// getSnapshotID is a member's request for the export plan.
+func (s *simulation) getSnapshotID(attempt barrier.AttemptID) (string, bool) {
+	p := s.getNode(attempt.Coordinator).process
+	if p == nil || p.coordinator == nil || p.coordinator.manager == nil {
+		return "", false
+	}
+	plan, isRunning := p.coordinator.manager.GetExportPlan(attempt)
+	return plan.SnapshotID, isRunning
+}
+
+// snapshotRequest is one `snapshot create`.
+type snapshotRequest struct {
+	id        string
+	startTime time.Duration
+	state     catalog.State
+	reason    string
+}
+
+type snapshotRequests []*snapshotRequest
+
+func (r *snapshotRequests) isIdle() bool {
+	return !slices.ContainsFunc(*r, func(request *snapshotRequest) bool { return request.state == catalog.StateRunning })
+}
+
+func (s *simulation) requestSnapshot() *snapshotRequest {
+	request := &snapshotRequest{id: fmt.Sprint("request-", len(s.requests)), startTime: s.now, state: catalog.StateRunning}
+	s.requests = append(s.requests, request)
+	s.pollRequest(request)
+	return request
+}
+
+func (s *simulation) pollRequest(request *snapshotRequest) {
+	if request.state != catalog.StateRunning {
+		return
+	}
+	s.schedule(100*time.Millisecond, func() { s.pollRequest(request) })
+	p := s.findLeader(base.SystemGroup)
+	if p == nil {
+		return
+	}
+	p.schedule(0, func() {
+		c := p.coordinator
+		if c == nil || c.manager == nil || request.state != catalog.StateRunning {
+			return
+		}
+		actions, err := c.manager.Submit(p.readClock(), request.id, 0)
+		s.fail(err)
+		c.runActions(actions)
+		outcome := c.manager.GetOutcome(p.readClock(), request.id)
+		if request.state, request.reason = outcome.State, outcome.Reason; outcome.State == catalog.StateComplete {
+			s.checkCompleteSnapshot(outcome.ID, request.startTime)
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package simulator
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed to simulate")
+	seedCount = flag.Uint64("seeds", 3000, "number of seeds to simulate; with 1, the trace is printed")
+)
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if *seedCount == 1 {
+		if _, err := Run(*firstSeed, os.Stdout); err != nil {
+			t.Fatalf("seed %d: %v", *firstSeed, err)
+		}
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	var (
+		startedCount, failureCount atomic.Uint64
+		mutex                      sync.Mutex
+		total                      Statistics
+		workers                    sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < 10; offset = startedCount.Add(1) - 1 {
+				seed := *firstSeed + offset
+				statistics, err := Run(seed, nil)
+				if err != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/simulator -run Promises -seeds 1 -first-seed %d", seed, err, seed)
+				}
+				mutex.Lock()
+				total.Add(statistics)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds from %d: %+v", *seedCount, *firstSeed, total)
+	if min(total.AcknowledgedCount, total.ReadCount, total.CompleteCount, total.FailedAttemptCount, total.MoveCount, total.TransferCount) == 0 {
+		t.Errorf("statistics = %+v, expected every count to be positive", total)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(40) {
+		first, _ := Run(seed, nil)
+		if second, _ := Run(seed, nil); first != second {
+			t.Errorf("seed %d: second run = %+v, expected %+v", seed, second, first)
+		}
+	}
+}

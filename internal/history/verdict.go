@@ -1,0 +1,26 @@
+package history
+
+import "fmt"
+
+const maxExampleCount = 10
+
+// Verdict collects violations. The zero value has none.
+type Verdict struct {
+	ViolationCount int `json:"violation_count"`
+	// Examples describes the first few violations. Each starts with the promise that it breaks.
+	Examples []string `json:"violations,omitempty"`
+}
+
+// Addf records one violation.
+func (v *Verdict) Addf(format string, arguments ...any) {
+	v.ViolationCount++
+	if len(v.Examples) < maxExampleCount {
+		v.Examples = append(v.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Merge adds the violations of other.
+func (v *Verdict) Merge(other Verdict) {
+	v.ViolationCount += other.ViolationCount
+	v.Examples = append(v.Examples, other.Examples[:min(len(other.Examples), maxExampleCount-len(v.Examples))]...)
+}

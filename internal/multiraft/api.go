@@ -126,4 +126,7 @@ type ReplicaStatus struct {
 	Learners []base.ReplicaID
 	// TargetVersion is the version of the last target that changed the membership.
 	TargetVersion uint64
+	// IsSettled is set on a leader once a quorum durably knows that this membership is committed.
+	// Until then an election may need the votes of removed replicas, so they must not be erased.
+	IsSettled bool
 }

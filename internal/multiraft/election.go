@@ -21,7 +21,7 @@ const (
 	minElectionRetry = 80 * time.Millisecond
 	maxElectionRetry = 640 * time.Millisecond
 	// leaderQueryInterval is how often an idle follower asks whether its leader still leads. The
-	// question covers a lost resignation, and travels inside a node heartbeat.
+	// question repairs a lost resignation or commit notice, and shares a batch with node heartbeats.
 	leaderQueryInterval = 5 * time.Second
 )
 
@@ -149,7 +149,7 @@ func (c *Core) tickFollower(r *replica) {
 		c.forgetLeader(r)
 	case c.now >= r.leaderQueryTime:
 		r.leaderQueryTime = c.now + leaderQueryInterval
-		c.sendSignal(r.leader, signal{kind: itemLeaderQuery, group: r.group, term: r.hardState.Term})
+		c.sendSignal(r.leader, signal{kind: itemLeaderQuery, group: r.group, term: r.hardState.Term, round: r.hardState.Commit})
 	}
 }
 

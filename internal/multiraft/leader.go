@@ -31,6 +31,10 @@ type leaderState struct {
 	previousCommit uint64
 	// changeIndex is the index up to which the log may hold an unapplied membership change.
 	changeIndex uint64
+	// settleIndex is an empty entry proposed after the last membership change was applied, or 0.
+	// Whoever stores it also stores a commit index that covers the change.
+	settleIndex uint64
+	isSettled   bool
 	// retainedIndex is the lowest index that a live follower still needs from the log, or 0.
 	retainedIndex uint64
 	// transferring lists the followers that are being sent the applied state.
@@ -80,6 +84,7 @@ func (c *Core) tickLeader(r *replica, handOverBudget *int) {
 			isTransferring = c.transferLeadership(r, handOverBudget)
 		}
 	}
+	c.settleMembership(r)
 	r.previousCommit = r.hardState.Commit
 	if r.isQuiescent && !isTransferring {
 		return
@@ -103,6 +108,19 @@ func (c *Core) tickLeader(r *replica, handOverBudget *int) {
 	}
 	r.node.Tick()
 	c.markDirty(r)
+}
+
+func (c *Core) settleMembership(r *replica) {
+	switch {
+	case r.isSettled || r.membership.targetVersion == 0:
+	case r.settleIndex == 0:
+		entries := []raftpb.Entry{{}}
+		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgProp, From: uint64(r.id), Entries: entries})
+		r.settleIndex = entries[0].Index
+	case r.log.appliedIndex >= r.settleIndex:
+		r.isSettled = true
+		c.publishStatus(r)
+	}
 }
 
 func (r *replica) retainFrom(index uint64) {

@@ -118,7 +118,7 @@ func (c *Core) applyMembershipChange(r *replica, entry *raftpb.Entry) {
 	targetVersion, _ := binary.Uvarint(change.Context)
 	confState := r.node.ApplyConfChange(change)
 	r.membership = buildMembership(*confState, max(targetVersion, r.membership.targetVersion), r.membership.highestID)
-	r.isQuiescent = false
+	r.isQuiescent, r.isSettled, r.settleIndex = false, false, 0
 	c.handleMembershipChange(r)
 }
 

@@ -190,6 +190,7 @@ func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Me
 			c.forgetLeader(r)
 		}
 	case itemLeaderQuery:
+		r.isQuiescent = r.isQuiescent && item.round >= r.hardState.Commit
 	}
 }
 

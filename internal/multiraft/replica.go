@@ -154,6 +154,7 @@ func (c *Core) publishStatus(r *replica) {
 	c.Environment.UpdateStatus(ReplicaStatus{
 		Group: r.group, Replica: r.id, Term: r.hardState.Term, Leader: r.leader.Node(),
 		Voters: r.membership.voters, Learners: r.membership.learners, TargetVersion: r.membership.targetVersion,
+		IsSettled: r.isLeader() && (r.isSettled || r.membership.targetVersion == 0),
 	})
 }
 

@@ -48,7 +48,8 @@ type signal struct {
 	kind                 itemKind
 	group                base.GroupID
 	fromSerial, toSerial uint32
-	term, round          uint64
+	// round numbers a quorum check. In an itemLeaderQuery it is the follower's commit index.
+	term, round uint64
 }
 
 // peerMessageTypes are the Raft messages that travel in batches.

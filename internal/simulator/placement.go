@@ -58,7 +58,7 @@ func (s *simulation) observeStatus(node base.NodeID, status multiraft.ReplicaSta
 		s.fail(fmt.Errorf("nodes %d and %d both lead %s in term %d", previous, node, status.Group, status.Term))
 	}
 	g.leaders[status.Term] = node
-	if !g.isReached && slices.Equal(status.Voters, g.target.Voters) && len(status.Learners) == 0 {
+	if !g.isReached && status.IsSettled && slices.Equal(status.Voters, g.target.Voters) && len(status.Learners) == 0 {
 		g.isReached = true
 		s.MoveCount++
 		s.announcePlacement()

@@ -158,16 +158,19 @@ func (w *PackWriter) finishBlock() {
 
 func (w *PackWriter) writeFrame(data []byte) (length int64, hash Hash) {
 	w.frame = appendCompressed(w.frame[:0], data)
-	if w.err == nil {
-		_, w.err = w.output.Write(w.frame)
-	}
+	_, w.err = w.output.Write(w.frame)
 	w.size += int64(len(w.frame))
 	return int64(len(w.frame)), sha256.Sum256(w.frame)
 }
 
 // FinishPiece ends the current piece, which may be empty, and starts the next one.
 func (w *PackWriter) FinishPiece(appliedIndex uint64) error {
-	w.finishBlock()
+	if w.err == nil {
+		w.finishBlock()
+	}
+	if w.err != nil {
+		return w.err
+	}
 	var salt []byte
 	if w.encrypter != nil {
 		salt = make([]byte, saltBytes)
@@ -175,8 +178,9 @@ func (w *PackWriter) FinishPiece(appliedIndex uint64) error {
 	}
 	root := binary.AppendUvarint(base.AppendBytes(w.block, salt), uint64(w.blockCount))
 	root = append(append(root, w.index...), w.firstBlock...)
-	if w.err == nil && len(root) > maxRootBytes {
+	if len(root) > maxRootBytes {
 		w.err = fmt.Errorf("root of a piece with %d blocks has %d bytes, the limit is %d", w.blockCount, len(root), maxRootBytes)
+		return w.err
 	}
 	w.piece.RootLength, w.piece.RootHash = w.writeFrame(root)
 	w.piece.Length = w.size - w.piece.Offset

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"github.com/lirawell/stillpoint/internal/fault"
 )
 
 // writebackBytes is the amount of data after which a writer starts writeback. It keeps the final
@@ -23,7 +25,7 @@ const writebackBytes = 2 << 20
 type directory struct{ path string }
 
 func (d directory) openRoot(ctx context.Context) (*os.Root, error) {
-	if err := ctx.Err(); err != nil {
+	if err := errors.Join(fault.Inject("repository.access"), ctx.Err()); err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(d.path)
@@ -182,7 +184,7 @@ type fileWriter struct {
 }
 
 func (w *fileWriter) Write(data []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
+	if err := errors.Join(fault.Inject("repository.write"), w.ctx.Err()); err != nil {
 		return 0, err
 	}
 	count, err := w.file.Write(data)

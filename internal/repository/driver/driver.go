@@ -22,6 +22,7 @@ var (
 )
 
 // Driver is a store of immutable objects with slash-separated names. It is safe for concurrent use.
+// A call returns when its context ends; the buffer of such a call must not be used again.
 type Driver interface {
 	// Create starts an object, which is visible under name only after Commit.
 	Create(ctx context.Context, name string) (Writer, error)
@@ -82,7 +83,7 @@ func Open(ctx context.Context, location string) (Driver, error) {
 	if strings.HasPrefix(location, "s3://") {
 		return openS3(ctx, location)
 	}
-	return directory{path: location}, nil
+	return cancellable{directory{path: location}}, nil
 }
 
 // WriteObject durably stores data under name. It returns ErrExists instead of overwriting.

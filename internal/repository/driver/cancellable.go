@@ -1,0 +1,149 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// abortTimeout is how long Abort waits for the file system. The removal continues afterwards.
+	abortTimeout = time.Second
+	// listQueueLength is the number of objects by which a listing may lead its visitor.
+	listQueueLength = 256
+)
+
+// blockingCalls bounds the threads that a hung file system can block in this process.
+var blockingCalls = make(chan struct{}, 512)
+
+// cancellable makes the calls of a driver return when their context ends, even if a system call
+// never does, as on a hard NFS mount whose server is down.
+type cancellable struct{ Driver }
+
+// runBlocking returns the result of call, or an error as soon as ctx ends. In that case call may
+// still be running, and if it succeeds, its result goes to discard, which may be nil.
+func runBlocking[Result any](ctx context.Context, call func() (Result, error), discard func(Result)) (Result, error) {
+	var result, zero Result
+	var err error
+	done := make(chan struct{})
+	select {
+	case blockingCalls <- struct{}{}:
+		go func() {
+			defer func() { <-blockingCalls }()
+			result, err = call()
+			select {
+			case done <- struct{}{}:
+			case <-ctx.Done():
+				if err == nil && discard != nil {
+					discard(result)
+				}
+			}
+		}()
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, fmt.Errorf("wait for the repository directory: %w", ctx.Err())
+	}
+}
+
+func runBlockingAction(ctx context.Context, action func() error) error {
+	_, err := runBlocking(ctx, func() (struct{}, error) { return struct{}{}, action() }, nil)
+	return err
+}
+
+func (c cancellable) Create(ctx context.Context, name string) (Writer, error) {
+	writer, err := runBlocking(ctx, func() (Writer, error) { return c.Driver.Create(ctx, name) }, Writer.Abort)
+	if err != nil {
+		return nil, err
+	}
+	return &cancellableWriter{ctx: ctx, writer: writer}, nil
+}
+
+func (c cancellable) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	return runBlocking(ctx, func() (int, error) { return c.Driver.ReadAt(ctx, name, buffer, offset) }, nil)
+}
+
+func (c cancellable) Delete(ctx context.Context, name string) error {
+	return runBlockingAction(ctx, func() error { return c.Driver.Delete(ctx, name) })
+}
+
+// List calls visit in the caller's goroutine, so visit never runs after List has returned.
+func (c cancellable) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+	type object struct {
+		name string
+		size int64
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	objects, listErr := make(chan object, listQueueLength), make(chan error, 1)
+	go func() {
+		listErr <- runBlockingAction(ctx, func() error {
+			return c.Driver.List(ctx, prefix, func(name string, size int64) error {
+				select {
+				case objects <- object{name, size}:
+					return nil
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			})
+		})
+	}()
+	// After a successful listing, the queue still has to be emptied.
+	for isFinished := false; !isFinished || len(objects) > 0; {
+		select {
+		case listed := <-objects:
+			if err := visit(listed.name, listed.size); err != nil {
+				return err
+			}
+		case err := <-listErr:
+			if err != nil {
+				return err
+			}
+			isFinished = true
+		}
+	}
+	return nil
+}
+
+type cancellableWriter struct {
+	ctx context.Context
+	// mutex orders Abort after a call that is still blocked.
+	mutex     sync.Mutex
+	writer    Writer
+	isAborted bool
+}
+
+func (w *cancellableWriter) Write(data []byte) (int, error) {
+	return runBlocking(w.ctx, func() (int, error) {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		return w.writer.Write(data)
+	}, nil)
+}
+
+func (w *cancellableWriter) Commit() error {
+	return runBlockingAction(w.ctx, func() error {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		return w.writer.Commit()
+	})
+}
+
+func (w *cancellableWriter) Abort() {
+	if w.isAborted {
+		return
+	}
+	w.isAborted = true
+	ctx, cancel := context.WithTimeout(context.Background(), abortTimeout)
+	defer cancel()
+	_ = runBlockingAction(ctx, func() error {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.writer.Abort()
+		return nil
+	})
+}

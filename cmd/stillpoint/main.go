@@ -56,6 +56,7 @@ func registerCommand(group string, newCommand func() *cobra.Command) {
 }
 
 func main() {
+	syscall.Umask(0o077) // Pebble creates its files with mode 0666
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))

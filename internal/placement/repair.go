@@ -65,7 +65,7 @@ func (p *planner) evictReplica(id base.ShardID, from *nodeLoad) {
 			upCount++
 		}
 	}
-	if from.Mode == topology.ModeRemoving && (id == topology.SystemShard || canRegrow) && upCount > (len(shard.Replicas)-1)/2 {
+	if from.Mode.IsLeaving() && (id == topology.SystemShard || canRegrow) && upCount > (len(shard.Replicas)-1)/2 {
 		p.removeTarget(id, from)
 		p.isPlanned[id] = true
 		p.editor.MoveReplica(id, from.ID, 0)

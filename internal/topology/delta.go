@@ -139,7 +139,7 @@ func appendNode(buffer []byte, node *Node) []byte {
 
 func readNode(decoder *base.Decoder, id base.NodeID) *Node {
 	node := &Node{ID: id, Version: decoder.ReadUvarint(), Mode: Mode(decoder.ReadUint8())}
-	if node.Mode > ModeRemoving {
+	if node.Mode > ModeReplaced {
 		decoder.Fail("node mode")
 	}
 	node.IsDown, node.IsSlow = decodeFlags(decoder.ReadUint8())

@@ -27,10 +27,16 @@ const (
 	ModeDrained
 	// ModeRemoving nodes give up all replicas and then leave the cluster.
 	ModeRemoving
+	// ModeReplaced nodes leave like ModeRemoving, because their server came back with another data
+	// directory. They become active again if the original directory returns first.
+	ModeReplaced
 )
 
+// IsLeaving reports whether the node is removed once it has no replicas.
+func (m Mode) IsLeaving() bool { return m == ModeRemoving || m == ModeReplaced }
+
 func (m Mode) String() string {
-	return [...]string{"ACTIVE", "LEADERS_DRAINED", "DRAINED", "REMOVING"}[m]
+	return [...]string{"ACTIVE", "LEADERS_DRAINED", "DRAINED", "REMOVING", "REPLACED"}[m]
 }
 
 // Endpoint is what a server process states about itself.

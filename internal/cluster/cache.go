@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/topology"
+)
+
+// lazySaveDelay is the mean delay before a change that does not affect local replicas is saved.
+const lazySaveDelay = time.Minute
+
+// encodeTopology encodes a whole topology with its leader reports.
+func encodeTopology(current *topology.Topology) []byte {
+	return append(base.AppendBytes(nil, current.EncodeDelta(0)), current.EncodeLeaders(0)...)
+}
+
+func decodeTopology(data []byte) (*topology.Topology, error) {
+	decoder := base.NewDecoder(data)
+	decoded, err := topology.Decode(decoder.ReadBytes())
+	if err != nil {
+		return nil, err
+	}
+	reports, err := topology.DecodeLeaders(decoder.ReadRest())
+	return decoded.MergeLeaders(reports), err
+}
+
+func (m *Member) loadTopology() error {
+	data, err := m.config.Directory.ReadTopology()
+	if data == nil {
+		return err
+	}
+	cached, err := decodeTopology(data)
+	if err != nil {
+		return fmt.Errorf("load cached topology: %w", err)
+	}
+	self := cached.FindToken(m.identity.Token)
+	if self == nil {
+		return ErrNotMember
+	}
+	m.id.Store(uint32(self.ID))
+	m.topology.Store(cached)
+	m.savedTopology = cached
+	return nil
+}
+
+// saveTopology makes the cache at least as new as current.
+func (m *Member) saveTopology(current *topology.Topology) error {
+	m.saveMutex.Lock()
+	defer m.saveMutex.Unlock()
+	if saved := m.savedTopology; saved != nil && (saved == current || saved.Version > current.Version) {
+		return nil
+	}
+	if err := m.config.Directory.SaveTopology(encodeTopology(current)); err != nil {
+		return fmt.Errorf("save topology version %d: %w", current.Version, err)
+	}
+	m.savedTopology = current
+	return nil
+}
+
+// saveTopologyLazily saves changes after a random delay, so that one change does not make every
+// node sync at once. A stale cache only costs a larger delta after a restart.
+func (m *Member) saveTopologyLazily() {
+	for sleep(m.ctx, lazySaveDelay/2+rand.N(lazySaveDelay)) {
+		if err := m.saveTopology(m.GetTopology()); err != nil {
+			m.logger.Warn("cannot save the topology", "error", err)
+		}
+	}
+}

@@ -1,0 +1,281 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/transport"
+)
+
+// ErrNotCoordinator means that the node is not the coordinator, or that the term has ended.
+var ErrNotCoordinator = errors.New("this node is not the coordinator")
+
+// Coordinator is one term of this node as leader of the system group. Its methods are safe for
+// concurrent use.
+type Coordinator struct {
+	member       *Member
+	ctx          context.Context
+	cancel       context.CancelFunc
+	term         uint64
+	raftTerm     uint64
+	observations *observations
+	// commitMutex serializes commands, so that each edit starts from the committed topology.
+	commitMutex sync.Mutex
+}
+
+// observations is the coordinator's volatile knowledge. It lasts for one Raft term.
+type observations struct {
+	mutex            sync.Mutex
+	reports          map[base.NodeID]nodeReport
+	unsavedSequences map[base.NodeID]uint64
+	// probing holds the nodes with a probe in flight.
+	probing map[base.NodeID]bool
+	// slowDeadlines holds the times at which exclusions from leadership end.
+	slowDeadlines map[base.NodeID]time.Time
+	changes       notifier
+}
+
+// RunAsCoordinator runs task in a goroutine of its own at the start of each of this node's terms
+// as coordinator. ctx ends with the term. Call it before Start.
+func (m *Member) RunAsCoordinator(task func(ctx context.Context, coordinator *Coordinator)) {
+	m.coordinatorTasks = append(m.coordinatorTasks, task)
+}
+
+// GetCoordinator returns the current term if this node is the coordinator, else nil.
+func (m *Member) GetCoordinator() *Coordinator {
+	if coordinator := m.coordinator.Load(); coordinator != nil && coordinator.checkTerm() == nil {
+		return coordinator
+	}
+	return nil
+}
+
+// runCoordinatorTerms starts a term whenever this node leads the system group and has none.
+func (m *Member) runCoordinatorTerms() {
+	var known *observations
+	var knownRaftTerm uint64
+	for m.ctx.Err() == nil {
+		changed := m.host.Changes()
+		raftTerm, isServing := m.host.GetServingTerm(base.SystemGroup)
+		if !isServing {
+			select {
+			case <-changed:
+			case <-m.ctx.Done():
+			}
+			continue
+		}
+		if raftTerm != knownRaftTerm {
+			knownRaftTerm, known = raftTerm, &observations{
+				reports:          make(map[base.NodeID]nodeReport),
+				unsavedSequences: make(map[base.NodeID]uint64),
+				probing:          make(map[base.NodeID]bool),
+				slowDeadlines:    make(map[base.NodeID]time.Time),
+			}
+		}
+		coordinator := &Coordinator{member: m, raftTerm: raftTerm, observations: known}
+		coordinator.ctx, coordinator.cancel = context.WithCancel(m.ctx)
+		if err := coordinator.runTerm(); err != nil && m.ctx.Err() == nil {
+			m.logger.Warn("cannot start a term as coordinator", "error", err)
+			sleep(m.ctx, multiraft.ProposeTimeout)
+		}
+	}
+}
+
+// runTerm claims a new term, which fences off all earlier ones, and returns when it ends.
+func (c *Coordinator) runTerm() error {
+	defer c.cancel()
+	m := c.member
+	var claim systemCommand
+	if err := m.viewSystemGroup(func(reader storage.Reader) error {
+		_, isStored, err := reader.Get(topologyKey)
+		if !isStored {
+			claim.Delta = m.GetTopology().EncodeDelta(0)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	reply, err := c.execute(&claim)
+	if err != nil {
+		return err
+	}
+	c.term = reply.Term
+	m.coordinator.Store(c)
+	m.logger.Info("became the coordinator", "term", c.term)
+	m.routines.Go(c.managePlacement)
+	m.routines.Go(c.probeDownNodes)
+	for _, task := range m.coordinatorTasks {
+		go task(c.ctx, c)
+	}
+	for changed := m.host.Changes(); c.checkTerm() == nil; changed = m.host.Changes() {
+		select {
+		case <-changed:
+		case <-c.ctx.Done():
+		}
+	}
+	m.logger.Info("stopped being the coordinator", "term", c.term)
+	return nil
+}
+
+// Context returns a context that ends with the term.
+func (c *Coordinator) Context() context.Context { return c.ctx }
+
+// GetTerm returns a number that is higher than that of every earlier coordinator term.
+func (c *Coordinator) GetTerm() uint64 { return c.term }
+
+// GetTopology returns the topology, including every change that this term has committed.
+func (c *Coordinator) GetTopology() *topology.Topology { return c.member.GetTopology() }
+
+// checkTerm returns ErrNotCoordinator if this node knows that the term has ended.
+func (c *Coordinator) checkTerm() error {
+	if raftTerm, isServing := c.member.host.GetServingTerm(base.SystemGroup); !isServing || raftTerm != c.raftTerm {
+		c.cancel()
+	}
+	if c.ctx.Err() != nil {
+		return ErrNotCoordinator
+	}
+	return nil
+}
+
+// Confirm checks with a quorum that no later term existed when it was called.
+func (c *Coordinator) Confirm() error {
+	done := make(chan struct{})
+	confirmation := &multiraft.Confirmation{Group: base.SystemGroup, Term: c.raftTerm, Done: multiraft.CompleterFunc(func() { close(done) })}
+	c.member.host.Confirm(confirmation)
+	<-done
+	if confirmation.Err != nil {
+		return fmt.Errorf("%w: %w", ErrNotCoordinator, confirmation.Err)
+	}
+	return c.checkTerm()
+}
+
+// editTopology commits the changes that edit makes, if any.
+func (c *Coordinator) editTopology(edit func(*topology.Editor) error) error {
+	return c.commit(&systemCommand{}, edit)
+}
+
+// commit executes command together with the topology changes that edit makes. edit may extend command.
+func (c *Coordinator) commit(command *systemCommand, edit func(*topology.Editor) error) error {
+	c.commitMutex.Lock()
+	defer c.commitMutex.Unlock()
+	editor := c.GetTopology().Edit()
+	if err := edit(editor); err != nil {
+		return err
+	}
+	if editor.IsChanged {
+		command.Delta = editor.EncodeDelta(editor.Version - 1)
+	} else if len(command.Conditions)+len(command.Puts)+len(command.Deletes) == 0 {
+		return c.checkTerm()
+	}
+	reply, err := c.execute(command)
+	if err == nil && reply.ConflictKey != nil {
+		return fmt.Errorf("update document %q: %w", *reply.ConflictKey, ErrConflict)
+	}
+	return err
+}
+
+// execute proposes command in this term. Any failure ends the term: an undecided command could
+// otherwise take effect after the caller has acted on its absence.
+func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err error) {
+	command.FormatVersion, command.Term = commandFormatVersion, c.term
+	data, err := json.Marshal(command)
+	if err != nil {
+		return reply, err
+	}
+	done := make(chan struct{}, 1)
+	for c.checkTerm() == nil {
+		proposal := &multiraft.Proposal{Group: base.SystemGroup, Command: data, IsEssential: true, Done: multiraft.CompleterFunc(func() { done <- struct{}{} })}
+		c.member.host.Propose(proposal)
+		<-done
+		if err = proposal.Err; errors.Is(err, multiraft.ErrNotProposed) {
+			sleep(c.ctx, 10*time.Millisecond)
+			continue
+		}
+		if err == nil {
+			err = json.Unmarshal(proposal.Reply, &reply)
+		}
+		if err == nil && reply.Term != 0 {
+			return reply, nil
+		}
+		c.cancel()
+	}
+	return reply, errors.Join(ErrNotCoordinator, err)
+}
+
+// CallCoordinator calls call with the node that is probably the coordinator, and repeats it after
+// every error until ctx ends. It then returns the last error. The context of call also ends when
+// another coordinator becomes known, so a frozen one does not block the caller.
+func (m *Member) CallCoordinator(ctx context.Context, call func(ctx context.Context, node base.NodeID) error) error {
+	var lastErr error
+	delay := 10 * time.Millisecond
+	for attempt := 0; ; attempt++ {
+		current := m.GetTopology()
+		if current == nil {
+			return ErrNotInitialized
+		}
+		node, term := current.GetCoordinator()
+		if voters := current.GetShard(topology.SystemShard).Replicas; attempt%3 == 2 {
+			// A node that is not yet part of the rings may have missed the leader's report.
+			node = voters[rand.N(len(voters))].Node()
+		}
+		attemptContext, cancel := context.WithCancel(ctx)
+		go m.cancelOnNewCoordinator(attemptContext, cancel, node, term)
+		err := call(attemptContext, node)
+		if err == nil {
+			cancel()
+			return nil
+		}
+		if ctx.Err() == nil || lastErr == nil {
+			lastErr = err
+		}
+		sleep(attemptContext, delay/2+rand.N(delay))
+		cancel()
+		if ctx.Err() != nil {
+			return lastErr
+		}
+		delay = min(2*delay, retryInterval)
+	}
+}
+
+// cancelOnNewCoordinator calls cancel once a node other than callee leads a term after term.
+func (m *Member) cancelOnNewCoordinator(ctx context.Context, cancel context.CancelFunc, callee base.NodeID, term uint64) {
+	for ctx.Err() == nil {
+		changed := m.Changes()
+		if node, newTerm := m.GetTopology().GetCoordinator(); newTerm > term && node != callee {
+			cancel()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// callCoordinator calls a method that was registered with handleAsCoordinator.
+func callCoordinator[Request, Response any](ctx context.Context, m *Member, method transport.Method[Request, Response], request Request) (response Response, err error) {
+	err = m.CallCoordinator(ctx, func(ctx context.Context, node base.NodeID) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		response, err = method.Call(ctx, m.transport, node, request)
+		return err
+	})
+	return response, err
+}
+
+func handleAsCoordinator[Request, Response any](m *Member, method transport.Method[Request, Response], handle func(*Coordinator, base.NodeID, Request) (Response, error)) {
+	method.Handle(m.transport, func(_ context.Context, from base.NodeID, request Request) (response Response, err error) {
+		coordinator := m.GetCoordinator()
+		if coordinator == nil {
+			return response, ErrNotCoordinator
+		}
+		return handle(coordinator, from, request)
+	})
+}

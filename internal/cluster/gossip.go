@@ -1,0 +1,166 @@
+package cluster
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/transport"
+)
+
+// The nodes form ringCount rings, each in a different pseudo-random order. A node keeps one long
+// poll open to its successor on each ring. That spreads topology deltas and leader reports in
+// O(log n) hops without the coordinator, and lets ringCount nodes detect each node's failure.
+const (
+	ringCount = 3
+	// pollWait is how long a poll stays open without news.
+	pollWait = time.Second
+	// pollBurst is the number of polls that may follow each other without a pause. Beyond it,
+	// changes are batched, which bounds the traffic when thousands of leaders change at once.
+	pollBurst           = 16
+	pollIntervalPerNode = 250 * time.Microsecond
+)
+
+var pollMethod = transport.Method[pollCursor, pollResponse]{Name: "cluster.poll"}
+
+// pollCursor states what the caller already has.
+type pollCursor struct {
+	Version uint64
+	// LeaderStamp is valid only for the process with this Incarnation.
+	Incarnation uint64
+	LeaderStamp uint32
+}
+
+type pollResponse struct {
+	Incarnation uint64
+	LeaderStamp uint32
+	Delta       []byte `json:",omitempty"`
+	Leaders     []byte `json:",omitempty"`
+}
+
+func (m *Member) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCursor) (pollResponse, error) {
+	if cursor.Incarnation != m.incarnation {
+		cursor.LeaderStamp = 0
+	}
+	changed, current := m.Changes(), m.GetTopology()
+	if current == nil {
+		return pollResponse{}, ErrNotInitialized
+	}
+	if current.Version <= cursor.Version && current.GetLeaderStamp() == cursor.LeaderStamp {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-time.After(pollWait):
+		}
+		current = m.GetTopology()
+	}
+	response := pollResponse{Incarnation: m.incarnation, LeaderStamp: current.GetLeaderStamp(), Leaders: current.EncodeLeaders(cursor.LeaderStamp)}
+	if current.Version > cursor.Version {
+		response.Delta = current.EncodeDelta(cursor.Version)
+	}
+	return response, nil
+}
+
+// followRing polls this node's successor on one ring. It reports a successor that does not answer
+// to the coordinator, and skips it for a while.
+func (m *Member) followRing(ring uint64) {
+	var cursor pollCursor
+	retryTimes := make(map[base.NodeID]time.Time)
+	limiter := rate.NewLimiter(rate.Inf, pollBurst)
+	for limiter.Wait(m.ctx) == nil {
+		current := m.GetTopology()
+		limiter.SetLimit(rate.Every(scaleInterval(5*time.Millisecond, pollIntervalPerNode, len(current.Nodes))))
+		for id, retryTime := range retryTimes {
+			if time.Now().After(retryTime) {
+				delete(retryTimes, id)
+			}
+		}
+		successor := findSuccessor(current, ring, m.GetID(), retryTimes)
+		if successor == nil {
+			sleep(m.ctx, retryInterval)
+			continue
+		}
+		cursor.Version = current.Version
+		startTime := time.Now()
+		if err := m.pollNode(successor.ID, &cursor); err != nil && m.ctx.Err() == nil {
+			// A frozen node is skipped for longer, because each attempt stalls this ring.
+			retryTimes[successor.ID] = time.Now().Add(retryInterval + time.Since(startTime))
+			if !successor.IsDown {
+				m.routines.Go(func() { m.reportSuspect(successor.ID) })
+			}
+		}
+	}
+}
+
+func (m *Member) pollNode(id base.NodeID, cursor *pollCursor) error {
+	ctx, cancel := context.WithTimeout(m.ctx, 2*pollWait)
+	defer cancel()
+	response, err := pollMethod.Call(ctx, m.transport, id, *cursor)
+	if err == nil {
+		err = m.mergeTopology(response.Delta, response.Leaders)
+	}
+	if err == nil {
+		cursor.Incarnation, cursor.LeaderStamp = response.Incarnation, response.LeaderStamp
+	}
+	return err
+}
+
+// findSuccessor returns the next node after self on ring that is not in skipped, or nil. It
+// returns a node that is marked as down only if there is no other.
+func findSuccessor(current *topology.Topology, ring uint64, self base.NodeID, skipped map[base.NodeID]time.Time) (successor *topology.Node) {
+	var minDistance uint64
+	for _, node := range current.Nodes {
+		distance := (computeRingPosition(ring, node.ID) - computeRingPosition(ring, self)) >> 1
+		if node.IsDown {
+			distance |= 1 << 63
+		}
+		if successor != nil && distance >= minDistance {
+			continue
+		}
+		if _, isSkipped := skipped[node.ID]; !isSkipped && node.ID != self {
+			successor, minDistance = node, distance
+		}
+	}
+	return successor
+}
+
+// computeRingPosition hashes ring and id with the SplitMix64 finalizer.
+func computeRingPosition(ring uint64, id base.NodeID) uint64 {
+	value := ring<<32 | uint64(id)
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+// publishLeaders reports each group that this node leads while the topology names another leader.
+// So the first election of a cluster causes no traffic, and a stale report corrects itself.
+func (m *Member) publishLeaders() {
+	for {
+		hostChanged, topologyChanged := m.host.Changes(), m.Changes()
+		current, self := m.GetTopology(), m.GetID()
+		var reports []topology.LeaderReport
+		replicas := m.host.ListReplicas()
+		for _, replica := range replicas {
+			// Every term of the system group is published, because it makes nodes repeat their reports.
+			if replica.Leader == self && current.HasGroup(replica.Group) &&
+				(replica.Group == base.SystemGroup || current.GetLeader(replica.Group.Shard()) != self) {
+				reports = append(reports, topology.LeaderReport{Group: replica.Group, Term: replica.Term, Node: self})
+			}
+		}
+		m.topologyMutex.Lock()
+		m.storeTopology(m.GetTopology().MergeLeaders(reports))
+		m.topologyMutex.Unlock()
+		if !m.IsReady() {
+			m.isReady.Store(hasAllLeaders(current, self, replicas))
+		}
+		select {
+		case <-hostChanged:
+		case <-topologyChanged:
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}

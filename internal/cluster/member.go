@@ -1,0 +1,232 @@
+// Package cluster runs one node's part in membership and placement.
+//
+// The system group is a Raft group that stores the topology and the documents of other packages.
+// Its leader is the Coordinator. Every node is a Member, which caches the topology, exchanges it
+// with a constant number of other nodes, and makes its local replicas match it. Nothing here is on
+// the read or write path. docs/membership.md describes the behaviour.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/datadir"
+	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/transport"
+)
+
+const (
+	// callTimeout bounds one control call that does not wait for an event.
+	callTimeout   = 2 * time.Second
+	retryInterval = time.Second
+)
+
+var (
+	// ErrRemoved means that an operator removed this node from the cluster.
+	ErrRemoved = errors.New("this node was removed from the cluster")
+	// ErrNotMember means that the cluster dropped this data directory's node while it was absent.
+	ErrNotMember = errors.New("the cluster no longer has this data directory's node")
+	// ErrNotInitialized means that this node has not joined a cluster.
+	ErrNotInitialized = errors.New("this server has not joined a cluster; run `stillpoint init`, or check its --join addresses")
+)
+
+// Host is the part of *multiraft.Host that this package uses.
+type Host interface {
+	Propose(proposals ...*multiraft.Proposal)
+	Confirm(confirmations ...*multiraft.Confirmation)
+	GetServingTerm(group base.GroupID) (uint64, bool)
+	ListReplicas() []multiraft.ReplicaStatus
+	Changes() <-chan struct{}
+	CreateReplica(group base.GroupID, replica base.ReplicaID, initialVoters []base.ReplicaID) error
+	RemoveReplica(group base.GroupID, replica base.ReplicaID) error
+	SetTarget(group base.GroupID, target multiraft.Target)
+	GetLogSequence() uint64
+	CheckLogSequence(seen uint64) error
+}
+
+// Config configures a Member.
+type Config struct {
+	Directory *datadir.Directory
+	// Endpoint holds the advertised addresses and the zone. Open fills in its Token.
+	Endpoint topology.Endpoint
+	// JoinAddresses are peer addresses of other servers. They may include this one.
+	JoinAddresses []string
+	// RebuildDelay is how long a node stays down before this node, as coordinator, rebuilds its replicas.
+	RebuildDelay time.Duration
+	Logger       *slog.Logger
+}
+
+// Member is one node's view of the cluster. The life cycle is Open, Listen, Join, Attach, Start, Close.
+type Member struct {
+	config     Config
+	logger     *slog.Logger
+	identity   datadir.Identity
+	quarantine []datadir.QuarantinedState
+	// incarnation identifies this process, for cursors that do not survive a restart.
+	incarnation uint64
+
+	transport *transport.Transport
+	host      Host
+	// engine is nil until Attach.
+	engine atomic.Pointer[storage.Engine]
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	routines sync.WaitGroup
+	failures chan error
+
+	id       atomic.Uint32
+	topology atomic.Pointer[topology.Topology]
+	// topologyMutex serializes changes of topology.
+	topologyMutex sync.Mutex
+	changes       notifier
+	// saveMutex guards savedTopology and the cache file.
+	saveMutex     sync.Mutex
+	savedTopology *topology.Topology
+
+	discovery        discovery
+	coordinator      atomic.Pointer[Coordinator]
+	coordinatorTasks []func(context.Context, *Coordinator)
+	isReady       atomic.Bool
+}
+
+// Open loads the identity and the cached topology. The error wraps base.ErrCorrupt if they are damaged.
+func Open(config Config) (*Member, error) {
+	identity, err := config.Directory.LoadIdentity()
+	if err != nil {
+		return nil, err
+	}
+	if identity.IsRemoved {
+		return nil, fmt.Errorf("%w; delete its data directory to join as a new node", ErrRemoved)
+	}
+	config.Endpoint.Token = identity.Token
+	m := &Member{config: config, logger: config.Logger, identity: identity, incarnation: rand.Uint64(), failures: make(chan error, 1)}
+	if m.quarantine, err = config.Directory.ListQuarantine(); err != nil {
+		return nil, err
+	}
+	if err := m.loadTopology(); err != nil {
+		return nil, err
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m, nil
+}
+
+// Listen serves the cluster's control calls on peerTransport, whose resolver must be ResolveAddress.
+func (m *Member) Listen(peerTransport *transport.Transport) {
+	m.transport = peerTransport
+	if current := m.GetTopology(); current != nil {
+		peerTransport.SetIdentity(current.ClusterID, m.GetID())
+	}
+	announceMethod.Handle(peerTransport, m.handleAnnounce)
+	describeMethod.Handle(peerTransport, m.handleDescribe)
+	foundMethod.Handle(peerTransport, m.handleFound)
+	joinMethod.Handle(peerTransport, m.handleJoin)
+	pollMethod.Handle(peerTransport, m.handlePoll)
+	sequenceMethod.Handle(peerTransport, m.handleSequence)
+	handleAsCoordinator(m, registerMethod, (*Coordinator).handleRegister)
+	handleAsCoordinator(m, reportMethod, (*Coordinator).handleReport)
+	handleAsCoordinator(m, suspectMethod, (*Coordinator).handleSuspect)
+}
+
+// Attach connects the opened storage, before host starts. It returns multiraft.ErrOutdatedDisk if
+// a voter of the system group has recorded log writes that the disk lacks.
+func (m *Member) Attach(ctx context.Context, host Host, engine *storage.Engine) error {
+	m.host = host
+	m.engine.Store(engine)
+	if m.identity.ClusterID == "" {
+		m.identity.ClusterID = m.GetTopology().ClusterID
+		if err := m.config.Directory.SaveIdentity(m.identity); err != nil {
+			return err
+		}
+	}
+	return m.checkRecordedSequence(ctx)
+}
+
+// Start begins the background work, after the host has started.
+func (m *Member) Start() {
+	for ring := range ringCount {
+		m.routines.Go(func() { m.followRing(uint64(ring)) })
+	}
+	m.routines.Go(m.reconcileReplicas)
+	m.routines.Go(m.publishLeaders)
+	m.routines.Go(m.runCoordinatorTerms)
+	m.routines.Go(m.sendReports)
+	m.routines.Go(m.saveTopologyLazily)
+}
+
+// Close stops the background work and saves the topology.
+func (m *Member) Close() error {
+	m.cancel()
+	m.routines.Wait()
+	m.engine.Store(nil)
+	if current := m.GetTopology(); current != nil {
+		return m.saveTopology(current)
+	}
+	return nil
+}
+
+// Failed delivers ErrRemoved, ErrNotMember or multiraft.ErrOutdatedDisk. The node must then stop.
+func (m *Member) Failed() <-chan error { return m.failures }
+
+func (m *Member) fail(err error) {
+	select {
+	case m.failures <- err:
+	default:
+	}
+}
+
+// GetID returns this node's id, or 0 before it has joined.
+func (m *Member) GetID() base.NodeID { return base.NodeID(m.id.Load()) }
+
+// GetTopology returns the latest known topology without locking. It is nil before the node has joined.
+func (m *Member) GetTopology() *topology.Topology { return m.topology.Load() }
+
+// Changes returns a channel that is closed when GetTopology next changes. Call it before GetTopology.
+func (m *Member) Changes() <-chan struct{} { return m.changes.wait() }
+
+// IsReady reports whether each local replica has known a leader at some time since Start.
+func (m *Member) IsReady() bool { return m.isReady.Load() }
+
+// ResolveAddress returns the peer address of id, or "" if it is unknown.
+func (m *Member) ResolveAddress(id base.NodeID) string {
+	if current := m.GetTopology(); current != nil {
+		if node := current.GetNode(id); node != nil {
+			return node.PeerAddress
+		}
+	}
+	return ""
+}
+
+// mergeTopology applies an encoded delta and encoded leader reports, either of which may be empty.
+func (m *Member) mergeTopology(delta, leaders []byte) error {
+	reports, err := topology.DecodeLeaders(leaders)
+	if err != nil {
+		return err
+	}
+	m.topologyMutex.Lock()
+	defer m.topologyMutex.Unlock()
+	next := m.GetTopology()
+	if len(delta) > 0 {
+		if next, err = next.ApplyDelta(delta); err != nil {
+			return err
+		}
+	}
+	m.storeTopology(next.MergeLeaders(reports))
+	return nil
+}
+
+// storeTopology publishes next. The caller holds topologyMutex.
+func (m *Member) storeTopology(next *topology.Topology) {
+	if m.topology.Swap(next) != next {
+		m.changes.notify()
+	}
+}

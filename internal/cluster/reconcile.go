@@ -1,0 +1,167 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/datadir"
+	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/placement"
+	"github.com/lirawell/stillpoint/internal/topology"
+)
+
+// reconcileConcurrency bounds the replicas that are created or removed at once. They share log syncs.
+const reconcileConcurrency = 256
+
+// reconcileReplicas makes the local replicas and their targets match each version of the topology.
+func (m *Member) reconcileReplicas() {
+	var reconciledVersion uint64
+	lastMode := topology.ModeActive
+	quarantine := slices.Clone(m.quarantine)
+	for {
+		changed, current := m.Changes(), m.GetTopology()
+		self := current.GetNode(m.GetID())
+		if self == nil {
+			m.fail(m.recordRemoval(lastMode))
+			return
+		}
+		lastMode = self.Mode
+		var retry <-chan time.Time
+		if current.Version != reconciledVersion {
+			if err := m.reconcileVersion(current); err != nil {
+				m.logger.Error("cannot update the local replicas", "version", current.Version, "error", err)
+				retry = time.After(retryInterval)
+			} else {
+				reconciledVersion = current.Version
+			}
+			quarantine = m.eraseQuarantine(current, quarantine)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+// recordRemoval returns why this node left the topology, given the last mode that it saw.
+func (m *Member) recordRemoval(lastMode topology.Mode) error {
+	if lastMode != topology.ModeRemoving {
+		return ErrNotMember
+	}
+	identity := m.identity
+	identity.IsRemoved = true
+	return errors.Join(ErrRemoved, m.config.Directory.SaveIdentity(identity))
+}
+
+// listAssignedReplicas returns the replicas that node must have.
+func listAssignedReplicas(current *topology.Topology, node base.NodeID) map[base.GroupID]base.ReplicaID {
+	assigned := make(map[base.GroupID]base.ReplicaID)
+	for id, shard := range current.Groups {
+		if replica := shard.FindReplica(node); replica != 0 {
+			assigned[current.GetGroupID(id)] = replica
+		}
+	}
+	return assigned
+}
+
+// hasAllLeaders reports whether every replica that node must have exists and knows a leader.
+func hasAllLeaders(current *topology.Topology, node base.NodeID, replicas []multiraft.ReplicaStatus) bool {
+	if slices.ContainsFunc(replicas, func(replica multiraft.ReplicaStatus) bool { return replica.Leader == 0 }) {
+		return false
+	}
+	return len(replicas) >= len(listAssignedReplicas(current, node))
+}
+
+func (m *Member) reconcileVersion(current *topology.Topology) error {
+	assigned := listAssignedReplicas(current, m.GetID())
+	existing := make(map[base.GroupID]base.ReplicaID)
+	for _, replica := range m.host.ListReplicas() {
+		existing[replica.Group] = replica.Replica
+	}
+	var err error
+	if !maps.Equal(assigned, existing) {
+		// After a restart, an older cached topology would undo the changes below.
+		if err := m.saveTopology(current); err != nil {
+			return err
+		}
+		err = m.replaceReplicas(current, assigned, existing)
+	}
+	for group := range assigned {
+		shard := current.GetShard(group.Shard())
+		m.host.SetTarget(group, multiraft.Target{
+			Version: shard.Version,
+			Voters:  shard.Replicas,
+			Leader:  placement.ChooseLeader(current, group.Shard(), m.GetID()),
+		})
+	}
+	return err
+}
+
+// replaceReplicas creates the missing replicas and then erases the unassigned ones. The topology
+// drops a replica only after its group has committed a membership without it.
+func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing map[base.GroupID]base.ReplicaID) error {
+	storedGroups, err := m.engine.Load().ListGroups()
+	if err != nil {
+		return err
+	}
+	var changes errgroup.Group
+	changes.SetLimit(reconcileConcurrency)
+	for group, replica := range assigned {
+		if existing[group] == replica {
+			continue
+		}
+		// A restored group starts from staged data. A node without it needs a state transfer.
+		var initialVoters []base.ReplicaID
+		if shard := current.GetShard(group.Shard()); shard.IsInitial() && (group.Generation() <= 1 || slices.Contains(storedGroups, group)) {
+			initialVoters = shard.Replicas
+		}
+		changes.Go(func() error {
+			if previous := existing[group]; previous != 0 {
+				if err := m.host.RemoveReplica(group, previous); err != nil {
+					return fmt.Errorf("remove previous replica of %v: %w", group, err)
+				}
+			}
+			if err := m.host.CreateReplica(group, replica, initialVoters); err != nil {
+				return fmt.Errorf("create replica of %v: %w", group, err)
+			}
+			return nil
+		})
+	}
+	_ = changes.Wait() // The second Wait returns the first error of either phase.
+	for group, replica := range existing {
+		if assigned[group] == 0 {
+			changes.Go(func() error { return m.host.RemoveReplica(group, replica) })
+		}
+	}
+	return changes.Wait()
+}
+
+// eraseQuarantine erases each state whose node has left the topology, which happens only after all
+// of its groups have a majority without it. It returns the remaining states.
+func (m *Member) eraseQuarantine(current *topology.Topology, states []datadir.QuarantinedState) []datadir.QuarantinedState {
+	return slices.DeleteFunc(states, func(state datadir.QuarantinedState) bool {
+		isNeeded := slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
+			// With an unreadable identity, any absent node may be the state's owner.
+			return node.Token == state.Identity.Token || (state.Identity.Token == "" && node.IsDown)
+		})
+		if isNeeded {
+			return false
+		}
+		m.routines.Go(func() {
+			m.logger.Info("erasing quarantined state, because its shards are rebuilt", "path", state.Path)
+			if err := os.RemoveAll(state.Path); err != nil {
+				m.logger.Warn("cannot erase quarantined state", "error", err)
+			}
+		})
+		return true
+	})
+}

@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/transport"
+)
+
+// reportIntervalPerNode paces reports, so that the coordinator gets at most 2,000 a second.
+const reportIntervalPerNode = 500 * time.Microsecond
+
+var reportMethod = transport.Method[nodeReport, struct{}]{Name: "cluster.report"}
+
+// nodeReport replaces the previous report of its sender. A node sends one only after a change.
+type nodeReport struct {
+	// Incarnation and Number order the reports of one process.
+	Incarnation uint64
+	Number      uint64
+	LogSequence uint64
+	Groups      []groupReport
+}
+
+// groupReport describes a group that the sender serves as leader.
+type groupReport struct {
+	Group  base.GroupID
+	Term   uint64
+	Voters []base.NodeID
+	// ReachedVersion is the version of the shard's placement if the group has reached it, else 0.
+	ReachedVersion uint64 `json:",omitempty"`
+}
+
+// reportKey holds the facts whose change means that the coordinator may lack this node's report.
+type reportKey struct {
+	coordinatorTerm uint64
+	nodeVersion     uint64
+}
+
+// sendReports registers this process, and then keeps the coordinator's view of it current.
+func (m *Member) sendReports() {
+	if !m.registerSelf() {
+		return
+	}
+	sent, sentKey := nodeReport{Incarnation: m.incarnation}, reportKey{}
+	sequenceTicker := time.NewTicker(scaleInterval(time.Second, sequenceIntervalPerNode, len(m.GetTopology().Nodes)))
+	defer sequenceTicker.Stop()
+	isSequenceDue := false
+	for {
+		hostChanged, topologyChanged := m.host.Changes(), m.Changes()
+		current := m.GetTopology()
+		self := current.GetNode(m.GetID())
+		if self == nil {
+			return
+		}
+		_, coordinatorTerm := current.GetCoordinator()
+		key, groups := reportKey{coordinatorTerm, self.Version}, m.listGroupReports(current)
+		if self.IsDown || isSequenceDue || key != sentKey || !reflect.DeepEqual(groups, sent.Groups) {
+			sent.Number++
+			sent.Groups, sent.LogSequence = groups, m.host.GetLogSequence()
+			if sentKey, isSequenceDue = key, false; m.deliverReport(sent, self.IsDown) != nil {
+				sentKey = reportKey{}
+			}
+			if !sleep(m.ctx, scaleInterval(10*time.Millisecond, reportIntervalPerNode, len(current.Nodes))) {
+				return
+			}
+			continue
+		}
+		select {
+		case <-hostChanged:
+		case <-topologyChanged:
+		case <-sequenceTicker.C:
+			sequenceTicker.Reset(scaleInterval(time.Second, sequenceIntervalPerNode, len(current.Nodes)))
+			isSequenceDue = m.isSequenceReportDue(current, sent.LogSequence)
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Member) deliverReport(report nodeReport, isMarkedDown bool) error {
+	ctx, cancel := context.WithTimeout(m.ctx, 2*callTimeout)
+	defer cancel()
+	if isMarkedDown {
+		if _, err := m.register(ctx, m.newRegistration()); err != nil {
+			return err
+		}
+	}
+	_, err := callCoordinator(ctx, m, reportMethod, report)
+	return err
+}
+
+func (m *Member) listGroupReports(current *topology.Topology) []groupReport {
+	var reports []groupReport
+	for _, replica := range m.host.ListReplicas() {
+		if !replica.IsServing || !current.HasGroup(replica.Group) {
+			continue
+		}
+		report := groupReport{Group: replica.Group, Term: replica.Term}
+		for _, voter := range replica.Voters {
+			report.Voters = append(report.Voters, voter.Node())
+		}
+		// A superseded target could still be applied by a leader that has not seen this one, unless
+		// the group has recorded a version. It records one with every change of its voters.
+		shard := current.GetShard(replica.Group.Shard())
+		if shard.IsMoving && len(replica.Learners) == 0 && slices.Equal(replica.Voters, slices.Sorted(slices.Values(shard.Replicas))) {
+			report.ReachedVersion = shard.Version
+		}
+		reports = append(reports, report)
+	}
+	slices.SortFunc(reports, func(a, b groupReport) int { return int(a.Group.Shard()) - int(b.Group.Shard()) })
+	return reports
+}
+
+func (c *Coordinator) handleReport(from base.NodeID, report nodeReport) (struct{}, error) {
+	c.observations.mutex.Lock()
+	defer c.observations.mutex.Unlock()
+	previous := c.observations.reports[from]
+	if previous.Incarnation == report.Incarnation && previous.Number > report.Number {
+		return struct{}{}, nil
+	}
+	c.observations.reports[from] = report
+	if report.LogSequence != previous.LogSequence {
+		c.observations.unsavedSequences[from] = report.LogSequence
+	}
+	if !reflect.DeepEqual(previous.Groups, report.Groups) {
+		c.observations.changes.notify()
+	}
+	return struct{}{}, nil
+}
+
+// leadership is the report of the node that serves a group. node is 0 if none does.
+type leadership struct {
+	node base.NodeID
+	groupReport
+}
+
+// listLeaderships returns, by shard id, the report with the highest term from a node that is up.
+// A report does not count if most of the group's voters are down.
+func (c *Coordinator) listLeaderships(current *topology.Topology) []leadership {
+	leaderships := make([]leadership, current.GetShardCount()+1)
+	c.observations.mutex.Lock()
+	defer c.observations.mutex.Unlock()
+	for node, report := range c.observations.reports {
+		if !current.IsUp(node) {
+			continue
+		}
+		for _, group := range report.Groups {
+			// A joint configuration lists one voter more than either of its majorities needs.
+			if current.HasGroup(group.Group) && group.Term > leaderships[group.Group.Shard()].Term && 2*countUp(current, group.Voters) >= len(group.Voters) {
+				leaderships[group.Group.Shard()] = leadership{node, group}
+			}
+		}
+	}
+	return leaderships
+}
+
+func countUp(current *topology.Topology, nodes []base.NodeID) (count int) {
+	for _, node := range nodes {
+		if current.IsUp(node) {
+			count++
+		}
+	}
+	return count
+}

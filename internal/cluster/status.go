@@ -1,0 +1,120 @@
+package cluster
+
+import (
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/topology"
+)
+
+// The values of NodeStatus.State.
+const (
+	StateUp   = "UP"
+	StateDown = "DOWN"
+)
+
+// Status is the coordinator's view of the cluster.
+type Status struct {
+	ClusterID         string          `json:"cluster_id"`
+	Coordinator       base.NodeID     `json:"coordinator"`
+	SystemVoters      []base.NodeID   `json:"system_voters"`
+	Generation        base.Generation `json:"generation"`
+	Repository        string          `json:"repository"`
+	ReplicationFactor int             `json:"replication_factor"`
+	ShardCount        int             `json:"shard_count"`
+	// UnavailableShardCount counts shards without a serving leader.
+	UnavailableShardCount int `json:"unavailable_shard_count"`
+	// UnderReplicatedShardCount counts shards with fewer than ReplicationFactor voters that are up.
+	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
+	// MovingShardCount counts groups whose replicas are changing, the system group included.
+	MovingShardCount int          `json:"moving_shard_count"`
+	Nodes            []NodeStatus `json:"nodes"`
+}
+
+// NodeStatus describes one node. Its counts exclude the system group.
+type NodeStatus struct {
+	ID            base.NodeID `json:"id"`
+	ClientAddress string      `json:"client_address"`
+	PeerAddress   string      `json:"peer_address"`
+	AdminAddress  string      `json:"admin_address"`
+	Zone          string      `json:"zone"`
+	State         string      `json:"state"`
+	Mode          string      `json:"mode"`
+	IsSlow        bool        `json:"is_slow"`
+	LeaderCount   int         `json:"leader_count"`
+	ReplicaCount  int         `json:"replica_count"`
+}
+
+// ShardStatus describes one shard.
+type ShardStatus struct {
+	ID        base.ShardID `json:"id"`
+	FirstSlot base.Slot    `json:"first_slot"`
+	LastSlot  base.Slot    `json:"last_slot"`
+	// Leader is 0 while the shard is unavailable.
+	Leader base.NodeID `json:"leader"`
+	// Replicas lists the current voters. TargetReplicas is set while they are changing.
+	Replicas       []base.NodeID `json:"replicas"`
+	TargetReplicas []base.NodeID `json:"target_replicas,omitempty"`
+}
+
+// GetStatus summarizes the topology and the leaders' reports. It makes no call.
+func (c *Coordinator) GetStatus() Status {
+	current := c.GetTopology()
+	system := current.GetShard(topology.SystemShard)
+	status := Status{
+		ClusterID:         current.ClusterID,
+		Coordinator:       c.member.GetID(),
+		SystemVoters:      system.ListNodes(),
+		Generation:        current.Generation,
+		Repository:        current.RepositoryURL,
+		ReplicationFactor: current.ReplicationFactor,
+		ShardCount:        current.GetShardCount(),
+		Nodes:             make([]NodeStatus, len(current.Nodes)),
+	}
+	if system.IsMoving {
+		status.MovingShardCount++
+	}
+	leaderCounts, replicaCounts := make(map[base.NodeID]int), make(map[base.NodeID]int)
+	for _, shard := range c.listShards(current) {
+		leaderCounts[shard.Leader]++
+		for _, node := range shard.Replicas {
+			replicaCounts[node]++
+		}
+		if countUp(current, shard.Replicas) < current.ReplicationFactor {
+			status.UnderReplicatedShardCount++
+		}
+		if shard.TargetReplicas != nil {
+			status.MovingShardCount++
+		}
+	}
+	status.UnavailableShardCount = leaderCounts[0]
+	for index, node := range current.Nodes {
+		status.Nodes[index] = NodeStatus{
+			ID: node.ID, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress, AdminAddress: node.AdminAddress,
+			Zone: node.Zone, State: StateUp, Mode: node.Mode.String(), IsSlow: node.IsSlow,
+			LeaderCount: leaderCounts[node.ID], ReplicaCount: replicaCounts[node.ID],
+		}
+		if node.IsDown {
+			status.Nodes[index].State = StateDown
+		}
+	}
+	return status
+}
+
+// ListShards describes every shard, in slot order.
+func (c *Coordinator) ListShards() []ShardStatus { return c.listShards(c.GetTopology()) }
+
+func (c *Coordinator) listShards(current *topology.Topology) []ShardStatus {
+	leaderships := c.listLeaderships(current)
+	shards := make([]ShardStatus, 0, current.GetShardCount())
+	for id, shard := range current.Shards {
+		start, end := base.GetSlotRange(id, current.GetShardCount())
+		status := ShardStatus{ID: id, FirstSlot: start, LastSlot: end - 1, Leader: leaderships[id].node, Replicas: shard.ListNodes()}
+		if shard.IsMoving {
+			status.TargetReplicas = status.Replicas
+			if status.Leader != 0 {
+				status.Replicas = leaderships[id].Voters
+			}
+		}
+		shards = append(shards, status)
+	}
+	return shards
+}

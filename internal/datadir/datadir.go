@@ -1,0 +1,179 @@
+// Package datadir manages a node's data directory: its lock, its identity, the cached topology,
+// and the quarantine of state that must not be used.
+//
+//	LOCK                  held by the running server
+//	current/identity      format version, join token and cluster id
+//	current/topology      cached topology; present once the node has joined
+//	current/log, engine   Raft log and storage engine
+//	quarantine/TIME/      a former current/, kept until its shards are rebuilt
+package datadir
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const (
+	formatVersion  = 1
+	currentName    = "current"
+	quarantineName = "quarantine"
+	identityName   = "identity"
+	topologyName   = "topology"
+	logName        = "log"
+	engineName     = "engine"
+)
+
+// Identity is what a data directory records about its node.
+type Identity struct {
+	FormatVersion int `json:"format_version"`
+	// Token is random, and names this directory's node in the topology.
+	Token string `json:"token"`
+	// ClusterID is set once the node's storage exists. From then on, a missing file is damage.
+	ClusterID string `json:"cluster_id,omitempty"`
+	// IsRemoved is set when an operator has removed the node from its cluster.
+	IsRemoved bool `json:"is_removed,omitempty"`
+}
+
+// Directory is a locked data directory.
+type Directory struct {
+	path     string
+	lockFile *os.File
+}
+
+// Lock creates the directory at path if necessary and locks it against other processes.
+func Lock(path string) (*Directory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lockFile, err := os.OpenFile(filepath.Join(path, "LOCK"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory: %w", err)
+	}
+	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		_ = lockFile.Close()
+		return nil, fmt.Errorf("lock data directory %s: another server is using it: %w", path, err)
+	}
+	return &Directory{path: path, lockFile: lockFile}, nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lockFile.Close() }
+
+// GetPath returns the path of name inside the node's current state, which Quarantine moves as a whole.
+func (d *Directory) GetPath(name string) string { return filepath.Join(d.path, currentName, name) }
+
+// GetLogPath returns the directory of the Raft log.
+func (d *Directory) GetLogPath() string { return d.GetPath(logName) }
+
+// GetEnginePath returns the directory of the storage engine.
+func (d *Directory) GetEnginePath() string { return d.GetPath(engineName) }
+
+// LoadIdentity returns the stored identity, creating one in a new directory. The error wraps
+// base.ErrCorrupt if the identity is damaged or part of the node's state is missing.
+func (d *Directory) LoadIdentity() (Identity, error) {
+	identity, err := readIdentity(d.GetPath(identityName))
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isNew {
+		return identity, err
+	}
+	for _, name := range [...]string{topologyName, logName, engineName} {
+		_, err := os.Stat(d.GetPath(name))
+		if isNew && err == nil {
+			return identity, fmt.Errorf("%s is missing: %w", d.GetPath(identityName), base.ErrCorrupt)
+		}
+		if identity.ClusterID != "" && errors.Is(err, fs.ErrNotExist) {
+			return identity, fmt.Errorf("%s is missing: %w", d.GetPath(name), base.ErrCorrupt)
+		}
+	}
+	if !isNew {
+		return identity, nil
+	}
+	identity = Identity{FormatVersion: formatVersion, Token: rand.Text()}
+	if err := os.MkdirAll(d.GetPath(""), 0o700); err != nil {
+		return identity, err
+	}
+	return identity, errors.Join(d.SaveIdentity(identity), syncDirectory(d.path), syncDirectory(filepath.Join(d.path, "..")))
+}
+
+func readIdentity(path string) (Identity, error) {
+	payload, err := readChecksummedFile(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	var identity Identity
+	if err := json.Unmarshal(payload, &identity); err != nil {
+		return Identity{}, fmt.Errorf("decode %s: %w", path, err)
+	}
+	if identity.FormatVersion != formatVersion {
+		return Identity{}, fmt.Errorf("%s has format version %d and this program supports version %d; run the release that wrote it",
+			path, identity.FormatVersion, formatVersion)
+	}
+	return identity, nil
+}
+
+// SaveIdentity durably replaces the stored identity.
+func (d *Directory) SaveIdentity(identity Identity) error {
+	payload, err := json.Marshal(identity)
+	if err != nil {
+		return err
+	}
+	return writeChecksummedFile(d.GetPath(identityName), payload)
+}
+
+// ReadTopology returns the payload last given to SaveTopology, or nil if there is none.
+func (d *Directory) ReadTopology() ([]byte, error) {
+	payload, err := readChecksummedFile(d.GetPath(topologyName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return payload, err
+}
+
+// SaveTopology durably replaces the cached topology. Calls must not be concurrent.
+func (d *Directory) SaveTopology(payload []byte) error {
+	return writeChecksummedFile(d.GetPath(topologyName), payload)
+}
+
+// Quarantine atomically moves the node's state aside, and returns its new path. The next
+// LoadIdentity creates a new identity.
+func (d *Directory) Quarantine() (string, error) {
+	parent := filepath.Join(d.path, quarantineName)
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return "", err
+	}
+	path := filepath.Join(parent, time.Now().UTC().Format("20060102T150405.000000000Z"))
+	if err := os.Rename(d.GetPath(""), path); err != nil {
+		return "", err
+	}
+	return path, errors.Join(syncDirectory(parent), syncDirectory(d.path))
+}
+
+// QuarantinedState is one result of Quarantine.
+type QuarantinedState struct {
+	Path string
+	// Identity is zero if it is unreadable.
+	Identity Identity
+}
+
+// ListQuarantine returns the quarantined states.
+func (d *Directory) ListQuarantine() ([]QuarantinedState, error) {
+	entries, err := os.ReadDir(filepath.Join(d.path, quarantineName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	states := make([]QuarantinedState, len(entries))
+	for index, entry := range entries {
+		states[index].Path = filepath.Join(d.path, quarantineName, entry.Name())
+		states[index].Identity, _ = readIdentity(filepath.Join(states[index].Path, identityName))
+	}
+	return states, nil
+}

@@ -118,10 +118,13 @@ func (c *Core) getElectionRank(r *replica) int {
 	}
 	first := slices.IndexFunc(candidates, func(id base.ReplicaID) bool { return id.Node() == r.target.Leader })
 	if first < 0 {
-		first = int(r.group.Shard()/4) % len(candidates)
+		first = r.getSuccessorOffset() % len(candidates)
 	}
 	return (index - first + len(candidates)) % len(candidates)
 }
+
+// getSuccessorOffset is the same for eight adjacent shards, which keeps the slot map small.
+func (r *replica) getSuccessorOffset() int { return int(r.group.Shard() / 8) }
 
 func (c *Core) forgetLeader(r *replica) {
 	if r.install == nil {

@@ -226,7 +226,7 @@ func (c *Core) transferLeadership(r *replica, budget *int) bool {
 	var successor base.ReplicaID
 	voters := r.membership.voters
 	for offset := range voters {
-		id := voters[(offset+int(r.group.Shard()/4))%len(voters)]
+		id := voters[(offset+r.getSuccessorOffset())%len(voters)]
 		if id == r.id || !c.canLead(id) || !isUnfit && !isTargeted(id) || !c.isCurrent(r, id) {
 			continue
 		}

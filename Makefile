@@ -1,0 +1,33 @@
+# Real-process tests start several servers each, so the number of concurrent packages is limited.
+GO_TEST = go test -p 4 -timeout 20m
+SIMULATOR_SEEDS ?= 100000
+FUZZ_TIME ?= 10s
+
+.PHONY: build test test-external lint simulate fuzz clean
+
+build:
+	CGO_ENABLED=0 go build -o bin/stillpoint ./cmd/stillpoint
+
+# Needs only Go.
+test:
+	$(GO_TEST) ./...
+
+# Runs the packages with tests that need other programs. CONTRIBUTING.md lists the programs.
+test-external:
+	$(GO_TEST) -tags external $$(grep -rl --include='*_test.go' '^//go:build.*external' . | xargs -n 1 dirname | sort -u)
+
+lint:
+	go vet ./...
+	go vet -tags external,faults,nobarrier ./...
+	golangci-lint run
+
+simulate:
+	go test ./internal/simulator -run TestPromisesHoldUnderFaults -v -timeout 0 -seeds $(SIMULATOR_SEEDS)
+
+fuzz:
+	grep -rHoE --include='*_test.go' '^func Fuzz[A-Za-z0-9]+' . | while IFS=': ' read -r file _ name; do \
+		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ_TIME) || exit 1; \
+	done
+
+clean:
+	rm -rf bin dist

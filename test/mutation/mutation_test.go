@@ -1,0 +1,75 @@
+// Package mutation shows that the tests can fail: it removes one safety mechanism at a time from
+// the source, through a build overlay, and expects a test of the named package to notice.
+package mutation
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+type mutant struct {
+	name, file, original, replacement string
+	// testArguments select the tests that must fail.
+	testArguments []string
+}
+
+var (
+	barrierTests   = []string{"./internal/barrier"}
+	simulatorTests = []string{"./internal/simulator", "-run", "TestPromisesHoldUnderFaults"}
+)
+
+var mutants = []mutant{
+	{"post-pin hold check", "internal/barrier/member.go", "case !isHoldUnbroken:", "case false:", barrierTests},
+	{"VALIDATE", "internal/barrier/member.go", "stepValidating):\n\tcase err != nil:", "stepValidating):\n\tcase false:", barrierTests},
+	{"own-term rule", "internal/barrier/member.go", "if appliedTerms[index] != leadership.Term {", "if index < 0 {", barrierTests},
+	{"member hold timer", "internal/barrier/member.go", "n.deadline = now + n.holdTimeout", "n.deadline = now + time.Hour", barrierTests},
+	{"gate hold timer", "internal/multiraft/gate.go", "time.AfterFunc(timeout,", "time.AfterFunc(time.Hour,", []string{"./internal/multiraft", "-run", "TestGateOpens"}},
+	{"coverage check", "internal/barrier/coordinator_export.go", "if pieceCount != 1 {", "if pieceCount < 0 {", barrierTests},
+	{"log fsync", "internal/raftlog/log.go", "err = l.current.file.SyncData()", "err = nil", []string{"./internal/raftlog"}},
+	{"durable term and vote", "internal/multiraft/log_writer.go", "if mustSync {", "if len(entries) > 0 {", simulatorTests},
+	{"quorum check of reads", "internal/multiraft/confirmations.go", "return id == r.id || slices", "return true || slices", simulatorTests},
+	{"apply gate", "internal/barrier/member.go", "n.step = stepHolding\n", "n.step = stepHolding\n\tn.actions = append(n.actions, OpenGate{})\n", simulatorTests},
+	{"outdated disk check", "internal/multiraft/log_sequence.go", "if isLost {", "if isLost && false {", simulatorTests},
+	{"durable index before truncation", "internal/multiraft/log_truncation.go", "c.Environment.GetDurableIndex(r.group)", "r.log.appliedIndex", simulatorTests},
+}
+
+func TestRemovingASafetyMechanismFailsATest(t *testing.T) {
+	root, err := filepath.Abs("../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-failfast", "-overlay", writeOverlay(t, root, m)}, m.testArguments...)...)
+			command.Dir, command.Env = root, append(os.Environ(), "GOMAXPROCS=2")
+			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL") {
+				t.Fatalf("no test fails without the %s:\n%s", m.name, output)
+			}
+		})
+	}
+}
+
+func writeOverlay(t *testing.T, root string, m mutant) string {
+	path, directory := filepath.Join(root, m.file), t.TempDir()
+	source, err := os.ReadFile(path)
+	if count := strings.Count(string(source), m.original); err != nil || count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1 (error: %v)", m.file, count, m.original, err)
+	}
+	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	if err == nil {
+		err = os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600)
+	}
+	if err == nil {
+		err = os.WriteFile(overlayPath, overlay, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return overlayPath
+}

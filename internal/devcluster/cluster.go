@@ -51,6 +51,9 @@ type Options struct {
 	AdminArguments []string
 	// Environment holds additional NAME=value variables for all servers and commands.
 	Environment []string
+	// IsSecured turns on TLS, authentication, and snapshot signing and encryption, with new keys.
+	// Such a cluster cannot be reopened.
+	IsSecured bool
 	// SkipInit starts the servers without forming a cluster.
 	SkipInit bool
 }
@@ -60,9 +63,11 @@ type Cluster struct {
 	// Directory is the absolute form of Options.Directory.
 	Directory string
 	// Repository is the absolute path or the URL of the snapshot repository.
-	Repository string
+	Repository  string
+	Credentials Credentials
 
-	options Options
+	options           Options
+	securityArguments []string
 
 	mutex        sync.Mutex
 	nodes        []*Node
@@ -90,6 +95,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	stored, err := c.prepareLayout()
 	if err != nil {
 		return err
+	}
+	if c.options.IsSecured {
+		if err := c.createSecrets(); err != nil {
+			return err
+		}
 	}
 	for index := range stored.NodeCount {
 		if err := c.appendNode(stored.BasePort + index*portsPerNode).Start(); err != nil {
@@ -168,6 +178,7 @@ func (c *Cluster) appendNode(firstPort int) *Node {
 		"--admin-address", node.AdminAddress,
 		"--join", strings.Join(seeds, ","),
 		"--memory", fmt.Sprintf("%dMiB", memoryBytes>>20)}
+	node.Command = append(node.Command, c.securityArguments...)
 	if c.options.ZoneCount > 0 {
 		node.Command = append(node.Command, "--zone", fmt.Sprintf("zone-%d", index%c.options.ZoneCount+1))
 	}

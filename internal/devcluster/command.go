@@ -111,6 +111,11 @@ func (c *Cluster) RunAdmin(ctx context.Context, arguments ...string) ([]byte, er
 	return c.Run(ctx, slices.Concat(arguments, []string{"--admin", addressList}, c.options.AdminArguments)...)
 }
 
+// RunOnRepository is Run with --repository and the keys of a secured cluster appended.
+func (c *Cluster) RunOnRepository(ctx context.Context, arguments ...string) ([]byte, error) {
+	return c.Run(ctx, slices.Concat(arguments, []string{"--repository", c.Repository}, c.Credentials.RepositoryArguments)...)
+}
+
 // decodeOutput parses the stdout of a command. A failed command may still print a document.
 func decodeOutput[T Status | []Shard | Snapshot | Verification](output []byte, commandErr error) (document T, err error) {
 	if err := json.Unmarshal(output, &document); err != nil && commandErr == nil {
@@ -147,7 +152,7 @@ func (c *Cluster) CreateSnapshot(ctx context.Context, arguments ...string) (Snap
 
 // VerifySnapshot runs `snapshot verify` on the cluster's repository.
 func (c *Cluster) VerifySnapshot(ctx context.Context, id string, arguments ...string) (Verification, error) {
-	return decodeOutput[Verification](c.Run(ctx, append([]string{"snapshot", "verify", id, "--repository", c.Repository, "--json"}, arguments...)...))
+	return decodeOutput[Verification](c.RunOnRepository(ctx, append([]string{"snapshot", "verify", id, "--json"}, arguments...)...))
 }
 
 // WaitForStatus polls GetStatus until isExpected returns true.

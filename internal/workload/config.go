@@ -174,7 +174,7 @@ func (*ValueSizes) Type() string { return "sizes" }
 type Target struct {
 	// Send has the contract of clusterclient.Client.Send.
 	Send func(*clusterclient.Batch, *clusterclient.Request)
-	// ReadServerCPU returns the CPU seconds used so far by each server.
+	// ReadServerCPU returns the CPU seconds used so far by each server. It may be nil.
 	ReadServerCPU func(context.Context) (map[string]float64, error)
 	// TakeSnapshot blocks until a snapshot is COMPLETE or FAILED. Only the first instance calls it.
 	TakeSnapshot func(context.Context) (Snapshot, error)

@@ -26,6 +26,17 @@ type Instance struct {
 	HubAddress string
 }
 
+// Validate checks that the instance can be one of instanceCount.
+func (i Instance) Validate(instanceCount int) error {
+	if i.Index < 0 || i.Index >= instanceCount {
+		return fmt.Errorf("instance index %d is not between 0 and %d", i.Index, instanceCount-1)
+	}
+	if instanceCount > 1 && i.HubAddress == "" {
+		return fmt.Errorf("a run with %d instances needs a hub address", instanceCount)
+	}
+	return nil
+}
+
 // group connects the instances of a run. They all make the same sequence of calls.
 type group struct {
 	index, size int
@@ -55,9 +66,6 @@ func newLink(ctx context.Context, socket net.Conn) *link {
 
 // joinGroup returns once all instances are connected. The connections close when ctx ends.
 func joinGroup(ctx context.Context, instance Instance, size int) (*group, error) {
-	if instance.Index < 0 || instance.Index >= size || size > 1 && instance.HubAddress == "" {
-		return nil, fmt.Errorf("instance %d of %d needs an index from 0 to %d and, unless it is alone, a hub address", instance.Index, size, size-1)
-	}
 	g := &group{index: instance.Index, size: size, start: time.Now()}
 	if size == 1 {
 		return g, nil

@@ -61,7 +61,7 @@ type snapshotRecord struct {
 // Violations and FAILED snapshots are in the report; an error means that the run did not finish.
 // reportProgress is called concurrently.
 func Run(ctx context.Context, config Config, instance Instance, target Target, reportProgress func(format string, arguments ...any)) (*Report, error) {
-	if err := config.Validate(); err != nil {
+	if err := errors.Join(config.Validate(), instance.Validate(config.InstanceCount)); err != nil {
 		return nil, err
 	}
 	r := &runner{config: config, target: target, reportProgress: reportProgress, log: new(history.Log)}
@@ -202,7 +202,7 @@ func (r *runner) takeSnapshot() (record snapshotRecord, err error) {
 }
 
 func (r *runner) readServerCPU() map[string]float64 {
-	if !r.group.isHub() {
+	if !r.group.isHub() || r.target.ReadServerCPU == nil {
 		return nil
 	}
 	seconds, err := r.target.ReadServerCPU(r.ctx)

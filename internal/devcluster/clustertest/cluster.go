@@ -130,6 +130,9 @@ func (c *Cluster) Must(err error) {
 func (c *Cluster) NewClient(configure ...func(*redis.ClusterOptions)) *redis.ClusterClient {
 	options := &redis.ClusterOptions{
 		Addrs:                      c.ListClientAddresses(),
+		TLSConfig:                  c.Credentials.TLS,
+		Username:                   c.Credentials.User,
+		Password:                   c.Credentials.Password,
 		MaxRedirects:               30,
 		ClusterStateReloadInterval: 500 * time.Millisecond,
 		DialerRetries:              1,

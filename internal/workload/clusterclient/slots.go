@@ -205,3 +205,22 @@ func (c *Client) ReadServerCPU(ctx context.Context) (map[string]float64, error) 
 	}
 	return secondsByAddress, err
 }
+
+// CountKeys adds up DBSIZE over the leaders. The result is exact only while no leader changes.
+func (c *Client) CountKeys(ctx context.Context) (keyCount int64, err error) {
+	ranges, err := c.fetchSlots(ctx, c.selectResponsiveNode().address, replyTimeout)
+	if err != nil {
+		return 0, err
+	}
+	isCounted := make(map[string]bool)
+	for _, slots := range ranges {
+		if !isCounted[slots.address] {
+			reply, err := c.Call(ctx, slots.address, "DBSIZE")
+			if err != nil {
+				return 0, err
+			}
+			keyCount, isCounted[slots.address] = keyCount+reply.Integer, true
+		}
+	}
+	return keyCount, nil
+}

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/workload"
+	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+)
+
+func init() { registerCommand("", newBenchCommand) }
+
+type benchOptions struct {
+	config           workload.Config
+	instance         workload.Instance
+	client           clusterclient.Options
+	admin            *adminFlags
+	repository       *repositoryFlags
+	clusterDirectory string
+	isPeak           bool
+	skipsCheck       bool
+}
+
+func newBenchCommand() *cobra.Command {
+	options := benchOptions{config: workload.NewConfig()}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Generate load, take snapshots during it, and check them",
+		Long: `Generate load, take snapshots during it, and check each against the recorded history.
+
+A run has a warm-up, a quiet period of --duration, and then --snapshots snapshots. Latency counts
+from the intended send time to the final reply. The checks run after the load has ended. The exit
+status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes are not removed.`,
+		Example: `  stillpoint bench --dir ./cluster --rate 20000 --snapshots 30
+  stillpoint bench --dir ./cluster --peak --distribution uniform --json
+  stillpoint bench --dir ./cluster --workload ledger --rate 5000 --snapshots 5
+  stillpoint bench --address db1:7000 --admin db1:7002 --repository s3://backups --rate 1500000 \
+      --snapshots 30 --instances 50 --instance 7 --hub load1:7100`,
+		RunE: func(command *cobra.Command, _ []string) error { return runBench(command, &options) },
+	}
+	options.admin, options.repository = addAdminFlags(command), addRepositoryFlags(command)
+	flags, config := command.Flags(), &options.config
+	flags.StringSliceVar(&options.client.Addresses, "address", nil, "comma-separated client `addresses`; one that responds is enough")
+	flags.StringVar(&options.clusterDirectory, "dir", "", "`directory` of a dev cluster, in place of --address, --admin and --repository")
+	flags.StringVar(&config.Workload, "workload", config.Workload, "set, or ledger for guarded cross-shard transfers")
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "operations per second of the open loop, over all instances")
+	flags.BoolVar(&options.isPeak, "peak", false, "use a closed loop instead of --rate")
+	flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "outstanding operations of each instance with --peak")
+	flags.IntVar(&options.client.ConnectionsPerNode, "connections", 0, "pipelined connections to each node (default 1 to 4, by cluster size)")
+	flags.BoolVar(&options.client.IsUnpipelined, "no-pipelining", false, "give each outstanding operation its own connection")
+	flags.DurationVar(&config.BatchInterval, "batch-interval", 0, "least time between two sends of the open loop; saves packets, and counts as latency")
+	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "time after which an operation is not resent, and counts as failed")
+	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "unmeasured load at the start")
+	flags.DurationVar(&config.QuietDuration, "duration", config.QuietDuration, "measured load before the first snapshot")
+	flags.IntVar(&config.SnapshotCount, "snapshots", 0, "number of snapshots")
+	flags.DurationVar(&config.SnapshotInterval, "snapshot-interval", config.SnapshotInterval, "time from the outcome of a snapshot to the next request")
+	flags.BoolVar(&options.skipsCheck, "no-check", false, "do not read and check the snapshots")
+	flags.DurationVar(&config.SeriesInterval, "series-interval", 0, "add write latency over time to the JSON report, at this resolution")
+	flags.IntVar(&config.KeyCount, "keys", config.KeyCount, "number of keys, over all instances")
+	flags.StringVar(&config.KeyPrefix, "key-prefix", config.KeyPrefix, "prefix of the keys; nothing else may write keys with it during the run")
+	flags.StringVar(&config.Distribution, "distribution", config.Distribution, "zipfian, hotspot (90% of operations on 1% of keys), uniform or insert")
+	flags.Float64Var(&config.ZipfExponent, "zipf-exponent", config.ZipfExponent, "skew of the zipfian distribution")
+	flags.IntVar(&config.GroupSize, "group-size", 0, "put this many consecutive keys of every instance in one slot")
+	flags.Var(&config.ValueSizes, "value-size", "bytes per value, or a weighted mix such as 64:90,4096:10")
+	flags.BoolVar(&config.ShouldPreload, "preload", false, "write every key once before the run")
+	flags.Float64Var(&config.ReadFraction, "read-fraction", 0, "share of operations that are reads")
+	flags.StringVar(&config.ReadCommand, "read-command", config.ReadCommand, "get, mget (one group) or scan (100 keys)")
+	flags.IntVar(&config.ChainCount, "chains", config.ChainCount, "cross-shard causal chains of each instance, in addition to --rate")
+	flags.IntVar(&config.AccountCount, "accounts", config.AccountCount, "ledger: number of accounts, over all instances")
+	flags.Int64Var(&config.OpeningBalance, "opening-balance", config.OpeningBalance, "ledger: first balance of each account; transfers are 1 to 100")
+	flags.Float64Var(&config.MerchantFraction, "merchant-fraction", config.MerchantFraction, "ledger: share of transfers that involve one merchant account")
+	flags.BoolVar(&config.ShouldSplitTransfers, "split-transfers", false, "ledger: send debit and credit as two writes, to show the check failing")
+	flags.IntVar(&config.InstanceCount, "instances", config.InstanceCount, "number of bench processes that share the run")
+	flags.IntVar(&options.instance.Index, "instance", 0, "`index` of this process, from 0")
+	flags.StringVar(&options.instance.HubAddress, "hub", "", "`address` on which instance 0 listens for the others, without authentication")
+	return command
+}
+
+// complete fills in the settings that follow from others, and validates the result.
+func (o *benchOptions) complete() error {
+	if o.clusterDirectory != "" {
+		description, err := devcluster.ReadDescription(o.clusterDirectory)
+		if err != nil {
+			return err
+		}
+		for _, node := range description.Nodes[:min(len(description.Nodes), 8)] {
+			o.client.Addresses, o.admin.addresses = append(o.client.Addresses, node.ClientAddress), append(o.admin.addresses, node.AdminAddress)
+		}
+		o.repository.location = cmp.Or(o.repository.location, description.Repository)
+	}
+	switch {
+	case len(o.client.Addresses) == 0:
+		return newUsageError("--address or --dir is required: give the client address of any node, such as 127.0.0.1:7000")
+	case o.isPeak:
+		o.config.Rate = 0
+	case o.config.Rate <= 0:
+		return newUsageError("--rate is %v, expected a positive number; use --peak for a closed loop", o.config.Rate)
+	}
+	if o.client.ConnectionsPerNode < 0 {
+		return newUsageError("--connections is %d, expected a positive number", o.client.ConnectionsPerNode)
+	}
+	if err := errors.Join(o.config.Validate(), o.instance.Validate(o.config.InstanceCount)); err != nil {
+		return usageError{err}
+	}
+	return nil
+}
+
+func runBench(command *cobra.Command, options *benchOptions) error {
+	if err := options.complete(); err != nil {
+		return err
+	}
+	loaded, err := options.admin.loadCredentials()
+	if err != nil {
+		return err
+	}
+	options.client.TLS, options.client.User, options.client.Password = loaded.tls, loaded.user, loaded.password
+	var adminClient *admin.Client
+	if options.config.SnapshotCount > 0 {
+		if adminClient, err = options.admin.newClient(); err != nil {
+			return err
+		}
+		defer adminClient.Close()
+	}
+	run := func(source *repository.Repository) error {
+		client, err := clusterclient.Connect(command.Context(), options.client)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		display := newProgress(command)
+		report, err := workload.Run(command.Context(), options.config, options.instance, workload.NewTarget(client, adminClient, source), display.Update)
+		display.Finish()
+		if err != nil {
+			return err
+		}
+		return errors.Join(printResult(command, report, report.Print), report.Err())
+	}
+	if adminClient == nil || options.skipsCheck {
+		return run(nil)
+	}
+	return options.repository.withRepository(command, run)
+}

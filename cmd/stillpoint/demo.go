@@ -1,0 +1,180 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/resp"
+	"github.com/lirawell/stillpoint/internal/workload"
+	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+)
+
+const (
+	demoNodeCount          = 5
+	demoShardCount         = 30
+	demoRestoreNodeCount   = 3
+	demoRestoreShardCount  = 8
+	demoSnapshotCount      = 5
+	demoKillAfterSnapshot  = 3
+	demoKillDelay          = 200 * time.Millisecond
+	demoTransfersPerSecond = 2000
+	demoAccountCount       = 1000
+	demoTimeout            = 3 * time.Minute
+)
+
+func init() { registerCommand("", newDemoCommand) }
+
+// demoResult is the output of the demo command.
+type demoResult struct {
+	Load               *workload.Report `json:"load"`
+	KilledNode         base.NodeID      `json:"killed_node"`
+	RestoredSnapshotID string           `json:"restored_snapshot_id"`
+	RestoreSeconds     float64          `json:"restore_seconds"`
+	RestoredKeyCount   int64            `json:"restored_key_count"`
+	TransferCount      int              `json:"restored_transfer_count"`
+	AuditedTotal       int64            `json:"audited_total"`
+	ExpectedTotal      int64            `json:"expected_total"`
+}
+
+// demo holds the state of one run of the demo command.
+type demo struct {
+	display   *progress
+	binary    string
+	directory string
+	result    demoResult
+}
+
+func newDemoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "Run payments, snapshots, a node failure, a restore and an audit on this machine",
+		Long: `Start a local cluster and send payments to it. Take snapshots under that load, and kill the
+coordinator between two of them. Check every snapshot, restore the last into a cluster of another
+size, and audit that. All processes and files are removed at the end.`,
+		Example: "  stillpoint demo",
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			d := demo{display: newProgress(command)}
+			if d.binary, err = os.Executable(); err != nil {
+				return err
+			}
+			if d.directory, err = os.MkdirTemp("", "stillpoint-demo-"); err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, os.RemoveAll(d.directory)) }()
+			ctx, cancel := context.WithTimeout(command.Context(), demoTimeout)
+			defer cancel()
+			err = d.runPayments(ctx)
+			if err == nil {
+				err = d.restoreAndAudit(ctx)
+			}
+			d.display.Finish()
+			if err != nil {
+				return err
+			}
+			return printResult(command, d.result, d.result.print)
+		},
+	}
+}
+
+// withCluster calls run with a new cluster that uses the demo's one repository.
+func (d *demo) withCluster(ctx context.Context, name string, nodeCount, shardCount int, run func(*devcluster.Cluster, devcluster.Clients) error) error {
+	d.display.Printf("Starting the %s cluster: %d server processes, %d shards, 3 replicas", name, nodeCount, shardCount)
+	cluster, err := devcluster.Start(ctx, devcluster.Options{
+		Binary: d.binary, Directory: filepath.Join(d.directory, name), Repository: filepath.Join(d.directory, "repository"),
+		NodeCount: nodeCount, ShardCount: shardCount, MemoryBytes: 256 << 20,
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Kill()
+	clients, err := cluster.Connect(ctx, clusterclient.Options{})
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	return run(cluster, clients)
+}
+
+func (d *demo) runPayments(ctx context.Context) error {
+	return d.withCluster(ctx, "first", demoNodeCount, demoShardCount, func(cluster *devcluster.Cluster, clients devcluster.Clients) (err error) {
+		config := workload.NewConfig()
+		config.Workload, config.Rate, config.AccountCount, config.ChainCount = workload.WorkloadLedger, demoTransfersPerSecond, demoAccountCount, 0
+		config.Warmup, config.QuietDuration, config.SnapshotCount, config.Timeout = time.Second, 3*time.Second, demoSnapshotCount, 30*time.Second
+		d.result.ExpectedTotal = demoAccountCount * config.OpeningBalance
+
+		target := workload.NewTarget(clients.Data, clients.Admin, clients.Repository)
+		target.ReadServerCPU = nil // a node is killed
+		takeSnapshot, snapshotCount := target.TakeSnapshot, 0
+		target.TakeSnapshot = func(ctx context.Context) (workload.Snapshot, error) {
+			snapshot, err := takeSnapshot(ctx)
+			if err != nil || !snapshot.IsComplete {
+				return snapshot, err
+			}
+			d.display.Printf("Snapshot %s is COMPLETE; writes were held for at most %.1f ms", snapshot.ID, snapshot.MaxHoldMillis)
+			if snapshotCount++; snapshotCount == demoKillAfterSnapshot {
+				d.result.KilledNode = snapshot.Attempts[len(snapshot.Attempts)-1].Coordinator
+				coordinator := cluster.FindNode(d.result.KilledNode)
+				time.AfterFunc(demoKillDelay, func() {
+					coordinator.Kill()
+					d.display.Printf("Killed node %d, the coordinator, with SIGKILL", coordinator.ID())
+				})
+			}
+			return snapshot, nil
+		}
+		d.display.Printf("Sending %d transfers/s between %d accounts that hold %d in total", demoTransfersPerSecond, demoAccountCount, d.result.ExpectedTotal)
+		if d.result.Load, err = workload.Run(ctx, config, workload.Instance{}, target, d.display.Update); err != nil {
+			return err
+		}
+		return d.result.Load.Err()
+	})
+}
+
+func (d *demo) restoreAndAudit(ctx context.Context) error {
+	result := &d.result
+	result.RestoredSnapshotID = result.Load.Snapshots[demoSnapshotCount-1].ID
+	return d.withCluster(ctx, "second", demoRestoreNodeCount, demoRestoreShardCount, func(cluster *devcluster.Cluster, clients devcluster.Clients) error {
+		d.display.Printf("Restoring %s, with the first cluster gone", result.RestoredSnapshotID)
+		start := time.Now()
+		if _, err := cluster.RunAdmin(ctx, "restore", result.RestoredSnapshotID, "--repository", cluster.Repository); err != nil {
+			return err
+		}
+		result.RestoreSeconds = time.Since(start).Seconds()
+		scan, err := workload.OpenSnapshot(ctx, clients.Repository, result.RestoredSnapshotID)
+		if err != nil {
+			return err
+		}
+		result.RestoredKeyCount, err = workload.CompareWithCluster(ctx, clients.Data, scan, func(key, value []byte) {
+			if strings.HasPrefix(string(key), workload.JournalPrefix) {
+				result.TransferCount++
+			} else if balance, isInteger := resp.ParseInteger(value); isInteger {
+				result.AuditedTotal += balance
+			}
+		})
+		if err == nil && result.AuditedTotal != result.ExpectedTotal {
+			err = fmt.Errorf("the restored accounts hold %d in total, expected %d", result.AuditedTotal, result.ExpectedTotal)
+		}
+		return err
+	})
+}
+
+func (r demoResult) print(output io.Writer) {
+	load := r.Load
+	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(output, format+"\n", arguments...) }
+	printLine("\nTransfers\t%.0f/s; %d failed, %d refused by their balance guard", load.WritesPerSecond, load.FailedCount, load.RejectedCount)
+	printLine("Transfer p99\t%v ms without snapshots, %v ms around the barriers", load.Writes.Quiet.P99, load.Writes.Barrier.P99)
+	printLine("Slowest transfer\t%v ms, in a run that killed node %d", load.Writes.All.Max, r.KilledNode)
+	printLine("Snapshots\t%d COMPLETE in %d attempts; longest hold %.1f ms", load.CompleteCount, load.AttemptCount, load.MaxHoldMillis)
+	printLine("Checks\t%d snapshots and the live cluster, %d violations", load.CheckedCount, load.ViolationCount)
+	printLine("Restore\t%d keys into %d nodes and %d shards in %.1f s, all equal to the snapshot", r.RestoredKeyCount, demoRestoreNodeCount, demoRestoreShardCount, r.RestoreSeconds)
+	printLine("Audited total\t%d after %d transfers, expected %d", r.AuditedTotal, r.TransferCount, r.ExpectedTotal)
+}

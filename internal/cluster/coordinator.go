@@ -34,6 +34,7 @@ type Coordinator struct {
 
 // observations is the coordinator's volatile knowledge. It lasts for one Raft term.
 type observations struct {
+	startTime        time.Time
 	mutex            sync.Mutex
 	reports          map[base.NodeID]nodeReport
 	unsavedSequences map[base.NodeID]uint64
@@ -74,6 +75,7 @@ func (m *Member) runCoordinatorTerms() {
 		}
 		if raftTerm != knownRaftTerm {
 			knownRaftTerm, known = raftTerm, &observations{
+				startTime:        time.Now(),
 				reports:          make(map[base.NodeID]nodeReport),
 				unsavedSequences: make(map[base.NodeID]uint64),
 				probing:          make(map[base.NodeID]bool),

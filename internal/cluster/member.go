@@ -96,7 +96,8 @@ type Member struct {
 	discovery        discovery
 	coordinator      atomic.Pointer[Coordinator]
 	coordinatorTasks []func(context.Context, *Coordinator)
-	isReady       atomic.Bool
+	statusSections   map[string]StatusSection
+	isReady          atomic.Bool
 }
 
 // Open loads the identity and the cached topology. The error wraps base.ErrCorrupt if they are damaged.
@@ -110,6 +111,7 @@ func Open(config Config) (*Member, error) {
 	}
 	config.Endpoint.Token = identity.Token
 	m := &Member{config: config, logger: config.Logger, identity: identity, incarnation: rand.Uint64(), failures: make(chan error, 1)}
+	m.statusSections = make(map[string]StatusSection)
 	if m.quarantine, err = config.Directory.ListQuarantine(); err != nil {
 		return nil, err
 	}

@@ -13,7 +13,8 @@ var registerMethod = transport.Method[registration, registrationResult]{Name: "c
 
 // registration adds a server to the topology, or marks a member as up at its current addresses.
 type registration struct {
-	Endpoint topology.Endpoint
+	Endpoint    topology.Endpoint
+	Incarnation uint64
 	// IsMember is set if the server has a node id. It is then never added again.
 	IsMember bool
 	// ClusterID and ReplacedTokens come from the server's quarantined states.
@@ -30,7 +31,7 @@ type registrationResult struct {
 }
 
 func (m *Member) newRegistration() registration {
-	request := registration{Endpoint: m.config.Endpoint, IsMember: m.GetID() != 0}
+	request := registration{Endpoint: m.config.Endpoint, Incarnation: m.incarnation, IsMember: m.GetID() != 0}
 	for _, state := range m.quarantine {
 		request.ReplacedTokens = append(request.ReplacedTokens, state.Identity.Token)
 		if state.Identity.ClusterID != "" {
@@ -94,7 +95,9 @@ func (c *Coordinator) handleRegister(_ base.NodeID, request registration) (resul
 		return result, err
 	}
 	c.observations.mutex.Lock()
-	delete(c.observations.reports, id)
+	if c.observations.reports[id].Incarnation != request.Incarnation {
+		delete(c.observations.reports, id)
+	}
 	c.observations.mutex.Unlock()
 	result.Delta = c.GetTopology().EncodeDelta(request.KnownVersion)
 	result.LogSequence, err = c.member.readRecordedSequence(id)

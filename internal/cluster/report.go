@@ -103,15 +103,12 @@ func (m *Member) listGroupReports(current *topology.Topology) []groupReport {
 		for _, voter := range replica.Voters {
 			report.Voters = append(report.Voters, voter.Node())
 		}
-		// A superseded target could still be applied by a leader that has not seen this one, unless
-		// the group has recorded a version. It records one with every change of its voters.
 		shard := current.GetShard(replica.Group.Shard())
-		if shard.IsMoving && len(replica.Learners) == 0 && slices.Equal(replica.Voters, slices.Sorted(slices.Values(shard.Replicas))) {
+		if shard.IsMoving && replica.IsSettled && len(replica.Learners) == 0 && slices.Equal(replica.Voters, slices.Sorted(slices.Values(shard.Replicas))) {
 			report.ReachedVersion = shard.Version
 		}
 		reports = append(reports, report)
 	}
-	slices.SortFunc(reports, func(a, b groupReport) int { return int(a.Group.Shard()) - int(b.Group.Shard()) })
 	return reports
 }
 
@@ -126,10 +123,33 @@ func (c *Coordinator) handleReport(from base.NodeID, report nodeReport) (struct{
 	if report.LogSequence != previous.LogSequence {
 		c.observations.unsavedSequences[from] = report.LogSequence
 	}
-	if !reflect.DeepEqual(previous.Groups, report.Groups) {
+	if previous.Number == 0 || !reflect.DeepEqual(previous.Groups, report.Groups) {
 		c.observations.changes.notify()
 	}
 	return struct{}{}, nil
+}
+
+// waitForReports waits, early in a term, until every node that is up has reported. Without it a
+// new coordinator would describe healthy shards as unavailable.
+func (c *Coordinator) waitForReports(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, c.observations.startTime.Add(callTimeout))
+	defer cancel()
+	for ctx.Err() == nil {
+		topologyChanged, reportsChanged := c.member.Changes(), c.observations.changes.wait()
+		c.observations.mutex.Lock()
+		isMissing := slices.ContainsFunc(c.GetTopology().Nodes, func(node *topology.Node) bool {
+			return !node.IsDown && c.observations.reports[node.ID].Number == 0
+		})
+		c.observations.mutex.Unlock()
+		if !isMissing {
+			return
+		}
+		select {
+		case <-topologyChanged:
+		case <-reportsChanged:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // leadership is the report of the node that serves a group. node is 0 if none does.

@@ -1,6 +1,11 @@
 package cluster
 
 import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
@@ -27,6 +32,31 @@ type Status struct {
 	// MovingShardCount counts groups whose replicas are changing, the system group included.
 	MovingShardCount int          `json:"moving_shard_count"`
 	Nodes            []NodeStatus `json:"nodes"`
+	// Sections holds the JSON objects that other packages add. They are top-level fields in JSON.
+	Sections map[string]json.RawMessage `json:"-"`
+}
+
+// statusFields is Status without its JSON methods.
+type statusFields Status
+
+// MarshalJSON adds Sections to the fields.
+func (s Status) MarshalJSON() ([]byte, error) {
+	fields, err := json.Marshal(statusFields(s))
+	if err != nil || len(s.Sections) == 0 {
+		return fields, err
+	}
+	sections, err := json.Marshal(s.Sections)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(fields[:len(fields)-1], []byte(","), sections[1:]), nil
+}
+
+// UnmarshalJSON collects the fields whose value is an object into Sections.
+func (s *Status) UnmarshalJSON(data []byte) error {
+	err := errors.Join(json.Unmarshal(data, (*statusFields)(s)), json.Unmarshal(data, &s.Sections))
+	maps.DeleteFunc(s.Sections, func(_ string, value json.RawMessage) bool { return value[0] != '{' })
+	return err
 }
 
 // NodeStatus describes one node. Its counts exclude the system group.

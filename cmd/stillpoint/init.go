@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+const (
+	// firstServiceTimeout bounds the wait for the shards of a new cluster to elect their leaders.
+	firstServiceTimeout = 3 * time.Minute
+	statusPollInterval  = 100 * time.Millisecond
+)
+
+func init() { registerCommand("", newInitCommand) }
+
+func newInitCommand() *cobra.Command {
+	var request cluster.InitRequest
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Form a cluster from started servers",
+		Long: `Form a cluster from the running servers that are connected through their --join addresses,
+and wait until every shard serves. Running it again with the same flags changes nothing.`,
+		Example: `  stillpoint init --admin 127.0.0.1:7002 --shards 64 --repository /mnt/snapshots
+  stillpoint init --admin db1:7002 --nodes 400 --shards 12000 --repository s3://bucket/stillpoint`,
+	}
+	connection := addAdminFlags(command)
+	flags := command.Flags()
+	flags.IntVar(&request.ShardCount, "shards", 0, "`number` of shards, from 1 to 16384; about 30 per server")
+	flags.IntVar(&request.ReplicationFactor, "replicas", 3, "`number` of replicas of each shard")
+	flags.IntVar(&request.NodeCount, "nodes", 0, "wait for this `number` of servers (default: take those that are running)")
+	flags.StringVar(&request.RepositoryURL, "repository", "", "`location` for snapshots, reachable from all servers: a directory, or a file:// or s3:// URL")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if request.ShardCount == 0 || request.RepositoryURL == "" {
+			return newUsageError("--shards and --repository are required")
+		}
+		if request.RepositoryURL, err = repository.NormalizeLocation(request.RepositoryURL); err != nil {
+			return usageError{err}
+		}
+		if err := request.Validate(); err != nil {
+			return usageError{err}
+		}
+		client, err := connection.newClient()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		result, err := cluster.InitRoute.Call(command.Context(), client, request)
+		if err != nil {
+			return err
+		}
+		if err := waitUntilServing(command, client); err != nil {
+			return fmt.Errorf("cluster %s is initialized, but does not serve every shard: %w", result.ClusterID, err)
+		}
+		return printResult(command, result, func(output io.Writer) {
+			verb := "is initialized"
+			if result.WasInitialized {
+				verb = "was already initialized"
+			}
+			_, _ = fmt.Fprintf(output, "Cluster %s %s: %d nodes serve %d shards.\n", result.ClusterID, verb, result.NodeCount, request.ShardCount)
+		})
+	}
+	return command
+}
+
+func waitUntilServing(command *cobra.Command, client *admin.Client) error {
+	display := newProgress(command)
+	defer display.Finish()
+	ctx, cancel := context.WithTimeout(command.Context(), firstServiceTimeout)
+	defer cancel()
+	for {
+		status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
+		if err == nil && status.UnavailableShardCount == 0 {
+			return nil
+		}
+		if err == nil {
+			err = fmt.Errorf("%d of %d shards have no leader", status.UnavailableShardCount, status.ShardCount)
+		}
+		display.Update("%v", err)
+		select {
+		case <-time.After(statusPollInterval):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}

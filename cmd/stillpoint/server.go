@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/node"
+)
+
+func init() { registerCommand("", newServerCommand) }
+
+func newServerCommand() *cobra.Command {
+	var config node.Config
+	var memory string
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run one node",
+		Long: `Run one node. A new server waits until "stillpoint init" forms a cluster, or joins the
+cluster that one of its --join addresses belongs to and then receives shards.
+
+The same command starts the node again whatever state its data directory is in. An empty,
+outdated or corrupt directory is rebuilt from the other replicas, under a new node id.
+On SIGTERM the node hands its leaderships over before it exits.`,
+		Example: `  stillpoint server --data-dir ./node1 --join 127.0.0.1:7001,127.0.0.1:7004,127.0.0.1:7007
+  stillpoint server --data-dir /var/lib/stillpoint --advertise-host db1 --zone a --memory 32GiB \
+    --client-address :7000 --peer-address :7001 --admin-address :7002 --join db1:7001,db2:7001,db3:7001 \
+    --tls-ca ca.crt --tls-cert db1.crt --tls-key db1.key --users-file users`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			memoryBytes, err := humanize.ParseBytes(memory)
+			if err != nil || memoryBytes > math.MaxInt64 {
+				return newUsageError("--memory is %q, expected a size such as 512MiB or 32GiB", memory)
+			}
+			config.MemoryBytes = int64(memoryBytes)
+			if err := config.Validate(); err != nil {
+				return usageError{err}
+			}
+			err = node.Run(command.Context(), config)
+			if !errors.Is(err, node.ErrQuarantined) {
+				return err
+			}
+			if command.Context().Err() != nil {
+				return nil
+			}
+			return restartProcess()
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for this node's state")
+	flags.StringVar(&config.ClientAddress, "client-address", "127.0.0.1:7000", "`address` of the client port")
+	flags.StringVar(&config.PeerAddress, "peer-address", "127.0.0.1:7001", "`address` of the port for other nodes")
+	flags.StringVar(&config.AdminAddress, "admin-address", "127.0.0.1:7002", "`address` of the admin API, metrics and console")
+	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` by which clients and other nodes reach this one (default: that of each address)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "comma-separated peer `addresses` of a few servers; give every server the same list")
+	flags.StringVar(&config.Zone, "zone", "", "failure `domain`; the replicas of a shard are placed in different ones")
+	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "memory `budget` for caches, queues and the Go heap")
+	flags.DurationVar(&config.RebuildDelay, "rebuild-after", node.DefaultRebuildDelay, "`duration` for which a node may be down before its replicas are rebuilt elsewhere")
+	addSecurityFlags(command, &config.Security)
+	return command
+}
+
+// restartProcess replaces the process image, which keeps the process id that supervisors track.
+func restartProcess() error {
+	executable, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	return fmt.Errorf("restart after the quarantine; start the server again: %w", err)
+}

@@ -150,7 +150,7 @@ func (m *Member) Attach(ctx context.Context, host Host, engine *storage.Engine) 
 			return err
 		}
 	}
-	return m.checkRecordedSequence(ctx)
+	return m.checkWithVoters(ctx)
 }
 
 // Start begins the background work, after the host has started.

@@ -87,32 +87,42 @@ func (m *Member) reconcileVersion(current *topology.Topology) error {
 	for _, replica := range m.host.ListReplicas() {
 		existing[replica.Group] = replica.Replica
 	}
-	var err error
-	if !maps.Equal(assigned, existing) {
-		// After a restart, an older cached topology would undo the changes below.
-		if err := m.saveTopology(current); err != nil {
-			return err
-		}
-		err = m.replaceReplicas(current, assigned, existing)
-	}
-	for group := range assigned {
-		shard := current.GetShard(group.Shard())
-		m.host.SetTarget(group, multiraft.Target{
-			Version: shard.Version,
-			Voters:  shard.Replicas,
-			Leader:  placement.ChooseLeader(current, group.Shard(), m.GetID()),
-		})
-	}
-	return err
-}
-
-// replaceReplicas creates the missing replicas and then erases the unassigned ones. The topology
-// drops a replica only after its group has committed a membership without it.
-func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing map[base.GroupID]base.ReplicaID) error {
 	storedGroups, err := m.engine.Load().ListGroups()
 	if err != nil {
 		return err
 	}
+	// A restore may have staged groups that this node lost before it saw the switch.
+	orphans := slices.DeleteFunc(slices.Clone(storedGroups), func(group base.GroupID) bool {
+		return group == base.SystemGroup || group.Generation() > current.Generation || assigned[group] != 0 || existing[group] != 0
+	})
+	for group, replica := range assigned {
+		if existing[group] == replica {
+			m.setTarget(current, group)
+		}
+	}
+	if maps.Equal(assigned, existing) && len(orphans) == 0 {
+		return nil
+	}
+	// After a restart, an older cached topology would undo the changes below.
+	if err := m.saveTopology(current); err != nil {
+		return err
+	}
+	err = m.replaceReplicas(current, assigned, existing, storedGroups)
+	for _, group := range orphans {
+		err = errors.Join(err, m.engine.Load().DropGroup(group))
+	}
+	return err
+}
+
+func (m *Member) setTarget(current *topology.Topology, group base.GroupID) {
+	shard := current.GetShard(group.Shard())
+	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Leader: placement.ChooseLeader(current, group.Shard(), m.GetID())}
+	m.host.SetTarget(group, target)
+}
+
+// replaceReplicas creates the missing replicas and then erases the unassigned ones. The topology
+// drops a replica only after its group has committed a membership without it.
+func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing map[base.GroupID]base.ReplicaID, storedGroups []base.GroupID) error {
 	var changes errgroup.Group
 	changes.SetLimit(reconcileConcurrency)
 	for group, replica := range assigned {
@@ -133,6 +143,7 @@ func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing 
 			if err := m.host.CreateReplica(group, replica, initialVoters); err != nil {
 				return fmt.Errorf("create replica of %v: %w", group, err)
 			}
+			m.setTarget(current, group)
 			return nil
 		})
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"strconv"
 	"time"
 
@@ -26,9 +27,9 @@ const (
 	sequenceCheckTimeout = 500 * time.Millisecond
 )
 
-// sequenceMethod returns the recorded sequence of the caller from the callee's own replica of the
-// system group, so it works without a coordinator.
-var sequenceMethod = transport.Method[struct{}, uint64]{Name: "cluster.sequence"}
+// sequenceMethod takes the caller's topology version. The callee answers from its own replica of
+// the system group, so the call works without a coordinator.
+var sequenceMethod = transport.Method[uint64, registrationResult]{Name: "cluster.sequence"}
 
 func formatSequenceKey(node base.NodeID) string { return sequencePrefix + strconv.Itoa(int(node)) }
 
@@ -43,24 +44,31 @@ func (m *Member) readRecordedSequence(node base.NodeID) (uint64, error) {
 	return sequence, err
 }
 
-func (m *Member) handleSequence(_ context.Context, from base.NodeID, _ struct{}) (uint64, error) {
-	if current := m.GetTopology(); current == nil || current.GetShard(topology.SystemShard).FindReplica(m.GetID()) == 0 {
-		return 0, nil
+func (m *Member) handleSequence(_ context.Context, from base.NodeID, knownVersion uint64) (result registrationResult, err error) {
+	current := m.GetTopology()
+	if current == nil {
+		return result, ErrNotInitialized
 	}
-	return m.readRecordedSequence(from)
+	result.Delta = current.EncodeDelta(knownVersion)
+	if m.engine.Load() != nil && current.GetShard(topology.SystemShard).FindReplica(m.GetID()) != 0 {
+		result.LogSequence, err = m.readRecordedSequence(from)
+	}
+	return result, err
 }
 
-// checkRecordedSequence compares the disk with the record of each voter that answers. It does not
-// wait for the others, because they may be waiting for this node to form a majority.
-func (m *Member) checkRecordedSequence(ctx context.Context) error {
+// checkWithVoters compares the disk with the record of each voter that answers, and merges their
+// topologies, so that a node that missed a restore does not serve the replaced generation. It does
+// not wait for the other voters, which may need this node to form a majority.
+func (m *Member) checkWithVoters(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, sequenceCheckTimeout)
 	defer cancel()
+	cached := m.GetTopology()
 	var checks errgroup.Group
-	for _, voter := range m.GetTopology().GetShard(topology.SystemShard).ListNodes() {
+	for _, voter := range cached.GetShard(topology.SystemShard).ListNodes() {
 		checks.Go(func() error {
-			// An error leaves the sequence at 0, which passes.
-			sequence, _ := sequenceMethod.Call(ctx, m.transport, voter, struct{}{})
-			return m.host.CheckLogSequence(sequence)
+			// An error leaves the result zero, which passes.
+			result, _ := sequenceMethod.Call(ctx, m.transport, voter, cached.Version)
+			return errors.Join(m.host.CheckLogSequence(result.LogSequence), m.mergeTopology(result.Delta, nil))
 		})
 	}
 	return checks.Wait()

@@ -57,7 +57,7 @@ type run struct {
 // ExportPlan tells a member what to write and what to build on.
 type ExportPlan struct {
 	SnapshotID string
-	ShardCount int
+	Generation base.Generation
 	BaseID     string
 	// Reused holds the pieces of failed attempts, which are newer than the base. It is read-only.
 	Reused     map[base.ShardID][]byte
@@ -70,7 +70,7 @@ func (m *Manager) GetExportPlan(id barrier.AttemptID) (ExportPlan, bool) {
 		return ExportPlan{}, false
 	}
 	attempt := m.catalog.findUnfinished()
-	return ExportPlan{SnapshotID: attempt.ID, ShardCount: attempt.ShardCount, BaseID: attempt.BaseID,
+	return ExportPlan{SnapshotID: attempt.ID, Generation: attempt.Generation, BaseID: attempt.BaseID,
 		Reused: m.reused, Recipients: m.catalog.Settings.Recipients}, true
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -18,6 +19,14 @@ type Retention struct {
 
 // IsEnabled reports whether the policy can expire a snapshot.
 func (r Retention) IsEnabled() bool { return r != Retention{} }
+
+// Validate returns an error if a count is negative.
+func (r Retention) Validate() error {
+	if count := min(r.KeepLast, r.KeepHourly, r.KeepDaily, r.KeepMonthly); count < 0 {
+		return fmt.Errorf("a retention count is %d, expected 0 or more", count)
+	}
+	return nil
+}
 
 // SelectExpired takes the cut times of snapshots in the order in which they were taken, and
 // returns the indexes of those that no rule keeps, ascending. It does not read the current time,

@@ -65,19 +65,17 @@ func (s *Settings) validateChange(previous *Settings) error {
 		return nil
 	}
 	const year = 366 * 24 * time.Hour
-	switch retention := s.Retention; {
+	switch {
 	case len(s.Recipients) == 0 && len(previous.Recipients) > 0:
 		return errors.New("recipients cannot be empty: encryption cannot be turned off")
 	case len(s.SigningKeys) == 0 && len(previous.SigningKeys) > 0:
 		return errors.New("signing_keys cannot be empty: signing cannot be turned off")
-	case min(retention.KeepLast, retention.KeepHourly, retention.KeepDaily, retention.KeepMonthly) < 0:
-		return fmt.Errorf("retention %+v has a negative count", retention)
 	case s.MaxFlatFanOut < 1:
 		return fmt.Errorf("max_flat_fan_out is %d, expected at least 1", s.MaxFlatFanOut)
 	case s.ScrubBytesPerSecond < 1<<20:
 		return fmt.Errorf("scrub_bytes_per_second is %d, expected at least %d", s.ScrubBytesPerSecond, 1<<20)
 	}
-	return errors.Join(
+	return errors.Join(s.Retention.Validate(),
 		checkRange("interval", cmp.Or(s.Interval, Duration(year)), barrier.MinHoldInterval, year),
 		checkRange("scrub_interval", cmp.Or(s.ScrubInterval, Duration(year)), time.Second, year),
 		checkRange("hold_timeout", s.HoldTimeout, 5*time.Millisecond, barrier.MaxHoldTimeout),

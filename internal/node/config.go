@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/auth"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -34,6 +35,8 @@ type Config struct {
 	// RebuildDelay is how long a node stays down before its replicas are rebuilt elsewhere.
 	RebuildDelay time.Duration
 	Security     auth.Options
+	// SnapshotKeys sign manifests, and decrypt snapshots for a restore.
+	SnapshotKeys repository.Options
 }
 
 // Validate checks the settings without touching the disk or the network. Errors name the flag.

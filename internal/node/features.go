@@ -12,7 +12,9 @@ var beforeHostOpen = []feature{}
 
 // beforeHostStart runs once Host is open, before it sends or applies anything. Coordinator tasks
 // and status sections must be registered by the end of this stage.
-var beforeHostStart = []feature{}
+var beforeHostStart = []feature{
+	startSnapshots,
+}
 
 // afterHostStart runs once replication and membership work.
 var afterHostStart = []feature{}

@@ -18,6 +18,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/datadir"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/pace"
+	"github.com/lirawell/stillpoint/internal/snapshot"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
@@ -49,6 +50,7 @@ type Node struct {
 	Pacer          *pace.Pacer
 	Engine         *storage.Engine
 	Host           *multiraft.Host
+	Snapshots      *snapshot.Service
 	// OpenStateMachine opens the state machine of a shard. A feature sets it in beforeHostOpen.
 	OpenStateMachine multiraft.OpenStateMachineFunc
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/auth"
+	"github.com/lirawell/stillpoint/internal/barrier"
 	"github.com/lirawell/stillpoint/internal/catalog"
 )
 
@@ -63,9 +64,10 @@ type Status struct {
 	// LatestID and LatestCutTime describe the snapshot that was completed last.
 	LatestID      string    `json:"latest_id,omitempty"`
 	LatestCutTime time.Time `json:"latest_cut_time,omitzero"`
-	// Running is the unfinished attempt, if there is one.
-	Running  *catalog.Attempt `json:"running,omitempty"`
-	Interval catalog.Duration `json:"interval"`
+	// RunningID and RunningPhase describe the unfinished attempt, if there is one.
+	RunningID    string           `json:"running_id,omitempty"`
+	RunningPhase barrier.Phase    `json:"running_phase,omitempty"`
+	Interval     catalog.Duration `json:"interval"`
 	catalog.ScheduleState
 	HoldCount            int       `json:"hold_count"`
 	PendingDeletionCount int       `json:"pending_deletion_count"`

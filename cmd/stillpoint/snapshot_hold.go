@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/snapshot"
+)
+
+func init() { registerCommand("snapshot", newSnapshotHoldCommand) }
+
+func newSnapshotHoldCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "hold [ID]",
+		Short: "Exempt a snapshot from deletion, release it, or list the holds",
+		Long: `Exempt a snapshot from delete, prune and retention. A snapshot has one hold for each reason,
+and can be deleted again when all are released. Without ID, list the holds.`,
+		Example: `  stillpoint snapshot hold latest --reason "2026 audit" --admin 127.0.0.1:7002
+  stillpoint snapshot hold ID --reason "2026 audit" --release --admin 127.0.0.1:7002`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addAdminFlags(command)
+	reason := command.Flags().String("reason", "manual", "`text` that names the hold")
+	isRelease := command.Flags().Bool("release", false, "remove the hold with this reason")
+	command.RunE = func(command *cobra.Command, ids []string) error {
+		if *isRelease && len(ids) == 0 {
+			return newUsageError("--release needs a snapshot id")
+		}
+		holds, err := callAdminRoute(command, flags, snapshot.ListHoldsRoute, admin.Empty{})
+		if err == nil && len(ids) == 1 {
+			switch hold := (catalog.Hold{ID: ids[0], Reason: *reason}); {
+			case !*isRelease:
+				holds, err = callAdminRoute(command, flags, snapshot.AddHoldRoute, hold)
+			case slices.Contains(holds, hold):
+				holds, err = callAdminRoute(command, flags, snapshot.RemoveHoldRoute, hold)
+			default:
+				err = fmt.Errorf("snapshot %s has no hold with the reason %q; run this command without ID to list the holds", hold.ID, hold.Reason)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, holds, func(output io.Writer) {
+			_, _ = fmt.Fprintln(output, "ID\tREASON")
+			for _, hold := range holds {
+				_, _ = fmt.Fprintf(output, "%s\t%q\n", hold.ID, hold.Reason)
+			}
+		})
+	}
+	return command
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/snapshot"
+)
+
+func init() { registerCommand("snapshot", newSnapshotPruneCommand) }
+
+func newSnapshotPruneCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "prune",
+		Short: "Apply retention now, and remove objects that no snapshot refers to",
+		Long: `Delete the snapshots of this cluster that the retention policy does not keep, and remove the
+objects that no snapshot refers to. The --keep flags replace the stored policy for this run.
+Without a policy, no snapshot is deleted.`,
+		Example: "  stillpoint snapshot prune --admin 127.0.0.1:7002 --keep-last 24 --dry-run",
+	}
+	flags, retention := addDeletionFlags(command), addRetentionFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		location, err := flags.normalizeLocation()
+		if err != nil {
+			return err
+		}
+		if err := retention.Validate(); err != nil {
+			return usageError{err}
+		}
+		request := snapshot.PruneRequest{IsDryRun: flags.isDryRun, Repository: location}
+		if retention.IsEnabled() {
+			request.Retention = retention
+		}
+		response, err := callAdminRoute(command, flags.adminFlags, snapshot.PruneRoute, request)
+		if err != nil {
+			return err
+		}
+		return printDeletion(command, response)
+	}
+	return command
+}

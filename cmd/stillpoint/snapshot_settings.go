@@ -1,0 +1,98 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/snapshot"
+)
+
+func init() { registerCommand("snapshot", newSnapshotSettingsCommand) }
+
+func newSnapshotSettingsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "settings",
+		Short: "Show or change encryption, signing, timeouts and the scrub",
+		Long: `Show or change the snapshot settings, which are stored in the system group and apply at once.
+A setting that is not given keeps its value. Encryption and signing cannot be turned off again.`,
+		Example: `  stillpoint snapshot settings --admin 127.0.0.1:7002
+  stillpoint snapshot settings --admin 127.0.0.1:7002 --recipient encryption.pub`,
+	}
+	flags := addAdminFlags(command)
+	holdTimeout := command.Flags().Duration("hold-timeout", 0, "longest time for which a member holds writes, from 5ms to 90ms")
+	exportTimeout := command.Flags().Duration("export-timeout", 0, "time after which an unfinished export fails")
+	maxFlatFanOut := command.Flags().Int("max-flat-fan-out", 0, "largest number of members that the coordinator addresses without relays")
+	scrubInterval := command.Flags().Duration("scrub-interval", 0, "time between passes of the scrub; 0 turns it off")
+	scrubRate := command.Flags().Int64("scrub-bytes-per-second", 0, "read rate of the scrub")
+	recipients := command.Flags().StringSlice("recipient", nil, "encrypt for these age public `keys`, or files of them, in place of the current ones")
+	publicKeyFiles := command.Flags().StringSlice("allowed-signer", nil, "`files` with the Ed25519 public keys of which the coordinator must sign with one")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		recipientKeys, signingKeys, err := readSnapshotKeys(*recipients, *publicKeyFiles)
+		if err != nil {
+			return usageError{err}
+		}
+		settings, err := changeSnapshotSettings(command, flags, snapshot.SettingsChange{
+			HoldTimeout:         getIfChanged(command, "hold-timeout", catalog.Duration(*holdTimeout)),
+			ExportTimeout:       getIfChanged(command, "export-timeout", catalog.Duration(*exportTimeout)),
+			MaxFlatFanOut:       getIfChanged(command, "max-flat-fan-out", *maxFlatFanOut),
+			ScrubInterval:       getIfChanged(command, "scrub-interval", catalog.Duration(*scrubInterval)),
+			ScrubBytesPerSecond: getIfChanged(command, "scrub-bytes-per-second", *scrubRate),
+			Recipients:          getIfChanged(command, "recipient", recipientKeys),
+			SigningKeys:         getIfChanged(command, "allowed-signer", signingKeys),
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(command, settings, func(output io.Writer) { printSnapshotSettings(output, &settings) })
+	}
+	return command
+}
+
+func readSnapshotKeys(recipients, publicKeyFiles []string) (recipientKeys, signingKeys []string, err error) {
+	recipientKeys, signingKeys = []string{}, []string{}
+	if len(recipients) > 0 {
+		if recipientKeys, err = repository.ReadRecipients(recipients); err != nil {
+			return nil, nil, err
+		}
+	}
+	options, err := repository.KeyFiles{PublicKeyFiles: publicKeyFiles}.Load()
+	for _, key := range options.PublicKeys {
+		signingKeys = append(signingKeys, snapshot.FormatSigningKey(key))
+	}
+	return recipientKeys, signingKeys, err
+}
+
+// getIfChanged returns a pointer to value if the named flag was given, and otherwise nil.
+func getIfChanged[Value any](command *cobra.Command, name string, value Value) *Value {
+	if command.Flags().Changed(name) {
+		return &value
+	}
+	return nil
+}
+
+// changeSnapshotSettings only reads the settings if change is empty, which needs no admin role.
+func changeSnapshotSettings(command *cobra.Command, flags *adminFlags, change snapshot.SettingsChange) (catalog.Settings, error) {
+	if change == (snapshot.SettingsChange{}) {
+		return callAdminRoute(command, flags, snapshot.GetSettingsRoute, admin.Empty{})
+	}
+	return callAdminRoute(command, flags, snapshot.UpdateSettingsRoute, change)
+}
+
+func printSnapshotSettings(output io.Writer, settings *catalog.Settings) {
+	formatKeys := func(keys []string) string {
+		if len(keys) == 0 {
+			return "none"
+		}
+		return strings.Join(keys, ", ")
+	}
+	_, _ = fmt.Fprintf(output, "interval\t%v\nretention\t%s\nhold timeout\t%v\nexport timeout\t%v\nmax flat fan-out\t%d\n",
+		settings.Interval, describeRetention(settings.Retention), settings.HoldTimeout, settings.ExportTimeout, settings.MaxFlatFanOut)
+	_, _ = fmt.Fprintf(output, "scrub interval\t%v\nscrub rate\t%s/s\nrecipients\t%s\nallowed signers\t%s\n",
+		settings.ScrubInterval, formatBytes(settings.ScrubBytesPerSecond), formatKeys(settings.Recipients), formatKeys(settings.SigningKeys))
+}

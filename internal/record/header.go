@@ -27,8 +27,8 @@ type Header struct {
 	IsFenced bool
 	// FenceEpoch is the highest epoch that has fenced or unfenced the shard.
 	FenceEpoch uint64
-	// ReclaimedAttempt is the highest attempt whose abort record was reclaimed. No attempt up to
-	// it may commit.
+	// ReclaimedAttempt replaces the reclaimed transaction records as the bar to old attempts: no
+	// attempt up to it may commit.
 	ReclaimedAttempt Attempt
 }
 
@@ -65,4 +65,17 @@ func newVersionedDecoder(data []byte) base.Decoder {
 		decoder.Fail("record version")
 	}
 	return decoder
+}
+
+// maxListLength bounds the effects of an intent and the participants of a transaction, so that
+// a damaged record cannot cause a large allocation.
+const maxListLength = 16384
+
+func readListLength(decoder *base.Decoder) int {
+	length := decoder.ReadCount()
+	if length > maxListLength {
+		decoder.Fail("list length")
+		return 0
+	}
+	return length
 }

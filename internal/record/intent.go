@@ -99,7 +99,7 @@ func AppendIntent(buffer []byte, intent *Intent) []byte {
 func DecodeIntent(data []byte) (Intent, error) {
 	decoder := newVersionedDecoder(data)
 	intent := Intent{ID: decoder.ReadBytes(), Attempt: ReadAttempt(&decoder), Participant: readParticipant(&decoder)}
-	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+	for count := readListLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
 		effect := Effect{Kind: EffectKind(decoder.ReadUint8()), Key: decoder.ReadBytes()}
 		switch effect.Kind {
 		case EffectRead, EffectDelete:

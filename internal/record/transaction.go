@@ -3,7 +3,6 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -90,8 +89,24 @@ func (t *Transaction) IsFinal() bool {
 // IsCommitted is the recovery rule: an intent is committed if and only if the record of its
 // transaction id says so. transaction is nil if the id has no record.
 func IsCommitted(intent *Intent, transaction *Transaction) bool {
-	return transaction != nil && transaction.Outcome == OutcomeCommitted && transaction.Attempt == intent.Attempt &&
-		slices.Contains(transaction.Participants, intent.Participant)
+	if transaction == nil {
+		return false
+	}
+	sequence, found := transaction.FindCommitted(intent.Attempt, intent.Participant.Slot)
+	return found && sequence == intent.Participant.Sequence
+}
+
+// FindCommitted returns the sequence of the intent that attempt committed on the shard whose
+// first slot is slot. found is false if the attempt committed no intent there.
+func (t *Transaction) FindCommitted(attempt Attempt, slot base.Slot) (sequence uint64, found bool) {
+	if t.Outcome == OutcomeCommitted && t.Attempt == attempt {
+		for _, participant := range t.Participants {
+			if participant.Slot == slot {
+				return participant.Sequence, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // AppendTransaction appends the encoding of transaction to buffer.
@@ -113,7 +128,7 @@ func DecodeTransaction(data []byte) (Transaction, error) {
 		decoder.Fail("transaction outcome")
 	}
 	transaction.Digest = ReadDigest(&decoder)
-	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+	for count := readListLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
 		transaction.Participants = append(transaction.Participants, readParticipant(&decoder))
 	}
 	transaction.Failure = decoder.ReadBytes()

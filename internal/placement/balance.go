@@ -17,11 +17,19 @@ func (p *planner) canBalance(shard base.ShardID, from, to *nodeLoad) bool {
 
 // fillUnderloadedNodes gives shards to the nodes that store too little, emptiest first.
 func (p *planner) fillUnderloadedNodes() {
-	receivers := slices.Clone(p.receivers)
+	receivers, lastShard := slices.Clone(p.receivers), base.ShardID(p.editor.GetShardCount())
 	slices.SortStableFunc(receivers, func(a, b *nodeLoad) int { return cmp.Compare(a.getRatio(0), b.getRatio(0)) })
 	for _, to := range receivers {
+		var shard base.ShardID
 		for to.getRatio(0) < 1-p.Tolerance && to.receivingCount < maxMovesPerNode && p.movingCount < maxBalancingMoves {
-			shard, from := p.chooseDonor(to)
+			// Continuing the run of the last move avoids most scans of all shards.
+			var from *nodeLoad
+			if shard != 0 {
+				shard, from = p.chooseDonor(to, max(shard-1, 1), min(shard+1, lastShard))
+			}
+			if from == nil {
+				shard, from = p.chooseDonor(to, 1, lastShard)
+			}
 			if from == nil || !p.planMove(shard, from, to) {
 				break
 			}
@@ -29,12 +37,12 @@ func (p *planner) fillUnderloadedNodes() {
 	}
 }
 
-// chooseDonor returns the replica that to should take, or a nil node. It favours loaded donors,
-// but continues a run of adjacent shards, or stays with known peers, for as long as the donor
-// remains within the tolerance.
-func (p *planner) chooseDonor(to *nodeLoad) (bestShard base.ShardID, bestDonor *nodeLoad) {
+// chooseDonor returns the replica among the shards from first to last that to should take, or a nil
+// node. It favours loaded donors, but continues a run of adjacent shards, or stays with known peers,
+// for as long as the donor remains within the tolerance.
+func (p *planner) chooseDonor(to *nodeLoad, first, last base.ShardID) (bestShard base.ShardID, bestDonor *nodeLoad) {
 	var bestScore float64
-	for id, shard := range p.editor.Shards {
+	for id := first; id <= last; id++ {
 		if slices.Contains(p.targets[id], to) {
 			continue
 		}
@@ -43,7 +51,7 @@ func (p *planner) chooseDonor(to *nodeLoad) (bestShard base.ShardID, bestDonor *
 				continue
 			}
 			affinity := 1.5*float64(min(1, p.countAdjacent(id, to))) - 0.2*float64(p.countAdjacent(id, from))
-			if shard.PreferredLeader == from.ID {
+			if p.editor.GetShard(id).PreferredLeader == from.ID {
 				affinity -= 0.1
 			}
 			score := from.getRatio(0) + p.Tolerance*affinity

@@ -1,0 +1,159 @@
+package membership
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+)
+
+// flipBytes inverts 16 bytes at offset in every file below path that is long enough.
+func flipBytes(path string, offset int) error {
+	return filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) < offset+16 {
+			return err
+		}
+		for index := range 16 {
+			data[offset+index] ^= 0xff
+		}
+		return os.WriteFile(path, data, 0o600)
+	})
+}
+
+func waitUntilQuarantineIsErased(t *testing.T, node *devcluster.Node) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		if paths := listQuarantine(node); len(paths) > 0 {
+			return fmt.Errorf("quarantine still holds %v", paths)
+		}
+		return nil
+	})
+}
+
+func TestDamagedDiskIsRebuiltAsANewNode(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(state string) error{
+		"empty":            func(state string) error { return os.RemoveAll(filepath.Dir(state)) },
+		"missing log":      func(state string) error { return os.RemoveAll(filepath.Join(state, "log")) },
+		"missing identity": func(state string) error { return os.Remove(filepath.Join(state, "identity")) },
+		"corrupt identity": func(state string) error { return flipBytes(filepath.Join(state, "identity"), 20) },
+		"corrupt topology": func(state string) error { return flipBytes(filepath.Join(state, "topology"), 20) },
+		"corrupt log":      func(state string) error { return flipBytes(filepath.Join(state, "log"), 5000) },
+		"corrupt engine":   func(state string) error { return flipBytes(filepath.Join(state, "engine"), 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{})
+			writes, node := startLoad(t, c), c.FindCoordinator()
+			oldID := node.ID()
+			c.Must(node.Terminate())
+			c.Must(damage(filepath.Join(node.DataDirectory, "current")))
+			c.Must(node.Start())
+			waitUntilReplaced(t, c, oldID, 3)
+			waitUntilQuarantineIsErased(t, node)
+			// The rebuilt node is now part of every majority.
+			c.Nodes()[(node.Index+1)%3].Kill()
+			writes.waitForWrites()
+			writes.verify()
+		})
+	}
+}
+
+// The classic loss: writes reach nodes A and B only, B's disk is rolled back and A is down. B and C
+// would form a majority without those writes.
+func TestOutdatedDiskDoesNotVoteAndIsKeptUntilRebuilt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	writes := startLoad(t, c)
+	current, outdated, lagging := c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]
+	oldID, backup := outdated.ID(), filepath.Join(t.TempDir(), "backup")
+	c.Must(outdated.SaveDisk(backup))
+	c.Must(outdated.Start())
+	waitUntilReady(t, outdated)
+	writes.waitForWrites()
+	lagging.Kill()
+	writes.waitForWrites()
+	current.Kill()
+	c.Must(outdated.RollBackDisk(backup))
+	c.Must(lagging.Start())
+	c.Must(outdated.Start())
+	waitForLog(t, outdated, "quarantined this node's state")
+	if err := c.NewClient().Set(t.Context(), "key", "value", 0).Err(); err == nil {
+		t.Fatal("a write succeeded with one current node of three")
+	}
+	if paths := listQuarantine(outdated); len(paths) != 1 {
+		t.Fatalf("quarantine = %v while no current majority exists, expected one state", paths)
+	}
+	c.Must(current.Start())
+	waitUntilReplaced(t, c, oldID, 3)
+	waitUntilQuarantineIsErased(t, outdated)
+	writes.verify()
+}
+
+// The outdated node's Raft peers stay down, so only the system group can recognize its disk.
+func TestSystemGroupDetectsAnOutdatedDisk(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 9, ShardCount: 9, ServerArguments: rebuildAfter("1h")})
+	writes, outdated := startLoad(t, c), c.FindNode(9)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Must(outdated.SaveDisk(backup))
+	c.Must(outdated.Start())
+	waitUntilReady(t, outdated)
+	// The sequence is reported and recorded at intervals of one second.
+	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {
+		writes.waitForWrites()
+	}
+	c.FindNode(3).Kill()
+	c.FindNode(6).Kill()
+	c.Must(outdated.RollBackDisk(backup))
+	c.Must(outdated.Start())
+	waitForLog(t, outdated, "older than the state that this node acknowledged")
+	c.Must(c.StartNodes())
+	waitUntilReplaced(t, c, 9, 9)
+	writes.verify()
+}
+
+func TestDiskOfAReplacedNodeRejoinsAsANewNode(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	writes, node := startLoad(t, c), c.Nodes()[2]
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Must(node.SaveDisk(backup))
+	c.Must(node.Wipe())
+	c.Must(node.Start())
+	waitUntilReplaced(t, c, 3, 3)
+	c.Must(node.RollBackDisk(backup))
+	c.Must(node.Start())
+	waitUntilReplaced(t, c, 4, 3)
+	writes.verify()
+}
+
+// A server that starts once without its volume must not cost the only replica of its shards.
+func TestReturningVolumeCancelsTheReplacement(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
+	writes, node := startLoad(t, c), c.Nodes()[2]
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Must(node.SaveDisk(backup))
+	c.Must(node.Wipe())
+	c.Must(node.Start())
+	_ = writes.stop()
+	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, 3).Mode == "REPLACED" && status.UnavailableShardCount > 0 })
+	c.MustRunAdmin("node", "drain", "4")
+	c.Must(node.RollBackDisk(backup))
+	c.Must(node.Start())
+	if status := waitUntilReplaced(t, c, 4, 3); findNode(status, 3).Mode != "ACTIVE" {
+		t.Errorf("node 3 = %+v, expected it to be active again", findNode(status, 3))
+	}
+	writes.verify()
+}

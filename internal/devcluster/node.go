@@ -192,3 +192,6 @@ func (n *Node) ReadLogTail(lineCount int) string {
 	lines := strings.Split(text, "\n")
 	return strings.Join(lines[max(len(lines)-lineCount, 0):], "\n")
 }
+
+// ExpectExit keeps the end of the current run from counting as a crash.
+func (n *Node) ExpectExit() { n.process.Load().isExitExpected.Store(true) }

@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/topology"
+)
+
+// mapStore is a storage.Writer without Scan, which the state machine does not use.
+type mapStore map[string][]byte
+
+func (s mapStore) Get(key []byte) ([]byte, bool, error) {
+	value, isFound := s[string(key)]
+	return value, isFound, nil
+}
+func (s mapStore) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { panic("unexpected Scan") }
+func (s mapStore) Set(key, value []byte)                            { s[string(key)] = value }
+func (s mapStore) Delete(key []byte)                                { delete(s, string(key)) }
+
+func newTestTopology(nodeCount int) *topology.Topology {
+	servers := make([]topology.Endpoint, nodeCount)
+	for index := range servers {
+		servers[index] = topology.Endpoint{Token: fmt.Sprint("token", index+1), PeerAddress: fmt.Sprint("host:", index+1)}
+	}
+	return buildFirstTopology("test", servers, InitRequest{ShardCount: nodeCount, ReplicationFactor: 3})
+}
+
+// applyCommand reopens the state machine, so that every command also depends on the stored state alone.
+func applyCommand(t *testing.T, store mapStore, command systemCommand) (reply systemReply, published *topology.Topology) {
+	t.Helper()
+	machine, err := openSystemStateMachine(store, func(committed *topology.Topology) { published = committed })
+	if err != nil {
+		t.Fatal(err)
+	}
+	command.FormatVersion = commandFormatVersion
+	data, _ := json.Marshal(command)
+	if data, err = machine.Apply(store, multiraft.Command{Data: data}); err != nil {
+		t.Fatal(err)
+	}
+	machine.Publish()
+	if err := json.Unmarshal(data, &reply); err != nil {
+		t.Fatal(err)
+	}
+	return reply, published
+}
+
+func TestEarlierTermIsFencedOff(t *testing.T) {
+	store := mapStore{}
+	first, _ := applyCommand(t, store, systemCommand{})
+	second, _ := applyCommand(t, store, systemCommand{})
+	reply, _ := applyCommand(t, store, systemCommand{Term: first.Term, Puts: []Put{{Key: "key"}}})
+	if _, isFound, _ := getDocument(store, "key"); isFound || reply.Term != 0 || second.Term <= first.Term {
+		t.Errorf("term %d wrote a document (%v, reply %+v) after term %d began", first.Term, isFound, reply, second.Term)
+	}
+}
+
+func TestFailedConditionChangesNeitherDocumentsNorTopology(t *testing.T) {
+	store, first := mapStore{}, newTestTopology(3)
+	applyCommand(t, store, systemCommand{Delta: first.EncodeDelta(0)})
+	create := systemCommand{Term: 1, Conditions: []Condition{{Key: "key"}}, Puts: []Put{{"key", []byte("first")}}}
+	applyCommand(t, store, create)
+	original, _, _ := getDocument(store, "key")
+	applyCommand(t, store, systemCommand{Term: 1, Deletes: []string{"key"}})
+	applyCommand(t, store, create)
+
+	update := systemCommand{Term: 1, Conditions: []Condition{{"key", original.Version}}, Puts: []Put{{"key", []byte("second")}}, Delta: first.Edit().EncodeDelta(1)}
+	reply, published := applyCommand(t, store, update)
+	document, _, _ := getDocument(store, "key")
+	if reply.ConflictKey == nil || string(document.Value) != "first" || published.Version != 1 {
+		t.Fatalf("reply %+v, value %q and topology version %d; expected a conflict with the recreated document", reply, document.Value, published.Version)
+	}
+	update.Conditions[0].Version = document.Version
+	reply, published = applyCommand(t, store, update)
+	if document, _, _ = getDocument(store, "key"); reply.ConflictKey != nil || string(document.Value) != "second" || published.Version != 2 {
+		t.Errorf("reply %+v, value %q and topology version %d; expected both changes", reply, document.Value, published.Version)
+	}
+}
+
+func TestDeltaThatDoesNotFollowIsRejected(t *testing.T) {
+	store, first := mapStore{}, newTestTopology(3)
+	applyCommand(t, store, systemCommand{Delta: first.EncodeDelta(0)})
+	for _, delta := range [][]byte{first.EncodeDelta(0), first.Edit().Edit().EncodeDelta(2)} {
+		if reply, published := applyCommand(t, store, systemCommand{Term: 1, Delta: delta}); reply.Term != 0 || published.Version != 1 {
+			t.Errorf("reply %+v and version %d, expected a rejection", reply, published.Version)
+		}
+	}
+}
+
+func FuzzSystemCommand(f *testing.F) {
+	seed, _ := json.Marshal(systemCommand{FormatVersion: 1, Puts: []Put{{"key", nil}}, Delta: newTestTopology(3).EncodeDelta(0)})
+	f.Add(seed)
+	f.Add(encodeTopology(newTestTopology(3)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = decodeTopology(data)
+		store := mapStore{}
+		if _, err := (&systemStateMachine{}).Apply(store, multiraft.Command{Data: data}); err != nil && len(store) > 0 {
+			t.Errorf("a failed command wrote %d records: %v", len(store), err)
+		}
+	})
+}

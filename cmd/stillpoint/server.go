@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/node"
+	"github.com/lirawell/stillpoint/internal/txn"
 )
 
 func init() { registerCommand("", newServerCommand) }
@@ -59,6 +60,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "comma-separated peer `addresses` of a few servers; give every server the same list")
 	flags.StringVar(&config.Zone, "zone", "", "failure `domain`; the replicas of a shard are placed in different ones")
 	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "memory `budget` for caches, queues and the Go heap")
+	flags.DurationVar(&config.TransactionRetention, "transaction-retention", txn.DefaultRetention, "`duration` for which a resent TXN id gets its first outcome; use the same value on all nodes")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-after", node.DefaultRebuildDelay, "`duration` for which a node may be down before its replicas are rebuilt elsewhere")
 	addSecurityFlags(command, &config.Security)
 	return command

@@ -177,12 +177,6 @@ func EncodeForgetCommand(barred record.Attempt, ids []RecordedID) []byte {
 	return buffer
 }
 
-// ValidateCommand returns an error if applying data would stop a node.
-func ValidateCommand(data []byte) error {
-	var decoded command
-	return decoded.decode(data)
-}
-
 // decode replaces c with the command in data, and reuses the capacity of its lists.
 func (c *command) decode(data []byte) error {
 	decoder := newVersionedDecoder(data)
@@ -255,9 +249,7 @@ func (c *command) decodePrepare(decoder *base.Decoder) {
 	}
 	c.timeMillis = c.prepare.TimeMillis
 	c.attemptKey = AttemptKey{Slot: base.ComputeSlot(c.prepare.ID), Attempt: c.prepare.Attempt}
-	if c.steps = readSteps(decoder, c.steps); len(c.steps) > MaxStepCount {
-		decoder.Fail("number of transaction operations")
-	}
+	c.steps = readSteps(decoder, c.steps)
 }
 
 // visitKeys calls visit for each key that an operations or prepare command depends on.

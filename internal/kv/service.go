@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -167,6 +168,14 @@ func (s *Service) getServingShard(group base.GroupID) (local *shard, term uint64
 		return nil, 0, ErrLoading
 	}
 	return local, term, nil
+}
+
+// EstimateTimeMillis returns the time to put in a command for group.
+func (s *Service) EstimateTimeMillis(group base.GroupID) int64 {
+	if local := s.getShard(group); local != nil {
+		return local.estimateTimeMillis()
+	}
+	return fault.Now().UnixMilli()
 }
 
 // Propose replicates command, and calls done with its result. done must not block.

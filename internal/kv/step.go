@@ -52,10 +52,17 @@ func AppendStep(buffer []byte, step *Step, position int) []byte {
 func readSteps(decoder *base.Decoder, steps []Step) []Step {
 	for decoder.Len() > 0 {
 		code, position := StepCode(decoder.ReadUint8()), decoder.ReadUvarint()
-		if code < StepSet || code > StepIfAtLeast || position >= MaxStepCount {
+		if code < StepSet || code > StepIfAtLeast || position >= MaxStepCount || len(steps) >= MaxStepCount {
 			decoder.Fail("transaction operation")
 		}
 		steps = append(steps, Step{Code: code, position: int(position), Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Integer: decoder.ReadVarint()})
 	}
 	return steps
+}
+
+// ValidateSteps returns an error if a prepare command with the encoded steps would stop a node.
+func ValidateSteps(encoded []byte) error {
+	decoder := base.NewDecoder(encoded)
+	readSteps(&decoder, make([]Step, 0, 4))
+	return decoder.Err()
 }

@@ -34,7 +34,9 @@ type Config struct {
 	MemoryBytes int64
 	// RebuildDelay is how long a node stays down before its replicas are rebuilt elsewhere.
 	RebuildDelay time.Duration
-	Security     auth.Options
+	// TransactionRetention is how long the outcome of a transaction id is remembered.
+	TransactionRetention time.Duration
+	Security             auth.Options
 	// SnapshotKeys sign manifests, and decrypt snapshots for a restore.
 	SnapshotKeys repository.Options
 }
@@ -65,6 +67,9 @@ func (c *Config) Validate() error {
 	}
 	if c.MemoryBytes < MinMemoryBytes {
 		return fmt.Errorf("--memory is %d bytes, expected at least %dMiB", c.MemoryBytes, MinMemoryBytes>>20)
+	}
+	if c.TransactionRetention < time.Second {
+		return fmt.Errorf("--transaction-retention is %v, expected at least 1s", c.TransactionRetention)
 	}
 	if c.RebuildDelay <= 0 {
 		return fmt.Errorf("--rebuild-after is %v, expected a positive duration", c.RebuildDelay)

@@ -8,11 +8,14 @@ type feature func(*Node) error
 var beforeJoin = []feature{}
 
 // beforeHostOpen runs once the node has an id, a topology and an Engine. Host is nil.
-var beforeHostOpen = []feature{}
+var beforeHostOpen = []feature{
+	openStore,
+}
 
 // beforeHostStart runs once Host is open, before it sends or applies anything. Coordinator tasks
 // and status sections must be registered by the end of this stage.
 var beforeHostStart = []feature{
+	startStore,
 	startSnapshots,
 }
 

@@ -16,12 +16,14 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/datadir"
+	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/pace"
 	"github.com/lirawell/stillpoint/internal/snapshot"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
+	"github.com/lirawell/stillpoint/internal/txn"
 )
 
 const (
@@ -50,6 +52,8 @@ type Node struct {
 	Pacer          *pace.Pacer
 	Engine         *storage.Engine
 	Host           *multiraft.Host
+	Store          *kv.Service
+	Transactions   *txn.Service
 	Snapshots      *snapshot.Service
 	// OpenStateMachine opens the state machine of a shard. A feature sets it in beforeHostOpen.
 	OpenStateMachine multiraft.OpenStateMachineFunc

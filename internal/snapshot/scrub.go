@@ -236,7 +236,7 @@ func (s *scrubber) failSnapshotsUsing(ctx context.Context, pack repository.Pack,
 		case err != nil:
 			return err
 		case !slices.Contains(packs, pack):
-			return nil // No later snapshot refers to it either; see findGarbage.
+			return nil // No later snapshot refers to it either; see catalog.FindGarbage.
 		default:
 			if err := s.failSnapshot(ctx, manifest.ID, damage); err != nil {
 				return err

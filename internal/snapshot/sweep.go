@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -90,44 +91,35 @@ func (c *coordinator) sweep(action catalog.Sweep) error {
 	return errors.Join(append(failures, c.deleteObjects(ctx, store, garbage))...)
 }
 
-// findGarbage returns the cluster's objects from attempts before firstProtectedNumber that none of
-// remainingIDs, which is oldest first, refers to.
-//
-// A snapshot builds only on the one that was published just before it. So once a snapshot has
-// dropped a pack, no later one refers to it, and the first remaining snapshot after a pack's attempt
-// decides whether the pack is live. One unreadable snapshot protects only the objects that it decides.
+// findGarbage applies catalog.FindGarbage to the repository. remainingIDs is oldest first.
 func findGarbage(ctx context.Context, store *repository.Repository, clusterID string, remainingIDs []string, firstProtectedNumber uint64) ([]repository.Object, error) {
-	candidates := make([][]repository.Object, len(remainingIDs)+1)
+	stored := map[catalog.Object]repository.Object{}
 	if err := store.ListObjects(ctx, clusterID+"-", func(object repository.Object) error {
-		number := getAttemptNumber(object.SnapshotID)
-		index, isOwnObject := slices.BinarySearchFunc(remainingIDs, number, func(id string, number uint64) int { return cmp.Compare(getAttemptNumber(id), number) })
-		if !isOwnObject && number < firstProtectedNumber {
-			candidates[index] = append(candidates[index], object)
-		}
+		stored[catalog.Object{Number: getAttemptNumber(object.SnapshotID), Name: object.Name}] = object
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	garbage := candidates[len(remainingIDs)]
+	remainingNumbers := make([]uint64, len(remainingIDs))
 	for index, id := range remainingIDs {
-		if len(candidates[index]) == 0 {
-			continue
-		}
-		packs, err := readPacks(ctx, store, id)
-		if repository.IsDamage(err) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		isLive := make(map[repository.Object]bool, len(packs))
-		for _, pack := range packs {
-			isLive[repository.Object{SnapshotID: pack.SnapshotID, Name: pack.Name}] = true
-		}
-		garbage = append(garbage, slices.DeleteFunc(candidates[index], func(object repository.Object) bool {
-			return isLive[repository.Object{SnapshotID: object.SnapshotID, Name: object.Name}]
-		})...)
+		remainingNumbers[index] = getAttemptNumber(id)
 	}
-	return garbage, nil
+	garbage, err := catalog.FindGarbage(slices.Collect(maps.Keys(stored)), remainingNumbers, firstProtectedNumber, func(number uint64) ([]catalog.Object, error) {
+		packs, err := readPacks(ctx, store, repository.FormatID(clusterID, number))
+		if repository.IsDamage(err) {
+			return nil, catalog.ErrUnknownReferences
+		}
+		references := make([]catalog.Object, len(packs))
+		for index, pack := range packs {
+			references[index] = catalog.Object{Number: getAttemptNumber(pack.SnapshotID), Name: pack.Name}
+		}
+		return references, err
+	})
+	objects := make([]repository.Object, len(garbage))
+	for index, object := range garbage {
+		objects[index] = stored[object]
+	}
+	return objects, err
 }
 
 // readPacks returns the packs that a COMPLETE or FAILED snapshot refers to.

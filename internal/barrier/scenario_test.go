@@ -1,0 +1,304 @@
+package barrier
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// In a cluster of 10 servers, server 1 coordinates, servers 2 to 4 relay, and server 9 is a child of server 3.
+const (
+	treeServerCount             = 10
+	relayID         base.NodeID = 3
+	leafID          base.NodeID = 9
+)
+
+func TestAllHoldsContainTheCutInstant(t *testing.T) {
+	for _, serverCount := range []int{1, 3, treeServerCount, 1000} {
+		c := newTestCluster(t, serverCount)
+		c.intercept = func(from base.NodeID, send Send) time.Duration {
+			return time.Duration(from*7+send.To) % 5 * 300 * time.Microsecond
+		}
+		status := c.expectSuccess()
+		var phases []Phase
+		for _, timing := range status.Phases {
+			phases = append(phases, timing.Phase)
+		}
+		if expected := []Phase{PhasePrepare, PhaseAcquire, PhaseCut, PhaseValidate, PhaseExport, PhaseCommit}; !slices.Equal(phases, expected) {
+			t.Fatalf("phases = %v, expected %v", phases, expected)
+		}
+		var longestHold time.Duration
+		for _, server := range c.servers {
+			if cutTime := status.Phases[2].StartTime; cutTime < server.gateCloseTime || cutTime > server.gateOpenTime {
+				t.Errorf("server %d held from %v to %v, expected that to contain the cut at %v", server.id, server.gateCloseTime, server.gateOpenTime, cutTime)
+			}
+			longestHold = max(longestHold, server.gateOpenTime-server.gateCloseTime)
+		}
+		if status.LongestHold.Duration != longestHold || status.MemberCount != serverCount {
+			t.Errorf("longest hold = %v of %d members, expected %v of %d", status.LongestHold.Duration, status.MemberCount, longestHold, serverCount)
+		}
+	}
+}
+
+func TestHoldMessagesAreFewAndSmall(t *testing.T) {
+	c := newTestCluster(t, 1000)
+	c.plan.ShardCount = base.SlotCount
+	for shard := base.ShardID(1001); shard <= base.SlotCount; shard++ {
+		c.electLeader(base.NodeID(shard%1000+1), shard, true)
+	}
+	messageCounts := map[base.NodeID]int{}
+	c.intercept = func(from base.NodeID, send Send) time.Duration {
+		if kind := send.Message.Kind; kind == KindAcquire || kind == KindHeld || kind == KindCut {
+			messageCounts[from]++
+			messageCounts[send.To]++
+			if size := len(send.Message.Encode()); size > 40 {
+				t.Fatalf("message of kind %d has %d bytes, expected at most 40", kind, size)
+			}
+		}
+		return 0
+	}
+	c.expectSuccess()
+	for node, count := range messageCounts {
+		if count > 3*(32+2) {
+			t.Errorf("node %d sent and received %d messages during the hold, expected at most %d", node, count, 3*(32+2))
+		}
+	}
+}
+
+func TestHoldThatExpiresDuringThePinIsRefused(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.getServer(leafID).pinDelay = DefaultHoldTimeout
+	c.expectFailure(PhaseCut, CauseHoldBroken, leafID)
+}
+
+func TestElectionDuringTheHoldIsRefused(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.onFirst(KindCut, 2, func() { c.electLeader(2, 3, false) })
+	c.expectFailure(PhaseCut, CauseHoldBroken, 2)
+}
+
+func TestDeposedLeaderFailsValidation(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	// The new leader acknowledges writes before the barrier, and the old one does not know.
+	c.onFirst(KindProbe, leafID, func() { c.electLeader(5, base.ShardID(leafID), true) })
+	c.expectFailure(PhaseCut, CauseLeadershipChanged, leafID)
+}
+
+func TestLeaderMustHaveAppliedItsOwnTerm(t *testing.T) {
+	c := newTestCluster(t, 3)
+	delete(c.getServer(3).terms, 3)
+	c.electLeader(2, 3, false)
+	c.expectFailure(PhaseAcquire, CauseLeadershipChanged, 2)
+}
+
+func TestHoldTimerReleasesWithoutTheCoordinator(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.onFirst(KindHeld, 1, func() { c.servers[0].frozenUntil = time.Hour })
+	c.startAttempt()
+	c.runFor(100 * time.Millisecond)
+	for _, server := range c.servers[1:] {
+		if duration := server.gateOpenTime - server.gateCloseTime; duration != DefaultHoldTimeout || server.isSuspended {
+			t.Errorf("server %d: hold = %v, suspended = %v, expected release after %v", server.id, duration, server.isSuspended, DefaultHoldTimeout)
+		}
+	}
+}
+
+func TestCoverageCheckRefusesWrongPieces(t *testing.T) {
+	for name, leaderships := range map[string][]Leadership{
+		"missing":   {},
+		"duplicate": {{Shard: 2, Term: 1}, {Shard: 2, Term: 1}},
+		"foreign":   {{Shard: 2, Term: 1}, {Shard: 3, Term: 1}},
+		"swapped":   {{Shard: 3, Term: 1}},
+		"term":      {{Shard: 2, Term: 2}},
+		"range":     {{Shard: 2, Term: 1}, {Shard: 4, Term: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3)
+			c.getServer(2).export = func(action Export) { c.finishExport(c.getServer(2), action.Attempt, leaderships) }
+			c.expectFailure(PhaseExport, CauseCoverage, 2)
+		})
+	}
+}
+
+func TestStragglerIsNamed(t *testing.T) {
+	for _, victim := range []base.NodeID{leafID, relayID} {
+		for kind, phase := range map[Kind]Phase{KindPrepare: PhasePrepare, KindProbe: PhasePrepare, KindAcquire: PhaseAcquire, KindCut: PhaseCut} {
+			t.Run(fmt.Sprintf("node %d at message kind %d", victim, kind), func(t *testing.T) {
+				c := newTestCluster(t, treeServerCount)
+				c.onFirst(kind, victim, func() { c.getServer(victim).frozenUntil = c.now + 3*time.Second })
+				c.expectFailure(phase, CauseSlowMember, victim)
+				if phase == PhasePrepare && c.countHolds() != 0 {
+					t.Errorf("hold count = %d, expected 0 for an abort in PREPARE", c.countHolds())
+				}
+			})
+		}
+	}
+}
+
+func TestFrozenCoordinatorBlamesItself(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.onFirst(KindAcquire, relayID, func() { c.servers[0].frozenUntil = c.now + 2*time.Second })
+	status := c.runAttempt()
+	if status.Failure == nil || status.Failure.Node != 1 {
+		t.Fatalf("failure = %v, expected one that names the coordinator", status.Failure)
+	}
+}
+
+func TestSlowNodeStopsTheAttemptBeforeAnyHold(t *testing.T) {
+	for _, victim := range []base.NodeID{1, relayID, leafID} {
+		c := newTestCluster(t, treeServerCount)
+		c.intercept = func(from base.NodeID, send Send) time.Duration {
+			if from == victim && send.To != victim {
+				return 50 * time.Millisecond
+			}
+			return 0
+		}
+		c.expectFailure(PhasePrepare, CauseSlowMember, victim)
+		if c.countHolds() != 0 {
+			t.Errorf("slow node %d: hold count = %d, expected 0", victim, c.countHolds())
+		}
+	}
+}
+
+func TestDeadRelayWithoutShardsIsSkipped(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.getServer(relayID).frozenUntil = time.Minute
+	c.electLeader(leafID, base.ShardID(relayID), true)
+	if status := c.expectSuccess(); status.MemberCount != treeServerCount-1 {
+		t.Errorf("member count = %d, expected %d", status.MemberCount, treeServerCount-1)
+	}
+}
+
+func TestPrepareWaitsForAnElection(t *testing.T) {
+	c := newTestCluster(t, 3)
+	delete(c.getServer(3).terms, 3)
+	c.expectFailure(PhasePrepare, CauseNoLeader, 0)
+	c.schedule(400*time.Millisecond, func() { c.electLeader(2, 3, true) })
+	c.expectSuccess()
+}
+
+func TestHigherTermWinsAConflictingClaim(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.electLeader(3, 2, true)
+	if status := c.expectSuccess(); status.MemberCount != 3 || c.getServer(2).holdCount != 0 {
+		t.Errorf("member count = %d, expected 3 without the deposed leader", status.MemberCount)
+	}
+}
+
+func TestLateAcquireIsDropped(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.intercept = func(_ base.NodeID, send Send) time.Duration {
+		return map[Kind]time.Duration{KindAcquire: time.Second, KindEnd: Never}[send.Message.Kind]
+	}
+	c.runAttempt()
+	if c.countHolds() != 0 {
+		t.Errorf("hold count = %d, expected 0", c.countHolds())
+	}
+}
+
+func TestMemberHoldsAtMostOnceASecond(t *testing.T) {
+	c := newTestCluster(t, 1)
+	for range 30 {
+		c.startAttempt()
+		c.runFor(101 * time.Millisecond)
+	}
+	if count := c.countHolds(); count != 3 {
+		t.Errorf("hold count in 3 s = %d, expected 3", count)
+	}
+}
+
+func TestDuplicatesAndOldCoordinatorsChangeNothing(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.expectSuccess()
+	oldMessages := c.sent
+	c.plan.Attempt.Term++
+	c.intercept = func(from base.NodeID, send Send) time.Duration {
+		c.deliver(from, send, 3*time.Millisecond)
+		if len(oldMessages) > 0 && send.Message.Attempt == c.plan.Attempt {
+			c.deliver(1, oldMessages[0], 5*time.Millisecond)
+			oldMessages = oldMessages[1:]
+		}
+		return 0
+	}
+	c.expectSuccess()
+	if count := c.countHolds(); count != 2*treeServerCount {
+		t.Errorf("hold count = %d, expected %d", count, 2*treeServerCount)
+	}
+}
+
+func TestRestartedMemberDoesNotRejoinFromDuplicates(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.onFirst(KindCut, 2, func() {
+		c.getServer(2).node, c.getServer(2).gateOpenTime = NewNode(2, 2), c.now
+		for _, send := range slices.Clone(c.sent) {
+			if send.To == 2 {
+				c.deliver(1, send, 0)
+			}
+		}
+	})
+	c.expectFailure(PhaseCut, CauseMemberLost, 2)
+}
+
+func TestExportFailuresNameTheMember(t *testing.T) {
+	for name, test := range map[string]struct {
+		cause  Cause
+		export func(*testCluster, *testServer, Export)
+	}{
+		"error": {CauseRepository, func(c *testCluster, server *testServer, action Export) {
+			c.execute(server, server.node.OnExportFinished(c.now, action.Attempt, CauseRepository, errors.New("no space left")))
+		}},
+		"stall": {CauseRepository, func(*testCluster, *testServer, Export) {}},
+		"timeout": {CauseRepository, func(c *testCluster, server *testServer, action Export) {
+			for second := range 100 {
+				c.schedule(time.Duration(second)*time.Second, func() { server.node.OnExportProgress(c.now, action.Attempt, int64(second), nil) })
+			}
+		}},
+		"freeze": {CauseMemberLost, func(c *testCluster, server *testServer, _ Export) { server.frozenUntil = c.now + time.Minute }},
+		"restart": {CauseMemberLost, func(_ *testCluster, server *testServer, _ Export) {
+			server.node, server.isPinned = NewNode(server.id, 2), false
+		}},
+	} {
+		for _, victim := range []base.NodeID{relayID, leafID} {
+			t.Run(fmt.Sprint(name, " on node ", victim), func(t *testing.T) {
+				c := newTestCluster(t, treeServerCount)
+				c.getServer(victim).export = func(action Export) { c.schedule(0, func() { test.export(c, c.getServer(victim), action) }) }
+				c.expectFailure(PhaseExport, test.cause, victim)
+			})
+		}
+	}
+}
+
+func TestLostProgressIsResent(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.plan.ShardCount = 3 * maxPiecesPerMessage
+	for shard := 3; shard <= c.plan.ShardCount; shard++ {
+		c.electLeader(2, base.ShardID(shard), true)
+	}
+	progressCount := 0
+	c.intercept = func(from base.NodeID, send Send) time.Duration {
+		if send.Message.Kind == KindProgress && from == 2 {
+			if progressCount++; progressCount == 2 {
+				return Never
+			}
+		}
+		return 0
+	}
+	c.expectSuccess()
+}
+
+func TestPinIsReleasedWhenTheCoordinatorDisappears(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.getServer(2).export = func(Export) { c.servers[0].frozenUntil = time.Hour }
+	c.startAttempt()
+	c.runFor(time.Second)
+	if !c.getServer(2).isPinned {
+		t.Fatal("server 2 has no pin during its export")
+	}
+	if c.runFor(ExportLease); c.getServer(2).isPinned {
+		t.Errorf("server 2 still has its pin after the lease of %v", ExportLease)
+	}
+}

@@ -2,8 +2,10 @@
 GO_TEST = go test -p 4 -timeout 20m
 SIMULATOR_SEEDS ?= 100000
 FUZZ_TIME ?= 10s
+VERSION ?= 0.1.0
+NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build test test-external lint simulate fuzz clean
+.PHONY: build test test-external lint simulate fuzz release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/stillpoint ./cmd/stillpoint
@@ -28,6 +30,15 @@ fuzz:
 	grep -rHoE --include='*_test.go' '^func Fuzz[A-Za-z0-9]+' . | while IFS=': ' read -r file _ name; do \
 		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ_TIME) || exit 1; \
 	done
+
+release:
+	mkdir -p dist
+	for architecture in amd64 arm64; do \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath -ldflags '-s -w -X main.version=$(VERSION)' \
+			-o dist/stillpoint-linux-$$architecture ./cmd/stillpoint && \
+		ARCHITECTURE=$$architecture VERSION=$(VERSION) $(NFPM) package -f packaging/nfpm.yaml -p deb -t dist || exit 1; \
+	done
+	cd dist && sha256sum stillpoint* > SHA256SUMS
 
 clean:
 	rm -rf bin dist

@@ -126,7 +126,7 @@ func (r *Repository) enforceSigning(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	return r.enforcePolicy(ctx, signedPrefix+clusterID, r.options.SigningKey != nil,
+	return r.enforcePolicy(ctx, signedPrefix+clusterID+"/", r.options.SigningKey != nil,
 		errors.New("the cluster signs its snapshots and this node has no signing key; start it with --signing-key-file"))
 }
 

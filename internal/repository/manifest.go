@@ -109,7 +109,7 @@ func (r *Repository) stageManifest(ctx context.Context, manifest Manifest, shard
 			len(missing), missing[0].GetPath(), ErrNotFound)
 	}
 	if slices.ContainsFunc(ListPacks(shards), func(pack Pack) bool { return pack.KeyID == "" }) {
-		if err := r.enforcePolicy(ctx, encryptedMarker, false, errPlaintextRefused); err != nil {
+		if err := r.enforcePolicy(ctx, encryptedPrefix, false, errPlaintextRefused); err != nil {
 			return manifest, err
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	deletionPrefix  = "deletions/"
 	deletionSuffix  = ".deleted"
 	dataPrefix      = "data/"
-	encryptedMarker = "policy/encrypted"
+	encryptedPrefix = "policy/encrypted/"
 	signedPrefix    = "policy/signed-"
 )
 

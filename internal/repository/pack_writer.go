@@ -82,7 +82,7 @@ func (r *Repository) NewPackWriter(ctx context.Context, snapshotID, name string,
 	if err != nil {
 		return nil, err
 	}
-	if err := r.enforcePolicy(ctx, encryptedMarker, len(recipients) > 0, errPlaintextRefused); err != nil {
+	if err := r.enforcePolicy(ctx, encryptedPrefix, len(recipients) > 0, errPlaintextRefused); err != nil {
 		return nil, err
 	}
 	writer, err := r.driver.Create(ctx, path)

@@ -10,6 +10,7 @@ package repository
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -122,18 +123,20 @@ func (r *Repository) hasObject(ctx context.Context, name string) (bool, error) {
 	return err == nil, err
 }
 
-// enforcePolicy keeps a protection from being dropped once it has been used. If isProtected, it
-// creates the empty object marker. Otherwise it returns refusal if marker exists.
-func (r *Repository) enforcePolicy(ctx context.Context, marker string, isProtected bool, refusal error) error {
-	isRequired, err := r.hasObject(ctx, marker)
-	switch {
-	case err != nil || isRequired == isProtected:
+// enforcePolicy keeps a protection from being dropped once it has been used. A policy is in force if
+// any object has policyPrefix. If isProtected, it puts the policy in force; otherwise it returns
+// refusal if the policy is in force.
+func (r *Repository) enforcePolicy(ctx context.Context, policyPrefix string, isProtected bool, refusal error) error {
+	err := r.driver.List(ctx, policyPrefix, func(string, int64) error { return refusal })
+	switch isInForce := errors.Is(err, refusal); {
+	case isInForce && isProtected:
+		return nil
+	case err != nil && !errors.Is(err, driver.ErrNoDirectory):
 		return err
-	case isRequired:
-		return refusal
+	case !isProtected:
+		return nil
 	}
-	if err := driver.WriteObject(ctx, r.driver, marker, nil); !errors.Is(err, driver.ErrExists) {
-		return err
-	}
-	return nil
+	// All members arrive here at once. The name is random because conditional writes of one name are
+	// serialized with seconds of backoff (journal/repository-s3.md).
+	return driver.WriteObject(ctx, r.driver, policyPrefix+rand.Text(), nil)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// abortTimeout is how long Abort waits for the file system. The removal continues afterwards.
+	// abortTimeout is how long Abort waits for the store. The removal continues afterwards.
 	abortTimeout = time.Second
 	// listQueueLength is the number of objects by which a listing may lead its visitor.
 	listQueueLength = 256

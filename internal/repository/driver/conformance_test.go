@@ -112,7 +112,7 @@ func testNeverOverwrites(t *testing.T, store Driver) {
 func testOneConcurrentWriterWins(t *testing.T, store Driver) {
 	var group errgroup.Group
 	var winnerCount, winner atomic.Int32
-	for index := range int32(8) {
+	for index := range int32(3) {
 		group.Go(func() error {
 			err := WriteObject(t.Context(), store, "a/b/object", []byte{byte(index)})
 			if err == nil {

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -91,33 +90,31 @@ func (h hungStore) List(_ context.Context, _ string, visit func(string, int64) e
 }
 
 func TestHungFileSystemDoesNotBlockCallers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		hung := hungStore{resume: make(chan struct{})}
-		defer close(hung.resume)
-		store := cancellable{hung}
-		for name, call := range map[string]func(context.Context) error{
-			"write":  func(ctx context.Context) error { return WriteObject(ctx, store, "a", nil) },
-			"read":   func(ctx context.Context) error { _, err := store.ReadAt(ctx, "a", nil, 0); return err },
-			"delete": func(ctx context.Context) error { return store.Delete(ctx, "a") },
-			"list": func(ctx context.Context) error {
-				return store.List(ctx, "", func(string, int64) error { t.Error("visit ran after List returned"); return nil })
-			},
-		} {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			if err := call(ctx); !errors.Is(err, context.DeadlineExceeded) {
-				t.Errorf("%s: error = %v, expected the deadline", name, err)
-			}
-			cancel()
+	hung := hungStore{resume: make(chan struct{})}
+	defer close(hung.resume)
+	store := cancellable{hung}
+	for name, call := range map[string]func(context.Context) error{
+		"write":  func(ctx context.Context) error { return WriteObject(ctx, store, "a", nil) },
+		"read":   func(ctx context.Context) error { _, err := store.ReadAt(ctx, "a", nil, 0); return err },
+		"delete": func(ctx context.Context) error { return store.Delete(ctx, "a") },
+		"list": func(ctx context.Context) error {
+			return store.List(ctx, "", func(string, int64) error { t.Error("visit ran after List returned"); return nil })
+		},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		if err := call(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%s: error = %v, expected the deadline", name, err)
 		}
-	})
+		cancel()
+	}
 }
 
 func TestNormalizeRefusesBadLocationsWithoutQuotingSecrets(t *testing.T) {
 	for _, location := range []string{
-		"", "ftp://host/path", "file://host/path", "file://", "s3:///prefix", "s3://user:SECRET@bucket", "s3://bucket?secret_key=SECRET",
-		"s3://bucket?endpoint=http://user:SECRET@127.0.0.1", "s3://user:SECRET%zz@bucket",
+		"", "ftp://host/path", "file://host/path", "file://", "s3:///prefix", "s3://user:hunter2@bucket", "s3://bucket?secret_key=hunter2",
+		"s3://bucket?endpoint=http://user:hunter2@127.0.0.1", "s3://user:hunter2%zz@bucket",
 	} {
-		if _, err := Normalize(location); err == nil || strings.Contains(err.Error(), "SECRET") {
+		if _, err := Normalize(location); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("Normalize(%q) error = %v, expected one without the secret", location, err)
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	s3PartConcurrency = 3
 	// s3RequestTimeout bounds one read, page or deletion, with the SDK's retries.
 	s3RequestTimeout = time.Minute
+	// s3CleanupTimeout bounds the removal of the parts of an aborted upload.
+	s3CleanupTimeout = 15 * time.Second
 	// s3BodyAttemptCount bounds the requests for one range whose response body is cut short. The SDK
 	// retries only failures that precede the body.
 	s3BodyAttemptCount = 3
@@ -147,45 +149,73 @@ func (s s3Bucket) Delete(ctx context.Context, name string) error {
 	return nil
 }
 
+// Create streams the object through a pipe. An upload ends early through an error on that pipe, not
+// through its context: the SDK removes the parts of a failed multipart upload with the same context,
+// so cancelling it would leave the parts in the bucket, where no listing of objects shows them.
 func (s s3Bucket) Create(ctx context.Context, name string) (Writer, error) {
+	reader, pipe := io.Pipe()
 	ctx, cancel := context.WithCancel(ctx)
-	writer, err := s.bucket.NewWriter(ctx, name, &blob.WriterOptions{
-		ContentType:    "application/octet-stream",
-		IfNotExist:     true,
-		BufferSize:     s3PartBytes,
-		MaxConcurrency: s3PartConcurrency,
+	writer := &s3Writer{ctx: ctx, cancel: cancel, name: name, pipe: pipe, done: make(chan struct{})}
+	uploadContext, cancelUpload := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		defer cancelUpload()
+		_ = pipe.CloseWithError(ctx.Err())
+		select {
+		case <-writer.done:
+		case <-time.After(s3CleanupTimeout):
+		}
 	})
-	if err != nil {
-		cancel()
-		return nil, err
-	}
-	return &s3Writer{Writer: writer, name: name, cancel: cancel}, nil
+	go func() {
+		writer.err = s.bucket.Upload(uploadContext, name, reader, &blob.WriterOptions{
+			ContentType:    "application/octet-stream",
+			IfNotExist:     true,
+			BufferSize:     s3PartBytes,
+			MaxConcurrency: s3PartConcurrency,
+		})
+		if getS3ErrorCode(writer.err) == "PreconditionFailed" {
+			writer.err = fmt.Errorf("%s: %w", name, ErrExists)
+		}
+		_ = reader.CloseWithError(writer.err)
+		close(writer.done)
+	}()
+	return writer, nil
 }
 
 type s3Writer struct {
-	*blob.Writer
-	name     string
-	cancel   context.CancelFunc
-	isClosed bool
+	ctx    context.Context
+	cancel context.CancelFunc
+	name   string
+	pipe   *io.PipeWriter
+	// err is the result of the upload, once done is closed.
+	done chan struct{}
+	err  error
+}
+
+func (w *s3Writer) Write(data []byte) (int, error) {
+	count, err := w.pipe.Write(data)
+	if err != nil && w.ctx.Err() != nil {
+		err = fmt.Errorf("upload %s: %w", w.name, w.ctx.Err())
+	}
+	return count, err
 }
 
 func (w *s3Writer) Commit() error {
-	if w.isClosed {
-		return fmt.Errorf("commit %s: writer is closed", w.name)
-	}
 	defer w.cancel()
-	w.isClosed = true
-	err := w.Close()
-	if getS3ErrorCode(err) == "PreconditionFailed" {
-		return fmt.Errorf("%s: %w", w.name, ErrExists)
+	if w.ctx.Err() == nil {
+		_ = w.pipe.Close()
+		select {
+		case <-w.done:
+			return w.err
+		case <-w.ctx.Done():
+		}
 	}
-	return err
+	return fmt.Errorf("upload %s: %w", w.name, w.ctx.Err())
 }
 
 func (w *s3Writer) Abort() {
-	if !w.isClosed {
-		w.isClosed = true
-		w.cancel()
-		_ = w.Close()
+	w.cancel()
+	select {
+	case <-w.done:
+	case <-time.After(abortTimeout):
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/repository/s3test"
 )
 
@@ -29,10 +30,13 @@ func TestS3(t *testing.T) {
 	}
 	t.Run("Conformance", func(t *testing.T) {
 		runConformanceSuite(t, openStore)
-		uploads, err := server.Client.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: new(s3test.Bucket)})
-		if err != nil || len(uploads.Uploads) > 0 {
-			t.Errorf("aborted writers left multipart uploads: %v, %v", uploads, err)
-		}
+		clustertest.WaitUntil(t, func() error {
+			result, err := server.Client.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: new(s3test.Bucket)})
+			if err == nil && len(result.Uploads) > 0 {
+				return errors.New("a multipart upload remains for " + *result.Uploads[0].Key)
+			}
+			return err
+		})
 	})
 	t.Run("RetriesTransientFailures", func(t *testing.T) {
 		proxy := newFailingProxy(t, server.Endpoint)

@@ -78,7 +78,7 @@ func Start(t testing.TB) *Server {
 	defer func() { _ = logFile.Close() }()
 	command := exec.Command("weed", arguments...)
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
-	command.Env = []string{"HOME=" + directory}
+	command.Env = []string{"HOME=" + directory, "WEED_MASTER_VOLUME_GROWTH_COPY_1=1"}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		t.Fatalf("start SeaweedFS: %v", err)

@@ -17,6 +17,7 @@ var beforeHostOpen = []feature{
 var beforeHostStart = []feature{
 	startStore,
 	startSnapshots,
+	startRestores,
 }
 
 // afterHostStart runs once replication and membership work.

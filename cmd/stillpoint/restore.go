@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/restore"
+)
+
+type restoreOptions struct {
+	admin       *adminFlags
+	repository  repositoryFlags
+	request     restore.Request
+	isConfirmed bool
+}
+
+func init() { registerCommand("", newRestoreCommand) }
+
+func newRestoreCommand() *cobra.Command {
+	var options restoreOptions
+	command := &cobra.Command{
+		Use:   "restore ID",
+		Short: "Load a snapshot into a running cluster",
+		Long: `Load a snapshot, or "latest", into a running cluster of any node and shard count.
+
+The nodes read the repository, verify the snapshot and stage it beside the live data. Only then
+are clients refused (LOADING), the replaced contents snapshotted, and all shards switched at once.
+After any failure, or Ctrl-C, the cluster keeps its previous contents.`,
+		Example: `  stillpoint restore latest --repository /mnt/backups --admin 127.0.0.1:7002
+  stillpoint restore latest --repository s3://backups/payments --admin 127.0.0.1:7002 --replace --dry-run`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.request.SnapshotID = arguments[0]
+			return runRestore(command, options)
+		},
+	}
+	options.admin = addAdminFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&options.repository.location, "repository", "", "`location` of the repository, as the nodes see it (default: the cluster's own)")
+	flags.StringSliceVar(&options.repository.keyFiles.PublicKeyFiles, "public-key", nil,
+		"require a signature by an Ed25519 public key in this `file`; this command then reads the manifest too")
+	flags.BoolVar(&options.request.Replace, "replace", false, "discard the keys that the cluster holds")
+	flags.BoolVar(&options.request.DryRun, "dry-run", false, "make every node read and verify its shards, and change nothing")
+	flags.StringVar((*string)(&options.request.SafetySnapshot), "safety-snapshot", string(restore.SafetyAuto),
+		"`when` to snapshot the replaced contents: always, never, or auto (unless a shard has no majority)")
+	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation on a terminal")
+	command.AddCommand(newRestoreHistoryCommand(), newRestoreCancelCommand())
+	return command
+}
+
+func runRestore(command *cobra.Command, options restoreOptions) error {
+	request, err := options.buildRequest(command)
+	if err != nil {
+		return err
+	}
+	client, err := options.admin.newClient()
+	if err != nil {
+		return err
+	}
+	if _, isTerminal := getTerminal(command.InOrStdin()); isTerminal && request.Replace && !request.DryRun && !options.isConfirmed {
+		if request, err = confirmRestore(command, client, request); err != nil {
+			return err
+		}
+	}
+	// An interrupt must not abandon a request that may start the restore, so it becomes a cancellation.
+	ctx := context.WithoutCancel(command.Context())
+	operation, err := restore.Start(ctx, client, request)
+	if err != nil {
+		return err
+	}
+	display := newProgress(command)
+	selector := restore.Selector{ID: operation.ID}
+	defer context.AfterFunc(command.Context(), func() {
+		display.Printf("cancelling restore %d", selector.ID)
+		if _, err := restore.CancelRoute.Call(ctx, client, selector); err != nil {
+			display.Printf("%v", err)
+		}
+	})()
+	display.Printf("restore %d: snapshot %s, cut at %s, into %d shards on %d nodes",
+		operation.ID, operation.SnapshotID, operation.CutTime.Format(time.RFC3339), operation.ShardCount, operation.NodeCount)
+	for _, warning := range operation.Warnings {
+		display.Printf("warning: %s", warning)
+	}
+	operation, err = restore.Wait(ctx, client, operation, func(operation restore.Operation) {
+		display.Update("%s: staged %d%% (%s over all replicas)", operation.State, operation.StagedPercent, formatBytes(operation.StagedBytes))
+	})
+	if display.Finish(); err != nil {
+		return err
+	}
+	return errors.Join(operation.GetError(), printResult(command, operation, func(output io.Writer) { printRestore(output, operation) }))
+}
+
+func (o restoreOptions) buildRequest(command *cobra.Command) (request restore.Request, err error) {
+	request = o.request
+	if !slices.Contains([]restore.SafetyMode{restore.SafetyAuto, restore.SafetyAlways, restore.SafetyNever}, request.SafetySnapshot) {
+		return request, newUsageError("--safety-snapshot is %q, expected auto, always or never", request.SafetySnapshot)
+	}
+	if o.repository.location != "" {
+		if request.Repository, err = repository.NormalizeLocation(o.repository.location); err != nil {
+			return request, usageError{err}
+		}
+	}
+	if len(o.repository.keyFiles.PublicKeyFiles) > 0 {
+		err = o.repository.withRepository(command, func(source *repository.Repository) error {
+			manifest, err := source.ReadManifest(command.Context(), request.SnapshotID)
+			request.SnapshotID, request.ManifestHash = manifest.ID, manifest.GetLink().Hash
+			return err
+		})
+	}
+	return request, err
+}
+
+// confirmRestore returns a request that does exactly what the user confirmed, or fails.
+func confirmRestore(command *cobra.Command, client *admin.Client, request restore.Request) (restore.Request, error) {
+	plan, err := restore.PlanRoute.Call(command.Context(), client, request)
+	if err != nil {
+		return request, err
+	}
+	request.SnapshotID, request.ManifestHash = plan.SnapshotID, plan.ManifestHash
+	for _, warning := range plan.Warnings {
+		command.PrintErrln("warning:", warning)
+	}
+	consequence := "The current contents are NOT snapshotted, and cannot be recovered."
+	if request.SafetySnapshot != restore.SafetyNever && plan.UnavailableShardCount == 0 {
+		request.SafetySnapshot, consequence = restore.SafetyAlways, "The current contents are snapshotted first."
+	}
+	return request, confirmOnTerminal(command, fmt.Sprintf("Snapshot %s was cut at %s, %v ago. %s\nReplace all keys of the cluster with it?",
+		plan.SnapshotID, plan.CutTime.Format(time.RFC3339), time.Since(plan.CutTime).Round(time.Second), consequence))
+}
+
+func printRestore(output io.Writer, operation restore.Operation) {
+	if operation.State != restore.StateComplete {
+		return
+	}
+	size := fmt.Sprintf("%d keys, %s over all replicas, in %v", operation.KeyCount, formatBytes(operation.StagedBytes),
+		operation.EndTime.Sub(operation.StartTime).Round(time.Millisecond))
+	if operation.Request.DryRun {
+		_, _ = fmt.Fprintf(output, "Snapshot %s can be restored: verified %s. Nothing was changed.\n", operation.SnapshotID, size)
+		return
+	}
+	_, _ = fmt.Fprintf(output, "Restored snapshot %s: %s. Clients were refused for at most %v.\n",
+		operation.SnapshotID, size, operation.EndTime.Sub(operation.FenceTime).Round(time.Millisecond))
+	if operation.SafetySnapshotID != "" {
+		_, _ = fmt.Fprintf(output, "The replaced contents are in snapshot %s, which is now the cluster's latest.\n", operation.SafetySnapshotID)
+	}
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/restore"
+)
+
+func newRestoreCancelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "cancel",
+		Short:   "Roll back the running restore, unless it has already switched",
+		Example: "  stillpoint restore cancel --admin 127.0.0.1:7002",
+	}
+	flags := addAdminFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		client, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		operation, err := restore.CancelRoute.Call(command.Context(), client, restore.Selector{})
+		if err == nil {
+			operation, err = restore.Wait(command.Context(), client, operation, nil)
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, operation, func(output io.Writer) { printRestoreTable(output, operation) })
+	}
+	return command
+}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/restore"
+)
+
+func newRestoreHistoryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "history",
+		Short:   "List the recent restores, including a running one",
+		Example: "  stillpoint restore history --admin 127.0.0.1:7002",
+	}
+	flags := addAdminFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		client, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		operations, err := restore.HistoryRoute.Call(command.Context(), client, admin.Empty{})
+		if err != nil {
+			return err
+		}
+		return printResult(command, operations, func(output io.Writer) { printRestoreTable(output, operations...) })
+	}
+	return command
+}
+
+func printRestoreTable(output io.Writer, operations ...restore.Operation) {
+	_, _ = fmt.Fprintln(output, "ID\tSTATE\tSTARTED\tUSER\tSNAPSHOT\tSTAGED\tSAFETY SNAPSHOT\tREASON")
+	for _, operation := range operations {
+		state := string(operation.State)
+		if operation.Request.DryRun {
+			state += " (dry run)"
+		}
+		_, _ = fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d%%\t%s\t%s\n", operation.ID, state, operation.StartTime.Format(time.RFC3339),
+			operation.User, operation.SnapshotID, operation.StagedPercent, cmp.Or(operation.SafetySnapshotID, "-"), operation.Reason)
+	}
+}

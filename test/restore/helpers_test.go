@@ -1,0 +1,203 @@
+// Package restore_test restores snapshots into clusters of real processes.
+package restore_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/restore"
+)
+
+// keyCount is the number of keys that writeKeys writes. They cover every shard of these tests.
+const keyCount = 400
+
+// The values of all keys in the snapshot, and in the cluster that it replaces.
+const (
+	snapshotValue = "in-snapshot"
+	liveValue     = "live"
+)
+
+type testCluster struct {
+	*clustertest.Cluster
+	t *testing.T
+}
+
+func startCluster(t *testing.T, nodeCount, shardCount int) testCluster {
+	return testCluster{clustertest.Start(t, devcluster.Options{NodeCount: nodeCount, ShardCount: shardCount}, "faults"), t}
+}
+
+// startWithSnapshot returns a cluster whose keys have liveValue, and its snapshot in which they have snapshotValue.
+func startWithSnapshot(t *testing.T, nodeCount int) (cluster testCluster, snapshotID string) {
+	t.Parallel()
+	cluster = startCluster(t, nodeCount, 10)
+	cluster.writeKeys(snapshotValue)
+	snapshotID = cluster.MustCreateSnapshot().ID
+	cluster.writeKeys(liveValue)
+	return cluster, snapshotID
+}
+
+func formatKey(index int) string { return fmt.Sprintf("key:%d", index) }
+
+func (c testCluster) runForAllKeys(queue func(ctx context.Context, pipeline redis.Pipeliner, key string)) ([]redis.Cmder, error) {
+	ctx, client := clustertest.NewContext(c.t), c.NewClient()
+	defer func() { _ = client.Close() }()
+	return client.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
+		for index := range keyCount {
+			queue(ctx, pipeline, formatKey(index))
+		}
+		return nil
+	})
+}
+
+func (c testCluster) writeKeys(value string) {
+	c.t.Helper()
+	clustertest.WaitUntil(c.t, func() error {
+		_, err := c.runForAllKeys(func(ctx context.Context, pipeline redis.Pipeliner, key string) { pipeline.Set(ctx, key, value, 0) })
+		return err
+	})
+}
+
+// expectKeys waits until every shard serves, but fails at the first wrong value. It then checks
+// that every shard accepts writes.
+func (c testCluster) expectKeys(expected string) {
+	c.t.Helper()
+	clustertest.WaitUntil(c.t, func() error {
+		replies, err := c.runForAllKeys(func(ctx context.Context, pipeline redis.Pipeliner, key string) { pipeline.Get(ctx, key) })
+		for _, reply := range replies {
+			if value, err := reply.(*redis.StringCmd).Result(); (err == nil || errors.Is(err, redis.Nil)) && value != expected {
+				c.t.Fatalf("%v, expected %q", reply, expected)
+			}
+		}
+		return err
+	})
+	c.writeKeys(expected)
+}
+
+func (c testCluster) runRestore(snapshotID string, arguments ...string) (restore.Operation, error) {
+	output, err := c.RunAdmin(clustertest.NewContext(c.t), append([]string{"restore", snapshotID, "--json"}, arguments...)...)
+	if len(output) == 0 {
+		return restore.Operation{}, err
+	}
+	return clustertest.DecodeJSON[restore.Operation](c.t, output), err
+}
+
+func (c testCluster) mustRestore(snapshotID string, arguments ...string) restore.Operation {
+	c.t.Helper()
+	operation, err := c.runRestore(snapshotID, arguments...)
+	c.Must(err)
+	return operation
+}
+
+func (c testCluster) expectRefusal(expectedFragment, snapshotID string, arguments ...string) {
+	c.t.Helper()
+	_, err := c.runRestore(snapshotID, arguments...)
+	if commandErr, isExit := errors.AsType[*devcluster.CommandError](err); !isExit || commandErr.ExitCode != 1 || !strings.Contains(commandErr.Stderr, expectedFragment) {
+		c.t.Fatalf("restore %s %v = %v, expected exit status 1 with %q", snapshotID, arguments, err, expectedFragment)
+	}
+}
+
+func (c testCluster) newAdminClient(nodes ...*devcluster.Node) *admin.Client {
+	client, err := c.NewAdminClient(nodes...)
+	c.Must(err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+func (c testCluster) startRestore(snapshotID string) restore.Operation {
+	c.t.Helper()
+	operation, err := restore.Start(clustertest.NewContext(c.t), c.newAdminClient(), restore.Request{SnapshotID: snapshotID, Replace: true})
+	c.Must(err)
+	return operation
+}
+
+func (c testCluster) waitForState(operation restore.Operation, expected restore.State) restore.Operation {
+	c.t.Helper()
+	operation, err := restore.Wait(clustertest.NewContext(c.t), c.newAdminClient(), operation, nil)
+	if err != nil || operation.State != expected || operation.UnservedShardCount != 0 {
+		c.t.Fatalf("restore = %+v, %v; expected state %s", operation, err, expected)
+	}
+	return operation
+}
+
+func (c testCluster) setFaults(node *devcluster.Node, points ...fault.Point) {
+	c.t.Helper()
+	_, err := admin.SetFaults.Call(clustertest.NewContext(c.t), c.newAdminClient(node), fault.Plan{Points: points})
+	c.Must(err)
+}
+
+// blockAt makes node stop at a fault point, and returns a function that waits until it is there.
+func (c testCluster) blockAt(node *devcluster.Node, point fault.Point) (waitUntilBlocked func()) {
+	point.Action = fault.ActionSleep
+	c.setFaults(node, point)
+	client := c.newAdminClient(node)
+	return func() {
+		c.t.Helper()
+		clustertest.WaitUntil(c.t, func() error {
+			report, err := admin.GetFaults.Call(clustertest.NewContext(c.t), client, admin.Empty{})
+			if err == nil && report.TriggerCounts[point.Name] == 0 {
+				err = fmt.Errorf("node %d has not reached %s", node.ID(), point.Name)
+			}
+			return err
+		})
+	}
+}
+
+func (c testCluster) listOtherNodes(excluded *devcluster.Node) (nodes []*devcluster.Node) {
+	for _, node := range c.Nodes() {
+		if node != excluded {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// watchForMixedContents reads all keys in a loop until the test ends. The restore is atomic and
+// happens at most once, so no read may miss its key, or return liveValue after snapshotValue.
+func (c testCluster) watchForMixedContents() {
+	ctx, cancel := context.WithCancel(context.Background())
+	client := c.NewClient(func(options *redis.ClusterOptions) { options.ReadTimeout, options.MaxRedirects = 300*time.Millisecond, 2 })
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		hasSeenRestore := false
+		for index := 0; ctx.Err() == nil; index++ {
+			value, err := client.Get(ctx, formatKey(index%keyCount)).Result()
+			if err != nil && !errors.Is(err, redis.Nil) {
+				client.ReloadState(ctx)
+			} else if hasSeenRestore = hasSeenRestore || value == snapshotValue; value != snapshotValue && (hasSeenRestore || value != liveValue) {
+				c.t.Errorf("%s = %q, although restored contents were seen: %t", formatKey(index%keyCount), value, hasSeenRestore)
+				return
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+	c.t.Cleanup(func() { cancel(); reader.Wait() })
+}
+
+// findLargestFile returns the path of the largest file below directory.
+func findLargestFile(t *testing.T, directory string) (largestPath string) {
+	var largestSize int64
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if info, statErr := os.Stat(path); statErr == nil && !entry.IsDir() && info.Size() > largestSize {
+			largestPath, largestSize = path, info.Size()
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return largestPath
+}

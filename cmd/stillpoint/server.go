@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/frontend"
 	"github.com/lirawell/stillpoint/internal/node"
 	"github.com/lirawell/stillpoint/internal/txn"
 )
@@ -62,6 +63,11 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "memory `budget` for caches, queues and the Go heap")
 	flags.DurationVar(&config.TransactionRetention, "transaction-retention", txn.DefaultRetention, "`duration` for which a resent TXN id gets its first outcome; use the same value on all nodes")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-after", node.DefaultRebuildDelay, "`duration` for which a node may be down before its replicas are rebuilt elsewhere")
+	limits, defaults := &config.ClientLimits, frontend.DefaultLimits
+	flags.IntVar(&limits.MaxConnectionCount, "max-clients", defaults.MaxConnectionCount, "`number` of client connections above which new ones are refused")
+	flags.IntVar(&limits.MaxPipelineDepth, "max-pipeline", defaults.MaxPipelineDepth, "`number` of commands of one connection that run at once")
+	flags.DurationVar(&limits.IdleTimeout, "client-idle-timeout", defaults.IdleTimeout, "`duration` after which a client that sends nothing is disconnected")
+	flags.DurationVar(&limits.WriteTimeout, "client-write-timeout", defaults.WriteTimeout, "`duration` after which a client that reads no replies is disconnected")
 	addSecurityFlags(command, &config.Security)
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/auth"
+	"github.com/lirawell/stillpoint/internal/frontend"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -37,6 +38,9 @@ type Config struct {
 	// TransactionRetention is how long the outcome of a transaction id is remembered.
 	TransactionRetention time.Duration
 	Security             auth.Options
+	Security             auth.Options
+	// ClientLimits takes its MemoryBytes from the budget.
+	ClientLimits frontend.Limits
 	// SnapshotKeys sign manifests, and decrypt snapshots for a restore.
 	SnapshotKeys repository.Options
 }
@@ -73,6 +77,9 @@ func (c *Config) Validate() error {
 	}
 	if c.RebuildDelay <= 0 {
 		return fmt.Errorf("--rebuild-after is %v, expected a positive duration", c.RebuildDelay)
+	}
+	if limits := c.ClientLimits; limits.MaxConnectionCount < 0 || limits.MaxPipelineDepth < 0 || limits.IdleTimeout < 0 || limits.WriteTimeout < 0 {
+		return errors.New("--max-clients, --max-pipeline, --client-idle-timeout and --client-write-timeout must not be negative")
 	}
 	return nil
 }

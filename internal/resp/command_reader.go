@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/lirawell/stillpoint/internal/record"
 )
 
 const (
@@ -88,7 +90,9 @@ func (r *CommandReader) prepareBuffer() {
 	capacity := cap(r.buffer)
 	switch {
 	case len(unread) == capacity:
-		capacity = min(2*capacity, MaxRequestBytes+retainedBufferBytes)
+		// Double, but not far beyond the end of a long argument.
+		argumentEnd := r.position + r.remainingBulkBytes + retainedBufferBytes
+		capacity = min(2*capacity, max(argumentEnd, capacity+capacity/4), MaxRequestBytes+retainedBufferBytes)
 	case len(r.buffer) == capacity && capacity < retainedBufferBytes:
 		capacity *= 2
 	case capacity > retainedBufferBytes && len(unread) < retainedBufferBytes/2:
@@ -154,7 +158,7 @@ func (r *CommandReader) parseHeader(name string) (number int64, isComplete bool,
 		return 0, false, nil
 	}
 	if end > 1 && line[end-1] == '\r' {
-		if number, ok := ParseInteger(line[1 : end-1]); ok {
+		if number, ok := record.ParseInteger(line[1 : end-1]); ok {
 			r.position += end + 1
 			return number, true, nil
 		}

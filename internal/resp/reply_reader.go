@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/lirawell/stillpoint/internal/record"
 )
 
 // Kind is the type of a value, represented by its first byte on the wire.
@@ -98,7 +100,7 @@ func (r *ReplyReader) readValue(depth int) (Reply, error) {
 		r.text = append(r.text, content...)
 		return Reply{Kind: kind, Text: slices.Clip(r.text[len(r.text)-len(content):])}, nil
 	}
-	number, ok := ParseInteger(content)
+	number, ok := record.ParseInteger(content)
 	isLength := ok && 0 <= number && number <= MaxRequestBytes
 	switch {
 	case ok && kind == KindInteger:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -122,19 +121,6 @@ func FuzzReplyReader(f *testing.F) {
 		truncated := input[:len(input)-source.Len()-reader.Buffered()-1]
 		if reply, err := NewReplyReader(bytes.NewReader(truncated)).ReadReply(); err == nil {
 			t.Fatalf("truncated input %q decoded as %s, expected an error", truncated, reply)
-		}
-	})
-}
-
-func FuzzParseInteger(f *testing.F) {
-	for _, text := range []string{"0", "-0", "01", "+1", "-", "9223372036854775807", "9223372036854775808", "-9223372036854775808", "-9223372036854775809"} {
-		f.Add(text)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		expected, err := strconv.ParseInt(text, 10, 64)
-		isCanonical := err == nil && strconv.FormatInt(expected, 10) == text
-		if actual, ok := ParseInteger([]byte(text)); ok != isCanonical || ok && actual != expected {
-			t.Fatalf("ParseInteger(%q) = %d, %t, expected %d, %t", text, actual, ok, expected, isCanonical)
 		}
 	})
 }

@@ -1,0 +1,101 @@
+package frontend
+
+import (
+	"hash/maphash"
+	"maps"
+
+	"github.com/lirawell/stillpoint/internal/txn"
+)
+
+// minPruneCount is the number of keys that an orderTracker holds before it removes finished ones.
+const minPruneCount = 48
+
+// Transaction ids and keys are separate namespaces, so they are hashed with different seeds.
+var keySeed, transactionIDSeed = maphash.MakeSeed(), maphash.MakeSeed()
+
+// keyUse holds the sequence numbers of the last calls that used a key, by how they are executed.
+type keyUse struct {
+	logged    uint64 // through the log of the key's shard, which keeps their order
+	commuting uint64 // by a TXN step that commutes
+	exclusive uint64 // by any other TXN step
+}
+
+// orderTracker makes the pipelined commands of one connection take effect on each key in request
+// order, while commands on different keys run concurrently. A hash collision only adds ordering.
+type orderTracker struct {
+	uses       map[uint64]keyUse
+	pruneCount int
+}
+
+func (t *orderTracker) recordUse(hash uint64, use keyUse, finishedSequence uint64) {
+	if len(t.uses) >= t.pruneCount {
+		isFinished := func(_ uint64, use keyUse) bool {
+			return max(use.logged, use.commuting, use.exclusive) <= finishedSequence
+		}
+		maps.DeleteFunc(t.uses, isFinished)
+		if t.uses == nil || len(t.uses) == 0 && t.pruneCount > 64*minPruneCount {
+			t.uses, t.pruneCount = map[uint64]keyUse{}, 0
+		}
+		// The threshold never falls, because the cost of pruning follows the capacity of the map.
+		t.pruneCount = max(t.pruneCount, minPruneCount, 2*len(t.uses))
+	}
+	t.uses[hash] = use
+}
+
+// orderRequest prepares call, which is enqueued next, to follow the earlier calls on its keys. It
+// waits for transactions, and sends a read through the log if a write is still in there.
+func (c *connection) orderRequest(call *call) {
+	request, pipeline := &call.request, &c.pipeline
+	visitKeys := func(visit func(key []byte)) {
+		for index := range request.Operations {
+			request.Operations[index].VisitKeys(visit)
+		}
+	}
+	request.IsOrdered = call.isWrite || len(request.Watches) > 0
+	if !request.IsOrdered && pipeline.finishedSequence.Load() < pipeline.lastSequence {
+		visitKeys(func(key []byte) {
+			use := c.order.uses[maphash.Bytes(keySeed, key)]
+			c.waitForCalls(max(use.commuting, use.exclusive))
+			request.IsOrdered = request.IsOrdered || use.logged > pipeline.finishedSequence.Load()
+		})
+	}
+	if request.IsOrdered {
+		visitKeys(func(key []byte) {
+			hash := maphash.Bytes(keySeed, key)
+			use := c.order.uses[hash]
+			c.waitForCalls(max(use.commuting, use.exclusive))
+			c.order.recordUse(hash, keyUse{logged: pipeline.lastSequence + 1}, pipeline.finishedSequence.Load())
+		})
+	}
+}
+
+// orderTransaction waits for the earlier calls that transaction, which is enqueued next, must follow.
+func (c *connection) orderTransaction(transaction *txn.Request) {
+	// Earlier reads take their values when they are submitted.
+	if len(c.batch) > 0 {
+		c.submitBatch()
+	}
+	visitKeys := func(visit func(hash uint64, commutes bool)) {
+		visit(maphash.Bytes(transactionIDSeed, transaction.ID), false)
+		for index := range transaction.Steps {
+			step := &transaction.Steps[index]
+			visit(maphash.Bytes(keySeed, step.Key), step.Code.Commutes())
+		}
+	}
+	visitKeys(func(hash uint64, commutes bool) {
+		use := c.order.uses[hash]
+		c.waitForCalls(max(use.logged, use.exclusive))
+		if !commutes {
+			c.waitForCalls(use.commuting)
+		}
+	})
+	visitKeys(func(hash uint64, commutes bool) {
+		use := c.order.uses[hash]
+		if commutes {
+			use.commuting = c.pipeline.lastSequence + 1
+		} else {
+			use.exclusive = c.pipeline.lastSequence + 1
+		}
+		c.order.recordUse(hash, use, c.pipeline.finishedSequence.Load())
+	})
+}

@@ -55,6 +55,27 @@ func (h *Histogram) Add(other *Histogram) {
 	}
 }
 
+// CountWrites returns the sum of the buckets.
+func (h *Histogram) CountWrites() (total uint64) {
+	for _, count := range h {
+		total += uint64(count)
+	}
+	return total
+}
+
+// EstimateQuantile interpolates linearly within a bucket, like Prometheus.
+func (h *Histogram) EstimateQuantile(quantile float64) time.Duration {
+	rank, lower := quantile*float64(h.CountWrites()), time.Duration(0)
+	for index, upper := range Bounds {
+		count := float64(h[index])
+		if count > 0 && rank <= count {
+			return lower + time.Duration(float64(upper-lower)*rank/count)
+		}
+		rank, lower = rank-count, upper
+	}
+	return lower
+}
+
 // Sample holds the writes that arrived in one second.
 type Sample struct {
 	UnixSecond int64

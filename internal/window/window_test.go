@@ -40,3 +40,12 @@ func TestWritesAreClassifiedByArrivalTime(t *testing.T) {
 		t.Errorf("sample count after the history period = %d, expected 0", len(samples))
 	}
 }
+
+func TestEstimateQuantile(t *testing.T) {
+	histogram := Histogram{0: 50, 6: 49, boundCount: 1}
+	for quantile, expected := range map[float64]time.Duration{0.1: 25 * time.Microsecond, 0.99: time.Millisecond, 1: Bounds[boundCount-1]} {
+		if actual := histogram.EstimateQuantile(quantile); actual != expected {
+			t.Errorf("quantile %v = %v, expected %v", quantile, actual, expected)
+		}
+	}
+}

@@ -15,7 +15,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/record"
-	"github.com/lirawell/stillpoint/internal/resp"
 	"github.com/lirawell/stillpoint/internal/workload"
 	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
 )

@@ -38,7 +38,6 @@ type Config struct {
 	// TransactionRetention is how long the outcome of a transaction id is remembered.
 	TransactionRetention time.Duration
 	Security             auth.Options
-	Security             auth.Options
 	// ClientLimits takes its MemoryBytes from the budget.
 	ClientLimits frontend.Limits
 	// SnapshotKeys sign manifests, and decrypt snapshots for a restore.

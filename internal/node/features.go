@@ -5,7 +5,9 @@ type feature func(*Node) error
 
 // beforeJoin runs once the admin and peer ports serve. Engine and Host are nil, and the node may
 // have no id and no topology yet.
-var beforeJoin = []feature{}
+var beforeJoin = []feature{
+	listenForClients,
+}
 
 // beforeHostOpen runs once the node has an id, a topology and an Engine. Host is nil.
 var beforeHostOpen = []feature{
@@ -21,4 +23,7 @@ var beforeHostStart = []feature{
 }
 
 // afterHostStart runs once replication and membership work.
-var afterHostStart = []feature{}
+var afterHostStart = []feature{
+	serveClients,
+	serveConsole,
+}

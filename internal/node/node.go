@@ -16,6 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/datadir"
+	"github.com/lirawell/stillpoint/internal/frontend"
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/pace"
@@ -55,6 +56,7 @@ type Node struct {
 	Store          *kv.Service
 	Transactions   *txn.Service
 	Snapshots      *snapshot.Service
+	Frontend       *frontend.Server
 	// OpenStateMachine opens the state machine of a shard. A feature sets it in beforeHostOpen.
 	OpenStateMachine multiraft.OpenStateMachineFunc
 

@@ -36,7 +36,8 @@ type Keyspace struct {
 	zipfian      zipfian
 }
 
-func newKeyspace(config Config, runID uint32, instance int) *Keyspace {
+// NewKeyspace returns the keys of one instance. runID distinguishes the inserted keys of different runs.
+func NewKeyspace(config Config, runID uint32, instance int) *Keyspace {
 	keyCount := uint32(config.KeyCount / config.InstanceCount)
 	return &Keyspace{
 		prefix:       fmt.Appendf(nil, "%s%04d:", config.KeyPrefix, instance),

@@ -109,7 +109,7 @@ func (r *runner) agreeOnRun() error {
 		return fmt.Errorf("instance %d has the settings %s, but instance 0 has %s", r.group.index, encodedConfig, announced.Config)
 	}
 	r.runID = announced.RunID
-	r.keyspace = newKeyspace(r.config, r.runID, r.group.index)
+	r.keyspace = NewKeyspace(r.config, r.runID, r.group.index)
 	if r.config.Workload == WorkloadLedger {
 		for index := range r.group.size {
 			r.ledgers = append(r.ledgers, &Ledger{

@@ -36,16 +36,16 @@ func TestZipfianMatchesExactProbabilities(t *testing.T) {
 func TestKeyNamesAreDistinctAndGroupsShareASlot(t *testing.T) {
 	config := NewConfig()
 	config.KeyCount, config.InstanceCount, config.GroupSize = 2000, 2, 10
-	isUsed := make(map[string]bool)
+	isUsed, first := make(map[string]bool), NewKeyspace(config, 7, 0)
 	for instance := range config.InstanceCount {
-		keyspace := newKeyspace(config, 7, instance)
+		keyspace := NewKeyspace(config, 7, instance)
 		for key := range uint32(50_000) {
 			name := keyspace.AppendName(nil, key)
 			if isUsed[string(name)] {
 				t.Fatalf("name %q of key %d is used twice", name, key)
 			}
 			isUsed[string(name)] = true
-			if first := newKeyspace(config, 7, 0); key < 30 && base.ComputeSlot(name) != base.ComputeSlot(first.AppendName(nil, key-key%10)) {
+			if key < 30 && base.ComputeSlot(name) != base.ComputeSlot(first.AppendName(nil, key-key%10)) {
 				t.Fatalf("key %q is not in the slot of its group", name)
 			}
 		}

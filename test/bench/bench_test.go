@@ -1,0 +1,129 @@
+// Package bench_test runs the dev, bench and demo commands as a user does.
+package bench_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/workload"
+)
+
+func runBench(t *testing.T, cluster *clustertest.Cluster, arguments string) ([]byte, error) {
+	common := "bench --json --warmup 200ms --duration 1s --timeout 60s --keys 5000 --accounts 300 --dir " + cluster.Directory + " "
+	return cluster.Run(clustertest.NewContext(t), strings.Fields(common+arguments)...)
+}
+
+func requireCleanReport(t *testing.T, output []byte, err error, snapshotCount int) workload.Report {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := clustertest.DecodeJSON[workload.Report](t, output)
+	if report.CheckedCount != snapshotCount || report.FailedCount > 0 || report.Writes.Quiet.Count == 0 {
+		t.Fatalf("expected %d checked snapshots, writes and no failure: %s", snapshotCount, output)
+	}
+	for _, snapshot := range report.Snapshots {
+		if snapshot.Check.WriteCount == 0 {
+			t.Fatalf("snapshot %s holds no write of the run", snapshot.ID)
+		}
+	}
+	return report
+}
+
+func requireViolation(t *testing.T, output []byte, err error, promise string) {
+	t.Helper()
+	if failure, isFailure := errors.AsType[*devcluster.CommandError](err); !isFailure || failure.ExitCode != 1 || len(output) == 0 {
+		t.Fatalf("error = %v, expected exit status 1 and a report: %s", err, output)
+	}
+	if report := clustertest.DecodeJSON[workload.Report](t, output); !strings.Contains(strings.Join(report.Examples, "\n"), promise) {
+		t.Fatalf("violations = %q, expected one of %s", report.Examples, promise)
+	}
+}
+
+func TestWorkloadsPassTheChecker(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	for _, arguments := range []string{
+		"--rate 2000 --preload --read-fraction 0.3 --value-size 16:5,200:4,5000:1",
+		"--rate 2000 --distribution hotspot --group-size 8 --read-command mget --read-fraction 0.3 --no-pipelining",
+		"--rate 1000 --distribution insert --read-command scan --read-fraction 0.1",
+		"--peak --concurrency 32 --distribution uniform",
+		"--rate 500 --workload ledger --opening-balance 200 --read-fraction 0.2",
+	} {
+		output, err := runBench(t, cluster, "--snapshots 1 "+arguments)
+		report := requireCleanReport(t, output, err, 1)
+		if report.Config.ReadFraction > 0 && report.Reads.Barrier.Count == 0 || report.WritesPerServerCPUSecond == 0 {
+			t.Errorf("%s: expected reads in the barrier window and server CPU time: %s", arguments, output)
+		}
+		if ledger := report.LiveLedger; ledger != nil && (ledger.LedgerTotal != 300*200 || report.Snapshots[0].Check.LedgerTotal != 300*200) {
+			t.Errorf("%s: expected a total of %d: %s", arguments, 300*200, output)
+		}
+	}
+}
+
+func TestInstancesShareOneRun(t *testing.T) {
+	t.Parallel()
+	const instanceCount = 3
+	cluster := clustertest.Start(t, devcluster.Options{})
+	for _, arguments := range []string{"--preload --keys 3000 --chains 0", "--workload ledger"} {
+		port := clustertest.ReservePorts(t, 1)
+		var outputs [instanceCount][]byte
+		var errs [instanceCount]error
+		var instances sync.WaitGroup
+		for index := range instanceCount {
+			instances.Go(func() {
+				outputs[index], errs[index] = runBench(t, cluster, fmt.Sprintf("%s --rate 600 --snapshots 2 --series-interval 500ms --instances %d --instance %d --hub 127.0.0.1:%d", arguments, instanceCount, index, port))
+			})
+		}
+		instances.Wait()
+		report := requireCleanReport(t, outputs[1], errors.Join(errs[:]...), 2)
+		// The schedule is fixed, so the counts are exact to within one write per instance and edge.
+		if quietCount, firstCount := report.Writes.Quiet.Count, report.Series[0].Count; quietCount < 597 || quietCount > 603 || firstCount < 297 || firstCount > 303 {
+			t.Errorf("%d quiet writes and %d in the first 500 ms, expected 600 and 300", quietCount, firstCount)
+		}
+		if count, expected := report.Writes.Barrier.Count, int64(2*150-4*instanceCount); count < expected {
+			t.Errorf("%d writes in the barrier windows, expected at least %d", count, expected)
+		}
+		if count := report.Snapshots[0].Check.WriteCount; report.Config.ShouldPreload && count != 3000 {
+			t.Errorf("the instances checked %d keys, expected 3000", count)
+		}
+	}
+}
+
+func TestCheckerFailsWithoutTheBarrier(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4}, "nobarrier")
+	output, err := runBench(t, cluster, "--rate 2000 --chains 8 --snapshots 8")
+	requireViolation(t, output, err, "P6")
+}
+
+func TestLedgerCheckFailsWhenATransferIsTwoWrites(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	output, err := runBench(t, cluster, "--workload ledger --split-transfers --peak --concurrency 32 --snapshots 3")
+	requireViolation(t, output, err, "P7")
+	if live := clustertest.DecodeJSON[workload.Report](t, output).LiveLedger; live.ViolationCount > 0 {
+		t.Errorf("the live ledger has violations once both writes are done: %q", live.Examples)
+	}
+}
+
+func TestDemoAuditsTheRestoredCluster(t *testing.T) {
+	t.Parallel()
+	output, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "demo", "--json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := clustertest.DecodeJSON[struct {
+		KilledNode    int   `json:"killed_node"`
+		TransferCount int   `json:"restored_transfer_count"`
+		AuditedTotal  int64 `json:"audited_total"`
+	}](t, output)
+	if result.KilledNode == 0 || result.TransferCount == 0 || result.AuditedTotal != 10_000_000 {
+		t.Fatalf("result = %+v, expected a killed node, transfers and a total of 10,000,000", result)
+	}
+}

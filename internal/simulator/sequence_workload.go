@@ -14,7 +14,11 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-func newWorkload(s *simulation) workload {
+// newWorkload gives the ledger to every fourth seed.
+func newWorkload(s *simulation, seed uint64) workload {
+	if seed%4 == 0 {
+		return newLedgerWorkload(s)
+	}
 	return &sequenceWorkload{simulation: s, shards: make([]shardSequence, s.shardCount)}
 }
 

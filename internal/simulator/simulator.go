@@ -81,7 +81,11 @@ type simulation struct {
 
 // Run simulates one seed. It returns an error that describes the first violated promise. If trace
 // is not nil, the faults and the main state changes are written to it.
-func Run(seed uint64, trace io.Writer) (statistics Statistics, err error) {
+func Run(seed uint64, trace io.Writer) (Statistics, error) {
+	return runWorkload(seed, trace, func(s *simulation) workload { return newWorkload(s, seed) })
+}
+
+func runWorkload(seed uint64, trace io.Writer, createWorkload func(*simulation) workload) (statistics Statistics, err error) {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 1)), trace: trace, catalogs: make([]catalog.Catalog, 1)}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -90,7 +94,7 @@ func Run(seed uint64, trace io.Writer) (statistics Statistics, err error) {
 		statistics, err = s.Statistics, s.err
 	}()
 	s.shardCount = 2 + s.random.IntN(4)
-	s.workload = newWorkload(s)
+	s.workload = createWorkload(s)
 	s.startCluster(3 + s.random.IntN(5))
 	s.runUntil(10*time.Second, "the new cluster to serve", s.isWhole)
 	s.workload.start()

@@ -37,6 +37,7 @@ and wait until every shard serves. Running it again with the same flags changes 
 	flags.IntVar(&request.ReplicationFactor, "replicas", 3, "`number` of replicas of each shard")
 	flags.IntVar(&request.NodeCount, "nodes", 0, "wait for this `number` of servers (default: take those that are running)")
 	flags.StringVar(&request.RepositoryURL, "repository", "", "`location` for snapshots, reachable from all servers: a directory, or a file:// or s3:// URL")
+	recipientArguments := flags.StringSlice("recipient", nil, "encrypt all snapshots for these age public `keys`, or files of them")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if request.ShardCount == 0 || request.RepositoryURL == "" {
 			return newUsageError("--shards and --repository are required")
@@ -47,6 +48,10 @@ and wait until every shard serves. Running it again with the same flags changes 
 		if err := request.Validate(); err != nil {
 			return usageError{err}
 		}
+		recipients, err := repository.ReadRecipients(*recipientArguments)
+		if err != nil {
+			return usageError{err}
+		}
 		client, err := connection.newClient()
 		if err != nil {
 			return err
@@ -55,6 +60,9 @@ and wait until every shard serves. Running it again with the same flags changes 
 		result, err := cluster.InitRoute.Call(command.Context(), client, request)
 		if err != nil {
 			return err
+		}
+		if err := setFirstRecipients(command.Context(), client, recipients); err != nil {
+			return fmt.Errorf("cluster %s is initialized, but encryption is not on; run init again: %w", result.ClusterID, err)
 		}
 		if err := waitUntilServing(command, client); err != nil {
 			return fmt.Errorf("cluster %s is initialized, but does not serve every shard: %w", result.ClusterID, err)

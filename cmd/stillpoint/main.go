@@ -39,7 +39,7 @@ var groupDescriptions = map[string]string{
 	"shard":    "List and move shards",
 	"node":     "Drain and remove nodes",
 	"user":     "Edit a users file",
-	"key":      "Create and rotate the keys that sign and encrypt snapshots",
+	"key":      "Create the keys that sign and encrypt snapshots",
 }
 
 type commandRegistration struct {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/frontend"
 	"github.com/lirawell/stillpoint/internal/node"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/txn"
 )
 
@@ -20,6 +21,7 @@ func init() { registerCommand("", newServerCommand) }
 func newServerCommand() *cobra.Command {
 	var config node.Config
 	var memory string
+	var keyFiles repository.KeyFiles
 	command := &cobra.Command{
 		Use:   "server",
 		Short: "Run one node",
@@ -41,6 +43,9 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 			config.MemoryBytes = int64(memoryBytes)
 			if err := config.Validate(); err != nil {
 				return usageError{err}
+			}
+			if config.SnapshotKeys, err = loadNodeKeys(keyFiles); err != nil {
+				return err
 			}
 			err = node.Run(command.Context(), config)
 			if !errors.Is(err, node.ErrQuarantined) {
@@ -68,6 +73,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.IntVar(&limits.MaxPipelineDepth, "max-pipeline", defaults.MaxPipelineDepth, "`number` of commands of one connection that run at once")
 	flags.DurationVar(&limits.IdleTimeout, "client-idle-timeout", defaults.IdleTimeout, "`duration` after which a client that sends nothing is disconnected")
 	flags.DurationVar(&limits.WriteTimeout, "client-write-timeout", defaults.WriteTimeout, "`duration` after which a client that reads no replies is disconnected")
+	addNodeKeyFlags(command, &keyFiles)
 	addSecurityFlags(command, &config.Security)
 	return command
 }

@@ -18,6 +18,7 @@ var beforeHostOpen = []feature{
 // and status sections must be registered by the end of this stage.
 var beforeHostStart = []feature{
 	startStore,
+	createRepositoryDirectory,
 	startSnapshots,
 	startRestores,
 }

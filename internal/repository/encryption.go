@@ -23,7 +23,7 @@ const (
 	maxAgeOpenBytes = 4 * ageChunkBytes
 )
 
-var errPlaintextRefused = errors.New("repository is encrypted and the cluster has no recipient; add one with `stillpoint key rotate`")
+var errPlaintextRefused = errors.New("repository is encrypted and the cluster has no recipient; set one with `stillpoint snapshot settings --recipient`")
 
 // ValidateRecipients returns an error unless each of recipients is an age X25519 public key.
 func ValidateRecipients(recipients []string) error {

@@ -1,4 +1,4 @@
-package driver
+package driver_test
 
 import (
 	"bytes"
@@ -11,11 +11,13 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // runConformanceSuite checks the contract of Driver. openStore returns an empty store.
-func runConformanceSuite(t *testing.T, openStore func(t *testing.T) Driver) {
-	for name, test := range map[string]func(*testing.T, Driver){
+func runConformanceSuite(t *testing.T, openStore func(t *testing.T) driver.Driver) {
+	for name, test := range map[string]func(*testing.T, driver.Driver){
 		"ReadsRanges":              testReadsRanges,
 		"NeverOverwrites":          testNeverOverwrites,
 		"OneConcurrentWriterWins":  testOneConcurrentWriterWins,
@@ -29,9 +31,9 @@ func runConformanceSuite(t *testing.T, openStore func(t *testing.T) Driver) {
 	}
 }
 
-func mustOpen(t *testing.T, location string) Driver {
+func mustOpen(t *testing.T, location string) driver.Driver {
 	t.Helper()
-	store, err := Open(t.Context(), location)
+	store, err := driver.Open(t.Context(), location)
 	mustSucceed(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
@@ -50,7 +52,7 @@ func generateBytes(length int) []byte {
 	return data
 }
 
-func expectObject(t *testing.T, store Driver, name string, expected []byte) {
+func expectObject(t *testing.T, store driver.Driver, name string, expected []byte) {
 	t.Helper()
 	buffer := make([]byte, len(expected)+1)
 	count, err := store.ReadAt(t.Context(), name, buffer, 0)
@@ -59,14 +61,14 @@ func expectObject(t *testing.T, store Driver, name string, expected []byte) {
 	}
 }
 
-func expectAbsent(t *testing.T, store Driver, name string) {
+func expectAbsent(t *testing.T, store driver.Driver, name string) {
 	t.Helper()
-	if _, err := store.ReadAt(t.Context(), name, make([]byte, 1), 0); !errors.Is(err, ErrNotFound) {
+	if _, err := store.ReadAt(t.Context(), name, make([]byte, 1), 0); !errors.Is(err, driver.ErrNotFound) {
 		t.Fatalf("%s: read error = %v, expected ErrNotFound", name, err)
 	}
 }
 
-func listSizes(t *testing.T, store Driver, prefix string) map[string]int64 {
+func listSizes(t *testing.T, store driver.Driver, prefix string) map[string]int64 {
 	t.Helper()
 	sizes := make(map[string]int64)
 	mustSucceed(t, store.List(t.Context(), prefix, func(name string, size int64) error {
@@ -79,8 +81,8 @@ func listSizes(t *testing.T, store Driver, prefix string) map[string]int64 {
 	return sizes
 }
 
-func testReadsRanges(t *testing.T, store Driver) {
-	mustSucceed(t, WriteObject(t.Context(), store, "a/b/object", []byte("0123456789")))
+func testReadsRanges(t *testing.T, store driver.Driver) {
+	mustSucceed(t, driver.WriteObject(t.Context(), store, "a/b/object", []byte("0123456789")))
 	for _, test := range []struct {
 		offset   int64
 		length   int
@@ -92,33 +94,33 @@ func testReadsRanges(t *testing.T, store Driver) {
 			t.Errorf("read of %d bytes at %d = %q, %v, expected %q", test.length, test.offset, buffer[:count], err, test.expected)
 		}
 	}
-	mustSucceed(t, WriteObject(t.Context(), store, "a/empty", nil))
+	mustSucceed(t, driver.WriteObject(t.Context(), store, "a/empty", nil))
 	expectObject(t, store, "a/empty", nil)
 	expectAbsent(t, store, "a/b/other")
 	expectAbsent(t, store, "x/y/z")
 }
 
-func testNeverOverwrites(t *testing.T, store Driver) {
-	mustSucceed(t, WriteObject(t.Context(), store, "a/object", []byte("first")))
+func testNeverOverwrites(t *testing.T, store driver.Driver) {
+	mustSucceed(t, driver.WriteObject(t.Context(), store, "a/object", []byte("first")))
 	// The second size makes S3 use a multipart upload.
 	for _, size := range []int{6, 20 << 20} {
-		if err := WriteObject(t.Context(), store, "a/object", generateBytes(size)); !errors.Is(err, ErrExists) {
+		if err := driver.WriteObject(t.Context(), store, "a/object", generateBytes(size)); !errors.Is(err, driver.ErrExists) {
 			t.Fatalf("second write of %d bytes: error = %v, expected ErrExists", size, err)
 		}
 		expectObject(t, store, "a/object", []byte("first"))
 	}
 }
 
-func testOneConcurrentWriterWins(t *testing.T, store Driver) {
+func testOneConcurrentWriterWins(t *testing.T, store driver.Driver) {
 	var group errgroup.Group
 	var winnerCount, winner atomic.Int32
 	for index := range int32(3) {
 		group.Go(func() error {
-			err := WriteObject(t.Context(), store, "a/b/object", []byte{byte(index)})
+			err := driver.WriteObject(t.Context(), store, "a/b/object", []byte{byte(index)})
 			if err == nil {
 				winnerCount.Add(1)
 				winner.Store(index)
-			} else if !errors.Is(err, ErrExists) {
+			} else if !errors.Is(err, driver.ErrExists) {
 				return err
 			}
 			return nil
@@ -131,7 +133,7 @@ func testOneConcurrentWriterWins(t *testing.T, store Driver) {
 	expectObject(t, store, "a/b/object", []byte{byte(winner.Load())})
 }
 
-func testUncommittedIsInvisible(t *testing.T, store Driver) {
+func testUncommittedIsInvisible(t *testing.T, store driver.Driver) {
 	for _, size := range []int{10, 20 << 20} {
 		writer, err := store.Create(t.Context(), "a/b/object")
 		mustSucceed(t, err)
@@ -148,7 +150,7 @@ func testUncommittedIsInvisible(t *testing.T, store Driver) {
 	}
 }
 
-func testCancelledIsNotCommitted(t *testing.T, store Driver) {
+func testCancelledIsNotCommitted(t *testing.T, store driver.Driver) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	writer, err := store.Create(ctx, "a/object")
@@ -163,7 +165,7 @@ func testCancelledIsNotCommitted(t *testing.T, store Driver) {
 	expectAbsent(t, store, "a/object")
 }
 
-func testListsByPrefixAcrossPages(t *testing.T, store Driver) {
+func testListsByPrefixAcrossPages(t *testing.T, store driver.Driver) {
 	expected := map[string]int64{"data/a-2/pack": 3}
 	for index := range 2100 {
 		expected[fmt.Sprintf("data/a-1/%d", index)] = int64(index % 7)
@@ -173,7 +175,7 @@ func testListsByPrefixAcrossPages(t *testing.T, store Driver) {
 	var group errgroup.Group
 	group.SetLimit(32)
 	for name, size := range all {
-		group.Go(func() error { return WriteObject(t.Context(), store, name, make([]byte, size)) })
+		group.Go(func() error { return driver.WriteObject(t.Context(), store, name, make([]byte, size)) })
 	}
 	mustSucceed(t, group.Wait())
 	for prefix, expected := range map[string]map[string]int64{"": all, "data/a-": expected, "data/a-2/": {"data/a-2/pack": 3}, "data/b": {}, "none/x/": {}} {
@@ -188,9 +190,9 @@ func testListsByPrefixAcrossPages(t *testing.T, store Driver) {
 	}
 }
 
-func testDeleteIsIdempotent(t *testing.T, store Driver) {
+func testDeleteIsIdempotent(t *testing.T, store driver.Driver) {
 	for _, name := range []string{"a/b/first", "a/b/second"} {
-		mustSucceed(t, WriteObject(t.Context(), store, name, []byte(name)))
+		mustSucceed(t, driver.WriteObject(t.Context(), store, name, []byte(name)))
 	}
 	mustSucceed(t, store.Delete(t.Context(), "a/b/first"))
 	mustSucceed(t, store.Delete(t.Context(), "a/b/first"))
@@ -198,11 +200,11 @@ func testDeleteIsIdempotent(t *testing.T, store Driver) {
 	expectObject(t, store, "a/b/second", []byte("a/b/second"))
 }
 
-func testStoresLargeObject(t *testing.T, store Driver) {
+func testStoresLargeObject(t *testing.T, store driver.Driver) {
 	data := generateBytes(70<<20 + 17)
-	mustSucceed(t, WriteObject(t.Context(), store, "a/large", data))
+	mustSucceed(t, driver.WriteObject(t.Context(), store, "a/large", data))
 	expectObject(t, store, "a/large", data)
-	buffer, offset := make([]byte, 1<<20), int64(s3PartBytes-100)
+	buffer, offset := make([]byte, 1<<20), int64(8<<20-100)
 	if count, err := store.ReadAt(t.Context(), "a/large", buffer, offset); err != nil || !bytes.Equal(buffer[:count], data[offset:offset+1<<20]) {
 		t.Fatalf("read across a part boundary returned %d wrong bytes and error %v", count, err)
 	}

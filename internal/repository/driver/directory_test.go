@@ -1,7 +1,6 @@
-package driver
+package driver_test
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,11 +8,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 func TestDirectoryConformance(t *testing.T) {
-	runConformanceSuite(t, func(t *testing.T) Driver { return mustOpen(t, "file://"+t.TempDir()) })
+	runConformanceSuite(t, func(t *testing.T) driver.Driver { return mustOpen(t, "file://"+t.TempDir()) })
 }
 
 func TestAbsentDirectoryIsNotLoss(t *testing.T) {
@@ -21,7 +21,7 @@ func TestAbsentDirectoryIsNotLoss(t *testing.T) {
 	_, readErr := store.ReadAt(t.Context(), "a/object", make([]byte, 1), 0)
 	listErr := store.List(t.Context(), "", func(string, int64) error { return nil })
 	for _, err := range []error{readErr, listErr, store.Delete(t.Context(), "a/object")} {
-		if !errors.Is(err, ErrNoDirectory) || errors.Is(err, ErrNotFound) {
+		if !errors.Is(err, driver.ErrNoDirectory) || errors.Is(err, driver.ErrNotFound) {
 			t.Errorf("error = %v, expected ErrNoDirectory and not ErrNotFound", err)
 		}
 	}
@@ -30,7 +30,7 @@ func TestAbsentDirectoryIsNotLoss(t *testing.T) {
 func TestDirectoryFilesArePrivateAndEmptyDirectoriesAreRemoved(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "repository")
 	store := mustOpen(t, path)
-	mustSucceed(t, WriteObject(t.Context(), store, "data/a-1/pack", []byte("x")))
+	mustSucceed(t, driver.WriteObject(t.Context(), store, "data/a-1/pack", []byte("x")))
 	mustSucceed(t, filepath.Walk(path, func(name string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v, expected access for the owner only", name, info.Mode())
@@ -61,51 +61,11 @@ func TestDirectoryRefusesLinksOutsideAndSpecialFiles(t *testing.T) {
 			t.Errorf("read of %s returned %d bytes, expected an error", name, count)
 		}
 	}
-	if WriteObject(t.Context(), store, "data/new", nil) == nil || store.Delete(t.Context(), "data/file") == nil {
+	if driver.WriteObject(t.Context(), store, "data/new", nil) == nil || store.Delete(t.Context(), "data/file") == nil {
 		t.Error("a write or a deletion followed a link out of the repository")
 	}
 	if entries, _ := os.ReadDir(outside); len(entries) != 1 {
 		t.Errorf("outside directory has %d entries, expected 1", len(entries))
-	}
-}
-
-// hungStore blocks each call until resume is closed, whatever its context does.
-type hungStore struct {
-	Driver
-	resume chan struct{}
-}
-
-func (h hungStore) ReadAt(context.Context, string, []byte, int64) (int, error) {
-	<-h.resume
-	return 0, nil
-}
-func (h hungStore) Delete(context.Context, string) error           { <-h.resume; return nil }
-func (h hungStore) Create(context.Context, string) (Writer, error) { return h, nil }
-func (h hungStore) Write([]byte) (int, error)                      { <-h.resume; return 0, nil }
-func (h hungStore) Commit() error                                  { <-h.resume; return nil }
-func (h hungStore) Abort()                                         { <-h.resume }
-func (h hungStore) List(_ context.Context, _ string, visit func(string, int64) error) error {
-	<-h.resume
-	return visit("late", 0)
-}
-
-func TestHungFileSystemDoesNotBlockCallers(t *testing.T) {
-	hung := hungStore{resume: make(chan struct{})}
-	defer close(hung.resume)
-	store := cancellable{hung}
-	for name, call := range map[string]func(context.Context) error{
-		"write":  func(ctx context.Context) error { return WriteObject(ctx, store, "a", nil) },
-		"read":   func(ctx context.Context) error { _, err := store.ReadAt(ctx, "a", nil, 0); return err },
-		"delete": func(ctx context.Context) error { return store.Delete(ctx, "a") },
-		"list": func(ctx context.Context) error {
-			return store.List(ctx, "", func(string, int64) error { t.Error("visit ran after List returned"); return nil })
-		},
-	} {
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		if err := call(ctx); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("%s: error = %v, expected the deadline", name, err)
-		}
-		cancel()
 	}
 }
 
@@ -114,12 +74,12 @@ func TestNormalizeRefusesBadLocationsWithoutQuotingSecrets(t *testing.T) {
 		"", "ftp://host/path", "file://host/path", "file://", "s3:///prefix", "s3://user:hunter2@bucket", "s3://bucket?secret_key=hunter2",
 		"s3://bucket?endpoint=http://user:hunter2@127.0.0.1", "s3://user:hunter2%zz@bucket",
 	} {
-		if _, err := Normalize(location); err == nil || strings.Contains(err.Error(), "hunter2") {
+		if _, err := driver.Normalize(location); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("Normalize(%q) error = %v, expected one without the secret", location, err)
 		}
 	}
 	for location, expected := range map[string]string{"/a/b/": "/a/b", "file:///a%20b/": "/a b", "s3://bucket/a?region=x": "s3://bucket/a?region=x"} {
-		if normalized, err := Normalize(location); err != nil || normalized != expected {
+		if normalized, err := driver.Normalize(location); err != nil || normalized != expected {
 			t.Errorf("Normalize(%q) = %q, %v, expected %q", location, normalized, err, expected)
 		}
 	}

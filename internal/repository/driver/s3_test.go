@@ -1,6 +1,6 @@
 //go:build external
 
-package driver
+package driver_test
 
 import (
 	"context"
@@ -19,13 +19,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/repository/s3test"
 )
 
 func TestS3(t *testing.T) {
 	server := s3test.Start(t)
 	s3test.SetEnvironment(t, s3test.Administrator)
-	openStore := func(t *testing.T) Driver {
+	openStore := func(t *testing.T) driver.Driver {
 		return mustOpen(t, s3test.FormatURL(server.Endpoint, s3test.Bucket, t.Name()))
 	}
 	t.Run("Conformance", func(t *testing.T) {
@@ -42,8 +43,8 @@ func TestS3(t *testing.T) {
 		proxy := newFailingProxy(t, server.Endpoint)
 		store := mustOpen(t, s3test.FormatURL(proxy.URL, s3test.Bucket, t.Name()))
 		data := generateBytes(20 << 20)
-		mustSucceed(t, WriteObject(t.Context(), store, "a/large", data))
-		mustSucceed(t, WriteObject(t.Context(), store, "a/small", data[:100]))
+		mustSucceed(t, driver.WriteObject(t.Context(), store, "a/large", data))
+		mustSucceed(t, driver.WriteObject(t.Context(), store, "a/small", data[:100]))
 		expectObject(t, store, "a/large", data)
 		if sizes := listSizes(t, store, "a/"); len(sizes) != 2 {
 			t.Errorf("objects = %v, expected 2", sizes)
@@ -52,11 +53,11 @@ func TestS3(t *testing.T) {
 		expectAbsent(t, store, "a/small")
 	})
 	t.Run("ReadOnlyCredentials", func(t *testing.T) {
-		mustSucceed(t, WriteObject(t.Context(), openStore(t), "a/object", []byte("data")))
+		mustSucceed(t, driver.WriteObject(t.Context(), openStore(t), "a/object", []byte("data")))
 		s3test.SetEnvironment(t, s3test.Auditor)
 		store := openStore(t)
 		expectObject(t, store, "a/object", []byte("data"))
-		if WriteObject(t.Context(), store, "a/other", nil) == nil || store.Delete(t.Context(), "a/object") == nil {
+		if driver.WriteObject(t.Context(), store, "a/other", nil) == nil || store.Delete(t.Context(), "a/object") == nil {
 			t.Error("a write or a deletion with read-only credentials reported success")
 		}
 	})
@@ -83,11 +84,11 @@ func TestS3(t *testing.T) {
 	})
 }
 
-func expectUnreachable(ctx context.Context, t *testing.T, store Driver) {
+func expectUnreachable(ctx context.Context, t *testing.T, store driver.Driver) {
 	t.Helper()
 	_, readErr := store.ReadAt(ctx, "a/object", make([]byte, 1), 0)
 	for _, err := range []error{readErr, store.List(ctx, "", func(string, int64) error { return nil })} {
-		if err == nil || errors.Is(err, ErrNotFound) {
+		if err == nil || errors.Is(err, driver.ErrNotFound) {
 			t.Errorf("error = %v, expected one that is not ErrNotFound", err)
 		}
 	}

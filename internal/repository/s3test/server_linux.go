@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 )
@@ -100,10 +101,17 @@ func Start(t testing.TB) *Server {
 }
 
 func (s *Server) createBucket(ctx context.Context) error {
-	// The upload below reports whether this or an earlier call succeeded.
+	// The uploads below report whether this or an earlier call succeeded.
 	_, _ = s.Client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(Bucket)})
-	_, err := s.Client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(Bucket), Key: new("ready"), Body: strings.NewReader("ready")})
-	return err
+	// For its first 15 s, SeaweedFS accepts single uploads but fails or stalls concurrent ones.
+	var group errgroup.Group
+	for index := range 64 {
+		group.Go(func() error {
+			_, err := s.Client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(Bucket), Key: new("ready/" + strconv.Itoa(index)), Body: strings.NewReader("ready")})
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // Signal sends signal to the server, for example SIGSTOP for an outage.

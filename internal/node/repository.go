@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+// createRepositoryDirectory makes the coordinator create a directory repository, so that listing it
+// works before the first snapshot. `stillpoint init` cannot: it may run on another machine or as
+// another user.
+func createRepositoryDirectory(n *Node) error {
+	n.Member.RunAsCoordinator(func(context.Context, *cluster.Coordinator) {
+		location := n.Member.GetTopology().RepositoryURL
+		if !filepath.IsAbs(location) {
+			return
+		}
+		// The goroutine keeps a hung mount from blocking the end of the coordinator's term.
+		go func() {
+			if err := driver.CreateDirectory(location); err != nil {
+				n.Logger.Warn("cannot create the repository directory; snapshots will fail", "error", err)
+			}
+		}()
+	})
+	return nil
+}

@@ -1,0 +1,48 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+)
+
+// hungStore blocks each call until resume is closed, whatever its context does.
+type hungStore struct {
+	Driver
+	resume chan struct{}
+}
+
+func (h hungStore) ReadAt(context.Context, string, []byte, int64) (int, error) {
+	<-h.resume
+	return 0, nil
+}
+func (h hungStore) Delete(context.Context, string) error           { <-h.resume; return nil }
+func (h hungStore) Create(context.Context, string) (Writer, error) { return h, nil }
+func (h hungStore) Write([]byte) (int, error)                      { <-h.resume; return 0, nil }
+func (h hungStore) Commit() error                                  { <-h.resume; return nil }
+func (h hungStore) Abort()                                         { <-h.resume }
+func (h hungStore) List(_ context.Context, _ string, visit func(string, int64) error) error {
+	<-h.resume
+	return visit("late", 0)
+}
+
+func TestHungFileSystemDoesNotBlockCallers(t *testing.T) {
+	hung := hungStore{resume: make(chan struct{})}
+	defer close(hung.resume)
+	store := cancellable{hung}
+	for name, call := range map[string]func(context.Context) error{
+		"write":  func(ctx context.Context) error { return WriteObject(ctx, store, "a", nil) },
+		"read":   func(ctx context.Context) error { _, err := store.ReadAt(ctx, "a", nil, 0); return err },
+		"delete": func(ctx context.Context) error { return store.Delete(ctx, "a") },
+		"list": func(ctx context.Context) error {
+			return store.List(ctx, "", func(string, int64) error { t.Error("visit ran after List returned"); return nil })
+		},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		if err := call(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%s: error = %v, expected the deadline", name, err)
+		}
+		cancel()
+	}
+}

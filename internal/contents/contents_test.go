@@ -235,6 +235,23 @@ func TestDigestCoversKeysValuesAndExpiry(t *testing.T) {
 	}
 }
 
+// The expected digests are the examples of docs/snapshot-format.md, computed with Python's hashlib.
+func TestDigestMatchesDocumentedExamples(t *testing.T) {
+	source := createRepository(t)
+	builder := contentstest.NewBuilder(t, source, "c", 3)
+	for _, expected := range []string{
+		"00eeab16ecfcab6d083520ddd4514af567aad07c10939df3fc6210bf963371db",
+		"73530da071622ff89e36da09df18707be715921680910f801e5cff748a530257",
+	} {
+		verification, err := mustOpen(t, source, builder.Publish()).Verify(t.Context(), nil)
+		if err != nil || verification.ContentDigest.String() != expected {
+			t.Errorf("digest = %s with error %v, expected %s", verification.ContentDigest, err, expected)
+		}
+		builder.Set("a", "1", 0)
+		builder.Set("{a}b", "", 1798761600000)
+	}
+}
+
 func newIncrement(key string, delta int64) record.Effect {
 	return record.Effect{Kind: record.EffectIncrement, Key: []byte(key), Credit: max(delta, 0), Debit: min(delta, 0), Minimum: math.MinInt64}
 }

@@ -81,6 +81,8 @@ type Coordinator struct {
 	claims            []claim
 	claimedShardCount int
 	probeCount        int
+	// These count the other nodes, members or not, by how fast they answered the first PREPARE.
+	timelyReportCount, lateReportCount int
 	// probeFailure is a relay's explanation of why the current probe will time out.
 	probeFailure  *Failure
 	finishedCount int
@@ -134,8 +136,12 @@ func (c *Coordinator) Tick(now time.Duration) []Send {
 
 // Receive handles a response. Those of other attempts and of earlier phases change nothing.
 func (c *Coordinator) Receive(now time.Duration, message Message) []Send {
+	if message.Attempt != c.plan.Attempt || c.IsDone() {
+		return nil
+	}
+	c.timeFirstReport(now, &message)
 	member := c.membersByNode[message.Origin]
-	if message.Attempt != c.plan.Attempt || member == nil || c.IsDone() {
+	if member == nil {
 		return nil
 	}
 	switch message.Kind {

@@ -100,11 +100,32 @@ func (c *Coordinator) sendProbe(now time.Duration) {
 	c.startCollection(now, KindReady, c.round, probeTimeout)
 }
 
+func (c *Coordinator) getRoundTripLimit() time.Duration { return c.plan.HoldTimeout * 3 / 4 }
+
+func (c *Coordinator) timeFirstReport(now time.Duration, message *Message) {
+	switch {
+	case message.Kind != KindReport || message.Round != 1 || message.Origin == c.plan.Attempt.Coordinator:
+	case now-c.status.Phases[0].StartTime <= c.getRoundTripLimit():
+		c.timelyReportCount++
+	default:
+		c.lateReportCount++
+	}
+}
+
+// findProbeStraggler also uses the candidates that are not members. With only one other member,
+// they alone can show that it is the coordinator that is slow.
+func (c *Coordinator) findProbeStraggler(limit time.Duration) base.NodeID {
+	if c.timelyReportCount == 0 && c.lateReportCount > 1 && len(c.members) <= 2 {
+		return c.plan.Attempt.Coordinator
+	}
+	return c.confirmations.findStraggler(c.plan.Attempt.Coordinator, limit)
+}
+
 // finishProbe starts ACQUIRE if the probe was fast enough. A hold lasts about one such round trip.
 func (c *Coordinator) finishProbe(now time.Duration) {
-	roundTrip, limit := now-c.confirmations.startTime, c.plan.HoldTimeout*3/4
+	roundTrip, limit := now-c.confirmations.startTime, c.getRoundTripLimit()
 	if roundTrip > limit {
-		c.retryProbe(now, newFailure(c.confirmations.findStraggler(c.plan.Attempt.Coordinator, limit), CauseSlowMember,
+		c.retryProbe(now, newFailure(c.findProbeStraggler(limit), CauseSlowMember,
 			"the round trip before the hold took %v, the limit is %v", roundTrip.Round(time.Microsecond), limit))
 		return
 	}
@@ -126,7 +147,7 @@ func (c *Coordinator) handlePrepareTimeout(now time.Duration) {
 	case c.probeFailure != nil:
 		c.retryProbe(now, *c.probeFailure)
 	case c.probeCount > 0:
-		straggler := c.confirmations.findStraggler(c.plan.Attempt.Coordinator, probeTimeout)
+		straggler := c.findProbeStraggler(probeTimeout)
 		c.retryProbe(now, newFailure(straggler, CauseSlowMember, "PREPARE was not confirmed within %v", probeTimeout))
 	case now < c.status.Phases[0].StartTime+discoveryTimeout:
 		c.sendPrepare(now)

@@ -302,3 +302,16 @@ func TestPinIsReleasedWhenTheCoordinatorDisappears(t *testing.T) {
 		t.Errorf("server 2 still has its pin after the lease of %v", ExportLease)
 	}
 }
+
+func TestSlowCoordinatorWithOneOtherMemberBlamesItself(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.electLeader(2, 3, true)
+	delete(c.getServer(3).terms, 3)
+	c.intercept = func(from base.NodeID, send Send) time.Duration {
+		if from == 1 && send.To != 1 {
+			return 50 * time.Millisecond
+		}
+		return 0
+	}
+	c.expectFailure(PhasePrepare, CauseSlowMember, 1)
+}

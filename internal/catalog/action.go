@@ -55,7 +55,7 @@ type MarkSlow struct {
 	Duration time.Duration
 }
 
-// ReportAttempt announces that an attempt has finished, for logs and metrics.
+// ReportAttempt announces that the final state of an attempt is durable, for logs and metrics.
 type ReportAttempt struct{ Attempt Attempt }
 
 func (Send) isAction()           {}

@@ -312,7 +312,7 @@ func (m *Manager) finishAttempt(attempt *Attempt, state State) {
 	if attempt.Phase == barrier.PhaseCommit || m.catalog.countPendingRequests() == 0 {
 		m.endReuse()
 	}
-	m.actions = append(m.actions, ReportAttempt{Attempt: *attempt})
+	m.reports = append(m.reports, ReportAttempt{Attempt: *attempt})
 	m.run = run{}
 }
 

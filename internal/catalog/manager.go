@@ -70,6 +70,9 @@ type Manager struct {
 	// Answers to clients come from stored.
 	catalog, storing, stored               Catalog
 	version, storingVersion, storedVersion uint64
+	// reports and storingReports wait until their attempts' final states are durable: a deposed
+	// coordinator may fail an attempt that its successor has already completed.
+	reports, storingReports []Action
 
 	run
 	retry
@@ -120,6 +123,7 @@ func (m *Manager) Receive(now Clock, message barrier.Message) []Action {
 // OnStored reports that the last Store is durable.
 func (m *Manager) OnStored(now Clock) []Action {
 	m.now, m.stored, m.storedVersion = now, m.storing, m.storingVersion
+	m.actions, m.storingReports = append(m.actions, m.storingReports...), nil
 	return m.advance()
 }
 
@@ -206,6 +210,7 @@ func (m *Manager) advance() []Action {
 	if m.version > m.storingVersion && m.storingVersion == m.storedVersion {
 		m.catalog.trim()
 		m.storing, m.storingVersion = m.catalog.Clone(), m.version
+		m.storingReports, m.reports = m.reports, nil
 		m.actions = append(m.actions, Store{Catalog: m.storing})
 	}
 	actions := m.actions

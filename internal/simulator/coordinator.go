@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/barrier"
@@ -82,14 +81,14 @@ func (c *coordinator) store(index uint64, onStored func(index uint64)) {
 func (c *coordinator) takeOver(index uint64) {
 	p, s := c.process, c.process.simulation
 	c.manager = catalog.NewManager(catalog.Config{
-		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: s.describeCluster, MinReusedBytes: catalog.DefaultMinReusedBytes,
-		FormatID: func(number uint64) string { return strconv.FormatUint(number, 10) },
+		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: s.describeCluster, FormatID: formatSnapshotID,
+		MinReusedBytes: s.random.Int64N(3),
 	}, s.catalogs[index].Clone(), p.readClock())
 	c.runActions(c.manager.Tick(p.readClock()))
 	// A low limit makes even these small clusters use relays.
-	maxFlatFanOut := 1 + s.random.IntN(4)
+	maxFlatFanOut, keepCount := 1+s.random.IntN(4), s.random.IntN(3)
 	actions, err := c.manager.UpdateSettings(p.readClock(), func(settings *catalog.Settings) {
-		settings.MaxFlatFanOut, settings.Interval = maxFlatFanOut, 0
+		settings.MaxFlatFanOut, settings.Interval, settings.Retention.KeepLast = maxFlatFanOut, 0, keepCount
 	})
 	s.fail(err)
 	c.runActions(actions)
@@ -137,28 +136,86 @@ func (c *coordinator) runActions(actions []catalog.Action) {
 			useRepository(func() error { s.publishSnapshot(action); return nil },
 				func(err error) []catalog.Action { return c.manager.OnPublished(p.readClock(), action.ID, err) })
 		case catalog.Reclaim:
-			useRepository(func() error { s.reclaimSnapshots(action.IDs); return nil },
+			isFailed := func(object catalog.Object) bool { return slices.Contains(action.IDs, formatSnapshotID(object.Number)) }
+			useRepository(func() error { s.deleteObjects(isFailed); return nil },
 				func(err error) []catalog.Action { return c.manager.OnReclaimed(p.readClock(), action.IDs, err) })
 		case catalog.Sweep:
-			useRepository(func() error { s.sweepRepository(action); return nil },
-				func(err error) []catalog.Action { return c.manager.OnSwept(p.readClock(), err) })
+			s.sweepRepository(p, action, func(err error) {
+				if c.isCurrent() {
+					c.runActions(c.manager.OnSwept(p.readClock(), err))
+				}
+			})
 		case catalog.ReportAttempt:
 			s.observeAttempt(action.Attempt)
-		case catalog.MarkSlow, catalog.ApplyRetention:
+		case catalog.ApplyRetention:
+			useRepository(func() error { return nil }, func(error) []catalog.Action { return c.applyRetention() })
+		case catalog.MarkSlow:
+			if action.Duration > 0 {
+				s.moveLeadershipsFrom(action.Node)
+			}
 		default:
 			s.fail(fmt.Errorf("unhandled catalog action %T", action))
 		}
 	}
 }
 
-// getSnapshotID is a member's request for the export plan.
-func (s *simulation) getSnapshotID(attempt barrier.AttemptID) (string, bool) {
+func (c *coordinator) applyRetention() []catalog.Action {
+	numbers := c.process.simulation.repository.listSnapshots()
+	var ids []string
+	for _, index := range c.manager.GetHeader().Settings.Retention.SelectExpired(make([]time.Time, len(numbers))) {
+		ids = append(ids, formatSnapshotID(numbers[index]))
+	}
+	actions, err := c.manager.Delete(c.process.readClock(), ids, "retention")
+	c.process.simulation.fail(err)
+	return actions
+}
+
+// deleteRandomSnapshot is `snapshot delete` of one of the two newest snapshots.
+func (s *simulation) deleteRandomSnapshot() {
+	p, numbers := s.findLeader(base.SystemGroup), s.repository.listSnapshots()
+	if p == nil || len(numbers) == 0 {
+		return
+	}
+	id := formatSnapshotID(numbers[max(len(numbers)-1-s.random.IntN(2), 0)])
+	p.schedule(0, func() {
+		if c := p.coordinator; c != nil && c.manager != nil {
+			actions, err := c.manager.Delete(p.readClock(), []string{id}, "operator")
+			s.fail(err)
+			c.runActions(actions)
+		}
+	})
+}
+
+// moveLeadershipsFrom stands in for the cluster layer's reaction to a slow mark.
+func (s *simulation) moveLeadershipsFrom(slow base.NodeID) {
+	s.SlowMarkCount++
+	for _, g := range s.placement.groups {
+		for g.target.Leader == slow {
+			s.setTarget(g, g.target.Voters)
+		}
+	}
+}
+
+// runSlowMember keeps one node slow until a snapshot request has its answer, which must be COMPLETE (P8).
+func (s *simulation) runSlowMember() {
+	slow := s.getNode(s.placement.groups[s.random.IntN(len(s.placement.groups))].target.Leader)
+	s.FaultCount++
+	s.faults.slowNode, s.faults.slowDelay = slow, s.drawDuration(barrier.DefaultHoldTimeout, 300*time.Millisecond)
+	request := s.requestSnapshot()
+	s.runUntil(recoveryTimeout, "the snapshot request to end", s.requests.isIdle)
+	if request.state != catalog.StateComplete {
+		s.fail(fmt.Errorf("P8: with node %d always slow, a request ended as %s: %s", slow.id, request.state, request.reason))
+	}
+	s.faults.slowNode = nil
+}
+
+// getExportPlan is a member's request for the export plan.
+func (s *simulation) getExportPlan(attempt barrier.AttemptID) (catalog.ExportPlan, bool) {
 	p := s.getNode(attempt.Coordinator).process
 	if p == nil || p.coordinator == nil || p.coordinator.manager == nil {
-		return "", false
+		return catalog.ExportPlan{}, false
 	}
-	plan, isRunning := p.coordinator.manager.GetExportPlan(attempt)
-	return plan.SnapshotID, isRunning
+	return p.coordinator.manager.GetExportPlan(attempt)
 }
 
 // snapshotRequest is one `snapshot create`.

@@ -31,6 +31,9 @@ type faultState struct {
 	victim       *node
 	victimGroups []base.GroupID
 	recoveryTime time.Duration
+	// slowNode, if set, sends its barrier messages slowDelay late.
+	slowNode  *node
+	slowDelay time.Duration
 }
 
 func (s *simulation) reachPoint(reached point, p *process) {
@@ -40,11 +43,13 @@ func (s *simulation) reachPoint(reached point, p *process) {
 }
 
 func (s *simulation) runScenario() {
-	switch draw := s.random.IntN(10); {
+	switch draw := s.random.IntN(11); {
 	case draw < 3:
 		s.runSingleFault()
 	case draw < 4:
 		s.runRollback()
+	case draw < 5:
+		s.runSlowMember()
 	default:
 		s.runChaos()
 	}

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -37,6 +36,10 @@ func (p *process) sendBarrierMessage(send barrier.Send) {
 		s.fail(err)
 		s.reachPoint(point(message.Kind), receiver)
 		receiver.schedule(0, func() { receiver.receiveBarrierMessage(p.node.id, message) })
+	}
+	if p.node == s.faults.slowNode && send.To != p.node.id {
+		p.schedule(s.faults.slowDelay, func() { p.send(send.To, false, deliver) })
+		return
 	}
 	p.send(send.To, false, deliver)
 	if s.faults.isChaotic && s.drawChance(3) {
@@ -150,7 +153,7 @@ func (p *process) exportShard(action barrier.Export, index, pinCount int) {
 		if m.pinCount != pinCount {
 			return
 		}
-		id, isRunning := s.getSnapshotID(action.Attempt)
+		plan, isRunning := s.getExportPlan(action.Attempt)
 		if err == nil && !isRunning {
 			err = errors.New("the attempt has ended")
 		}
@@ -160,9 +163,7 @@ func (p *process) exportShard(action barrier.Export, index, pinCount int) {
 		}
 		shard := action.Leaderships[index].Shard
 		state := m.pin[shard]
-		descriptor := binary.AppendUvarint(nil, uint64(len(s.repository.pieces)))
-		s.repository.pieces = append(s.repository.pieces, &piece{snapshotID: id, shard: shard, records: state.records})
-		pieces := []barrier.Piece{{Shard: shard, Term: state.applied.Term, Descriptor: descriptor}}
+		pieces := []barrier.Piece{{Shard: shard, Term: state.applied.Term, Descriptor: s.uploadPiece(plan, shard, state)}}
 		p.runMemberActions(m.machine.OnExportProgress(p.GetElapsed(), action.Attempt, int64(index+1), pieces))
 		p.exportShard(action, index+1, pinCount)
 	})

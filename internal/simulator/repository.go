@@ -13,22 +13,83 @@ import (
 	"github.com/lirawell/stillpoint/internal/catalog"
 )
 
+// piece holds the whole state of its shard, and is readable only while its chain is intact.
 type piece struct {
-	snapshotID string
-	shard      base.ShardID
-	records    records
-	isDeleted  bool
+	object catalog.Object
+	// parent is the piece that this one is an increment on, or nil.
+	parent    *piece
+	shard     base.ShardID
+	state     groupState
+	isDeleted bool
 }
 
-// manifest lists indexes into repository.pieces.
+func (p *piece) isReadable() bool { return p == nil || !p.isDeleted && p.parent.isReadable() }
+
+// manifest lists indexes into repository.pieces, one for each shard.
 type manifest []uint64
 
 type repository struct {
-	pieces    []*piece
-	published map[string]manifest
-	failedIDs []string
+	pieces []*piece
+	// published keeps the manifests of deleted snapshots too. deletedIDs are their deletion records.
+	published             map[string]manifest
+	deletedIDs, failedIDs []string
 	// Until these times, calls fail, or do not return.
 	fullUntil, hungUntil time.Duration
+}
+
+func formatSnapshotID(number uint64) string { return strconv.FormatUint(number, 10) }
+
+func parseSnapshotID(id string) uint64 {
+	number, _ := strconv.ParseUint(id, 10, 64)
+	return number
+}
+
+// listSnapshots returns the numbers of the COMPLETE snapshots, ascending.
+func (r *repository) listSnapshots() (numbers []uint64) {
+	for id := range r.published {
+		if !slices.Contains(r.deletedIDs, id) {
+			numbers = append(numbers, parseSnapshotID(id))
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func (r *repository) listReferences(number uint64) (objects []catalog.Object, err error) {
+	if slices.Contains(r.deletedIDs, formatSnapshotID(number)) {
+		return nil, catalog.ErrUnknownReferences
+	}
+	for _, index := range r.published[formatSnapshotID(number)] {
+		for stored := r.pieces[index]; stored != nil; stored = stored.parent {
+			objects = append(objects, stored.object)
+		}
+	}
+	return objects, nil
+}
+
+// uploadPiece returns the descriptor of state. It builds on the base that plan names, except when
+// it draws a gap in the change log, and uploads nothing for an unchanged shard.
+func (s *simulation) uploadPiece(plan catalog.ExportPlan, shard base.ShardID, state groupState) []byte {
+	r := &s.repository
+	index, length := binary.Uvarint(plan.Reused[shard])
+	hasBase := length > 0
+	if previous := r.published[plan.BaseID]; !hasBase && previous != nil {
+		index, hasBase = previous[shard-1], true
+	}
+	uploaded := &piece{object: catalog.Object{Number: parseSnapshotID(plan.SnapshotID), Name: strconv.Itoa(len(r.pieces))}, shard: shard, state: state}
+	if hasBase && s.drawChance(80) {
+		uploaded.parent = r.pieces[index]
+		switch baseIndex := uploaded.parent.state.applied.Index; {
+		case baseIndex > state.applied.Index:
+			s.fail(fmt.Errorf("P2: shard %d is pinned at index %d, before its base at index %d", shard, state.applied.Index, baseIndex))
+		case baseIndex == state.applied.Index:
+			return binary.AppendUvarint(nil, index)
+		case length > 0:
+			s.ReusedPieceCount++
+		}
+	}
+	r.pieces = append(r.pieces, uploaded)
+	return binary.AppendUvarint(nil, uint64(len(r.pieces)-1))
 }
 
 func (s *simulation) useRepository(p *process, onDone func(err error)) {
@@ -46,8 +107,8 @@ func (s *simulation) stageSnapshot(stage catalog.Stage) (result catalog.StageRes
 	var staged manifest
 	for _, described := range stage.Pieces {
 		index, _ := binary.Uvarint(described.Descriptor)
-		if s.repository.pieces[index].isDeleted {
-			return result, fmt.Errorf("the piece of shard %d is missing", described.Shard)
+		if !s.repository.pieces[index].isReadable() {
+			return result, fmt.Errorf("a piece of shard %d is missing", described.Shard)
 		}
 		staged = append(staged, index)
 	}
@@ -63,6 +124,9 @@ func (s *simulation) publishSnapshot(publish catalog.Publish) {
 	}
 	if previous, exists := s.repository.published[publish.ID]; !exists {
 		s.CompleteCount++
+		if s.drawChance(25) {
+			s.schedule(s.drawDuration(0, 3*time.Second), s.deleteRandomSnapshot)
+		}
 	} else if !slices.Equal(previous, published) {
 		s.fail(fmt.Errorf("P5: snapshot %s was published twice with different pieces", publish.ID))
 	}
@@ -80,11 +144,11 @@ func (s *simulation) checkCompleteSnapshot(id string, requestTime time.Duration)
 	shards := make([]records, s.shardCount)
 	for position, index := range published {
 		stored := s.repository.pieces[index]
-		if stored.isDeleted || stored.snapshotID != id || int(stored.shard) != position+1 {
-			s.fail(fmt.Errorf("P9: snapshot %s has piece %+v for shard %d", id, stored, position+1))
+		if !stored.isReadable() && !slices.Contains(s.repository.deletedIDs, id) || int(stored.shard) != position+1 {
+			s.fail(fmt.Errorf("P9: snapshot %s has the wrong or unreadable piece %v for shard %d", id, stored.object, position+1))
 			return
 		}
-		shards[position] = stored.records
+		shards[position] = stored.state.records
 	}
 	s.workload.checkSnapshot(requestTime, shards)
 }
@@ -103,31 +167,73 @@ func (s *simulation) observeAttempt(attempt catalog.Attempt) {
 	}
 }
 
-func (s *simulation) reclaimSnapshots(ids []string) {
-	for _, id := range ids {
-		if _, isPublished := s.repository.published[id]; isPublished {
-			s.fail(fmt.Errorf("P9: the objects of COMPLETE snapshot %s were reclaimed", id))
-		}
+// deleteObjects deletes the selected pieces, and checks that no COMPLETE snapshot needed one.
+func (s *simulation) deleteObjects(isSelected func(catalog.Object) bool) {
+	r := &s.repository
+	for _, stored := range r.pieces {
+		stored.isDeleted = stored.isDeleted || isSelected(stored.object)
 	}
-	for _, stored := range s.repository.pieces {
-		stored.isDeleted = stored.isDeleted || slices.Contains(ids, stored.snapshotID)
-	}
-}
-
-func (s *simulation) sweepRepository(sweep catalog.Sweep) {
-	for _, stored := range s.repository.pieces {
-		number, _ := strconv.ParseUint(stored.snapshotID, 10, 64)
-		if _, isPublished := s.repository.published[stored.snapshotID]; !isPublished && number < sweep.FirstProtectedNumber {
-			stored.isDeleted = true
+	for _, number := range r.listSnapshots() {
+		if slices.ContainsFunc(r.published[formatSnapshotID(number)], func(index uint64) bool { return !r.pieces[index].isReadable() }) {
+			s.fail(fmt.Errorf("P9: a piece of COMPLETE snapshot %d was deleted", number))
 		}
 	}
 }
 
-// isReclaimed reports whether no pin and no object of a failed attempt is left.
+// sweepRepository takes the steps of a real sweep one by one. Between them, other snapshots and
+// sweeps can run, since it continues after its coordinator is deposed.
+func (s *simulation) sweepRepository(p *process, sweep catalog.Sweep, onDone func(error)) {
+	r := &s.repository
+	var remainingNumbers []uint64
+	var garbage []catalog.Object
+	steps := []func() error{
+		func() error {
+			for _, deletion := range sweep.Deletions {
+				s.DeletionCount++
+				r.deletedIDs = append(r.deletedIDs, deletion.ID)
+			}
+			return nil
+		},
+		func() error {
+			if remainingNumbers = r.listSnapshots(); sweep.BaseID != "" && !slices.Contains(remainingNumbers, parseSnapshotID(sweep.BaseID)) {
+				return errors.New("the base is not listed")
+			}
+			return nil
+		},
+		func() (err error) {
+			objects := make([]catalog.Object, len(r.pieces))
+			for index, stored := range r.pieces {
+				objects[index] = stored.object
+			}
+			garbage, err = catalog.FindGarbage(objects, remainingNumbers, sweep.FirstProtectedNumber, r.listReferences)
+			return err
+		},
+		func() error {
+			s.deleteObjects(func(object catalog.Object) bool { return slices.Contains(garbage, object) })
+			return nil
+		},
+	}
+	var runStep func(err error)
+	runStep = func(err error) {
+		if err == nil {
+			err, steps = steps[0](), steps[1:]
+		}
+		if err != nil || len(steps) == 0 {
+			onDone(err)
+		} else {
+			s.useRepository(p, runStep)
+		}
+	}
+	s.useRepository(p, runStep)
+}
+
+// isReclaimed reports whether no pin is left, and no object that no snapshot refers to.
 func (s *simulation) isReclaimed() bool {
-	hasGarbage := slices.ContainsFunc(s.repository.pieces, func(stored *piece) bool {
-		_, isPublished := s.repository.published[stored.snapshotID]
-		return !isPublished && !stored.isDeleted
-	})
+	var live []catalog.Object
+	for _, number := range s.repository.listSnapshots() {
+		references, _ := s.repository.listReferences(number)
+		live = append(live, references...)
+	}
+	hasGarbage := slices.ContainsFunc(s.repository.pieces, func(stored *piece) bool { return !stored.isDeleted && !slices.Contains(live, stored.object) })
 	return !hasGarbage && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && n.process.member.pin != nil })
 }

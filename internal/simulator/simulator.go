@@ -42,6 +42,7 @@ type workload interface {
 type Statistics struct {
 	EventCount, AcknowledgedCount, ReadCount, FaultCount        int
 	CompleteCount, FailedAttemptCount, MoveCount, TransferCount int
+	ReusedPieceCount, DeletionCount, SlowMarkCount              int
 	// Digest covers the time and order of all events, to show that a seed replays.
 	Digest uint64
 }
@@ -56,6 +57,9 @@ func (s *Statistics) Add(other Statistics) {
 	s.FailedAttemptCount += other.FailedAttemptCount
 	s.MoveCount += other.MoveCount
 	s.TransferCount += other.TransferCount
+	s.ReusedPieceCount += other.ReusedPieceCount
+	s.DeletionCount += other.DeletionCount
+	s.SlowMarkCount += other.SlowMarkCount
 }
 
 type simulation struct {

@@ -46,7 +46,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d seeds from %d: %+v", *seedCount, *firstSeed, total)
-	if min(total.AcknowledgedCount, total.ReadCount, total.CompleteCount, total.FailedAttemptCount, total.MoveCount, total.TransferCount) == 0 {
+	if min(total.AcknowledgedCount, total.ReadCount, total.CompleteCount, total.FailedAttemptCount, total.MoveCount, total.TransferCount,
+		total.ReusedPieceCount, total.DeletionCount, total.SlowMarkCount) == 0 {
 		t.Errorf("statistics = %+v, expected every count to be positive", total)
 	}
 }

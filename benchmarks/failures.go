@@ -154,7 +154,7 @@ func measureKillUnderLoad(t *trial) error {
 		}}
 		report, err := t.runLoad(config, target)
 		if err == nil {
-			t.recordKill(report, killTime.Sub(report.Local.Origin), &isAffected)
+			t.recordKill(report, killTime.Sub(report.GetLocalRecord().Origin), &isAffected)
 		}
 		return err
 	})
@@ -168,11 +168,11 @@ func (t *trial) recordKill(report *workload.Report, killTime time.Duration, isAf
 	var affected []*history.Operation
 	var key []byte
 	firstReplies := make(map[base.ShardID]time.Duration)
-	for _, write := range report.Local.Log.All() {
+	for _, write := range report.GetLocalRecord().Log.All() {
 		if write.IntendedTime < killTime {
 			continue
 		}
-		key = report.Local.Keyspace.AppendName(key[:0], write.Key)
+		key = report.GetLocalRecord().Keyspace.AppendName(key[:0], write.Key)
 		if slot := base.ComputeSlot(key); isAffected[slot] {
 			affected = append(affected, write)
 			shard := base.FindShard(slot, mainCluster.ShardCount)

@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/workload"
@@ -39,14 +41,13 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 		Example: `  stillpoint bench --dir ./cluster --rate 20000 --snapshots 30
   stillpoint bench --dir ./cluster --peak --distribution uniform --json
   stillpoint bench --dir ./cluster --workload ledger --rate 5000 --snapshots 5
-  stillpoint bench --address db1:7000 --admin db1:7002 --repository s3://backups --rate 1500000 \
-      --snapshots 30 --instances 50 --instance 7 --hub load1:7100`,
+  stillpoint bench --admin db1:7002 --rate 1500000 --snapshots 30 --instances 50 --instance 7 --hub load1:7100`,
 		RunE: func(command *cobra.Command, _ []string) error { return runBench(command, &options) },
 	}
 	options.admin, options.repository = addAdminFlags(command), addRepositoryFlags(command)
 	flags, config := command.Flags(), &options.config
-	flags.StringSliceVar(&options.client.Addresses, "address", nil, "comma-separated client `addresses`; one that responds is enough")
-	flags.StringVar(&options.clusterDirectory, "dir", "", "`directory` of a dev cluster, in place of --address, --admin and --repository")
+	flags.StringSliceVar(&options.client.Addresses, "address", nil, "comma-separated client `addresses`; one that responds is enough (default: ask --admin)")
+	flags.StringVar(&options.clusterDirectory, "dir", "", "`directory` of a dev cluster, in place of --admin")
 	flags.StringVar(&config.Workload, "workload", config.Workload, "set, or ledger for guarded cross-shard transfers")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "operations per second of the open loop, over all instances")
 	flags.BoolVar(&options.isPeak, "peak", false, "use a closed loop instead of --rate")
@@ -94,8 +95,8 @@ func (o *benchOptions) complete() error {
 		o.repository.location = cmp.Or(o.repository.location, description.Repository)
 	}
 	switch {
-	case len(o.client.Addresses) == 0:
-		return newUsageError("--address or --dir is required: give the client address of any node, such as 127.0.0.1:7000")
+	case len(o.client.Addresses) == 0 && len(o.admin.addresses) == 0:
+		return newUsageError("--admin, --address or --dir is required: give the admin address of any node, such as 127.0.0.1:7002")
 	case o.isPeak:
 		o.config.Rate = 0
 	case o.config.Rate <= 0:
@@ -110,6 +111,24 @@ func (o *benchOptions) complete() error {
 	return nil
 }
 
+// discoverCluster asks the cluster for the client addresses and the repository, unless they are given.
+func (o *benchOptions) discoverCluster(ctx context.Context, client *admin.Client) error {
+	if len(o.client.Addresses) > 0 && o.repository.location != "" {
+		return nil
+	}
+	status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
+	if err != nil {
+		return err
+	}
+	o.repository.location = cmp.Or(o.repository.location, status.Repository)
+	if len(o.client.Addresses) == 0 {
+		for _, node := range status.Nodes {
+			o.client.Addresses = append(o.client.Addresses, node.ClientAddress)
+		}
+	}
+	return nil
+}
+
 func runBench(command *cobra.Command, options *benchOptions) error {
 	if err := options.complete(); err != nil {
 		return err
@@ -120,11 +139,14 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 	}
 	options.client.TLS, options.client.User, options.client.Password = loaded.tls, loaded.user, loaded.password
 	var adminClient *admin.Client
-	if options.config.SnapshotCount > 0 {
+	if options.config.SnapshotCount > 0 || len(options.client.Addresses) == 0 {
 		if adminClient, err = options.admin.newClient(); err != nil {
 			return err
 		}
 		defer adminClient.Close()
+		if err := options.discoverCluster(command.Context(), adminClient); err != nil {
+			return err
+		}
 	}
 	run := func(source *repository.Repository) error {
 		client, err := clusterclient.Connect(command.Context(), options.client)
@@ -140,7 +162,7 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 		}
 		return errors.Join(printResult(command, report, report.Print), report.Err())
 	}
-	if adminClient == nil || options.skipsCheck {
+	if options.config.SnapshotCount == 0 || options.skipsCheck {
 		return run(nil)
 	}
 	return options.repository.withRepository(command, run)

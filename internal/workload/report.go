@@ -38,9 +38,11 @@ type Report struct {
 
 	Series []SeriesPoint `json:"series,omitempty"`
 
-	// Local is the record of this instance alone.
-	Local *LocalRecord `json:"-"`
+	local *LocalRecord
 }
+
+// GetLocalRecord returns the record of the instance whose Run returned the report.
+func (r *Report) GetLocalRecord() *LocalRecord { return r.local }
 
 // LocalRecord lets a caller analyze one instance's operations further.
 type LocalRecord struct {
@@ -156,7 +158,7 @@ func (r *runner) buildReport(measured timeline) (*Report, error) {
 	if report, err = broadcast(r.group, report); err != nil {
 		return nil, err
 	}
-	report.Local = &LocalRecord{r.log, r.keyspace, r.group.start, measured.start}
+	report.local = &LocalRecord{r.log, r.keyspace, r.group.start, measured.start}
 	return &report, nil
 }
 

@@ -47,12 +47,11 @@ type Machine struct {
 	index      uint64
 	needsReply bool
 	// nowMillis is the time of the executing command: at least header.ClockMillis.
-	nowMillis int64
-	// Followers skip read-only commands, so those must not use the budget of the others.
-	readBudget, writeBudget replyBudget
-	resumed                 []Resumed
-	command                 command
-	keyBuffer, valueBuffer  []byte
+	nowMillis              int64
+	budget                 replyBudget
+	resumed                []Resumed
+	command                command
+	keyBuffer, valueBuffer []byte
 }
 
 // OpenMachine builds the state machine of group, in a cluster of shardCount shards, from its records.
@@ -85,7 +84,7 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 		return nil, err
 	}
 	m.writer, m.index, m.needsReply = writer, input.Index, input.NeedsReply
-	m.readBudget, m.writeBudget = MaxReplyBytes, MaxReplyBytes
+	m.budget = MaxReplyBytes
 	m.nowMillis = max(m.header.ClockMillis, m.command.timeMillis)
 	result := m.execute(&m.command, input.Data)
 	var reply []byte

@@ -25,20 +25,17 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 			}
 		})
 	}
-	if isBlocked || (isReadOnly && !m.needsReply) {
-		return Result{}, isBlocked
+	if isBlocked {
+		return Result{}, true
 	}
 	m.removeWatches(c.watches)
-	budget := &m.writeBudget
-	if isReadOnly {
-		budget = &m.readBudget
-	}
+	// Followers execute reads too, because a read that meets an expired key advances the clock.
 	for index := range c.operations {
 		var reply Reply
 		if operation := &c.operations[index]; operation.Code.IsWrite() {
 			reply = m.executeWrite(operation)
 		} else {
-			reply = executeRead(m, operation, budget)
+			reply = executeRead(m, operation, &m.budget)
 		}
 		if m.needsReply {
 			result.Payload = appendReply(result.Payload, &reply)
@@ -87,7 +84,7 @@ func (m *Machine) updateValue(operation *Operation, value record.Value, found bo
 		}
 		return newBooleanReply(!found)
 	case CodeGetDelete:
-		reply := m.writeBudget.newValueReply(value.Data, found)
+		reply := m.budget.newValueReply(value.Data, found)
 		if reply.Kind == ReplyBulk {
 			m.deleteValue(key)
 		}
@@ -134,7 +131,7 @@ func (m *Machine) executeSet(operation *Operation) Reply {
 	}
 	reply, isAllowed := ReplyOK, isConditionTrue(operation, previous, found)
 	if operation.Flags&FlagGet != 0 {
-		reply = m.writeBudget.newValueReply(previous.Data, found)
+		reply = m.budget.newValueReply(previous.Data, found)
 	} else if !isAllowed {
 		reply = Reply{Kind: ReplyNull}
 	}

@@ -37,10 +37,12 @@ type load struct {
 	failures          []error
 }
 
-func startLoad(t *testing.T, c *clustertest.Cluster, configure ...func(*redis.ClusterOptions)) *load {
+func startLoad(t *testing.T, c *clustertest.Cluster) *load {
 	ctx, cancel := context.WithCancel(t.Context())
 	l := &load{t: t, cluster: c, cancel: cancel}
-	client := c.NewClient(configure...)
+	// The default options allow 4 attempts, and reload the slot map only after a redirect.
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.ListClientAddresses()})
+	t.Cleanup(func() { _ = client.Close() })
 	for writer := range writerCount {
 		l.writers.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {

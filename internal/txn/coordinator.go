@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/record"
@@ -211,6 +212,7 @@ func (c *Core) decide(job *Transaction) {
 		c.retry(job)
 		return
 	}
+	_ = fault.Inject("txn.decide")
 	job.phase = phaseDeciding
 	decision := record.Transaction{
 		Outcome: record.OutcomeCommitted, Attempt: job.key.Attempt, Digest: job.digest,
@@ -261,6 +263,7 @@ func (c *Core) followRecord(job *Transaction, recorded *record.Transaction) {
 		c.finish(job, kv.Reply{Kind: kv.ReplyError, Bytes: recorded.Failure}, nil)
 		return
 	}
+	_ = fault.Inject("txn.resolve")
 	job.phase, job.parts = phaseResolving, job.parts[:0]
 	job.committed = kv.AttemptKey{Slot: job.key.Slot, Attempt: recorded.Attempt}
 	// A restore has resolved the intents of earlier generations, and the decision the local one.

@@ -1,0 +1,151 @@
+// Package transactions tests TXN, MULTI and expiry on real processes with a stock client.
+package transactions
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/fault"
+)
+
+type testCluster struct {
+	*clustertest.Cluster
+	t      *testing.T
+	client *redis.ClusterClient
+}
+
+func startCluster(t *testing.T, options devcluster.Options) testCluster {
+	t.Parallel()
+	return startAnotherCluster(t, options)
+}
+
+func startAnotherCluster(t *testing.T, options devcluster.Options) testCluster {
+	cluster := clustertest.Start(t, options, "faults")
+	return testCluster{cluster, t, cluster.NewClient()}
+}
+
+func splitCommand(command string) (arguments []any) {
+	for _, word := range strings.Fields(command) {
+		arguments = append(arguments, word)
+	}
+	return arguments
+}
+
+func formatReply(value any, err error) string {
+	switch {
+	case errors.Is(err, redis.Nil):
+		return "nil"
+	case err != nil:
+		return err.Error()
+	default:
+		return fmt.Sprint(value)
+	}
+}
+
+// send returns the reply to command. It resends until the reply is final, so command must be
+// idempotent. It may be called from any goroutine.
+func (c testCluster) send(command string) (reply string) {
+	ctx := clustertest.NewContext(c.t)
+	err := devcluster.WaitUntil(ctx, func() error {
+		value, err := c.client.Do(ctx, splitCommand(command)...).Result()
+		if reply = formatReply(value, err); err == nil || reply == "nil" || strings.HasPrefix(reply, "ERR ") || strings.HasPrefix(reply, "GUARDFAILED ") {
+			return nil
+		}
+		c.client.ReloadState(ctx)
+		return err
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return reply
+}
+
+func (c testCluster) expect(command, expected string) {
+	c.t.Helper()
+	if actual := c.send(command); actual != expected {
+		c.t.Fatalf("%s = %q, expected %q", command, actual, expected)
+	}
+}
+
+func (c testCluster) waitForReply(command, expected string) {
+	c.t.Helper()
+	clustertest.WaitUntil(c.t, func() error {
+		if actual := c.send(command); actual != expected {
+			return fmt.Errorf("%s = %q, expected %q", command, actual, expected)
+		}
+		return nil
+	})
+}
+
+// connect returns a client of one node that never resends.
+func (c testCluster) connect(node *devcluster.Node) *redis.Client {
+	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress, MaxRetries: -1, ReadTimeout: clustertest.Timeout})
+	c.t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func (c testCluster) setPlan(node *devcluster.Node, plan fault.Plan) {
+	c.t.Helper()
+	client, err := c.NewAdminClient(node)
+	c.Must(err)
+	_, err = admin.SetFaults.Call(clustertest.NewContext(c.t), client, plan)
+	c.Must(err)
+}
+
+// findKey returns a key with prefix whose shard is not led by excluded.
+func (c testCluster) findKey(prefix string, excluded *devcluster.Node) string {
+	for number := 0; ; number++ {
+		if key := fmt.Sprint(prefix, number); c.FindLeader(key) != excluded {
+			return key
+		}
+	}
+}
+
+// dumpSnapshot takes a snapshot and returns its id and contents.
+func (c testCluster) dumpSnapshot() (id string, values map[string]string) {
+	c.t.Helper()
+	id, values = c.MustCreateSnapshot().ID, map[string]string{}
+	for line := range bytes.Lines(c.MustRun("snapshot", "dump", id, "--repository", c.Repository)) {
+		var entry struct{ Key, Value string }
+		c.Must(json.Unmarshal(line, &entry))
+		values[entry.Key] = entry.Value
+	}
+	return id, values
+}
+
+func (c testCluster) waitForTrigger(node *devcluster.Node, point string) {
+	c.t.Helper()
+	client, err := c.NewAdminClient(node)
+	c.Must(err)
+	clustertest.WaitUntil(c.t, func() error {
+		report, err := admin.GetFaults.Call(c.t.Context(), client, struct{}{})
+		if err == nil && report.TriggerCounts[point] == 0 {
+			err = fmt.Errorf("point %s has not triggered", point)
+		}
+		return err
+	})
+}
+
+func (c testCluster) getMetric(node *devcluster.Node, name string) (value float64) {
+	c.t.Helper()
+	response, err := http.Get("http://" + node.AdminAddress + "/metrics")
+	c.Must(err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	c.Must(err)
+	_, rest, _ := strings.Cut(string(body), "\n"+name+" ")
+	_, err = fmt.Sscan(rest, &value)
+	c.Must(err)
+	return value
+}

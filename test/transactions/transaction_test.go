@@ -1,0 +1,186 @@
+package transactions
+
+import (
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/fault"
+)
+
+const (
+	payment         = "TXN pay:1 IFGE acct:1 500 INCRBY acct:1 -500 INCRBY acct:2 500"
+	refusedPayment  = "TXN pay:2 INCRBY acct:2 900 IFGE acct:1 900 INCRBY acct:1 -900"
+	refusal         = "GUARDFAILED IFGE acct:1 900 (operation 2)"
+	mismatchedReply = "ERR this transaction id was already used with different operations"
+)
+
+func TestOutcomesSurviveFailoverAndRestore(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	c.expect("TXN open SET acct:1 800 SET name text SET max 9223372036854775807", "OK")
+	c.expect(payment, "OK")
+	c.expect(refusedPayment, refusal)
+	c.expect("TXN e1 SET lost 1 INCRBY name 1", "ERR value is not an integer or out of range")
+	c.expect("TXN e2 SET lost 1 INCRBY max 1", "ERR increment or decrement would overflow")
+	c.expect("TXN {name} IFEQ name text DEL name IFABSENT {name}2", "OK")
+	c.expect("TXN refill DEL max INCRBY acct:1 1000 IFABSENT lost", "OK")
+	checkOutcomes := func(c testCluster) {
+		t.Helper()
+		c.expect(payment, "OK")
+		c.expect(refusedPayment, refusal)
+		c.expect("TXN pay:1 INCRBY acct:2 500", mismatchedReply)
+		c.expect("GET acct:1", "1300")
+		c.expect("GET acct:2", "500")
+		c.expect("EXISTS pay:1", "0")
+	}
+	checkOutcomes(c)
+	c.FindLeader("pay:1").Kill()
+	checkOutcomes(c)
+	id, values := c.dumpSnapshot()
+	if expected := map[string]string{"acct:1": "1300", "acct:2": "500"}; !maps.Equal(values, expected) {
+		t.Errorf("snapshot = %v, expected %v", values, expected)
+	}
+	restored := startAnotherCluster(t, devcluster.Options{NodeCount: 1, ShardCount: 5})
+	restored.MustRunAdmin("restore", id, "--repository", c.Repository)
+	checkOutcomes(restored)
+}
+
+func TestOrphansAreDecidedWithoutAResend(t *testing.T) {
+	for point, expected := range map[string]string{"txn.decide": "0", "txn.resolve": "5"} {
+		t.Run(point, func(t *testing.T) {
+			c := startCluster(t, devcluster.Options{})
+			coordinator := c.FindLeader("id")
+			first, second := c.findKey("first", coordinator), c.findKey("second", coordinator)
+			transaction := fmt.Sprintf("TXN id INCRBY %s 5 INCRBY %s 5", first, second)
+			coordinator.ExpectExit()
+			c.setPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionKill}}})
+			if err := c.connect(coordinator).Do(t.Context(), splitCommand(transaction)...).Err(); err == nil {
+				t.Fatal("the transaction was acknowledged, expected its coordinator to die")
+			}
+			// A write waits for the intent, so its reply shows how the orphan was decided.
+			c.expect("INCRBY "+first+" 0", expected)
+			c.expect("INCRBY "+second+" 0", expected)
+			c.expect(transaction, "OK")
+			c.expect("GET "+first, "5")
+			c.expect("GET "+second, "5")
+		})
+	}
+}
+
+func TestSnapshotDecidesAPendingTransactionByItsRecord(t *testing.T) {
+	for point, expected := range map[string]string{"txn.decide": "", "txn.resolve": "5"} {
+		t.Run(point, func(t *testing.T) {
+			c := startCluster(t, devcluster.Options{})
+			coordinator := c.FindLeader("id")
+			first, second := c.findKey("first", coordinator), c.findKey("second", coordinator)
+			// The stalled coordinator answers no recovery request, so the intents stay.
+			c.setPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionSleep, Duration: time.Hour}}})
+			var sender sync.WaitGroup
+			sender.Go(func() { c.send(fmt.Sprintf("TXN id INCRBY %s 5 INCRBY %s 5", first, second)) })
+			c.waitForTrigger(coordinator, point)
+			c.expect("GET "+first, "nil")
+			if _, values := c.dumpSnapshot(); values[first] != expected || values[second] != expected {
+				t.Errorf("snapshot = %v, expected %q for both keys", values, expected)
+			}
+			c.setPlan(coordinator, fault.Plan{})
+			sender.Wait()
+			c.expect("GET "+first, "5")
+		})
+	}
+}
+
+// Exclusive transactions name the same keys in opposite orders, and guarded debits compete for
+// a balance that covers only some of them.
+func TestContendedTransactionsAllFinishAndKeepTheirBounds(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	const clientCount, roundCount, balance = 16, 25, 150
+	c.expect(fmt.Sprint("SET merchant ", balance), "OK")
+	var debitCount atomic.Int64
+	var clients sync.WaitGroup
+	for client := range clientCount {
+		clients.Go(func() {
+			keys := [][]any{{"a", "b", "c"}, {"c", "b", "a"}}[client%2]
+			for round := range roundCount {
+				id := fmt.Sprint(client, ":", round)
+				if reply := c.send(fmt.Sprintf("TXN set:%[1]s SET %[2]s %[1]s SET %[3]s %[1]s SET %[4]s %[1]s", append([]any{id}, keys...)...)); reply != "OK" {
+					t.Errorf("exclusive transaction %s = %q, expected OK", id, reply)
+				}
+				if reply := c.send("TXN debit:" + id + " IFGE merchant 1 INCRBY merchant -1 INCRBY paid 1"); reply == "OK" {
+					debitCount.Add(1)
+				} else if !strings.HasPrefix(reply, "GUARDFAILED") {
+					t.Errorf("debit %s = %q, expected OK or GUARDFAILED", id, reply)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	if debitCount.Load() != balance {
+		t.Errorf("successful debits = %d, expected %d", debitCount.Load(), balance)
+	}
+	c.expect("GET merchant", "0")
+	c.expect("GET paid", strconv.Itoa(balance))
+	c.expect("GET b", c.send("GET a"))
+	c.expect("GET c", c.send("GET a"))
+}
+
+func TestPipelinedWritesKeepTheirOrderBehindIntents(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	var isDone atomic.Bool
+	var clients sync.WaitGroup
+	for client := range 4 {
+		clients.Go(func() {
+			for round := 0; !isDone.Load(); round++ {
+				c.send(fmt.Sprintf("TXN %d:%d INCRBY hot 0 INCRBY other 1", client, round))
+			}
+		})
+	}
+	defer clients.Wait()
+	defer isDone.Store(true)
+	connection, number, appliedCount := c.connect(c.FindLeader("hot")), 0, 0
+	for range 100 {
+		pipeline := connection.Pipeline()
+		for range 20 {
+			number++
+			pipeline.Do(t.Context(), "SET", "hot", number, "GET")
+		}
+		commands, _ := pipeline.Exec(t.Context())
+		for _, command := range commands {
+			written, _ := command.Args()[2].(int)
+			if previous, err := command.(interface{ Int() (int, error) }).Int(); err == nil {
+				if appliedCount++; previous >= written {
+					t.Fatalf("write %d replaced the later write %d", written, previous)
+				}
+			}
+		}
+	}
+	if waitCount := c.getMetric(c.FindLeader("hot"), "stillpoint_intent_waits_total"); appliedCount == 0 || waitCount == 0 {
+		t.Errorf("applied writes = %d and waits = %v, expected some of each", appliedCount, waitCount)
+	}
+}
+
+func TestOldIDsAreReclaimed(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ServerArguments: func(int) []string { return []string{"--transaction-retention", "2s"} }})
+	c.expect("TXN old INCRBY a 1 INCRBY b 1", "OK")
+	// The id is free for other operations once its record is gone.
+	c.waitForReply("TXN old INCRBY a 2", "OK")
+	c.expect("GET a", "3")
+}
+
+func TestClockStepDoesNotReclaimIDs(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ServerArguments: func(int) []string { return []string{"--transaction-retention", "30s"} }})
+	startTime := time.Now()
+	c.expect("TXN id INCRBY a 1 INCRBY b 1", "OK")
+	for _, node := range c.Nodes() {
+		c.setPlan(node, fault.Plan{ClockOffset: 48 * time.Hour})
+	}
+	time.Sleep(5 * time.Second) // More than two passes of the reclaimer.
+	if reply := c.send("TXN id INCRBY a 2"); reply != mismatchedReply && time.Since(startTime) < 30*time.Second {
+		t.Errorf("reuse of the id = %q, expected %q", reply, mismatchedReply)
+	}
+}

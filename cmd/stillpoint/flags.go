@@ -47,18 +47,18 @@ func (f *credentialFlags) loadCredentials() (credentials, error) {
 		}
 		return result, nil
 	}
-	if result.password, err = loadPassword(f.passwordFile); err == nil && result.password == "" {
+	if result.password, err = loadPassword(f.passwordFile, passwordVariable); err == nil && result.password == "" {
 		err = newUsageError("--user needs --password-file or %s", passwordVariable)
 	}
 	return result, err
 }
 
-// loadPassword returns the password in passwordFile, or else in the environment, or else "".
-func loadPassword(passwordFile string) (string, error) {
+// loadPassword returns the password in passwordFile, or else in the environment variable, or else "".
+func loadPassword(passwordFile, variable string) (string, error) {
 	if passwordFile != "" {
 		return auth.ReadPasswordFile(passwordFile)
 	}
-	return strings.TrimRight(os.Getenv(passwordVariable), "\r\n"), nil
+	return strings.TrimRight(os.Getenv(variable), "\r\n"), nil
 }
 
 // adminFlags are --admin and the credential flags.

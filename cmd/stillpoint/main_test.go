@@ -84,8 +84,9 @@ func TestCertsAndUserCommandsProduceWhatAServerNeeds(t *testing.T) {
 	}
 	expectExitStatus(t, exitSuccess, options.KeyFile, "certs", "--dir", directory, "db1.test,10.0.0.1", "db2.test")
 	t.Setenv("STILLPOINT_USERS_FILE", options.UsersFile)
-	expectExitStatus(t, exitUsage, "--password-file", "user", "add", "alice", "--roles", "admin")
-	t.Setenv(passwordVariable, "s3cret-password")
+	t.Setenv(passwordVariable, "the operator's password")
+	expectExitStatus(t, exitUsage, "--new-password-file", "user", "add", "alice", "--roles", "admin")
+	t.Setenv(newPasswordVariable, "s3cret-password")
 	expectExitStatus(t, exitUsage, "--roles", "user", "add", "alice", "--roles", "root")
 	expectExitStatus(t, exitUsage, "invalid user name", "user", "add", "a:b", "--roles", "read")
 	expectExitStatus(t, exitSuccess, "alice", "user", "add", "alice", "--roles", "admin")

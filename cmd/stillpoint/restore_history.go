@@ -20,11 +20,7 @@ func newRestoreHistoryCommand() *cobra.Command {
 	}
 	flags := addAdminFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		client, err := flags.newClient()
-		if err != nil {
-			return err
-		}
-		operations, err := restore.HistoryRoute.Call(command.Context(), client, admin.Empty{})
+		operations, err := callAdminRoute(command, flags, restore.HistoryRoute, admin.Empty{})
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ import (
 const variablePrefix = "STILLPOINT_"
 
 // secretVariables lists the environment variables that correspond to no flag.
-var secretVariables = []string{passwordVariable}
+var secretVariables = []string{passwordVariable, newPasswordVariable}
 
 // applySettings gives each flag that is not on the command line its value from the environment,
 // or else from the config file. One file or environment can serve several commands, so a setting

@@ -13,6 +13,10 @@ import (
 	"github.com/lirawell/stillpoint/internal/auth"
 )
 
+// newPasswordVariable differs from passwordVariable, so that an operator's own password, set for other
+// commands, never becomes that of a new user.
+const newPasswordVariable = variablePrefix + "NEW_PASSWORD"
+
 type userSummary struct {
 	Name  string   `json:"name"`
 	Roles []string `json:"roles"`
@@ -37,10 +41,10 @@ func newUserAddCommand() *cobra.Command {
 		Short: "Add a user, or replace a user's password and roles",
 		Long: `Add a user to a users file, or replace that user's password and roles.
 
-The password comes from --password-file, from ` + passwordVariable + `, or from a prompt.
+The password comes from --new-password-file, from ` + newPasswordVariable + `, or from a prompt.
 Copy the file to every node; each node reloads it within 2 s.`,
 		Example: `  stillpoint user add alice --roles admin --users-file users
-  stillpoint user add payments --roles read,write --users-file users --password-file payments.password`,
+  stillpoint user add payments --roles read,write --users-file users --new-password-file payments.password`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			roles, err := auth.ParseRoles(roleNames)
@@ -64,7 +68,7 @@ Copy the file to every node; each node reloads it within 2 s.`,
 	}
 	addUsersFileFlag(command, &usersFile)
 	command.Flags().StringSliceVar(&roleNames, "roles", nil, "comma-separated `roles`: read, write, snapshot, admin")
-	command.Flags().StringVar(&passwordFile, "password-file", "", "`file` with the new password (or set "+passwordVariable+")")
+	command.Flags().StringVar(&passwordFile, "new-password-file", "", "`file` with the new password (or set "+newPasswordVariable+")")
 	_ = command.MarkFlagRequired("roles")
 	return command
 }
@@ -138,12 +142,12 @@ func printAccounts(command *cobra.Command, accounts []auth.Account) error {
 }
 
 func readNewPassword(command *cobra.Command, passwordFile string) (string, error) {
-	if password, err := loadPassword(passwordFile); err != nil || password != "" {
+	if password, err := loadPassword(passwordFile, newPasswordVariable); err != nil || password != "" {
 		return password, err
 	}
 	descriptor, isTerminal := getTerminal(command.InOrStdin())
 	if !isTerminal {
-		return "", newUsageError("give the password with --password-file or %s, or run on a terminal", passwordVariable)
+		return "", newUsageError("give the password with --new-password-file or %s, or run on a terminal", newPasswordVariable)
 	}
 	var entries []string
 	for _, prompt := range []string{"Password: ", "Repeat the password: "} {

@@ -56,7 +56,12 @@ type Server struct {
 	http       *http.Server
 	routes     sync.Map // "METHOD path" to *registeredRoute
 	isStarting atomic.Bool
+	// roles maps every pattern that needs a role, plain handlers included, to that auth.Role.
+	roles sync.Map
 }
+
+// ListRoutes returns the name of the required role by pattern, such as "GET /v1/status".
+var ListRoutes = Route[Empty, map[string]string]{Method: http.MethodGet, Path: "/v1/routes", Role: auth.RoleAny}
 
 type registeredRoute struct {
 	Route[Empty, Empty]
@@ -87,6 +92,13 @@ func NewServer(options Options) *Server {
 	if options.Transport != nil {
 		forwardMethod.Handle(options.Transport, s.serveForwardedRequest)
 	}
+	ListRoutes.Handle(s, func(context.Context, Empty) (map[string]string, error) {
+		roleNames := map[string]string{}
+		for pattern, role := range s.roles.Range {
+			roleNames[pattern.(string)] = role.(auth.Role).String()
+		}
+		return roleNames, nil
+	})
 	s.addFaultRoutes()
 	return s
 }
@@ -114,11 +126,12 @@ func (s *Server) HandleHTTP(pattern string, role auth.Role, handler http.Handler
 	if role == 0 {
 		panic(fmt.Sprintf("admin route %q has no role", pattern))
 	}
+	s.roles.Store(pattern, role)
 	s.mux.Handle(pattern, s.requireRole(role, handler))
 }
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
-	if _, pattern := s.mux.Handler(request); s.isStarting.Load() && (pattern == "" || pattern == "GET /") {
+	if _, pattern := s.mux.Handler(request); s.isStarting.Load() && pattern == "" {
 		writeError(writer, Errorf(ErrUnavailable, "the node is starting"))
 		return
 	}

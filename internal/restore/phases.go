@@ -98,7 +98,7 @@ func (t *coordinatorTerm) runPhase(ctx context.Context, operation *Operation, pl
 		operation.State, operation.FenceTime = StateFencing, fault.Now()
 
 	case StateFencing:
-		if err := t.fenceShards(ctx, operation, planned.UnavailableShards); err != nil {
+		if err := t.fenceShards(ctx, operation, planned); err != nil {
 			return err
 		}
 		operation.State = StateStarting
@@ -123,7 +123,7 @@ func (t *coordinatorTerm) runPhase(ctx context.Context, operation *Operation, pl
 	case StateRollingBack:
 		// Each leader unfences its shards by itself. This only delays the answer until they serve.
 		if !operation.FenceTime.IsZero() {
-			request := surveyRequest{Generation: t.coordinator.GetTopology().Generation, Epoch: operation.ID, Action: actionUnfence}
+			request := surveyRequest{Generation: planned.ReplacedGeneration, Epoch: operation.ID, Action: actionUnfence}
 			t.surveyShards(ctx, request, fenceTimeout, func(found *survey) bool { return found.findUnseenShard(planned.UnavailableShards) == 0 })
 		}
 		operation.State, operation.EndTime = StateFailed, fault.Now()
@@ -156,12 +156,12 @@ func (t *coordinatorTerm) takeSafetySnapshot(ctx context.Context, operation Oper
 	return "", fmt.Errorf("state %s: %s", outcome.State, outcome.Reason)
 }
 
-func (t *coordinatorTerm) fenceShards(ctx context.Context, operation *Operation, unavailableShards []base.ShardID) error {
-	request := surveyRequest{Generation: t.coordinator.GetTopology().Generation, Epoch: operation.ID, Action: actionFence}
+func (t *coordinatorTerm) fenceShards(ctx context.Context, operation *Operation, planned storedPlacement) error {
+	request := surveyRequest{Generation: planned.ReplacedGeneration, Epoch: operation.ID, Action: actionFence}
 	found := t.surveyShards(ctx, request, fenceTimeout, func(found *survey) bool {
-		return found.isEveryShardSeen() || (found.findUnseenShard(unavailableShards) == 0 && found.isEveryNodeTried())
+		return found.isEveryShardSeen() || (found.findUnseenShard(planned.UnavailableShards) == 0 && found.isEveryNodeTried())
 	})
-	if shard := found.findUnseenShard(unavailableShards); shard != 0 {
+	if shard := found.findUnseenShard(planned.UnavailableShards); shard != 0 {
 		return fmt.Errorf("shard %d could not be fenced within %v, because it has no leader; run the restore again", shard, fenceTimeout)
 	}
 	operation.HasKeys = found.hasKeys

@@ -109,7 +109,7 @@ func (t *coordinatorTerm) planRestore(ctx context.Context, request Request) (Pla
 			plan.NodeCount, plan.ReplicaCount, current.ReplicationFactor))
 	}
 	layout := placement.PlanLayout(nodes, max(current.Generation, manifest.Generation)+1, plan.ShardCount, current.ReplicationFactor)
-	return plan, storedPlacement{Layout: layout, UnavailableShards: unavailableShards}, nil
+	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards}, nil
 }
 
 func (p Plan) checkRequest(request Request) error {

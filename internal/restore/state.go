@@ -43,6 +43,9 @@ func (s *storedState) getRunning() *Operation {
 // storedPlacement is the document under placementKey.
 type storedPlacement struct {
 	Layout topology.Layout `json:"layout"`
+	// ReplacedGeneration is stored because a deposed coordinator's topology may already have the
+	// new generation, which it must never fence.
+	ReplacedGeneration base.Generation `json:"replaced_generation"`
 	// UnavailableShards had no leader when the operation started, so the fence does not wait for them.
 	UnavailableShards []base.ShardID `json:"unavailable_shards"`
 }

@@ -165,7 +165,8 @@ func TestCancelledRestoreUnfencesAcrossARestart(t *testing.T) {
 	operation := cluster.startRestore(snapshotID)
 	waitUntilBlocked()
 
-	if err := cluster.NewClient().Set(ctx, formatKey(0), "refused", 0).Err(); !redis.IsLoadingError(err) {
+	client := cluster.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 2 })
+	if err := client.Set(ctx, formatKey(0), "refused", 0).Err(); !redis.IsLoadingError(err) {
 		t.Fatalf("write to a fenced shard = %v, expected LOADING", err)
 	}
 	if _, err := cluster.RunAdmin(ctx, "snapshot", "delete", snapshotID); err == nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 
 	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/devcluster"
@@ -30,6 +31,9 @@ const (
 	snapshotValue = "in-snapshot"
 	liveValue     = "live"
 )
+
+// The client logs every refused dial to a node that a test has killed.
+func init() { logging.Disable() }
 
 type testCluster struct {
 	*clustertest.Cluster

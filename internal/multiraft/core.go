@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// tickInterval is the period of node heartbeats and of each leader's upkeep.
-	tickInterval = 100 * time.Millisecond
+	// tickInterval is the period of each leader's upkeep. heartbeatInterval is that of node
+	// heartbeats, and of the ticks of an idle node, whose CPU use is mostly wake-ups.
+	tickInterval      = 100 * time.Millisecond
+	heartbeatInterval = 2 * tickInterval
 	// waitInterval is the timer resolution while a replica has no leader or has blocked proposals.
 	waitInterval = 10 * time.Millisecond
 )
@@ -162,8 +164,7 @@ func (c *Core) Stop() {
 
 func (c *Core) runTick() {
 	c.tickPeers()
-	c.nextTickTime = c.now + tickInterval
-	handOverBudget := maxLeaderTransfersPerTick
+	handOverBudget, isIdle := maxLeaderTransfersPerTick, c.isExpired(c.progressTime, heartbeatInterval)
 	for _, r := range c.ordered {
 		c.expireProposals(r)
 		r.log.dropUnusedWindow()
@@ -173,11 +174,15 @@ func (c *Core) runTick() {
 		c.tickConfirmations(r)
 		if r.isLeader() {
 			c.tickLeader(r, &handOverBudget)
+			isIdle = isIdle && r.isQuiescent
 		} else {
 			c.tickFollower(r)
 		}
 	}
 	c.tickLog()
+	if c.nextTickTime = c.now + tickInterval; isIdle {
+		c.nextTickTime = c.now + heartbeatInterval
+	}
 }
 
 // scheduleWait makes the short timers run within delay.

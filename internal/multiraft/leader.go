@@ -56,7 +56,11 @@ func (c *Core) SuspendChanges(timeout time.Duration) {
 }
 
 // BeginHandOver makes this node pass its leaderships on, and decline new ones.
-func (c *Core) BeginHandOver() { c.isHandingOver = true }
+func (c *Core) BeginHandOver() {
+	if !c.isHandingOver {
+		c.isHandingOver, c.nextTickTime = true, min(c.nextTickTime, c.Environment.GetElapsed())
+	}
+}
 
 // IsHandOverDone reports whether no proposal is undecided and no group that this node leads has
 // another voter that could lead.

@@ -271,7 +271,7 @@ func (c *Core) tickPeers() {
 	for _, p := range c.orderedPeers {
 		p.isHeard = p.isHeard && !c.isExpired(p.heardTime, peerTimeout)
 		c.updatePeer(p)
-		if (p.isNeeded || c.now < p.requestUntil) && c.isExpired(p.sentTime, tickInterval*3/2) {
+		if (p.isNeeded || c.now < p.requestUntil) && c.isExpired(p.sentTime, heartbeatInterval-tickInterval/2) {
 			c.openBatch(p)
 		}
 	}

@@ -1,10 +1,11 @@
-// Package export writes the pinned state of shards to a repository, as pieces in a few packs.
+// Package export writes the pinned state of shards to a repository, as pieces in a few packs. A
+// shard with a base gets an increment of the keys in its change log.
 package export
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -23,7 +24,8 @@ const (
 
 // Request describes one member's part of one snapshot attempt.
 type Request struct {
-	// Pin includes the groups of all Shards. The caller closes it after Run.
+	// Pin includes the groups of all Shards. Run releases each exported group, and the caller
+	// closes the pin.
 	Pin        *storage.Pin
 	Repository *repository.Repository
 	SnapshotID string
@@ -51,10 +53,18 @@ type exporter struct {
 	writer    *repository.PackWriter
 	packCount int
 	// pending has the shards whose newest piece is in writer, in the order of those pieces.
-	pending []repository.Shard
+	pending []pendingShard
+	// unchanged has the shards that need no new piece and are not yet reported.
+	unchanged []repository.Shard
 
 	stepStart time.Time
 	stepBytes int
+}
+
+// pendingShard is a shard without its newest piece.
+type pendingShard struct {
+	shard     repository.Shard
+	liveBytes int64
 }
 
 // Run exports request.Shards in the calling goroutine, which also runs the callbacks.
@@ -69,6 +79,9 @@ func Run(ctx context.Context, request Request) error {
 		}
 	}()
 	for _, previous := range request.Shards {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if err := e.exportShard(previous); err != nil {
 			return fmt.Errorf("export shard %d: %w", previous.ID, err)
 		}
@@ -87,25 +100,30 @@ func (e *exporter) exportShard(previous repository.Shard) error {
 	if err != nil {
 		return err
 	}
+	defer e.Pin.Release(group)
+	plan, err := e.planShard(group, applied.Index, previous)
+	if err != nil {
+		return err
+	}
+	shardsCounter.WithLabelValues(plan.kind).Inc()
+	shard := repository.Shard{ID: previous.ID, AppliedIndex: applied.Index, Term: applied.Term, Node: e.Node, Pieces: slices.Clone(plan.kept)}
+	if plan.kind == kindUnchanged {
+		e.unchanged = append(e.unchanged, shard)
+		return nil
+	}
 	if err := e.openPack(); err != nil {
 		return err
 	}
-	if err := e.writeAllRecords(group); err != nil {
+	if len(plan.kept) == 0 {
+		err = e.scanRecords(group, e.writer.Add)
+	} else {
+		err = e.writeChanges(group, plan.afterIndex)
+	}
+	if err != nil {
 		return err
 	}
-	e.pending = append(e.pending, repository.Shard{ID: previous.ID, AppliedIndex: applied.Index, Term: applied.Term, Node: e.Node})
+	e.pending = append(e.pending, pendingShard{shard, plan.liveBytes})
 	return e.writer.FinishPiece(applied.Index)
-}
-
-func (e *exporter) writeAllRecords(group base.GroupID) error {
-	var writeErr error
-	scanErr := e.Pin.GetReader(group).Scan(nil, nil, func(key, value []byte) bool {
-		if writeErr = e.writer.Add(key, value); writeErr == nil {
-			writeErr = e.recordWork(len(key) + len(value))
-		}
-		return writeErr == nil
-	})
-	return errors.Join(scanErr, writeErr)
 }
 
 func (e *exporter) openPack() (err error) {
@@ -116,20 +134,27 @@ func (e *exporter) openPack() (err error) {
 	return err
 }
 
+// commitPack makes the open pack durable, if there is one, and reports all finished shards.
 func (e *exporter) commitPack() error {
-	if e.writer == nil {
-		return e.ctx.Err()
+	shards := e.unchanged
+	if e.writer != nil {
+		pieces, err := e.writer.Commit()
+		if err != nil {
+			return err
+		}
+		for index, pending := range e.pending {
+			piece := pieces[index]
+			if piece.LiveBytes = pending.liveBytes; len(pending.shard.Pieces) == 0 {
+				piece.LiveBytes = piece.LogicalBytes
+			}
+			pending.shard.Pieces = append(pending.shard.Pieces, piece)
+			shards = append(shards, pending.shard)
+		}
 	}
-	pieces, err := e.writer.Commit()
-	if err != nil {
-		return err
+	e.writer, e.pending, e.unchanged = nil, nil, nil
+	if len(shards) > 0 {
+		e.OnShards(shards)
 	}
-	shards := e.pending
-	e.writer, e.pending = nil, nil
-	for index := range shards {
-		shards[index].Pieces = append(shards[index].Pieces, pieces[index])
-	}
-	e.OnShards(shards)
 	return nil
 }
 

@@ -96,7 +96,7 @@ func (d *segmentDirectory) syncEntries() error {
 // prepareSegment durably creates the empty segment number, from a spare if there is one. The file
 // gets its final name only after its header is synced, so a header is never torn.
 func (d *segmentDirectory) prepareSegment(number uint32) (*segmentFile, error) {
-	segment := &segmentFile{number: number, salt: rand.Uint64() | 1, size: d.segmentBytes} //nolint:gosec // ChaCha8, seeded by the system.
+	segment := &segmentFile{number: number, salt: rand.Uint64() | 1, size: d.segmentBytes}
 	spareNumber, isRecycled := d.takeSpare()
 	if !isRecycled {
 		spareNumber = number

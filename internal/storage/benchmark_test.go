@@ -154,11 +154,12 @@ func BenchmarkWrite(b *testing.B) {
 	}
 }
 
-// BenchmarkRead reads 1,000,000 keys, after 500,000 unflushed zipfian updates.
+// BenchmarkRead reads 1,000,000 keys, which do not fit in the caches, after 50,000 unflushed updates.
+// Run it with -benchtime=1000000x.
 func BenchmarkRead(b *testing.B) {
-	store := newBenchmarkStore(b, 0, benchmarkKeyCount, 200)
+	store := newBenchmarkStore(b, 256<<20, benchmarkKeyCount, 200)
 	zipfian, uniform := newZipfianGenerator(benchmarkKeyCount), newUniformGenerator(benchmarkKeyCount*9/10)
-	store.write(b, 500_000, 200, zipfian)
+	store.write(b, 50_000, 200, uniform)
 	get := func(nextNumber func() uint64, isPresent bool) func(Reader) error {
 		return func(reader Reader) error {
 			number := min(nextNumber(), 20_000)
@@ -183,10 +184,11 @@ func BenchmarkRead(b *testing.B) {
 		read func(Reader) error
 	}{
 		{"get_zipfian", get(zipfian, true)}, {"get_uniform", get(uniform, true)}, {"get_absent", get(uniform, false)},
-		{"scan_1", scan(1)}, {"scan_100", scan(100)},
+		{"scan_1", scan(1)}, {"scan_20", scan(20)},
 	} {
 		b.Run(test.name, func(b *testing.B) {
-			b.ReportAllocs()
+			startCPUTime := getProcessCPUTime()
+			defer func() { b.ReportMetric(float64(getProcessCPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op") }()
 			for index := 0; b.Loop(); index++ {
 				if err := store.groups[index%benchmarkGroupCount].View(test.read); err != nil {
 					b.Fatal(err)

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,18 +25,30 @@ type Engine struct {
 	pebbleOptions *pebble.Options
 	database      *pebble.DB
 	space         spaceMonitor
+	flusher       flusher
+	rows          rowCache
 
-	lastKeyspace    atomic.Uint32
-	lastIncarnation atomic.Uint64
-	lastStagedFile  atomic.Uint64
+	// ingestMutex serializes the changes of Pebble's contents, which are all ingestions.
+	ingestMutex       sync.Mutex
+	ingestWaiterCount atomic.Int32
+	failedFlushCount  int
+	// snapshot is nil while the database is not open.
+	snapshot atomic.Pointer[sharedSnapshot]
+
+	hasBackgroundError atomic.Bool
+	sublevels          sublevelCache
+
+	lastKeyspace   atomic.Uint32
+	lastStagedFile atomic.Uint64
 
 	mutex  sync.RWMutex
 	groups map[base.GroupID]*Group
 
-	flushRequests chan struct{}
-	lifetime      context.Context
-	stop          context.CancelFunc
-	background    sync.WaitGroup
+	// lifetime ends when the engine fails or starts to close.
+	lifetime   context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+	closeOnce  sync.Once
 
 	failureOnce sync.Once
 	failure     error
@@ -51,16 +65,19 @@ func Open(directory string, options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		options: options, directory: directory, groups: map[base.GroupID]*Group{},
-		space:         spaceMonitor{fileSystem: options.FileSystem, directory: directory},
-		flushRequests: make(chan struct{}, 1), failed: make(chan struct{}),
+		space:  spaceMonitor{fileSystem: options.FileSystem, directory: directory},
+		failed: make(chan struct{}),
 	}
 	e.lifetime, e.stop = context.WithCancel(context.Background())
+	e.flusher.initialize(e, options.MemoryBytes/2)
+	e.rows.budgetBytes = options.MemoryBytes / 4
 	if err := e.openDatabase(); err != nil {
 		e.stop()
 		return nil, fmt.Errorf("open storage %s: %w", directory, e.classifyError(err))
 	}
 	e.space.refresh()
-	e.background.Go(e.runFlusher)
+	e.publishSnapshot(e.newSnapshot())
+	e.background.Go(e.flusher.run)
 	return e, nil
 }
 
@@ -71,7 +88,7 @@ func (e *Engine) openDatabase() (err error) {
 	}
 	e.pebbleOptions = e.newPebbleOptions()
 	if e.database, err = pebble.Open(e.directory, e.pebbleOptions); err != nil {
-		return err
+		return e.classifyOpenError(err)
 	}
 	if err = errors.Join(fileSystem.RemoveAll(e.getStagingPath()), fileSystem.MkdirAll(e.getStagingPath(), 0o700)); err == nil {
 		err = e.loadGroups()
@@ -82,78 +99,60 @@ func (e *Engine) openDatabase() (err error) {
 	return nil
 }
 
-// loadGroups reads every descriptor and deletes the keyspaces that are superseded.
-func (e *Engine) loadGroups() error {
-	descriptors, err := e.readDescriptors()
+// loadGroups reads the descriptor of every keyspace.
+func (e *Engine) loadGroups() (err error) {
+	iterator, err := e.database.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	newest := map[base.GroupID]uint64{}
-	for space, descriptor := range descriptors {
-		e.lastKeyspace.Store(max(e.lastKeyspace.Load(), uint32(space)))
-		e.lastIncarnation.Store(max(e.lastIncarnation.Load(), descriptor.incarnation))
-		newest[descriptor.group] = max(newest[descriptor.group], descriptor.incarnation)
-	}
-	var obsolete []keyspace
-	for space, descriptor := range descriptors {
-		if descriptor.isDropped || descriptor.incarnation != newest[descriptor.group] {
-			obsolete = append(obsolete, space)
-			continue
-		}
-		group := &Group{engine: e, id: descriptor.group}
-		group.reset(space, descriptor)
-		e.groups[group.id] = group
-	}
-	return e.deleteKeyspaces(obsolete...)
-}
-
-func (e *Engine) readDescriptors() (descriptors map[keyspace]descriptor, err error) {
-	iterator, err := e.database.NewIter(nil)
-	if err != nil {
-		return nil, err
-	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	descriptors = map[keyspace]descriptor{}
-	for isValid := iterator.First(); isValid; {
-		key := iterator.Key()
-		if len(key) != prefixBytes || key[prefixBytes-1] != sectionDescriptor {
-			return nil, fmt.Errorf("key of %d bytes precedes its group descriptor: %w", len(key), base.ErrCorrupt)
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if len(iterator.Key()) < prefixBytes {
+			return fmt.Errorf("key of %d bytes has no keyspace: %w", len(iterator.Key()), base.ErrCorrupt)
 		}
-		space := keyspace(binary.BigEndian.Uint32(key))
-		if descriptors[space], err = decodeDescriptor(iterator.Value()); err != nil {
-			return nil, err
+		space := keyspace(binary.BigEndian.Uint32(iterator.Key()))
+		if key := space.encodeKey(sectionDescriptor, nil); !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
+			return cmp.Or(iterator.Error(), fmt.Errorf("keyspace %d has no descriptor: %w", space, base.ErrCorrupt))
 		}
-		isValid = iterator.SeekGE(space.encodeKey(sectionEnd, nil))
-	}
-	return descriptors, nil
-}
-
-// deleteKeyspaces deletes spaces atomically. The deletion is durable after the next flush.
-func (e *Engine) deleteKeyspaces(spaces ...keyspace) error {
-	batch := e.database.NewBatch()
-	for _, space := range spaces {
-		if err := batch.DeleteRange(space.encodeKey(sectionDescriptor, nil), space.encodeKey(sectionEnd, nil), nil); err != nil {
+		stored, err := decodeDescriptor(iterator.Value())
+		if err != nil {
 			return err
 		}
+		group := &Group{engine: e, id: stored.group}
+		group.resetLocked(space, stored)
+		e.groups[group.id] = group
+		e.lastKeyspace.Store(uint32(space))
 	}
-	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	return nil
 }
 
 // OpenGroup returns the group id, which is empty if it is new. Every call returns the same handle
 // until DropGroup.
 func (e *Engine) OpenGroup(id base.GroupID) (*Group, error) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.lifetime.Err() != nil {
+	if e.snapshot.Load() == nil {
 		return nil, ErrClosed
 	}
+	if group := e.findGroup(id); group != nil {
+		return group, nil
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.openGroupLocked(id), nil
+}
+
+func (e *Engine) openGroupLocked(id base.GroupID) *Group {
 	group := e.groups[id]
 	if group == nil {
-		group = &Group{engine: e, id: id}
-		group.reset(keyspace(e.lastKeyspace.Add(1)), descriptor{group: id, incarnation: e.lastIncarnation.Add(1)})
+		group = &Group{engine: e, id: id, space: keyspace(e.lastKeyspace.Add(1)), descriptor: descriptor{group: id}}
 		e.groups[id] = group
 	}
-	return group, nil
+	return group
+}
+
+func (e *Engine) findGroup(id base.GroupID) *Group {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.groups[id]
 }
 
 // ListGroups returns, in ascending order, the groups that are stored or open.
@@ -164,63 +163,10 @@ func (e *Engine) ListGroups() ([]base.GroupID, error) {
 }
 
 // DropGroup durably deletes the group id, if it exists. Later use of its handle returns ErrNoGroup.
-// Open views and pins still read its data. It must not run concurrently with OpenGroup or Install
-// of the same group.
+// Open views and pins still read its data.
 func (e *Engine) DropGroup(id base.GroupID) error {
-	e.mutex.RLock()
-	group := e.groups[id]
-	e.mutex.RUnlock()
-	if group == nil {
-		return nil
-	}
-	marker := keyspace(e.lastKeyspace.Add(1))
-	oldSpace, err := e.switchKeyspace(group, marker, descriptor{group: id, isDropped: true}, nil)
-	if err != nil {
+	if err := e.replaceGroup(id, nil); err != nil {
 		return fmt.Errorf("drop %v: %w", id, err)
-	}
-	e.mutex.Lock()
-	delete(e.groups, id)
-	e.mutex.Unlock()
-	return e.deleteKeyspaces(oldSpace, marker)
-}
-
-// RequestFlush starts making all committed state durable, and returns at once.
-// Group.GetDurableIndex shows the progress.
-func (e *Engine) RequestFlush() {
-	select {
-	case e.flushRequests <- struct{}{}:
-	default:
-	}
-}
-
-func (e *Engine) runFlusher() {
-	for {
-		select {
-		case <-e.lifetime.Done():
-			return
-		case <-e.flushRequests:
-			if err := e.Flush(); err != nil {
-				e.fail(err)
-			}
-		}
-	}
-}
-
-// Flush makes all committed state durable before it returns.
-func (e *Engine) Flush() error {
-	e.mutex.RLock()
-	indexes := make(map[*Group]uint64, len(e.groups))
-	for _, group := range e.groups {
-		indexes[group] = group.GetApplied().Index
-	}
-	e.mutex.RUnlock()
-	if err := e.database.Flush(); err != nil {
-		return fmt.Errorf("flush storage: %w", e.classifyError(err))
-	}
-	for group, index := range indexes {
-		group.mutex.Lock()
-		group.durableIndex.Store(min(group.descriptor.applied.Index, max(index, group.durableIndex.Load())))
-		group.mutex.Unlock()
 	}
 	return nil
 }
@@ -246,15 +192,23 @@ func (e *Engine) fail(err error) {
 	e.failureOnce.Do(func() {
 		e.failure = err
 		close(e.failed)
+		e.stop()
 	})
 }
 
-// Close flushes and closes the engine. All views, pins and loaders must have ended.
-func (e *Engine) Close() error {
-	if e.lifetime.Err() != nil {
-		return nil
-	}
-	e.stop()
-	e.background.Wait()
-	return errors.Join(e.Flush(), e.database.Close())
+// Close flushes and closes the engine. All views, pins and loaders must have ended. Later calls do
+// nothing.
+func (e *Engine) Close() (err error) {
+	e.closeOnce.Do(func() {
+		e.stop()
+		e.background.Wait()
+		if e.Err() == nil {
+			err = e.Flush()
+		}
+		e.lockIngestion()
+		defer e.ingestMutex.Unlock()
+		e.publishSnapshot(nil).release()
+		err = errors.Join(err, e.database.Close())
+	})
+	return err
 }

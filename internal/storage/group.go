@@ -2,142 +2,179 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// Group is the state of one Raft group. Its methods are safe for concurrent use.
+// Group is the state of one Raft group: its active table over its frozen table over its keyspace in
+// Pebble. Its methods are safe for concurrent use.
 type Group struct {
 	engine       *Engine
 	id           base.GroupID
 	durableIndex atomic.Uint64
+	batch        Batch
 
-	mutex      sync.RWMutex
+	// mutex is never held during I/O, a sort or a caller's callback.
+	mutex      sync.Mutex
 	space      keyspace
 	descriptor descriptor
+	isDropped  bool
+	// isDirty means that a Commit followed the last freeze.
+	isDirty bool
+	// isStored means that Pebble has keys in space.
+	isStored bool
+	// active receives commits. It is nil until a commit has writes.
+	active *table
+	// frozen is being flushed, with frozenApplied. It is nil between flushes.
+	frozen        *table
+	frozenApplied Applied
+	// cachedRows has results of Pebble reads. It is valid until storedVersion changes.
+	cachedRows          *table
+	storedVersion       uint64
+	isQueuedForEviction bool
 }
 
-// reset makes the group refer to space, whose durable state is described by current.
-func (g *Group) reset(space keyspace, current descriptor) (oldSpace keyspace) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	oldSpace, g.space, g.descriptor = g.space, space, current
-	g.durableIndex.Store(current.applied.Index)
-	return oldSpace
+// resetLocked discards the tables and refers to space, whose stored state is described by stored.
+func (g *Group) resetLocked(space keyspace, stored descriptor) {
+	g.engine.flusher.release(g.active.retire() + g.frozen.retire())
+	g.space, g.descriptor, g.active, g.frozen, g.isDirty = space, stored, nil, nil, false
+	g.advanceStoredVersionLocked()
+	g.durableIndex.Store(stored.applied.Index)
 }
 
-// View calls read with the state of the latest Commit. It neither waits for nor delays writers.
+// View calls read with the state of the latest Commit. It neither waits for nor delays writers. The
+// reader returns ErrClosed after View has returned.
 func (g *Group) View(read func(Reader) error) error {
-	g.mutex.RLock()
-	if g.descriptor.isDropped {
-		g.mutex.RUnlock()
-		return fmt.Errorf("read %v: %w", g.id, ErrNoGroup)
+	state := view{fillsCache: true}
+	if err := state.open(g); err != nil {
+		return err
 	}
-	snapshot := g.engine.database.NewSnapshot()
-	reader := &pebbleReader{engine: g.engine, source: snapshot, space: g.space}
-	g.mutex.RUnlock()
-	defer snapshot.Close() //nolint:errcheck // Closing a snapshot cannot fail.
-	return read(reader)
+	defer state.close()
+	return read(&state)
 }
 
 // GetApplied returns the argument of the latest Commit or installed Loader.
 func (g *Group) GetApplied() Applied {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	return g.descriptor.applied
 }
 
 // GetDurableIndex returns a lower bound of the applied index that survives a crash. It does no I/O.
 func (g *Group) GetDurableIndex() uint64 { return g.durableIndex.Load() }
 
-// Batch is a Writer whose writes become visible together, at Commit.
+// Batch is a Writer whose writes become visible together, at Commit. It must not be used after that.
 type Batch struct {
-	pebbleReader
-	group  *Group
-	writes *pebble.Batch
+	group *Group
+	// writes is nil until the first write.
+	writes *table
+	// space identifies the state on which the batch is based.
+	space keyspace
 }
 
 // NewBatch returns an empty batch. A group has one batch at a time: the call invalidates the
-// previous one, committed or not. It may block for backpressure.
+// previous one, committed or not. It blocks while the engine's tables exceed their budget.
 func (g *Group) NewBatch() *Batch {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	writes := g.engine.database.NewIndexedBatch()
-	return &Batch{pebbleReader: pebbleReader{engine: g.engine, source: writes, space: g.space}, group: g, writes: writes}
+	g.batch.reset()
+	g.engine.flusher.waitForMemory()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.batch.group, g.batch.space = g, g.space
+	return &g.batch
 }
 
-// Set sets the value of key.
-func (b *Batch) Set(key, value []byte) {
-	_ = b.writes.Set(b.encodeKey(key), value, nil) // Fails only above 4 GiB.
+func (b *Batch) reset() {
+	if b.writes != nil {
+		b.writes.reset()
+		batchTablePool.Put(b.writes)
+		b.writes = nil
+	}
 }
 
-// Delete removes key.
-func (b *Batch) Delete(key []byte) {
-	_ = b.writes.Delete(b.encodeKey(key), nil) // Fails only above 4 GiB.
+// Set sets the value of key. It reads nothing.
+func (b *Batch) Set(key, value []byte) { b.put(key, value, false) }
+
+// Delete removes key. It reads nothing.
+func (b *Batch) Delete(key []byte) { b.put(key, nil, true) }
+
+func (b *Batch) put(key, value []byte, isTombstone bool) {
+	if len(key) > maxKeyBytes {
+		panic(fmt.Sprintf("key of %d bytes exceeds the limit of %d", len(key), maxKeyBytes))
+	}
+	if b.writes == nil {
+		b.writes = batchTablePool.Get().(*table)
+	}
+	b.writes.put(computeTag(key), key, value, isTombstone, 0)
+}
+
+// Get implements Reader.
+func (b *Batch) Get(key []byte) ([]byte, bool, error) {
+	tag := computeTag(key)
+	if version := b.writes.find(tag, key, latestAddress); version != nil {
+		return version.copyValue()
+	}
+	// Only this batch can change the group, so the latest state needs no view.
+	g := b.group
+	g.mutex.Lock()
+	version := g.active.find(tag, key, latestAddress)
+	if version == nil {
+		version = g.frozen.find(tag, key, latestAddress)
+	}
+	if version == nil {
+		version = g.cachedRows.find(tag, key, latestAddress)
+	}
+	if version != nil {
+		defer g.mutex.Unlock()
+		return version.copyValue()
+	}
+	storedVersion := g.storedVersion
+	g.mutex.Unlock()
+	value, found, err := g.engine.getStored(g.engine.database, b.space, key)
+	if err == nil {
+		g.cacheRow(storedVersion, tag, key, value, found)
+	}
+	return value, found, err
+}
+
+// Scan implements Reader.
+func (b *Batch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	var committed view
+	if err := committed.open(b.group); err != nil {
+		return err
+	}
+	defer committed.close()
+	return committed.scanBelow(b.writes.peek(), lower, upper, visit)
 }
 
 // Commit atomically makes the writes and applied visible. It changes only memory.
 func (b *Batch) Commit(applied Applied) error {
-	group := b.group
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	if group.descriptor.isDropped || group.space != b.space {
-		return fmt.Errorf("commit index %d of %v: %w", applied.Index, group.id, ErrNoGroup)
+	defer b.reset()
+	g := b.group
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isDropped || g.space != b.space {
+		return fmt.Errorf("commit index %d of %v: %w", applied.Index, g.id, ErrNoGroup)
 	}
-	applied.Configuration = bytes.Clone(applied.Configuration)
-	group.descriptor.applied = applied
-	if err := b.writes.Set(b.space.encodeKey(sectionDescriptor, nil), group.descriptor.encode(), nil); err != nil {
-		return err
-	}
-	return errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close())
-}
-
-// pebbleReader reads the records of one keyspace.
-type pebbleReader struct {
-	engine    *Engine
-	source    pebble.Reader
-	space     keyspace
-	keyBuffer []byte
-}
-
-func (r *pebbleReader) encodeKey(key []byte) []byte {
-	r.keyBuffer = r.space.appendKey(r.keyBuffer[:0], sectionRecords, key)
-	return r.keyBuffer
-}
-
-// Get implements Reader.
-func (r *pebbleReader) Get(key []byte) ([]byte, bool, error) {
-	value, closer, err := r.source.Get(r.encodeKey(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, r.engine.classifyError(err)
-	}
-	return append([]byte{}, value...), true, closer.Close()
-}
-
-// Scan implements Reader.
-func (r *pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	if upper != nil && bytes.Compare(lower, upper) >= 0 {
-		return nil
-	}
-	var bounds pebble.IterOptions
-	bounds.LowerBound, bounds.UpperBound = r.space.encodeBounds(lower, upper)
-	iterator, err := r.source.NewIter(&bounds)
-	if err != nil {
-		return r.engine.classifyError(err)
-	}
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err != nil || !visit(iterator.Key()[prefixBytes:], value) {
-			break
+	previous := g.descriptor.applied
+	if b.writes != nil {
+		if applied.Index <= previous.Index {
+			// The change log cannot order these writes after an earlier pin of the same index.
+			g.descriptor.changeLogStart = max(g.descriptor.changeLogStart, previous.Index+1)
 		}
+		if g.active == nil {
+			g.active = &table{}
+		}
+		previousBytes := g.active.byteCount
+		g.active.putAll(b.writes, applied.Index)
+		g.engine.flusher.reserve(g.active.byteCount - previousBytes)
 	}
-	return r.engine.classifyError(iterator.Close())
+	if !bytes.Equal(applied.Configuration, previous.Configuration) {
+		previous.Configuration = bytes.Clone(applied.Configuration)
+	}
+	g.descriptor.applied = Applied{Index: applied.Index, Term: applied.Term, Configuration: previous.Configuration}
+	g.isDirty = true
+	return nil
 }

@@ -7,11 +7,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-const (
-	loaderFileBytes = 64 << 20
-	bottomLevel     = 6
-)
-
 // Loader builds the complete state of one group beside the live data. It is not safe for concurrent
 // use, and it is not paced: its caller paces the input. A restart discards an uninstalled loader.
 type Loader struct {
@@ -32,7 +27,7 @@ func (e *Engine) NewLoader(id base.GroupID) (*Loader, error) {
 	}
 	return &Loader{
 		id: id, space: keyspace(e.lastKeyspace.Add(1)),
-		files: stagedFiles{engine: e, level: bottomLevel, fileBytes: loaderFileBytes},
+		files: stagedFiles{engine: e, omitsFilter: true, fileBytes: maxFileBytes},
 	}, nil
 }
 
@@ -76,17 +71,11 @@ func (l *Loader) Install() error {
 	if !l.isFinished {
 		return fmt.Errorf("load %v: Install was called before Finish", l.id)
 	}
-	engine := l.files.engine
-	group, err := engine.OpenGroup(l.id)
-	if err != nil {
-		return err
-	}
-	oldSpace, err := engine.switchKeyspace(group, l.space, descriptor{group: l.id, applied: l.applied}, l.files.paths)
-	if l.recordError(err); err != nil {
+	if l.recordError(l.files.engine.replaceGroup(l.id, l)); l.err != nil {
 		return l.err
 	}
 	l.files.paths, l.err = nil, ErrClosed
-	return engine.deleteKeyspaces(oldSpace)
+	return nil
 }
 
 // Discard deletes the loader's files. It does nothing after a successful Install.
@@ -95,17 +84,52 @@ func (l *Loader) Discard() {
 	l.err = ErrClosed
 }
 
-// switchKeyspace durably makes space, whose records are in the files at paths, the newest
-// incarnation of group.
-func (e *Engine) switchKeyspace(group *Group, space keyspace, next descriptor, paths []string) (oldSpace keyspace, err error) {
-	next.incarnation = e.lastIncarnation.Add(1)
-	files := stagedFiles{engine: e, fileBytes: loaderFileBytes}
+// replaceGroup atomically and durably deletes the keyspace of the group id, if there is one, and
+// adds the files of loader, unless it is nil.
+func (e *Engine) replaceGroup(id base.GroupID, loader *Loader) (err error) {
+	e.lockIngestion()
+	defer e.ingestMutex.Unlock()
+	if e.snapshot.Load() == nil {
+		return ErrClosed
+	}
+	group := e.findGroup(id)
+	if group == nil && loader == nil {
+		return nil
+	}
+	files := stagedFiles{engine: e, fileBytes: maxFileBytes}
 	defer files.discard()
-	if err := files.set(space.encodeKey(sectionDescriptor, nil), next.encode()); err != nil {
-		return 0, err
+	// Only holders of ingestMutex change space and isStored.
+	if group != nil && group.isStored {
+		err = files.deleteKeyspace(group.space)
 	}
-	if err := files.ingest(paths...); err != nil {
-		return 0, err
+	next := descriptor{group: id}
+	var space keyspace
+	var paths []string
+	if loader != nil && err == nil {
+		next.applied, next.changeLogStart = loader.applied, loader.applied.Index
+		space, paths = loader.space, loader.files.paths
+		err = files.set(space.encodeKey(sectionDescriptor, nil), next.encode())
 	}
-	return group.reset(space, next), nil
+	if err == nil {
+		err = files.ingest(paths...)
+	}
+	if err != nil {
+		return err
+	}
+
+	snapshot := e.newSnapshot()
+	e.mutex.Lock()
+	group = e.openGroupLocked(id)
+	if loader == nil {
+		delete(e.groups, id)
+	}
+	// A view must get the old keyspace with the old snapshot, or the new with the new.
+	group.mutex.Lock()
+	snapshot = e.publishSnapshot(snapshot)
+	group.resetLocked(space, next)
+	group.isDropped = loader == nil
+	group.mutex.Unlock()
+	e.mutex.Unlock()
+	snapshot.release()
+	return nil
 }

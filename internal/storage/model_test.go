@@ -20,6 +20,8 @@ import (
 type modelState struct {
 	records map[string]string
 	applied Applied
+	// changedKeys has the keys that the Commit wrote.
+	changedKeys []string
 }
 
 type modelPin struct {
@@ -124,14 +126,17 @@ func (m *modelTest) generateApplied() Applied {
 func (m *modelTest) writeBatch(id base.GroupID, group *Group) {
 	records := maps.Clone(m.getLatest(id).records)
 	batch := group.NewBatch()
+	var changedKeys []string
 	for range m.random.IntN(40) {
 		switch key, choice := m.generateKey(), m.random.IntN(100); {
 		case choice < 75:
 			records[key] = m.generateValue()
 			batch.Set([]byte(key), []byte(records[key]))
+			changedKeys = append(changedKeys, key)
 		case choice < 97:
 			delete(records, key)
 			batch.Delete([]byte(key))
+			changedKeys = append(changedKeys, key)
 		default:
 			m.checkReads(batch, records)
 		}
@@ -142,7 +147,7 @@ func (m *modelTest) writeBatch(id base.GroupID, group *Group) {
 	}
 	applied := m.generateApplied()
 	requireNoError(m, batch.Commit(applied))
-	m.histories[id] = append(m.histories[id], modelState{records, applied})
+	m.histories[id] = append(m.histories[id], modelState{records, applied, changedKeys})
 }
 
 // checkView reads a view. If writable is not nil, it may commit and flush while the view is open.
@@ -233,10 +238,33 @@ func (m *modelTest) checkPin() {
 		requireNoError(m, err)
 		m.checkApplied(applied, expected.applied)
 		m.checkReads(pinned.pin.GetReader(id), expected.records)
+		m.checkChanges(pinned.pin, id, history)
 	}
 	if m.random.IntN(4) == 0 {
 		pinned.pin.Close()
 		m.pins = slices.Delete(m.pins, index, index+1)
+	}
+}
+
+// checkChanges expects the exact keys. The test's logs are too short to be trimmed.
+func (m *modelTest) checkChanges(pin *Pin, id base.GroupID, history []modelState) {
+	start := m.random.IntN(len(history))
+	var expected, actual []string
+	for _, state := range history[start+1:] {
+		expected = append(expected, state.changedKeys...)
+	}
+	slices.Sort(expected)
+	requireNoError(m, pin.ScanChanges(id, history[start].applied.Index, func(key []byte) bool {
+		actual = append(actual, string(key))
+		return true
+	}))
+	if expected = slices.Compact(expected); !slices.Equal(actual, expected) {
+		m.Fatalf("changes after index %d = %q, expected %q", history[start].applied.Index, actual, expected)
+	}
+	if installedIndex := history[0].applied.Index; installedIndex > 0 {
+		if err := pin.ScanChanges(id, installedIndex-1, nil); !errors.Is(err, ErrChangeLogGap) {
+			m.Fatalf("changes before an Install: error = %v, expected ErrChangeLogGap", err)
+		}
 	}
 }
 
@@ -273,7 +301,7 @@ func (m *modelTest) load(id base.GroupID) {
 		requireNoError(m, m.engine.DropGroup(id))
 	}
 	requireNoError(m, loader.Install())
-	m.histories[id] = []modelState{{records, applied}}
+	m.histories[id] = []modelState{{records: records, applied: applied}}
 }
 
 // restart reopens the engine. Each group must have a committed state, no older than its durable index.

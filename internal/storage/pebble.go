@@ -3,7 +3,12 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -11,26 +16,79 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
+// Each flush sweep adds a sublevel to level 0. Compactions start at 3 to 5 sublevels, and are paced
+// less and less from urgentSublevelCount to unpacedSublevelCount. Flushes wait at stopSublevelCount.
+const (
+	urgentSublevelCount  = 6
+	unpacedSublevelCount = 12
+	stopSublevelCount    = 24
+	// deletionBytesPerSecond paces the deletion of obsolete files. Pebble exceeds it when they
+	// accumulate or the disk is nearly full.
+	deletionBytesPerSecond = 128 << 20
+
+	// Larger blocks speed up scans and compactions and slow down uncached point reads.
+	blockBytes      = 8 << 10
+	indexBlockBytes = 32 << 10
+	// maxFileBytes also bounds a filter block, which is read as a whole.
+	maxFileBytes = 64 << 20
+)
+
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          e.options.FileSystem,
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		DisableWAL:                  true,
-		CacheSize:                   e.options.MemoryBytes / 2,
-		MemTableSize:                uint64(min(max(e.options.MemoryBytes/8, 1<<20), 1<<30)),
-		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       100,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      pebbleLogger{},
+		FS:                 compactionFileSystem{e.options.FileSystem, e},
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          e.options.MemoryBytes / 4,
+		// Nothing is written through Pebble's memtable.
+		DisableWAL:   true,
+		MemTableSize: 64 << 10,
+		// The threshold is twice the sublevel count. It is random, so that nodes under equal load
+		// compact at different times.
+		L0CompactionThreshold:      6 + rand.IntN(5),
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              max(2*e.flusher.budgetBytes, 64<<20),
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		TargetByteDeletionRate:     deletionBytesPerSecond,
+		Logger:                     pebbleLogger{},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				e.fail(fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
 			},
+			BackgroundError: func(err error) {
+				if !e.hasBackgroundError.Swap(true) {
+					slog.Warn("storage compaction will be retried", "error", err.Error())
+				}
+			},
 		},
 	}
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(int64(8<<20)<<level, maxFileBytes)
+	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()
 	return options
+}
+
+// sublevelCache limits the rate of Pebble's Metrics, which takes its locks.
+type sublevelCache struct {
+	mutex  sync.Mutex
+	count  int
+	expiry time.Time
+}
+
+func (e *Engine) getSublevelCount() int {
+	cache := &e.sublevels
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if now := time.Now(); now.After(cache.expiry) && e.snapshot.Load() != nil {
+		cache.count, cache.expiry = int(e.database.Metrics().Levels[0].Sublevels), now.Add(compactionPollInterval)
+		sublevelsGauge.Set(float64(cache.count))
+	}
+	return cache.count
+}
+
+func (e *Engine) getCompactionUrgency() float64 {
+	return float64(e.getSublevelCount()-urgentSublevelCount) / (unpacedSublevelCount - urgentSublevelCount)
 }
 
 // classifyError makes an error for damaged Pebble files wrap base.ErrCorrupt, and fails the engine.
@@ -40,6 +98,14 @@ func (e *Engine) classifyError(err error) error {
 		e.fail(err)
 	}
 	return err
+}
+
+// classifyOpenError also recognizes missing and truncated files, which pebble.Open does not mark.
+func (e *Engine) classifyOpenError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch") {
+		return fmt.Errorf("%w: %w", base.ErrCorrupt, err)
+	}
+	return e.classifyError(err)
 }
 
 // pebbleLogger sends Pebble's messages to log/slog.

@@ -9,10 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// writebackBytes is the interval at which written data is handed to the disk. Without it, the final
-// fsync of a file would queue megabytes in front of the Raft log's syncs.
-const writebackBytes = 256 << 10
-
 func (e *Engine) getStagingPath() string {
 	return e.options.FileSystem.PathJoin(e.directory, "staging")
 }
@@ -20,10 +16,12 @@ func (e *Engine) getStagingPath() string {
 // stagedFiles writes ascending Pebble keys to sstables in the staging directory.
 type stagedFiles struct {
 	engine *Engine
-	// level selects the writer options of that Pebble level.
-	level int
+	// omitsFilter is for files that will be in the bottom level, whose filters Pebble does not read.
+	omitsFilter bool
 	// fileBytes is the uncompressed size at which a new file starts.
-	fileBytes    int
+	fileBytes int
+	// getUrgency is that of pacedFile.
+	getUrgency   func() float64
 	paths        []string
 	writer       *sstable.Writer
 	writtenBytes int
@@ -34,6 +32,24 @@ func (s *stagedFiles) set(key, value []byte) error {
 		return err
 	}
 	return s.writer.Set(key, value)
+}
+
+func (s *stagedFiles) delete(key []byte) error {
+	if err := s.prepareWriter(len(key)); err != nil {
+		return err
+	}
+	return s.writer.Delete(key)
+}
+
+// deleteKeyspace stages, in a file of its own, the deletion of all keys of space.
+func (s *stagedFiles) deleteKeyspace(space keyspace) error {
+	if err := s.finishFile(); err != nil {
+		return err
+	}
+	if err := s.prepareWriter(s.fileBytes); err != nil {
+		return err
+	}
+	return s.writer.DeleteRange(space.encodeKey(sectionRecords, nil), space.encodeKey(sectionEnd, nil))
 }
 
 // prepareWriter opens the file that receives the next byteCount bytes.
@@ -54,8 +70,12 @@ func (s *stagedFiles) prepareWriter(byteCount int) error {
 		return err
 	}
 	s.paths = append(s.paths, path)
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
-	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebbleOptions.MakeWriterOptions(s.level, e.database.TableFormat()))
+	file = e.newPacedFile(file, s.getUrgency)
+	options := e.pebbleOptions.MakeWriterOptions(0, e.database.TableFormat())
+	if s.omitsFilter {
+		options.FilterPolicy = nil
+	}
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return nil
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // DefaultMemoryBytes is the default of Options.MemoryBytes.
-const DefaultMemoryBytes = 512 << 20
+const DefaultMemoryBytes = 1 << 30
 
 var (
 	// ErrClosed is returned by operations on a closed Engine or Pin.
@@ -51,7 +51,8 @@ type Applied struct {
 
 // Options configures an Engine. The zero value selects the defaults.
 type Options struct {
-	// MemoryBytes bounds unflushed writes plus cached blocks. Memory is allocated on demand.
+	// MemoryBytes is divided into unflushed writes (half), cached rows and cached blocks (a quarter
+	// each). Memory is allocated on demand.
 	MemoryBytes int64
 	// Pacer paces flushes, compactions and deletions. Nil means unpaced.
 	Pacer *pace.Pacer

@@ -1,0 +1,170 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	maxTableBudgetBytes = 4 << 30
+	// A flush step writes a sixteenth of the budget, within these bounds. It always takes whole groups.
+	minStepBytes = 256 << 10
+	maxStepBytes = 32 << 20
+	retryDelay   = time.Second
+	// compactionPollInterval is used only while flushes wait for compactions.
+	compactionPollInterval = 20 * time.Millisecond
+)
+
+// flusher keeps the tables within their budget. It sweeps over the groups in keyspace order and
+// flushes a few at a time. Memory is thus freed in small steps, the disk sees steady traffic instead
+// of a burst, and one sweep adds one sublevel to Pebble's level 0.
+type flusher struct {
+	engine *Engine
+	// Flushing starts at startBytes, which is random so that nodes under equal load start at
+	// different times. NewBatch blocks at budgetBytes.
+	startBytes, budgetBytes, stepBytes int64
+	usedBytes                          atomic.Int64
+	// isSweepRequested is true from RequestFlush until the end of its sweep.
+	isSweepRequested atomic.Bool
+	wakeups          chan struct{}
+	// cursor is the keyspace at which the next step starts. Only run uses it.
+	cursor keyspace
+
+	memoryMutex sync.Mutex
+	memoryFreed sync.Cond
+}
+
+func (f *flusher) initialize(engine *Engine, budgetBytes int64) {
+	f.engine, f.budgetBytes = engine, min(budgetBytes, maxTableBudgetBytes)
+	f.startBytes = int64(float64(f.budgetBytes) * (0.6 + 0.15*rand.Float64()))
+	f.stepBytes = min(max(f.budgetBytes/16, minStepBytes), maxStepBytes)
+	f.wakeups = make(chan struct{}, 1)
+	f.memoryFreed.L = &f.memoryMutex
+}
+
+func (f *flusher) wake() {
+	select {
+	case f.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// reserve accounts for byteCount more bytes of tables.
+func (f *flusher) reserve(byteCount int64) {
+	if byteCount == 0 {
+		return
+	}
+	tableBytesGauge.Add(float64(byteCount))
+	if f.usedBytes.Add(byteCount) >= f.startBytes {
+		f.wake()
+	}
+}
+
+// release accounts for byteCount fewer bytes of tables, and wakes waitForMemory.
+func (f *flusher) release(byteCount int64) {
+	tableBytesGauge.Sub(float64(byteCount))
+	f.usedBytes.Add(-byteCount)
+	f.memoryMutex.Lock()
+	defer f.memoryMutex.Unlock()
+	f.memoryFreed.Broadcast()
+}
+
+// waitForMemory blocks until the tables are within the budget, or the engine has stopped.
+func (f *flusher) waitForMemory() {
+	if f.usedBytes.Load() < f.budgetBytes {
+		return
+	}
+	start := time.Now()
+	f.memoryMutex.Lock()
+	defer f.memoryMutex.Unlock()
+	for f.usedBytes.Load() >= f.budgetBytes && f.engine.lifetime.Err() == nil {
+		f.memoryFreed.Wait()
+	}
+	stallSecondsCounter.Add(time.Since(start).Seconds())
+}
+
+// getUrgency rises from 0 at startBytes to 1 well before writers block.
+func (f *flusher) getUrgency() float64 {
+	if f.engine.ingestWaiterCount.Load() > 0 {
+		return 1
+	}
+	return float64(f.usedBytes.Load()-f.startBytes) / (0.9*float64(f.budgetBytes) - float64(f.startBytes))
+}
+
+func (f *flusher) run() {
+	lifetime := f.engine.lifetime
+	defer f.release(0)
+	for lifetime.Err() == nil {
+		isRequested := f.isSweepRequested.Load()
+		if !isRequested && f.usedBytes.Load() < f.startBytes {
+			select {
+			case <-lifetime.Done():
+			case <-f.wakeups:
+			}
+			continue
+		}
+		switch err := f.sweep(isRequested); {
+		case err == nil:
+			if isRequested {
+				f.isSweepRequested.Store(false)
+			}
+		case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+			slog.Warn("storage flush will be retried", "error", err)
+			sleepUntilDone(lifetime, retryDelay)
+		default:
+			f.engine.fail(err)
+		}
+	}
+}
+
+// sweep visits the groups once, from the cursor. Unless isComplete, it ends as soon as the tables
+// are below startBytes.
+func (f *flusher) sweep(isComplete bool) error {
+	e := f.engine
+	groups := e.listByKeyspace()
+	start, _ := slices.BinarySearchFunc(groups, f.cursor, func(group listedGroup, cursor keyspace) int { return cmp.Compare(group.space, cursor) })
+	for _, remaining := range [][]listedGroup{groups[start:], groups[:start]} {
+		for len(remaining) > 0 && e.lifetime.Err() == nil && (isComplete || f.usedBytes.Load() >= f.startBytes) {
+			for e.getSublevelCount() >= stopSublevelCount && e.lifetime.Err() == nil {
+				sleepUntilDone(e.lifetime, compactionPollInterval)
+			}
+			e.ingestMutex.Lock()
+			count, err := e.flushStep(remaining, f.stepBytes, f.getUrgency)
+			e.ingestMutex.Unlock()
+			if err != nil {
+				return err
+			}
+			f.cursor, remaining = remaining[count-1].space+1, remaining[count:]
+		}
+	}
+	return nil
+}
+
+// listedGroup is a group with the keyspace that it had when it was listed.
+type listedGroup struct {
+	group *Group
+	space keyspace
+}
+
+func (e *Engine) listByKeyspace() []listedGroup {
+	e.mutex.RLock()
+	groups := make([]listedGroup, 0, len(e.groups))
+	for _, group := range e.groups {
+		groups = append(groups, listedGroup{group: group})
+	}
+	e.mutex.RUnlock()
+	for index, listed := range groups {
+		listed.group.mutex.Lock()
+		groups[index].space = listed.group.space
+		listed.group.mutex.Unlock()
+	}
+	slices.SortFunc(groups, func(first, second listedGroup) int { return cmp.Compare(first.space, second.space) })
+	return groups
+}

@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// writeStepBytes is written and handed to the disk at a time. Without that, the final fsync of a
+// file would queue megabytes in front of the Raft log's syncs.
+const writeStepBytes = 256 << 10
+
+const maxPacingDelay = 100 * time.Millisecond
+
+var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeStepBytes) }}
+
+// pacedFile is a sequentially written file that is buffered, paced and written back in steps.
+type pacedFile struct {
+	vfs.File
+	engine *Engine
+	// getUrgency returns the fraction of the bytes that bypass the pacer. If it is nil, all do.
+	getUrgency   func() float64
+	buffer       *bufio.Writer
+	writtenBytes int64
+	unpacedBytes int
+}
+
+// stepWriter receives the full buffers of a pacedFile.
+type stepWriter struct{ *pacedFile }
+
+func (e *Engine) newPacedFile(file vfs.File, getUrgency func() float64) *pacedFile {
+	paced := &pacedFile{File: file, engine: e, getUrgency: getUrgency, buffer: writeBufferPool.Get().(*bufio.Writer)}
+	paced.buffer.Reset(stepWriter{paced})
+	return paced
+}
+
+func (w stepWriter) Write(data []byte) (int, error) {
+	if w.getUrgency != nil {
+		// Urgent work calls the pacer less often, because each call also waits for other callers.
+		w.unpacedBytes += int(float64(len(data)) * (1 - min(max(w.getUrgency(), 0), 1)))
+		if w.unpacedBytes >= writeStepBytes {
+			// The timeout keeps work that becomes urgent from waiting behind large reservations. It and
+			// Close end the pacing, not the write.
+			ctx, cancel := context.WithTimeout(w.engine.lifetime, maxPacingDelay)
+			_ = w.engine.options.Pacer.Wait(ctx, w.unpacedBytes)
+			cancel()
+			w.unpacedBytes = 0
+		}
+	}
+	count, err := w.File.Write(data)
+	w.writtenBytes += int64(count)
+	writtenBytesCounter.Add(float64(count))
+	if err == nil {
+		_, err = w.File.SyncTo(w.writtenBytes)
+	}
+	return count, err
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+// SyncTo does nothing, because each step starts its own writeback.
+func (f *pacedFile) SyncTo(int64) (bool, error) { return false, nil }
+
+func (f *pacedFile) SyncData() error { return f.Sync() }
+
+func (f *pacedFile) Sync() error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *pacedFile) Close() error {
+	var err error
+	if f.buffer != nil {
+		err = f.buffer.Flush()
+		f.buffer.Reset(nil)
+		writeBufferPool.Put(f.buffer)
+		f.buffer = nil
+	}
+	return errors.Join(err, f.File.Close())
+}
+
+// compactionCategory is the category with which Pebble creates the outputs of compactions.
+const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
+// compactionFileSystem paces the files that compactions write.
+type compactionFileSystem struct {
+	vfs.FS
+	engine *Engine
+}
+
+func (s compactionFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != compactionCategory {
+		return s.FS.Create(name, category)
+	}
+	// Pebble repeats a failed compaction at once, which would spin on a full disk.
+	if s.engine.hasBackgroundError.Swap(false) {
+		sleepUntilDone(s.engine.lifetime, retryDelay)
+	}
+	file, err := s.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return s.engine.newPacedFile(file, s.engine.getCompactionUrgency), nil
+}
+
+func (s compactionFileSystem) Unwrap() vfs.FS { return s.FS }
+
+func sleepUntilDone(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}

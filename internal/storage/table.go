@@ -1,0 +1,347 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"math"
+	"slices"
+	"sync"
+)
+
+const (
+	offsetBits  = 16
+	addressBits = 36
+	addressMask = 1<<addressBits - 1
+	// chunkBytes is the size of a pooled chunk. A table's first chunks are smaller, and an entry of
+	// more than maxSharedEntryBytes has a chunk of its own.
+	chunkBytes          = 1 << offsetBits
+	minChunkBytes       = 256
+	maxSharedEntryBytes = chunkBytes / 4
+	cacheLineBytes      = 64
+	minSlotCount        = 8
+	maxKeyBytes         = 1<<(64-addressBits) - 1
+)
+
+var (
+	hashSeed  = maphash.MakeSeed()
+	chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+)
+
+// address locates an entry in a table: chunk number<<offsetBits | offset, with chunks numbered from
+// 1. A later entry has a higher address, so an address also identifies a state of the table.
+type address uint64
+
+const latestAddress address = math.MaxUint64
+
+// entry is one version of one key:
+//
+//	size(4) | value length(4) | Raft index(8) | key length<<addressBits | previous version(8) | key | value
+//
+// The value, its length and the index are overwritten in place while no view can see the entry. The
+// other fields never change.
+type entry []byte
+
+const (
+	entryHeaderBytes = 24
+	entryAlignment   = 8
+	tombstoneLength  = math.MaxUint32
+)
+
+func (e entry) getSize() int      { return int(binary.LittleEndian.Uint32(e)) }
+func (e entry) isTombstone() bool { return binary.LittleEndian.Uint32(e[4:]) == tombstoneLength }
+func (e entry) getIndex() uint64  { return binary.LittleEndian.Uint64(e[8:]) }
+func (e entry) getPrevious() address {
+	return address(binary.LittleEndian.Uint64(e[16:]) & addressMask)
+}
+
+func (e entry) getValueOffset() int {
+	return entryHeaderBytes + int(binary.LittleEndian.Uint64(e[16:])>>addressBits)
+}
+
+func (e entry) getKey() []byte {
+	end := e.getValueOffset()
+	return e[entryHeaderBytes:end:end]
+}
+
+func (e entry) getValue() []byte {
+	if e.isTombstone() {
+		return nil
+	}
+	start := e.getValueOffset()
+	end := start + int(binary.LittleEndian.Uint32(e[4:]))
+	return e[start:end:end]
+}
+
+// arena is a list of chunks. It only grows, so a copy can be read without a lock.
+type arena [][]byte
+
+func (a arena) getEntry(location address) entry {
+	return a[location>>offsetBits-1][location&(chunkBytes-1):]
+}
+
+// findNext returns the address that follows location, which is 0 or not the last entry.
+func (a arena) findNext(location address) address {
+	if location != 0 {
+		current := a.getEntry(location)
+		if rest := current[current.getSize():]; len(rest) >= entryHeaderBytes && rest.getSize() != 0 {
+			return location + address(current.getSize())
+		}
+	}
+	return (location>>offsetBits + 1) << offsetBits
+}
+
+// table holds unflushed writes: entries in an arena, found through an open-addressing hash index.
+// It has no pointer per entry, so the garbage collector does not scan it. The owning group's mutex
+// guards all fields except order.
+type table struct {
+	chunks arena
+	// slots has hash tag<<addressBits | address of the newest version, or 0 for an empty slot. The
+	// tag's low bits select the first slot to probe, so that growing reads no entry.
+	slots       []uint64
+	keyCount    int
+	lastAddress address
+	// free is the unused end of a chunk. freeAddress is its address, or 0 if a later chunk exists.
+	free         []byte
+	freeAddress  address
+	pooledChunks []*[chunkBytes]byte
+	byteCount    int64
+	// prefetchSum keeps the compiler from removing the loads of prefetch.
+	prefetchSum uint64
+
+	// viewEnds has the lastAddress seen by each open view, in ascending order. Entries up to the
+	// last of them are immutable.
+	viewEnds []address
+	// isRetired means that the group no longer refers to the table, so its last view frees it.
+	isRetired bool
+	order     tableOrder
+}
+
+func computeTag(key []byte) uint64 { return maphash.Bytes(hashSeed, key) >> addressBits }
+
+// findSlot returns the slot of key, or the empty slot that would receive it.
+func (t *table) findSlot(tag uint64, key []byte) *uint64 {
+	mask := uint64(len(t.slots) - 1)
+	for index := tag; ; index++ {
+		slot := &t.slots[index&mask]
+		if *slot == 0 || *slot>>addressBits == tag && bytes.Equal(t.chunks.getEntry(address(*slot&addressMask)).getKey(), key) {
+			return slot
+		}
+	}
+}
+
+// find returns the newest version of key whose address is at most end, or nil. t may be nil.
+func (t *table) find(tag uint64, key []byte, end address) entry {
+	if t == nil || t.keyCount == 0 {
+		return nil
+	}
+	for location := address(*t.findSlot(tag, key) & addressMask); location != 0; {
+		version := t.chunks.getEntry(location)
+		if location <= end {
+			return version
+		}
+		location = version.getPrevious()
+	}
+	return nil
+}
+
+// put stores value, or a tombstone, as the newest version of key.
+func (t *table) put(tag uint64, key, value []byte, isTombstone bool, index uint64) {
+	if 4*t.keyCount >= 3*len(t.slots) {
+		t.growSlots()
+	}
+	slot := t.findSlot(tag, key)
+	previous := address(*slot & addressMask)
+	size := entryHeaderBytes + len(key) + len(value)
+	var version entry
+	if previous == 0 {
+		t.keyCount++
+	} else if len(t.viewEnds) == 0 || previous > t.viewEnds[len(t.viewEnds)-1] {
+		version = t.chunks.getEntry(previous)
+	}
+	if version == nil || version.getSize() < size {
+		version = t.allocateEntry(size)
+		binary.LittleEndian.PutUint64(version[16:], uint64(len(key))<<addressBits|uint64(previous))
+		copy(version[entryHeaderBytes:], key)
+		*slot = tag<<addressBits | uint64(t.lastAddress)
+	}
+	valueLength := uint32(len(value))
+	if isTombstone {
+		valueLength = tombstoneLength
+	}
+	binary.LittleEndian.PutUint32(version[4:], valueLength)
+	binary.LittleEndian.PutUint64(version[8:], index)
+	copy(version[entryHeaderBytes+len(key):], value)
+}
+
+// putAll stores the newest version of every key of source.
+func (t *table) putAll(source *table, index uint64) {
+	t.prefetch(source.slots)
+	for _, slot := range source.slots {
+		if slot != 0 {
+			version := source.chunks.getEntry(address(slot & addressMask))
+			t.put(slot>>addressBits, version.getKey(), version.getValue(), version.isTombstone(), index)
+		}
+	}
+}
+
+// prefetch loads the slots, and then the entries, that have the tags of sourceSlots. Go has no
+// prefetch instruction, but no branch depends on these loads, so their cache misses overlap.
+func (t *table) prefetch(sourceSlots []uint64) {
+	if t.keyCount == 0 {
+		return
+	}
+	mask, sum := uint64(len(t.slots)-1), uint64(0)
+	for _, slot := range sourceSlots {
+		sum += t.slots[slot>>addressBits&mask]
+	}
+	for _, slot := range sourceSlots {
+		for index := slot >> addressBits; slot != 0 && t.slots[index&mask] != 0; index++ {
+			if candidate := t.slots[index&mask]; candidate>>addressBits == slot>>addressBits {
+				version := t.chunks.getEntry(address(candidate & addressMask))
+				sum += uint64(version[0]) + uint64(version[min(cacheLineBytes, len(version)-1)])
+				break
+			}
+		}
+	}
+	t.prefetchSum = sum
+}
+
+func (t *table) growSlots() {
+	slots := make([]uint64, max(minSlotCount, 2*len(t.slots)))
+	mask := uint64(len(slots) - 1)
+	for _, slot := range t.slots {
+		if slot != 0 {
+			index := slot >> addressBits
+			for slots[index&mask] != 0 {
+				index++
+			}
+			slots[index&mask] = slot
+		}
+	}
+	t.byteCount += int64(8 * (len(slots) - len(t.slots)))
+	t.slots = slots
+}
+
+// allocateEntry returns an entry of at least size bytes, which becomes lastAddress.
+func (t *table) allocateEntry(size int) (allocated entry) {
+	size = (size + entryAlignment - 1) &^ (entryAlignment - 1)
+	if size > maxSharedEntryBytes {
+		t.endChunk()
+		allocated = make([]byte, size)
+		t.byteCount += int64(size)
+		t.lastAddress = t.addChunk(allocated)
+	} else {
+		if size > len(t.free) {
+			t.endChunk()
+			t.allocateChunk(size)
+		}
+		if t.freeAddress == 0 {
+			t.freeAddress = t.addChunk(t.free)
+		}
+		allocated, t.lastAddress = t.free, t.freeAddress
+		t.free, t.freeAddress = t.free[size:], t.freeAddress+address(size)
+	}
+	t.byteCount += orderItemBytes
+	binary.LittleEndian.PutUint32(allocated, uint32(size))
+	return allocated
+}
+
+// endChunk terminates the last chunk with a zero size. The space after that remains free.
+func (t *table) endChunk() {
+	if t.freeAddress != 0 && len(t.free) >= entryAlignment {
+		clear(t.free[:entryAlignment])
+		t.free = t.free[entryAlignment:]
+	}
+	t.freeAddress = 0
+}
+
+func (t *table) allocateChunk(minBytes int) {
+	if size := max(minBytes, minChunkBytes, int(t.byteCount/2)); size < chunkBytes/2 {
+		t.free = make([]byte, size&^(entryAlignment-1))
+	} else {
+		chunk := chunkPool.Get().(*[chunkBytes]byte)
+		t.pooledChunks, t.free = append(t.pooledChunks, chunk), chunk[:]
+	}
+	t.byteCount += int64(len(t.free))
+}
+
+func (t *table) addChunk(chunk []byte) address {
+	t.chunks = append(t.chunks, chunk)
+	return address(len(t.chunks)) << offsetBits
+}
+
+// tableView is the state of a table at one time. The zero value is empty.
+type tableView struct {
+	table  *table
+	chunks arena
+	end    address
+}
+
+// peek returns the current state, which stays valid until the next put. t may be nil.
+func (t *table) peek() tableView {
+	if t == nil {
+		return tableView{}
+	}
+	return tableView{t, t.chunks, t.lastAddress}
+}
+
+// openView returns the current state, which stays valid until it is closed. t may be nil.
+func (t *table) openView() tableView {
+	if t != nil {
+		t.viewEnds = append(t.viewEnds, t.lastAddress)
+	}
+	return t.peek()
+}
+
+// close ends a view returned by openView. The caller holds the group's mutex.
+func (v tableView) close() {
+	if t := v.table; t != nil {
+		index, _ := slices.BinarySearch(t.viewEnds, v.end)
+		t.viewEnds = slices.Delete(t.viewEnds, index, index+1)
+		t.freeIfUnused()
+	}
+}
+
+// retire frees the table once its views have ended, and returns its size. t may be nil.
+func (t *table) retire() (byteCount int64) {
+	if t == nil {
+		return 0
+	}
+	t.isRetired = true
+	t.freeIfUnused()
+	return t.byteCount
+}
+
+func (t *table) freeIfUnused() {
+	if t.isRetired && len(t.viewEnds) == 0 {
+		releaseChunks(t.pooledChunks)
+		t.pooledChunks, t.chunks, t.slots, t.free, t.order.runs = nil, nil, nil, nil, nil
+	}
+}
+
+func releaseChunks(chunks []*[chunkBytes]byte) {
+	for _, chunk := range chunks {
+		chunkPool.Put(chunk)
+	}
+}
+
+// batchTablePool holds empty tables that have one pooled chunk.
+var batchTablePool = sync.Pool{New: func() any {
+	t := &table{pooledChunks: []*[chunkBytes]byte{new([chunkBytes]byte)}}
+	t.reset()
+	return t
+}}
+
+// reset empties a table of batchTablePool.
+func (t *table) reset() {
+	// putAll reads every slot, so the index must not stay much larger than the batches.
+	if len(t.slots) > max(128, 16*t.keyCount) {
+		t.slots = nil
+	}
+	clear(t.slots)
+	clear(t.chunks)
+	releaseChunks(t.pooledChunks[1:])
+	clear(t.pooledChunks[1:])
+	*t = table{chunks: t.chunks[:0], slots: t.slots, pooledChunks: t.pooledChunks[:1], free: t.pooledChunks[0][:], byteCount: chunkBytes}
+}

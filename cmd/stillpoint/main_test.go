@@ -38,7 +38,7 @@ func TestExitStatusSeparatesUsageErrorsFromFailures(t *testing.T) {
 	expectExitStatus(t, exitSuccess, "__start_stillpoint", "completion", "bash")
 	expectExitStatus(t, exitSuccess, "remove", cobra.ShellCompRequestCmd, "user", "rem")
 	expectExitStatus(t, exitUsage, "missing command")
-	expectExitStatus(t, exitUsage, "did you mean version?", "verison")
+	expectExitStatus(t, exitUsage, "did you mean version?", "versin")
 	expectExitStatus(t, exitUsage, `unknown command "frob"`, "user", "frob")
 	expectExitStatus(t, exitUsage, "did you mean --users-file?", "user", "list", "--user-file", "x")
 	expectExitStatus(t, exitUsage, "users-file", "user", "list")

@@ -47,7 +47,7 @@ func (e *statusError) Unwrap() error { return e.cause }
 func (e *statusError) Is(target error) bool {
 	for _, entry := range errorStatuses {
 		if entry.status == e.status {
-			return entry.sentinel == target //nolint:errorlint // errors.Is does the unwrapping.
+			return entry.sentinel == target
 		}
 	}
 	return false

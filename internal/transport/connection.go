@@ -1,15 +1,11 @@
 package transport
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -50,81 +46,6 @@ func readFrame(reader io.Reader, header *[frameHeaderBytes]byte) (frame, error) 
 	payload := make([]byte, length)
 	_, err := io.ReadFull(reader, payload)
 	return frame{kind, payload}, err
-}
-
-// socket is a TCP connection whose writes can be diverted to a buffer. It lies below TLS, so
-// encrypted lanes can write without blocking too.
-type socket struct {
-	*net.TCPConn
-	raw        syscall.RawConn
-	unregister func() bool
-	isBuffered atomic.Bool
-
-	// mu guards pending against a TLS alert, which the reading goroutine writes.
-	mu      sync.Mutex
-	pending []byte
-	// writePending is allocated once, because RawConn.Write makes its argument escape.
-	writePending func(descriptor uintptr) bool
-	writeErr     error
-}
-
-func (t *Transport) newSocket(raw net.Conn) *socket {
-	s := &socket{TCPConn: raw.(*net.TCPConn)}
-	s.raw, _ = s.SyscallConn() // fails only for a nil connection
-	s.unregister = context.AfterFunc(t.ctx, func() { _ = s.TCPConn.Close() })
-	s.writePending = func(descriptor uintptr) bool {
-		count, err := writeNonblocking(descriptor, s.pending)
-		if err == nil {
-			s.pending = s.pending[:copy(s.pending, s.pending[count:])]
-		} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
-			s.writeErr = err
-		}
-		return true
-	}
-	return s
-}
-
-func (s *socket) Close() error {
-	s.unregister()
-	return s.TCPConn.Close()
-}
-
-func (s *socket) Write(data []byte) (int, error) {
-	if !s.isBuffered.Load() {
-		return s.TCPConn.Write(data)
-	}
-	s.mu.Lock()
-	s.pending = append(s.pending, data...)
-	s.mu.Unlock()
-	return len(data), nil
-}
-
-// tryFlush writes as much of the buffer as the kernel accepts at once, and reports whether that was all.
-func (s *socket) tryFlush() (isComplete bool, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.raw.Write(s.writePending); err != nil {
-		return false, err
-	}
-	return len(s.pending) == 0, s.writeErr
-}
-
-// flush blocks until the kernel has accepted the whole buffer.
-func (s *socket) flush() error {
-	s.mu.Lock()
-	data := s.pending
-	s.pending = nil
-	s.mu.Unlock()
-	var err error
-	if len(data) > 0 {
-		_, err = s.TCPConn.Write(data)
-	}
-	s.mu.Lock()
-	if s.pending == nil {
-		s.pending = data[:0]
-	}
-	s.mu.Unlock()
-	return err
 }
 
 // connection is a socket after the handshake. Conn is the socket itself or TLS on top of it.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,21 @@ func (s *socket) setUnacknowledgedTimeout(timeout time.Duration) {
 	})
 }
 
+func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
+	return transferNonblocking(unix.SYS_READ, descriptor, buffer)
+}
+
 func writeNonblocking(descriptor uintptr, data []byte) (int, error) {
-	return unix.Write(int(descriptor), data)
+	return transferNonblocking(unix.SYS_WRITE, descriptor, data)
+}
+
+// transferNonblocking bypasses the scheduler, which is safe because the call never sleeps. An
+// ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs and hands
+// the processor to another thread (journal/transport.md).
+func transferNonblocking(trap, descriptor uintptr, data []byte) (int, error) {
+	count, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }

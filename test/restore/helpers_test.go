@@ -173,7 +173,9 @@ func (c testCluster) listOtherNodes(excluded *devcluster.Node) (nodes []*devclus
 // happens at most once, so no read may miss its key, or return liveValue after snapshotValue.
 func (c testCluster) watchForMixedContents() {
 	ctx, cancel := context.WithCancel(context.Background())
-	client := c.NewClient(func(options *redis.ClusterOptions) { options.ReadTimeout, options.MaxRedirects = 300*time.Millisecond, 2 })
+	client := c.NewClient(func(options *redis.ClusterOptions) {
+		options.ReadTimeout, options.MaxRedirects = 300*time.Millisecond, 2
+	})
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		hasSeenRestore := false

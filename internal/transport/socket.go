@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// socket is a TCP connection whose writes can be diverted to a buffer. It lies below TLS, so
+// encrypted lanes can write without blocking too.
+type socket struct {
+	net.Conn
+	raw        syscall.RawConn
+	unregister func() bool
+	isBuffered atomic.Bool
+
+	reader, writer socketTransfer
+	// readMutex guards reader. writeMutex guards writer and pending, also against a TLS alert, which
+	// the reading goroutine writes.
+	readMutex, writeMutex sync.Mutex
+	pending               []byte
+}
+
+// socketTransfer holds the arguments and results of one RawConn callback, which is allocated once.
+type socketTransfer struct {
+	data     []byte
+	mayBlock bool
+	count    int
+	err      error
+	callback func(descriptor uintptr) (isDone bool)
+}
+
+func (t *socketTransfer) initialize(transfer func(descriptor uintptr, data []byte) (int, error)) {
+	t.callback = func(descriptor uintptr) bool {
+		for t.err = syscall.EINTR; errors.Is(t.err, syscall.EINTR); {
+			t.count, t.err = transfer(descriptor, t.data)
+		}
+		if t.err != nil {
+			t.count = 0
+		}
+		if errors.Is(t.err, syscall.EAGAIN) {
+			t.err = nil
+			return !t.mayBlock
+		}
+		return true
+	}
+}
+
+// run transfers a prefix of data with one system call. The prefix is bounded, because the call cannot be preempted.
+func (t *socketTransfer) run(poll func(func(uintptr) bool) error, data []byte, mayBlock bool) (int, error) {
+	t.data, t.mayBlock = data[:min(len(data), 2*maxBufferedBytes)], mayBlock
+	err := poll(t.callback)
+	if t.data = nil; err != nil {
+		return 0, err
+	}
+	return t.count, t.err
+}
+
+func (t *Transport) newSocket(connection net.Conn) *socket {
+	s := &socket{Conn: connection}
+	s.raw, _ = connection.(*net.TCPConn).SyscallConn() // fails only for a nil connection
+	s.unregister = context.AfterFunc(t.ctx, func() { _ = connection.Close() })
+	s.reader.initialize(readNonblocking)
+	s.writer.initialize(writeNonblocking)
+	return s
+}
+
+func (s *socket) Close() error {
+	s.unregister()
+	return s.Conn.Close()
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	count, err := s.reader.run(s.raw.Read, buffer, true)
+	if count == 0 && err == nil && len(buffer) > 0 {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if !s.isBuffered.Load() {
+		return s.writeAll(data)
+	}
+	s.pending = append(s.pending, data...)
+	return len(data), nil
+}
+
+// writeAll needs s.writeMutex.
+func (s *socket) writeAll(data []byte) (total int, err error) {
+	for total < len(data) && err == nil {
+		var count int
+		count, err = s.writer.run(s.raw.Write, data[total:], true)
+		total += count
+	}
+	return total, err
+}
+
+// tryFlush writes as much of the buffer as the kernel accepts at once, and reports whether that was all.
+func (s *socket) tryFlush() (isComplete bool, err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	count, err := s.writer.run(s.raw.Write, s.pending, false)
+	s.pending = s.pending[:copy(s.pending, s.pending[count:])]
+	return len(s.pending) == 0, err
+}
+
+// flush blocks until the kernel has accepted the whole buffer.
+func (s *socket) flush() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	_, err := s.writeAll(s.pending)
+	s.pending = s.pending[:0]
+	return err
+}

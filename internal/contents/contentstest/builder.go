@@ -57,15 +57,20 @@ func (b *Builder) SetClock(clockMillis int64) {
 	}
 }
 
-// Prepare stores one intent per effect, and returns the record that would commit them all.
+// Prepare stores one intent on each shard of effects, and returns the record that would commit them all.
 func (b *Builder) Prepare(id string, effects ...record.Effect) record.Transaction {
 	transaction := record.Transaction{Outcome: record.OutcomeCommitted, Attempt: record.Attempt{Generation: 1, Term: 2, Sequence: 3}}
+	effectsByShard := map[base.ShardID][]record.Effect{}
 	for _, effect := range effects {
+		shard := base.FindShard(base.ComputeSlot(effect.Key), len(b.shards))
+		effectsByShard[shard] = append(effectsByShard[shard], effect)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(effectsByShard)) {
 		b.intentCount++
-		start, _ := base.GetSlotRange(base.FindShard(base.ComputeSlot(effect.Key), len(b.shards)), len(b.shards))
+		start, _ := base.GetSlotRange(shard, len(b.shards))
 		participant := record.Participant{Slot: start, Sequence: uint64(b.intentCount)}
 		transaction.Participants = append(transaction.Participants, participant)
-		intent := record.Intent{ID: []byte(id), Attempt: transaction.Attempt, Participant: participant, Effects: []record.Effect{effect}}
+		intent := record.Intent{ID: []byte(id), Attempt: transaction.Attempt, Participant: participant, Effects: effectsByShard[shard]}
 		b.SetRecord(record.AppendKey(nil, start, record.KindIntent, []byte(strconv.Itoa(b.intentCount))), record.AppendIntent(nil, &intent))
 	}
 	return transaction

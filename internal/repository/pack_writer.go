@@ -2,7 +2,6 @@ package repository
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -11,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/bits"
 
 	"filippo.io/age"
 
@@ -19,13 +19,16 @@ import (
 )
 
 const (
-	// targetBlockBytes is the decompressed size at which a block ends.
+	// targetBlockBytes is the highest decompressed size of a block with more than one record. Up to
+	// this size the zstd encoder emits one zstd block and keeps no history, which is faster.
 	targetBlockBytes = 64 << 10
-	maxKeyBytes      = 64 << 10
-	maxValueBytes    = 32 << 20
-	maxBlockBytes    = maxValueBytes + 4*targetBlockBytes
-	maxRootBytes     = 128 << 20
-	writeBufferBytes = 256 << 10
+	// recordOverheadBytes bounds the three lengths of a record.
+	recordOverheadBytes = 10
+	maxKeyBytes         = 64 << 10
+	maxValueBytes       = 32 << 20
+	maxBlockBytes       = maxValueBytes + 4*targetBlockBytes
+	maxRootBytes        = 128 << 20
+	writeBufferBytes    = 256 << 10
 	// saltBytes is the length of the random field in the root of an encrypted piece. Without it,
 	// the root hash in the plaintext shard table would confirm a guess of a small piece.
 	saltBytes = 16
@@ -112,21 +115,21 @@ func (w *PackWriter) Add(key, value []byte) error { return w.addRecord(key, valu
 func (w *PackWriter) AddTombstone(key []byte) error { return w.addRecord(key, nil, 0) }
 
 func (w *PackWriter) addRecord(key, value []byte, valueTag int) error {
+	sharedLength := countSharedBytes(key, w.lastKey)
 	switch {
 	case w.err != nil:
 	case len(key) > maxKeyBytes || len(value) > maxValueBytes:
 		w.err = fmt.Errorf("record has a key of %d bytes and a value of %d, the limits are %d and %d", len(key), len(value), maxKeyBytes, maxValueBytes)
-	case bytes.Compare(key, w.lastKey) <= 0:
+	case sharedLength == len(key) || sharedLength < len(w.lastKey) && key[sharedLength] < w.lastKey[sharedLength]:
 		w.err = fmt.Errorf("key of record %d of the piece is not greater than the previous key", w.piece.RecordCount)
 	}
 	if w.err != nil {
 		return w.err
 	}
-	sharedLength := 0
-	for sharedLength < len(w.lastKey) && key[sharedLength] == w.lastKey[sharedLength] {
-		sharedLength++
-	}
 	w.lastKey = append(w.lastKey[:sharedLength], key[sharedLength:]...)
+	if len(w.block)+recordOverheadBytes+len(key)+len(value) > targetBlockBytes {
+		w.finishBlock()
+	}
 	if len(w.block) == 0 {
 		w.separator = append(w.separator[:0], key[:sharedLength+1]...)
 		sharedLength = 0
@@ -135,10 +138,21 @@ func (w *PackWriter) addRecord(key, value []byte, valueTag int) error {
 	w.block = append(binary.AppendUvarint(block, uint64(valueTag)), value...)
 	w.piece.RecordCount++
 	w.piece.LogicalBytes += int64(len(key) + len(value))
-	if len(w.block) >= targetBlockBytes {
-		w.finishBlock()
-	}
 	return w.err
+}
+
+// countSharedBytes returns the length of the common prefix of first and second.
+func countSharedBytes(first, second []byte) int {
+	count, limit := 0, min(len(first), len(second))
+	for ; count+8 <= limit; count += 8 {
+		if difference := binary.LittleEndian.Uint64(first[count:]) ^ binary.LittleEndian.Uint64(second[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for count < limit && first[count] == second[count] {
+		count++
+	}
+	return count
 }
 
 func (w *PackWriter) finishBlock() {

@@ -3,7 +3,9 @@ package repository
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -22,7 +24,7 @@ type pieceIterator struct {
 	// blockIndex indexes root.blocks; -1 is the block in the root.
 	blockIndex  int
 	block       []byte
-	decoder     base.Decoder
+	unread      []byte
 	isAtStart   bool
 	key, value  []byte
 	isTombstone bool
@@ -40,7 +42,7 @@ func (p *pieceIterator) open() (err error) {
 		p.fail(err)
 		return p.err
 	}
-	p.blockIndex, p.decoder, p.isAtStart = -1, base.NewDecoder(p.root.firstBlock), true
+	p.blockIndex, p.unread, p.isAtStart = -1, p.root.firstBlock, true
 	return nil
 }
 
@@ -51,39 +53,51 @@ func (p *pieceIterator) fail(err error) bool {
 
 // next moves to the next record. It returns false at the end and after an error.
 func (p *pieceIterator) next() bool {
-	for p.decoder.Len() == 0 {
+	for len(p.unread) == 0 {
 		nextIndex := p.blockIndex + 1
 		if nextIndex == len(p.root.blocks) || !p.loadBlock(nextIndex) {
 			return false
 		}
 	}
-	sharedLength := p.decoder.ReadUvarint()
-	suffix := p.decoder.ReadBytes()
-	valueTag := p.decoder.ReadUvarint()
-	if err := p.decoder.Err(); err != nil {
-		return p.fail(err)
+	sharedLength, rest := readLength(p.unread)
+	suffixLength, rest := readLength(rest)
+	if suffixLength == 0 || suffixLength > len(rest) || sharedLength > len(p.key) || sharedLength+suffixLength > maxKeyBytes {
+		return p.fail(fmt.Errorf("key exceeds the bounds of block %d: %w", p.blockIndex+1, base.ErrCorrupt))
 	}
-	rest := p.decoder.ReadRest()
+	suffix := rest[:suffixLength]
+	valueTag, rest := readLength(rest[suffixLength:])
 	valueLength := max(valueTag, 1) - 1
-	if valueLength > uint64(len(rest)) || sharedLength > uint64(len(p.key)) || int(sharedLength)+len(suffix) > maxKeyBytes {
-		return p.fail(fmt.Errorf("record exceeds the bounds of block %d: %w", p.blockIndex+1, base.ErrCorrupt))
+	if valueLength > len(rest) {
+		return p.fail(fmt.Errorf("value exceeds the bounds of block %d: %w", p.blockIndex+1, base.ErrCorrupt))
 	}
-	isOrdered := bytes.Compare(suffix, p.key[sharedLength:]) > 0
+	isOrdered := sharedLength == len(p.key) || suffix[0] > p.key[sharedLength] || bytes.Compare(suffix, p.key[sharedLength:]) > 0
 	p.key = append(p.key[:sharedLength], suffix...)
-	p.value, p.isTombstone = rest[:valueLength:valueLength], valueTag == 0
-	p.decoder = base.NewDecoder(rest[valueLength:])
+	p.value, p.isTombstone, p.unread = rest[:valueLength:valueLength], valueTag == 0, rest[valueLength:]
 
 	if p.isAtStart {
 		p.isAtStart = false
 		isOrdered = isOrdered && sharedLength == 0 && (p.blockIndex < 0 || bytes.Compare(p.key, p.root.blocks[p.blockIndex].separator) >= 0)
 	}
-	if p.decoder.Len() == 0 && p.blockIndex+1 < len(p.root.blocks) {
+	if len(p.unread) == 0 && p.blockIndex+1 < len(p.root.blocks) {
 		isOrdered = isOrdered && bytes.Compare(p.key, p.root.blocks[p.blockIndex+1].separator) < 0
 	}
 	if !isOrdered {
 		return p.fail(fmt.Errorf("keys of block %d are out of order: %w", p.blockIndex+1, base.ErrCorrupt))
 	}
 	return true
+}
+
+// readLength reads a uvarint. It replaces base.Decoder in the inner loop of every reader, and returns
+// a length that exceeds any block if data is malformed.
+func readLength(data []byte) (length int, rest []byte) {
+	if len(data) > 0 && data[0] < 0x80 {
+		return int(data[0]), data[1:]
+	}
+	value, size := binary.Uvarint(data)
+	if size <= 0 {
+		return math.MaxInt32, nil
+	}
+	return int(min(value, math.MaxInt32)), data[size:]
 }
 
 // seek moves forward to the first record whose key is at least target.
@@ -119,7 +133,7 @@ func (p *pieceIterator) loadBlock(index int) bool {
 	if p.block, err = decompress(p.block, frame, p.root.getBlockLimit(p.piece)); err != nil {
 		return p.fail(err)
 	}
-	p.blockIndex, p.decoder, p.isAtStart = index, base.NewDecoder(p.block), true
+	p.blockIndex, p.unread, p.isAtStart = index, p.block, true
 	return true
 }
 

@@ -21,7 +21,10 @@ const (
 type Iterator struct {
 	ctx context.Context
 	// heap has the unfinished pieces, ordered by key and then newest first.
-	heap      []*pieceIterator
+	heap []*pieceIterator
+	// secondKey, if not nil, is the lowest key of all pieces but the first in heap, and is greater than
+	// the current key. A run of records from one piece then costs one comparison each.
+	secondKey []byte
 	isStarted bool
 	err       error
 }
@@ -63,6 +66,7 @@ func (i *Iterator) SeekGE(target []byte) bool {
 		i.start(target)
 	}
 	for i.isValid() && bytes.Compare(i.heap[0].key, target) < 0 {
+		i.secondKey = nil
 		i.restoreHeap(0, i.heap[0].seek(target))
 	}
 	return i.isValid()
@@ -73,16 +77,34 @@ func (i *Iterator) Next() bool {
 	if !i.isStarted {
 		return i.SeekGE(nil)
 	}
+	if i.secondKey == nil {
+		i.skipOlderRecords()
+	}
+	if !i.isValid() {
+		return false
+	}
+	hasRecord := i.heap[0].next()
+	if hasRecord && (len(i.heap) == 1 || bytes.Compare(i.heap[0].key, i.secondKey) < 0) {
+		return true
+	}
+	i.secondKey = nil
+	i.restoreHeap(0, hasRecord)
+	return i.isValid()
+}
+
+// skipOlderRecords advances the older pieces past the current key, and sets secondKey.
+func (i *Iterator) skipOlderRecords() {
 	// If older pieces have the current key, one of them is a child of the root of the heap.
 	for child := 1; child <= 2; child++ {
 		for i.err == nil && child < len(i.heap) && bytes.Equal(i.heap[child].key, i.heap[0].key) {
 			i.restoreHeap(child, i.heap[child].next())
 		}
 	}
-	if i.isValid() {
-		i.restoreHeap(0, i.heap[0].next())
+	if len(i.heap) > 2 && isBefore(i.heap[2], i.heap[1]) {
+		i.secondKey = i.heap[2].key
+	} else if len(i.heap) > 1 {
+		i.secondKey = i.heap[1].key
 	}
-	return i.isValid()
 }
 
 func (i *Iterator) isValid() bool { return i.err == nil && len(i.heap) > 0 }

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"io"
+	"math/bits"
 	"strconv"
 	"sync"
 	"time"
@@ -43,42 +44,40 @@ func appendBytesField(buffer []byte, name string, data []byte) []byte {
 	if !utf8.Valid(data) {
 		return append(base64.StdEncoding.AppendEncode(append(buffer, `_base64":"`...), data), '"')
 	}
-	buffer = append(buffer, `":"`...)
-	for {
-		length := countUnescaped(data)
-		buffer = append(buffer, data[:length]...)
-		if length == len(data) {
-			return append(buffer, '"')
+	return append(appendEscaped(append(buffer, `":"`...), data), '"')
+}
+
+// appendEscaped appends text as the contents of a JSON string, eight bytes at a time.
+func appendEscaped(buffer, text []byte) []byte {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for len(text) > 0 {
+		if len(text) >= 8 {
+			// The lowest high bit of (word - n*ones) &^ word marks the first byte of word below n.
+			word := binary.LittleEndian.Uint64(text)
+			quotes, backslashes := word^('"'*ones), word^('\\'*ones)
+			marks := ((word-' '*ones)&^word | (quotes-ones)&^quotes | (backslashes-ones)&^backslashes) & highBits
+			buffer = binary.LittleEndian.AppendUint64(buffer, word)
+			if marks == 0 {
+				text = text[8:]
+				continue
+			}
+			plainLength := bits.TrailingZeros64(marks) / 8
+			buffer, text = buffer[:len(buffer)-8+plainLength], text[plainLength:]
 		}
 		const hexDigits = "0123456789abcdef"
-		switch character := data[length]; character {
-		case '"', '\\':
+		switch character := text[0]; {
+		case character == '"' || character == '\\':
 			buffer = append(buffer, '\\', character)
-		case '\n':
+		case character >= ' ':
+			buffer = append(buffer, character)
+		case character == '\n':
 			buffer = append(buffer, `\n`...)
 		default:
 			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
 		}
-		data = data[length+1:]
+		text = text[1:]
 	}
-}
-
-// countUnescaped returns the length of the longest prefix of data that a JSON string can hold as is.
-func countUnescaped(data []byte) int {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	length := 0
-	// (word - n*ones) &^ word has a high bit set if and only if some byte of word is less than n.
-	for ; length+8 <= len(data); length += 8 {
-		word := binary.LittleEndian.Uint64(data[length:])
-		quotes, backslashes := word^('"'*ones), word^('\\'*ones)
-		if ((word-' '*ones)&^word|(quotes-ones)&^quotes|(backslashes-ones)&^backslashes)&highBits != 0 {
-			break
-		}
-	}
-	for length < len(data) && data[length] >= ' ' && data[length] != '"' && data[length] != '\\' {
-		length++
-	}
-	return length
+	return buffer
 }
 
 // lineWriter lets concurrent workers write whole lines to one output.

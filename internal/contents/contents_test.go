@@ -361,3 +361,39 @@ func FuzzEntryJSON(f *testing.F) {
 		}
 	})
 }
+
+// Without expiry, Diff looks only at the keys of the pieces that the two chains do not share.
+func TestDiffOfChainsWithCommonBase(t *testing.T) {
+	source := createRepository(t)
+	for _, shardCount := range []int{1, 7} {
+		random := rand.New(rand.NewPCG(uint64(shardCount), 0))
+		builder := contentstest.NewBuilder(t, source, strconv.Itoa(shardCount), shardCount)
+		var snapshots []*Snapshot
+		var models []model
+		expected := model{}
+		for round, changeCount := range []int{6000, 0, 1, 40, 600} {
+			for range changeCount {
+				key := []string{"", "{tag}"}[random.IntN(2)] + strconv.Itoa(random.IntN(3000))
+				// Some changes rewrite the same value. The large ones make a pass split the shards.
+				if value := strings.Repeat("v", 5000*random.IntN(3)); random.IntN(4) > 0 {
+					builder.Set(key, value, 0)
+					expected[key] = modelValue{data: value}
+				} else {
+					builder.Delete(key)
+					delete(expected, key)
+				}
+			}
+			for index := range round / 2 {
+				key := fmt.Sprintf("pending:%d:%d", round, index)
+				builder.Decide(key, builder.Prepare(key, newIncrement(key, 5)))
+				expected[key] = modelValue{data: "5"}
+			}
+			snapshots, models = append(snapshots, mustOpen(t, source, builder.Publish())), append(models, maps.Clone(expected))
+		}
+		for first := range snapshots {
+			for second := range snapshots {
+				expectDiff(t, snapshots[first], snapshots[second], models[first], models[second])
+			}
+		}
+	}
+}

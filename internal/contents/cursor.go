@@ -20,8 +20,8 @@ type cursor struct {
 	slots    slotRange
 	// upperBound is the record key at which the cursor ends. If it is nil, the range ends with the
 	// shard, and the cursor reads on so that a record beyond the shard is an error.
-	upperBound  []byte
-	clockMillis int64
+	upperBound []byte
+	header     record.Header
 
 	iterator *repository.Iterator
 	// hasStored is true if iterator is at a record, and isConsumed if that record has been used.
@@ -46,13 +46,15 @@ func (s *Snapshot) newCursor(ctx context.Context, slots slotRange) *cursor {
 		c.err = err
 		return c
 	}
-	c.clockMillis, c.effects = state.header.ClockMillis, state.effects
+	c.header, c.effects = state.header, state.effects
 	c.iterator = s.repository.NewIterator(ctx, c.shard.Pieces)
 	if slots.end < s.getSlotRange(c.shard).end {
 		c.upperBound = record.AppendKey(nil, slots.end, record.KindHeader, nil)
 	}
 	return c
 }
+
+func (c *cursor) isStarted() bool { return c.recordKey != nil }
 
 func (c *cursor) fail(err error) bool {
 	c.err = c.snapshot.wrapError(c.shard, err)
@@ -80,7 +82,7 @@ func (c *cursor) advance() {
 // nextRecord moves to the next value or transaction record. It returns false at the end and after
 // an error.
 func (c *cursor) nextRecord() bool {
-	if c.recordKey == nil {
+	if !c.isStarted() {
 		c.seek(record.AppendKey(nil, c.slots.start, record.KindValue, nil))
 	}
 	for c.err == nil {
@@ -145,12 +147,12 @@ func (c *cursor) resolve(isStored bool) (exists bool, err error) {
 		c.recordValue = c.buffer
 	}
 	c.entry = Entry{Key: name, Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis}
-	return exists && !value.IsExpired(c.clockMillis), nil
+	return exists && !value.IsExpired(c.header.ClockMillis), nil
 }
 
 // nextEntry moves to the next key that starts with prefix. It skips the blocks that have none.
 func (c *cursor) nextEntry(prefix []byte) bool {
-	if c.recordKey == nil {
+	if !c.isStarted() {
 		c.seek(record.AppendKey(nil, c.slots.start, record.KindValue, prefix))
 	}
 	for c.nextRecord() {

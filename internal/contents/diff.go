@@ -2,10 +2,12 @@ package contents
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
-	"slices"
 	"sync"
+
+	"github.com/lirawell/stillpoint/internal/record"
 )
 
 // DiffCounts counts the keys that differ between two snapshots.
@@ -17,7 +19,8 @@ type DiffCounts struct {
 
 // Diff writes one line of JSON to output for each key whose value or expiry time differs, in no
 // particular order: {"change": "added", "removed" or "changed", "key", "before": {"value"}, "after":
-// {"value"}}. Bytes and expiry times are encoded as in Dump. The snapshots may have any shard counts.
+// {"value"}}. Bytes and expiry times are encoded as in Dump. The snapshots may have any shard counts,
+// and must be in the same repository.
 func Diff(ctx context.Context, before, after *Snapshot, options ScanOptions, output io.Writer) (DiffCounts, error) {
 	writer := &lineWriter{output: output}
 	var mutex sync.Mutex
@@ -48,8 +51,12 @@ type rangeComparison struct {
 
 func (r *rangeComparison) compareRange(ctx context.Context, beforeSnapshot, afterSnapshot *Snapshot, slots slotRange) error {
 	before, after := beforeSnapshot.newCursor(ctx, slots), afterSnapshot.newCursor(ctx, slots)
-	if before.err == nil && after.err == nil && len(before.effects)+len(after.effects) == 0 && slices.Equal(before.shard.Pieces, after.shard.Pieces) {
-		return nil
+	if err := cmp.Or(before.err, after.err); err != nil {
+		return err
+	}
+	candidates := newCandidateKeys(ctx, before, after)
+	if candidates != nil && !candidates.skipUnchanged(record.AppendKey(nil, slots.start, record.KindValue, nil)) {
+		return candidates.getError()
 	}
 	hasBefore, hasAfter := before.nextEntry(r.prefix), after.nextEntry(r.prefix)
 	for (hasBefore || hasAfter) && before.err == nil && after.err == nil {
@@ -72,6 +79,9 @@ func (r *rangeComparison) compareRange(ctx context.Context, beforeSnapshot, afte
 		if err := r.compareEntries(beforeEntry, afterEntry); err != nil {
 			return err
 		}
+		if order == 0 && candidates != nil && !candidates.skipUnchanged(before.recordKey) {
+			return candidates.getError()
+		}
 		if order <= 0 {
 			hasBefore = before.nextEntry(r.prefix)
 		}
@@ -79,10 +89,7 @@ func (r *rangeComparison) compareRange(ctx context.Context, beforeSnapshot, afte
 			hasAfter = after.nextEntry(r.prefix)
 		}
 	}
-	if before.err != nil {
-		return before.err
-	}
-	return after.err
+	return cmp.Or(before.err, after.err)
 }
 
 // compareEntries writes a line if the entries of one key differ. A nil entry is an absent key.

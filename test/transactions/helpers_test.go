@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -32,6 +34,15 @@ func startCluster(t *testing.T, options devcluster.Options) testCluster {
 
 func startAnotherCluster(t *testing.T, options devcluster.Options) testCluster {
 	cluster := clustertest.Start(t, options, "faults")
+	// The first election of a shard can go to another node than the preferred one, which takes over soon after.
+	clustertest.WaitUntil(t, func() error {
+		before := cluster.MustListShards()
+		time.Sleep(time.Second)
+		if after := cluster.MustListShards(); !reflect.DeepEqual(before, after) {
+			return fmt.Errorf("shards changed from %v to %v", before, after)
+		}
+		return nil
+	})
 	return testCluster{cluster, t, cluster.NewClient()}
 }
 

@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/fault"
@@ -60,8 +63,9 @@ func TestOrphansAreDecidedWithoutAResend(t *testing.T) {
 			transaction := fmt.Sprintf("TXN id INCRBY %s 5 INCRBY %s 5", first, second)
 			coordinator.ExpectExit()
 			c.setPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionKill}}})
-			if err := c.connect(coordinator).Do(t.Context(), splitCommand(transaction)...).Err(); err == nil {
-				t.Fatal("the transaction was acknowledged, expected its coordinator to die")
+			var errorReply redis.Error
+			if err := c.connect(coordinator).Do(t.Context(), splitCommand(transaction)...).Err(); err == nil || errors.As(err, &errorReply) {
+				t.Fatalf("the transaction got a reply (error %v), expected its coordinator to die", err)
 			}
 			// A write waits for the intent, so its reply shows how the orphan was decided.
 			c.expect("INCRBY "+first+" 0", expected)

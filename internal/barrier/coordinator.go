@@ -125,9 +125,9 @@ func (c *Coordinator) Tick(now time.Duration) []Send {
 	case PhasePrepare:
 		c.handlePrepareTimeout(now)
 	case PhaseAcquire:
-		c.abortForStraggler(now, c.plan.HoldTimeout)
+		c.abortForStraggler(now, "ACQUIRE", c.plan.HoldTimeout)
 	case PhaseCut:
-		c.abortForStraggler(now, validateTimeout)
+		c.abortForStraggler(now, "CUT or VALIDATE", validateTimeout)
 	default:
 		c.pollExport(now)
 	}
@@ -197,20 +197,20 @@ func (c *Coordinator) receiveRefusal(now time.Duration, member *memberState, mes
 	case member.isFinished:
 		// Its pieces are durable, so the attempt no longer depends on it.
 	case c.status.GetPhase() == PhaseAcquire && message.Failure.Cause == CauseHoldBroken && now >= c.deadline:
-		c.abortForStraggler(now, c.plan.HoldTimeout) // This member only waited for the straggler.
+		c.abortForStraggler(now, "ACQUIRE", c.plan.HoldTimeout) // This member only waited for the straggler.
 	default:
 		c.abort(message.Failure)
 	}
 }
 
-func (c *Coordinator) abortForStraggler(now, timeout time.Duration) {
+func (c *Coordinator) abortForStraggler(now time.Duration, request string, timeout time.Duration) {
 	straggler := c.confirmations.findStraggler(c.plan.Attempt.Coordinator, timeout)
 	c.recordSlowest(append(c.confirmations.latencies, Measurement{Node: straggler, Duration: now - c.confirmations.startTime}))
 	if now > c.deadline+timeout {
 		c.abort(newFailure(c.plan.Attempt.Coordinator, CauseSlowMember, "the coordinator was stalled for %v", (now - c.deadline).Round(time.Millisecond)))
 		return
 	}
-	c.abort(newFailure(straggler, CauseSlowMember, "%s was not confirmed within %v", c.status.GetPhase(), timeout))
+	c.abort(newFailure(straggler, CauseSlowMember, "%s was not confirmed within %v", request, timeout))
 }
 
 func (c *Coordinator) abort(failure Failure) {

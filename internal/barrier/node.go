@@ -170,9 +170,8 @@ func (n *Node) collect(now time.Duration, confirmation Message) {
 	if !n.confirmations.add(now, &confirmation) {
 		return
 	}
-	latencies := n.confirmations.latencies
-	n.send(n.parent, Message{Kind: confirmation.Kind, Round: confirmation.Round,
-		Slowest: latencies[len(latencies)-1], LongestHold: n.confirmations.longestHold})
+	slowest := Measurement{Node: n.confirmations.findStraggler(n.id, n.holdTimeout/2), Duration: now - n.confirmations.startTime}
+	n.send(n.parent, Message{Kind: confirmation.Kind, Round: confirmation.Round, Slowest: slowest, LongestHold: n.confirmations.longestHold})
 	n.confirmations = collection{}
 }
 

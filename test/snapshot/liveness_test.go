@@ -1,0 +1,173 @@
+package snapshot_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/barrier"
+	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/snapshot"
+)
+
+func TestAlwaysSlowNodeCannotPreventSnapshots(t *testing.T) {
+	t.Parallel()
+	slowNetwork := fault.Plan{Links: []fault.Link{{Direction: fault.Outbound, Delay: 60 * time.Millisecond}}}
+	slowPin := fault.Plan{Points: []fault.Point{{Name: snapshot.PointMemberCut, Action: fault.ActionSleep, Duration: 60 * time.Millisecond}}}
+	for name, test := range map[string]struct {
+		role string
+		plan fault.Plan
+	}{"network of a relay": {"relay", slowNetwork}, "network of the coordinator": {"coordinator", slowNetwork}, "pin of a leaf": {"leaf", slowPin}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, devcluster.Options{NodeCount: 5, ShardCount: 20})
+			c.MustRunAdmin("snapshot", "settings", "--max-flat-fan-out", "1")
+			victim, load := c.findRole(test.role), c.newLoad(2)
+			c.setFaults(victim, test.plan)
+			t.Logf("failures: %q, then %q", listFailures(load.takeSnapshot()), listFailures(load.takeSnapshot()))
+			load.finish()
+			if !slices.ContainsFunc(c.getHistory(), func(attempt catalog.Attempt) bool { return attempt.Member == victim.ID() }) {
+				t.Errorf("no attempt in the history names node %d", victim.ID())
+			}
+		})
+	}
+}
+
+func TestSnapshotsCompleteWithNodesDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{NodeCount: 5, ShardCount: 20, ReplicaCount: 5})
+	c.MustRunAdmin("snapshot", "settings", "--max-flat-fan-out", "1")
+	load, frozen := c.newLoad(3), c.findRole("relay")
+	c.FindCoordinator().Kill()
+	load.takeSnapshot()
+	frozen.Pause()
+	load.takeSnapshot()
+	load.takeSnapshot()
+	frozen.Resume()
+	load.finish()
+}
+
+func TestRequestFailsWhileAShardHasNoMajority(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{NodeCount: 5, ShardCount: 20})
+	coordinator := c.FindCoordinator().ID()
+	shards := c.MustListShards()
+	replicas := shards[slices.IndexFunc(shards, func(shard devcluster.Shard) bool { return !slices.Contains(shard.Replicas, coordinator) })].Replicas
+	c.FindNode(replicas[0]).Kill()
+	c.FindNode(replicas[1]).Kill()
+	c.expectCommandError(1, "FAILED after 2 attempts", "snapshot", "create", "--max-attempts", "2")
+	c.Must(c.StartNodes())
+	c.MustCreateSnapshot()
+	c.expectAllOrNothing()
+}
+
+func TestSnapshotsCompleteWithLossAndSteppedClocks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{NodeCount: 4, ShardCount: 12})
+	c.MustRunAdmin("snapshot", "schedule", "--interval", "0")
+	load := c.newLoad(4)
+	for round := range 4 {
+		for index, node := range c.Nodes() {
+			c.setFaults(node, fault.Plan{ClockOffset: time.Duration((index+round)%3-1) * 5 * time.Hour,
+				Links: []fault.Link{{Direction: fault.Outbound, DropPercent: 2, Delay: time.Millisecond}}})
+		}
+		load.takeSnapshot()
+	}
+	load.finish() // The list must be in the order of the attempts, whatever their cut times.
+}
+
+// moveReplica moves one replica of shard, the leader's if isLeader is set, to a node without one.
+func (c testCluster) moveReplica(ctx context.Context, shard devcluster.Shard, isLeader bool) error {
+	from := shard.Replicas[rand.IntN(len(shard.Replicas))]
+	if isLeader {
+		from = shard.Leader
+	}
+	for _, node := range c.Nodes() {
+		if !slices.Contains(shard.Replicas, node.ID()) {
+			_, err := c.RunAdmin(ctx, "shard", "move", fmt.Sprint(shard.ID), "--from", fmt.Sprint(from), "--to", fmt.Sprint(node.ID()))
+			return err
+		}
+	}
+	return errors.New("every node has a replica")
+}
+
+func TestSnapshotsCompleteDuringContinuousMoves(t *testing.T) {
+	t.Parallel()
+	const moverCount, snapshotCount = 3, 10
+	c := startCluster(t, devcluster.Options{NodeCount: 5, ShardCount: 12})
+	ctx, stop := context.WithCancel(t.Context())
+	var movers sync.WaitGroup
+	moveCounts := make([]int, moverCount)
+	for index := range moverCount {
+		movers.Go(func() {
+			for ctx.Err() == nil {
+				shards, err := c.ListShards(ctx)
+				if err == nil && c.moveReplica(ctx, shards[rand.IntN(len(shards)/moverCount)*moverCount+index], rand.IntN(2) == 0) == nil {
+					moveCounts[index]++
+				}
+			}
+		})
+	}
+	load, attemptCount := c.newLoad(snapshotCount), 0
+	for range snapshotCount {
+		attemptCount += len(load.takeSnapshot().Attempts)
+	}
+	stop()
+	movers.Wait()
+	load.finish()
+	t.Logf("%d snapshots took %d attempts during %v moves", snapshotCount, attemptCount, moveCounts)
+	if slices.Min(moveCounts) == 0 {
+		t.Errorf("move counts = %v, expected every mover to finish a move", moveCounts)
+	}
+}
+
+func TestReplicaRemovedBetweenCutAndExport(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{NodeCount: 4, ShardCount: 4})
+	c.writeKeys(0, 400, "before the cut")
+	victim := c.FindLeader("key:0")
+	c.setPoint(victim, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
+	wait := c.startSnapshot(0)
+	c.waitUntilTriggered(victim, snapshot.PointMemberExport)
+	for _, shard := range c.MustListShards() {
+		if shard.Leader == victim.ID() {
+			c.Must(c.moveReplica(clustertest.NewContext(t), shard, true))
+		}
+	}
+	c.writeKeys(400, 100, "after the cut")
+	c.setFaults(victim, fault.Plan{})
+	outcome := wait()
+	// On a loaded machine the move can outlast the stall timeout, and the retry has a later cut.
+	expectedCount := int64(400)
+	if slices.ContainsFunc(outcome.Attempts, func(attempt catalog.Attempt) bool { return attempt.Cause == barrier.CauseRepository }) {
+		expectedCount = 500
+	}
+	if keyCount := c.MustVerifySnapshot(outcome.ID).KeyCount; keyCount != expectedCount {
+		t.Errorf("key count = %d, expected %d after the attempts %+v", keyCount, expectedCount, outcome.Attempts)
+	}
+}
+
+func TestRequestDuringASnapshotGetsANewCut(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{})
+	coordinator := c.FindCoordinator()
+	c.setPoint(coordinator, fault.Point{Name: snapshot.PointCoordinatorStage, Action: fault.ActionSleep})
+	waitForFirst := c.startSnapshot(0)
+	c.waitUntilTriggered(coordinator, snapshot.PointCoordinatorStage)
+	c.writeKeys(0, 100, "acknowledged before the second request")
+	waitForSecond := c.startSnapshot(0)
+	time.Sleep(300 * time.Millisecond) // The request should arrive while the first is running.
+	c.setFaults(coordinator, fault.Plan{})
+	first, second := c.MustVerifySnapshot(waitForFirst().ID), c.MustVerifySnapshot(waitForSecond().ID)
+	if first.KeyCount != 0 || second.KeyCount != 100 {
+		t.Errorf("key counts = %d and %d, expected 0 and 100", first.KeyCount, second.KeyCount)
+	}
+}

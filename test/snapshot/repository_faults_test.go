@@ -1,0 +1,156 @@
+package snapshot_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/barrier"
+	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/snapshot"
+)
+
+// Members hold at most once a second, so the full count of 100 takes two minutes.
+var failedAttemptCount = flag.Int("failed-attempts", 25, "number of attempts in TestFailedAttemptsLeakNothing")
+
+// expectRepositoryFailure repeats single attempts until one gets past the barrier, and checks why
+// it fails. Writes must succeed while it runs.
+func (c testCluster) expectRepositoryFailure(fragment string) {
+	c.t.Helper()
+	clustertest.WaitUntil(c.t, func() error {
+		wait := c.startSnapshot(1)
+		c.writeKeys(0, 100, time.Now().String())
+		outcome := wait()
+		if outcome.State != catalog.StateFailed {
+			c.t.Fatalf("state = %s, expected FAILED", outcome.State)
+		}
+		if attempt := outcome.Attempts[0]; attempt.Cause != barrier.CauseRepository {
+			return fmt.Errorf("the attempt failed for another cause: %s", attempt.Reason)
+		}
+		if !strings.Contains(outcome.Reason, fragment) {
+			c.t.Fatalf("reason = %q, expected it to contain %q", outcome.Reason, fragment)
+		}
+		return nil
+	})
+}
+
+func TestRepositoryFaultFailsTheAttempt(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		point fault.Point
+
+		exportTimeout string
+		fragment      string
+	}{
+		"full":          {fault.Point{Name: "repository.write", Action: fault.ActionFail}, "1h", "export to the repository"},
+		"hung":          {fault.Point{Name: "repository.write", Action: fault.ActionSleep}, "1h", "no progress"},
+		"slow":          {fault.Point{Name: "repository.access", Action: fault.ActionSleep, Duration: 5 * time.Second}, "2s", "export timeout"},
+		"hung at stage": {fault.Point{Name: snapshot.PointCoordinatorStage, Action: fault.ActionSleep}, "1h", "did not answer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, devcluster.Options{})
+			c.writeKeys(0, 100, "value")
+			c.MustRunAdmin("snapshot", "settings", "--export-timeout", test.exportTimeout)
+			for _, node := range c.Nodes() {
+				c.setPoint(node, test.point)
+			}
+			c.expectRepositoryFailure(test.fragment)
+			clustertest.WaitUntil(t, c.checkNoPins) // Even while the repository is still hung.
+			for _, node := range c.Nodes() {
+				c.setFaults(node, fault.Plan{})
+			}
+			c.MustCreateSnapshot()
+			c.expectAllOrNothing()
+		})
+	}
+}
+
+func TestUnwritableRepositoryIsNamed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{})
+	c.writeKeys(0, 100, "value")
+	first := c.MustCreateSnapshot().ID
+	c.Must(os.Rename(c.Repository, c.Repository+".moved"))
+	c.Must(os.WriteFile(c.Repository, nil, 0o600))
+	c.writeKeys(0, 100, "other value")
+	c.expectCommandError(1, "not a directory", "snapshot", "create")
+	c.Must(os.Remove(c.Repository))
+	c.Must(os.Rename(c.Repository+".moved", c.Repository))
+	second := c.MustCreateSnapshot().ID
+	c.expectListed(first, second)
+	c.MustVerifySnapshot(second)
+}
+
+func TestEmptiedRepositoryGetsAFullSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{})
+	c.writeKeys(0, 1000, "value")
+	c.MustCreateSnapshot()
+	c.Must(os.RemoveAll(c.Repository))
+	c.writeKeys(1000, 1, "value")
+	if keyCount := c.MustVerifySnapshot(c.MustCreateSnapshot().ID).KeyCount; keyCount != 1001 {
+		t.Errorf("key count = %d, expected 1001", keyCount)
+	}
+}
+
+func TestDifferentDirectoryOnEachNodeIsRefused(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the test needs /proc/self/cwd")
+	}
+	t.Parallel()
+	directory := t.TempDir()
+	wrapper := filepath.Join(directory, "stillpoint")
+	script := fmt.Sprintf("#!/bin/sh\nmkdir '%[1]s'/$$ && cd '%[1]s'/$$ && exec '%[2]s' \"$@\"\n", directory, clustertest.BuildBinary(t, "faults"))
+	if err := os.WriteFile(wrapper, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	c := startCluster(t, devcluster.Options{Binary: wrapper, Repository: "/proc/self/cwd/repository"})
+	c.writeKeys(0, 100, "value")
+	c.expectRepositoryFailure("every node must reach the same repository")
+	c.waitUntilReclaimed(directory)
+}
+
+func TestFailedAttemptsLeakNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{})
+	c.writeKeys(0, 2000, strings.Repeat("v", 200))
+	c.MustCreateSnapshot()
+	c.writeKeys(0, 2000, strings.Repeat("w", 200))
+	// A pin keeps files of the engine. The Raft log grows by whole segments, whatever is written.
+	measureDisks := func() (total int64) {
+		for _, node := range c.Nodes() {
+			total += sumSizes(listFiles(filepath.Join(node.DataDirectory, "current", "engine")))
+		}
+		return total
+	}
+	filesBefore, diskBytesBefore := listFiles(c.Repository), measureDisks()
+	points := []string{snapshot.PointMemberAcquire, snapshot.PointMemberCut, snapshot.PointMemberValidate, snapshot.PointMemberPack, snapshot.PointCoordinatorStage}
+	for index := range *failedAttemptCount {
+		for _, node := range c.Nodes() {
+			c.setPoint(node, fault.Point{Name: points[index%len(points)], Action: fault.ActionFail})
+		}
+		if outcome := c.startSnapshot(1)(); outcome.State != catalog.StateFailed {
+			t.Fatalf("attempt %d is %s, expected FAILED", index, outcome.State)
+		}
+	}
+	c.expectAllOrNothing()
+	filesAfter, diskBytesAfter := listFiles(c.Repository), measureDisks()
+	t.Logf("engine files: %d bytes before and %d after %d failed attempts", diskBytesBefore, diskBytesAfter, *failedAttemptCount)
+	if !maps.Equal(filesBefore, filesAfter) {
+		t.Errorf("repository files = %v, expected %v", filesAfter, filesBefore)
+	}
+	// The keys may have been flushed in between.
+	if limit := diskBytesBefore + 2<<20; diskBytesAfter == 0 || diskBytesAfter > limit {
+		t.Errorf("engine files have %d bytes, expected 1 to %d", diskBytesAfter, limit)
+	}
+}

@@ -1,0 +1,96 @@
+package snapshot_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/barrier"
+	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/snapshot"
+	"github.com/lirawell/stillpoint/internal/workload"
+	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+)
+
+var (
+	scaleSnapshotCount = flag.Int("snapshots", 100, "number of snapshots in BenchmarkScale")
+	scaleRate          = flag.Float64("rate", 5000, "writes per second in BenchmarkScale")
+	scaleFanOut        = flag.Int("max-flat-fan-out", barrier.DefaultMaxFlatFanOut, "setting of the cluster in BenchmarkScale")
+)
+
+// BenchmarkScale takes checked snapshots under load, with one process per node:
+//
+//	go test ./test/snapshot -run '^$' -bench Scale/nodes=400 -benchtime 1x -timeout 0
+func BenchmarkScale(b *testing.B) {
+	for _, size := range []struct{ nodeCount, shardCount int }{{12, 360}, {100, 3000}, {400, 12000}, {1000, 16384}} {
+		b.Run(fmt.Sprintf("nodes=%d,shards=%d", size.nodeCount, size.shardCount), func(b *testing.B) {
+			report, attempts := runScale(b, size.nodeCount, size.shardCount)
+			b.Logf("%d snapshots: %d COMPLETE, %d at the first attempt, %d checked, %d violations; %.0f writes/s",
+				*scaleSnapshotCount, report.CompleteCount, report.FirstAttemptCount, report.CheckedCount, report.ViolationCount, report.WritesPerSecond)
+			b.Logf("write p99 (slowest) in ms: quiet %v (%v), barrier %v (%v), export %v (%v)", report.Writes.Quiet.P99, report.Writes.Quiet.Max,
+				report.Writes.Barrier.P99, report.Writes.Barrier.Max, report.Writes.Export.P99, report.Writes.Export.Max)
+			b.Log(describeAttempts(attempts))
+			b.ReportMetric(report.MedianHoldMillis, "median-hold-ms")
+			b.ReportMetric(report.MaxHoldMillis, "worst-hold-ms")
+			if err := report.Err(); err != nil {
+				b.Error(err)
+			}
+		})
+	}
+}
+
+func runScale(b *testing.B, nodeCount, shardCount int) (*workload.Report, []catalog.Attempt) {
+	must := func(err error) {
+		if b.Helper(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(b.Context(), 30*time.Minute)
+	defer cancel()
+	cluster, err := devcluster.Start(ctx, devcluster.Options{Binary: clustertest.BuildBinary(b), Directory: b.TempDir(), NodeCount: nodeCount, ShardCount: shardCount, ZoneCount: 3})
+	must(err)
+	defer cluster.Kill()
+	clients, err := cluster.Connect(ctx, clusterclient.Options{})
+	must(err)
+	defer clients.Close()
+	_, err = snapshot.UpdateSettingsRoute.Call(ctx, clients.Admin, snapshot.SettingsChange{MaxFlatFanOut: scaleFanOut})
+	must(err)
+	config := workload.NewConfig()
+	config.Rate, config.SnapshotCount, config.SnapshotInterval = *scaleRate, *scaleSnapshotCount, 300*time.Millisecond
+	report, err := workload.Run(ctx, config, workload.Instance{}, workload.NewTarget(clients.Data, clients.Admin, clients.Repository), func(string, ...any) {})
+	must(err)
+	attempts, err := snapshot.GetHistory(ctx, clients.Admin)
+	must(err)
+	return report, attempts
+}
+
+// describeAttempts lists the median and the longest duration of each phase, and the first failures.
+func describeAttempts(attempts []catalog.Attempt) string {
+	var phases []barrier.Phase
+	var failures []string
+	var uploadedBytes []int64
+	durations := map[barrier.Phase][]float64{}
+	for _, attempt := range attempts {
+		if attempt.State != catalog.StateComplete {
+			failures = append(failures, fmt.Sprintf("%d in %s: %s", attempt.Number, attempt.Phase, attempt.Reason))
+			continue
+		}
+		uploadedBytes = append(uploadedBytes, attempt.UploadedBytes)
+		for _, timing := range attempt.Phases {
+			if durations[timing.Phase] = append(durations[timing.Phase], timing.DurationMillis); len(durations[timing.Phase]) == 1 {
+				phases = append(phases, timing.Phase)
+			}
+		}
+	}
+	text := "median (longest) in ms:"
+	for _, phase := range phases {
+		sorted := slices.Sorted(slices.Values(durations[phase]))
+		text += fmt.Sprintf(" %s %.1f (%.1f)", phase, sorted[len(sorted)/2], sorted[len(sorted)-1])
+	}
+	return text + fmt.Sprintf("\nlast uploads in bytes: %v\n%d failed attempts: %q", uploadedBytes[max(len(uploadedBytes)-2, 0):], len(failures), failures[:min(len(failures), 5)])
+}

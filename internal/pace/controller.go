@@ -3,28 +3,36 @@ package pace
 import "time"
 
 const (
-	// windowDuration is the interval between two adjustments of the rate.
-	windowDuration = 100 * time.Millisecond
+	// windowDuration is the interval between two adjustments of the rate. A window ends early once
+	// its syncs have exceeded their tolerated latency by maxExcessLatency in total.
+	windowDuration   = 100 * time.Millisecond
+	maxExcessLatency = 10 * time.Millisecond
 	// maxRate is higher than the bandwidth of any disk.
 	maxRate = 8 << 30
 	// A window is congested if its mean sync latency exceeds latencyTolerance times the quiet mean
 	// plus latencySlack.
 	latencyTolerance = 1.25
 	latencySlack     = 50 * time.Microsecond
-	decreaseFactor   = 0.6
+	// Congestion at some rate sets the ceiling to ceilingFactor times that rate, and pauses at half
+	// of the ceiling while the queue drains. The ceiling then grows by ceilingGrowth in each window
+	// that uses it, so it is tested again after about 15 s.
+	ceilingFactor = 0.75
+	ceilingGrowth = 1.002
 	// minSyncCount is the number of syncs in a window below which the foreground counts as idle.
 	minSyncCount = 3
 	// quietWeight is the weight of one window in the moving average of the quiet latency.
 	quietWeight = 0.1
 )
 
-// controller adjusts the rate by additive increase and multiplicative decrease. It reads no clock.
+// controller raises the rate additively, up to a ceiling below the last congested rate. Plain
+// additive increase and multiplicative decrease congests the disk too often for a p99. The
+// controller reads no clock.
 type controller struct {
-	floor float64
-	rate  float64
+	floor, rate, ceiling float64
 	// quietLatency is the mean sync latency, in nanoseconds, of windows whose background work did
-	// not exceed the floor.
+	// not exceed the floor. It is 0 until there has been one.
 	quietLatency float64
+	wasCongested bool
 
 	windowStart     time.Time
 	syncCount       int
@@ -32,12 +40,18 @@ type controller struct {
 	backgroundBytes int
 }
 
-func newController(floor float64) controller { return controller{floor: floor, rate: floor} }
+func newController(floor float64) controller {
+	return controller{floor: floor, rate: floor, ceiling: maxRate}
+}
 
 func (c *controller) observeSync(now time.Time, duration time.Duration) {
 	c.advanceWindow(now)
 	c.syncCount++
 	c.syncTotal += duration
+	if c.backgroundBytes > 0 && c.rate > c.floor && c.getExcessLatency() > maxExcessLatency {
+		c.handleCongestion(c.rate)
+		c.startWindow(now)
+	}
 }
 
 // observeBackground records byteCount bytes of background work and returns the current rate.
@@ -47,12 +61,18 @@ func (c *controller) observeBackground(now time.Time, byteCount int) float64 {
 	return c.rate
 }
 
+func (c *controller) getExcessLatency() time.Duration {
+	return c.syncTotal - time.Duration(c.syncCount)*(time.Duration(latencyTolerance*c.quietLatency)+latencySlack)
+}
+
 func (c *controller) advanceWindow(now time.Time) {
-	elapsed := now.Sub(c.windowStart)
-	if elapsed < windowDuration {
-		return
+	if elapsed := now.Sub(c.windowStart); elapsed >= windowDuration {
+		c.adjustRate(float64(c.backgroundBytes) / elapsed.Seconds())
+		c.startWindow(now)
 	}
-	c.adjustRate(float64(c.backgroundBytes) / elapsed.Seconds())
+}
+
+func (c *controller) startWindow(now time.Time) {
 	c.windowStart, c.syncCount, c.syncTotal, c.backgroundBytes = now, 0, 0, 0
 }
 
@@ -60,27 +80,47 @@ func (c *controller) advanceWindow(now time.Time) {
 func (c *controller) adjustRate(usedRate float64) {
 	// A stalled disk completes few syncs too, but spends the window on them.
 	if c.syncCount < minSyncCount && c.syncTotal < windowDuration/4 {
-		c.rate = min(maxRate, max(4*c.floor, 4*usedRate))
+		c.rate = min(maxRate, 4*max(c.floor, usedRate))
 		return
 	}
+	c.updateQuietLatency(usedRate)
+	switch {
+	case c.getExcessLatency() > 0:
+		c.handleCongestion(usedRate)
+		return
+	case usedRate < c.rate/2:
+		c.rate *= 0.95 // An unused limit is untested, so it decays.
+	case c.rate >= c.ceiling:
+		c.ceiling *= ceilingGrowth
+	default:
+		c.rate += c.floor / 8
+	}
+	c.rate, c.wasCongested = max(c.floor, min(c.rate, c.ceiling)), false
+}
+
+func (c *controller) updateQuietLatency(usedRate float64) {
 	meanLatency := float64(c.syncTotal) / float64(c.syncCount)
 	switch {
+	case usedRate > 1.25*c.floor:
 	case c.quietLatency == 0:
 		c.quietLatency = meanLatency
 	case usedRate < c.floor/4:
 		c.quietLatency += quietWeight * (meanLatency - c.quietLatency)
-	case usedRate < 1.25*c.floor:
+	default:
 		// Follows a change of the foreground load during background work that never pauses.
 		c.quietLatency += quietWeight / 8 * (meanLatency - c.quietLatency)
 	}
+}
+
+// handleCongestion lowers the rate. Only the first of consecutive congested windows lowers the
+// ceiling, and only a little if the background work ran well below it, because the cause may be other.
+func (c *controller) handleCongestion(usedRate float64) {
 	switch {
-	case meanLatency > latencyTolerance*c.quietLatency+float64(latencySlack):
-		c.rate = min(c.rate, usedRate) * decreaseFactor
-	case usedRate > c.rate/2:
-		c.rate += c.floor / 8
+	case c.wasCongested || usedRate < 2*c.floor:
+	case c.ceiling == maxRate || usedRate > 0.9*c.ceiling:
+		c.ceiling = ceilingFactor * usedRate
 	default:
-		// An unused limit is untested, so it decays.
-		c.rate *= 0.95
+		c.ceiling *= 0.9
 	}
-	c.rate = min(maxRate, max(c.floor, c.rate))
+	c.rate, c.wasCongested = max(c.floor, min(c.rate, usedRate, c.ceiling)/2), true
 }

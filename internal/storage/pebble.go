@@ -19,9 +19,10 @@ import (
 // Each flush sweep adds a sublevel to level 0. Compactions start at 3 to 5 sublevels, and are paced
 // less and less from urgentSublevelCount to unpacedSublevelCount. Flushes wait at stopSublevelCount.
 const (
-	urgentSublevelCount  = 6
-	unpacedSublevelCount = 12
-	stopSublevelCount    = 24
+	urgentSublevelCount   = 6
+	unpacedSublevelCount  = 12
+	stopSublevelCount     = 24
+	compactionConcurrency = 3
 	// deletionBytesPerSecond paces the deletion of obsolete files. Pebble exceeds it when they
 	// accumulate or the disk is nearly full.
 	deletionBytesPerSecond = 128 << 20
@@ -46,7 +47,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		L0CompactionThreshold:      6 + rand.IntN(5),
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              max(2*e.flusher.budgetBytes, 64<<20),
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange: func() (int, int) { return compactionConcurrency, compactionConcurrency },
 		TargetByteDeletionRate:     deletionBytesPerSecond,
 		Logger:                     pebbleLogger{},
 		EventListener: &pebble.EventListener{
@@ -63,6 +64,11 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(8<<20)<<level, maxFileBytes)
 	}
+	// This is the default scheduler without its 100 ms ticker, which costs an idle node 0.4% of a core
+	// and only serves to notice a change of the concurrency limit.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	// The scans of an export must not start compactions.
+	options.Experimental.ReadSamplingMultiplier = -1
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()

@@ -67,8 +67,9 @@ type Prepare struct {
 	Coordinator base.NodeID
 	ID          []byte
 	Attempt     record.Attempt
-	// Digest is used by PrepareAndCommit only.
-	Digest record.Digest
+	// Digest and DecidedAtMillis are for the record that PrepareAndCommit writes.
+	Digest          record.Digest
+	DecidedAtMillis int64
 }
 
 // RecordedID names one version of a transaction record.
@@ -147,7 +148,7 @@ func EncodePrepareCommand(prepare *Prepare, steps []byte) []byte {
 	buffer = base.AppendBytes(binary.AppendUvarint(buffer, uint64(prepare.Coordinator)), prepare.ID)
 	buffer = record.AppendAttempt(buffer, prepare.Attempt)
 	if prepare.Mode == PrepareAndCommit {
-		buffer = base.AppendBytes(buffer, prepare.Digest[:])
+		buffer = binary.AppendVarint(base.AppendBytes(buffer, prepare.Digest[:]), prepare.DecidedAtMillis)
 	}
 	return append(buffer, steps...)
 }
@@ -243,7 +244,7 @@ func (c *command) decodePrepare(decoder *base.Decoder) {
 	switch c.prepare.Mode {
 	case PrepareNoWait, PrepareWait:
 	case PrepareAndCommit:
-		c.prepare.Digest = record.ReadDigest(decoder)
+		c.prepare.Digest, c.prepare.DecidedAtMillis = record.ReadDigest(decoder), decoder.ReadVarint()
 	default:
 		decoder.Fail("prepare mode")
 	}

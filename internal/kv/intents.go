@@ -90,7 +90,7 @@ func (m *Machine) tryPrepareAndCommit(c *command, self *waiter) (result Result, 
 		return Result{}, true
 	}
 	transaction := record.Transaction{
-		Outcome: record.OutcomeFailed, Attempt: c.prepare.Attempt, DecidedAtMillis: c.timeMillis,
+		Outcome: record.OutcomeFailed, Attempt: c.prepare.Attempt, DecidedAtMillis: c.prepare.DecidedAtMillis,
 		Digest: c.prepare.Digest, Failure: outcome.failure,
 	}
 	if outcome.failure == nil {

@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -47,6 +48,9 @@ func (s *scanner) visit(key []byte, value record.Value, isExpired bool) bool {
 // Scan examines about count keys of the shards of generation that this node leads, from cursor on,
 // and returns those that match pattern (nil matches all). A scan starts and ends at cursor 0.
 func (s *Service) Scan(generation base.Generation, cursor uint64, pattern []byte, count int) (nextCursor uint64, keys [][]byte, err error) {
+	if len(pattern) > MaxKeyBytes {
+		return 0, nil, fmt.Errorf("the pattern has %d bytes, which exceeds the limit of %d", len(pattern), MaxKeyBytes)
+	}
 	slot, resumeKey := s.cursors.take(cursor)
 	shardCount := s.config.GetShardCount()
 	state := scanner{pattern: pattern, remainingCount: min(max(count, 1), maxScanRecordCount)}

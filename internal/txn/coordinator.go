@@ -79,7 +79,8 @@ func (c *Core) executeInOneCommand(job *Transaction) {
 	job.phase = phaseDeciding
 	prepare := kv.Prepare{
 		Mode: kv.PrepareAndCommit, TimeMillis: c.environment.GetTimeMillis(job.group),
-		Coordinator: c.node, ID: job.id, Attempt: job.key.Attempt, Digest: job.digest,
+		Coordinator: c.node, ID: job.id, Attempt: job.key.Attempt,
+		Digest: job.digest, DecidedAtMillis: c.environment.GetDecisionTimeMillis(),
 	}
 	c.environment.Propose(job.group, kv.EncodePrepareCommand(&prepare, job.parts[0].steps), false, func(result kv.Result, err error) {
 		if err != nil || result.Status != kv.StatusWaiting {
@@ -216,7 +217,7 @@ func (c *Core) decide(job *Transaction) {
 	job.phase = phaseDeciding
 	decision := record.Transaction{
 		Outcome: record.OutcomeCommitted, Attempt: job.key.Attempt, Digest: job.digest,
-		DecidedAtMillis: c.environment.GetTimeMillis(job.group),
+		DecidedAtMillis: c.environment.GetDecisionTimeMillis(),
 	}
 	if job.hasFailure() {
 		decision.Outcome, decision.Failure = record.OutcomeFailed, job.failure.Payload

@@ -46,11 +46,8 @@ func (s *Service) runReclaimer(ctx context.Context) {
 	}
 }
 
-// getHorizonMillis returns the time before which records may be deleted. It ignores forward steps
-// of the wall clock in this process, since an id that is forgotten early can be applied twice.
-func (s *Service) getHorizonMillis() int64 {
-	steadyTime := s.startWallTime.Add(time.Since(s.startTime))
-	return min(fault.Now().UnixMilli(), steadyTime.UnixMilli()) - s.config.Retention.Milliseconds()
+func (s *Service) getTimeBounds() (earliestMillis, latestMillis int64) {
+	return s.clock.getBounds(fault.Now().UnixMilli(), time.Since(s.startTime))
 }
 
 func (s *Service) reclaimShard(ctx context.Context, group base.GroupID) error {
@@ -59,7 +56,8 @@ func (s *Service) reclaimShard(ctx context.Context, group base.GroupID) error {
 	for isDone := false; !isDone; isDone = selection.ResumeKey == nil {
 		var budget kv.ScanBudget
 		var expired []expiredRecord
-		horizonMillis := s.getHorizonMillis()
+		nowMillis, _ := s.getTimeBounds()
+		horizonMillis := nowMillis - s.config.Retention.Milliseconds()
 		term, err := s.config.Store.View(group, func(reader storage.Reader) (err error) {
 			selection.ResumeKey, err = kv.ScanRecords(reader, selection, func(id, data []byte) (bool, error) {
 				if !budget.Admit(len(id) + len(data)) {

@@ -56,14 +56,13 @@ type Request struct {
 
 // Service runs a Core on one goroutine. It is safe for concurrent use.
 type Service struct {
-	config    Config
-	core      *Core
-	startTime time.Time
-	// startWallTime is the wall clock at startTime.
-	startWallTime time.Time
-	stop          context.CancelFunc
-	background    sync.WaitGroup
-	wakeups       chan struct{}
+	config     Config
+	core       *Core
+	startTime  time.Time
+	clock      retentionClock
+	stop       context.CancelFunc
+	background sync.WaitGroup
+	wakeups    chan struct{}
 
 	mutex             sync.Mutex
 	inputs            []func()
@@ -75,7 +74,8 @@ type Service struct {
 func NewService(config Config) *Service {
 	config.Logger, config.Retention = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Retention, DefaultRetention)
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Service{config: config, startTime: time.Now(), startWallTime: fault.Now(), stop: stop, wakeups: make(chan struct{}, 1)}
+	s := &Service{config: config, startTime: time.Now(), stop: stop, wakeups: make(chan struct{}, 1)}
+	s.clock.retention, s.clock.trustedMillis = config.Retention, fault.Now().UnixMilli()
 	s.core = NewCore(config.Node, (*nodeEnvironment)(s))
 	config.Transport.Receive(transport.LaneTransaction, s.receive)
 	config.Store.HandleResumedPrepares(func(group base.GroupID, resumed kv.Resumed) {
@@ -211,6 +211,11 @@ func (e *nodeEnvironment) GetElapsed() time.Duration { return time.Since(e.start
 
 func (e *nodeEnvironment) GetTimeMillis(group base.GroupID) int64 {
 	return e.config.Store.EstimateTimeMillis(group)
+}
+
+func (e *nodeEnvironment) GetDecisionTimeMillis() int64 {
+	_, latestMillis := (*Service)(e).getTimeBounds()
+	return latestMillis
 }
 
 func (e *nodeEnvironment) GetShardCount() int { return e.config.GetTopology().GetShardCount() }

@@ -26,7 +26,7 @@ type Environment interface {
 	// GetElapsed returns monotonic time, and GetWallTime the wall clock.
 	GetElapsed() time.Duration
 	GetWallTime() time.Time
-	// Send takes ownership of payload. It may lose it, but must not reorder or duplicate it.
+	// Send does not retain payload. It may lose it, but must not reorder or duplicate it.
 	Send(to base.NodeID, payload []byte)
 	// FetchEntries runs fetch.Read in the background and then calls Core.FinishFetch.
 	FetchEntries(fetch *Fetch)

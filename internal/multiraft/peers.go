@@ -19,7 +19,8 @@ const (
 	// stallTimeout is how long a log write may wait before the node declares itself unavailable.
 	stallTimeout = 2 * time.Second
 	// maxBatchBytes is the size at which a batch is sent without waiting for the end of the Flush.
-	maxBatchBytes = 1 << 20
+	// It stays in the processor's cache, and the follower starts on it while the next one is built.
+	maxBatchBytes = 128 << 10
 )
 
 // peerFlags is the state that a node reports in the header of each batch.
@@ -49,9 +50,8 @@ type peer struct {
 	flags, sentFlags                          peerFlags
 	heardTime, sentTime, upTime, requestUntil time.Duration
 
-	// batch is nil until something is to be sent. batchCapacity predicts its size.
-	batch         []byte
-	batchCapacity int
+	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
+	batch []byte
 }
 
 func (p *peer) isDiskFull() bool { return p.flags&flagDiskFull != 0 }
@@ -279,8 +279,8 @@ func (c *Core) tickPeers() {
 
 // openBatch makes the current Flush send a batch to p, and returns the batch.
 func (c *Core) openBatch(p *peer) []byte {
-	if p.batch == nil {
-		p.batch = make([]byte, batchHeaderBytes, batchHeaderBytes+p.batchCapacity)
+	if len(p.batch) == 0 {
+		p.batch = append(p.batch, make([]byte, batchHeaderBytes)...)
 		c.batching = append(c.batching, p)
 	}
 	return p.batch
@@ -307,7 +307,7 @@ func (c *Core) sendSignal(to base.ReplicaID, item signal) {
 
 func (c *Core) sendBatches() {
 	for _, p := range c.batching {
-		if p.batch != nil {
+		if len(p.batch) > 0 {
 			c.sendBatch(p)
 		}
 	}
@@ -322,6 +322,8 @@ func (c *Core) sendBatch(p *peer) {
 	}
 	header.put(p.batch)
 	c.Environment.Send(p.id, p.batch)
-	p.batchCapacity = (3*p.batchCapacity + min(len(p.batch), maxBatchBytes)) / 4
-	p.batch, p.sentFlags, p.sentTime = nil, header.flags, c.now
+	if p.batch = p.batch[:0]; cap(p.batch) > 2*maxEntryBytes || c.isExpired(p.sentTime, tickInterval) {
+		p.batch = nil
+	}
+	p.sentFlags, p.sentTime = header.flags, c.now
 }

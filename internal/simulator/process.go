@@ -195,6 +195,7 @@ func (p *process) GetWallTime() time.Time {
 
 // Send implements multiraft.Environment.
 func (p *process) Send(to base.NodeID, payload []byte) {
+	payload = bytes.Clone(payload)
 	p.send(to, true, func(receiver *process) {
 		err := receiver.core.Receive(p.node.id, payload)
 		if errors.Is(err, multiraft.ErrOutdatedDisk) && receiver.node.isRolledBack {

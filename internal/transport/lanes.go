@@ -28,7 +28,7 @@ func newLaneCounters(name, help string) (counters [laneCount]prometheus.Counter)
 	return counters
 }
 
-// Send queues payload for a node, which may be this one, and takes ownership of it. It never
+// Send queues payload for a node, which may be this one. It does not retain payload. It never
 // blocks, and on an idle connection it writes from the calling goroutine. Messages of one lane
 // arrive in order and at most once, but any of them may be lost. The result is false if payload
 // was dropped: the node was just unreachable, its queue is full, or payload exceeds MaxPayloadBytes.

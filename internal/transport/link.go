@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -63,8 +64,11 @@ func (t *Transport) getLink(lane Lane, peer base.NodeID) *link {
 }
 
 func (l *link) send(f frame) bool {
-	if fault.IsEnabled && !l.isLocal && fault.InterceptMessage(l.peer, fault.Outbound, func() { l.write(f) }) {
-		return true
+	if fault.IsEnabled && !l.isLocal {
+		delayed := frame{f.kind, bytes.Clone(f.payload)}
+		if fault.InterceptMessage(l.peer, fault.Outbound, func() { l.write(delayed) }) {
+			return true
+		}
 	}
 	return l.write(f)
 }
@@ -77,7 +81,7 @@ func (l *link) write(f frame) bool {
 		if l.queuedBytes >= maxQueuedBytes || (connection == nil && time.Since(l.dialFailedAt) < l.dialBackoff) {
 			return false
 		}
-		l.queue = append(l.queue, f)
+		l.queue = append(l.queue, frame{f.kind, bytes.Clone(f.payload)})
 		l.queuedBytes += len(f.payload) + queueEntryBytes
 		if !l.isWriting {
 			l.isWriting = true

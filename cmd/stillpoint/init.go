@@ -16,7 +16,9 @@ import (
 const (
 	// firstServiceTimeout bounds the wait for the shards of a new cluster to elect their leaders.
 	firstServiceTimeout = 3 * time.Minute
-	statusPollInterval  = 100 * time.Millisecond
+	// leaderPlacementTimeout bounds the further wait for those leaders to be the preferred ones.
+	leaderPlacementTimeout = 10 * time.Second
+	statusPollInterval     = 100 * time.Millisecond
 )
 
 func init() { registerCommand("", newInitCommand) }
@@ -83,13 +85,16 @@ func waitUntilServing(command *cobra.Command, client *admin.Client) error {
 	defer display.Finish()
 	ctx, cancel := context.WithTimeout(command.Context(), firstServiceTimeout)
 	defer cancel()
-	for {
+	for unavailableTime := time.Now(); ; {
 		status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
-		if err == nil && status.UnavailableShardCount == 0 {
+		switch {
+		case err != nil:
+		case status.UnavailableShardCount > 0:
+			unavailableTime, err = time.Now(), fmt.Errorf("%d of %d shards have no leader", status.UnavailableShardCount, status.ShardCount)
+		case status.MisplacedLeaderCount > 0 && time.Since(unavailableTime) < leaderPlacementTimeout:
+			err = fmt.Errorf("%d shards are changing their leader", status.MisplacedLeaderCount)
+		default:
 			return nil
-		}
-		if err == nil {
-			err = fmt.Errorf("%d of %d shards have no leader", status.UnavailableShardCount, status.ShardCount)
 		}
 		display.Update("%v", err)
 		select {

@@ -37,6 +37,7 @@ type observations struct {
 	startTime        time.Time
 	mutex            sync.Mutex
 	reports          map[base.NodeID]nodeReport
+	released         map[base.GroupID]releasedLeadership
 	unsavedSequences map[base.NodeID]uint64
 	// probing holds the nodes with a probe in flight.
 	probing map[base.NodeID]bool
@@ -77,6 +78,7 @@ func (m *Member) runCoordinatorTerms() {
 			knownRaftTerm, known = raftTerm, &observations{
 				startTime:        time.Now(),
 				reports:          make(map[base.NodeID]nodeReport),
+				released:         make(map[base.GroupID]releasedLeadership),
 				unsavedSequences: make(map[base.NodeID]uint64),
 				probing:          make(map[base.NodeID]bool),
 				slowDeadlines:    make(map[base.NodeID]time.Time),

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// discoveryTimeout bounds the search for servers in one call of Initialize.
+	// discoveryTimeout is how long Initialize keeps searching after it last found a server.
 	discoveryTimeout = 20 * time.Second
 	// settleTime is how long the set of servers must stay unchanged if its size is not given. It
 	// exceeds the interval at which servers retry their join addresses.
@@ -114,11 +114,10 @@ func (m *Member) initialize(ctx context.Context, request InitRequest, canForward
 
 // waitForServers returns the servers of the new cluster, or nil once this one has joined a cluster.
 func (m *Member) waitForServers(ctx context.Context, request InitRequest) (servers []topology.Endpoint, founder topology.Endpoint, err error) {
-	deadline := time.Now().Add(discoveryTimeout)
 	previousCount, changeTime := 0, time.Now()
 	for m.GetTopology() == nil {
 		servers, founder, err = m.discoverServers(ctx)
-		if len(servers) != previousCount {
+		if len(servers) > previousCount {
 			previousCount, changeTime = len(servers), time.Now()
 		}
 		expectedCount := max(request.NodeCount, request.ReplicationFactor)
@@ -129,7 +128,7 @@ func (m *Member) waitForServers(ctx context.Context, request InitRequest) (serve
 		case request.NodeCount != 0 || time.Since(changeTime) >= settleTime:
 			return servers, founder, nil
 		}
-		if !sleep(ctx, settleTime/8) || (err != nil && time.Now().After(deadline)) {
+		if !sleep(ctx, settleTime/8) || (err != nil && time.Since(changeTime) > discoveryTimeout) {
 			return nil, founder, cmp.Or(err, ctx.Err())
 		}
 	}

@@ -77,6 +77,7 @@ func (c *Coordinator) planPlacement(deadNodes map[base.NodeID]bool) error {
 		for id, shard := range editor.Groups {
 			if shard.IsMoving && leaderships[id].ReachedVersion == shard.Version {
 				editor.FinishMove(id)
+				finishedMoves.Inc()
 			}
 		}
 		placement.PlanMoves(editor, placement.Conditions{
@@ -85,8 +86,7 @@ func (c *Coordinator) planPlacement(deadNodes map[base.NodeID]bool) error {
 			Tolerance:   placement.DefaultTolerance,
 		})
 		for _, node := range slices.Clone(editor.Nodes) {
-			// The node's mode must be committed first, so that a running node learns why it is removed.
-			if node.Mode.IsLeaving() && len(listAssignedReplicas(c.GetTopology(), node.ID)) == 0 {
+			if node.Mode.IsLeaving() && len(listAssignedReplicas(editor.Topology, node.ID)) == 0 {
 				editor.RemoveNode(node.ID)
 				command.Deletes = append(command.Deletes, formatSequenceKey(node.ID))
 				c.member.logger.Info("removing node, which has no replicas left", "node", node.ID, "mode", node.Mode.String())

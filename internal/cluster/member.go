@@ -9,7 +9,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -32,7 +31,7 @@ const (
 
 var (
 	// ErrRemoved means that an operator removed this node from the cluster.
-	ErrRemoved = errors.New("this node was removed from the cluster")
+	ErrRemoved = errors.New("this node was removed from the cluster; delete its data directory to join as a new node")
 	// ErrNotMember means that the cluster dropped this data directory's node while it was absent.
 	ErrNotMember = errors.New("the cluster no longer has this data directory's node")
 	// ErrNotInitialized means that this node has not joined a cluster.
@@ -107,7 +106,7 @@ func Open(config Config) (*Member, error) {
 		return nil, err
 	}
 	if identity.IsRemoved {
-		return nil, fmt.Errorf("%w; delete its data directory to join as a new node", ErrRemoved)
+		return nil, ErrRemoved
 	}
 	config.Endpoint.Token = identity.Token
 	m := &Member{config: config, logger: config.Logger, identity: identity, incarnation: rand.Uint64(), failures: make(chan error, 1)}
@@ -140,7 +139,8 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 }
 
 // Attach connects the opened storage, before host starts. It returns multiraft.ErrOutdatedDisk if
-// a voter of the system group has recorded log writes that the disk lacks.
+// a voter of the system group has recorded log writes that the disk lacks, and ErrRemoved or
+// ErrNotMember if one no longer lists the node.
 func (m *Member) Attach(ctx context.Context, host Host, engine *storage.Engine) error {
 	m.host = host
 	m.engine.Store(engine)
@@ -150,11 +150,16 @@ func (m *Member) Attach(ctx context.Context, host Host, engine *storage.Engine) 
 			return err
 		}
 	}
-	return m.checkWithVoters(ctx)
+	err := m.checkWithVoters(ctx)
+	if current := m.GetTopology(); current.GetNode(m.GetID()) == nil {
+		return m.recordRemoval(current)
+	}
+	return err
 }
 
 // Start begins the background work, after the host has started.
 func (m *Member) Start() {
+	m.registerMetrics()
 	for ring := range ringCount {
 		m.routines.Go(func() { m.followRing(uint64(ring)) })
 	}

@@ -102,7 +102,7 @@ func validateMove(current *topology.Topology, id base.ShardID, from, to base.Nod
 	switch {
 	case shard.HasTarget(from) && shard.HasTarget(to):
 		return newInvalidRequestError("node %d already has a replica of shard %d", to, id)
-	case !shard.HasTarget(from) && !(shard.HasTarget(to) && shard.IsPinned):
+	case !shard.HasTarget(from) && (!shard.HasTarget(to) || !shard.IsPinned):
 		return newInvalidRequestError("node %d has no replica of shard %d, whose replicas are on nodes %v", from, id, shard.ListNodes())
 	case receiver.IsDown:
 		return newInvalidRequestError("node %d is down", to)

@@ -23,16 +23,13 @@ const reconcileConcurrency = 256
 // reconcileReplicas makes the local replicas and their targets match each version of the topology.
 func (m *Member) reconcileReplicas() {
 	var reconciledVersion uint64
-	lastMode := topology.ModeActive
 	quarantine := slices.Clone(m.quarantine)
 	for {
 		changed, current := m.Changes(), m.GetTopology()
-		self := current.GetNode(m.GetID())
-		if self == nil {
-			m.fail(m.recordRemoval(lastMode))
+		if current.GetNode(m.GetID()) == nil {
+			m.fail(m.recordRemoval(current))
 			return
 		}
-		lastMode = self.Mode
 		var retry <-chan time.Time
 		if current.Version != reconciledVersion {
 			if err := m.reconcileVersion(current); err != nil {
@@ -52,9 +49,9 @@ func (m *Member) reconcileReplicas() {
 	}
 }
 
-// recordRemoval returns why this node left the topology, given the last mode that it saw.
-func (m *Member) recordRemoval(lastMode topology.Mode) error {
-	if lastMode != topology.ModeRemoving {
+// recordRemoval returns why current no longer lists this node.
+func (m *Member) recordRemoval(current *topology.Topology) error {
+	if !slices.Contains(current.RemovedNodes, m.GetID()) {
 		return ErrNotMember
 	}
 	identity := m.identity

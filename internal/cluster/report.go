@@ -11,8 +11,10 @@ import (
 	"github.com/lirawell/stillpoint/internal/transport"
 )
 
-// reportIntervalPerNode paces reports, so that the coordinator gets at most 2,000 a second.
-const reportIntervalPerNode = 500 * time.Microsecond
+// computeReportInterval paces each node's reports, so that the coordinator gets at most 2,000 a second.
+func computeReportInterval(current *topology.Topology) time.Duration {
+	return scaleInterval(10*time.Millisecond, 500*time.Microsecond, len(current.Nodes))
+}
 
 var reportMethod = transport.Method[nodeReport, struct{}]{Name: "cluster.report"}
 
@@ -64,7 +66,7 @@ func (m *Member) sendReports() {
 			if sentKey, isSequenceDue = key, false; m.deliverReport(sent, self.IsDown) != nil {
 				sentKey = reportKey{}
 			}
-			if !sleep(m.ctx, scaleInterval(10*time.Millisecond, reportIntervalPerNode, len(current.Nodes))) {
+			if !sleep(m.ctx, computeReportInterval(current)) {
 				return
 			}
 			continue
@@ -120,6 +122,11 @@ func (c *Coordinator) handleReport(from base.NodeID, report nodeReport) (struct{
 		return struct{}{}, nil
 	}
 	c.observations.reports[from] = report
+	for _, group := range previous.Groups {
+		if !slices.ContainsFunc(report.Groups, func(other groupReport) bool { return other.Group == group.Group }) {
+			c.observations.released[group.Group] = releasedLeadership{leadership{from, group}, time.Now()}
+		}
+	}
 	if report.LogSequence != previous.LogSequence {
 		c.observations.unsavedSequences[from] = report.LogSequence
 	}
@@ -158,20 +165,42 @@ type leadership struct {
 	groupReport
 }
 
-// listLeaderships returns, by shard id, the report with the highest term from a node that is up.
-// A report does not count if most of the group's voters are down.
+// releasedLeadership is a leadership that its node's latest report no longer lists.
+type releasedLeadership struct {
+	leadership
+	releaseTime time.Time
+}
+
+// addRecentLeaderships fills the gaps in leaderships with leaders that resigned so recently that
+// the report of a successor may still be waiting. Otherwise every transfer would look like an outage.
+func (c *Coordinator) addRecentLeaderships(current *topology.Topology, leaderships []leadership) {
+	maxAge := 100*time.Millisecond + 2*computeReportInterval(current)
+	c.observations.mutex.Lock()
+	defer c.observations.mutex.Unlock()
+	for group, released := range c.observations.released {
+		if time.Since(released.releaseTime) > maxAge || !current.HasGroup(group) {
+			delete(c.observations.released, group)
+		} else if leaderships[group.Shard()].node == 0 && released.isPlausible(current) {
+			leaderships[group.Shard()] = released.leadership
+		}
+	}
+}
+
+// isPlausible reports whether the leader and enough voters are up. Half is enough, because a joint
+// configuration lists one voter more than either of its majorities needs.
+func (l leadership) isPlausible(current *topology.Topology) bool {
+	return current.IsUp(l.node) && 2*countUp(current, l.Voters) >= len(l.Voters)
+}
+
+// listLeaderships returns, by shard id, the plausible report with the highest term.
 func (c *Coordinator) listLeaderships(current *topology.Topology) []leadership {
 	leaderships := make([]leadership, current.GetShardCount()+1)
 	c.observations.mutex.Lock()
 	defer c.observations.mutex.Unlock()
 	for node, report := range c.observations.reports {
-		if !current.IsUp(node) {
-			continue
-		}
 		for _, group := range report.Groups {
-			// A joint configuration lists one voter more than either of its majorities needs.
-			if current.HasGroup(group.Group) && group.Term > leaderships[group.Group.Shard()].Term && 2*countUp(current, group.Voters) >= len(group.Voters) {
-				leaderships[group.Group.Shard()] = leadership{node, group}
+			if candidate := (leadership{node, group}); current.HasGroup(group.Group) && group.Term > leaderships[group.Group.Shard()].Term && candidate.isPlausible(current) {
+				leaderships[group.Group.Shard()] = candidate
 			}
 		}
 	}

@@ -18,8 +18,8 @@ import (
 // even if the node's Raft peers have restarted too.
 const (
 	sequencePrefix = "cluster/sequence/"
-	// sequenceIntervalPerNode paces the records, so that the coordinator gets at most 50 a second.
-	sequenceIntervalPerNode = 20 * time.Millisecond
+	// sequenceIntervalPerNode paces the records, so that the coordinator gets at most 20 a second.
+	sequenceIntervalPerNode = 50 * time.Millisecond
 	// minVoterSequenceStep keeps an idle cluster idle: recording a sequence advances the log of
 	// each voter of the system group, which must not cause another record.
 	minVoterSequenceStep = 32

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/placement"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -29,6 +30,8 @@ type Status struct {
 	UnavailableShardCount int `json:"unavailable_shard_count"`
 	// UnderReplicatedShardCount counts shards with fewer than ReplicationFactor voters that are up.
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
+	// MisplacedLeaderCount counts shards whose leader is about to pass leadership to another node.
+	MisplacedLeaderCount int `json:"misplaced_leader_count"`
 	// MovingShardCount counts groups whose replicas are changing, the system group included.
 	MovingShardCount int          `json:"moving_shard_count"`
 	Nodes            []NodeStatus `json:"nodes"`
@@ -111,6 +114,9 @@ func (c *Coordinator) GetStatus() Status {
 		if countUp(current, shard.Replicas) < current.ReplicationFactor {
 			status.UnderReplicatedShardCount++
 		}
+		if chosen := placement.ChooseLeader(current, shard.ID, shard.Leader); shard.Leader != 0 && chosen != 0 && chosen != shard.Leader {
+			status.MisplacedLeaderCount++
+		}
 		if shard.TargetReplicas != nil {
 			status.MovingShardCount++
 		}
@@ -134,6 +140,7 @@ func (c *Coordinator) ListShards() []ShardStatus { return c.listShards(c.GetTopo
 
 func (c *Coordinator) listShards(current *topology.Topology) []ShardStatus {
 	leaderships := c.listLeaderships(current)
+	c.addRecentLeaderships(current, leaderships)
 	shards := make([]ShardStatus, 0, current.GetShardCount())
 	for id, shard := range current.Shards {
 		start, end := base.GetSlotRange(id, current.GetShardCount())

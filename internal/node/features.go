@@ -27,4 +27,5 @@ var beforeHostStart = []feature{
 var afterHostStart = []feature{
 	serveClients,
 	serveConsole,
+	releaseIdleMemory,
 }

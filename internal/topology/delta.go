@@ -29,6 +29,10 @@ func (t *Topology) EncodeDelta(sinceVersion uint64) []byte {
 		for _, node := range t.Nodes {
 			buffer = appendUvarints(buffer, uint64(node.ID))
 		}
+		buffer = appendUvarints(buffer, uint64(len(t.RemovedNodes)))
+		for _, id := range t.RemovedNodes {
+			buffer = appendUvarints(buffer, uint64(id))
+		}
 	}
 	if t.documentsVersion > sinceVersion {
 		buffer = appendUvarints(buffer, uint64(len(t.Documents)))
@@ -119,6 +123,10 @@ func (t *Topology) readHeader(decoder *base.Decoder, sinceVersion uint64) {
 			isMember[base.NodeID(decoder.ReadUvarint())] = true
 		}
 		t.Nodes = slices.DeleteFunc(t.Nodes, func(node *Node) bool { return !isMember[node.ID] })
+		t.RemovedNodes = make([]base.NodeID, decoder.ReadCount())
+		for index := range t.RemovedNodes {
+			t.RemovedNodes[index] = base.NodeID(decoder.ReadUvarint())
+		}
 	}
 	if t.documentsVersion > sinceVersion {
 		t.Documents = make(map[string][]byte)

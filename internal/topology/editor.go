@@ -63,6 +63,9 @@ func (e *Editor) UpdateNode(id base.NodeID, update func(*Node)) {
 
 // RemoveNode removes a node that has no replicas.
 func (e *Editor) RemoveNode(id base.NodeID) {
+	if node := e.GetNode(id); node != nil && node.Mode == ModeRemoving {
+		e.RemovedNodes = append(slices.Clip(e.RemovedNodes), id)
+	}
 	e.Nodes = slices.DeleteFunc(e.Nodes, func(node *Node) bool { return node.ID == id })
 	e.removalVersion = e.Version
 	e.IsChanged = true

@@ -151,6 +151,8 @@ type Topology struct {
 	LastNodeID base.NodeID
 	// Nodes is sorted by id.
 	Nodes []*Node
+	// RemovedNodes lists the nodes that an operator removed, so that they do not rejoin unaided.
+	RemovedNodes []base.NodeID
 	// Documents holds the system group's documents whose key starts with cluster.SharedPrefix.
 	Documents map[string][]byte
 

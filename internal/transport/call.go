@@ -22,7 +22,8 @@ import (
 // Calls are HTTP/1.1 requests with JSON bodies on connections that passed the peer handshake.
 // net/http supplies the connection pool and cancellation.
 const (
-	callIdleTimeout = 30 * time.Second
+	// callIdleTimeout bounds the connections of a node that many others call rarely, such as the coordinator.
+	callIdleTimeout = 5 * time.Second
 	// nodeHostSuffix marks a URL host as a node id. The top-level domain is reserved (RFC 2606).
 	nodeHostSuffix = ".node.invalid"
 )
@@ -183,8 +184,8 @@ func (t *Transport) startCalls() {
 	t.callListener = &connectionQueue{transport: t, connections: make(chan net.Conn)}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(t.serveCall),
-		ReadHeaderTimeout: 2 * callIdleTimeout,
-		IdleTimeout:       2 * callIdleTimeout, // the caller closes first, so no request meets a closing connection
+		ReadHeaderTimeout: time.Minute,
+		IdleTimeout:       time.Minute, // the caller closes first, so no request meets a closing connection
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelError),
 		BaseContext:       func(net.Listener) context.Context { return t.ctx },
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {

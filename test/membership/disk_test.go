@@ -150,7 +150,9 @@ func TestReturningVolumeCancelsTheReplacement(t *testing.T) {
 	c.Must(node.Wipe())
 	c.Must(node.Start())
 	_ = writes.stop()
-	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, 3).Mode == "REPLACED" && status.UnavailableShardCount > 0 })
+	waitForStatus(t, c, func(status cluster.Status) bool {
+		return findNode(status, 3).Mode == "REPLACED" && status.UnavailableShardCount > 0
+	})
 	c.MustRunAdmin("node", "drain", "4")
 	c.Must(node.RollBackDisk(backup))
 	c.Must(node.Start())

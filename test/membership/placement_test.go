@@ -98,6 +98,7 @@ func TestRemovedNodeExitsAndStaysOut(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
 	writes, running := startLoad(t, c), c.FindCoordinator()
+	c.MustRunAdmin("node", "drain", formatID(running.ID()))
 	running.ExpectExit()
 	c.MustRunAdmin("node", "remove", formatID(running.ID()))
 	select {
@@ -113,6 +114,8 @@ func TestRemovedNodeExitsAndStaysOut(t *testing.T) {
 	c.MustRunAdmin("node", "remove", formatID(dead.ID()))
 	status := waitUntilReplaced(t, c, dead.ID(), 3)
 	writes.verify()
+	_, err = c.Run(clustertest.NewContext(t), dead.Command[1:]...)
+	requireFailure(t, err, 1, "was removed from the cluster")
 	_, err = c.RunAdmin(t.Context(), "node", "remove", formatID(status.Nodes[0].ID))
 	requireFailure(t, err, 1, "would leave 2 nodes for 3 replicas")
 }
@@ -133,7 +136,9 @@ func TestDeadVotersAndReplicasAreRebuilt(t *testing.T) {
 	}
 	// A node that returns drops its stale replicas and receives new ones under its old id.
 	c.Must(c.FindNode(original[0]).Start())
-	waitForStatus(t, c, func(status cluster.Status) bool { return isSettled(status) && findNode(status, original[0]).ReplicaCount >= 6 })
+	waitForStatus(t, c, func(status cluster.Status) bool {
+		return isSettled(status) && findNode(status, original[0]).ReplicaCount >= 6
+	})
 	writes.verify()
 }
 

@@ -115,7 +115,7 @@ func TestRoutingFollowsAFailoverWithoutTheSystemGroup(t *testing.T) {
 		}
 		client := redis.NewClient(&redis.Options{Addr: node.ClientAddress})
 		clustertest.WaitUntil(t, func() error {
-			ranges, err := client.ClusterSlots(t.Context()).Result()
+			ranges, err := client.ClusterSlots(t.Context()).Result() //nolint:staticcheck // Clients route by this command.
 			for _, slots := range ranges {
 				if slices.ContainsFunc(victims, func(id base.NodeID) bool { return c.FindNode(id).ClientAddress == slots.Nodes[0].Addr }) {
 					return fmt.Errorf("node %d maps slot %d to the dead node at %s", node.ID(), slots.Start, slots.Nodes[0].Addr)

@@ -23,7 +23,7 @@ import (
 
 const (
 	// idleSettleTime lets the connections of the start close before the idle cost is measured.
-	idleSettleTime  = 35 * time.Second
+	idleSettleTime  = 20 * time.Second
 	idleMeasureTime = 10 * time.Second
 )
 
@@ -78,7 +78,9 @@ func BenchmarkScale(b *testing.B) {
 				}
 			})
 			measure("status-failover", func() {
-				waitFor(func(status cluster.Status) bool { return status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount > 0 })
+				waitFor(func(status cluster.Status) bool {
+					return status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount > 0
+				})
 			})
 			measure("remove-dead-node", func() {
 				_, err := c.RunAdmin(ctx, "node", "remove", formatID(coordinator.ID()))
@@ -89,7 +91,9 @@ func BenchmarkScale(b *testing.B) {
 					_, err := c.AddNode(ctx)
 					must(err)
 				}
-				waitFor(func(status cluster.Status) bool { return isSettled(status) && status.Nodes[len(status.Nodes)-1].LeaderCount > 0 })
+				waitFor(func(status cluster.Status) bool {
+					return isSettled(status) && status.Nodes[len(status.Nodes)-1].LeaderCount > 0
+				})
 			})
 			b.ReportMetric(float64(len(readSlotMap(b, observer))), "rebalanced-slot-map-B")
 			running := slices.DeleteFunc(c.Nodes(), func(node *devcluster.Node) bool { return !node.IsRunning() })
@@ -98,7 +102,9 @@ func BenchmarkScale(b *testing.B) {
 				for _, node := range running {
 					must(node.Start())
 				}
-				waitFor(func(status cluster.Status) bool { return status.UnavailableShardCount+status.UnderReplicatedShardCount == 0 })
+				waitFor(func(status cluster.Status) bool {
+					return status.UnavailableShardCount+status.UnderReplicatedShardCount == 0
+				})
 			})
 		})
 	}

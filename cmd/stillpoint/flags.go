@@ -58,7 +58,7 @@ func loadPassword(passwordFile, variable string) (string, error) {
 	if passwordFile != "" {
 		return auth.ReadPasswordFile(passwordFile)
 	}
-	return strings.TrimRight(os.Getenv(variable), "\r\n"), nil
+	return strings.TrimSpace(os.Getenv(variable)), nil
 }
 
 // adminFlags are --admin and the credential flags.

@@ -131,7 +131,7 @@ func TestUsersFileErrorsNameTheLineButNoSecret(t *testing.T) {
 }
 
 func TestFilesAreReadAsEditorsSaveThem(t *testing.T) {
-	for _, text := range []string{"p w", "p w\n", "p w\r\n", "p w\n\n", "\xef\xbb\xbfp w\r\n", "\xff\xfep\x00 \x00w\x00\r\x00\n\x00"} {
+	for _, text := range []string{"p w", "p w\n", "p w\r\n", "p w \n \n", "\xef\xbb\xbfp w\r\n", "\xff\xfep\x00 \x00w\x00\r\x00\n\x00"} {
 		if password, err := ReadPasswordFile(writeTestFile(t, text)); password != "p w" {
 			t.Errorf("password file %q = %q, %v", text, password, err)
 		}

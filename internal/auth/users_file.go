@@ -37,6 +37,9 @@ func NewAccount(name, password string, roles Role) (Account, error) {
 	if len(password) < minPasswordBytes || len(password) > maxPasswordBytes {
 		return Account{}, fmt.Errorf("the password must have %d to %d bytes", minPasswordBytes, maxPasswordBytes)
 	}
+	if password != strings.TrimSpace(password) {
+		return Account{}, errors.New("the password must not start or end with white space, which a password file ignores")
+	}
 	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 	return Account{Name: name, Roles: roles, PasswordHash: string(hash)}, err
 }
@@ -54,13 +57,13 @@ func ReadTextFile(path string) (string, error) {
 	return string(data), nil
 }
 
-// ReadPasswordFile returns the only line of the file at path, without its line ending.
+// ReadPasswordFile returns the only line of the file at path, without surrounding white space.
 func ReadPasswordFile(path string) (string, error) {
 	text, err := ReadTextFile(path)
 	if err != nil {
 		return "", fmt.Errorf("read password file: %w", err)
 	}
-	password := strings.Trim(text, "\r\n")
+	password := strings.TrimSpace(text)
 	if password == "" || strings.ContainsAny(password, "\r\n") {
 		return "", fmt.Errorf("password file %s must contain exactly one line", path)
 	}

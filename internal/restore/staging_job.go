@@ -39,6 +39,9 @@ type stagingJob struct {
 	// engineMutex is held for reading while a shard uses the engine.
 	engineMutex sync.RWMutex
 
+	// storedGroups is what the engine held when the job started, in ascending order.
+	storedGroups []base.GroupID
+
 	slotCount, byteCount, keyCount atomic.Int64
 
 	// err and isCancelled are valid once done is closed.
@@ -53,6 +56,9 @@ func (j *stagingJob) run(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = source.Close() }()
+	if j.storedGroups, err = j.service.Engine.ListGroups(); err != nil {
+		return err
+	}
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(countWorkers(snapshot.Shards, j.service.MemoryBytes))
 	for _, shard := range j.request.Shards {
@@ -87,14 +93,10 @@ func (j *stagingJob) stageShard(ctx context.Context, snapshot *contents.Snapshot
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	engine, group := j.service.Engine, base.NewGroupID(j.request.Generation, shard.ID)
+	group := base.NewGroupID(j.request.Generation, shard.ID)
 	start, end := base.GetSlotRange(shard.ID, j.request.ShardCount)
 	counter := shardCounter{job: j, countsKeys: shard.CountsKeys, slot: start}
-	storedGroups, err := engine.ListGroups()
-	if err != nil {
-		return err
-	}
-	if _, isStaged := slices.BinarySearch(storedGroups, group); isStaged {
+	if _, isStaged := slices.BinarySearch(j.storedGroups, group); isStaged {
 		return counter.recountGroup(ctx, group, end)
 	}
 
@@ -110,6 +112,7 @@ func (j *stagingJob) stageShard(ctx context.Context, snapshot *contents.Snapshot
 		}
 		return snapshot.ScanRecords(ctx, start, end, visit)
 	})
+	var err error
 	if j.request.Generation == 0 {
 		err = j.consumeRecords(ctx, stream, &counter, func(_, _ []byte) error { return nil })
 	} else {

@@ -229,3 +229,72 @@ func TestRestoreReplacesShardsThatLostTheirMajority(t *testing.T) {
 	cluster.MustBecomeHealthy()
 	cluster.expectKeys(snapshotValue)
 }
+
+func TestNodeThatIsPartitionedAcrossTheSwitchNeverServesOldContents(t *testing.T) {
+	t.Parallel()
+	for name, direction := range map[string]fault.Direction{"both": "", "inbound": fault.Inbound, "outbound": fault.Outbound} {
+		t.Run(name, func(t *testing.T) {
+			cluster, snapshotID := startWithSnapshot(t, 4)
+			cluster.watchForMixedContents()
+			ctx, coordinator := clustertest.NewContext(t), cluster.FindCoordinator()
+			waitUntilBlocked := cluster.blockAt(coordinator, fault.Point{Name: "restore.coordinator.FENCING"})
+			operation := cluster.startRestore(snapshotID)
+			waitUntilBlocked()
+			// The member leads old shards, and sees neither their fence nor the switch.
+			member := cluster.listOtherNodes(coordinator)[0]
+			_, err := admin.SetFaults.Call(ctx, cluster.newAdminClient(member), fault.Plan{Links: []fault.Link{{Direction: direction, DropPercent: 100}}})
+			cluster.Must(err)
+			cluster.setFaults(coordinator)
+			operation, err = restore.Wait(ctx, cluster.newAdminClient(coordinator), operation, nil)
+			cluster.Must(errors.Join(err, operation.GetError()))
+
+			client := redis.NewClient(&redis.Options{Addr: member.ClientAddress, MaxRetries: -1})
+			defer client.Close()
+			replies, _ := client.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
+				for index := range 20 {
+					pipeline.Get(ctx, formatKey(index))
+				}
+				return nil
+			})
+			for _, reply := range replies {
+				if reply.Err() == nil {
+					t.Fatalf("the partitioned node answered %v", reply)
+				}
+			}
+			cluster.setFaults(member)
+			cluster.MustBecomeHealthy()
+			cluster.expectKeys(snapshotValue)
+		})
+	}
+}
+
+func TestShardsMoveAndNodesJoinDuringARestore(t *testing.T) {
+	cluster, snapshotID := startWithSnapshot(t, 3)
+	cluster.watchForMixedContents()
+	coordinator := cluster.FindCoordinator()
+	waitUntilBlocked := cluster.blockAt(coordinator, fault.Point{Name: "restore.coordinator.fenced"})
+	operation := cluster.startRestore(snapshotID)
+	waitUntilBlocked()
+	// The fence must reach the new replicas through their state transfers.
+	cluster.MustAddNode()
+	drained := cluster.listOtherNodes(coordinator)[0]
+	cluster.MustRunAdmin("node", "drain", fmt.Sprint(drained.ID()))
+	replies, _ := cluster.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 2 }).Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
+		for index := range keyCount {
+			pipeline.Get(t.Context(), formatKey(index))
+		}
+		return nil
+	})
+	for _, reply := range replies {
+		if reply.Err() == nil {
+			t.Fatalf("a fenced shard answered %v after it moved", reply)
+		}
+	}
+	cluster.setFaults(coordinator)
+	cluster.waitForState(operation, restore.StateComplete)
+	// The restored shards were staged on the drained node, and leave it again.
+	cluster.MustRunAdmin("node", "drain", fmt.Sprint(drained.ID()))
+	drained.Kill()
+	coordinator.Kill()
+	cluster.expectKeys(snapshotValue)
+}

@@ -22,7 +22,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 
 Aborted attempts are retried, and the command keeps waiting if the coordinator changes. If another
 snapshot is running, the request waits for a new cut. The exit status is 0 only for COMPLETE.
-Interrupting the command does not cancel the request.`,
+Interrupting the command does not cancel the request; "snapshot cancel" does.`,
 		Example: "  stillpoint snapshot create --admin 127.0.0.1:7002",
 	}
 	flags := addAdminFlags(command)

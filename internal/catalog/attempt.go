@@ -274,6 +274,21 @@ func (m *Manager) handlePublishTimeout() {
 	}
 }
 
+// Cancel fails the running attempt and all waiting requests. A decided attempt still completes, and
+// answers the requests that it serves. It also returns the number of requests that it ended.
+func (m *Manager) Cancel(now Clock, reason string) (actions []Action, requestCount int) {
+	m.now, reason = now, truncateText(reason)
+	for index := range m.catalog.Requests {
+		request := &m.catalog.Requests[index]
+		if request.State == StateRunning && (m.step < stepDeciding || request.LastNumber != m.catalog.LastNumber) {
+			m.answerRequest(request, StateFailed, reason)
+			requestCount++
+		}
+	}
+	m.cancelAttempt(reason)
+	return m.advance(), requestCount
+}
+
 // cancelAttempt fails the attempt, unless it is decided, and forgets the pieces kept for a retry.
 func (m *Manager) cancelAttempt(detail string) {
 	failure := barrier.Failure{Cause: barrier.CauseCanceled, Detail: detail}

@@ -250,3 +250,18 @@ func TestCatalogStaysBounded(t *testing.T) {
 		t.Errorf("size grew from %d to %d bytes with %d attempts, expected no growth", early, late, len(c.stored.Attempts))
 	}
 }
+
+func TestCancelSparesOnlyADecidedAttempt(t *testing.T) {
+	for state, intercept := range map[State]func(Action) bool{StateFailed: dropMessages(barrier.KindExport, 2), StateComplete: interceptAll[Publish]} {
+		c := newTestCluster(t)
+		c.intercept = intercept
+		c.run(c.manager.Submit(c.now, "running", 0))
+		c.run(c.manager.Submit(c.now, "waiting", 0))
+		actions, _ := c.manager.Cancel(c.now, "canceled")
+		c.run(actions, nil)
+		c.replaceManager()
+		c.runFor(time.Minute)
+		c.expectOutcome("running", state, "1:"+string(state))
+		c.expectOutcome("waiting", StateFailed, "")
+	}
+}

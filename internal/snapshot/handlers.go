@@ -17,6 +17,7 @@ import (
 func (s *Service) RegisterRoutes(server *admin.Server) {
 	handleRoute(s, server, CreateRoute, (*coordinator).handleCreate)
 	handleRoute(s, server, WaitRoute, (*coordinator).handleCreate)
+	handleRoute(s, server, CancelRoute, (*coordinator).handleCancel)
 	handleRoute(s, server, UpdateSettingsRoute, (*coordinator).updateSettings)
 	handleRoute(s, server, AddHoldRoute, (*coordinator).handleAddHold)
 	handleRoute(s, server, RemoveHoldRoute, (*coordinator).handleRemoveHold)
@@ -63,6 +64,14 @@ func (c *coordinator) handleCreate(ctx context.Context, request CreateRequest) (
 		err = nil
 	}
 	return CreateResponse{Outcome: outcome, RequestTime: requestTime, ResponseTime: c.readClock().Wall}, err
+}
+
+func (c *coordinator) handleCancel(ctx context.Context, _ admin.Empty) (response CancelResponse, err error) {
+	_, err = c.update(ctx, func(now catalog.Clock) (actions []catalog.Action, _ error) {
+		actions, response.RequestCount = c.manager.Cancel(now, "canceled by "+admin.GetUserName(ctx))
+		return actions, nil
+	})
+	return response, err
 }
 
 func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange) (catalog.Settings, error) {

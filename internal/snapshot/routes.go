@@ -17,6 +17,7 @@ var (
 	CreateRoute = newPostRoute[CreateRequest, CreateResponse]("/v1/snapshots/create", auth.RoleSnapshot)
 	WaitRoute   = admin.Route[CreateRequest, CreateResponse]{Method: http.MethodPost, Path: "/v1/snapshots/wait",
 		Role: auth.RoleSnapshot, RunsOnCoordinator: true, IsIdempotent: true, IsPolled: true}
+	CancelRoute = newPostRoute[admin.Empty, CancelResponse]("/v1/snapshots/cancel", auth.RoleAdmin)
 
 	// HistoryRoute returns the recent attempts, oldest first.
 	HistoryRoute = newGetRoute[[]catalog.Attempt]("/v1/snapshots/history")
@@ -57,6 +58,11 @@ type CreateResponse struct {
 	// it answered, from which a client can bound the offset of its own clock.
 	RequestTime  time.Time `json:"request_time"`
 	ResponseTime time.Time `json:"response_time"`
+}
+
+// CancelResponse says how many requests were ended.
+type CancelResponse struct {
+	RequestCount int `json:"request_count"`
 }
 
 // Status summarizes the snapshots of a cluster.

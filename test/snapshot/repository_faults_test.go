@@ -154,3 +154,17 @@ func TestFailedAttemptsLeakNothing(t *testing.T) {
 		t.Errorf("engine files have %d bytes, expected 1 to %d", diskBytesAfter, limit)
 	}
 }
+
+func TestCancelEndsAnExport(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{NodeCount: 1})
+	c.writeKeys(0, 100, "value")
+	c.setPoint(c.Nodes()[0], fault.Point{Name: "repository.write", Action: fault.ActionSleep})
+	wait := c.startSnapshot(0)
+	c.waitUntilTriggered(c.Nodes()[0], "repository.write")
+	c.MustRunAdmin("snapshot", "cancel")
+	if outcome := wait(); outcome.State != catalog.StateFailed || !strings.HasPrefix(outcome.Reason, "canceled by") {
+		t.Errorf("outcome = %s: %s, expected FAILED because it was canceled", outcome.State, outcome.Reason)
+	}
+	clustertest.WaitUntil(t, c.checkNoPins)
+}

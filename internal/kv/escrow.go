@@ -113,7 +113,7 @@ func isEscrow(kind record.EffectKind) bool {
 }
 
 func canShareKey(left, right record.EffectKind) bool {
-	return (isEscrow(left) && isEscrow(right)) || (left == record.EffectRead && right == record.EffectRead)
+	return false
 }
 
 // summarizeSteps returns the weakest effect that covers steps. EffectSet stands for any exclusive

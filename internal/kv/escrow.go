@@ -113,7 +113,7 @@ func isEscrow(kind record.EffectKind) bool {
 }
 
 func canShareKey(left, right record.EffectKind) bool {
-	return false
+	return (isEscrow(left) && isEscrow(right)) || (left == record.EffectRead && right == record.EffectRead)
 }
 
 // summarizeSteps returns the weakest effect that covers steps. EffectSet stands for any exclusive

@@ -27,11 +27,11 @@ var (
 //
 //	go test ./test/snapshot -run '^$' -bench Scale/nodes=400 -benchtime 1x -timeout 0
 func BenchmarkScale(b *testing.B) {
-	for _, size := range []struct{ nodeCount, shardCount int }{{12, 360}, {100, 3000}, {400, 12000}, {1000, 16384}} {
+	for _, size := range []struct{ nodeCount, shardCount int }{{12, 360}, {100, 3000}, {250, 4096}, {400, 12000}, {1000, 16384}} {
 		b.Run(fmt.Sprintf("nodes=%d,shards=%d", size.nodeCount, size.shardCount), func(b *testing.B) {
 			report, attempts := runScale(b, size.nodeCount, size.shardCount)
-			b.Logf("%d snapshots: %d COMPLETE, %d at the first attempt, %d checked, %d violations; %.0f writes/s",
-				*scaleSnapshotCount, report.CompleteCount, report.FirstAttemptCount, report.CheckedCount, report.ViolationCount, report.WritesPerSecond)
+			b.Logf("%d snapshots: %d COMPLETE, %d at the first attempt, %d checked, %d violations; %.0f writes/s on %.1f server cores",
+				*scaleSnapshotCount, report.CompleteCount, report.FirstAttemptCount, report.CheckedCount, report.ViolationCount, report.WritesPerSecond, report.ServerCPUSeconds/report.Seconds)
 			b.Logf("write p99 (slowest) in ms: quiet %v (%v), barrier %v (%v), export %v (%v)", report.Writes.Quiet.P99, report.Writes.Quiet.Max,
 				report.Writes.Barrier.P99, report.Writes.Barrier.Max, report.Writes.Export.P99, report.Writes.Export.Max)
 			b.Log(describeAttempts(attempts))
@@ -62,10 +62,14 @@ func runScale(b *testing.B, nodeCount, shardCount int) (*workload.Report, []cata
 	must(err)
 	config := workload.NewConfig()
 	config.Rate, config.SnapshotCount, config.SnapshotInterval = *scaleRate, *scaleSnapshotCount, 300*time.Millisecond
-	report, err := workload.Run(ctx, config, workload.Instance{}, workload.NewTarget(clients.Data, clients.Admin, clients.Repository), func(string, ...any) {})
-	must(err)
+	runContext, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(config.SnapshotCount)*5*time.Second)
+	defer cancel()
+	report, runErr := workload.Run(runContext, config, workload.Instance{}, workload.NewTarget(clients.Data, clients.Admin, clients.Repository), func(string, ...any) {})
 	attempts, err := snapshot.GetHistory(ctx, clients.Admin)
 	must(err)
+	if runErr != nil {
+		b.Fatalf("%v\n%s", runErr, describeAttempts(attempts))
+	}
 	return report, attempts
 }
 

@@ -68,7 +68,7 @@ func TestUnusableBaseGivesFullPiece(t *testing.T) {
 			requireNoError(f, errors.Join(loader.Add([]byte("key"), nil), loader.Finish(storage.Applied{Index: f.lastIndex}), loader.Install()))
 		},
 		"trimmed change log": func(f *fixture) {
-			for range 100 {
+			for range 250 {
 				f.write(listRange(0, 300), valueBytes)
 				requireNoError(f, f.replicas[0].Flush())
 			}

@@ -2,18 +2,21 @@ package export
 
 import (
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 const (
-	// lookupCostBytes is charged to the pacer for each point read, which takes about as much CPU as
-	// exporting that many bytes in a scan.
-	lookupCostBytes = 2 << 10
+	// A point read is charged to the pacer as the bytes that a scan exports in the same time. The
+	// limit keeps reads that wait for the disk from starving the export.
+	scanTimePerByte    = 4 * time.Nanosecond
+	maxLookupCostBytes = 2 << 10
 	// The size of an increment is estimated from its first exactSampleCount keys and from every
 	// sampleInterval-th later one.
 	exactSampleCount = 32
@@ -95,7 +98,7 @@ func (e *exporter) estimateChanges(group base.GroupID, afterIndex uint64) (total
 		if totals.count > exactSampleCount && totals.count%sampleInterval != 0 {
 			return e.recordWork(len(key))
 		}
-		value, _, err := reader.Get(key)
+		value, _, err := e.readValue(reader, key)
 		if err != nil {
 			return err
 		}
@@ -104,7 +107,7 @@ func (e *exporter) estimateChanges(group base.GroupID, afterIndex uint64) (total
 		} else {
 			sampled.count, sampled.bytes = sampled.count+1, sampled.bytes+byteCount
 		}
-		return e.recordWork(lookupCostBytes + len(value))
+		return nil
 	})
 	if sampled.count > 0 {
 		totals.bytes += sampled.bytes / sampled.count * (totals.count - exactSampleCount)
@@ -126,20 +129,24 @@ func (e *exporter) measureLiveBytes(group base.GroupID) (liveBytes int64, err er
 func (e *exporter) writeChanges(group base.GroupID, afterIndex uint64) error {
 	reader := e.Pin.GetReader(group)
 	return e.scanChanges(group, afterIndex, func(key []byte) error {
-		value, found, err := reader.Get(key)
+		value, found, err := e.readValue(reader, key)
 		if err != nil {
 			return err
 		}
-		if found {
-			err = e.writer.Add(key, value)
-		} else {
-			err = e.writer.AddTombstone(key)
+		if !found {
+			return e.writer.AddTombstone(key)
 		}
-		if err != nil {
-			return err
-		}
-		return e.recordWork(lookupCostBytes + len(value))
+		return e.writer.Add(key, value)
 	})
+}
+
+// readValue is a paced reader.Get.
+func (e *exporter) readValue(reader storage.Reader, key []byte) (value []byte, found bool, err error) {
+	start := time.Now()
+	if value, found, err = reader.Get(key); err != nil {
+		return nil, false, err
+	}
+	return value, found, e.recordWork(min(int(time.Since(start)/scanTimePerByte), maxLookupCostBytes) + len(key) + len(value))
 }
 
 func (e *exporter) scanChanges(group base.GroupID, afterIndex uint64, visit func(key []byte) error) error {

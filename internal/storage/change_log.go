@@ -18,10 +18,13 @@ import (
 //
 //	uvarint length shared with the previous key | rest of the key, with length | uvarint last index - index
 const (
-	changePartBytes   = 16 << 10
-	changeKeyBytes    = prefixBytes + 12
-	minChangeLogBytes = 64 << 10
-	maxChangeLogBytes = 1 << 30
+	changePartBytes = 16 << 10
+	changeKeyBytes  = prefixBytes + 12
+	// A log may take 1/changeLogDivisor of its group's disk space, which lists each key about twice
+	// if values have 200 bytes. A log of up to smallChangeLogBytes may equal the group's size.
+	changeLogDivisor    = 8
+	smallChangeLogBytes = 4 << 20
+	minChangeLogBytes   = 64 << 10
 )
 
 func (k keyspace) encodeChangeKey(lastIndex uint64, partNumber uint32) []byte {
@@ -78,14 +81,13 @@ func (b *changeRunBuilder) write(files *stagedFiles, space keyspace) (byteCount 
 	return uint64(len(b.data) + changeKeyBytes*len(b.partEnds)), nil
 }
 
-// trimChangeLog stages the deletion of the oldest runs if the log exceeds half of the group's size,
-// and updates next. A log of that size lists about as many records as a full piece has.
+// trimChangeLog stages the deletion of the oldest runs if the log exceeds its limit, and updates next.
 func (e *Engine) trimChangeLog(files *stagedFiles, space keyspace, next *descriptor) (err error) {
 	if next.changeLogBytes <= minChangeLogBytes {
 		return nil
 	}
 	recordBytes, err := e.database.EstimateDiskUsage(space.encodeBounds(sectionRecords, nil, nil))
-	limit := min(max(recordBytes/2, minChangeLogBytes), maxChangeLogBytes)
+	limit := max(recordBytes/changeLogDivisor, min(recordBytes, smallChangeLogBytes), minChangeLogBytes)
 	if err != nil || next.changeLogBytes <= limit {
 		return err
 	}

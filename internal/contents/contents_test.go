@@ -397,3 +397,39 @@ func TestDiffOfChainsWithCommonBase(t *testing.T) {
 		}
 	}
 }
+
+func TestCommittedEffectsThatDoNotCommuteAreRefused(t *testing.T) {
+	source := createRepository(t)
+	builder := contentstest.NewBuilder(t, source, "c", 2)
+	builder.Decide("first", builder.Prepare("first", newIncrement("key", 1)))
+	builder.Decide("second", builder.Prepare("second", record.Effect{Kind: record.EffectDelete, Key: []byte("key")}))
+	if _, _, err := mustOpen(t, source, builder.Publish()).Get(t.Context(), []byte("key")); !errors.Is(err, base.ErrCorrupt) {
+		t.Fatalf("error = %v, expected ErrCorrupt", err)
+	}
+}
+
+// FuzzRecords stores arbitrary records under correct hashes. If Verify accepts them, Dump must agree.
+func FuzzRecords(f *testing.F) {
+	id, key := []byte("id"), []byte("key")
+	intent := record.Intent{ID: id, Effects: []record.Effect{newIncrement("key", 1)}}
+	transaction := record.Transaction{Outcome: record.OutcomeCommitted, Participants: []record.Participant{{}}}
+	f.Add(record.AppendHeader(nil, record.Header{}), record.AppendIntent(nil, &intent), record.AppendTransaction(nil, &transaction), []byte("\x001"))
+	f.Fuzz(func(t *testing.T, header, intent, transaction, value []byte) {
+		source := createRepository(t)
+		builder := contentstest.NewBuilder(t, source, "c", 1)
+		builder.SetRecord(record.AppendKey(nil, 0, record.KindHeader, nil), header)
+		builder.SetRecord(record.AppendKey(nil, 0, record.KindIntent, nil), intent)
+		builder.SetRecord(record.AppendTransactionKey(nil, id), transaction)
+		builder.SetRecord(record.AppendValueKey(nil, key), value)
+		snapshot := mustOpen(t, source, builder.Publish())
+		verification, err := snapshot.Verify(t.Context(), nil)
+		if err != nil {
+			return
+		}
+		var output bytes.Buffer
+		mustSucceed(t, snapshot.Dump(t.Context(), ScanOptions{}, &output))
+		if lineCount := bytes.Count(output.Bytes(), []byte("\n")); int64(lineCount) != verification.KeyCount {
+			t.Fatalf("dump has %d lines, expected %d", lineCount, verification.KeyCount)
+		}
+	})
+}

@@ -24,6 +24,8 @@ type Snapshot struct {
 	states     []lazyState
 	// intentBytes is the size of the committed intents in states.
 	intentBytes atomic.Int64
+	// lookupTokens bounds the concurrent lookups of transaction records, and so their memory.
+	lookupTokens chan struct{}
 }
 
 // Entry is one key of a snapshot. In a callback, its slices are valid during the call only.
@@ -43,7 +45,9 @@ func Open(ctx context.Context, source *repository.Repository, id string) (*Snaps
 	if err != nil {
 		return nil, fmt.Errorf("snapshot %s: %w", manifest.ID, err)
 	}
-	return &Snapshot{Manifest: manifest, Shards: shards, repository: source.WithRootCache(), states: make([]lazyState, len(shards))}, nil
+	snapshot := &Snapshot{Manifest: manifest, Shards: shards, repository: source.WithRootCache(), states: make([]lazyState, len(shards))}
+	snapshot.lookupTokens = make(chan struct{}, countWorkers([]*Snapshot{snapshot}))
+	return snapshot, nil
 }
 
 func (s *Snapshot) findShard(slot base.Slot) *repository.Shard {

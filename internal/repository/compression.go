@@ -28,7 +28,7 @@ var (
 	}}
 	decoderPool = sync.Pool{New: func() any {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
-			zstd.WithDecoderMaxMemory(maxRootBytes))
+			zstd.WithDecoderMaxMemory(max(maxRootBytes, maxShardTableBytes)))
 		if err != nil {
 			panic(err)
 		}

@@ -16,7 +16,7 @@ const (
 
 	shardTableVersion = 1
 	// The remaining limits bound the memory that a hostile repository can make a reader allocate.
-	maxShardTableBytes  = 96 << 20
+	maxShardTableBytes  = 256 << 20
 	maxChainMemoryBytes = 512 << 20
 	maxPackBytes        = 1 << 46
 )

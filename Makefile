@@ -2,10 +2,11 @@
 GO_TEST = go test -p 4 -timeout 20m
 SIMULATOR_SEEDS ?= 100000
 FUZZ_TIME ?= 10s
+SOAK_DURATION ?= 1h
 VERSION ?= 0.1.0
 NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build test test-external lint simulate fuzz release clean
+.PHONY: build test test-external lint simulate fuzz soak bench bench-peers plots release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/stillpoint ./cmd/stillpoint
@@ -30,6 +31,19 @@ fuzz:
 	grep -rHoE --include='*_test.go' '^func Fuzz[A-Za-z0-9]+' . | while IFS=': ' read -r file _ name; do \
 		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ_TIME) || exit 1; \
 	done
+
+soak:
+	go test ./test/faults -v -timeout 0 -seed 0 -duration $(SOAK_DURATION)
+
+bench:
+	go run ./benchmarks '^(windows|workloads|failures)/'
+
+# Needs valkey-server, valkey-cli and etcd on PATH.
+bench-peers:
+	go run ./benchmarks '^peers/'
+
+plots:
+	go run ./benchmarks -repeats 1 '^plots/'
 
 release:
 	mkdir -p dist

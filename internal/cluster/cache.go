@@ -1,12 +1,17 @@
 package cluster
 
 import (
+	"bytes"
+	"compress/flate"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/transport"
 )
 
 // lazySaveDelay is the mean delay before a change that does not affect local replicas is saved.
@@ -25,6 +30,38 @@ func decodeTopology(data []byte) (*topology.Topology, error) {
 	}
 	reports, err := topology.DecodeLeaders(decoder.ReadRest())
 	return decoded.MergeLeaders(reports), err
+}
+
+// compressionCache holds the last result of compressTopology. At init, one server sends the same
+// topology to all others.
+type compressionCache struct {
+	mutex   sync.Mutex
+	version uint64
+	// coordinatorTerm is part of the key, because a joining node must find the coordinator.
+	coordinatorTerm uint64
+	data            []byte
+}
+
+func (c *compressionCache) compressTopology(current *topology.Topology) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, term := current.GetCoordinator(); current.Version != c.version || term != c.coordinatorTerm {
+		var buffer bytes.Buffer
+		// The level is valid and the buffer cannot fail.
+		writer, _ := flate.NewWriter(&buffer, flate.BestSpeed)
+		_, _ = writer.Write(encodeTopology(current))
+		_ = writer.Close()
+		c.version, c.coordinatorTerm, c.data = current.Version, term, buffer.Bytes()
+	}
+	return c.data
+}
+
+func decompressTopology(compressed []byte) (*topology.Topology, error) {
+	data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), transport.MaxPayloadBytes))
+	if err != nil {
+		return nil, fmt.Errorf("decompress topology: %w", err)
+	}
+	return decodeTopology(data)
 }
 
 func (m *Member) loadTopology() error {

@@ -28,7 +28,7 @@ var (
 	// server is a member of a cluster, and false after announceWait.
 	announceMethod = transport.Method[string, bool]{Name: "cluster.announce"}
 	describeMethod = transport.Method[describeRequest, description]{Name: "cluster.describe"}
-	// joinMethod is served by any member, and returns the result of encodeTopology.
+	// joinMethod is served by any member, and returns the result of compressTopology.
 	joinMethod = transport.Method[registration, []byte]{Name: "cluster.join"}
 )
 
@@ -123,7 +123,7 @@ func (m *Member) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address str
 	if err != nil {
 		return err
 	}
-	joined, err := decodeTopology(data)
+	joined, err := decompressTopology(data)
 	if err != nil {
 		return err
 	}
@@ -220,5 +220,5 @@ func (m *Member) handleJoin(ctx context.Context, _ base.NodeID, request registra
 			return nil, errors.Join(errors.New("the cluster has no reachable coordinator"), err)
 		}
 	}
-	return encodeTopology(m.GetTopology()), nil
+	return m.joinReply.compressTopology(m.GetTopology()), nil
 }

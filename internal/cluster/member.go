@@ -92,6 +92,7 @@ type Member struct {
 	saveMutex     sync.Mutex
 	savedTopology *topology.Topology
 
+	joinReply        compressionCache
 	discovery        discovery
 	coordinator      atomic.Pointer[Coordinator]
 	coordinatorTasks []func(context.Context, *Coordinator)

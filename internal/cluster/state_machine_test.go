@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/placement"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -89,12 +92,27 @@ func TestDeltaThatDoesNotFollowIsRejected(t *testing.T) {
 	}
 }
 
+func TestJoinReplyIsSmallAndFollowsTheTopology(t *testing.T) {
+	var cache compressionCache
+	first := newTestTopology(1000).Edit()
+	first.SetLayout(placement.PlanLayout(first.Nodes, 1, base.SlotCount, 3))
+	for _, expected := range []*topology.Topology{first.Topology, first.Edit().Topology} {
+		data := cache.compressTopology(expected)
+		t.Logf("%d bytes compress to %d", len(encodeTopology(expected)), len(data))
+		actual, err := decompressTopology(data)
+		if err != nil || !bytes.Equal(encodeTopology(actual), encodeTopology(expected)) || len(data) > 100_000 {
+			t.Errorf("reply has %d bytes and error %v, expected version %d in at most 100 kB", len(data), err, expected.Version)
+		}
+	}
+}
+
 func FuzzSystemCommand(f *testing.F) {
 	seed, _ := json.Marshal(systemCommand{FormatVersion: 1, Puts: []Put{{"key", nil}}, Delta: newTestTopology(3).EncodeDelta(0)})
 	f.Add(seed)
 	f.Add(encodeTopology(newTestTopology(3)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeTopology(data)
+		_, _ = decompressTopology(data)
 		store := mapStore{}
 		if _, err := (&systemStateMachine{}).Apply(store, multiraft.Command{Data: data}); err != nil && len(store) > 0 {
 			t.Errorf("a failed command wrote %d records: %v", len(store), err)

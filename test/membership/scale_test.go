@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/devcluster"
@@ -87,10 +89,14 @@ func BenchmarkScale(b *testing.B) {
 				must(err)
 			})
 			measure("grow-5-percent", func() {
+				var joins errgroup.Group
 				for range max(1, size.nodeCount/20) {
-					_, err := c.AddNode(ctx)
-					must(err)
+					joins.Go(func() error {
+						_, err := c.AddNode(ctx)
+						return err
+					})
 				}
+				must(joins.Wait())
 				waitFor(func(status cluster.Status) bool {
 					return isSettled(status) && status.Nodes[len(status.Nodes)-1].LeaderCount > 0
 				})

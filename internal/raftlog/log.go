@@ -3,10 +3,12 @@
 package raftlog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,8 +19,12 @@ const (
 	// MaxPayloadBytes is the largest payload. With maxSegmentBytes it keeps offsets within 32 bits.
 	MaxPayloadBytes = 1 << 30
 	maxSegmentBytes = 1 << 30
-	// maxCopiedBytes is the largest payload that is copied behind its header to save a system call.
-	maxCopiedBytes = 64 << 10
+	// maxWriteBytes bounds the write buffer. A larger frame takes several writes.
+	maxWriteBytes = 2 << 20
+	// A new segment is filled with zeros only while the average frame is below maxZeroFillFrameBytes.
+	// For larger frames, writing everything twice costs more than the journal does.
+	maxZeroFillFrameBytes = 32 << 10
+	maxZeroFillStepDelay  = 50 * time.Millisecond
 )
 
 // Position addresses one byte of the log: segment number<<32 | offset. A payload is contiguous, so
@@ -49,9 +55,15 @@ type Log struct {
 	current      *segmentFile
 	offset       int64
 	nextSequence uint64
-	buffer       []byte
+	// buffer is aligned, and starts with the bytes of the partly used block that precede offset.
+	buffer []byte
+	// segmentStartTime and segmentFrameCount describe the use of current by this process.
+	segmentStartTime  time.Time
+	segmentFrameCount int64
 	// nextSegment delivers the successor of current. It is nil if no preparation has started.
 	nextSegment chan preparedSegment
+	// endZeroFill ends the zero fill of that preparation.
+	endZeroFill context.CancelFunc
 	err         error
 
 	// removalMutex serializes RemoveBefore and Close.
@@ -80,7 +92,7 @@ func Open(directory string, options Options, replay func(payload []byte, positio
 	if err != nil {
 		return nil, fmt.Errorf("open log %s: %w", directory, err)
 	}
-	log := &Log{directory: segments}
+	log := &Log{directory: segments, buffer: allocateBlocks(blockBytes)}
 	if err := log.recoverSegments(numbers, replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), log.Close())
 	}
@@ -112,18 +124,51 @@ func (l *Log) Append(payload []byte) (Position, error) {
 	position := newPosition(l.current.number, l.offset+frameHeaderBytes)
 	l.offset += frameBytes
 	l.nextSequence++
+	l.segmentFrameCount++
 	return position, nil
 }
 
+// writeFrame writes the blocks from offset to the end of the frame, and pads the last with zeros.
 func (l *Log) writeFrame(payload []byte) error {
-	l.buffer = appendFrameHeader(l.buffer[:0], l.current.salt, l.nextSequence, payload)
-	if len(payload) <= maxCopiedBytes {
-		l.buffer = append(l.buffer, payload...)
-	} else if _, err := l.current.file.WriteAt(payload, l.offset+frameHeaderBytes); err != nil {
-		return err
+	length := int(l.offset % blockBytes)
+	if size := min(roundUpToBlock(length+frameHeaderBytes+len(payload)), maxWriteBytes); size > len(l.buffer) {
+		grown := allocateBlocks(min(2*size, maxWriteBytes))
+		copy(grown, l.buffer[:length])
+		l.buffer = grown
 	}
-	_, err := l.current.file.WriteAt(l.buffer, l.offset)
-	return err
+	blockOffset := l.offset - int64(length)
+	length = len(appendFrameHeader(l.buffer[:length], l.current.salt, l.nextSequence, payload))
+	for {
+		count := copy(l.buffer[length:], payload)
+		payload, length = payload[count:], length+count
+		clear(l.buffer[length:roundUpToBlock(length)])
+		if err := l.current.writeBlocks(l.buffer[:roundUpToBlock(length)], blockOffset); err != nil {
+			return err
+		}
+		if len(payload) == 0 {
+			copy(l.buffer, l.buffer[length&^(blockBytes-1):length])
+			return nil
+		}
+		blockOffset, length = blockOffset+int64(length), 0
+	}
+}
+
+// startPreparation prepares the next segment in the background. Its zero fill is paced to four
+// times the rate of the log, which is enough for a segment of twice the size.
+func (l *Log) startPreparation() {
+	ctx, cancel := context.WithCancel(context.Background())
+	fill := zeroFill{
+		isEnabled: l.offset < maxZeroFillFrameBytes*l.segmentFrameCount || l.segmentFrameCount == 0,
+		stepDelay: min(time.Duration(float64(time.Since(l.segmentStartTime))*zeroFillStepBytes/float64(4*l.offset)), maxZeroFillStepDelay),
+		isNeeded:  ctx.Done(),
+	}
+	result, number := make(chan preparedSegment, 1), l.current.number+1
+	l.nextSegment, l.endZeroFill = result, cancel
+	go func() {
+		defer cancel()
+		segment, err := l.directory.prepareSegment(number, fill)
+		result <- preparedSegment{segment, err}
+	}()
 }
 
 // rotateIfFull switches to the next segment if a frame of frameBytes does not fit. While the next
@@ -131,16 +176,12 @@ func (l *Log) writeFrame(payload []byte) error {
 func (l *Log) rotateIfFull(frameBytes int64) error {
 	end := l.offset + frameBytes
 	if l.nextSegment == nil && end > l.current.size/4 {
-		result, number := make(chan preparedSegment, 1), l.current.number+1
-		l.nextSegment = result
-		go func() {
-			segment, err := l.directory.prepareSegment(number)
-			result <- preparedSegment{segment, err}
-		}()
+		l.startPreparation()
 	}
 	if end <= l.current.size || l.offset == segmentHeaderBytes {
 		return nil
 	}
+	l.endZeroFill()
 	mustRotate := end > 2*l.directory.segmentBytes
 	if len(l.nextSegment) == 0 && !mustRotate {
 		return nil
@@ -151,7 +192,7 @@ func (l *Log) rotateIfFull(frameBytes int64) error {
 		if !mustRotate {
 			return nil // The next Append retries the preparation.
 		}
-		if next.segment, next.err = l.directory.prepareSegment(l.current.number + 1); next.err != nil {
+		if next.segment, next.err = l.directory.prepareSegment(l.current.number+1, zeroFill{}); next.err != nil {
 			return next.err
 		}
 	}
@@ -159,7 +200,13 @@ func (l *Log) rotateIfFull(frameBytes int64) error {
 	return nil
 }
 
+// addSegment makes next the current segment, and positions the log after its header.
 func (l *Log) addSegment(next *segmentFile) {
+	if l.current != nil {
+		l.current.endDirectWrites()
+	}
+	copy(l.buffer, encodeSegmentHeader(next.number, next.salt))
+	l.segmentStartTime, l.segmentFrameCount = time.Now(), 0
 	l.segmentsMutex.Lock()
 	defer l.segmentsMutex.Unlock()
 	l.segments = append(l.segments, next)
@@ -175,6 +222,7 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 		return fmt.Errorf("read log segment %d: %w", position.Segment(), fs.ErrNotExist)
 	}
 	defer segment.readers.Done()
+	segment.endDirectWrites()
 	if count, err := segment.file.ReadAt(buffer, int64(uint32(position))); count < len(buffer) {
 		return fmt.Errorf("read %d bytes at offset %d of log segment %d: %w", len(buffer), uint32(position), segment.number, err)
 	}
@@ -229,6 +277,7 @@ func (l *Log) Close() error {
 	l.segments = nil
 	l.segmentsMutex.Unlock()
 	if l.nextSegment != nil {
+		l.endZeroFill()
 		if next := <-l.nextSegment; next.err == nil {
 			segments = append(segments, next.segment)
 		}
@@ -236,7 +285,7 @@ func (l *Log) Close() error {
 	var errs []error
 	for _, segment := range segments {
 		segment.readers.Wait()
-		errs = append(errs, segment.file.Close())
+		errs = append(errs, segment.close())
 	}
 	return errors.Join(append(errs, l.directory.handle.Close())...)
 }

@@ -238,6 +238,31 @@ func TestReadAtAndRemoveBeforeRunConcurrentlyWithAppend(t *testing.T) {
 	}
 }
 
+// TestRealFilesReplayAndReadAllFrameSizes covers direct I/O, which the in-memory file system lacks.
+func TestRealFilesReplayAndReadAllFrameSizes(t *testing.T) {
+	directory := t.TempDir()
+	var expected []frame
+	for round := range 4 {
+		var actual []frame
+		log, err := Open(directory, Options{SegmentBytes: 1 << 20}, func(payload []byte, position Position) error {
+			actual = append(actual, frame{bytes.Clone(payload), position})
+			return nil
+		})
+		requireNoError(t, err)
+		requireFrames(t, actual, expected)
+		for index, length := range []int{blockBytes - 2*frameHeaderBytes, 0, 1, blockBytes, 70_000, maxWriteBytes + round, 5, 900_000, 7} {
+			expected = append(expected, appendFrames(t, log, 1, length)...)
+			if last := expected[len(expected)-1]; index%4 == round {
+				buffer := make([]byte, length)
+				if err := log.ReadAt(buffer, last.position); err != nil || !bytes.Equal(buffer, last.payload) {
+					t.Fatalf("read of %d bytes returned other bytes, error %v", length, err)
+				}
+			}
+		}
+		requireNoError(t, log.Close())
+	}
+}
+
 func TestMostlyIdleLogUsesLittleDisk(t *testing.T) {
 	directory := t.TempDir()
 	log, err := Open(directory, Options{}, nil)

@@ -3,11 +3,8 @@ package raftlog
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -28,7 +25,7 @@ type recovery struct {
 // valid frame.
 func (l *Log) recoverSegments(numbers []uint32, replay func([]byte, Position) error) error {
 	if len(numbers) == 0 {
-		first, err := l.directory.prepareSegment(1)
+		first, err := l.directory.prepareSegment(1, zeroFill{isEnabled: true})
 		if err == nil {
 			l.addSegment(first)
 		}
@@ -46,6 +43,7 @@ func (l *Log) recoverSegments(numbers []uint32, replay func([]byte, Position) er
 			return err
 		}
 	}
+	copy(l.buffer, state.contents[l.offset-l.offset%blockBytes:l.offset])
 	// The previous process may have died before its last sync, or that sync may have failed and left
 	// the pages marked clean. Writing the frame again makes it durable in both cases.
 	if state.lastSegment != nil {
@@ -62,18 +60,18 @@ func (l *Log) recoverSegments(numbers []uint32, replay func([]byte, Position) er
 // readSegment opens the segment, reads it into contents and makes it the log's current segment.
 func (r *recovery) readSegment(number uint32) error {
 	directory := r.log.directory
-	file, err := directory.fileSystem.OpenReadWrite(directory.getPath(number, segmentSuffix), vfs.WriteCategoryUnspecified)
+	segment, err := directory.openSegmentFile(directory.getPath(number, segmentSuffix), number)
 	if err != nil {
 		return err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	segment := &segmentFile{number: number, file: file, size: min(info.Size(), directory.segmentBytes)}
 	r.log.addSegment(segment)
+	info, err := segment.file.Stat()
+	if err != nil {
+		return err
+	}
+	segment.size = max(segment.size, min(info.Size(), directory.segmentBytes))
 	r.contents = slices.Grow(r.contents[:0], int(info.Size()))[:info.Size()]
-	if count, err := file.ReadAt(r.contents, 0); count < len(r.contents) {
+	if count, err := segment.file.ReadAt(r.contents, 0); count < len(r.contents) {
 		return fmt.Errorf("read segment %d: %w", number, err)
 	}
 	segment.salt, err = decodeSegmentHeader(r.contents, number)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,20 +20,9 @@ const (
 	spareSuffix       = ".spare"
 	firstSegmentBytes = 256 << 10
 	maxSpareCount     = 32
-	// zeroFillStepBytes is synced at a time, so that preparation delays a foreground sync little.
-	zeroFillStepBytes = 512 << 10
+	// zeroFillStepBytes is written at a time, so that preparation delays a foreground sync little.
+	zeroFillStepBytes = 128 << 10
 )
-
-// segmentFile is one open segment.
-type segmentFile struct {
-	number uint32
-	salt   uint64
-	file   vfs.File
-	// size is the number of bytes that can be overwritten without changing the file's metadata.
-	size int64
-	// readers counts the ReadAt calls in progress.
-	readers sync.WaitGroup
-}
 
 // segmentDirectory creates, recycles and deletes segment files.
 type segmentDirectory struct {
@@ -93,25 +83,56 @@ func (d *segmentDirectory) syncEntries() error {
 	return d.handle.Sync()
 }
 
+// getSegmentBytes returns the size of the segment number, unless it is recycled.
+func (d *segmentDirectory) getSegmentBytes(number uint32) int64 {
+	return min(d.segmentBytes, firstSegmentBytes<<min(number-1, 16))
+}
+
+// openSegmentFile opens or creates the file at path, as the segment number.
+func (d *segmentDirectory) openSegmentFile(path string, number uint32) (*segmentFile, error) {
+	file, err := d.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	segment := &segmentFile{number: number, file: file, size: d.getSegmentBytes(number)}
+	if d.fileSystem == vfs.Default {
+		segment.direct = openDirect(path)
+	}
+	return segment, nil
+}
+
+// zeroFill says how a new file is filled with zeros. Without that, the first write to each block
+// changes metadata even after fallocate, and fdatasync waits for the file system's journal.
+type zeroFill struct {
+	isEnabled bool
+	stepDelay time.Duration
+	// isNeeded is closed when the segment is needed, and leaves the rest of the file unfilled.
+	isNeeded <-chan struct{}
+}
+
 // prepareSegment durably creates the empty segment number, from a spare if there is one. The file
 // gets its final name only after its header is synced, so a header is never torn.
-func (d *segmentDirectory) prepareSegment(number uint32) (*segmentFile, error) {
-	segment := &segmentFile{number: number, salt: rand.Uint64() | 1, size: d.segmentBytes}
+func (d *segmentDirectory) prepareSegment(number uint32, fill zeroFill) (*segmentFile, error) {
 	spareNumber, isRecycled := d.takeSpare()
 	if !isRecycled {
 		spareNumber = number
-		segment.size = min(d.segmentBytes, firstSegmentBytes<<min(number-1, 16))
 	}
 	sparePath := d.getPath(spareNumber, spareSuffix)
-	var err error
-	if segment.file, err = d.fileSystem.OpenReadWrite(sparePath, vfs.WriteCategoryUnspecified); err != nil {
+	segment, err := d.openSegmentFile(sparePath, number)
+	if err != nil {
 		return nil, err
 	}
-	if !isRecycled {
-		err = fillWithZeros(segment.file, segment.size)
+	segment.salt = rand.Uint64() | 1 // The generator is ChaCha8, seeded by the system.
+	if isRecycled {
+		segment.size = d.segmentBytes
+	} else {
+		_ = segment.file.Preallocate(0, segment.size) // Only an optimization.
+		err = fill.apply(segment)
 	}
 	if err == nil {
-		_, err = segment.file.WriteAt(encodeSegmentHeader(number, segment.salt), 0)
+		block := allocateBlocks(blockBytes)
+		copy(block, encodeSegmentHeader(number, segment.salt))
+		err = segment.writeBlocks(block, 0)
 	}
 	if err == nil {
 		err = segment.file.Sync()
@@ -120,24 +141,30 @@ func (d *segmentDirectory) prepareSegment(number uint32) (*segmentFile, error) {
 		err = d.fileSystem.Rename(sparePath, d.getPath(number, segmentSuffix))
 	}
 	if err != nil {
-		return nil, errors.Join(err, segment.file.Close(), d.fileSystem.Remove(sparePath))
+		return nil, errors.Join(err, segment.close(), d.fileSystem.Remove(sparePath))
 	}
 	if err := d.syncEntries(); err != nil {
-		return nil, errors.Join(err, segment.file.Close())
+		return nil, errors.Join(err, segment.close())
 	}
 	return segment, nil
 }
 
-// fillWithZeros writes size zero bytes. fallocate is not enough: the first write to each of its
-// extents changes metadata, which makes fdatasync wait for the file system's journal.
-func fillWithZeros(file vfs.File, size int64) error {
-	zeros := make([]byte, min(size, zeroFillStepBytes))
-	for offset := int64(0); offset < size; offset += zeroFillStepBytes {
-		if _, err := file.WriteAt(zeros[:min(size-offset, zeroFillStepBytes)], offset); err != nil {
+func (f zeroFill) apply(segment *segmentFile) error {
+	if !f.isEnabled {
+		return nil
+	}
+	zeros := allocateBlocks(zeroFillStepBytes)
+	for offset := int64(0); offset < segment.size; offset += zeroFillStepBytes {
+		if err := segment.writeBlocks(zeros[:roundUpToBlock(int(min(segment.size-offset, zeroFillStepBytes)))], offset); err != nil {
 			return err
 		}
-		if err := file.SyncData(); err != nil {
+		if _, err := segment.file.SyncTo(offset + zeroFillStepBytes); err != nil {
 			return err
+		}
+		select {
+		case <-f.isNeeded:
+			return nil
+		case <-time.After(f.stepDelay):
 		}
 	}
 	return nil
@@ -174,7 +201,7 @@ func (d *segmentDirectory) retireSegment(segment *segmentFile) error {
 	if err := d.syncEntries(); err != nil {
 		return err
 	}
-	_ = segment.file.Close() // The contents are no longer needed.
+	_ = segment.close() // The contents are no longer needed.
 	if isRecycled {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()

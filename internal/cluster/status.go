@@ -28,7 +28,7 @@ type Status struct {
 	ShardCount        int             `json:"shard_count"`
 	// UnavailableShardCount counts shards without a serving leader.
 	UnavailableShardCount int `json:"unavailable_shard_count"`
-	// UnderReplicatedShardCount counts shards with fewer than ReplicationFactor voters that are up.
+	// UnderReplicatedShardCount counts shards that lack a voter or depend on one that is down.
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
 	// MisplacedLeaderCount counts shards whose leader is about to pass leadership to another node.
 	MisplacedLeaderCount int `json:"misplaced_leader_count"`
@@ -111,7 +111,9 @@ func (c *Coordinator) GetStatus() Status {
 		for _, node := range shard.Replicas {
 			replicaCounts[node]++
 		}
-		if countUp(current, shard.Replicas) < current.ReplicationFactor {
+		// Until a move is finished, an election may need a majority of the old voters too.
+		isOldVoterDown := slices.ContainsFunc(current.GetShard(shard.ID).Departing, func(replica base.ReplicaID) bool { return !current.IsUp(replica.Node()) })
+		if isOldVoterDown || countUp(current, shard.Replicas) < max(current.ReplicationFactor, len(shard.Replicas)) {
 			status.UnderReplicatedShardCount++
 		}
 		if chosen := placement.ChooseLeader(current, shard.ID, shard.Leader); shard.Leader != 0 && chosen != 0 && chosen != shard.Leader {

@@ -18,6 +18,8 @@ const (
 	stepClosingGate
 	stepHolding
 	stepPinning
+	// stepReleased lasts from the opening of the gate to the start of VALIDATE.
+	stepReleased
 	stepValidating
 	stepValidated
 	stepExporting
@@ -110,8 +112,11 @@ func (n *Node) OnPinned(now time.Duration, attempt AttemptID, isHoldUnbroken boo
 	case !isHoldUnbroken:
 		n.fail(CauseHoldBroken, "the hold timer or an election opened the gate before the pin, %v into the hold", (now - n.holdStartTime).Round(time.Microsecond))
 	default:
-		n.step, n.holdDuration, n.deadline = stepValidating, now-n.holdStartTime, now+ExportLease
-		n.actions = append(n.actions, OpenGate{}, Validate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
+		// VALIDATE sends several packets for each one of CUT, and would delay the release of members
+		// that still hold. It waits until they are likely to be done (journal/barrier-scale.md).
+		n.step, n.holdDuration = stepReleased, now-n.holdStartTime
+		n.deadline = now + min(2*n.holdDuration, n.holdTimeout)
+		n.actions = append(n.actions, OpenGate{})
 	}
 	return n.takeActions()
 }
@@ -178,12 +183,16 @@ func (n *Node) sendProgress() {
 	}
 }
 
-func (n *Node) expire() {
-	if n.step.isHolding() {
+func (n *Node) expire(now time.Duration) {
+	switch {
+	case n.step.isHolding():
 		n.fail(CauseHoldBroken, "the hold timer fired after %v, before the cut", n.holdTimeout)
-		return
+	case n.step == stepReleased:
+		n.step, n.deadline = stepValidating, now+ExportLease
+		n.actions = append(n.actions, Validate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
+	default:
+		n.endAttempt()
 	}
-	n.endAttempt()
 }
 
 // fail ends the attempt on this node at once, and tells the coordinator, which ends it on the others.

@@ -69,7 +69,7 @@ func (n *Node) Tick(now time.Duration) []Action {
 	switch {
 	case now < n.GetDeadline():
 	case now >= n.deadline:
-		n.expire()
+		n.expire(now)
 	case n.step == stepExporting:
 		n.fail(CauseRepository, "the export made no progress for %v", StallTimeout)
 	default:

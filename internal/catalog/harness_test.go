@@ -142,7 +142,7 @@ func (c *testCluster) executeOnNode(id base.NodeID, actions []barrier.Action) {
 			}
 			next = node.OnGateClosed(now, action.Attempt, []uint64{1}, nil)
 		case barrier.Pin:
-			next = node.OnPinned(now, action.Attempt, true, nil)
+			next = append(node.OnPinned(now, action.Attempt, true, nil), node.Tick(now)...)
 		case barrier.Validate:
 			next = node.OnValidated(now, action.Attempt, nil)
 		case barrier.Export:

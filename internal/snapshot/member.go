@@ -149,21 +149,12 @@ func (m *member) pinShards(generation base.Generation, leaderships []barrier.Lea
 	for index, leadership := range leaderships {
 		groups[index] = base.NewGroupID(generation, leadership.Shard)
 	}
-	pin, err := m.config.Engine.Pin(groups)
-	if err == nil {
-		openPins.Inc()
-	}
-	return pin, err
-}
-
-func closePin(pin *storage.Pin) {
-	pin.Close()
-	openPins.Dec()
+	return m.config.Engine.Pin(groups)
 }
 
 func (m *member) unpin() {
 	if m.pin != nil {
-		closePin(m.pin)
+		m.pin.Close()
 	}
 	if m.cancelExport != nil {
 		m.cancelExport()

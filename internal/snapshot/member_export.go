@@ -40,7 +40,7 @@ func (m *member) startExport(action barrier.Export) {
 	m.pin, m.cancelExport = nil, cancel
 	m.exports.Go(func() {
 		cause, err := m.runExport(ctx, action, pin)
-		closePin(pin)
+		pin.Close()
 		m.handle(func(now time.Duration) []barrier.Action {
 			return m.node.OnExportFinished(now, action.Attempt, cause, err)
 		})
@@ -60,7 +60,7 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 		if pin, err = m.pinShards(action.Generation, action.Leaderships); err != nil {
 			return barrier.CauseStorage, err
 		}
-		defer closePin(pin)
+		defer pin.Close()
 	}
 	request, err := m.fetchPlan(ctx, action)
 	if errors.Is(err, errBaseUnreadable) {

@@ -15,8 +15,6 @@ import (
 var (
 	holdSeconds = promauto.NewHistogram(prometheus.HistogramOpts{Name: "stillpoint_snapshot_hold_seconds",
 		Help: "Time for which this node held writes at the apply gate.", Buckets: prometheus.ExponentialBuckets(0.0001, 2, 11)})
-	openPins = promauto.NewGauge(prometheus.GaugeOpts{Name: "stillpoint_snapshot_open_pins",
-		Help: "Engine pins that snapshot attempts keep open on this node."})
 	finishedAttempts = promauto.NewCounterVec(prometheus.CounterOpts{Name: "stillpoint_snapshot_attempts_total",
 		Help: "Snapshot attempts that this node finished as coordinator, by final state."}, []string{"state"})
 	abortedAttempts = promauto.NewCounterVec(prometheus.CounterOpts{Name: "stillpoint_snapshot_aborts_total",

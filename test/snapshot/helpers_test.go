@@ -195,7 +195,7 @@ func sumSizes(sizes map[string]int64) (total int64) {
 
 func (c testCluster) checkNoPins() error {
 	for _, node := range c.Nodes() {
-		if pinCount, err := readMetric(c.t.Context(), node, "stillpoint_snapshot_open_pins"); node.IsRunning() && (err != nil || pinCount != 0) {
+		if pinCount, err := readMetric(c.t.Context(), node, "stillpoint_storage_pins"); node.IsRunning() && (err != nil || pinCount != 0) {
 			return fmt.Errorf("node %d has %v pins: %w", node.ID(), pinCount, err)
 		}
 	}

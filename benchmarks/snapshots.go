@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"time"
@@ -112,7 +113,7 @@ func (t *trial) restoreAndCompare(id string, options devcluster.Options) error {
 			return err
 		}
 		if restored, err := s.VerifySnapshot(t.ctx, snapshot.ID); err != nil || restored.ContentDigest != original.ContentDigest {
-			return fmt.Errorf("the restored cluster has digest %q, expected %q (error %v)", restored.ContentDigest, original.ContentDigest, err)
+			return errors.Join(err, fmt.Errorf("the restored cluster has digest %q, expected %q", restored.ContentDigest, original.ContentDigest))
 		}
 		t.record("identical_keys", float64(keyCount))
 		return nil

@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +26,7 @@ type benchOptions struct {
 	admin            *adminFlags
 	repository       *repositoryFlags
 	clusterDirectory string
+	reportPath       string
 	isPeak           bool
 	skipsCheck       bool
 }
@@ -62,11 +65,13 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags.DurationVar(&config.SnapshotInterval, "snapshot-interval", config.SnapshotInterval, "time from the outcome of a snapshot to the next request")
 	flags.BoolVar(&options.skipsCheck, "no-check", false, "do not read and check the snapshots")
 	flags.DurationVar(&config.SeriesInterval, "series-interval", 0, "add write latency over time to the JSON report, at this resolution")
+	flags.StringVar(&options.reportPath, "report-file", "", "also write the JSON report to this `file`")
 	flags.IntVar(&config.KeyCount, "keys", config.KeyCount, "number of keys, over all instances")
 	flags.StringVar(&config.KeyPrefix, "key-prefix", config.KeyPrefix, "prefix of the keys; nothing else may write keys with it during the run")
 	flags.StringVar(&config.Distribution, "distribution", config.Distribution, "zipfian, hotspot (90% of operations on 1% of keys), uniform or insert")
 	flags.Float64Var(&config.ZipfExponent, "zipf-exponent", config.ZipfExponent, "skew of the zipfian distribution")
 	flags.IntVar(&config.GroupSize, "group-size", 0, "put this many consecutive keys of every instance in one slot")
+	flags.BoolVar(&config.UsesLocalSlots, "local-slots", false, "keep each instance's keys in its own share of the slots, so that it talks to few servers; chains still span all")
 	flags.Var(&config.ValueSizes, "value-size", "bytes per value, or a weighted mix such as 64:90,4096:10")
 	flags.BoolVar(&config.ShouldPreload, "preload", false, "write every key once before the run")
 	flags.Float64Var(&config.ReadFraction, "read-fraction", 0, "share of operations that are reads")
@@ -129,6 +134,28 @@ func (o *benchOptions) discoverCluster(ctx context.Context, client *admin.Client
 	return nil
 }
 
+// waitForCluster calls connect once, or until it succeeds in a run with several instances, which
+// are often started together with the servers.
+func (o *benchOptions) waitForCluster(ctx context.Context, connect func() error) error {
+	if o.config.InstanceCount == 1 {
+		return connect()
+	}
+	ctx, cancel := context.WithTimeout(ctx, workload.JoinTimeout)
+	defer cancel()
+	return devcluster.WaitUntil(ctx, connect)
+}
+
+func (o *benchOptions) writeReport(report *workload.Report) error {
+	if o.reportPath == "" {
+		return nil
+	}
+	encoded, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(o.reportPath, append(encoded, '\n'), 0o600)
+}
+
 func runBench(command *cobra.Command, options *benchOptions) error {
 	if err := options.complete(); err != nil {
 		return err
@@ -144,12 +171,17 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 			return err
 		}
 		defer adminClient.Close()
-		if err := options.discoverCluster(command.Context(), adminClient); err != nil {
+		err := options.waitForCluster(command.Context(), func() error { return options.discoverCluster(command.Context(), adminClient) })
+		if err != nil {
 			return err
 		}
 	}
 	run := func(source *repository.Repository) error {
-		client, err := clusterclient.Connect(command.Context(), options.client)
+		var client *clusterclient.Client
+		err := options.waitForCluster(command.Context(), func() (err error) {
+			client, err = clusterclient.Connect(command.Context(), options.client)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -160,7 +192,7 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(printResult(command, report, report.Print), report.Err())
+		return errors.Join(printResult(command, report, report.Print), options.writeReport(report), report.Err())
 	}
 	if options.config.SnapshotCount == 0 || options.skipsCheck {
 		return run(nil)

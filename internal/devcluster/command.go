@@ -23,6 +23,7 @@ type Status struct {
 	ShardCount                int          `json:"shard_count"`
 	UnavailableShardCount     int          `json:"unavailable_shard_count"`
 	UnderReplicatedShardCount int          `json:"under_replicated_shard_count"`
+	MisplacedLeaderCount      int          `json:"misplaced_leader_count"`
 	Nodes                     []NodeStatus `json:"nodes"`
 }
 

@@ -67,7 +67,7 @@ func (r *runner) scanSnapshot(id string) ([]Observation, error) {
 	if err != nil {
 		return nil, err
 	}
-	first, end := r.group.index*base.SlotCount/r.group.size, (r.group.index+1)*base.SlotCount/r.group.size
+	first, end := getSlotShare(r.group.index, r.group.size)
 	workerCount := min(runtime.GOMAXPROCS(0), 16, end-first)
 	observations := make([]Observation, r.group.size)
 	var mutex sync.Mutex

@@ -66,11 +66,13 @@ type Config struct {
 	Distribution string  `json:"distribution"`
 	ZipfExponent float64 `json:"zipf_exponent"`
 	// GroupSize, if positive, puts that many consecutive keys of every instance in one slot.
-	GroupSize     int        `json:"group_size"`
-	ValueSizes    ValueSizes `json:"value_sizes"`
-	ShouldPreload bool       `json:"preload"`
-	ReadFraction  float64    `json:"read_fraction"`
-	ReadCommand   string     `json:"read_command"`
+	GroupSize int `json:"group_size"`
+	// UsesLocalSlots keeps each instance's keys, except those of its chains, in its own share of the slots.
+	UsesLocalSlots bool       `json:"local_slots"`
+	ValueSizes     ValueSizes `json:"value_sizes"`
+	ShouldPreload  bool       `json:"preload"`
+	ReadFraction   float64    `json:"read_fraction"`
+	ReadCommand    string     `json:"read_command"`
 	// ChainCount is the number of causal chains per instance, in addition to Rate.
 	ChainCount int `json:"chain_count"`
 
@@ -125,6 +127,7 @@ func (c Config) Validate() error {
 	require(c.Workload != WorkloadLedger || c.AccountCount >= 3*c.InstanceCount && c.AccountCount <= maxKeyCount,
 		"account count %d is not between 3 per instance and %d", c.AccountCount, maxKeyCount)
 	require(c.OpeningBalance >= 0 && c.OpeningBalance <= 1<<31, "opening balance %d is not between 0 and %d", c.OpeningBalance, 1<<31)
+	require(c.Workload != WorkloadLedger || !c.UsesLocalSlots, "the ledger workload cannot use local slots")
 	require(len(c.ValueSizes) > 0, "no value size is given")
 	duration := c.Warmup + c.QuietDuration + time.Duration(c.SnapshotCount)*c.SnapshotInterval
 	require(c.Rate*duration.Seconds() <= history.MaxOperationCount*float64(c.InstanceCount),

@@ -6,13 +6,15 @@ import (
 	"encoding/gob"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	joinTimeout      = 2 * time.Minute
+	// JoinTimeout is how long the instances of a run wait for each other.
+	JoinTimeout      = 5 * time.Minute
 	helloTimeout     = 10 * time.Second
 	redialInterval   = 200 * time.Millisecond
 	clockSampleCount = 16
@@ -44,11 +46,16 @@ type group struct {
 	// delay, whatever their wall clocks say. Only latency windows rely on that; the checks do not.
 	start time.Time
 	links []*link // on the hub by instance index, with a nil first element; elsewhere only the hub
+	// ctx ends when an instance is lost, unless isFinishing is set, after which any instance may exit.
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	isFinishing atomic.Bool
 }
 
 type link struct {
 	encoder *gob.Encoder
 	decoder *gob.Decoder
+	inbox   chan envelope // closed when the connection ends
 }
 
 // envelope carries one part for each instance to the hub, and one part from each instance back.
@@ -61,12 +68,13 @@ type envelope struct {
 // newLink closes socket when ctx ends.
 func newLink(ctx context.Context, socket net.Conn) *link {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	return &link{gob.NewEncoder(socket), gob.NewDecoder(socket)}
+	return &link{gob.NewEncoder(socket), gob.NewDecoder(socket), make(chan envelope, 1)}
 }
 
-// joinGroup returns once all instances are connected. The connections close when ctx ends.
-func joinGroup(ctx context.Context, instance Instance, size int) (*group, error) {
-	g := &group{index: instance.Index, size: size, start: time.Now()}
+// joinGroup returns once all instances are connected. The connections close when ctx ends, and
+// cancel is called as soon as one of them breaks.
+func joinGroup(ctx context.Context, cancel context.CancelCauseFunc, instance Instance, size int) (*group, error) {
+	g := &group{index: instance.Index, size: size, start: time.Now(), ctx: ctx, cancel: cancel}
 	if size == 1 {
 		return g, nil
 	}
@@ -97,7 +105,7 @@ func (g *group) acceptInstances(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
+	joinContext, cancel := context.WithTimeout(ctx, JoinTimeout)
 	defer cancel()
 	context.AfterFunc(joinContext, func() { _ = listener.Close() })
 	g.links = make([]*link, g.size)
@@ -118,17 +126,19 @@ func (g *group) acceptInstances(ctx context.Context, address string) error {
 			return fmt.Errorf("%s has instance index %d, which is taken or not between 1 and %d", socket.RemoteAddr(), hello.Index, g.size-1)
 		}
 		g.links[hello.Index] = accepted
+		go g.readEnvelopes(hello.Index, accepted)
 	}
 	g.start = time.Now()
 	return nil
 }
 
 func (g *group) dialHub(ctx context.Context, address string) error {
-	dialer := net.Dialer{Deadline: time.Now().Add(joinTimeout)}
+	dialer := net.Dialer{Deadline: time.Now().Add(JoinTimeout)}
 	for {
 		socket, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
 			g.links = []*link{newLink(ctx, socket)}
+			go g.readEnvelopes(0, g.links[0])
 			return g.links[0].encoder.Encode(envelope{Index: g.index})
 		}
 		if ctx.Err() != nil || time.Now().After(dialer.Deadline) {
@@ -161,9 +171,28 @@ func (g *group) exchangeParts(parts [][]byte) (received envelope, err error) {
 	return collectParts(0), g.visitLinks(func(index int) error { return g.links[index].encoder.Encode(collectParts(index)) })
 }
 
-func (g *group) receive(index int) (received envelope, err error) {
-	if err := g.links[index].decoder.Decode(&received); err != nil {
-		return received, fmt.Errorf("instance %d left the run: %w", index, err)
+func (g *group) readEnvelopes(index int, source *link) {
+	defer close(source.inbox)
+	for {
+		var received envelope
+		if err := source.decoder.Decode(&received); err != nil {
+			if !g.isFinishing.Load() {
+				g.cancel(fmt.Errorf("instance %d left the run: %w", index, err))
+			}
+			return
+		}
+		select {
+		case source.inbox <- received:
+		case <-g.ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *group) receive(index int) (envelope, error) {
+	received, isOpen := <-g.links[index].inbox
+	if !isOpen {
+		return received, fmt.Errorf("instance %d left the run", index)
 	}
 	if len(received.Parts) != g.size {
 		return received, fmt.Errorf("instance %d has instance count %d, expected %d", index, len(received.Parts), g.size)

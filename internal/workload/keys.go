@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/history"
 )
 
@@ -34,12 +35,14 @@ type Keyspace struct {
 	runID        uint32
 	distribution string
 	zipfian      zipfian
+	// localTags has a hash tag for each slot of this instance, with Config.UsesLocalSlots.
+	localTags [][]byte
 }
 
 // NewKeyspace returns the keys of one instance. runID distinguishes the inserted keys of different runs.
 func NewKeyspace(config Config, runID uint32, instance int) *Keyspace {
 	keyCount := uint32(config.KeyCount / config.InstanceCount)
-	return &Keyspace{
+	keyspace := &Keyspace{
 		prefix:       fmt.Appendf(nil, "%s%04d:", config.KeyPrefix, instance),
 		keyCount:     keyCount,
 		firstInsert:  keyCount + uint32(config.ChainCount)*chainLength,
@@ -48,6 +51,27 @@ func NewKeyspace(config Config, runID uint32, instance int) *Keyspace {
 		distribution: config.Distribution,
 		zipfian:      newZipfian(keyCount, config.ZipfExponent),
 	}
+	if config.UsesLocalSlots {
+		keyspace.localTags = findHashTags(getSlotShare(instance, config.InstanceCount))
+	}
+	return keyspace
+}
+
+// getSlotShare returns the slots [first, end) that an instance reads in snapshots.
+func getSlotShare(instance, instanceCount int) (first, end int) {
+	return instance * base.SlotCount / instanceCount, (instance + 1) * base.SlotCount / instanceCount
+}
+
+// findHashTags returns a tag, with its braces, for each of the slots [first, end).
+func findHashTags(first, end int) [][]byte {
+	tags := make([][]byte, end-first)
+	for number, missingCount := uint64(0), len(tags); missingCount > 0; number++ {
+		tag := append(appendDigits([]byte("{"), number, 4, 64), '}')
+		if slot := int(base.ComputeSlot(tag)); slot >= first && slot < end && tags[slot-first] == nil {
+			tags[slot-first], missingCount = tag, missingCount-1
+		}
+	}
+	return tags
 }
 
 // selectKey draws one of the preloadable keys.
@@ -66,11 +90,18 @@ func (k *Keyspace) selectKey() uint32 {
 // AppendName appends the name of a key, which has 24 bytes with the default prefix and no groups.
 func (k *Keyspace) AppendName(buffer []byte, key uint32) []byte {
 	buffer = append(buffer, k.prefix...)
+	isLocal := k.localTags != nil && (key < k.keyCount || key >= k.firstInsert)
+	if isLocal {
+		group := uint64(key / max(k.groupSize, 1))
+		buffer = append(buffer, k.localTags[mixBits(group*0xa0761d6478bd642f)%uint64(len(k.localTags))]...)
+	}
 	switch {
 	case key >= k.firstInsert:
 		// The multiplication permutes the numbers, so that inserts are not in key order.
 		buffer = appendDigits(append(buffer, '+'), uint64(key*2654435761), 6, 64)
 		return appendDigits(buffer, uint64(k.runID), 6, 64)
+	case isLocal:
+		return appendDigits(buffer, uint64(key), 7, 32)
 	case k.groupSize > 0 && key < k.keyCount:
 		buffer = appendDigits(append(buffer, '{'), uint64(key/k.groupSize), 10, 10)
 		return appendDigits(append(buffer, '}'), uint64(key%k.groupSize), 3, 10)

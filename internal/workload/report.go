@@ -144,6 +144,7 @@ func (r *runner) buildReport(measured timeline) (*Report, error) {
 			}
 		}
 	}
+	r.group.isFinishing.Store(true)
 	instances, err := gather(r.group, local)
 	if err != nil {
 		return nil, err

@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config, instance Instance, target Target, r
 }
 
 func (r *runner) run(instance Instance) (report *Report, err error) {
-	if r.group, err = joinGroup(r.ctx, instance, r.config.InstanceCount); err != nil {
+	if r.group, err = joinGroup(r.ctx, r.cancel, instance, r.config.InstanceCount); err != nil {
 		return nil, err
 	}
 	if err := r.agreeOnRun(); err != nil {

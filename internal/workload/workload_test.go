@@ -1,13 +1,17 @@
 package workload
 
 import (
+	"context"
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/history"
 	"github.com/lirawell/stillpoint/internal/resp"
 	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
@@ -123,5 +127,34 @@ func TestOpenLoopChargesAStallToEveryDelayedWrite(t *testing.T) {
 	}
 	if quiet := report.Writes.Quiet; quiet.Count != 400 || quiet.P50 < 99 || quiet.Max < 299 {
 		t.Fatalf("quiet latency = %+v, expected 400 writes, a median of 100 ms or more and a maximum of 300 ms or more", quiet)
+	}
+}
+
+func TestLocalSlotsKeepKeysInTheInstancesShare(t *testing.T) {
+	config := NewConfig()
+	config.KeyCount, config.InstanceCount, config.UsesLocalSlots, config.ChainCount = 40_000, 4, true, 0
+	keyspace, isUsed := NewKeyspace(config, 7, 1), make(map[string]bool)
+	for key := range uint32(20_000) {
+		name := keyspace.AppendName(nil, key)
+		if slot := base.ComputeSlot(name); slot < 4096 || slot >= 8192 || isUsed[string(name)] {
+			t.Fatalf("key %q is in slot %d, expected an unused name in the slots 4096 to 8191", name, slot)
+		}
+		isUsed[string(name)] = true
+	}
+}
+
+func TestRunEndsAtOnceWhenAnotherInstanceLeaves(t *testing.T) {
+	config := NewConfig()
+	config.Rate, config.QuietDuration, config.ChainCount, config.InstanceCount = 100, time.Hour, 0, 2
+	address := fmt.Sprintf("127.0.0.1:%d", clustertest.ReservePorts(t, 1))
+	leavingContext, leave := context.WithCancel(t.Context())
+	target := Target{Send: func(batch *clusterclient.Batch, request *clusterclient.Request) {
+		leave()
+		request.OnDone(batch, resp.Reply{Kind: resp.KindSimpleString}, nil)
+	}}
+	go func() { _, _ = Run(leavingContext, config, Instance{1, address}, target, func(string, ...any) {}) }()
+	_, err := Run(clustertest.NewContext(t), config, Instance{0, address}, target, func(string, ...any) {})
+	if err == nil || !strings.Contains(err.Error(), "instance 1 left the run") {
+		t.Fatalf("error = %v, expected it to name instance 1", err)
 	}
 }

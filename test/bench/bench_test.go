@@ -70,7 +70,7 @@ func TestInstancesShareOneRun(t *testing.T) {
 	t.Parallel()
 	const instanceCount = 3
 	cluster := clustertest.Start(t, devcluster.Options{})
-	for _, arguments := range []string{"--preload --keys 3000 --chains 0", "--workload ledger"} {
+	for _, arguments := range []string{"--preload --keys 3000 --chains 0", "--local-slots", "--workload ledger"} {
 		port := clustertest.ReservePorts(t, 1)
 		var outputs [instanceCount][]byte
 		var errs [instanceCount]error

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -96,7 +97,7 @@ func (s *suite) readSnapshot(id string) map[string]string {
 }
 
 // readCluster returns the contents of an idle cluster. SCAN covers only the shards that a node
-// leads throughout, so the read is repeated unless the placement is the same before and after it.
+// leads throughout, so the read is repeated unless the same nodes serve before and after it.
 func (s *suite) readCluster() (state map[string]string) {
 	clustertest.WaitUntil(s.t, func() (err error) {
 		ctx := s.t.Context()
@@ -108,7 +109,7 @@ func (s *suite) readCluster() (state map[string]string) {
 			return err
 		}
 		if after, err := s.cluster.ListShards(ctx); err != nil || fmt.Sprint(before) != fmt.Sprint(after) {
-			return fmt.Errorf("the placement changed from %v to %v (error %v)", before, after, err)
+			return errors.Join(err, fmt.Errorf("the placement changed from %v to %v", before, after))
 		}
 		return nil
 	})
@@ -145,7 +146,11 @@ func (s *suite) scanLeaders(ctx context.Context, shards []devcluster.Shard) (map
 		}
 		return err
 	})
-	return state, err
+	if err != nil {
+		return nil, err
+	}
+	// The coordinator learns of a new leader with a delay, so the leaders themselves are asked again.
+	return state, s.checkSlotMap(ctx, client, shards)
 }
 
 // checkSlotMap returns an error unless client knows the same leaders as the coordinator, and they serve.

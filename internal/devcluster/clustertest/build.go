@@ -19,9 +19,13 @@ var (
 )
 
 // BuildBinary returns the path of cmd/stillpoint built with buildTags. Test processes share the
-// file, so it is linked once per change of the source.
+// file, so it is linked once per change of the source. On a machine without the source, set
+// STILLPOINT_TEST_BINARY to an executable that was built with the tags that the test needs.
 func BuildBinary(t testing.TB, buildTags ...string) string {
 	t.Helper()
+	if path := os.Getenv("STILLPOINT_TEST_BINARY"); path != "" {
+		return path
+	}
 	tags := strings.Join(buildTags, ",")
 	buildMutex.Lock()
 	defer buildMutex.Unlock()

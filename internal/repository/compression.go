@@ -15,18 +15,10 @@ const decodeSlackBytes = 64
 
 // The pools let an idle node release the buffers of its encoders and decoders.
 var (
-	encoderPool = sync.Pool{New: func() any {
-		// A single-segment frame states its content size. Entropy coding of literals halves
-		// hexadecimal values, which have no matches.
-		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithWindowSize(256<<10))
-		if err != nil {
-			panic(err)
-		}
-		return encoder
-	}}
-	decoderPool = sync.Pool{New: func() any {
+	// Entropy coding of literals halves hexadecimal values, which have no matches.
+	encoderPool          = sync.Pool{New: func() any { return newEncoder(zstd.WithAllLitEntropyCompression(true)) }}
+	matchOnlyEncoderPool = sync.Pool{New: func() any { return newEncoder(zstd.WithNoEntropyCompression(true)) }}
+	decoderPool          = sync.Pool{New: func() any {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
 			zstd.WithDecoderMaxMemory(max(maxRootBytes, maxShardTableBytes)))
 		if err != nil {
@@ -36,11 +28,42 @@ var (
 	}}
 )
 
+// newEncoder returns an encoder of single-segment frames, which state their content size.
+func newEncoder(entropyOption zstd.EOption) *zstd.Encoder {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true), zstd.WithWindowSize(256<<10), entropyOption)
+	if err != nil {
+		panic(err)
+	}
+	return encoder
+}
+
 // appendCompressed appends data to buffer as one zstd frame.
-func appendCompressed(buffer, data []byte) []byte {
-	encoder := encoderPool.Get().(*zstd.Encoder)
-	defer encoderPool.Put(encoder)
+func appendCompressed(buffer, data []byte) []byte { return appendFrame(&encoderPool, buffer, data) }
+
+func appendFrame(pool *sync.Pool, buffer, data []byte) []byte {
+	encoder := pool.Get().(*zstd.Encoder)
+	defer pool.Put(encoder)
 	return encoder.EncodeAll(data, buffer)
+}
+
+// matchOnlyBlockCount blocks omit entropy coding after a large one that shrank by less than a tenth.
+// On such data it takes a third of an export's CPU time and saves almost nothing.
+const matchOnlyBlockCount = 15
+
+// blockCompressor compresses a sequence of similar blocks.
+type blockCompressor struct{ remainingMatchOnlyCount int }
+
+func (c *blockCompressor) appendCompressed(buffer, data []byte) []byte {
+	if c.remainingMatchOnlyCount > 0 {
+		c.remainingMatchOnlyCount--
+		return appendFrame(&matchOnlyEncoderPool, buffer, data)
+	}
+	result := appendCompressed(buffer, data)
+	if len(data) >= targetBlockBytes/2 && 10*(len(result)-len(buffer)) > 9*len(data) {
+		c.remainingMatchOnlyCount = matchOnlyBlockCount
+	}
+	return result
 }
 
 // decompress returns the contents of a zstd frame, reusing the capacity of buffer. It refuses a

@@ -46,10 +46,11 @@ type PackWriter struct {
 	buffered  *bufio.Writer
 	encrypter io.WriteCloser
 	// output receives the plaintext, of which size bytes have been written.
-	output io.Writer
-	size   int64
-	pieces []Piece
-	err    error
+	output     io.Writer
+	size       int64
+	compressor blockCompressor
+	pieces     []Piece
+	err        error
 
 	// The remaining fields describe the unfinished piece. Its first block goes into the root.
 	piece             Piece
@@ -171,7 +172,7 @@ func (w *PackWriter) finishBlock() {
 }
 
 func (w *PackWriter) writeFrame(data []byte) (length int64, hash Hash) {
-	w.frame = appendCompressed(w.frame[:0], data)
+	w.frame = w.compressor.appendCompressed(w.frame[:0], data)
 	_, w.err = w.output.Write(w.frame)
 	w.size += int64(len(w.frame))
 	return int64(len(w.frame)), sha256.Sum256(w.frame)

@@ -18,7 +18,7 @@ import (
 
 // writebackBytes is the amount of data after which a writer starts writeback. It keeps the final
 // fsync of a large object from delaying other users of the disk.
-const writebackBytes = 2 << 20
+const writebackBytes = 256 << 10
 
 // directory stores each object as a file. Every operation goes through an os.Root, so no name or
 // symbolic link leads outside path. The root is opened per operation, so a remount takes effect.

@@ -136,10 +136,10 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 	slots := c.multi.queuedSlots
 	slots.add(c.multi.watchedSlots)
 	switch {
-	case slots.isMany:
-		return errCrossSlot
 	case c.multi.hasError:
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
+	case slots.isMany:
+		return errCrossSlot
 	case slots.hasSlot:
 		call.slot = slots.slot
 		if call.request.Group, err = c.route(call.slot); err != nil {

@@ -50,7 +50,10 @@ func handleEcho(_ *connection, call *call, arguments [][]byte) error {
 
 func handleSelect(_ *connection, call *call, arguments [][]byte) error {
 	database, err := parseInteger(arguments[1])
-	if err == nil && database != 0 {
+	if database != int64(int32(database)) {
+		return replyError("ERR value is out of range, value must between -2147483648 and 2147483647")
+	}
+	if database != 0 {
 		return replyError("ERR DB index is out of range")
 	}
 	call.setOK()

@@ -1,0 +1,222 @@
+//go:build external
+
+package clients
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/resp"
+)
+
+// commandTemplates generates requests. A lower-case word is replaced with a random element of its
+// vocabulary, and one that ends in "*" with up to three elements.
+var commandTemplates = []string{
+	"GET key", "GET key", "MGET key key*", "EXISTS key key*", "STRLEN key", "GETRANGE key offset offset", "TYPE key", "TTL key", "PTTL key",
+	"SET key value", "SET key integer", "SET key value option*", "SET key value option*", "SETNX key value", "SETEX key duration value",
+	"PSETEX key millis value", "GETSET key value", "GETDEL key", "MSET key value pair*", "MSETNX key value pair*", "APPEND key value",
+	"DEL key key*", "UNLINK key", "DELIFEQ key value", "INCR key", "DECR key", "INCRBY key integer", "DECRBY key integer",
+	"EXPIRE key duration condition*", "PEXPIRE key millis", "EXPIREAT key time condition*", "PEXPIREAT key timemillis", "PERSIST key",
+	"MULTI", "MULTI", "EXEC", "EXEC", "EXEC", "EXEC", "DISCARD", "WATCH key key*", "WATCH key", "UNWATCH",
+	"PING", "PING value", "ECHO value", "SELECT integer", "NOSUCHCOMMAND value*",
+}
+
+// topLevelTemplates holds the commands that only Valkey allows inside MULTI.
+var topLevelTemplates = []string{
+	"DBSIZE", "SCAN 0 COUNT 10000", "SCAN 0 COUNT 10000 MATCH pattern", "SCAN 0 COUNT 10000 TYPE type", "SCAN x", "SCAN 0 COUNT 0", "SCAN 0 MATCH",
+	"CLUSTER KEYSLOT value", "CLIENT SETNAME name", "CLIENT GETNAME", "CLIENT SETINFO LIB-NAME name", "CLIENT SETINFO X value",
+	"READONLY", "READWRITE", "ASKING", "AUTH value", "HELLO 4", "HELLO X", "HELLO 2 X", "COMMAND GETKEYS MSET key value pair*",
+}
+
+// Expiries are in the past or far ahead, and each duration differs enough from the others for GT
+// and LT, so that no reply depends on timing. "|" separates the arguments of one element.
+var vocabularies = map[string][]string{
+	"key":        {"{a}1", "{a}1", "{a}1", "{a}2", "{a}2", "{a}2", "{a}3", "{a}3", "{a}", "{a}\x00\xff\r\n", "{a}1", "{a}2", "b", ""},
+	"value":      {"", "a", "b", "0", "7", "-1", "hello world", "\x00\xff", "9223372036854775807", "{x}y", "01", "1.5"},
+	"name":       {"", "a", "a b", "a\n", "\xff"},
+	"pair":       {"{a}1|1", "{a}2|a", "{a}3|", "{a}4|b", "b|1", "{a}1"},
+	"integer":    {"0", "1", "-1", "5", "9223372036854775807", "-9223372036854775808", "9223372036854775808", "+1", " 1", "-0", "x", ""},
+	"offset":     {"0", "1", "2", "-1", "-2", "-100", "100", "9223372036854775807", "-9223372036854775808", "x"},
+	"duration":   {"unique", "unique", "unique", "0", "-1", "x", "9223372036854775807", "9223372036854775", "-9223372036854775808"},
+	"millis":     {"1000000000", "0", "-1", "x", "9223372036854775807", "-9223372036854775808"},
+	"time":       {"7000000000", "8000000000", "1", "0", "-1", "x", "9223372036854775807"},
+	"timemillis": {"7000000000000", "1", "0", "x", "9223372036854775807"},
+	"condition":  {"NX", "XX", "GT", "LT", "xx", "BAD"},
+	"option": {"NX", "XX", "nx", "GET", "GET", "KEEPTTL", "IFEQ|a", "IFEQ|7", "IFEQ|", "EX|2000000", "PX|3000000000", "EXAT|7000000000",
+		"PXAT|8000000000000", "EXAT|1", "PXAT|1", "EX|0", "PX|-1", "EX|x", "EX|9223372036854775807", "EX", "BAD"},
+	"pattern": {"*", "", "?", "{a}*", "*[12]", "*[^1]", "{a}[3-1]", `\{a\}?`, "*[", `*\`, "**1", "[a-c]"},
+	"type":    {"string", "STRING", "list", "bad"},
+}
+
+type commandGenerator struct {
+	*rand.Rand
+	durationCount int
+	// usesWatch replaces the keys of other slots. Valkey can watch any slot of its node, and
+	// Stillpoint only the slot of the EXEC.
+	usesWatch bool
+}
+
+func (g *commandGenerator) generateCommand(templates []string) (arguments []string) {
+	for word := range strings.FieldsSeq(templates[g.IntN(len(templates))]) {
+		name, isRepeated := strings.CutSuffix(word, "*")
+		vocabulary, count := vocabularies[name], 1
+		if vocabulary == nil {
+			vocabulary = []string{word}
+		} else if isRepeated {
+			count = g.IntN(4)
+		}
+		for range count {
+			element := vocabulary[g.IntN(len(vocabulary))]
+			if g.usesWatch && (name == "key" || name == "pair") && !strings.HasPrefix(element, "{a}") {
+				element = vocabulary[0]
+			} else if element == "unique" {
+				g.durationCount++
+				element = strconv.Itoa(10_000_000 + g.durationCount*7919%100_003*1000)
+			}
+			arguments = append(arguments, strings.Split(element, "|")...)
+		}
+	}
+	if arguments[0] == "WATCH" && !g.usesWatch {
+		return []string{"UNWATCH"}
+	}
+	if g.IntN(60) == 0 && len(arguments) > 1 && !slices.Contains([]string{"SCAN", "HELLO", "COMMAND"}, arguments[0]) {
+		arguments = arguments[:len(arguments)-1]
+	}
+	return arguments
+}
+
+// generatePipeline ends with EXEC, so every pipeline starts outside MULTI.
+func (g *commandGenerator) generatePipeline() [][]string {
+	commands := [][]string{g.generateCommand(topLevelTemplates)}
+	for range g.IntN(30) {
+		commands = append(commands, g.generateCommand(commandTemplates))
+	}
+	return append(commands, []string{"EXEC"})
+}
+
+type serverConnection struct {
+	socket  net.Conn
+	replies *resp.ReplyReader
+}
+
+func dialServer(t *testing.T, address string) (connection serverConnection) {
+	clustertest.WaitUntil(t, func() (err error) {
+		connection.socket, err = net.Dial("tcp", address)
+		return err
+	})
+	t.Cleanup(func() { _ = connection.socket.Close() })
+	connection.replies = resp.NewReplyReader(connection.socket)
+	return connection
+}
+
+func (c serverConnection) runPipeline(t *testing.T, commands ...[]string) (replies []string) {
+	var request []byte
+	for _, arguments := range commands {
+		request = resp.AppendCommand(request, arguments...)
+	}
+	_ = c.socket.SetDeadline(time.Now().Add(clustertest.Timeout))
+	if _, err := c.socket.Write(request); err != nil {
+		t.Fatal(err)
+	}
+	var queued []string
+	for _, arguments := range commands {
+		reply, err := c.replies.ReadReply()
+		if err != nil {
+			t.Fatalf("%q: %v", arguments, err)
+		}
+		switch text := reply.String(); {
+		case text == "+QUEUED":
+			queued = append(queued, arguments[0])
+		case arguments[0] == "EXEC" || arguments[0] == "DISCARD":
+			for index := range min(len(queued), len(reply.Elements)) {
+				normalizeReply(queued[index], &reply.Elements[index])
+			}
+			queued = nil
+		default:
+			normalizeReply(arguments[0], &reply)
+		}
+		replies = append(replies, reply.String())
+	}
+	return replies
+}
+
+// normalizeReply removes what legitimately differs: the order of SCAN, and the clock in a TTL.
+func normalizeReply(commandName string, reply *resp.Reply) {
+	switch {
+	case commandName == "SCAN" && len(reply.Elements) == 2:
+		slices.SortFunc(reply.Elements[1].Elements, func(a, b resp.Reply) int { return cmp.Compare(string(a.Text), string(b.Text)) })
+	case strings.HasSuffix(commandName, "TTL") && reply.Integer > 0:
+		seconds := reply.Integer
+		if commandName == "PTTL" {
+			seconds /= 1000
+		}
+		if seconds > 1_000_000_000 {
+			seconds += time.Now().Unix() // The expiry was absolute.
+		}
+		if seconds < 1e15 {
+			reply.Integer = (seconds + 500) / 1000
+		} else {
+			reply.Integer = seconds / 1e6
+		}
+	}
+}
+
+func startValkey(t *testing.T) (address string) {
+	port := clustertest.ReservePorts(t, 2)
+	command := exec.Command("valkey-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--cluster-port", strconv.Itoa(port+1),
+		"--cluster-enabled", "yes", "--save", "", "--dir", t.TempDir())
+	if err := devcluster.StartProcess(command); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Process.Kill(); _ = command.Wait() })
+	address = fmt.Sprint("127.0.0.1:", port)
+	connection := dialServer(t, address)
+	connection.runPipeline(t, []string{"CLUSTER", "ADDSLOTSRANGE", "0", "16383"})
+	clustertest.WaitUntil(t, func() error {
+		return compareReply(connection.runPipeline(t, []string{"DELIFEQ", "a", "b"})[0], nil, ":0")
+	})
+	return address
+}
+
+// TestRepliesMatchValkey needs Valkey 9.1. STILLPOINT_TEST_SEED selects other requests.
+func TestRepliesMatchValkey(t *testing.T) {
+	t.Parallel()
+	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("STILLPOINT_TEST_SEED"), "1"), 10, 64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	addresses := []string{clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 8}).ListClientAddresses()[0], startValkey(t)}
+	// Two sessions take turns, so that one changes the keys that the other watches.
+	var sessions [2][2]serverConnection
+	for session := range sessions {
+		for server, address := range addresses {
+			sessions[session][server] = dialServer(t, address)
+			sessions[session][server].runPipeline(t, []string{"HELLO", strconv.Itoa(2 + session)})
+		}
+	}
+	generator, requestCount := commandGenerator{Rand: rand.New(rand.NewPCG(seed, 0))}, 0
+	for pipelineIndex := range 3000 {
+		generator.usesWatch = pipelineIndex >= 1000
+		session, commands := sessions[generator.IntN(2)], generator.generatePipeline()
+		actual, expected := session[0].runPipeline(t, commands...), session[1].runPipeline(t, commands...)
+		for index := range commands {
+			if actual[index] != expected[index] {
+				t.Fatalf("seed %d, pipeline %d: reply to %q = %s, expected Valkey's %s\nearlier requests: %q\ntheir replies: %q",
+					seed, pipelineIndex, commands[index], actual[index], expected[index], commands[:index], actual[:index])
+			}
+		}
+		requestCount += len(commands)
+	}
+	t.Logf("%d replies match", requestCount)
+}

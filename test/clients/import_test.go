@@ -1,0 +1,53 @@
+package clients
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+)
+
+func TestImportReproducesDumpThroughFailover(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	expected := []string{
+		`{"key":"","value":""}`,
+		`{"key_base64":"/wA=","value_base64":"gA=="}`,
+		`{"key":"session","value":"é\n","expires_at":"2100-01-01T00:00:00.123000000Z"}`,
+		`{"key":"large","value":"` + strings.Repeat("x", 4<<20) + `"}`,
+	}
+	for index := range 100_000 {
+		expected = append(expected, fmt.Sprintf(`{"key":"key:%d","value":"%d"}`, index, index))
+	}
+	lines := slices.Concat(
+		[]string{`{"key":"session","value":"replaced"}`, `{"key":"key:99999","value":"replaced"}`, `{"key":"expired","value":"1"}`},
+		expected,
+		[]string{`{"key":"expired","value":"1","expires_at":"2001-01-01T00:00:00Z"}`, `{"key":"bad"}`, `{"key":"unread","value":"1"}`})
+	path := filepath.Join(t.TempDir(), "input.jsonl")
+	cluster.Must(os.WriteFile(path, []byte(strings.Join(lines, "\r\n")), 0o600))
+
+	client, leader, result := cluster.NewClient(), cluster.FindLeader("key:0"), make(chan error, 1)
+	go func() {
+		_, err := cluster.RunAdmin(clustertest.NewContext(t), "import", path)
+		result <- err
+	}()
+	clustertest.WaitUntil(t, func() error { return client.Get(t.Context(), "key:0").Err() })
+	leader.Kill()
+	if err, message := <-result, fmt.Sprintf("line %d: expected exactly one of the fields value", len(lines)-1); err == nil || !strings.Contains(err.Error(), message) {
+		t.Fatalf("import error = %v, expected %q", err, message)
+	}
+
+	dump := cluster.MustRun("snapshot", "dump", cluster.MustCreateSnapshot().ID, "--repository", cluster.Repository)
+	actual := strings.Split(string(bytes.TrimSpace(dump)), "\n")
+	slices.Sort(actual)
+	slices.Sort(expected)
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("the dump has %d lines and starts with %.100q, expected the %d imported lines", len(actual), actual[:min(4, len(actual))], len(expected))
+	}
+}

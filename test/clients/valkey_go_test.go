@@ -1,0 +1,62 @@
+package clients
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+)
+
+func connectValkeyGo(addresses []string) (valkey.Client, error) {
+	return valkey.NewClient(valkey.ClientOption{
+		InitAddress:   addresses,
+		DisableCache:  true, // Required: Stillpoint has no client tracking.
+		ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: 5 * time.Second},
+	})
+}
+
+func transferWithValkeyGo(ctx context.Context, client valkey.Client, id, payer, payee string, amount int64) error {
+	credit, debit := strconv.FormatInt(amount, 10), strconv.FormatInt(-amount, 10)
+	for {
+		// Only the id is declared as a key, because only it selects the node.
+		command := client.B().Arbitrary("TXN").Keys(id).
+			Args("IFGE", payer, credit, "INCRBY", payer, debit, "INCRBY", payee, credit).Build()
+		if err := client.Do(ctx, command).Error(); err == nil || ctx.Err() != nil || isFinal(err) {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestValkeyGo(t *testing.T) {
+	checkClient(t, func(cluster *clustertest.Cluster) roundFunc {
+		client, err := connectValkeyGo(cluster.ListClientAddresses())
+		cluster.Must(err)
+		t.Cleanup(client.Close)
+		return func(ctx context.Context, round int) error {
+			key, value := fmt.Sprint("key:", round), strconv.Itoa(round)
+			if err := transferWithValkeyGo(ctx, client, "pay:"+value, "acct:payer", "acct:payee", 1); err != nil {
+				return err
+			}
+			if err := transferWithValkeyGo(ctx, client, "refused:"+value, "acct:empty", "acct:payee", 1); err == nil || !isFinal(err) {
+				return fmt.Errorf("wrong reply %v, expected GUARDFAILED", err) //nolint:errorlint // err can be nil
+			}
+			if err := client.Do(ctx, client.B().Set().Key(key).Value(value).Build()).Error(); err != nil {
+				return err
+			}
+			single, singleErr := client.Do(ctx, client.B().Get().Key(key).Build()).ToString()
+			results := client.DoMulti(ctx,
+				client.B().Set().Key(key+":a").Value(value).Build(),
+				client.B().Set().Key(key+":b").Value(value).Ex(time.Hour).Build(),
+				client.B().Get().Key(key+":a").Build())
+			pipelined, err := results[2].ToString()
+			return cmp.Or(compareReply(single, singleErr, value), compareReply(pipelined, cmp.Or(results[0].Error(), results[1].Error(), err), value))
+		}
+	})
+}

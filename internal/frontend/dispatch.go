@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,7 +33,11 @@ func (b *nameBuffer) toLower(name []byte) []byte {
 	return lower
 }
 
-func truncate(argument []byte) []byte { return argument[:min(len(argument), maxQuotedBytes)] }
+// truncate returns the part of argument that an error reply quotes. As in Valkey, a NUL byte ends it.
+func truncate(argument []byte) []byte {
+	quoted, _, _ := bytes.Cut(argument[:min(len(argument), maxQuotedBytes)], []byte{0})
+	return quoted
+}
 
 // findCommand returns the command or subcommand that arguments name. It also returns the command
 // with an error about the number of arguments.
@@ -43,7 +48,7 @@ func findCommand(arguments [][]byte) (*command, error) {
 		var quoted strings.Builder
 		for _, argument := range arguments[1:] {
 			if quoted.Len() < maxQuotedBytes {
-				fmt.Fprintf(&quoted, "'%s' ", argument[:min(len(argument), maxQuotedBytes-quoted.Len())])
+				fmt.Fprintf(&quoted, "'%s' ", truncate(argument[:min(len(argument), maxQuotedBytes-quoted.Len())]))
 			}
 		}
 		return nil, newReplyError("ERR unknown command '%s', with args beginning with: %s", truncate(arguments[0]), quoted.String())

@@ -76,7 +76,7 @@ func parseScanOptions(arguments [][]byte) (options scanOptions, err error) {
 }
 
 func handleScan(c *connection, call *call, arguments [][]byte) error {
-	cursor, err := strconv.ParseUint(string(truncate(arguments[1])), 10, 64)
+	cursor, err := strconv.ParseUint(string(arguments[1]), 10, 64)
 	if err != nil {
 		return replyError("ERR invalid cursor")
 	}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -112,6 +113,12 @@ func TestValkeyCLI(t *testing.T) {
 
 func TestValkeyBenchmark(t *testing.T) {
 	balance, roundCount := runScenario(t, func(cluster *clustertest.Cluster) roundFunc {
+		// The tool exits if slots move to a node that had none when it started.
+		cluster.Must(cluster.WaitForStatus(clustertest.NewContext(t), func(status devcluster.Status) bool {
+			return !slices.ContainsFunc(status.Nodes, func(node devcluster.NodeStatus) bool {
+				return node.LeaderCount != status.ShardCount/len(status.Nodes)
+			})
+		}))
 		return func(ctx context.Context, round int) error {
 			for _, workload := range []string{
 				"-n 400 -P 8 -r 1000 -t set,get,incr,mset",

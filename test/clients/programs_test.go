@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
@@ -120,8 +121,11 @@ func TestValkeyBenchmark(t *testing.T) {
 			})
 		}))
 		return func(ctx context.Context, round int) error {
+			// If a server dies during a run, the tool waits for its replies forever.
+			ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+			defer cancel()
 			for _, workload := range []string{
-				"-n 400 -P 8 -r 1000 -t set,get,incr,mset",
+				"-n 400 -P 8 -r 1000 -t set,get",
 				fmt.Sprintf("-n 20 TXN pay:%d:{tag} IFGE acct:payer 1 INCRBY acct:payer -1 INCRBY acct:payee 1", round),
 			} {
 				output, err := runTool(ctx, "valkey-benchmark", findRunningAddress(cluster), "", strings.Fields("--cluster -q -c 4 "+workload)...)

@@ -1,0 +1,112 @@
+//go:build external
+
+package clients
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+)
+
+// writeMixedLoad produces every kind of record and of effect. The replies do not matter, because
+// the test compares two readers of the same snapshot.
+func writeMixedLoad(ctx context.Context, client *redis.ClusterClient, worker int) {
+	random := rand.New(rand.NewPCG(uint64(worker), 0))
+	selectKey := func(prefix string) string { return fmt.Sprint(prefix, random.IntN(500)) }
+	for sequence := 0; ctx.Err() == nil; sequence++ {
+		id := fmt.Sprintf("%d:%d", worker, sequence)
+		switch random.IntN(8) {
+		case 0:
+			client.Do(ctx, "SET", selectKey("session:"), id, "PX", 1+random.IntN(500))
+		case 1:
+			client.Do(ctx, "EXPIRE", selectKey("acct:"), 3600)
+		case 2:
+			client.Do(ctx, "DEL", selectKey("static:"))
+		case 3:
+			client.Do(ctx, "SET", selectKey("{}{\xff\x00}"), "")
+		default:
+			payer := selectKey("acct:")
+			client.Do(ctx, "TXN", id, "IFGE", payer, -1000, "INCRBY", payer, -7, "INCRBY", selectKey("acct:"), 7, "IFGE", selectKey("limit:"), 0,
+				"IFABSENT", "lock:"+id, "SET", selectKey("note:"), id, "DEL", selectKey("note:"))
+		}
+	}
+}
+
+func TestPythonReaderComputesSameDigest(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	client := cluster.NewClient()
+	pipeline := client.Pipeline()
+	for index := range 10_000 {
+		pipeline.Set(t.Context(), fmt.Sprint("static:", index), strings.Repeat(fmt.Sprint(index), 100), 0)
+	}
+	_, err := pipeline.Exec(t.Context())
+	cluster.Must(err)
+	var workers sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer func() { cancel(); workers.Wait() }()
+	for worker := range 32 {
+		workers.Go(func() { writeMixedLoad(ctx, client, worker) })
+	}
+
+	runReader := func(id string) ([]byte, error) {
+		script := filepath.Join(clustertest.FindModuleRoot(t), "tools", "read_snapshot.py")
+		return devcluster.RunCommand(clustertest.NewContext(t), findPython(), nil, script, cluster.Repository, id)
+	}
+	type summary struct {
+		devcluster.Verification
+		CommittedIntentCount int `json:"committed_intent_count"`
+		IgnoredIntentCount   int `json:"ignored_intent_count"`
+	}
+	var snapshot devcluster.Snapshot
+	var committedCount, ignoredCount, incrementalCount int
+	for index := 0; index < 6 || committedCount == 0 || ignoredCount == 0 || incrementalCount == 0; index++ {
+		if index == 30 {
+			t.Fatalf("%d committed intents, %d ignored intents and %d incremental snapshots, expected some of each", committedCount, ignoredCount, incrementalCount)
+		}
+		snapshot = cluster.MustCreateSnapshot()
+		output, err := runReader(snapshot.ID)
+		cluster.Must(err)
+		actual := clustertest.DecodeJSON[summary](t, output)
+		if expected := cluster.MustVerifySnapshot(snapshot.ID); actual.Verification != expected {
+			t.Fatalf("the Python reader computed %+v, expected %+v", actual.Verification, expected)
+		}
+		committedCount += actual.CommittedIntentCount
+		ignoredCount += actual.IgnoredIntentCount
+		if hasBase(t, cluster, snapshot.ID) {
+			incrementalCount++
+		}
+	}
+	t.Logf("%d committed intents, %d ignored intents, %d incremental snapshots", committedCount, ignoredCount, incrementalCount)
+
+	paths, _ := filepath.Glob(filepath.Join(cluster.Repository, "data", snapshot.ID, "*"))
+	for _, path := range paths {
+		if filepath.Base(path) != "shards" {
+			data, err := os.ReadFile(path)
+			cluster.Must(err)
+			data[len(data)/2] ^= 1
+			cluster.Must(os.Remove(path))
+			cluster.Must(os.WriteFile(path, data, 0o600))
+		}
+	}
+	if _, err := runReader(snapshot.ID); err == nil || !strings.Contains(err.Error(), "does not have the hash") {
+		t.Fatalf("error for altered packs = %v, expected a hash mismatch", err)
+	}
+}
+
+func hasBase(t *testing.T, cluster *clustertest.Cluster, id string) bool {
+	history := clustertest.DecodeJSON[[]catalog.Attempt](t, cluster.MustRunAdmin("snapshot", "history", "--json"))
+	return slices.ContainsFunc(history, func(attempt catalog.Attempt) bool { return attempt.ID == id && attempt.BaseID != "" })
+}

@@ -27,5 +27,6 @@ var beforeHostStart = []feature{
 var afterHostStart = []feature{
 	serveClients,
 	serveConsole,
+	exportDiskMetrics,
 	releaseIdleMemory,
 }

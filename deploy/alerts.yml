@@ -1,0 +1,100 @@
+# Alert rules for Prometheus. They assume one scrape job per cluster. Only the first names the job.
+groups:
+  - name: stillpoint
+    rules:
+      - alert: StillpointNodeUnreachable
+        expr: up{job="stillpoint"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes. Check the process and its log."
+      - alert: StillpointNoCoordinator
+        expr: max by (job) (stillpoint_cluster_is_coordinator) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node is the coordinator, so snapshots and repairs have stopped. Restart the nodes of the system group."
+      - alert: StillpointShardsUnavailable
+        expr: max by (job) (stillpoint_cluster_shards{state="unavailable"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader. Find them with stillpoint shard list, and restart their replicas."
+      - alert: StillpointShardsUnderReplicated
+        expr: max by (job) (stillpoint_cluster_shards{state="under_replicated"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards lack a replica. Restart or replace the nodes that stillpoint status shows as DOWN."
+      - alert: StillpointSnapshotTooOld
+        expr: |-
+          max by (job) (stillpoint_snapshot_newest_age_seconds)
+          > max by (job) (stillpoint_snapshot_interval_seconds > 0) * 2 + 300
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The newest COMPLETE snapshot is older than two intervals. Read the causes in stillpoint snapshot history."
+      - alert: StillpointNoSnapshot
+        expr: |-
+          max by (job) (stillpoint_cluster_is_coordinator) == 1
+          unless on (job) (stillpoint_snapshot_newest_age_seconds < 86400)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "There is no COMPLETE snapshot from the last 24 hours. Take one, and set a schedule."
+      - alert: StillpointSnapshotMissed
+        expr: max by (job) (stillpoint_snapshot_missed) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last scheduled snapshot failed or was skipped. Read the causes in stillpoint snapshot history."
+      - alert: StillpointSnapshotsAborting
+        expr: sum by (job, cause, member) (increase(stillpoint_snapshot_aborts_total[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Snapshot attempts keep aborting (cause {{ $labels.cause }}, node {{ $labels.member }}). Open the timeline in the console."
+      - alert: StillpointSnapshotDamaged
+        expr: sum by (job) (increase(stillpoint_snapshot_damaged_total[1d])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The scrub found a damaged snapshot. Check the storage of the repository, and take a new snapshot."
+      - alert: StillpointBarrierLatencyHigh
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(stillpoint_write_latency_seconds_bucket{window="barrier"}[1h]))) > 0.1
+        labels: {severity: warning}
+        annotations:
+          summary: "Write p99 during snapshot barriers exceeds 100 ms. Compare it with the quiet window, and look for a slow member in the console."
+      - alert: StillpointLogSyncSlow
+        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(stillpoint_raft_log_sync_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Log sync p99 on {{ $labels.instance }} exceeds 50 ms. Check its disk, or drain the node."
+      - alert: StillpointRequestsFailing
+        expr: |-
+          sum by (job) (rate(stillpoint_client_errors_total{code=~"TRYAGAIN|CLUSTERDOWN|UNKNOWN"}[5m]))
+          / sum by (job) (rate(stillpoint_client_commands_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 1% of commands end in TRYAGAIN, CLUSTERDOWN or UNKNOWN. Look for overload, or for repeated elections."
+      - alert: StillpointClientsRefused
+        expr: sum by (job, instance) (increase(stillpoint_client_disconnects_total{reason=~"connection_limit|memory_limit"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses or closes connections at a limit. Raise --max-clients or --memory, or find the client in the log."
+      - alert: StillpointDiskSpaceLow
+        expr: stillpoint_disk_available_bytes / stillpoint_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk free. Add disk space or nodes."
+      - alert: StillpointDiskFull
+        expr: stillpoint_disk_nearly_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes because its disk is nearly full. Free disk space; deletions are still accepted."
+      - alert: StillpointCertificateExpiring
+        expr: (stillpoint_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace the files; the node reloads them."

@@ -1,0 +1,192 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+# In each test the alert is silent at minute 15, and fires at minute 38 for a fault that starts near minute 20.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="stillpoint",instance="db1"}', values: 1x19 0x20}
+    alert_rule_test:
+      - {alertname: StillpointNodeUnreachable, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointNodeUnreachable
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
+            exp_annotations:
+              summary: "db1 does not answer scrapes. Check the process and its log."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_cluster_is_coordinator{job="stillpoint",instance="db1"}', values: 1x19 0x20}
+    alert_rule_test:
+      - {alertname: StillpointNoCoordinator, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointNoCoordinator
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "No node is the coordinator, so snapshots and repairs have stopped. Restart the nodes of the system group."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_cluster_shards{job="stillpoint",instance="db1",state="unavailable"}', values: 0x19 3x20}
+    alert_rule_test:
+      - {alertname: StillpointShardsUnavailable, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointShardsUnavailable
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "3 shards have no leader. Find them with stillpoint shard list, and restart their replicas."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_cluster_shards{job="stillpoint",instance="db1",state="under_replicated"}', values: 0x19 3x20}
+    alert_rule_test:
+      - {alertname: StillpointShardsUnderReplicated, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointShardsUnderReplicated
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "3 shards lack a replica. Restart or replace the nodes that stillpoint status shows as DOWN."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_snapshot_newest_age_seconds{job="stillpoint",instance="db1"}', values: 0+60x40}
+      - {series: 'stillpoint_snapshot_interval_seconds{job="stillpoint",instance="db1"}', values: 300x40}
+    alert_rule_test:
+      - {alertname: StillpointSnapshotTooOld, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointSnapshotTooOld
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "The newest COMPLETE snapshot is older than two intervals. Read the causes in stillpoint snapshot history."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_cluster_is_coordinator{job="stillpoint",instance="db1"}', values: 1x40}
+      - {series: 'stillpoint_snapshot_newest_age_seconds{job="stillpoint",instance="db1"}', values: 60x19 90000x20}
+    alert_rule_test:
+      - {alertname: StillpointNoSnapshot, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointNoSnapshot
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "There is no COMPLETE snapshot from the last 24 hours. Take one, and set a schedule."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_snapshot_missed{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointSnapshotMissed, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointSnapshotMissed
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "The last scheduled snapshot failed or was skipped. Read the causes in stillpoint snapshot history."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_snapshot_aborts_total{job="stillpoint",instance="db1",cause="no_leader",member="7"}', values: 1x19 2+1x20}
+    alert_rule_test:
+      - {alertname: StillpointSnapshotsAborting, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointSnapshotsAborting
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "cause": "no_leader", "member": "7", "severity": "warning"}
+            exp_annotations:
+              summary: "Snapshot attempts keep aborting (cause no_leader, node 7). Open the timeline in the console."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_snapshot_damaged_total{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointSnapshotDamaged, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointSnapshotDamaged
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "The scrub found a damaged snapshot. Check the storage of the repository, and take a new snapshot."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_write_latency_seconds_bucket{job="stillpoint",instance="db1",window="barrier",le="0.064"}', values: 0+100x19 1900x20}
+      - {series: 'stillpoint_write_latency_seconds_bucket{job="stillpoint",instance="db1",window="barrier",le="0.256"}', values: 0+100x40}
+      - {series: 'stillpoint_write_latency_seconds_bucket{job="stillpoint",instance="db1",window="barrier",le="+Inf"}', values: 0+100x40}
+    alert_rule_test:
+      - {alertname: StillpointBarrierLatencyHigh, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointBarrierLatencyHigh
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "Write p99 during snapshot barriers exceeds 100 ms. Compare it with the quiet window, and look for a slow member in the console."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_raft_log_sync_seconds_bucket{job="stillpoint",instance="db1",le="0.01"}', values: 0+100x19 1900x20}
+      - {series: 'stillpoint_raft_log_sync_seconds_bucket{job="stillpoint",instance="db1",le="0.1"}', values: 0+100x40}
+      - {series: 'stillpoint_raft_log_sync_seconds_bucket{job="stillpoint",instance="db1",le="+Inf"}', values: 0+100x40}
+    alert_rule_test:
+      - {alertname: StillpointLogSyncSlow, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointLogSyncSlow
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
+            exp_annotations:
+              summary: "Log sync p99 on db1 exceeds 50 ms. Check its disk, or drain the node."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_client_errors_total{job="stillpoint",instance="db1",code="TRYAGAIN"}', values: 0x19 50+50x20}
+      - {series: 'stillpoint_client_errors_total{job="stillpoint",instance="db1",code="MOVED"}', values: 0+500x40}
+      - {series: 'stillpoint_client_commands_total{job="stillpoint",instance="db1",type="write"}', values: 0+1000x40}
+    alert_rule_test:
+      - {alertname: StillpointRequestsFailing, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointRequestsFailing
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "Over 1% of commands end in TRYAGAIN, CLUSTERDOWN or UNKNOWN. Look for overload, or for repeated elections."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_client_disconnects_total{job="stillpoint",instance="db1",reason="memory_limit"}', values: 0x19 1+1x20}
+      - {series: 'stillpoint_client_disconnects_total{job="stillpoint",instance="db1",reason="idle_timeout"}', values: 0+1x40}
+    alert_rule_test:
+      - {alertname: StillpointClientsRefused, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointClientsRefused
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
+            exp_annotations:
+              summary: "db1 refuses or closes connections at a limit. Raise --max-clients or --memory, or find the client in the log."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_disk_available_bytes{job="stillpoint",instance="db1"}', values: 20x19 10x20}
+      - {series: 'stillpoint_disk_size_bytes{job="stillpoint",instance="db1"}', values: 100x40}
+    alert_rule_test:
+      - {alertname: StillpointDiskSpaceLow, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointDiskSpaceLow
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
+            exp_annotations:
+              summary: "db1 has under 15% of its disk free. Add disk space or nodes."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_disk_nearly_full{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointDiskFull, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointDiskFull
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "critical"}
+            exp_annotations:
+              summary: "db1 refuses writes because its disk is nearly full. Free disk space; deletions are still accepted."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_certificate_expiry_timestamp_seconds{job="stillpoint",instance="db1"}', values: 1210800x40}
+      - {series: 'stillpoint_certificate_expiry_timestamp_seconds{job="stillpoint",instance="plaintext"}', values: 0x40}
+    alert_rule_test:
+      - {alertname: StillpointCertificateExpiring, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointCertificateExpiring
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
+            exp_annotations:
+              summary: "The certificate of db1 expires within 14 days. Replace the files; the node reloads them."

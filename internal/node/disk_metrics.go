@@ -1,0 +1,31 @@
+package node
+
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// exportDiskMetrics reports the file system of the data directory at each scrape.
+func exportDiskMetrics(n *Node) error {
+	exportUsage := func(name, help string, selectBytes func(vfs.DiskUsage) uint64) {
+		promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			usage, err := vfs.Default.GetDiskUsage(n.Config.DataDirectory)
+			if err != nil {
+				return math.NaN()
+			}
+			return float64(selectBytes(usage))
+		})
+	}
+	exportUsage("stillpoint_disk_size_bytes", "Size of the data directory's file system.", func(usage vfs.DiskUsage) uint64 { return usage.TotalBytes })
+	exportUsage("stillpoint_disk_available_bytes", "Free space of the data directory's file system.", func(usage vfs.DiskUsage) uint64 { return usage.AvailBytes })
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "stillpoint_disk_nearly_full", Help: "1 while the lack of free space makes this node refuse writes."}, func() float64 {
+		if n.Engine.IsNearlyFull() {
+			return 1
+		}
+		return 0
+	})
+	return nil
+}

@@ -1,0 +1,69 @@
+// Package monitoring tests the metrics, the alert rules, the dashboard and the console.
+package monitoring
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+)
+
+func readProjectFile(t *testing.T, name string) string {
+	data, err := os.ReadFile(filepath.Join(clustertest.FindModuleRoot(t), name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}
+
+func scrapeMetrics(node *devcluster.Node) (string, error) {
+	response, err := http.Get("http://" + node.AdminAddress + "/metrics")
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(response.Body)
+	return string(body), err
+}
+
+func TestRulesDashboardAndDocsNameOnlyExportedMetrics(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Options{ShardCount: 1000})
+	client := cluster.NewClient()
+	names := regexp.MustCompile(`stillpoint_[a-z_]+`).FindAllString(
+		readProjectFile(t, "deploy/alerts.yml")+readProjectFile(t, "deploy/grafana-dashboard.json")+readProjectFile(t, "docs/monitoring.md"), -1)
+	// A labeled counter has no series before its first increment.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "stillpoint_snapshot_aborts_total" })
+	clustertest.WaitUntil(t, func() error {
+		client.Set(t.Context(), "key", 1, 0)
+		cluster.MustCreateSnapshot()
+		var all strings.Builder
+		for _, node := range cluster.Nodes() {
+			metrics, err := scrapeMetrics(node)
+			if err != nil {
+				return err
+			}
+			if seriesCount := strings.Count(metrics, "\nstillpoint_"); seriesCount > 400 {
+				t.Fatalf("a node exports %d series with 1000 shards, expected at most 400", seriesCount)
+			}
+			all.WriteString(metrics)
+		}
+		for _, name := range names {
+			if !regexp.MustCompile(`(?m)^` + name + `(_bucket)?[ {]`).MatchString(all.String()) {
+				return fmt.Errorf("no node exports %s", name)
+			}
+		}
+		if !regexp.MustCompile(`stillpoint_write_latency_seconds_count\{window="barrier"\} [1-9]`).MatchString(all.String()) {
+			return errors.New("no write was counted in the barrier window")
+		}
+		return nil
+	})
+}

@@ -64,7 +64,7 @@ Running it again is safe. The user needs the write role.`,
 		result, err := importer.Import(command.Context(), client, input, func(result importer.Result) { display.Update("%s", describe(result)) })
 		display.Finish()
 		if err != nil {
-			return fmt.Errorf("%w\n%s before the error. Running the import again is safe", err, describe(result))
+			return fmt.Errorf("%w (stopped after %d records; running the import again is safe)", err, result.RecordCount)
 		}
 		return printResult(command, result, func(output io.Writer) { _, _ = fmt.Fprintln(output, describe(result)) })
 	}

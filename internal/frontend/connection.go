@@ -32,6 +32,8 @@ type connection struct {
 	pipeline    pipeline
 	memoryBytes atomic.Int64
 	isAborted   atomic.Bool
+	// progressUptime is the server's uptime at the last reply or admission of a large request.
+	progressUptime atomic.Int64
 
 	id             int64
 	startTime      time.Time
@@ -46,6 +48,7 @@ type connection struct {
 	arrivalTime  time.Time // of the latest socket read
 	deadlineTime time.Time // when the read deadline was last set
 	chargedBytes int       // of reader and multi, as last reported to the server
+	isAdmitted   bool      // whether the current request has passed the wait for memory
 	batch        []*kv.Request
 	order        orderTracker
 	multi        multiState
@@ -116,6 +119,7 @@ func (c *connection) readRequests() {
 		arguments, err := c.reader.Next()
 		switch {
 		case arguments != nil:
+			c.isAdmitted = false
 			c.dispatch(arguments)
 		case errors.Is(err, resp.ErrRequestTooLarge):
 			c.enqueue(c.reject(c.newCall(), replyError("ERR "+err.Error())))
@@ -125,6 +129,9 @@ func (c *connection) readRequests() {
 			c.enqueue(c.reject(c.newCall(), replyError("ERR "+err.Error())))
 		default:
 			c.submitBatch()
+			if c.server.hasMemoryPressure() {
+				c.reader.ReleaseBuffers()
+			}
 			if err := c.reader.Fill(c); err != nil {
 				if errors.Is(err, os.ErrDeadlineExceeded) && c.server.ctx.Err() == nil {
 					countDisconnect(reasonIdleTimeout)
@@ -137,9 +144,7 @@ func (c *connection) readRequests() {
 
 // Read implements io.Reader for c.reader, which calls it after resizing its buffer.
 func (c *connection) Read(buffer []byte) (int, error) {
-	heldBytes := c.reader.GetMemoryBytes() + c.multi.queuedBytes + c.multi.watchedBytes
-	c.server.addMemory(c, heldBytes-c.chargedBytes)
-	c.chargedBytes = heldBytes
+	c.chargeReader()
 	if c.user != nil && (c.deadlineTime.IsZero() || c.arrivalTime.Sub(c.deadlineTime) > deadlineGranularity) {
 		c.deadlineTime = time.Now()
 		_ = c.socket.SetReadDeadline(c.deadlineTime.Add(c.server.Limits.IdleTimeout + deadlineGranularity))

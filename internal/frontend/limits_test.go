@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -89,13 +90,39 @@ func TestMemoryLimitClosesLargestConnections(t *testing.T) {
 	small.send("PING").expect("+PONG")
 	const largeCount = 12
 	partialRequest := resp.AppendCommand(nil, bytes.Repeat([]byte("x"), 15<<20))[:14<<20]
+	var senders sync.WaitGroup
 	for range largeCount {
-		_, _ = f.connect().socket.Write(partialRequest) // The server may close the connection first.
+		socket := f.connect().socket
+		senders.Go(func() { _, _ = socket.Write(partialRequest) }) // The server may close the connection first.
 	}
+	senders.Wait()
 	f.waitUntil("memory is below the limit", func() bool {
 		return f.server.CountConnections() < largeCount && f.server.memoryBytes.Load() <= f.server.Limits.MemoryBytes
 	})
 	small.send("SET a 1").expect("+OK")
+}
+
+func TestManyLargeRequestsTakeTurnsWithoutEviction(t *testing.T) {
+	f := newSingleNodeFixture(t, Limits{})
+	request := resp.AppendCommand(nil, []byte("SET"), []byte("a"), make([]byte, kv.MaxValueBytes))
+	clients := make([]*testClient, 48) // Together they exceed the limit.
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for index := range clients {
+		clients[index] = f.connect()
+		senders.Go(func() { _, _ = clients[index].socket.Write(request) })
+	}
+	for _, client := range clients {
+		client.expect("+OK")
+	}
+}
+
+func TestIdleBuffersAreReleasedUnderMemoryPressure(t *testing.T) {
+	f := newSingleNodeFixture(t, Limits{})
+	f.server.memoryBytes.Add(minMemoryBytes / 2)
+	defer f.server.memoryBytes.Add(-minMemoryBytes / 2)
+	f.connect().send("SET a " + strings.Repeat("x", 100_000)).expect("+OK")
+	f.waitUntil("the buffer is released", func() bool { return f.server.memoryBytes.Load() < minMemoryBytes/2+10_000 })
 }
 
 func TestRolesAreEnforcedOverTLS(t *testing.T) {

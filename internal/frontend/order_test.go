@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -133,5 +135,17 @@ func BenchmarkSet(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestEveryCommandIsDocumented(t *testing.T) {
+	page, err := os.ReadFile("../../docs/commands.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range commandsByName {
+		if !regexp.MustCompile("`" + strings.ReplaceAll(strings.ToUpper(name), "|", "[^`]*") + `\b`).Match(page) {
+			t.Errorf("docs/commands.md lacks the command %s", name)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/kv"
@@ -18,6 +19,9 @@ const (
 	// maxWriteBytes is what a client must read within Limits.WriteTimeout.
 	maxWriteBytes = 1 << 20
 )
+
+// bufferPool keeps idle connections from holding reply buffers.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // replyWriter is the state of a connection's writer goroutine.
 type replyWriter struct {
@@ -38,6 +42,8 @@ func (w *replyWriter) run() {
 		if first == nil {
 			return
 		}
+		pooled := bufferPool.Get().(*[]byte)
+		w.buffer = *pooled
 		for next := first; next != end; {
 			call := next
 			next = call.next
@@ -49,6 +55,8 @@ func (w *replyWriter) run() {
 				w.flush()
 			}
 		}
+		*pooled, w.buffer = w.buffer, nil
+		bufferPool.Put(pooled)
 		w.updateMetrics()
 	}
 }
@@ -59,7 +67,8 @@ func (w *replyWriter) flush() {
 		if c.isAborted.Load() {
 			break
 		}
-		if now := time.Now(); now.Sub(w.deadlineTime) > deadlineGranularity {
+		now := time.Now()
+		if c.recordProgress(now); now.Sub(w.deadlineTime) > deadlineGranularity {
 			w.deadlineTime = now
 			_ = c.socket.SetWriteDeadline(now.Add(c.server.Limits.WriteTimeout + deadlineGranularity))
 		}

@@ -43,8 +43,7 @@ type Limits struct {
 	MaxConnectionCount int
 	// MaxPipelineDepth is the number of unfinished commands at which a connection is no longer read.
 	MaxPipelineDepth int
-	// MemoryBytes bounds the buffers of all connections. Above half of it, connections with large
-	// queues are no longer read. Above all of it, the largest connection is closed.
+	// MemoryBytes bounds the buffers of all connections, as memory.go describes.
 	MemoryBytes int64
 	// IdleTimeout closes a connection that sends nothing.
 	IdleTimeout time.Duration
@@ -109,9 +108,10 @@ type Server struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 
-	memoryBytes atomic.Int64
-	refusals    chan struct{} // semaphore of size maxRefusalCount
-	goroutines  sync.WaitGroup
+	memoryBytes         atomic.Int64
+	isEvictionScheduled atomic.Bool
+	refusals            chan struct{} // semaphore of size maxRefusalCount
+	goroutines          sync.WaitGroup
 
 	mutex            sync.Mutex
 	connections      map[*connection]struct{}
@@ -203,42 +203,6 @@ func (s *Server) CountConnections() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.connections)
-}
-
-// addMemory changes the memory charged to connection, and enforces Limits.MemoryBytes.
-func (s *Server) addMemory(connection *connection, byteCount int) {
-	if byteCount == 0 {
-		return
-	}
-	connection.memoryBytes.Add(int64(byteCount))
-	memoryGauge.Add(float64(byteCount))
-	if s.memoryBytes.Add(int64(byteCount)) > s.Limits.MemoryBytes && byteCount > 0 {
-		s.evictLargestConnection()
-	}
-}
-
-// evictLargestConnection does nothing if the connections that are already closing free enough.
-func (s *Server) evictLargestConnection() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var largest *connection
-	var totalBytes, largestBytes int64
-	for connection := range s.connections {
-		if connection.isAborted.Load() {
-			continue
-		}
-		byteCount := connection.memoryBytes.Load()
-		totalBytes += byteCount
-		if byteCount > largestBytes {
-			largest, largestBytes = connection, byteCount
-		}
-	}
-	if totalBytes > s.Limits.MemoryBytes {
-		s.Logger.Warn("closing the largest client connection because all connections exceed their share of --memory",
-			"client", largest.socket.RemoteAddr(), "connection_bytes", largestBytes, "limit_bytes", s.Limits.MemoryBytes)
-		countDisconnect(reasonMemoryLimit)
-		largest.abort()
-	}
 }
 
 // Close stops reading requests, answers those already submitted, and closes all connections.

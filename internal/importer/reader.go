@@ -93,7 +93,11 @@ func parseRecord(line []byte) (record Record, err error) {
 	if fields.ExpiresAtMillis != nil {
 		record.ExpiresAtMillis = max(1, *fields.ExpiresAtMillis)
 	} else if fields.ExpiresAt != nil {
-		expiry, err := time.Parse(time.RFC3339Nano, strings.Replace(strings.ToUpper(*fields.ExpiresAt), " ", "T", 1))
+		text := strings.Replace(strings.ToUpper(*fields.ExpiresAt), " ", "T", 1)
+		expiry, err := time.Parse(time.RFC3339, text)
+		if err != nil {
+			expiry, err = time.Parse("2006-01-02T15:04:05Z0700", text)
+		}
 		if err != nil {
 			return Record{}, fmt.Errorf("expires_at is %.64q, expected an RFC 3339 time with a zone, such as 2030-01-31T12:00:00Z", *fields.ExpiresAt)
 		}
@@ -123,7 +127,7 @@ func decodeFields(line []byte) (fields recordFields, err error) {
 		return fields, fmt.Errorf("invalid record: %.200s", strings.TrimPrefix(err.Error(), "json: "))
 	}
 	if decoder.InputOffset() < int64(len(line)) {
-		return fields, errors.New("text follows the JSON object; expected one object per line")
+		return fields, errors.New("text follows the JSON object; expected one object per line, ended by LF or CRLF")
 	}
 	if bytes.Contains(line, []byte(`\ud`)) || bytes.Contains(line, []byte(`\uD`)) {
 		for rest := line; ; {

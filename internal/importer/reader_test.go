@@ -12,6 +12,7 @@ func TestReaderAcceptsCommonSpellings(t *testing.T) {
 	for _, input := range []string{
 		"\n" + `{"key":"\ud83d\ude00","value":"\\udc80","expires_at":"2030-01-01T00:00:00.5Z"}`,
 		"\ufeff\r\n" + ` {"Key":"😀","value_base64":"XHVkYzgw","expires_at":"2030-01-01 01:00:00.500+01:00"} ` + "\r\n",
+		"\n" + `{"key":"😀","value":"\\udc80","expires_at":"2030-01-01t01:00:00.5+0100"}`,
 		"\n" + `{"key":"😀","key_base64":null,"value":"\\udc80","expires_at_ms":1893456000500}`,
 	} {
 		if actual, err := NewReader(strings.NewReader(input)).ReadRecord(); err != nil || actual != expected {

@@ -65,9 +65,19 @@ func (r *CommandReader) GetMemoryBytes() int {
 	return cap(r.buffer) + cap(r.spans)*argumentOverheadBytes
 }
 
-// HasPartialRequest reports whether the reader holds the beginning of a request.
-func (r *CommandReader) HasPartialRequest() bool {
-	return r.remainingArgumentCount > 0 || r.position < len(r.buffer)
+// GetAnnouncedBytes returns the size of an incomplete request, as far as its headers have told it.
+func (r *CommandReader) GetAnnouncedBytes() int {
+	if r.isDiscarding {
+		return 0
+	}
+	return r.position - r.requestStart + r.remainingBulkBytes
+}
+
+// ReleaseBuffers returns the reader to its initial size, unless it holds part of a request.
+func (r *CommandReader) ReleaseBuffers() {
+	if r.remainingArgumentCount == 0 && r.position == len(r.buffer) && r.GetMemoryBytes() > 2*initialBufferBytes {
+		*r = CommandReader{MaxRequestBytes: r.MaxRequestBytes, buffer: make([]byte, 0, initialBufferBytes)}
+	}
 }
 
 // Fill reads from source once. It invalidates the arguments that Next returned.

@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,13 +112,8 @@ func TestValkeyCLI(t *testing.T) {
 }
 
 func TestValkeyBenchmark(t *testing.T) {
-	balance, roundCount := runScenario(t, func(cluster *clustertest.Cluster) roundFunc {
-		// The tool exits if slots move to a node that had none when it started.
-		cluster.Must(cluster.WaitForStatus(clustertest.NewContext(t), func(status devcluster.Status) bool {
-			return !slices.ContainsFunc(status.Nodes, func(node devcluster.NodeStatus) bool {
-				return node.LeaderCount != status.ShardCount/len(status.Nodes)
-			})
-		}))
+	// A round takes seconds, because the tool checks for its end only four times a second.
+	balance, roundCount := runScenario(t, 1, func(cluster *clustertest.Cluster) roundFunc {
 		return func(ctx context.Context, round int) error {
 			// If a server dies during a run, the tool waits for its replies forever.
 			ctx, cancel := context.WithTimeout(ctx, 15*time.Second)

@@ -28,7 +28,7 @@ type roundFunc func(ctx context.Context, round int) error
 // runScenario runs rounds through snapshots, during which none may fail, and through the kill of
 // a leader, after which a failed round is repeated. It returns the final balance of acct:payee and
 // the number of rounds.
-func runScenario(t *testing.T, connect func(*clustertest.Cluster) roundFunc) (balance, roundCount int64) {
+func runScenario(t *testing.T, roundsPerStep int64, connect func(*clustertest.Cluster) roundFunc) (balance, roundCount int64) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 16})
 	cluster.Must(cluster.NewClient().Set(t.Context(), "acct:payer", initialBalance, 0).Err())
@@ -68,16 +68,16 @@ func runScenario(t *testing.T, connect func(*clustertest.Cluster) roundFunc) (ba
 		}
 	}
 	for range 3 {
-		waitForRounds(3)
+		waitForRounds(roundsPerStep)
 		cluster.MustCreateSnapshot()
 	}
-	waitForRounds(3)
+	waitForRounds(roundsPerStep)
 	leader := cluster.FindLeader("acct:payee")
 	isKilled.Store(true)
 	killTime := time.Now()
 	leader.Kill()
-	waitForRounds(20)
-	t.Logf("20 rounds completed within %v of the kill; %d failed", time.Since(killTime).Round(time.Millisecond), failedCount.Load())
+	waitForRounds(5 * roundsPerStep)
+	t.Logf("%d rounds completed within %v of the kill; %d failed", 5*roundsPerStep, time.Since(killTime).Round(time.Millisecond), failedCount.Load())
 	isStopping.Store(true)
 	select {
 	case <-done:
@@ -101,7 +101,7 @@ func runScenario(t *testing.T, connect func(*clustertest.Cluster) roundFunc) (ba
 
 // checkClient runs the scenario and checks that each round transferred exactly once.
 func checkClient(t *testing.T, connect func(*clustertest.Cluster) roundFunc) {
-	if balance, roundCount := runScenario(t, connect); balance != roundCount {
+	if balance, roundCount := runScenario(t, 4, connect); balance != roundCount {
 		t.Fatalf("balance of acct:payee = %d, expected one transfer in each of %d rounds", balance, roundCount)
 	}
 }

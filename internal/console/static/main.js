@@ -39,7 +39,7 @@ function renderSummary(status, attempts, latency) {
     createTile("Under-replicated shards", formatCount(status.under_replicated_shard_count), status.under_replicated_shard_count > 0 ? "warning" : ""),
     createTile("Newest snapshot", cutTime ? `${formatMillis(1000 * Math.max(1, Math.round((now - Date.parse(cutTime)) / 1000)))} ago` : "none",
       !cutTime || status.snapshots.is_missed ? "warning" : ""),
-    createTile("Its longest write hold", newest ? formatMillis(newest.max_hold_ms) : "none"),
+    createTile("Longest write hold in it", newest ? formatMillis(newest.max_hold_ms) : "none"),
   );
 }
 

@@ -17,7 +17,7 @@ function createZones(nodes, selectedID, selectNode) {
   const zones = [...new Set(nodes.map((node) => node.zone))].sort();
   const groups = zones.length > MAX_ZONE_COUNT
     ? [[`${zones.length} zones`, nodes]]
-    : zones.map((zone) => [zone ? `zone ${zone}` : "no zone", nodes.filter((node) => node.zone === zone)]);
+    : zones.map((zone) => [zone || "no zone", nodes.filter((node) => node.zone === zone)]);
   const createButton = (node) => createElement("button", {
     id: `node-${node.id}`,
     class: `node ${getCondition(node)} ${node.id === selectedID ? "selected" : ""}`,

@@ -41,9 +41,10 @@ export function renderTimeline(attempt) {
     return;
   }
   const elements = [createElement("p", {}, createStatus(attempt.state),
-    ` · ${formatCount(attempt.member_count)} members · ${formatCount(attempt.exported_shard_count)} of ${formatCount(attempt.shard_count)} shards exported`,
+    attempt.member_count ? ` · ${formatCount(attempt.member_count)} members` : "",
+    ` · ${formatCount(attempt.exported_shard_count)} of ${formatCount(attempt.shard_count)} shards exported`,
     ` · ${attempt.base_id ? "incremental" : "full"} · coordinator node ${attempt.coordinator}`)];
-  if (attempt.reason) elements.push(createElement("p", { class: "reason" }, `${describeCause(attempt)}: ${attempt.reason}`));
+  if (attempt.reason) elements.push(createElement("p", { class: "reason" }, attempt.reason));
   if (attempt.phases?.length > 0) {
     const last = attempt.phases.at(-1);
     const rows = attempt.phases.map((phase) => createPhaseRow(attempt, phase, last.start_ms + last.duration_ms || 1));

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,7 +28,6 @@ const (
 	etcdConnectionCount = 16
 	// etcdPreloadBatch is etcd's default limit of operations in a transaction.
 	etcdPreloadBatch = 128
-	clockTicks       = 100 // per second, in /proc/PID/stat
 )
 
 // etcdClient calls the leader's gRPC methods. The three that it needs take only length-delimited
@@ -177,24 +175,4 @@ func (c *etcdClient) saveSnapshot(path string) error {
 	separate.connections[0] = c.connections[0].Clone()
 	defer separate.connections[0].CloseIdleConnections()
 	return errors.Join(separate.call(0, "Maintenance/Snapshot", nil, file), file.Sync(), file.Close())
-}
-
-func (s *processSet) readCPU(context.Context) (map[string]float64, error) {
-	seconds := make(map[string]float64)
-	for _, command := range s.commands {
-		path := fmt.Sprintf("/proc/%d/stat", command.Process.Pid)
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		// utime and stime are the 12th and 13th fields after the program's name.
-		for _, field := range strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))[11:13] {
-			ticks, err := strconv.ParseFloat(field, 64)
-			if err != nil {
-				return nil, err
-			}
-			seconds[path] += ticks / clockTicks
-		}
-	}
-	return seconds, nil
 }

@@ -1,16 +1,23 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/workload"
 	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
 )
+
+// peerConcurrency is the number of outstanding writes in the pipelined comparison.
+const peerConcurrency = 65536
 
 // peer runs a load on a new three-replica cluster of one system.
 type peer func(t *trial, config workload.Config) (*workload.Report, error)
@@ -29,18 +36,20 @@ var snapshotPeers = []struct {
 func listPeerScenarios() []scenario {
 	unpipelined := clusterclient.Options{IsUnpipelined: true}
 	scenarios := []scenario{
-		{"peers/pipelined/stillpoint", measurePeerPeak(newStillpointPeer(smallCluster, clusterclient.Options{}), peakConcurrency)},
-		{"peers/pipelined/valkey", measurePeerPeak(newValkeyPeer(6, clusterclient.Options{ConnectionsPerNode: 16}), 49152)},
+		{"peers/pipelined/stillpoint", measurePeerPeak(newStillpointPeer(smallCluster, clusterclient.Options{}), peerConcurrency)},
+		{"peers/pipelined/valkey", measurePeerPeak(newValkeyPeer(10, clusterclient.Options{ConnectionsPerNode: 16}), peerConcurrency)},
 		{"peers/pipelined/etcd", measurePeerPeak(runEtcd, 2048)},
 		{"peers/unpipelined/stillpoint", measurePeerPeak(newStillpointPeer(smallCluster, unpipelined), 768)},
-		{"peers/unpipelined/valkey", measurePeerPeak(newValkeyPeer(3, unpipelined), 768)},
+		{"peers/unpipelined/valkey", measurePeerPeak(newValkeyPeer(6, unpipelined), 768)},
+		{"peers/unpipelined-3072/stillpoint", measurePeerPeak(newStillpointPeer(smallCluster, unpipelined), 3072)},
+		{"peers/unpipelined-3072/valkey", measurePeerPeak(newValkeyPeer(6, unpipelined), 3072)},
 	}
 	for _, listed := range snapshotPeers {
 		scenarios = append(scenarios, scenario{"peers/snapshot/" + listed.name, measurePeerSnapshot(listed.run)})
 	}
 	for _, count := range []int{3, 6, 10} {
 		options := devcluster.Options{NodeCount: count, ShardCount: 30 * count}
-		for _, concurrency := range []int{16384, 65536} {
+		for _, concurrency := range []int{16384, 65536, 262144} {
 			suffix := fmt.Sprintf("/%d-nodes/%d", count, concurrency)
 			scenarios = append(scenarios,
 				scenario{"tuning/pipelined/valkey" + suffix, measurePeerPeak(newValkeyPeer(count, clusterclient.Options{ConnectionsPerNode: 16}), concurrency)},
@@ -135,4 +144,25 @@ func (s *processSet) killAll() {
 		_ = command.Process.Kill()
 		_ = command.Wait() // it reports the signal
 	}
+}
+
+func (s *processSet) readCPU(context.Context) (map[string]float64, error) {
+	const clockTicks = 100 // per second
+	seconds := make(map[string]float64)
+	for _, command := range s.commands {
+		path := fmt.Sprintf("/proc/%d/stat", command.Process.Pid)
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		// utime and stime are the 12th and 13th fields after the program's name.
+		for _, field := range strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))[11:13] {
+			ticks, err := strconv.ParseFloat(field, 64)
+			if err != nil {
+				return nil, err
+			}
+			seconds[path] += ticks / clockTicks
+		}
+	}
+	return seconds, nil
 }

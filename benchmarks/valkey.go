@@ -56,7 +56,7 @@ func newValkeyPeer(primaryCount int, clientOptions clusterclient.Options) peer {
 		takeSnapshot := func(ctx context.Context) (workload.Snapshot, error) {
 			return timeSnapshot(func() error { return saveValkey(ctx, client, primaries) })
 		}
-		return t.runLoad(config, workload.Target{Send: client.Send, ReadServerCPU: client.ReadServerCPU, TakeSnapshot: takeSnapshot})
+		return t.runLoad(config, workload.Target{Send: client.Send, ReadServerCPU: servers.readCPU, TakeSnapshot: takeSnapshot})
 	}
 }
 

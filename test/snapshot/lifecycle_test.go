@@ -294,3 +294,29 @@ func TestEncryptionAndSigningSurviveFailoverAndSettings(t *testing.T) {
 	c.expectCommandError(1, "signing keys", "snapshot", "create")
 	c.expectListed(encrypted)
 }
+
+func TestDeletionDuringARestoreSparesItsSnapshot(t *testing.T) {
+	t.Parallel()
+	const pointName = "restore.member.install"
+	c := startCluster(t, devcluster.Options{NodeCount: 1})
+	ids, digests := c.takeSeries(3)
+	node, restored := c.Nodes()[0], make(chan error)
+	c.setPoint(node, fault.Point{Name: pointName, Action: fault.ActionSleep})
+	go func() {
+		_, err := c.RunAdmin(t.Context(), "restore", ids[1], "--repository", c.Repository, "--replace")
+		restored <- err
+	}()
+	c.waitUntilTriggered(node, pointName)
+	c.expectCommandError(1, "has a hold", "snapshot", "delete", ids[1])
+	c.runDeletion("prune", "--keep-last", "1")
+	c.expectListed(ids[1:]...)
+	c.setFaults(node, fault.Plan{})
+	c.Must(<-restored)
+	// The next snapshot is of a new generation, and must not build on those of the old one.
+	next := c.MustCreateSnapshot().ID
+	digests[next] = digests[ids[1]]
+	c.runDeletion("prune", "--keep-last", "1")
+	c.expectListed(next)
+	c.expectIntact(digests, next)
+	c.waitUntilNoGarbage()
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -169,5 +170,43 @@ func TestRequestDuringASnapshotGetsANewCut(t *testing.T) {
 	first, second := c.MustVerifySnapshot(waitForFirst().ID), c.MustVerifySnapshot(waitForSecond().ID)
 	if first.KeyCount != 0 || second.KeyCount != 100 {
 		t.Errorf("key counts = %d and %d, expected 0 and 100", first.KeyCount, second.KeyCount)
+	}
+}
+
+func TestRetryReusesFinishedPacksAndIncrementsSurviveLeaderChanges(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueBytes = 1200, 100 << 10
+	c := startCluster(t, devcluster.Options{ShardCount: 12})
+	for index := 0; index < keyCount; index += 50 {
+		c.writeKeys(index, 50, strings.Repeat("v", valueBytes))
+	}
+	victim := c.listMembers()[0]
+	c.setPoint(victim, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
+	wait := c.startSnapshot(0)
+	var failedID string
+	clustertest.WaitUntil(t, func() error {
+		for _, attempt := range c.getHistory() {
+			if failedID = attempt.ID; attempt.ProcessedBytes >= catalog.DefaultMinReusedBytes && attempt.ExportedShardCount > 0 {
+				return nil
+			}
+		}
+		return errors.New("the other members have not finished their exports")
+	})
+	c.Must(victim.Restart())
+	outcome := wait()
+	if !slices.ContainsFunc(c.listReferencedFiles(), func(path string) bool { return strings.HasPrefix(path, failedID) }) || outcome.ID == failedID {
+		t.Errorf("snapshot %s refers to %v, expected packs of the failed attempt %s", outcome.ID, c.listReferencedFiles(), failedID)
+	}
+	c.waitUntilNoGarbage()
+
+	c.MustBecomeHealthy()
+	c.FindCoordinator().Kill()
+	c.writeKeys(keyCount, 1, "new")
+	next := c.startSnapshot(0)()
+	if processedBytes := next.Attempts[len(next.Attempts)-1].ProcessedBytes; processedBytes > keyCount*valueBytes/10 {
+		t.Errorf("the snapshot after a failover processed %d bytes, expected a small increment", processedBytes)
+	}
+	if first, second := c.MustVerifySnapshot(outcome.ID), c.MustVerifySnapshot(next.ID); first.KeyCount != keyCount || second.KeyCount != keyCount+1 {
+		t.Errorf("key counts = %d and %d, expected %d and %d", first.KeyCount, second.KeyCount, keyCount, keyCount+1)
 	}
 }

@@ -20,10 +20,7 @@ type candidateKeys struct {
 // newCandidateKeys returns nil if every key of the two cursors has to be compared.
 func newCandidateKeys(ctx context.Context, before, after *cursor) *candidateKeys {
 	beforePieces, afterPieces := before.shard.Pieces, after.shard.Pieces
-	sharedCount := 0
-	for sharedCount < min(len(beforePieces), len(afterPieces)) && beforePieces[sharedCount] == afterPieces[sharedCount] {
-		sharedCount++
-	}
+	sharedCount := repository.CountSharedPieces(beforePieces, afterPieces)
 	canExpire := (before.header.HasExpiries || after.header.HasExpiries) && before.header.ClockMillis != after.header.ClockMillis
 	if sharedCount == 0 || canExpire {
 		return nil

@@ -1,11 +1,8 @@
 package repository
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -38,29 +35,18 @@ func BenchmarkListing(b *testing.B) {
 	})
 }
 
-// BenchmarkShardTable decodes the table of 16,384 shards on 1,000 nodes, and reports its size.
-func BenchmarkShardTable(b *testing.B) {
-	for _, chainLength := range []int{1, 8, MaxChainLength} {
-		b.Run(strconv.Itoa(chainLength), func(b *testing.B) {
-			shards := make([]Shard, base.SlotCount)
-			for index := range shards {
-				shards[index] = Shard{ID: base.ShardID(index + 1), AppliedIndex: 1 << 30}
-				for position := range chainLength {
-					hash := sha256.Sum256(fmt.Append(nil, index, position))
-					length := int64(hash[0])<<16 | int64(hash[1])<<8 | int64(hash[2])
-					pack := Pack{SnapshotID: FormatID("5f3a9c01", uint64(position)), Name: fmt.Sprintf("n%d-0", index%1000), Size: 1 << 30}
-					shards[index].Pieces = append(shards[index].Pieces, Piece{
-						Pack: pack, Offset: 7 * length, Length: length, RootLength: length / 300, RootHash: hash, AppliedIndex: uint64(3 * length),
-						RecordCount: length / 50, LogicalBytes: 4 * length, LiveBytes: 400 * length, MemoryBytes: length / 100,
-					})
-				}
-			}
-			table := EncodeShards(shards)
-			for b.Loop() {
-				_, err := DecodeShards(table)
-				mustSucceed(b, err)
-			}
-			b.ReportMetric(float64(len(table)), "table-bytes")
-		})
+// BenchmarkReadShards reads the tables of 16,384 shards on 1,000 nodes after 120 snapshots.
+func BenchmarkReadShards(b *testing.B) {
+	series := newTableSeries(b, base.SlotCount, 1000)
+	for round := range 120 {
+		if series.changeChains(); round >= 100 {
+			series.storeTable()
+		}
 	}
+	for b.Loop() {
+		_, err := series.target.ReadShards(b.Context(), series.manifest)
+		mustSucceed(b, err)
+	}
+	b.ReportMetric(float64(series.manifest.ShardTableSize), "table-bytes")
+	b.ReportMetric(float64(len(EncodeShards(series.shards))), "full-table-bytes")
 }

@@ -66,17 +66,25 @@ func (c *blockCompressor) appendCompressed(buffer, data []byte) []byte {
 	return result
 }
 
+// readContentSize returns the size that a zstd frame states, which must be at most limit.
+func readContentSize(frame []byte, limit int64) (int, error) {
+	var header zstd.Header
+	if err := header.Decode(frame); err != nil || !header.HasFCS {
+		return 0, fmt.Errorf("zstd frame has no header with a content size: %w", base.ErrCorrupt)
+	}
+	if limit < 0 || header.FrameContentSize > uint64(limit) {
+		return 0, fmt.Errorf("zstd frame has %d bytes, the limit is %d: %w", header.FrameContentSize, limit, base.ErrCorrupt)
+	}
+	return int(header.FrameContentSize), nil
+}
+
 // decompress returns the contents of a zstd frame, reusing the capacity of buffer. It refuses a
 // frame that does not state a content size of at most limit bytes.
 func decompress(buffer, frame []byte, limit int64) ([]byte, error) {
-	var header zstd.Header
-	if err := header.Decode(frame); err != nil || !header.HasFCS {
-		return nil, fmt.Errorf("zstd frame has no header with a content size: %w", base.ErrCorrupt)
+	size, err := readContentSize(frame, limit)
+	if err != nil {
+		return nil, err
 	}
-	if limit < 0 || header.FrameContentSize > uint64(limit) {
-		return nil, fmt.Errorf("zstd frame has %d bytes, the limit is %d: %w", header.FrameContentSize, limit, base.ErrCorrupt)
-	}
-	size := int(header.FrameContentSize)
 	decoder := decoderPool.Get().(*zstd.Decoder)
 	defer decoderPool.Put(decoder)
 	data, err := decoder.DecodeAll(frame, slices.Grow(buffer[:0], size+decodeSlackBytes))

@@ -42,6 +42,10 @@ type Manifest struct {
 
 func (m Manifest) getSnapshotID() string { return m.ID }
 
+func (m Manifest) getTableReference() tableReference {
+	return tableReference{m.ID, m.ShardTableSize, m.ShardTableHash}
+}
+
 // GetLink returns the Predecessor of the next manifest of the cluster.
 func (m Manifest) GetLink() Link {
 	if m.storedHash != (Hash{}) {
@@ -79,15 +83,37 @@ func checkPredecessor(id string, predecessor Link) error {
 // finished manifest. shards may be in any order. They must cover each shard exactly once, and their
 // packs must be in this repository. The snapshot does not exist until Publish.
 func (r *Repository) StageManifest(ctx context.Context, manifest Manifest, shards []Shard) (Manifest, error) {
-	manifest, err := r.stageManifest(ctx, manifest, shards)
+	manifest, err := r.stageManifest(ctx, manifest, shards, tableStack{})
 	if err != nil {
 		return Manifest{}, fmt.Errorf("stage snapshot %s: %w", manifest.ID, err)
 	}
 	return manifest, nil
 }
 
-func (r *Repository) stageManifest(ctx context.Context, manifest Manifest, shards []Shard) (Manifest, error) {
-	table := EncodeShards(slices.SortedFunc(slices.Values(shards), func(a, b Shard) int { return cmp.Compare(a.ID, b.ID) }))
+// StageIncrement is like StageManifest, but the shard table lists only the pieces that those of
+// manifest.Predecessor and its base tables do not. The caller must keep the predecessor from being
+// deleted until the attempt ends. If the predecessor is unusable, the table is a full one.
+func (r *Repository) StageIncrement(ctx context.Context, manifest Manifest, shards []Shard) (Manifest, error) {
+	var stack tableStack
+	predecessor, err := r.ReadManifest(ctx, manifest.Predecessor.ID)
+	if err == nil && predecessor.GetLink() == manifest.Predecessor && predecessor.ShardCount == manifest.ShardCount {
+		stack, err = r.readTableStack(ctx, predecessor)
+	}
+	if err != nil || len(stack.tables) == 0 {
+		return r.StageManifest(ctx, manifest, shards)
+	}
+	if manifest, err = r.stageManifest(ctx, manifest, shards, stack); err != nil {
+		return Manifest{}, fmt.Errorf("stage snapshot %s: %w", manifest.ID, err)
+	}
+	return manifest, nil
+}
+
+func (r *Repository) stageManifest(ctx context.Context, manifest Manifest, shards []Shard, predecessor tableStack) (Manifest, error) {
+	shards = slices.SortedFunc(slices.Values(shards), func(a, b Shard) int { return cmp.Compare(a.ID, b.ID) })
+	table, err := predecessor.encodeSuccessor(manifest, shards)
+	if err != nil {
+		return manifest, err
+	}
 	manifest.ShardTableSize, manifest.ShardTableHash = int64(len(table)), sha256.Sum256(table)
 	manifest.CutTime, manifest.CutStartTime, manifest.CutEndTime = manifest.CutTime.UTC(), manifest.CutStartTime.UTC(), manifest.CutEndTime.UTC()
 	manifest.storedHash = Hash{}
@@ -95,9 +121,6 @@ func (r *Repository) stageManifest(ctx context.Context, manifest Manifest, shard
 		return manifest, err
 	}
 	if err := manifest.validate(); err != nil {
-		return manifest, err
-	}
-	if _, err := decodeShardTable(manifest, table); err != nil {
 		return manifest, err
 	}
 	missing, err := r.FindMissingPacks(ctx, shards)
@@ -116,7 +139,7 @@ func (r *Repository) stageManifest(ctx context.Context, manifest Manifest, shard
 	if err := r.enforceSigning(ctx, manifest.ID); err != nil {
 		return manifest, err
 	}
-	err = driver.WriteObject(ctx, r.driver, dataPrefix+manifest.ID+"/"+ShardTableName, table)
+	err = driver.WriteObject(ctx, r.driver, manifest.getTableReference().getPath(), table)
 	if errors.Is(err, driver.ErrExists) {
 		_, err = r.ReadShards(ctx, manifest)
 	}
@@ -140,7 +163,7 @@ func (r *Repository) publish(ctx context.Context, manifest Manifest) error {
 	if err := r.checkNotDeleted(ctx, manifest.ID); err != nil {
 		return err
 	}
-	if err := r.readExactly(ctx, dataPrefix+manifest.ID+"/"+ShardTableName, make([]byte, 1), manifest.ShardTableSize-1); err != nil {
+	if err := r.readExactly(ctx, manifest.getTableReference().getPath(), make([]byte, 1), manifest.ShardTableSize-1); err != nil {
 		return err
 	}
 	if err := r.writeEnvelope(ctx, manifestKind, manifest); !errors.Is(err, driver.ErrExists) {
@@ -211,41 +234,4 @@ func (r *Repository) ReadManifest(ctx context.Context, id string) (Manifest, err
 // ReadFailedManifest returns the manifest of the snapshot id, even if it is marked FAILED.
 func (r *Repository) ReadFailedManifest(ctx context.Context, id string) (Manifest, error) {
 	return r.loadLiveManifest(ctx, id)
-}
-
-// ReadShards returns the shards of manifest, ordered by id.
-func (r *Repository) ReadShards(ctx context.Context, manifest Manifest) ([]Shard, error) {
-	if err := manifest.validate(); err != nil {
-		return nil, err
-	}
-	name := dataPrefix + manifest.ID + "/" + ShardTableName
-	// The extra byte detects appended data.
-	table := make([]byte, manifest.ShardTableSize+1)
-	length, err := r.driver.ReadAt(ctx, name, table, 0)
-	if err != nil {
-		return nil, r.confirmNotFound(ctx, err)
-	}
-	shards, err := decodeShardTable(manifest, table[:length])
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	return shards, nil
-}
-
-func decodeShardTable(manifest Manifest, table []byte) ([]Shard, error) {
-	if sha256.Sum256(table) != manifest.ShardTableHash {
-		return nil, fmt.Errorf("checksum mismatch in the shard table: %w", base.ErrCorrupt)
-	}
-	shards, err := DecodeShards(table)
-	if err != nil {
-		return nil, err
-	}
-	clusterID, _, err := ParseID(manifest.ID)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkCoverage(shards, manifest.ShardCount, clusterID); err != nil {
-		return nil, fmt.Errorf("%w: %w", err, base.ErrCorrupt)
-	}
-	return shards, nil
 }

@@ -23,11 +23,21 @@ const (
 	signedPrefix    = "policy/signed-"
 )
 
-// The patterns admit no separator and no leading dot, so a stored name cannot leave its directory.
-var (
-	idPattern         = regexp.MustCompile(`^([0-9a-z]{1,64})-([0-9]{6,20})$`)
-	objectNamePattern = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]{0,99}$`)
-)
+// Neither an id nor an object name can have a separator or a leading dot, so a stored name cannot
+// leave its directory.
+var idPattern = regexp.MustCompile(`^([0-9a-z]{1,64})-([0-9]{6,20})$`)
+
+// isObjectName reports whether name matches [0-9A-Za-z][0-9A-Za-z._-]{0,99}. A regular expression
+// would dominate the time to decode a large shard table.
+func isObjectName(name string) bool {
+	for index, character := range []byte(name) {
+		isAlphanumeric := character >= '0' && character <= '9' || character|0x20 >= 'a' && character|0x20 <= 'z'
+		if !isAlphanumeric && (index == 0 || character != '.' && character != '_' && character != '-') {
+			return false
+		}
+	}
+	return len(name) >= 1 && len(name) <= 100
+}
 
 // FormatID returns the id of a snapshot attempt. clusterID has 1 to 64 digits and lowercase letters.
 // A later attempt of the same cluster must have a higher attemptNumber.
@@ -51,8 +61,8 @@ func formatDataName(snapshotID, name string) (string, error) {
 	if _, _, err := ParseID(snapshotID); err != nil {
 		return "", err
 	}
-	if !objectNamePattern.MatchString(name) {
-		return "", fmt.Errorf("object name %.100q does not match %s", name, objectNamePattern)
+	if !isObjectName(name) {
+		return "", fmt.Errorf("object name %.100q is not 1 to 100 letters, digits and non-leading characters of ._-", name)
 	}
 	return dataPrefix + snapshotID + "/" + name, nil
 }

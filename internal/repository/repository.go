@@ -1,8 +1,9 @@
 // Package repository reads and writes snapshots in the format of docs/snapshot-format.md.
 //
-// A snapshot is a manifest, which names a shard table by its hash. The shard table gives each shard
-// a chain of pieces, and names the root of each piece by its hash. A root names the blocks of its
-// piece by their hashes. Objects are immutable, and the manifest is written last.
+// A snapshot is a manifest, which names a shard table by its hash. That table, with the earlier ones
+// that it names, gives each shard a chain of pieces, and names the root of each piece by its hash. A
+// root names the blocks of its piece by their hashes. Objects are immutable, and the manifest is
+// written last.
 //
 // Record keys and values are opaque here; package contents interprets them.
 package repository

@@ -1,10 +1,7 @@
 package repository
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math"
-	"slices"
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -14,11 +11,8 @@ const (
 	// MaxChainLength is the highest number of pieces of one shard in a snapshot.
 	MaxChainLength = 64
 
-	shardTableVersion = 1
-	// The remaining limits bound the memory that a hostile repository can make a reader allocate.
-	maxShardTableBytes  = 256 << 20
+	// maxChainMemoryBytes bounds the memory that a hostile chain can make a reader allocate.
 	maxChainMemoryBytes = 512 << 20
-	maxPackBytes        = 1 << 46
 )
 
 // Pack describes an object that holds the pieces written by one PackWriter.
@@ -88,132 +82,8 @@ func indexPacks(shards []Shard) (packs []Pack, indexes map[Pack]int) {
 	return packs, indexes
 }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
-// EncodeShards returns shards in the format of a shard table. They need not cover a cluster.
-func EncodeShards(shards []Shard) []byte {
-	packs, packIndexes := indexPacks(shards)
-	data := appendUvarints(nil, shardTableVersion, uint64(len(packs)))
-	for _, pack := range packs {
-		for _, field := range []string{pack.SnapshotID, pack.Name, pack.KeyID} {
-			data = base.AppendBytes(data, []byte(field))
-		}
-		data = appendUvarints(data, uint64(pack.Size), uint64(pack.Checksum))
-	}
-	data = appendUvarints(data, uint64(len(shards)))
-	for _, shard := range shards {
-		data = appendUvarints(data, uint64(shard.ID), shard.AppliedIndex, shard.Term, uint64(shard.Node), uint64(len(shard.Pieces)))
-		for _, piece := range shard.Pieces {
-			data = appendUvarints(data, uint64(packIndexes[piece.Pack]), uint64(piece.Offset), uint64(piece.Length), uint64(piece.RootLength),
-				piece.AppliedIndex, uint64(piece.RecordCount), uint64(piece.LogicalBytes), uint64(max(piece.LiveBytes, 0)), uint64(piece.MemoryBytes))
-			data = base.AppendBytes(data, piece.RootHash[:])
-		}
-	}
-	return appendCompressed(nil, data)
-}
-
-// DecodeShards is the inverse of EncodeShards. It checks all names and bounds.
-func DecodeShards(encoded []byte) ([]Shard, error) {
-	data, err := decompress(nil, encoded, maxShardTableBytes)
-	if err != nil {
-		return nil, err
-	}
-	decoder := base.NewDecoder(data)
-	if version := decoder.ReadUvarint(); decoder.Err() == nil && version != shardTableVersion {
-		return nil, fmt.Errorf("shard table has version %d, this program reads version %d", version, shardTableVersion)
-	}
-	var packs []Pack
-	for count := readBounded(&decoder, "pack count", base.SlotCount*MaxChainLength); count > 0 && decoder.Err() == nil; count-- {
-		packs = append(packs, decodePack(&decoder))
-	}
-	shards := make([]Shard, readBounded(&decoder, "shard count", base.SlotCount))
-	for index := range shards {
-		shards[index] = decodeShard(&decoder, packs)
-	}
-	if decoder.Len() > 0 {
-		decoder.Fail("end of shard table")
-	}
-	if err := decoder.Err(); err != nil {
-		return nil, err
-	}
-	return shards, nil
-}
-
-// readBounded reads an integer from 0 to limit. It fails the decoder and returns 0 for a higher one.
-func readBounded(decoder *base.Decoder, field string, limit int64) int64 {
-	value := decoder.ReadUvarint()
-	if limit < 0 || value > uint64(limit) {
-		decoder.Fail(fmt.Sprintf("%s %d (the limit is %d)", field, value, limit))
-		return 0
-	}
-	return int64(value)
-}
-
-// readHash returns a hash that aliases the decoder's data.
-func readHash(decoder *base.Decoder) *Hash {
-	field := decoder.ReadBytes()
-	if len(field) != len(Hash{}) {
-		decoder.Fail("hash")
-		return new(Hash)
-	}
-	return (*Hash)(field)
-}
-
-func decodePack(decoder *base.Decoder) Pack {
-	pack := Pack{
-		SnapshotID: string(decoder.ReadBytes()),
-		Name:       string(decoder.ReadBytes()),
-		KeyID:      string(decoder.ReadBytes()),
-		Size:       readBounded(decoder, "pack size", maxPackBytes),
-		Checksum:   uint32(readBounded(decoder, "pack checksum", math.MaxUint32)),
-	}
-	if _, err := formatDataName(pack.SnapshotID, pack.Name); err != nil {
-		decoder.Fail(fmt.Sprintf("pack name (%v)", err))
-	}
-	if pack.KeyID != "" && !objectNamePattern.MatchString(pack.KeyID) {
-		decoder.Fail("key id")
-	}
-	return pack
-}
-
-func decodeShard(decoder *base.Decoder, packs []Pack) Shard {
-	shard := Shard{
-		ID:           base.ShardID(readBounded(decoder, "shard id", base.SlotCount)),
-		AppliedIndex: decoder.ReadUvarint(),
-		Term:         decoder.ReadUvarint(),
-		Node:         base.NodeID(readBounded(decoder, "node id", math.MaxUint32)),
-	}
-	pieceCount := int(readBounded(decoder, "chain length", MaxChainLength))
-	shard.Pieces = slices.Grow(shard.Pieces, pieceCount)
-	availableMemory := int64(maxChainMemoryBytes)
-	for range pieceCount {
-		packIndex := readBounded(decoder, "pack index", int64(len(packs)-1))
-		if decoder.Err() != nil {
-			break
-		}
-		piece := Piece{Pack: packs[packIndex]}
-		piece.Offset = readBounded(decoder, "piece offset", piece.Pack.Size)
-		piece.Length = readBounded(decoder, "piece length", piece.Pack.Size-piece.Offset)
-		piece.RootLength = readBounded(decoder, "root length", piece.Length)
-		piece.AppliedIndex = decoder.ReadUvarint()
-		piece.RecordCount = readBounded(decoder, "record count", maxPackBytes)
-		piece.LogicalBytes = readBounded(decoder, "logical bytes", maxPackBytes)
-		piece.LiveBytes = readBounded(decoder, "live bytes", maxPackBytes)
-		piece.MemoryBytes = readBounded(decoder, "memory bytes", availableMemory)
-		piece.RootHash = *readHash(decoder)
-		availableMemory -= piece.MemoryBytes
-		shard.Pieces = append(shard.Pieces, piece)
-	}
-	return shard
-}
-
 // checkCoverage returns an error unless shards has each of the shards 1 to shardCount once, in
-// order, and each chain belongs to clusterID and is ordered by applied index.
+// order, and each chain belongs to clusterID, is ordered by applied index and fits in memory.
 func checkCoverage(shards []Shard, shardCount int, clusterID string) error {
 	if len(shards) != shardCount {
 		return fmt.Errorf("shard table has %d shards, expected %d", len(shards), shardCount)
@@ -224,6 +94,7 @@ func checkCoverage(shards []Shard, shardCount int, clusterID string) error {
 			return fmt.Errorf("shard table has shard %d instead of shard %d", shard.ID, index+1)
 		}
 		var previousIndex uint64
+		var memoryBytes int64
 		for _, piece := range shard.Pieces {
 			if !strings.HasPrefix(piece.Pack.SnapshotID, idPrefix) {
 				return fmt.Errorf("shard %d refers to pack %s, which is not of cluster %s", shard.ID, piece.Pack.GetPath(), clusterID)
@@ -232,6 +103,10 @@ func checkCoverage(shards []Shard, shardCount int, clusterID string) error {
 				return fmt.Errorf("shard %d has a piece at index %d, expected %d to %d", shard.ID, piece.AppliedIndex, previousIndex, shard.AppliedIndex)
 			}
 			previousIndex = piece.AppliedIndex
+			memoryBytes += piece.MemoryBytes
+		}
+		if memoryBytes > maxChainMemoryBytes {
+			return fmt.Errorf("shard %d needs %d bytes of memory to read, the limit is %d", shard.ID, memoryBytes, maxChainMemoryBytes)
 		}
 	}
 	return nil

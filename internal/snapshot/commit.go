@@ -44,7 +44,11 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 	if err != nil {
 		return result, err
 	}
-	if table.manifest, err = store.StageManifest(ctx, table.manifest, table.shards); isAbsent(err) {
+	stageManifest := store.StageManifest
+	if baseID := action.Attempt.BaseID; baseID != "" && baseID == table.manifest.Predecessor.ID {
+		stageManifest = store.StageIncrement // The catalog protects the base until the attempt ends.
+	}
+	if table.manifest, err = stageManifest(ctx, table.manifest, table.shards); isAbsent(err) {
 		return result, c.handleMissingPacks(ctx, store, action.Attempt.ID, table.shards, err)
 	} else if err != nil {
 		return result, err

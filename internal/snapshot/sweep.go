@@ -105,13 +105,17 @@ func findGarbage(ctx context.Context, store *repository.Repository, clusterID st
 		remainingNumbers[index] = getAttemptNumber(id)
 	}
 	garbage, err := catalog.FindGarbage(slices.Collect(maps.Keys(stored)), remainingNumbers, firstProtectedNumber, func(number uint64) ([]catalog.Object, error) {
-		packs, err := readPacks(ctx, store, repository.FormatID(clusterID, number))
+		var needed []repository.Object
+		manifest, err := store.ReadFailedManifest(ctx, repository.FormatID(clusterID, number))
+		if err == nil {
+			needed, err = store.ListReferences(ctx, manifest)
+		}
 		if repository.IsDamage(err) {
 			return nil, catalog.ErrUnknownReferences
 		}
-		references := make([]catalog.Object, len(packs))
-		for index, pack := range packs {
-			references[index] = catalog.Object{Number: getAttemptNumber(pack.SnapshotID), Name: pack.Name}
+		references := make([]catalog.Object, len(needed))
+		for index, object := range needed {
+			references[index] = catalog.Object{Number: getAttemptNumber(object.SnapshotID), Name: object.Name}
 		}
 		return references, err
 	})

@@ -54,11 +54,10 @@ func (c testCluster) listReferencedFiles() (paths []string) {
 	listing, err := store.ListSnapshots(c.t.Context())
 	c.Must(err)
 	for _, manifest := range listing.Manifests {
-		shards, err := store.ReadShards(c.t.Context(), manifest)
+		objects, err := store.ListReferences(c.t.Context(), manifest)
 		c.Must(err)
-		paths = append(paths, manifest.ID+"/"+repository.ShardTableName)
-		for _, pack := range repository.ListPacks(shards) {
-			paths = append(paths, pack.SnapshotID+"/"+pack.Name)
+		for _, object := range objects {
+			paths = append(paths, object.SnapshotID+"/"+object.Name)
 		}
 	}
 	slices.Sort(paths)

@@ -88,7 +88,7 @@ func (b *Builder) Publish() string {
 	id := repository.FormatID(b.clusterID, b.attemptNumber)
 	b.writePieces(id)
 	now := time.Now()
-	manifest, err := b.target.StageManifest(b.t.Context(), repository.Manifest{
+	manifest, err := b.target.StageIncrement(b.t.Context(), repository.Manifest{
 		ID: id, Generation: 1, ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now, Predecessor: b.predecessor,
 	}, b.shards)
 	b.must(err)

@@ -1,0 +1,200 @@
+package repository
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const (
+	shardTableVersion = 1
+	// maxShardTableBytes bounds the decompressed size of a table together with its base tables.
+	maxShardTableBytes = 256 << 20
+	maxBaseTableCount  = 15
+	maxPackBytes       = 1 << 46
+)
+
+// shardTable is a decoded shard table.
+type shardTable struct {
+	// bases has the tables that the chains continue in, newest first.
+	bases []tableReference
+	// The chain of shards[i] is the first inheritedCounts[i] pieces of its chain in bases[0], followed
+	// by shards[i].Pieces.
+	shards          []Shard
+	inheritedCounts []int
+}
+
+// tableReference names the shard table of a snapshot and fixes its contents.
+type tableReference struct {
+	snapshotID string
+	size       int64
+	hash       Hash
+}
+
+func (t tableReference) getPath() string { return dataPrefix + t.snapshotID + "/" + ShardTableName }
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+// EncodeShards returns shards in the format of a shard table. They need not cover a cluster.
+func EncodeShards(shards []Shard) []byte {
+	return encodeTable(shardTable{shards: shards, inheritedCounts: make([]int, len(shards))})
+}
+
+func encodeTable(table shardTable) []byte {
+	data := appendUvarints(nil, shardTableVersion, uint64(len(table.bases)))
+	for _, reference := range table.bases {
+		data = base.AppendBytes(data, []byte(reference.snapshotID))
+		data = base.AppendBytes(appendUvarints(data, uint64(reference.size)), reference.hash[:])
+	}
+	packs, packIndexes := indexPacks(table.shards)
+	data = appendUvarints(data, uint64(len(packs)))
+	for _, pack := range packs {
+		for _, field := range []string{pack.SnapshotID, pack.Name, pack.KeyID} {
+			data = base.AppendBytes(data, []byte(field))
+		}
+		data = appendUvarints(data, uint64(pack.Size), uint64(pack.Checksum))
+	}
+	data = appendUvarints(data, uint64(len(table.shards)))
+	for index, shard := range table.shards {
+		data = appendUvarints(data, uint64(shard.ID), shard.AppliedIndex, shard.Term, uint64(shard.Node),
+			uint64(table.inheritedCounts[index]), uint64(len(shard.Pieces)))
+		for _, piece := range shard.Pieces {
+			data = appendUvarints(data, uint64(packIndexes[piece.Pack]), uint64(piece.Offset), uint64(piece.Length), uint64(piece.RootLength),
+				piece.AppliedIndex, uint64(piece.RecordCount), uint64(piece.LogicalBytes), uint64(max(piece.LiveBytes, 0)), uint64(piece.MemoryBytes))
+			data = base.AppendBytes(data, piece.RootHash[:])
+		}
+	}
+	return appendCompressed(nil, data)
+}
+
+// DecodeShards is the inverse of EncodeShards. It checks all names and bounds.
+func DecodeShards(encoded []byte) ([]Shard, error) {
+	table, err := decodeTable(encoded)
+	if err == nil && len(table.bases) > 0 {
+		return nil, fmt.Errorf("shard list refers to %d base tables, expected none: %w", len(table.bases), base.ErrCorrupt)
+	}
+	return table.shards, err
+}
+
+func decodeTable(encoded []byte) (shardTable, error) {
+	data, err := decompress(nil, encoded, maxShardTableBytes)
+	if err != nil {
+		return shardTable{}, err
+	}
+	decoder := base.NewDecoder(data)
+	if version := decoder.ReadUvarint(); decoder.Err() == nil && version != shardTableVersion {
+		return shardTable{}, fmt.Errorf("shard table has version %d, this program reads version %d", version, shardTableVersion)
+	}
+	ids := make(idSet)
+	table := shardTable{bases: make([]tableReference, readBounded(&decoder, "base table count", maxBaseTableCount))}
+	for index := range table.bases {
+		table.bases[index] = tableReference{ids.readID(&decoder), readBounded(&decoder, "base table size", maxShardTableBytes), *readHash(&decoder)}
+	}
+	var packs []Pack
+	for count := readBounded(&decoder, "pack count", base.SlotCount*MaxChainLength); count > 0 && decoder.Err() == nil; count-- {
+		packs = append(packs, decodePack(&decoder, ids))
+	}
+	table.shards = make([]Shard, readBounded(&decoder, "shard count", base.SlotCount))
+	table.inheritedCounts = make([]int, len(table.shards))
+	for index := range table.shards {
+		table.shards[index], table.inheritedCounts[index] = decodeShard(&decoder, packs)
+		if table.inheritedCounts[index] > 0 && len(table.bases) == 0 {
+			decoder.Fail("inherited count without a base table")
+		}
+	}
+	if decoder.Len() > 0 {
+		decoder.Fail("end of shard table")
+	}
+	if err := decoder.Err(); err != nil {
+		return shardTable{}, err
+	}
+	return table, nil
+}
+
+// idSet holds the snapshot ids that are known to be valid. A table repeats each one for many packs.
+type idSet map[string]string
+
+func (s idSet) readID(decoder *base.Decoder) string {
+	field := decoder.ReadBytes()
+	id, isValid := s[string(field)]
+	if !isValid {
+		id = string(field)
+		if _, _, err := ParseID(id); err != nil {
+			decoder.Fail(fmt.Sprintf("name (%v)", err))
+		}
+		s[id] = id
+	}
+	return id
+}
+
+// readBounded reads an integer from 0 to limit. It fails the decoder and returns 0 for a higher one.
+func readBounded(decoder *base.Decoder, field string, limit int64) int64 {
+	value := decoder.ReadUvarint()
+	if limit < 0 || value > uint64(limit) {
+		decoder.Fail(fmt.Sprintf("%s %d (the limit is %d)", field, value, limit))
+		return 0
+	}
+	return int64(value)
+}
+
+// readHash returns a hash that aliases the decoder's data.
+func readHash(decoder *base.Decoder) *Hash {
+	field := decoder.ReadBytes()
+	if len(field) != len(Hash{}) {
+		decoder.Fail("hash")
+		return new(Hash)
+	}
+	return (*Hash)(field)
+}
+
+func decodePack(decoder *base.Decoder, ids idSet) Pack {
+	pack := Pack{
+		SnapshotID: ids.readID(decoder),
+		Name:       string(decoder.ReadBytes()),
+		KeyID:      string(decoder.ReadBytes()),
+		Size:       readBounded(decoder, "pack size", maxPackBytes),
+		Checksum:   uint32(readBounded(decoder, "pack checksum", math.MaxUint32)),
+	}
+	if !isObjectName(pack.Name) || pack.KeyID != "" && !isObjectName(pack.KeyID) {
+		decoder.Fail(fmt.Sprintf("pack name %.100q or key id %.100q", pack.Name, pack.KeyID))
+	}
+	return pack
+}
+
+func decodeShard(decoder *base.Decoder, packs []Pack) (shard Shard, inheritedCount int) {
+	shard = Shard{
+		ID:           base.ShardID(readBounded(decoder, "shard id", base.SlotCount)),
+		AppliedIndex: decoder.ReadUvarint(),
+		Term:         decoder.ReadUvarint(),
+		Node:         base.NodeID(readBounded(decoder, "node id", math.MaxUint32)),
+	}
+	inheritedCount = int(readBounded(decoder, "inherited count", MaxChainLength))
+	pieceCount := int(readBounded(decoder, "piece count", int64(MaxChainLength-inheritedCount)))
+	shard.Pieces = slices.Grow(shard.Pieces, pieceCount)
+	for range pieceCount {
+		packIndex := readBounded(decoder, "pack index", int64(len(packs)-1))
+		if decoder.Err() != nil {
+			break
+		}
+		piece := Piece{Pack: packs[packIndex]}
+		piece.Offset = readBounded(decoder, "piece offset", piece.Pack.Size)
+		piece.Length = readBounded(decoder, "piece length", piece.Pack.Size-piece.Offset)
+		piece.RootLength = readBounded(decoder, "root length", piece.Length)
+		piece.AppliedIndex = decoder.ReadUvarint()
+		piece.RecordCount = readBounded(decoder, "record count", maxPackBytes)
+		piece.LogicalBytes = readBounded(decoder, "logical bytes", maxPackBytes)
+		piece.LiveBytes = readBounded(decoder, "live bytes", maxPackBytes)
+		piece.MemoryBytes = readBounded(decoder, "memory bytes", maxChainMemoryBytes)
+		piece.RootHash = *readHash(decoder)
+		shard.Pieces = append(shard.Pieces, piece)
+	}
+	return shard, inheritedCount
+}

@@ -1,0 +1,183 @@
+package repository
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// tableStack is the shard table of a snapshot with its base tables. A table that listed whole chains
+// would cost 2 to 4 KB per shard in every snapshot (journal/repository-format.md).
+type tableStack struct {
+	// references and tables are newest first. Element 0 is the snapshot's own table.
+	references []tableReference
+	tables     []shardTable
+	// shards has the whole chains. The chain of shards[i] needs depths[i] base tables.
+	shards []Shard
+	depths []int
+}
+
+// ReadShards returns the shards of manifest, ordered by id, with their whole chains.
+func (r *Repository) ReadShards(ctx context.Context, manifest Manifest) ([]Shard, error) {
+	stack, err := r.readTableStack(ctx, manifest)
+	return stack.shards, err
+}
+
+// ListReferences returns all objects that manifest needs: its packs and its shard tables.
+func (r *Repository) ListReferences(ctx context.Context, manifest Manifest) ([]Object, error) {
+	stack, err := r.readTableStack(ctx, manifest)
+	if err != nil {
+		return nil, err
+	}
+	var objects []Object
+	for _, reference := range stack.references {
+		objects = append(objects, Object{reference.snapshotID, ShardTableName, reference.size})
+	}
+	for _, pack := range ListPacks(stack.shards) {
+		objects = append(objects, Object{pack.SnapshotID, pack.Name, pack.Size})
+	}
+	return objects, nil
+}
+
+func (r *Repository) readTableStack(ctx context.Context, manifest Manifest) (tableStack, error) {
+	if err := manifest.validate(); err != nil {
+		return tableStack{}, err
+	}
+	var budget tableBudget
+	own, err := r.readTable(ctx, manifest.getTableReference(), &budget)
+	if err != nil {
+		return tableStack{}, err
+	}
+	stack := tableStack{references: append([]tableReference{manifest.getTableReference()}, own.bases...), tables: make([]shardTable, 1+len(own.bases))}
+	stack.tables[0] = own
+	err = runParallel(ctx, len(own.bases), func(ctx context.Context, index int) (err error) {
+		stack.tables[1+index], err = r.readTable(ctx, own.bases[index], &budget)
+		return err
+	})
+	if err != nil {
+		return tableStack{}, err
+	}
+	if err := stack.assembleChains(manifest); err != nil {
+		return tableStack{}, fmt.Errorf("%s: %w: %w", stack.references[0].getPath(), err, base.ErrCorrupt)
+	}
+	return stack, nil
+}
+
+// tableBudget counts the bytes of the tables of one stack.
+type tableBudget struct{ storedBytes, contentBytes atomic.Int64 }
+
+func (r *Repository) readTable(ctx context.Context, reference tableReference, budget *tableBudget) (shardTable, error) {
+	path := reference.getPath()
+	limitErr := fmt.Errorf("%s: the shard tables exceed the limit of %d bytes: %w", path, maxShardTableBytes, base.ErrCorrupt)
+	if budget.storedBytes.Add(reference.size) > computeFrameLimit(maxShardTableBytes) {
+		return shardTable{}, limitErr
+	}
+	// The extra byte detects appended data.
+	encoded := make([]byte, reference.size+1)
+	length, err := r.driver.ReadAt(ctx, path, encoded, 0)
+	if err != nil {
+		return shardTable{}, r.confirmNotFound(ctx, err)
+	}
+	if encoded = encoded[:length]; sha256.Sum256(encoded) != reference.hash {
+		return shardTable{}, fmt.Errorf("checksum mismatch in %s: %w", path, base.ErrCorrupt)
+	}
+	// decodeTable reports a frame without a valid size.
+	if size, _ := readContentSize(encoded, maxShardTableBytes); budget.contentBytes.Add(int64(size)) > maxShardTableBytes {
+		return shardTable{}, limitErr
+	}
+	table, err := decodeTable(encoded)
+	if err != nil {
+		return shardTable{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return table, nil
+}
+
+// assembleChains sets shards and depths from tables, and checks them against manifest.
+func (s *tableStack) assembleChains(manifest Manifest) error {
+	clusterID, _, err := ParseID(manifest.ID)
+	if err != nil {
+		return err
+	}
+	for index, table := range s.tables {
+		if id := s.references[index].snapshotID; len(table.shards) != manifest.ShardCount || !strings.HasPrefix(id, clusterID+"-") {
+			return fmt.Errorf("shard table of %s has %d shards, expected %d of cluster %s", id, len(table.shards), manifest.ShardCount, clusterID)
+		}
+	}
+	s.shards, s.depths = slices.Clone(s.tables[0].shards), make([]int, manifest.ShardCount)
+	for index := range s.shards {
+		// The chain is filled from its end. Its first missingCount pieces are in older tables.
+		missingCount := s.tables[0].inheritedCounts[index]
+		if missingCount == 0 {
+			continue
+		}
+		chain := slices.Concat(make([]Piece, missingCount), s.shards[index].Pieces)
+		for depth := 1; missingCount > 0; depth++ {
+			if depth == len(s.tables) {
+				return fmt.Errorf("shard %d inherits pieces from beyond the last base table", index+1)
+			}
+			start, pieces := s.tables[depth].inheritedCounts[index], s.tables[depth].shards[index].Pieces
+			if missingCount > start+len(pieces) {
+				return fmt.Errorf("shard %d inherits %d pieces from a chain of %d", index+1, missingCount, start+len(pieces))
+			}
+			if start < missingCount {
+				copy(chain[start:missingCount], pieces)
+				missingCount = start
+			}
+			s.depths[index] = depth
+		}
+		s.shards[index].Pieces = chain
+	}
+	return checkCoverage(s.shards, manifest.ShardCount, clusterID)
+}
+
+// encodeSuccessor returns the table of the snapshot that follows s, which may be the zero stack. Each
+// table lists the whole chains of a different 16th of the shards, which bounds the number of base
+// tables without making any table large.
+func (s tableStack) encodeSuccessor(manifest Manifest, shards []Shard) ([]byte, error) {
+	_, attemptNumber, err := ParseID(manifest.ID)
+	if err != nil {
+		return nil, err
+	}
+	if len(shards) != manifest.ShardCount {
+		return nil, fmt.Errorf("%d shards were given, expected %d", len(shards), manifest.ShardCount)
+	}
+	const period = maxBaseTableCount + 1
+	table := shardTable{shards: slices.Clone(shards), inheritedCounts: make([]int, len(shards))}
+	baseCount := 0
+	for index := range min(len(shards), len(s.shards)) {
+		// Adjacent shards have the same phase, because they share a leader and therefore packs.
+		if s.depths[index] == maxBaseTableCount || uint64(index*period/len(shards)) == attemptNumber%period {
+			continue
+		}
+		if count := CountSharedPieces(shards[index].Pieces, s.shards[index].Pieces); count > 0 {
+			table.inheritedCounts[index], table.shards[index].Pieces = count, shards[index].Pieces[count:]
+			baseCount = max(baseCount, s.depths[index]+1)
+		}
+	}
+	table.bases = s.references[:baseCount]
+	encoded := encodeTable(table)
+
+	// Decoding applies the checks of a reader before the table is stored.
+	if table, err = decodeTable(encoded); err != nil {
+		return nil, err
+	}
+	successor := tableStack{
+		references: append([]tableReference{{snapshotID: manifest.ID}}, table.bases...),
+		tables:     append([]shardTable{table}, s.tables[:baseCount]...),
+	}
+	return encoded, successor.assembleChains(manifest)
+}
+
+// CountSharedPieces returns the length of the common prefix of two chains.
+func CountSharedPieces(first, second []Piece) int {
+	count := 0
+	for count < min(len(first), len(second)) && first[count] == second[count] {
+		count++
+	}
+	return count
+}

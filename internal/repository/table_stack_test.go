@@ -1,0 +1,148 @@
+package repository
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+// tableSeries publishes snapshots whose chains grow, merge and restart as the exporter's do. The
+// pieces have realistic fields and no contents.
+type tableSeries struct {
+	t         testing.TB
+	target    *Repository
+	random    *rand.Rand
+	shards    []Shard
+	nodeCount int
+	number    uint64
+	manifest  Manifest
+}
+
+func newTableSeries(t testing.TB, shardCount, nodeCount int) *tableSeries {
+	series := &tableSeries{t: t, target: mustOpen(t, t.TempDir(), Options{}), random: rand.New(rand.NewPCG(1, 2)), shards: make([]Shard, shardCount), nodeCount: nodeCount}
+	for index := range series.shards {
+		series.shards[index] = Shard{ID: base.ShardID(index + 1), AppliedIndex: 1 << 30}
+	}
+	return series
+}
+
+// changeChains starts the next attempt. A tenth of the attempt numbers belong to failed attempts.
+func (s *tableSeries) changeChains() {
+	s.number += 1 + uint64(s.random.IntN(10)/9)
+	for index := range s.shards {
+		keptCount := len(s.shards[index].Pieces)
+		switch draw := s.random.IntN(100); {
+		case draw < 10:
+			continue
+		case draw == 10:
+			keptCount = 0
+		case keptCount >= 48+index%17:
+			keptCount -= 8 + s.random.IntN(30)
+		}
+		pack := Pack{SnapshotID: FormatID("5f3a9c01", s.number), Name: fmt.Sprintf("n%d-0", index*s.nodeCount/len(s.shards)), Size: 1 << 30}
+		length := 1000 + s.random.Int64N(1<<20)
+		s.shards[index].Pieces = append(slices.Clip(s.shards[index].Pieces[:keptCount]), Piece{
+			Pack: pack, Offset: 7 * length, Length: length, RootLength: length / 300, RootHash: sha256.Sum256(fmt.Append(nil, s.number, index)),
+			AppliedIndex: s.number << 12, RecordCount: length / 50, LogicalBytes: 4 * length, LiveBytes: 400 * length, MemoryBytes: length / 100,
+		})
+	}
+}
+
+// storeTable stores the next shard table, without the checks of StageIncrement that need real packs.
+func (s *tableSeries) storeTable() {
+	s.t.Helper()
+	var predecessor tableStack
+	var err error
+	if s.manifest.ID != "" {
+		predecessor, err = s.target.readTableStack(s.t.Context(), s.manifest)
+		mustSucceed(s.t, err)
+	}
+	s.manifest = Manifest{ID: FormatID("5f3a9c01", s.number), ShardCount: len(s.shards)}
+	table, err := predecessor.encodeSuccessor(s.manifest, s.shards)
+	mustSucceed(s.t, err)
+	s.manifest.ShardTableSize, s.manifest.ShardTableHash = int64(len(table)), sha256.Sum256(table)
+	mustSucceed(s.t, driver.WriteObject(s.t.Context(), s.target.driver, s.manifest.getTableReference().getPath(), table))
+}
+
+func TestIncrementalTablesAreSmallAndNeedOnlyTheirReferences(t *testing.T) {
+	series := newTableSeries(t, 64, 3)
+	var tableBytes, fullTableBytes int64
+	var previousReferences []Object
+	for range 200 {
+		series.changeChains()
+		series.storeTable()
+		tableBytes += series.manifest.ShardTableSize
+		fullTableBytes += int64(len(EncodeShards(series.shards)))
+
+		references, err := series.target.ListReferences(t.Context(), series.manifest)
+		mustSucceed(t, err)
+		// Garbage collection assumes that a snapshot refers only to its own objects and its predecessor's references.
+		for _, object := range references {
+			if object.SnapshotID != series.manifest.ID && !slices.Contains(previousReferences, object) {
+				t.Fatalf("%s refers to %v, which its predecessor does not", series.manifest.ID, object)
+			}
+		}
+		for _, object := range previousReferences {
+			if object.Name == ShardTableName && !slices.Contains(references, object) {
+				mustSucceed(t, series.target.DeleteObject(t.Context(), object.SnapshotID, object.Name))
+			}
+		}
+		previousReferences = references
+		if shards, err := series.target.ReadShards(t.Context(), series.manifest); err != nil || !reflect.DeepEqual(shards, series.shards) {
+			t.Fatalf("%s: the assembled chains differ from the stored ones, with error %v", series.manifest.ID, err)
+		}
+	}
+	t.Logf("bytes per shard and snapshot: %d incremental, %d full", tableBytes/200/64, fullTableBytes/200/64)
+	if tableBytes*6 > fullTableBytes {
+		t.Errorf("incremental tables have %d bytes, expected under a sixth of %d", tableBytes, fullTableBytes)
+	}
+}
+
+func TestLostBaseTableIsDamageAndIsNotBuiltOn(t *testing.T) {
+	source := mustOpen(t, t.TempDir(), Options{})
+	manifests := publishSeries(t, source, "c", 1)
+	shards, err := source.ReadShards(t.Context(), manifests[0])
+	mustSucceed(t, err)
+	publishIncrement := func() {
+		predecessor := manifests[len(manifests)-1].GetLink()
+		manifest, err := source.StageIncrement(t.Context(), Manifest{ID: FormatID("c", uint64(len(manifests)+1)), ShardCount: 1, Predecessor: predecessor}, shards)
+		mustSucceed(t, err)
+		mustSucceed(t, source.Publish(t.Context(), manifest))
+		manifests = append(manifests, manifest)
+	}
+	publishIncrement()
+	mustSucceed(t, source.DeleteObject(t.Context(), "c-000001", ShardTableName))
+	if _, err := source.ReadShards(t.Context(), manifests[1]); !errors.Is(err, ErrNotFound) {
+		t.Errorf("error without the base table = %v, expected ErrNotFound", err)
+	}
+	publishIncrement()
+	if read, err := source.ReadShards(t.Context(), manifests[2]); err != nil || !reflect.DeepEqual(read, shards) {
+		t.Errorf("shards after the loss = %+v with error %v, expected %+v", read, err, shards)
+	}
+}
+
+func TestInconsistentTableStacksAreRefused(t *testing.T) {
+	piece := Piece{Pack: Pack{SnapshotID: "c-000001"}, MemoryBytes: maxChainMemoryBytes / 2}
+	newTable := func(inheritedCount, pieceCount int) shardTable {
+		return shardTable{shards: []Shard{{ID: 1, Pieces: slices.Repeat([]Piece{piece}, pieceCount)}}, inheritedCounts: []int{inheritedCount}}
+	}
+	for expectedText, tables := range map[string][]shardTable{
+		"beyond the last base table": {newTable(1, 0), newTable(1, 1)},
+		"from a chain of 1":          {newTable(2, 0), newTable(0, 1)},
+		"has 0 shards":               {newTable(1, 0), {}},
+		"bytes of memory":            {newTable(2, 1), newTable(0, 2)},
+	} {
+		stack := tableStack{references: []tableReference{{snapshotID: "c-000002"}, {snapshotID: "c-000001"}}, tables: tables}
+		if err := stack.assembleChains(Manifest{ID: "c-000002", ShardCount: 1}); err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("error = %v, expected %q", err, expectedText)
+		}
+	}
+}

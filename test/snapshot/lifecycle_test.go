@@ -129,6 +129,9 @@ func TestDeleteAndPruneKeepWhatOthersNeed(t *testing.T) {
 func TestInterruptedDeletionIsFinishedByTheSuccessor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{})
+	// The second series rewrites every key, so the objects of the first become garbage. Its own
+	// deleted snapshots leave packs and shard tables that the last one needs.
+	c.takeSeries(2)
 	ids, digests := c.takeSeries(4)
 	coordinator := c.FindCoordinator()
 	coordinator.ExpectExit()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,14 +15,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// versionMapper gives each block the interval of the versions that prefix its values.
-type versionMapper struct{}
+// versionMapper gives each block the interval of its keys' versions. Pebble does not show values to
+// a collector, so the versions come from a side table. A real design would need them in the keys.
+type versionMapper struct{ versions []atomic.Uint32 }
 
-func (versionMapper) MapPointKey(_ sstable.InternalKey, value []byte) (sstable.BlockInterval, error) {
-	if len(value) < 8 {
-		return sstable.BlockInterval{Lower: 0, Upper: 1 << 62}, nil
-	}
-	version := binary.BigEndian.Uint64(value)
+func (m versionMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	const inverseMultiplier = 0xf1de83e19937733d // Of the multiplier in encodeKey.
+	version := uint64(m.versions[binary.BigEndian.Uint64(key.UserKey[len(key.UserKey)-8:])*inverseMultiplier].Load())
 	return sstable.BlockInterval{Lower: version, Upper: version + 1}, nil
 }
 
@@ -37,11 +37,11 @@ func BenchmarkAlternatives(b *testing.B) {
 		for _, distribution := range []string{"uniform", "zipfian"} {
 			b.Run(fmt.Sprintf("%d/%s", keyCount, distribution), func(b *testing.B) {
 				f := newFixture(b, 1, openEngine(b, b.TempDir(), storage.Options{}))
-				directory := b.TempDir()
+				directory, mapper := b.TempDir(), versionMapper{make([]atomic.Uint32, keyCount)}
 				database, err := pebble.Open(filepath.Join(directory, "database"), &pebble.Options{
 					DisableWAL: true, MemTableSize: 64 << 20, CacheSize: 256 << 20, FormatMajorVersion: pebble.FormatTableFormatV6,
 					BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {
-						return sstable.NewBlockIntervalCollector("version", versionMapper{}, nil)
+						return sstable.NewBlockIntervalCollector("version", mapper, nil)
 					}},
 				})
 				requireNoError(b, err)
@@ -51,6 +51,7 @@ func BenchmarkAlternatives(b *testing.B) {
 					for _, number := range numbers {
 						_, _ = f.random.Read(value)
 						binary.BigEndian.PutUint64(value, version)
+						mapper.versions[number].Store(uint32(version))
 						requireNoError(b, database.Set(encodeKey(number), value, pebble.NoSync))
 					}
 					requireNoError(b, database.Flush())

@@ -16,7 +16,7 @@ const (
 	maxTableBudgetBytes = 4 << 30
 	// A flush step writes a sixteenth of the budget, within these bounds. It always takes whole groups.
 	minStepBytes = 256 << 10
-	maxStepBytes = 32 << 20
+	maxStepBytes = 16 << 20
 	retryDelay   = time.Second
 	// compactionPollInterval is used only while flushes wait for compactions.
 	compactionPollInterval = 20 * time.Millisecond

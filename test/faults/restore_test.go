@@ -31,7 +31,7 @@ func (r *round) restoreAndCheck(previousState map[string]string) {
 	r.logf("restore of %s, killing node %d", id, victim.ID())
 	result := make(chan error)
 	go func() { result <- restore() }()
-	r.sleepUpTo(1500 * time.Millisecond)
+	r.sleepUpTo(500 * time.Millisecond) // about as long as the restore takes
 	victim.Kill()
 	r.sleepUpTo(time.Second)
 	startErr := victim.Start()

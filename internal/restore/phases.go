@@ -26,8 +26,11 @@ const (
 	fenceTimeout = 10 * time.Second
 	// serveTimeout bounds the wait for the leaders of the new shards.
 	serveTimeout = time.Minute
-	callTimeout  = 3 * time.Second
-	retryDelay   = 200 * time.Millisecond
+	// minBaseSnapshotBytes is the staged size per node from which a snapshot precedes the fence. The
+	// safety snapshot builds on it, so clients are not refused for the length of a full export.
+	minBaseSnapshotBytes = 64 << 20
+	callTimeout          = 3 * time.Second
+	retryDelay           = 200 * time.Millisecond
 )
 
 // runOperations advances the running operation, if there is one, until the term ends.
@@ -95,6 +98,11 @@ func (t *coordinatorTerm) runPhase(ctx context.Context, operation *Operation, pl
 			operation.State, operation.EndTime = StateComplete, fault.Now()
 			return t.setHold(ctx, *operation, false)
 		}
+		if operation.needsSafetySnapshot() && operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes {
+			if _, err := t.takeSnapshot(ctx, *operation, "base"); err != nil {
+				return err
+			}
+		}
 		operation.State, operation.FenceTime = StateFencing, fault.Now()
 
 	case StateFencing:
@@ -102,13 +110,13 @@ func (t *coordinatorTerm) runPhase(ctx context.Context, operation *Operation, pl
 			return err
 		}
 		operation.State = StateStarting
-		if operation.HasKeys && operation.UnavailableShardCount == 0 && operation.Request.SafetySnapshot != SafetyNever {
+		if operation.needsSafetySnapshot() {
 			operation.State = StateSafetySnapshot
 		}
 
 	case StateSafetySnapshot:
-		if operation.SafetySnapshotID, err = t.takeSafetySnapshot(ctx, *operation); err != nil {
-			return fmt.Errorf("the safety snapshot failed (--safety-snapshot never restores without it): %w", err)
+		if operation.SafetySnapshotID, err = t.takeSnapshot(ctx, *operation, "fenced"); err != nil {
+			return err
 		}
 		operation.State = StateStarting
 
@@ -147,13 +155,20 @@ func (t *coordinatorTerm) setHold(ctx context.Context, operation Operation, isHe
 	return t.Snapshots.ReleaseHold(ctx, operation.SnapshotID, reason)
 }
 
-func (t *coordinatorTerm) takeSafetySnapshot(ctx context.Context, operation Operation) (string, error) {
-	// The request id lets the next coordinator wait for the same snapshot.
-	outcome, err := t.Snapshots.CreateSnapshot(ctx, fmt.Sprintf("restore-%d-%d", operation.ID, operation.FenceTime.UnixNano()), 0)
-	if err != nil || outcome.State == catalog.StateComplete {
-		return outcome.ID, err
+func (o Operation) needsSafetySnapshot() bool {
+	return o.HasKeys && o.UnavailableShardCount == 0 && o.Request.SafetySnapshot != SafetyNever
+}
+
+// takeSnapshot takes one snapshot for each operation and purpose, also across coordinators.
+func (t *coordinatorTerm) takeSnapshot(ctx context.Context, operation Operation, purpose string) (string, error) {
+	outcome, err := t.Snapshots.CreateSnapshot(ctx, fmt.Sprintf("restore-%d-%d-%s", operation.ID, operation.StartTime.UnixNano(), purpose), 0)
+	if err == nil && outcome.State != catalog.StateComplete {
+		err = fmt.Errorf("state %s: %s", outcome.State, outcome.Reason)
 	}
-	return "", fmt.Errorf("state %s: %s", outcome.State, outcome.Reason)
+	if err != nil {
+		return "", fmt.Errorf("the safety snapshot failed (--safety-snapshot never restores without it): %w", err)
+	}
+	return outcome.ID, nil
 }
 
 func (t *coordinatorTerm) fenceShards(ctx context.Context, operation *Operation, planned storedPlacement) error {

@@ -136,7 +136,8 @@ func (t *Transport) serveConnection(socket *socket) {
 	connection, request, err := t.acceptHandshake(socket)
 	if err != nil {
 		_ = socket.Close()
-		if !isPeerGone(err) {
+		// The dialing end logs errOtherNode, which is normal while this node has no id yet.
+		if !isPeerGone(err) && !errors.Is(err, errOtherNode) {
 			t.refusalLog.Do(func() { slog.Warn("refused peer connection", "remote", socket.RemoteAddr(), "error", err) })
 		}
 		return

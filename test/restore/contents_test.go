@@ -18,6 +18,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/restore"
+	"github.com/lirawell/stillpoint/internal/snapshot"
 )
 
 func TestRestoreFromACopiedRepositoryIntoOtherShapes(t *testing.T) {
@@ -173,6 +174,28 @@ func TestSafetySnapshotUndoesARestore(t *testing.T) {
 		t.Fatalf("safety snapshot %s was taken, expected none", second.SafetySnapshotID)
 	}
 	cluster.expectKeys(liveValue)
+}
+
+func TestLargeRestoreExportsMostOfTheReplacedContentsBeforeTheFence(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, 4)
+	client, value := cluster.NewClient(), make([]byte, 1<<20)
+	_, _ = rand.Read(value)
+	for index := range 70 {
+		cluster.Must(client.Set(t.Context(), formatKey(index), value, 0).Err())
+	}
+	snapshotID := cluster.MustCreateSnapshot().ID
+	// The generation that this creates has no snapshot to build on.
+	cluster.mustRestore(snapshotID, "--replace", "--safety-snapshot", "never")
+	operation := cluster.mustRestore(snapshotID, "--replace")
+	attempts, err := snapshot.GetHistory(t.Context(), cluster.newAdminClient())
+	cluster.Must(err)
+	if last := attempts[len(attempts)-1]; last.ID != operation.SafetySnapshotID || last.UploadedBytes > 1<<20 {
+		t.Fatalf("snapshot %s uploaded %d bytes, expected a small safety snapshot %s", last.ID, last.UploadedBytes, operation.SafetySnapshotID)
+	}
+	if keyCount := cluster.MustVerifySnapshot(operation.SafetySnapshotID).KeyCount; keyCount != 70 {
+		t.Fatalf("the safety snapshot has %d keys, expected 70", keyCount)
+	}
 }
 
 func TestTransactionIDsSurviveARestore(t *testing.T) {

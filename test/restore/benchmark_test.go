@@ -25,7 +25,8 @@ import (
 
 var (
 	snapshotBytes    = flag.Int64("restore.bytes", 1e9, "size of the keys and values of BenchmarkRestore, one copy")
-	targetShardCount = flag.Int("restore.shards", 90, "shard count of the 3-node cluster of BenchmarkRestore")
+	targetNodeCount  = flag.Int("restore.nodes", 3, "node count of BenchmarkRestore, up to 3; every node stores a whole copy")
+	targetShardCount = flag.Int("restore.shards", 90, "shard count of the cluster of BenchmarkRestore")
 	nodeMemoryBytes  = flag.Int64("restore.memory", 1<<30, "memory budget of each node of BenchmarkRestore")
 )
 
@@ -35,7 +36,7 @@ const (
 	valueBytes       = 200
 )
 
-// BenchmarkRestore restores incompressible values into 3 nodes with 3 replicas, and compares the
+// BenchmarkRestore restores incompressible values into an empty cluster, and compares the
 // rate over all replicas with a sequential write of the same size to the same disk:
 //
 //	go test ./test/restore -run '^$' -bench Restore -benchtime 1x -restore.bytes 10000000000
@@ -46,14 +47,16 @@ func BenchmarkRestore(b *testing.B) {
 	if err := writeSyntheticSnapshot(b.Context(), location, keysPerSlot); err != nil {
 		b.Fatal(err)
 	}
-	replicaBytes := 3 * int64(keysPerSlot) * base.SlotCount * (keyBytes + valueBytes)
+	replicaBytes := int64(*targetNodeCount) * int64(keysPerSlot) * base.SlotCount * (keyBytes + valueBytes)
 	diskRate, err := measureSequentialWrite(filepath.Join(directory, "sequential"), replicaBytes)
 	if err != nil {
 		b.Fatal(err)
 	}
 	for b.Loop() {
 		b.StopTimer()
-		cluster := clustertest.Start(b, devcluster.Options{NodeCount: 3, ShardCount: *targetShardCount, MemoryBytes: *nodeMemoryBytes})
+		cluster := clustertest.Start(b, devcluster.Options{
+			NodeCount: *targetNodeCount, ReplicaCount: *targetNodeCount, ShardCount: *targetShardCount, MemoryBytes: *nodeMemoryBytes,
+		})
 		b.StartTimer()
 		startTime := time.Now()
 		output, err := cluster.RunAdmin(b.Context(), "restore", "latest", "--repository", location, "--json")

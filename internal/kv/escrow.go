@@ -78,7 +78,7 @@ func (m *Machine) evaluateKey(steps []Step, self *waiter, outcome *evaluation) {
 	var holders []*record.Effect
 	if keyLock := m.locks[string(effect.Key)]; keyLock != nil {
 		holders = keyLock.holders
-		outcome.isBlocked = outcome.isBlocked || keyLock.blocksEffect(self, &effect)
+		outcome.isBlocked = outcome.isBlocked || keyLock.hasEarlierWaiter(self)
 	}
 	// All holders of a key share it with each other, so the first stands for all.
 	if len(holders) > 0 && !canShareKey(holders[0].Kind, effect.Kind) {

@@ -24,11 +24,8 @@ func TestEscrowDecidesAtOnceWhenAllCasesAgree(t *testing.T) {
 	p.prepare("ERR increment or decrement would overflow", 6, PrepareNoWait, "INCRBY b -1 INCRBY b -9223372036854775808")
 	// This debit has no guard of its own, but it would break the granted ones.
 	p.prepare("waiting", 7, PrepareWait, "INCRBY a -1")
-	p.prepare("conflict", 8, PrepareNoWait, "IFGE a 0")
-	p.prepare("prepared", 9, PrepareNoWait, "INCRBY a 1")
+	p.prepare("conflict", 8, PrepareNoWait, "INCRBY a 1")
 	p.expect("100", newGet("a"))
-	p.expect("waiting", newSet("a", "0", 0, 0))
-	p.prepare("conflict", 10, PrepareNoWait, "INCRBY a 1")
 	p.resolve(1, debit)
 	p.expectResumed()
 	p.resolve(3, 0)

@@ -3,7 +3,6 @@ package kv
 import (
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/record"
@@ -21,28 +20,10 @@ type lock struct {
 	// holders are the effects of the intents on the key, in no defined order.
 	holders []*record.Effect
 	// queue is in log order. A command runs only when it is first in the queues of all its keys,
-	// so nothing starves it. Only the credits of blocksEffect pass it.
+	// so nothing overtakes or starves it.
 	queue []*waiter
 	// operationsCount is the number of queued commands that are not transactions.
 	operationsCount int
-	// commutingCount is the number of queued transactions whose steps on the key all commute.
-	commutingCount int
-}
-
-// countWaiter adds delta to the counts that include queued.
-func (l *lock) countWaiter(queued *waiter, delta int) {
-	if queued.command.kind == commandOperations {
-		l.operationsCount += delta
-	} else if !slices.ContainsFunc(queued.command.steps, func(step Step) bool { return !step.Code.Commutes() && string(step.Key) == l.key }) {
-		l.commutingCount += delta
-	}
-}
-
-// blocksEffect lets an unguarded credit pass a queue of increments and bounds. It cannot starve
-// them: it constrains nothing, and its commit only brings their guards closer to a decision.
-func (l *lock) blocksEffect(self *waiter, effect *record.Effect) bool {
-	isCredit := effect.Kind == record.EffectIncrement && effect.Credit > 0 && effect.Debit == 0 && effect.Minimum == math.MinInt64
-	return l.hasEarlierWaiter(self) && (!isCredit || l.commutingCount < len(l.queue))
 }
 
 // hasEarlierWaiter reports whether a command is queued before self, which is nil on arrival.
@@ -125,7 +106,9 @@ func (m *Machine) indexWaiter(added *waiter) {
 			return
 		}
 		keyLock.queue, added.locks = append(keyLock.queue, added), append(added.locks, keyLock)
-		keyLock.countWaiter(added, 1)
+		if added.command.kind == commandOperations {
+			keyLock.operationsCount++
+		}
 	})
 	if added.command.kind == commandPrepare {
 		m.setAttempt(added.command.attemptKey, &attempt{id: added.command.prepare.ID, sequence: added.sequence, waiter: added})
@@ -143,7 +126,9 @@ func (m *Machine) removeWaiter(removed *waiter, result Result) {
 		index := slices.Index(keyLock.queue, removed)
 		copy(keyLock.queue[1:], keyLock.queue[:index])
 		keyLock.queue[0], keyLock.queue = nil, keyLock.queue[1:]
-		keyLock.countWaiter(removed, -1)
+		if removed.command.kind == commandOperations {
+			keyLock.operationsCount--
+		}
 	}
 	key := removed.command.attemptKey
 	if pending := m.attempts[key]; pending != nil && pending.waiter == removed {

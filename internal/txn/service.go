@@ -17,8 +17,14 @@ import (
 	"github.com/lirawell/stillpoint/internal/transport"
 )
 
-// DefaultRetention is the default of Config.Retention.
-const DefaultRetention = 24 * time.Hour
+const (
+	// DefaultRetention is the default of Config.Retention.
+	DefaultRetention = 24 * time.Hour
+	// idleTickInterval is a fallback: inputs and changes of leadership also start the ticks.
+	idleTickInterval = time.Second
+	// maxQueuedPacketBytes bounds the received packets that wait for the Core. Later ones are dropped.
+	maxQueuedPacketBytes = 64 << 20
+)
 
 // Config configures a Service.
 type Config struct {
@@ -48,30 +54,34 @@ type Request struct {
 	Err error
 }
 
-// Service runs a Core on a real node. It is safe for concurrent use.
+// Service runs a Core on one goroutine. It is safe for concurrent use.
 type Service struct {
 	config     Config
 	core       *Core
-	runner     *runner
 	startTime  time.Time
 	clock      retentionClock
 	stop       context.CancelFunc
 	background sync.WaitGroup
+	wakeups    chan struct{}
+
+	mutex             sync.Mutex
+	inputs            []func()
+	queuedPacketBytes int
+	isClosed          bool
 }
 
 // NewService starts coordinating transactions, recovering orphans and reclaiming old ids.
 func NewService(config Config) *Service {
 	config.Logger, config.Retention = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Retention, DefaultRetention)
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Service{config: config, startTime: time.Now(), stop: stop}
+	s := &Service{config: config, startTime: time.Now(), stop: stop, wakeups: make(chan struct{}, 1)}
 	s.clock.retention, s.clock.trustedMillis = config.Retention, fault.Now().UnixMilli()
 	s.core = NewCore(config.Node, (*nodeEnvironment)(s))
-	s.runner = startRunner(s.core)
 	config.Transport.Receive(transport.LaneTransaction, s.receive)
 	config.Store.HandleResumedPrepares(func(group base.GroupID, resumed kv.Resumed) {
-		s.runner.enqueue(func() { s.core.HandleResumed(group, resumed) }, 0)
+		s.enqueue(func() { s.core.HandleResumed(group, resumed) })
 	})
-	s.background.Go(func() { s.watchLeadership(ctx) })
+	s.background.Go(func() { s.runCore(ctx) })
 	s.background.Go(func() { s.runReclaimer(ctx) })
 	return s
 }
@@ -79,7 +89,6 @@ func NewService(config Config) *Service {
 // Close stops the service. Unfinished requests end with multiraft.ErrUnknown.
 func (s *Service) Close() {
 	s.stop()
-	s.runner.close()
 	s.background.Wait()
 }
 
@@ -115,28 +124,82 @@ func (r *Request) finish(reply kv.Reply, err error) {
 }
 
 func (s *Service) begin(transaction *Transaction) {
-	if !s.runner.enqueue(func() { s.core.Begin(transaction) }, 0) {
+	if !s.enqueue(func() { s.core.Begin(transaction) }) {
 		transaction.Done(kv.Reply{}, multiraft.ErrNotProposed)
 	}
 }
 
 func (s *Service) receive(from base.NodeID, packet []byte) {
-	s.runner.enqueue(func() {
+	s.mutex.Lock()
+	isDropped := s.queuedPacketBytes > maxQueuedPacketBytes
+	s.queuedPacketBytes += len(packet)
+	s.mutex.Unlock()
+	if isDropped {
+		return
+	}
+	s.enqueue(func() {
 		if err := s.core.Receive(from, packet); err != nil {
 			s.config.Logger.Warn("dropped a malformed transaction packet", "from", from, "error", err)
 		}
-	}, len(packet))
+	})
 }
 
-// watchLeadership starts the ticks, so that a new leader searches for orphans at once.
-func (s *Service) watchLeadership(ctx context.Context) {
+// enqueue passes input to the Core's goroutine. It returns false after Close.
+func (s *Service) enqueue(input func()) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return false
+	}
+	if s.inputs = append(s.inputs, input); len(s.inputs) == 1 {
+		select {
+		case s.wakeups <- struct{}{}:
+		default:
+		}
+	}
+	return true
+}
+
+// runInputs runs the queued inputs, and gives the queue the buffer spare. It returns the next spare.
+func (s *Service) runInputs(spare []func(), isClosing bool) []func() {
+	s.mutex.Lock()
+	inputs := s.inputs
+	s.inputs, s.queuedPacketBytes, s.isClosed = spare[:0], 0, isClosing
+	s.mutex.Unlock()
+	for _, input := range inputs {
+		input()
+	}
+	clear(inputs)
+	return inputs
+}
+
+func (s *Service) runCore(ctx context.Context) {
+	timer := time.NewTimer(idleTickInterval)
+	defer timer.Stop()
+	var spare []func()
+	// changes is nil while the Core is active, and ticks anyway.
+	changes := s.config.Host.Changes()
 	for {
-		changes := s.config.Host.Changes()
-		s.runner.enqueue(func() {}, 0)
 		select {
 		case <-ctx.Done():
+			s.runInputs(nil, true)
+			s.core.abandonJobs()
 			return
+		case <-timer.C:
+			changes = s.config.Host.Changes()
+			if isActive := s.core.Tick(); !isActive {
+				s.core.Flush()
+				timer.Reset(idleTickInterval)
+				continue
+			}
 		case <-changes:
+		case <-s.wakeups:
+			spare = s.runInputs(spare, false)
+		}
+		s.core.Flush()
+		if changes != nil {
+			changes = nil
+			timer.Reset(TickInterval)
 		}
 	}
 }
@@ -190,7 +253,7 @@ func (e *nodeEnvironment) ListBusyMachines() []*kv.Machine {
 
 func (e *nodeEnvironment) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
 	e.config.Store.Propose(group, command, isEssential, func(result kv.Result, err error) {
-		e.runner.enqueue(func() { done(result, err) }, 0)
+		(*Service)(e).enqueue(func() { done(result, err) })
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lirawell/stillpoint/internal/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/catalog"
 	"github.com/lirawell/stillpoint/internal/fault"
@@ -102,6 +103,8 @@ func (t *coordinatorTerm) runPhase(ctx context.Context, operation *Operation, pl
 			if _, err := t.takeSnapshot(ctx, *operation, "base"); err != nil {
 				return err
 			}
+			// The next barrier may have to wait this long, which must not happen behind the fence.
+			sleep(ctx, barrier.MinHoldInterval)
 		}
 		operation.State, operation.FenceTime = StateFencing, fault.Now()
 

@@ -86,6 +86,12 @@ func New(store driver.Driver, options Options) *Repository {
 	return &Repository{driver: store, options: options}
 }
 
+// WithCache returns a client for a reader of many consecutive snapshots, which share most pieces.
+// It keeps up to capacityBytes of what it reads, and is closed with r.
+func (r *Repository) WithCache(capacityBytes int64) *Repository {
+	return New(driver.WithCache(r.driver, capacityBytes), r.options)
+}
+
 // NormalizeLocation validates location and returns either an absolute path or an s3:// URL.
 func NormalizeLocation(location string) (string, error) { return driver.Normalize(location) }
 

@@ -33,10 +33,14 @@ func NewTarget(client *clusterclient.Client, adminClient *admin.Client, source *
 		return result, err
 	}
 	if source != nil {
-		target.OpenSnapshot = func(ctx context.Context, id string) (ScanFunc, error) { return OpenSnapshot(ctx, source, id) }
+		cached := source.WithCache(checkCacheBytes)
+		target.OpenSnapshot = func(ctx context.Context, id string) (ScanFunc, error) { return OpenSnapshot(ctx, cached, id) }
 	}
 	return target
 }
+
+// checkCacheBytes bounds the packs that stay in memory between the checks of consecutive snapshots.
+const checkCacheBytes = 1 << 30
 
 // OpenSnapshot returns a reader of the keys and values in a snapshot.
 func OpenSnapshot(ctx context.Context, source *repository.Repository, id string) (ScanFunc, error) {

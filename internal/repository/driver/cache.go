@@ -1,0 +1,77 @@
+package driver
+
+import (
+	"context"
+	"sync"
+)
+
+// cacheBlockBytes makes one request cover many small pieces of a pack.
+const cacheBlockBytes = 1 << 20
+
+type cacheKey struct {
+	name   string
+	offset int64
+}
+
+type cacheBlock struct {
+	load sync.Once
+	data []byte
+	err  error
+}
+
+type cachedDriver struct {
+	Driver
+	capacityBytes int64
+
+	mutex  sync.Mutex
+	blocks map[cacheKey]*cacheBlock
+	// order lists the loaded blocks, oldest first.
+	order     []cacheKey
+	byteCount int64
+}
+
+// WithCache returns a driver that reads store in aligned blocks and keeps up to capacityBytes of
+// them. It does not notice that a cached object was deleted.
+func WithCache(store Driver, capacityBytes int64) Driver {
+	return &cachedDriver{Driver: store, capacityBytes: capacityBytes, blocks: map[cacheKey]*cacheBlock{}}
+}
+
+func (c *cachedDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (count int, err error) {
+	for count < len(buffer) {
+		position := offset + int64(count)
+		start := position % cacheBlockBytes
+		data, err := c.getBlock(ctx, cacheKey{name, position - start})
+		if err != nil || start >= int64(len(data)) {
+			return count, err
+		}
+		count += copy(buffer[count:], data[start:])
+	}
+	return count, nil
+}
+
+func (c *cachedDriver) getBlock(ctx context.Context, key cacheKey) ([]byte, error) {
+	c.mutex.Lock()
+	block := c.blocks[key]
+	if block == nil {
+		block = &cacheBlock{}
+		c.blocks[key] = block
+	}
+	c.mutex.Unlock()
+	block.load.Do(func() {
+		buffer := make([]byte, cacheBlockBytes)
+		count, err := c.Driver.ReadAt(ctx, key.name, buffer, key.offset)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if block.err = err; err != nil {
+			delete(c.blocks, key)
+			return
+		}
+		block.data = append([]byte(nil), buffer[:count]...)
+		c.order, c.byteCount = append(c.order, key), c.byteCount+int64(count)
+		for ; c.byteCount > c.capacityBytes; c.order = c.order[1:] {
+			c.byteCount -= int64(len(c.blocks[c.order[0]].data))
+			delete(c.blocks, c.order[0])
+		}
+	})
+	return block.data, block.err
+}

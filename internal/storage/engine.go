@@ -11,12 +11,15 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
+
+const closeTimeout = 3 * time.Second
 
 // Engine stores the groups of one node. Its methods are safe for concurrent use.
 type Engine struct {
@@ -34,6 +37,8 @@ type Engine struct {
 	failedFlushCount  int
 	// snapshot is nil while the database is not open.
 	snapshot atomic.Pointer[sharedSnapshot]
+	// snapshotCount includes the earlier snapshots that views still use.
+	snapshotCount atomic.Int64
 
 	hasBackgroundError atomic.Bool
 	sublevels          sublevelCache
@@ -196,8 +201,8 @@ func (e *Engine) fail(err error) {
 	})
 }
 
-// Close flushes and closes the engine. All views, pins and loaders must have ended. Later calls do
-// nothing.
+// Close flushes and closes the engine. It waits up to closeTimeout for views and pins to end. Later
+// calls do nothing.
 func (e *Engine) Close() (err error) {
 	e.closeOnce.Do(func() {
 		e.stop()
@@ -208,6 +213,13 @@ func (e *Engine) Close() (err error) {
 		e.lockIngestion()
 		defer e.ingestMutex.Unlock()
 		e.publishSnapshot(nil).release()
+		for deadline := time.Now().Add(closeTimeout); e.snapshotCount.Load() > 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				// Pebble would panic in a later read.
+				err = errors.Join(err, fmt.Errorf("close storage: a view or pin is still open after %v", closeTimeout))
+				return
+			}
+		}
 		err = errors.Join(err, e.database.Close())
 	})
 	return err

@@ -136,6 +136,22 @@ func TestConcurrentReadersSeeWholeBatches(t *testing.T) {
 	}
 }
 
+func TestCloseWaitsForOpenView(t *testing.T) {
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
+	group := mustOpenGroup(t, engine, 1)
+	requireNoError(t, errors.Join(writeRange(group, 0, 10, nil), engine.Flush()))
+	closeResult := make(chan error, 1)
+	requireNoError(t, group.View(func(reader Reader) error {
+		go func() { closeResult <- engine.Close() }()
+		waitUntil(t, "new views are refused", func() bool { return errors.Is(group.View(func(Reader) error { return nil }), ErrClosed) })
+		if count, err := countRecords(reader); count != 10 {
+			t.Errorf("record count = %d, expected 10; error %v", count, err)
+		}
+		return nil
+	}))
+	requireNoError(t, <-closeResult)
+}
+
 func TestHotKeysCoalesceAlsoUnderPin(t *testing.T) {
 	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
 	group := mustOpenGroup(t, engine, 1)

@@ -130,9 +130,13 @@ func (b *Batch) Get(key []byte) ([]byte, bool, error) {
 		defer g.mutex.Unlock()
 		return version.copyValue()
 	}
-	storedVersion := g.storedVersion
+	space, storedVersion, snapshot := g.space, g.storedVersion, g.engine.acquireSnapshot()
 	g.mutex.Unlock()
-	value, found, err := g.engine.getStored(g.engine.database, b.space, key)
+	if snapshot == nil {
+		return nil, false, ErrClosed
+	}
+	defer snapshot.release()
+	value, found, err := snapshot.getRecord(space, key)
 	if err == nil {
 		g.cacheRow(storedVersion, tag, key, value, found)
 	}

@@ -31,18 +31,21 @@ func (r *referenceCount) release() bool { return r.count.Add(-1) == 0 }
 // that interval share it, so that opening a view takes no Pebble lock.
 type sharedSnapshot struct {
 	*pebble.Snapshot
+	engine     *Engine
 	references referenceCount
 }
 
 func (s *sharedSnapshot) release() {
 	if s != nil && s.references.release() {
 		_ = s.Close() // Closing a snapshot cannot fail.
+		s.engine.snapshotCount.Add(-1)
 	}
 }
 
 // newSnapshot returns Pebble's current state, for publishSnapshot.
 func (e *Engine) newSnapshot() *sharedSnapshot {
-	snapshot := &sharedSnapshot{Snapshot: e.database.NewSnapshot()}
+	snapshot := &sharedSnapshot{Snapshot: e.database.NewSnapshot(), engine: e}
+	e.snapshotCount.Add(1)
 	snapshot.references.count.Store(1)
 	return snapshot
 }
@@ -134,7 +137,7 @@ func (v *view) Get(key []byte) ([]byte, bool, error) {
 	if version != nil {
 		return version.copyValue() // The view keeps it immutable.
 	}
-	value, found, err := g.engine.getStored(v.snapshot.Snapshot, v.space, key)
+	value, found, err := v.snapshot.getRecord(v.space, key)
 	if err == nil && v.fillsCache {
 		g.cacheRow(v.storedVersion, tag, key, value, found)
 	}
@@ -146,12 +149,12 @@ func (e entry) copyValue() ([]byte, bool, error) {
 	return bytes.Clone(e.getValue()), !e.isTombstone(), nil
 }
 
-func (e *Engine) getStored(source pebble.Reader, space keyspace, key []byte) ([]byte, bool, error) {
-	value, closer, err := source.Get(space.encodeKey(sectionRecords, key))
+func (s *sharedSnapshot) getRecord(space keyspace, key []byte) ([]byte, bool, error) {
+	value, closer, err := s.Get(space.encodeKey(sectionRecords, key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {
-		return nil, false, e.classifyError(err)
+		return nil, false, s.engine.classifyError(err)
 	}
 	value = append([]byte{}, value...)
 	return value, true, closer.Close()

@@ -25,8 +25,10 @@ const (
 	removedShardRetention = time.Minute
 	// sweepInterval is the least time between two sweeps of a shard.
 	sweepInterval = time.Second
-	// sweepIdleFactor keeps scanning under 5% of one core and of the disk's time.
+	// sweepIdleFactor keeps the scanning of live records under 5% of one core and of the disk's time.
 	sweepIdleFactor = 19
+	// reclaimBatchCount keeps a command from delaying the writes behind it by over a millisecond.
+	reclaimBatchCount = 512
 )
 
 // The bounds of one view of a background scan or DBSIZE, so that none pins old data for long.
@@ -57,9 +59,10 @@ func (b *ScanBudget) Admit(byteCount int) bool {
 	return true
 }
 
-// Pace sleeps in proportion to the time that the chunk took. Call it right after the chunk.
-func (b *ScanBudget) Pace(ctx context.Context) error {
-	if b.recordCount == 0 {
+// Pace sleeps in proportion to the time that the chunk took. Call it right after the chunk. It
+// does not sleep if a quarter of the records have expired, so that reclaiming keeps up with writing.
+func (b *ScanBudget) Pace(ctx context.Context, expiredCount int) error {
+	if expiredCount*4 >= b.recordCount {
 		return ctx.Err()
 	}
 	return sleep(ctx, min(time.Since(b.startTime)*sweepIdleFactor, time.Second))
@@ -190,10 +193,9 @@ func (s *Service) reclaimShard(ctx context.Context, local *shard) (earliestRemai
 			return true
 		})
 		if err == nil {
-			err = budget.Pace(ctx)
+			err = budget.Pace(ctx, len(expiredKeys))
 		}
-		// Small commands keep the writes behind them in the log from waiting long.
-		for keys := range slices.Chunk(expiredKeys, 128) {
+		for keys := range slices.Chunk(expiredKeys, reclaimBatchCount) {
 			if err == nil {
 				_, err = s.Execute(local.group, encodeReclaimCommand(nowMillis, keys))
 				reclaimedKeyCounter.Add(float64(len(keys)))

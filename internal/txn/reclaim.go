@@ -72,7 +72,7 @@ func (s *Service) reclaimShard(ctx context.Context, group base.GroupID) error {
 			return err
 		})
 		if err == nil {
-			err = budget.Pace(ctx)
+			err = budget.Pace(ctx, len(expired))
 		}
 		for batch := range slices.Chunk(expired, reclaimBatchCount) {
 			if err == nil {

@@ -14,8 +14,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/history"
 )
 
-// startDelay gives every instance time to learn when the load starts.
-const startDelay = 100 * time.Millisecond
+const (
+	// startDelay gives every instance time to learn when the load starts.
+	startDelay = 100 * time.Millisecond
+	// cooldown is unmeasured load at the end, so that the last measured writes do not meet an idle
+	// system. Valkey's replicas, for one, then take up to 1 s to acknowledge.
+	cooldown = 200 * time.Millisecond
+)
 
 var errHistoryFull = fmt.Errorf("the history reached its limit of %d operations; shorten the run or use more instances", history.MaxOperationCount)
 
@@ -178,7 +183,7 @@ func (r *runner) measure() (measured timeline, err error) {
 		measured.end = record.responseTime + 2*barrierWindowRadius
 	}
 	r.sleepUntil(measured.end, "finishing")
-	r.stopTime.Store(int64(measured.end))
+	r.stopTime.Store(int64(measured.end + cooldown))
 	measured.readKeyCount = r.readKeyCount.Load() - initialReadKeyCount
 	measured.serverCPUSeconds = subtractServerCPU(r.readServerCPU(), initialCPU)
 	return measured, r.ctx.Err()

@@ -28,6 +28,13 @@ const (
 	replyTimeout  = 3 * time.Second
 )
 
+// One client rewrites a few large values, so that the logs are truncated and the engines flush.
+const bulkKeyCount = 8
+
+var bulkValue = strings.Repeat("bulk", 32<<10)
+
+func (r *round) getBulkKey(index int) string { return fmt.Sprintf("bulk:%s:%d", r.name, index) }
+
 // commandSender is a cluster client or the client of one node.
 type commandSender interface {
 	Do(ctx context.Context, arguments ...any) *redis.Cmd
@@ -75,6 +82,13 @@ func (r *round) startClients(ctx context.Context, clients *sync.WaitGroup) {
 		if r.getTime()-time.Duration(r.lastRequestTime.Load()) > burstDuration || !r.writeRegister(burstClient, rand.Uint32N(registerCount), "", false) {
 			time.Sleep(2 * time.Millisecond)
 		}
+	})
+	bulkClient := r.newClient()
+	repeat(bulkClient, func() {
+		if err := bulkClient.Set(context.Background(), r.getBulkKey(rand.IntN(bulkKeyCount)), bulkValue, 0).Err(); err != nil {
+			r.classifyError(err)
+		}
+		pause()
 	})
 	for range transferClientCount {
 		client := r.newClient()

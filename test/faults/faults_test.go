@@ -30,6 +30,7 @@ var faults = []struct {
 	{"kill", func(s *suite) { s.killAndRestart(s.selectNode()) }},
 	{"kill-coordinator", func(s *suite) { s.killAndRestart(s.cluster.FindCoordinator()) }},
 	{"kill-all", (*suite).killAllNodes},
+	{"kill-two", (*suite).killTwoNodes},
 	{"terminate", (*suite).terminateNode},
 	{"freeze", func(s *suite) { s.freeze(s.selectNode()) }},
 	{"freeze-coordinator", func(s *suite) { s.freeze(s.cluster.FindCoordinator()) }},
@@ -42,8 +43,12 @@ var faults = []struct {
 	}},
 	{"clock-step", (*suite).stepClocks},
 	{"wipe", (*suite).wipeDisk},
+	{"wipe-and-freeze", (*suite).wipeDiskDuringFreeze},
 	{"rollback", (*suite).rollBackDisk},
 	{"move", (*suite).moveShards},
+	{"move-and-kill", (*suite).killDuringMove},
+	{"drain", (*suite).drainNode},
+	{"remove-and-add", (*suite).replaceNode},
 	{"snapshot-phase", (*suite).failInSnapshotPhase},
 }
 
@@ -90,6 +95,27 @@ func (s *suite) killAllNodes() {
 			s.sleepUpTo(200 * time.Millisecond)
 			s.cluster.Must(nodes[index].Start())
 		}
+	})
+}
+
+// selectTwoNodes returns different nodes.
+func (s *suite) selectTwoNodes() (first, second *devcluster.Node) {
+	nodes := s.cluster.Nodes()
+	first = s.selectNode()
+	return first, nodes[(first.Index+1+s.random.IntN(len(nodes)-1))%len(nodes)]
+}
+
+// killTwoNodes restarts the node that was killed first, and has missed writes, before the other.
+func (s *suite) killTwoNodes() {
+	first, second := s.selectTwoNodes()
+	s.logf("killing node %d, then node %d", first.ID(), second.ID())
+	s.loseMajority(func() {
+		first.Kill()
+		s.sleepUpTo(time.Second)
+		second.Kill()
+		s.cluster.Must(first.Start())
+		s.keepFault()
+		s.startNode(second)
 	})
 }
 
@@ -151,9 +177,7 @@ func (s *suite) partitionOneWay() {
 
 // partitionTwoNodes separates two nodes, which still reach each other, from the rest.
 func (s *suite) partitionTwoNodes() {
-	nodes := s.cluster.Nodes()
-	order := s.random.Perm(len(nodes))
-	first, second := nodes[order[0]], nodes[order[1]]
+	first, second := s.selectTwoNodes()
 	reachOnly := func(peer base.NodeID) fault.Plan {
 		return fault.Plan{Links: []fault.Link{{Peer: peer}, {DropPercent: 100}}}
 	}
@@ -194,6 +218,19 @@ func (s *suite) wipeDisk() {
 	s.rebuildNode(node)
 }
 
+// wipeDiskDuringFreeze leaves some shards with one live copy of their latest writes.
+func (s *suite) wipeDiskDuringFreeze() {
+	wiped, frozen := s.selectTwoNodes()
+	s.logf("freezing node %d and wiping node %d", frozen.ID(), wiped.ID())
+	s.loseMajority(func() {
+		frozen.Pause()
+		s.sleepUpTo(time.Second)
+		s.cluster.Must(wiped.Wipe())
+		time.AfterFunc(minFaultDuration+time.Duration(s.random.Int64N(int64(time.Second))), frozen.Resume)
+		s.rebuildNode(wiped)
+	})
+}
+
 // rollBackDisk returns a node to a copy of its disk from before it acknowledged more writes.
 func (s *suite) rollBackDisk() {
 	node, backupDirectory := s.selectNode(), filepath.Join(s.cluster.Directory, "backup")
@@ -227,6 +264,44 @@ func (s *suite) moveShards() {
 			s.t.Fatal(err)
 		}
 	}
+}
+
+// killDuringMove kills the source, the destination or another node while a leader moves. The move
+// may fail, but the cluster must recover.
+func (s *suite) killDuringMove() {
+	shards := s.cluster.MustListShards()
+	shard, destination := shards[s.random.IntN(len(shards))], s.selectNode()
+	for slices.Contains(shard.Replicas, destination.ID()) {
+		destination = s.selectNode()
+	}
+	victim := []*devcluster.Node{s.cluster.FindNode(shard.Replicas[0]), destination, s.selectNode()}[s.random.IntN(3)]
+	s.logf("moving shard %d from node %d to node %d", shard.ID, shard.Replicas[0], destination.ID())
+	ctx, result := clustertest.NewContext(s.t), make(chan error, 1)
+	go func() {
+		_, err := s.cluster.RunAdmin(ctx, "shard", "move", fmt.Sprint(shard.ID), "--from", fmt.Sprint(shard.Replicas[0]), "--to", fmt.Sprint(destination.ID()))
+		result <- err
+	}()
+	s.sleepUpTo(200 * time.Millisecond)
+	s.killAndRestart(victim)
+	if err := <-result; ctx.Err() != nil {
+		s.t.Fatalf("the move neither finished nor failed: %v", err)
+	}
+}
+
+func (s *suite) drainNode() {
+	id := fmt.Sprint(s.selectNode().ID())
+	s.logf("draining node %s", id)
+	s.cluster.MustRunAdmin("node", "drain", id)
+	s.cluster.MustRunAdmin("node", "undrain", id)
+}
+
+// replaceNode removes a node for good, and joins a new one at the same addresses.
+func (s *suite) replaceNode() {
+	node := s.selectNode()
+	s.logf("removing node %d", node.ID())
+	s.cluster.MustRunAdmin("node", "remove", fmt.Sprint(node.ID()))
+	s.cluster.Must(node.Wipe())
+	s.rebuildNode(node)
 }
 
 // snapshotPoints are the injection points of a snapshot, from PREPARE to COMMIT.

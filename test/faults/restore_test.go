@@ -66,7 +66,7 @@ func (s *suite) requireState(expected map[string]string, description string) {
 	var differences []string
 	for _, key := range slices.Concat(slices.Collect(maps.Keys(actual)), slices.Collect(maps.Keys(expected))) {
 		if actual[key] != expected[key] && len(differences) < 10 {
-			differences = append(differences, fmt.Sprintf("%s is %q, expected %q", key, actual[key], expected[key]))
+			differences = append(differences, fmt.Sprintf("%s is %.40q, expected %.40q", key, actual[key], expected[key]))
 		}
 	}
 	if !maps.Equal(actual, expected) {

@@ -233,7 +233,7 @@ func (r *round) checkState(state map[string]string, record snapshotRecord) {
 	remaining := maps.Clone(state)
 	for key, expected := range r.initialState {
 		if value, isPresent := remaining[key]; !isPresent || value != expected {
-			observation.Verdict.Addf("P2: key %q of an earlier round holds %q, expected %q", key, value, expected)
+			observation.Verdict.Addf("P2: key %q of an earlier round holds %.40q, expected %.40q", key, value, expected)
 		}
 		delete(remaining, key)
 	}
@@ -247,6 +247,11 @@ func (r *round) checkState(state map[string]string, record snapshotRecord) {
 			observation.Writes = append(observation.Writes, sequence)
 		} else if isPresent {
 			observation.Verdict.Addf("P5: key %q holds %q, which no write stored there", key, value)
+		}
+	}
+	for index := range bulkKeyCount {
+		if key := r.getBulkKey(index); remaining[key] == bulkValue {
+			delete(remaining, key)
 		}
 	}
 	for key, value := range remaining {

@@ -20,7 +20,7 @@ import sys
 import zstandard
 
 SLOT_COUNT = 16384
-MAX_FRAME_BYTES = 128 << 20
+MAX_FRAME_BYTES = 256 << 20
 ID_PATTERN = r"[0-9a-z]{1,64}-[0-9]{6,}"
 NAME_PATTERN = r"[0-9A-Za-z][0-9A-Za-z._-]{0,99}"
 RECORD_HEADER, RECORD_INTENT, RECORD_VALUE, RECORD_TRANSACTION = 0x00, 0x01, 0x10, 0x11
@@ -128,16 +128,40 @@ def read_piece(pack, offset, length, root_length, root_hash):
             yield key, block.read_exactly(tag - 1) if tag else None
 
 
-def read_shards(repository, manifest, identity_path):
-    """Yields the merged records of each shard, in order."""
-    frame = (repository / "data" / manifest["id"] / "shards").read_bytes()
-    table = open_frame(frame, bytes.fromhex(manifest["shard_table_hash"]))
+def read_table(repository, snapshot_id, expected_hash):
+    """Returns the base tables, and (inherited count, pieces) for each shard."""
+    require(re.fullmatch(ID_PATTERN, snapshot_id), f"invalid snapshot id {snapshot_id!r}")
+    table = open_frame((repository / "data" / snapshot_id / "shards").read_bytes(), expected_hash)
     table.read_version()
+    bases = table.read_list(lambda: (table.read_bytes().decode(), table.read_uvarint(), table.read_bytes()))
     packs = table.read_list(lambda: (table.read_bytes().decode(), table.read_bytes().decode(), table.read_bytes(), table.read_uvarints(2)))
 
+    def read_piece_entry():
+        pack_index, offset, length, root_length, *_ = table.read_uvarints(9)
+        return packs[pack_index][:3], offset, length, root_length, table.read_bytes()
+
+    shards = []
+    for shard_id in range(1, table.read_uvarint() + 1):
+        require(table.read_uvarints(4)[0] == shard_id, f"the shard table of {snapshot_id} lacks shard {shard_id}")
+        shards.append((table.read_uvarint(), table.read_list(read_piece_entry)))
+    return bases, shards
+
+
+def build_chain(tables, shard_index):
+    inherited_count, pieces = tables[0][shard_index]
+    inherited = build_chain(tables[1:], shard_index)[:inherited_count] if inherited_count else []
+    require(len(inherited) == inherited_count, f"the base tables lack pieces of shard {shard_index + 1}")
+    return inherited + pieces
+
+
+def read_shards(repository, manifest, identity_path):
+    """Yields the merged records of each shard, in order."""
+    bases, shards = read_table(repository, manifest["id"], bytes.fromhex(manifest["shard_table_hash"]))
+    require(len(shards) == manifest["shard_count"], "the shard table and the manifest differ in shard count")
+    tables = [shards] + [read_table(repository, base_id, base_hash)[1] for base_id, _, base_hash in bases]
+
     @functools.cache
-    def load_pack(pack_index):
-        snapshot_id, name, key_id, _ = packs[pack_index]
+    def load_pack(snapshot_id, name, key_id):
         require(re.fullmatch(ID_PATTERN, snapshot_id) and re.fullmatch(NAME_PATTERN, name), f"invalid pack {snapshot_id!r} {name!r}")
         data = (repository / "data" / snapshot_id / name).read_bytes()
         if not key_id:
@@ -145,13 +169,10 @@ def read_shards(repository, manifest, identity_path):
         require(identity_path, f"pack {snapshot_id}/{name} is encrypted; give --identity")
         return subprocess.run(["age", "--decrypt", "--identity", identity_path], input=data, stdout=subprocess.PIPE, check=True).stdout
 
-    require(table.read_uvarint() == manifest["shard_count"], "the shard table and the manifest differ in shard count")
-    for shard_id in range(1, manifest["shard_count"] + 1):
-        require(table.read_uvarints(4)[0] == shard_id, f"the shard table lacks shard {shard_id}")
+    for shard_index in range(len(shards)):
         records = {}
-        for _ in range(table.read_uvarint()):
-            pack_index, offset, length, root_length, *_ = table.read_uvarints(9)
-            records.update(read_piece(load_pack(pack_index), offset, length, root_length, table.read_bytes()))
+        for pack, *location in build_chain(tables, shard_index):
+            records.update(read_piece(load_pack(*pack), *location))
         yield {key: value for key, value in records.items() if value is not None}
 
 

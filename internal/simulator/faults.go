@@ -104,6 +104,9 @@ func (s *simulation) runRollback() {
 	s.runFor(s.drawDuration(0, time.Second))
 	saved := n.disk.clone()
 	saved.dropUnflushed()
+	// The copy is outdated only once the node has logged something more.
+	savedSequence := n.process.core.GetLogSequence()
+	s.runUntil(recoveryTimeout, "a log write", func() bool { return n.process.core.GetLogSequence() > savedSequence })
 	s.runFor(s.drawDuration(time.Second, 2*time.Second))
 	s.FaultCount++
 	n.process.kill(s.drawChance(50))

@@ -4,16 +4,29 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
-// Free ports are selected below the kernel's ephemeral range, so that no outgoing connection
-// takes the port of a node while that node is stopped.
 const (
-	firstSelectablePort = 10000
-	lastSelectablePort  = 32000
-	selectionAttempts   = 200
+	// minSelectablePort keeps clear of the default ports of servers.
+	minSelectablePort = 10000
+	portCount         = 1 << 16
+	selectionAttempts = 200
 )
+
+// getSelectablePorts returns the longer of the ranges [first, end) below and above the kernel's
+// ephemeral ports. An outgoing connection could take an ephemeral port while its node is stopped.
+func getSelectablePorts() (first, end int) {
+	firstEphemeral, lastEphemeral := 32768, portCount-1
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(text), &firstEphemeral, &lastEphemeral)
+	}
+	if firstEphemeral-minSelectablePort >= portCount-1-lastEphemeral {
+		return minSelectablePort, firstEphemeral
+	}
+	return lastEphemeral + 1, portCount
+}
 
 // PortReservation is a range of consecutive TCP ports that other callers of ReservePorts, in any
 // process, will not select. The lock on each TCP port is a UDP socket with the same number.
@@ -24,7 +37,7 @@ type PortReservation struct {
 
 // ReservePorts reserves count free loopback ports from firstPort. If firstPort is 0, it selects one.
 func ReservePorts(firstPort, count int) (reservation *PortReservation, err error) {
-	if firstPort < 0 || firstPort+count > 1<<16 || count >= lastSelectablePort-firstSelectablePort {
+	if firstPort < 0 || firstPort+count > portCount {
 		return nil, fmt.Errorf("%d ports starting at %d do not fit in the port range", count, firstPort)
 	}
 	if firstPort != 0 {
@@ -36,8 +49,12 @@ func ReservePorts(firstPort, count int) (reservation *PortReservation, err error
 		}
 		return &PortReservation{FirstPort: firstPort}, nil
 	}
+	first, end := getSelectablePorts()
+	if end-first <= count {
+		first, end = minSelectablePort, portCount // nearly all ports are ephemeral
+	}
 	for range selectionAttempts {
-		reservation = &PortReservation{FirstPort: firstSelectablePort + rand.IntN(lastSelectablePort-firstSelectablePort-count)}
+		reservation = &PortReservation{FirstPort: first + rand.IntN(max(end-first-count, 1))}
 		if err = reservation.lockPorts(count); err == nil {
 			return reservation, nil
 		}

@@ -171,7 +171,7 @@ func TestHotKeysCoalesceAlsoUnderPin(t *testing.T) {
 // TestFullDiskBlocksWritersUntilSpaceReturns also shows that the tables stay within their budget.
 func TestFullDiskBlocksWritersUntilSpaceReturns(t *testing.T) {
 	const memoryBytes, keyCount = 2 << 20, 10_000
-	memory := vfs.NewCrashableMem()
+	memory := newCrashableFileSystem()
 	var isFull atomic.Bool
 	engine := mustOpenEngine(t, testDirectory, Options{MemoryBytes: memoryBytes, FileSystem: errorfs.Wrap(memory,
 		errorfs.InjectorFunc(func(operation errorfs.Op) error {

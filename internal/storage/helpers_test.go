@@ -2,12 +2,38 @@ package storage
 
 import (
 	"fmt"
+	"sync"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
 const testDirectory = "/engine"
+
+// crashableFileSystem serializes Link and CrashClone. MemFS.Link takes a read lock twice, which
+// deadlocks with a concurrent CrashClone.
+type crashableFileSystem struct {
+	*vfs.MemFS
+	mutex sync.Mutex
+}
+
+func newCrashableFileSystem() *crashableFileSystem {
+	return &crashableFileSystem{MemFS: vfs.NewCrashableMem()}
+}
+
+func (s *crashableFileSystem) Link(oldName, newName string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.MemFS.Link(oldName, newName)
+}
+
+func (s *crashableFileSystem) CrashClone(config vfs.CrashCloneCfg) *crashableFileSystem {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &crashableFileSystem{MemFS: s.MemFS.CrashClone(config)}
+}
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()

@@ -34,7 +34,7 @@ type modelPin struct {
 type modelTest struct {
 	*testing.T
 	random     *rand.Rand
-	fileSystem *vfs.MemFS
+	fileSystem *crashableFileSystem
 	engine     *Engine
 	// histories has the states of each group since its creation or its last Install.
 	histories map[base.GroupID][]modelState
@@ -48,7 +48,7 @@ func TestEngineMatchesModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &modelTest{
-				T: t, random: rand.New(rand.NewPCG(seed, 1)), fileSystem: vfs.NewCrashableMem(),
+				T: t, random: rand.New(rand.NewPCG(seed, 1)), fileSystem: newCrashableFileSystem(),
 				histories: map[base.GroupID][]modelState{}, keyCount: []int{8, 100, 1000}[seed%3],
 			}
 			m.openEngine()

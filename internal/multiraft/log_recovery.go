@@ -80,6 +80,14 @@ func NewRecovery(getApplied func(base.GroupID) storage.Applied) *Recovery {
 // ListGroups returns the groups that have a replica, in ascending order.
 func (y *Recovery) ListGroups() []base.GroupID { return slices.Sorted(maps.Keys(y.groups)) }
 
+// GetTerm returns the logged term of group, or 0.
+func (y *Recovery) GetTerm(group base.GroupID) uint64 {
+	if stored := y.groups[group]; stored != nil {
+		return stored.hardState.Term
+	}
+	return 0
+}
+
 // IsRemoved reports whether group had a replica and has none now, so that its state can be erased.
 func (y *Recovery) IsRemoved(group base.GroupID) bool {
 	return y.removed[group] != 0 && y.groups[group] == nil

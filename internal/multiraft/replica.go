@@ -240,6 +240,11 @@ func (c *Core) receiveMessage(r *replica, message *raftpb.Message) {
 	switch {
 	case message.Type == raftpb.MsgPreVote:
 		c.handlePreVote(r, from)
+	case message.Type == raftpb.MsgVoteResp && !message.Reject:
+		// Raft lets the other voters elect a candidate whose own term is not durable yet. After a crash,
+		// it could win that term again and give an index other contents, so votes wait for its log.
+		c.writeEntries(r, nil, false, []raftpb.Message{*message})
+		return
 	case message.Type == raftpb.MsgHeartbeatResp, message.Type == raftpb.MsgAppResp && message.Reject:
 		r.allowsEmptyAppend = true
 	case from == r.leader:

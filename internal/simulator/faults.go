@@ -25,6 +25,8 @@ type faultState struct {
 	onPoint func(reached point, p *process)
 	// endTime is when the last fault so far is undone.
 	endTime time.Duration
+	// slowSyncEndTime is when the last slowed sync returns, which can be seconds after endTime.
+	slowSyncEndTime time.Duration
 	// isBounded is set while at most one node is faulty, so that the time bounds apply.
 	isBounded bool
 	// victim is that node. Its shards must take writes again from recoveryTime on.

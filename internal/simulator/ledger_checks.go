@@ -35,7 +35,7 @@ func (w *ledgerWorkload) checkOrphans() {
 	w.schedule(100*time.Millisecond, w.checkOrphans)
 	previous := w.pendingSince
 	w.pendingSince = map[pendingID]time.Duration{}
-	if w.now < w.faults.endTime || !w.isWhole() {
+	if w.now < max(w.faults.endTime, w.faults.slowSyncEndTime) || !w.isWhole() {
 		return
 	}
 	for _, pending := range w.listPendingAttempts() {

@@ -166,7 +166,11 @@ func (p *process) scheduleWake() {
 func (p *process) writeLog() {
 	if payload := p.core.TakeLogWrite(); payload != nil {
 		p.unsyncedFrame = bytes.Clone(payload)
-		p.schedule(p.simulation.drawDuration(200*time.Microsecond, 2*time.Millisecond+p.node.syncDelay), func() {
+		duration := p.simulation.drawDuration(200*time.Microsecond, 2*time.Millisecond+p.node.syncDelay)
+		if faults := &p.simulation.faults; p.node.syncDelay > 0 {
+			faults.slowSyncEndTime = max(faults.slowSyncEndTime, p.simulation.now+duration)
+		}
+		p.schedule(duration, func() {
 			p.core.FinishLogWrite(p.node.disk.appendFrame(p.unsyncedFrame))
 			p.unsyncedFrame = nil
 		})

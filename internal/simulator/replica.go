@@ -7,6 +7,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // maxWriteDelay is the bound of P4.
@@ -61,8 +62,22 @@ func (p *process) GetLeader(group base.GroupID) base.NodeID {
 // UpdateStatus implements multiraft.Environment.
 func (p *process) UpdateStatus(status multiraft.ReplicaStatus) {
 	p.simulation.log(func() string { return fmt.Sprintf("node %d: %+v", p.node.id, status) })
+	if previous := p.replicas[status.Group].status; status.Leader == p.node.id && (previous.Leader != p.node.id || previous.Term != status.Term) {
+		p.checkTermIsDurable(status)
+	}
 	p.replicas[status.Group].status = status
 	p.simulation.observeStatus(p.node.id, status)
+}
+
+// checkTermIsDurable checks that a new leader could not win its term a second time after a crash.
+func (p *process) checkTermIsDurable(status multiraft.ReplicaStatus) {
+	recovery := multiraft.NewRecovery(func(group base.GroupID) storage.Applied { return p.node.disk.groups[group].durable.applied })
+	for _, stored := range p.node.disk.frames {
+		p.simulation.fail(recovery.Replay(stored.payload, stored.position))
+	}
+	if term := recovery.GetTerm(status.Group); term < status.Term {
+		p.simulation.fail(fmt.Errorf("node %d leads %s in term %d, but its log has term %d", p.node.id, status.Group, status.Term, term))
+	}
 }
 
 func (p *process) queueStep(r *replica, step func(finish func())) {

@@ -7,6 +7,7 @@ func init() {
 		mutant{"granted guard constrains later debits", "internal/kv/escrow.go", "< holder.Minimum {", "< holder.Minimum && false {", machineTests},
 		mutant{"abort record bars the commit", "internal/kv/intents.go", "(data == nil || proposed.Attempt.Compare(current.Attempt) > 0)", "true", machineTests},
 		mutant{"sequence of the committed intent", "internal/kv/intents.go", "pending.sequence == committedSequence", "committedSequence != 0", simulatorTests},
+		mutant{"durable term of a leader", "internal/multiraft/replica.go", "raftpb.MsgVoteResp && !message.Reject:", "raftpb.MsgVoteResp && false:", simulatorTests},
 		mutant{"resolve before acknowledging", "internal/txn/coordinator.go", "if len(job.parts) == 0 {", "if true {", simulatorTests},
 	)
 }

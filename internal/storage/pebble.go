@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -67,6 +68,10 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	// This is the default scheduler without its 100 ms ticker, which costs an idle node 0.4% of a core
 	// and only serves to notice a change of the concurrency limit.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	// Pebble's own readahead is at most 256 KiB. The kernel's can be megabytes, which would turn a
+	// paced scan into bursts.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	// The scans of an export must not start compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

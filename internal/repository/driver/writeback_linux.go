@@ -14,7 +14,7 @@ const cachedTailBytes = 2 << 20
 func startWriteback(file *os.File, offset, length int64) {
 	_ = unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 	// Dropping the earlier pages keeps an export from evicting the engine's, and reuses their memory.
-	if end := offset - cachedTailBytes; end > 0 {
+	if end := offset - cachedTailBytes; end > 0 && offset%cachedTailBytes < length {
 		_ = unix.Fadvise(int(file.Fd()), 0, end, unix.FADV_DONTNEED)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/topology"
-	"github.com/lirawell/stillpoint/internal/transport"
 )
 
 // ErrNotCoordinator means that the node is not the coordinator, or that the term has ended.
@@ -212,74 +210,4 @@ func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err er
 		c.cancel()
 	}
 	return reply, errors.Join(ErrNotCoordinator, err)
-}
-
-// CallCoordinator calls call with the node that is probably the coordinator, and repeats it after
-// every error until ctx ends. It then returns the last error. The context of call also ends when
-// another coordinator becomes known, so a frozen one does not block the caller.
-func (m *Member) CallCoordinator(ctx context.Context, call func(ctx context.Context, node base.NodeID) error) error {
-	var lastErr error
-	delay := 10 * time.Millisecond
-	for attempt := 0; ; attempt++ {
-		current := m.GetTopology()
-		if current == nil {
-			return ErrNotInitialized
-		}
-		node, term := current.GetCoordinator()
-		if voters := current.GetShard(topology.SystemShard).Replicas; attempt%3 == 2 {
-			// A node that is not yet part of the rings may have missed the leader's report.
-			node = voters[rand.N(len(voters))].Node()
-		}
-		attemptContext, cancel := context.WithCancel(ctx)
-		go m.cancelOnNewCoordinator(attemptContext, cancel, node, term)
-		err := call(attemptContext, node)
-		if err == nil {
-			cancel()
-			return nil
-		}
-		if ctx.Err() == nil || lastErr == nil {
-			lastErr = err
-		}
-		sleep(attemptContext, delay/2+rand.N(delay))
-		cancel()
-		if ctx.Err() != nil {
-			return lastErr
-		}
-		delay = min(2*delay, retryInterval)
-	}
-}
-
-// cancelOnNewCoordinator calls cancel once a node other than callee leads a term after term.
-func (m *Member) cancelOnNewCoordinator(ctx context.Context, cancel context.CancelFunc, callee base.NodeID, term uint64) {
-	for ctx.Err() == nil {
-		changed := m.Changes()
-		if node, newTerm := m.GetTopology().GetCoordinator(); newTerm > term && node != callee {
-			cancel()
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// callCoordinator calls a method that was registered with handleAsCoordinator.
-func callCoordinator[Request, Response any](ctx context.Context, m *Member, method transport.Method[Request, Response], request Request) (response Response, err error) {
-	err = m.CallCoordinator(ctx, func(ctx context.Context, node base.NodeID) error {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		response, err = method.Call(ctx, m.transport, node, request)
-		return err
-	})
-	return response, err
-}
-
-func handleAsCoordinator[Request, Response any](m *Member, method transport.Method[Request, Response], handle func(*Coordinator, base.NodeID, Request) (Response, error)) {
-	method.Handle(m.transport, func(_ context.Context, from base.NodeID, request Request) (response Response, err error) {
-		coordinator := m.GetCoordinator()
-		if coordinator == nil {
-			return response, ErrNotCoordinator
-		}
-		return handle(coordinator, from, request)
-	})
 }

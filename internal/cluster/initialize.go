@@ -25,9 +25,10 @@ const (
 	discoveryTimeout = 20 * time.Second
 	// settleTime is how long the set of servers must stay unchanged if its size is not given. It
 	// exceeds the interval at which servers retry their join addresses.
-	settleTime           = 1200 * time.Millisecond
-	discoveryConcurrency = 32
-	clusterIDLength      = 12
+	settleTime            = 1200 * time.Millisecond
+	discoveryConcurrency  = 32
+	largeClusterNodeCount = 32
+	clusterIDLength       = 12
 )
 
 // ErrInvalidRequest is wrapped by errors that repeating the request does not fix.
@@ -205,7 +206,12 @@ func buildFirstTopology(clusterID string, servers []topology.Endpoint, request I
 	for _, server := range servers {
 		editor.AddNode(server)
 	}
-	system := topology.NewShard(placement.PlanSystemGroup(editor.Nodes))
+	// In a large cluster the first servers, which are usually the join addresses, are busy admitting the others.
+	candidates := editor.Nodes
+	if len(candidates) > largeClusterNodeCount {
+		candidates = slices.Concat(candidates[len(candidates)/2:], candidates[:len(candidates)/2])
+	}
+	system := topology.NewShard(placement.PlanSystemGroup(candidates))
 	system.PreferredLeader = 0
 	editor.SetShard(topology.SystemShard, system)
 	editor.SetLayout(placement.PlanLayout(editor.Nodes, 1, request.ShardCount, request.ReplicationFactor))

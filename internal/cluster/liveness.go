@@ -17,6 +17,9 @@ const maxInvitationsPerSecond = 16
 var suspectMethod = transport.Method[base.NodeID, struct{}]{Name: "cluster.suspect"}
 
 func (m *Member) reportSuspect(id base.NodeID) {
+	if _, term := m.GetTopology().GetCoordinator(); term == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(m.ctx, callTimeout)
 	defer cancel()
 	_, _ = callCoordinator(ctx, m, suspectMethod, id) // The next failed poll reports it again.

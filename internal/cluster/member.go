@@ -150,6 +150,10 @@ func (m *Member) Attach(ctx context.Context, host Host, engine *storage.Engine) 
 		if err := m.config.Directory.SaveIdentity(m.identity); err != nil {
 			return err
 		}
+		// Before the first coordinator nothing is recorded, and all nodes would ask at once.
+		if _, term := m.GetTopology().GetCoordinator(); term == 0 {
+			return nil
+		}
 	}
 	err := m.checkWithVoters(ctx)
 	if current := m.GetTopology(); current.GetNode(m.GetID()) == nil {

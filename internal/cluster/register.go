@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -54,8 +55,12 @@ func (m *Member) register(ctx context.Context, request registration) (registrati
 // registerSelf registers this process and compares its disk with the system group's record. It
 // reports whether both succeeded. It must precede the process's first report of its log sequence.
 func (m *Member) registerSelf() bool {
-	for attempt := 0; m.ctx.Err() == nil; attempt++ {
-		ctx, cancel := context.WithTimeout(m.ctx, joinTimeout)
+	// A new cluster has no coordinator to call until the rings report one.
+	ctx, cancel := context.WithTimeout(m.ctx, 16*computeSpread(m.GetTopology()))
+	m.waitForNewTerm(ctx, 0, 0)
+	cancel()
+	for attempt := 0; sleep(m.ctx, rand.N(computeSpread(m.GetTopology()))); attempt++ {
+		ctx, cancel := context.WithTimeout(m.ctx, computeRetryTimeout(m.GetTopology()))
 		result, err := m.register(ctx, m.newRegistration())
 		cancel()
 		if err == nil {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"time"
@@ -59,6 +60,12 @@ func (m *Member) sendReports() {
 			return
 		}
 		_, coordinatorTerm := current.GetCoordinator()
+		if sentKey.coordinatorTerm != 0 && sentKey.coordinatorTerm != coordinatorTerm {
+			// Every node sees the new term at the same moment.
+			sleep(m.ctx, rand.N(computeSpread(current)))
+			sentKey = reportKey{}
+			continue
+		}
 		key, groups := reportKey{coordinatorTerm, self.Version}, m.listGroupReports(current)
 		if self.IsDown || isSequenceDue || key != sentKey || !reflect.DeepEqual(groups, sent.Groups) {
 			sent.Number++
@@ -84,7 +91,7 @@ func (m *Member) sendReports() {
 }
 
 func (m *Member) deliverReport(report nodeReport, isMarkedDown bool) error {
-	ctx, cancel := context.WithTimeout(m.ctx, 2*callTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, computeRetryTimeout(m.GetTopology()))
 	defer cancel()
 	if isMarkedDown {
 		if _, err := m.register(ctx, m.newRegistration()); err != nil {
@@ -139,7 +146,7 @@ func (c *Coordinator) handleReport(from base.NodeID, report nodeReport) (struct{
 // waitForReports waits, early in a term, until every node that is up has reported. Without it a
 // new coordinator would describe healthy shards as unavailable.
 func (c *Coordinator) waitForReports(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, c.observations.startTime.Add(callTimeout))
+	ctx, cancel := context.WithDeadline(ctx, c.observations.startTime.Add(callTimeout+2*computeSpread(c.GetTopology())))
 	defer cancel()
 	for ctx.Err() == nil {
 		topologyChanged, reportsChanged := c.member.Changes(), c.observations.changes.wait()

@@ -46,6 +46,7 @@ func BenchmarkScale(b *testing.B) {
 			measure := func(name string, run func()) {
 				startTime := time.Now()
 				run()
+				_, _ = fmt.Fprintf(os.Stderr, "%s took %.2f s\n", name, time.Since(startTime).Seconds())
 				b.ReportMetric(time.Since(startTime).Seconds(), name+"-s")
 			}
 			var c *devcluster.Cluster
@@ -72,10 +73,10 @@ func BenchmarkScale(b *testing.B) {
 				return status
 			}
 			coordinator := c.FindNode(waitFor(isSettled).Coordinator)
-			_, port, _ := net.SplitHostPort(coordinator.ClientAddress)
+			encodedAddress := strings.Replace(coordinator.ClientAddress, ":", "\r\n:", 1) + "\r\n"
 			measure("slot-map-failover", func() {
 				coordinator.Kill()
-				for strings.Contains(readSlotMap(b, observer), ":"+port+"\r\n") && ctx.Err() == nil {
+				for strings.Contains(readSlotMap(b, observer), encodedAddress) && ctx.Err() == nil {
 					time.Sleep(2 * time.Millisecond)
 				}
 			})

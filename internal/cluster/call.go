@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/transport"
+)
+
+const minRetryDelay = 10 * time.Millisecond
+
+// computeSpread returns the interval over which calls that all nodes make at once are spread, so
+// that the coordinator gets about 500 a second. Unpaced retries starve the voters of the system
+// group, which then cannot elect a leader (journal/membership-at-scale.md).
+func computeSpread(current *topology.Topology) time.Duration {
+	return scaleInterval(minRetryDelay, 2*time.Millisecond, len(current.Nodes))
+}
+
+// computeRetryTimeout returns how long one node-initiated call to the coordinator keeps retrying.
+func computeRetryTimeout(current *topology.Topology) time.Duration {
+	return max(joinTimeout, 16*computeSpread(current))
+}
+
+// CallCoordinator calls call with the node that is probably the coordinator, and repeats it after
+// every error until ctx ends. It then returns the last error. The context of call also ends when
+// another coordinator becomes known, so a frozen one does not block the caller.
+func (m *Member) CallCoordinator(ctx context.Context, call func(ctx context.Context, node base.NodeID) error) error {
+	return m.retryCoordinatorCall(ctx, minRetryDelay, call)
+}
+
+// retryCoordinatorCall backs off from firstDelay. A new term ends the backoff within firstDelay.
+func (m *Member) retryCoordinatorCall(ctx context.Context, firstDelay time.Duration, call func(context.Context, base.NodeID) error) error {
+	var lastErr error
+	for attempt, delay := 0, firstDelay; ; attempt, delay = attempt+1, min(2*delay, max(retryInterval, 4*firstDelay)) {
+		current := m.GetTopology()
+		if current == nil {
+			return ErrNotInitialized
+		}
+		node, term := current.GetCoordinator()
+		if voters := current.GetShard(topology.SystemShard).Replicas; attempt%3 == 2 {
+			// A node that is not yet part of the rings may have missed the leader's report.
+			node = voters[rand.N(len(voters))].Node()
+		}
+		attemptContext, cancel := context.WithCancel(ctx)
+		go func() {
+			m.waitForNewTerm(attemptContext, term, node)
+			cancel()
+		}()
+		err := call(attemptContext, node)
+		if cancel(); err == nil {
+			return nil
+		}
+		if ctx.Err() == nil || lastErr == nil {
+			lastErr = err
+		}
+		backoffContext, cancel := context.WithTimeout(ctx, delay)
+		m.waitForNewTerm(backoffContext, term, 0)
+		cancel()
+		if !sleep(ctx, rand.N(firstDelay)) {
+			return lastErr
+		}
+	}
+}
+
+// waitForNewTerm returns when ctx ends, or a node other than ignored leads the system group after term.
+func (m *Member) waitForNewTerm(ctx context.Context, term uint64, ignored base.NodeID) {
+	for ctx.Err() == nil {
+		changed := m.Changes()
+		if node, newTerm := m.GetTopology().GetCoordinator(); newTerm > term && node != ignored {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// callCoordinator calls a method that was registered with handleAsCoordinator, and that every node
+// may be calling at the same time.
+func callCoordinator[Request, Response any](ctx context.Context, m *Member, method transport.Method[Request, Response], request Request) (response Response, err error) {
+	spread := computeSpread(m.GetTopology())
+	err = m.retryCoordinatorCall(ctx, spread, func(ctx context.Context, node base.NodeID) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout+4*spread)
+		defer cancel()
+		response, err = method.Call(ctx, m.transport, node, request)
+		return err
+	})
+	return response, err
+}
+
+func handleAsCoordinator[Request, Response any](m *Member, method transport.Method[Request, Response], handle func(*Coordinator, base.NodeID, Request) (Response, error)) {
+	method.Handle(m.transport, func(_ context.Context, from base.NodeID, request Request) (response Response, err error) {
+		coordinator := m.GetCoordinator()
+		if coordinator == nil {
+			return response, ErrNotCoordinator
+		}
+		return handle(coordinator, from, request)
+	})
+}

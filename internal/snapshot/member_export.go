@@ -20,8 +20,9 @@ import (
 
 const (
 	// Members start their exports at random times within staggerPerNode times the node count, at
-	// most maxStagger, so that the coordinator and the repository see no burst.
-	staggerPerNode = 2 * time.Millisecond
+	// most maxStagger, so that neither the replicas of a shard nor the coordinator and the
+	// repository see a burst (journal/barrier-scale.md).
+	staggerPerNode = 40 * time.Millisecond
 	maxStagger     = time.Second
 	// maxUncoordinatedDelay spreads the pins of the nobarrier build.
 	maxUncoordinatedDelay = 300 * time.Millisecond

@@ -16,6 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/snapshot"
 )
 
@@ -91,15 +92,24 @@ func TestUnwritableRepositoryIsNamed(t *testing.T) {
 	c.MustVerifySnapshot(second)
 }
 
-func TestEmptiedRepositoryGetsAFullSnapshot(t *testing.T) {
+func TestSnapshotDoesNotBuildOnLostFiles(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{})
-	c.writeKeys(0, 1000, "value")
-	c.MustCreateSnapshot()
-	c.Must(os.RemoveAll(c.Repository))
-	c.writeKeys(1000, 1, "value")
-	if keyCount := c.MustVerifySnapshot(c.MustCreateSnapshot().ID).KeyCount; keyCount != 1001 {
-		t.Errorf("key count = %d, expected 1001", keyCount)
+	c.writeKeys(0, 1000, strings.Repeat("v", 100))
+	id := c.MustCreateSnapshot().ID
+	for index, findPath := range []func() string{
+		func() string { return c.findPack(id) },
+		func() string { return filepath.Join(c.Repository, "data", id, repository.ShardTableName) },
+		func() string { return filepath.Join(c.Repository, "snapshots", id+".manifest") },
+		func() string { return c.Repository },
+	} {
+		path := findPath()
+		c.Must(os.RemoveAll(path))
+		c.writeKeys(1000+index, 1, "value")
+		id = c.MustCreateSnapshot().ID
+		if keyCount := c.MustVerifySnapshot(id).KeyCount; keyCount != int64(1001+index) {
+			t.Fatalf("key count after the loss of %s = %d, expected %d", path, keyCount, 1001+index)
+		}
 	}
 }
 

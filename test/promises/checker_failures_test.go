@@ -1,0 +1,101 @@
+package promises
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+func newOperation(command string, start, end time.Duration, result reply) operation {
+	return operation{Command: strings.Fields(command), Start: start * time.Second, End: end * time.Second, Reply: result}
+}
+
+// buildValidRecord returns a small round whose snapshot was cut between the seconds 4 and 5.
+func buildValidRecord() *record {
+	r, ok := newRecord(""), reply{Text: "OK"}
+	r.Final = map[string]string{"register": "2", "list": "a,b,", "paira": "1", "pairb": "1", "paid:journal": "1"}
+	for index := range staticKeyCount {
+		r.Final[fmt.Sprint("static:", index)] = "static"
+		r.Final[fmt.Sprint("account:", index%accountCount)] = strconv.Itoa(openingBalance)
+	}
+	r.Final["account:0"], r.Final["account:1"] = "50", "350"
+	r.Snapshots = []snapshot{{ID: "1", Start: 3 * time.Second, End: 20 * time.Second, Contents: maps.Clone(r.Final)}}
+	r.Snapshots[0].Contents["list"] = "a,"
+	r.Registers["register"] = []operation{newOperation("SET register 1", 1, 2, ok),
+		newOperation("SET register 2 IFEQ 1", 3, 4, ok), newOperation("GET register", 5, 6, reply{Text: "2"})}
+	r.Lists["list"] = []operation{newOperation("APPEND list a,", 1, 2, reply{Text: "2"}), newOperation("APPEND list b,", 5, 6, reply{Text: "4"}),
+		newOperation("GET list", 7, 8, reply{Text: "a,b,"}), newOperation("APPEND list c,", 9, 10, reply{Error: "TRYAGAIN"})}
+	r.Pairs["pair"] = []operation{newOperation("EXEC 1", 1, 2, reply{Elements: []reply{ok, ok}})}
+	r.Expiries["expiry"] = []operation{newOperation("SET expiry v PX 1000", 0, 0, ok), newOperation("GET expiry", 1, 2, reply{IsNull: true})}
+	r.Transfers = []*transfer{
+		{ID: "paid", From: "account:0", To: "account:1", Amount: 150, Sends: []operation{newOperation("TXN paid", 3, 4, ok)}},
+		{ID: "unpaid", From: "account:0", To: "account:1", Amount: 150, Sends: []operation{newOperation("TXN unpaid", 5, 6, reply{Error: "GUARDFAILED"})}},
+	}
+	return r
+}
+
+func TestEveryCheckerCanFail(t *testing.T) {
+	valid := buildValidRecord()
+	if valid.checkAll(); len(valid.Violations) > 0 {
+		t.Fatalf("the valid record has violations: %v", valid.Violations)
+	}
+	before, after := map[string]string{"register": "old"}, map[string]string{"register": "new"}
+	for _, test := range []struct {
+		checker, defect string
+		inject          func(r *record)
+	}{
+		{"linearizability", "stale read", func(r *record) { r.Registers["register"][2].Reply.Text = "1" }},
+		{"linearizability", "snapshot lacks a write", func(r *record) { delete(r.Snapshots[0].Contents, "register") }},
+		{"lost-write", "final value lacks a write", func(r *record) { r.Final["list"] = "a," }},
+		{"duplicate-write", "applied twice", func(r *record) { r.Final["list"] = "a,b,b," }},
+		{"refused-write", "TRYAGAIN applied", func(r *record) { r.Final["list"] = "a,b,c," }},
+		{"foreign-write", "never sent", func(r *record) { r.Final["list"] = "a,b,z," }},
+		{"dirty-read", "uncommitted value", func(r *record) { r.Lists["list"][2].Reply.Text = "a,c," }},
+		{"real-time-order", "stale read", func(r *record) { r.Lists["list"][2].Reply.Text = "a," }},
+		{"pipeline-order", "read passes a write", func(r *record) {
+			r.Lists["list"][2] = newOperation("GET list", 5, 6, reply{Text: "a,"})
+			r.Lists["list"][2].Sequence = 1
+		}},
+		{"snapshot-instant", "write before the request missing", func(r *record) { r.Snapshots[0].Contents["list"] = "" }},
+		{"snapshot-instant", "shards cut at two instants", func(r *record) { r.Transfers[0].Sends[0] = newOperation("TXN paid", 7, 8, reply{Text: "OK"}) }},
+		{"snapshot-value", "uncommitted value", func(r *record) { r.Snapshots[0].Contents["list"] = "a,c," }},
+		{"snapshot-list", "FAILED listed", func(r *record) { r.checkListedSnapshots([]attempt{{ID: "1"}}, map[string]string{"1": "FAILED"}) }},
+		{"snapshot-list", "COMPLETE missing", func(r *record) { r.checkListedSnapshots(nil, map[string]string{"1": "COMPLETE"}) }},
+		{"snapshot-list", "newest first", func(r *record) {
+			r.Snapshots = append(r.Snapshots, snapshot{ID: "2", Start: time.Minute, End: time.Hour, Contents: r.Final})
+			r.checkListedSnapshots([]attempt{{ID: "2"}, {ID: "1"}}, nil)
+		}},
+		{"transfer-atomicity", "debit without credit", func(r *record) { r.Snapshots[0].Contents["account:1"] = "200" }},
+		{"transfer-count", "applied twice", func(r *record) { r.Final["paid:journal"] = "2" }},
+		{"transfer-guard", "write skew", func(r *record) { r.Final["unpaid:journal"], r.Final["account:0"] = "1", "-100" }},
+		{"transfer-outcome", "resend differs", func(r *record) { r.Transfers[0].Sends = append(r.Transfers[0].Sends, r.Transfers[1].Sends...) }},
+		{"transfer-refusal", "TRYAGAIN applied", func(r *record) { r.Transfers[0].Sends[0].Reply = reply{Error: "TRYAGAIN"} }},
+		{"transfer-visibility", "missing after OK", func(r *record) { r.checkTransferReads(r.Transfers[0], reply{IsNull: true}, reply{}) }},
+		{"multi-atomicity", "half applied", func(r *record) { r.Snapshots[0].Contents["pairb"] = "" }},
+		{"watch", "lost update", func(r *record) { r.Pairs["pair"] = slices.Repeat(r.Pairs["pair"], 2) }},
+		{"static-key", "missing", func(r *record) { delete(r.Final, "static:3") }},
+		{"scan", "key omitted", func(r *record) { r.checkScan("", map[string]bool{"key": true}, nil) }},
+		{"early-expiry", "gone before its TTL", func(r *record) { r.Expiries["expiry"][0].Command[4] = "9000" }},
+		{"expired-key", "in a snapshot", func(r *record) { r.Snapshots[0].Contents["expiry"] = "v" }},
+		{"expired-key", "in a read", func(r *record) {
+			r.addOperations(r.Expiries, "expiry", newOperation("GET expiry", 3, 4, reply{Text: "v"}))
+		}},
+		{"restore-contents", "old value", func(r *record) { r.checkContents("", []string{"register"}, before, after) }},
+		{"restore-partial", "third value", func(r *record) { r.checkSwitch(before, after) }},
+		{"restore-switch", "old after new", func(r *record) {
+			r.checkSwitch(map[string]string{"register": "2"}, map[string]string{"register": "OK"})
+		}},
+		{"restore-fence", "write discarded", func(r *record) { r.Final["list"] = "b,"; r.checkFencedWrites(nil) }},
+	} {
+		r := buildValidRecord()
+		test.inject(r)
+		r.checkAll()
+		if !slices.ContainsFunc(r.Violations, func(violation string) bool { return strings.HasPrefix(violation, test.checker+":") }) {
+			t.Errorf("checker %s missed the defect %q; violations: %v", test.checker, test.defect, r.Violations)
+		}
+	}
+}

@@ -1,0 +1,225 @@
+package promises
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// reply is a RESP2 reply. A request without a reply has the error connectionLost or notSent.
+type reply struct {
+	Text     string
+	Error    string
+	IsNull   bool
+	Elements []reply
+}
+
+const (
+	connectionLost = "CONNECTIONLOST"
+	notSent        = "NOTSENT"
+)
+
+func (r reply) getErrorCode() string {
+	code, _, _ := strings.Cut(r.Error, " ")
+	return code
+}
+
+// isUnknown reports whether the request may or may not take effect.
+func (r reply) isUnknown() bool {
+	return r.getErrorCode() == "UNKNOWN" || r.Error == connectionLost
+}
+
+// isRefused reports whether the request was not applied and a retry can succeed.
+func (r reply) isRefused() bool {
+	switch r.getErrorCode() {
+	case "MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", notSent:
+		return true
+	}
+	return false
+}
+
+func readReply(reader *bufio.Reader) (reply, error) {
+	line, err := reader.ReadString('\n')
+	if err != nil {
+		return reply{}, err
+	}
+	body := strings.TrimSuffix(line[1:], "\r\n")
+	switch line[0] {
+	case '+', ':':
+		return reply{Text: body}, nil
+	case '-':
+		return reply{Error: body}, nil
+	}
+	length, err := strconv.Atoi(body)
+	if err != nil || (line[0] != '$' && line[0] != '*') {
+		panic(fmt.Sprintf("line %q is not RESP2", line))
+	}
+	if length < 0 {
+		return reply{IsNull: true}, nil
+	}
+	if line[0] == '$' {
+		buffer := make([]byte, length+2)
+		_, err = io.ReadFull(reader, buffer)
+		return reply{Text: string(buffer[:length])}, err
+	}
+	result := reply{Elements: make([]reply, length)}
+	for index := 0; index < length && err == nil; index++ {
+		result.Elements[index], err = readReply(reader)
+	}
+	return result, err
+}
+
+func computeSlot(key string) int {
+	if _, rest, found := strings.Cut(key, "{"); found {
+		if tag, _, found := strings.Cut(rest, "}"); found && tag != "" {
+			key = tag
+		}
+	}
+	var checksum uint16
+	for _, character := range []byte(key) {
+		checksum ^= uint16(character) << 8
+		for range 8 {
+			checksum = checksum<<1 ^ (checksum>>15)*0x1021
+		}
+	}
+	return int(checksum % 16384)
+}
+
+type connection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+// client never resends by itself, so the record has one entry for each request.
+// Each client has its own routes, so some keep sending to a deposed leader.
+type client struct {
+	addresses   []string
+	timeout     time.Duration
+	connections map[string]*connection
+	failureTime map[string]time.Time
+	routes      [256]string // by slot/64; exact for shard counts that divide 256
+	statistics  *statistics
+}
+
+func newClient(addresses []string, timeout time.Duration, statistics *statistics) *client {
+	return &client{addresses: addresses, timeout: timeout, statistics: statistics,
+		connections: map[string]*connection{}, failureTime: map[string]time.Time{}}
+}
+
+func (c *client) closeConnections() {
+	for _, open := range c.connections {
+		open.Close()
+	}
+}
+
+func (c *client) getAddress(key string) string {
+	address := c.routes[computeSlot(key)/64]
+	if address == "" || time.Since(c.failureTime[address]) < c.timeout/2 {
+		return c.addresses[rand.N(len(c.addresses))]
+	}
+	return address
+}
+
+// sendTo pipelines commands to address, and updates the route of key.
+func (c *client) sendTo(address, key string, commands ...[]string) []reply {
+	replies := make([]reply, len(commands))
+	route := &c.routes[computeSlot(key)/64]
+	failFrom := func(index int, code string) []reply {
+		for ; index < len(replies); index++ {
+			replies[index] = reply{Error: code}
+			c.statistics.recordReply(commands[index][0], replies[index], 0)
+		}
+		c.failureTime[address], *route = time.Now(), ""
+		return replies
+	}
+	open := c.connections[address]
+	if open == nil {
+		socket, err := net.DialTimeout("tcp", address, c.timeout)
+		if err != nil {
+			return failFrom(0, notSent)
+		}
+		open = &connection{socket, bufio.NewReader(socket)}
+		c.connections[address] = open
+	}
+	var request []byte
+	for _, command := range commands {
+		request = fmt.Appendf(request, "*%d\r\n", len(command))
+		for _, argument := range command {
+			request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(argument), argument)
+		}
+	}
+	start := time.Now()
+	err := open.SetDeadline(start.Add(c.timeout))
+	if err == nil {
+		_, err = open.Write(request)
+	}
+	*route = address
+	for index := range replies {
+		if err == nil {
+			replies[index], err = readReply(open.reader)
+		}
+		if err != nil {
+			open.Close()
+			delete(c.connections, address)
+			return failFrom(index, connectionLost)
+		}
+		c.statistics.recordReply(commands[index][0], replies[index], time.Since(start))
+		if fields := strings.Fields(replies[index].Error); len(fields) == 3 && fields[0] == "MOVED" {
+			slot, _ := strconv.Atoi(fields[1])
+			c.routes[slot/64] = fields[2]
+		} else if replies[index].isRefused() && rand.N(2) == 0 {
+			*route = ""
+		}
+	}
+	return replies
+}
+
+func (c *client) send(key string, commands ...[]string) []reply {
+	return c.sendTo(c.getAddress(key), key, commands...)
+}
+
+// sendUntilFinal resends an idempotent command, whose second word routes it, until settleTimeout.
+func (c *client) sendUntilFinal(command ...string) reply {
+	for deadline := time.Now().Add(settleTimeout); ; {
+		result := c.send(command[1], command)[0]
+		if !result.isRefused() && !result.isUnknown() || time.Now().After(deadline) {
+			return result
+		}
+		if result.getErrorCode() != "MOVED" {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+// readKeys returns the values of the keys that exist.
+func (c *client) readKeys(keys []string) (map[string]string, error) {
+	var batches [256][][]string
+	for _, key := range keys {
+		index := computeSlot(key) / 64
+		batches[index] = append(batches[index], []string{"GET", key})
+	}
+	values := map[string]string{}
+	for _, batch := range batches {
+		if len(batch) == 0 {
+			continue
+		}
+		c.sendUntilFinal(batch[0]...)
+		for index, result := range c.send(batch[0][1], batch...) {
+			if result.Error != "" {
+				result = c.sendUntilFinal(batch[index]...)
+			}
+			if result.Error != "" {
+				return nil, fmt.Errorf("GET %s: %s", batch[index][1], result.Error)
+			}
+			if !result.IsNull {
+				values[batch[index][1]] = result.Text
+			}
+		}
+	}
+	return values, nil
+}

@@ -1,0 +1,161 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// settleTimeout only ends a run that hangs. It is not a bound that the product promises.
+const settleTimeout = 3 * time.Minute
+
+// cluster is the system under test. servers is empty if it runs on other machines.
+type cluster struct {
+	t               *testing.T
+	clientAddresses []string
+	adminAddresses  []string
+	repository      string
+	servers         []*server
+	statistics      *statistics
+}
+
+type commandResult struct {
+	stdout, stderr string
+	exitCode       int
+}
+
+func runCommand(arguments ...string) commandResult {
+	ctx, cancel := context.WithTimeout(context.Background(), settleTimeout)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, *binaryPath, arguments...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	var exitError *exec.ExitError
+	if err := command.Run(); err != nil && !errors.As(err, &exitError) {
+		return commandResult{stderr: err.Error(), exitCode: -1}
+	}
+	return commandResult{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+}
+
+func decodeOutput[Document any](result commandResult) (document Document, err error) {
+	if err = json.Unmarshal([]byte(result.stdout), &document); err != nil || result.exitCode != 0 {
+		return document, errors.Join(fmt.Errorf("exit status %d: %s", result.exitCode, result.stderr), err)
+	}
+	return document, nil
+}
+
+func (c *cluster) runAdmin(arguments ...string) commandResult {
+	return runCommand(append(arguments, "--json", "--admin", strings.Join(c.adminAddresses, ","))...)
+}
+
+func (c *cluster) runOffline(arguments ...string) commandResult {
+	return runCommand(append(arguments, "--repository", c.repository)...)
+}
+
+type nodeStatus struct {
+	ID            int    `json:"id"`
+	ClientAddress string `json:"client_address"`
+	State         string `json:"state"`
+	ReplicaCount  int    `json:"replica_count"`
+}
+
+type clusterStatus struct {
+	Coordinator          int          `json:"coordinator"`
+	SystemVoters         []int        `json:"system_voters"`
+	UnavailableCount     int          `json:"unavailable_shard_count"`
+	UnderReplicatedCount int          `json:"under_replicated_shard_count"`
+	Nodes                []nodeStatus `json:"nodes"`
+}
+
+func (c *cluster) getStatus() (clusterStatus, error) {
+	return decodeOutput[clusterStatus](c.runAdmin("status"))
+}
+
+// getNodeID returns the id of the running node at address, or 0.
+func (s clusterStatus) getNodeID(address string) int {
+	for _, node := range s.Nodes {
+		if node.ClientAddress == address && node.State == "UP" {
+			return node.ID
+		}
+	}
+	return 0
+}
+
+func (c *cluster) waitUntil(description string, check func() error) {
+	c.t.Helper()
+	for deadline := time.Now().Add(settleTimeout); ; time.Sleep(200 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("timeout at %s while waiting until %s: %v", formatTime(getTime()), description, err)
+		}
+	}
+}
+
+// probeNodes requests path from the admin port of every node.
+func (c *cluster) probeNodes(path string) error {
+	httpClient := http.Client{Timeout: 5 * time.Second}
+	for _, address := range c.adminAddresses {
+		response, err := httpClient.Get("http://" + address + path)
+		if err != nil {
+			return err
+		}
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s%s: %s", address, path, response.Status)
+		}
+	}
+	return nil
+}
+
+// waitUntilHealthy waits until every node is ready and every group has all of its replicas.
+func (c *cluster) waitUntilHealthy() (status clusterStatus) {
+	c.t.Helper()
+	c.waitUntil("the cluster is healthy", func() (err error) {
+		if err = c.probeNodes("/readyz"); err != nil {
+			return err
+		}
+		if status, err = c.getStatus(); err != nil {
+			return err
+		}
+		if status.UnavailableCount+status.UnderReplicatedCount > 0 ||
+			slices.ContainsFunc(c.clientAddresses, func(address string) bool { return status.getNodeID(address) == 0 }) ||
+			slices.ContainsFunc(status.Nodes, func(node nodeStatus) bool {
+				return node.State != "UP" && (node.ReplicaCount > 0 || slices.Contains(status.SystemVoters, node.ID))
+			}) {
+			return fmt.Errorf("status is %+v", status)
+		}
+		return nil
+	})
+	return status
+}
+
+// dumpSnapshot returns the keys of snapshot id that start with prefix.
+func (c *cluster) dumpSnapshot(id, prefix string) (map[string]string, error) {
+	result := c.runOffline("snapshot", "dump", id, "--prefix", prefix)
+	if result.exitCode != 0 {
+		return nil, fmt.Errorf("dump of %s: exit status %d: %s", id, result.exitCode, result.stderr)
+	}
+	contents := map[string]string{}
+	for line := range strings.Lines(result.stdout) {
+		var entry struct{ Key, Value string }
+		if err := json.Unmarshal([]byte(line), &entry); err != nil {
+			return nil, err
+		}
+		if _, exists := contents[entry.Key]; exists {
+			return nil, fmt.Errorf("dump of %s has key %s twice", id, entry.Key)
+		}
+		contents[entry.Key] = entry.Value
+	}
+	return contents, nil
+}

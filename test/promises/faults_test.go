@@ -1,0 +1,300 @@
+package promises
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+type server struct {
+	t             *testing.T
+	clientAddress string
+	// volume holds the data directory, and is a tmpfs with -tmpfs-size.
+	volume    string
+	arguments []string
+	process   *exec.Cmd
+	exited    chan struct{}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s *server) getDataDirectory() string { return filepath.Join(s.volume, "data") }
+
+func (s *server) startProcess() {
+	log, err := os.OpenFile(s.volume+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+	requireNoError(s.t, err)
+	defer log.Close()
+	process, exited := exec.Command(*binaryPath, s.arguments...), make(chan struct{})
+	process.Stdout, process.Stderr = log, log
+	requireNoError(s.t, process.Start())
+	s.process, s.exited = process, exited
+	go func() {
+		_ = process.Wait() // stopProcess reads the exit status.
+		close(exited)
+	}()
+}
+
+func (s *server) sendSignal(signal syscall.Signal) {
+	if err := s.process.Process.Signal(signal); err != nil {
+		s.t.Errorf("server %s exited by itself before %s: %v", s.volume, formatTime(getTime()), s.process.ProcessState)
+	}
+}
+
+func (s *server) stopProcess(signal syscall.Signal) {
+	s.sendSignal(signal)
+	select {
+	case <-s.exited:
+	case <-time.After(settleTimeout):
+		s.t.Fatalf("server %s did not exit after %v", s.volume, signal)
+	}
+	if signal == syscall.SIGTERM && !s.process.ProcessState.Success() {
+		s.t.Errorf("server %s after SIGTERM: %v", s.volume, s.process.ProcessState)
+	}
+}
+
+// findFreePorts returns the first of portCount consecutive free ports below the ephemeral range.
+func findFreePorts(portCount int) int {
+	for {
+		first, freeCount := 20000+rand.N(12000), 0
+		for ; freeCount < portCount; freeCount++ {
+			listener, err := net.Listen("tcp", formatAddress(first+freeCount))
+			if err != nil {
+				break
+			}
+			listener.Close()
+		}
+		if freeCount == portCount {
+			return first
+		}
+	}
+}
+
+func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func startLocalCluster(t *testing.T) *cluster {
+	directory, port := t.TempDir(), findFreePorts(3**nodeCount)
+	c := &cluster{t: t, repository: filepath.Join(directory, "repository"), statistics: newStatistics()}
+	seeds := strings.Join([]string{formatAddress(port + 1), formatAddress(port + 4), formatAddress(port + 7)}, ",")
+	for index := range *nodeCount {
+		first := port + 3*index
+		s := &server{t: t, clientAddress: formatAddress(first), volume: filepath.Join(directory, "server"+strconv.Itoa(index))}
+		s.arguments = []string{"server", "--data-dir", s.getDataDirectory(), "--join", seeds, "--memory", "128MiB",
+			"--client-address", s.clientAddress, "--peer-address", formatAddress(first + 1), "--admin-address", formatAddress(first + 2)}
+		requireNoError(t, os.Mkdir(s.volume, 0o700))
+		if *tmpfsSize != "" {
+			requireNoError(t, exec.Command("mount", "-t", "tmpfs", "-o", "size="+*tmpfsSize, "tmpfs", s.volume).Run())
+			t.Cleanup(func() { requireNoError(t, exec.Command("umount", s.volume).Run()) })
+		}
+		s.startProcess()
+		t.Cleanup(func() {
+			s.stopProcess(syscall.SIGKILL)
+			if log, err := os.ReadFile(s.volume + ".log"); err == nil && t.Failed() {
+				saveArtifact(t, filepath.Base(s.volume)+".log", log)
+			}
+		})
+		c.servers = append(c.servers, s)
+		c.clientAddresses, c.adminAddresses = append(c.clientAddresses, s.clientAddress), append(c.adminAddresses, formatAddress(first+2))
+	}
+	c.waitUntil("all servers respond", func() error { return c.probeNodes("/healthz") })
+	if result := c.runAdmin("init", "--nodes", strconv.Itoa(*nodeCount), "--shards", "16", "--repository", c.repository); result.exitCode != 0 {
+		t.Fatalf("init: %+v", result)
+	}
+	return c
+}
+
+// A fault starts on a healthy cluster, and returns with all servers running. victim and other differ.
+type fault func(c *cluster, victim, other *server)
+
+var faults = map[string]fault{
+	"none":       func(*cluster, *server, *server) { time.Sleep(5 * time.Second) },
+	"kill":       func(_ *cluster, victim, _ *server) { restartServers(syscall.SIGKILL, victim) },
+	"kill-two":   func(_ *cluster, victim, other *server) { restartServers(syscall.SIGKILL, victim, other) },
+	"kill-all":   func(c *cluster, _, _ *server) { restartServers(syscall.SIGKILL, c.servers...) },
+	"terminate":  func(_ *cluster, victim, _ *server) { restartServers(syscall.SIGTERM, victim) },
+	"freeze":     func(_ *cluster, victim, _ *server) { freezeServers(victim) },
+	"freeze-two": func(_ *cluster, victim, other *server) { freezeServers(victim, other) },
+	"stutter": func(_ *cluster, victim, _ *server) {
+		for range 30 {
+			victim.sendSignal(syscall.SIGSTOP)
+			time.Sleep(rand.N(150 * time.Millisecond))
+			victim.sendSignal(syscall.SIGCONT)
+			time.Sleep(rand.N(50 * time.Millisecond))
+		}
+	},
+	"wipe":     wipeDisk,
+	"rollback": func(c *cluster, victim, _ *server) { rollBackDisk(c, victim, func() {}) },
+	"rollback-and-kill": func(c *cluster, victim, other *server) {
+		rollBackDisk(c, victim, func() { other.stopProcess(syscall.SIGKILL) }, other)
+	},
+	"corrupt-log":    func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "log/*.log") },
+	"corrupt-engine": func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "engine/*.sst") },
+	"torn-tail":      tearLogTail,
+	"full-disk":      func(c *cluster, victim, _ *server) { fillDisks(c, victim) },
+	"full-disks":     func(c *cluster, _, _ *server) { fillDisks(c, c.servers...) },
+	"drain": func(c *cluster, victim, _ *server) {
+		id := strconv.Itoa(c.waitUntilHealthy().getNodeID(victim.clientAddress))
+		for _, verb := range []string{"drain", "undrain"} {
+			if result := c.runAdmin("node", verb, id); result.exitCode != 0 {
+				c.t.Errorf("node %s %s: %+v", verb, id, result)
+			}
+		}
+	},
+}
+
+// injectFault picks the coordinator as the victim in about half of the calls.
+func (c *cluster) injectFault(name string, status clusterStatus) {
+	servers := slices.Clone(c.servers)
+	rand.Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
+	index := slices.IndexFunc(servers, func(s *server) bool { return status.getNodeID(s.clientAddress) == status.Coordinator })
+	if index > 0 && rand.N(3) == 0 {
+		servers[0], servers[index] = servers[index], servers[0]
+	}
+	c.t.Logf("%s fault %s: %s (node %d), other %s, coordinator %d", formatTime(getTime()), name, filepath.Base(servers[0].volume),
+		status.getNodeID(servers[0].clientAddress), filepath.Base(servers[1].volume), status.Coordinator)
+	start := getTime()
+	faults[name](c, servers[0], servers[1])
+	c.statistics.recordEvent("fault "+name, getTime()-start)
+}
+
+func restartServers(signal syscall.Signal, servers ...*server) {
+	for _, s := range servers {
+		s.stopProcess(signal)
+	}
+	time.Sleep(rand.N(2 * time.Second))
+	for _, s := range servers {
+		s.startProcess()
+	}
+}
+
+func freezeServers(servers ...*server) {
+	for _, s := range servers {
+		s.sendSignal(syscall.SIGSTOP)
+	}
+	time.Sleep(time.Second + rand.N(2*time.Second))
+	for _, s := range servers {
+		s.sendSignal(syscall.SIGCONT)
+	}
+}
+
+// replaceDisk kills victim, calls changeDisk, restarts it with others, and expects it to get a new node id.
+func replaceDisk(c *cluster, victim *server, changeDisk func(), others ...*server) {
+	oldID := c.waitUntilHealthy().getNodeID(victim.clientAddress)
+	victim.stopProcess(syscall.SIGKILL)
+	changeDisk()
+	victim.startProcess()
+	for _, other := range others {
+		time.Sleep(rand.N(3 * time.Second))
+		other.startProcess()
+	}
+	c.waitUntil(victim.volume+" has a new node id", func() error {
+		status, err := c.getStatus()
+		if id := status.getNodeID(victim.clientAddress); err == nil && (id == 0 || id == oldID) {
+			return fmt.Errorf("its id is %d and was %d", id, oldID)
+		}
+		return err
+	})
+}
+
+func wipeDisk(c *cluster, victim, _ *server) {
+	replaceDisk(c, victim, func() { requireNoError(c.t, os.RemoveAll(victim.getDataDirectory())) })
+}
+
+func rollBackDisk(c *cluster, victim *server, beforeRestart func(), others ...*server) {
+	backup := filepath.Join(c.t.TempDir(), "backup")
+	victim.stopProcess(syscall.SIGKILL)
+	requireNoError(c.t, exec.Command("cp", "-a", victim.getDataDirectory(), backup).Run())
+	victim.startProcess()
+	c.waitUntilHealthy()
+	time.Sleep(time.Second + rand.N(time.Second))
+	replaceDisk(c, victim, func() {
+		beforeRestart()
+		requireNoError(c.t, os.RemoveAll(victim.getDataDirectory()))
+		requireNoError(c.t, exec.Command("mv", backup, victim.getDataDirectory()).Run())
+	}, others...)
+}
+
+// editFiles calls edit with the contents of each matching file, and the length without trailing zeros.
+func (s *server) editFiles(pattern string, edit func(contents []byte, usedLength int)) {
+	paths, err := filepath.Glob(filepath.Join(s.getDataDirectory(), "current", pattern))
+	requireNoError(s.t, err)
+	if len(paths) == 0 {
+		s.t.Logf("%s has no file that matches %s", s.volume, pattern)
+	}
+	for _, path := range paths {
+		contents, err := os.ReadFile(path)
+		requireNoError(s.t, err)
+		edit(contents, len(bytes.TrimRight(contents, "\x00")))
+		requireNoError(s.t, os.WriteFile(path, contents, 0o600))
+	}
+}
+
+// corruptFiles flips one bit in about half of the files. Damage can stay unread, so the disk is wiped
+// afterwards: otherwise it could add up to a majority with that of a later fault.
+func corruptFiles(c *cluster, victim, other *server, pattern string) {
+	victim.stopProcess(syscall.SIGTERM)
+	isFirst := true
+	victim.editFiles(pattern, func(contents []byte, usedLength int) {
+		if usedLength > 0 && (isFirst || rand.N(2) == 0) {
+			contents[rand.N(usedLength)] ^= 1 << rand.N(8)
+			isFirst = false
+		}
+	})
+	victim.startProcess()
+	c.waitUntilHealthy()
+	time.Sleep(4 * time.Second)
+	wipeDisk(c, victim, other)
+}
+
+// tearLogTail writes garbage into the zeros after the last frame, as an interrupted write would.
+func tearLogTail(c *cluster, victim, _ *server) {
+	oldID := c.waitUntilHealthy().getNodeID(victim.clientAddress)
+	victim.stopProcess(syscall.SIGKILL)
+	const blockSize = 4096
+	victim.editFiles("log/*.log", func(contents []byte, usedLength int) {
+		start := ((usedLength+64)/blockSize + 1) * blockSize // A frame may end in a few zeros.
+		for index := start; usedLength > blockSize && index < min(len(contents), start+700); index++ {
+			contents[index] = byte(rand.N(256))
+		}
+	})
+	victim.startProcess()
+	if id := c.waitUntilHealthy().getNodeID(victim.clientAddress); id != oldID {
+		c.t.Errorf("%s was rebuilt after a torn log tail: node id %d, expected %d", victim.volume, id, oldID)
+	}
+}
+
+// fillDisks leaves each volume 8 MiB for a while, and then nothing.
+func fillDisks(c *cluster, servers ...*server) {
+	if *tmpfsSize == "" {
+		c.t.Fatal("the full-disk faults need -tmpfs-size")
+	}
+	for _, freeBytes := range []int64{8 << 20, 0} {
+		for _, s := range servers {
+			var usage syscall.Statfs_t
+			requireNoError(c.t, syscall.Statfs(s.volume, &usage))
+			filler := make([]byte, max(0, int64(usage.Bavail)*usage.Bsize-freeBytes))
+			_ = os.WriteFile(filepath.Join(s.volume, fmt.Sprint("filler", freeBytes)), filler, 0o600) // ENOSPC is the goal.
+		}
+		time.Sleep(4 * time.Second)
+	}
+	for _, s := range servers {
+		fillers, _ := filepath.Glob(filepath.Join(s.volume, "filler*"))
+		for _, path := range fillers {
+			requireNoError(c.t, os.Remove(path))
+		}
+	}
+}

@@ -1,0 +1,298 @@
+// Package promises is a black-box check of docs/guarantees.md. It imports no other package of the product,
+// and uses only the client protocol, the command line, signals and the files of stopped servers.
+package promises
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// readerCount is the number of commands that read the repository at once.
+const readerCount = 4
+
+var (
+	binaryPath   = flag.String("binary", "", "stillpoint binary (default: build it)")
+	roundCount   = flag.Int("rounds", 1, "number of rounds of load, faults, checks and restores")
+	faultNames   = flag.String("faults", "kill,freeze,terminate,wipe,rollback,torn-tail,kill-all", "faults of each round, from faults_test.go")
+	restoreCount = flag.Int("restores", 1, "restores at the end of each round; they replace the cluster's contents")
+	hasMoves     = flag.Bool("moves", true, "move shards throughout")
+	nodeCount    = flag.Int("nodes", 4, "number of local servers")
+	clientScale  = flag.Int("client-scale", 2, "tenth of the number of clients")
+	tmpfsSize    = flag.String("tmpfs-size", "", "give each local server a tmpfs of this size, such as 400m; needs root")
+	shortTimeout = flag.Duration("short-timeout", 300*time.Millisecond, "reply timeout of half of the clients")
+	clockError   = flag.Duration("clock-error", 5*time.Millisecond, "largest difference between the servers' clocks, by which a key may expire early")
+	artifactPath = flag.String("artifact-directory", "", "output directory for the record and the logs of a failed run")
+
+	remoteClients    = flag.String("client-addresses", "", "client addresses of all nodes of a running cluster, whose faults come from outside")
+	remoteAdmins     = flag.String("admin-addresses", "", "admin addresses of all nodes of that cluster")
+	remoteRepository = flag.String("repository", "", "repository of that cluster")
+	remoteDuration   = flag.Duration("duration", time.Minute, "duration of the load in each round on that cluster")
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *binaryPath == "" {
+		directory, err := os.MkdirTemp("", "promises")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(directory)
+		*binaryPath = filepath.Join(directory, "stillpoint")
+		if output, err := exec.Command("go", "build", "-o", *binaryPath, "../../cmd/stillpoint").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("go build: %v\n%s", err, output))
+		}
+	}
+	m.Run()
+}
+
+func saveArtifact(t *testing.T, name string, contents []byte) {
+	if *artifactPath != "" {
+		requireNoError(t, os.MkdirAll(*artifactPath, 0o700))
+		requireNoError(t, os.WriteFile(filepath.Join(*artifactPath, name), contents, 0o600))
+	}
+}
+
+func TestPromisesHoldForClients(t *testing.T) {
+	c := &cluster{t: t, clientAddresses: strings.Split(*remoteClients, ","), adminAddresses: strings.Split(*remoteAdmins, ","),
+		repository: *remoteRepository, statistics: newStatistics()}
+	if *remoteClients == "" {
+		c = startLocalCluster(t)
+	}
+	defer func() { t.Log(c.statistics.formatSummary()) }()
+	for round := 0; round < *roundCount && !t.Failed(); round++ {
+		w := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), addresses: c.clientAddresses, statistics: c.statistics}
+		c.runRound(w)
+		for index := 0; index < *restoreCount && len(w.Violations) == 0; index++ {
+			c.runRestore(w, index == *restoreCount-1)
+		}
+		c.reportViolations(w.record)
+	}
+}
+
+// reportViolations prints the first violations of each checker.
+func (c *cluster) reportViolations(r *record) {
+	counts := map[string]int{}
+	for _, violation := range r.Violations {
+		checker, _, _ := strings.Cut(violation, ":")
+		if counts[checker]++; counts[checker] <= 3 {
+			c.t.Errorf("VIOLATION %.700s", violation)
+		}
+	}
+	if len(counts) > 0 {
+		c.t.Errorf("violation counts: %v", counts)
+		for index := range r.Snapshots {
+			r.Snapshots[index].Contents = nil
+		}
+		encoded, err := json.Marshal(r)
+		requireNoError(c.t, err)
+		saveArtifact(c.t, "record.json", encoded)
+	}
+}
+
+func (c *cluster) runRound(w *workload) {
+	c.waitUntilHealthy()
+	requireNoError(c.t, w.writeInitialKeys())
+	c.t.Logf("%s load starts with prefix %s", formatTime(getTime()), w.Prefix)
+	reportedStates := c.runLoad(w)
+	c.t.Logf("%s load ended", formatTime(getTime()))
+
+	reader := newClient(c.clientAddresses, time.Minute, c.statistics)
+	defer reader.closeConnections()
+	for _, current := range w.Transfers {
+		// Half of the undecided transfers are resent. The recovery rule alone must settle the others.
+		if last := current.Sends[len(current.Sends)-1].Reply; last.isUnknown() && rand.N(2) == 0 {
+			start := getTime()
+			result := reader.sendUntilFinal(current.buildCommand()...)
+			current.Sends = append(current.Sends, operation{Command: current.buildCommand(), Start: start, End: getTime(), Reply: result})
+		}
+	}
+	// Orphaned transactions can still be resolving, so the final state is the first that two passes agree on.
+	c.waitUntil("the contents are stable", func() (err error) {
+		previous := w.Final
+		time.Sleep(time.Second)
+		if w.Final, err = reader.readKeys(w.listKeys()); err == nil && !maps.Equal(previous, w.Final) {
+			return fmt.Errorf("two passes over %d keys differ", len(w.Final))
+		}
+		return err
+	})
+	c.waitUntil("all short-lived keys have expired", func() error {
+		remaining, err := reader.readKeys(slices.Collect(maps.Keys(w.Expiries)))
+		if len(remaining) > 0 {
+			return fmt.Errorf("%d keys remain", len(remaining))
+		}
+		return err
+	})
+	c.takeSnapshot(w, reportedStates)
+	if len(w.Snapshots) == 0 {
+		c.t.Fatal("no snapshot completed")
+	}
+	c.checkCatalog(w.record, reportedStates)
+	var dumps errgroup.Group
+	dumps.SetLimit(readerCount)
+	for index, current := range w.Snapshots {
+		dumps.Go(func() (err error) {
+			w.Snapshots[index].Contents, err = c.dumpSnapshot(current.ID, w.Prefix)
+			return err
+		})
+	}
+	requireNoError(c.t, dumps.Wait())
+	if undecidedCount := w.checkAll(); undecidedCount > 0 {
+		c.t.Errorf("the linearizability search timed out on %d keys", undecidedCount)
+	}
+}
+
+// runLoad runs clients, snapshots, moves and faults. It returns the state that was reported for each attempt.
+func (c *cluster) runLoad(w *workload) map[string]string {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer w.clients.Wait()
+	defer cancel()
+	w.startAll(ctx)
+	reportedStates := map[string]string{}
+	for range 2 {
+		w.clients.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(rand.N(time.Second)) {
+				c.takeSnapshot(w, reportedStates)
+			}
+		})
+	}
+	w.clients.Go(func() {
+		for ; *hasMoves && ctx.Err() == nil; time.Sleep(rand.N(time.Second)) {
+			c.moveShard()
+		}
+	})
+	if len(c.servers) == 0 {
+		time.Sleep(*remoteDuration)
+	} else {
+		names := strings.Split(*faultNames, ",")
+		for _, index := range rand.Perm(len(names)) {
+			status := c.waitUntilHealthy()
+			time.Sleep(500*time.Millisecond + rand.N(time.Second))
+			c.injectFault(names[index], status)
+		}
+	}
+	c.waitUntilHealthy()
+	return reportedStates
+}
+
+// listKeys returns every key of the round that does not expire soon.
+func (w *workload) listKeys() []string {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(w.Registers)), maps.Keys(w.Lists))
+	for key := range w.Pairs {
+		keys = append(keys, key+"a", key+"b")
+	}
+	for _, current := range w.Transfers {
+		keys = append(keys, current.getJournalKey())
+	}
+	for index := range staticKeyCount {
+		keys = append(keys, w.formatKey("static", index), w.formatKey("account", index%accountCount))
+	}
+	return keys
+}
+
+type attempt struct {
+	ID, State, Reason string
+	Attempts          []attempt
+	MaxHoldMillis     float64 `json:"max_hold_ms"`
+}
+
+func (c *cluster) takeSnapshot(w *workload, reportedStates map[string]string) {
+	start := getTime()
+	result := c.runAdmin("snapshot", "create")
+	end := getTime()
+	outcome, _ := decodeOutput[attempt](result)
+	c.statistics.recordEvent("snapshot request "+outcome.State, end-start)
+	if (outcome.State == "COMPLETE") != (result.exitCode == 0) {
+		w.addViolation("exit-status", "snapshot create: %+v", result)
+	}
+	if outcome.State != "COMPLETE" {
+		c.t.Logf("%s snapshot request of %s: %d attempts: %.300s", formatTime(end), formatTime(start), len(outcome.Attempts), result.stderr[max(0, len(result.stderr)-300):])
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, current := range outcome.Attempts {
+		if reportedStates[current.ID] == "" {
+			c.statistics.recordEvent("snapshot attempt and its hold "+current.State, time.Duration(current.MaxHoldMillis*1e6))
+		}
+		reportedStates[current.ID] = current.State
+	}
+	if outcome.State == "COMPLETE" {
+		w.Snapshots = append(w.Snapshots, snapshot{ID: outcome.ID, Start: start, End: end})
+	}
+}
+
+// checkCatalog checks P3 and P9 from the repository alone.
+func (c *cluster) checkCatalog(r *record, reportedStates map[string]string) {
+	listed, err := decodeOutput[[]attempt](c.runOffline("snapshot", "list", "--json"))
+	requireNoError(c.t, err)
+	r.checkListedSnapshots(listed, reportedStates)
+	var verifications errgroup.Group
+	verifications.SetLimit(readerCount)
+	for id, state := range reportedStates {
+		verifications.Go(func() error {
+			if result := c.runOffline("snapshot", "verify", id); state == "COMPLETE" && result.exitCode != 0 || state == "FAILED" && result.exitCode != 1 {
+				return fmt.Errorf("verify of the %s attempt %s: %+v", state, id, result)
+			}
+			return nil
+		})
+	}
+	requireNoError(c.t, verifications.Wait())
+	latest, err := decodeOutput[attempt](c.runOffline("snapshot", "verify", "latest", "--json"))
+	requireNoError(c.t, err)
+	if last := r.Snapshots[len(r.Snapshots)-1]; latest.ID < last.ID {
+		r.addViolation("snapshot-list", "latest is %s, expected %s or a later one", latest.ID, last.ID)
+	}
+}
+
+func (r *record) checkListedSnapshots(listed []attempt, reportedStates map[string]string) {
+	findIndex := func(id string) int {
+		return slices.IndexFunc(listed, func(entry attempt) bool { return entry.ID == id })
+	}
+	for index := 1; index < len(r.Snapshots); index++ {
+		if earlier, later := r.Snapshots[index-1], r.Snapshots[index]; earlier.End < later.Start && findIndex(earlier.ID) >= findIndex(later.ID) {
+			r.addViolation("snapshot-list", "%s is not listed before the later %s", earlier.ID, later.ID)
+		}
+	}
+	for id, state := range reportedStates {
+		isListed := findIndex(id) >= 0
+		if state == "COMPLETE" && !isListed || state == "FAILED" && isListed {
+			r.addViolation("snapshot-list", "attempt %s was reported as %s; listed: %t", id, state, isListed)
+		}
+	}
+}
+
+// moveShard moves one random replica. A fault may make the move fail.
+func (c *cluster) moveShard() {
+	type shard struct {
+		ID       int
+		Replicas []int
+	}
+	shards, listError := decodeOutput[[]shard](c.runAdmin("shard", "list"))
+	status, statusError := c.getStatus()
+	if listError != nil || statusError != nil {
+		return
+	}
+	moved, target := shards[rand.N(len(shards))], status.Nodes[rand.N(len(status.Nodes))]
+	if target.State == "UP" && !slices.Contains(moved.Replicas, target.ID) {
+		start := getTime()
+		result := c.runAdmin("shard", "move", strconv.Itoa(moved.ID),
+			"--from", strconv.Itoa(moved.Replicas[rand.N(len(moved.Replicas))]), "--to", strconv.Itoa(target.ID))
+		c.statistics.recordEvent(fmt.Sprint("shard move, exit status ", result.exitCode), getTime()-start)
+		if result.exitCode != 0 {
+			c.t.Logf("%s shard move of %s: %.300s", formatTime(getTime()), formatTime(start), result.stderr[max(0, len(result.stderr)-300):])
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+type restoreOutcome struct {
+	ID               int
+	State, Reason    string
+	SafetySnapshotID string `json:"safety_snapshot_id"`
+}
+
+// getLastRestore waits until no restore runs, and returns the newest one.
+func (c *cluster) getLastRestore() (last restoreOutcome) {
+	c.waitUntil("no restore runs", func() error {
+		history, err := decodeOutput[[]restoreOutcome](c.runAdmin("restore", "history"))
+		if err != nil || len(history) == 0 {
+			return err
+		}
+		if last = history[len(history)-1]; last.State != "COMPLETE" && last.State != "FAILED" {
+			return fmt.Errorf("the newest restore is %+v", last)
+		}
+		return nil
+	})
+	return last
+}
+
+// runRestore restores a random snapshot of the round under load and one fault, and checks P5.
+func (c *cluster) runRestore(w *workload, isLast bool) {
+	target, keys := w.Snapshots[rand.N(len(w.Snapshots))], w.listKeys()
+	status, previous := c.waitUntilHealthy(), c.getLastRestore()
+	during := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), addresses: c.clientAddresses, statistics: c.statistics}
+	result := c.restoreUnderLoad(w, during, target.ID, status)
+	outcome := c.getLastRestore()
+	isComplete := outcome.ID != previous.ID && outcome.State == "COMPLETE"
+	c.t.Logf("%s restore of %s: exit status %d, %+v", formatTime(getTime()), target.ID, result.exitCode, outcome)
+	c.statistics.recordEvent(fmt.Sprintf("restore complete: %t, exit status %d", isComplete, result.exitCode), 0)
+	if result.exitCode == 0 && !isComplete {
+		w.addViolation("exit-status", "restore: %+v; history has %+v", result, outcome)
+	}
+
+	reader := newClient(c.clientAddresses, time.Minute, c.statistics)
+	defer reader.closeConnections()
+	actual, err := reader.readKeys(keys)
+	requireNoError(c.t, err)
+	during.Final, err = reader.readKeys(slices.Collect(maps.Keys(during.Lists)))
+	requireNoError(c.t, err)
+	expected := w.Final
+	if isComplete {
+		expected = target.Contents
+	}
+	w.checkContents("the cluster after the restore of "+target.ID, keys, actual, expected)
+	during.checkSwitch(w.Final, expected)
+	if !isComplete {
+		for key, operations := range during.Lists {
+			during.checkList(key, operations)
+		}
+	} else if outcome.SafetySnapshotID != "" {
+		replaced, err := c.dumpSnapshot(outcome.SafetySnapshotID, during.Prefix)
+		requireNoError(c.t, err)
+		during.checkFencedWrites(replaced)
+		replaced, err = c.dumpSnapshot(outcome.SafetySnapshotID, w.Prefix)
+		requireNoError(c.t, err)
+		w.checkContents("safety snapshot "+outcome.SafetySnapshotID, keys, replaced, w.Final)
+	}
+	w.Violations, w.Final = append(w.Violations, during.Violations...), actual
+	if isLast {
+		c.resendTransfers(w, reader)
+	}
+}
+
+// restoreUnderLoad records appends to new keys in during.Lists, and reads of the accounts in during.Registers.
+func (c *cluster) restoreUnderLoad(w, during *workload, id string, status clusterStatus) (result commandResult) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer during.clients.Wait()
+	defer cancel()
+	during.startClients(ctx, 8, 4*time.Millisecond, during.stepList)
+	during.startClients(ctx, 8, 4*time.Millisecond, func(reader *client) {
+		key := w.formatKey("account", rand.N(accountCount))
+		during.addOperations(during.Registers, key, during.sendPipeline(reader, key, []string{"GET", key})...)
+	})
+	var command sync.WaitGroup
+	command.Go(func() { result = c.runAdmin("restore", id, "--replace", "--repository", c.repository) })
+	if len(c.servers) > 0 {
+		time.Sleep(rand.N(time.Second))
+		c.injectFault([]string{"kill", "kill", "freeze", "kill-two", "kill-all"}[rand.N(5)], status)
+	}
+	command.Wait()
+	c.waitUntilHealthy()
+	return result
+}
+
+// resendTransfers checks that the ids of the transfers in the restored state were restored too.
+func (c *cluster) resendTransfers(w *workload, sender *client) {
+	resendCount := 0
+	for _, current := range slices.Backward(w.Transfers) {
+		if w.Final[current.getJournalKey()] == "" {
+			continue
+		}
+		if result := sender.sendUntilFinal(current.buildCommand()...); result.Text != "OK" {
+			w.addViolation("transfer-outcome", "%s is in the restored state, and its resend got %+v", current.ID, result)
+		}
+		if resendCount++; resendCount == 200 {
+			break
+		}
+	}
+	actual, err := sender.readKeys(w.listKeys())
+	requireNoError(c.t, err)
+	w.checkContents("the cluster after "+strconv.Itoa(resendCount)+" resends", w.listKeys(), actual, w.Final)
+}
+
+func (r *record) checkContents(name string, keys []string, actual, expected map[string]string) {
+	for _, key := range keys {
+		if actual[key] != expected[key] {
+			r.addViolation("restore-contents", "%s has %s = %q, expected %q", name, key, actual[key], expected[key])
+		}
+	}
+}
+
+// checkSwitch checks that every read saw the old or the new contents, and none the old after any saw the new.
+func (r *record) checkSwitch(before, after map[string]string) {
+	lastOldStart, firstNewEnd := time.Duration(0), infiniteTime
+	for key, reads := range r.Registers {
+		for _, read := range reads {
+			switch value := read.Reply.Text; {
+			case read.Reply.Error != "":
+			case value != before[key] && value != after[key]:
+				r.addViolation("restore-partial", "GET %s at %s returned %q, expected %q or %q", key, formatTime(read.Start), value, before[key], after[key])
+			case value != after[key]:
+				lastOldStart = max(lastOldStart, read.Start)
+			case value != before[key]:
+				firstNewEnd = min(firstNewEnd, read.End)
+			}
+		}
+	}
+	if lastOldStart > firstNewEnd {
+		r.addViolation("restore-switch", "old contents were served at %s, after new ones at %s", formatTime(lastOldStart), formatTime(firstNewEnd))
+	}
+}
+
+// checkFencedWrites checks that each acknowledged write is in the safety snapshot or in the new generation.
+func (r *record) checkFencedWrites(replaced map[string]string) {
+	for key, operations := range r.Lists {
+		lengths, hasDuplicate := indexTokens(replaced[key] + r.Final[key])
+		if hasDuplicate {
+			r.addViolation("duplicate-write", "key %s is %q in the safety snapshot and %q after the restore", key, replaced[key], r.Final[key])
+		}
+		for _, write := range operations {
+			if write.Command[0] == "APPEND" && !write.Reply.isUnknown() && (lengths[write.Command[2]] > 0) != (write.Reply.Error == "") {
+				r.addViolation("restore-fence", "%v at %s got %+v; kept: %t", write.Command, formatTime(write.Start), write.Reply, write.Reply.Error != "")
+			}
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	accountCount   = 24
+	openingBalance = 200 // low, so that guards fail often
+	pairCount      = 4
+	staticKeyCount = 64
+	probeCount     = 32
+	// outageThreshold is the shortest logged interval between two successful writes of a probe.
+	outageThreshold = 100 * time.Millisecond
+)
+
+// workload runs clients that append to one record.
+type workload struct {
+	*record
+	addresses  []string
+	statistics *statistics
+	sequence   atomic.Int64
+	clients    sync.WaitGroup
+}
+
+func (w *workload) createToken() string { return strconv.FormatInt(w.sequence.Add(1), 36) }
+
+func (w *workload) formatKey(kind string, index int) string {
+	return fmt.Sprintf("%s%s:%d", w.Prefix, kind, index)
+}
+
+// chooseKey returns one of keyCount keys. The set changes every period, which keeps each history short.
+func (w *workload) chooseKey(kind string, keyCount int, period time.Duration) string {
+	return w.formatKey(kind, int(getTime()/period)*keyCount+rand.N(keyCount))
+}
+
+// startClients runs step in a loop. Odd clients time out before a failover ends; even ones wait for UNKNOWN.
+func (w *workload) startClients(ctx context.Context, clientCount int, interval time.Duration, step func(*client)) {
+	for index := range clientCount {
+		c := newClient(w.addresses, []time.Duration{4 * time.Second, *shortTimeout}[index%2], w.statistics)
+		w.clients.Go(func() {
+			defer c.closeConnections()
+			for ctx.Err() == nil {
+				step(c)
+				time.Sleep(rand.N(2 * interval))
+			}
+		})
+	}
+}
+
+func (w *workload) startAll(ctx context.Context) {
+	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepRegister)
+	w.startClients(ctx, 4**clientScale, 4*time.Millisecond, w.stepList)
+	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepTransfer)
+	w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepPair)
+	w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepExpiry)
+	w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
+	for index := range probeCount {
+		w.clients.Go(func() { w.runProbe(ctx, w.formatKey("probe", index)) })
+	}
+}
+
+func (w *workload) writeInitialKeys() error {
+	c := newClient(w.addresses, time.Minute, w.statistics)
+	defer c.closeConnections()
+	var commands [][]string
+	for index := range accountCount {
+		commands = append(commands, []string{"SET", w.formatKey("account", index), strconv.Itoa(openingBalance)})
+	}
+	for index := range staticKeyCount {
+		commands = append(commands, []string{"SET", w.formatKey("static", index), "static", "EX", "36000000"})
+	}
+	for _, command := range commands {
+		// A TXN id cannot carry an expiry, and a resent SET could land after the first transfer.
+		if len(command) == 3 {
+			command = append([]string{"TXN", command[1]}, command...)
+		}
+		if result := c.sendUntilFinal(command...); result.Text != "OK" {
+			return fmt.Errorf("%v: %+v", command, result)
+		}
+	}
+	return nil
+}
+
+// sendPipeline sends commands on key and returns their operations.
+func (w *workload) sendPipeline(c *client, key string, commands ...[]string) []operation {
+	start := getTime()
+	replies := c.send(key, commands...)
+	end := getTime()
+	operations := make([]operation, len(commands))
+	for index, result := range replies {
+		operations[index] = operation{commands[index], start, end, result, index}
+		if !isExpectedReply(result) {
+			w.addViolation("error-reply", "%v at %s: %s", commands[index], formatTime(end), result.Error)
+		}
+	}
+	return operations
+}
+
+func isExpectedReply(result reply) bool {
+	code := result.getErrorCode()
+	return code == "" || code == "GUARDFAILED" || code == "EXECABORT" || result.isRefused() || result.isUnknown() ||
+		strings.Contains(result.Error, "nearly full")
+}
+
+// stepRegister reads a key and then writes it, often on the condition that it is unchanged.
+func (w *workload) stepRegister(c *client) {
+	key, value := w.chooseKey("register", *clientScale, 500*time.Millisecond), w.createToken()
+	read := w.sendPipeline(c, key, []string{"GET", key})
+	previous, id := read[0].Reply.Text, w.Prefix+"id:"+value
+	choices := [][]string{
+		{"SET", key, value}, {"SET", key, value, "NX"}, {"SET", key, value, "XX"}, {"SET", key, value, "IFEQ", previous},
+		{"GETSET", key, value}, {"GETDEL", key}, {"DELIFEQ", key, previous},
+		{"TXN", id, "IFEQ", key, previous, "SET", key, value}, {"TXN", id, "IFABSENT", key, "SET", key, value},
+	}
+	command := choices[rand.N(len(choices))]
+	w.addOperations(w.Registers, key, append(read, w.sendPipeline(c, command[1], command)...)...)
+}
+
+// stepList pipelines reads and appends of unique tokens, so a value names every write that it contains.
+func (w *workload) stepList(c *client) {
+	key := w.chooseKey("list", 32, 4*time.Second)
+	commands := make([][]string, 1+rand.N(2)*rand.N(6))
+	for index := range commands {
+		commands[index] = []string{"GET", key}
+		if rand.N(3) > 0 {
+			commands[index] = []string{"APPEND", key, w.createToken() + ","}
+		}
+	}
+	w.addOperations(w.Lists, key, w.sendPipeline(c, key, commands...)...)
+}
+
+func (t *transfer) getJournalKey() string { return t.ID + ":journal" }
+
+func (t *transfer) buildCommand() []string {
+	amount := strconv.Itoa(t.Amount)
+	return []string{"TXN", t.ID, "IFGE", t.From, amount, "INCRBY", t.From, "-" + amount, "INCRBY", t.To, amount,
+		"INCRBY", t.getJournalKey(), "1"}
+}
+
+// stepTransfer sends a new transfer, or resends an earlier one that may be running or finished.
+func (w *workload) stepTransfer(c *client) {
+	from := rand.N(1 + rand.N(accountCount))
+	to := (from + 1 + rand.N(accountCount-1)) % accountCount
+	current := &transfer{ID: w.Prefix + "transfer:" + w.createToken(), Amount: 1 + rand.N(100),
+		From: w.formatKey("account", from), To: w.formatKey("account", to)}
+	w.mutex.Lock()
+	if count := len(w.Transfers); count > 0 && rand.N(4) == 0 {
+		current = w.Transfers[count-1-rand.N(min(count, 1<<rand.N(14)))]
+	} else {
+		w.Transfers = append(w.Transfers, current)
+	}
+	w.mutex.Unlock()
+	for range 3 {
+		send := w.sendPipeline(c, current.ID, current.buildCommand())[0]
+		w.mutex.Lock()
+		current.Sends = append(current.Sends, send)
+		w.mutex.Unlock()
+		if send.Reply.Text == "OK" {
+			journal, balance := current.getJournalKey(), current.From
+			w.checkTransferReads(current, c.send(journal, []string{"GET", journal})[0], c.send(balance, []string{"GET", balance})[0])
+		}
+		if !send.Reply.isRefused() && !send.Reply.isUnknown() {
+			return
+		}
+	}
+}
+
+// stepPair increments two keys of one slot with WATCH and MULTI.
+func (w *workload) stepPair(c *client) {
+	key := "{" + w.formatKey("pair", rand.N(pairCount)) + "}"
+	first, second := w.Prefix+key+"a", w.Prefix+key+"b"
+	address := c.getAddress(key)
+	replies := c.sendTo(address, key, []string{"UNWATCH"}, []string{"WATCH", first}, []string{"MGET", first, second})
+	if replies[1].Error != "" || replies[2].Error != "" {
+		return
+	}
+	values := replies[2].Elements
+	w.checkPairValues(key, values[0].Text, values[1].Text)
+	previous, _ := strconv.Atoi(values[0].Text)
+	next := strconv.Itoa(previous + 1)
+	start := getTime()
+	result := c.sendTo(address, key, []string{"MULTI"}, []string{"SET", first, next}, []string{"SET", second, next}, []string{"EXEC"})[3]
+	w.addOperations(w.Pairs, w.Prefix+key, operation{Command: []string{"EXEC", next}, Start: start, End: getTime(), Reply: result})
+}
+
+// stepExpiry writes a key once with a short TTL, and polls it and an earlier key.
+func (w *workload) stepExpiry(c *client) {
+	index := int(getTime() / (50 * time.Millisecond))
+	key := w.formatKey("expiry", index)
+	w.mutex.Lock()
+	_, exists := w.Expiries[key]
+	if !exists {
+		w.Expiries[key] = nil
+	}
+	w.mutex.Unlock()
+	if !exists {
+		command := []string{"SET", key, "volatile", "PX", strconv.Itoa(100 + rand.N(1500))}
+		operations := w.sendPipeline(c, key, command)
+		if operations[0].Reply.getErrorCode() == "MOVED" {
+			operations = w.sendPipeline(c, key, command)
+		}
+		w.addOperations(w.Expiries, key, operations...)
+	}
+	key = w.formatKey("expiry", index-1-rand.N(60))
+	w.addOperations(w.Expiries, key, w.sendPipeline(c, key, []string{"GET", key})...)
+}
+
+// stepScan scans one node. A static key is expected if the node served it before and after every page.
+func (w *workload) stepScan(c *client) {
+	address := c.addresses[rand.N(len(c.addresses))]
+	expected, returned := map[string]bool{}, map[string]bool{}
+	var reads [][]string
+	for index := range staticKeyCount {
+		reads = append(reads, []string{"GET", w.formatKey("static", index)})
+		expected[reads[index][1]] = true
+	}
+	for cursor, isDone := "0", false; ; {
+		for index, result := range c.sendTo(address, "", reads...) {
+			if result.Error != "" {
+				delete(expected, reads[index][1])
+			} else {
+				w.checkStaticValue(reads[index][1], result.Text)
+			}
+		}
+		if isDone {
+			break
+		}
+		page := c.sendTo(address, "", []string{"SCAN", cursor, "MATCH", w.Prefix + "static:*", "COUNT", "500"})[0]
+		if page.Error != "" {
+			return
+		}
+		for _, element := range page.Elements[1].Elements {
+			returned[element.Text] = true
+		}
+		cursor = page.Elements[0].Text
+		isDone = cursor == "0"
+	}
+	w.statistics.recordEvent("full scans", 0)
+	w.checkScan(address, expected, returned)
+}
+
+// runProbe measures how long one key takes no write, as a client that retries at once sees it.
+func (w *workload) runProbe(ctx context.Context, key string) {
+	c := newClient(w.addresses, *shortTimeout/2, newStatistics())
+	defer c.closeConnections()
+	for lastSuccess := getTime(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if c.send(key, []string{"SET", key, "probe"})[0].Error == "" {
+			if getTime()-lastSuccess > outageThreshold+10*time.Millisecond {
+				w.statistics.recordOutage(lastSuccess, getTime())
+			}
+			lastSuccess = getTime()
+		}
+	}
+}

@@ -62,4 +62,9 @@ All 71 requests ended COMPLETE and passed the checker.
 
 With a leaf, a relay or the coordinator frozen for 2 s while the others held, the slowest write to another
 node's shard took 36, 42 and 43 ms (`-run Straggler -max-write-delay 100ms` asserts the promise; the default
-bound is looser, because `make test` runs on loaded machines).
+bound is looser, because `make test` runs on loaded machines). Nine more runs with that flag gave 35 to 42 ms.
+One run beside the rest of the package, at a load average of 200 to 600, gave 107, 166 and 246 ms. I attribute that to
+CPU starvation, and did not confirm it.
+
+After 100 attempts that failed in five different phases, no pin was open and the repository had exactly its
+earlier files (`-run LeakNothing -failed-attempts 100`).

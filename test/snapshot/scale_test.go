@@ -19,7 +19,8 @@ import (
 
 var (
 	scaleSnapshotCount = flag.Int("snapshots", 100, "number of snapshots in BenchmarkScale")
-	scaleRate          = flag.Float64("rate", 5000, "writes per second in BenchmarkScale")
+	scaleRate          = flag.Float64("rate", 2000, "writes per second in BenchmarkScale")
+	scaleThreadCount   = flag.Int("threads", 0, "GOMAXPROCS of each server in BenchmarkScale; 0 keeps the choice of dev")
 	scaleFanOut        = flag.Int("max-flat-fan-out", barrier.DefaultMaxFlatFanOut, "setting of the cluster in BenchmarkScale")
 )
 
@@ -52,8 +53,14 @@ func runScale(b *testing.B, nodeCount, shardCount int) (*workload.Report, []cata
 	}
 	ctx, cancel := context.WithTimeout(b.Context(), 30*time.Minute)
 	defer cancel()
-	cluster, err := devcluster.Start(ctx, devcluster.Options{Binary: clustertest.BuildBinary(b), Directory: b.TempDir(), NodeCount: nodeCount, ShardCount: shardCount, ZoneCount: 3})
+	options := devcluster.Options{Binary: clustertest.BuildBinary(b), Directory: b.TempDir(), NodeCount: nodeCount, ShardCount: shardCount, ZoneCount: 3}
+	if *scaleThreadCount > 0 {
+		options.Environment = []string{fmt.Sprint("GOMAXPROCS=", *scaleThreadCount)}
+	}
+	startTime := time.Now()
+	cluster, err := devcluster.Start(ctx, options)
 	must(err)
+	b.Logf("the cluster served after %v", time.Since(startTime).Round(time.Second))
 	defer cluster.Kill()
 	clients, err := cluster.Connect(ctx, clusterclient.Options{})
 	must(err)

@@ -83,7 +83,7 @@ One run of 105 s, after killing and restarting all 400 servers. No write failed,
 | The zone returns, and 8 servers are drained (23 s) | 12 aborts and 2 snapshots in 26 s | 130 ms; 868 ms |
 
 The last row is the weak point. Catching up and moving replicas take the CPU that a 30 ms round trip to every one of
-400 members needs. Eight of those aborts came before any write was held. Failover after the zone loss took up to
+400 members needs. Seven of those aborts came before any write was held. Failover after the zone loss took up to
 730 ms from the client's view, against 500 ms for a single kill.
 
 ### Restore and throughput

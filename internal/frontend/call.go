@@ -17,7 +17,7 @@ type callKind uint8
 const (
 	callLocal       callKind = iota // reply is already encoded
 	callOperation                   // request, with one operation
-	callExec                        // request, interleaved with execReplies
+	callExec                        // request, interleaved with execReplies, unless reply is set
 	callTransaction                 // transaction
 )
 
@@ -35,7 +35,7 @@ type call struct {
 	isWrite     bool
 	slot        base.Slot
 	arrivalTime time.Time
-	// valueCount is the number of stored values that the reply can contain.
+	// valueCount is the number of stored values that the reply can contain, if the call goes through the log.
 	valueCount int
 	// byteCount is the memory charged for the call: its arguments, and later also its reply.
 	byteCount int

@@ -49,6 +49,7 @@ type connection struct {
 	deadlineTime time.Time // when the read deadline was last set
 	chargedBytes int       // of reader and multi, as last reported to the server
 	isAdmitted   bool      // whether the current request has passed the wait for memory
+	readBytes    int       // of the values that reads have taken since the last waitForMemory
 	batch        []*kv.Request
 	order        orderTracker
 	multi        multiState
@@ -181,12 +182,30 @@ func (c *connection) enqueue(call *call) {
 
 // submitBatch must precede every blocking step of the reader, and the reuse of its buffer.
 func (c *connection) submitBatch() {
-	if len(c.batch) > 0 {
-		c.server.store.Submit(c.batch...)
-		clear(c.batch)
-		c.batch = c.batch[:0]
+	for pending := c.batch; len(pending) > 0; {
+		if c.readBytes >= valueWindowBytes {
+			c.pipeline.flush()
+			c.pipeline.waitForMemory(pending[0].Done.(*call).sequence - 1)
+			if c.readBytes = 0; c.isAborted.Load() {
+				c.failRequests(pending)
+				break
+			}
+		}
+		count, readBytes := c.server.store.SubmitWithin(valueWindowBytes-c.readBytes, pending...)
+		pending, c.readBytes = pending[count:], c.readBytes+readBytes
 	}
+	clear(c.batch)
+	c.batch = c.batch[:0]
 	c.pipeline.flush()
+}
+
+// failRequests finishes requests that were not submitted, because nobody can receive their replies.
+func (c *connection) failRequests(requests []*kv.Request) {
+	for _, request := range requests {
+		c.server.store.Unwatch(request.Watches)
+		request.Err = net.ErrClosed
+		request.Done.Complete()
+	}
 }
 
 // waitForCalls blocks until all calls up to sequence have finished.

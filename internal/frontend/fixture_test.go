@@ -100,8 +100,12 @@ type fakeStore struct {
 	readCount int
 }
 
-func (f *fakeStore) Submit(requests ...*kv.Request) {
-	for _, request := range requests {
+func (f *fakeStore) SubmitWithin(maxReadBytes int, requests ...*kv.Request) (count, readBytes int) {
+	for ; count < len(requests) && readBytes < maxReadBytes; count++ {
+		request := requests[count]
+		if !request.IsOrdered {
+			f.update(func() { readBytes += len(f.values[string(request.Operations[0].Key)]) })
+		}
 		var operations []kv.Operation
 		for _, operation := range request.Operations {
 			operations = append(operations, kv.Operation{Code: operation.Code, Key: []byte(string(operation.Key)), Value: []byte(string(operation.Value))})
@@ -121,6 +125,7 @@ func (f *fakeStore) Submit(requests ...*kv.Request) {
 			request.Done.Complete()
 		})
 	}
+	return count, readBytes
 }
 
 func (f *fakeStore) schedule(isLogged bool, apply func()) {

@@ -84,6 +84,37 @@ func TestClientThatReadsNoRepliesIsBoundedAndClosed(t *testing.T) {
 	}
 }
 
+func TestLargeValuesAfterSmallOnesStayWithinTheMemoryLimit(t *testing.T) {
+	for name, prefix := range map[string][]string{"plain reads": nil, "reads through the log": {"SET large " + strings.Repeat("v", kv.MaxValueBytes)}} {
+		t.Run(name, func(t *testing.T) {
+			const largeCount = 300
+			f := newSingleNodeFixture(t, Limits{})
+			client := f.connect()
+			// Small replies open the window of values in flight.
+			client.send(slices.Repeat([]string{"GETSET small 1", "GET other"}, 1000)...).expect(make([]string, 2000)...)
+			f.store.update(func() { f.store.values["large"], f.store.readCount = make([]byte, kv.MaxValueBytes), 0 })
+			f.store.hold()
+			client.send(append(prefix, slices.Repeat([]string{"GET large"}, largeCount)...)...)
+			var valueCount int
+			countValues := func() bool {
+				f.store.update(func() { valueCount = f.store.readCount + len(f.store.held) - len(prefix) })
+				return valueCount > 0
+			}
+			f.waitUntil("a value is in flight", countValues)
+			time.Sleep(200 * time.Millisecond)
+			if countValues(); int64(valueCount)*kv.MaxValueBytes > f.server.Limits.MemoryBytes {
+				t.Fatalf("%d values of %d bytes are in flight, expected at most %d bytes", valueCount, kv.MaxValueBytes, f.server.Limits.MemoryBytes)
+			}
+			f.store.release()
+			for range len(prefix) + largeCount {
+				if _, err := client.replies.ReadReply(); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
 func TestMemoryLimitClosesLargestConnections(t *testing.T) {
 	f := newSingleNodeFixture(t, Limits{})
 	small := f.connect()

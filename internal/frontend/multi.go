@@ -25,7 +25,7 @@ type multiState struct {
 	queuedSlots  slotSet
 	queuedBytes  int
 	watches      []kv.Watch
-	watchedSlots slotSet
+	watchedSlots slotSet // the first slot of each watched shard
 	watchedBytes int
 }
 
@@ -39,6 +39,13 @@ func (s *slotSet) add(other slotSet) {
 	if other.hasSlot {
 		*s = slotSet{slot: other.slot, hasSlot: true, isMany: s.isMany || other.isMany || s.hasSlot && s.slot != other.slot}
 	}
+}
+
+// selectShard returns the set of the first slot in the shard of slot, which has been routed before.
+func (c *connection) selectShard(slot base.Slot) slotSet {
+	shardCount := c.server.Membership.GetTopology().GetShardCount()
+	firstSlot, _ := base.GetSlotRange(base.FindShard(slot, shardCount), shardCount)
+	return slotSet{slot: firstSlot, hasSlot: true}
 }
 
 func (c *connection) releaseWatches() {
@@ -87,7 +94,7 @@ func handleWatch(c *connection, call *call, arguments [][]byte) error {
 		return err
 	}
 	c.multi.watches, c.multi.watchedBytes = append(c.multi.watches, watch), watchedBytes
-	c.multi.watchedSlots.add(slotSet{slot: slot, hasSlot: true})
+	c.multi.watchedSlots.add(c.selectShard(slot))
 	call.setOK()
 	return nil
 }
@@ -133,12 +140,23 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 		return replyError("ERR EXEC without MULTI")
 	}
 	defer c.resetMulti()
-	slots := c.multi.queuedSlots
-	slots.add(c.multi.watchedSlots)
+	// As in Valkey, the queued keys share a slot, and watched keys need only be replicated with it.
+	slots, shards := c.multi.queuedSlots, c.multi.watchedSlots
+	if slots.hasSlot {
+		shards.add(c.selectShard(slots.slot))
+	} else {
+		slots = shards
+	}
 	switch {
 	case c.multi.hasError:
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
-	case slots.isMany:
+	case slots.isMany && c.multi.watchedSlots.hasSlot && !c.multi.watchedSlots.isMany:
+		// As in Valkey, a failed watch takes precedence, so only the watches are executed.
+		call.slot, call.reply, c.multi.queue = c.multi.watchedSlots.slot, appendErrorReply(call.reply, errCrossSlot), nil
+		if call.request.Group, err = c.route(call.slot); err != nil {
+			return err
+		}
+	case slots.isMany || shards.isMany:
 		return errCrossSlot
 	case slots.hasSlot:
 		call.slot = slots.slot

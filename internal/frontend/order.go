@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"maps"
 
+	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/txn"
 )
 
@@ -16,8 +17,22 @@ var keySeed, transactionIDSeed = maphash.MakeSeed(), maphash.MakeSeed()
 // keyUse holds the sequence numbers of the last calls that used a key, by how they are executed.
 type keyUse struct {
 	logged    uint64 // through the log of the key's shard, which keeps their order
-	commuting uint64 // by a TXN step that commutes
+	increment uint64 // by INCRBY in a TXN
+	bound     uint64 // by IFGE
 	exclusive uint64 // by any other TXN step
+}
+
+func (u *keyUse) getLastTransaction() uint64 { return max(u.increment, u.bound, u.exclusive) }
+
+func (u *keyUse) selectSequence(code kv.StepCode) *uint64 {
+	switch code {
+	case kv.StepIncrement:
+		return &u.increment
+	case kv.StepIfAtLeast:
+		return &u.bound
+	default:
+		return &u.exclusive
+	}
 }
 
 // orderTracker makes the pipelined commands of one connection take effect on each key in request
@@ -30,7 +45,7 @@ type orderTracker struct {
 func (t *orderTracker) recordUse(hash uint64, use keyUse, finishedSequence uint64) {
 	if len(t.uses) >= t.pruneCount {
 		isFinished := func(_ uint64, use keyUse) bool {
-			return max(use.logged, use.commuting, use.exclusive) <= finishedSequence
+			return max(use.logged, use.getLastTransaction()) <= finishedSequence
 		}
 		maps.DeleteFunc(t.uses, isFinished)
 		if t.uses == nil || len(t.uses) == 0 && t.pruneCount > 64*minPruneCount {
@@ -55,7 +70,7 @@ func (c *connection) orderRequest(call *call) {
 	if !request.IsOrdered && pipeline.finishedSequence.Load() < pipeline.lastSequence {
 		visitKeys(func(key []byte) {
 			use := c.order.uses[maphash.Bytes(keySeed, key)]
-			c.waitForCalls(max(use.commuting, use.exclusive))
+			c.waitForCalls(use.getLastTransaction())
 			request.IsOrdered = request.IsOrdered || use.logged > pipeline.finishedSequence.Load()
 		})
 	}
@@ -63,39 +78,43 @@ func (c *connection) orderRequest(call *call) {
 		visitKeys(func(key []byte) {
 			hash := maphash.Bytes(keySeed, key)
 			use := c.order.uses[hash]
-			c.waitForCalls(max(use.commuting, use.exclusive))
+			c.waitForCalls(use.getLastTransaction())
 			c.order.recordUse(hash, keyUse{logged: pipeline.lastSequence + 1}, pipeline.finishedSequence.Load())
 		})
+	} else {
+		call.valueCount = 0 // submitBatch measures the values.
 	}
 }
 
 // orderTransaction waits for the earlier calls that transaction, which is enqueued next, must follow.
-func (c *connection) orderTransaction(transaction *txn.Request) {
+// Increments of a key run concurrently, and so do IFGE guards, but not one with the other
+// unless isUnordered is set.
+func (c *connection) orderTransaction(transaction *txn.Request, isUnordered bool) {
 	// Earlier reads take their values when they are submitted.
 	if len(c.batch) > 0 {
 		c.submitBatch()
 	}
-	visitKeys := func(visit func(hash uint64, commutes bool)) {
-		visit(maphash.Bytes(transactionIDSeed, transaction.ID), false)
+	visitKeys := func(visit func(hash uint64, code kv.StepCode)) {
+		visit(maphash.Bytes(transactionIDSeed, transaction.ID), kv.StepSet)
 		for index := range transaction.Steps {
 			step := &transaction.Steps[index]
-			visit(maphash.Bytes(keySeed, step.Key), step.Code.Commutes())
+			code := step.Code
+			if isUnordered && code == kv.StepIfAtLeast {
+				code = kv.StepIncrement
+			}
+			visit(maphash.Bytes(keySeed, step.Key), code)
 		}
 	}
-	visitKeys(func(hash uint64, commutes bool) {
+	visitKeys(func(hash uint64, code kv.StepCode) {
 		use := c.order.uses[hash]
-		c.waitForCalls(max(use.logged, use.exclusive))
-		if !commutes {
-			c.waitForCalls(use.commuting)
+		if code.Commutes() {
+			*use.selectSequence(code) = 0
 		}
+		c.waitForCalls(max(use.logged, use.getLastTransaction()))
 	})
-	visitKeys(func(hash uint64, commutes bool) {
+	visitKeys(func(hash uint64, code kv.StepCode) {
 		use := c.order.uses[hash]
-		if commutes {
-			use.commuting = c.pipeline.lastSequence + 1
-		} else {
-			use.exclusive = c.pipeline.lastSequence + 1
-		}
+		*use.selectSequence(code) = c.pipeline.lastSequence + 1
 		c.order.recordUse(hash, use, c.pipeline.finishedSequence.Load())
 	})
 }

@@ -32,7 +32,14 @@ func TestPipelinedCallsOverlapUnlessTheyConflict(t *testing.T) {
 		first, second string
 		heldCount     int
 	}{
-		{"TXN 1 IFGE a 1 INCRBY a -1 SET b x", "TXN 2 INCRBY a 1 SET c x", 2},
+		{"TXN 1 IFGE b 1 INCRBY b -1 INCRBY a 1", "TXN 2 IFGE c 1 INCRBY c -1 INCRBY a 1", 2},
+		{"TXN 1 IFGE a 1 SET b x", "TXN 2 IFGE a 2 SET c x", 2},
+		{"TXN 1 INCRBY a 1", "TXN 2 IFGE a 1 INCRBY a -1", 1},
+		{"TXN 1 IFGE a 1 INCRBY a -1", "TXN 2 INCRBY a 1", 1},
+		{"TXN 1 IFGE a 1 INCRBY a -1", "TXN 2 IFGE a 1 INCRBY a -1", 1},
+		{"TXN 1 UNORDERED IFGE a 1 INCRBY a -1", "TXN 2 unordered IFGE a 1 INCRBY a -1", 2},
+		{"TXN 1 UNORDERED IFGE a 1 INCRBY a -1", "TXN 2 IFGE a 1", 1},
+		{"TXN 1 UNORDERED IFGE a 1", "SET a x", 1},
 		{"TXN 1 INCRBY a 1", "TXN 1 INCRBY a 1", 1},
 		{"TXN 1 INCRBY a 1", "TXN 2 INCRBY a 1 SET a x", 1},
 		{"TXN 1 SET a x", "TXN 2 INCRBY a 1", 1},
@@ -50,6 +57,14 @@ func TestPipelinedCallsOverlapUnlessTheyConflict(t *testing.T) {
 			client.expect("+OK", "+OK")
 		})
 	}
+}
+
+func TestWatchedKeysMustBeInTheShardOfExec(t *testing.T) {
+	// Of 4 shards, a and d are in shards 4 and 3, and b and f in different slots of shard 1.
+	client := newSingleNodeFixture(t, Limits{}).connect()
+	client.send("WATCH b", "MULTI", "SET f 1", "EXEC").expect("+OK", "+OK", "+QUEUED", "*[+OK]")
+	client.send("WATCH a", "MULTI", "SET d 1", "EXEC").expect("+OK", "+OK", "+QUEUED", "-CROSSSLOT")
+	client.send("MULTI", "SET b 1", "SET f 1", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "-CROSSSLOT")
 }
 
 func TestReadsKeepTheirPositionAroundTransaction(t *testing.T) {
@@ -111,11 +126,12 @@ func FuzzCommands(f *testing.F) {
 // immediateStore completes every request at once, so that a benchmark measures only the frontend.
 type immediateStore struct{ *fakeStore }
 
-func (immediateStore) Submit(requests ...*kv.Request) {
+func (immediateStore) SubmitWithin(_ int, requests ...*kv.Request) (count, readBytes int) {
 	for _, request := range requests {
 		request.Replies = append(request.Replies[:0], kv.ReplyOK)
 		request.Done.Complete()
 	}
+	return len(requests), 0
 }
 
 func BenchmarkSet(b *testing.B) {

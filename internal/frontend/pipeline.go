@@ -3,6 +3,8 @@ package frontend
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/lirawell/stillpoint/internal/kv"
 )
 
 const (
@@ -13,8 +15,10 @@ const (
 	pressureQueuedBytes = 256 << 10
 
 	// The size of a value is unknown until it is read, so a pipeline of small requests can produce
-	// huge replies. The number of values in flight is therefore limited by a window that starts at
-	// minValueWindow, grows with each small reply, and shrinks to fit valueWindowBytes.
+	// huge replies. Plain reads take their values when they are submitted, and pause after every
+	// valueWindowBytes. The values of calls that go through the log are limited by a window, which
+	// starts at minValueWindow, grows with each small reply, shrinks to fit valueWindowBytes, and
+	// never exceeds the number of largest values that fit in Limits.MemoryBytes.
 	minValueWindow   = 4
 	maxValueWindow   = 256
 	valueWindowBytes = 16 << 20
@@ -32,6 +36,7 @@ type pipeline struct {
 	readerWakeup, writerWakeup  sync.Cond
 	head, firstUnfinished, tail *call
 	lastSequence                uint64 // written only by the reader
+	releasedSequence            uint64 // of the last call whose reply was written
 	queuedBytes                 int
 	unchargedBytes              int // part of queuedBytes that the server has not been told about
 	valueCount, valueWindow     int
@@ -75,13 +80,17 @@ func (p *pipeline) addBytes(byteCount int) {
 
 // hasCapacity reports whether the pipeline uses less than percent of each of its limits.
 func (p *pipeline) hasCapacity(percent int) bool {
-	server, byteLimit := p.connection.server, maxQueuedBytes
-	if p.queuedBytes > pressureQueuedBytes/2 && server.memoryBytes.Load()+int64(p.unchargedBytes) > server.Limits.MemoryBytes/2 {
-		byteLimit = pressureQueuedBytes
-	}
 	unfinishedCount := int(p.lastSequence - p.finishedSequence.Load())
-	return 100*unfinishedCount < percent*server.Limits.MaxPipelineDepth &&
-		100*p.valueCount < percent*p.valueWindow && p.queuedBytes/percent < byteLimit/100
+	return 100*unfinishedCount < percent*p.connection.server.Limits.MaxPipelineDepth &&
+		100*p.valueCount < percent*p.valueWindow && p.queuedBytes/percent < p.getByteLimit()/100
+}
+
+func (p *pipeline) getByteLimit() int {
+	server := p.connection.server
+	if p.queuedBytes > pressureQueuedBytes/2 && server.memoryBytes.Load()+int64(p.unchargedBytes) > server.Limits.MemoryBytes/2 {
+		return pressureQueuedBytes
+	}
+	return maxQueuedBytes
 }
 
 func (p *pipeline) skipFinishedCalls() {
@@ -118,7 +127,8 @@ func (p *pipeline) finish(call *call, replyBytes int) {
 	if call.valueCount > 0 {
 		p.valueCount -= call.valueCount
 		fittingCount := valueWindowBytes / (replyBytes/call.valueCount + 1)
-		p.valueWindow = max(minValueWindow, min(p.valueWindow+call.valueCount, fittingCount, maxValueWindow))
+		worstCaseCount := int(p.connection.server.Limits.MemoryBytes / kv.MaxValueBytes)
+		p.valueWindow = max(minValueWindow, min(p.valueWindow+call.valueCount, fittingCount, worstCaseCount, maxValueWindow))
 	}
 	if call == p.firstUnfinished {
 		p.skipFinishedCalls()
@@ -132,6 +142,16 @@ func (p *pipeline) waitForCapacity() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for !p.hasCapacity(75) {
+		p.readerWakeup.Wait()
+	}
+}
+
+// waitForMemory waits until the calls up to sequence have finished, which charges their replies,
+// and until those replies have been written or are within the byte limit.
+func (p *pipeline) waitForMemory(sequence uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.finishedSequence.Load() < sequence || p.releasedSequence < sequence && p.queuedBytes >= p.getByteLimit() {
 		p.readerWakeup.Wait()
 	}
 }
@@ -160,9 +180,10 @@ func (p *pipeline) takeFinished() (first, end *call) {
 	return first, end
 }
 
-// release frees the memory of calls whose replies were written.
-func (p *pipeline) release(byteCount int) {
+// release frees the memory of the calls up to sequence, whose replies were written.
+func (p *pipeline) release(sequence uint64, byteCount int) {
 	p.mutex.Lock()
+	p.releasedSequence = sequence
 	p.addBytes(-byteCount)
 	p.readerWakeup.Signal()
 	p.unlockAndCharge()

@@ -28,6 +28,7 @@ type replyWriter struct {
 	connection   *connection
 	buffer       []byte
 	encodedBytes int       // sum of byteCount of the calls in buffer
+	lastSequence uint64    // of the last call in buffer
 	deadlineTime time.Time // when the write deadline was last set
 
 	// Calls of one socket read share an arrival time, so metrics are updated once per run of them.
@@ -49,7 +50,7 @@ func (w *replyWriter) run() {
 			next = call.next
 			w.encodeReply(call)
 			w.countCall(call)
-			w.encodedBytes += call.byteCount
+			w.encodedBytes, w.lastSequence = w.encodedBytes+call.byteCount, call.sequence
 			call.recycle()
 			if len(w.buffer) >= flushBytes || next == end {
 				w.flush()
@@ -82,7 +83,7 @@ func (w *replyWriter) flush() {
 	if w.buffer = w.buffer[:0]; cap(w.buffer) > 2*flushBytes {
 		w.buffer = nil
 	}
-	c.pipeline.release(w.encodedBytes)
+	c.pipeline.release(w.lastSequence, w.encodedBytes)
 	w.encodedBytes = 0
 }
 
@@ -99,6 +100,8 @@ func (w *replyWriter) encodeReply(call *call) {
 		w.encodeFailure(call, call.request.Err)
 	case call.kind == callOperation:
 		w.buffer = appendReply(w.buffer, call.version, &call.request.Replies[0])
+	case len(call.reply) > 0:
+		w.buffer = append(w.buffer, call.reply...)
 	default:
 		w.buffer = appendExecReply(w.buffer, call)
 	}

@@ -77,7 +77,7 @@ type Leadership interface {
 
 // Store executes commands on the shards that this node leads. *kv.Service implements it.
 type Store interface {
-	Submit(...*kv.Request)
+	SubmitWithin(maxReadBytes int, requests ...*kv.Request) (count, readBytes int)
 	Watch(group base.GroupID, keys [][]byte) (kv.Watch, error)
 	Unwatch([]kv.Watch)
 	Scan(generation base.Generation, cursor uint64, pattern []byte, count int) (next uint64, keys [][]byte, err error)

@@ -1,6 +1,10 @@
 package frontend
 
-import "github.com/lirawell/stillpoint/internal/kv"
+import (
+	"bytes"
+
+	"github.com/lirawell/stillpoint/internal/kv"
+)
 
 var stepCodes = map[string]kv.StepCode{
 	"set": kv.StepSet, "del": kv.StepDelete, "incrby": kv.StepIncrement,
@@ -13,14 +17,21 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	if call.slot, err = commandsByName["txn"].findSlot(arguments); err != nil {
 		return err
 	}
-	if transaction.Steps, err = parseSteps(transaction.Steps, arguments[2:]); err != nil {
+	// UNORDERED gains about fivefold throughput for a guarded hot account on one connection. It is
+	// off by default because a debit can then overtake its credit (journal/defaults-review.md).
+	steps := arguments[2:]
+	isUnordered := len(steps) > 1 && bytes.EqualFold(steps[0], []byte("unordered"))
+	if isUnordered {
+		steps = steps[1:]
+	}
+	if transaction.Steps, err = parseSteps(transaction.Steps, steps); err != nil {
 		return err
 	}
 	if transaction.Group, err = c.route(call.slot); err != nil {
 		return err
 	}
 	transaction.ID, call.kind, call.isWrite = arguments[1], callTransaction, true
-	c.orderTransaction(transaction)
+	c.orderTransaction(transaction, isUnordered)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -50,15 +51,22 @@ var submissionPool = sync.Pool{New: func() any { return &submission{} }}
 // Submit starts requests. Those that go through the log take effect on each key in the order of
 // submission, even if one of them waits for a transaction. A read that does not go through the log
 // fails at once with multiraft.ErrNotLeader unless this node serves its shard.
-func (s *Service) Submit(requests ...*Request) {
+func (s *Service) Submit(requests ...*Request) { s.SubmitWithin(math.MaxInt, requests...) }
+
+// SubmitWithin is like Submit, but starts no further request once reads have taken maxReadBytes of
+// values. It returns the number of started requests, and the bytes that they have taken.
+func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, readBytes int) {
 	batch, _ := submissionPool.Get().(*submission)
 	submitTime := time.Now()
-	for _, request := range requests {
+	for ; count < len(requests) && readBytes < maxReadBytes; count++ {
+		request := requests[count]
 		request.service, request.submitTime, request.Replies, request.Err = s, submitTime, request.Replies[:0], nil
 		if request.IsOrdered || len(request.Watches) > 0 || hasWrite(request.Operations) {
 			s.startProposal(request, batch)
 		} else {
+			batch.source.budget = MaxReplyBytes
 			s.startRead(request, batch)
+			readBytes += MaxReplyBytes - int(batch.source.budget)
 		}
 	}
 	if len(batch.proposals) > 0 {
@@ -72,6 +80,7 @@ func (s *Service) Submit(requests ...*Request) {
 	batch.proposals, batch.confirmations = batch.proposals[:0], batch.confirmations[:0]
 	batch.source = viewSource{keyBuffer: batch.source.keyBuffer}
 	submissionPool.Put(batch)
+	return count, readBytes
 }
 
 func (s *Service) startProposal(request *Request, batch *submission) {

@@ -73,6 +73,7 @@ func (l *Ledger) GetTransferCommand(sequence history.Sequence) []string {
 	transfer := l.GetTransfer(sequence)
 	payer, amount := l.GetAccountKey(transfer.From), strconv.FormatInt(transfer.Amount, 10)
 	return []string{"TXN", l.formatName("pay:", uint32(sequence)),
+		"UNORDERED", // Transfers that share a connection are independent of each other.
 		"IFGE", payer, amount, "INCRBY", payer, "-" + amount,
 		"SET", l.GetJournalKey(sequence), formatJournalEntry(transfer),
 		"INCRBY", l.GetAccountKey(transfer.To), amount}

@@ -62,9 +62,10 @@ var vocabularies = map[string][]string{
 type commandGenerator struct {
 	*rand.Rand
 	durationCount int
-	// usesWatch replaces the keys of other slots. Valkey can watch any slot of its node, and
-	// Stillpoint only the slot of the EXEC.
 	usesWatch bool
+	// usesOneSlot replaces the keys of other slots. Watched keys must be in the shard of the EXEC,
+	// and Valkey's node is a single shard.
+	usesOneSlot bool
 }
 
 func (g *commandGenerator) generateCommand(templates []string) (arguments []string) {
@@ -78,7 +79,7 @@ func (g *commandGenerator) generateCommand(templates []string) (arguments []stri
 		}
 		for range count {
 			element := vocabulary[g.IntN(len(vocabulary))]
-			if g.usesWatch && (name == "key" || name == "pair") && !strings.HasPrefix(element, "{a}") {
+			if g.usesOneSlot && (name == "key" || name == "pair") && !strings.HasPrefix(element, "{a}") {
 				element = vocabulary[0]
 			} else if element == "unique" {
 				g.durationCount++
@@ -192,11 +193,18 @@ func startValkey(t *testing.T) (address string) {
 // TestRepliesMatchValkey needs Valkey 9.1. STILLPOINT_TEST_SEED selects other requests.
 func TestRepliesMatchValkey(t *testing.T) {
 	t.Parallel()
+	for _, shardCount := range []int{1, 8} {
+		t.Run(strconv.Itoa(shardCount)+" shards", func(t *testing.T) { compareWithValkey(t, shardCount) })
+	}
+}
+
+func compareWithValkey(t *testing.T, shardCount int) {
+	t.Parallel()
 	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("STILLPOINT_TEST_SEED"), "1"), 10, 64)
 	if err != nil {
 		t.Fatal(err)
 	}
-	addresses := []string{clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 8}).ListClientAddresses()[0], startValkey(t)}
+	addresses := []string{clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: shardCount}).ListClientAddresses()[0], startValkey(t)}
 	// Two sessions take turns, so that one changes the keys that the other watches.
 	var sessions [2][2]serverConnection
 	for session := range sessions {
@@ -208,6 +216,7 @@ func TestRepliesMatchValkey(t *testing.T) {
 	generator, requestCount := commandGenerator{Rand: rand.New(rand.NewPCG(seed, 0))}, 0
 	for pipelineIndex := range 3000 {
 		generator.usesWatch = pipelineIndex >= 1000
+		generator.usesOneSlot = generator.usesWatch && shardCount > 1
 		session, commands := sessions[generator.IntN(2)], generator.generatePipeline()
 		actual, expected := session[0].runPipeline(t, commands...), session[1].runPipeline(t, commands...)
 		for index := range commands {

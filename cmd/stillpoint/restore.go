@@ -50,7 +50,7 @@ After any failure, or Ctrl-C, the cluster keeps its previous contents.`,
 	flags.BoolVar(&options.request.Replace, "replace", false, "discard the keys that the cluster holds")
 	flags.BoolVar(&options.request.DryRun, "dry-run", false, "make every node read and verify its shards, and change nothing")
 	flags.StringVar((*string)(&options.request.SafetySnapshot), "safety-snapshot", string(restore.SafetyAuto),
-		"`when` to snapshot the replaced contents: always, never, or auto (unless a shard has no majority)")
+		"`when` to snapshot the replaced contents: always, never, or auto (a salvage copy if a shard has no majority)")
 	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation on a terminal")
 	command.AddCommand(newRestoreHistoryCommand(), newRestoreCancelCommand())
 	return command
@@ -131,6 +131,8 @@ func confirmRestore(command *cobra.Command, client *admin.Client, request restor
 	consequence := "The current contents are NOT snapshotted, and cannot be recovered."
 	if request.SafetySnapshot != restore.SafetyNever && plan.UnavailableShardCount == 0 {
 		request.SafetySnapshot, consequence = restore.SafetyAlways, "The current contents are snapshotted first."
+	} else if request.SafetySnapshot != restore.SafetyNever {
+		consequence = "The reachable replicas are copied first; writes that only the other nodes have are lost."
 	}
 	return request, confirmOnTerminal(command, fmt.Sprintf("Snapshot %s was cut at %s, %v ago. %s\nReplace all keys of the cluster with it?",
 		plan.SnapshotID, plan.CutTime.Format(time.RFC3339), time.Since(plan.CutTime).Round(time.Second), consequence))
@@ -148,6 +150,10 @@ func printRestore(output io.Writer, operation restore.Operation) {
 	}
 	_, _ = fmt.Fprintf(output, "Restored snapshot %s: %s. Clients were refused for at most %v.\n",
 		operation.SnapshotID, size, operation.EndTime.Sub(operation.FenceTime).Round(time.Millisecond))
+	if salvage := operation.Salvage; salvage.Repository != "" {
+		_, _ = fmt.Fprintf(output, "The replaced contents are in the repository %s, except that %d shards can lack their last writes and %d are missing.\n",
+			salvage.Repository, salvage.StaleShardCount, salvage.MissingShardCount)
+	}
 	if operation.SafetySnapshotID != "" {
 		_, _ = fmt.Fprintf(output, "The replaced contents are in snapshot %s, which is now the cluster's latest.\n", operation.SafetySnapshotID)
 	}

@@ -14,6 +14,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/url"
+	"path/filepath"
 
 	"filippo.io/age"
 
@@ -94,6 +96,14 @@ func (r *Repository) WithCache(capacityBytes int64) *Repository {
 
 // NormalizeLocation validates location and returns either an absolute path or an s3:// URL.
 func NormalizeLocation(location string) (string, error) { return driver.Normalize(location) }
+
+// JoinLocation returns the location of the subdirectory name of a normalized location.
+func JoinLocation(location, name string) string {
+	if parsed, err := url.Parse(location); err == nil && parsed.Scheme == "s3" {
+		return parsed.JoinPath(name).String()
+	}
+	return filepath.Join(location, name)
+}
 
 // Close releases the connections of the client.
 func (r *Repository) Close() error { return r.driver.Close() }

@@ -21,7 +21,7 @@ type SafetyMode string
 
 // The values of SafetyMode.
 const (
-	// SafetyAuto takes the snapshot unless a shard is unavailable when the restore starts.
+	// SafetyAuto takes the snapshot, or a salvage copy if a shard is unavailable when the restore starts.
 	SafetyAuto SafetyMode = "auto"
 	// SafetyAlways refuses the restore if a shard is unavailable.
 	SafetyAlways SafetyMode = "always"
@@ -95,6 +95,8 @@ type Operation struct {
 	// Generation is the generation that is staged. It is 0 in a dry run.
 	Generation       base.Generation `json:"generation,omitempty"`
 	SafetySnapshotID string          `json:"safety_snapshot_id,omitempty"`
+	// Salvage takes the place of the safety snapshot if a shard is unavailable.
+	Salvage Salvage `json:"salvage,omitzero"`
 	Progress
 	// UnservedShardCount counts restored shards that had no leader when the operation completed.
 	UnservedShardCount int       `json:"unserved_shard_count,omitempty"`
@@ -102,6 +104,16 @@ type Operation struct {
 	// FenceTime is when clients began to be refused. It is absent if they never were.
 	FenceTime time.Time `json:"fence_time,omitzero"`
 	EndTime   time.Time `json:"end_time,omitzero"`
+}
+
+// Salvage describes a copy of the reachable replicas of the replaced shards. It is not a consistent
+// cut, so it is the only snapshot of a repository of its own, and is not signed.
+type Salvage struct {
+	Repository string `json:"repository"`
+	// StaleShardCount counts shards that were copied from a replica that can lack their last writes.
+	StaleShardCount int `json:"stale_shard_count"`
+	// MissingShardCount counts shards that are empty in the copy, because no replica was reachable.
+	MissingShardCount int `json:"missing_shard_count"`
 }
 
 // Progress measures staging.

@@ -113,12 +113,16 @@ func (t *coordinatorTerm) runPhase(ctx context.Context, operation *Operation, pl
 			return err
 		}
 		operation.State = StateStarting
-		if operation.needsSafetySnapshot() {
+		if operation.needsSafetySnapshot() || operation.needsSalvage() {
 			operation.State = StateSafetySnapshot
 		}
 
 	case StateSafetySnapshot:
-		if operation.SafetySnapshotID, err = t.takeSnapshot(ctx, *operation, "fenced"); err != nil {
+		if operation.needsSalvage() {
+			if operation.Salvage, err = t.salvageShards(ctx, *operation, planned); err != nil {
+				return fmt.Errorf("the salvage copy failed (--safety-snapshot never restores without it): %w", err)
+			}
+		} else if operation.SafetySnapshotID, err = t.takeSnapshot(ctx, *operation, "fenced"); err != nil {
 			return err
 		}
 		operation.State = StateStarting
@@ -160,6 +164,10 @@ func (t *coordinatorTerm) setHold(ctx context.Context, operation Operation, isHe
 
 func (o Operation) needsSafetySnapshot() bool {
 	return o.HasKeys && o.UnavailableShardCount == 0 && o.Request.SafetySnapshot != SafetyNever
+}
+
+func (o Operation) needsSalvage() bool {
+	return o.UnavailableShardCount > 0 && o.Request.SafetySnapshot != SafetyNever
 }
 
 // takeSnapshot takes one snapshot for each operation and purpose, also across coordinators.

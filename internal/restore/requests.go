@@ -20,7 +20,7 @@ import (
 
 const (
 	// inspectTimeout is how long a shard may lack a leader before it counts as unavailable. It
-	// exceeds the slowest failover several times, because an unavailable shard is replaced without a snapshot.
+	// exceeds the slowest failover several times, because an unavailable shard prevents the safety snapshot.
 	inspectTimeout = 8 * time.Second
 	// repositoryTimeout bounds reading a manifest and checking that its packs exist.
 	repositoryTimeout = time.Minute
@@ -101,8 +101,17 @@ func (t *coordinatorTerm) planRestore(ctx context.Context, request Request) (Pla
 		return Plan{}, storedPlacement{}, err
 	}
 	if plan.UnavailableShardCount > 0 {
-		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so no safety snapshot is possible and they cannot be fenced; "+
-			"make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))
+		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so they cannot be fenced, and only a salvage copy "+
+			"of the replaced contents is possible; make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))
+	}
+	state, err := t.loadState()
+	if err != nil {
+		return Plan{}, storedPlacement{}, err
+	}
+	for _, earlier := range state.Operations {
+		if request.SnapshotID == repository.Latest && earlier.SafetySnapshotID == manifest.ID && earlier.State == StateComplete {
+			plan.Warnings = append(plan.Warnings, fmt.Sprintf("the latest snapshot, %s, holds the contents that restore %d replaced, so this undoes that restore", manifest.ID, earlier.ID))
+		}
 	}
 	if plan.ReplicaCount < current.ReplicationFactor {
 		plan.Warnings = append(plan.Warnings, fmt.Sprintf("only %d active nodes respond, so shards start with %d of %d replicas",
@@ -120,7 +129,7 @@ func (p Plan) checkRequest(request Request) error {
 		return admin.Errorf(admin.ErrConflict, "%d shards have no majority and may hold keys; give --replace to discard them", p.UnavailableShardCount)
 	case p.UnavailableShardCount > 0 && request.SafetySnapshot == SafetyAlways:
 		return admin.Errorf(admin.ErrConflict, "%d shards have no majority, so no safety snapshot is possible; "+
-			"bring their nodes back, or give --safety-snapshot never", p.UnavailableShardCount)
+			"bring their nodes back, or give --safety-snapshot auto for a salvage copy", p.UnavailableShardCount)
 	case p.NodeCount == 0:
 		return admin.Errorf(admin.ErrConflict, "no active node responds; undrain or add a node")
 	}

@@ -68,6 +68,8 @@ func NewService(config Config) *Service {
 	s := &Service{Config: config}
 	s.stager.service = s
 	stageMethod.Handle(s.Transport, s.stager.handleStage)
+	locateMethod.Handle(s.Transport, s.handleLocate)
+	salvageMethod.Handle(s.Transport, s.handleSalvage)
 	surveyMethod.Handle(s.Transport, s.handleSurvey)
 	s.Member.RunAsCoordinator(func(_ context.Context, coordinator *cluster.Coordinator) { s.getTerm(coordinator).runOperations() })
 	handleOnCoordinator(s, PlanRoute, (*coordinatorTerm).handlePlan)

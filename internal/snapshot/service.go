@@ -88,6 +88,11 @@ func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 	return runOnCoordinator(ctx, s, func(c *coordinator) (Status, error) { return c.getStatus(), nil })
 }
 
+// GetSettings returns the snapshot settings. It works only on the coordinator.
+func (s *Service) GetSettings(ctx context.Context) (catalog.Settings, error) {
+	return runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Settings, error) { return c.getHeader().Settings, nil })
+}
+
 // runOnCoordinator calls run if this node is the coordinator. At the start of a term it waits
 // until the catalog is loaded.
 func runOnCoordinator[Result any](ctx context.Context, s *Service, run func(*coordinator) (Result, error)) (result Result, err error) {

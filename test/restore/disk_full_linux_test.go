@@ -1,0 +1,53 @@
+//go:build external
+
+package restore_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+)
+
+// The node runs on a small tmpfs in a mount namespace of its own, which needs the program unshare.
+func TestFullDiskDuringStagingKeepsTheLiveContentsAndFreesTheSpace(t *testing.T) {
+	t.Parallel()
+	const diskMebibytes, valueCount = 128, 192
+	source, ctx := startCluster(t, 1, 10), clustertest.NewContext(t)
+	client, random, value := source.NewClient(), rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
+	source.writeKeys(snapshotValue)
+	smallID := source.MustCreateSnapshot().ID
+	for index := range valueCount {
+		_, _ = random.Read(value)
+		source.Must(client.Set(ctx, "large:"+strconv.Itoa(index), value, 0).Err())
+	}
+	largeID := source.MustCreateSnapshot().ID
+	source.Kill()
+
+	cluster := startCluster(t, 1, 10)
+	node := cluster.Nodes()[0]
+	cluster.Must(node.Terminate())
+	cluster.Must(os.Rename(node.DataDirectory, node.DataDirectory+".initial"))
+	script := fmt.Sprintf(`mkdir "$0" && mount -t tmpfs -o size=%dm tmpfs "$0" && cp -a "$0.initial/." "$0" && exec "$@"`, diskMebibytes)
+	node.Command = slices.Concat([]string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, node.DataDirectory}, node.Command)
+	cluster.Must(node.Start())
+	cluster.writeKeys(liveValue)
+
+	cluster.expectRefusal("space", largeID, "--repository", source.Repository, "--replace")
+	cluster.expectKeys(liveValue)
+	clustertest.WaitUntil(t, func() error {
+		var usage syscall.Statfs_t
+		err := syscall.Statfs(fmt.Sprintf("/proc/%d/root%s", node.ProcessID(), node.DataDirectory), &usage)
+		if err == nil && usage.Bavail < usage.Blocks/2 {
+			err = fmt.Errorf("%d of %d blocks are free, expected at least half", usage.Bavail, usage.Blocks)
+		}
+		return err
+	})
+	cluster.mustRestore(smallID, "--repository", source.Repository, "--replace")
+	cluster.expectKeys(snapshotValue)
+}

@@ -14,6 +14,7 @@ build:
 # Needs only Go.
 test:
 	$(GO_TEST) ./...
+	$(GO_TEST) -tags faults ./internal/fault ./internal/transport
 
 # Runs the packages with tests that need other programs. CONTRIBUTING.md lists the programs.
 test-external:

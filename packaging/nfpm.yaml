@@ -20,3 +20,4 @@ contents:
     dst: /usr/share/doc/stillpoint/copyright
 scripts:
   postinstall: packaging/postinstall.sh
+  preremove: packaging/preremove.sh

@@ -92,6 +92,37 @@ func TestPublicKeyDetectsTampering(t *testing.T) {
 	}
 }
 
+func TestSigningKeyRotation(t *testing.T) {
+	t.Parallel()
+	oldKeys, newKeys := generateKeys(t), generateKeys(t)
+	cluster := clustertest.Start(t, devcluster.Options{ServerArguments: passToAllServers("--signing-key-file", oldKeys("signing.key"))})
+	restartWithKey := func(node *devcluster.Node, path string) {
+		node.Command[slices.Index(node.Command, "--signing-key-file")+1] = path
+		cluster.Must(node.Restart())
+		cluster.MustBecomeHealthy()
+	}
+	writeKeys(t, cluster, generateAccounts("acct:", 100))
+	first := cluster.MustCreateSnapshot()
+	cluster.MustRunAdmin("snapshot", "settings", "--allowed-signer", oldKeys("signing.pub")+","+newKeys("signing.pub"))
+	for _, node := range cluster.Nodes() {
+		restartWithKey(node, newKeys("signing.key"))
+		cluster.MustCreateSnapshot()
+	}
+	cluster.MustRunAdmin("snapshot", "settings", "--allowed-signer", newKeys("signing.pub"))
+	cluster.MustRunAdmin("snapshot", "delete", first.ID)
+	last := cluster.MustCreateSnapshot()
+
+	audit := auditor{t: t, repository: cluster.Repository}
+	audit.mustRun("verify", last.ID, "--public-key", oldKeys("signing.pub"), "--public-key", newKeys("signing.pub"))
+	audit.expectDump(generateAccounts("acct:", 100), last.ID, "--public-key", newKeys("signing.pub"))
+	audit.expectFailure("signature check failed", "dump", last.ID, "--public-key", oldKeys("signing.pub"))
+	for _, node := range cluster.Nodes() {
+		restartWithKey(node, oldKeys("signing.key"))
+	}
+	_, err := cluster.RunAdmin(clustertest.NewContext(t), "snapshot", "create")
+	expectCommandError(t, err, "signing")
+}
+
 func TestCoordinatorWithoutSigningKeyPublishesNothing(t *testing.T) {
 	t.Parallel()
 	keys := generateKeys(t)

@@ -66,7 +66,7 @@ func (t *Topology) ApplyDelta(data []byte) (*Topology, error) {
 	}
 	sinceVersion, version, clusterID := decoder.ReadUvarint(), decoder.ReadUvarint(), string(decoder.ReadBytes())
 	if t == nil {
-		t = &Topology{ClusterID: clusterID, shards: make([]*Shard, 1), leaders: make([]leaderEntry, 1)}
+		t = &Topology{ClusterID: clusterID, shards: make([]*Shard, 1)}
 	}
 	switch {
 	case decoder.Err() != nil || version == 0:

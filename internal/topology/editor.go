@@ -24,7 +24,6 @@ func New(clusterID string, replicationFactor int, repositoryURL string) *Editor 
 		ReplicationFactor: replicationFactor,
 		RepositoryURL:     repositoryURL,
 		shards:            make([]*Shard, 1),
-		leaders:           make([]leaderEntry, 1),
 	}}
 }
 
@@ -136,5 +135,7 @@ func (e *Editor) SetDocument(key string, value []byte) {
 func (t *Topology) resetShards(generation base.Generation, shardCount int) {
 	t.Generation = generation
 	t.shards = append(t.shards[:1:1], make([]*Shard, shardCount)...)
-	t.leaders = append(t.leaders[:1:1], make([]leaderEntry, shardCount)...)
+	coordinator := t.leaders.getEntry(SystemShard)
+	t.leaders = leaderTable{}
+	t.leaders.setEntry(SystemShard, coordinator)
 }

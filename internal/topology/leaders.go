@@ -2,7 +2,6 @@ package topology
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -23,9 +22,39 @@ type leaderEntry struct {
 	stamp uint32
 }
 
+// leaderChunk holds the entries of adjacent shards. A merge copies only the chunks that it changes.
+type leaderChunk struct {
+	// stamp is the highest stamp of the entries.
+	stamp   uint32
+	entries [leaderChunkLength]leaderEntry
+}
+
+const leaderChunkLength = 128
+
+// leaderTable is indexed by shard id divided by leaderChunkLength. A nil chunk has no reports.
+type leaderTable [base.SlotCount/leaderChunkLength + 1]*leaderChunk
+
+func (t *leaderTable) getEntry(shard base.ShardID) leaderEntry {
+	if chunk := t[shard/leaderChunkLength]; chunk != nil {
+		return chunk.entries[shard%leaderChunkLength]
+	}
+	return leaderEntry{}
+}
+
+// setEntry copies the shard's chunk, unless an earlier call with the same stamp has done so.
+func (t *leaderTable) setEntry(shard base.ShardID, entry leaderEntry) {
+	chunk := &t[shard/leaderChunkLength]
+	if *chunk == nil {
+		*chunk = new(leaderChunk)
+	} else if (*chunk).stamp != entry.stamp {
+		*chunk = new(**chunk)
+	}
+	(*chunk).stamp, (*chunk).entries[shard%leaderChunkLength] = entry.stamp, entry
+}
+
 // GetLeader returns the last known leader of shard. That node may be down or, briefly, removed.
 func (t *Topology) GetLeader(shard base.ShardID) base.NodeID {
-	if node := t.leaders[shard].node; node != 0 {
+	if node := t.leaders.getEntry(shard).node; node != 0 {
 		return node
 	}
 	return t.shards[shard].InitialLeader
@@ -33,7 +62,7 @@ func (t *Topology) GetLeader(shard base.ShardID) base.NodeID {
 
 // GetCoordinator returns the last known leader of the system group and the term of its report.
 func (t *Topology) GetCoordinator() (node base.NodeID, term uint64) {
-	return t.GetLeader(SystemShard), t.leaders[SystemShard].term
+	return t.GetLeader(SystemShard), t.leaders.getEntry(SystemShard).term
 }
 
 // GetLeaderStamp returns a process-local counter that increases whenever a leader is learned.
@@ -44,28 +73,30 @@ func (t *Topology) GetLeaderStamp() uint32 { return t.leaderStamp }
 func (t *Topology) MergeLeaders(reports []LeaderReport) *Topology {
 	merged := t
 	for _, report := range reports {
-		if !t.HasGroup(report.Group) || report.Node == 0 || report.Term <= merged.leaders[report.Group.Shard()].term {
+		if !t.HasGroup(report.Group) || report.Node == 0 || report.Term <= merged.leaders.getEntry(report.Group.Shard()).term {
 			continue
 		}
 		if merged == t {
 			merged = new(*t)
-			merged.leaders = slices.Clone(t.leaders)
 			merged.leaderStamp++
 		}
-		merged.leaders[report.Group.Shard()] = leaderEntry{term: report.Term, node: report.Node, stamp: merged.leaderStamp}
+		merged.leaders.setEntry(report.Group.Shard(), leaderEntry{term: report.Term, node: report.Node, stamp: merged.leaderStamp})
 	}
 	return merged
 }
 
 // EncodeLeaders encodes the reports that were learned after GetLeaderStamp returned sinceStamp.
 func (t *Topology) EncodeLeaders(sinceStamp uint32) []byte {
-	if sinceStamp >= t.leaderStamp {
-		return nil
-	}
 	var buffer []byte
-	for shard, entry := range t.leaders {
-		if entry.stamp > sinceStamp {
-			buffer = appendUvarints(buffer, uint64(t.GetGroupID(base.ShardID(shard))), entry.term, uint64(entry.node))
+	for chunkIndex, chunk := range t.leaders {
+		if chunk == nil || chunk.stamp <= sinceStamp {
+			continue
+		}
+		for index, entry := range chunk.entries {
+			if entry.stamp > sinceStamp {
+				group := t.GetGroupID(base.ShardID(chunkIndex*leaderChunkLength + index))
+				buffer = appendUvarints(buffer, uint64(group), entry.term, uint64(entry.node))
+			}
 		}
 	}
 	return buffer

@@ -156,9 +156,9 @@ type Topology struct {
 	// Documents holds the system group's documents whose key starts with cluster.SharedPrefix.
 	Documents map[string][]byte
 
-	// shards and leaders are indexed by shard id, including SystemShard.
+	// shards is indexed by shard id, including SystemShard.
 	shards  []*Shard
-	leaders []leaderEntry
+	leaders leaderTable
 	// leaderStamp counts the calls of MergeLeaders that changed an entry, in this process.
 	leaderStamp uint32
 	// removalVersion and documentsVersion are the versions that last removed a node and last

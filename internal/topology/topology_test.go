@@ -122,6 +122,26 @@ func TestHighestTermDecidesTheLeader(t *testing.T) {
 	}
 }
 
+func TestMergeLeavesEarlierTopologiesUnchanged(t *testing.T) {
+	versions := []*Topology{newTestTopology(base.SlotCount)}
+	shards := []base.ShardID{1, 127, 128, 129, base.SlotCount}
+	for _, shard := range shards {
+		current := versions[len(versions)-1]
+		versions = append(versions, current.MergeLeaders([]LeaderReport{{current.GetGroupID(shard), 2, 3}}))
+	}
+	for expectedCount, version := range versions {
+		reports, err := DecodeLeaders(version.EncodeLeaders(0))
+		if err != nil || len(reports) != expectedCount {
+			t.Fatalf("reports = %v (error %v), expected %d", reports, err, expectedCount)
+		}
+		for index, report := range reports {
+			if report.Group.Shard() != shards[index] || version.GetLeader(shards[index]) != 3 {
+				t.Errorf("report %d = %+v, expected node 3 for shard %d", index, report, shards[index])
+			}
+		}
+	}
+}
+
 func FuzzApplyDelta(f *testing.F) {
 	current := newTestTopology(3)
 	f.Add(current.EncodeDelta(0))

@@ -53,3 +53,13 @@ The first 200 seeds had no safety violation and five groups stuck for good.
    reports the membership as settled.
 3. **A lost last heartbeat** (2 of 30,000). The follower of an idle group never learned the final commit
    index. The 5 s leader query now carries the follower's commit index.
+
+## A million seeds
+
+The first million (commit e7bbd21, 114 cores for four minutes) had six failures. Two were one real safety bug, a leader
+elected before its own term was synced, which 30,000 seeds had not reached and no real-process test ever did; see
+[leader-with-an-unsynced-term.md](leader-with-an-unsynced-term.md). It also falsified my claim above that a node leads a term
+in one process only, on which the quorum check relies; the fix makes the claim true. Four were wrong checks: two rolled back a
+disk that had not changed, and two counted a recovery bound from before a slowed sync had ended.
+
+A second million, with new seeds (2,000,000 to 2,999,999, commit 1176aca), had no failure.

@@ -157,3 +157,22 @@ func TestLosingAZoneLosesNoShard(t *testing.T) {
 	writes.waitForWrites()
 	writes.verify()
 }
+
+func TestDrainFinishesAcrossCoordinatorCrashes(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 6, ShardCount: 120})
+	writes, drained := startLoad(t, c), c.FindNode(6)
+	drainErr := make(chan error, 1)
+	go func() {
+		_, err := c.RunAdmin(clustertest.NewContext(t), "node", "drain", formatID(drained.ID()))
+		drainErr <- err
+	}()
+	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, 6).Mode == "DRAINED" })
+	for range 2 {
+		c.Must(c.FindCoordinator().Restart())
+		writes.waitForWrites()
+	}
+	c.Must(<-drainErr)
+	waitForStatus(t, c, func(status cluster.Status) bool { return isSettled(status) && findNode(status, 6).ReplicaCount == 0 })
+	writes.verify()
+}

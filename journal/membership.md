@@ -39,3 +39,14 @@ the topology, which needs a majority of each of its groups. The restart is an `e
 | 400-node rebalance | `status` showed up to 15 unavailable shards that were serving: the old leader's report arrived before the new one's. | A resigned leader counts for two report intervals. |
 | Client tests | `init` returned while some first elections had gone to another replica, and leaders then moved. | `init` also waits for the preferred leaders. |
 | A slow test | The rolling-restart test used a client with 30 retries, which could hide failed writes. | It uses go-redis's defaults. |
+
+## Can the tests fail?
+
+Each of these changes made the named test fail.
+
+| Change | Test |
+|---|---|
+| No hand-over on SIGTERM | `TestRollingRestartFailsNoWrite` |
+| The system group's recorded sequence reads as 0 | `TestSystemGroupDetectsAnOutdatedDisk` |
+| Shard leaders are not published | `TestRoutingFollowsAFailoverWithoutTheSystemGroup` |
+| Quarantine is erased as soon as the node rejoins | None at first: in the outdated-disk test the node cannot rejoin without a majority anyway. Now `TestQuarantineKeepsTheLastCopyOfAShard`. |

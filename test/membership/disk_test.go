@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -160,4 +161,21 @@ func TestReturningVolumeCancelsTheReplacement(t *testing.T) {
 		t.Errorf("node 3 = %+v, expected it to be active again", findNode(status, 3))
 	}
 	writes.verify()
+}
+
+func TestQuarantineKeepsTheLastCopyOfAShard(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
+	node := c.Nodes()[2]
+	c.Must(node.Terminate())
+	c.Must(flipBytes(filepath.Join(node.DataDirectory, "current", "topology"), 20))
+	c.Must(node.Start())
+	// The new node has acted on the topology once it has replaced its predecessor as a voter.
+	waitForStatus(t, c, func(status cluster.Status) bool {
+		return slices.Contains(status.SystemVoters, 4) && status.MovingShardCount == 0 && status.UnavailableShardCount > 0
+	})
+	c.Must(node.Terminate())
+	if paths := listQuarantine(node); len(paths) != 1 {
+		t.Errorf("quarantine = %v, expected it to keep the only replica of node 3's shards", paths)
+	}
 }

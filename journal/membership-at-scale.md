@@ -1,0 +1,73 @@
+# Membership at 400 and 1,000 nodes on one machine
+
+**Goals.** 400 nodes and 12,000 shards serve within 60 s, and 1,000 nodes and 16,384 shards within 150 s. An idle node
+uses under 1% of a core and 64 MB. `CLUSTER SLOTS` stays under 300 kB at 400 nodes.
+
+    go test ./test/membership -run '^$' -bench 'Scale/nodes=400,' -benchtime 1x
+
+One process per node, 3 zones, no data, a 32-core AMD EPYC virtual machine. *Quiet* means that it ran nothing else.
+*Shared* means that builds and other clusters ran at the same time, so those figures are noisy.
+
+## Results, quiet
+
+| | 400 nodes | 1,000 nodes |
+|---|---|---|
+| Commit and runs | a407cfd, 1 run | a407cfd, 1 run |
+| Start until every shard serves | 9.0 s | 30.6 s |
+| Restart of all nodes after SIGKILL | 7.5 s | 13.6 s |
+| Idle CPU, median (max) | 0.50% (0.62%) | 0.48% (0.69%) |
+| Idle resident memory, median (max) | 49 MB (65 MB) | 50 MB (81 MB) |
+| Of that, private to the process | 10 MB (26 MB) | 11 MB (42 MB) |
+| Sockets, median (max) | 13 (16) | 13 (17) |
+| `CLUSTER SLOTS`, new | 37 kB | 99 kB |
+| The same after losing a node and growing 5% | 81 kB | 140 kB |
+| Coordinator killed until an unrelated node's slot map omits it | 97 ms | 144 ms |
+| Remove that dead node | 7.8 s | 7.4 s |
+| Grow 5% | 29 s | 35 s |
+
+The other 39 MB of resident memory is the executable, which the processes share. Counting it, the largest node
+misses the 64 MB goal. In the one run where I looked, that node was the coordinator.
+
+**Two more runs of that commit, each covering both sizes, did not finish in 400 s,** and their output was lost. Two causes fit: the collapse
+below, and a bug in the benchmark, which searched the slot map for a port number that could also be a slot number.
+
+## Bottlenecks, in the order found
+
+**Idle CPU was 2.0-2.3% (shared, 13 nodes).** I suspected the gossip polls. Lengthening them from 1 s to 30 s saved only 0.17%.
+The cost is wake-ups, at 60 to 90 µs each on this machine, and each system call also wakes the Go runtime's monitor thread.
+
+| Change, cumulative | CPU | Context switches/s |
+|---|---|---|
+| None | 2.0-2.3% | 345-398 |
+| No 100 ms ticker in Pebble's compaction scheduler | 1.88% | 264 |
+| Non-blocking socket calls as raw system calls | 1.12% | 156 |
+| Raft tick of 200 ms, with the same heartbeat interval | 0.84% | 110 |
+| Not taken: ticks aligned to the wall clock, which helps only co-located nodes | 0.70% | 106 |
+| Not taken instead: polls of 3 s, which delay the detection of a frozen node | 0.76% | 99 |
+
+**The coordinator kept its start-up memory: 147 MB at 400 nodes (shared).** An idle Go process collects every 2 minutes.
+Returning memory once allocation stops gave 89 MB. Most of the rest was the buffers and stacks of idle call
+connections. With a 5 s idle timeout and at most 20 periodic reports a second, their number no longer depends on the cluster size: 65 MB.
+
+**The founder took 34 s to start at 1,000 nodes (shared).** It encoded and sent 359 kB to each server. The reply is now
+compressed to 52 kB and cached. That was only part of the cause, as the next item shows.
+
+**Start-up collapse at 1,000 nodes: 153 s (shared).** Every node retried its registration about once a second, and asked all
+5 voters for its recorded log sequence. The voters were also the join addresses. With a thirtieth of a core each, they missed
+their own heartbeats and could not elect a leader, so the retries continued. Changes, made together:
+
+- A node waits for gossip to name a coordinator before its first call, and for a new term rather than a timer after a failure.
+- Calls that all nodes make at once are spread over 2 ms per node, and the backoff starts from that interval.
+- Nobody asks for log sequences before the first coordinator exists.
+- Above 32 nodes, the voters are not the first servers.
+
+Shared runs afterwards: 35 s, 86 s, and one stopped at 80 s with 23% CPU steal, in which 19 nodes had not finished starting.
+The price is that `status` takes about 2 s, not 0.3 s, to be complete after a coordinator failover at 1,000 nodes.
+
+**Leader reports cloned 262 kB per merge** on every node, 4% of start-up CPU in a profile of 40 nodes. The table is now
+copied in chunks of 128 entries. I did not measure that change by itself.
+
+## What remains
+
+A placement change still costs each node a scan of all shards: 3.5% of a core on a node that takes no part in a
+rebalance at 400 nodes (shared). That is small on a server of its own, but a thousand such processes saturate one machine.

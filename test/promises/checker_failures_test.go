@@ -75,6 +75,9 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		{"transfer-outcome", "resend differs", func(r *record) { r.Transfers[0].Sends = append(r.Transfers[0].Sends, r.Transfers[1].Sends...) }},
 		{"transfer-refusal", "TRYAGAIN applied", func(r *record) { r.Transfers[0].Sends[0].Reply = reply{Error: "TRYAGAIN"} }},
 		{"transfer-visibility", "missing after OK", func(r *record) { r.checkTransferReads(r.Transfers[0], reply{IsNull: true}, reply{}) }},
+		{"transaction-order", "guard passes a credit", func(r *record) {
+			r.checkMixedPipeline([]operation{newOperation("TXN 1 INCRBY a 1", 1, 2, reply{Text: "OK"}), newOperation("TXN 2 IFGE a 1", 1, 2, reply{Error: "GUARDFAILED"})})
+		}},
 		{"multi-atomicity", "half applied", func(r *record) { r.Snapshots[0].Contents["pairb"] = "" }},
 		{"watch", "lost update", func(r *record) { r.Pairs["pair"] = slices.Repeat(r.Pairs["pair"], 2) }},
 		{"static-key", "missing", func(r *record) { delete(r.Final, "static:3") }},

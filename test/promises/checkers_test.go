@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -263,6 +264,40 @@ func (r *record) checkTransferReads(current *transfer, journal, balance reply) {
 	}
 	if strings.HasPrefix(balance.Text, "-") {
 		r.addViolation("transfer-guard", "GET %s returned %s at %s", current.From, balance.Text, formatTime(getTime()))
+	}
+}
+
+// checkMixedPipeline compares the replies of a pipeline with a sequential execution, up to the first unknown one.
+func (r *record) checkMixedPipeline(operations []operation) {
+	values := map[string]int{}
+	for index, current := range operations {
+		if current.Reply.isUnknown() {
+			return
+		}
+		if current.Reply.Error != "" && current.Reply.getErrorCode() != "GUARDFAILED" {
+			continue
+		}
+		words, expected := current.Command, "OK"
+		if words[0] == "TXN" {
+			words = words[2:]
+		}
+		for ; len(words) >= 3 && expected == "OK"; words = words[3:] {
+			switch amount, _ := strconv.Atoi(words[2]); {
+			case words[0] == "INCRBY":
+				values[words[1]] += amount
+			case words[0] == "SET":
+				values[words[1]] = amount
+			case values[words[1]] < amount: // IFGE, which comes first
+				expected = "GUARDFAILED"
+			}
+		}
+		if current.Command[0] != "TXN" {
+			expected = strconv.Itoa(values[current.Command[1]])
+		}
+		if actual := cmp.Or(current.Reply.Text+current.Reply.getErrorCode(), "0"); actual != expected {
+			r.addViolation("transaction-order", "reply %d at %s is %s, expected %s: %v", index, formatTime(current.End), actual, expected, operations[:index+1])
+			return
+		}
 	}
 }
 

@@ -67,6 +67,11 @@ type nodeStatus struct {
 	ReplicaCount  int    `json:"replica_count"`
 }
 
+type shard struct {
+	ID       int
+	Replicas []int
+}
+
 type clusterStatus struct {
 	Coordinator          int          `json:"coordinator"`
 	SystemVoters         []int        `json:"system_voters"`

@@ -16,6 +16,9 @@ import (
 	"time"
 )
 
+// rebuildDelay is the default of server --rebuild-after.
+const rebuildDelay = 30 * time.Second
+
 type server struct {
 	t             *testing.T
 	clientAddress string
@@ -67,11 +70,17 @@ func (s *server) stopProcess(signal syscall.Signal) {
 	}
 }
 
-// findFreePorts returns the first of portCount consecutive free ports below the ephemeral range.
-func findFreePorts(portCount int) int {
+// reservePorts returns the first of portCount consecutive free ports below the ephemeral range.
+// As in the other test packages, the lock on a TCP port is the UDP port with the same number.
+func reservePorts(t *testing.T, portCount int) int {
 	for {
-		first, freeCount := 20000+rand.N(12000), 0
+		first, freeCount := 10000+rand.N(6000), 0
 		for ; freeCount < portCount; freeCount++ {
+			lock, err := net.ListenPacket("udp4", formatAddress(first+freeCount))
+			if err != nil {
+				break
+			}
+			t.Cleanup(func() { lock.Close() })
 			listener, err := net.Listen("tcp", formatAddress(first+freeCount))
 			if err != nil {
 				break
@@ -86,11 +95,11 @@ func findFreePorts(portCount int) int {
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-func startLocalCluster(t *testing.T) *cluster {
-	directory, port := t.TempDir(), findFreePorts(3**nodeCount)
+func startLocalCluster(t *testing.T, nodeCount int) *cluster {
+	directory, port := t.TempDir(), reservePorts(t, 3*nodeCount)
 	c := &cluster{t: t, repository: filepath.Join(directory, "repository"), statistics: newStatistics()}
 	seeds := strings.Join([]string{formatAddress(port + 1), formatAddress(port + 4), formatAddress(port + 7)}, ",")
-	for index := range *nodeCount {
+	for index := range nodeCount {
 		first := port + 3*index
 		s := &server{t: t, clientAddress: formatAddress(first), volume: filepath.Join(directory, "server"+strconv.Itoa(index))}
 		s.arguments = []string{"server", "--data-dir", s.getDataDirectory(), "--join", seeds, "--memory", "128MiB",
@@ -111,7 +120,7 @@ func startLocalCluster(t *testing.T) *cluster {
 		c.clientAddresses, c.adminAddresses = append(c.clientAddresses, s.clientAddress), append(c.adminAddresses, formatAddress(first+2))
 	}
 	c.waitUntil("all servers respond", func() error { return c.probeNodes("/healthz") })
-	if result := c.runAdmin("init", "--nodes", strconv.Itoa(*nodeCount), "--shards", "16", "--repository", c.repository); result.exitCode != 0 {
+	if result := c.runAdmin("init", "--nodes", strconv.Itoa(nodeCount), "--shards", "16", "--repository", c.repository); result.exitCode != 0 {
 		t.Fatalf("init: %+v", result)
 	}
 	return c
@@ -140,6 +149,21 @@ var faults = map[string]fault{
 	"rollback": func(c *cluster, victim, _ *server) { rollBackDisk(c, victim, func() {}) },
 	"rollback-and-kill": func(c *cluster, victim, other *server) {
 		rollBackDisk(c, victim, func() { other.stopProcess(syscall.SIGKILL) }, other)
+	},
+	"rollback-and-kill-all": func(c *cluster, victim, _ *server) {
+		others := c.listOtherServers(victim)
+		rollBackDisk(c, victim, func() { killServers(others) }, others...)
+	},
+	"lose-log-tail-and-kill-all": loseLogTail,
+	"long-kill": func(_ *cluster, victim, _ *server) {
+		victim.stopProcess(syscall.SIGKILL)
+		time.Sleep(rebuildDelay + rand.N(4*time.Second))
+		victim.startProcess()
+	},
+	"long-freeze": func(_ *cluster, victim, _ *server) {
+		victim.sendSignal(syscall.SIGSTOP)
+		time.Sleep(rebuildDelay + rand.N(4*time.Second))
+		victim.sendSignal(syscall.SIGCONT)
 	},
 	"corrupt-log":    func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "log/*.log") },
 	"corrupt-engine": func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "engine/*.sst") },
@@ -181,6 +205,16 @@ func restartServers(signal syscall.Signal, servers ...*server) {
 	}
 }
 
+func killServers(servers []*server) {
+	for _, s := range servers {
+		s.stopProcess(syscall.SIGKILL)
+	}
+}
+
+func (c *cluster) listOtherServers(victim *server) []*server {
+	return slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return s == victim })
+}
+
 func freezeServers(servers ...*server) {
 	for _, s := range servers {
 		s.sendSignal(syscall.SIGSTOP)
@@ -198,7 +232,7 @@ func replaceDisk(c *cluster, victim *server, changeDisk func(), others ...*serve
 	changeDisk()
 	victim.startProcess()
 	for _, other := range others {
-		time.Sleep(rand.N(3 * time.Second))
+		time.Sleep(rand.N(3 * time.Second / time.Duration(len(others))))
 		other.startProcess()
 	}
 	c.waitUntil(victim.volume+" has a new node id", func() error {
@@ -275,6 +309,15 @@ func tearLogTail(c *cluster, victim, _ *server) {
 	if id := c.waitUntilHealthy().getNodeID(victim.clientAddress); id != oldID {
 		c.t.Errorf("%s was rebuilt after a torn log tail: node id %d, expected %d", victim.volume, id, oldID)
 	}
+}
+
+// loseLogTail kills all servers, and zeroes the second half of each of victim's log segments.
+func loseLogTail(c *cluster, victim, _ *server) {
+	others := c.listOtherServers(victim)
+	replaceDisk(c, victim, func() {
+		killServers(others)
+		victim.editFiles("log/*.log", func(contents []byte, usedLength int) { clear(contents[max(4096, usedLength/2):]) })
+	}, others...)
 }
 
 // fillDisks leaves each volume 8 MiB for a while, and then nothing.

@@ -51,7 +51,7 @@ func expectExitCode(t *testing.T, expected int, description string, result comma
 func startDevCluster(t *testing.T, nodeCount, shardCount int) *cluster {
 	directory := t.TempDir()
 	dev := &server{t: t, volume: filepath.Join(t.TempDir(), "dev"), arguments: []string{"dev", "--dir", directory,
-		"--nodes", strconv.Itoa(nodeCount), "--shards", strconv.Itoa(shardCount), "--base-port", strconv.Itoa(findFreePorts(3 * nodeCount))}}
+		"--nodes", strconv.Itoa(nodeCount), "--shards", strconv.Itoa(shardCount), "--base-port", strconv.Itoa(reservePorts(t, 3*nodeCount))}}
 	dev.startProcess()
 	t.Cleanup(func() { dev.stopProcess(syscall.SIGTERM) })
 	c := &cluster{t: t, statistics: newStatistics()}

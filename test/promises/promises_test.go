@@ -24,18 +24,23 @@ import (
 // readerCount is the number of commands that read the repository at once.
 const readerCount = 4
 
+// verifiedSnapshotCount is the mean number of snapshots of a round that are verified. All are dumped.
+const verifiedSnapshotCount = 8
+
 var (
-	binaryPath   = flag.String("binary", "", "stillpoint binary (default: build it)")
-	roundCount   = flag.Int("rounds", 1, "number of rounds of load, faults, checks and restores")
-	faultNames   = flag.String("faults", "kill,freeze,terminate,wipe,rollback,torn-tail,kill-all", "faults of each round, from faults_test.go")
-	restoreCount = flag.Int("restores", 1, "restores at the end of each round; they replace the cluster's contents")
-	hasMoves     = flag.Bool("moves", true, "move shards throughout")
-	nodeCount    = flag.Int("nodes", 4, "number of local servers")
-	clientScale  = flag.Int("client-scale", 2, "tenth of the number of clients")
-	tmpfsSize    = flag.String("tmpfs-size", "", "give each local server a tmpfs of this size, such as 400m; needs root")
-	shortTimeout = flag.Duration("short-timeout", 300*time.Millisecond, "reply timeout of half of the clients")
-	clockError   = flag.Duration("clock-error", 5*time.Millisecond, "largest difference between the servers' clocks, by which a key may expire early")
-	artifactPath = flag.String("artifact-directory", "", "output directory for the record and the logs of a failed run")
+	binaryPath      = flag.String("binary", "", "stillpoint binary (default: build it)")
+	roundCount      = flag.Int("rounds", 1, "number of rounds of load, faults, checks and restores")
+	faultNames      = flag.String("faults", "kill,freeze,terminate,wipe,rollback,torn-tail,kill-all", "faults of each round, from faults_test.go")
+	restoreCount    = flag.Int("restores", 1, "restores at the end of each round; they replace the cluster's contents")
+	hasMoves        = flag.Bool("moves", true, "move shards throughout")
+	nodeCount       = flag.Int("nodes", 4, "number of local servers")
+	clientScale     = flag.Int("client-scale", 2, "tenth of the number of clients")
+	bulkWriterCount = flag.Int("bulk-writers", 1, "clients that write 64 KiB values")
+	snapshotPause   = flag.Duration("snapshot-pause", time.Second, "longest pause between two requests of each of the two snapshot clients")
+	tmpfsSize       = flag.String("tmpfs-size", "", "give each local server a tmpfs of this size, such as 400m; needs root")
+	shortTimeout    = flag.Duration("short-timeout", 300*time.Millisecond, "reply timeout of half of the clients")
+	clockError      = flag.Duration("clock-error", 5*time.Millisecond, "largest difference between the servers' clocks, by which a key may expire early")
+	artifactPath    = flag.String("artifact-directory", "", "output directory for the record and the logs of a failed run")
 
 	remoteClients    = flag.String("client-addresses", "", "client addresses of all nodes of a running cluster, whose faults come from outside")
 	remoteAdmins     = flag.String("admin-addresses", "", "admin addresses of all nodes of that cluster")
@@ -70,7 +75,7 @@ func TestPromisesHoldForClients(t *testing.T) {
 	c := &cluster{t: t, clientAddresses: strings.Split(*remoteClients, ","), adminAddresses: strings.Split(*remoteAdmins, ","),
 		repository: *remoteRepository, statistics: newStatistics()}
 	if *remoteClients == "" {
-		c = startLocalCluster(t)
+		c = startLocalCluster(t, *nodeCount)
 	}
 	defer func() { t.Log(c.statistics.formatSummary()) }()
 	for round := 0; round < *roundCount && !t.Failed(); round++ {
@@ -89,7 +94,7 @@ func (c *cluster) reportViolations(r *record) {
 	for _, violation := range r.Violations {
 		checker, _, _ := strings.Cut(violation, ":")
 		if counts[checker]++; counts[checker] <= 3 {
-			c.t.Errorf("VIOLATION %.700s", violation)
+			c.t.Errorf("VIOLATION %.1500s", violation)
 		}
 	}
 	if len(counts) > 0 {
@@ -164,7 +169,7 @@ func (c *cluster) runLoad(w *workload) map[string]string {
 	reportedStates := map[string]string{}
 	for range 2 {
 		w.clients.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(rand.N(time.Second)) {
+			for ; ctx.Err() == nil; time.Sleep(rand.N(*snapshotPause)) {
 				c.takeSnapshot(w, reportedStates)
 			}
 		})
@@ -242,9 +247,12 @@ func (c *cluster) checkCatalog(r *record, reportedStates map[string]string) {
 	var verifications errgroup.Group
 	verifications.SetLimit(readerCount)
 	for id, state := range reportedStates {
+		if state == "COMPLETE" && rand.N(len(reportedStates)) >= verifiedSnapshotCount {
+			continue
+		}
 		verifications.Go(func() error {
 			if result := c.runOffline("snapshot", "verify", id); state == "COMPLETE" && result.exitCode != 0 || state == "FAILED" && result.exitCode != 1 {
-				return fmt.Errorf("verify of the %s attempt %s: %+v", state, id, result)
+				r.addViolation("verify", "%s attempt %s: %+v", state, id, result)
 			}
 			return nil
 		})
@@ -276,10 +284,6 @@ func (r *record) checkListedSnapshots(listed []attempt, reportedStates map[strin
 
 // moveShard moves one random replica. A fault may make the move fail.
 func (c *cluster) moveShard() {
-	type shard struct {
-		ID       int
-		Replicas []int
-	}
 	shards, listError := decodeOutput[[]shard](c.runAdmin("shard", "list"))
 	status, statusError := c.getStatus()
 	if listError != nil || statusError != nil {

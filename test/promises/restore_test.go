@@ -90,7 +90,7 @@ func (c *cluster) restoreUnderLoad(w, during *workload, id string, status cluste
 	command.Go(func() { result = c.runAdmin("restore", id, "--replace", "--repository", c.repository) })
 	if len(c.servers) > 0 {
 		time.Sleep(rand.N(time.Second))
-		c.injectFault([]string{"kill", "kill", "freeze", "kill-two", "kill-all"}[rand.N(5)], status)
+		c.injectFault([]string{"kill", "terminate", "freeze", "kill-two", "kill-all", "wipe"}[rand.N(6)], status)
 	}
 	command.Wait()
 	c.waitUntilHealthy()

@@ -61,7 +61,9 @@ func (w *workload) startAll(ctx context.Context) {
 	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepTransfer)
 	w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepPair)
 	w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepExpiry)
+	w.startClients(ctx, *clientScale, 30*time.Millisecond, w.stepMixedPipeline)
 	w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
+	w.startClients(ctx, *bulkWriterCount, 10*time.Millisecond, writeBulkValue)
 	for index := range probeCount {
 		w.clients.Go(func() { w.runProbe(ctx, w.formatKey("probe", index)) })
 	}
@@ -173,6 +175,24 @@ func (w *workload) stepTransfer(c *client) {
 	}
 }
 
+// stepMixedPipeline pipelines transactions and plain commands on three keys that no other client uses.
+func (w *workload) stepMixedPipeline(c *client) {
+	tag := "{" + w.createToken() + "}"
+	keys := []string{"mixed:" + w.Prefix + tag, "mixed:" + w.Prefix + w.createToken(), "mixed:" + w.Prefix + w.createToken()}
+	commands := make([][]string, 10)
+	for index := range commands {
+		id, key, other, amount := w.Prefix+tag+strconv.Itoa(index), keys[rand.N(3)], keys[rand.N(3)], strconv.Itoa(1+rand.N(3))
+		choices := [][]string{
+			{"TXN", id, "INCRBY", key, amount}, {"TXN", id, "INCRBY", key, amount, "INCRBY", other, amount},
+			{"TXN", id, "IFGE", key, amount, "INCRBY", key, "-" + amount, "INCRBY", other, amount},
+			{"TXN", id, "IFGE", key, amount, "INCRBY", other, amount}, {"TXN", id, "IFGE", key, amount},
+			{"TXN", id, "SET", key, amount}, {"INCRBY", keys[0], amount}, {"GET", keys[0]},
+		}
+		commands[index] = choices[rand.N(len(choices))]
+	}
+	w.checkMixedPipeline(w.sendPipeline(c, tag, commands...))
+}
+
 // stepPair increments two keys of one slot with WATCH and MULTI.
 func (w *workload) stepPair(c *client) {
 	key := "{" + w.formatKey("pair", rand.N(pairCount)) + "}"
@@ -245,6 +265,14 @@ func (w *workload) stepScan(c *client) {
 	}
 	w.statistics.recordEvent("full scans", 0)
 	w.checkScan(address, expected, returned)
+}
+
+var bulkValue = strings.Repeat("bulk", 16<<10)
+
+// writeBulkValue is unchecked load that causes flushes, log truncation and state transfers.
+func writeBulkValue(c *client) {
+	key := "bulk:" + strconv.Itoa(rand.N(600))
+	c.send(key, []string{"SET", key, bulkValue})
 }
 
 // runProbe measures how long one key takes no write, as a client that retries at once sees it.

@@ -20,7 +20,7 @@ Seeded pipelines on two connections (RESP2 and RESP3) against Valkey 9.1.0. Afte
 | `SELECT` beyond 32 bits has its own error text | Fixed |
 | An unknown command's quoted arguments end at a NUL byte | Fixed |
 | Valkey accepts a client name that starts with NUL, because it checks a C string | Not copied; the generator has no such name |
-| `WATCH` in one slot and `EXEC` in another works in Valkey | Not possible across shards. Documented; the generator keeps watched runs in one slot. |
+| `WATCH` in one slot and `EXEC` in another works in Valkey | Not possible across shards. Later matched within one shard ([defaults-review.md](defaults-review.md)). |
 
 It found no difference in stored state. `DELEX` is not in Valkey 9.1, so it is not compared.
 
@@ -28,13 +28,13 @@ It found no difference in stored state. `DELEX` is not in Valkey 9.1, so it is n
 
 - go-redis, valkey-go, redis-py 7.4, ioredis and valkey-cli finished 20 rounds within 0.8 to 3.9 s of a leader's kill, on a loaded machine. go-redis
   was slowest in both runs, because it keeps dialing the dead node.
-- Debian's redis-py 4.3.4 never finished a round after the kill. I did not find out why, and test with 7.4.
+- Debian's redis-py 4.3.4 never finished a round after the kill. The cause is in the client ([defaults-review.md](defaults-review.md)); the test uses 7.4.
 - A fresh cluster was reported ready while one node's leaderships were still elsewhere, and valkey-benchmark exited when they moved back. `init` now
   waits for the preferred leaders.
 - valkey-benchmark spins forever if a server dies during a run: in four of four hangs its other connections had no pending data, and the hang was in the
   round of the kill. The scenario gives each of its rounds 15 s, and such a round is repeated only after the kill. Its workload was cut to SET, GET and TXN
   and to fewer rounds, because the test took almost two minutes. One earlier run stalled nine rounds after the kill. I did not capture its
-  state and could not reproduce it, in later runs or with a node drain under the tool, so its cause is unknown.
+  state and could not reproduce it, in later runs or with a node drain under the tool, so its cause is unknown. [defaults-review.md](defaults-review.md) has a later reproduction.
 
 ## Import
 

@@ -15,7 +15,7 @@ import (
 )
 
 // ErrNotCoordinator means that the node is not the coordinator, or that the term has ended.
-var ErrNotCoordinator = errors.New("this node is not the coordinator")
+var ErrNotCoordinator = errors.New("no coordinator is available; if this persists, the system group has lost its majority, so start its nodes again")
 
 // Coordinator is one term of this node as leader of the system group. Its methods are safe for
 // concurrent use.

@@ -192,6 +192,7 @@ func (c *connection) submitBatch() {
 			}
 		}
 		count, readBytes := c.server.store.SubmitWithin(valueWindowBytes-c.readBytes, pending...)
+		clear(pending[:count]) // The batch must not keep their replies alive.
 		pending, c.readBytes = pending[count:], c.readBytes+readBytes
 	}
 	clear(c.batch)

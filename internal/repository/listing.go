@@ -72,6 +72,12 @@ func (r *Repository) listSeries(ctx context.Context) (series [][]string, failedI
 	return series, failedIDs, nil
 }
 
+// CountClusters returns the number of clusters that have a snapshot in the repository.
+func (r *Repository) CountClusters(ctx context.Context) (int, error) {
+	series, _, err := r.listSeries(ctx)
+	return len(series), err
+}
+
 // runParallel calls task for each index below count, requestParallelism at a time, until one fails.
 func runParallel(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)

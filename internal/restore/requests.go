@@ -104,13 +104,9 @@ func (t *coordinatorTerm) planRestore(ctx context.Context, request Request) (Pla
 		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so they cannot be fenced, and only a salvage copy "+
 			"of the replaced contents is possible; make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))
 	}
-	state, err := t.loadState()
-	if err != nil {
-		return Plan{}, storedPlacement{}, err
-	}
-	for _, earlier := range state.Operations {
-		if request.SnapshotID == repository.Latest && earlier.SafetySnapshotID == manifest.ID && earlier.State == StateComplete {
-			plan.Warnings = append(plan.Warnings, fmt.Sprintf("the latest snapshot, %s, holds the contents that restore %d replaced, so this undoes that restore", manifest.ID, earlier.ID))
+	if request.SnapshotID == repository.Latest {
+		if err := t.warnOfUnexpectedLatest(ctx, &plan); err != nil {
+			return Plan{}, storedPlacement{}, err
 		}
 	}
 	if plan.ReplicaCount < current.ReplicationFactor {
@@ -119,6 +115,33 @@ func (t *coordinatorTerm) planRestore(ctx context.Context, request Request) (Pla
 	}
 	layout := placement.PlanLayout(nodes, max(current.Generation, manifest.Generation)+1, plan.ShardCount, current.ReplicationFactor)
 	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards}, nil
+}
+
+// warnOfUnexpectedLatest adds a warning for each reason why the operator may not mean the latest snapshot.
+func (t *coordinatorTerm) warnOfUnexpectedLatest(ctx context.Context, plan *Plan) error {
+	state, err := t.loadState()
+	if err != nil {
+		return err
+	}
+	for _, earlier := range state.Operations {
+		if earlier.SafetySnapshotID == plan.SnapshotID && earlier.State == StateComplete {
+			plan.Warnings = append(plan.Warnings, fmt.Sprintf(
+				"the latest snapshot, %s, holds the contents that restore %d replaced, so this undoes that restore", plan.SnapshotID, earlier.ID))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
+	defer cancel()
+	source, err := repository.Open(ctx, plan.Repository, t.Keys)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = source.Close() }()
+	clusterCount, err := source.CountClusters(ctx)
+	if clusterCount > 1 {
+		plan.Warnings = append(plan.Warnings, fmt.Sprintf(
+			"the repository has snapshots of %d clusters, and the latest of all is %s; give an id to choose another cluster's", clusterCount, plan.SnapshotID))
+	}
+	return err
 }
 
 func (p Plan) checkRequest(request Request) error {

@@ -62,7 +62,7 @@ var vocabularies = map[string][]string{
 type commandGenerator struct {
 	*rand.Rand
 	durationCount int
-	usesWatch bool
+	usesWatch     bool
 	// usesOneSlot replaces the keys of other slots. Watched keys must be in the shard of the EXEC,
 	// and Valkey's node is a single shard.
 	usesOneSlot bool

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/restore"
 )
 
 func TestRestoreOverLostShardsSalvagesTheReachableReplicas(t *testing.T) {
@@ -58,11 +60,34 @@ func TestRestoreOverLostShardsSalvagesTheReachableReplicas(t *testing.T) {
 	}
 }
 
-func TestRestoreOfLatestWarnsIfItUndoesARestore(t *testing.T) {
+func TestRestoreOfLatestWarnsIfItMayNotBeTheIntendedSnapshot(t *testing.T) {
 	cluster, _ := startWithSnapshot(t, 1)
 	for expectedCount := range 2 {
 		if warnings := cluster.mustRestore("latest", "--replace").Warnings; len(warnings) != expectedCount {
 			t.Fatalf("warnings = %q, expected %d", warnings, expectedCount)
 		}
 	}
+	other := testCluster{clustertest.Start(t, devcluster.Options{NodeCount: 1, Repository: cluster.Repository}, "faults"), t}
+	other.MustCreateSnapshot()
+	if warnings := other.mustRestore("latest").Warnings; len(warnings) != 1 || !strings.Contains(warnings[0], "2 clusters") {
+		t.Fatalf("warnings = %q, expected one about 2 clusters", warnings)
+	}
+}
+
+func TestSalvageRestartsAfterTheCoordinatorFails(t *testing.T) {
+	cluster, snapshotID := startWithSnapshot(t, 5)
+	replicas := cluster.MustListShards()[0].Replicas
+	cluster.FindNode(replicas[0]).Kill()
+	cluster.FindNode(replicas[1]).Kill()
+	survivor := cluster.FindNode(replicas[2])
+	waitUntilBlocked := cluster.blockAt(survivor, fault.Point{Name: "restore.member.salvage", TriggerLimit: 1})
+	operation := cluster.startRestore(snapshotID)
+	waitUntilBlocked()
+	cluster.Must(cluster.FindCoordinator().Restart())
+	salvage := cluster.waitForState(operation, restore.StateComplete).Salvage
+	output := cluster.MustRun("snapshot", "verify", "latest", "--repository", salvage.Repository, "--json")
+	if count := clustertest.DecodeJSON[devcluster.Verification](t, output).KeyCount; count != keyCount {
+		t.Fatalf("salvage %+v has %d keys, expected %d", salvage, count, keyCount)
+	}
+	cluster.expectKeys(snapshotValue)
 }

@@ -197,8 +197,12 @@ func computeNodeMemory(machineBytes int64, nodeCount int) int64 {
 	return min(max(machineBytes/2/int64(nodeCount), 64<<20), 1<<30)
 }
 
-// computeThreadCount oversubscribes the cores twofold, because load is uneven between nodes.
+// computeThreadCount oversubscribes the cores twofold, because load is uneven between nodes. With
+// very many nodes per core, a second thread only adds wake-ups.
 func computeThreadCount(coreCount, nodeCount int) int {
+	if nodeCount >= 12*coreCount {
+		return 1
+	}
 	return max(min((2*coreCount+nodeCount-1)/nodeCount, coreCount), 2)
 }
 

@@ -46,6 +46,8 @@ type Shard struct {
 	ID       base.ShardID  `json:"id"`
 	Leader   base.NodeID   `json:"leader"`
 	Replicas []base.NodeID `json:"replicas"`
+	// TargetReplicas is set while the replicas are changing.
+	TargetReplicas []base.NodeID `json:"target_replicas"`
 }
 
 // Snapshot is the output of `stillpoint snapshot create --json`.

@@ -259,8 +259,10 @@ func (s *suite) moveShards() {
 		}
 		s.logf("moving shard %d from node %d to node %d", shard.ID, source, destination)
 		_, err := s.cluster.RunAdmin(clustertest.NewContext(s.t), "shard", "move", fmt.Sprint(shard.ID), "--from", fmt.Sprint(source), "--to", fmt.Sprint(destination))
-		// The rebalancer may have moved the shard since it was listed.
-		if current := s.cluster.MustListShards()[shard.ID-1]; err != nil && slices.Equal(current.Replicas, shard.Replicas) {
+		// The rebalancer may have moved the shard since it was listed, or be moving it now.
+		current := s.cluster.MustListShards()[shard.ID-1]
+		isRefusedWhileMoving := err != nil && strings.Contains(err.Error(), "invalid request") && len(shard.TargetReplicas)+len(current.TargetReplicas) > 0
+		if err != nil && slices.Equal(current.Replicas, shard.Replicas) && !isRefusedWhileMoving {
 			s.t.Fatal(err)
 		}
 	}

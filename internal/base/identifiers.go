@@ -18,6 +18,9 @@ type ShardID uint16
 // Generation numbers the contents of a cluster. It starts at 1, and each restore uses a higher one.
 type Generation uint32
 
+// IsRestored reports whether the groups of the generation start from staged data instead of empty.
+func (g Generation) IsRestored() bool { return g > 1 }
+
 // GroupID identifies a Raft group: one shard in one generation, or the system group.
 type GroupID uint64
 

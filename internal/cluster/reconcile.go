@@ -128,7 +128,7 @@ func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing 
 		}
 		// A restored group starts from staged data. A node without it needs a state transfer.
 		var initialVoters []base.ReplicaID
-		if shard := current.GetShard(group.Shard()); shard.IsInitial() && (group.Generation() <= 1 || slices.Contains(storedGroups, group)) {
+		if shard := current.GetShard(group.Shard()); shard.IsInitial() && (!group.Generation().IsRestored() || slices.Contains(storedGroups, group)) {
 			initialVoters = shard.Replicas
 		}
 		changes.Go(func() error {

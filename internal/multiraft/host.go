@@ -108,17 +108,31 @@ func (h *Host) replayLog(segmentBytes int64) (*Recovery, error) {
 		return nil, fmt.Errorf("open the Raft log: %w", err)
 	}
 	recovery.Finish()
-	for _, id := range storedGroups {
-		if recovery.IsRemoved(id) {
-			err = engine.DropGroup(id)
-		} else if index := appliedByGroup[id].Index; recovery.groups[id] == nil && index > bootstrapIndex {
-			err = fmt.Errorf("%s has applied index %d but is missing from the log: %w", id, index, base.ErrCorrupt)
-		}
-		if err != nil {
-			return nil, errors.Join(err, h.log.Close())
-		}
+	if err := h.reconcileEngine(recovery, appliedByGroup); err != nil {
+		return nil, errors.Join(err, h.log.Close())
 	}
 	return recovery, nil
+}
+
+// reconcileEngine checks that the log and the engine hold the same groups, and finishes the
+// removals that a crash interrupted.
+func (h *Host) reconcileEngine(recovery *Recovery, appliedByGroup map[base.GroupID]storage.Applied) error {
+	for id, logged := range recovery.groups {
+		// Staged data is in no log entry, so a replay would not bring it back.
+		if _, isStored := appliedByGroup[id]; !isStored && id.Generation().IsRestored() && len(logged.initialVoters) > 0 {
+			return fmt.Errorf("%s started from restored data but is missing from the engine: %w", id, base.ErrCorrupt)
+		}
+	}
+	for id, applied := range appliedByGroup {
+		if recovery.IsRemoved(id) {
+			if err := h.config.Engine.DropGroup(id); err != nil {
+				return err
+			}
+		} else if recovery.groups[id] == nil && applied.Index > bootstrapIndex {
+			return fmt.Errorf("%s has applied index %d but is missing from the log: %w", id, applied.Index, base.ErrCorrupt)
+		}
+	}
+	return nil
 }
 
 // Start begins replication.

@@ -220,3 +220,28 @@ func TestOutdatedDiskStopsTheHost(t *testing.T) {
 		t.Fatal("a host on an outdated disk keeps running")
 	}
 }
+
+// The log of a restored group starts from staged data, so replaying it on an empty engine would
+// give a replica that silently lacks that data.
+func TestRestoredGroupWithoutItsStagedStateIsCorrupt(t *testing.T) {
+	c := &testCluster{t: t, directory: t.TempDir(), nodes: map[base.NodeID]testNode{}}
+	host, group, id := c.startNode(1), base.NewGroupID(2, 1), base.NewReplicaID(1, 1)
+	loader, err := host.config.Engine.NewLoader(group)
+	must(t, err)
+	must(t, errors.Join(loader.Add([]byte("count"), []byte{7}), loader.Finish(storage.Applied{}), loader.Install()))
+	must(t, host.CreateReplica(group, id, []base.ReplicaID{id}))
+	c.stopNode(1)
+	c.startNode(1)
+	c.stopNode(1)
+
+	config := host.config
+	config.Engine, err = storage.Open(t.TempDir(), storage.Options{})
+	must(t, err)
+	defer func() { must(t, config.Engine.Close()) }()
+	if host, err = Open(config); err == nil {
+		must(t, host.Close())
+	}
+	if !errors.Is(err, base.ErrCorrupt) {
+		t.Fatalf("opening the log with an empty engine: error = %v, expected base.ErrCorrupt", err)
+	}
+}

@@ -56,9 +56,9 @@ func (m *Member) retryCoordinatorCall(ctx context.Context, firstDelay time.Durat
 		if ctx.Err() == nil || lastErr == nil {
 			lastErr = err
 		}
-		backoffContext, cancel := context.WithTimeout(ctx, delay)
+		backoffContext, cancelBackoff := context.WithTimeout(ctx, delay)
 		m.waitForNewTerm(backoffContext, term, 0)
-		cancel()
+		cancelBackoff()
 		if !sleep(ctx, rand.N(firstDelay)) {
 			return lastErr
 		}

@@ -1,0 +1,28 @@
+package cluster
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+func TestFailedCoordinatorCallsBackOff(t *testing.T) {
+	const firstDelay = 10 * time.Millisecond
+	var member Member
+	member.topology.Store(newTestTopology(3))
+	synctest.Test(t, func(t *testing.T) {
+		start, callCount := time.Now(), 0
+		err := member.retryCoordinatorCall(t.Context(), firstDelay, func(context.Context, base.NodeID) error {
+			if callCount++; callCount <= 3 {
+				return ErrNotCoordinator
+			}
+			return nil
+		})
+		if elapsed, expected := time.Since(start), (1+2+4)*firstDelay; err != nil || elapsed < expected {
+			t.Fatalf("three retries took %v with error %v, expected at least %v", elapsed, err, expected)
+		}
+	})
+}

@@ -101,6 +101,15 @@ func (c *cluster) waitUntil(description string, check func() error) {
 		if err == nil {
 			return
 		}
+		for _, s := range c.servers {
+			select {
+			case <-s.exited:
+				if !s.isStopped {
+					c.t.Fatalf("server %s exited by itself before %s: %v", s.volume, formatTime(getTime()), s.process.ProcessState)
+				}
+			default:
+			}
+		}
 		if time.Now().After(deadline) {
 			c.t.Fatalf("timeout at %s while waiting until %s: %v", formatTime(getTime()), description, err)
 		}

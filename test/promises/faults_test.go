@@ -27,6 +27,7 @@ type server struct {
 	arguments []string
 	process   *exec.Cmd
 	exited    chan struct{}
+	isStopped bool
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -45,7 +46,7 @@ func (s *server) startProcess() {
 	process, exited := exec.Command(*binaryPath, s.arguments...), make(chan struct{})
 	process.Stdout, process.Stderr = log, log
 	requireNoError(s.t, process.Start())
-	s.process, s.exited = process, exited
+	s.process, s.exited, s.isStopped = process, exited, false
 	go func() {
 		_ = process.Wait() // stopProcess reads the exit status.
 		close(exited)
@@ -59,6 +60,7 @@ func (s *server) sendSignal(signal syscall.Signal) {
 }
 
 func (s *server) stopProcess(signal syscall.Signal) {
+	s.isStopped = true
 	s.sendSignal(signal)
 	select {
 	case <-s.exited:
@@ -111,7 +113,9 @@ func startLocalCluster(t *testing.T, nodeCount int) *cluster {
 		}
 		s.startProcess()
 		t.Cleanup(func() {
-			s.stopProcess(syscall.SIGKILL)
+			if !s.isStopped {
+				s.stopProcess(syscall.SIGKILL)
+			}
 			if log, err := os.ReadFile(s.volume + ".log"); err == nil && t.Failed() {
 				saveArtifact(t, filepath.Base(s.volume)+".log", log)
 			}
@@ -165,11 +169,12 @@ var faults = map[string]fault{
 		time.Sleep(rebuildDelay + rand.N(4*time.Second))
 		victim.sendSignal(syscall.SIGCONT)
 	},
-	"corrupt-log":    func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "log/*.log") },
-	"corrupt-engine": func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "engine/*.sst") },
-	"torn-tail":      tearLogTail,
-	"full-disk":      func(c *cluster, victim, _ *server) { fillDisks(c, victim) },
-	"full-disks":     func(c *cluster, _, _ *server) { fillDisks(c, c.servers...) },
+	"corrupt-log":     func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "log/*.log") },
+	"corrupt-engine":  func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "engine/*.sst") },
+	"damage-any-file": damageAnyFile,
+	"torn-tail":       tearLogTail,
+	"full-disk":       func(c *cluster, victim, _ *server) { fillDisks(c, victim) },
+	"full-disks":      func(c *cluster, _, _ *server) { fillDisks(c, c.servers...) },
 	"drain": func(c *cluster, victim, _ *server) {
 		id := strconv.Itoa(c.waitUntilHealthy().getNodeID(victim.clientAddress))
 		for _, verb := range []string{"drain", "undrain"} {
@@ -291,6 +296,32 @@ func corruptFiles(c *cluster, victim, other *server, pattern string) {
 	victim.startProcess()
 	c.waitUntilHealthy()
 	time.Sleep(4 * time.Second)
+	wipeDisk(c, victim, other)
+}
+
+// damageAnyFile flips a bit in, truncates or removes one file or directory. Like corruptFiles, it ends with a wipe.
+func damageAnyFile(c *cluster, victim, other *server) {
+	victim.stopProcess([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[rand.N(2)])
+	patterns := []string{"*", "*", "log/*", "engine/*.sst", "engine/MANIFEST*", "engine/OPTIONS*", "engine/marker*", "engine/*.log"}
+	var paths []string
+	for len(paths) == 0 {
+		paths, _ = filepath.Glob(filepath.Join(victim.getDataDirectory(), "current", patterns[rand.N(len(patterns))]))
+	}
+	path, action := paths[rand.N(len(paths))], []string{"flip", "truncate", "remove"}[rand.N(3)]
+	contents, _ := os.ReadFile(path) // A directory has no contents, and is removed.
+	if usedLength := len(bytes.TrimRight(contents, "\x00")); usedLength == 0 || action == "remove" {
+		action = "remove"
+		requireNoError(c.t, os.RemoveAll(path))
+	} else if action == "flip" {
+		contents[rand.N(usedLength)] ^= 1 << rand.N(8)
+		requireNoError(c.t, os.WriteFile(path, contents, 0o600))
+	} else {
+		requireNoError(c.t, os.Truncate(path, rand.Int64N(int64(usedLength))))
+	}
+	c.t.Logf("%s %s", action, path)
+	victim.startProcess()
+	c.waitUntilHealthy()
+	time.Sleep(3 * time.Second)
 	wipeDisk(c, victim, other)
 }
 

@@ -16,6 +16,7 @@ const (
 	openingBalance = 200 // low, so that guards fail often
 	pairCount      = 4
 	staticKeyCount = 64
+	probeInterval  = 20 * time.Millisecond
 	probeCount     = 32
 	// outageThreshold is the shortest logged interval between two successful writes of a probe.
 	outageThreshold = 100 * time.Millisecond
@@ -65,7 +66,7 @@ func (w *workload) startAll(ctx context.Context) {
 	w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
 	w.startClients(ctx, *bulkWriterCount, 10*time.Millisecond, writeBulkValue)
 	for index := range probeCount {
-		w.clients.Go(func() { w.runProbe(ctx, w.formatKey("probe", index)) })
+		w.startProbe(ctx, w.formatKey("probe", index))
 	}
 }
 
@@ -275,16 +276,26 @@ func writeBulkValue(c *client) {
 	c.send(key, []string{"SET", key, bulkValue})
 }
 
-// runProbe measures how long one key takes no write, as a client that retries at once sees it.
-func (w *workload) runProbe(ctx context.Context, key string) {
-	c := newClient(w.addresses, *shortTimeout/2, newStatistics())
-	defer c.closeConnections()
-	for lastSuccess := getTime(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		if c.send(key, []string{"SET", key, "probe"})[0].Error == "" {
-			if getTime()-lastSuccess > outageThreshold+10*time.Millisecond {
-				w.statistics.recordOutage(lastSuccess, getTime())
+// startProbe measures how long no node takes a write of key. During an outage it tries all nodes
+// in parallel, so that the result does not depend on a client's timeouts and routing.
+func (w *workload) startProbe(ctx context.Context, key string) {
+	var lastSuccess atomic.Int64
+	lastSuccess.Store(int64(getTime()))
+	for _, address := range w.addresses {
+		w.clients.Go(func() {
+			c := newClient(w.addresses, *shortTimeout, newStatistics())
+			defer c.closeConnections()
+			for isLeader := false; ctx.Err() == nil; time.Sleep(probeInterval) {
+				if !isLeader && getTime()-time.Duration(lastSuccess.Load()) < outageThreshold/2 {
+					continue
+				}
+				if isLeader = c.sendTo(address, key, []string{"SET", key, "probe"})[0].Error == ""; isLeader {
+					now := getTime()
+					if previous := time.Duration(lastSuccess.Swap(int64(now))); now-previous > outageThreshold+probeInterval {
+						w.statistics.recordOutage(previous, now)
+					}
+				}
 			}
-			lastSuccess = getTime()
-		}
+		})
 	}
 }

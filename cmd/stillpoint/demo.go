@@ -14,7 +14,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/workload"
 	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
 )
@@ -156,7 +155,7 @@ func (d *demo) restoreAndAudit(ctx context.Context) error {
 		result.RestoredKeyCount, err = workload.CompareWithCluster(ctx, clients.Data, scan, func(key, value []byte) {
 			if strings.HasPrefix(string(key), workload.JournalPrefix) {
 				result.TransferCount++
-			} else if balance, isInteger := record.ParseInteger(value); isInteger {
+			} else if balance, isInteger := base.ParseInteger(value); isInteger {
 				result.AuditedTotal += balance
 			}
 		})

@@ -10,6 +10,14 @@ func AppendBytes(buffer, value []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
 }
 
+// AppendUvarints appends each of values to buffer as a uvarint.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
 // Decoder reads fields from a byte slice. After the first malformed field, every read returns a
 // zero value and Err returns an error that wraps ErrCorrupt.
 type Decoder struct {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -100,7 +101,7 @@ func (m *Member) saveTopology(current *topology.Topology) error {
 // saveTopologyLazily saves changes after a random delay, so that one change does not make every
 // node sync at once. A stale cache only costs a larger delta after a restart.
 func (m *Member) saveTopologyLazily() {
-	for sleep(m.ctx, lazySaveDelay/2+rand.N(lazySaveDelay)) {
+	for syncutil.Sleep(m.ctx, lazySaveDelay/2+rand.N(lazySaveDelay)) == nil {
 		if err := m.saveTopology(m.GetTopology()); err != nil {
 			m.logger.Warn("cannot save the topology", "error", err)
 		}

@@ -6,11 +6,18 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
 
 const minRetryDelay = 10 * time.Millisecond
+
+// scaleInterval returns perNode times nodeCount, and at least minimum. It paces traffic to the
+// coordinator so that the total rate does not grow with the cluster.
+func scaleInterval(minimum, perNode time.Duration, nodeCount int) time.Duration {
+	return max(minimum, perNode*time.Duration(nodeCount))
+}
 
 // computeSpread returns the interval over which calls that all nodes make at once are spread, so
 // that the coordinator gets about 500 a second. Unpaced retries starve the voters of the system
@@ -59,7 +66,7 @@ func (m *Member) retryCoordinatorCall(ctx context.Context, firstDelay time.Durat
 		backoffContext, cancelBackoff := context.WithTimeout(ctx, delay)
 		m.waitForNewTerm(backoffContext, term, 0)
 		cancelBackoff()
-		if !sleep(ctx, rand.N(firstDelay)) {
+		if syncutil.Sleep(ctx, rand.N(firstDelay)) != nil {
 			return lastErr
 		}
 	}

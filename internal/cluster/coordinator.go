@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -41,7 +42,7 @@ type observations struct {
 	probing map[base.NodeID]bool
 	// slowDeadlines holds the times at which exclusions from leadership end.
 	slowDeadlines map[base.NodeID]time.Time
-	changes       notifier
+	changes       syncutil.Notifier
 }
 
 // RunAsCoordinator runs task in a goroutine of its own at the start of each of this node's terms
@@ -86,7 +87,7 @@ func (m *Member) runCoordinatorTerms() {
 		coordinator.ctx, coordinator.cancel = context.WithCancel(m.ctx)
 		if err := coordinator.runTerm(); err != nil && m.ctx.Err() == nil {
 			m.logger.Warn("cannot start a term as coordinator", "error", err)
-			sleep(m.ctx, multiraft.ProposeTimeout)
+			_ = syncutil.Sleep(m.ctx, multiraft.ProposeTimeout)
 		}
 	}
 }
@@ -149,12 +150,8 @@ func (c *Coordinator) checkTerm() error {
 
 // Confirm checks with a quorum that no later term existed when it was called.
 func (c *Coordinator) Confirm() error {
-	done := make(chan struct{})
-	confirmation := &multiraft.Confirmation{Group: base.SystemGroup, Term: c.raftTerm, Done: multiraft.CompleterFunc(func() { close(done) })}
-	c.member.host.Confirm(confirmation)
-	<-done
-	if confirmation.Err != nil {
-		return fmt.Errorf("%w: %w", ErrNotCoordinator, confirmation.Err)
+	if err := c.member.host.ConfirmTerm(base.SystemGroup, c.raftTerm); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotCoordinator, err)
 	}
 	return c.checkTerm()
 }
@@ -198,7 +195,7 @@ func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err er
 		c.member.host.Propose(proposal)
 		<-done
 		if err = proposal.Err; errors.Is(err, multiraft.ErrNotProposed) {
-			sleep(c.ctx, 10*time.Millisecond)
+			_ = syncutil.Sleep(c.ctx, 10*time.Millisecond)
 			continue
 		}
 		if err == nil {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -80,7 +81,7 @@ func (m *Member) followRing(ring uint64) {
 		}
 		successor := findSuccessor(current, ring, m.GetID(), retryTimes)
 		if successor == nil {
-			sleep(m.ctx, retryInterval)
+			_ = syncutil.Sleep(m.ctx, retryInterval)
 			continue
 		}
 		cursor.Version = current.Version

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/placement"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -129,7 +130,7 @@ func (m *Member) waitForServers(ctx context.Context, request InitRequest) (serve
 		case request.NodeCount != 0 || time.Since(changeTime) >= settleTime:
 			return servers, founder, nil
 		}
-		if !sleep(ctx, settleTime/8) || (err != nil && time.Since(changeTime) > discoveryTimeout) {
+		if syncutil.Sleep(ctx, settleTime/8) != nil || (err != nil && time.Since(changeTime) > discoveryTimeout) {
 			return nil, founder, cmp.Or(err, ctx.Err())
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -53,7 +54,7 @@ type discovery struct {
 	mutex          sync.Mutex
 	announced      map[string]struct{}
 	inviterAddress string
-	invitations    notifier
+	invitations    syncutil.Notifier
 	// adoptMutex lets only one topology be adopted.
 	adoptMutex sync.Mutex
 }
@@ -87,7 +88,7 @@ func (m *Member) Join(ctx context.Context) error {
 func (m *Member) joinThrough(ctx context.Context, joinMutex *sync.Mutex, getAddress func() string) {
 	var lastMessage string
 	for delay := 50 * time.Millisecond; ctx.Err() == nil; delay = min(2*delay, retryInterval) {
-		invited := m.discovery.invitations.wait()
+		invited := m.discovery.invitations.Changes()
 		if address := getAddress(); address != "" && address != m.config.Endpoint.PeerAddress {
 			err := m.tryJoin(ctx, joinMutex, address)
 			if err == nil {
@@ -192,7 +193,7 @@ func (m *Member) handleDescribe(_ context.Context, _ base.NodeID, request descri
 	defer m.discovery.mutex.Unlock()
 	if request.InviterAddress != "" {
 		m.discovery.inviterAddress = request.InviterAddress
-		m.discovery.invitations.notify()
+		m.discovery.invitations.Notify()
 	}
 	result.JoinAddresses = slices.Clone(m.config.JoinAddresses)
 	if m.discovery.inviterAddress != "" {

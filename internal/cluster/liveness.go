@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -63,7 +64,7 @@ func (c *Coordinator) startProbe(node *topology.Node) {
 // probeDownNodes invites the servers at the addresses of nodes that are down. A node is marked as
 // up only by its own registration.
 func (c *Coordinator) probeDownNodes() {
-	for sleep(c.ctx, time.Second) {
+	for syncutil.Sleep(c.ctx, time.Second) == nil {
 		var downNodes []*topology.Node
 		for _, node := range c.GetTopology().Nodes {
 			if node.IsDown && !node.Mode.IsLeaving() {

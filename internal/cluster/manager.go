@@ -8,6 +8,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/placement"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -25,18 +26,18 @@ func (c *Coordinator) managePlacement() {
 	downTimes := make(map[base.NodeID]time.Time)
 	var deadNodes map[base.NodeID]bool
 	var plannedVersion uint64
-	reportsChanged := c.observations.changes.wait()
+	reportsChanged := c.observations.changes.Changes()
 	for c.ctx.Err() == nil {
 		topologyChanged, current := c.member.Changes(), c.GetTopology()
 		if dead := findDeadNodes(current, downTimes, c.member.config.RebuildDelay); current.Version != plannedVersion || !maps.Equal(dead, deadNodes) {
 			plannedVersion, deadNodes = current.Version, dead
 			c.logFailure("update the placement", c.planPlacement(deadNodes))
-			sleep(c.ctx, scaleInterval(10*time.Millisecond, planIntervalPerNode, len(current.Nodes)))
+			_ = syncutil.Sleep(c.ctx, scaleInterval(10*time.Millisecond, planIntervalPerNode, len(current.Nodes)))
 		}
 		select {
 		case <-topologyChanged:
 		case <-reportsChanged:
-			reportsChanged, plannedVersion = c.observations.changes.wait(), 0
+			reportsChanged, plannedVersion = c.observations.changes.Changes(), 0
 		case <-ticker.C:
 			c.logFailure("record log sequences", c.saveSequences())
 			c.logFailure("readmit slow nodes", c.readmitSlowNodes())

@@ -19,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/datadir"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -41,7 +42,7 @@ var (
 // Host is the part of *multiraft.Host that this package uses.
 type Host interface {
 	Propose(proposals ...*multiraft.Proposal)
-	Confirm(confirmations ...*multiraft.Confirmation)
+	ConfirmTerm(group base.GroupID, term uint64) error
 	GetServingTerm(group base.GroupID) (uint64, bool)
 	ListReplicas() []multiraft.ReplicaStatus
 	Changes() <-chan struct{}
@@ -87,7 +88,7 @@ type Member struct {
 	topology atomic.Pointer[topology.Topology]
 	// topologyMutex serializes changes of topology.
 	topologyMutex sync.Mutex
-	changes       notifier
+	changes       syncutil.Notifier
 	// saveMutex guards savedTopology and the cache file.
 	saveMutex     sync.Mutex
 	savedTopology *topology.Topology
@@ -203,7 +204,7 @@ func (m *Member) GetID() base.NodeID { return base.NodeID(m.id.Load()) }
 func (m *Member) GetTopology() *topology.Topology { return m.topology.Load() }
 
 // Changes returns a channel that is closed when GetTopology next changes. Call it before GetTopology.
-func (m *Member) Changes() <-chan struct{} { return m.changes.wait() }
+func (m *Member) Changes() <-chan struct{} { return m.changes.Changes() }
 
 // IsReady reports whether each local replica has known a leader at some time since Start.
 func (m *Member) IsReady() bool { return m.isReady.Load() }
@@ -239,6 +240,6 @@ func (m *Member) mergeTopology(delta, leaders []byte) error {
 // storeTopology publishes next. The caller holds topologyMutex.
 func (m *Member) storeTopology(next *topology.Topology) {
 	if m.topology.Swap(next) != next {
-		m.changes.notify()
+		m.changes.Notify()
 	}
 }

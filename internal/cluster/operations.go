@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -41,7 +42,7 @@ func (p *Progress) addGroup(shard *topology.Shard, leader, source base.NodeID) {
 func (c *Coordinator) waitForProgress(ctx context.Context, step func() (Progress, error)) (Progress, error) {
 	timeout := time.After(operationWait)
 	for {
-		topologyChanged, reportsChanged := c.member.Changes(), c.observations.changes.wait()
+		topologyChanged, reportsChanged := c.member.Changes(), c.observations.changes.Changes()
 		progress, err := step()
 		if err != nil || progress.IsDone {
 			return progress, err
@@ -56,7 +57,7 @@ func (c *Coordinator) waitForProgress(ctx context.Context, step func() (Progress
 		case <-c.ctx.Done():
 			return progress, ErrNotCoordinator
 		}
-		sleep(ctx, scaleInterval(0, planIntervalPerNode, len(c.GetTopology().Nodes)))
+		_ = syncutil.Sleep(ctx, scaleInterval(0, planIntervalPerNode, len(c.GetTopology().Nodes)))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -59,7 +60,7 @@ func (m *Member) registerSelf() bool {
 	ctx, cancel := context.WithTimeout(m.ctx, 16*computeSpread(m.GetTopology()))
 	m.waitForNewTerm(ctx, 0, 0)
 	cancel()
-	for attempt := 0; sleep(m.ctx, rand.N(computeSpread(m.GetTopology()))); attempt++ {
+	for attempt := 0; syncutil.Sleep(m.ctx, rand.N(computeSpread(m.GetTopology()))) == nil; attempt++ {
 		ctx, cancel := context.WithTimeout(m.ctx, computeRetryTimeout(m.GetTopology()))
 		result, err := m.register(ctx, m.newRegistration())
 		cancel()

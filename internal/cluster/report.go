@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -62,7 +63,7 @@ func (m *Member) sendReports() {
 		_, coordinatorTerm := current.GetCoordinator()
 		if sentKey.coordinatorTerm != 0 && sentKey.coordinatorTerm != coordinatorTerm {
 			// Every node sees the new term at the same moment.
-			sleep(m.ctx, rand.N(computeSpread(current)))
+			_ = syncutil.Sleep(m.ctx, rand.N(computeSpread(current)))
 			sentKey = reportKey{}
 			continue
 		}
@@ -73,7 +74,7 @@ func (m *Member) sendReports() {
 			if sentKey, isSequenceDue = key, false; m.deliverReport(sent, self.IsDown) != nil {
 				sentKey = reportKey{}
 			}
-			if !sleep(m.ctx, computeReportInterval(current)) {
+			if syncutil.Sleep(m.ctx, computeReportInterval(current)) != nil {
 				return
 			}
 			continue
@@ -138,7 +139,7 @@ func (c *Coordinator) handleReport(from base.NodeID, report nodeReport) (struct{
 		c.observations.unsavedSequences[from] = report.LogSequence
 	}
 	if previous.Number == 0 || !reflect.DeepEqual(previous.Groups, report.Groups) {
-		c.observations.changes.notify()
+		c.observations.changes.Notify()
 	}
 	return struct{}{}, nil
 }
@@ -149,7 +150,7 @@ func (c *Coordinator) waitForReports(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, c.observations.startTime.Add(callTimeout+2*computeSpread(c.GetTopology())))
 	defer cancel()
 	for ctx.Err() == nil {
-		topologyChanged, reportsChanged := c.member.Changes(), c.observations.changes.wait()
+		topologyChanged, reportsChanged := c.member.Changes(), c.observations.changes.Changes()
 		c.observations.mutex.Lock()
 		isMissing := slices.ContainsFunc(c.GetTopology().Nodes, func(node *topology.Node) bool {
 			return !node.IsDown && c.observations.reports[node.ID].Number == 0

@@ -35,14 +35,6 @@ type ScanOptions struct {
 	Progress Progress
 }
 
-// Scan visits every entry, in no particular order. visit is called concurrently. An error from it
-// ends the scan and is returned.
-func (s *Snapshot) Scan(ctx context.Context, options ScanOptions, visit func(Entry) error) error {
-	return runPass(ctx, options.Progress, []*Snapshot{s}, func(ctx context.Context, slots slotRange) error {
-		return s.scanRange(ctx, slots, options.Prefix, visit)
-	})
-}
-
 func (s *Snapshot) scanRange(ctx context.Context, slots slotRange, prefix []byte, visit func(Entry) error) error {
 	entries := s.newCursor(ctx, slots)
 	for entries.nextEntry(prefix) {

@@ -6,7 +6,7 @@ import (
 	"math/big"
 	"sync"
 
-	"github.com/lirawell/stillpoint/internal/record"
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 // maxIntegerLength is the length of the longest value that Sum treats as an integer.
@@ -52,7 +52,7 @@ func (s *Snapshot) Sum(ctx context.Context, options ScanOptions, reportNonIntege
 
 // parseInteger sets result to the value of text, and reports whether text is a canonical integer.
 func parseInteger(result *big.Int, text []byte) bool {
-	if value, ok := record.ParseInteger(text); ok {
+	if value, ok := base.ParseInteger(text); ok {
 		result.SetInt64(value)
 		return true
 	}

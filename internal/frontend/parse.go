@@ -5,15 +5,15 @@ import (
 	"math"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/kv"
-	"github.com/lirawell/stillpoint/internal/record"
 )
 
 // The functions in this file are parseFuncs. They check arguments in the same order as Valkey, so
 // that a command with two mistakes gets the same error.
 
 func parseInteger(argument []byte) (int64, error) {
-	value, ok := record.ParseInteger(argument)
+	value, ok := base.ParseInteger(argument)
 	if !ok {
 		return 0, errNotInteger
 	}

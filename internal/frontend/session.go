@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/auth"
-	"github.com/lirawell/stillpoint/internal/record"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/resp"
 )
 
@@ -95,7 +95,7 @@ func handleAuth(c *connection, call *call, arguments [][]byte) error {
 func handleHello(c *connection, call *call, arguments [][]byte) error {
 	version, options := c.version, arguments[1:]
 	if len(options) > 0 {
-		number, ok := record.ParseInteger(options[0])
+		number, ok := base.ParseInteger(options[0])
 		if !ok {
 			return replyError("ERR Protocol version is not an integer or out of range")
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/record"
 )
 
@@ -127,9 +128,9 @@ func summarizeSteps(steps []Step) record.Effect {
 		case step.Code == StepIfAtLeast:
 			effect.Minimum = max(effect.Minimum, step.Integer)
 		case step.Code == StepIncrement && step.Integer > 0:
-			effect.Credit, isInRange = record.AddIntegers(effect.Credit, step.Integer)
+			effect.Credit, isInRange = base.AddIntegers(effect.Credit, step.Integer)
 		case step.Code == StepIncrement:
-			effect.Debit, isInRange = record.AddIntegers(effect.Debit, step.Integer)
+			effect.Debit, isInRange = base.AddIntegers(effect.Debit, step.Integer)
 		}
 		hasWrite, commutes = hasWrite || !step.Code.IsGuard(), commutes && isInRange && step.Code.Commutes()
 	}
@@ -185,8 +186,8 @@ func evaluateExactly(steps []Step, effect *record.Effect, before record.Value, e
 
 // isRangeRepresentable reports whether adding effect to a value in [low, high] cannot overflow.
 func isRangeRepresentable(low, high int64, effect *record.Effect) bool {
-	_, isLowInRange := record.AddIntegers(low, effect.Debit)
-	_, isHighInRange := record.AddIntegers(high, effect.Credit)
+	_, isLowInRange := base.AddIntegers(low, effect.Debit)
+	_, isHighInRange := base.AddIntegers(high, effect.Credit)
 	return isLowInRange && isHighInRange
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lirawell/stillpoint/internal/record"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 const (
@@ -65,16 +66,7 @@ func (b *ScanBudget) Pace(ctx context.Context, expiredCount int) error {
 	if expiredCount*4 >= b.recordCount {
 		return ctx.Err()
 	}
-	return sleep(ctx, min(time.Since(b.startTime)*sweepIdleFactor, time.Second))
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
+	return syncutil.Sleep(ctx, min(time.Since(b.startTime)*sweepIdleFactor, time.Second))
 }
 
 // runExpiryTimer advances the clock of each served shard while one of its keys may have expired.
@@ -90,7 +82,7 @@ func (s *Service) runExpiryTimer(ctx context.Context) {
 				s.dropIfRemoved(local)
 			}
 		}
-		if sleep(ctx, minTimerInterval) != nil {
+		if syncutil.Sleep(ctx, minTimerInterval) != nil {
 			return
 		}
 		select {
@@ -118,7 +110,7 @@ func (s *Service) tickIfDue(local *shard) time.Duration {
 	}
 	local.lastTickTime = time.Now()
 	s.proposeAndIgnore(local.group, encodeReclaimCommand(nowMillis, nil))
-	wake(s.sweepWakeups)
+	syncutil.Wake(s.sweepWakeups)
 	return tickInterval
 }
 
@@ -154,7 +146,7 @@ func (s *Service) runSweeper(ctx context.Context) {
 				s.config.Logger.Debug("sweep of expired keys interrupted", "group", local.group, "error", err)
 			}
 		}
-		if sleep(ctx, sweepInterval) != nil {
+		if syncutil.Sleep(ctx, sweepInterval) != nil {
 			return
 		}
 	}

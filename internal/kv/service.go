@@ -268,10 +268,3 @@ func (s *Service) Unwatch(watches []Watch) {
 		s.proposeAndIgnore(released.group, encodeNumberCommand(commandUnwatch, released.sequence))
 	}
 }
-
-func wake(wakeups chan<- struct{}) {
-	select {
-	case wakeups <- struct{}{}:
-	default:
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 // shard is a local replica: its machine, and the state that the service keeps outside the log.
@@ -85,7 +86,7 @@ func (s *shard) noteExpiry(expiresAtMillis int64) {
 	defer s.mutex.Unlock()
 	if expiresAtMillis < s.earliestExpiry {
 		s.earliestExpiry = expiresAtMillis
-		wake(s.expiryWakeups)
+		syncutil.Wake(s.expiryWakeups)
 	}
 }
 

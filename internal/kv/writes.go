@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/record"
 )
 
@@ -167,7 +168,7 @@ func (m *Machine) computeExpiry(operation *Operation) int64 {
 		return operation.Integer
 	}
 	// nowMillis is not negative, so the sum can only overflow upwards.
-	if sum, ok := record.AddIntegers(m.nowMillis, operation.Integer); ok {
+	if sum, ok := base.AddIntegers(m.nowMillis, operation.Integer); ok {
 		return sum
 	}
 	return math.MaxInt64
@@ -200,7 +201,7 @@ func parseCounter(value record.Value, found bool) (counter int64, ok bool) {
 	if !found {
 		return 0, true
 	}
-	return record.ParseInteger(value.Data)
+	return base.ParseInteger(value.Data)
 }
 
 // incrementValue returns the new value, and the new integer or an error as a reply.
@@ -209,7 +210,7 @@ func incrementValue(value record.Value, found bool, delta int64) (record.Value, 
 	if !ok {
 		return value, replyNotInteger
 	}
-	if counter, ok = record.AddIntegers(counter, delta); !ok {
+	if counter, ok = base.AddIntegers(counter, delta); !ok {
 		return value, replyOverflow
 	}
 	value.Data = strconv.AppendInt(make([]byte, 0, 20), counter, 10)

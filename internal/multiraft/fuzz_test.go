@@ -29,8 +29,8 @@ func FuzzBatchItemSurvivesReencoding(f *testing.F) {
 }
 
 func FuzzRecoveryYieldsContiguousLogs(f *testing.F) {
-	frame := appendUvarints([]byte{frameFormatVersion, 1, 0, 0, 0, 0, 0, 0, 0}, uint64(recordReset), 1, 1, 0, 1, 1, 1, 1, 1, 1)
-	f.Add(appendEntry(appendUvarints(frame, uint64(recordEntries), 1, 2, 1, 1, 2, 1), &raftpb.Entry{Term: 2, Data: []byte("data")}))
+	frame := base.AppendUvarints([]byte{frameFormatVersion, 1, 0, 0, 0, 0, 0, 0, 0}, uint64(recordReset), 1, 1, 0, 1, 1, 1, 1, 1, 1)
+	f.Add(appendEntry(base.AppendUvarints(frame, uint64(recordEntries), 1, 2, 1, 1, 2, 1), &raftpb.Entry{Term: 2, Data: []byte("data")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		recovery := NewRecovery(func(base.GroupID) storage.Applied { return storage.Applied{} })
 		if recovery.Replay(data, 0) != nil {

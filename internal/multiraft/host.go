@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/pace"
 	"github.com/lirawell/stillpoint/internal/raftlog"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
 
@@ -179,7 +180,7 @@ func (h *Host) stop() {
 	completed := h.core.TakeCompleted()
 	h.coreMutex.Unlock()
 	h.gate.breakHold()
-	h.replicas.notify()
+	h.replicas.changes.Notify()
 	completeAll(completed)
 }
 
@@ -195,7 +196,7 @@ func (h *Host) run(input func(*Core)) bool {
 	needsWrite := h.core.HasLogWrite()
 	h.coreMutex.Unlock()
 	if needsWrite {
-		h.proposals.wake()
+		syncutil.Wake(h.proposals.signal)
 	}
 	completeAll(completed)
 	return true
@@ -325,6 +326,15 @@ func (h *Host) Confirm(confirmations ...*Confirmation) {
 			confirmation.Done.Complete()
 		}
 	}
+}
+
+// ConfirmTerm is the blocking form of Confirm, for one group.
+func (h *Host) ConfirmTerm(group base.GroupID, term uint64) error {
+	done := make(chan struct{})
+	confirmation := &Confirmation{Group: group, Term: term, Done: CompleterFunc(func() { close(done) })}
+	h.Confirm(confirmation)
+	<-done
+	return confirmation.Err
 }
 
 // Hold closes the apply gate for all shards until Release, timeout, or an election that this node

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 // Waking a worker costs more than applying a few small entries, so another one starts only when
@@ -148,11 +150,11 @@ func (p *applyPool) applyTasks(hosted *hostedReplica, tasks []*ApplyTask) error 
 	}
 	hosted.machine.Publish()
 	if hosted.appliedTerm.Swap(applied.Term) != applied.Term {
-		p.host.replicas.notify()
+		p.host.replicas.changes.Notify()
 	}
 	for _, task := range tasks {
 		if task.Complete() {
-			p.host.proposals.wake()
+			syncutil.Wake(p.host.proposals.signal)
 		}
 	}
 	return nil

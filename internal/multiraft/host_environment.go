@@ -66,5 +66,5 @@ func (e hostEnvironment) UpdateStatus(status ReplicaStatus) {
 	if status.Leader == e.host.config.Node && previous.Leader != status.Leader {
 		electionsWon.Inc()
 	}
-	e.host.replicas.notify()
+	e.host.replicas.changes.Notify()
 }

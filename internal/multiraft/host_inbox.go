@@ -1,6 +1,10 @@
 package multiraft
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/lirawell/stillpoint/internal/syncutil"
+)
 
 // inbox passes requests to the goroutine that waits on signal, without taking coreMutex.
 type inbox[Request interface{ *Proposal | *Confirmation }] struct {
@@ -18,16 +22,9 @@ func (b *inbox[Request]) add(requests []Request) bool {
 	}
 	b.mutex.Unlock()
 	if wasEmpty {
-		b.wake()
+		syncutil.Wake(b.signal)
 	}
 	return !isClosed
-}
-
-func (b *inbox[Request]) wake() {
-	select {
-	case b.signal <- struct{}{}:
-	default:
-	}
 }
 
 // drain must be called with coreMutex held, which keeps the requests in order.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 // hostedReplica is the part of a replica that lives outside the Core.
@@ -31,7 +32,7 @@ type replicaTable struct {
 	byGroup sync.Map
 	// lifecycle holds a *sync.Mutex per group, which orders creation, installation and removal.
 	lifecycle sync.Map
-	changes   atomic.Pointer[chan struct{}]
+	changes   syncutil.Notifier
 }
 
 func (t *replicaTable) get(group base.GroupID) *hostedReplica {
@@ -47,22 +48,9 @@ func (t *replicaTable) lockLifecycle(group base.GroupID) (unlock func()) {
 	return mutex.Unlock
 }
 
-func (t *replicaTable) notify() {
-	if changes := t.changes.Swap(nil); changes != nil {
-		close(*changes)
-	}
-}
-
 // Changes returns a channel that is closed at the next change of any replica's status. Call it
 // before reading the status.
-func (h *Host) Changes() <-chan struct{} {
-	for {
-		if changes := h.replicas.changes.Load(); changes != nil {
-			return *changes
-		}
-		h.replicas.changes.CompareAndSwap(nil, new(make(chan struct{})))
-	}
-}
+func (h *Host) Changes() <-chan struct{} { return h.replicas.changes.Changes() }
 
 func (h *Host) describeReplica(hosted *hostedReplica) ReplicaStatus {
 	status := *hosted.status.Load()
@@ -188,7 +176,7 @@ func (h *Host) RemoveReplica(group base.GroupID, id base.ReplicaID) error {
 		h.replicas.byGroup.Delete(group)
 		return nil
 	})
-	h.replicas.notify()
+	h.replicas.changes.Notify()
 	if err == nil {
 		err = hosted.pool.waitUntilIdle(hosted)
 	}

@@ -75,7 +75,7 @@ func (h *Host) sendState(transfer Transfer) error {
 		return err
 	}
 	defer h.watchStream(stream, transfer.To.Node())()
-	header := appendUvarints(nil, uint64(transfer.Group), uint64(transfer.From), uint64(transfer.To), transfer.Term, applied.Index, applied.Term)
+	header := base.AppendUvarints(nil, uint64(transfer.Group), uint64(transfer.From), uint64(transfer.To), transfer.Term, applied.Index, applied.Term)
 	if err := writeChunk(stream, append(header, applied.Configuration...)); err != nil {
 		return err
 	}

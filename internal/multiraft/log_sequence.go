@@ -37,7 +37,7 @@ func (h *sequenceHistory) takeNext() uint64 {
 func (h *sequenceHistory) appendGaps(payload []byte) []byte {
 	payload = binary.AppendUvarint(payload, uint64(len(h.gaps)))
 	for _, gap := range h.gaps {
-		payload = appendUvarints(payload, gap.after, gap.before)
+		payload = base.AppendUvarints(payload, gap.after, gap.before)
 	}
 	return payload
 }

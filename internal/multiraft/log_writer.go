@@ -71,7 +71,7 @@ func (c *Core) beginReplicaRecord(kind recordKind, r *replica) []byte {
 	if c.isWriting {
 		r.lastWrite++
 	}
-	return appendUvarints(c.beginRecord(kind), uint64(r.group), r.hardState.Term, r.hardState.Vote, r.hardState.Commit)
+	return base.AppendUvarints(c.beginRecord(kind), uint64(r.group), r.hardState.Term, r.hardState.Vote, r.hardState.Commit)
 }
 
 // writeEntries logs entries and the hard state if mustSync is set, and delivers responses once all
@@ -82,7 +82,7 @@ func (c *Core) writeEntries(r *replica, entries []raftpb.Entry, mustSync bool, r
 		if len(entries) > 0 {
 			firstIndex, r.lastIndex, r.isQuiescent = entries[0].Index, entries[len(entries)-1].Index, false
 		}
-		payload = appendUvarints(payload, firstIndex, uint64(len(entries)))
+		payload = base.AppendUvarints(payload, firstIndex, uint64(len(entries)))
 		for index := range entries {
 			start := len(payload)
 			payload = appendEntry(payload, &entries[index])
@@ -102,7 +102,7 @@ func (c *Core) writeEntries(r *replica, entries []raftpb.Entry, mustSync bool, r
 }
 
 func (c *Core) writeReplicaState(kind recordKind, r *replica) {
-	payload := appendUvarints(c.beginReplicaRecord(kind, r), uint64(r.id), r.log.compactedIndex, r.log.compactedTerm)
+	payload := base.AppendUvarints(c.beginReplicaRecord(kind, r), uint64(r.id), r.log.compactedIndex, r.log.compactedTerm)
 	c.next.payload = appendReplicaIDs(payload, r.initialVoters)
 }
 
@@ -110,11 +110,11 @@ func (c *Core) writeReplicaState(kind recordKind, r *replica) {
 func (c *Core) writeReset(r *replica) { c.writeReplicaState(recordReset, r) }
 
 func (c *Core) writeRemoval(group base.GroupID) {
-	c.next.payload = appendUvarints(c.beginRecord(recordRemoval), uint64(group), uint64(c.removed[group]))
+	c.next.payload = base.AppendUvarints(c.beginRecord(recordRemoval), uint64(group), uint64(c.removed[group]))
 }
 
 func (c *Core) writeSeenSequence(node base.NodeID) {
-	c.next.payload = appendUvarints(c.beginRecord(recordSeenSequence), uint64(node), c.seenSequences[node])
+	c.next.payload = base.AppendUvarints(c.beginRecord(recordSeenSequence), uint64(node), c.seenSequences[node])
 }
 
 // writeCheckpoint logs everything but the entries, so that no earlier segment is needed for it.

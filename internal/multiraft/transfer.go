@@ -107,7 +107,7 @@ func (c *Core) OfferState(offer *Offer) {
 func (c *Core) beginInstall(r *replica, offer *Offer, responses []raftpb.Message) {
 	r.install, offer.responses = offer, responses
 	c.abandonRequests(r, ErrNotLeader)
-	c.next.payload = appendUvarints(c.beginReplicaRecord(recordInstall, r), offer.Applied.Index, offer.Applied.Term)
+	c.next.payload = base.AppendUvarints(c.beginReplicaRecord(recordInstall, r), offer.Applied.Index, offer.Applied.Term)
 	c.next.afterSync = append(c.next.afterSync, func() {
 		if !r.isRemoved {
 			offer.isAccepted = true

@@ -58,15 +58,8 @@ var peerMessageTypes = []raftpb.MessageType{
 	raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
 }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 func appendSignal(batch []byte, item signal) []byte {
-	return appendUvarints(batch, uint64(item.kind), uint64(item.group), uint64(item.fromSerial), uint64(item.toSerial), item.term, item.round)
+	return base.AppendUvarints(batch, uint64(item.kind), uint64(item.group), uint64(item.fromSerial), uint64(item.toSerial), item.term, item.round)
 }
 
 func appendRaftItem(batch []byte, group base.GroupID, message *raftpb.Message) []byte {
@@ -78,7 +71,7 @@ func appendRaftItem(batch []byte, group base.GroupID, message *raftpb.Message) [
 	if message.Reject {
 		rejection = message.RejectHint + 1
 	}
-	batch = appendUvarints(batch, uint64(message.Type), message.LogTerm, message.Index, message.Commit, rejection)
+	batch = base.AppendUvarints(batch, uint64(message.Type), message.LogTerm, message.Index, message.Commit, rejection)
 	batch = base.AppendBytes(batch, message.Context)
 	batch = binary.AppendUvarint(batch, uint64(len(message.Entries)))
 	for index := range message.Entries {
@@ -124,7 +117,7 @@ func readItem(decoder *base.Decoder, from, to base.NodeID, message *raftpb.Messa
 
 // appendEntry encodes entry for a batch or the log. Its index is implied by its position.
 func appendEntry(buffer []byte, entry *raftpb.Entry) []byte {
-	return base.AppendBytes(appendUvarints(buffer, uint64(entry.Type), entry.Term), entry.Data)
+	return base.AppendBytes(base.AppendUvarints(buffer, uint64(entry.Type), entry.Term), entry.Data)
 }
 
 func readEntry(decoder *base.Decoder, index uint64) raftpb.Entry {

@@ -53,10 +53,10 @@ func (e *Effect) Apply(stored Value, found bool) (result Value, exists bool, err
 	case EffectIncrement:
 		current, isInteger := int64(0), true
 		if found {
-			current, isInteger = ParseInteger(stored.Data)
+			current, isInteger = base.ParseInteger(stored.Data)
 			result.ExpiresAtMillis = stored.ExpiresAtMillis
 		}
-		sum, isInRange := AddIntegers(current, e.Credit+e.Debit)
+		sum, isInRange := base.AddIntegers(current, e.Credit+e.Debit)
 		if !isInteger || !isInRange {
 			return Value{}, false, fmt.Errorf("increment by %d does not apply to the stored value: %w", e.Credit+e.Debit, base.ErrCorrupt)
 		}

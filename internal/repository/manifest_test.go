@@ -285,8 +285,8 @@ func TestHostileShardTablesAreRefusedInBoundedMemory(t *testing.T) {
 		"piece needs too much memory":  encode(func(piece *Piece) { piece.MemoryBytes = 1 << 40 }, 1),
 		"base table outside":           encodeTable(shardTable{bases: []tableReference{{snapshotID: "../c-000001"}}}),
 		"inherited without a base":     encodeTable(shardTable{shards: []Shard{{ID: 1}}, inheritedCounts: []int{1}}),
-		"huge pack count":              appendCompressed(nil, appendUvarints(nil, shardTableVersion, 0, 1<<40)),
-		"huge shard count":             appendCompressed(nil, appendUvarints(nil, shardTableVersion, 0, 0, 1<<40)),
+		"huge pack count":              appendCompressed(nil, base.AppendUvarints(nil, shardTableVersion, 0, 1<<40)),
+		"huge shard count":             appendCompressed(nil, base.AppendUvarints(nil, shardTableVersion, 0, 0, 1<<40)),
 		"frame that states 1 TiB":      []byte("\x28\xb5\x2f\xfd\xe0\x00\x00\x00\x00\x00\x01\x00\x00\x01\x00\x00"),
 		"bomb after a small frame":     appendCompressed(EncodeShards(nil), make([]byte, 64<<20)),
 	} {

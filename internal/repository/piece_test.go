@@ -280,7 +280,7 @@ func (m memoryStore) ReadAt(_ context.Context, _ string, buffer []byte, offset i
 func forgePiece(firstBlock, separator, secondBlock []byte) (*Repository, Piece) {
 	data := appendCompressed(nil, secondBlock)
 	hash := sha256.Sum256(data)
-	index := base.AppendBytes(appendUvarints(base.AppendBytes([]byte{0, 1}, separator), uint64(len(data))), hash[:])
+	index := base.AppendBytes(base.AppendUvarints(base.AppendBytes([]byte{0, 1}, separator), uint64(len(data))), hash[:])
 	root := appendCompressed(nil, append(index, firstBlock...))
 	data = append(data, root...)
 	piece := Piece{Length: int64(len(data)), RootLength: int64(len(root)), RootHash: sha256.Sum256(root), MemoryBytes: 1 << 20}

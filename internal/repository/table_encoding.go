@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -36,38 +35,31 @@ type tableReference struct {
 
 func (t tableReference) getPath() string { return dataPrefix + t.snapshotID + "/" + ShardTableName }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 // EncodeShards returns shards in the format of a shard table. They need not cover a cluster.
 func EncodeShards(shards []Shard) []byte {
 	return encodeTable(shardTable{shards: shards, inheritedCounts: make([]int, len(shards))})
 }
 
 func encodeTable(table shardTable) []byte {
-	data := appendUvarints(nil, shardTableVersion, uint64(len(table.bases)))
+	data := base.AppendUvarints(nil, shardTableVersion, uint64(len(table.bases)))
 	for _, reference := range table.bases {
 		data = base.AppendBytes(data, []byte(reference.snapshotID))
-		data = base.AppendBytes(appendUvarints(data, uint64(reference.size)), reference.hash[:])
+		data = base.AppendBytes(base.AppendUvarints(data, uint64(reference.size)), reference.hash[:])
 	}
 	packs, packIndexes := indexPacks(table.shards)
-	data = appendUvarints(data, uint64(len(packs)))
+	data = base.AppendUvarints(data, uint64(len(packs)))
 	for _, pack := range packs {
 		for _, field := range []string{pack.SnapshotID, pack.Name, pack.KeyID} {
 			data = base.AppendBytes(data, []byte(field))
 		}
-		data = appendUvarints(data, uint64(pack.Size), uint64(pack.Checksum))
+		data = base.AppendUvarints(data, uint64(pack.Size), uint64(pack.Checksum))
 	}
-	data = appendUvarints(data, uint64(len(table.shards)))
+	data = base.AppendUvarints(data, uint64(len(table.shards)))
 	for index, shard := range table.shards {
-		data = appendUvarints(data, uint64(shard.ID), shard.AppliedIndex, shard.Term, uint64(shard.Node),
+		data = base.AppendUvarints(data, uint64(shard.ID), shard.AppliedIndex, shard.Term, uint64(shard.Node),
 			uint64(table.inheritedCounts[index]), uint64(len(shard.Pieces)))
 		for _, piece := range shard.Pieces {
-			data = appendUvarints(data, uint64(packIndexes[piece.Pack]), uint64(piece.Offset), uint64(piece.Length), uint64(piece.RootLength),
+			data = base.AppendUvarints(data, uint64(packIndexes[piece.Pack]), uint64(piece.Offset), uint64(piece.Length), uint64(piece.RootLength),
 				piece.AppliedIndex, uint64(piece.RecordCount), uint64(piece.LogicalBytes), uint64(max(piece.LiveBytes, 0)), uint64(piece.MemoryBytes))
 			data = base.AppendBytes(data, piece.RootHash[:])
 		}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/lirawell/stillpoint/internal/record"
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 const (
@@ -168,7 +168,7 @@ func (r *CommandReader) parseHeader(name string) (number int64, isComplete bool,
 		return 0, false, nil
 	}
 	if end > 1 && line[end-1] == '\r' {
-		if number, ok := record.ParseInteger(line[1 : end-1]); ok {
+		if number, ok := base.ParseInteger(line[1 : end-1]); ok {
 			r.position += end + 1
 			return number, true, nil
 		}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lirawell/stillpoint/internal/record"
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 // Kind is the type of a value, represented by its first byte on the wire.
@@ -74,9 +74,6 @@ func NewReplyReader(source io.Reader) *ReplyReader {
 	return &ReplyReader{source: bufio.NewReaderSize(source, replyBufferBytes)}
 }
 
-// Buffered returns the number of bytes that were received and not yet decoded.
-func (r *ReplyReader) Buffered() int { return r.source.Buffered() }
-
 // ReadReply blocks until one whole reply has arrived. An error reply is a Reply of KindError, not
 // an error. Text fields are valid until the next call. Scalar replies need no allocation.
 func (r *ReplyReader) ReadReply() (Reply, error) {
@@ -100,7 +97,7 @@ func (r *ReplyReader) readValue(depth int) (Reply, error) {
 		r.text = append(r.text, content...)
 		return Reply{Kind: kind, Text: slices.Clip(r.text[len(r.text)-len(content):])}, nil
 	}
-	number, ok := record.ParseInteger(content)
+	number, ok := base.ParseInteger(content)
 	isLength := ok && 0 <= number && number <= MaxRequestBytes
 	switch {
 	case ok && kind == KindInteger:

@@ -118,7 +118,7 @@ func FuzzReplyReader(f *testing.F) {
 		if _, err := reader.ReadReply(); err != nil {
 			return
 		}
-		truncated := input[:len(input)-source.Len()-reader.Buffered()-1]
+		truncated := input[:len(input)-source.Len()-reader.source.Buffered()-1]
 		if reply, err := NewReplyReader(bytes.NewReader(truncated)).ReadReply(); err == nil {
 			t.Fatalf("truncated input %q decoded as %s, expected an error", truncated, reply)
 		}

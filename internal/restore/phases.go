@@ -15,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/catalog"
 	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -38,7 +39,7 @@ const (
 func (t *coordinatorTerm) runOperations() {
 	termContext := t.coordinator.Context()
 	for termContext.Err() == nil {
-		changed := t.getChanges()
+		changed := t.changes.Changes()
 		// A phase is interrupted by any other change of the state, which can only be a cancellation.
 		ctx, cancel := context.WithCancel(termContext)
 		go func() {
@@ -56,7 +57,7 @@ func (t *coordinatorTerm) runOperations() {
 		}
 		if err != nil && ctx.Err() == nil {
 			t.Logger.Error("cannot advance the restore", "error", err)
-			sleep(ctx, time.Second)
+			_ = syncutil.Sleep(ctx, time.Second)
 		}
 		cancel()
 	}
@@ -104,7 +105,7 @@ func (t *coordinatorTerm) runPhase(ctx context.Context, operation *Operation, pl
 				return err
 			}
 			// The next barrier may have to wait this long, which must not happen behind the fence.
-			sleep(ctx, barrier.MinHoldInterval)
+			_ = syncutil.Sleep(ctx, barrier.MinHoldInterval)
 		}
 		operation.State, operation.FenceTime = StateFencing, fault.Now()
 
@@ -241,7 +242,7 @@ func (t *coordinatorTerm) followStaging(ctx context.Context, node base.NodeID, r
 			if time.Since(contactTime) > nodeTimeout {
 				return fmt.Errorf("node %d did not respond for %v; run the restore again to place the shards without it: %w", node, nodeTimeout, err)
 			}
-			sleep(ctx, retryDelay)
+			_ = syncutil.Sleep(ctx, retryDelay)
 			continue
 		}
 		if contactTime = time.Now(); response != last {

@@ -244,7 +244,7 @@ func (t *coordinatorTerm) findOperation(ctx context.Context, selector Selector) 
 }
 
 func (t *coordinatorTerm) handleWait(ctx context.Context, selector Selector) (Operation, error) {
-	changed := t.getChanges()
+	changed := t.changes.Changes()
 	operation, err := t.findOperation(ctx, selector)
 	if err != nil || operation.State.IsFinal() {
 		return operation, err

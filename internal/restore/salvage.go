@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/export"
 	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
 
@@ -83,7 +84,7 @@ func (t *coordinatorTerm) salvageShards(ctx context.Context, operation Operation
 // selectSources returns the replica to copy for each shard, which is zero if none is reachable.
 // It waits for the leader of each fenced shard, because a follower can lag behind the fence.
 func (t *coordinatorTerm) selectSources(ctx context.Context, planned storedPlacement) ([]replicaState, error) {
-	for deadline := time.Now().Add(fenceTimeout); ctx.Err() == nil; sleep(ctx, retryDelay) {
+	for deadline := time.Now().Add(fenceTimeout); ctx.Err() == nil; _ = syncutil.Sleep(ctx, retryDelay) {
 		sources := make([]replicaState, len(planned.Layout.Shards))
 		hasLeader := make([]bool, len(sources))
 		for _, replica := range t.locateReplicas(ctx, planned.ReplacedGeneration) {
@@ -152,7 +153,7 @@ func (t *coordinatorTerm) exportShards(ctx context.Context, request salvageReque
 func (t *coordinatorTerm) cancelWhenSilent(ctx context.Context, node base.NodeID, cancel context.CancelCauseFunc) {
 	timer := time.AfterFunc(nodeTimeout, func() { cancel(fmt.Errorf("node %d has not answered for %v", node, nodeTimeout)) })
 	defer timer.Stop()
-	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+	for ; ctx.Err() == nil; _ = syncutil.Sleep(ctx, time.Second) {
 		if _, err := surveyMethod.Call(ctx, t.Transport, node, surveyRequest{Action: actionPing}); err == nil {
 			timer.Reset(nodeTimeout)
 		}

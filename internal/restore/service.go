@@ -98,7 +98,7 @@ func (s *Service) getTerm(coordinator *cluster.Coordinator) *coordinatorTerm {
 	if s.term != nil && s.term.coordinator == coordinator {
 		return s.term
 	}
-	term := &coordinatorTerm{Service: s, coordinator: coordinator, changed: make(chan struct{})}
+	term := &coordinatorTerm{Service: s, coordinator: coordinator}
 	if s.term == nil || coordinator.GetTerm() > s.term.coordinator.GetTerm() {
 		s.term = term
 	}
@@ -137,12 +137,5 @@ func (s *Service) Run(ctx context.Context) {
 		case <-retry:
 		case <-ctx.Done():
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }

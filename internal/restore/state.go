@@ -8,6 +8,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -81,24 +82,18 @@ type coordinatorTerm struct {
 	*Service
 	coordinator *cluster.Coordinator
 	updateMutex sync.Mutex
+	// changes is notified after each update of the stored state.
+	changes syncutil.Notifier
 
-	volatileMutex sync.Mutex
-	// changed is closed and replaced after each update of the stored state.
-	changed chan struct{}
+	progressMutex sync.Mutex
 	// progress belongs to the operation progressID.
 	progress   Progress
 	progressID uint64
 }
 
-func (t *coordinatorTerm) getChanges() <-chan struct{} {
-	t.volatileMutex.Lock()
-	defer t.volatileMutex.Unlock()
-	return t.changed
-}
-
 func (t *coordinatorTerm) setProgress(id uint64, progress Progress) {
-	t.volatileMutex.Lock()
-	defer t.volatileMutex.Unlock()
+	t.progressMutex.Lock()
+	defer t.progressMutex.Unlock()
 	t.progressID, t.progress = id, progress
 }
 
@@ -115,8 +110,8 @@ func (t *coordinatorTerm) loadState() (storedState, error) {
 	if state.FormatVersion != formatVersion {
 		return state, fmt.Errorf("document %q has format version %d, expected %d", stateKey, state.FormatVersion, formatVersion)
 	}
-	t.volatileMutex.Lock()
-	defer t.volatileMutex.Unlock()
+	t.progressMutex.Lock()
+	defer t.progressMutex.Unlock()
 	if running := state.getRunning(); running != nil && running.ID == t.progressID && running.State == StateStaging {
 		running.Progress = t.progress
 	}
@@ -147,10 +142,7 @@ func (t *coordinatorTerm) updateState(edit func(*storedState, *cluster.Update) e
 	if err := t.coordinator.Update(update); err != nil {
 		return err
 	}
-	t.volatileMutex.Lock()
-	defer t.volatileMutex.Unlock()
-	close(t.changed)
-	t.changed = make(chan struct{})
+	t.changes.Notify()
 	return nil
 }
 

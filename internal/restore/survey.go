@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -124,7 +125,7 @@ func (t *coordinatorTerm) surveyShards(ctx context.Context, request surveyReques
 					}
 				}
 				mutex.Unlock()
-				sleep(ctx, delay)
+				_ = syncutil.Sleep(ctx, delay)
 			}
 		})
 	}
@@ -178,11 +179,7 @@ func (s *Service) applyAction(request surveyRequest, replica multiraft.ReplicaSt
 	if hasKeys, err = s.findKey(replica.Group); err != nil {
 		return false, err
 	}
-	done := make(chan struct{})
-	confirmation := &multiraft.Confirmation{Group: replica.Group, Term: replica.Term, Done: multiraft.CompleterFunc(func() { close(done) })}
-	s.Host.Confirm(confirmation)
-	<-done
-	return hasKeys, confirmation.Err
+	return hasKeys, s.Host.ConfirmTerm(replica.Group, replica.Term)
 }
 
 // findKey reports whether the local replica of group has a key that has not expired. It only

@@ -112,7 +112,7 @@ func (w *ledgerWorkload) checkLedger(description string, cutoff time.Duration, s
 	var balances, expected [accountCount]int64
 	var total int64
 	for account := range balances {
-		balances[account], _ = record.ParseInteger(values[string(formatAccountKey(account))].Data)
+		balances[account], _ = base.ParseInteger(values[string(formatAccountKey(account))].Data)
 		total += balances[account]
 	}
 	if total != 0 {

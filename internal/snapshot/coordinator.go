@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 // catalogRetryInterval is the pause before the catalog is read again after an error.
@@ -36,8 +37,8 @@ type coordinator struct {
 	mutex   sync.Mutex
 	manager *catalog.Manager
 	timer   *time.Timer
-	// changed is closed and replaced when a catalog write or a sweep has ended.
-	changed    chan struct{}
+	// changes is notified when a catalog write or a sweep has ended.
+	changes    syncutil.Notifier
 	sweepError error
 
 	// stored is the last catalog written. The manager starts one write at a time.
@@ -54,12 +55,12 @@ func (s *Service) runCoordinator(ctx context.Context, system *cluster.Coordinato
 		} else {
 			s.runManager(ctx, system, stored)
 		}
-		_ = sleep(ctx, catalogRetryInterval)
+		_ = syncutil.Sleep(ctx, catalogRetryInterval)
 	}
 }
 
 func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, stored catalog.Catalog) {
-	c := &coordinator{Service: s, system: system, clusterID: system.GetTopology().ClusterID, stored: stored, changed: make(chan struct{})}
+	c := &coordinator{Service: s, system: system, clusterID: system.GetTopology().ClusterID, stored: stored}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	defer c.cancel()
 	c.manager = catalog.NewManager(catalog.Config{
@@ -127,7 +128,7 @@ func (c *coordinator) execute(action catalog.Action) {
 			return
 		}
 		c.stored = action.Catalog
-		c.handle(func(now catalog.Clock) []catalog.Action { c.notifyWaiters(); return c.manager.OnStored(now) })
+		c.handle(func(now catalog.Clock) []catalog.Action { c.changes.Notify(); return c.manager.OnStored(now) })
 	case catalog.Stage:
 		result, err := c.stage(action)
 		c.handle(func(now catalog.Clock) []catalog.Action {
@@ -148,7 +149,7 @@ func (c *coordinator) execute(action catalog.Action) {
 		c.logFailure("cannot delete snapshots or their objects", err)
 		c.handle(func(now catalog.Clock) []catalog.Action {
 			c.sweepError = err
-			c.notifyWaiters()
+			c.changes.Notify()
 			return c.manager.OnSwept(now, err)
 		})
 	case catalog.ApplyRetention:
@@ -167,16 +168,11 @@ func (c *coordinator) logFailure(message string, err error) {
 	}
 }
 
-func (c *coordinator) notifyWaiters() {
-	close(c.changed)
-	c.changed = make(chan struct{})
-}
-
 // waitUntil returns once condition, which runs with the mutex held, is true.
 func (c *coordinator) waitUntil(ctx context.Context, condition func() bool) error {
 	for {
 		c.mutex.Lock()
-		isMet, changed := condition(), c.changed
+		isMet, changed := condition(), c.changes.Changes()
 		c.mutex.Unlock()
 		if isMet {
 			return nil

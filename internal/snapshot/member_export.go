@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/transport"
 	"github.com/lirawell/stillpoint/internal/window"
 )
@@ -52,7 +53,7 @@ func (m *member) startExport(action barrier.Export) {
 func (m *member) runExport(ctx context.Context, action barrier.Export, pin *storage.Pin) (barrier.Cause, error) {
 	defer window.BeginExport()()
 	stagger := min(staggerPerNode*time.Duration(len(m.config.Member.GetTopology().Nodes)), maxStagger)
-	if err := sleep(ctx, rand.N(stagger+1)); err != nil {
+	if err := syncutil.Sleep(ctx, rand.N(stagger+1)); err != nil {
 		return barrier.CauseCanceled, err
 	}
 	if !isBarrierEnabled {
@@ -141,13 +142,4 @@ func (s *Service) handleDiscard(ctx context.Context, from base.NodeID, id string
 		return admin.Empty{}, fmt.Errorf("node %d may not discard snapshot %.100q", from, id)
 	}
 	return admin.Empty{}, s.deleteAttemptObjects(ctx, []string{id})
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/catalog"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 const (
@@ -41,7 +42,7 @@ func (c *coordinator) newScrubber(store *repository.Repository) *scrubber {
 func (c *coordinator) runScrubSchedule() {
 	for {
 		c.mutex.Lock()
-		header, changed := c.manager.GetHeader(), c.changed
+		header, changed := c.manager.GetHeader(), c.changes.Changes()
 		c.mutex.Unlock()
 		interval := time.Duration(header.Settings.ScrubInterval)
 		if interval == 0 {
@@ -182,7 +183,7 @@ func (s *scrubber) checkManifests(ctx context.Context) (map[string]repository.Pa
 // confirmDamage returns the error of check as damage if it proves loss twice, and otherwise as err.
 func confirmDamage(ctx context.Context, check func() error) (damage, err error) {
 	if err = check(); repository.IsDamage(err) {
-		if err = sleep(ctx, scrubConfirmationDelay); err == nil {
+		if err = syncutil.Sleep(ctx, scrubConfirmationDelay); err == nil {
 			err = check()
 		}
 	}

@@ -3,6 +3,8 @@ package storage
 import (
 	"fmt"
 	"math"
+
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 // flushFileBytes is the size of the files that a flush adds to level 0.
@@ -12,7 +14,7 @@ const flushFileBytes = 16 << 20
 // earlier request is in progress, so a caller repeats it until Group.GetDurableIndex is high enough.
 func (e *Engine) RequestFlush() {
 	if e.flusher.isSweepRequested.CompareAndSwap(false, true) {
-		e.flusher.wake()
+		syncutil.Wake(e.flusher.wakeups)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 const (
@@ -49,13 +51,6 @@ func (f *flusher) initialize(engine *Engine, budgetBytes int64) {
 	f.memoryFreed.L = &f.memoryMutex
 }
 
-func (f *flusher) wake() {
-	select {
-	case f.wakeups <- struct{}{}:
-	default:
-	}
-}
-
 // reserve accounts for byteCount more bytes of tables.
 func (f *flusher) reserve(byteCount int64) {
 	if byteCount == 0 {
@@ -63,7 +58,7 @@ func (f *flusher) reserve(byteCount int64) {
 	}
 	tableBytesGauge.Add(float64(byteCount))
 	if f.usedBytes.Add(byteCount) >= f.startBytes {
-		f.wake()
+		syncutil.Wake(f.wakeups)
 	}
 }
 
@@ -117,7 +112,7 @@ func (f *flusher) run() {
 			}
 		case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 			slog.Warn("storage flush will be retried", "error", err)
-			sleepUntilDone(lifetime, retryDelay)
+			_ = syncutil.Sleep(lifetime, retryDelay)
 		default:
 			f.engine.fail(err)
 		}
@@ -133,7 +128,7 @@ func (f *flusher) sweep(isComplete bool) error {
 	for _, remaining := range [][]listedGroup{groups[start:], groups[:start]} {
 		for len(remaining) > 0 && e.lifetime.Err() == nil && (isComplete || f.usedBytes.Load() >= f.startBytes) {
 			for e.getSublevelCount() >= stopSublevelCount && e.lifetime.Err() == nil {
-				sleepUntilDone(e.lifetime, compactionPollInterval)
+				_ = syncutil.Sleep(e.lifetime, compactionPollInterval)
 			}
 			e.ingestMutex.Lock()
 			count, err := e.flushStep(remaining, f.stepBytes, f.getUrgency)

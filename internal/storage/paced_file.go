@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 // writeStepBytes is written and handed to the disk at a time. Without that, the final fsync of a
@@ -100,7 +102,7 @@ func (s compactionFileSystem) Create(name string, category vfs.DiskWriteCategory
 	}
 	// Pebble repeats a failed compaction at once, which would spin on a full disk.
 	if s.engine.hasBackgroundError.Swap(false) {
-		sleepUntilDone(s.engine.lifetime, retryDelay)
+		_ = syncutil.Sleep(s.engine.lifetime, retryDelay)
 	}
 	file, err := s.FS.Create(name, category)
 	if err != nil {
@@ -110,10 +112,3 @@ func (s compactionFileSystem) Create(name string, category vfs.DiskWriteCategory
 }
 
 func (s compactionFileSystem) Unwrap() vfs.FS { return s.FS }
-
-func sleepUntilDone(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-}

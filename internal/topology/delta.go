@@ -19,23 +19,23 @@ var ErrDeltaGap = errors.New("topology delta does not follow the local version")
 // of its last change, so any node can produce a delta from any version without keeping a history.
 // A sinceVersion of 0 encodes the whole topology. Leader reports are not included.
 func (t *Topology) EncodeDelta(sinceVersion uint64) []byte {
-	buffer := appendUvarints(nil, deltaFormatVersion, sinceVersion, t.Version)
+	buffer := base.AppendUvarints(nil, deltaFormatVersion, sinceVersion, t.Version)
 	buffer = base.AppendBytes(buffer, []byte(t.ClusterID))
 	buffer = base.AppendBytes(buffer, []byte(t.RepositoryURL))
-	buffer = appendUvarints(buffer, uint64(t.ReplicationFactor), uint64(t.LastNodeID), t.removalVersion,
+	buffer = base.AppendUvarints(buffer, uint64(t.ReplicationFactor), uint64(t.LastNodeID), t.removalVersion,
 		t.documentsVersion, uint64(t.Generation), uint64(t.GetShardCount()))
 	if t.removalVersion > sinceVersion {
-		buffer = appendUvarints(buffer, uint64(len(t.Nodes)))
+		buffer = base.AppendUvarints(buffer, uint64(len(t.Nodes)))
 		for _, node := range t.Nodes {
-			buffer = appendUvarints(buffer, uint64(node.ID))
+			buffer = base.AppendUvarints(buffer, uint64(node.ID))
 		}
-		buffer = appendUvarints(buffer, uint64(len(t.RemovedNodes)))
+		buffer = base.AppendUvarints(buffer, uint64(len(t.RemovedNodes)))
 		for _, id := range t.RemovedNodes {
-			buffer = appendUvarints(buffer, uint64(id))
+			buffer = base.AppendUvarints(buffer, uint64(id))
 		}
 	}
 	if t.documentsVersion > sinceVersion {
-		buffer = appendUvarints(buffer, uint64(len(t.Documents)))
+		buffer = base.AppendUvarints(buffer, uint64(len(t.Documents)))
 		for _, key := range slices.Sorted(maps.Keys(t.Documents)) {
 			buffer = base.AppendBytes(base.AppendBytes(buffer, []byte(key)), t.Documents[key])
 		}
@@ -48,7 +48,7 @@ func (t *Topology) EncodeDelta(sinceVersion uint64) []byte {
 	buffer = append(buffer, 0) // Node id 0 ends the list.
 	for id, shard := range t.shards {
 		if shard.Version > sinceVersion {
-			buffer = appendShard(appendUvarints(buffer, uint64(id)), shard)
+			buffer = appendShard(base.AppendUvarints(buffer, uint64(id)), shard)
 		}
 	}
 	return buffer
@@ -138,7 +138,7 @@ func (t *Topology) readHeader(decoder *base.Decoder, sinceVersion uint64) {
 }
 
 func appendNode(buffer []byte, node *Node) []byte {
-	buffer = appendUvarints(buffer, uint64(node.ID), node.Version, uint64(node.Mode), encodeFlags(node.IsDown, node.IsSlow))
+	buffer = base.AppendUvarints(buffer, uint64(node.ID), node.Version, uint64(node.Mode), encodeFlags(node.IsDown, node.IsSlow))
 	for _, field := range node.listFields() {
 		buffer = base.AppendBytes(buffer, []byte(*field))
 	}
@@ -163,12 +163,12 @@ func (e *Endpoint) listFields() [5]*string {
 }
 
 func appendShard(buffer []byte, shard *Shard) []byte {
-	buffer = appendUvarints(buffer, shard.Version, uint64(shard.LastSerial), uint64(shard.InitialCount),
+	buffer = base.AppendUvarints(buffer, shard.Version, uint64(shard.LastSerial), uint64(shard.InitialCount),
 		uint64(shard.InitialLeader), uint64(shard.PreferredLeader), encodeFlags(shard.IsMoving, shard.IsPinned))
 	for _, replicas := range [...][]base.ReplicaID{shard.Replicas, shard.Departing} {
-		buffer = appendUvarints(buffer, uint64(len(replicas)))
+		buffer = base.AppendUvarints(buffer, uint64(len(replicas)))
 		for _, replica := range replicas {
-			buffer = appendUvarints(buffer, uint64(replica.Serial()), uint64(replica.Node()))
+			buffer = base.AppendUvarints(buffer, uint64(replica.Serial()), uint64(replica.Node()))
 		}
 	}
 	return buffer

@@ -1,8 +1,6 @@
 package topology
 
 import (
-	"encoding/binary"
-
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
@@ -95,7 +93,7 @@ func (t *Topology) EncodeLeaders(sinceStamp uint32) []byte {
 		for index, entry := range chunk.entries {
 			if entry.stamp > sinceStamp {
 				group := t.GetGroupID(base.ShardID(chunkIndex*leaderChunkLength + index))
-				buffer = appendUvarints(buffer, uint64(group), entry.term, uint64(entry.node))
+				buffer = base.AppendUvarints(buffer, uint64(group), entry.term, uint64(entry.node))
 			}
 		}
 	}
@@ -114,11 +112,4 @@ func DecodeLeaders(data []byte) ([]LeaderReport, error) {
 		})
 	}
 	return reports, decoder.Err()
-}
-
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
 }

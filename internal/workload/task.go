@@ -8,7 +8,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/history"
-	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/resp"
 	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
 )
@@ -141,7 +140,7 @@ func (t *task) checkScanPage(reply resp.Reply) {
 
 func (t *task) checkBalance(reply resp.Reply) {
 	t.runner.readKeyCount.Add(1)
-	if balance, isInteger := record.ParseInteger(reply.Text); !isInteger || balance < 0 {
+	if balance, isInteger := base.ParseInteger(reply.Text); !isInteger || balance < 0 {
 		t.runner.addViolation("P7: a read of account %d returned %.40s", t.operation.Key, reply)
 	}
 }

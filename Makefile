@@ -6,7 +6,7 @@ SOAK_DURATION ?= 1h
 VERSION ?= 0.1.0
 NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build test test-external lint simulate fuzz soak bench bench-peers plots release clean
+.PHONY: build test test-race test-external lint simulate fuzz soak bench bench-peers plots release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/stillpoint ./cmd/stillpoint
@@ -15,6 +15,10 @@ build:
 test:
 	$(GO_TEST) ./...
 	$(GO_TEST) -tags faults ./internal/fault ./internal/transport
+
+# The variable also reaches the build of the servers. A race in a server's log fails its test.
+test-race:
+	GOFLAGS=-race go test -p 1 -parallel 4 -timeout 30m ./test/faults ./test/membership ./test/restore ./test/snapshot ./test/transactions
 
 # Runs the packages with tests that need other programs. CONTRIBUTING.md lists the programs.
 test-external:

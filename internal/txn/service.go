@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
@@ -152,10 +153,7 @@ func (s *Service) enqueue(input func()) bool {
 		return false
 	}
 	if s.inputs = append(s.inputs, input); len(s.inputs) == 1 {
-		select {
-		case s.wakeups <- struct{}{}:
-		default:
-		}
+		syncutil.Wake(s.wakeups)
 	}
 	return true
 }

@@ -13,6 +13,7 @@ import (
 	"context"
 	"encoding/json"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,12 +60,24 @@ func Start(t testing.TB, options devcluster.Options, buildTags ...string) *Clust
 	t.Cleanup(func() {
 		cluster.Kill()
 		for _, node := range cluster.Nodes() {
+			reportDataRace(t, node.LogPath)
+		}
+		for _, node := range cluster.Nodes() {
 			if t.Failed() && (node.Index < 12 || node.HasCrashed()) {
 				t.Logf("end of %s (node id %d, crashed: %t):\n%s", node.LogPath, node.ID(), node.HasCrashed(), node.ReadLogTail(30))
 			}
 		}
 	})
 	return &Cluster{cluster, t}
+}
+
+// reportDataRace fails the test if a server that was built with GOFLAGS=-race has logged a race.
+func reportDataRace(t testing.TB, logPath string) {
+	log, _ := os.ReadFile(logPath) // A server that never started has no log.
+	if _, report, isFound := strings.Cut(string(log), "WARNING: DATA RACE\n"); isFound {
+		report, _, _ = strings.Cut(report, "==================")
+		t.Errorf("data race in %s:\n%s", logPath, report)
+	}
 }
 
 func createDirectory(t testing.TB) string {

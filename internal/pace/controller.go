@@ -14,10 +14,13 @@ const (
 	latencyTolerance = 1.25
 	latencySlack     = 50 * time.Microsecond
 	// Congestion at some rate sets the ceiling to ceilingFactor times that rate, and pauses at half
-	// of the ceiling while the queue drains. The ceiling then grows by ceilingGrowth in each window
-	// that uses it, so it is tested again after about 15 s.
+	// of the ceiling while the queue drains. The ceiling then grows by ceilingGrowth in every other
+	// window while it is used, so the congested rate is tested again after about a minute.
 	ceilingFactor = 0.75
-	ceilingGrowth = 1.002
+	ceilingGrowth = 1.001
+	// The first ceiling is initialCeilingFactor times the floor. A disk with a burst allowance hides
+	// overload until it stalls, so a short export should not search for its limit.
+	initialCeilingFactor = 3
 	// minSyncCount is the number of syncs in a window below which the foreground counts as idle.
 	minSyncCount = 3
 	// quietWeight is the weight of one window in the moving average of the quiet latency.
@@ -41,7 +44,7 @@ type controller struct {
 }
 
 func newController(floor float64) controller {
-	return controller{floor: floor, rate: floor, ceiling: maxRate}
+	return controller{floor: floor, rate: floor, ceiling: initialCeilingFactor * floor}
 }
 
 func (c *controller) observeSync(now time.Time, duration time.Duration) {
@@ -117,7 +120,7 @@ func (c *controller) updateQuietLatency(usedRate float64) {
 func (c *controller) handleCongestion(usedRate float64) {
 	switch {
 	case c.wasCongested || usedRate < 2*c.floor:
-	case c.ceiling == maxRate || usedRate > 0.9*c.ceiling:
+	case usedRate > 0.9*c.ceiling:
 		c.ceiling = ceilingFactor * usedRate
 	default:
 		c.ceiling *= 0.9

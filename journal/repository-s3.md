@@ -17,3 +17,8 @@ The window doubles with each sequential read, so a lookup still fetches one bloc
 
 `strace` confirms the order of a directory commit: create a temporary file, fsync it, link it, unlink the temporary name, fsync the directory. No test
 cuts power under the directory driver.
+
+## Connection reuse
+
+An independent check found that four concurrent `verify` commands on a long series ran out of local ports. The SDK keeps 10 idle connections,
+and readers run 32 or more requests at once. In a test of ten bursts of 64 reads, the client opened about 550 connections. It now has at most 256 and keeps all of them.

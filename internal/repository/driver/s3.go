@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/s3blob" // Registers the s3 scheme.
@@ -28,7 +29,17 @@ const (
 	// s3BodyAttemptCount bounds the requests for one range whose response body is cut short. The SDK
 	// retries only failures that precede the body.
 	s3BodyAttemptCount = 3
+	// s3ConnectionCount bounds the connections of one client, all of which stay open between requests.
+	s3ConnectionCount = 256
 )
+
+// The SDK keeps 10 idle connections, so parallel readers would keep opening new ones and exhaust the
+// local ports. s3blob builds the client itself, and these variables are its only setting for that.
+func init() {
+	awshttp.DefaultHTTPTransportMaxConnsPerHost = s3ConnectionCount
+	awshttp.DefaultHTTPTransportMaxIdleConnsPerHost = s3ConnectionCount
+	awshttp.DefaultHTTPTransportMaxIdleConns = s3ConnectionCount
+}
 
 // s3Parameters lists the query parameters of an s3:// URL. None of them holds a secret, so the URL
 // can appear in logs and in status output.
@@ -119,6 +130,8 @@ func (s s3Bucket) readRange(ctx context.Context, name string, buffer []byte, off
 	if err != nil {
 		return 0, true, fmt.Errorf("read %s at offset %d: %w", name, offset, err)
 	}
+	// A chunked body ends after its last byte, and its connection is reused only if that end is read.
+	_, _ = reader.Read(make([]byte, 1))
 	return count, false, nil
 }
 

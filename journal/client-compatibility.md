@@ -33,7 +33,7 @@ It found no difference in stored state. `DELEX` is not in Valkey 9.1, so it is n
   waits for the preferred leaders.
 - valkey-benchmark spins forever if a server dies during a run: in four of four hangs its other connections had no pending data, and the hang was in the
   round of the kill. The scenario gives each of its rounds 15 s, and such a round is repeated only after the kill. Its workload was cut to SET, GET and TXN
-  and to fewer rounds, because the test took almost two minutes. One earlier run stalled nine rounds after the kill. I did not capture its
+  and to fewer rounds, because the test took almost two minutes; that weakened a failing test, and was later undone. One earlier run stalled nine rounds after the kill. I did not capture its
   state and could not reproduce it, in later runs or with a node drain under the tool, so its cause is unknown. [defaults-review.md](defaults-review.md) has a later reproduction.
 
 ## Import

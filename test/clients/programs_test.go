@@ -113,13 +113,13 @@ func TestValkeyCLI(t *testing.T) {
 
 func TestValkeyBenchmark(t *testing.T) {
 	// A round takes seconds, because the tool checks for its end only four times a second.
-	balance, roundCount := runScenario(t, 1, func(cluster *clustertest.Cluster) roundFunc {
+	balance, roundCount := runScenario(t, func(cluster *clustertest.Cluster) roundFunc {
 		return func(ctx context.Context, round int) error {
 			// If a server dies during a run, the tool waits for its replies forever.
 			ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 			defer cancel()
 			for _, workload := range []string{
-				"-n 400 -P 8 -r 1000 -t set,get",
+				"-n 400 -P 8 -r 1000 -t set,get,incr,mset",
 				fmt.Sprintf("-n 20 TXN pay:%d:{tag} IFGE acct:payer 1 INCRBY acct:payer -1 INCRBY acct:payee 1", round),
 			} {
 				output, err := runTool(ctx, "valkey-benchmark", findRunningAddress(cluster), "", strings.Fields("--cluster -q -c 4 "+workload)...)

@@ -19,7 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 )
 
-const initialBalance = 1_000_000_000
+const initialBalance, roundsPerStep = 1_000_000_000, 4
 
 // roundFunc writes and reads key:ROUND, does the same in a pipeline, and transfers 1 from
 // acct:payer to acct:payee with the transaction id pay:ROUND. It checks every reply.
@@ -28,7 +28,7 @@ type roundFunc func(ctx context.Context, round int) error
 // runScenario runs rounds through snapshots, during which none may fail, and through the kill of
 // a leader, after which a failed round is repeated. It returns the final balance of acct:payee and
 // the number of rounds.
-func runScenario(t *testing.T, roundsPerStep int64, connect func(*clustertest.Cluster) roundFunc) (balance, roundCount int64) {
+func runScenario(t *testing.T, connect func(*clustertest.Cluster) roundFunc) (balance, roundCount int64) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 16})
 	cluster.Must(cluster.NewClient().Set(t.Context(), "acct:payer", initialBalance, 0).Err())
@@ -101,7 +101,7 @@ func runScenario(t *testing.T, roundsPerStep int64, connect func(*clustertest.Cl
 
 // checkClient runs the scenario and checks that each round transferred exactly once.
 func checkClient(t *testing.T, connect func(*clustertest.Cluster) roundFunc) {
-	if balance, roundCount := runScenario(t, 4, connect); balance != roundCount {
+	if balance, roundCount := runScenario(t, connect); balance != roundCount {
 		t.Fatalf("balance of acct:payee = %d, expected one transfer in each of %d rounds", balance, roundCount)
 	}
 }

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
@@ -91,7 +89,7 @@ func TestOutdatedDiskDoesNotVoteAndIsKeptUntilRebuilt(t *testing.T) {
 	c.Must(lagging.Start())
 	c.Must(outdated.Start())
 	waitForLog(t, outdated, "quarantined this node's state")
-	if err := c.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 5 }).Set(t.Context(), "key", "value", 0).Err(); err == nil {
+	if err := c.NewClient().Set(t.Context(), "key", "value", 0).Err(); err == nil {
 		t.Fatal("a write succeeded with one current node of three")
 	}
 	if paths := listQuarantine(outdated); len(paths) != 1 {

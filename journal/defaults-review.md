@@ -51,6 +51,7 @@ process's resident size now covers that. The peak is 253 to 257 MiB, and all rep
 | `WATCH` only in the slot of the `EXEC` | Valkey allows any slot of the node, which is one shard. Any slot of the shard now works, and the differential test runs unrestricted on one shard. It also showed that a failed watch takes precedence over `CROSSSLOT`. Checking another shard's watches first would allow write skew, so that stays refused. |
 | The safety snapshot becomes `latest`, so a repeated `restore latest` undoes the restore | A warning. The interface defines `latest`, and the second restore takes a safety snapshot too. |
 | In a shared repository, `latest` can be another cluster's, or the empty replacement's | A warning, and the runbook notes the id first. |
+| A restore right after one that filled the disk failed too, although the space was free again (found by a test on a 128 MiB tmpfs) | Staging pauses for up to 3 s, because erasure and the cached disk state lag. |
 | Removing the package left the server running | `preremove.sh` stops it. |
 | "this node is not the coordinator" after a lost system group | The error now says what to do. |
 

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 const (
@@ -28,6 +31,8 @@ const (
 	workerBytes = 8 << 20
 	// minWorkerCount hides the latency of S3 and of syncs on a machine with few cores.
 	minWorkerCount = 4
+	// spaceTimeout is how long staging pauses on a nearly full disk before it fails.
+	spaceTimeout = 3 * time.Second
 )
 
 // stagingJob stages one node's shards of one operation. Each shard is installed atomically, so a
@@ -144,8 +149,8 @@ func (j *stagingJob) loadGroup(ctx context.Context, group base.GroupID, stream *
 
 func (j *stagingJob) consumeRecords(ctx context.Context, stream *recordStream, counter *shardCounter, add func(recordKey, value []byte) error) error {
 	return stream.visitChunks(ctx, func(chunk []byte) error {
-		if j.request.Generation != 0 && j.service.Engine.IsNearlyFull() {
-			return errors.New("the disk is nearly full; a restore needs space for the new contents beside the old")
+		if err := j.waitForSpace(ctx); err != nil {
+			return err
 		}
 		if err := j.service.Pacer.Wait(ctx, len(chunk)); err != nil {
 			return err
@@ -161,6 +166,17 @@ func (j *stagingJob) consumeRecords(ctx context.Context, stream *recordStream, c
 		counter.publish(counter.recordSlot)
 		return nil
 	})
+}
+
+// waitForSpace fails if the disk stays nearly full. The files of a restore that has just failed are
+// erased in the background, and the engine notices the free space later still.
+func (j *stagingJob) waitForSpace(ctx context.Context) error {
+	for deadline := time.Now().Add(spaceTimeout); j.request.Generation != 0 && j.service.Engine.IsNearlyFull(); _ = syncutil.Sleep(ctx, retryDelay) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return cmp.Or(ctx.Err(), errors.New("the disk is nearly full; a restore needs space for the new contents beside the old"))
+		}
+	}
+	return nil
 }
 
 // shardCounter accumulates one shard's progress, and adds it to the job's in batches.

@@ -10,26 +10,28 @@ One process per node, 3 zones, no data, a 32-core AMD EPYC virtual machine. *Qui
 
 ## Results, quiet
 
-| | 400 nodes | 1,000 nodes |
-|---|---|---|
-| Commit and runs | a407cfd, 1 run | a407cfd, 1 run |
-| Start until every shard serves | 9.0 s | 30.6 s |
-| Restart of all nodes after SIGKILL | 7.5 s | 13.6 s |
-| Idle CPU, median (max) | 0.50% (0.62%) | 0.48% (0.69%) |
-| Idle resident memory, median (max) | 49 MB (65 MB) | 50 MB (81 MB) |
-| Of that, private to the process | 10 MB (26 MB) | 11 MB (42 MB) |
-| Sockets, median (max) | 13 (16) | 13 (17) |
-| `CLUSTER SLOTS`, new | 37 kB | 99 kB |
-| The same after losing a node and growing 5% | 81 kB | 140 kB |
-| Coordinator killed until an unrelated node's slot map omits it | 97 ms | 144 ms |
-| Remove that dead node | 7.8 s | 7.4 s |
-| Grow 5% | 29 s | 35 s |
+| | 400 nodes | 1,000 nodes, before the collapse fix | 1,000 nodes, final |
+|---|---|---|---|
+| Commit and runs | a407cfd, 1 run | a407cfd, 1 run | 76d93bf, 3 runs |
+| Start until every shard serves | 9.0 s | 30.6 s | 12.4, 13.2, 18.3 s |
+| Restart of all nodes after SIGKILL | 7.5 s | 13.6 s | 19.7, 26.9, 38.4 s |
+| Idle CPU, median (max) | 0.50% (0.62%) | 0.48% (0.69%) | 0.50% (0.66%) |
+| Idle resident memory, median (max) | 49 MB (65 MB) | 50 MB (81 MB) | 55 MB (78 MB) |
+| Of that, private to the process | 10 MB (26 MB) | 11 MB (42 MB) | 11 MB (34 MB) |
+| Sockets, median (max) | 13 (16) | 13 (17) | 12 (18) |
+| `CLUSTER SLOTS`, new | 37 kB | 99 kB | 99 kB |
+| The same after losing a node and growing 5% | 81 kB | 140 kB | 137-140 kB |
+| Coordinator killed until an unrelated node's slot map omits it | 97 ms | 144 ms | 132-184 ms |
+| Then until `status` is complete | 0.2 s | 0.3 s | 1.9-2.0 s |
+| Remove that dead node | 7.8 s | 7.4 s | 6.0-6.4 s |
+| Grow 5% | 29 s | 35 s | 31-32 s |
 
-The other 39 MB of resident memory is the executable, which the processes share. Counting it, the largest node
+The other 39 to 44 MB of resident memory is the executable, which the processes share. Counting it, the largest node
 misses the 64 MB goal. In the one run where I looked, that node was the coordinator.
 
-**Two more runs of that commit, each covering both sizes, did not finish in 400 s,** and their output was lost. Two causes fit: the collapse
+**Two more runs of a407cfd, each covering both sizes, did not finish in 400 s,** and their output was lost. Two causes fit: the collapse
 below, and a bug in the benchmark, which searched the slot map for a port number that could also be a slot number.
+With both fixed, 3 runs of 3 finished. The full restart became slower. The paced registration is the likely cause, but I did not isolate it.
 
 ## Bottlenecks, in the order found
 
@@ -62,6 +64,7 @@ their own heartbeats and could not elect a leader, so the retries continued. Cha
 - Above 32 nodes, the voters are not the first servers.
 
 Shared runs afterwards: 35 s, 86 s, and one stopped at 80 s with 23% CPU steal, in which 19 nodes had not finished starting.
+A fourth, with `GOMAXPROCS=1` on a machine that was already 65% busy, took no snapshot within 178 s. So 1,000 processes need the machine to themselves.
 The price is that `status` takes about 2 s, not 0.3 s, to be complete after a coordinator failover at 1,000 nodes.
 
 **Leader reports cloned 262 kB per merge** on every node, 4% of start-up CPU in a profile of 40 nodes. The table is now

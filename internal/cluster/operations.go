@@ -101,12 +101,14 @@ func validateMove(current *topology.Topology, id base.ShardID, from, to base.Nod
 	}
 	shard, receiver := current.GetShard(id), current.GetNode(to)
 	switch {
-	case shard.HasTarget(from) && shard.HasTarget(to):
-		return newInvalidRequestError("node %d already has a replica of shard %d", to, id)
-	case !shard.HasTarget(from) && (!shard.HasTarget(to) || !shard.IsPinned):
-		return newInvalidRequestError("node %d has no replica of shard %d, whose replicas are on nodes %v", from, id, shard.ListNodes())
 	case receiver.IsDown:
 		return newInvalidRequestError("node %d is down", to)
+	case shard.HasTarget(from) && shard.HasTarget(to):
+		return newInvalidRequestError("node %d already has a replica of shard %d", to, id)
+	case !shard.HasTarget(from) && !shard.HasTarget(to) && shard.FindReplica(from) != 0:
+		return newInvalidRequestError("shard %d is already moving off node %d, to nodes %v", id, from, shard.ListNodes())
+	case !shard.HasTarget(from) && (!shard.HasTarget(to) || !shard.IsPinned):
+		return newInvalidRequestError("node %d has no replica of shard %d, whose replicas are on nodes %v", from, id, shard.ListNodes())
 	case receiver.Mode != topology.ModeActive:
 		return newInvalidRequestError("node %d is %v and takes no replicas", to, receiver.Mode)
 	}

@@ -115,7 +115,7 @@ func (c *cluster) runRound(w *workload) {
 	reportedStates := c.runLoad(w)
 	c.t.Logf("%s load ended", formatTime(getTime()))
 
-	reader := newClient(c.clientAddresses, time.Minute, c.statistics)
+	reader := newClient(c.clientAddresses, 10*time.Second, c.statistics)
 	defer reader.closeConnections()
 	for _, current := range w.Transfers {
 		// Half of the undecided transfers are resent. The recovery rule alone must settle the others.
@@ -155,6 +155,14 @@ func (c *cluster) runRound(w *workload) {
 		})
 	}
 	requireNoError(c.t, dumps.Wait())
+	for key, operations := range w.Lists {
+		lengths, _ := indexTokens(w.Final[key])
+		for _, write := range operations {
+			if write.Command[0] == "APPEND" && write.Reply.isUnknown() {
+				c.statistics.recordEvent(fmt.Sprint("append with unknown outcome, applied: ", lengths[write.Command[2]] > 0), 0)
+			}
+		}
+	}
 	if undecidedCount := w.checkAll(); undecidedCount > 0 {
 		c.t.Errorf("the linearizability search timed out on %d keys", undecidedCount)
 	}
@@ -258,6 +266,16 @@ func (c *cluster) checkCatalog(r *record, reportedStates map[string]string) {
 		})
 	}
 	requireNoError(c.t, verifications.Wait())
+	// A member that is frozen for over 10 s may leave a pack behind. An S3 repository matches no path.
+	c.waitUntil("the files of FAILED attempts are gone", func() error {
+		for id, state := range reportedStates {
+			paths, _ := filepath.Glob(filepath.Join(c.repository, "data", id, "*"))
+			if state == "FAILED" && len(paths) > 0 && !strings.Contains(*faultNames, "long-freeze") {
+				return fmt.Errorf("%v remain", paths)
+			}
+		}
+		return nil
+	})
 	latest, err := decodeOutput[attempt](c.runOffline("snapshot", "verify", "latest", "--json"))
 	requireNoError(c.t, err)
 	if last := r.Snapshots[len(r.Snapshots)-1]; latest.ID < last.ID {

@@ -46,7 +46,7 @@ func (c *cluster) runRestore(w *workload, isLast bool) {
 		w.addViolation("exit-status", "restore: %+v; history has %+v", result, outcome)
 	}
 
-	reader := newClient(c.clientAddresses, time.Minute, c.statistics)
+	reader := newClient(c.clientAddresses, 10*time.Second, c.statistics)
 	defer reader.closeConnections()
 	actual, err := reader.readKeys(keys)
 	requireNoError(c.t, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 const (
@@ -32,12 +33,7 @@ type expiredRecord struct {
 // runReclaimer deletes the transaction records that are older than the retention period.
 func (s *Service) runReclaimer(ctx context.Context) {
 	interval := max(s.config.Retention/passesPerRetention, minPassInterval)
-	for delay := rand.N(min(interval, maxFirstPassDelay)); ; delay = interval {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
+	for delay := rand.N(min(interval, maxFirstPassDelay)); syncutil.Sleep(ctx, delay) == nil; delay = interval {
 		for _, machine := range s.config.Store.ListServingMachines(func(*kv.Machine) bool { return true }) {
 			if err := s.reclaimShard(ctx, machine.GetGroup()); err != nil && ctx.Err() == nil {
 				s.config.Logger.Debug("reclaiming of transaction ids interrupted", "group", machine.GetGroup(), "error", err)

@@ -16,6 +16,13 @@ import (
 // exceeds the timer resolution, so that oversleeping does not reduce the rate.
 const maxCredit = 2 * time.Millisecond
 
+// Transfers and engine maintenance wait in separate queues. In one queue, a flush and three
+// compactions would leave an export a small fraction of the floor.
+const (
+	transferQueue = iota
+	maintenanceQueue
+)
+
 var (
 	rateGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stillpoint_background_rate_limit_bytes_per_second",
@@ -38,8 +45,8 @@ type Options struct {
 type Pacer struct {
 	mutex      sync.Mutex
 	controller controller
-	// nextStart is the time at which the bytes granted so far have been paid for.
-	nextStart time.Time
+	// nextStarts has, for each queue, the time at which its granted bytes have been paid for.
+	nextStarts [2]time.Time
 }
 
 // New returns a pacer. It starts no goroutine.
@@ -64,11 +71,20 @@ func (p *Pacer) ObserveSync(duration time.Duration) {
 // Wait blocks until the caller may process byteCount bytes, or until ctx ends. It always yields the
 // processor. Callers pass about 256 KiB at a time, which bounds bursts of both I/O and CPU.
 func (p *Pacer) Wait(ctx context.Context, byteCount int) error {
+	return p.waitInQueue(ctx, transferQueue, byteCount)
+}
+
+// WaitForMaintenance is Wait for flushes and compactions.
+func (p *Pacer) WaitForMaintenance(ctx context.Context, byteCount int) error {
+	return p.waitInQueue(ctx, maintenanceQueue, byteCount)
+}
+
+func (p *Pacer) waitInQueue(ctx context.Context, queue, byteCount int) error {
 	if p == nil {
 		return ctx.Err()
 	}
 	bytesCounter.Add(float64(byteCount))
-	delay := p.reserve(time.Now(), byteCount)
+	delay := p.reserve(time.Now(), queue, byteCount)
 	if delay <= 0 {
 		runtime.Gosched()
 		return ctx.Err()
@@ -84,15 +100,20 @@ func (p *Pacer) Wait(ctx context.Context, byteCount int) error {
 }
 
 // reserve grants byteCount bytes and returns the delay after which the caller may use them.
-func (p *Pacer) reserve(now time.Time, byteCount int) time.Duration {
+func (p *Pacer) reserve(now time.Time, queue, byteCount int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	rate := p.controller.observeBackground(now, byteCount)
 	rateGauge.Set(rate)
-	if earliest := now.Add(-maxCredit); p.nextStart.Before(earliest) {
-		p.nextStart = earliest
+	if isShared := now.Sub(p.nextStarts[1-queue]) < windowDuration; isShared && queue == transferQueue {
+		rate = max(rate/2, p.controller.floor)
+	} else if isShared {
+		rate /= 2
 	}
-	delay := p.nextStart.Sub(now)
-	p.nextStart = p.nextStart.Add(time.Duration(float64(byteCount) / rate * float64(time.Second)))
+	if earliest := now.Add(-maxCredit); p.nextStarts[queue].Before(earliest) {
+		p.nextStarts[queue] = earliest
+	}
+	delay := p.nextStarts[queue].Sub(now)
+	p.nextStarts[queue] = p.nextStarts[queue].Add(time.Duration(float64(byteCount) / rate * float64(time.Second)))
 	return delay
 }

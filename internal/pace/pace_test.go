@@ -112,6 +112,38 @@ func TestCongestedDiskStillGetsFloor(t *testing.T) {
 	}
 }
 
+func TestMaintenanceLeavesTransferItsFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 10 * time.Second
+		pacer := New(Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() {
+			// The latency keeps rising, which holds the rate at the floor.
+			for latency := time.Millisecond; ctx.Err() == nil; latency += latency / 100 {
+				time.Sleep(10 * time.Millisecond)
+				pacer.ObserveSync(latency)
+			}
+		})
+		for range 4 {
+			others.Go(func() {
+				for err := error(nil); err == nil; {
+					err = pacer.WaitForMaintenance(ctx, 2*stepBytes)
+				}
+			})
+		}
+		var rate float64
+		for pacer.Wait(ctx, stepBytes) == nil {
+			rate += stepBytes / duration.Seconds()
+		}
+		if rate < 0.95*floorRate || rate > 1.2*floorRate {
+			t.Fatalf("transfer rate = %.0f B/s, expected the floor of %d", rate, floorRate)
+		}
+	})
+}
+
 func TestIdleForegroundLiftsLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, start := New(Options{}), time.Now()

@@ -48,7 +48,7 @@ func (w stepWriter) Write(data []byte) (int, error) {
 			// The timeout keeps work that becomes urgent from waiting behind large reservations. It and
 			// Close end the pacing, not the write.
 			ctx, cancel := context.WithTimeout(w.engine.lifetime, maxPacingDelay)
-			_ = w.engine.options.Pacer.Wait(ctx, w.unpacedBytes)
+			_ = w.engine.options.Pacer.WaitForMaintenance(ctx, w.unpacedBytes)
 			cancel()
 			w.unpacedBytes = 0
 		}

@@ -63,3 +63,11 @@ in one process only, on which the quorum check relies; the fix makes the claim t
 disk that had not changed, and two counted a recovery bound from before a slowed sync had ended.
 
 A second million, with new seeds (2,000,000 to 2,999,999, commit 1176aca), had no failure.
+
+## A slow disk under a leader
+
+The independent check capped a leader's disk at about one sync a second. That is below the 2 s stall timeout, so it kept its
+shards, and they answered no write within 300 ms for 15 s although both followers were healthy: with asynchronous storage
+writes, Raft applies only entries that are durable locally. Applying entries that only the followers have would break the rule
+that the engine is never ahead of the log. So a node now reuses the hand-over flag after three consecutive slow writes. If all
+disks are slow, no node is a better leader, and nothing moves.

@@ -11,6 +11,14 @@ import (
 	"github.com/lirawell/stillpoint/internal/raftlog"
 )
 
+// A leader applies only what its own disk has synced. After slowWriteLimit consecutive writes of
+// slowWriteDuration or more, it leaves its shards to nodes with faster disks for slowDiskPenalty.
+const (
+	slowWriteDuration = 300 * time.Millisecond
+	slowWriteLimit    = 3
+	slowDiskPenalty   = 10 * time.Second
+)
+
 // logWrite is one frame of the shared log, and what must happen once it is durable.
 type logWrite struct {
 	payload []byte
@@ -40,8 +48,10 @@ type logWriter struct {
 	// finishedWriteCount numbers the frames: current is the one after it while isWriting.
 	finishedWriteCount uint64
 	// progressTime is when the log last finished a frame or had nothing to write.
-	progressTime time.Duration
-	sequences    sequenceHistory
+	progressTime   time.Duration
+	slowWriteCount int
+	slowDiskUntil  time.Duration
+	sequences      sequenceHistory
 	// unsavedSeen lists the peers whose seen sequence is newer than the logged one.
 	unsavedSeen []base.NodeID
 	// segments is ordered by number.
@@ -170,6 +180,11 @@ func (c *Core) TakeLogWrite() []byte {
 func (c *Core) FinishLogWrite(position raftlog.Position) {
 	c.now = c.Environment.GetElapsed()
 	write := c.current
+	if !c.isExpired(c.progressTime, slowWriteDuration) {
+		c.slowWriteCount = 0
+	} else if c.slowWriteCount++; c.slowWriteCount >= slowWriteLimit {
+		c.slowDiskUntil = c.now + slowDiskPenalty
+	}
 	c.isWriting, c.progressTime, c.sequences.durable = false, c.now, write.sequence
 	c.finishedWriteCount++
 	c.segments = recordFrame(c.segments, position, len(write.payload))

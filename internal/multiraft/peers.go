@@ -33,6 +33,7 @@ const (
 	// flagUnavailable means that the sender is starting, or that its disk is stalled.
 	flagUnavailable
 	flagDiskFull
+	// flagHandingOver means that the sender is stopping, or that its disk is too slow to lead.
 	flagHandingOver
 	// flagNeedsPeer asks the receiver for heartbeats.
 	flagNeedsPeer
@@ -112,7 +113,7 @@ func (c *Core) getLocalFlags() (flags peerFlags) {
 	if c.isDiskFull {
 		flags |= flagDiskFull
 	}
-	if c.isHandingOver {
+	if c.isHandingOver || c.now < c.slowDiskUntil {
 		flags |= flagHandingOver
 	}
 	return flags

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,7 +92,13 @@ func (e *Engine) openDatabase() (err error) {
 	if err := fileSystem.MkdirAll(e.directory, 0o700); err != nil {
 		return err
 	}
+	names, err := fileSystem.List(e.directory)
+	if err != nil {
+		return err
+	}
 	e.pebbleOptions = e.newPebbleOptions()
+	// Without its manifest marker, Pebble would create an empty database and delete the tables.
+	e.pebbleOptions.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
 	if e.database, err = pebble.Open(e.directory, e.pebbleOptions); err != nil {
 		return e.classifyOpenError(err)
 	}

@@ -253,12 +253,17 @@ func TestDamagedFilesAreReportedAsCorruption(t *testing.T) {
 		{"truncated table", "*.sst", truncate}, {"missing table", "*.sst", remove},
 		{"manifest", "MANIFEST-*", overwrite(0)}, {"missing manifest", "MANIFEST-*", remove},
 		{"options", "OPTIONS-*", overwrite(0)},
+		{"missing format marker", "marker.format-version.*", remove}, {"missing manifest marker", "marker.manifest.*", remove},
+		{"missing markers", "marker.*", remove}, {"empty manifest", "MANIFEST-*", func(path string, _ []byte) error { return os.Truncate(path, 0) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			directory := t.TempDir()
 			engine := mustOpenEngine(t, directory, Options{})
 			requireNoError(t, errors.Join(writeRange(mustOpenGroup(t, engine, 1), 0, 20_000, make([]byte, 200)), engine.Close()))
 			paths, _ := filepath.Glob(filepath.Join(directory, test.pattern))
+			if len(paths) == 0 {
+				t.Fatalf("no file matches %s", test.pattern)
+			}
 			for _, path := range paths {
 				contents, err := os.ReadFile(path)
 				requireNoError(t, errors.Join(err, test.damage(path, contents)))

@@ -113,7 +113,8 @@ func (e *Engine) classifyError(err error) error {
 
 // classifyOpenError also recognizes missing and truncated files, which pebble.Open does not mark.
 func (e *Engine) classifyOpenError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch") {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, pebble.ErrDBDoesNotExist) ||
+		strings.Contains(err.Error(), "object size mismatch") {
 		return fmt.Errorf("%w: %w", base.ErrCorrupt, err)
 	}
 	return e.classifyError(err)

@@ -67,6 +67,7 @@ Shared runs afterwards: 35 s, 86 s, and one stopped at 80 s with 23% CPU steal, 
 A fourth, with `GOMAXPROCS=1` on a machine that was already 65% busy, took no snapshot within 178 s. So 1,000 processes need the machine to themselves.
 A review then found that a data race had skipped the backoff in all of those runs and in the quiet ones, leaving only the random spread.
 With that fixed (a3c92f0), one shared run started in 51 s. My 180 s limit ended it during the final restart.
+A second, without the idle phase and with only one added node, started in 30 s and restarted in 26 s.
 The price is that `status` takes about 2 s, not 0.3 s, to be complete after a coordinator failover at 1,000 nodes.
 
 **Leader reports cloned 262 kB per merge** on every node, 4% of start-up CPU in a profile of 40 nodes. The table is now

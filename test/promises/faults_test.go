@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -172,6 +173,7 @@ var faults = map[string]fault{
 	"corrupt-log":     func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "log/*.log") },
 	"corrupt-engine":  func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "engine/*.sst") },
 	"damage-any-file": damageAnyFile,
+	"empty-engine":    emptyEngine,
 	"torn-tail":       tearLogTail,
 	"full-disk":       func(c *cluster, victim, _ *server) { fillDisks(c, victim) },
 	"full-disks":      func(c *cluster, _, _ *server) { fillDisks(c, c.servers...) },
@@ -323,6 +325,15 @@ func damageAnyFile(c *cluster, victim, other *server) {
 	c.waitUntilHealthy()
 	time.Sleep(3 * time.Second)
 	wipeDisk(c, victim, other)
+}
+
+// emptyEngine expects no new node id, because a node whose log is still complete can replay it.
+func emptyEngine(c *cluster, victim, _ *server) {
+	victim.stopProcess(syscall.SIGKILL)
+	engine := filepath.Join(victim.getDataDirectory(), "current", "engine")
+	requireNoError(c.t, errors.Join(os.RemoveAll(engine), os.Mkdir(engine, 0o700)))
+	victim.startProcess()
+	time.Sleep(3 * time.Second)
 }
 
 // tearLogTail writes garbage into the zeros after the last frame, as an interrupted write would.

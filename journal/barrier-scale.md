@@ -64,3 +64,17 @@ improve that figure and help no client.
 Median phases of the first row, in ms: PREPARE 12.7, ACQUIRE 4.8, CUT 3.5, VALIDATE 20.6, EXPORT 808 (the stagger),
 COMMIT 448. The rates are low because at 7 writes/s per process nothing is batched: a write costs 4 ms of CPU.
 A measured hold can exceed 40 ms: if the timer's goroutine is late, the gate is still closed and the pin is valid.
+
+## 1,000 processes: the goal is not shown
+
+| Run | Result |
+|---|---|
+| Idle 32 cores, commit 7d67464 | The cluster did not start. The cause has since been fixed (membership-at-scale.md). |
+| Idle 32 cores, commit d09a3d4, `-rate 1000 -threads 1`, 100 snapshots | My 360 s timeout ended the run before it printed anything. It averaged 16 busy cores. Whether it was slow or stuck is unknown. |
+| 32 cores that were already 35% busy, `GOMAXPROCS=1`, 500 writes/s and one causal chain, 105 s | 10 COMPLETE in 55 attempts. Longest hold: median 32.6 ms, worst 39.3. The run was cut off, so the checker did not run. |
+
+Median phases of the last run, in ms: PREPARE 102, ACQUIRE 19, CUT 15, VALIDATE 60, EXPORT 1,077, COMMIT 1,004. The
+nearest figure from an idle machine is 250 processes on 8 cores: 13.8 ms with one thread each, and 12 of 12 at the
+first attempt. That is the same load per core, but a smaller tree. Allow the full benchmark at least 10 minutes:
+
+    go test ./test/snapshot -run '^$' -bench Scale/nodes=1000 -benchtime 1x -timeout 0 -rate 500 -threads 1

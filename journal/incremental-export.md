@@ -78,3 +78,10 @@ Quiet 8-core VM, three alternating runs.
 | First version | 99, 88, 91 |
 | Drop the pack's pages after writeback, so that their memory is reused | 123, 129, 126 |
 | Also skip entropy coding for 15 blocks after one that shrank by under 10% | 195, 195, 197 |
+
+The final code gave 246 MB per CPU-second on 1 GB on the busy 32-core machine, and **186 on 10 GB** (199 MB/s elapsed, one run, with the
+engine's files on tmpfs and the repository on disk). So the goal of 200 MB/s per core is narrowly missed at that size. In a profile on 1 GB,
+Pebble's iterator takes about a third, SHA-256 a sixth and writing the pack a sixth. Without cgo, every block that the scan reads is a Go
+allocation and a cache insertion, and I found no option to bypass the cache.
+
+The series figures above predate the change log's smaller limit. Their shards are small enough that it allows them more, not less.

@@ -15,9 +15,7 @@ const benchmarkShardCount = 16
 // newLoadedFixture returns a fixture on disk with keyCount flushed keys in each shard.
 func newLoadedFixture(b *testing.B, keyCount int) (f *fixture, liveBytes int64) {
 	f = newFixture(b, benchmarkShardCount, openEngine(b, b.TempDir(), storage.Options{MemoryBytes: 256 << 20}))
-	for numbers := range slices.Chunk(listRange(0, keyCount), 200_000) {
-		liveBytes += f.write(numbers, valueBytes)
-	}
+	liveBytes = f.write(listRange(0, keyCount), valueBytes)
 	requireNoError(b, f.replicas[0].Flush())
 	waitUntilIdle()
 	return f, liveBytes

@@ -125,7 +125,7 @@ func startLocalCluster(t *testing.T, nodeCount int) *cluster {
 		c.clientAddresses, c.adminAddresses = append(c.clientAddresses, s.clientAddress), append(c.adminAddresses, formatAddress(first+2))
 	}
 	c.waitUntil("all servers respond", func() error { return c.probeNodes("/healthz") })
-	if result := c.runAdmin("init", "--nodes", strconv.Itoa(nodeCount), "--shards", "16", "--repository", c.repository); result.exitCode != 0 {
+	if result := c.runAdmin("init", "--nodes", strconv.Itoa(nodeCount), "--shards", strconv.Itoa(*shardCount), "--repository", c.repository); result.exitCode != 0 {
 		t.Fatalf("init: %+v", result)
 	}
 	return c

@@ -93,3 +93,20 @@ that cluster has the same content digest.
 
 With a closed-loop generator on each server, 12 servers took 974,000 writes/s (81,100 each), and 400 took
 29.4 million (73,400 each, 90%). After the faults and the drain, `CLUSTER SLOTS` had 48 kB.
+
+## 990 one-core servers, 16,384 shards, 100,000 writes/s (commit 70f5f78)
+
+Nine generators and one S3 node completed the 1,000 machines. `init` took 28 s. An idle cluster's longest hold was 15.5 ms.
+
+| Window | p50 ms | p99 ms | p99.9 ms | Slowest ms |
+|---|---|---|---|---|
+| Quiet (8 s) | 5.95 | 40.4 | 77.1 | 116 |
+| Barrier | 6.30 | 40.5 | 50.8 | 476 |
+| Export | 5.97 | 22.9 | 49.1 | 1,894 |
+| Between snapshots | 6.00 | 20.8 | 37.4 | 4,059 |
+
+All 25 snapshots completed and passed the checker, and no write failed. But **only 14 succeeded at the first attempt, and they took
+54 attempts in all**. The longest hold had a median of 32 ms. The aborts that I read named a different member almost every time: with
+one core shared by the server and the tunnel, some machine among 990 is nearly always 20 ms late. A longer `--hold-timeout` should
+help and was not tried. The quiet period was short and followed the start closely, so the time between snapshots is the better
+reference. I did not find the cause of the writes that took seconds; 725 of 16 million were resent.

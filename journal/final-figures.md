@@ -4,6 +4,59 @@ Unless stated otherwise: an otherwise idle machine with 32 AMD EPYC vCPUs and on
 generator; 3 replicas; default settings; 24-byte keys and 200-byte incompressible values, zipfian 0.99 over 1 M keys. Cells are
 the median [range] of three runs, and a cell without a range is one run. The command is `go run ./benchmarks PATTERN`.
 
+## Latency across snapshots (`^windows/`, commit 8034bdf)
+
+12 nodes, 360 shards, 45,000 writes/s, 30 snapshots a run (one full, then incremental), alternating with `baseline` (ad45c81).
+In every run all 30 completed at the first attempt and passed the checker. Times are in ms.
+
+| Figure | Baseline | Final | With TLS, authentication, signing and encryption | Goal |
+|---|---|---|---|---|
+| Quiet p50 | 3.03 [2.84-3.15] | 2.90 [2.74-2.92] | 3.01 | |
+| Quiet p99 | 6.65 [6.08-7.44] | 5.19 [5.17-5.23] | 5.43 | |
+| p99 between snapshots | 5.45 [5.40-10.1] | 4.58 [4.44-4.74] | 4.65 | |
+| **Barrier-window p99** | 6.29 [6.18-11.4] | **4.84 [4.84-4.97]** | 5.04 | 1.25 times quiet: met, 0.93 to 0.96 |
+| Export-window p99 | 8.08 [7.33-14.8] | 5.65 [5.40-5.70] | 5.65 | 1.1 times quiet: 1.04, 1.08 and 1.103 |
+| Slowest write | 25.1 [23.3-39.9] | 15.3 [15.1-22.3] | 17.6 | 100: met |
+| Longest hold of a snapshot, median | 1.08 [1.00-1.42] | 1.03 [1.03-1.13] | 1.05 | |
+| Longest hold of all | 2.85 [1.82-3.18] | 2.87 [2.46-3.12] | 3.59 | |
+| Writes per server CPU-second | 3,319 [3,303-3,380] | 4,294 [4,265-4,369] | 4,087 | |
+
+A barrier does not make writes faster. The quiet period starts 5 s after the preload, and its p99 is higher than that between
+the snapshots; the cause was not isolated. Against the stricter reference, the barrier window is 1.05 to 1.09 times, and the export
+window 1.20 to 1.23 times, which would miss its goal. The baseline's worst run had far more CPU wait on its host than the others.
+
+With 5,000 reads/s added, read p99 is 2.62 ms quiet, 2.80 ms in the barrier window (1.07 times; goal 1.1: met) and 3.27 ms in the
+export window (1.25 times: **missed**).
+
+## Other workloads (`^workloads/`, commit 8034bdf)
+
+Closed loop for 8 s with 16,384 outstanding operations on 3 nodes and 90 shards, unless stated.
+
+| Workload | Per second | Per server CPU-second | p99 ms |
+|---|---|---|---|
+| SET, zipfian, at the baseline | 756,000 [706,000-763,000] | 35,600 | 37.9 |
+| SET, zipfian | 1,262,000 | 125,000 | 21.0 |
+| The same with TLS and authentication | 1,138,000 (10% less) | 107,000 (14% less) | 24.3 |
+| SET, uniform | 1,264,000 | 101,000 | 21.5 |
+| SET, insert-only | 575,000 | 68,300 | 107 |
+| SET, 64 bytes | 1,784,000 | 139,000 | 17.8 |
+| SET, 100 KB, 5,000 keys, 128 outstanding | 5,510 | 1,110 | 41.8 |
+| Half SET and half GET, uniform; data 4.4 times the memory budget (the page cache is not limited) | 119,000 of each | 7,200 writes | writes 10.8, reads 265 |
+| GET, 4,096 outstanding | 1,887,000 | | 4.94 |
+| MGET of 10 keys, 1,024 outstanding | 566,000 (5.66 M keys) | | 5.00 |
+| SCAN of 100 keys, 64 outstanding | 25,400 (2.54 M keys) | | 6.65 |
+| Plain TXN, one merchant in half of the transfers, opening balances of 1,000,000; 6 nodes, 512 connections (goal 10,000: met) | 34,400 [32,600-37,500] | 1,800 | 23.0 |
+
+The worst gap is reads of data larger than memory. The hotspot, 12-node, merchant-free, `UNORDERED` and low-balance scenarios were
+not run on the idle machine.
+
+| Measurement | Result | Goal |
+|---|---|---|
+| Plain TXN against SET at 2,000/s, 6 nodes | p50 5.22 and 0.94 ms; p99 8.56 and 1.59 ms | p99 at most 4 times: **missed**, 5.4 |
+| Twice the peak offered, uniform keys, 512 MiB budget | 881,000 writes/s against a peak of 875,000; largest resident size 437 MiB | No collapse, within budget: met |
+| Leader killed at 70% of peak (870,000 writes/s, 12 nodes; `failures/kill-at-70-percent`) | Other shards' p99 31.7 ms against 28.8 quiet; failover 70 ms; backlog gone 44 ms later | 2 times, 1 s: met |
+| 3.5 M keys (784 MB), 6 idle nodes, files in the page cache | Full snapshot 1.03 s, verify 0.30 s, dump 0.30 s, restore 1.72 s; all keys identical | |
+
 ## Peers (`^peers/`, commit c264aa9)
 
 Valkey 9.1.0 and etcd 3.7.4, under the same generator, alternately. Stillpoint has 3 nodes and 90 shards. Valkey has its best
@@ -50,3 +103,8 @@ second. [fault-suite.md](fault-suite.md) lists the six runs that failed, none of
 
 "Snapshots" counts the COMPLETE ones. About 2% of requests ended without one, each either limited to one attempt or made while a
 majority was lost. Key operations include each snapshot's reads of the 32 keys.
+
+## Plots
+
+The images in `docs/images/latency-*.svg` come from `make plots` at commit d8c6898, on the development machine while other work ran on
+it. They show the shape, and their latencies are higher than those in the tables. In that run etcd refused 122 writes ("too many requests").

@@ -57,17 +57,37 @@ Separate machines: six 2-core VMs and a client, 32 shards, SeaweedFS as the repo
 
 Ten SIGTERM restarts under load gave no `UNKNOWN`, and none of the 134 appends that met a closed connection was applied.
 
+## Round 2, after the fixes
+
+`internal/` and `cmd/` are identical in 8b6aed6 and c2574a8.
+
+| Run | Commits | Acknowledged writes | Faults | Snapshots (failed attempts) | Restores | Result |
+|---|---|---|---|---|---|---|
+| Emptied engine; 20 nodes; 24 nodes and 128 shards, which needs relays | af1f1b7 to 67730bc | 1.00 M | 109 | 194 (41) | 14, 3 failed cleanly | Clean |
+| Any file damaged, 6 times the format marker | 8b6aed6 | 1.54 M | 99 | 486 (61) | 8, 1 failed cleanly | Clean |
+| Full disks | 8b6aed6 | 0.20 M | 15 | 88 (4) | 3 | Clean |
+| All other local faults, 3 and 5 nodes | 8b6aed6 | not printed | 53 | not printed | 8, 1 failed cleanly | Three rounds clean. Both runs were then stopped to free the machine, one in mid-round. |
+| VMs, no faults | c2574a8 | 37 k | | 17 (0) | | Clean. No refusal; longest hold 5 ms; slowest write 89 ms, TXN 110 ms, read 98 ms |
+| VMs: partitions, freeze, kill, loss, slow disks, clock steps, power loss of one, four and all; 61 moves | c2574a8 | 296 k | 17 | 71 (13) | 4 | Clean |
+
+The slowest replies without faults were twice those of round 1, on other VMs. They count from the start of a pipeline of up to 10 commands.
+The holds were short and reads were as slow, so the barrier is an unlikely cause; it was not profiled.
+Time without writes: kill under 120 ms, power loss of one node 715 ms, partitions 851 to 1,044 ms, freeze 961 ms.
+
 ## Findings
 
 1. **S3 reads exhausted the client's ports.** One `verify` of a long series opened 326 connections. Four at a time failed with `cannot assign
    requested address`. Fixed by a larger idle pool: 73 connections.
 2. **A missing `engine/marker.format-version.*` kept the node from starting**, with `database already exists and is not pristine`, in place of a
-   rebuild. All other damage to one file recovered.
+   rebuild. All other damage to one file recovered. Fixed in ac641db.
 3. **The documented undetectable rollback happens as described.** C is down, A and B take writes, A is killed, B is rolled back, B and C start: they
    serve the old value. When A returns, B is quarantined and the shards serve the new value again. The system group then had no coordinator for
-   the 28 s observed, in both trials, which no page mentioned.
+   the 28 s observed, in both trials, which no page mentioned. It is documented now, and **not fixed**.
 4. **A leader with a slow disk keeps leading.** At 10 IOPS its syncs stay under the 2 s stall limit, and its shards answered no write within
-   300 ms for the whole 15 s, with two healthy followers. No promise covers this.
+   300 ms for the whole 15 s, with two healthy followers. No promise covers this. Since 70f5f78 it hands over: 1.7 s in one trial, seen by one probe.
+5. **A restore fails if a node is wiped and rejoins between staging and the switch** (`layout places shard 6 on node 5, which has left the
+   cluster`), although every new shard has a majority; `docs/restore.md` says that it continues when a node dies then. The old contents stayed
+   intact all 5 times. Not fixed.
 
 Wrong guesses of the checker:
 
@@ -76,7 +96,7 @@ Wrong guesses of the checker:
 - A minute without a coordinator hit several local clusters at once. The machine's disk had stalled (load 1,700); they recovered, and their records were clean.
 - An emptied `engine/` was expected to give a new node id. A node whose log is complete replays it, which is correct.
 
-Not checked from outside: TLS and roles, signing and encryption, retention, relays (they need over 17 members), a failed `fsync`,
+Not checked from outside: TLS and roles, signing and encryption, retention, the deployment guide's and the runbook's commands, a failed `fsync`,
 and the 24-hour retention of ids.
 
 ## Review of changed tests
@@ -91,3 +111,7 @@ and the 24-hour retention of ids.
 | 12058db | New check of the durable term; the orphan bound starts when a slowed sync returns | As strict: the promise counts from when the shards are available |
 | 480da0a | Default client options for the load; 5 redirects in place of 30 where a write must fail | The load is stricter, the negative check was **weaker**. Restored in 4fa9433. |
 | 6752dcc, ba6ca16 | `TestValkeyBenchmark` lost `incr,mset` and three quarters of its rounds | **Weaker**. Restored in 4fa9433. Its 15 s limit repeats a round only after the kill. |
+| d8c6898 | The fault suite accepts a refused move while the shard is moving | Slightly looser, and right: it accepts any `invalid request`, but only while a move is listed |
+| f7c4654 | A slow-member scenario joins the simulator's draw | No check changed; each seed now means another run, and the other scenarios lose a tenth of their share |
+| 65fb017 | The largest upload of a series may be 0.5 of the data; the owner reports 0.3 before the commit | **Weaker.** Not a fault test; it still catches a missing jitter, whose share is about 1 |
+| 2e72ebb | The pacer must reach 80 MB/s on a fast disk in place of 300, over 4 minutes in place of 1 | **Weaker.** Not a fault test; it records a deliberate loss of export speed |

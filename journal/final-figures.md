@@ -77,6 +77,21 @@ measured process count ([load-generator.md](load-generator.md)) and holds everyt
 With 262,144 outstanding writes Valkey reached 1,049,000/s, at a p99 of 1.6 s. Its best efficiency, with 3 primaries, was
 90,700 writes per CPU-second. Stillpoint's full snapshot raises p99 to 1.4 to 1.6 times quiet on this 3-node cluster.
 
+## 1,000 processes on the one machine (commit 6394969, one run)
+
+    go test ./test/snapshot -run '^$' -bench Scale/nodes=1000 -benchtime 1x -timeout 0 -rate 500 -threads 1 -snapshots 50
+
+16,384 shards served after 19 s. The load was 1,151 writes/s (500 and one causal chain), on 12.3 server cores. The run took 50
+snapshots, not the 100 of the goal, for lack of time.
+
+| Figure | Result | Goal |
+|---|---|---|
+| COMPLETE and passing the checker | 50 of 50 | |
+| At the first attempt | 49 (one member's hold timer expired before its pin) | 95%: met |
+| Longest hold of a COMPLETE snapshot: median, worst | 21.6 ms, 33.7 ms | Median 18.4 ms: **missed** |
+| Write p99 (slowest) in ms: quiet, barrier, export | 7.77 (83), 23.5 (63), 6.86 (363) | The cause of the 363 ms write was not examined |
+| Median phases in ms | PREPARE 55, ACQUIRE 12.9, CUT 7.7, VALIDATE 47, EXPORT 1,029, COMMIT 1,681 | |
+
 ## Failover (`failures/failover`, commit a3c5dbf)
 
 6 nodes and 180 shards, on a busy machine (load average about 50), with no other client load. The time runs from the fault until

@@ -121,5 +121,5 @@ majority was lost. Key operations include each snapshot's reads of the 32 keys.
 
 ## Plots
 
-The images in `docs/images/latency-*.svg` come from `make plots` at commit d8c6898, on the development machine while other work ran on
-it. They show the shape, and their latencies are higher than those in the tables. In that run etcd refused 122 writes ("too many requests").
+The images in `docs/images/latency-*.svg` come from `make plots` at commit 8e7f37a, on the development machine, whose latencies are
+about twice those of the tables. In an earlier run on that machine, with other work beside it, etcd refused 122 writes ("too many requests").

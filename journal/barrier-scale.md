@@ -65,7 +65,10 @@ Median phases of the first row, in ms: PREPARE 12.7, ACQUIRE 4.8, CUT 3.5, VALID
 COMMIT 448. The rates are low because at 7 writes/s per process nothing is batched: a write costs 4 ms of CPU.
 A measured hold can exceed 40 ms: if the timer's goroutine is late, the gate is still closed and the pin is valid.
 
-## 1,000 processes: the goal is not shown
+## 1,000 processes: the goal is missed
+
+A later run on an idle machine completed and checked 50 of 50 snapshots, 49 at the first attempt, with a median longest hold of
+21.6 ms ([final-figures.md](final-figures.md)). These came before it:
 
 | Run | Result |
 |---|---|

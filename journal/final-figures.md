@@ -123,3 +123,8 @@ majority was lost. Key operations include each snapshot's reads of the 32 keys.
 
 The images in `docs/images/latency-*.svg` come from `make plots` at commit 8e7f37a, on the development machine, whose latencies are
 about twice those of the tables. In an earlier run on that machine, with other work beside it, etcd refused 122 writes ("too many requests").
+
+## Checks of the final code
+
+At e38367b, `make soak SOAK_DURATION=5m` passed (105 faults, 146 snapshots, 5 restores), and so did 100,000 new simulator seeds
+(5,000,000 onward). The million-seed run and the one-hour soak are from earlier commits.

@@ -72,7 +72,8 @@ func main() {
 }
 
 func run(ctx context.Context) (err error) {
-	scenarios := slices.Concat(listSnapshotScenarios(), listPeerScenarios(), listWorkloadScenarios(), listFailureScenarios(), listPlotScenarios())
+	scenarios := slices.Concat(listSnapshotScenarios(), listPeerScenarios(), listWorkloadScenarios(), listFailureScenarios(),
+		listRestoreScenarios(), listLargeDataScenarios(), listPlotScenarios())
 	if flag.NArg() != 1 {
 		for _, listed := range scenarios {
 			fmt.Println(listed.name)
@@ -94,7 +95,9 @@ func run(ctx context.Context) (err error) {
 	binaries := strings.Split(*binaryList, ",")
 	if *binaryList == "" {
 		binaries[0] = filepath.Join(directory, "stillpoint")
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", binaries[0], "./cmd/stillpoint").CombinedOutput(); err != nil {
+		build := exec.CommandContext(ctx, "go", "build", "-o", binaries[0], "./cmd/stillpoint")
+		build.Env = append(os.Environ(), "CGO_ENABLED=0") // as in a release
+		if output, err := build.CombinedOutput(); err != nil {
 			return fmt.Errorf("build ./cmd/stillpoint: %w\n%s", err, output)
 		}
 	}

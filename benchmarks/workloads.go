@@ -106,16 +106,7 @@ func measureOverload(t *trial) error {
 			return err
 		}
 		t.record("overloaded_writes/s", overloaded.WritesPerSecond)
-		largest := 0.0
-		for _, node := range s.Nodes() {
-			mebibytes, err := readPeakMemory(node.ProcessID())
-			if err != nil {
-				return err
-			}
-			largest = max(largest, mebibytes)
-		}
-		t.record("peak_rss_MiB_of_512", largest)
-		return nil
+		return t.recordPeakMemory(s, "peak_rss_MiB_of_512")
 	})
 }
 

@@ -46,6 +46,8 @@ type stagingJob struct {
 
 	// storedGroups is what the engine held when the job started, in ascending order.
 	storedGroups []base.GroupID
+	// maxPartCount is the number of slot ranges of one shard that are staged at once.
+	maxPartCount int
 
 	slotCount, byteCount, keyCount atomic.Int64
 
@@ -65,7 +67,9 @@ func (j *stagingJob) run(ctx context.Context) error {
 		return err
 	}
 	shards, ctx := errgroup.WithContext(ctx)
-	shards.SetLimit(countWorkers(snapshot.Shards, j.service.MemoryBytes))
+	workerCount := countWorkers(snapshot.Shards, j.service.MemoryBytes)
+	shards.SetLimit(workerCount)
+	j.maxPartCount = max(1, workerCount/max(1, len(j.request.Shards)))
 	for _, shard := range j.request.Shards {
 		shards.Go(func() error { return j.stageShard(ctx, snapshot, shard) })
 	}
@@ -76,7 +80,7 @@ func (j *stagingJob) run(ctx context.Context) error {
 	return err
 }
 
-// countWorkers returns how many shards are staged at once. Each has one chain of pieces open.
+// countWorkers returns how many slot ranges are staged at once. Each has one chain of pieces open.
 func countWorkers(shards []repository.Shard, memoryBytes int64) int {
 	var largestChainBytes int64
 	for _, shard := range shards {
@@ -89,7 +93,7 @@ func countWorkers(shards []repository.Shard, memoryBytes int64) int {
 	return max(1, min(int(memoryBytes/(workerBytes+largestChainBytes)), max(minWorkerCount, runtime.GOMAXPROCS(0))))
 }
 
-// scanFunc visits the records of one shard in ascending order.
+// scanFunc visits the records of one slot range in ascending order.
 type scanFunc func(visit func(recordKey, value []byte) error) error
 
 func (j *stagingJob) stageShard(ctx context.Context, snapshot *contents.Snapshot, shard assignedShard) error {
@@ -100,42 +104,45 @@ func (j *stagingJob) stageShard(ctx context.Context, snapshot *contents.Snapshot
 	}
 	group := base.NewGroupID(j.request.Generation, shard.ID)
 	start, end := base.GetSlotRange(shard.ID, j.request.ShardCount)
-	counter := shardCounter{job: j, countsKeys: shard.CountsKeys, slot: start}
 	if _, isStaged := slices.BinarySearch(j.storedGroups, group); isStaged {
+		counter := shardCounter{job: j, countsKeys: shard.CountsKeys, slot: start}
 		return counter.recountGroup(ctx, group, end)
 	}
-
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream := startRecordStream(ctx, func(visit func(recordKey, value []byte) error) error {
-		header, err := snapshot.GetHeader(ctx, start, end)
-		if err == nil {
-			err = visit(record.AppendKey(nil, start, record.KindHeader, nil), record.AppendHeader(nil, record.Header{HasExpiries: header.HasExpiries}))
-		}
-		if err != nil {
+	var loader *storage.Loader
+	if j.request.Generation != 0 {
+		var err error
+		if loader, err = j.service.Engine.NewLoader(group); err != nil {
 			return err
 		}
-		return snapshot.ScanRecords(ctx, start, end, visit)
-	})
-	var err error
-	if j.request.Generation == 0 {
-		err = j.consumeRecords(ctx, stream, &counter, func(_, _ []byte) error { return nil })
-	} else {
-		err = j.loadGroup(ctx, group, stream, &counter)
+		defer loader.Discard()
 	}
-	if err == nil {
-		counter.publish(end)
+	parts, ctx := errgroup.WithContext(ctx)
+	slotCount := int(end - start)
+	partCount := min(j.maxPartCount, slotCount)
+	for index := range partCount {
+		partStart, partEnd := start+base.Slot(index*slotCount/partCount), start+base.Slot((index+1)*slotCount/partCount)
+		var target recordWriter = discardedRecords{}
+		if loader != nil {
+			target = loader.NewPart()
+		}
+		parts.Go(func() error {
+			stream := startRecordStream(ctx, func(visit func(recordKey, value []byte) error) error {
+				if index == 0 {
+					if err := visitHeader(ctx, snapshot, start, end, visit); err != nil {
+						return err
+					}
+				}
+				return snapshot.ScanRecords(ctx, partStart, partEnd, visit)
+			})
+			counter := shardCounter{job: j, countsKeys: shard.CountsKeys, slot: partStart}
+			if err := j.consumeRecords(ctx, stream, &counter, target.Add); err != nil {
+				return err
+			}
+			counter.publish(partEnd)
+			return target.Finish()
+		})
 	}
-	return err
-}
-
-func (j *stagingJob) loadGroup(ctx context.Context, group base.GroupID, stream *recordStream, counter *shardCounter) error {
-	loader, err := j.service.Engine.NewLoader(group)
-	if err != nil {
-		return err
-	}
-	defer loader.Discard()
-	if err := j.consumeRecords(ctx, stream, counter, loader.Add); err != nil {
+	if err := parts.Wait(); err != nil || loader == nil {
 		return err
 	}
 	if err := loader.Finish(storage.Applied{}); err != nil {
@@ -146,6 +153,27 @@ func (j *stagingJob) loadGroup(ctx context.Context, group base.GroupID, stream *
 	}
 	return loader.Install()
 }
+
+// visitHeader visits the header record of the shard that has the slots [start, end).
+func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end base.Slot, visit func(recordKey, value []byte) error) error {
+	header, err := snapshot.GetHeader(ctx, start, end)
+	if err != nil {
+		return err
+	}
+	return visit(record.AppendKey(nil, start, record.KindHeader, nil), record.AppendHeader(nil, record.Header{HasExpiries: header.HasExpiries}))
+}
+
+// recordWriter receives the records of one slot range.
+type recordWriter interface {
+	Add(recordKey, value []byte) error
+	Finish() error
+}
+
+// discardedRecords is the recordWriter of a dry run.
+type discardedRecords struct{}
+
+func (discardedRecords) Add(_, _ []byte) error { return nil }
+func (discardedRecords) Finish() error         { return nil }
 
 func (j *stagingJob) consumeRecords(ctx context.Context, stream *recordStream, counter *shardCounter, add func(recordKey, value []byte) error) error {
 	return stream.visitChunks(ctx, func(chunk []byte) error {
@@ -179,7 +207,7 @@ func (j *stagingJob) waitForSpace(ctx context.Context) error {
 	return nil
 }
 
-// shardCounter accumulates one shard's progress, and adds it to the job's in batches.
+// shardCounter accumulates the progress of one slot range, and adds it to the job's in batches.
 type shardCounter struct {
 	job        *stagingJob
 	countsKeys bool

@@ -84,7 +84,7 @@ func (r *runner) runOpenLoop(startTime time.Duration, interval float64, pacerCou
 			batch.Flush()
 			batchSize, affinity = 0, affinity+1
 			for now = r.getTime(); intendedTime > now && r.isBeforeStop(now); now = r.getTime() {
-				sleepPrecisely(max(min(intendedTime-now, maxPacerSleep), r.config.BatchInterval))
+				SleepPrecisely(max(min(intendedTime-now, maxPacerSleep), r.config.BatchInterval))
 			}
 		}
 		if !r.isBeforeStop(intendedTime) {
@@ -115,9 +115,9 @@ func (r *runner) runOpenLoop(startTime time.Duration, interval float64, pacerCou
 	}
 }
 
-// sleepPrecisely blocks the thread. time.Sleep rounds up to 1 ms in a process that is otherwise
+// SleepPrecisely blocks the thread. time.Sleep rounds up to 1 ms in a process that is otherwise
 // idle, which would be counted as latency.
-func sleepPrecisely(duration time.Duration) {
+func SleepPrecisely(duration time.Duration) {
 	timeout := unix.NsecToTimeval(duration.Nanoseconds())
 	_, _ = unix.Select(0, nil, nil, nil, &timeout) // the caller repeats an interrupted sleep
 }

@@ -58,3 +58,21 @@ func (r Retention) SelectExpired(cutTimes []time.Time) (expired []int) {
 	slices.Reverse(expired)
 	return expired
 }
+
+// SelectExpired takes the COMPLETE snapshots in the order in which they were taken, and returns the
+// ids of those that neither the retention policy nor a hold keeps.
+func (h *Header) SelectExpired(snapshots []Published) []string {
+	// A snapshot that is being deleted must not count as one of those that are kept.
+	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(snapshot Published) bool { return h.IsBeingDeleted(snapshot.ID) })
+	cutTimes := make([]time.Time, len(snapshots))
+	for index, snapshot := range snapshots {
+		cutTimes[index] = snapshot.CutTime
+	}
+	ids := []string{}
+	for _, index := range h.Settings.Retention.SelectExpired(cutTimes) {
+		if id := snapshots[index].ID; !h.IsHeld(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

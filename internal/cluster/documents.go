@@ -94,26 +94,29 @@ func (c *Coordinator) List(prefix string) (documents []Document, err error) {
 // the term has ended; the next term reads the result. After any other error nothing changed.
 func (c *Coordinator) Update(update Update) error {
 	command := systemCommand{Conditions: update.Conditions, Puts: update.Puts, Deletes: update.Deletes}
-	return c.commit(&command, func(editor *topology.Editor) error {
-		for _, key := range update.Deletes {
-			if strings.HasPrefix(key, SharedPrefix) {
-				editor.SetDocument(key, nil)
-			}
+	return c.commit(&command, update.EditTopology)
+}
+
+// EditTopology makes the changes of u that every node sees: the shared documents and the layout.
+func (u Update) EditTopology(editor *topology.Editor) error {
+	for _, key := range u.Deletes {
+		if strings.HasPrefix(key, SharedPrefix) {
+			editor.SetDocument(key, nil)
 		}
-		for _, put := range update.Puts {
-			if strings.HasPrefix(put.Key, SharedPrefix) {
-				editor.SetDocument(put.Key, append([]byte{}, put.Value...))
-			}
+	}
+	for _, put := range u.Puts {
+		if strings.HasPrefix(put.Key, SharedPrefix) {
+			editor.SetDocument(put.Key, append([]byte{}, put.Value...))
 		}
-		if update.Layout == nil {
-			return nil
-		}
-		if err := validateLayout(editor.Topology, *update.Layout); err != nil {
-			return err
-		}
-		editor.SetLayout(*update.Layout)
+	}
+	if u.Layout == nil {
 		return nil
-	})
+	}
+	if err := validateLayout(editor.Topology, *u.Layout); err != nil {
+		return err
+	}
+	editor.SetLayout(*u.Layout)
+	return nil
 }
 
 // PlanLayout places shardCount shards of a new generation on the active nodes that are up.

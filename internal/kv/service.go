@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -225,23 +224,6 @@ func ConvertStatus(status Status) error {
 	default:
 		return nil
 	}
-}
-
-// Fence makes group refuse all reads and writes with ErrLoading, and reports whether it holds keys
-// or unfinished transactions. It is idempotent, and fails once Unfence was called for epoch or any
-// call was made for a higher one. Epochs start at 1.
-func (s *Service) Fence(group base.GroupID, epoch uint64) (hasKeys bool, err error) {
-	result, err := s.Execute(group, encodeNumberCommand(commandFence, epoch))
-	if err == nil && result.Status != StatusDone {
-		err = fmt.Errorf("fence %s: epoch %d has been superseded", group, epoch)
-	}
-	return result.Number != 0, err
-}
-
-// Unfence ends the fences of group with epochs up to epoch.
-func (s *Service) Unfence(group base.GroupID, epoch uint64) error {
-	_, err := s.Execute(group, encodeNumberCommand(commandUnfence, epoch))
-	return err
 }
 
 // Watch starts watching keys, which it copies. Pass the result to a Request or to Unwatch.

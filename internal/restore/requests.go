@@ -12,7 +12,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
-	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/placement"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/topology"
@@ -50,45 +49,36 @@ func (r Request) hasSameEffect(other Request) bool {
 	return r == other
 }
 
-// readManifest returns the requested manifest, if every pack that it needs exists.
-func (s *Service) readManifest(ctx context.Context, request Request) (repository.Manifest, error) {
-	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
+func (c *Coordinator) readManifest(ctx context.Context, request Request) (repository.Manifest, error) {
+	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
-	source, snapshot, err := s.openSnapshot(ctx, request.Repository, request.SnapshotID, request.ManifestHash)
-	if err != nil {
-		return repository.Manifest{}, err
+	manifest, err := c.Repositories.ReadManifest(ctx, request)
+	if err == nil && manifest.Generation > math.MaxInt32 {
+		err = fmt.Errorf("snapshot %s has generation %d, expected at most %d", manifest.ID, manifest.Generation, math.MaxInt32)
 	}
-	defer func() { _ = source.Close() }()
-	missing, err := source.FindMissingPacks(ctx, snapshot.Shards)
-	if err == nil && len(missing) > 0 {
-		err = fmt.Errorf("snapshot %s is damaged: %s is missing or has the wrong size", snapshot.Manifest.ID, missing[0].GetPath())
-	}
-	if err == nil && snapshot.Manifest.Generation > math.MaxInt32 {
-		err = fmt.Errorf("snapshot %s has generation %d, expected at most %d", snapshot.Manifest.ID, snapshot.Manifest.Generation, math.MaxInt32)
-	}
-	return snapshot.Manifest, err
+	return manifest, err
 }
 
 // planRestore returns the plan for a normalized request. The layout's generation is the lowest
 // that is above both the cluster's and the snapshot's: restored transaction records bar attempts
 // of their own generation and below.
-func (t *coordinatorTerm) planRestore(ctx context.Context, request Request) (Plan, storedPlacement, error) {
-	manifest, err := t.readManifest(ctx, request)
+func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, storedPlacement, error) {
+	manifest, err := c.readManifest(ctx, request)
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "%w", err)
 	}
 	if err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
-	current := t.coordinator.GetTopology()
-	found := t.surveyShards(ctx, surveyRequest{Generation: current.Generation}, inspectTimeout, func(found *survey) bool {
+	current := c.term.GetTopology()
+	found := c.surveyShards(ctx, SurveyRequest{Generation: current.Generation}, inspectTimeout, func(found *survey) bool {
 		return (found.hasKeys && !request.Replace) || (found.isEveryShardSeen() && found.isEveryNodeTried())
 	})
 	// A coordinator that is cut off would find every shard unavailable.
-	if err := cmp.Or(ctx.Err(), t.coordinator.Confirm()); err != nil {
+	if err := cmp.Or(ctx.Err(), c.term.Confirm()); err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
-	nodes := slices.DeleteFunc(slices.Clone(t.coordinator.GetTopology().Nodes), func(node *topology.Node) bool {
+	nodes := slices.DeleteFunc(slices.Clone(c.term.GetTopology().Nodes), func(node *topology.Node) bool {
 		return node.Mode != topology.ModeActive || !found.isResponsive[node.ID]
 	})
 	unavailableShards := found.listUnseenShards()
@@ -105,7 +95,7 @@ func (t *coordinatorTerm) planRestore(ctx context.Context, request Request) (Pla
 			"of the replaced contents is possible; make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))
 	}
 	if request.SnapshotID == repository.Latest {
-		if err := t.warnOfUnexpectedLatest(ctx, &plan); err != nil {
+		if err := c.warnOfUnexpectedLatest(ctx, &plan); err != nil {
 			return Plan{}, storedPlacement{}, err
 		}
 	}
@@ -118,8 +108,8 @@ func (t *coordinatorTerm) planRestore(ctx context.Context, request Request) (Pla
 }
 
 // warnOfUnexpectedLatest adds a warning for each reason why the operator may not mean the latest snapshot.
-func (t *coordinatorTerm) warnOfUnexpectedLatest(ctx context.Context, plan *Plan) error {
-	state, err := t.loadState()
+func (c *Coordinator) warnOfUnexpectedLatest(ctx context.Context, plan *Plan) error {
+	state, err := c.loadState()
 	if err != nil {
 		return err
 	}
@@ -129,14 +119,9 @@ func (t *coordinatorTerm) warnOfUnexpectedLatest(ctx context.Context, plan *Plan
 				"the latest snapshot, %s, holds the contents that restore %d replaced, so this undoes that restore", plan.SnapshotID, earlier.ID))
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
+	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
-	source, err := repository.Open(ctx, plan.Repository, t.Keys)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = source.Close() }()
-	clusterCount, err := source.CountClusters(ctx)
+	clusterCount, err := c.Repositories.CountClusters(ctx, plan.Repository)
 	if clusterCount > 1 {
 		plan.Warnings = append(plan.Warnings, fmt.Sprintf(
 			"the repository has snapshots of %d clusters, and the latest of all is %s; give an id to choose another cluster's", clusterCount, plan.SnapshotID))
@@ -159,11 +144,12 @@ func (p Plan) checkRequest(request Request) error {
 	return nil
 }
 
-func (t *coordinatorTerm) handlePlan(ctx context.Context, request Request) (Plan, error) {
-	if err := request.normalize(t.coordinator.GetTopology().RepositoryURL); err != nil {
+// HandlePlan answers PlanRoute.
+func (c *Coordinator) HandlePlan(ctx context.Context, request Request) (Plan, error) {
+	if err := request.normalize(c.term.GetTopology().RepositoryURL); err != nil {
 		return Plan{}, err
 	}
-	plan, _, err := t.planRestore(ctx, request)
+	plan, _, err := c.planRestore(ctx, request)
 	return plan, err
 }
 
@@ -185,11 +171,12 @@ func (s *storedState) findDuplicate(request Request) (*Operation, error) {
 		running.ID, running.SnapshotID, running.State)
 }
 
-func (t *coordinatorTerm) handleStart(ctx context.Context, request Request) (Operation, error) {
-	if err := request.normalize(t.coordinator.GetTopology().RepositoryURL); err != nil {
+// HandleStart answers StartRoute.
+func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operation, error) {
+	if err := request.normalize(c.term.GetTopology().RepositoryURL); err != nil {
 		return Operation{}, err
 	}
-	initial, err := t.loadState()
+	initial, err := c.loadState()
 	if err != nil {
 		return Operation{}, err
 	}
@@ -198,12 +185,12 @@ func (t *coordinatorTerm) handleStart(ctx context.Context, request Request) (Ope
 	} else if duplicate != nil {
 		return *duplicate, nil
 	}
-	operation := Operation{ID: initial.getLastID() + 1, State: StateStaging, User: admin.GetUserName(ctx), Request: request, StartTime: fault.Now()}
+	operation := Operation{ID: initial.getLastID() + 1, State: StateStaging, User: admin.GetUserName(ctx), Request: request, StartTime: c.GetWallTime()}
 	var planned storedPlacement
-	if operation.Plan, planned, err = t.planRestore(ctx, request); err != nil {
+	if operation.Plan, planned, err = c.planRestore(ctx, request); err != nil {
 		return Operation{}, err
 	}
-	err = t.updateState(func(state *storedState, update *cluster.Update) error {
+	err = c.updateState(func(state *storedState, update *cluster.Update) error {
 		if state.getLastID() != initial.getLastID() {
 			return admin.Errorf(admin.ErrUnavailable, "another restore started during planning")
 		}
@@ -225,13 +212,14 @@ func (s *storedState) getLastID() uint64 {
 	return s.Operations[len(s.Operations)-1].ID
 }
 
-func (t *coordinatorTerm) handleHistory(context.Context, admin.Empty) ([]Operation, error) {
-	state, err := t.loadState()
-	return state.Operations, cmp.Or(err, t.coordinator.Confirm())
+// HandleHistory answers HistoryRoute.
+func (c *Coordinator) HandleHistory(context.Context, admin.Empty) ([]Operation, error) {
+	state, err := c.loadState()
+	return state.Operations, cmp.Or(err, c.term.Confirm())
 }
 
-func (t *coordinatorTerm) findOperation(ctx context.Context, selector Selector) (Operation, error) {
-	operations, err := t.handleHistory(ctx, admin.Empty{})
+func (c *Coordinator) findOperation(ctx context.Context, selector Selector) (Operation, error) {
+	operations, err := c.HandleHistory(ctx, admin.Empty{})
 	if err != nil {
 		return Operation{}, err
 	}
@@ -243,23 +231,21 @@ func (t *coordinatorTerm) findOperation(ctx context.Context, selector Selector) 
 	return Operation{}, admin.Errorf(admin.ErrNotFound, "the cluster has no such restore")
 }
 
-func (t *coordinatorTerm) handleWait(ctx context.Context, selector Selector) (Operation, error) {
-	changed := t.changes.Changes()
-	operation, err := t.findOperation(ctx, selector)
+// HandleWait answers WaitRoute.
+func (c *Coordinator) HandleWait(ctx context.Context, selector Selector) (Operation, error) {
+	changed := c.changes.Changes()
+	operation, err := c.findOperation(ctx, selector)
 	if err != nil || operation.State.IsFinal() {
 		return operation, err
 	}
-	select {
-	case <-changed:
-	case <-time.After(waitDuration):
-	case <-ctx.Done():
-	}
-	return t.findOperation(ctx, Selector{ID: operation.ID})
+	waitAtMost(ctx, c, waitDuration, changed)
+	return c.findOperation(ctx, Selector{ID: operation.ID})
 }
 
-func (t *coordinatorTerm) handleCancel(ctx context.Context, selector Selector) (Operation, error) {
+// HandleCancel answers CancelRoute.
+func (c *Coordinator) HandleCancel(ctx context.Context, selector Selector) (Operation, error) {
 	for {
-		operation, err := t.findOperation(ctx, selector)
+		operation, err := c.findOperation(ctx, selector)
 		if err != nil || operation.State == StateRollingBack || operation.State == StateFailed {
 			return operation, err
 		}
@@ -268,18 +254,18 @@ func (t *coordinatorTerm) handleCancel(ctx context.Context, selector Selector) (
 		}
 		previous := operation.State
 		operation.State, operation.Reason = StateRollingBack, fmt.Sprintf("cancelled by user %q", admin.GetUserName(ctx))
-		if err := t.changeState(previous, operation, nil); !errors.Is(err, errSuperseded) {
+		if err := c.changeState(previous, operation, nil); !errors.Is(err, errSuperseded) {
 			return operation, err
 		}
 	}
 }
 
 // listShardsByNode inverts layout.
-func listShardsByNode(layout topology.Layout) map[base.NodeID][]assignedShard {
-	shardsByNode := map[base.NodeID][]assignedShard{}
+func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
+	shardsByNode := map[base.NodeID][]AssignedShard{}
 	for index, nodes := range layout.Shards {
 		for replicaIndex, node := range nodes {
-			shardsByNode[node] = append(shardsByNode[node], assignedShard{ID: base.ShardID(index + 1), CountsKeys: replicaIndex == 0})
+			shardsByNode[node] = append(shardsByNode[node], AssignedShard{ID: base.ShardID(index + 1), CountsKeys: replicaIndex == 0})
 		}
 	}
 	return shardsByNode

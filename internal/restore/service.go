@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
+	"reflect"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/pace"
@@ -33,8 +34,12 @@ var (
 	})
 )
 
-// errNotMember refuses calls from a server that has not joined the cluster.
-var errNotMember = errors.New("the caller is not a member of the cluster")
+var (
+	stageMethod   = transport.Method[StageRequest, StageResponse]{Name: "restore.stage"}
+	surveyMethod  = transport.Method[SurveyRequest, SurveyResponse]{Name: "restore.survey"}
+	locateMethod  = transport.Method[base.Generation, []ReplicaState]{Name: "restore.locate"}
+	salvageMethod = transport.Method[SalvageRequest, []byte]{Name: "restore.salvage"}
+)
 
 // Config connects a Service to its node.
 type Config struct {
@@ -53,89 +58,93 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
-// Service is one node's part in restores, as a replica and as the coordinator.
+// Service runs a Core on a server.
 type Service struct {
 	Config
-	stager stager
-
-	mutex sync.Mutex
-	// term is nil until this node has been the coordinator.
-	term *coordinatorTerm
+	core *Core
 }
 
 // NewService registers the routes, the peer calls and the coordinator's task. Call it before Member.Start.
 func NewService(config Config) *Service {
 	s := &Service{Config: config}
-	s.stager.service = s
-	stageMethod.Handle(s.Transport, s.stager.handleStage)
-	locateMethod.Handle(s.Transport, s.handleLocate)
-	salvageMethod.Handle(s.Transport, s.handleSalvage)
-	surveyMethod.Handle(s.Transport, s.handleSurvey)
-	s.Member.RunAsCoordinator(func(_ context.Context, coordinator *cluster.Coordinator) { s.getTerm(coordinator).runOperations() })
-	handleOnCoordinator(s, PlanRoute, (*coordinatorTerm).handlePlan)
-	handleOnCoordinator(s, StartRoute, (*coordinatorTerm).handleStart)
-	handleOnCoordinator(s, WaitRoute, (*coordinatorTerm).handleWait)
-	handleOnCoordinator(s, HistoryRoute, (*coordinatorTerm).handleHistory)
-	handleOnCoordinator(s, CancelRoute, (*coordinatorTerm).handleCancel)
+	s.core = NewCore(Environment{
+		Scheduler: runtimeScheduler{startTime: time.Now()}, Member: s.Member, Host: s.Host, Store: s.Store, Snapshots: s.Snapshots,
+		Storage: engineStorage{s}, Peers: transportPeers{s.Transport}, Repositories: serverRepositories{s}, Logger: s.Logger,
+	})
+	handleFromMember(s, stageMethod, s.core.HandleStage)
+	handleFromMember(s, surveyMethod, s.core.HandleSurvey)
+	handleFromMember(s, locateMethod, s.core.HandleLocate)
+	handleFromMember(s, salvageMethod, s.core.Storage.ExportReplicas)
+	s.Member.RunAsCoordinator(func(_ context.Context, term *cluster.Coordinator) { s.core.GetCoordinator(term).Run() })
+	handleOnCoordinator(s, PlanRoute, (*Coordinator).HandlePlan)
+	handleOnCoordinator(s, StartRoute, (*Coordinator).HandleStart)
+	handleOnCoordinator(s, WaitRoute, (*Coordinator).HandleWait)
+	handleOnCoordinator(s, HistoryRoute, (*Coordinator).HandleHistory)
+	handleOnCoordinator(s, CancelRoute, (*Coordinator).HandleCancel)
 	return s
 }
 
-func handleOnCoordinator[Request, Response any](s *Service, route admin.Route[Request, Response],
-	handle func(*coordinatorTerm, context.Context, Request) (Response, error),
-) {
-	route.Handle(s.Admin, func(ctx context.Context, request Request) (response Response, err error) {
-		coordinator := s.Member.GetCoordinator()
-		if coordinator == nil {
-			return response, cluster.ErrNotCoordinator
+// Run is Core.Run.
+func (s *Service) Run(ctx context.Context) { s.core.Run(ctx) }
+
+func handleFromMember[Request, Response any](s *Service, method transport.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
+	method.Handle(s.Transport, func(ctx context.Context, from base.NodeID, request Request) (response Response, err error) {
+		if from == 0 {
+			return response, errors.New("the caller is not a member of the cluster")
 		}
-		return handle(s.getTerm(coordinator), ctx, request)
+		return handle(ctx, request)
 	})
 }
 
-func (s *Service) getTerm(coordinator *cluster.Coordinator) *coordinatorTerm {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.term != nil && s.term.coordinator == coordinator {
-		return s.term
-	}
-	term := &coordinatorTerm{Service: s, coordinator: coordinator}
-	if s.term == nil || coordinator.GetTerm() > s.term.coordinator.GetTerm() {
-		s.term = term
-	}
-	return term
+func handleOnCoordinator[Request, Response any](s *Service, route admin.Route[Request, Response],
+	handle func(*Coordinator, context.Context, Request) (Response, error),
+) {
+	route.Handle(s.Admin, func(ctx context.Context, request Request) (response Response, err error) {
+		term := s.Member.GetCoordinator()
+		if term == nil {
+			return response, cluster.ErrNotCoordinator
+		}
+		return handle(s.core.GetCoordinator(term), ctx, request)
+	})
 }
 
-// Run undoes this node's part of failed operations until ctx ends: it erases staged shards and
-// unfences the shards that it leads. It depends only on the topology, so it also works for a node
-// that was down when the operation failed.
-func (s *Service) Run(ctx context.Context) {
-	defer s.stager.stop()
-	var cleanedVersion uint64
-	unfencedEpochs := map[base.GroupID]uint64{}
-	for ctx.Err() == nil {
-		topologyChanged, current := s.Member.Changes(), s.Member.GetTopology()
-		notice, err := readNotice(current)
-		var leadersChanged <-chan struct{}
-		if err == nil && notice.UnfenceEpoch != 0 {
-			leadersChanged = s.Host.Changes()
-			err = s.unfenceShards(current, notice.UnfenceEpoch, unfencedEpochs)
-		}
-		if current.Version != cleanedVersion {
-			cleanErr := s.stager.eraseAbandoned(current, notice)
-			if err = errors.Join(err, cleanErr); cleanErr == nil {
-				cleanedVersion = current.Version
-			}
-		}
-		var retry <-chan time.Time
-		if err != nil {
-			s.Logger.Warn("cannot undo a failed restore yet", "error", err)
-			retry = time.After(time.Second)
-		}
-		select {
-		case <-topologyChanged:
-		case <-leadersChanged:
-		case <-retry:
-		case <-ctx.Done():
-		}
+// transportPeers implements Peers.
+type transportPeers struct{ transport *transport.Transport }
+
+func (p transportPeers) Stage(ctx context.Context, node base.NodeID, request StageRequest) (StageResponse, error) {
+	return stageMethod.Call(ctx, p.transport, node, request)
+}
+
+func (p transportPeers) Survey(ctx context.Context, node base.NodeID, request SurveyRequest) (SurveyResponse, error) {
+	return surveyMethod.Call(ctx, p.transport, node, request)
+}
+
+func (p transportPeers) Locate(ctx context.Context, node base.NodeID, generation base.Generation) ([]ReplicaState, error) {
+	return locateMethod.Call(ctx, p.transport, node, generation)
+}
+
+func (p transportPeers) Salvage(ctx context.Context, node base.NodeID, request SalvageRequest) ([]byte, error) {
+	return salvageMethod.Call(ctx, p.transport, node, request)
+}
+
+// runtimeScheduler implements Scheduler with the Go runtime.
+type runtimeScheduler struct{ startTime time.Time }
+
+func (runtimeScheduler) Go(task func())              { go task() }
+func (s runtimeScheduler) GetElapsed() time.Duration { return time.Since(s.startTime) }
+func (runtimeScheduler) GetWallTime() time.Time      { return fault.Now() }
+
+func (runtimeScheduler) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, timeout)
+}
+
+func (runtimeScheduler) Wait(ctx context.Context, signals ...<-chan struct{}) error {
+	cases := []reflect.SelectCase{{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(ctx.Done())}}
+	for _, signal := range signals {
+		cases = append(cases, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(signal)})
 	}
+	if chosen, _, _ := reflect.Select(cases); chosen == 0 {
+		return ctx.Err()
+	}
+	return nil
 }

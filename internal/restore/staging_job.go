@@ -39,7 +39,7 @@ const (
 // restarted node continues with the shards that it lacks.
 type stagingJob struct {
 	service *Service
-	request stageRequest
+	request StageRequest
 	cancel  context.CancelFunc
 	// engineMutex is held for reading while a shard uses the engine.
 	engineMutex sync.RWMutex
@@ -96,7 +96,7 @@ func countWorkers(shards []repository.Shard, memoryBytes int64) int {
 // scanFunc visits the records of one slot range in ascending order.
 type scanFunc func(visit func(recordKey, value []byte) error) error
 
-func (j *stagingJob) stageShard(ctx context.Context, snapshot *contents.Snapshot, shard assignedShard) error {
+func (j *stagingJob) stageShard(ctx context.Context, snapshot *contents.Snapshot, shard AssignedShard) error {
 	j.engineMutex.RLock()
 	defer j.engineMutex.RUnlock()
 	if ctx.Err() != nil {

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -76,12 +77,13 @@ func encodeDocument[Document storedState | storedPlacement | notice](key string,
 	return cluster.Put{Key: key, Value: value}
 }
 
-// coordinatorTerm is the restore state of one term of the coordinator. No other writer of the
-// documents exists during the term, so updateMutex replaces update conditions.
-type coordinatorTerm struct {
-	*Service
-	coordinator *cluster.Coordinator
-	updateMutex sync.Mutex
+// Coordinator runs restores during one term. No other writer of the documents exists during the
+// term, so updatePermit replaces update conditions.
+type Coordinator struct {
+	Environment
+	term Term
+	// updatePermit holds one element, except during an update.
+	updatePermit chan struct{}
 	// changes is notified after each update of the stored state.
 	changes syncutil.Notifier
 
@@ -91,16 +93,16 @@ type coordinatorTerm struct {
 	progressID uint64
 }
 
-func (t *coordinatorTerm) setProgress(id uint64, progress Progress) {
-	t.progressMutex.Lock()
-	defer t.progressMutex.Unlock()
-	t.progressID, t.progress = id, progress
+func (c *Coordinator) setProgress(id uint64, progress Progress) {
+	c.progressMutex.Lock()
+	defer c.progressMutex.Unlock()
+	c.progressID, c.progress = id, progress
 }
 
 // loadState returns the stored state, with the current progress if an operation is staging.
-func (t *coordinatorTerm) loadState() (storedState, error) {
+func (c *Coordinator) loadState() (storedState, error) {
 	state := storedState{FormatVersion: formatVersion, Operations: []Operation{}}
-	document, isFound, err := t.coordinator.Get(stateKey)
+	document, isFound, err := c.term.Get(stateKey)
 	if err != nil || !isFound {
 		return state, err
 	}
@@ -110,16 +112,16 @@ func (t *coordinatorTerm) loadState() (storedState, error) {
 	if state.FormatVersion != formatVersion {
 		return state, fmt.Errorf("document %q has format version %d, expected %d", stateKey, state.FormatVersion, formatVersion)
 	}
-	t.progressMutex.Lock()
-	defer t.progressMutex.Unlock()
-	if running := state.getRunning(); running != nil && running.ID == t.progressID && running.State == StateStaging {
-		running.Progress = t.progress
+	c.progressMutex.Lock()
+	defer c.progressMutex.Unlock()
+	if running := state.getRunning(); running != nil && running.ID == c.progressID && running.State == StateStaging {
+		running.Progress = c.progress
 	}
 	return state, nil
 }
 
-func (t *coordinatorTerm) loadPlacement() (placement storedPlacement, err error) {
-	document, _, err := t.coordinator.Get(placementKey)
+func (c *Coordinator) loadPlacement() (placement storedPlacement, err error) {
+	document, _, err := c.term.Get(placementKey)
 	if err == nil {
 		err = json.Unmarshal(document.Value, &placement)
 	}
@@ -127,10 +129,10 @@ func (t *coordinatorTerm) loadPlacement() (placement storedPlacement, err error)
 }
 
 // updateState commits the changes that edit makes to the state, atomically with its other changes.
-func (t *coordinatorTerm) updateState(edit func(*storedState, *cluster.Update) error) error {
-	t.updateMutex.Lock()
-	defer t.updateMutex.Unlock()
-	state, err := t.loadState()
+func (c *Coordinator) updateState(edit func(*storedState, *cluster.Update) error) error {
+	_ = c.Wait(context.Background(), c.updatePermit)
+	defer func() { c.updatePermit <- struct{}{} }()
+	state, err := c.loadState()
 	if err != nil {
 		return err
 	}
@@ -139,23 +141,23 @@ func (t *coordinatorTerm) updateState(edit func(*storedState, *cluster.Update) e
 		return err
 	}
 	update.Puts = append(update.Puts, encodeDocument(stateKey, state))
-	if err := t.coordinator.Update(update); err != nil {
+	if err := c.term.Update(update); err != nil {
 		return err
 	}
-	t.changes.Notify()
+	c.changes.Notify()
 	return nil
 }
 
 // changeState stores next, provided that the stored operation is still in the state previous.
 // layout is the placement that StateStarting switches to.
-func (t *coordinatorTerm) changeState(previous State, next Operation, layout *topology.Layout) error {
-	err := t.updateState(func(state *storedState, update *cluster.Update) error {
+func (c *Coordinator) changeState(previous State, next Operation, layout *topology.Layout) error {
+	err := c.updateState(func(state *storedState, update *cluster.Update) error {
 		running := state.getRunning()
 		if running == nil || running.ID != next.ID || running.State != previous {
 			return errSuperseded
 		}
 		*running = next
-		published, err := readNotice(t.coordinator.GetTopology())
+		published, err := readNotice(c.term.GetTopology())
 		if err != nil {
 			return err
 		}
@@ -179,7 +181,7 @@ func (t *coordinatorTerm) changeState(previous State, next Operation, layout *to
 	if err != nil {
 		return err
 	}
-	t.Logger.Info("restore changed state", "restore", next.ID, "state", next.State, "snapshot", next.SnapshotID, "user", next.User, "reason", next.Reason)
+	c.Logger.Info("restore changed state", "restore", next.ID, "state", next.State, "snapshot", next.SnapshotID, "user", next.User, "reason", next.Reason)
 	if next.State.IsFinal() {
 		endedOperations.WithLabelValues(string(next.State)).Inc()
 	}

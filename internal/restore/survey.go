@@ -2,7 +2,7 @@ package restore
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -13,14 +13,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/storage"
-	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
-	"github.com/lirawell/stillpoint/internal/transport"
 )
-
-// A survey asks every node to act on the shards that it leads, and repeats that until the leaders'
-// answers cover the shards. It therefore needs no knowledge of who leads what.
-var surveyMethod = transport.Method[surveyRequest, surveyResponse]{Name: "restore.survey"}
 
 type surveyAction uint8
 
@@ -33,13 +27,16 @@ const (
 	actionPing
 )
 
-type surveyRequest struct {
+// SurveyRequest asks a node to act on the shards that it leads. A survey repeats it on every node
+// until the leaders' answers cover the shards, so it needs no knowledge of who leads what.
+type SurveyRequest struct {
 	Action     surveyAction
 	Generation base.Generation
 	Epoch      uint64
 }
 
-type surveyResponse struct {
+// SurveyResponse answers a SurveyRequest.
+type SurveyResponse struct {
 	// Generation is that of the node's topology.
 	Generation base.Generation
 	// Shards lists the shards on which the action succeeded.
@@ -83,7 +80,7 @@ func (s *survey) findUnseenShard(ignored []base.ShardID) base.ShardID {
 	return 0
 }
 
-func (s *survey) addResponse(response surveyResponse) {
+func (s *survey) addResponse(response SurveyResponse) {
 	s.hasKeys = s.hasKeys || response.HasKeys
 	for _, shard := range response.Shards {
 		if index := int(shard) - 1; index >= 0 && index < len(s.isSeen) && !s.isSeen[index] {
@@ -94,10 +91,10 @@ func (s *survey) addResponse(response surveyResponse) {
 }
 
 // surveyShards calls all nodes repeatedly until isDone returns true or timeout has passed.
-func (t *coordinatorTerm) surveyShards(ctx context.Context, request surveyRequest, timeout time.Duration, isDone func(*survey) bool) *survey {
-	ctx, finish := context.WithTimeout(ctx, timeout)
+func (c *Coordinator) surveyShards(ctx context.Context, request SurveyRequest, timeout time.Duration, isDone func(*survey) bool) *survey {
+	ctx, finish := c.WithTimeout(ctx, timeout)
 	defer finish()
-	current := t.coordinator.GetTopology()
+	current := c.term.GetTopology()
 	found := &survey{
 		isSeen: make([]bool, current.GetShardCount()), unseenCount: current.GetShardCount(),
 		isResponsive: map[base.NodeID]bool{}, nodeCount: len(current.Nodes),
@@ -108,86 +105,91 @@ func (t *coordinatorTerm) surveyShards(ctx context.Context, request surveyReques
 		}
 	}
 	var mutex sync.Mutex
-	var callers sync.WaitGroup
-	for _, node := range current.Nodes {
-		callers.Go(func() {
-			for delay := 10 * time.Millisecond; ctx.Err() == nil; delay = min(delay*3/2, 2*retryDelay) {
-				callContext, cancel := context.WithTimeout(ctx, callTimeout)
-				response, err := surveyMethod.Call(callContext, t.Transport, node.ID, request)
-				cancel()
-				mutex.Lock()
-				if ctx.Err() == nil {
-					if err != nil || response.Generation >= request.Generation {
-						found.isResponsive[node.ID] = err == nil
-					}
-					if found.addResponse(response); isDone(found) {
-						finish()
-					}
+	_ = runForEach(ctx, c, current.Nodes, func(ctx context.Context, node *topology.Node) error {
+		for delay := 10 * time.Millisecond; ctx.Err() == nil; delay = min(delay*3/2, 2*retryDelay) {
+			callContext, cancel := c.WithTimeout(ctx, callTimeout)
+			response, err := c.Peers.Survey(callContext, node.ID, request)
+			cancel()
+			mutex.Lock()
+			if ctx.Err() == nil {
+				if err != nil || response.Generation >= request.Generation {
+					found.isResponsive[node.ID] = err == nil
 				}
-				mutex.Unlock()
-				_ = syncutil.Sleep(ctx, delay)
+				if found.addResponse(response); isDone(found) {
+					finish()
+				}
 			}
-		})
-	}
-	callers.Wait()
+			mutex.Unlock()
+			sleep(ctx, c, delay)
+		}
+		return nil
+	})
 	return found
 }
 
-func (s *Service) handleSurvey(_ context.Context, from base.NodeID, request surveyRequest) (surveyResponse, error) {
-	if from == 0 {
-		return surveyResponse{}, errNotMember
-	}
-	response := surveyResponse{Generation: s.Member.GetTopology().Generation}
+// HandleSurvey applies the action of request to each shard that this node leads.
+func (c *Core) HandleSurvey(ctx context.Context, request SurveyRequest) (SurveyResponse, error) {
+	response := SurveyResponse{Generation: c.Member.GetTopology().Generation}
 	if request.Action == actionPing {
 		return response, nil
 	}
 	var mutex sync.Mutex
-	var shards sync.WaitGroup
-	for _, replica := range s.listLedShards(request.Generation) {
-		shards.Go(func() {
-			hasKeys, err := s.applyAction(request, replica)
-			if err != nil {
-				s.Logger.Debug("restore survey skips a shard", "group", replica.Group.String(), "error", err)
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			response.Shards, response.HasKeys = append(response.Shards, replica.Group.Shard()), response.HasKeys || hasKeys
-		})
-	}
-	shards.Wait()
-	return response, nil
+	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
+		hasKeys, err := c.applyAction(request, replica)
+		if err != nil {
+			c.Logger.Debug("restore survey skips a shard", "group", replica.Group.String(), "error", err)
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		response.Shards, response.HasKeys = append(response.Shards, replica.Group.Shard()), response.HasKeys || hasKeys
+		return nil
+	})
+	return response, err
 }
 
-func (s *Service) listLedShards(generation base.Generation) []multiraft.ReplicaStatus {
-	return slices.DeleteFunc(s.Host.ListReplicas(), func(replica multiraft.ReplicaStatus) bool {
+func (c *Core) listLedShards(generation base.Generation) []multiraft.ReplicaStatus {
+	return slices.DeleteFunc(c.Host.ListReplicas(), func(replica multiraft.ReplicaStatus) bool {
 		return !replica.IsServing || replica.Group == base.SystemGroup || replica.Group.Generation() != generation
 	})
 }
 
-func (s *Service) applyAction(request surveyRequest, replica multiraft.ReplicaStatus) (hasKeys bool, err error) {
+func (c *Core) applyAction(request SurveyRequest, replica multiraft.ReplicaStatus) (hasKeys bool, err error) {
 	switch request.Action {
 	case actionFence:
-		if err := fault.Inject("restore.member.fence"); err != nil {
-			return false, err
-		}
-		return s.Store.Fence(replica.Group, request.Epoch)
+		return c.fenceShard(replica.Group, request.Epoch)
 	case actionUnfence:
-		return false, s.Store.Unfence(replica.Group, request.Epoch)
+		return false, c.unfenceShard(replica.Group, request.Epoch)
 	case actionInspect, actionPing:
 	}
-	if hasKeys, err = s.findKey(replica.Group); err != nil {
+	if hasKeys, err = c.findKey(replica.Group); err != nil {
 		return false, err
 	}
-	return hasKeys, s.Host.ConfirmTerm(replica.Group, replica.Term)
+	return hasKeys, c.Host.ConfirmTerm(replica.Group, replica.Term)
+}
+
+func (c *Core) fenceShard(group base.GroupID, epoch uint64) (hasKeys bool, err error) {
+	if err := fault.Inject("restore.member.fence"); err != nil {
+		return false, err
+	}
+	result, err := c.Store.Execute(group, kv.EncodeFenceCommand(epoch))
+	if err == nil && result.Status != kv.StatusDone {
+		err = fmt.Errorf("fence %s: epoch %d has been superseded", group, epoch)
+	}
+	return result.Number != 0, err
+}
+
+func (c *Core) unfenceShard(group base.GroupID, epoch uint64) error {
+	_, err := c.Store.Execute(group, kv.EncodeUnfenceCommand(epoch))
+	return err
 }
 
 // findKey reports whether the local replica of group has a key that has not expired. It only
 // refuses a restore early; the fence gives the binding answer.
-func (s *Service) findKey(group base.GroupID) (isFound bool, err error) {
-	start, end := base.GetSlotRange(group.Shard(), s.Member.GetTopology().GetShardCount())
-	nowMillis := fault.Now().UnixMilli()
-	_, err = s.Store.View(group, func(reader storage.Reader) error {
+func (c *Core) findKey(group base.GroupID) (isFound bool, err error) {
+	start, end := base.GetSlotRange(group.Shard(), c.Member.GetTopology().GetShardCount())
+	nowMillis := c.GetWallTime().UnixMilli()
+	_, err = c.Store.View(group, func(reader storage.Reader) error {
 		_, err := kv.ScanRecords(reader, kv.RecordRange{Kind: record.KindValue, StartSlot: start, EndSlot: end}, func(_, data []byte) (bool, error) {
 			value, err := record.DecodeValue(data)
 			isFound = !value.IsExpired(nowMillis)
@@ -199,20 +201,18 @@ func (s *Service) findKey(group base.GroupID) (isFound bool, err error) {
 }
 
 // unfenceShards unfences the led shards for which unfencedEpochs does not have epoch yet.
-func (s *Service) unfenceShards(current *topology.Topology, epoch uint64, unfencedEpochs map[base.GroupID]uint64) error {
-	replicas := slices.DeleteFunc(s.listLedShards(current.Generation), func(replica multiraft.ReplicaStatus) bool {
+func (c *Core) unfenceShards(ctx context.Context, current *topology.Topology, epoch uint64, unfencedEpochs map[base.GroupID]uint64) error {
+	replicas := slices.DeleteFunc(c.listLedShards(current.Generation), func(replica multiraft.ReplicaStatus) bool {
 		return unfencedEpochs[replica.Group] == epoch
 	})
-	failures := make([]error, len(replicas))
-	var shards sync.WaitGroup
-	for index, replica := range replicas {
-		shards.Go(func() { failures[index] = s.Store.Unfence(replica.Group, epoch) })
-	}
-	shards.Wait()
-	for index, replica := range replicas {
-		if failures[index] == nil {
-			unfencedEpochs[replica.Group] = epoch
+	var mutex sync.Mutex
+	return runForEach(ctx, c, replicas, func(_ context.Context, replica multiraft.ReplicaStatus) error {
+		if err := c.unfenceShard(replica.Group, epoch); err != nil {
+			return err
 		}
-	}
-	return errors.Join(failures...)
+		mutex.Lock()
+		defer mutex.Unlock()
+		unfencedEpochs[replica.Group] = epoch
+		return nil
+	})
 }

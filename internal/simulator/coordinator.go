@@ -1,7 +1,8 @@
 package simulator
 
 import (
-	"encoding/binary"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,30 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/catalog"
-	"github.com/lirawell/stillpoint/internal/multiraft"
-	"github.com/lirawell/stillpoint/internal/storage"
 )
-
-// systemMachine replicates the catalog as an index into simulation.catalogs. A command is a
-// coordinator's number and an index, which is 0 to take over. It replies with the stored index, or
-// with nothing if a later coordinator has taken over.
-type systemMachine struct{}
-
-func (systemMachine) Publish() {}
-
-func (systemMachine) Apply(writer storage.Writer, command multiraft.Command) ([]byte, error) {
-	value, _, err := writer.Get(nil)
-	stored, proposed := base.NewDecoder(value), base.NewDecoder(command.Data)
-	storedTerm, index, term := stored.ReadUvarint(), stored.ReadUvarint(), proposed.ReadUvarint()
-	if term < storedTerm {
-		return nil, err
-	}
-	if newIndex := proposed.ReadUvarint(); newIndex != 0 {
-		index = newIndex
-	}
-	writer.Set(nil, binary.AppendUvarint(binary.AppendUvarint(nil, term), index))
-	return binary.AppendUvarint(nil, index), err
-}
 
 // coordinator carries out the actions of the production catalog.Manager for one term.
 type coordinator struct {
@@ -41,6 +19,11 @@ type coordinator struct {
 	raftTerm, term uint64
 	// manager is nil until the takeover has committed.
 	manager *catalog.Manager
+	// ctx ends with the term.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isCommitting is set while a change of the cluster state is in flight.
+	isCommitting bool
 }
 
 func (p *process) readClock() catalog.Clock {
@@ -50,12 +33,13 @@ func (p *process) readClock() catalog.Clock {
 func (p *process) tickCoordinator() {
 	raftTerm, isServing := p.GetServingTerm(base.SystemGroup)
 	if c := p.coordinator; c != nil && (!isServing || c.raftTerm != raftTerm) {
-		p.coordinator = nil
+		c.endTerm()
 	}
 	if c := p.coordinator; c == nil && isServing {
 		c = &coordinator{process: p, raftTerm: raftTerm, term: raftTerm<<40 + uint64(p.GetElapsed())}
 		p.coordinator = c
-		c.store(0, c.takeOver)
+		c.ctx, c.cancel = context.WithCancel(context.Background())
+		c.store(termKey, c.term, c.takeOver)
 	} else if c != nil && c.manager != nil && p.GetElapsed() >= c.manager.GetDeadline() {
 		c.runActions(c.manager.Tick(p.readClock()))
 	}
@@ -63,27 +47,17 @@ func (p *process) tickCoordinator() {
 
 func (c *coordinator) isCurrent() bool { return c.process.coordinator == c }
 
-func (c *coordinator) store(index uint64, onStored func(index uint64)) {
-	p := c.process
-	proposal := &multiraft.Proposal{Command: binary.AppendUvarint(binary.AppendUvarint(nil, c.term), index)}
-	proposal.Done = multiraft.CompleterFunc(func() {
-		p.schedule(0, func() {
-			if stored, length := binary.Uvarint(proposal.Reply); c.isCurrent() && length > 0 {
-				onStored(stored)
-			} else if c.isCurrent() {
-				p.coordinator = nil
-			}
-		})
-	})
-	p.Propose(proposal)
+func (c *coordinator) endTerm() {
+	c.process.coordinator = nil
+	c.cancel()
 }
 
-func (c *coordinator) takeOver(index uint64) {
+func (c *coordinator) takeOver() {
 	p, s := c.process, c.process.simulation
 	c.manager = catalog.NewManager(catalog.Config{
-		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: s.describeCluster, FormatID: formatSnapshotID,
+		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: c.describeCluster, FormatID: formatSnapshotID,
 		MinReusedBytes: s.random.Int64N(3),
-	}, s.catalogs[index].Clone(), p.readClock())
+	}, s.catalogs[p.readSystemRecord(catalogKey)].Clone(), p.readClock())
 	c.runActions(c.manager.Tick(p.readClock()))
 	// A low limit makes even these small clusters use relays.
 	maxFlatFanOut, keepCount := 1+s.random.IntN(4), s.random.IntN(3)
@@ -92,10 +66,34 @@ func (c *coordinator) takeOver(index uint64) {
 	})
 	s.fail(err)
 	c.runActions(actions)
+	if p.restoreCore != nil {
+		p.Go(c.manageMembership)
+		p.Go(p.restoreCore.GetCoordinator(c).Run)
+	}
 }
 
-func (s *simulation) describeCluster() catalog.Cluster {
-	cluster := catalog.Cluster{Generation: generation, ShardCount: s.shardCount}
+// runOnCoordinator calls run inside the process of the coordinator, if there is one.
+func (s *simulation) runOnCoordinator(run func(*coordinator)) {
+	if p := s.findLeader(base.SystemGroup); p != nil {
+		p.schedule(0, func() {
+			if c := p.coordinator; c != nil && c.manager != nil {
+				run(c)
+			}
+		})
+	}
+}
+
+// getCatalogHeader returns the header that the leader of the system group has applied.
+func (s *simulation) getCatalogHeader() (header catalog.Header) {
+	if p := s.findLeader(base.SystemGroup); p != nil {
+		header = s.catalogs[p.readSystemRecord(catalogKey)].Header
+	}
+	return header
+}
+
+func (c *coordinator) describeCluster() catalog.Cluster {
+	s := c.process.simulation
+	cluster := catalog.Cluster{Generation: c.GetTopology().Generation, ShardCount: s.shardCount}
 	for _, n := range s.nodes {
 		if !n.isRetired {
 			cluster.Candidates = append(cluster.Candidates, n.id)
@@ -123,7 +121,7 @@ func (c *coordinator) runActions(actions []catalog.Action) {
 			p.sendBarrierMessage(barrier.Send(action))
 		case catalog.Store:
 			s.catalogs = append(s.catalogs, action.Catalog)
-			c.store(uint64(len(s.catalogs)-1), func(uint64) { c.runActions(c.manager.OnStored(p.readClock())) })
+			c.store(catalogKey, uint64(len(s.catalogs)-1), func() { c.runActions(c.manager.OnStored(p.readClock())) })
 		case catalog.Stage:
 			s.reachPoint(pointStage, p)
 			var result catalog.StageResult
@@ -160,37 +158,36 @@ func (c *coordinator) runActions(actions []catalog.Action) {
 }
 
 func (c *coordinator) applyRetention() []catalog.Action {
-	numbers := c.process.simulation.repository.listSnapshots()
-	var ids []string
-	for _, index := range c.manager.GetHeader().Settings.Retention.SelectExpired(make([]time.Time, len(numbers))) {
-		ids = append(ids, formatSnapshotID(numbers[index]))
+	header := c.manager.GetHeader()
+	var snapshots []catalog.Published
+	for _, number := range c.process.simulation.repository.listSnapshots() {
+		snapshots = append(snapshots, catalog.Published{ID: formatSnapshotID(number)})
 	}
-	actions, err := c.manager.Delete(c.process.readClock(), ids, "retention")
-	c.process.simulation.fail(err)
+	return c.deleteSnapshots(header.SelectExpired(snapshots), "retention")
+}
+
+// deleteSnapshots does nothing if one of ids has a hold.
+func (c *coordinator) deleteSnapshots(ids []string, reason string) []catalog.Action {
+	actions, err := c.manager.Delete(c.process.readClock(), ids, reason)
+	if !errors.Is(err, catalog.ErrConflict) {
+		c.process.simulation.fail(err)
+	}
 	return actions
 }
 
 // deleteRandomSnapshot is `snapshot delete` of one of the two newest snapshots.
 func (s *simulation) deleteRandomSnapshot() {
-	p, numbers := s.findLeader(base.SystemGroup), s.repository.listSnapshots()
-	if p == nil || len(numbers) == 0 {
-		return
+	if numbers := s.repository.listSnapshots(); len(numbers) > 0 {
+		id := formatSnapshotID(numbers[max(len(numbers)-1-s.random.IntN(2), 0)])
+		s.runOnCoordinator(func(c *coordinator) { c.runActions(c.deleteSnapshots([]string{id}, "operator")) })
 	}
-	id := formatSnapshotID(numbers[max(len(numbers)-1-s.random.IntN(2), 0)])
-	p.schedule(0, func() {
-		if c := p.coordinator; c != nil && c.manager != nil {
-			actions, err := c.manager.Delete(p.readClock(), []string{id}, "operator")
-			s.fail(err)
-			c.runActions(actions)
-		}
-	})
 }
 
 // moveLeadershipsFrom stands in for the cluster layer's reaction to a slow mark.
 func (s *simulation) moveLeadershipsFrom(slow base.NodeID) {
 	s.SlowMarkCount++
 	for _, g := range s.placement.groups {
-		for g.target.Leader == slow {
+		for g.target.Leader == slow && len(g.target.Voters) > 1 {
 			s.setTarget(g, g.target.Voters)
 		}
 	}
@@ -244,15 +241,11 @@ func (s *simulation) pollRequest(request *snapshotRequest) {
 		return
 	}
 	s.schedule(100*time.Millisecond, func() { s.pollRequest(request) })
-	p := s.findLeader(base.SystemGroup)
-	if p == nil {
-		return
-	}
-	p.schedule(0, func() {
-		c := p.coordinator
-		if c == nil || c.manager == nil || request.state != catalog.StateRunning {
+	s.runOnCoordinator(func(c *coordinator) {
+		if request.state != catalog.StateRunning {
 			return
 		}
+		p := c.process
 		actions, err := c.manager.Submit(p.readClock(), request.id, 0)
 		s.fail(err)
 		c.runActions(actions)

@@ -17,6 +17,13 @@ const (
 	pointStage
 	pointPublish
 	pointInstall
+	pointRestorePlan
+	pointRestoreInstall
+	pointRestoreFence
+	pointRestoreSnapshot
+	pointRestoreSalvage
+	pointRestoreSwitch
+	pointRestoreEnd
 )
 
 type faultState struct {
@@ -44,8 +51,17 @@ func (s *simulation) reachPoint(reached point, p *process) {
 	}
 }
 
+// schedulePoint is reachPoint for a task, which a fault cannot interrupt. The fault follows shortly.
+func (p *process) schedulePoint(reached point) {
+	if s := p.simulation; s.faults.onPoint != nil {
+		s.schedule(s.drawDuration(0, 3*time.Millisecond), func() { s.reachPoint(reached, p) })
+	}
+}
+
 func (s *simulation) runScenario() {
 	switch draw := s.random.IntN(11); {
+	case s.restores != nil:
+		s.restores.runRestores()
 	case draw < 3:
 		s.runSingleFault()
 	case draw < 4:
@@ -55,6 +71,11 @@ func (s *simulation) runScenario() {
 	default:
 		s.runChaos()
 	}
+	s.endFaults()
+}
+
+// endFaults stops injecting faults, and waits until all are undone.
+func (s *simulation) endFaults() {
 	s.faults.onPoint, s.faults.isChaotic = nil, false
 	s.runFor(max(s.faults.endTime-s.now, 0))
 }
@@ -80,8 +101,8 @@ func (s *simulation) runSingleFault() {
 			return
 		}
 		s.faults.onPoint, s.faults.victim, s.faults.recoveryTime = nil, p.node, s.now+1500*time.Millisecond
-		for _, leadership := range p.listLeaderships() {
-			s.faults.victimGroups = append(s.faults.victimGroups, base.NewGroupID(generation, leadership.Shard))
+		for _, leadership := range p.listLeaderships(firstGeneration) {
+			s.faults.victimGroups = append(s.faults.victimGroups, base.NewGroupID(firstGeneration, leadership.Shard))
 		}
 		switch s.random.IntN(3) {
 		case 0:
@@ -144,17 +165,13 @@ func (s *simulation) injectFault(n *node) {
 	case 0, 1, 2:
 		s.crashNode(n, s.drawChance(50), duration)
 	case 3:
-		for _, other := range s.nodes {
-			s.crashNode(other, false, s.drawDuration(0, duration))
-		}
+		s.crashAllNodes(duration)
 	case 4, 5, 6:
 		s.freezeNode(n, duration)
 	case 7, 8:
 		s.degradeLinks(n, s.random.IntN(3), duration, linkState{lossPercent: 100})
 	case 9:
-		state := s.network.getLink(n.id, s.nodes[s.random.IntN(len(s.nodes))].id)
-		state.lossPercent = 100
-		s.scheduleUndo(duration, func() { state.lossPercent = 0 })
+		s.cutLink(n.id, s.nodes[s.random.IntN(len(s.nodes))].id, duration)
 	case 10:
 		s.degradeLinks(n, 2, duration, linkState{lossPercent: s.random.IntN(50), extraDelay: s.drawDuration(0, 100*time.Millisecond)})
 	case 11:
@@ -174,13 +191,21 @@ func (s *simulation) injectFault(n *node) {
 	case 16:
 		s.setTarget(g, g.target.Voters)
 	case 17:
-		// One disk at a time may be lost.
-		if s.areTargetsReached() && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isRetired }) {
-			s.FaultCount++
-			s.retireNode(n)
-		}
+		s.wipeNode(n)
 	default:
-		s.moveReplica(g, s.random.IntN(replicaCount))
+		s.moveReplica(g, s.random.IntN(len(g.target.Voters)))
+	}
+}
+
+// wipeNode loses the disk of n, unless a group, live or staged, might not survive that.
+func (s *simulation) wipeNode(n *node) {
+	if s.restores != nil && s.restores.getRunningOperation() != nil && s.restores.getRunningOperation().ReplicaCount < replicaCount {
+		return
+	}
+	if s.areTargetsReached() && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isRetired }) &&
+		!slices.ContainsFunc(s.placement.groups, func(g *groupPlacement) bool { return len(g.target.Voters) < replicaCount }) {
+		s.FaultCount++
+		s.retireNode(n)
 	}
 }
 
@@ -189,6 +214,28 @@ func (s *simulation) crashNode(n *node, isAnnounced bool, duration time.Duration
 		n.process.kill(isAnnounced)
 		s.scheduleUndo(duration, func() { s.startProcess(n) })
 	}
+}
+
+func (s *simulation) crashAllNodes(maxDuration time.Duration) {
+	for _, n := range s.nodes {
+		s.crashNode(n, false, s.drawDuration(0, maxDuration))
+	}
+}
+
+// isolateNode cuts the links between n and all nodes outside side.
+func (s *simulation) isolateNode(n *node, side []*node, duration time.Duration) {
+	for _, other := range s.nodes {
+		if !slices.Contains(side, other) {
+			s.cutLink(n.id, other.id, duration)
+			s.cutLink(other.id, n.id, duration)
+		}
+	}
+}
+
+func (s *simulation) cutLink(from, to base.NodeID, duration time.Duration) {
+	state := s.network.getLink(from, to)
+	state.lossPercent = 100
+	s.scheduleUndo(duration, func() { state.lossPercent = 0 })
 }
 
 func (s *simulation) freezeNode(n *node, duration time.Duration) {

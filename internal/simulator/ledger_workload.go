@@ -60,7 +60,7 @@ func newLedgerWorkload(s *simulation) *ledgerWorkload {
 func formatAccountKey(account int) []byte { return fmt.Appendf(nil, "account:%d", account) }
 
 func (w *ledgerWorkload) findGroup(key []byte) base.GroupID {
-	return base.NewGroupID(generation, base.FindShard(base.ComputeSlot(key), w.shardCount))
+	return base.NewGroupID(w.getGeneration(), base.FindShard(base.ComputeSlot(key), w.shardCount))
 }
 
 func (w *ledgerWorkload) openStateMachine(p *process, group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {

@@ -72,11 +72,11 @@ func (p *process) runMemberActions(actions []barrier.Action) {
 			p.core.SuspendChanges(0)
 		case barrier.ListLeaderships:
 			p.answerMember(func(now time.Duration) []barrier.Action {
-				return m.machine.OnLeadershipsListed(now, action.Attempt, p.listLeaderships())
+				return m.machine.OnLeadershipsListed(now, action.Attempt, p.listLeaderships(action.Generation))
 			})
 		case barrier.CloseGate:
 			p.closeGate(action.Timeout)
-			appliedTerms := p.listAppliedTerms(action.Leaderships)
+			appliedTerms := p.listAppliedTerms(action.Generation, action.Leaderships)
 			p.answerMember(func(now time.Duration) []barrier.Action {
 				return m.machine.OnGateClosed(now, action.Attempt, appliedTerms, nil)
 			})
@@ -97,16 +97,16 @@ func (p *process) runMemberActions(actions []barrier.Action) {
 	}
 }
 
-func (p *process) listLeaderships() (leaderships []barrier.Leadership) {
-	for _, group := range p.simulation.listShardGroups() {
-		if p.GetLeader(group) == p.node.id {
+func (p *process) listLeaderships(generation base.Generation) (leaderships []barrier.Leadership) {
+	for shard := range p.simulation.shardCount {
+		if group := base.NewGroupID(generation, base.ShardID(shard+1)); p.GetLeader(group) == p.node.id {
 			leaderships = append(leaderships, barrier.Leadership{Shard: group.Shard(), Term: p.replicas[group].status.Term})
 		}
 	}
 	return leaderships
 }
 
-func (p *process) listAppliedTerms(leaderships []barrier.Leadership) []uint64 {
+func (p *process) listAppliedTerms(generation base.Generation, leaderships []barrier.Leadership) []uint64 {
 	appliedTerms := make([]uint64, len(leaderships))
 	for index, leadership := range leaderships {
 		if term, isServing := p.GetServingTerm(base.NewGroupID(generation, leadership.Shard)); isServing {
@@ -123,7 +123,7 @@ func (p *process) pinShards(action barrier.Pin) {
 		if m.pinCount == pinCount {
 			m.pin = map[base.ShardID]groupState{}
 			for _, leadership := range action.Leaderships {
-				m.pin[leadership.Shard] = p.node.disk.groups[base.NewGroupID(generation, leadership.Shard)].current
+				m.pin[leadership.Shard] = p.node.disk.groups[base.NewGroupID(action.Generation, leadership.Shard)].current
 			}
 		}
 		return m.machine.OnPinned(now, action.Attempt, p.gate.isClosed && p.gate.holdCount == hold, nil)
@@ -133,7 +133,7 @@ func (p *process) pinShards(action barrier.Pin) {
 func (p *process) validateLeaderships(action barrier.Validate) {
 	remainingCount, err := len(action.Leaderships), error(nil)
 	for _, leadership := range action.Leaderships {
-		confirmation := &multiraft.Confirmation{Group: base.NewGroupID(generation, leadership.Shard), Term: leadership.Term}
+		confirmation := &multiraft.Confirmation{Group: base.NewGroupID(action.Generation, leadership.Shard), Term: leadership.Term}
 		confirmation.Done = multiraft.CompleterFunc(func() {
 			err = errors.Join(err, confirmation.Err)
 			if remainingCount--; remainingCount == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/topology"
 )
 
 const replicaCount = 3
@@ -16,8 +17,10 @@ const replicaCount = 3
 // placement stands in for the cluster layer: it sets targets, which nodes learn of late.
 type placement struct {
 	// groups starts with the system group, so a shard's index is its id.
-	groups     []*groupPlacement
-	lastSerial uint32
+	groups []*groupPlacement
+	// generations holds the groups of the live generation and of each replaced one.
+	generations map[base.Generation][]*groupPlacement
+	lastSerial  uint32
 }
 
 type groupPlacement struct {
@@ -30,30 +33,61 @@ type groupPlacement struct {
 	leaders map[uint64]base.NodeID
 }
 
-func (s *simulation) startCluster(nodeCount int) {
-	s.network, s.placement.lastSerial = network{}, 1
-	for _, group := range append([]base.GroupID{base.SystemGroup}, s.listShardGroups()...) {
-		var voters []base.ReplicaID
-		for _, index := range s.random.Perm(nodeCount)[:replicaCount] {
-			voters = append(voters, base.NewReplicaID(1, base.NodeID(index+1)))
-		}
-		leader := voters[0].Node()
-		slices.Sort(voters)
-		s.placement.groups = append(s.placement.groups, &groupPlacement{
-			group: group, initialVoters: voters, isReached: true, leaders: map[uint64]base.NodeID{},
-			target: multiraft.Target{Version: 1, Voters: voters, Leader: leader},
-		})
+func (g *groupPlacement) hasVoter(node base.NodeID) bool {
+	return slices.ContainsFunc(g.target.Voters, func(id base.ReplicaID) bool { return id.Node() == node })
+}
+
+// newGroupPlacement places group on nodes, the first of which leads.
+func newGroupPlacement(group base.GroupID, nodes []base.NodeID) *groupPlacement {
+	var voters []base.ReplicaID
+	for _, node := range nodes {
+		voters = append(voters, base.NewReplicaID(1, node))
 	}
+	slices.Sort(voters)
+	return &groupPlacement{
+		group: group, initialVoters: voters, isReached: true, leaders: map[uint64]base.NodeID{},
+		target: multiraft.Target{Version: 1, Voters: voters, Leader: nodes[0]},
+	}
+}
+
+func (s *simulation) startCluster(nodeCount int) {
+	drawNodes := func() (nodes []base.NodeID) {
+		for _, index := range s.random.Perm(nodeCount)[:replicaCount] {
+			nodes = append(nodes, base.NodeID(index+1))
+		}
+		return nodes
+	}
+	editor, layout := topology.New(clusterID, replicaCount, "/repository"), topology.Layout{Generation: firstGeneration}
+	s.network = network{}
+	s.placement = placement{groups: []*groupPlacement{newGroupPlacement(base.SystemGroup, drawNodes())}, lastSerial: 1, generations: map[base.Generation][]*groupPlacement{}}
+	for range s.shardCount {
+		layout.Shards = append(layout.Shards, drawNodes())
+	}
+	for range nodeCount {
+		editor.AddNode(topology.Endpoint{})
+	}
+	editor.SetLayout(layout)
+	s.clusterStates = []clusterState{{topology: editor.Topology, documents: map[string][]byte{}}}
+	s.switchPlacement(editor.Topology)
 	for range nodeCount {
 		s.addNode()
 	}
+}
+
+// switchPlacement replaces the shards with those of the generation of next.
+func (s *simulation) switchPlacement(next *topology.Topology) {
+	groups := s.placement.groups[:1:1]
+	for id, shard := range next.Shards {
+		groups = append(groups, newGroupPlacement(next.GetGroupID(id), shard.ListNodes()))
+	}
+	s.placement.groups, s.placement.generations[next.Generation] = groups, groups
 }
 
 func (s *simulation) observeStatus(node base.NodeID, status multiraft.ReplicaStatus) {
 	if status.Leader != node {
 		return
 	}
-	g := s.placement.groups[status.Group.Shard()]
+	g := s.placement.generations[max(status.Group.Generation(), firstGeneration)][status.Group.Shard()]
 	if previous := g.leaders[status.Term]; previous != 0 && previous != node {
 		s.fail(fmt.Errorf("nodes %d and %d both lead %s in term %d", previous, node, status.Group, status.Term))
 	}
@@ -74,7 +108,9 @@ func (s *simulation) announcePlacement() {
 }
 
 func (p *process) reconcilePlacement() {
-	for _, g := range p.simulation.placement.groups {
+	p.node.savedTopology = p.topology
+	groups := p.simulation.placement.generations[p.topology.Generation]
+	for _, g := range groups {
 		var expected base.ReplicaID
 		if index := slices.IndexFunc(g.target.Voters, func(id base.ReplicaID) bool { return id.Node() == p.node.id }); index >= 0 {
 			expected = g.target.Voters[index]
@@ -85,7 +121,8 @@ func (p *process) reconcilePlacement() {
 			return
 		case r == nil && expected != 0:
 			var initialVoters []base.ReplicaID
-			if slices.Contains(g.initialVoters, expected) {
+			_, isStaged := p.node.disk.groups[g.group]
+			if slices.Contains(g.initialVoters, expected) && (!g.group.Generation().IsRestored() || isStaged && slices.Equal(g.target.Voters, g.initialVoters)) {
 				initialVoters = g.initialVoters
 			}
 			p.openReplica(g.group)
@@ -95,6 +132,20 @@ func (p *process) reconcilePlacement() {
 		}
 		p.core.SetTarget(g.group, g.target)
 	}
+	if !p.topology.Generation.IsRestored() {
+		return
+	}
+	for _, group := range slices.Sorted(maps.Keys(p.replicas)) {
+		if r := p.replicas[group]; !p.topology.HasGroup(group) && r.isChanging {
+			p.schedule(100*time.Millisecond, p.reconcilePlacement)
+			break
+		} else if !p.topology.HasGroup(group) {
+			p.removeReplica(group, r)
+		}
+	}
+	maps.DeleteFunc(p.node.disk.groups, func(group base.GroupID, _ storedGroup) bool {
+		return group.Generation() <= p.topology.Generation && p.replicas[group] == nil
+	})
 }
 
 func (p *process) removeReplica(group base.GroupID, r *replica) {
@@ -109,20 +160,21 @@ func (p *process) removeReplica(group base.GroupID, r *replica) {
 	}))
 }
 
-// moveReplica replaces voter index of a group whose last target is reached.
+// moveReplica replaces voter index of a group whose last target is reached, or adds a voter if index
+// is their count. A restored group must have had a leader, as the planner of package placement requires.
 func (s *simulation) moveReplica(g *groupPlacement, index int) {
 	var candidates []base.NodeID
 	for _, n := range s.nodes {
-		if !n.isRetired && !slices.ContainsFunc(g.target.Voters, func(id base.ReplicaID) bool { return id.Node() == n.id }) {
+		if !n.isRetired && !g.hasVoter(n.id) {
 			candidates = append(candidates, n.id)
 		}
 	}
-	if len(candidates) == 0 || !g.isReached {
+	if len(candidates) == 0 || !g.isReached || g.group.Generation().IsRestored() && len(g.leaders) == 0 {
 		return
 	}
 	s.placement.lastSerial++
-	voters := slices.Clone(g.target.Voters)
-	voters[index] = base.NewReplicaID(s.placement.lastSerial, candidates[s.random.IntN(len(candidates))])
+	added := base.NewReplicaID(s.placement.lastSerial, candidates[s.random.IntN(len(candidates))])
+	voters := slices.Replace(slices.Clone(g.target.Voters), index, min(index+1, len(g.target.Voters)), added)
 	slices.Sort(voters)
 	g.isReached = false
 	s.setTarget(g, voters)
@@ -150,6 +202,19 @@ func (s *simulation) retireNode(retired *node) {
 	}
 }
 
+// repairPlacement keeps replacing the replicas of retired nodes and adding missing ones, which a
+// restore can leave in its new shards.
+func (s *simulation) repairPlacement() {
+	s.schedule(s.drawDuration(0, time.Second), s.repairPlacement)
+	for _, g := range s.placement.groups {
+		if index := slices.IndexFunc(g.target.Voters, func(id base.ReplicaID) bool { return s.getNode(id.Node()).isRetired }); index >= 0 {
+			s.moveReplica(g, index)
+		} else if len(g.target.Voters) < replicaCount {
+			s.moveReplica(g, len(g.target.Voters))
+		}
+	}
+}
+
 // findLeader returns the running process that serves group in the highest term, or nil.
 func (s *simulation) findLeader(group base.GroupID) (leader *process) {
 	highestTerm := uint64(0)
@@ -171,7 +236,8 @@ func (s *simulation) areTargetsReached() bool {
 func (s *simulation) isWhole() bool {
 	return s.areTargetsReached() && !slices.ContainsFunc(s.placement.groups, func(g *groupPlacement) bool {
 		leader := s.findLeader(g.group)
-		return leader == nil || leader.node.id != g.target.Leader
+		return leader == nil || leader.node.id != g.target.Leader || len(g.target.Voters) < replicaCount ||
+			slices.ContainsFunc(g.target.Voters, func(id base.ReplicaID) bool { return s.getNode(id.Node()).isRetired })
 	})
 }
 

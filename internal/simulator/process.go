@@ -10,16 +10,21 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/restore"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/syncutil"
+	"github.com/lirawell/stillpoint/internal/topology"
 )
 
 var startWallTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // node is a machine. process is nil while it is down.
 type node struct {
-	id      base.NodeID
-	disk    disk
-	process *process
+	id   base.NodeID
+	disk disk
+	// savedTopology is what the next process starts with.
+	savedTopology *topology.Topology
+	process       *process
 	// isRetired is set once the disk is lost or known to be outdated. The node never returns.
 	isRetired, isRolledBack, isDiskFull bool
 	clockOffset, syncDelay, applyDelay  time.Duration
@@ -45,12 +50,19 @@ type process struct {
 	gate        gate
 	member      member
 	coordinator *coordinator
+
+	topology                        *topology.Topology
+	topologyChanges, replicaChanges syncutil.Notifier
+	// restoreCore is nil unless the workload restores.
+	restoreCore *restore.Core
+	tasks       []*task
+	runningTask *task
 }
 
 func (s *simulation) getNode(id base.NodeID) *node { return s.nodes[id-1] }
 
 func (s *simulation) addNode() *node {
-	n := &node{id: base.NodeID(len(s.nodes) + 1), disk: disk{groups: map[base.GroupID]storedGroup{}}}
+	n := &node{id: base.NodeID(len(s.nodes) + 1), disk: disk{groups: map[base.GroupID]storedGroup{}}, savedTopology: s.getTopology()}
 	s.nodes = append(s.nodes, n)
 	s.startProcess(n)
 	return n
@@ -61,7 +73,7 @@ func (s *simulation) startProcess(n *node) {
 		return
 	}
 	s.log(func() string { return fmt.Sprintf("node %d starts", n.id) })
-	p := &process{simulation: s, node: n, startTime: s.now, replicas: map[base.GroupID]*replica{}}
+	p := &process{simulation: s, node: n, startTime: s.now, replicas: map[base.GroupID]*replica{}, topology: n.savedTopology}
 	n.process = p
 	recovery := multiraft.NewRecovery(func(group base.GroupID) storage.Applied { return n.disk.groups[group].current.applied })
 	for _, stored := range n.disk.frames {
@@ -87,6 +99,9 @@ func (s *simulation) startProcess(n *node) {
 		return
 	}
 	p.startMember()
+	if s.restores != nil {
+		p.startRestoreCore()
+	}
 	p.schedule(0, p.reconcilePlacement)
 }
 
@@ -96,6 +111,7 @@ func (p *process) kill(isAnnounced bool) {
 	s, n := p.simulation, p.node
 	s.log(func() string { return fmt.Sprintf("node %d dies", n.id) })
 	p.isDead, n.process = true, nil
+	p.stopTasks()
 	if p.unsyncedFrame != nil && s.drawChance(50) {
 		n.disk.appendFrame(p.unsyncedFrame)
 	}
@@ -145,6 +161,9 @@ func (p *process) run(input func()) {
 		}
 		p.tickMember()
 		p.tickCoordinator()
+		if p.runTasks() {
+			p.hasInput = true
+		}
 	}
 	if !p.isDead {
 		p.writeLog()

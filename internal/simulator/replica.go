@@ -30,7 +30,7 @@ func (p *process) openReplica(group base.GroupID) {
 
 func (p *process) openStateMachine(group base.GroupID) multiraft.StateMachine {
 	if group == base.SystemGroup {
-		return systemMachine{}
+		return systemMachine{p}
 	}
 	machine, err := p.simulation.workload.openStateMachine(p, group, p.getRecords(group))
 	p.simulation.fail(err)
@@ -66,6 +66,7 @@ func (p *process) UpdateStatus(status multiraft.ReplicaStatus) {
 		p.checkTermIsDurable(status)
 	}
 	p.replicas[status.Group].status = status
+	p.replicaChanges.Notify()
 	p.simulation.observeStatus(p.node.id, status)
 }
 
@@ -106,7 +107,10 @@ func (p *process) Apply(task *multiraft.ApplyTask) {
 		commit := func() {
 			groups[task.Group] = storedGroup{groupState{batch, task.Applied}, groups[task.Group].durable}
 			r.machine.Publish()
-			r.appliedTerm = task.Applied.Term
+			if r.appliedTerm != task.Applied.Term {
+				r.appliedTerm = task.Applied.Term
+				p.replicaChanges.Notify()
+			}
 			task.Complete()
 			finish()
 		}

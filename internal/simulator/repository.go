@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -18,7 +19,7 @@ type piece struct {
 	object catalog.Object
 	// parent is the piece that this one is an increment on, or nil.
 	parent    *piece
-	shard     base.ShardID
+	group     base.GroupID
 	state     groupState
 	isDeleted bool
 }
@@ -33,14 +34,16 @@ type repository struct {
 	// published keeps the manifests of deleted snapshots too. deletedIDs are their deletion records.
 	published             map[string]manifest
 	deletedIDs, failedIDs []string
+	// checkedGeneration is that of the snapshot that workload.checkSnapshot is given.
+	checkedGeneration base.Generation
 	// Until these times, calls fail, or do not return.
 	fullUntil, hungUntil time.Duration
 }
 
-func formatSnapshotID(number uint64) string { return strconv.FormatUint(number, 10) }
+func formatSnapshotID(number uint64) string { return clusterID + "-" + strconv.FormatUint(number, 10) }
 
 func parseSnapshotID(id string) uint64 {
-	number, _ := strconv.ParseUint(id, 10, 64)
+	number, _ := strconv.ParseUint(strings.TrimPrefix(id, clusterID+"-"), 10, 64)
 	return number
 }
 
@@ -53,6 +56,20 @@ func (r *repository) listSnapshots() (numbers []uint64) {
 	}
 	slices.Sort(numbers)
 	return numbers
+}
+
+// isIntact reports whether the snapshot id is listed and has all of its pieces.
+func (r *repository) isIntact(id string) bool {
+	return r.published[id] != nil && !slices.Contains(r.deletedIDs, id) &&
+		!slices.ContainsFunc(r.published[id], func(index uint64) bool { return !r.pieces[index].isReadable() })
+}
+
+// readSnapshot returns what the snapshot id held when it was published.
+func (r *repository) readSnapshot(id string) (generation base.Generation, shards []records) {
+	for _, index := range r.published[id] {
+		generation, shards = r.pieces[index].group.Generation(), append(shards, r.pieces[index].state.records)
+	}
+	return generation, shards
 }
 
 func (r *repository) listReferences(number uint64) (objects []catalog.Object, err error) {
@@ -73,13 +90,15 @@ func (s *simulation) uploadPiece(plan catalog.ExportPlan, shard base.ShardID, st
 	r := &s.repository
 	index, length := binary.Uvarint(plan.Reused[shard])
 	hasBase := length > 0
-	if previous := r.published[plan.BaseID]; !hasBase && previous != nil {
+	if previous := r.published[plan.BaseID]; !hasBase && previous != nil && r.pieces[previous[0]].group.Generation() == plan.Generation {
 		index, hasBase = previous[shard-1], true
 	}
-	uploaded := &piece{object: catalog.Object{Number: parseSnapshotID(plan.SnapshotID), Name: strconv.Itoa(len(r.pieces))}, shard: shard, state: state}
+	uploaded := &piece{object: catalog.Object{Number: parseSnapshotID(plan.SnapshotID), Name: strconv.Itoa(len(r.pieces))}, group: base.NewGroupID(plan.Generation, shard), state: state}
 	if hasBase && s.drawChance(80) {
 		uploaded.parent = r.pieces[index]
 		switch baseIndex := uploaded.parent.state.applied.Index; {
+		case uploaded.parent.group != uploaded.group:
+			s.fail(fmt.Errorf("P5: a piece of %s builds on one of %s", uploaded.group, uploaded.parent.group))
 		case baseIndex > state.applied.Index:
 			s.fail(fmt.Errorf("P2: shard %d is pinned at index %d, before its base at index %d", shard, state.applied.Index, baseIndex))
 		case baseIndex == state.applied.Index:
@@ -141,15 +160,15 @@ func (s *simulation) checkCompleteSnapshot(id string, requestTime time.Duration)
 		s.fail(fmt.Errorf("P3: snapshot %s is COMPLETE with %d of %d pieces; FAILED are %v", id, len(published), s.shardCount, s.repository.failedIDs))
 		return
 	}
-	shards := make([]records, s.shardCount)
+	generation, shards := s.repository.readSnapshot(id)
 	for position, index := range published {
 		stored := s.repository.pieces[index]
-		if !stored.isReadable() && !slices.Contains(s.repository.deletedIDs, id) || int(stored.shard) != position+1 {
+		if !stored.isReadable() && !slices.Contains(s.repository.deletedIDs, id) || stored.group != base.NewGroupID(generation, base.ShardID(position+1)) {
 			s.fail(fmt.Errorf("P9: snapshot %s has the wrong or unreadable piece %v for shard %d", id, stored.object, position+1))
 			return
 		}
-		shards[position] = stored.state.records
 	}
+	s.repository.checkedGeneration = generation
 	s.workload.checkSnapshot(requestTime, shards)
 }
 
@@ -174,7 +193,7 @@ func (s *simulation) deleteObjects(isSelected func(catalog.Object) bool) {
 		stored.isDeleted = stored.isDeleted || isSelected(stored.object)
 	}
 	for _, number := range r.listSnapshots() {
-		if slices.ContainsFunc(r.published[formatSnapshotID(number)], func(index uint64) bool { return !r.pieces[index].isReadable() }) {
+		if !r.isIntact(formatSnapshotID(number)) {
 			s.fail(fmt.Errorf("P9: a piece of COMPLETE snapshot %d was deleted", number))
 		}
 	}
@@ -189,7 +208,9 @@ func (s *simulation) sweepRepository(p *process, sweep catalog.Sweep, onDone fun
 	steps := []func() error{
 		func() error {
 			for _, deletion := range sweep.Deletions {
-				s.DeletionCount++
+				if s.DeletionCount++; s.restores != nil {
+					s.restores.checkDeletion(deletion.ID)
+				}
 				r.deletedIDs = append(r.deletedIDs, deletion.ID)
 			}
 			return nil

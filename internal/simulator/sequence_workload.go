@@ -14,10 +14,13 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// newWorkload gives the ledger to every fourth seed.
+// newWorkload gives the ledger to every fourth seed, and restores to every eighth.
 func newWorkload(s *simulation, seed uint64) workload {
 	if seed%4 == 0 {
 		return newLedgerWorkload(s)
+	}
+	if seed%8 == 1 {
+		return newRestoreWorkload(s)
 	}
 	return &sequenceWorkload{simulation: s, shards: make([]shardSequence, s.shardCount)}
 }

@@ -1,6 +1,6 @@
-// Package simulator runs the production replication, barrier and catalog logic of a whole cluster
-// on a simulated clock, network, disk and repository. A seed determines the cluster, the load and
-// the faults, so a failure replays exactly.
+// Package simulator runs the production replication, barrier, catalog, transaction and restore logic
+// of a whole cluster on a simulated clock, network, disk and repository. A seed determines the
+// cluster, the load and the faults, so a failure replays exactly.
 package simulator
 
 import (
@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	generation = base.Generation(1)
+	clusterID       = "simulated"
+	firstGeneration = base.Generation(1)
 	// recoveryTimeout bounds how long the cluster may take to become whole after the last fault.
 	recoveryTimeout = 60 * time.Second
 )
@@ -43,6 +44,9 @@ type Statistics struct {
 	EventCount, AcknowledgedCount, ReadCount, FaultCount        int
 	CompleteCount, FailedAttemptCount, MoveCount, TransferCount int
 	ReusedPieceCount, DeletionCount, SlowMarkCount              int
+	// RestoreCount counts COMPLETE restores, and UnfenceCount those that failed after fencing began.
+	RestoreCount, UnfenceCount, LoadingCount int
+	SafetySnapshotCount, SalvageCount        int
 	// Digest covers the time and order of all events, to show that a seed replays.
 	Digest uint64
 }
@@ -60,6 +64,11 @@ func (s *Statistics) Add(other Statistics) {
 	s.ReusedPieceCount += other.ReusedPieceCount
 	s.DeletionCount += other.DeletionCount
 	s.SlowMarkCount += other.SlowMarkCount
+	s.RestoreCount += other.RestoreCount
+	s.UnfenceCount += other.UnfenceCount
+	s.LoadingCount += other.LoadingCount
+	s.SafetySnapshotCount += other.SafetySnapshotCount
+	s.SalvageCount += other.SalvageCount
 }
 
 type simulation struct {
@@ -81,6 +90,12 @@ type simulation struct {
 	faults        faultState
 	workload      workload
 	isLoadStopped bool
+
+	// clusterStates holds every proposed state, of which committedIndex is the latest to commit.
+	clusterStates  []clusterState
+	committedIndex uint64
+	// restores is nil unless it is the workload.
+	restores *restoreWorkload
 }
 
 // Run simulates one seed. It returns an error that describes the first violated promise. If trace
@@ -96,6 +111,11 @@ func runWorkload(seed uint64, trace io.Writer, createWorkload func(*simulation) 
 			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
 		statistics, err = s.Statistics, s.err
+		for _, n := range s.nodes {
+			if n.process != nil {
+				n.process.stopTasks()
+			}
+		}
 	}()
 	s.shardCount = 2 + s.random.IntN(4)
 	s.workload = createWorkload(s)
@@ -130,7 +150,7 @@ func (s *simulation) checkRecovery() {
 
 func (s *simulation) listShardGroups() (groups []base.GroupID) {
 	for shard := 1; shard <= s.shardCount; shard++ {
-		groups = append(groups, base.NewGroupID(generation, base.ShardID(shard)))
+		groups = append(groups, base.NewGroupID(s.getGeneration(), base.ShardID(shard)))
 	}
 	return groups
 }

@@ -12,6 +12,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed to simulate")
+	seedStep  = flag.Uint64("seed-step", 1, "difference between two seeds; 8 from seed 1 selects the restore workload")
 	seedCount = flag.Uint64("seeds", 3000, "number of seeds to simulate; with 1, the trace is printed")
 )
 
@@ -32,7 +33,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < 10; offset = startedCount.Add(1) - 1 {
-				seed := *firstSeed + offset
+				seed := *firstSeed + offset**seedStep
 				statistics, err := Run(seed, nil)
 				if err != nil {
 					failureCount.Add(1)
@@ -47,7 +48,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	workers.Wait()
 	t.Logf("%d seeds from %d: %+v", *seedCount, *firstSeed, total)
 	if min(total.AcknowledgedCount, total.ReadCount, total.CompleteCount, total.FailedAttemptCount, total.MoveCount, total.TransferCount,
-		total.ReusedPieceCount, total.DeletionCount, total.SlowMarkCount) == 0 {
+		total.ReusedPieceCount, total.DeletionCount, total.SlowMarkCount,
+		total.RestoreCount, total.UnfenceCount, total.LoadingCount, total.SafetySnapshotCount, total.SalvageCount) == 0 {
 		t.Errorf("statistics = %+v, expected every count to be positive", total)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/catalog"
@@ -104,19 +103,11 @@ func (c *coordinator) applyRetention() error {
 }
 
 func selectExpired(own *ownSnapshots, header *catalog.Header) []string {
-	// A snapshot that is on its way out must not take the place of one that would be kept.
-	manifests := slices.DeleteFunc(slices.Clone(own.complete), func(manifest repository.Manifest) bool { return header.IsBeingDeleted(manifest.ID) })
-	cutTimes := make([]time.Time, len(manifests))
-	for index, manifest := range manifests {
-		cutTimes[index] = manifest.CutTime
+	snapshots := make([]catalog.Published, len(own.complete))
+	for index, manifest := range own.complete {
+		snapshots[index] = catalog.Published{ID: manifest.ID, CutTime: manifest.CutTime}
 	}
-	ids := []string{}
-	for _, index := range header.Settings.Retention.SelectExpired(cutTimes) {
-		if id := manifests[index].ID; !header.IsHeld(id) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
+	return header.SelectExpired(snapshots)
 }
 
 func (c *coordinator) deleteAndReport(ctx context.Context, store *repository.Repository, own *ownSnapshots, ids []string, reason string, isDryRun bool) (DeleteResponse, error) {

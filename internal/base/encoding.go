@@ -1,9 +1,15 @@
 package base
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 )
+
+// ErrUnknownVersion means that intact data has a format that this release cannot read. Unlike
+// ErrCorrupt, it stops a node without quarantining its data.
+var ErrUnknownVersion = errors.New("run the release that wrote the data")
 
 // AppendBytes appends value to buffer, preceded by its length as a uvarint.
 func AppendBytes(buffer, value []byte) []byte {
@@ -19,7 +25,7 @@ func AppendUvarints(buffer []byte, values ...uint64) []byte {
 }
 
 // Decoder reads fields from a byte slice. After the first malformed field, every read returns a
-// zero value and Err returns an error that wraps ErrCorrupt.
+// zero value and Err returns an error that wraps ErrCorrupt or ErrUnknownVersion.
 type Decoder struct {
 	remaining []byte
 	err       error
@@ -37,10 +43,12 @@ func (d *Decoder) Len() int { return len(d.remaining) }
 // Fail records that the named field is malformed, unless an error is already recorded.
 func (d *Decoder) Fail(field string) {
 	if d.err == nil {
-		d.err = fmt.Errorf("malformed %s with %d bytes remaining: %w", field, len(d.remaining), ErrCorrupt)
+		d.FailWith(fmt.Errorf("malformed %s with %d bytes remaining: %w", field, len(d.remaining), ErrCorrupt))
 	}
-	d.remaining = nil
 }
+
+// FailWith records err, unless an error is already recorded.
+func (d *Decoder) FailWith(err error) { d.err, d.remaining = cmp.Or(d.err, err), nil }
 
 // ReadUvarint reads an unsigned variable-length integer.
 func (d *Decoder) ReadUvarint() uint64 {
@@ -78,6 +86,14 @@ func (d *Decoder) ReadUint8() uint8 {
 	value := d.remaining[0]
 	d.remaining = d.remaining[1:]
 	return value
+}
+
+// ReadVersion reads the one-byte version of the named format, and fails with ErrUnknownVersion
+// unless it equals expected.
+func (d *Decoder) ReadVersion(format string, expected uint8) {
+	if version := d.ReadUint8(); d.err == nil && version != expected {
+		d.FailWith(fmt.Errorf("%s has format version %d, but this release reads version %d: %w", format, version, expected, ErrUnknownVersion))
+	}
 }
 
 // ReadBytes reads a field written by AppendBytes.

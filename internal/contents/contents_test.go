@@ -342,8 +342,8 @@ func TestVerifyRefusesMalformedRecords(t *testing.T) {
 	} {
 		builder := contentstest.NewBuilder(t, source, strconv.Itoa(index), 2)
 		builder.SetRecord(stored[0], stored[1])
-		if _, err := mustOpen(t, source, builder.Publish()).Verify(t.Context(), nil); !errors.Is(err, base.ErrCorrupt) {
-			t.Errorf("record %q: error = %v, expected ErrCorrupt", stored[0], err)
+		if _, err := mustOpen(t, source, builder.Publish()).Verify(t.Context(), nil); !errors.Is(err, base.ErrCorrupt) && !errors.Is(err, base.ErrUnknownVersion) {
+			t.Errorf("record %q: error = %v, expected ErrCorrupt or ErrUnknownVersion", stored[0], err)
 		}
 	}
 }

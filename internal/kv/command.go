@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/record"
@@ -205,7 +206,7 @@ func (c *command) decode(data []byte) error {
 		c.id = decoder.ReadBytes()
 		var err error
 		if c.transaction, err = record.DecodeTransaction(decoder.ReadRest()); err != nil {
-			decoder.Fail("transaction record")
+			decoder.FailWith(err)
 		}
 	case commandResolve:
 		c.attemptKey, c.number = ReadAttemptKey(&decoder), decoder.ReadUvarint()
@@ -215,7 +216,7 @@ func (c *command) decode(data []byte) error {
 			c.recordedIDs = append(c.recordedIDs, RecordedID{ID: decoder.ReadBytes(), Attempt: record.ReadAttempt(&decoder)})
 		}
 	default:
-		decoder.Fail("command kind")
+		decoder.FailWith(fmt.Errorf("shard command has the unknown kind %d: %w", c.kind, base.ErrUnknownVersion))
 	}
 	return decoder.Err()
 }
@@ -274,8 +275,6 @@ func (c *command) isReadOnly() bool {
 
 func newVersionedDecoder(data []byte) base.Decoder {
 	decoder := base.NewDecoder(data)
-	if decoder.ReadUint8() != commandVersion {
-		decoder.Fail("command version")
-	}
+	decoder.ReadVersion("shard command", commandVersion)
 	return decoder
 }

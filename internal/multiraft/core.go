@@ -53,6 +53,7 @@ type CoreConfig struct {
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
 	// QueueBytes bounds the uncommitted proposals, and separately the entries that await apply.
+	// Twice as much may wait for the log.
 	QueueBytes int64
 }
 

@@ -52,6 +52,7 @@ type Host struct {
 	// timerDeadline is when timer fires, in the Core's time.
 	timerDeadline time.Duration
 
+	frameSpace    frameSpace
 	proposals     inbox[*Proposal]
 	confirmations inbox[*Confirmation]
 
@@ -207,6 +208,7 @@ func (h *Host) flushLocked() []Completer {
 		return nil
 	}
 	h.core.Flush()
+	h.frameSpace.setFull(h.core.IsFrameFull())
 	if deadline := h.core.GetDeadline(); deadline != h.timerDeadline {
 		h.timerDeadline = deadline
 		h.timer.Reset(deadline - time.Since(h.startTime))
@@ -223,6 +225,7 @@ func completeAll(completed []Completer) {
 }
 
 func (h *Host) receiveBatch(from base.NodeID, payload []byte) {
+	h.frameSpace.wait()
 	var err error
 	h.run(func(core *Core) {
 		if err = core.Receive(from, payload); errors.Is(err, ErrOutdatedDisk) {
@@ -254,6 +257,7 @@ func (h *Host) runLogWriter() {
 		h.proposals.drain(h.core.Propose)
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()
+		h.frameSpace.setFull(h.core.IsFrameFull())
 		h.coreMutex.Unlock()
 		completeAll(completed)
 		if frame == nil {

@@ -245,3 +245,38 @@ func TestRestoredGroupWithoutItsStagedStateIsCorrupt(t *testing.T) {
 		t.Fatalf("opening the log with an empty engine: error = %v, expected base.ErrCorrupt", err)
 	}
 }
+
+// A hold fills the follower's apply queue, which stops its log. Each group's leader may then have
+// 8 MiB in flight to it.
+func TestFollowerWithStoppedLogBoundsItsNextFrame(t *testing.T) {
+	const groupCount, commandCount, commandBytes = 4, 16, 512 << 10
+	c := newTestCluster(t)
+	voters := []base.ReplicaID{base.NewReplicaID(1, 1), base.NewReplicaID(1, 2), base.NewReplicaID(1, 3)}
+	var groups []base.GroupID
+	for shard := range base.ShardID(groupCount) {
+		groups = append(groups, base.NewGroupID(1, shard+1))
+		for _, id := range voters {
+			must(t, c.nodes[id.Node()].CreateReplica(groups[shard], id, voters))
+			c.nodes[id.Node()].SetTarget(groups[shard], Target{Voters: voters, Leader: 1})
+		}
+	}
+	leader, follower := c.nodes[1], c.nodes[3]
+	c.waitUntil("node 1 to lead all groups", func() bool {
+		return !slices.ContainsFunc(leader.ListReplicas(), func(status ReplicaStatus) bool { return !status.IsServing })
+	})
+	hold, err := follower.Hold(time.Minute)
+	must(t, err)
+	for index := range groupCount * commandCount {
+		c.waitUntil("a write to succeed", func() bool {
+			_, err := leader.Execute(groups[index%groupCount], make([]byte, commandBytes))
+			return err == nil
+		})
+		var frameBytes int
+		follower.run(func(core *Core) { frameBytes = len(core.next.payload) })
+		if limit := 2*int(follower.core.QueueBytes) + 2*maxEntryBytes; frameBytes > limit {
+			t.Fatalf("next frame has %d bytes after %d writes, expected at most %d", frameBytes, index+1, limit)
+		}
+	}
+	hold.Release()
+	c.waitForCount(3, commandCount)
+}

@@ -96,9 +96,7 @@ func (y *Recovery) IsRemoved(group base.GroupID) bool {
 // Replay reads the frame at position. Frames must be passed in log order.
 func (y *Recovery) Replay(payload []byte, position raftlog.Position) error {
 	decoder := base.NewDecoder(payload)
-	if version := decoder.ReadUint8(); version != frameFormatVersion {
-		return fmt.Errorf("log frame at %#x has format version %d, but this release reads version %d", uint64(position), version, frameFormatVersion)
-	}
+	decoder.ReadVersion("log frame", frameFormatVersion)
 	y.sequences.durable = decoder.ReadUint64()
 	y.segments = recordFrame(y.segments, position, len(payload))
 	for decoder.Len() > 0 {

@@ -154,6 +154,10 @@ func (c *Core) saveSeenSequences() {
 	c.unsavedSeen = c.unsavedSeen[:0]
 }
 
+// IsFrameFull reports whether the next frame takes no more entries from leaders. This node's own
+// proposals fill at most half of it.
+func (c *Core) IsFrameFull() bool { return int64(len(c.next.payload)) >= 2*c.QueueBytes }
+
 // HasLogWrite reports whether TakeLogWrite would return a frame. While the apply queue is full, no
 // frame is written: that withholds this node's acknowledgements and so slows its leaders.
 func (c *Core) HasLogWrite() bool {

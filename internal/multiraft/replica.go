@@ -245,6 +245,8 @@ func (c *Core) receiveMessage(r *replica, message *raftpb.Message) {
 		// it could win that term again and give an index other contents, so votes wait for its log.
 		c.writeEntries(r, nil, false, []raftpb.Message{*message})
 		return
+	case len(message.Entries) > 0 && r.group != base.SystemGroup && c.IsFrameFull():
+		return // The leader sends the entries again after its next heartbeat or rejected append.
 	case message.Type == raftpb.MsgHeartbeatResp, message.Type == raftpb.MsgAppResp && message.Reject:
 		r.allowsEmptyAppend = true
 	case from == r.leader:

@@ -45,7 +45,7 @@ func decodeSegmentHeader(data []byte, number uint32) (uint64, error) {
 		return 0, fmt.Errorf("segment %d has an invalid header: %w", number, base.ErrCorrupt)
 	}
 	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {
-		return 0, fmt.Errorf("segment %d has format version %d, expected %d", number, version, formatVersion)
+		return 0, fmt.Errorf("segment %d has format version %d, expected %d: %w", number, version, formatVersion, base.ErrUnknownVersion)
 	}
 	if storedNumber := binary.LittleEndian.Uint32(data[12:]); storedNumber != number {
 		return 0, fmt.Errorf("segment %d has the header of segment %d: %w", number, storedNumber, base.ErrCorrupt)

@@ -323,3 +323,33 @@ func BenchmarkAppend(b *testing.B) {
 		})
 	}
 }
+
+// An append rewrites the block that holds the end of the previous frame. This test tears that write
+// in every way that leaves each 512-byte sector old or new.
+func TestTornSectorsKeepEarlierFramesOfTheBlock(t *testing.T) {
+	const sectorBytes, sectorCount = 512, blockBytes / 512
+	after := vfs.NewCrashableMem()
+	log, _ := mustOpenLog(t, after)
+	acknowledged := appendFrames(t, log, 3, 400)
+	before := after.CrashClone(vfs.CrashCloneCfg{})
+	appendFrames(t, log, 1, blockBytes)
+	block := make([]byte, blockBytes)
+	file, err := after.Open(getSegmentPath(1))
+	requireNoError(t, err)
+	_, err = file.ReadAt(block, 0)
+	requireNoError(t, errors.Join(err, file.Close()))
+	for writtenSectors := range 1 << sectorCount {
+		torn := before.CrashClone(vfs.CrashCloneCfg{})
+		file, err := torn.OpenReadWrite(getSegmentPath(1), vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		for sector := range sectorCount {
+			if writtenSectors&(1<<sector) != 0 {
+				_, err = file.WriteAt(bytes.Clone(block[sector*sectorBytes:][:sectorBytes]), int64(sector*sectorBytes))
+				requireNoError(t, err)
+			}
+		}
+		requireNoError(t, file.Close())
+		_, actual := mustOpenLog(t, torn)
+		requireFrames(t, actual, acknowledged)
+	}
+}

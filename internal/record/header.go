@@ -61,9 +61,7 @@ func DecodeHeader(data []byte) (Header, error) {
 
 func newVersionedDecoder(data []byte) base.Decoder {
 	decoder := base.NewDecoder(data)
-	if decoder.ReadUint8() != formatVersion {
-		decoder.Fail("record version")
-	}
+	decoder.ReadVersion("record", formatVersion)
 	return decoder
 }
 

@@ -41,6 +41,8 @@ func DecodeValue(data []byte) (Value, error) {
 		return Value{Data: data[1:]}, nil
 	case len(data) >= 9 && data[0] == valueExpiring:
 		return Value{Data: data[9:], ExpiresAtMillis: int64(binary.BigEndian.Uint64(data[1:]))}, nil
+	case len(data) >= 1 && data[0] > valueExpiring:
+		return Value{}, fmt.Errorf("value record has the unknown layout %d: %w", data[0], base.ErrUnknownVersion)
 	}
-	return Value{}, fmt.Errorf("value record of %d bytes has an unknown layout: %w", len(data), base.ErrCorrupt)
+	return Value{}, fmt.Errorf("value record of %d bytes is truncated: %w", len(data), base.ErrCorrupt)
 }

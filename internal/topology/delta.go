@@ -61,8 +61,8 @@ func Decode(data []byte) (*Topology, error) { return (*Topology)(nil).ApplyDelta
 // if data is not newer, and ErrDeltaGap if data omits changes that t lacks. A nil t has version 0.
 func (t *Topology) ApplyDelta(data []byte) (*Topology, error) {
 	decoder := base.NewDecoder(data)
-	if format := decoder.ReadUvarint(); format != deltaFormatVersion {
-		return nil, fmt.Errorf("topology format version is %d, expected %d: %w", format, deltaFormatVersion, base.ErrCorrupt)
+	if decoder.ReadVersion("topology", deltaFormatVersion); decoder.Err() != nil {
+		return nil, decoder.Err()
 	}
 	sinceVersion, version, clusterID := decoder.ReadUvarint(), decoder.ReadUvarint(), string(decoder.ReadBytes())
 	if t == nil {

@@ -21,6 +21,7 @@ const (
 	pointRestoreInstall
 	pointRestoreFence
 	pointRestoreSnapshot
+	pointRestoreLocate
 	pointRestoreSalvage
 	pointRestoreSwitch
 	pointRestoreEnd

@@ -139,6 +139,7 @@ func (n restoreNode) Survey(ctx context.Context, node base.NodeID, request resto
 
 func (n restoreNode) Locate(ctx context.Context, node base.NodeID, generation base.Generation) ([]restore.ReplicaState, error) {
 	return callPeer(ctx, n.process, node, func(c *restore.Core) ([]restore.ReplicaState, error) {
+		n.getNode(node).process.schedulePoint(pointRestoreLocate)
 		return c.HandleLocate(context.Background(), generation)
 	})
 }

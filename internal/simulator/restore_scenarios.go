@@ -9,6 +9,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/barrier"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	productionrepository "github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/restore"
@@ -196,7 +197,11 @@ func (w *restoreWorkload) injectRestoreFault(n *node) {
 		if running := w.getRunningOperation(); running != nil && running.SnapshotID != foreignSnapshotID {
 			w.runOnCoordinator(func(c *coordinator) { c.runActions(c.deleteSnapshots([]string{running.SnapshotID}, "operator")) })
 		}
-	case 7, 8:
+	case 7, 8, 9, 10:
+		// The node restarts between two calls of the coordinator, which therefore sees no error.
+		if p := w.findLeader(base.SystemGroup); p != nil {
+			w.freezeNode(p.node, 50*time.Millisecond)
+		}
 		w.crashNode(n, true, w.drawDuration(0, 10*time.Millisecond))
 	default:
 		w.injectFault(n)

@@ -27,6 +27,7 @@ const (
 	commandDecide     commandKind = 10
 	commandResolve    commandKind = 11
 	commandForget     commandKind = 12
+	commandAdvance    commandKind = 13
 )
 
 // AttemptKey identifies one transaction attempt in the whole cluster.
@@ -68,9 +69,8 @@ type Prepare struct {
 	Coordinator base.NodeID
 	ID          []byte
 	Attempt     record.Attempt
-	// Digest and DecidedAtMillis are for the record that PrepareAndCommit writes.
-	Digest          record.Digest
-	DecidedAtMillis int64
+	// Digest is for the record that PrepareAndCommit writes.
+	Digest record.Digest
 }
 
 // RecordedID names one version of a transaction record.
@@ -94,6 +94,8 @@ type command struct {
 	id          []byte
 	transaction record.Transaction
 	recordedIDs []RecordedID
+	// endMillis and intervalMillis are the arguments of advanceRetentionClock.
+	endMillis, intervalMillis int64
 }
 
 func appendCommandKind(buffer []byte, kind commandKind) []byte {
@@ -149,14 +151,14 @@ func EncodePrepareCommand(prepare *Prepare, steps []byte) []byte {
 	buffer = base.AppendBytes(binary.AppendUvarint(buffer, uint64(prepare.Coordinator)), prepare.ID)
 	buffer = record.AppendAttempt(buffer, prepare.Attempt)
 	if prepare.Mode == PrepareAndCommit {
-		buffer = binary.AppendVarint(base.AppendBytes(buffer, prepare.Digest[:]), prepare.DecidedAtMillis)
+		buffer = base.AppendBytes(buffer, prepare.Digest[:])
 	}
 	return append(buffer, steps...)
 }
 
 // EncodeDecideCommand returns the command that stores transaction as the record of id, unless the
 // existing record forbids it. It also resolves the attempt's intent on the same shard. Its result
-// is the record in force.
+// is the record in force. The shard sets transaction.RetentionStartMillis.
 func EncodeDecideCommand(id []byte, transaction *record.Transaction) []byte {
 	buffer := appendCommandKind(make([]byte, 0, 96+len(id)), commandDecide)
 	return record.AppendTransaction(base.AppendBytes(buffer, id), transaction)
@@ -177,6 +179,11 @@ func EncodeForgetCommand(barred record.Attempt, ids []RecordedID) []byte {
 		buffer = record.AppendAttempt(base.AppendBytes(buffer, id.ID), id.Attempt)
 	}
 	return buffer
+}
+
+// encodeAdvanceCommand ends the interval of the retention clock that ends at endMillis.
+func encodeAdvanceCommand(endMillis, nextIntervalMillis int64) []byte {
+	return binary.AppendVarint(binary.AppendVarint(appendCommandKind(nil, commandAdvance), endMillis), nextIntervalMillis)
 }
 
 // decode replaces c with the command in data, and reuses the capacity of its lists.
@@ -210,6 +217,8 @@ func (c *command) decode(data []byte) error {
 		}
 	case commandResolve:
 		c.attemptKey, c.number = ReadAttemptKey(&decoder), decoder.ReadUvarint()
+	case commandAdvance:
+		c.endMillis, c.intervalMillis = decoder.ReadVarint(), decoder.ReadVarint()
 	case commandForget:
 		c.attemptKey.Attempt = record.ReadAttempt(&decoder)
 		for decoder.Len() > 0 {
@@ -245,7 +254,7 @@ func (c *command) decodePrepare(decoder *base.Decoder) {
 	switch c.prepare.Mode {
 	case PrepareNoWait, PrepareWait:
 	case PrepareAndCommit:
-		c.prepare.Digest, c.prepare.DecidedAtMillis = record.ReadDigest(decoder), decoder.ReadVarint()
+		c.prepare.Digest = record.ReadDigest(decoder)
 	default:
 		decoder.Fail("prepare mode")
 	}

@@ -89,10 +89,7 @@ func (m *Machine) tryPrepareAndCommit(c *command, self *waiter) (result Result, 
 	if outcome.isBlocked {
 		return Result{}, true
 	}
-	transaction := record.Transaction{
-		Outcome: record.OutcomeFailed, Attempt: c.prepare.Attempt, DecidedAtMillis: c.prepare.DecidedAtMillis,
-		Digest: c.prepare.Digest, Failure: outcome.failure,
-	}
+	transaction := record.Transaction{Outcome: record.OutcomeFailed, Attempt: c.prepare.Attempt, Digest: c.prepare.Digest, Failure: outcome.failure}
 	if outcome.failure == nil {
 		transaction.Outcome = record.OutcomeCommitted
 		m.applyEffects(outcome.effects)
@@ -170,7 +167,7 @@ func (m *Machine) decide(id []byte, proposed *record.Transaction) Result {
 	if !current.IsFinal() && (data == nil || proposed.Attempt.Compare(current.Attempt) > 0) {
 		current = *proposed
 		if proposed.Attempt.Compare(m.header.ReclaimedAttempt) <= 0 {
-			current = record.Transaction{Outcome: record.OutcomeAborted, Attempt: proposed.Attempt, DecidedAtMillis: proposed.DecidedAtMillis}
+			current = record.Transaction{Outcome: record.OutcomeAborted, Attempt: proposed.Attempt}
 		}
 		data = m.storeTransaction(id, &current)
 	}
@@ -216,6 +213,7 @@ func ReadTransaction(reader storage.Reader, id []byte) (record.Transaction, erro
 }
 
 func (m *Machine) storeTransaction(id []byte, transaction *record.Transaction) (data []byte) {
+	transaction.RetentionStartMillis = m.header.Retention.NextMillis
 	data = record.AppendTransaction(make([]byte, 0, 80), transaction)
 	m.keyBuffer = record.AppendTransactionKey(m.keyBuffer[:0], id)
 	m.writer.Set(m.keyBuffer, data)

@@ -149,6 +149,8 @@ func (m *Machine) execute(c *command, data []byte) Result {
 		m.reclaimExpired(c.keys)
 	case commandResolve:
 		m.resolve(c.attemptKey, c.number)
+	case commandAdvance:
+		m.advanceRetentionClock(c.endMillis, c.intervalMillis)
 	case commandForget:
 		m.forget(c.attemptKey.Attempt, c.recordedIDs)
 	}

@@ -174,7 +174,9 @@ func (v *viewSource) getValue(key []byte) (record.Value, bool) {
 		value, err = record.DecodeValue(data)
 	}
 	if value.ExpiresAtMillis != 0 && v.nowMillis == 0 {
-		v.clockMillis, err = readClock(v.reader, v.shard.startSlot)
+		var header record.Header
+		header, err = ReadHeader(v.reader, v.shard.startSlot)
+		v.clockMillis = header.ClockMillis
 		v.nowMillis = max(v.clockMillis, v.shard.estimateTimeMillis())
 	}
 	if v.err = cmp.Or(v.err, err); !found || value.IsExpired(v.clockMillis) {

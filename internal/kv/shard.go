@@ -30,6 +30,9 @@ type shard struct {
 	// earliestExpiry and sweptExpiry together are a lower bound of the stored expiry times.
 	// sweptExpiry covers the records that a running sweep has not visited yet.
 	earliestExpiry, sweptExpiry int64
+	// retentionClock was first seen at retentionClockTime. Publish reads it without the mutex.
+	retentionClock     record.RetentionClock
+	retentionClockTime time.Time
 
 	// lastTickTime and lastSeenTime belong to the expiry timer.
 	lastTickTime, lastSeenTime time.Time
@@ -58,6 +61,11 @@ func (s *shard) Publish() {
 		if clockMillis > s.extrapolateClockLocked() {
 			s.anchorMillis, s.anchorTime = clockMillis, time.Now()
 		}
+		s.mutex.Unlock()
+	}
+	if s.header.Retention != s.retentionClock {
+		s.mutex.Lock()
+		s.retentionClock, s.retentionClockTime = s.header.Retention, time.Now()
 		s.mutex.Unlock()
 	}
 	if expiry := s.takeEarliestExpiry(); expiry != math.MaxInt64 {
@@ -109,26 +117,25 @@ func (s *shard) selectValues(resumeKey []byte) RecordRange {
 	return RecordRange{Kind: record.KindValue, StartSlot: s.startSlot, EndSlot: s.endSlot, ResumeKey: resumeKey}
 }
 
-// readClock returns the replicated clock of the shard that starts at startSlot.
-func readClock(reader storage.Reader, startSlot base.Slot) (clockMillis int64, err error) {
+// ReadHeader returns the header of the shard that starts at startSlot.
+func ReadHeader(reader storage.Reader, startSlot base.Slot) (record.Header, error) {
 	data, found, err := reader.Get(record.AppendKey(nil, startSlot, record.KindHeader, nil))
 	if err != nil || !found {
-		return 0, err
+		return record.Header{}, err
 	}
-	header, err := record.DecodeHeader(data)
-	return header.ClockMillis, err
+	return record.DecodeHeader(data)
 }
 
 // visitValues scans from resumeKey in one view, and returns the key at which visit returned false.
 func (s *shard) visitValues(resumeKey []byte, visit func(key []byte, value record.Value, isExpired bool) bool) (nextKey []byte, err error) {
 	err = s.view(func(reader storage.Reader) error {
-		clockMillis, err := readClock(reader, s.startSlot)
+		header, err := ReadHeader(reader, s.startSlot)
 		if err != nil {
 			return err
 		}
 		nextKey, err = ScanRecords(reader, s.selectValues(resumeKey), func(key, data []byte) (bool, error) {
 			value, err := record.DecodeValue(data)
-			return err == nil && visit(key, value, value.IsExpired(clockMillis)), err
+			return err == nil && visit(key, value, value.IsExpired(header.ClockMillis)), err
 		})
 		return err
 	})

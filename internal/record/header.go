@@ -30,6 +30,7 @@ type Header struct {
 	// ReclaimedAttempt replaces the reclaimed transaction records as the bar to old attempts: no
 	// attempt up to it may commit.
 	ReclaimedAttempt Attempt
+	Retention        RetentionClock
 }
 
 // AppendHeader appends the encoding of header to buffer.
@@ -42,7 +43,8 @@ func AppendHeader(buffer []byte, header Header) []byte {
 		flags |= headerIsFenced
 	}
 	buffer = binary.AppendVarint(append(buffer, formatVersion, flags), header.ClockMillis)
-	return AppendAttempt(binary.AppendUvarint(buffer, header.FenceEpoch), header.ReclaimedAttempt)
+	buffer = AppendAttempt(binary.AppendUvarint(buffer, header.FenceEpoch), header.ReclaimedAttempt)
+	return binary.AppendVarint(binary.AppendVarint(buffer, header.Retention.NowMillis), header.Retention.NextMillis)
 }
 
 // DecodeHeader decodes a record of KindHeader.
@@ -55,6 +57,7 @@ func DecodeHeader(data []byte) (Header, error) {
 		ClockMillis:      decoder.ReadVarint(),
 		FenceEpoch:       decoder.ReadUvarint(),
 		ReclaimedAttempt: ReadAttempt(&decoder),
+		Retention:        RetentionClock{NowMillis: decoder.ReadVarint(), NextMillis: decoder.ReadVarint()},
 	}
 	return header, decoder.Err()
 }

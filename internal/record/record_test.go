@@ -9,14 +9,14 @@ import (
 
 var (
 	exampleAttempt = Attempt{Generation: 1, Term: 2, Sequence: 3}
-	exampleHeader  = Header{ClockMillis: 1000, HasExpiries: true, FenceEpoch: 7, ReclaimedAttempt: exampleAttempt}
+	exampleHeader  = Header{ClockMillis: 1000, HasExpiries: true, FenceEpoch: 7, ReclaimedAttempt: exampleAttempt, Retention: RetentionClock{4, 5}}
 	exampleIntent  = Intent{ID: []byte("t"), Attempt: exampleAttempt, Participant: Participant{Slot: 4, Sequence: 5}, Effects: []Effect{
 		{Kind: EffectSet, Key: []byte("a"), Value: Value{Data: []byte("v"), ExpiresAtMillis: 9}},
 		{Kind: EffectIncrement, Key: []byte("b"), Credit: 1, Debit: -2, Minimum: 3},
 		{Kind: EffectDelete, Key: []byte("c")},
 	}}
 	exampleTransaction = Transaction{
-		Outcome: OutcomeCommitted, Attempt: exampleAttempt, DecidedAtMillis: 6, Digest: Digest{0xff},
+		Outcome: OutcomeCommitted, Attempt: exampleAttempt, RetentionStartMillis: 6, Digest: Digest{0xff},
 		Participants: []Participant{{Slot: 0, Sequence: 9}, {Slot: 4, Sequence: 5}}, Failure: []byte{},
 	}
 )
@@ -35,7 +35,7 @@ func checkEncoding[T any](t *testing.T, value T, encoded []byte, expectedHex str
 func TestEncodingsAreStable(t *testing.T) {
 	value := Value{Data: []byte("v"), ExpiresAtMillis: 258}
 	checkEncoding(t, value, AppendValue(nil, value), "01000000000000010276", DecodeValue)
-	checkEncoding(t, exampleHeader, AppendHeader(nil, exampleHeader), "0101d00f07010203", DecodeHeader)
+	checkEncoding(t, exampleHeader, AppendHeader(nil, exampleHeader), "0101d00f07010203080a", DecodeHeader)
 	checkEncoding(t, exampleIntent, AppendIntent(nil, &exampleIntent), "010174010203040503020161120176040162020306030163", DecodeIntent)
 	checkEncoding(t, exampleTransaction, AppendTransaction(nil, &exampleTransaction),
 		"01020102030c10ff000000000000000000000000000000020009040500", DecodeTransaction)

@@ -72,9 +72,9 @@ type Digest [16]byte
 type Transaction struct {
 	Outcome Outcome
 	Attempt Attempt
-	// DecidedAtMillis is the Unix time from which the retention period counts.
-	DecidedAtMillis int64
-	Digest          Digest
+	// RetentionStartMillis is the time, by the shard's RetentionClock, from which the retention counts.
+	RetentionStartMillis int64
+	Digest               Digest
 	// Participants lists the committed intents.
 	Participants []Participant
 	// Failure is the error reply of OutcomeFailed.
@@ -112,7 +112,7 @@ func (t *Transaction) FindCommitted(attempt Attempt, slot base.Slot) (sequence u
 // AppendTransaction appends the encoding of transaction to buffer.
 func AppendTransaction(buffer []byte, transaction *Transaction) []byte {
 	buffer = AppendAttempt(append(buffer, formatVersion, byte(transaction.Outcome)), transaction.Attempt)
-	buffer = base.AppendBytes(binary.AppendVarint(buffer, transaction.DecidedAtMillis), transaction.Digest[:])
+	buffer = base.AppendBytes(binary.AppendVarint(buffer, transaction.RetentionStartMillis), transaction.Digest[:])
 	buffer = binary.AppendUvarint(buffer, uint64(len(transaction.Participants)))
 	for _, participant := range transaction.Participants {
 		buffer = appendParticipant(buffer, participant)
@@ -123,7 +123,7 @@ func AppendTransaction(buffer []byte, transaction *Transaction) []byte {
 // DecodeTransaction decodes a record of KindTransaction. The result aliases data.
 func DecodeTransaction(data []byte) (Transaction, error) {
 	decoder := newVersionedDecoder(data)
-	transaction := Transaction{Outcome: Outcome(decoder.ReadUint8()), Attempt: ReadAttempt(&decoder), DecidedAtMillis: decoder.ReadVarint()}
+	transaction := Transaction{Outcome: Outcome(decoder.ReadUint8()), Attempt: ReadAttempt(&decoder), RetentionStartMillis: decoder.ReadVarint()}
 	if transaction.Outcome != OutcomeAborted && !transaction.IsFinal() {
 		decoder.Fail("transaction outcome")
 	}

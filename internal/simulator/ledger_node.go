@@ -68,9 +68,6 @@ func (n *ledgerNode) finishInput() {
 // GetTimeMillis implements txn.Environment.
 func (n *ledgerNode) GetTimeMillis(base.GroupID) int64 { return n.GetWallTime().UnixMilli() }
 
-// GetDecisionTimeMillis implements txn.Environment.
-func (n *ledgerNode) GetDecisionTimeMillis() int64 { return n.GetWallTime().UnixMilli() }
-
 // GetShardCount implements txn.Environment.
 func (n *ledgerNode) GetShardCount() int { return n.simulation.shardCount }
 

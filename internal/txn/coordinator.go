@@ -79,8 +79,7 @@ func (c *Core) executeInOneCommand(job *Transaction) {
 	job.phase = phaseDeciding
 	prepare := kv.Prepare{
 		Mode: kv.PrepareAndCommit, TimeMillis: c.environment.GetTimeMillis(job.group),
-		Coordinator: c.node, ID: job.id, Attempt: job.key.Attempt,
-		Digest: job.digest, DecidedAtMillis: c.environment.GetDecisionTimeMillis(),
+		Coordinator: c.node, ID: job.id, Attempt: job.key.Attempt, Digest: job.digest,
 	}
 	c.environment.Propose(job.group, kv.EncodePrepareCommand(&prepare, job.parts[0].steps), false, func(result kv.Result, err error) {
 		if err != nil || result.Status != kv.StatusWaiting {
@@ -215,10 +214,7 @@ func (c *Core) decide(job *Transaction) {
 	}
 	_ = fault.Inject("txn.decide")
 	job.phase = phaseDeciding
-	decision := record.Transaction{
-		Outcome: record.OutcomeCommitted, Attempt: job.key.Attempt, Digest: job.digest,
-		DecidedAtMillis: c.environment.GetDecisionTimeMillis(),
-	}
+	decision := record.Transaction{Outcome: record.OutcomeCommitted, Attempt: job.key.Attempt, Digest: job.digest}
 	if job.hasFailure() {
 		decision.Outcome, decision.Failure = record.OutcomeFailed, job.failure.Payload
 		c.releaseIntents(job)

@@ -27,8 +27,6 @@ type Environment interface {
 	GetElapsed() time.Duration
 	// GetTimeMillis returns the time to put in a command for group, which this node leads.
 	GetTimeMillis(group base.GroupID) int64
-	// GetDecisionTimeMillis returns the time from which the retention of a new record counts.
-	GetDecisionTimeMillis() int64
 	GetShardCount() int
 	GetServingTerm(group base.GroupID) (term uint64, isServing bool)
 	// GetLeader returns the last known leader of any group, or 0.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -21,6 +20,8 @@ const (
 	minPassInterval    = time.Second
 	// maxFirstPassDelay lets a node that restarts often reclaim too.
 	maxFirstPassDelay = 10 * time.Minute
+	// maxClockInterval bounds what a restart or a change of leader adds to the retention.
+	maxClockInterval = 10 * time.Minute
 	// reclaimBatchCount is the number of ids in one command.
 	reclaimBatchCount = 128
 )
@@ -30,20 +31,38 @@ type expiredRecord struct {
 	recorded record.Transaction
 }
 
-// runReclaimer deletes the transaction records that are older than the retention period.
-func (s *Service) runReclaimer(ctx context.Context) {
-	interval := max(s.config.Retention/passesPerRetention, minPassInterval)
-	for delay := rand.N(min(interval, maxFirstPassDelay)); syncutil.Sleep(ctx, delay) == nil; delay = interval {
-		for _, machine := range s.config.Store.ListServingMachines(func(*kv.Machine) bool { return true }) {
-			if err := s.reclaimShard(ctx, machine.GetGroup()); err != nil && ctx.Err() == nil {
-				s.config.Logger.Debug("reclaiming of transaction ids interrupted", "group", machine.GetGroup(), "error", err)
-			}
+func (s *Service) getPassInterval() time.Duration {
+	return max(s.config.Retention/passesPerRetention, minPassInterval)
+}
+
+// runRetentionClocks is separate from runReclaimer, so that a long scan does not slow the clocks.
+func (s *Service) runRetentionClocks(ctx context.Context) {
+	interval := min(s.getPassInterval(), maxClockInterval)
+	for syncutil.Sleep(ctx, interval) == nil {
+		s.visitShards(ctx, "advance the retention clock", func(group base.GroupID) error {
+			return s.config.Store.AdvanceRetentionClock(group, interval)
+		})
+	}
+}
+
+// visitShards calls visit for each served shard. The next pass repeats a call that fails.
+func (s *Service) visitShards(ctx context.Context, operation string, visit func(base.GroupID) error) {
+	for _, machine := range s.config.Store.ListServingMachines(func(*kv.Machine) bool { return true }) {
+		if ctx.Err() != nil {
+			return
+		}
+		if err := visit(machine.GetGroup()); err != nil && ctx.Err() == nil {
+			s.config.Logger.Debug("failed to "+operation, "group", machine.GetGroup(), "error", err)
 		}
 	}
 }
 
-func (s *Service) getTimeBounds() (earliestMillis, latestMillis int64) {
-	return s.clock.getBounds(fault.Now().UnixMilli(), time.Since(s.startTime))
+// runReclaimer deletes the transaction records that are older than the retention period.
+func (s *Service) runReclaimer(ctx context.Context) {
+	interval := s.getPassInterval()
+	for delay := rand.N(min(interval, maxFirstPassDelay)); syncutil.Sleep(ctx, delay) == nil; delay = interval {
+		s.visitShards(ctx, "reclaim transaction ids", func(group base.GroupID) error { return s.reclaimShard(ctx, group) })
+	}
 }
 
 func (s *Service) reclaimShard(ctx context.Context, group base.GroupID) error {
@@ -52,15 +71,17 @@ func (s *Service) reclaimShard(ctx context.Context, group base.GroupID) error {
 	for isDone := false; !isDone; isDone = selection.ResumeKey == nil {
 		var budget kv.ScanBudget
 		var expired []expiredRecord
-		nowMillis, _ := s.getTimeBounds()
-		horizonMillis := nowMillis - s.config.Retention.Milliseconds()
-		term, err := s.config.Store.View(group, func(reader storage.Reader) (err error) {
+		term, err := s.config.Store.View(group, func(reader storage.Reader) error {
+			header, err := kv.ReadHeader(reader, selection.StartSlot)
+			if err != nil {
+				return err
+			}
 			selection.ResumeKey, err = kv.ScanRecords(reader, selection, func(id, data []byte) (bool, error) {
 				if !budget.Admit(len(id) + len(data)) {
 					return false, nil
 				}
 				recorded, err := record.DecodeTransaction(data)
-				if recorded.Failure = nil; recorded.DecidedAtMillis < horizonMillis {
+				if recorded.Failure = nil; header.Retention.GetAgeMillis(&recorded, group.Generation()) > s.config.Retention.Milliseconds() {
 					expired = append(expired, expiredRecord{bytes.Clone(id), recorded})
 				}
 				return true, err

@@ -43,7 +43,7 @@ func (c *Core) handleRecover(from base.NodeID, request *message) {
 		return
 	}
 	target, participant := request.target, request.participant
-	aborted := record.Transaction{Outcome: record.OutcomeAborted, Attempt: target.Attempt, DecidedAtMillis: c.environment.GetDecisionTimeMillis()}
+	aborted := record.Transaction{Outcome: record.OutcomeAborted, Attempt: target.Attempt}
 	c.environment.Propose(request.group, kv.EncodeDecideCommand(request.id, &aborted), true, func(result kv.Result, err error) {
 		recorded, err := decodeRecorded(result, err)
 		if err != nil {

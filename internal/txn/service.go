@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -60,7 +59,6 @@ type Service struct {
 	config     Config
 	core       *Core
 	startTime  time.Time
-	clock      retentionClock
 	stop       context.CancelFunc
 	background sync.WaitGroup
 	wakeups    chan struct{}
@@ -76,13 +74,13 @@ func NewService(config Config) *Service {
 	config.Logger, config.Retention = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Retention, DefaultRetention)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Service{config: config, startTime: time.Now(), stop: stop, wakeups: make(chan struct{}, 1)}
-	s.clock.retention, s.clock.trustedMillis = config.Retention, fault.Now().UnixMilli()
 	s.core = NewCore(config.Node, (*nodeEnvironment)(s))
 	config.Transport.Receive(transport.LaneTransaction, s.receive)
 	config.Store.HandleResumedPrepares(func(group base.GroupID, resumed kv.Resumed) {
 		s.enqueue(func() { s.core.HandleResumed(group, resumed) })
 	})
 	s.background.Go(func() { s.runCore(ctx) })
+	s.background.Go(func() { s.runRetentionClocks(ctx) })
 	s.background.Go(func() { s.runReclaimer(ctx) })
 	return s
 }
@@ -209,11 +207,6 @@ func (e *nodeEnvironment) GetElapsed() time.Duration { return time.Since(e.start
 
 func (e *nodeEnvironment) GetTimeMillis(group base.GroupID) int64 {
 	return e.config.Store.EstimateTimeMillis(group)
-}
-
-func (e *nodeEnvironment) GetDecisionTimeMillis() int64 {
-	_, latestMillis := (*Service)(e).getTimeBounds()
-	return latestMillis
 }
 
 func (e *nodeEnvironment) GetShardCount() int { return e.config.GetTopology().GetShardCount() }

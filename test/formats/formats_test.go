@@ -45,9 +45,6 @@ type state struct {
 	TransferCount int `json:"transfer_count"`
 }
 
-// The retention keeps the transaction ids of a fixture from being reclaimed as it ages.
-func getServerArguments(int) []string { return []string{"--transaction-retention", "876000h"} }
-
 func formatTransfer(index int) []any {
 	return []any{"TXN", fmt.Sprint("pay:", index), "IFGE", "acct:payer", 1, "INCRBY", "acct:payer", -1, "INCRBY", "acct:payee", 1}
 }
@@ -73,7 +70,7 @@ func TestDataDirectoryOpens(t *testing.T) {
 	runOnFixtures(t, func(t *testing.T, directory string, expected expectation) {
 		// The coordinator creates the empty directory of its repository.
 		t.Cleanup(func() { _ = os.Remove(generatorRepository) })
-		cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, SkipInit: true, ServerArguments: getServerArguments})
+		cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, SkipInit: true})
 		node := cluster.Nodes()[0]
 		node.Kill()
 		mustSucceed(t, os.RemoveAll(node.DataDirectory))
@@ -90,7 +87,7 @@ func TestDataDirectoryOpens(t *testing.T) {
 
 func TestRepositoryIsVerifiedAndRestored(t *testing.T) {
 	runOnFixtures(t, func(t *testing.T, directory string, expected expectation) {
-		cluster := clustertest.Start(t, devcluster.Options{ShardCount: shardCount + 3, ServerArguments: getServerArguments})
+		cluster := clustertest.Start(t, devcluster.Options{ShardCount: shardCount + 3})
 		source := []string{"--repository", filepath.Join(directory, "repository"), "--public-key", filepath.Join(directory, "signing.pub")}
 		for _, snapshot := range expected.Snapshots {
 			output := cluster.MustRun(append([]string{"snapshot", "verify", snapshot.ID, "--json"}, source...)...)

@@ -188,3 +188,45 @@ func TestClockStepDoesNotReclaimIDs(t *testing.T) {
 		t.Errorf("reuse of the id = %q, expected %q", reply, mismatchedReply)
 	}
 }
+
+// The id is recorded by servers that started two days behind, and resent to ones that started two days ahead.
+func TestWrongClockAtStartDoesNotReclaimIDs(t *testing.T) {
+	formatOffset := func(offset time.Duration) string {
+		return fmt.Sprintf(`%s={"clock_offset": %d}`, fault.PlanVariable, offset)
+	}
+	c := startCluster(t, devcluster.Options{
+		Environment:     []string{formatOffset(-48 * time.Hour)},
+		ServerArguments: func(int) []string { return []string{"--transaction-retention", "40s"} },
+	})
+	startTime := time.Now()
+	c.expect("TXN id INCRBY a 1 INCRBY b 1", "OK")
+	c.Kill()
+	for _, node := range c.Nodes() {
+		node.Environment = append(node.Environment, formatOffset(48*time.Hour))
+		c.Must(node.Start())
+	}
+	c.expect("GET a", "1")
+	time.Sleep(6 * time.Second) // More than two passes of the reclaimer.
+	c.expect("TXN id INCRBY a 1 INCRBY b 1", "OK")
+	if balance := c.send("GET a"); balance != "1" && time.Since(startTime) < 40*time.Second {
+		t.Errorf("balance after a resend = %s, expected 1", balance)
+	}
+}
+
+func TestRestoredIDIsRetainedAndThenReclaimed(t *testing.T) {
+	const retention = 4 * time.Second
+	c := startCluster(t, devcluster.Options{NodeCount: 1, ServerArguments: func(int) []string {
+		return []string{"--transaction-retention", retention.String()}
+	}})
+	c.expect("TXN old INCRBY a 1 INCRBY b 1", "OK")
+	id, _ := c.dumpSnapshot()
+	c.waitForReply("TXN old INCRBY a 2", "OK")
+	startTime := time.Now()
+	c.MustRunAdmin("restore", id, "--repository", c.Repository, "--replace")
+	c.waitForReply("TXN old INCRBY a 3", "OK")
+	// A very slow machine can reclaim the id before the snapshot.
+	if elapsed := time.Since(startTime); elapsed < retention && c.getMetric(c.Nodes()[0], "stillpoint_transaction_ids_reclaimed_total") > 1 {
+		t.Errorf("the id was reclaimed %v after the restore, expected at least %v", elapsed, retention)
+	}
+	c.expect("GET a", "4")
+}

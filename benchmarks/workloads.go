@@ -15,12 +15,10 @@ import (
 const peakConcurrency = 16384
 
 func listWorkloadScenarios() []scenario {
-	// measurePeak runs the closed loop, changed by configure, on options.
-	measurePeak := func(options devcluster.Options, configure func(*workload.Config)) func(*trial) error {
+	// measurePeakWith runs the closed loop, changed by configure, on options.
+	measurePeakWith := func(options devcluster.Options, clientOptions clusterclient.Options, configure func(*workload.Config)) func(*trial) error {
 		config := newClosedLoop(peakConcurrency)
 		configure(&config)
-		// Plain transfers get a connection each, as from a stock client's pool.
-		clientOptions := clusterclient.Options{IsUnpipelined: config.UsesPlainTransfers}
 		return func(t *trial) error {
 			return t.withStillpoint(options, clientOptions, func(s system) error {
 				report, err := t.runLoad(config, s.target)
@@ -31,15 +29,18 @@ func listWorkloadScenarios() []scenario {
 			})
 		}
 	}
+	measurePeak := func(options devcluster.Options, configure func(*workload.Config)) func(*trial) error {
+		return measurePeakWith(options, clusterclient.Options{}, configure)
+	}
 	setReads := func(command string, groupSize, concurrency int) func(*workload.Config) {
 		return func(c *workload.Config) {
 			c.ReadFraction, c.ReadCommand, c.GroupSize, c.Concurrency = 1, command, groupSize, concurrency
 		}
 	}
-	setLedger := func(merchantFraction float64, openingBalance int64, isPlain bool) func(*workload.Config) {
+	setLedger := func(merchantFraction float64, openingBalance int64) func(*workload.Config) {
 		return func(c *workload.Config) {
 			c.Workload, c.ShouldPreload, c.Concurrency, c.SnapshotCount = workload.WorkloadLedger, false, 512, 1
-			c.MerchantFraction, c.OpeningBalance, c.UsesPlainTransfers = merchantFraction, openingBalance, isPlain
+			c.MerchantFraction, c.OpeningBalance = merchantFraction, openingBalance
 		}
 	}
 	smallMemory, secured := smallCluster, smallCluster
@@ -62,10 +63,11 @@ func listWorkloadScenarios() []scenario {
 		{"workloads/get", measurePeak(smallCluster, setReads(workload.ReadGet, 0, 4096))},
 		{"workloads/mget", measurePeak(smallCluster, setReads(workload.ReadMGet, 10, 1024))},
 		{"workloads/scan", measurePeak(smallCluster, setReads(workload.ReadScan, 0, 64))},
-		{"workloads/txn", measurePeak(mediumCluster, setLedger(0, 1_000_000, true))},
-		{"workloads/txn-merchant", measurePeak(mediumCluster, setLedger(0.5, 1_000_000, true))},
-		{"workloads/txn-merchant-unordered", measurePeak(mediumCluster, setLedger(0.5, 1_000_000, false))},
-		{"workloads/txn-merchant-low-balance", measurePeak(mediumCluster, setLedger(0.5, 1000, true))},
+		{"workloads/txn", measurePeak(mediumCluster, setLedger(0, 1_000_000))},
+		{"workloads/txn-merchant", measurePeak(mediumCluster, setLedger(0.5, 1_000_000))},
+		// Each transfer has a connection of its own, as from a stock client's pool.
+		{"workloads/txn-merchant-pooled", measurePeakWith(mediumCluster, clusterclient.Options{IsUnpipelined: true}, setLedger(0.5, 1_000_000))},
+		{"workloads/txn-merchant-low-balance", measurePeak(mediumCluster, setLedger(0.5, 1000))},
 		{"workloads/txn-latency", measureTransactionLatency},
 		{"workloads/overload", measureOverload},
 	}
@@ -76,7 +78,6 @@ func measureTransactionLatency(t *trial) error {
 		for _, name := range []string{workload.WorkloadSet, workload.WorkloadLedger} {
 			config := newOpenLoop(2000)
 			config.Workload, config.ShouldPreload, config.QuietDuration = name, false, 6*time.Second
-			config.UsesPlainTransfers = true
 			report, err := t.runLoad(config, s.target)
 			if err != nil {
 				return err

@@ -80,7 +80,6 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags.IntVar(&config.AccountCount, "accounts", config.AccountCount, "ledger: number of accounts, over all instances")
 	flags.Int64Var(&config.OpeningBalance, "opening-balance", config.OpeningBalance, "ledger: first balance of each account; transfers are 1 to 100")
 	flags.Float64Var(&config.MerchantFraction, "merchant-fraction", config.MerchantFraction, "ledger: share of transfers that involve one merchant account")
-	flags.BoolVar(&config.UsesPlainTransfers, "plain-transfers", false, "ledger: omit UNORDERED from TXN; combine it with --no-pipelining")
 	flags.BoolVar(&config.ShouldSplitTransfers, "split-transfers", false, "ledger: send debit and credit as two writes, to show the check failing")
 	flags.IntVar(&config.InstanceCount, "instances", config.InstanceCount, "number of bench processes that share the run")
 	flags.IntVar(&options.instance.Index, "instance", 0, "`index` of this process, from 0")

@@ -76,7 +76,7 @@ func (c *call) recycle() {
 	clear(c.request.Replies)
 	clear(c.transaction.Steps)
 	c.request.Operations, c.request.Replies, c.request.IsOrdered, c.request.Err = c.request.Operations[:0], c.request.Replies[:0], false, nil
-	c.transaction.Steps, c.transaction.ID, c.transaction.Err = c.transaction.Steps[:0], nil, nil
+	c.transaction.Steps, c.transaction.ID, c.transaction.Pipeline, c.transaction.Err = c.transaction.Steps[:0], nil, nil, nil
 	c.kind, c.isWrite, c.valueCount, c.reply = callLocal, false, 0, c.reply[:0]
 	c.pipeline, c.next, c.isFinished = nil, nil, false
 	callPool.Put(c)

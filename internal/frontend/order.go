@@ -17,29 +17,18 @@ var keySeed, transactionIDSeed = maphash.MakeSeed(), maphash.MakeSeed()
 // keyUse holds the sequence numbers of the last calls that used a key, by how they are executed.
 type keyUse struct {
 	logged    uint64 // through the log of the key's shard, which keeps their order
-	increment uint64 // by INCRBY in a TXN
-	bound     uint64 // by IFGE
+	commuting uint64 // by INCRBY or IFGE in a TXN, which a txn.Pipeline keeps in order
 	exclusive uint64 // by any other TXN step
 }
 
-func (u *keyUse) getLastTransaction() uint64 { return max(u.increment, u.bound, u.exclusive) }
-
-func (u *keyUse) selectSequence(code kv.StepCode) *uint64 {
-	switch code {
-	case kv.StepIncrement:
-		return &u.increment
-	case kv.StepIfAtLeast:
-		return &u.bound
-	default:
-		return &u.exclusive
-	}
-}
+func (u *keyUse) getLastTransaction() uint64 { return max(u.commuting, u.exclusive) }
 
 // orderTracker makes the pipelined commands of one connection take effect on each key in request
 // order, while commands on different keys run concurrently. A hash collision only adds ordering.
 type orderTracker struct {
-	uses       map[uint64]keyUse
-	pruneCount int
+	uses         map[uint64]keyUse
+	pruneCount   int
+	transactions txn.Pipeline
 }
 
 func (t *orderTracker) recordUse(hash uint64, use keyUse, finishedSequence uint64) {
@@ -87,9 +76,9 @@ func (c *connection) orderRequest(call *call) {
 }
 
 // orderTransaction waits for the earlier calls that transaction, which is enqueued next, must follow.
-// Increments of a key run concurrently, and so do IFGE guards, but not one with the other
-// unless isUnordered is set.
-func (c *connection) orderTransaction(transaction *txn.Request, isUnordered bool) {
+// It leaves the order among the increments and IFGE guards of a key to the coordinator.
+func (c *connection) orderTransaction(transaction *txn.Request) {
+	transaction.Pipeline = &c.order.transactions
 	// Earlier reads take their values when they are submitted.
 	if len(c.batch) > 0 {
 		c.submitBatch()
@@ -98,23 +87,23 @@ func (c *connection) orderTransaction(transaction *txn.Request, isUnordered bool
 		visit(maphash.Bytes(transactionIDSeed, transaction.ID), kv.StepSet)
 		for index := range transaction.Steps {
 			step := &transaction.Steps[index]
-			code := step.Code
-			if isUnordered && code == kv.StepIfAtLeast {
-				code = kv.StepIncrement
-			}
-			visit(maphash.Bytes(keySeed, step.Key), code)
+			visit(maphash.Bytes(keySeed, step.Key), step.Code)
 		}
 	}
 	visitKeys(func(hash uint64, code kv.StepCode) {
 		use := c.order.uses[hash]
 		if code.Commutes() {
-			*use.selectSequence(code) = 0
+			use.commuting = 0
 		}
 		c.waitForCalls(max(use.logged, use.getLastTransaction()))
 	})
 	visitKeys(func(hash uint64, code kv.StepCode) {
 		use := c.order.uses[hash]
-		*use.selectSequence(code) = c.pipeline.lastSequence + 1
+		if code.Commutes() {
+			use.commuting = c.pipeline.lastSequence + 1
+		} else {
+			use.exclusive = c.pipeline.lastSequence + 1
+		}
 		c.order.recordUse(hash, use, c.pipeline.finishedSequence.Load())
 	})
 }

@@ -1,8 +1,6 @@
 package frontend
 
 import (
-	"bytes"
-
 	"github.com/lirawell/stillpoint/internal/kv"
 )
 
@@ -17,21 +15,14 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	if call.slot, err = commandsByName["txn"].findSlot(arguments); err != nil {
 		return err
 	}
-	// UNORDERED gains about fivefold throughput for a guarded hot account on one connection. It is
-	// off by default because a debit can then overtake its credit (journal/defaults-review.md).
-	steps := arguments[2:]
-	isUnordered := len(steps) > 1 && bytes.EqualFold(steps[0], []byte("unordered"))
-	if isUnordered {
-		steps = steps[1:]
-	}
-	if transaction.Steps, err = parseSteps(transaction.Steps, steps); err != nil {
+	if transaction.Steps, err = parseSteps(transaction.Steps, arguments[2:]); err != nil {
 		return err
 	}
 	if transaction.Group, err = c.route(call.slot); err != nil {
 		return err
 	}
 	transaction.ID, call.kind, call.isWrite = arguments[1], callTransaction, true
-	c.orderTransaction(transaction, isUnordered)
+	c.orderTransaction(transaction)
 	return nil
 }
 

@@ -55,9 +55,10 @@ func formatArgument(argument []byte) string {
 	return string(argument)
 }
 
-// evaluateSteps sorts steps by key and evaluates those of each key. A false guard decides the
+// evaluateSteps sorts the steps of c by key and evaluates those of each key. A false guard decides the
 // outcome even if another key is blocked.
-func (m *Machine) evaluateSteps(steps []Step, self *waiter) evaluation {
+func (m *Machine) evaluateSteps(c *command, self *waiter) evaluation {
+	steps := c.steps
 	slices.SortStableFunc(steps, func(left, right Step) int { return bytes.Compare(left.Key, right.Key) })
 	var outcome evaluation
 	for len(steps) > 0 {
@@ -65,7 +66,13 @@ func (m *Machine) evaluateSteps(steps []Step, self *waiter) evaluation {
 		for count < len(steps) && bytes.Equal(steps[count].Key, steps[0].Key) {
 			count++
 		}
-		m.evaluateKey(steps[:count], self, &outcome)
+		// Pipelined single-shard transactions rely on the order of the log, so their guards must
+		// not fail for lack of the credit of an earlier waiter.
+		if keyLock := m.locks[string(steps[0].Key)]; c.prepare.Mode == PrepareAndCommit && keyLock != nil && keyLock.hasEarlierWaiter(self) {
+			outcome.isBlocked = true
+		} else {
+			m.evaluateKey(steps[:count], self, &outcome)
+		}
 		steps = steps[count:]
 	}
 	if outcome.failure != nil && outcome.failureRank < MaxStepCount {

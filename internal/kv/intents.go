@@ -66,7 +66,7 @@ func (m *Machine) tryPrepare(c *command, self *waiter) (result Result, isBlocked
 	if c.prepare.Mode == PrepareAndCommit {
 		return m.tryPrepareAndCommit(c, self)
 	}
-	outcome := m.evaluateSteps(c.steps, self)
+	outcome := m.evaluateSteps(c, self)
 	if outcome.isBlocked || outcome.failure != nil {
 		return Result{Status: StatusFailed, Number: outcome.failureRank, Payload: outcome.failure}, outcome.isBlocked
 	}
@@ -85,7 +85,7 @@ func (m *Machine) tryPrepareAndCommit(c *command, self *waiter) (result Result, 
 	if existing, data := m.loadTransaction(c.prepare.ID); existing.IsFinal() {
 		return Result{Status: StatusRecorded, Payload: data}, false
 	}
-	outcome := m.evaluateSteps(c.steps, self)
+	outcome := m.evaluateSteps(c, self)
 	if outcome.isBlocked {
 		return Result{}, true
 	}

@@ -15,7 +15,9 @@ type ledgerNode struct {
 	*process
 	workload     *ledgerWorkload
 	transactions *txn.Core
-	isActive     bool
+	// pipelines are the connections on which clients send transfers.
+	pipelines [2]txn.Pipeline
+	isActive  bool
 	// tickCount identifies the one scheduled tick that is still valid.
 	tickCount int
 	// knownLeaders is the node's possibly outdated view of the shards that it has no replica of.

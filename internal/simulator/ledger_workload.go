@@ -150,6 +150,9 @@ func (w *ledgerWorkload) sendTransfer(t *ledgerTransfer) {
 	isSent := w.runOnLeader(t.id, func(n *ledgerNode, group base.GroupID) {
 		t.uncertainCount++
 		transaction := txn.NewTransaction(group, w.shardCount, t.id, t.steps)
+		if w.drawChance(75) {
+			transaction.Pipeline = &n.pipelines[w.random.IntN(len(n.pipelines))]
+		}
 		if _, isServing := n.GetServingTerm(group); isServing && w.drawChance(50) {
 			var err error
 			transaction.Recorded, err = kv.ReadTransaction(n.getRecords(group), t.id)

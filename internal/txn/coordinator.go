@@ -27,16 +27,28 @@ var replyDigestMismatch = kv.NewErrorReply("ERR this transaction id was already 
 
 // Begin starts coordinating transaction.
 func (c *Core) Begin(transaction *Transaction) {
-	transaction.startTime = c.environment.GetElapsed()
 	transaction.key.Slot = base.ComputeSlot(transaction.id)
 	c.jobList = append(c.jobList, transaction)
-	if !c.assignAttempt(transaction) {
+	if len(transaction.keys) == 0 || transaction.Recorded.IsFinal() {
+		transaction.Pipeline = nil
+	}
+	if transaction.Pipeline == nil {
+		c.start(transaction)
+	} else {
+		c.enterPipeline(transaction)
+	}
+}
+
+// start ends phaseQueued. The timeouts of job count from here.
+func (c *Core) start(job *Transaction) {
+	job.startTime = c.environment.GetElapsed()
+	if !c.assignAttempt(job) {
 		return
 	}
-	if transaction.Recorded.IsFinal() {
-		c.followRecord(transaction, &transaction.Recorded)
+	if job.Recorded.IsFinal() {
+		c.followRecord(job, &job.Recorded)
 	} else {
-		c.prepare(transaction)
+		c.prepare(job)
 	}
 }
 
@@ -56,6 +68,7 @@ func (c *Core) assignAttempt(job *Transaction) bool {
 
 func (c *Core) finish(job *Transaction, reply kv.Reply, err error) {
 	delete(c.jobs, job.key)
+	c.leavePipeline(job)
 	job.phase, job.parts = phaseFinished, nil
 	job.Done(reply, err)
 }
@@ -65,11 +78,18 @@ func (c *Core) prepare(job *Transaction) {
 		c.executeInOneCommand(job)
 		return
 	}
-	job.phase, job.failure, job.hasConflict = phasePreparing, kv.Result{}, false
+	job.phase, job.failure, job.hasConflict, job.hasSpeculativeFailure = phasePreparing, kv.Result{}, false, false
 	for index := range job.parts {
 		job.parts[index].request = request{}
-		if index == 0 || !job.isOrdered {
+		if index == 0 || !job.mayWait {
 			c.sendRequest(job, &job.parts[index], false)
+		}
+	}
+	if job.hasPredecessors() {
+		for index := range job.keys {
+			if key := &job.keys[index]; !key.isGranted {
+				job.findPart(c.findGroup(job.group.Generation(), key.slot)).isSpeculative = true
+			}
 		}
 	}
 }
@@ -84,8 +104,13 @@ func (c *Core) executeInOneCommand(job *Transaction) {
 	c.environment.Propose(job.group, kv.EncodePrepareCommand(&prepare, job.parts[0].steps), false, func(result kv.Result, err error) {
 		if err != nil || result.Status != kv.StatusWaiting {
 			c.handleDecision(job, result, err)
+		} else {
+			c.allowWaiting(job)
 		}
 	})
+	if job.isInPipeline() {
+		c.unblockedJobs = job.Pipeline.markProposed(job, c.unblockedJobs)
+	}
 }
 
 // sendRequest sends the request of the job's phase to one shard. Repeating it is harmless.
@@ -93,7 +118,7 @@ func (c *Core) sendRequest(job *Transaction, target *part, isBroadcast bool) {
 	sent := message{kind: messageResolve, group: target.group, job: job.key, target: job.committed, committedSequence: target.sequence}
 	if job.phase == phasePreparing {
 		sent = message{kind: messagePrepare, group: target.group, job: job.key, mode: kv.PrepareNoWait, id: job.id, steps: target.steps}
-		if job.isOrdered {
+		if job.mayWait {
 			sent.mode = kv.PrepareWait
 		}
 	}
@@ -152,14 +177,16 @@ func (c *Core) handlePrepared(job *Transaction, source *part, result kv.Result) 
 	case kv.StatusPrepared:
 		source.sequence = result.Number
 	case kv.StatusFailed:
-		if !job.hasFailure() || result.Number < job.failure.Number {
+		if source.isSpeculative {
+			job.hasSpeculativeFailure = true
+		} else if !job.hasFailure() || result.Number < job.failure.Number {
 			job.failure = result
 		}
 	case kv.StatusFenced:
 		c.abort(job, kv.ErrLoading)
 		return
 	default:
-		if job.isOrdered {
+		if job.mayWait {
 			c.abort(job, kv.ErrConflict) // The shard's queue is full.
 			return
 		}
@@ -168,15 +195,22 @@ func (c *Core) handlePrepared(job *Transaction, source *part, result kv.Result) 
 	source.isDone = true
 	next := job.findUnfinishedPart()
 	switch {
-	case job.hasFalseGuard() && (next == nil || job.isOrdered):
+	case job.hasFalseGuard() && (next == nil || job.mayWait):
 		c.decide(job)
 	case next != nil:
-		if job.isOrdered {
+		if job.mayWait {
 			c.sendRequest(job, next, false)
 		}
+	case job.hasPredecessors() && (job.hasConflict || job.hasSpeculativeFailure):
+		job.speculationCount = maxSpeculationCount
+		c.suspend(job)
+	case job.hasPredecessors():
+		job.phase, job.startTime = phasePrepared, c.environment.GetElapsed()
 	case job.hasConflict:
 		conflictCounter.Inc()
-		job.isOrdered = true
+		c.allowWaiting(job)
+		c.retry(job)
+	case job.hasSpeculativeFailure:
 		c.retry(job)
 	default:
 		c.decide(job)
@@ -214,6 +248,7 @@ func (c *Core) decide(job *Transaction) {
 	}
 	_ = fault.Inject("txn.decide")
 	job.phase = phaseDeciding
+	c.leavePipeline(job)
 	decision := record.Transaction{Outcome: record.OutcomeCommitted, Attempt: job.key.Attempt, Digest: job.digest}
 	if job.hasFailure() {
 		decision.Outcome, decision.Failure = record.OutcomeFailed, job.failure.Payload
@@ -239,6 +274,8 @@ func (c *Core) handleDecision(job *Transaction, result kv.Result, err error) {
 		c.finish(job, kv.Reply{}, multiraft.ErrUnknown) // The attempt may commit, so only recovery may resolve it.
 	case err != nil:
 		c.abort(job, err)
+	case !recorded.IsFinal() && job.hasLeft:
+		c.abort(job, multiraft.ErrNotProposed) // Another attempt would come after its successors.
 	case !recorded.IsFinal():
 		c.retry(job)
 	default:
@@ -283,7 +320,11 @@ func (c *Core) tickJobs() {
 	now := c.environment.GetElapsed()
 	for _, job := range c.jobList {
 		switch elapsed := now - job.startTime; {
-		case job.phase == phaseFinished:
+		case job.phase == phaseFinished || job.phase == phaseQueued:
+		case job.phase == phasePrepared:
+			if elapsed >= speculationTimeout && job.hasPredecessors() {
+				c.suspend(job)
+			}
 		case job.phase == phasePreparing && elapsed >= prepareTimeout:
 			c.abort(job, job.explainTimeout())
 		case elapsed >= multiraft.DecisionTimeout:
@@ -296,7 +337,7 @@ func (c *Core) tickJobs() {
 }
 
 func (t *Transaction) explainTimeout() error {
-	if t.isOrdered {
+	if t.mayWait {
 		return kv.ErrConflict
 	}
 	return multiraft.ErrNotProposed

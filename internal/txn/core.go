@@ -48,12 +48,15 @@ type Core struct {
 	node        base.NodeID
 	environment Environment
 
-	// jobs holds each unfinished transaction under the key of its current attempt.
+	// jobs holds each transaction that has an attempt under the key of that attempt.
 	jobs map[kv.AttemptKey]*Transaction
 	// jobList is in order of arrival, and includes finished jobs until the next Tick.
 	jobList      []*Transaction
 	lastSequence uint64
 	leaderHints  map[base.GroupID]leaderHint
+	// unblockedJobs and changedPipelines are the work of the next Flush.
+	unblockedJobs    []*Transaction
+	changedPipelines []*Pipeline
 
 	// orphanThresholds holds, for each busy shard, its newest sequence at the last search for orphans.
 	orphanThresholds     map[base.GroupID]uint64
@@ -85,21 +88,29 @@ func (c *Core) Receive(from base.NodeID, packet []byte) error {
 func (c *Core) Tick() (isActive bool) {
 	c.tickJobs()
 	c.searchOrphans()
-	return len(c.jobs) > 0 || len(c.orphanThresholds) > 0
+	return len(c.jobList) > 0 || len(c.orphanThresholds) > 0
 }
 
 // Flush delivers the messages that the preceding inputs produced, in one packet for each node.
 func (c *Core) Flush() {
-	for index := 0; index < len(c.localMessages); index++ {
-		local := c.localMessages[index]
-		c.handleMessage(c.node, &local)
+	for len(c.localMessages)+len(c.unblockedJobs)+len(c.changedPipelines) > 0 {
+		drainQueue(&c.unblockedJobs, c.continueUnblocked)
+		drainQueue(&c.changedPipelines, c.scanPipeline)
+		drainQueue(&c.localMessages, func(local message) { c.handleMessage(c.node, &local) })
 	}
-	clear(c.localMessages)
-	c.localMessages = c.localMessages[:0]
 	for _, to := range c.recipients {
 		c.sendPacket(to)
 	}
 	c.recipients = c.recipients[:0]
+}
+
+// drainQueue passes all elements of queue to handle, which may append more, and empties it.
+func drainQueue[T any](queue *[]T, handle func(T)) {
+	for index := 0; index < len(*queue); index++ {
+		handle((*queue)[index])
+	}
+	clear(*queue)
+	*queue = (*queue)[:0]
 }
 
 func (c *Core) send(to base.NodeID, sent *message) {

@@ -17,6 +17,9 @@ var (
 	conflictCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_transaction_conflicts_total", Help: "Transactions that met a locked key and were retried in shard order.",
 	})
+	suspensionCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_transaction_suspensions_total", Help: "Attempts that were given up in order to follow an earlier transaction of their connection.",
+	})
 	recoveredCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_transaction_recoveries_total", Help: "Orphaned intents that this node decided.",
 	})

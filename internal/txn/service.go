@@ -46,7 +46,9 @@ type Request struct {
 	// ID and Steps, which must not be empty, are read only during Submit.
 	ID    []byte
 	Steps []kv.Step
-	Done  multiraft.Completer
+	// Pipeline may be nil.
+	Pipeline *Pipeline
+	Done     multiraft.Completer
 
 	// Reply is the final outcome of the id, if Err is nil.
 	Reply kv.Reply
@@ -92,10 +94,10 @@ func (s *Service) Close() {
 }
 
 // Submit starts request. It fails at once with multiraft.ErrNotLeader unless this node serves
-// request.Group. Transactions are not ordered with each other or with the requests of kv.Service.
+// request.Group. Only request.Pipeline orders it with other requests.
 func (s *Service) Submit(request *Request) {
 	transaction := NewTransaction(request.Group, s.config.GetTopology().GetShardCount(), request.ID, request.Steps)
-	transaction.Done = request.finish
+	transaction.Pipeline, transaction.Done = request.Pipeline, request.finish
 	_, err := s.config.Store.View(request.Group, func(reader storage.Reader) (err error) {
 		transaction.Recorded, err = kv.ReadTransaction(reader, request.ID)
 		return err

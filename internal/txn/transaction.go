@@ -15,7 +15,11 @@ import (
 type phase uint8
 
 const (
-	phasePreparing phase = iota
+	// phaseQueued has no attempt, and waits for the predecessors in the Pipeline.
+	phaseQueued phase = iota
+	phasePreparing
+	// phasePrepared holds all intents, and waits for the predecessors.
+	phasePrepared
 	phaseDeciding
 	phaseResolving
 	phaseFinished
@@ -31,18 +35,24 @@ type Transaction struct {
 	// Recorded is the record of the id, if the caller has read one as the leader of its shard. It
 	// saves a resend from preparing, and is not needed for correctness.
 	Recorded record.Transaction
+	// Pipeline, if not nil, orders the transaction with those that began earlier.
+	Pipeline *Pipeline
 	// Done is called once, by the Core.
 	Done func(kv.Reply, error)
 
 	phase     phase
 	key       kv.AttemptKey
 	startTime time.Duration
-	// isOrdered is set after a conflict. The attempt then prepares one shard at a time, in ascending
+	// mayWait is set after a conflict. The attempt then prepares one shard at a time, in ascending
 	// order, and waits for each: that order rules out deadlock.
-	isOrdered bool
+	mayWait bool
+	pipelinePosition
+	speculationCount int
 	// failure is the result with StatusFailed and the lowest rank in this attempt.
 	failure     kv.Result
 	hasConflict bool
+	// hasSpeculativeFailure is set by StatusFailed for a request with isSpeculative.
+	hasSpeculativeFailure bool
 	// committed is the attempt whose intents are being resolved.
 	committed kv.AttemptKey
 }
@@ -58,6 +68,8 @@ type part struct {
 type request struct {
 	isDone    bool
 	sendCount int
+	// isSpeculative means that a predecessor might prepare a key of the shard after this request.
+	isSpeculative bool
 	// target is the leader that was known at the last send, or 0.
 	target     base.NodeID
 	resendTime time.Duration
@@ -83,6 +95,7 @@ func NewTransaction(group base.GroupID, shardCount int, id []byte, steps []kv.St
 	}
 	hash := sha256.Sum256(encoded)
 	transaction := &Transaction{group: group, id: bytes.Clone(id), digest: record.Digest(hash[:len(record.Digest{})]), parts: make([]part, 0, 3)}
+	transaction.keys = listOrderedKeys(steps)
 	slices.SortStableFunc(locations, func(left, right encodedStep) int { return cmp.Compare(left.shard, right.shard) })
 	sorted, partStart := make([]byte, 0, len(encoded)), 0
 	for index, location := range locations {

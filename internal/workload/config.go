@@ -80,8 +80,6 @@ type Config struct {
 	OpeningBalance int64 `json:"opening_balance"`
 	// MerchantFraction is the share of transfers that involve the one merchant account.
 	MerchantFraction float64 `json:"merchant_fraction"`
-	// UsesPlainTransfers omits the UNORDERED option of TXN.
-	UsesPlainTransfers bool `json:"plain_transfers"`
 	// ShouldSplitTransfers sends debit and credit as two writes, which the checker must detect.
 	ShouldSplitTransfers bool `json:"split_transfers"`
 

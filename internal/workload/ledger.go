@@ -26,8 +26,6 @@ type Ledger struct {
 	Seed uint64
 	// MerchantFraction is the share of transfers that credit or debit account 0.
 	MerchantFraction float64
-	// IsUnordered declares transfers that share a connection to be independent of each other.
-	IsUnordered bool
 }
 
 // GetTransfer returns the transfer with the given sequence. Low account numbers are more frequent.
@@ -74,14 +72,12 @@ const creditArgumentCount = 3
 func (l *Ledger) GetTransferCommand(sequence history.Sequence) []string {
 	transfer := l.GetTransfer(sequence)
 	payer, amount := l.GetAccountKey(transfer.From), strconv.FormatInt(transfer.Amount, 10)
-	command := []string{"TXN", l.formatName("pay:", uint32(sequence))}
-	if l.IsUnordered {
-		command = append(command, "UNORDERED")
-	}
-	return append(command,
-		"IFGE", payer, amount, "INCRBY", payer, "-"+amount,
+	return []string{
+		"TXN", l.formatName("pay:", uint32(sequence)),
+		"IFGE", payer, amount, "INCRBY", payer, "-" + amount,
 		"SET", l.GetJournalKey(sequence), formatJournalEntry(transfer),
-		"INCRBY", l.GetAccountKey(transfer.To), amount)
+		"INCRBY", l.GetAccountKey(transfer.To), amount,
+	}
 }
 
 // splitTransferCommand returns the debit and the credit of a transfer as two writes.

@@ -122,7 +122,6 @@ func (r *runner) agreeOnRun() error {
 				Name:             fmt.Sprintf("%08x-%d", r.runID, index),
 				Seed:             uint64(r.runID)<<32 | uint64(index),
 				MerchantFraction: r.config.MerchantFraction,
-				IsUnordered:      !r.config.UsesPlainTransfers,
 			})
 		}
 		r.ledger = r.ledgers[r.group.index]

@@ -2,6 +2,8 @@ package mutation
 
 var machineTests = []string{"./internal/kv"}
 
+var pipelineTests = []string{"./internal/txn"}
+
 func init() {
 	mutants = append(mutants,
 		mutant{"granted guard constrains later debits", "internal/kv/escrow.go", "< holder.Minimum {", "< holder.Minimum && false {", machineTests},
@@ -9,5 +11,9 @@ func init() {
 		mutant{"sequence of the committed intent", "internal/kv/intents.go", "pending.sequence == committedSequence", "committedSequence != 0", simulatorTests},
 		mutant{"durable term of a leader", "internal/multiraft/replica.go", "raftpb.MsgVoteResp && !message.Reject:", "raftpb.MsgVoteResp && false:", simulatorTests},
 		mutant{"resolve before acknowledging", "internal/txn/coordinator.go", "if len(job.parts) == 0 {", "if true {", simulatorTests},
+		mutant{"decision waits for predecessors", "internal/txn/coordinator.go", "case job.hasPredecessors():", "case false:", pipelineTests},
+		mutant{"speculative failure is repeated", "internal/txn/coordinator.go", "if source.isSpeculative {", "if false {", pipelineTests},
+		mutant{"successors release for a waiter", "internal/txn/speculation.go", "if isStalled && job.hasPredecessors() {", "if false {", pipelineTests},
+		mutant{"single-shard guard follows waiters", "internal/kv/escrow.go", "c.prepare.Mode == PrepareAndCommit &&", "false &&", pipelineTests},
 	)
 }

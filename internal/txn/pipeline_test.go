@@ -202,3 +202,13 @@ func TestIntentsAreNotHeldForAPredecessorOnAnUnavailableShard(t *testing.T) {
 		t.Errorf("transfers = %+v and %+v, expected a refused one and an applied one", first, second)
 	}
 }
+
+// The second attempt of the debit has to wait for the speculative intent of the credit behind it.
+func TestSuccessorReleasesTheIntentThatItsPredecessorWaitsFor(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	debit := &testTransfer{from: 0, to: 2, amount: 2}
+	runPipeline(c, "{d}", []*testTransfer{{from: -1, to: 0, amount: 1}, debit, {from: -1, to: 0, amount: 5}})
+	if balance := c.getBalance("a"); debit.isApplied || balance != 6 {
+		t.Errorf("debit = %+v and balance = %d, expected a failed guard and 6", debit, balance)
+	}
+}

@@ -44,6 +44,7 @@ type submission struct {
 	proposals     []*multiraft.Proposal
 	confirmations []*multiraft.Confirmation
 	source        viewSource
+	prefetch      storage.Prefetch
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
@@ -58,10 +59,13 @@ func (s *Service) Submit(requests ...*Request) { s.SubmitWithin(math.MaxInt, req
 func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, readBytes int) {
 	batch, _ := submissionPool.Get().(*submission)
 	submitTime := time.Now()
+	if s.config.Engine.IsPrefetchUseful() {
+		s.prefetchReads(requests, &batch.prefetch)
+	}
 	for ; count < len(requests) && readBytes < maxReadBytes; count++ {
 		request := requests[count]
 		request.service, request.submitTime, request.Replies, request.Err = s, submitTime, request.Replies[:0], nil
-		if request.IsOrdered || len(request.Watches) > 0 || hasWrite(request.Operations) {
+		if request.usesLog() {
 			s.startProposal(request, batch)
 		} else {
 			batch.source.budget = MaxReplyBytes

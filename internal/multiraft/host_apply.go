@@ -15,9 +15,11 @@ const (
 	maxApplyDelay       = 200 * time.Microsecond
 	// maxApplyBatchBytes bounds one commit, and so the wait for the gate to close.
 	maxApplyBatchBytes = 256 << 10
+	// maxReadingWorkerCount bounds the workers that are replaced while they wait for the disk.
+	maxReadingWorkerCount = 128
 )
 
-// getApplyWorkerCount exceeds the core count on small machines, because workers block on reads.
+// getApplyWorkerCount returns the number of workers that run at once, without those that wait for the disk.
 func getApplyWorkerCount() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
 
 // applyQueue is a replica's state in its applyPool, guarded by the pool's mutex.
@@ -40,10 +42,13 @@ type applyPool struct {
 	ready       []*hostedReplica
 	readyBytes  int64
 	activeCount int
+	// readingCount workers wait for the disk, and are not in activeCount. addedCount workers were
+	// started to replace such ones.
+	readingCount, addedCount int
 }
 
 func newApplyPool(host *Host, gate *gate, workerCount int) *applyPool {
-	return &applyPool{host: host, gate: gate, workerCount: workerCount, wakeups: make(chan struct{}, workerCount)}
+	return &applyPool{host: host, gate: gate, workerCount: workerCount, wakeups: make(chan struct{}, workerCount+maxReadingWorkerCount)}
 }
 
 func (p *applyPool) start() {
@@ -71,13 +76,34 @@ func (p *applyPool) dispatch() {
 }
 
 func (p *applyPool) dispatchLocked() {
-	if len(p.ready) == 0 || p.activeCount == p.workerCount {
+	if len(p.ready) == 0 || p.activeCount >= p.workerCount || p.activeCount+p.readingCount == p.workerCount+p.addedCount {
 		return
 	}
 	if p.readyBytes >= int64(p.activeCount)*bytesPerApplyWorker || time.Since(p.ready[0].readyTime) > time.Duration(p.activeCount)*maxApplyDelay {
 		p.activeCount++
 		p.wakeups <- struct{}{}
 	}
+}
+
+// BeginRead implements storage.ReadObserver. Another worker takes over, so that a read from disk
+// delays only its own group.
+func (p *applyPool) BeginRead() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.activeCount--
+	if p.readingCount++; p.addedCount < min(p.readingCount, maxReadingWorkerCount) {
+		p.addedCount++
+		p.host.background.Go(p.runWorker)
+	}
+	p.dispatchLocked()
+}
+
+// EndRead implements storage.ReadObserver.
+func (p *applyPool) EndRead() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.activeCount++
+	p.readingCount--
 }
 
 func (p *applyPool) runWorker() {
@@ -115,7 +141,7 @@ func (p *applyPool) takeNext(finished *hostedReplica, tasks []*ApplyTask) (*host
 		}
 		finished.isScheduled, finished.idleWaiters = false, nil
 	}
-	if len(p.ready) == 0 || p.host.lifetime.Err() != nil {
+	if len(p.ready) == 0 || p.activeCount > p.workerCount || p.host.lifetime.Err() != nil {
 		p.activeCount--
 		return nil, tasks
 	}
@@ -136,6 +162,7 @@ func (p *applyPool) takeNext(finished *hostedReplica, tasks []*ApplyTask) (*host
 // applyTasks executes outside the gate, where it may read the disk, and commits inside it.
 func (p *applyPool) applyTasks(hosted *hostedReplica, tasks []*ApplyTask) error {
 	batch := hosted.storage.NewBatch()
+	batch.ReadObserver = p
 	for _, task := range tasks {
 		if err := task.Execute(hosted.machine, batch); err != nil {
 			return err

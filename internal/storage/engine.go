@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -31,6 +32,9 @@ type Engine struct {
 	space         spaceMonitor
 	flusher       flusher
 	rows          rowCache
+
+	reads           readStatistics
+	prefetchHelpers *semaphore.Weighted
 
 	// ingestMutex serializes the changes of Pebble's contents, which are all ingestions.
 	ingestMutex       sync.Mutex
@@ -72,11 +76,11 @@ func Open(directory string, options Options) (*Engine, error) {
 	e := &Engine{
 		options: options, directory: directory, groups: map[base.GroupID]*Group{},
 		space:  spaceMonitor{fileSystem: options.FileSystem, directory: directory},
-		failed: make(chan struct{}),
+		failed: make(chan struct{}), prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
 	}
 	e.lifetime, e.stop = context.WithCancel(context.Background())
 	e.flusher.initialize(e, options.MemoryBytes/2)
-	e.rows.budgetBytes = options.MemoryBytes / 4
+	e.rows.budgetBytes, e.reads.origin = options.MemoryBytes/4, time.Now()
 	if err := e.openDatabase(); err != nil {
 		e.stop()
 		return nil, fmt.Errorf("open storage %s: %w", directory, e.classifyError(err))

@@ -83,6 +83,7 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, getUrgency func
 	}
 	flushedBytesCounter.Add(float64(freedBytes))
 	e.flusher.release(freedBytes)
+	e.rows.evict(nil)
 	return count, nil
 }
 
@@ -143,7 +144,7 @@ func (f groupFlush) finish() (freedBytes int64) {
 	g := f.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	freedBytes = g.frozen.retire()
+	freedBytes = g.frozen.retire(&g.engine.rows)
 	g.frozen, g.descriptor.changeLogBytes = nil, f.next.changeLogBytes
 	g.advanceStoredVersionLocked()
 	g.durableIndex.Store(f.next.applied.Index)

@@ -39,7 +39,7 @@ type Group struct {
 
 // resetLocked discards the tables and refers to space, whose stored state is described by stored.
 func (g *Group) resetLocked(space keyspace, stored descriptor) {
-	g.engine.flusher.release(g.active.retire() + g.frozen.retire())
+	g.engine.flusher.release(g.active.retire(&g.engine.rows) + g.frozen.retire(&g.engine.rows))
 	g.space, g.descriptor, g.active, g.frozen, g.isDirty = space, stored, nil, nil, false
 	g.advanceStoredVersionLocked()
 	g.durableIndex.Store(stored.applied.Index)
@@ -68,6 +68,9 @@ func (g *Group) GetDurableIndex() uint64 { return g.durableIndex.Load() }
 
 // Batch is a Writer whose writes become visible together, at Commit. It must not be used after that.
 type Batch struct {
+	// ReadObserver may be set before the first Get.
+	ReadObserver ReadObserver
+
 	group *Group
 	// writes is nil until the first write.
 	writes *table
@@ -82,7 +85,7 @@ func (g *Group) NewBatch() *Batch {
 	g.engine.flusher.waitForMemory()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.batch.group, g.batch.space = g, g.space
+	g.batch.group, g.batch.space, g.batch.ReadObserver = g, g.space, nil
 	return &g.batch
 }
 
@@ -117,8 +120,11 @@ func (b *Batch) Get(key []byte) ([]byte, bool, error) {
 		return version.copyValue()
 	}
 	// Only this batch can change the group, so the latest state needs no view.
-	g := b.group
-	g.mutex.Lock()
+	return b.group.getLatest(tag, key, b.ReadObserver)
+}
+
+// findLatestLocked returns the latest version of key if it is in memory, or nil.
+func (g *Group) findLatestLocked(tag uint64, key []byte) entry {
 	version := g.active.find(tag, key, latestAddress)
 	if version == nil {
 		version = g.frozen.find(tag, key, latestAddress)
@@ -126,7 +132,13 @@ func (b *Batch) Get(key []byte) ([]byte, bool, error) {
 	if version == nil {
 		version = g.cachedRows.find(tag, key, latestAddress)
 	}
-	if version != nil {
+	return version
+}
+
+// getLatest reads key without a view, and fills the row cache. observer may be nil.
+func (g *Group) getLatest(tag uint64, key []byte, observer ReadObserver) ([]byte, bool, error) {
+	g.mutex.Lock()
+	if version := g.findLatestLocked(tag, key); version != nil {
 		defer g.mutex.Unlock()
 		return version.copyValue()
 	}
@@ -136,6 +148,10 @@ func (b *Batch) Get(key []byte) ([]byte, bool, error) {
 		return nil, false, ErrClosed
 	}
 	defer snapshot.release()
+	if observer != nil {
+		observer.BeginRead()
+		defer observer.EndRead()
+	}
 	value, found, err := snapshot.getRecord(space, key)
 	if err == nil {
 		g.cacheRow(storedVersion, tag, key, value, found)

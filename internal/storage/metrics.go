@@ -21,6 +21,15 @@ var (
 	writtenBytesCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_storage_written_bytes_total", Help: "Bytes written by flushes, compactions and loaders.",
 	})
+	retainedBytesGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_storage_pinned_bytes", Help: "Memory of flushed write-back tables that pins still use.",
+	})
+	storedReadsCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_storage_file_reads_total", Help: "Reads of a key that was in neither a write-back table nor the row cache.",
+	})
+	storedReadSecondsCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_storage_file_read_seconds_total", Help: "Time that those reads took.",
+	})
 	stallSecondsCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_storage_stall_seconds_total", Help: "Time that writers have waited for a flush.",
 	})

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,6 +41,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		FS:                 compactionFileSystem{e.options.FileSystem, e},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          e.options.MemoryBytes / 4,
+		MaxOpenFiles:       getMaxOpenFiles(),
 		// Nothing is written through Pebble's memtable.
 		DisableWAL:   true,
 		MemTableSize: 64 << 10,
@@ -78,6 +80,16 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()
 	return options
+}
+
+// getMaxOpenFiles gives the engine half of the process's file descriptors. Pebble's default of 1,000
+// covers 64 GB, beyond which most reads would first open a file and read its metadata.
+func getMaxOpenFiles() int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0
+	}
+	return int(min(limit.Cur/2, 1<<20))
 }
 
 // sublevelCache limits the rate of Pebble's Metrics, which takes its locks.

@@ -5,8 +5,12 @@ import (
 	"sync/atomic"
 )
 
-// maxCachedRowBytes excludes values for which a block read costs no more than the copy.
-const maxCachedRowBytes = 8 << 10
+const (
+	// maxCachedRowBytes excludes values for which a block read costs no more than the copy.
+	maxCachedRowBytes = 8 << 10
+	// minRowCacheDivisor leaves a part of the budget for hot rows and for Prefetch, whatever pins retain.
+	minRowCacheDivisor = 8
+)
 
 // rowCache bounds the groups' tables of rows that were read from Pebble. A hit costs a hash lookup
 // instead of a search in each level, and a hot key occupies its own size instead of a block. A
@@ -14,6 +18,9 @@ const maxCachedRowBytes = 8 << 10
 type rowCache struct {
 	budgetBytes int64
 	usedBytes   atomic.Int64
+	// retainedBytes is the size of the flushed tables that pins still use. The cache gives up that much
+	// of its budget. Charging the flusher instead would let a snapshot cause flushes and block writers.
+	retainedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// queue has the groups whose isQueuedForEviction is set, oldest first.
@@ -39,18 +46,32 @@ func (g *Group) cacheRow(storedVersion, tag uint64, key, value []byte, found boo
 	usedBytes := cache.usedBytes.Add(g.cachedRows.byteCount - previousBytes)
 	g.isQueuedForEviction = true
 	g.mutex.Unlock()
-	if wasQueued && usedBytes <= cache.budgetBytes {
-		return
-	}
-
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
 	if !wasQueued {
-		cache.queue = append(cache.queue, g)
+		cache.evict(g)
+	} else if usedBytes > cache.getLimitBytes() {
+		cache.evict(nil)
 	}
-	for cache.usedBytes.Load() > cache.budgetBytes && len(cache.queue) > 0 {
-		oldest := cache.queue[0]
-		cache.queue = cache.queue[1:]
+}
+
+func (c *rowCache) addRetainedBytes(byteCount int64) {
+	c.retainedBytes.Add(byteCount)
+	retainedBytesGauge.Add(float64(byteCount))
+}
+
+func (c *rowCache) getLimitBytes() int64 {
+	return max(c.budgetBytes-c.retainedBytes.Load(), c.budgetBytes/minRowCacheDivisor)
+}
+
+// evict queues added, unless it is nil, and discards the oldest tables until the cache is within its limit.
+func (c *rowCache) evict(added *Group) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if added != nil {
+		c.queue = append(c.queue, added)
+	}
+	for c.usedBytes.Load() > c.getLimitBytes() && len(c.queue) > 0 {
+		oldest := c.queue[0]
+		c.queue = c.queue[1:]
 		oldest.mutex.Lock()
 		oldest.discardCachedRowsLocked()
 		oldest.isQueuedForEviction = false
@@ -59,7 +80,7 @@ func (g *Group) cacheRow(storedVersion, tag uint64, key, value []byte, found boo
 }
 
 func (g *Group) discardCachedRowsLocked() {
-	g.engine.rows.usedBytes.Add(-g.cachedRows.retire())
+	g.engine.rows.usedBytes.Add(-g.cachedRows.retire(nil))
 	g.cachedRows = nil
 }
 

@@ -114,7 +114,9 @@ type table struct {
 	viewEnds []address
 	// isRetired means that the group no longer refers to the table, so its last view frees it.
 	isRetired bool
-	order     tableOrder
+	// chargedCache is set if the table had views when it was retired.
+	chargedCache *rowCache
+	order        tableOrder
 }
 
 func computeTag(key []byte) uint64 { return maphash.Bytes(hashSeed, key) >> addressBits }
@@ -303,18 +305,25 @@ func (v tableView) close() {
 	}
 }
 
-// retire frees the table once its views have ended, and returns its size. t may be nil.
-func (t *table) retire() (byteCount int64) {
+// retire frees the table once its views have ended, and returns its size. Until then its memory is
+// charged to cache. t may be nil.
+func (t *table) retire(cache *rowCache) (byteCount int64) {
 	if t == nil {
 		return 0
 	}
-	t.isRetired = true
+	if t.isRetired = true; len(t.viewEnds) > 0 {
+		t.chargedCache = cache
+		cache.addRetainedBytes(t.byteCount)
+	}
 	t.freeIfUnused()
 	return t.byteCount
 }
 
 func (t *table) freeIfUnused() {
 	if t.isRetired && len(t.viewEnds) == 0 {
+		if t.chargedCache != nil {
+			t.chargedCache.addRetainedBytes(-t.byteCount)
+		}
 		releaseChunks(t.pooledChunks)
 		t.pooledChunks, t.chunks, t.slots, t.free, t.order.runs = nil, nil, nil, nil, nil
 	}

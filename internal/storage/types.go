@@ -41,6 +41,12 @@ type Writer interface {
 	Delete(key []byte)
 }
 
+// ReadObserver is called around each Get of a Batch that may wait for the disk.
+type ReadObserver interface {
+	BeginRead()
+	EndRead()
+}
+
 // Applied identifies the last Raft entry that a group's state includes. It is stored atomically with
 // that state. It is zero for a group that was never committed.
 type Applied struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -150,7 +151,9 @@ func (e entry) copyValue() ([]byte, bool, error) {
 }
 
 func (s *sharedSnapshot) getRecord(space keyspace, key []byte) ([]byte, bool, error) {
+	start := time.Now()
 	value, closer, err := s.Get(space.encodeKey(sectionRecords, key))
+	s.engine.reads.record(start, len(value))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {

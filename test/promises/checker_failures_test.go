@@ -1,8 +1,11 @@
 package promises
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +47,10 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		t.Fatalf("the valid record has violations: %v", valid.Violations)
 	}
 	before, after := map[string]string{"register": "old"}, map[string]string{"register": "new"}
+	drained := []operation{{Reply: reply{Text: "OK"}, Sequence: 1}, {Reply: reply{Error: "GUARDFAILED"}}}
+	repository := t.TempDir()
+	pack := filepath.Join(repository, "data", "cluster-000001", "pack")
+	requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(pack), 0o700), os.WriteFile(pack, []byte("\x28\xb5\x2f\xfdpassword"), 0o600), os.Chmod(pack, 0o640)))
 	for _, test := range []struct {
 		checker, defect string
 		inject          func(r *record)
@@ -78,6 +85,9 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		{"transaction-order", "guard passes a credit", func(r *record) {
 			r.checkMixedPipeline([]operation{newOperation("TXN 1 INCRBY a 1", 1, 2, reply{Text: "OK"}), newOperation("TXN 2 IFGE a 1", 1, 2, reply{Error: "GUARDFAILED"})})
 		}},
+		{"guard-order", "a debit passes an earlier one", func(r *record) { r.checkDrain("empty", drained) }},
+		{"guard-order", "a debit fails with funds", func(r *record) { r.checkDrain("register", drained[1:]) }},
+		{"drain-balance", "overdrawn", func(r *record) { r.checkDrain("empty", slices.Repeat(drained[:1], drainedBalance+1)) }},
 		{"multi-atomicity", "half applied", func(r *record) { r.Snapshots[0].Contents["pairb"] = "" }},
 		{"watch", "lost update", func(r *record) { r.Pairs["pair"] = slices.Repeat(r.Pairs["pair"], 2) }},
 		{"static-key", "missing", func(r *record) { delete(r.Final, "static:3") }},
@@ -93,6 +103,19 @@ func TestEveryCheckerCanFail(t *testing.T) {
 			r.checkSwitch(map[string]string{"register": "2"}, map[string]string{"register": "OK"})
 		}},
 		{"restore-fence", "write discarded", func(r *record) { r.Final["list"] = "b,"; r.checkFencedWrites(nil) }},
+		{"access", "a reader writes", func(r *record) { r.checkAccess("read", "write", "SET", false) }},
+		{"access", "a writer cannot read", func(r *record) { r.checkAccess("write", "read", "GET", true) }},
+		{"plaintext", "zstd pack", func(r *record) { r.checkPacksAreEncrypted(repository) }},
+		{"leak", "password in a file", func(r *record) { r.checkFiles(repository, []string{"password"}) }},
+		{"file-mode", "readable by the group", func(r *record) { r.checkFiles(pack, nil) }},
+		{"increment-size", "one shard uploaded in full", func(r *record) { r.checkIncrementSize("", 1, 16) }},
+		{"contents", "deleted key returns", func(r *record) { r.checkEqualContents("", before, nil) }},
+		{"contents", "key missing", func(r *record) { r.checkEqualContents("", nil, before) }},
+		{"snapshot-ids", "held snapshot deleted", func(r *record) { r.checkIDs("", []string{"2"}, []string{"1", "2"}) }},
+		{"verdict", "tampering accepted", func(r *record) { r.checkVerdict("", commandResult{}, false) }},
+		{"verdict", "intact snapshot refused", func(r *record) { r.checkVerdict("", commandResult{exitCode: 1}, true) }},
+		{"id-retention", "forgotten early", func(r *record) { r.checkRetainedID("", time.Second, idRetention) }},
+		{"schedule", "extra snapshot after a failover", func(r *record) { r.checkScheduledCount(4, 3*scheduleInterval) }},
 	} {
 		r := buildValidRecord()
 		test.inject(r)

@@ -19,6 +19,9 @@ func (r *record) checkAll() (undecidedCount int) {
 	for key, operations := range r.Expiries {
 		r.checkExpiry(key, operations)
 	}
+	for key, operations := range r.Drains {
+		r.checkDrain(key, operations)
+	}
 	r.checkPairs()
 	r.checkTransferOutcomes()
 	r.checkState("the final state", r.Final)
@@ -298,6 +301,30 @@ func (r *record) checkMixedPipeline(operations []operation) {
 			r.addViolation("transaction-order", "reply %d at %s is %s, expected %s: %v", index, formatTime(current.End), actual, expected, operations[:index+1])
 			return
 		}
+	}
+}
+
+// checkDrain checks the debits of an account without credits: none fails before it is empty, and none succeeds after one failed.
+func (r *record) checkDrain(key string, debits []operation) {
+	balance, _ := strconv.Atoi(r.Final[key])
+	committedCount, unknownCount := 0, 0
+	for _, debit := range debits {
+		switch {
+		case debit.Reply.isUnknown():
+			unknownCount++
+		case debit.Reply.Text == "OK":
+			committedCount++
+		case debit.Reply.getErrorCode() == "GUARDFAILED":
+			isOvertaken := slices.ContainsFunc(debits, func(later operation) bool {
+				return later.Reply.Text == "OK" && (later.Start > debit.End || later.Start == debit.Start && later.Sequence > debit.Sequence)
+			})
+			if isOvertaken || balance != 0 {
+				r.addViolation("guard-order", "%v at %s failed; a later debit succeeded: %t; final balance %d", debit.Command, formatTime(debit.Start), isOvertaken, balance)
+			}
+		}
+	}
+	if appliedCount := drainedBalance - balance; balance < 0 || appliedCount < committedCount || appliedCount > committedCount+unknownCount {
+		r.addViolation("drain-balance", "%s is %d after %d committed and %d unknown debits", key, balance, committedCount, unknownCount)
 	}
 }
 

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -99,6 +100,7 @@ type connection struct {
 // Each client has its own routes, so some keep sending to a deposed leader.
 type client struct {
 	addresses   []string
+	credentials *credentials
 	timeout     time.Duration
 	connections map[string]*connection
 	failureTime map[string]time.Time
@@ -106,9 +108,48 @@ type client struct {
 	statistics  *statistics
 }
 
-func newClient(addresses []string, timeout time.Duration, statistics *statistics) *client {
-	return &client{addresses: addresses, timeout: timeout, statistics: statistics,
+func (c *cluster) createClient(timeout time.Duration) *client {
+	return &client{addresses: c.clientAddresses, credentials: c.getCredentials("write"), timeout: timeout, statistics: c.statistics,
 		connections: map[string]*connection{}, failureTime: map[string]time.Time{}}
+}
+
+func (c *client) openConnection(address string) (*connection, error) {
+	socket, err := net.DialTimeout("tcp", address, c.timeout)
+	if err != nil {
+		return nil, err
+	}
+	if c.credentials == nil {
+		return &connection{socket, bufio.NewReader(socket)}, nil
+	}
+	socket = tls.Client(socket, c.credentials.tlsConfig)
+	open := &connection{socket, bufio.NewReader(socket)}
+	if c.credentials.user == "" {
+		return open, nil
+	}
+	var result reply
+	if err = open.writeCommands(c.timeout, []string{"AUTH", c.credentials.user, c.credentials.password}); err == nil {
+		result, err = readReply(open.reader)
+	}
+	if err != nil || result.Error != "" {
+		socket.Close()
+		return nil, fmt.Errorf("AUTH at %s: %+v, %w", address, result, err)
+	}
+	return open, nil
+}
+
+func (c *connection) writeCommands(timeout time.Duration, commands ...[]string) error {
+	var request []byte
+	for _, command := range commands {
+		request = fmt.Appendf(request, "*%d\r\n", len(command))
+		for _, argument := range command {
+			request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(argument), argument)
+		}
+	}
+	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	_, err := c.Write(request)
+	return err
 }
 
 func (c *client) closeConnections() {
@@ -139,25 +180,14 @@ func (c *client) sendTo(address, key string, commands ...[]string) []reply {
 	}
 	open := c.connections[address]
 	if open == nil {
-		socket, err := net.DialTimeout("tcp", address, c.timeout)
-		if err != nil {
+		var err error
+		if open, err = c.openConnection(address); err != nil {
 			return failFrom(0, notSent)
 		}
-		open = &connection{socket, bufio.NewReader(socket)}
 		c.connections[address] = open
 	}
-	var request []byte
-	for _, command := range commands {
-		request = fmt.Appendf(request, "*%d\r\n", len(command))
-		for _, argument := range command {
-			request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(argument), argument)
-		}
-	}
 	start := time.Now()
-	err := open.SetDeadline(start.Add(c.timeout))
-	if err == nil {
-		_, err = open.Write(request)
-	}
+	err := open.writeCommands(c.timeout, commands...)
 	*route = address
 	for index := range replies {
 		if err == nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -25,6 +26,8 @@ type cluster struct {
 	repository      string
 	servers         []*server
 	statistics      *statistics
+	// secrets is nil without TLS, users, signing and encryption.
+	secrets *secrets
 }
 
 type commandResult struct {
@@ -53,11 +56,15 @@ func decodeOutput[Document any](result commandResult) (document Document, err er
 }
 
 func (c *cluster) runAdmin(arguments ...string) commandResult {
-	return runCommand(append(arguments, "--json", "--admin", strings.Join(c.adminAddresses, ","))...)
+	return c.runAdminAs("admin", arguments...)
+}
+
+func (c *cluster) runAdminAs(user string, arguments ...string) commandResult {
+	return runCommand(slices.Concat(arguments, []string{"--json", "--admin", strings.Join(c.adminAddresses, ",")}, c.secrets.listConnectionFlags(user))...)
 }
 
 func (c *cluster) runOffline(arguments ...string) commandResult {
-	return runCommand(append(arguments, "--repository", c.repository)...)
+	return runCommand(slices.Concat(arguments, []string{"--repository", c.repository}, c.secrets.listReaderFlags())...)
 }
 
 type nodeStatus struct {
@@ -116,17 +123,33 @@ func (c *cluster) waitUntil(description string, check func() error) {
 	}
 }
 
+// sendHTTP returns the status code and the body of the response. target has no scheme.
+func sendHTTP(identity *credentials, method, target, body string) (int, string, error) {
+	transport, scheme := &http.Transport{DisableKeepAlives: true}, "http://"
+	if identity != nil {
+		transport.TLSClientConfig, scheme = identity.tlsConfig, "https://"
+	}
+	request, err := http.NewRequest(method, scheme+target, strings.NewReader(body))
+	if err != nil {
+		return 0, "", err
+	}
+	if identity != nil && identity.user != "" {
+		request.SetBasicAuth(identity.user, identity.password)
+	}
+	response, err := (&http.Client{Transport: transport, Timeout: 30 * time.Second}).Do(request)
+	if err != nil {
+		return 0, "", err
+	}
+	defer response.Body.Close()
+	contents, err := io.ReadAll(response.Body)
+	return response.StatusCode, string(contents), err
+}
+
 // probeNodes requests path from the admin port of every node.
 func (c *cluster) probeNodes(path string) error {
-	httpClient := http.Client{Timeout: 5 * time.Second}
 	for _, address := range c.adminAddresses {
-		response, err := httpClient.Get("http://" + address + path)
-		if err != nil {
-			return err
-		}
-		response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return fmt.Errorf("%s%s: %s", address, path, response.Status)
+		if code, body, err := sendHTTP(c.getCredentials(""), http.MethodGet, address+path, ""); code != http.StatusOK {
+			return errors.Join(fmt.Errorf("%s%s: status %d: %s", address, path, code, body), err)
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,123 +12,11 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"testing"
 	"time"
 )
 
 // rebuildDelay is the default of server --rebuild-after.
 const rebuildDelay = 30 * time.Second
-
-type server struct {
-	t             *testing.T
-	clientAddress string
-	// volume holds the data directory, and is a tmpfs with -tmpfs-size.
-	volume    string
-	arguments []string
-	process   *exec.Cmd
-	exited    chan struct{}
-	isStopped bool
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func (s *server) getDataDirectory() string { return filepath.Join(s.volume, "data") }
-
-func (s *server) startProcess() {
-	log, err := os.OpenFile(s.volume+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
-	requireNoError(s.t, err)
-	defer log.Close()
-	process, exited := exec.Command(*binaryPath, s.arguments...), make(chan struct{})
-	process.Stdout, process.Stderr = log, log
-	requireNoError(s.t, process.Start())
-	s.process, s.exited, s.isStopped = process, exited, false
-	go func() {
-		_ = process.Wait() // stopProcess reads the exit status.
-		close(exited)
-	}()
-}
-
-func (s *server) sendSignal(signal syscall.Signal) {
-	if err := s.process.Process.Signal(signal); err != nil {
-		s.t.Errorf("server %s exited by itself before %s: %v", s.volume, formatTime(getTime()), s.process.ProcessState)
-	}
-}
-
-func (s *server) stopProcess(signal syscall.Signal) {
-	s.isStopped = true
-	s.sendSignal(signal)
-	select {
-	case <-s.exited:
-	case <-time.After(settleTimeout):
-		s.t.Fatalf("server %s did not exit after %v", s.volume, signal)
-	}
-	if signal == syscall.SIGTERM && !s.process.ProcessState.Success() {
-		s.t.Errorf("server %s after SIGTERM: %v", s.volume, s.process.ProcessState)
-	}
-}
-
-// reservePorts returns the first of portCount consecutive free ports below the ephemeral range.
-// As in the other test packages, the lock on a TCP port is the UDP port with the same number.
-func reservePorts(t *testing.T, portCount int) int {
-	for {
-		first, freeCount := 10000+rand.N(6000), 0
-		for ; freeCount < portCount; freeCount++ {
-			lock, err := net.ListenPacket("udp4", formatAddress(first+freeCount))
-			if err != nil {
-				break
-			}
-			t.Cleanup(func() { lock.Close() })
-			listener, err := net.Listen("tcp", formatAddress(first+freeCount))
-			if err != nil {
-				break
-			}
-			listener.Close()
-		}
-		if freeCount == portCount {
-			return first
-		}
-	}
-}
-
-func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
-
-func startLocalCluster(t *testing.T, nodeCount int) *cluster {
-	directory, port := t.TempDir(), reservePorts(t, 3*nodeCount)
-	c := &cluster{t: t, repository: filepath.Join(directory, "repository"), statistics: newStatistics()}
-	seeds := strings.Join([]string{formatAddress(port + 1), formatAddress(port + 4), formatAddress(port + 7)}, ",")
-	for index := range nodeCount {
-		first := port + 3*index
-		s := &server{t: t, clientAddress: formatAddress(first), volume: filepath.Join(directory, "server"+strconv.Itoa(index))}
-		s.arguments = []string{"server", "--data-dir", s.getDataDirectory(), "--join", seeds, "--memory", "128MiB",
-			"--client-address", s.clientAddress, "--peer-address", formatAddress(first + 1), "--admin-address", formatAddress(first + 2)}
-		requireNoError(t, os.Mkdir(s.volume, 0o700))
-		if *tmpfsSize != "" {
-			requireNoError(t, exec.Command("mount", "-t", "tmpfs", "-o", "size="+*tmpfsSize, "tmpfs", s.volume).Run())
-			t.Cleanup(func() { requireNoError(t, exec.Command("umount", s.volume).Run()) })
-		}
-		s.startProcess()
-		t.Cleanup(func() {
-			if !s.isStopped {
-				s.stopProcess(syscall.SIGKILL)
-			}
-			if log, err := os.ReadFile(s.volume + ".log"); err == nil && t.Failed() {
-				saveArtifact(t, filepath.Base(s.volume)+".log", log)
-			}
-		})
-		c.servers = append(c.servers, s)
-		c.clientAddresses, c.adminAddresses = append(c.clientAddresses, s.clientAddress), append(c.adminAddresses, formatAddress(first+2))
-	}
-	c.waitUntil("all servers respond", func() error { return c.probeNodes("/healthz") })
-	if result := c.runAdmin("init", "--nodes", strconv.Itoa(nodeCount), "--shards", strconv.Itoa(*shardCount), "--repository", c.repository); result.exitCode != 0 {
-		t.Fatalf("init: %+v", result)
-	}
-	return c
-}
 
 // A fault starts on a healthy cluster, and returns with all servers running. victim and other differ.
 type fault func(c *cluster, victim, other *server)
@@ -170,13 +57,25 @@ var faults = map[string]fault{
 		time.Sleep(rebuildDelay + rand.N(4*time.Second))
 		victim.sendSignal(syscall.SIGCONT)
 	},
-	"corrupt-log":     func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "log/*.log") },
-	"corrupt-engine":  func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "engine/*.sst") },
-	"damage-any-file": damageAnyFile,
-	"empty-engine":    emptyEngine,
-	"torn-tail":       tearLogTail,
-	"full-disk":       func(c *cluster, victim, _ *server) { fillDisks(c, victim) },
-	"full-disks":      func(c *cluster, _, _ *server) { fillDisks(c, c.servers...) },
+	"corrupt-log":       func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "log/*.log") },
+	"corrupt-engine":    func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "engine/*.sst") },
+	"damage-any-file":   damageAnyFile,
+	"empty-engine":      emptyEngine,
+	"torn-tail":         tearLogTail,
+	"full-disk":         func(c *cluster, victim, _ *server) { fillDisks(c, victim) },
+	"full-disks":        func(c *cluster, _, _ *server) { fillDisks(c, c.servers...) },
+	"partition":         func(c *cluster, victim, _ *server) { partitionServers([]*server{victim}, c.listOtherServers(victim)) },
+	"partition-halves":  partitionHalves,
+	"partition-link":    func(_ *cluster, victim, other *server) { partitionServers([]*server{victim}, []*server{other}) },
+	"partition-one-way": partitionOneWay,
+	"partition-random":  partitionRandomly,
+	"power-loss":        func(_ *cluster, victim, _ *server) { cutPower(victim) },
+	"power-loss-two":    func(_ *cluster, victim, other *server) { cutPower(victim, other) },
+	"power-loss-all":    func(c *cluster, _, _ *server) { cutPower(c.servers...) },
+	"disk-error":        func(_ *cluster, victim, _ *server) { failDisks(victim) },
+	"disk-error-all":    func(c *cluster, _, _ *server) { failDisks(c.servers...) },
+	"disk-stall":        stallDisk,
+	"rotate-key":        rotateEncryptionKey,
 	"drain": func(c *cluster, victim, _ *server) {
 		id := strconv.Itoa(c.waitUntilHealthy().getNodeID(victim.clientAddress))
 		for _, verb := range []string{"drain", "undrain"} {
@@ -189,8 +88,7 @@ var faults = map[string]fault{
 
 // injectFault picks the coordinator as the victim in about half of the calls.
 func (c *cluster) injectFault(name string, status clusterStatus) {
-	servers := slices.Clone(c.servers)
-	rand.Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
+	servers := c.shuffleServers()
 	index := slices.IndexFunc(servers, func(s *server) bool { return status.getNodeID(s.clientAddress) == status.Coordinator })
 	if index > 0 && rand.N(3) == 0 {
 		servers[0], servers[index] = servers[index], servers[0]
@@ -200,6 +98,14 @@ func (c *cluster) injectFault(name string, status clusterStatus) {
 	start := getTime()
 	faults[name](c, servers[0], servers[1])
 	c.statistics.recordEvent("fault "+name, getTime()-start)
+	if isRecoverable := strings.HasPrefix(name, "power-loss") || strings.HasPrefix(name, "disk-"); isRecoverable {
+		recovered := c.waitUntilHealthy()
+		for _, address := range c.clientAddresses {
+			if id, oldID := recovered.getNodeID(address), status.getNodeID(address); id != oldID {
+				c.t.Errorf("%s was rebuilt after the fault %s: node id %d, expected %d", address, name, id, oldID)
+			}
+		}
+	}
 }
 
 func restartServers(signal syscall.Signal, servers ...*server) {

@@ -76,6 +76,7 @@ func startDevCluster(t *testing.T, nodeCount, shardCount int) *cluster {
 }
 
 func TestFixedInterface(t *testing.T) {
+	t.Parallel()
 	c := startDevCluster(t, 3, 8)
 	checkReplies(t, c)
 	checkAdminDocuments(t, c)
@@ -100,7 +101,7 @@ func TestFixedInterface(t *testing.T) {
 }
 
 func checkReplies(t *testing.T, c *cluster) {
-	sender := newClient(c.clientAddresses, time.Minute, c.statistics)
+	sender := c.createClient(time.Minute)
 	defer sender.closeConnections()
 	buildTransaction := func(id string, operationCount int) []string {
 		return append([]string{"TXN", id}, slices.Repeat([]string{"INCRBY", "sum:b", "1"}, operationCount)...)

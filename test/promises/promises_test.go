@@ -39,6 +39,8 @@ var (
 	bulkWriterCount = flag.Int("bulk-writers", 1, "clients that write 64 KiB values")
 	snapshotPause   = flag.Duration("snapshot-pause", time.Second, "longest pause between two requests of each of the two snapshot clients")
 	tmpfsSize       = flag.String("tmpfs-size", "", "give each local server a tmpfs of this size, such as 400m; needs root")
+	isSecure        = flag.Bool("secure", false, "turn on TLS, users, signing and encryption in the local cluster")
+	isIsolated      = flag.Bool("isolate", false, "give each local server a network namespace and a file system, for the faults of isolation_test.go; needs root")
 	shortTimeout    = flag.Duration("short-timeout", 300*time.Millisecond, "reply timeout of half of the clients")
 	clockError      = flag.Duration("clock-error", 5*time.Millisecond, "largest difference between the servers' clocks, by which a key may expire early")
 	artifactPath    = flag.String("artifact-directory", "", "output directory for the record and the logs of a failed run")
@@ -51,6 +53,9 @@ var (
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	if *isIsolated {
+		enterPrivateNamespaces()
+	}
 	if *binaryPath == "" {
 		directory, err := os.MkdirTemp("", "promises")
 		if err != nil {
@@ -67,23 +72,27 @@ func TestMain(m *testing.M) {
 
 func saveArtifact(t *testing.T, name string, contents []byte) {
 	if *artifactPath != "" {
-		requireNoError(t, os.MkdirAll(*artifactPath, 0o700))
-		requireNoError(t, os.WriteFile(filepath.Join(*artifactPath, name), contents, 0o600))
+		requireNoError(t, os.MkdirAll(filepath.Join(*artifactPath, t.Name()), 0o700))
+		requireNoError(t, os.WriteFile(filepath.Join(*artifactPath, t.Name(), name), contents, 0o600))
 	}
 }
 
 func TestPromisesHoldForClients(t *testing.T) {
+	t.Parallel()
 	c := &cluster{t: t, clientAddresses: strings.Split(*remoteClients, ","), adminAddresses: strings.Split(*remoteAdmins, ","),
 		repository: *remoteRepository, statistics: newStatistics()}
 	if *remoteClients == "" {
-		c = startLocalCluster(t, *nodeCount)
+		c = startLocalCluster(t, clusterOptions{nodeCount: *nodeCount, isSecure: *isSecure, isIsolated: *isIsolated})
 	}
 	defer func() { t.Log(c.statistics.formatSummary()) }()
 	for round := 0; round < *roundCount && !t.Failed(); round++ {
-		w := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), addresses: c.clientAddresses, statistics: c.statistics}
+		w := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), cluster: c}
 		c.runRound(w)
 		for index := 0; index < *restoreCount && len(w.Violations) == 0; index++ {
 			c.runRestore(w, index == *restoreCount-1)
+		}
+		if c.secrets != nil {
+			c.checkConfidentiality(w.record)
 		}
 		c.reportViolations(w.record)
 	}
@@ -116,7 +125,7 @@ func (c *cluster) runRound(w *workload) {
 	reportedStates := c.runLoad(w)
 	c.t.Logf("%s load ended", formatTime(getTime()))
 
-	reader := newClient(c.clientAddresses, 10*time.Second, c.statistics)
+	reader := c.createClient(10 * time.Second)
 	defer reader.closeConnections()
 	for _, current := range w.Transfers {
 		// Half of the undecided transfers are resent. The recovery rule alone must settle the others.
@@ -175,6 +184,14 @@ func (c *cluster) runLoad(w *workload) map[string]string {
 	defer w.clients.Wait()
 	defer cancel()
 	w.startAll(ctx)
+	if c.secrets != nil {
+		// This also sees the packs of attempts that fail.
+		w.clients.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
+				w.checkPacksAreEncrypted(c.repository)
+			}
+		})
+	}
 	reportedStates := map[string]string{}
 	for range 2 {
 		w.clients.Go(func() {
@@ -205,6 +222,7 @@ func (c *cluster) runLoad(w *workload) map[string]string {
 // listKeys returns every key of the round that does not expire soon.
 func (w *workload) listKeys() []string {
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(w.Registers)), maps.Keys(w.Lists))
+	keys = slices.AppendSeq(keys, maps.Keys(w.Drains))
 	for key := range w.Pairs {
 		keys = append(keys, key+"a", key+"b")
 	}

@@ -52,6 +52,7 @@ type record struct {
 	Lists      map[string][]operation
 	Pairs      map[string][]operation
 	Expiries   map[string][]operation
+	Drains     map[string][]operation
 	Transfers  []*transfer
 	Snapshots  []snapshot
 	Final      map[string]string
@@ -60,7 +61,7 @@ type record struct {
 
 func newRecord(prefix string) *record {
 	return &record{Prefix: prefix, Registers: map[string][]operation{}, Lists: map[string][]operation{},
-		Pairs: map[string][]operation{}, Expiries: map[string][]operation{}}
+		Pairs: map[string][]operation{}, Expiries: map[string][]operation{}, Drains: map[string][]operation{}}
 }
 
 func (r *record) addOperations(table map[string][]operation, key string, operations ...operation) {

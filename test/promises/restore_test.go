@@ -36,7 +36,7 @@ func (c *cluster) getLastRestore() (last restoreOutcome) {
 func (c *cluster) runRestore(w *workload, isLast bool) {
 	target, keys := w.Snapshots[rand.N(len(w.Snapshots))], w.listKeys()
 	status, previous := c.waitUntilHealthy(), c.getLastRestore()
-	during := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), addresses: c.clientAddresses, statistics: c.statistics}
+	during := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), cluster: c}
 	result := c.restoreUnderLoad(w, during, target.ID, status)
 	outcome := c.getLastRestore()
 	isComplete := outcome.ID != previous.ID && outcome.State == "COMPLETE"
@@ -46,7 +46,7 @@ func (c *cluster) runRestore(w *workload, isLast bool) {
 		w.addViolation("exit-status", "restore: %+v; history has %+v", result, outcome)
 	}
 
-	reader := newClient(c.clientAddresses, 10*time.Second, c.statistics)
+	reader := c.createClient(10 * time.Second)
 	defer reader.closeConnections()
 	actual, err := reader.readKeys(keys)
 	requireNoError(c.t, err)
@@ -90,7 +90,11 @@ func (c *cluster) restoreUnderLoad(w, during *workload, id string, status cluste
 	command.Go(func() { result = c.runAdmin("restore", id, "--replace", "--repository", c.repository) })
 	if len(c.servers) > 0 {
 		time.Sleep(rand.N(time.Second))
-		c.injectFault([]string{"kill", "terminate", "freeze", "kill-two", "kill-all", "wipe"}[rand.N(6)], status)
+		names := []string{"kill", "terminate", "freeze", "kill-two", "kill-all", "wipe"}
+		if *isIsolated {
+			names = append(names, "power-loss", "power-loss-all", "power-loss-all", "partition", "partition-halves", "disk-error")
+		}
+		c.injectFault(names[rand.N(len(names))], status)
 	}
 	command.Wait()
 	c.waitUntilHealthy()

@@ -23,9 +23,10 @@ func (c *cluster) findShardMajority(status clusterStatus) []*server {
 }
 
 func TestRestoreOverALostMajorityKeepsASalvageCopy(t *testing.T) {
-	c := startLocalCluster(t, 7)
+	t.Parallel()
+	c := startLocalCluster(t, clusterOptions{nodeCount: 7})
 	lostServers := c.findShardMajority(c.waitUntilHealthy())
-	w := &workload{record: newRecord("salvage:"), addresses: c.clientAddresses, statistics: c.statistics}
+	w := &workload{record: newRecord("salvage:"), cluster: c}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	w.startClients(ctx, 16, 4*time.Millisecond, w.stepList)
@@ -38,7 +39,7 @@ func TestRestoreOverALostMajorityKeepsASalvageCopy(t *testing.T) {
 	w.clients.Wait()
 
 	// Whatever is readable now is in a shard with a majority.
-	reader, keys, readable := newClient(c.clientAddresses, time.Minute, c.statistics), slices.Collect(maps.Keys(w.Lists)), map[string]string{}
+	reader, keys, readable := c.createClient(time.Minute), slices.Collect(maps.Keys(w.Lists)), map[string]string{}
 	defer reader.closeConnections()
 	for _, key := range keys {
 		for range 3 {

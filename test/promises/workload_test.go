@@ -16,6 +16,7 @@ const (
 	openingBalance = 200 // low, so that guards fail often
 	pairCount      = 4
 	staticKeyCount = 64
+	drainedBalance = 40
 	probeInterval  = 20 * time.Millisecond
 	probeCount     = 32
 	// outageThreshold is the shortest logged interval between two successful writes of a probe.
@@ -25,10 +26,9 @@ const (
 // workload runs clients that append to one record.
 type workload struct {
 	*record
-	addresses  []string
-	statistics *statistics
-	sequence   atomic.Int64
-	clients    sync.WaitGroup
+	cluster  *cluster
+	sequence atomic.Int64
+	clients  sync.WaitGroup
 }
 
 func (w *workload) createToken() string { return strconv.FormatInt(w.sequence.Add(1), 36) }
@@ -45,7 +45,7 @@ func (w *workload) chooseKey(kind string, keyCount int, period time.Duration) st
 // startClients runs step in a loop. Odd clients time out before a failover ends; even ones wait for UNKNOWN.
 func (w *workload) startClients(ctx context.Context, clientCount int, interval time.Duration, step func(*client)) {
 	for index := range clientCount {
-		c := newClient(w.addresses, []time.Duration{4 * time.Second, *shortTimeout}[index%2], w.statistics)
+		c := w.cluster.createClient([]time.Duration{4 * time.Second, *shortTimeout}[index%2])
 		w.clients.Go(func() {
 			defer c.closeConnections()
 			for ctx.Err() == nil {
@@ -63,6 +63,8 @@ func (w *workload) startAll(ctx context.Context) {
 	w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepPair)
 	w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepExpiry)
 	w.startClients(ctx, *clientScale, 30*time.Millisecond, w.stepMixedPipeline)
+	w.startClients(ctx, *clientScale, 40*time.Millisecond, w.stepTransferPipeline)
+	w.startClients(ctx, 2**clientScale, 40*time.Millisecond, w.stepDrain)
 	w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
 	w.startClients(ctx, *bulkWriterCount, 10*time.Millisecond, writeBulkValue)
 	for index := range probeCount {
@@ -71,7 +73,7 @@ func (w *workload) startAll(ctx context.Context) {
 }
 
 func (w *workload) writeInitialKeys() error {
-	c := newClient(w.addresses, time.Minute, w.statistics)
+	c := w.cluster.createClient(time.Minute)
 	defer c.closeConnections()
 	var commands [][]string
 	for index := range accountCount {
@@ -148,12 +150,47 @@ func (t *transfer) buildCommand() []string {
 		"INCRBY", t.getJournalKey(), "1"}
 }
 
+// createTransfer debits a skewed choice of the first payerCount accounts.
+func (w *workload) createTransfer(tag string, payerCount int) *transfer {
+	from := rand.N(1 + rand.N(payerCount))
+	to := (from + 1 + rand.N(accountCount-1)) % accountCount
+	return &transfer{ID: w.Prefix + "transfer:" + tag + w.createToken(), Amount: 1 + rand.N(100),
+		From: w.formatKey("account", from), To: w.formatKey("account", to)}
+}
+
+// stepTransferPipeline pipelines transfers that compete with each other and with other connections.
+func (w *workload) stepTransferPipeline(c *client) {
+	tag := "{" + w.createToken() + "}"
+	var transfers []*transfer
+	var commands [][]string
+	for index := range 2 + rand.N(5) {
+		transfers = append(transfers, w.createTransfer(tag, 6))
+		commands = append(commands, transfers[index].buildCommand())
+	}
+	for index, send := range w.sendPipeline(c, tag, commands...) {
+		transfers[index].Sends = []operation{send}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.Transfers = append(w.Transfers, transfers...)
+}
+
+// stepDrain pipelines guarded debits of 1 from an account that all such clients empty, and that gets no credit.
+func (w *workload) stepDrain(c *client) {
+	key, tag := w.chooseKey("drain", 1, 400*time.Millisecond), "{"+w.createToken()+"}"
+	if w.sendPipeline(c, key, []string{"TXN", key, "SET", key, strconv.Itoa(drainedBalance)})[0].Reply.Text != "OK" {
+		return
+	}
+	commands := make([][]string, 6)
+	for index := range commands {
+		commands[index] = []string{"TXN", w.Prefix + tag + strconv.Itoa(index), "IFGE", key, "1", "INCRBY", key, "-1"}
+	}
+	w.addOperations(w.Drains, key, w.sendPipeline(c, tag, commands...)...)
+}
+
 // stepTransfer sends a new transfer, or resends an earlier one that may be running or finished.
 func (w *workload) stepTransfer(c *client) {
-	from := rand.N(1 + rand.N(accountCount))
-	to := (from + 1 + rand.N(accountCount-1)) % accountCount
-	current := &transfer{ID: w.Prefix + "transfer:" + w.createToken(), Amount: 1 + rand.N(100),
-		From: w.formatKey("account", from), To: w.formatKey("account", to)}
+	current := w.createTransfer("", accountCount)
 	w.mutex.Lock()
 	if count := len(w.Transfers); count > 0 && rand.N(4) == 0 {
 		current = w.Transfers[count-1-rand.N(min(count, 1<<rand.N(14)))]
@@ -264,7 +301,7 @@ func (w *workload) stepScan(c *client) {
 		cursor = page.Elements[0].Text
 		isDone = cursor == "0"
 	}
-	w.statistics.recordEvent("full scans", 0)
+	w.cluster.statistics.recordEvent("full scans", 0)
 	w.checkScan(address, expected, returned)
 }
 
@@ -281,9 +318,10 @@ func writeBulkValue(c *client) {
 func (w *workload) startProbe(ctx context.Context, key string) {
 	var lastSuccess atomic.Int64
 	lastSuccess.Store(int64(getTime()))
-	for _, address := range w.addresses {
+	for _, address := range w.cluster.clientAddresses {
 		w.clients.Go(func() {
-			c := newClient(w.addresses, *shortTimeout, newStatistics())
+			c := w.cluster.createClient(*shortTimeout)
+			c.statistics = newStatistics()
 			defer c.closeConnections()
 			for isLeader := false; ctx.Err() == nil; time.Sleep(probeInterval) {
 				if !isLeader && getTime()-time.Duration(lastSuccess.Load()) < outageThreshold/2 {
@@ -292,7 +330,7 @@ func (w *workload) startProbe(ctx context.Context, key string) {
 				if isLeader = c.sendTo(address, key, []string{"SET", key, "probe"})[0].Error == ""; isLeader {
 					now := getTime()
 					if previous := time.Duration(lastSuccess.Swap(int64(now))); now-previous > outageThreshold+probeInterval {
-						w.statistics.recordOutage(previous, now)
+						w.cluster.statistics.recordOutage(previous, now)
 					}
 				}
 			}

@@ -128,8 +128,8 @@ func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing 
 		}
 		// A restored group starts from staged data. A node without it needs a state transfer.
 		var initialVoters []base.ReplicaID
-		if shard := current.GetShard(group.Shard()); shard.IsInitial() && (!group.Generation().IsRestored() || slices.Contains(storedGroups, group)) {
-			initialVoters = shard.Replicas
+		if !group.Generation().IsRestored() || slices.Contains(storedGroups, group) {
+			initialVoters = current.GetShard(group.Shard()).ListInitialVoters(replica)
 		}
 		changes.Go(func() error {
 			if previous := existing[group]; previous != 0 {

@@ -78,8 +78,8 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 	defer func() { _ = destination.Close() }()
 	var groups []base.GroupID
 	var shards, exported []repository.Shard
-	for _, id := range request.Shards {
-		groups, shards = append(groups, base.NewGroupID(request.Generation, id)), append(shards, repository.Shard{ID: id})
+	for _, source := range request.Sources {
+		groups, shards = append(groups, base.NewGroupID(request.Generation, source.Shard)), append(shards, repository.Shard{ID: source.Shard})
 	}
 	pin, err := s.Engine.Pin(groups)
 	if err != nil {

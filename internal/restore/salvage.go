@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
@@ -18,16 +19,18 @@ type ReplicaState struct {
 	Shard        base.ShardID
 	Node         base.NodeID
 	AppliedIndex uint64
-	IsServing    bool
+	// IsLeader is set if a quorum confirmed that the replica leads, so that it has every acknowledged write.
+	IsLeader bool
 }
 
-// SalvageRequest asks a node to export its replicas of Shards.
+// SalvageRequest asks a node to export some of its replicas.
 type SalvageRequest struct {
 	Repository string
 	SnapshotID string
 	Generation base.Generation
 	Recipients []string
-	Shards     []base.ShardID
+	// Sources describes the replicas as they were selected.
+	Sources []ReplicaState
 }
 
 // salvageShards copies the most recent reachable replica of each replaced shard.
@@ -49,7 +52,7 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 		Generation: planned.ReplacedGeneration, Recipients: settings.Recipients,
 	}
 	var missingShards []base.ShardID
-	shardsByNode := map[base.NodeID][]base.ShardID{}
+	sourcesByNode := map[base.NodeID][]ReplicaState{}
 	for index, source := range sources {
 		if source.Node == 0 {
 			salvage.MissingShardCount++
@@ -59,9 +62,9 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 		if slices.Contains(planned.UnavailableShards, source.Shard) {
 			salvage.StaleShardCount++
 		}
-		shardsByNode[source.Node] = append(shardsByNode[source.Node], source.Shard)
+		sourcesByNode[source.Node] = append(sourcesByNode[source.Node], source)
 	}
-	exports, err := c.exportShards(ctx, request, shardsByNode)
+	exports, err := c.exportShards(ctx, request, sourcesByNode)
 	if err != nil {
 		return salvage, err
 	}
@@ -83,10 +86,10 @@ func (c *Coordinator) selectSources(ctx context.Context, planned storedPlacement
 		for _, replica := range c.locateReplicas(ctx, planned.ReplacedGeneration) {
 			index := replica.Shard - 1
 			if source := sources[index]; source.Node == 0 || replica.AppliedIndex > source.AppliedIndex ||
-				replica.AppliedIndex == source.AppliedIndex && replica.IsServing {
+				replica.AppliedIndex == source.AppliedIndex && replica.IsLeader {
 				sources[index] = replica
 			}
-			hasLeader[index] = hasLeader[index] || replica.IsServing
+			hasLeader[index] = hasLeader[index] || replica.IsLeader
 		}
 		shard := (&survey{isSeen: hasLeader}).findUnseenShard(planned.UnavailableShards)
 		if shard == 0 {
@@ -116,11 +119,11 @@ func (c *Coordinator) locateReplicas(ctx context.Context, generation base.Genera
 	return replicas
 }
 
-func (c *Coordinator) exportShards(ctx context.Context, request SalvageRequest, shardsByNode map[base.NodeID][]base.ShardID) (exports [][]byte, err error) {
+func (c *Coordinator) exportShards(ctx context.Context, request SalvageRequest, sourcesByNode map[base.NodeID][]ReplicaState) (exports [][]byte, err error) {
 	var mutex sync.Mutex
-	err = runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
+	err = runForEach(ctx, c, slices.Sorted(maps.Keys(sourcesByNode)), func(ctx context.Context, node base.NodeID) error {
 		nodeRequest := request
-		nodeRequest.Shards = shardsByNode[node]
+		nodeRequest.Sources = sourcesByNode[node]
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		c.Go(func() { cancel(c.waitForSilence(ctx, node)) })
@@ -153,7 +156,24 @@ func (c *Coordinator) waitForSilence(ctx context.Context, node base.NodeID) erro
 }
 
 // HandleLocate lists this node's replicas of generation.
-func (c *Core) HandleLocate(_ context.Context, generation base.Generation) (replicas []ReplicaState, err error) {
+func (c *Core) HandleLocate(ctx context.Context, generation base.Generation) ([]ReplicaState, error) {
+	var mutex sync.Mutex
+	isLeader := map[base.ShardID]bool{}
+	_ = runForEach(ctx, c, c.listLedShards(generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
+		isConfirmed := c.Host.ConfirmTerm(replica.Group, replica.Term) == nil
+		mutex.Lock()
+		defer mutex.Unlock()
+		isLeader[replica.Group.Shard()] = isConfirmed
+		return nil
+	})
+	replicas, err := c.describeReplicas(generation)
+	for index := range replicas {
+		replicas[index].IsLeader = isLeader[replicas[index].Shard]
+	}
+	return replicas, err
+}
+
+func (c *Core) describeReplicas(generation base.Generation) (replicas []ReplicaState, err error) {
 	for _, replica := range c.Host.ListReplicas() {
 		// A replica without voters is still waiting for its first state transfer.
 		if replica.Group == base.SystemGroup || replica.Group.Generation() != generation || len(replica.Voters) == 0 {
@@ -163,7 +183,31 @@ func (c *Core) HandleLocate(_ context.Context, generation base.Generation) (repl
 		if err != nil {
 			return nil, err
 		}
-		replicas = append(replicas, ReplicaState{replica.Group.Shard(), c.Member.GetID(), appliedIndex, replica.IsServing})
+		replicas = append(replicas, ReplicaState{Shard: replica.Group.Shard(), Node: c.Member.GetID(), AppliedIndex: appliedIndex})
 	}
 	return replicas, nil
+}
+
+// HandleSalvage exports the replicas of request once each has applied as much as when it was
+// selected. A node that has restarted since then is behind until it has replayed its log.
+func (c *Core) HandleSalvage(ctx context.Context, request SalvageRequest) ([]byte, error) {
+	for deadline := c.GetElapsed() + fenceTimeout; ctx.Err() == nil; sleep(ctx, c, retryDelay) {
+		replicas, err := c.describeReplicas(request.Generation)
+		if err != nil {
+			return nil, err
+		}
+		appliedIndexes := map[base.ShardID]uint64{}
+		for _, replica := range replicas {
+			appliedIndexes[replica.Shard] = replica.AppliedIndex
+		}
+		index := slices.IndexFunc(request.Sources, func(source ReplicaState) bool { return appliedIndexes[source.Shard] < source.AppliedIndex })
+		if index < 0 {
+			return c.Storage.ExportReplicas(ctx, request)
+		}
+		if source := request.Sources[index]; c.GetElapsed() > deadline {
+			return nil, fmt.Errorf("shard %d has applied index %d, expected at least %d; run the restore again",
+				source.Shard, appliedIndexes[source.Shard], source.AppliedIndex)
+		}
+	}
+	return nil, ctx.Err()
 }

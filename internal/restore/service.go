@@ -74,7 +74,7 @@ func NewService(config Config) *Service {
 	handleFromMember(s, stageMethod, s.core.HandleStage)
 	handleFromMember(s, surveyMethod, s.core.HandleSurvey)
 	handleFromMember(s, locateMethod, s.core.HandleLocate)
-	handleFromMember(s, salvageMethod, s.core.Storage.ExportReplicas)
+	handleFromMember(s, salvageMethod, s.core.HandleSalvage)
 	s.Member.RunAsCoordinator(func(_ context.Context, term *cluster.Coordinator) { s.core.GetCoordinator(term).Run() })
 	handleOnCoordinator(s, PlanRoute, (*Coordinator).HandlePlan)
 	handleOnCoordinator(s, StartRoute, (*Coordinator).HandleStart)

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -50,14 +51,20 @@ type survey struct {
 	// isSeen is indexed by shard id minus 1.
 	isSeen      []bool
 	unseenCount int
-	// isResponsive holds the outcome of the last call to each node. A node that is marked as down
-	// starts as false, and any other is absent until a call has failed or found it in the generation.
+	// isResponsive holds the outcome of the last call to each node. A node is absent until a call has
+	// failed or found it in the generation.
 	isResponsive map[base.NodeID]bool
-	nodeCount    int
+	nodes        []*topology.Node
 }
 
 func (s *survey) isEveryShardSeen() bool { return s.unseenCount == 0 }
-func (s *survey) isEveryNodeTried() bool { return len(s.isResponsive) == s.nodeCount }
+
+func (s *survey) isEveryNodeTried() bool {
+	return !slices.ContainsFunc(s.nodes, func(node *topology.Node) bool {
+		_, isTried := s.isResponsive[node.ID]
+		return !isTried && !node.IsDown
+	})
+}
 
 func (s *survey) listUnseenShards() (shards []base.ShardID) {
 	for index, isSeen := range s.isSeen {
@@ -94,19 +101,15 @@ func (s *survey) addResponse(response SurveyResponse) {
 func (c *Coordinator) surveyShards(ctx context.Context, request SurveyRequest, timeout time.Duration, isDone func(*survey) bool) *survey {
 	ctx, finish := c.WithTimeout(ctx, timeout)
 	defer finish()
-	current := c.term.GetTopology()
-	found := &survey{
-		isSeen: make([]bool, current.GetShardCount()), unseenCount: current.GetShardCount(),
-		isResponsive: map[base.NodeID]bool{}, nodeCount: len(current.Nodes),
-	}
-	for _, node := range current.Nodes {
-		if node.IsDown {
-			found.isResponsive[node.ID] = false
-		}
-	}
+	shardCount := c.term.GetTopology().GetShardCount()
+	found := &survey{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}}
 	var mutex sync.Mutex
-	_ = runForEach(ctx, c, current.Nodes, func(ctx context.Context, node *topology.Node) error {
+	var lastNodeID base.NodeID
+	surveyNode := func(ctx context.Context, node *topology.Node) error {
 		for delay := 10 * time.Millisecond; ctx.Err() == nil; delay = min(delay*3/2, 2*retryDelay) {
+			if c.term.GetTopology().LastNodeID != lastNodeID {
+				return errors.New("a node has joined")
+			}
 			callContext, cancel := c.WithTimeout(ctx, callTimeout)
 			response, err := c.Peers.Survey(callContext, node.ID, request)
 			cancel()
@@ -123,7 +126,13 @@ func (c *Coordinator) surveyShards(ctx context.Context, request SurveyRequest, t
 			sleep(ctx, c, delay)
 		}
 		return nil
-	})
+	}
+	// A node that joins can lead shards before the survey ends, so the calls start again with it.
+	for ctx.Err() == nil {
+		current := c.term.GetTopology()
+		found.nodes, lastNodeID = current.Nodes, current.LastNodeID
+		_ = runForEach(ctx, c, current.Nodes, surveyNode)
+	}
 	return found
 }
 

@@ -29,6 +29,8 @@ type groupPlacement struct {
 	target        multiraft.Target
 	// isReached is set once a leader has the target's membership. Other replicas may then be erased.
 	isReached bool
+	// hasMoved is set once a move has finished. The topology then no longer has initialVoters.
+	hasMoved bool
 	// leaders holds the node that led each term.
 	leaders map[uint64]base.NodeID
 }
@@ -93,7 +95,7 @@ func (s *simulation) observeStatus(node base.NodeID, status multiraft.ReplicaSta
 	}
 	g.leaders[status.Term] = node
 	if !g.isReached && status.IsSettled && slices.Equal(status.Voters, g.target.Voters) && len(status.Learners) == 0 {
-		g.isReached = true
+		g.isReached, g.hasMoved = true, true
 		s.MoveCount++
 		s.announcePlacement()
 	}
@@ -122,7 +124,7 @@ func (p *process) reconcilePlacement() {
 		case r == nil && expected != 0:
 			var initialVoters []base.ReplicaID
 			_, isStaged := p.node.disk.groups[g.group]
-			if slices.Contains(g.initialVoters, expected) && (!g.group.Generation().IsRestored() || isStaged && slices.Equal(g.target.Voters, g.initialVoters)) {
+			if slices.Contains(g.initialVoters, expected) && (!g.group.Generation().IsRestored() || isStaged && !g.hasMoved) {
 				initialVoters = g.initialVoters
 			}
 			p.openReplica(g.group)

@@ -146,7 +146,7 @@ func (n restoreNode) Locate(ctx context.Context, node base.NodeID, generation ba
 
 func (n restoreNode) Salvage(ctx context.Context, node base.NodeID, request restore.SalvageRequest) ([]byte, error) {
 	return callPeer(ctx, n.process, node, func(c *restore.Core) ([]byte, error) {
-		return c.Storage.ExportReplicas(context.Background(), request)
+		return c.HandleSalvage(context.Background(), request)
 	})
 }
 

@@ -198,11 +198,14 @@ func (w *restoreWorkload) injectRestoreFault(n *node) {
 			w.runOnCoordinator(func(c *coordinator) { c.runActions(c.deleteSnapshots([]string{running.SnapshotID}, "operator")) })
 		}
 	case 7, 8, 9, 10:
-		// The node restarts between two calls of the coordinator, which therefore sees no error.
+		// The node restarts between two calls of the coordinator, which therefore sees no error, and
+		// still replays its log at the second.
 		if p := w.findLeader(base.SystemGroup); p != nil {
 			w.freezeNode(p.node, 50*time.Millisecond)
 		}
 		w.crashNode(n, true, w.drawDuration(0, 10*time.Millisecond))
+		n.applyDelay = w.drawDuration(0, 200*time.Millisecond)
+		w.scheduleUndo(100*time.Millisecond, func() { n.applyDelay = 0 })
 	default:
 		w.injectFault(n)
 	}

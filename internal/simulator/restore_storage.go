@@ -143,13 +143,13 @@ func (n restoreNode) stageShard(ctx context.Context, request restore.StageReques
 // ExportReplicas returns indexes into exportedReplicas.
 func (n restoreNode) ExportReplicas(ctx context.Context, request restore.SalvageRequest) (encoded []byte, err error) {
 	n.schedulePoint(pointRestoreSalvage)
-	for _, shard := range request.Shards {
-		group := base.NewGroupID(request.Generation, shard)
+	for _, source := range request.Sources {
+		group := base.NewGroupID(request.Generation, source.Shard)
 		if n.replicas[group] == nil {
 			return nil, fmt.Errorf("node %d has no replica of %s", n.node.id, group)
 		}
 		encoded = binary.AppendUvarint(encoded, uint64(len(n.exportedReplicas)))
-		n.exportedReplicas = append(n.exportedReplicas, exportedReplica{shard, n.getRecords(group)})
+		n.exportedReplicas = append(n.exportedReplicas, exportedReplica{source.Shard, n.getRecords(group)})
 	}
 	return encoded, n.waitForRepository(ctx)
 }

@@ -100,9 +100,15 @@ func NewShard(nodes []base.NodeID) *Shard {
 	return shard
 }
 
-// IsInitial reports whether Replicas is still the voter set that the group was created with.
-func (s *Shard) IsInitial() bool {
-	return s.LastSerial == s.InitialCount && len(s.Replicas) == int(s.InitialCount)
+// ListInitialVoters returns the voter set that the group was created with, if replica belongs to it
+// and no move has removed one of them. Otherwise it returns nil, and replica needs a state
+// transfer. Until then the other voters may have applied nothing, and so have no state to send.
+func (s *Shard) ListInitialVoters(replica base.ReplicaID) []base.ReplicaID {
+	voters := slices.DeleteFunc(slices.Concat(s.Replicas, s.Departing), func(id base.ReplicaID) bool { return id.Serial() > s.InitialCount })
+	if len(voters) < int(s.InitialCount) || !slices.Contains(voters, replica) {
+		return nil
+	}
+	return voters
 }
 
 // FindReplica returns the target or departing replica on node, or 0.

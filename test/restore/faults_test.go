@@ -121,6 +121,33 @@ func TestNodeThatIsWipedAfterStagingIsRebuilt(t *testing.T) {
 	cluster.expectKeys(snapshotValue)
 }
 
+func TestRestoreCompletesAfterAStagedNodeIsReplaced(t *testing.T) {
+	cluster, snapshotID := startWithSnapshot(t, 3)
+	cluster.watchForMixedContents()
+	coordinator := cluster.FindCoordinator()
+	waitUntilBlocked := cluster.blockAt(coordinator, fault.Point{Name: "restore.coordinator.switch"})
+	operation := cluster.startRestore(snapshotID)
+	waitUntilBlocked()
+	member := cluster.listOtherNodes(coordinator)[0]
+	replacedID := member.ID()
+	cluster.Must(member.Wipe())
+	cluster.Must(member.Start())
+	clustertest.WaitUntil(t, func() error {
+		if nodes := cluster.MustGetStatus().Nodes; len(nodes) != 3 || member.ID() == replacedID {
+			return fmt.Errorf("nodes = %+v, expected node %d to be replaced", nodes, replacedID)
+		}
+		return nil
+	})
+	for _, node := range cluster.Nodes() {
+		cluster.setFaults(node)
+	}
+	cluster.waitForState(operation, restore.StateComplete)
+	// The new node has received the third replica of every restored shard.
+	cluster.MustBecomeHealthy()
+	coordinator.Kill()
+	cluster.expectKeys(snapshotValue)
+}
+
 func TestFailureInEveryPhaseUnfencesAndErasesStagedShards(t *testing.T) {
 	cluster, snapshotID := startWithSnapshot(t, 3)
 	cluster.watchForMixedContents()

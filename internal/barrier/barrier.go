@@ -8,6 +8,11 @@
 // its apply gate before T and finds it still closed after its pin, so the pin is its applied state
 // at T. VALIDATE shows that no later leader existed at T, and the own-term rule shows that the pin
 // contains all that earlier leaders acknowledged. Timers only ever cause aborts.
+//
+// All holds of an attempt lie within one hold window, which starts when the coordinator sends
+// ACQUIRE. That bounds the delay of a request, however many members it waits for. A member derives
+// the window from its own clock and from durations that its ancestors measured, and never
+// overestimates what is left of it.
 package barrier
 
 import (
@@ -19,7 +24,7 @@ import (
 )
 
 const (
-	// DefaultHoldTimeout leaves a transaction that meets two holds within its 100 ms.
+	// DefaultHoldTimeout gives a hold window of 80 ms, so no request waits 100 ms for the barrier.
 	DefaultHoldTimeout = 40 * time.Millisecond
 	// MaxHoldTimeout is the longest hold that a member accepts.
 	MaxHoldTimeout = 90 * time.Millisecond
@@ -38,14 +43,17 @@ const (
 	discoveryInterval = 100 * time.Millisecond
 	probeTimeout      = 200 * time.Millisecond
 	maxProbeCount     = 4
+	// holdTimeoutPerRoundTrip is the multiple of the slowest probe to which the hold timeout is extended.
+	holdTimeoutPerRoundTrip = 4
 	// prepareLease bounds how long a member suspends leadership and replica changes.
-	prepareLease = 2500 * time.Millisecond
-	// maxAcquireDelay is the longest time from a member's probe to an ACQUIRE that it obeys.
-	maxAcquireDelay    = 500 * time.Millisecond
+	prepareLease       = 2500 * time.Millisecond
 	validateTimeout    = 2 * time.Second
 	pollInterval       = time.Second
 	memberSilenceLimit = 5 * time.Second
 )
+
+// computeHoldWindow returns the length of the hold window for the configured holdTimeout.
+func computeHoldWindow(holdTimeout time.Duration) time.Duration { return 2 * holdTimeout }
 
 // AttemptID identifies an attempt and orders it after those of earlier coordinators.
 type AttemptID struct {

@@ -84,13 +84,19 @@ type Coordinator struct {
 	// These count the other nodes, members or not, by how fast they answered the first PREPARE.
 	timelyReportCount, lateReportCount int
 	// probeFailure is a relay's explanation of why the current probe will time out.
-	probeFailure  *Failure
+	probeFailure *Failure
+	// slowestRoundTrip is that of the probes that have returned.
+	slowestRoundTrip time.Duration
+	// probeStragglers holds the nodes that were blamed for a slow probe.
+	probeStragglers map[base.NodeID]bool
+	// holdTimeout is plan.HoldTimeout, extended if the probes were slow.
+	holdTimeout   time.Duration
 	finishedCount int
 }
 
 // NewCoordinator starts an attempt and returns its first messages.
 func NewCoordinator(now time.Duration, plan Plan) (*Coordinator, []Send) {
-	c := &Coordinator{plan: plan, membersByNode: map[base.NodeID]*memberState{}, claims: make([]claim, plan.ShardCount)}
+	c := &Coordinator{plan: plan, membersByNode: map[base.NodeID]*memberState{}, claims: make([]claim, plan.ShardCount), probeStragglers: map[base.NodeID]bool{}}
 	for _, node := range plan.Candidates {
 		c.membersByNode[node] = &memberState{node: node}
 		c.members = append(c.members, c.membersByNode[node])
@@ -125,7 +131,7 @@ func (c *Coordinator) Tick(now time.Duration) []Send {
 	case PhasePrepare:
 		c.handlePrepareTimeout(now)
 	case PhaseAcquire:
-		c.abortForStraggler(now, "ACQUIRE", c.plan.HoldTimeout)
+		c.abortForStraggler(now, "ACQUIRE", c.holdTimeout)
 	case PhaseCut:
 		c.abortForStraggler(now, "CUT or VALIDATE", validateTimeout)
 	default:
@@ -197,7 +203,7 @@ func (c *Coordinator) receiveRefusal(now time.Duration, member *memberState, mes
 	case member.isFinished:
 		// Its pieces are durable, so the attempt no longer depends on it.
 	case c.status.GetPhase() == PhaseAcquire && message.Failure.Cause == CauseHoldBroken && now >= c.deadline:
-		c.abortForStraggler(now, "ACQUIRE", c.plan.HoldTimeout) // This member only waited for the straggler.
+		c.abortForStraggler(now, "ACQUIRE", c.holdTimeout) // This member only waited for the straggler.
 	default:
 		c.abort(message.Failure)
 	}

@@ -122,16 +122,32 @@ func (c *Coordinator) findProbeStraggler(limit time.Duration) base.NodeID {
 }
 
 // finishProbe starts ACQUIRE if the probe was fast enough. A hold lasts about one such round trip.
+//
+// A node that is slow by itself stops the attempt, so that it loses its leaderships. Once different
+// nodes have been slow, the cause is the load, which no retry avoids: the limit is then that of the
+// longest hold.
 func (c *Coordinator) finishProbe(now time.Duration) {
 	roundTrip, limit := now-c.confirmations.startTime, c.getRoundTripLimit()
+	longestHoldTimeout := min(computeHoldWindow(c.plan.HoldTimeout), MaxHoldTimeout)
+	c.slowestRoundTrip = max(c.slowestRoundTrip, roundTrip)
 	if roundTrip > limit {
-		c.retryProbe(now, newFailure(c.findProbeStraggler(limit), CauseSlowMember,
-			"the round trip before the hold took %v, the limit is %v", roundTrip.Round(time.Microsecond), limit))
-		return
+		straggler := c.findProbeStraggler(limit)
+		if c.probeStragglers[straggler] = true; len(c.probeStragglers) > 1 {
+			limit = longestHoldTimeout * 3 / 4
+		}
+		if roundTrip > limit {
+			c.retryProbe(now, newFailure(straggler, CauseSlowMember,
+				"the round trip before the hold took %v, the limit is %v", roundTrip.Round(time.Microsecond), limit))
+			return
+		}
 	}
+	c.holdTimeout = min(max(holdTimeoutPerRoundTrip*c.slowestRoundTrip, c.plan.HoldTimeout), longestHoldTimeout)
 	c.startPhase(now, PhaseAcquire)
-	c.sendToTree(Message{Kind: KindAcquire}, nil)
-	c.startCollection(now, KindHeld, 0, c.plan.HoldTimeout)
+	for _, nodes := range c.tree {
+		c.sends = append(c.sends, Send{To: nodes[0], Message: Message{Kind: KindAcquire, Attempt: c.plan.Attempt,
+			HoldTimeout: c.holdTimeout, WindowDelay: now - c.confirmations.getArrivalTime(nodes[0])}})
+	}
+	c.startCollection(now, KindHeld, 0, c.holdTimeout)
 }
 
 func (c *Coordinator) retryProbe(now time.Duration, failure Failure) {

@@ -61,7 +61,7 @@ func (n *Node) acceptProbe(now time.Duration, from base.NodeID, request *Message
 		n.fail(CauseHoldRate, "the member held writes less than %v ago", MinHoldInterval)
 		return
 	}
-	n.step, n.round, n.probeTime, n.deadline = stepProbed, request.Round, now, now+prepareLease
+	n.step, n.round, n.probeConfirmations, n.deadline = stepProbed, request.Round, collection{}, now+prepareLease
 	n.leaderships, n.holdTimeout, n.children = request.Assignments[0].Leaderships, min(request.HoldTimeout, MaxHoldTimeout), nil
 	for _, child := range request.Assignments[1:] {
 		n.children = append(n.children, child.Node)
@@ -115,7 +115,7 @@ func (n *Node) OnPinned(now time.Duration, attempt AttemptID, isHoldUnbroken boo
 		// VALIDATE sends several packets for each one of CUT, and would delay the release of members
 		// that still hold. It waits until they are likely to be done (journal/barrier-scale.md).
 		n.step, n.holdDuration = stepReleased, now-n.holdStartTime
-		n.deadline = now + min(2*n.holdDuration, n.holdTimeout)
+		n.deadline = now + min(2*(now-n.windowStartTime), n.holdTimeout)
 		n.actions = append(n.actions, OpenGate{})
 	}
 	return n.takeActions()

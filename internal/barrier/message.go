@@ -39,7 +39,7 @@ const (
 	KindRefusal
 )
 
-const messageVersion = 1
+const messageVersion = 2
 
 // Assignment is the part of a request that concerns one node.
 type Assignment struct {
@@ -56,9 +56,13 @@ type Message struct {
 	Kind    Kind
 	Attempt AttemptID
 	// Round numbers the repetitions of KindPrepare and KindProbe, and is echoed in their responses.
-	Round       uint32
-	Generation  base.Generation
+	Round      uint32
+	Generation base.Generation
+	// HoldTimeout is the configured value in KindProbe, and the attempt's own in KindAcquire.
 	HoldTimeout time.Duration
+	// WindowDelay, in KindAcquire, is at most the time from the receiver's KindReady to the start of
+	// the hold window.
+	WindowDelay time.Duration
 	// Assignments lists the receiver and then the nodes that it relays the request to. It is empty
 	// in KindAcquire and KindCut, which follow the tree of KindProbe.
 	Assignments []Assignment
@@ -92,7 +96,7 @@ func (m *Message) Encode() []byte {
 	}
 	buffer := appendIntegers(append(make([]byte, 0, 64), messageVersion, byte(m.Kind)),
 		m.Attempt.Term, m.Attempt.Number, uint64(m.Attempt.Coordinator), uint64(m.Round), uint64(m.Generation),
-		uint64(m.HoldTimeout), uint64(m.Origin), m.Incarnation, uint64(m.Slowest.Node), uint64(m.Slowest.Duration),
+		uint64(m.HoldTimeout), uint64(m.WindowDelay), uint64(m.Origin), m.Incarnation, uint64(m.Slowest.Node), uint64(m.Slowest.Duration),
 		uint64(m.LongestHold.Node), uint64(m.LongestHold.Duration), uint64(m.FirstPieceIndex),
 		uint64(m.ProcessedBytes), isFinished, uint64(m.Failure.Node))
 	buffer = base.AppendBytes(base.AppendBytes(buffer, []byte(m.Failure.Cause)), []byte(m.Failure.Detail))
@@ -137,6 +141,7 @@ func DecodeMessage(data []byte) (Message, error) {
 		Round:           uint32(decoder.ReadUvarint()),
 		Generation:      base.Generation(decoder.ReadUvarint()),
 		HoldTimeout:     readDuration(),
+		WindowDelay:     readDuration(),
 		Origin:          readNode(),
 		Incarnation:     decoder.ReadUvarint(),
 		Slowest:         Measurement{Node: readNode(), Duration: readDuration()},

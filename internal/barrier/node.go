@@ -29,11 +29,16 @@ type attemptState struct {
 	confirmations      collection
 	collectionDeadline time.Duration
 
-	round         uint32
-	generation    base.Generation
+	round       uint32
+	generation  base.Generation
+	leaderships []Leadership
+	// probeConfirmations is the finished collection of the last probe, which was confirmed at readyTime.
+	probeConfirmations collection
+	readyTime          time.Duration
+	// windowStartTime is not later than the start of the hold window.
+	windowStartTime time.Duration
+	// holdTimeout is the configured value until ACQUIRE, and then the duration of the hold timer.
 	holdTimeout   time.Duration
-	leaderships   []Leadership
-	probeTime     time.Duration
 	holdStartTime time.Duration
 	holdDuration  time.Duration
 
@@ -136,25 +141,32 @@ func (n *Node) receiveHoldRequest(now time.Duration, from base.NodeID, message *
 	case n.attempt.isAfter(message.Attempt):
 	case message.Attempt != n.attempt || n.step == stepIdle:
 		n.refuseEndedAttempt(from, message.Attempt)
-	case message.Kind == KindAcquire && n.step == stepProbed:
-		if delay := now - n.probeTime; delay > maxAcquireDelay {
-			n.fail(CauseSlowMember, "ACQUIRE arrived %v after PREPARE, the limit is %v", delay.Round(time.Millisecond), maxAcquireDelay)
-			return
-		}
-		// The relay gives up before the hold timers fire, so that the abort names the straggler.
-		n.relayAndCollect(now, message, KindHeld, n.holdTimeout*4/5)
-		n.acquire(now)
+	case message.Kind == KindAcquire && n.step == stepProbed && n.probeConfirmations.kind != 0:
+		n.receiveAcquire(now, *message)
 	case message.Kind == KindCut && n.step == stepHolding:
-		n.relayAndCollect(now, message, KindValidated, validateTimeout*9/10)
+		for _, child := range n.children {
+			n.actions = append(n.actions, Send{To: child, Message: *message})
+		}
+		n.startCollection(now, KindValidated, 0, validateTimeout*9/10)
 		n.cut()
 	}
 }
 
-func (n *Node) relayAndCollect(now time.Duration, request *Message, confirmation Kind, timeout time.Duration) {
-	for _, child := range n.children {
-		n.actions = append(n.actions, Send{To: child, Message: *request})
+func (n *Node) receiveAcquire(now time.Duration, request Message) {
+	n.windowStartTime = min(n.readyTime+request.WindowDelay, now)
+	window := computeHoldWindow(n.holdTimeout)
+	n.holdTimeout = min(request.HoldTimeout, MaxHoldTimeout, n.windowStartTime+window-now)
+	if n.holdTimeout <= 0 {
+		n.fail(CauseSlowMember, "ACQUIRE arrived %v into the hold window of %v", (now - n.windowStartTime).Round(time.Microsecond), window)
+		return
 	}
-	n.startCollection(now, confirmation, 0, timeout)
+	for _, child := range n.children {
+		request.WindowDelay = n.windowStartTime - n.probeConfirmations.getArrivalTime(child)
+		n.actions = append(n.actions, Send{To: child, Message: request})
+	}
+	// The relay gives up before the hold timers fire, so that the abort names the straggler.
+	n.startCollection(now, KindHeld, 0, n.holdTimeout*4/5)
+	n.acquire(now)
 }
 
 func (n *Node) startCollection(now time.Duration, kind Kind, round uint32, timeout time.Duration) {
@@ -172,6 +184,9 @@ func (n *Node) collect(now time.Duration, confirmation Message) {
 	}
 	slowest := Measurement{Node: n.confirmations.findStraggler(n.id, n.holdTimeout/2), Duration: now - n.confirmations.startTime}
 	n.send(n.parent, Message{Kind: confirmation.Kind, Round: confirmation.Round, Slowest: slowest, LongestHold: n.confirmations.longestHold})
+	if confirmation.Kind == KindReady {
+		n.probeConfirmations, n.readyTime = n.confirmations, now
+	}
 	n.confirmations = collection{}
 }
 

@@ -38,7 +38,9 @@ type collection struct {
 	startTime     time.Duration
 	expectedCount int
 	pending       []base.NodeID
-	// latencies has one entry for each confirmation, in order of arrival.
+	// arrivals has one entry for each confirmation: its sender, and its time since startTime.
+	arrivals []Measurement
+	// latencies[i] is arrivals[i], attributed to the node of the sender's subtree that caused it.
 	latencies   []Measurement
 	longestHold Measurement
 }
@@ -56,6 +58,7 @@ func (c *collection) add(now time.Duration, message *Message) bool {
 	}
 	c.pending = slices.Delete(c.pending, index, index+1)
 	latency := Measurement{Node: message.Origin, Duration: now - c.startTime}
+	c.arrivals = append(c.arrivals, latency)
 	if message.Slowest.Duration > latency.Duration/2 {
 		latency.Node = message.Slowest.Node // The relay spent most of the time waiting for this child.
 	}
@@ -64,17 +67,23 @@ func (c *collection) add(now time.Duration, message *Message) bool {
 	return len(c.pending) == 0
 }
 
+// getArrivalTime returns when the confirmation of node arrived, which it must have.
+func (c *collection) getArrivalTime(node base.NodeID) time.Duration {
+	return c.startTime + c.arrivals[slices.IndexFunc(c.arrivals, func(arrival Measurement) bool { return arrival.Node == node })].Duration
+}
+
 // findStraggler names the node that most likely kept the collection from finishing within limit.
 // If several other nodes were asked and none answered in time, that is the collector itself.
+// A relay that spent most of the time waiting for a child does not count as late.
 func (c *collection) findStraggler(self base.NodeID, limit time.Duration) base.NodeID {
 	remoteCount, timelyCount := c.expectedCount, 0
 	if slices.Contains(c.pending, self) {
 		remoteCount--
 	}
-	for _, latency := range c.latencies {
-		if latency.Node == self {
+	for index, arrival := range c.arrivals {
+		if arrival.Node == self {
 			remoteCount--
-		} else if latency.Duration <= limit {
+		} else if arrival.Duration <= limit || c.latencies[index].Node != arrival.Node {
 			timelyCount++
 		}
 	}

@@ -20,6 +20,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/transport"
 )
 
+// priorityDuration exceeds the time between two requests of an attempt, from PREPARE to CUT.
+const priorityDuration = 400 * time.Millisecond
+
 // Config holds the parts of a node that snapshots use.
 type Config struct {
 	Member    *cluster.Member
@@ -116,7 +119,19 @@ func (s *Service) resetTimer(timer *time.Timer, deadline time.Duration) {
 	}
 }
 
+// prioritizeHold gives the barrier lane priority from an attempt's first message until its CUT.
+func (s *Service) prioritizeHold(kind barrier.Kind) {
+	switch kind {
+	case barrier.KindPrepare, barrier.KindProbe, barrier.KindAcquire:
+		s.config.Transport.PrioritizeBarrierLane(priorityDuration)
+	case barrier.KindCut:
+		s.config.Transport.PrioritizeBarrierLane(0)
+	default:
+	}
+}
+
 func (s *Service) send(send barrier.Send) {
+	s.prioritizeHold(send.Message.Kind)
 	s.config.Transport.Send(transport.LaneBarrier, send.To, send.Message.Encode())
 }
 
@@ -127,6 +142,7 @@ func (s *Service) receive(from base.NodeID, payload []byte) {
 		return
 	}
 	if !message.IsForCoordinator(s.member.id) {
+		s.prioritizeHold(message.Kind)
 		s.member.handle(func(now time.Duration) []barrier.Action { return s.member.node.Receive(now, from, message) })
 	} else if c := s.coordinator.Load(); c != nil {
 		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.Receive(now, message) })

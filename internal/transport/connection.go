@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -32,20 +34,38 @@ type frame struct {
 	payload []byte
 }
 
-func readFrame(reader io.Reader, header *[frameHeaderBytes]byte) (frame, error) {
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
+// frameReader parses frames. It keeps a partial frame across an error, so that a read can be
+// repeated after errWouldBlock.
+type frameReader struct {
+	source *bufio.Reader
+	// partial has a nil payload between frames. filledBytes counts the part of it that has been read.
+	partial     frame
+	filledBytes int
+}
+
+func (r *frameReader) readFrame() (frame, error) {
+	if r.partial.payload == nil {
+		header, err := r.source.Peek(frameHeaderBytes)
+		if err != nil {
+			return frame{}, err
+		}
+		length, kind := binary.BigEndian.Uint32(header), frameKind(header[4])
+		isValid := kind == frameMessage && length <= MaxPayloadBytes ||
+			kind == frameEpoch && length == 16 ||
+			(kind == framePing || kind == framePong) && length == 8
+		if !isValid {
+			return frame{}, fmt.Errorf("invalid peer frame of kind %d with %d bytes: %w", kind, length, base.ErrCorrupt)
+		}
+		_, _ = r.source.Discard(frameHeaderBytes) // The header is buffered.
+		r.partial, r.filledBytes = frame{kind, make([]byte, length)}, 0
+	}
+	count, err := io.ReadFull(r.source, r.partial.payload[r.filledBytes:])
+	if r.filledBytes += count; err != nil {
 		return frame{}, err
 	}
-	length, kind := binary.BigEndian.Uint32(header[:]), frameKind(header[4])
-	isValid := kind == frameMessage && length <= MaxPayloadBytes ||
-		kind == frameEpoch && length == 16 ||
-		(kind == framePing || kind == framePong) && length == 8
-	if !isValid {
-		return frame{}, fmt.Errorf("invalid peer frame of kind %d with %d bytes: %w", kind, length, base.ErrCorrupt)
-	}
-	payload := make([]byte, length)
-	_, err := io.ReadFull(reader, payload)
-	return frame{kind, payload}, err
+	complete := r.partial
+	r.partial = frame{}
+	return complete, nil
 }
 
 // connection is a socket after the handshake. Conn is the socket itself or TLS on top of it.
@@ -58,6 +78,12 @@ type connection struct {
 	plaintext []byte      // frames not yet passed to Conn; owned by the link's writer
 	wasUsed   atomic.Bool // since the last idle check
 	isClosed  bool        // guarded by link.mu
+
+	// readMutex guards the fields below. incarnation and epoch are those of the sender's frameEpoch.
+	readMutex          sync.Mutex
+	reader             frameReader
+	hasReadFailed      bool
+	incarnation, epoch uint64
 }
 
 func (c *connection) appendHeader(f frame) {

@@ -169,7 +169,7 @@ func (l *link) acceptConnection(connection *connection) {
 		connection.plaintext = append(connection.plaintext, marker.payload...)
 	}
 	l.mu.Unlock()
-	go l.readFrames(connection)
+	go l.runReader(connection)
 }
 
 func (l *link) closeConnection(connection *connection) {
@@ -198,38 +198,57 @@ func (l *link) failPings(err error) {
 	}
 }
 
-func (l *link) readFrames(connection *connection) {
-	defer l.closeConnection(connection)
+func (l *link) runReader(connection *connection) {
 	l.closeWhenIdle(connection)
-	reader := bufio.NewReaderSize(connection, readBufferBytes)
-	var header [frameHeaderBytes]byte
-	var incarnation, epoch uint64
-	for {
-		f, err := readFrame(reader, &header)
-		if err != nil {
-			if errors.Is(err, base.ErrCorrupt) {
-				slog.Warn("closing peer connection", "node", l.peer, "error", err)
-			}
-			return
+	connection.reader.source = bufio.NewReaderSize(connection, readBufferBytes)
+	if l.lane == LaneBarrier {
+		// This goroutine waits without readMutex, so that the poller can read in its place.
+		connection.socket.isReadNonblocking = true
+		l.transport.poller.addConnection(l, connection)
+		defer l.transport.poller.removeConnection(l, connection)
+	}
+	for isOpen := true; isOpen; {
+		connection.readMutex.Lock()
+		isOpen = l.readFrames(connection)
+		connection.readMutex.Unlock()
+		isOpen = isOpen && connection.socket.waitUntilReadable() == nil
+	}
+	l.closeConnection(connection)
+}
+
+// readFrames handles frames until a read would block, and then returns true, or until the
+// connection fails, and then closes it. It needs connection.readMutex.
+func (l *link) readFrames(connection *connection) (isOpen bool) {
+	for !connection.hasReadFailed {
+		f, err := connection.reader.readFrame()
+		if errors.Is(err, errWouldBlock) {
+			return true
 		}
-		connection.wasUsed.Store(true)
-		l.receiveMutex.Lock()
-		if f.kind == frameEpoch {
-			incarnation, epoch = binary.BigEndian.Uint64(f.payload), binary.BigEndian.Uint64(f.payload[8:])
-			if incarnation != l.peerIncarnation || epoch > l.peerEpoch {
-				l.peerIncarnation, l.peerEpoch = incarnation, epoch
-			}
+		if errors.Is(err, base.ErrCorrupt) {
+			slog.Warn("closing peer connection", "node", l.peer, "error", err)
 		}
-		// The rest of a connection that the sender has replaced is dropped, which preserves order.
-		isCurrent := incarnation == l.peerIncarnation && epoch == l.peerEpoch
-		if isCurrent && f.kind != frameEpoch {
-			l.receive(f)
-		}
-		l.receiveMutex.Unlock()
-		if !isCurrent {
-			return
+		connection.hasReadFailed = err != nil || !l.receiveInOrder(connection, f)
+	}
+	l.closeConnection(connection)
+	return false
+}
+
+// receiveInOrder drops f and returns false if the sender has replaced connection.
+func (l *link) receiveInOrder(connection *connection, f frame) (isCurrent bool) {
+	connection.wasUsed.Store(true)
+	l.receiveMutex.Lock()
+	defer l.receiveMutex.Unlock()
+	if f.kind == frameEpoch {
+		connection.incarnation, connection.epoch = binary.BigEndian.Uint64(f.payload), binary.BigEndian.Uint64(f.payload[8:])
+		if connection.incarnation != l.peerIncarnation || connection.epoch > l.peerEpoch {
+			l.peerIncarnation, l.peerEpoch = connection.incarnation, connection.epoch
 		}
 	}
+	isCurrent = connection.incarnation == l.peerIncarnation && connection.epoch == l.peerEpoch
+	if isCurrent && f.kind != frameEpoch {
+		l.receive(f)
+	}
+	return isCurrent
 }
 
 func (l *link) receive(f frame) {

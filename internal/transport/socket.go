@@ -8,7 +8,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
+
+// errWouldBlock is a temporary net.Error, after which a tls.Conn can read again.
+var errWouldBlock error = syscall.EAGAIN
 
 // socket is a TCP connection whose writes can be diverted to a buffer. It lies below TLS, so
 // encrypted lanes can write without blocking too.
@@ -17,6 +22,8 @@ type socket struct {
 	raw        syscall.RawConn
 	unregister func() bool
 	isBuffered atomic.Bool
+	// isReadNonblocking makes Read return errWouldBlock in place of waiting.
+	isReadNonblocking bool
 
 	reader, writer socketTransfer
 	// readMutex guards reader. writeMutex guards writer and pending, also against a TLS alert, which
@@ -77,11 +84,31 @@ func (s *socket) Close() error {
 func (s *socket) Read(buffer []byte) (int, error) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
-	count, err := s.reader.run(s.raw.Read, buffer, true)
+	poll := s.raw.Read
+	if s.isReadNonblocking {
+		poll = s.runWithoutReadLock
+	}
+	count, err := s.reader.run(poll, buffer, true)
 	if count == 0 && err == nil && len(buffer) > 0 {
 		return 0, io.EOF
 	}
 	return count, err
+}
+
+// runWithoutReadLock is RawConn.Read with one try. It can run while another goroutine is in waitUntilReadable.
+func (s *socket) runWithoutReadLock(read func(descriptor uintptr) (isDone bool)) error {
+	isDone := false
+	if err := s.raw.Control(func(descriptor uintptr) { isDone = read(descriptor) }); err != nil || isDone {
+		return err
+	}
+	return errWouldBlock
+}
+
+// waitUntilReadable returns once a read would not block.
+func (s *socket) waitUntilReadable() error {
+	return s.raw.Read(func(descriptor uintptr) bool {
+		return pollNonblocking([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}) != 0
+	})
 }
 
 func (s *socket) Write(data []byte) (int, error) {

@@ -33,3 +33,10 @@ func transferNonblocking(trap, descriptor uintptr, data []byte) (int, error) {
 	}
 	return int(count), nil
 }
+
+// pollNonblocking sets the Revents of descriptors, and returns how many are not zero, or -1 after an error.
+func pollNonblocking(descriptors []unix.PollFd) int {
+	var timeout unix.Timespec
+	count, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(descriptors))), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return int(count)
+}

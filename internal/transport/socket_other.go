@@ -5,6 +5,8 @@ package transport
 import (
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // setUnacknowledgedTimeout does nothing, because TCP_USER_TIMEOUT exists only on Linux.
@@ -16,4 +18,10 @@ func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 
 func writeNonblocking(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
+}
+
+// pollNonblocking sets the Revents of descriptors, and returns how many are not zero, or -1 after an error.
+func pollNonblocking(descriptors []unix.PollFd) int {
+	count, _ := unix.Poll(descriptors, 0)
+	return count
 }

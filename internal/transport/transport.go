@@ -74,6 +74,7 @@ type Transport struct {
 	links          sync.Map // linkKey to *link
 	streamHandlers sync.Map // method name to StreamHandler
 	callHandlers   sync.Map // method name to callHandler
+	poller         *poller
 	callClient     *http.Transport
 	callListener   *connectionQueue
 	refusalLog     rate.Sometimes
@@ -92,6 +93,7 @@ func New(listener net.Listener, options Options) *Transport {
 	t.refusalLog.Interval = 10 * time.Second
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.identity.Store(&identity{})
+	t.poller = startPoller(t.ctx)
 	t.startCalls()
 	go t.acceptConnections()
 	return t

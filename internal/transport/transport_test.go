@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
@@ -388,7 +389,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 1, byte(framePong), 0})
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, byte(frameMessage)})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := readFrame(bytes.NewReader(data), new([frameHeaderBytes]byte))
+		decoded, err := (&frameReader{source: bufio.NewReader(bytes.NewReader(data))}).readFrame()
 		if err != nil {
 			return
 		}

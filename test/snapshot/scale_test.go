@@ -1,17 +1,21 @@
 package snapshot_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/barrier"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/catalog"
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/history"
 	"github.com/lirawell/stillpoint/internal/snapshot"
 	"github.com/lirawell/stillpoint/internal/workload"
 	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
@@ -19,7 +23,7 @@ import (
 
 var (
 	scaleSnapshotCount = flag.Int("snapshots", 100, "number of snapshots in BenchmarkScale")
-	scaleRate          = flag.Float64("rate", 2000, "writes per second in BenchmarkScale")
+	scaleRate          = flag.Float64("rate", 2000, "writes per second in BenchmarkScale; 0 selects a closed loop")
 	scaleThreadCount   = flag.Int("threads", 0, "GOMAXPROCS of each server in BenchmarkScale; 0 keeps the choice of dev")
 	scaleFanOut        = flag.Int("max-flat-fan-out", barrier.DefaultMaxFlatFanOut, "setting of the cluster in BenchmarkScale")
 )
@@ -30,12 +34,11 @@ var (
 func BenchmarkScale(b *testing.B) {
 	for _, size := range []struct{ nodeCount, shardCount int }{{12, 360}, {100, 3000}, {250, 4096}, {400, 12000}, {1000, 16384}} {
 		b.Run(fmt.Sprintf("nodes=%d,shards=%d", size.nodeCount, size.shardCount), func(b *testing.B) {
-			report, attempts := runScale(b, size.nodeCount, size.shardCount)
+			report := runScale(b, size.nodeCount, size.shardCount)
 			b.Logf("%d snapshots: %d COMPLETE, %d at the first attempt, %d checked, %d violations; %.0f writes/s on %.1f server cores",
 				*scaleSnapshotCount, report.CompleteCount, report.FirstAttemptCount, report.CheckedCount, report.ViolationCount, report.WritesPerSecond, report.ServerCPUSeconds/report.Seconds)
 			b.Logf("write p99 (slowest) in ms: quiet %v (%v), barrier %v (%v), export %v (%v)", report.Writes.Quiet.P99, report.Writes.Quiet.Max,
 				report.Writes.Barrier.P99, report.Writes.Barrier.Max, report.Writes.Export.P99, report.Writes.Export.Max)
-			b.Log(describeAttempts(attempts))
 			b.ReportMetric(report.MedianHoldMillis, "median-hold-ms")
 			b.ReportMetric(report.MaxHoldMillis, "worst-hold-ms")
 			if err := report.Err(); err != nil {
@@ -45,7 +48,7 @@ func BenchmarkScale(b *testing.B) {
 	}
 }
 
-func runScale(b *testing.B, nodeCount, shardCount int) (*workload.Report, []catalog.Attempt) {
+func runScale(b *testing.B, nodeCount, shardCount int) *workload.Report {
 	must := func(err error) {
 		if b.Helper(); err != nil {
 			b.Fatal(err)
@@ -67,17 +70,53 @@ func runScale(b *testing.B, nodeCount, shardCount int) (*workload.Report, []cata
 	defer clients.Close()
 	_, err = snapshot.UpdateSettingsRoute.Call(ctx, clients.Admin, snapshot.SettingsChange{MaxFlatFanOut: scaleFanOut})
 	must(err)
+	shards, err := cluster.ListShards(ctx)
+	must(err)
 	config := workload.NewConfig()
-	config.Rate, config.SnapshotCount, config.SnapshotInterval = *scaleRate, *scaleSnapshotCount, 300*time.Millisecond
+	config.Rate, config.SnapshotCount, config.SnapshotInterval = *scaleRate, *scaleSnapshotCount, 0
 	runContext, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(config.SnapshotCount)*5*time.Second)
 	defer cancel()
 	report, runErr := workload.Run(runContext, config, workload.Instance{}, workload.NewTarget(clients.Data, clients.Admin, clients.Repository), func(string, ...any) {})
 	attempts, err := snapshot.GetHistory(ctx, clients.Admin)
 	must(err)
-	if runErr != nil {
-		b.Fatalf("%v\n%s", runErr, describeAttempts(attempts))
+	b.Log(describeAttempts(attempts))
+	must(runErr)
+	b.Log(describeSlowestWrites(report.GetLocalRecord(), shards, attempts))
+	b.Logf("the snapshots and the quiet period took %.0f s of %v", report.Seconds, time.Since(startTime).Round(time.Second))
+	return report
+}
+
+// describeSlowestWrites lists the slowest write of each of the worst seconds, with its shard's
+// replicas and the phase in which it was due.
+func describeSlowestWrites(record *workload.LocalRecord, shards []devcluster.Shard, attempts []catalog.Attempt) string {
+	const listedCount = 5
+	getLatency := func(operation history.Operation) time.Duration { return operation.EndTime - operation.IntendedTime }
+	slowestBySecond := map[time.Duration]history.Operation{}
+	for _, operation := range record.Log.All() {
+		second := operation.IntendedTime.Truncate(time.Second)
+		if operation.Class == workload.ClassSet && operation.IntendedTime >= record.MeasuredStart && getLatency(*operation) > getLatency(slowestBySecond[second]) {
+			slowestBySecond[second] = *operation
+		}
 	}
-	return report, attempts
+	slowest := slices.SortedFunc(maps.Values(slowestBySecond), func(a, b history.Operation) int { return cmp.Compare(getLatency(b), getLatency(a)) })
+	text := "slowest writes:"
+	for _, operation := range slowest[:min(len(slowest), listedCount)] {
+		shard := shards[base.GetShardOfSlot(base.ComputeSlot(record.Keyspace.AppendName(nil, operation.Key)), len(shards))-1]
+		text += fmt.Sprintf(" [%v, leader %d of %v, %s]", getLatency(operation).Round(time.Millisecond), shard.Leader, shard.Replicas,
+			describePhaseAt(attempts, record.Origin.Add(operation.IntendedTime)))
+	}
+	return text
+}
+
+func describePhaseAt(attempts []catalog.Attempt, instant time.Time) string {
+	for _, attempt := range attempts {
+		for _, timing := range attempt.Phases {
+			if offset := instant.Sub(attempt.StartTime).Seconds()*1000 - timing.StartMillis; offset >= 0 && offset < timing.DurationMillis {
+				return fmt.Sprintf("%.0f ms into %s of attempt %d by node %d", offset, timing.Phase, attempt.Number, attempt.Coordinator)
+			}
+		}
+	}
+	return "outside any attempt"
 }
 
 // describeAttempts lists the median and the longest duration of each phase, and the first failures.

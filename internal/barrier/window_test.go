@@ -1,0 +1,74 @@
+package barrier
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+func TestAllHoldsLieWithinTheHoldWindow(t *testing.T) {
+	const window = 80 * time.Millisecond
+	lateHoldCount, extendedHoldCount := 0, 0
+	for seed := range uint64(2000) {
+		c, random := newTestCluster(t, treeServerCount), rand.New(rand.NewPCG(seed, 0))
+		probeDelay := time.Duration(1+random.IntN(20)) * time.Millisecond
+		c.intercept = func(_ base.NodeID, send Send) time.Duration {
+			switch kind := send.Message.Kind; {
+			case kind == KindEnd || kind == KindRefusal:
+				return Never // Only the members' own timers end their holds.
+			case kind == KindAcquire:
+				return time.Duration(random.Int64N(int64(window)))
+			default:
+				return time.Duration(random.Int64N(int64(probeDelay)))
+			}
+		}
+		c.startAttempt()
+		c.runFor(5 * time.Second)
+		for _, server := range c.servers {
+			if server.holdCount == 0 {
+				continue
+			}
+			startTime := c.coordinator.GetStatus().Phases[1].StartTime
+			if server.gateCloseTime < startTime || server.gateOpenTime > startTime+window {
+				t.Fatalf("seed %d: server %d held from %v to %v, expected a hold within %v of %v", seed, server.id, server.gateCloseTime, server.gateOpenTime, window, startTime)
+			}
+			if server.gateCloseTime > startTime+window-DefaultHoldTimeout {
+				lateHoldCount++
+			}
+			if server.gateOpenTime-server.gateCloseTime > DefaultHoldTimeout {
+				extendedHoldCount++
+			}
+		}
+	}
+	if lateHoldCount == 0 || extendedHoldCount == 0 {
+		t.Errorf("late hold count = %d and extended hold count = %d, expected some of both", lateHoldCount, extendedHoldCount)
+	}
+}
+
+func TestSlowProbeExtendsTheHoldTimeout(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.intercept = func(from base.NodeID, send Send) time.Duration {
+		if from == leafID {
+			return map[Kind]time.Duration{KindReady: 20 * time.Millisecond, KindHeld: 50 * time.Millisecond}[send.Message.Kind]
+		}
+		return 0
+	}
+	c.startAttempt()
+	c.runFor(5 * time.Second)
+	if status := c.coordinator.GetStatus(); status.GetPhase() != PhaseCommit || status.LongestHold.Duration <= DefaultHoldTimeout {
+		t.Errorf("phase = %s (%v) and longest hold = %v, expected %s after a hold of over %v", status.GetPhase(), status.Failure, status.LongestHold.Duration, PhaseCommit, DefaultHoldTimeout)
+	}
+}
+
+func TestSlowProbesOfDifferentNodesDoNotStopTheAttempt(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.intercept = func(from base.NodeID, send Send) time.Duration {
+		if send.Message.Kind == KindReady && from == leafID-base.NodeID(send.Message.Round%2) {
+			return 45 * time.Millisecond
+		}
+		return 0
+	}
+	c.expectSuccess()
+}

@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	pollInterval = 200 * time.Microsecond
+	// minBusyCores is the CPU usage of the process below which the poller stays off: goroutines rarely
+	// queue then, and the wake-ups of its timer would slow down a machine with many processes.
+	minBusyCores      = 0.2
+	cpuSampleInterval = time.Second
+)
+
+// poller reads the connections of LaneBarrier ahead of the process's other work.
+//
+// The Go scheduler polls the network only when a processor has nothing to run, or every 10 ms, and
+// then queues the readers last. It checks timers at every goroutine switch, and runs a timer's
+// goroutine next. So the poller is a timer that reads and handles the messages itself
+// (journal/barrier-under-saturation.md).
+type poller struct {
+	mutex sync.Mutex
+	timer *time.Timer
+	// endTime is when polling stops.
+	endTime time.Time
+	// cpuSamples holds the older and the newer of the last two samples.
+	cpuSamples [2]cpuSample
+	// descriptors[i] belongs to connections[i]. It only selects the connections to read, so it does
+	// no harm if the descriptor has been closed or reused.
+	connections []polledConnection
+	descriptors []unix.PollFd
+}
+
+type polledConnection struct {
+	link       *link
+	connection *connection
+}
+
+// cpuSample is the CPU time that the process had used at wallTime.
+type cpuSample struct {
+	wallTime time.Time
+	cpuTime  time.Duration
+}
+
+func takeCPUSample() cpuSample {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return cpuSample{time.Now(), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+}
+
+// startPoller returns an inactive poller, which samples the CPU usage until ctx ends.
+func startPoller(ctx context.Context) *poller {
+	p := &poller{cpuSamples: [2]cpuSample{takeCPUSample(), takeCPUSample()}}
+	p.timer = time.AfterFunc(time.Hour, p.poll)
+	p.timer.Stop()
+	go func() {
+		ticker := time.NewTicker(cpuSampleInterval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+			case <-ctx.Done():
+				return
+			}
+			p.mutex.Lock()
+			p.cpuSamples = [2]cpuSample{p.cpuSamples[1], takeCPUSample()}
+			p.mutex.Unlock()
+		}
+	}()
+	return p
+}
+
+// PrioritizeBarrierLane makes a busy process handle the messages of LaneBarrier ahead of its
+// runnable goroutines for duration, which replaces that of earlier calls and may be 0.
+func (t *Transport) PrioritizeBarrierLane(duration time.Duration) {
+	p := t.poller
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	switch {
+	case duration == 0 || now.Before(p.endTime):
+		p.endTime = now.Add(duration)
+	case p.measureBusyCores() >= minBusyCores:
+		p.endTime = now.Add(duration)
+		p.timer.Reset(pollInterval)
+	}
+}
+
+// measureBusyCores returns the CPU usage over the last one to two sample intervals. It needs p.mutex.
+func (p *poller) measureBusyCores() float64 {
+	first, last := p.cpuSamples[0], takeCPUSample()
+	return float64(last.cpuTime-first.cpuTime) / float64(last.wallTime.Sub(first.wallTime))
+}
+
+func (p *poller) addConnection(link *link, connection *connection) {
+	descriptor := unix.PollFd{Fd: -1, Events: unix.POLLIN} // poll ignores -1, which stays if the socket is closed.
+	_ = connection.socket.raw.Control(func(number uintptr) { descriptor.Fd = int32(number) })
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.connections, p.descriptors = append(p.connections, polledConnection{link, connection}), append(p.descriptors, descriptor)
+}
+
+func (p *poller) removeConnection(link *link, connection *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.Index(p.connections, polledConnection{link, connection})
+	p.connections, p.descriptors = slices.Delete(p.connections, index, index+1), slices.Delete(p.descriptors, index, index+1)
+}
+
+func (p *poller) poll() {
+	for _, readable := range p.listReadable() {
+		if readable.connection.readMutex.TryLock() {
+			readable.link.readFrames(readable.connection)
+			readable.connection.readMutex.Unlock()
+		}
+	}
+}
+
+// listReadable also schedules the next poll, so that a handler that blocks delays no other connection.
+func (p *poller) listReadable() (readable []polledConnection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if time.Now().After(p.endTime) {
+		return nil
+	}
+	p.timer.Reset(pollInterval)
+	if pollNonblocking(p.descriptors) <= 0 {
+		return nil
+	}
+	for index, descriptor := range p.descriptors {
+		if descriptor.Revents != 0 {
+			readable = append(readable, p.connections[index])
+		}
+	}
+	return readable
+}

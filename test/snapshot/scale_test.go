@@ -94,14 +94,14 @@ func describeSlowestWrites(record *workload.LocalRecord, shards []devcluster.Sha
 	slowestBySecond := map[time.Duration]history.Operation{}
 	for _, operation := range record.Log.All() {
 		second := operation.IntendedTime.Truncate(time.Second)
-		if operation.Class == workload.ClassSet && operation.IntendedTime >= record.MeasuredStart && getLatency(*operation) > getLatency(slowestBySecond[second]) {
+		if operation.Class == workload.ClassSet && operation.IntendedTime >= record.MeasurementStart && getLatency(*operation) > getLatency(slowestBySecond[second]) {
 			slowestBySecond[second] = *operation
 		}
 	}
 	slowest := slices.SortedFunc(maps.Values(slowestBySecond), func(a, b history.Operation) int { return cmp.Compare(getLatency(b), getLatency(a)) })
 	text := "slowest writes:"
 	for _, operation := range slowest[:min(len(slowest), listedCount)] {
-		shard := shards[base.GetShardOfSlot(base.ComputeSlot(record.Keyspace.AppendName(nil, operation.Key)), len(shards))-1]
+		shard := shards[base.FindShard(base.ComputeSlot(record.Keyspace.AppendName(nil, operation.Key)), len(shards))-1]
 		text += fmt.Sprintf(" [%v, leader %d of %v, %s]", getLatency(operation).Round(time.Millisecond), shard.Leader, shard.Replicas,
 			describePhaseAt(attempts, record.Origin.Add(operation.IntendedTime)))
 	}

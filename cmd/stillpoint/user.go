@@ -63,6 +63,12 @@ Copy the file to every node; each node reloads it within 2 s.`,
 			if err != nil {
 				return usageError{err}
 			}
+			// A new hash of the same password would end the user's open sessions.
+			for _, previous := range accounts {
+				if previous.Name == account.Name && previous.HasPassword(password) {
+					account.PasswordHash = previous.PasswordHash
+				}
+			}
 			return saveAccounts(command, usersFile, append(removeAccount(accounts, account.Name), account))
 		},
 	}

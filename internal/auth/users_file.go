@@ -152,3 +152,8 @@ func writePrivateFile(path string, data []byte) error {
 	}
 	return nil
 }
+
+// HasPassword reports whether password is the account's.
+func (a Account) HasPassword(password string) bool {
+	return bcrypt.CompareHashAndPassword([]byte(a.PasswordHash), []byte(password)) == nil
+}

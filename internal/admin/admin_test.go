@@ -271,3 +271,13 @@ func TestRolesAreEnforcedAndAudited(t *testing.T) {
 		t.Errorf("the log contains the password:\n%s", log)
 	}
 }
+
+func TestClientWaitsForAServerThatIsSilentAtFirstContact(t *testing.T) {
+	t.Parallel()
+	server, listener := startCluster(t, auth.Security{}).nodes[0], listenOnLoopback(t)
+	// Until then, the kernel accepts connections and nothing answers them.
+	timer := time.AfterFunc(wrongAddressTimeout+2*probeTimeout, func() { _ = server.Serve(listener) })
+	defer timer.Stop()
+	_, err := getEcho.Call(t.Context(), newTestClient(t, ClientOptions{RetryTimeout: time.Minute}, listener.Addr().String()), echoRequest{})
+	requireNoError(t, err)
+}

@@ -23,10 +23,12 @@ const (
 	// probeStagger is how long one address may stay silent before the next is probed as well.
 	probeStagger = 100 * time.Millisecond
 	// probeTimeout is how long a node may stay silent before a request to it is abandoned.
-	probeTimeout        = 3 * time.Second
-	probeInterval       = 500 * time.Millisecond
-	retryDelay          = 100 * time.Millisecond
-	firstContactTimeout = 2 * time.Second
+	probeTimeout  = 3 * time.Second
+	probeInterval = 500 * time.Millisecond
+	retryDelay    = 100 * time.Millisecond
+	// wrongAddressTimeout replaces RetryTimeout while no address has ever answered and none is merely
+	// silent, which usually means that the addresses are wrong. It covers the restart of a server.
+	wrongAddressTimeout = 5 * time.Second
 	maxResponseBytes    = 256 << 20
 )
 
@@ -47,7 +49,8 @@ type Client struct {
 	baseURLs       []string
 	http           *http.Transport
 	preferredIndex atomic.Int64
-	hasConnected   atomic.Bool
+	// isAddressPlausible is set once a probe has succeeded or timed out.
+	isAddressPlausible atomic.Bool
 }
 
 // NewClient validates options. It does not connect.
@@ -124,8 +127,8 @@ func (c *Client) call(ctx context.Context, method, target string, body []byte, i
 			}
 		}
 		timeout := c.options.RetryTimeout
-		if !c.hasConnected.Load() {
-			timeout = min(timeout, firstContactTimeout)
+		if !c.isAddressPlausible.Load() {
+			timeout = min(timeout, wrongAddressTimeout)
 		}
 		if time.Since(failingSince) >= timeout {
 			return nil, Errorf(ErrUnavailable, "%w", err)
@@ -162,7 +165,6 @@ func (c *Client) findResponsiveNode(ctx context.Context) (int, error) {
 		case result := <-results:
 			if result.err == nil {
 				c.preferredIndex.Store(int64(result.index))
-				c.hasConnected.Store(true)
 				return result.index, nil
 			}
 			failures = append(failures, result.err)
@@ -175,6 +177,9 @@ func (c *Client) probeNode(ctx context.Context, baseURL string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	body, err := c.send(ctx, http.MethodGet, baseURL, healthPath, nil)
+	if err == nil && string(body) == healthyBody || errors.Is(err, context.DeadlineExceeded) {
+		c.isAddressPlausible.Store(true)
+	}
 	if err == nil && string(body) != healthyBody {
 		err = errors.New("not a Stillpoint admin port")
 	}

@@ -72,6 +72,9 @@ func (c *Coordinator) MoveShard(ctx context.Context, id base.ShardID, from, to b
 			shard, leader := editor.GetShard(id), c.listLeaderships(editor.Topology)[id].node
 			progress.addGroup(shard, leader, from)
 			switch {
+			case shard.HasTarget(to) && !shard.IsPinned:
+				// The balancer has started the requested move.
+				editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsPinned = true })
 			case shard.IsMoving || leader == 0:
 			case shard.HasTarget(to):
 				progress.IsDone = leader != from && (leader == to || shard.PreferredLeader != to || !editor.GetNode(to).CanLead())
@@ -100,15 +103,19 @@ func validateMove(current *topology.Topology, id base.ShardID, from, to base.Nod
 		}
 	}
 	shard, receiver := current.GetShard(id), current.GetNode(to)
+	isDeparting, isArriving := shard.FindReplica(from) != 0 && !shard.HasTarget(from), shard.IsMoving && shard.HasTarget(to)
 	switch {
+	case receiver.IsDown && isArriving:
+		return newInvalidRequestError("node %d is down; shard %d finishes its move when the node returns, or goes elsewhere after --rebuild-after", to, id)
 	case receiver.IsDown:
 		return newInvalidRequestError("node %d is down", to)
+	case isDeparting && isArriving:
+	case isDeparting, isArriving && shard.HasTarget(from):
+		return newInvalidRequestError("shard %d is already moving to nodes %v; repeat the command when `shard list` shows that this move is done", id, shard.ListNodes())
 	case shard.HasTarget(from) && shard.HasTarget(to):
 		return newInvalidRequestError("node %d already has a replica of shard %d", to, id)
-	case !shard.HasTarget(from) && !shard.HasTarget(to) && shard.FindReplica(from) != 0:
-		return newInvalidRequestError("shard %d is already moving off node %d, to nodes %v", id, from, shard.ListNodes())
 	case !shard.HasTarget(from) && (!shard.HasTarget(to) || !shard.IsPinned):
-		return newInvalidRequestError("node %d has no replica of shard %d, whose replicas are on nodes %v", from, id, shard.ListNodes())
+		return newInvalidRequestError("node %d has no replica of shard %d, whose replicas are now on nodes %v", from, id, shard.ListNodes())
 	case receiver.Mode != topology.ModeActive:
 		return newInvalidRequestError("node %d is %v and takes no replicas", to, receiver.Mode)
 	}

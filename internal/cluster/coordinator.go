@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -18,20 +19,27 @@ import (
 // ErrNotCoordinator means that the node is not the coordinator, or that the term has ended.
 var ErrNotCoordinator = errors.New("no coordinator is available; if this persists, the system group has lost its majority, so start its nodes again")
 
-// Coordinator is one term of this node as leader of the system group. Its methods are safe for
-// concurrent use.
+// maxLeaderlessDuration is how long a term outlasts the Raft leadership of its node while no other
+// node leads. It is below the 10 s after which a successor last deletes a failed attempt's objects.
+const maxLeaderlessDuration = 5 * time.Second
+
+// Coordinator is one term of this node as leader of the system group. The term continues if the
+// node loses its quorum and is elected again before another, because its end aborts the running
+// snapshot. Its methods are safe for concurrent use.
 type Coordinator struct {
-	member       *Member
-	ctx          context.Context
-	cancel       context.CancelFunc
-	term         uint64
-	raftTerm     uint64
+	member *Member
+	ctx    context.Context
+	cancel context.CancelFunc
+	term   uint64
+	// raftTerm is the latest Raft term in which this node has led as this coordinator.
+	raftTerm     atomic.Uint64
 	observations *observations
 	// commitMutex serializes commands, so that each edit starts from the committed topology.
 	commitMutex sync.Mutex
 }
 
-// observations is the coordinator's volatile knowledge. It lasts for one Raft term.
+// observations is the coordinator's volatile knowledge. A new Raft term starts it afresh, unless
+// the coordinator term continues.
 type observations struct {
 	startTime        time.Time
 	mutex            sync.Mutex
@@ -53,7 +61,7 @@ func (m *Member) RunAsCoordinator(task func(ctx context.Context, coordinator *Co
 
 // GetCoordinator returns the current term if this node is the coordinator, else nil.
 func (m *Member) GetCoordinator() *Coordinator {
-	if coordinator := m.coordinator.Load(); coordinator != nil && coordinator.checkTerm() == nil {
+	if coordinator := m.coordinator.Load(); coordinator != nil && coordinator.isServing() {
 		return coordinator
 	}
 	return nil
@@ -65,16 +73,17 @@ func (m *Member) runCoordinatorTerms() {
 	var knownRaftTerm uint64
 	for m.ctx.Err() == nil {
 		changed := m.host.Changes()
-		raftTerm, isServing := m.host.GetServingTerm(base.SystemGroup)
-		if !isServing {
+		status, _ := m.host.GetStatus(base.SystemGroup)
+		if !status.IsServing {
 			select {
 			case <-changed:
 			case <-m.ctx.Done():
 			}
 			continue
 		}
-		if raftTerm != knownRaftTerm {
-			knownRaftTerm, known = raftTerm, &observations{
+		// Nodes repeat their reports only in a new Raft term.
+		if status.Term != knownRaftTerm {
+			known = &observations{
 				startTime:        time.Now(),
 				reports:          make(map[base.NodeID]nodeReport),
 				released:         make(map[base.GroupID]releasedLeadership),
@@ -83,12 +92,14 @@ func (m *Member) runCoordinatorTerms() {
 				slowDeadlines:    make(map[base.NodeID]time.Time),
 			}
 		}
-		coordinator := &Coordinator{member: m, raftTerm: raftTerm, observations: known}
+		coordinator := &Coordinator{member: m, observations: known}
+		coordinator.raftTerm.Store(status.Term)
 		coordinator.ctx, coordinator.cancel = context.WithCancel(m.ctx)
 		if err := coordinator.runTerm(); err != nil && m.ctx.Err() == nil {
 			m.logger.Warn("cannot start a term as coordinator", "error", err)
 			_ = syncutil.Sleep(m.ctx, multiraft.ProposeTimeout)
 		}
+		knownRaftTerm = coordinator.raftTerm.Load()
 	}
 }
 
@@ -114,18 +125,51 @@ func (c *Coordinator) runTerm() error {
 	m.coordinator.Store(c)
 	m.logger.Info("became the coordinator", "term", c.term)
 	m.routines.Go(c.managePlacement)
-	m.routines.Go(c.probeDownNodes)
 	for _, task := range m.coordinatorTasks {
 		go task(c.ctx, c)
 	}
-	for changed := m.host.Changes(); c.checkTerm() == nil; changed = m.host.Changes() {
+	c.followLeadership()
+	m.logger.Info("stopped being the coordinator", "term", c.term)
+	return nil
+}
+
+// followLeadership returns when the term has ended.
+func (c *Coordinator) followLeadership() {
+	var leaderlessTimeout <-chan time.Time
+	for changed := c.member.host.Changes(); c.checkTerm() == nil; changed = c.member.host.Changes() {
+		status, _ := c.member.host.GetStatus(base.SystemGroup)
+		switch {
+		case status.IsServing && status.Term != c.raftTerm.Load() && !c.isLatestTerm():
+			return
+		case status.IsServing:
+			c.raftTerm.Store(status.Term)
+			leaderlessTimeout = nil
+		case leaderlessTimeout == nil:
+			leaderlessTimeout = time.After(maxLeaderlessDuration)
+		}
 		select {
 		case <-changed:
 		case <-c.ctx.Done():
+		case <-leaderlessTimeout:
+			return
 		}
 	}
-	m.logger.Info("stopped being the coordinator", "term", c.term)
-	return nil
+}
+
+// isLatestTerm reports whether the applied state knows of no later coordinator.
+func (c *Coordinator) isLatestTerm() bool {
+	var storedTerm uint64
+	err := c.member.viewSystemGroup(func(reader storage.Reader) (err error) {
+		storedTerm, err = readCounter(reader, termKey)
+		return err
+	})
+	return err == nil && storedTerm == c.term
+}
+
+// isServing reports whether the term lasts, and this node leads the system group.
+func (c *Coordinator) isServing() bool {
+	status, _ := c.member.host.GetStatus(base.SystemGroup)
+	return c.checkTerm() == nil && status.IsServing && status.Term == c.raftTerm.Load()
 }
 
 // Context returns a context that ends with the term.
@@ -139,7 +183,7 @@ func (c *Coordinator) GetTopology() *topology.Topology { return c.member.GetTopo
 
 // checkTerm returns ErrNotCoordinator if this node knows that the term has ended.
 func (c *Coordinator) checkTerm() error {
-	if raftTerm, isServing := c.member.host.GetServingTerm(base.SystemGroup); !isServing || raftTerm != c.raftTerm {
+	if status, hasReplica := c.member.host.GetStatus(base.SystemGroup); !hasReplica || status.Leader != 0 && status.Leader != c.member.GetID() {
 		c.cancel()
 	}
 	if c.ctx.Err() != nil {
@@ -150,7 +194,7 @@ func (c *Coordinator) checkTerm() error {
 
 // Confirm checks with a quorum that no later term existed when it was called.
 func (c *Coordinator) Confirm() error {
-	if err := c.member.host.ConfirmTerm(base.SystemGroup, c.raftTerm); err != nil {
+	if err := c.member.host.ConfirmTerm(base.SystemGroup, c.raftTerm.Load()); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotCoordinator, err)
 	}
 	return c.checkTerm()
@@ -181,8 +225,8 @@ func (c *Coordinator) commit(command *systemCommand, edit func(*topology.Editor)
 	return err
 }
 
-// execute proposes command in this term. Any failure ends the term: an undecided command could
-// otherwise take effect after the caller has acted on its absence.
+// execute proposes command and waits for its outcome for as long as the term lasts. Any failure ends
+// the term: an undecided command could otherwise take effect after the caller has acted on its absence.
 func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err error) {
 	command.FormatVersion, command.Term = commandFormatVersion, c.term
 	data, err := json.Marshal(command)
@@ -193,8 +237,12 @@ func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err er
 	for c.checkTerm() == nil {
 		proposal := &multiraft.Proposal{Group: base.SystemGroup, Command: data, IsEssential: true, Done: multiraft.CompleterFunc(func() { done <- struct{}{} })}
 		c.member.host.Propose(proposal)
-		<-done
-		if err = proposal.Err; errors.Is(err, multiraft.ErrNotProposed) {
+		select {
+		case <-done:
+		case <-c.ctx.Done():
+			return reply, ErrNotCoordinator
+		}
+		if err = proposal.Err; errors.Is(err, multiraft.ErrNotProposed) || errors.Is(err, multiraft.ErrNotLeader) {
 			_ = syncutil.Sleep(c.ctx, 10*time.Millisecond)
 			continue
 		}

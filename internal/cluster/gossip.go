@@ -50,6 +50,9 @@ func (m *Member) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCurso
 	if current == nil {
 		return pollResponse{}, ErrNotInitialized
 	}
+	if m.isChecking.Load() {
+		return pollResponse{}, syncutil.Sleep(ctx, pollWait/4)
+	}
 	if current.Version <= cursor.Version && current.GetLeaderStamp() == cursor.LeaderStamp {
 		select {
 		case <-changed:
@@ -69,6 +72,7 @@ func (m *Member) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCurso
 // to the coordinator, and skips it for a while.
 func (m *Member) followRing(ring uint64) {
 	var cursor pollCursor
+	var invitationTime time.Time
 	retryTimes := make(map[base.NodeID]time.Time)
 	limiter := rate.NewLimiter(rate.Inf, pollBurst)
 	for limiter.Wait(m.ctx) == nil {
@@ -80,6 +84,12 @@ func (m *Member) followRing(ring uint64) {
 			}
 		}
 		successor := findSuccessor(current, ring, m.GetID(), retryTimes)
+		if time.Since(invitationTime) >= minInvitationInterval {
+			if skipped := listSkippedNodes(current, ring, m.GetID(), successor); len(skipped) > 0 {
+				invitationTime = time.Now()
+				m.inviteServers(skipped)
+			}
+		}
 		if successor == nil {
 			_ = syncutil.Sleep(m.ctx, retryInterval)
 			continue
@@ -114,7 +124,7 @@ func (m *Member) pollNode(id base.NodeID, cursor *pollCursor) error {
 func findSuccessor(current *topology.Topology, ring uint64, self base.NodeID, skipped map[base.NodeID]time.Time) (successor *topology.Node) {
 	var minDistance uint64
 	for _, node := range current.Nodes {
-		distance := (computeRingPosition(ring, node.ID) - computeRingPosition(ring, self)) >> 1
+		distance := computeRingDistance(ring, self, node.ID)
 		if node.IsDown {
 			distance |= 1 << 63
 		}
@@ -126,6 +136,11 @@ func findSuccessor(current *topology.Topology, ring uint64, self base.NodeID, sk
 		}
 	}
 	return successor
+}
+
+// computeRingDistance returns a value below 1<<63.
+func computeRingDistance(ring uint64, from, to base.NodeID) uint64 {
+	return (computeRingPosition(ring, to) - computeRingPosition(ring, from)) >> 1
 }
 
 // computeRingPosition hashes ring and id with the SplitMix64 finalizer.

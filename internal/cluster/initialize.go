@@ -127,6 +127,7 @@ func (m *Member) waitForServers(ctx context.Context, request InitRequest) (serve
 		case err != nil:
 		case len(servers) < expectedCount:
 			err = fmt.Errorf("found %d servers, expected at least %d; start more servers with --join, or lower --replicas or --nodes", len(servers), expectedCount)
+		case time.Since(m.openTime) < invitationWait:
 		case request.NodeCount != 0 || time.Since(changeTime) >= settleTime:
 			return servers, founder, nil
 		}
@@ -170,7 +171,7 @@ func (m *Member) discoverServers(ctx context.Context) (servers []topology.Endpoi
 	var seeds []topology.Endpoint
 	for address, known := range outcomes {
 		if known.description.IsMember || known.description.WasMember {
-			return nil, founder, fmt.Errorf("server %s belongs to an existing cluster, which this server has not joined yet", address)
+			return nil, founder, fmt.Errorf("server %s belongs to an existing cluster, which this server has not joined yet; if that cluster is lost, stop its servers", address)
 		}
 		for _, joinAddress := range known.description.JoinAddresses {
 			if err := outcomes[joinAddress].err; err != nil {

@@ -34,7 +34,7 @@ var (
 )
 
 type describeRequest struct {
-	// InviterAddress is set by a coordinator that has the callee's address in its topology.
+	// InviterAddress is set by a member that has the callee's address in its topology.
 	InviterAddress string `json:",omitempty"`
 }
 

@@ -2,17 +2,11 @@ package cluster
 
 import (
 	"context"
-	"math/rand/v2"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
-
-// maxInvitationsPerSecond bounds the probes of nodes that are down.
-const maxInvitationsPerSecond = 16
 
 // suspectMethod tells the coordinator that a node did not answer a poll.
 var suspectMethod = transport.Method[base.NodeID, struct{}]{Name: "cluster.suspect"}
@@ -33,8 +27,7 @@ func (c *Coordinator) handleSuspect(_, id base.NodeID) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// startProbe marks node as down unless it answers. If another server answers at its address, the
-// probe also invites that server, which lets a wiped node rejoin whatever its join addresses are.
+// startProbe marks node as down unless it answers. Only its own registration marks it as up again.
 func (c *Coordinator) startProbe(node *topology.Node) {
 	known := c.observations
 	known.mutex.Lock()
@@ -44,8 +37,8 @@ func (c *Coordinator) startProbe(node *topology.Node) {
 	}
 	known.probing[node.ID] = true
 	go func() {
-		result, probeErr := c.member.describeServer(c.ctx, node.PeerAddress, describeRequest{InviterAddress: c.member.config.Endpoint.PeerAddress})
-		if result.Endpoint.Token != node.Token && !node.IsDown {
+		result, probeErr := c.member.describeServer(c.ctx, node.PeerAddress, describeRequest{})
+		if result.Endpoint.Token != node.Token {
 			err := c.editTopology(func(editor *topology.Editor) error {
 				// An entry that changed during the probe may have been registered again.
 				editor.UpdateNode(node.ID, func(entry *topology.Node) { entry.IsDown = entry.IsDown || entry.Version == node.Version })
@@ -59,20 +52,4 @@ func (c *Coordinator) startProbe(node *topology.Node) {
 		defer known.mutex.Unlock()
 		delete(known.probing, node.ID)
 	}()
-}
-
-// probeDownNodes invites the servers at the addresses of nodes that are down. A node is marked as
-// up only by its own registration.
-func (c *Coordinator) probeDownNodes() {
-	for syncutil.Sleep(c.ctx, time.Second) == nil {
-		var downNodes []*topology.Node
-		for _, node := range c.GetTopology().Nodes {
-			if node.IsDown && !node.Mode.IsLeaving() {
-				downNodes = append(downNodes, node)
-			}
-		}
-		for _, index := range rand.Perm(len(downNodes))[:min(len(downNodes), maxInvitationsPerSecond)] {
-			c.startProbe(downNodes[index])
-		}
-	}
 }

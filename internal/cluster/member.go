@@ -9,8 +9,10 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +45,7 @@ var (
 type Host interface {
 	Propose(proposals ...*multiraft.Proposal)
 	ConfirmTerm(group base.GroupID, term uint64) error
-	GetServingTerm(group base.GroupID) (uint64, bool)
+	GetStatus(group base.GroupID) (multiraft.ReplicaStatus, bool)
 	ListReplicas() []multiraft.ReplicaStatus
 	Changes() <-chan struct{}
 	CreateReplica(group base.GroupID, replica base.ReplicaID, initialVoters []base.ReplicaID) error
@@ -51,6 +53,10 @@ type Host interface {
 	SetTarget(group base.GroupID, target multiraft.Target)
 	GetLogSequence() uint64
 	CheckLogSequence(seen uint64) error
+	GetSeenSequence(node base.NodeID) uint64
+	ListLastCommitted() []multiraft.EntryID
+	FindNearestCommitted(entries []multiraft.EntryID) []multiraft.EntryID
+	CheckCommitted(entries []multiraft.EntryID, isPeerRolledBack bool) error
 }
 
 // Config configures a Member.
@@ -73,6 +79,13 @@ type Member struct {
 	quarantine []datadir.QuarantinedState
 	// incarnation identifies this process, for cursors that do not survive a restart.
 	incarnation uint64
+	openTime    time.Time
+	// isCopy is set if the data directory was a copy at Open.
+	isCopy bool
+	// isChecking is set until the disk has passed its checks. Meanwhile the topology is not gossiped.
+	isChecking atomic.Bool
+	// identityMutex serializes updateIdentity.
+	identityMutex sync.Mutex
 
 	transport *transport.Transport
 	host      Host
@@ -110,6 +123,9 @@ func Open(config Config) (*Member, error) {
 	if identity.IsRemoved {
 		return nil, ErrRemoved
 	}
+	if identity.Divergence != "" {
+		return nil, describeDivergence(identity.Divergence)
+	}
 	config.Endpoint.Token = identity.Token
 	m := &Member{config: config, logger: config.Logger, identity: identity, incarnation: rand.Uint64(), failures: make(chan error, 1)}
 	m.statusSections = make(map[string]StatusSection)
@@ -119,6 +135,14 @@ func Open(config Config) (*Member, error) {
 	if err := m.loadTopology(); err != nil {
 		return nil, err
 	}
+	if m.isCopy, err = config.Directory.IsCopy(); err == nil && !m.isCopy {
+		err = config.Directory.MarkAsOriginal()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("check the origin of the data directory: %w", err)
+	}
+	m.openTime = time.Now()
+	m.isChecking.Store(identity.ClusterID != "")
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
 }
@@ -134,33 +158,54 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	foundMethod.Handle(peerTransport, m.handleFound)
 	joinMethod.Handle(peerTransport, m.handleJoin)
 	pollMethod.Handle(peerTransport, m.handlePoll)
-	sequenceMethod.Handle(peerTransport, m.handleSequence)
+	diskCheckMethod.Handle(peerTransport, m.handleDiskCheck)
 	handleAsCoordinator(m, registerMethod, (*Coordinator).handleRegister)
 	handleAsCoordinator(m, reportMethod, (*Coordinator).handleReport)
 	handleAsCoordinator(m, suspectMethod, (*Coordinator).handleSuspect)
 }
 
 // Attach connects the opened storage, before host starts. It returns multiraft.ErrOutdatedDisk if
-// a voter of the system group has recorded log writes that the disk lacks, and ErrRemoved or
-// ErrNotMember if one no longer lists the node.
+// another node has seen log writes that the disk lacks, multiraft.ErrDiverged if one has committed
+// other entries, and ErrRemoved or ErrNotMember if one no longer lists the node. If the data
+// directory is a copy, it blocks until all nodes that could object have answered.
 func (m *Member) Attach(ctx context.Context, host Host, engine *storage.Engine) error {
 	m.host = host
 	m.engine.Store(engine)
 	if m.identity.ClusterID == "" {
-		m.identity.ClusterID = m.GetTopology().ClusterID
-		if err := m.config.Directory.SaveIdentity(m.identity); err != nil {
+		if err := m.updateIdentity(func(identity *datadir.Identity) { identity.ClusterID = m.GetTopology().ClusterID }); err != nil {
 			return err
 		}
 		// Before the first coordinator nothing is recorded, and all nodes would ask at once.
-		if _, term := m.GetTopology().GetCoordinator(); term == 0 {
+		if _, term := m.GetTopology().GetCoordinator(); term == 0 && !m.isCopy {
 			return nil
 		}
 	}
-	err := m.checkWithVoters(ctx)
-	if current := m.GetTopology(); current.GetNode(m.GetID()) == nil {
-		return m.recordRemoval(current)
-	}
+	err := m.checkDisk(ctx)
+	m.isChecking.Store(err != nil)
 	return err
+}
+
+// updateIdentity changes the stored identity. The field identity keeps its value from Open.
+func (m *Member) updateIdentity(update func(*datadir.Identity)) error {
+	m.identityMutex.Lock()
+	defer m.identityMutex.Unlock()
+	identity, err := m.config.Directory.LoadIdentity()
+	if err != nil {
+		return err
+	}
+	update(&identity)
+	return m.config.Directory.SaveIdentity(identity)
+}
+
+// RecordDivergence makes every later Open fail, so that the state is neither used nor erased. cause
+// wraps multiraft.ErrDiverged. It returns the error for the operator.
+func (m *Member) RecordDivergence(cause error) error {
+	evidence, _, _ := strings.Cut(cause.Error(), "\n")
+	return errors.Join(describeDivergence(evidence), m.updateIdentity(func(identity *datadir.Identity) { identity.Divergence = evidence }))
+}
+
+func describeDivergence(evidence string) error {
+	return fmt.Errorf("%s; keep this data directory, which may hold the only copy of those writes, and follow \"Diverged node\" in docs/runbook.md", evidence)
 }
 
 // Start begins the background work, after the host has started.

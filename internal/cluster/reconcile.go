@@ -23,7 +23,7 @@ const reconcileConcurrency = 256
 // reconcileReplicas makes the local replicas and their targets match each version of the topology.
 func (m *Member) reconcileReplicas() {
 	var reconciledVersion uint64
-	quarantine := slices.Clone(m.quarantine)
+	quarantine, hasLog := slices.Clone(m.quarantine), m.identity.HasLog
 	for {
 		changed, current := m.Changes(), m.GetTopology()
 		if current.GetNode(m.GetID()) == nil {
@@ -37,6 +37,10 @@ func (m *Member) reconcileReplicas() {
 				retry = time.After(retryInterval)
 			} else {
 				reconciledVersion = current.Version
+			}
+			if !hasLog && m.host.GetLogSequence() != 0 {
+				// After a failure, the next version or start repeats it.
+				hasLog = m.updateIdentity(func(identity *datadir.Identity) { identity.HasLog = true }) == nil
 			}
 			quarantine = m.eraseQuarantine(current, quarantine)
 		}
@@ -54,9 +58,7 @@ func (m *Member) recordRemoval(current *topology.Topology) error {
 	if !slices.Contains(current.RemovedNodes, m.GetID()) {
 		return ErrNotMember
 	}
-	identity := m.identity
-	identity.IsRemoved = true
-	return errors.Join(ErrRemoved, m.config.Directory.SaveIdentity(identity))
+	return errors.Join(ErrRemoved, m.updateIdentity(func(identity *datadir.Identity) { identity.IsRemoved = true }))
 }
 
 // listAssignedReplicas returns the replicas that node must have.
@@ -135,6 +137,12 @@ func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing 
 			if previous := existing[group]; previous != 0 {
 				if err := m.host.RemoveReplica(group, previous); err != nil {
 					return fmt.Errorf("remove previous replica of %v: %w", group, err)
+				}
+			}
+			// A replica that awaits a state transfer starts empty. An earlier erasure may have failed.
+			if initialVoters == nil && slices.Contains(storedGroups, group) {
+				if err := m.engine.Load().DropGroup(group); err != nil {
+					return err
 				}
 			}
 			if err := m.host.CreateReplica(group, replica, initialVoters); err != nil {

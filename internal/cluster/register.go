@@ -19,6 +19,8 @@ type registration struct {
 	Incarnation uint64
 	// IsMember is set if the server has a node id. It is then never added again.
 	IsMember bool
+	// IsWaiting is set if the server takes part in no group yet. It is then marked as down.
+	IsWaiting bool `json:",omitempty"`
 	// ClusterID and ReplacedTokens come from the server's quarantined states.
 	ClusterID      string   `json:",omitempty"`
 	ReplacedTokens []string `json:",omitempty"`
@@ -121,7 +123,7 @@ func applyRegistration(editor *topology.Editor, request registration) (id base.N
 		unpinShards(editor)
 	}
 	editor.UpdateNode(id, func(node *topology.Node) {
-		node.Endpoint, node.IsDown = request.Endpoint, false
+		node.Endpoint, node.IsDown = request.Endpoint, request.IsWaiting
 		if node.Mode == topology.ModeReplaced {
 			node.Mode = topology.ModeActive
 		}

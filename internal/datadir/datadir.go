@@ -3,6 +3,7 @@
 //
 //	LOCK                  held by the running server
 //	current/identity      format version, join token and cluster id
+//	current/origin        tells the original files from a copy
 //	current/topology      cached topology; present once the node has joined
 //	current/log, engine   Raft log and storage engine
 //	quarantine/TIME/      a former current/, kept until its shards are rebuilt
@@ -39,6 +40,10 @@ type Identity struct {
 	Token string `json:"token"`
 	// ClusterID is set once the node's storage exists. From then on, a missing file is damage.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// HasLog is set once the Raft log has a durable frame. From then on, an empty log is damage.
+	HasLog bool `json:"has_log,omitempty"`
+	// Divergence is set when the node has writes that its cluster lost. It describes the evidence.
+	Divergence string `json:"divergence,omitempty"`
 	// IsRemoved is set when an operator has removed the node from its cluster.
 	IsRemoved bool `json:"is_removed,omitempty"`
 }

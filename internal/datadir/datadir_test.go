@@ -3,8 +3,10 @@ package datadir
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -81,4 +83,32 @@ func TestQuarantineKeepsTheStateAndYieldsANewIdentity(t *testing.T) {
 	if err != nil || len(states) != 1 || states[0] != (QuarantinedState{path, original}) {
 		t.Errorf("quarantine = %+v (error %v), expected the original identity at %s", states, err, path)
 	}
+}
+
+func TestCopyIsRecognizedAndRenameIsNot(t *testing.T) {
+	directory, _ := openJoinedDirectory(t)
+	expectCopy := func(description string, directory *Directory, expected bool) {
+		t.Helper()
+		if isCopy, err := directory.IsCopy(); err != nil || isCopy != expected {
+			t.Errorf("%s: IsCopy = %t, %v; expected %t", description, isCopy, err, expected)
+		}
+	}
+	expectCopy("without an origin file", directory, false)
+	require(t, directory.MarkAsOriginal())
+	expectCopy("original", directory, false)
+	time.Sleep(20 * time.Millisecond) // Birth times have the resolution of the kernel's tick.
+	copied := &Directory{path: filepath.Join(t.TempDir(), "copy")}
+	require(t, os.CopyFS(copied.path, os.DirFS(directory.path)))
+	expectCopy("copy", copied, true)
+
+	require(t, directory.MarkAsOriginal())
+	require(t, os.Chmod(directory.GetOriginPath(), 0o640))
+	renamed := &Directory{path: filepath.Join(t.TempDir(), "renamed")}
+	require(t, os.Rename(directory.path, renamed.path))
+	expectCopy("renamed", renamed, false)
+
+	oldContents, err := os.ReadFile(copied.GetOriginPath())
+	require(t, err)
+	require(t, os.WriteFile(renamed.GetOriginPath(), oldContents, 0o600))
+	expectCopy("overwritten in place", renamed, true)
 }

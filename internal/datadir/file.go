@@ -33,9 +33,18 @@ func readChecksummedFile(path string) ([]byte, error) {
 
 // writeChecksummedFile atomically and durably replaces the file at path.
 func writeChecksummedFile(path string, payload []byte) error {
+	return replaceChecksummedFile(path, func(string) ([]byte, error) { return payload, nil })
+}
+
+// replaceChecksummedFile calls buildPayload with the temporary path of the new file.
+func replaceChecksummedFile(path string, buildPayload func(temporaryPath string) ([]byte, error)) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
+	}
+	payload, err := buildPayload(file.Name())
+	if err != nil {
+		return errors.Join(err, file.Close())
 	}
 	_, payloadErr := file.Write(payload)
 	_, trailerErr := file.Write(formatTrailer(payload))

@@ -16,7 +16,7 @@ import (
 const (
 	// ProposeTimeout bounds how long a proposal waits for a leader or for queue space.
 	ProposeTimeout = 100 * time.Millisecond
-	// DecisionTimeout bounds how long a proposed command or a quorum check stays undecided.
+	// DecisionTimeout bounds how long a shard's proposed command or a quorum check stays undecided.
 	DecisionTimeout = 1500 * time.Millisecond
 )
 

@@ -88,6 +88,8 @@ type Core struct {
 	isHandingOver     bool
 	isDiskFull        bool
 	transferCount     int
+	// divergence wraps ErrDiverged once a leader has contradicted an applied entry.
+	divergence error
 }
 
 // NewCore builds a Core from a replayed log. It returns an error that wraps base.ErrCorrupt if the

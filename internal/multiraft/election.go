@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,6 +39,7 @@ func (c *Core) handleRoleChange(r *replica, state *raft.SoftState, previousTerm 
 	wasLeader, previousLeader := r.isLeader(), r.leader
 	if state != nil {
 		r.role, r.leader = state.RaftState, base.ReplicaID(state.Lead)
+		r.lastLeader = cmp.Or(r.leader, r.lastLeader)
 	}
 	hasNewTerm := r.hardState.Term != previousTerm
 	if wasLeader && (!r.isLeader() || hasNewTerm) {
@@ -103,7 +105,7 @@ func (c *Core) runElectionTimer(r *replica) {
 	c.delayCampaign(r)
 }
 
-// getElectionRank returns how many voters should campaign before r: first the preferred leader,
+// getElectionRank returns how many voters should campaign before r: first the preferred or last leader,
 // then the others in an order that splits a dead node's shards between the survivors in runs.
 func (c *Core) getElectionRank(r *replica) int {
 	var candidates []base.ReplicaID
@@ -116,7 +118,8 @@ func (c *Core) getElectionRank(r *replica) int {
 	if index < 0 {
 		return len(r.membership.voters)
 	}
-	first := slices.IndexFunc(candidates, func(id base.ReplicaID) bool { return id.Node() == r.target.Leader })
+	preferred := cmp.Or(r.target.Leader, r.lastLeader.Node())
+	first := slices.IndexFunc(candidates, func(id base.ReplicaID) bool { return id.Node() == preferred })
 	if first < 0 {
 		first = r.getSuccessorOffset() % len(candidates)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/pace"
 	"github.com/lirawell/stillpoint/internal/raftlog"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -158,7 +159,7 @@ func (h *Host) Close() error {
 	return h.log.Close()
 }
 
-// Failed delivers the error that stopped the host: ErrOutdatedDisk, base.ErrCorrupt or an I/O error.
+// Failed delivers the error that stopped the host: ErrOutdatedDisk, ErrDiverged, base.ErrCorrupt or an I/O error.
 func (h *Host) Failed() <-chan error { return h.failed }
 
 func (h *Host) fail(err error) {
@@ -227,12 +228,14 @@ func completeAll(completed []Completer) {
 func (h *Host) receiveBatch(from base.NodeID, payload []byte) {
 	h.frameSpace.wait()
 	var err error
+	isFatal := false
 	h.run(func(core *Core) {
-		if err = core.Receive(from, payload); errors.Is(err, ErrOutdatedDisk) {
+		err = core.Receive(from, payload)
+		if isFatal = errors.Is(err, ErrOutdatedDisk) || errors.Is(err, ErrDiverged); isFatal {
 			h.isRunning = false // Nothing more may be sent, not even by this Flush.
 		}
 	})
-	if errors.Is(err, ErrOutdatedDisk) {
+	if isFatal {
 		h.fail(err)
 	} else if err != nil {
 		h.config.Logger.Warn("dropped a malformed batch", "peer", from, "error", err)
@@ -268,6 +271,7 @@ func (h *Host) runLogWriter() {
 			continue
 		}
 		start := time.Now()
+		_ = fault.Inject("multiraft.log.append") // Only a delay is meaningful here.
 		var err error
 		if position, err = h.log.Append(frame); err != nil {
 			h.fail(fmt.Errorf("write the Raft log: %w", err))

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/syncutil"
 )
@@ -179,6 +180,9 @@ func (h *Host) RemoveReplica(group base.GroupID, id base.ReplicaID) error {
 	h.replicas.changes.Notify()
 	if err == nil {
 		err = hosted.pool.waitUntilIdle(hosted)
+	}
+	if err == nil {
+		err = fault.Inject("multiraft.replica.drop")
 	}
 	if err != nil {
 		return err

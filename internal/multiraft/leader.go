@@ -221,7 +221,8 @@ func (c *Core) proposeChange(r *replica, changes []raftpb.ConfChangeSingle) {
 // transferLeadership starts a transfer if another voter should lead, and reports whether it did.
 func (c *Core) transferLeadership(r *replica, budget *int) bool {
 	isTargeted := func(id base.ReplicaID) bool { return !r.hasUsableTarget() || slices.Contains(r.target.Voters, id) }
-	isUnfit := !c.canLead(r.id)
+	// A slow disk does not move the system group, which would abort the running snapshot.
+	isUnfit := !c.canLead(r.id) && (r.group != base.SystemGroup || c.isHandingOver || c.isDiskFull)
 	isReplaced := !isTargeted(r.id) && len(r.membership.learners) == 0
 	isPreferred := r.target.Leader == 0 || r.target.Leader == c.Node || !r.hasUsableTarget()
 	if !isUnfit && (*budget == 0 || !isReplaced && isPreferred || !c.isExpired(r.electionTime, leaderSettleTime)) {

@@ -64,3 +64,10 @@ func (c *Core) CheckLogSequence(seen uint64) error {
 	}
 	return nil
 }
+
+// GetSeenSequence returns the highest log sequence that node has reported to this one.
+func (h *Host) GetSeenSequence(node base.NodeID) uint64 {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	return h.core.seenSequences[node]
+}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -130,8 +131,8 @@ func (c *Core) getFlagsFor(p *peer) peerFlags {
 	return flags
 }
 
-// Receive handles a batch from a peer. It returns ErrOutdatedDisk if this node must stop, and an
-// error that wraps base.ErrCorrupt if the rest of a malformed batch was dropped.
+// Receive handles a batch from a peer. It returns ErrOutdatedDisk or ErrDiverged if this node must
+// stop, and an error that wraps base.ErrCorrupt if the rest of a malformed batch was dropped.
 func (c *Core) Receive(from base.NodeID, payload []byte) error {
 	c.now = c.Environment.GetElapsed()
 	decoder := base.NewDecoder(payload)
@@ -165,7 +166,7 @@ func (c *Core) Receive(from base.NodeID, payload []byte) error {
 			c.receiveItem(from, item, &message)
 		}
 	}
-	return decoder.Err()
+	return cmp.Or(c.divergence, decoder.Err())
 }
 
 func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Message) {

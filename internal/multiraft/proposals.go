@@ -194,7 +194,8 @@ func (c *Core) pruneDecided(r *replica) {
 
 func (c *Core) expireProposals(r *replica) {
 	for _, entry := range r.proposed {
-		if !c.isExpired(entry.proposeTime, DecisionTimeout) {
+		// The coordinator waits for the outcome, because an unknown one would end its term.
+		if r.group == base.SystemGroup || !c.isExpired(entry.proposeTime, DecisionTimeout) {
 			break
 		}
 		c.failEntry(entry, ErrUnknown)

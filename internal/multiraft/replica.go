@@ -31,6 +31,8 @@ type replica struct {
 	hardState raftpb.HardState
 	role      raft.StateType
 	leader    base.ReplicaID
+	// lastLeader is the latest non-zero value of leader.
+	lastLeader base.ReplicaID
 	// lastIndex includes entries that are not durable yet.
 	lastIndex uint64
 	// lastWrite numbers the latest log write that has a record of this replica.
@@ -238,6 +240,8 @@ func (c *Core) sendMessage(r *replica, message *raftpb.Message) {
 func (c *Core) receiveMessage(r *replica, message *raftpb.Message) {
 	from := base.ReplicaID(message.From)
 	switch {
+	case !c.screenMessage(r, message):
+		return
 	case message.Type == raftpb.MsgPreVote:
 		c.handlePreVote(r, from)
 	case message.Type == raftpb.MsgVoteResp && !message.Reject:

@@ -86,7 +86,10 @@ func (c *Core) OfferState(offer *Offer) {
 	c.now = c.Environment.GetElapsed()
 	r := c.replicas[offer.Group]
 	stored, err := decodeMembership(offer.Applied.Configuration)
-	if r != nil && r.id == offer.To && c.isAvailable && err == nil {
+	if r != nil && offer.Term >= r.hardState.Term {
+		c.checkLeaderEntry(r, offer.Applied.Index, offer.Applied.Term) // The next Receive reports a conflict.
+	}
+	if r != nil && r.id == offer.To && c.isAvailable && err == nil && c.divergence == nil {
 		if c.processReplica(r); r.install == nil {
 			c.stepReplica(r, &raftpb.Message{
 				Type: raftpb.MsgSnap, From: uint64(offer.From), To: uint64(offer.To), Term: offer.Term,

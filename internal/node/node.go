@@ -124,6 +124,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.stop()
 	switch {
+	case errors.Is(err, multiraft.ErrDiverged):
+		return n.Member.RecordDivergence(err)
 	case errors.Is(err, base.ErrCorrupt), errors.Is(err, multiraft.ErrOutdatedDisk), errors.Is(err, cluster.ErrNotMember):
 		path, quarantineErr := n.Directory.Quarantine()
 		if quarantineErr != nil {

@@ -15,7 +15,7 @@ import (
 // coordinator carries out the actions of the production catalog.Manager for one term.
 type coordinator struct {
 	process *process
-	// raftTerm is the term of the system group. term also counts the restarts within it.
+	// raftTerm is the term of the system group. term is the simulated time of the takeover.
 	raftTerm, term uint64
 	// manager is nil until the takeover has committed.
 	manager *catalog.Manager
@@ -36,7 +36,7 @@ func (p *process) tickCoordinator() {
 		c.endTerm()
 	}
 	if c := p.coordinator; c == nil && isServing {
-		c = &coordinator{process: p, raftTerm: raftTerm, term: raftTerm<<40 + uint64(p.GetElapsed())}
+		c = &coordinator{process: p, raftTerm: raftTerm, term: uint64(p.simulation.now)}
 		p.coordinator = c
 		c.ctx, c.cancel = context.WithCancel(context.Background())
 		c.store(termKey, c.term, c.takeOver)

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -9,9 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/fault"
 )
 
 // flipBytes inverts 16 bytes at offset in every file below path that is long enough.
@@ -176,4 +181,63 @@ func TestQuarantineKeepsTheLastCopyOfAShard(t *testing.T) {
 	if paths := listQuarantine(node); len(paths) != 1 {
 		t.Errorf("quarantine = %v, expected it to keep the only replica of node 3's shards", paths)
 	}
+}
+
+// No peer can tell a node with the only replicas that its log is gone.
+func TestEmptiedLogAndEngineAreNotServedAsEmptyShards(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	node := c.Nodes()[0]
+	c.Must(c.NewClient().Set(t.Context(), "key", "value", 0).Err())
+	node.Kill()
+	for _, name := range []string{"log", "engine"} {
+		path := filepath.Join(node.DataDirectory, "current", name)
+		c.Must(errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)))
+	}
+	c.Must(node.Start())
+	client := c.NewClient()
+	clustertest.WaitUntil(t, func() error {
+		if err := client.Get(t.Context(), "key").Err(); errors.Is(err, redis.Nil) {
+			t.Fatal("the node answered that an acknowledged key does not exist")
+		}
+		if len(listQuarantine(node)) == 0 {
+			return errors.New("the node has not quarantined its state")
+		}
+		return nil
+	})
+}
+
+// The erasure of a replica fails, the shard moves back, and the node restarts before the state transfer.
+func TestReplicaIsCreatedAgainAfterAFailedErasure(t *testing.T) {
+	t.Parallel()
+	const dropPoint = "multiraft.replica.drop"
+	c := clustertest.Start(t, devcluster.Options{ShardCount: 3, ReplicaCount: 1}, "faults")
+	writes, coordinator := startLoad(t, c), c.FindCoordinator()
+	node, other := c.Nodes()[(coordinator.Index+1)%3], c.Nodes()[(coordinator.Index+2)%3]
+	shards := c.MustListShards()
+	shard := shards[slices.IndexFunc(shards, func(shard devcluster.Shard) bool { return shard.Leader == node.ID() })].ID
+	setFaultPoints(t, c, node, fault.Point{Name: dropPoint, Action: fault.ActionSleep}, fault.Point{Name: dropPoint, Action: fault.ActionFail})
+	c.MustRunAdmin("shard", "move", formatID(shard), "--from", formatID(node.ID()), "--to", formatID(other.ID()))
+	waitForLog(t, node, "fault triggered")
+	go func() {
+		// The restart of the receiver can fail the command, which does not undo the move.
+		_, _ = c.RunAdmin(t.Context(), "shard", "move", formatID(shard), "--from", formatID(other.ID()), "--to", formatID(node.ID()))
+	}()
+	waitForStatus(t, c, func(status cluster.Status) bool { return status.MovingShardCount > 0 })
+	_, err := admin.SetFaults.Call(t.Context(), newAdminClient(t, c, node), fault.Plan{Links: []fault.Link{{Peer: other.ID(), DropPercent: 100}}})
+	c.Must(err)
+	waitForLog(t, node, "cannot update the local replicas")
+	time.Sleep(2 * time.Second) // The node retries after one second, and creates the replica.
+	c.Must(node.Terminate())
+	c.Must(node.Start())
+	clustertest.WaitUntil(t, func() error {
+		if paths := listQuarantine(node); len(paths) > 0 {
+			t.Fatalf("quarantine = %v, expected none for an intact disk", paths)
+		}
+		if shards, err := c.ListShards(t.Context()); err != nil || shards[shard-1].Leader != node.ID() {
+			return errors.Join(err, fmt.Errorf("shards = %+v, expected node %d to lead shard %d", shards, node.ID(), shard))
+		}
+		return nil
+	})
+	writes.verify()
 }

@@ -16,10 +16,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/fault"
 )
 
 const writerCount = 4
@@ -177,4 +179,19 @@ func requireFailure(t *testing.T, err error, exitCode int, text string) {
 	if !isFailure || failure.ExitCode != exitCode || !strings.Contains(failure.Stderr, text) {
 		t.Fatalf("command error = %v, expected exit status %d and %q", err, exitCode, text)
 	}
+}
+
+func newAdminClient(t *testing.T, c *clustertest.Cluster, nodes ...*devcluster.Node) *admin.Client {
+	t.Helper()
+	client, err := c.NewAdminClient(nodes...)
+	c.Must(err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+// setFaultPoints replaces the fault plan of node, which must be built with the tag "faults".
+func setFaultPoints(t *testing.T, c *clustertest.Cluster, node *devcluster.Node, points ...fault.Point) {
+	t.Helper()
+	_, err := admin.SetFaults.Call(clustertest.NewContext(t), newAdminClient(t, c, node), fault.Plan{Points: points})
+	c.Must(err)
 }

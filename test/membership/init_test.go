@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/devcluster"
@@ -17,8 +18,8 @@ func runInit(t *testing.T, c *clustertest.Cluster, node *devcluster.Node, argume
 	return c.Run(clustertest.NewContext(t), append([]string{"init", "--json", "--admin", node.AdminAddress, "--repository", c.Repository}, arguments...)...)
 }
 
-func setJoinAddress(node *devcluster.Node, address string) {
-	node.Command[slices.Index(node.Command, "--join")+1] = address
+func setFlag(node *devcluster.Node, name, value string) {
+	node.Command[slices.Index(node.Command, name)+1] = value
 }
 
 func TestConcurrentInitsFormOneCluster(t *testing.T) {
@@ -54,7 +55,7 @@ func TestInitFindsServersThroughAChainOfJoinAddresses(t *testing.T) {
 	c.KillNodes()
 	nodes := c.Nodes()
 	for index, node := range nodes {
-		setJoinAddress(node, nodes[min(index+1, 3)].PeerAddress)
+		setFlag(node, "--join", nodes[min(index+1, 3)].PeerAddress)
 	}
 	c.Must(c.StartNodes())
 	_, err := runInit(t, c, nodes[2], "--shards", "4")
@@ -89,7 +90,7 @@ func TestWipedNodeNeverFormsASecondCluster(t *testing.T) {
 	oldID := seed.ID()
 	c.Must(seed.Wipe())
 	// With only itself to join, the node can learn of the cluster only from the coordinator's probe.
-	setJoinAddress(seed, seed.PeerAddress)
+	setFlag(seed, "--join", seed.PeerAddress)
 	c.Must(seed.Start())
 	output, err := runInit(t, c, seed, "--shards", "8")
 	c.Must(err)
@@ -97,6 +98,20 @@ func TestWipedNodeNeverFormsASecondCluster(t *testing.T) {
 		t.Errorf("init on the wiped node returned %+v, expected the existing cluster %s", result, clusterID)
 	}
 	waitUntilReplaced(t, c, oldID, 3)
+}
+
+// The wiped nodes are the whole --join list and the majority of the system group, so no coordinator
+// exists that could invite them.
+func TestWipedSeedsFormNoSecondClusterWithoutACoordinator(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1})
+	seed := c.FindCoordinator()
+	c.Must(seed.Wipe())
+	setFlag(seed, "--join", seed.PeerAddress)
+	time.Sleep(time.Second) // The survivor now retries the seed's address at its slowest rate.
+	c.Must(seed.Start())
+	_, err := runInit(t, c, seed, "--shards", "8", "--replicas", "1", "--nodes", "1")
+	requireFailure(t, err, 1, "belongs to an existing cluster")
 }
 
 func TestInitRefusesWhileAJoinAddressIsSilent(t *testing.T) {

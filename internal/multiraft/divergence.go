@@ -1,0 +1,128 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// A rolled-back disk that no reachable peer recognizes can form a majority with a lagging replica,
+// and commit other entries in place of the lost ones. Raft assumes that this never happens and does
+// not notice it. The checks here do, on the node that still has the lost entries.
+
+// ErrDiverged means that a group has committed other entries in place of some that this node applied.
+var ErrDiverged = errors.New("this node has writes that the cluster lost, because a majority served from a rolled-back disk while it was absent")
+
+// EntryID identifies one entry of a group's log.
+type EntryID struct {
+	Group       base.GroupID
+	Index, Term uint64
+}
+
+// screenMessage runs before Raft sees message, and reports whether Raft may see it.
+func (c *Core) screenMessage(r *replica, message *raftpb.Message) bool {
+	switch {
+	case message.Type == raftpb.MsgApp && message.Index <= r.log.appliedIndex && message.Term >= r.hardState.Term:
+		// Raft ignores the part of an append that precedes its commit index.
+		c.checkLeaderEntry(r, message.Index, message.LogTerm)
+		for _, entry := range message.Entries {
+			c.checkLeaderEntry(r, entry.Index, entry.Term)
+		}
+	case message.Type == raftpb.MsgPreVote, message.Type == raftpb.MsgVote, message.Type == raftpb.MsgPreVoteResp && !message.Reject:
+		c.skipUntrustedTerms(r, message.From)
+	}
+	return c.divergence == nil
+}
+
+// checkLeaderEntry takes an entry of a current leader, whose log must hold every applied entry.
+func (c *Core) checkLeaderEntry(r *replica, index, term uint64) {
+	if index > r.log.appliedIndex || c.divergence != nil {
+		return
+	}
+	if localTerm := r.getTermBound(index); term > localTerm || term < localTerm && index >= r.log.compactedIndex {
+		c.divergence = newDivergenceError(EntryID{r.group, index, term}, localTerm)
+	}
+}
+
+// getTermBound returns the term of the entry at index, or an upper bound if that entry is compacted.
+func (r *replica) getTermBound(index uint64) uint64 {
+	term, _ := r.log.Term(max(index, r.log.compactedIndex)) // The callers pass no index beyond the log.
+	return term
+}
+
+func newDivergenceError(entry EntryID, localTerm uint64) error {
+	return fmt.Errorf("%s has term %d at index %d on a peer, and term %d here: %w", entry.Group, entry.Term, entry.Index, localTerm, ErrDiverged)
+}
+
+// skipUntrustedTerms precedes an election. If the voters that have not checked this disk form a
+// majority with it, they may have used terms that it has forgotten, and entries of a reused term
+// would be indistinguishable. The replica then moves to the time of this run's start, in Unix
+// milliseconds, which is above those terms.
+func (c *Core) skipUntrustedTerms(r *replica, from uint64) {
+	run := c.sequences.gaps[len(c.sequences.gaps)-1]
+	firstTerm := run.before / uint64(time.Millisecond)
+	isUnchecked := func(id base.ReplicaID) bool {
+		p := c.peers[id.Node()]
+		return p == nil || !p.hasChecked
+	}
+	if run.after != 0 && r.leader == 0 && r.hardState.Term < firstTerm && r.membership.hasQuorum(isUnchecked) {
+		// Any message with a higher term makes Raft a follower in that term.
+		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgAppResp, From: from, To: uint64(r.id), Term: firstTerm})
+	}
+}
+
+// getCommittedIndex returns the highest index at which the durable log is known to be committed.
+func (c *Core) getCommittedIndex(r *replica) uint64 {
+	if r.lastWrite > c.finishedWriteCount && c.hasStarted {
+		return r.log.appliedIndex // A write in progress may replace entries below the commit index.
+	}
+	return min(r.hardState.Commit, r.log.getLastIndex())
+}
+
+// ListLastCommitted returns the last committed entry of each local replica.
+func (h *Host) ListLastCommitted() (entries []EntryID) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	for _, r := range h.core.ordered {
+		index := h.core.getCommittedIndex(r)
+		entries = append(entries, EntryID{r.group, index, r.getTermBound(index)})
+	}
+	return entries
+}
+
+// FindNearestCommitted returns, for each of entries whose group has a local replica, the committed
+// entry with the nearest index whose term is still known.
+func (h *Host) FindNearestCommitted(entries []EntryID) (nearest []EntryID) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	for _, entry := range entries {
+		if r := h.core.replicas[entry.Group]; r != nil && r.install == nil {
+			index := max(min(entry.Index, h.core.getCommittedIndex(r)), r.log.compactedIndex)
+			nearest = append(nearest, EntryID{r.group, index, r.getTermBound(index)})
+		}
+	}
+	return nearest
+}
+
+// CheckCommitted returns ErrDiverged if one of a peer's committed entries has replaced a local one.
+// A peer that has compacted its log beyond the local one offers nothing to compare. If it is known to
+// be rolled back, it has then served for long, and a later term counts as a replacement.
+func (h *Host) CheckCommitted(entries []EntryID, isPeerRolledBack bool) error {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	for _, entry := range entries {
+		r := h.core.replicas[entry.Group]
+		if r == nil || r.log.getLastIndex() == 0 {
+			continue
+		}
+		index := min(entry.Index, h.core.getCommittedIndex(r))
+		if localTerm := r.getTermBound(index); entry.Term > localTerm && (index == entry.Index || isPeerRolledBack) {
+			return newDivergenceError(entry, localTerm)
+		}
+	}
+	return nil
+}

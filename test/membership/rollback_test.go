@@ -1,0 +1,191 @@
+package membership
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+)
+
+const (
+	waitingMessage  = "the data directory is a copy"
+	divergedMessage = "has writes that the cluster lost"
+	// rollbackKeyCount keys reach every shard.
+	rollbackKeyCount = 64
+)
+
+// rollback is a cluster of three nodes in which only holder has the value "new". lagging was down
+// when it was written, and the disk of rolledBack was then replaced by an earlier copy.
+type rollback struct {
+	*clustertest.Cluster
+	t                           *testing.T
+	holder, rolledBack, lagging *devcluster.Node
+}
+
+// prepareRollback leaves rolledBack and lagging stopped. It calls stopHolder before it replaces the disk.
+func prepareRollback(t *testing.T, stopHolder func(*devcluster.Node)) rollback {
+	c := clustertest.Start(t, devcluster.Options{})
+	r := rollback{c, t, c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]}
+	r.writeKeys("old")
+	r.lagging.Kill()
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Must(r.rolledBack.SaveDisk(backup))
+	c.Must(r.rolledBack.Start())
+	for range 3 {
+		r.writeKeys("new")
+	}
+	stopHolder(r.holder)
+	c.Must(r.rolledBack.RollBackDisk(backup))
+	return r
+}
+
+// acceptCopy has the effect of a rollback below the file system, which keeps the files' identities.
+func (r rollback) acceptCopy() {
+	r.Must(os.RemoveAll(filepath.Join(r.rolledBack.DataDirectory, "current", "origin")))
+}
+
+func (r rollback) startOutdatedMajority() {
+	r.Must(r.rolledBack.Start())
+	r.Must(r.lagging.Start())
+}
+
+func (r rollback) writeKeys(value string) {
+	r.t.Helper()
+	client := r.NewClient()
+	for index := range rollbackKeyCount {
+		clustertest.WaitUntil(r.t, func() error { return client.Set(r.t.Context(), fmt.Sprint("key:", index), value, 0).Err() })
+	}
+}
+
+func (r rollback) expectKeys(expected string) {
+	r.t.Helper()
+	client := r.NewClient()
+	for index := range rollbackKeyCount {
+		var value string
+		clustertest.WaitUntil(r.t, func() (err error) {
+			value, err = client.Get(r.t.Context(), fmt.Sprint("key:", index)).Result()
+			return err
+		})
+		if value != expected {
+			r.t.Fatalf("key:%d = %q, expected %q", index, value, expected)
+		}
+	}
+}
+
+func waitForDivergenceExit(t *testing.T, node *devcluster.Node) {
+	t.Helper()
+	select {
+	case <-node.Exited():
+	case <-clustertest.NewContext(t).Done():
+		t.Fatalf("node %d still runs, expected it to stop because its replicas have diverged", node.ID())
+	}
+	waitForLog(t, node, divergedMessage)
+}
+
+func TestCopiedDiskWaitsForThePeerThatSawMore(t *testing.T) {
+	t.Parallel()
+	r := prepareRollback(t, (*devcluster.Node).Kill)
+	r.startOutdatedMajority()
+	client := r.NewClient()
+	for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if value, err := client.Get(t.Context(), "key:0").Result(); err == nil {
+			t.Fatalf("key:0 = %q while the only holder of its value is down, expected an error", value)
+		}
+	}
+	waitForLog(t, r.rolledBack, waitingMessage)
+	// A restart must not end the wait.
+	r.Must(r.rolledBack.Restart())
+	time.Sleep(2 * time.Second)
+	r.Must(r.holder.Start())
+	waitUntilReplaced(t, r.Cluster, 2, 3)
+	r.expectKeys("new")
+}
+
+func TestHolderOfLostWritesRefusesToRejoin(t *testing.T) {
+	t.Parallel()
+	r := prepareRollback(t, (*devcluster.Node).Kill)
+	r.acceptCopy()
+	r.startOutdatedMajority()
+	r.expectKeys("old")
+	r.writeKeys("later")
+	r.Must(r.holder.Start())
+	waitForDivergenceExit(t, r.holder)
+	r.expectKeys("later")
+	r.MustCreateSnapshot()
+
+	// The refusal needs no peer.
+	r.KillNodes()
+	_, err := r.Run(clustertest.NewContext(t), r.holder.Command[1:]...)
+	requireFailure(t, err, 1, divergedMessage)
+
+	// The step of the runbook.
+	r.startOutdatedMajority()
+	r.Must(os.Rename(r.holder.DataDirectory, r.holder.DataDirectory+".diverged"))
+	r.Must(r.holder.Start())
+	waitUntilReplaced(t, r.Cluster, 1, 3)
+	r.lagging.Kill()
+	r.expectKeys("later")
+}
+
+// A frozen holder returns without the check at start-up, so replication must find the conflict.
+func TestRunningHolderOfLostWritesStops(t *testing.T) {
+	t.Parallel()
+	r := prepareRollback(t, (*devcluster.Node).Pause)
+	r.acceptCopy()
+	r.startOutdatedMajority()
+	for _, node := range []*devcluster.Node{r.rolledBack, r.lagging} {
+		waitUntilReady(t, node)
+	}
+	waitForStatus(t, r.Cluster, func(status cluster.Status) bool { return status.UnavailableShardCount == 0 })
+	r.holder.Resume()
+	waitForDivergenceExit(t, r.holder)
+}
+
+func TestStoppedClusterStartsFromCopiesOfAllDisks(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	writes, backups := startLoad(t, c), t.TempDir()
+	c.KillNodes()
+	for _, node := range c.Nodes() {
+		backup := filepath.Join(backups, fmt.Sprint(node.Index))
+		c.Must(node.SaveDisk(backup))
+		c.Must(node.RollBackDisk(backup))
+	}
+	c.Must(c.StartNodes())
+	if status := waitForStatus(t, c, isSettled); len(status.Nodes) != 5 || status.Nodes[4].ID != 5 {
+		t.Errorf("nodes = %+v, expected the original five", status.Nodes)
+	}
+	// The copies are now the originals, so a node restarts without all of its peers.
+	c.KillNodes()
+	for _, node := range c.Nodes()[1:] {
+		c.Must(node.Start())
+	}
+	writes.waitForWrites()
+	writes.verify()
+}
+
+// Each moved node needs the other's confirmation, and has only its old address.
+func TestCopiedDisksStartAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5, ServerArguments: rebuildAfter("1h")})
+	writes, moved := startLoad(t, c), c.Nodes()[3:]
+	for _, node := range moved {
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.Must(node.SaveDisk(backup))
+		c.Must(node.RollBackDisk(backup))
+		setFlag(node, "--peer-address", fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1)))
+	}
+	c.Must(c.StartNodes())
+	for _, node := range moved {
+		waitUntilReady(t, node)
+	}
+	if status := waitForStatus(t, c, isSettled); len(status.Nodes) != 5 || status.Nodes[4].ID != 5 {
+		t.Errorf("nodes = %+v, expected the original five", status.Nodes)
+	}
+	writes.verify()
+}

@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -59,13 +58,10 @@ func (c *coordinator) takeOver() {
 		MinReusedBytes: s.random.Int64N(3),
 	}, s.catalogs[p.readSystemRecord(catalogKey)].Clone(), p.readClock())
 	c.runActions(c.manager.Tick(p.readClock()))
-	// A low limit makes even these small clusters use relays.
-	maxFlatFanOut, keepCount := 1+s.random.IntN(4), s.random.IntN(3)
-	actions, err := c.manager.UpdateSettings(p.readClock(), func(settings *catalog.Settings) {
-		settings.MaxFlatFanOut, settings.Interval, settings.Retention.KeepLast = maxFlatFanOut, 0, keepCount
-	})
-	s.fail(err)
-	c.runActions(actions)
+	c.applySettings()
+	if s.lifecycle.isScrubbed {
+		p.Go(c.runScrubs)
+	}
 	if p.restoreCore != nil {
 		p.Go(c.manageMembership)
 		p.Go(p.restoreCore.GetCoordinator(c).Run)
@@ -83,12 +79,12 @@ func (s *simulation) runOnCoordinator(run func(*coordinator)) {
 	}
 }
 
-// getCatalogHeader returns the header that the leader of the system group has applied.
-func (s *simulation) getCatalogHeader() (header catalog.Header) {
+// getCatalog returns the catalog that the leader of the system group has applied, or an empty one.
+func (s *simulation) getCatalog() *catalog.Catalog {
 	if p := s.findLeader(base.SystemGroup); p != nil {
-		header = s.catalogs[p.readSystemRecord(catalogKey)].Header
+		return &s.catalogs[p.readSystemRecord(catalogKey)]
 	}
-	return header
+	return &s.catalogs[0]
 }
 
 func (c *coordinator) describeCluster() catalog.Cluster {
@@ -154,32 +150,6 @@ func (c *coordinator) runActions(actions []catalog.Action) {
 		default:
 			s.fail(fmt.Errorf("unhandled catalog action %T", action))
 		}
-	}
-}
-
-func (c *coordinator) applyRetention() []catalog.Action {
-	header := c.manager.GetHeader()
-	var snapshots []catalog.Published
-	for _, number := range c.process.simulation.repository.listSnapshots() {
-		snapshots = append(snapshots, catalog.Published{ID: formatSnapshotID(number)})
-	}
-	return c.deleteSnapshots(header.SelectExpired(snapshots), "retention")
-}
-
-// deleteSnapshots does nothing if one of ids has a hold.
-func (c *coordinator) deleteSnapshots(ids []string, reason string) []catalog.Action {
-	actions, err := c.manager.Delete(c.process.readClock(), ids, reason)
-	if !errors.Is(err, catalog.ErrConflict) {
-		c.process.simulation.fail(err)
-	}
-	return actions
-}
-
-// deleteRandomSnapshot is `snapshot delete` of one of the two newest snapshots.
-func (s *simulation) deleteRandomSnapshot() {
-	if numbers := s.repository.listSnapshots(); len(numbers) > 0 {
-		id := formatSnapshotID(numbers[max(len(numbers)-1-s.random.IntN(2), 0)])
-		s.runOnCoordinator(func(c *coordinator) { c.runActions(c.deleteSnapshots([]string{id}, "operator")) })
 	}
 }
 

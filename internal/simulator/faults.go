@@ -141,6 +141,7 @@ func (s *simulation) runRollback() {
 }
 
 func (s *simulation) runChaos() {
+	s.startLifecycle()
 	s.faults.isChaotic = true
 	pointPercent, meanGap := s.random.IntN(12), s.drawDuration(100*time.Millisecond, 2*time.Second)
 	s.faults.onPoint = func(_ point, p *process) {
@@ -182,7 +183,7 @@ func (s *simulation) injectFault(n *node) {
 		n.applyDelay = s.drawDuration(0, duration/4)
 		s.scheduleUndo(duration, func() { n.applyDelay = 0 })
 	case 13:
-		n.clockOffset = s.drawDuration(-5*time.Hour, 5*time.Hour)
+		n.clockOffset, s.lifecycle.wasClockStepped = s.drawDuration(-5*time.Hour, 5*time.Hour), true
 	case 14:
 		n.isDiskFull = true
 		s.scheduleUndo(duration, func() { n.isDiskFull = false })

@@ -22,6 +22,8 @@ type piece struct {
 	group     base.GroupID
 	state     groupState
 	isDeleted bool
+	// isScrubbed is set once a scrub has finished with a corrupt piece.
+	isCorrupt, isScrubbed bool
 }
 
 func (p *piece) isReadable() bool { return p == nil || !p.isDeleted && p.parent.isReadable() }
@@ -34,6 +36,8 @@ type repository struct {
 	// published keeps the manifests of deleted snapshots too. deletedIDs are their deletion records.
 	published             map[string]manifest
 	deletedIDs, failedIDs []string
+	// damagedIDs lists the snapshots that a scrub has failed. Their objects stay.
+	damagedIDs []string
 	// checkedGeneration is that of the snapshot that workload.checkSnapshot is given.
 	checkedGeneration base.Generation
 	// Until these times, calls fail, or do not return.
@@ -47,7 +51,7 @@ func parseSnapshotID(id string) uint64 {
 	return number
 }
 
-// listSnapshots returns the numbers of the COMPLETE snapshots, ascending.
+// listSnapshots returns the numbers of the COMPLETE and the damaged snapshots, ascending.
 func (r *repository) listSnapshots() (numbers []uint64) {
 	for id := range r.published {
 		if !slices.Contains(r.deletedIDs, id) {
@@ -58,10 +62,24 @@ func (r *repository) listSnapshots() (numbers []uint64) {
 	return numbers
 }
 
-// isIntact reports whether the snapshot id is listed and has all of its pieces.
+func (r *repository) listComplete() []uint64 {
+	return slices.DeleteFunc(r.listSnapshots(), func(number uint64) bool { return slices.Contains(r.damagedIDs, formatSnapshotID(number)) })
+}
+
+// listPieces returns the chains of all shards of the snapshot id.
+func (r *repository) listPieces(id string) (pieces []*piece) {
+	for _, index := range r.published[id] {
+		for stored := r.pieces[index]; stored != nil; stored = stored.parent {
+			pieces = append(pieces, stored)
+		}
+	}
+	return pieces
+}
+
+// isIntact reports whether the snapshot id is listed and has all of its pieces, uncorrupted.
 func (r *repository) isIntact(id string) bool {
 	return r.published[id] != nil && !slices.Contains(r.deletedIDs, id) &&
-		!slices.ContainsFunc(r.published[id], func(index uint64) bool { return !r.pieces[index].isReadable() })
+		!slices.ContainsFunc(r.listPieces(id), func(stored *piece) bool { return stored.isDeleted || stored.isCorrupt })
 }
 
 // readSnapshot returns what the snapshot id held when it was published.
@@ -76,10 +94,8 @@ func (r *repository) listReferences(number uint64) (objects []catalog.Object, er
 	if slices.Contains(r.deletedIDs, formatSnapshotID(number)) {
 		return nil, catalog.ErrUnknownReferences
 	}
-	for _, index := range r.published[formatSnapshotID(number)] {
-		for stored := r.pieces[index]; stored != nil; stored = stored.parent {
-			objects = append(objects, stored.object)
-		}
+	for _, stored := range r.listPieces(formatSnapshotID(number)) {
+		objects = append(objects, stored.object)
 	}
 	return objects, nil
 }
@@ -143,13 +159,12 @@ func (s *simulation) publishSnapshot(publish catalog.Publish) {
 	}
 	if previous, exists := s.repository.published[publish.ID]; !exists {
 		s.CompleteCount++
-		if s.drawChance(25) {
-			s.schedule(s.drawDuration(0, 3*time.Second), s.deleteRandomSnapshot)
-		}
+		s.repository.published[publish.ID] = published
+		s.checkScrubbedPieces(publish.ID)
+		s.scheduleOperatorCommands(publish.ID)
 	} else if !slices.Equal(previous, published) {
 		s.fail(fmt.Errorf("P5: snapshot %s was published twice with different pieces", publish.ID))
 	}
-	s.repository.published[publish.ID] = published
 	s.checkCompleteSnapshot(publish.ID, 0)
 }
 
@@ -193,7 +208,7 @@ func (s *simulation) deleteObjects(isSelected func(catalog.Object) bool) {
 		stored.isDeleted = stored.isDeleted || isSelected(stored.object)
 	}
 	for _, number := range r.listSnapshots() {
-		if !r.isIntact(formatSnapshotID(number)) {
+		if slices.ContainsFunc(r.listPieces(formatSnapshotID(number)), func(stored *piece) bool { return stored.isDeleted }) {
 			s.fail(fmt.Errorf("P9: a piece of COMPLETE snapshot %d was deleted", number))
 		}
 	}
@@ -208,9 +223,8 @@ func (s *simulation) sweepRepository(p *process, sweep catalog.Sweep, onDone fun
 	steps := []func() error{
 		func() error {
 			for _, deletion := range sweep.Deletions {
-				if s.DeletionCount++; s.restores != nil {
-					s.restores.checkDeletion(deletion.ID)
-				}
+				s.DeletionCount++
+				s.checkDeletion(deletion)
 				r.deletedIDs = append(r.deletedIDs, deletion.ID)
 			}
 			return nil

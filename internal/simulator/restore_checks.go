@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/catalog"
 	"github.com/lirawell/stillpoint/internal/record"
 	"github.com/lirawell/stillpoint/internal/restore"
 )
@@ -138,8 +139,8 @@ func (w *restoreWorkload) checkSnapshot(requestTime time.Duration, shards []reco
 	w.checkCut("a snapshot", generation, shards, requestTime)
 }
 
-// checkDeletion checks that the snapshot id is not the source of an operation that is staging.
-func (w *restoreWorkload) checkDeletion(id string) {
+// checkSourceDeletion checks that the snapshot id is not the source of an operation that is staging.
+func (w *restoreWorkload) checkSourceDeletion(id string) {
 	if running := w.getRunningOperation(); running != nil && running.State == restore.StateStaging && w.protectedSnapshots[running.ID] == id {
 		w.fail(fmt.Errorf("snapshot %s is deleted while restore %d stages it", id, running.ID))
 	}
@@ -168,7 +169,7 @@ func (w *restoreWorkload) checkFinalState(shards []records) {
 	w.runUntil(10*time.Second, "staged and replaced shards to be erased", func() bool {
 		return !w.hasStoredGroup(func(group base.GroupID, _ records) bool { return group.Generation() != w.getGeneration() })
 	})
-	if holds := w.getCatalogHeader().Holds; len(holds) > 0 {
+	if holds := w.getCatalog().Holds; slices.ContainsFunc(holds, func(hold catalog.Hold) bool { return hold.Reason != operatorReason }) {
 		w.fail(fmt.Errorf("the holds %v remain after all restores have ended", holds))
 	}
 }

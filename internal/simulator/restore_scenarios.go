@@ -47,10 +47,10 @@ func (w *restoreWorkload) runRestores() {
 	}
 }
 
-// drawRequest names a snapshot that is intact now.
+// drawRequest names a snapshot that is listed now.
 func (w *restoreWorkload) drawRequest() restore.Request {
 	ids := []string{foreignSnapshotID}
-	for _, number := range w.repository.listSnapshots() {
+	for _, number := range w.repository.listComplete() {
 		ids = append(ids, formatSnapshotID(number), formatSnapshotID(number))
 	}
 	return restore.Request{SnapshotID: ids[w.random.IntN(len(ids))], Replace: true}
@@ -109,7 +109,7 @@ func (w *restoreWorkload) waitForOutcome(command *restoreCommand) restore.Operat
 // requireCompletion excuses only a cancellation, and a deletion that preceded the restore's hold.
 func (w *restoreWorkload) requireCompletion(command *restoreCommand, lostShardCount int) {
 	operation, id := w.waitForOutcome(command), command.request.SnapshotID
-	if header := w.getCatalogHeader(); !w.isRestorable(id) || header.IsBeingDeleted(id) || slices.Contains(w.cancelledIDs, operation.ID) {
+	if !w.isRestorable(id) || w.getCatalog().IsBeingDeleted(id) || slices.Contains(w.cancelledIDs, operation.ID) {
 		return
 	}
 	if err := operation.GetError(); err != nil {
@@ -195,7 +195,7 @@ func (w *restoreWorkload) injectRestoreFault(n *node) {
 		w.cancelRestore()
 	case 5, 6:
 		if running := w.getRunningOperation(); running != nil && running.SnapshotID != foreignSnapshotID {
-			w.runOnCoordinator(func(c *coordinator) { c.runActions(c.deleteSnapshots([]string{running.SnapshotID}, "operator")) })
+			w.runOnCoordinator(func(c *coordinator) { c.runActions(c.deleteSnapshots([]string{running.SnapshotID}, operatorReason)) })
 		}
 	case 7, 8, 9, 10:
 		// The node restarts between two calls of the coordinator, which therefore sees no error, and
@@ -213,6 +213,7 @@ func (w *restoreWorkload) injectRestoreFault(n *node) {
 
 // runRestoreChaos runs restores of all kinds, one after another and overlapping, beside snapshots.
 func (w *restoreWorkload) runRestoreChaos() {
+	w.startLifecycle()
 	w.startRestoreFaults()
 	var commands []*restoreCommand
 	meanGap := w.drawDuration(300*time.Millisecond, 2*time.Second)

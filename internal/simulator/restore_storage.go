@@ -51,7 +51,7 @@ func (n restoreNode) ReadManifest(ctx context.Context, request restore.Request) 
 		return manifest, err
 	}
 	manifest.ID = request.SnapshotID
-	if numbers := n.repository.listSnapshots(); manifest.ID == productionrepository.Latest && len(numbers) > 0 {
+	if numbers := n.repository.listComplete(); manifest.ID == productionrepository.Latest && len(numbers) > 0 {
 		manifest.ID = formatSnapshotID(numbers[len(numbers)-1])
 	}
 	if !n.isRestorable(manifest.ID) {

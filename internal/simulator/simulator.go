@@ -44,6 +44,7 @@ type Statistics struct {
 	EventCount, AcknowledgedCount, ReadCount, FaultCount        int
 	CompleteCount, FailedAttemptCount, MoveCount, TransferCount int
 	ReusedPieceCount, DeletionCount, SlowMarkCount              int
+	ScheduledCount, MissedCount, HoldCount, DamagedCount        int
 	// RestoreCount counts COMPLETE restores, and UnfenceCount those that failed after fencing began.
 	RestoreCount, UnfenceCount, LoadingCount int
 	SafetySnapshotCount, SalvageCount        int
@@ -64,6 +65,10 @@ func (s *Statistics) Add(other Statistics) {
 	s.ReusedPieceCount += other.ReusedPieceCount
 	s.DeletionCount += other.DeletionCount
 	s.SlowMarkCount += other.SlowMarkCount
+	s.ScheduledCount += other.ScheduledCount
+	s.MissedCount += other.MissedCount
+	s.HoldCount += other.HoldCount
+	s.DamagedCount += other.DamagedCount
 	s.RestoreCount += other.RestoreCount
 	s.UnfenceCount += other.UnfenceCount
 	s.LoadingCount += other.LoadingCount
@@ -88,6 +93,7 @@ type simulation struct {
 	catalogs      []catalog.Catalog
 	requests      snapshotRequests
 	faults        faultState
+	lifecycle     lifecycle
 	workload      workload
 	isLoadStopped bool
 
@@ -117,7 +123,7 @@ func runWorkload(seed uint64, trace io.Writer, createWorkload func(*simulation) 
 			}
 		}
 	}()
-	s.shardCount = 2 + s.random.IntN(4)
+	s.shardCount, s.lifecycle.keepCount = 2+s.random.IntN(4), s.random.IntN(3)
 	s.workload = createWorkload(s)
 	s.startCluster(3 + s.random.IntN(5))
 	s.runUntil(10*time.Second, "the new cluster to serve", s.isWhole)
@@ -130,6 +136,8 @@ func runWorkload(seed uint64, trace io.Writer, createWorkload func(*simulation) 
 // checkRecovery checks that a cluster without faults repairs itself and takes a snapshot (P8).
 func (s *simulation) checkRecovery() {
 	s.runUntil(recoveryTimeout, "all replicas to be in place", s.isWhole)
+	s.checkSchedule()
+	s.runUntil(recoveryTimeout, "the scrub to fail the damaged snapshots", func() bool { return s.repository.findDamage() == nil })
 	request := s.requestSnapshot()
 	s.runUntil(recoveryTimeout, "all snapshot requests to end", s.requests.isIdle)
 	if request.state != catalog.StateComplete {
@@ -138,6 +146,7 @@ func (s *simulation) checkRecovery() {
 	s.isLoadStopped = true
 	s.runUntil(recoveryTimeout, "the clients to finish", s.workload.isSettled)
 	s.runUntil(recoveryTimeout, "the replicas to agree", s.haveReplicasConverged)
+	s.runUntil(20*time.Second, "expired snapshots to be deleted", s.isRetentionApplied)
 	s.runUntil(20*time.Second, "pins and failed attempts to be reclaimed", s.isReclaimed)
 	if s.err == nil {
 		var shards []records

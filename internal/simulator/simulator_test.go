@@ -24,6 +24,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	maxFailureCount := uint64(10)
+	if flag.Lookup("test.failfast").Value.String() == "true" {
+		maxFailureCount = 1
+	}
 	var (
 		startedCount, failureCount atomic.Uint64
 		mutex                      sync.Mutex
@@ -32,7 +36,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < 10; offset = startedCount.Add(1) - 1 {
+			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < maxFailureCount; offset = startedCount.Add(1) - 1 {
 				seed := *firstSeed + offset**seedStep
 				statistics, err := Run(seed, nil)
 				if err != nil {
@@ -48,7 +52,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	workers.Wait()
 	t.Logf("%d seeds from %d: %+v", *seedCount, *firstSeed, total)
 	if min(total.AcknowledgedCount, total.ReadCount, total.CompleteCount, total.FailedAttemptCount, total.MoveCount, total.TransferCount,
-		total.ReusedPieceCount, total.DeletionCount, total.SlowMarkCount,
+		total.ReusedPieceCount, total.DeletionCount, total.SlowMarkCount, total.ScheduledCount, total.MissedCount, total.HoldCount, total.DamagedCount,
 		total.RestoreCount, total.UnfenceCount, total.LoadingCount, total.SafetySnapshotCount, total.SalvageCount) == 0 {
 		t.Errorf("statistics = %+v, expected every count to be positive", total)
 	}

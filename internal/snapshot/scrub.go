@@ -209,42 +209,39 @@ func (s *scrubber) checkPack(ctx context.Context, pack repository.Pack) error {
 	if damage == nil {
 		return err
 	}
-	// A snapshot that builds on a damaged one may be published meanwhile, so repeat until none is found.
-	for {
-		failedCount := len(s.report.FailedIDs)
-		if err := s.failSnapshotsUsing(ctx, pack, damage); err != nil || len(s.report.FailedIDs) == failedCount {
-			return err
-		}
-		if err := s.waitUntil(ctx, func() bool { return s.manager.GetHeader().Decision == nil }); err != nil {
-			return err
-		}
-	}
+	return catalog.FailDependentSnapshots(getAttemptNumber(pack.SnapshotID), &damagedPack{scrubber: s, passContext: ctx, pack: pack, damage: damage})
 }
 
-// failSnapshotsUsing lists the snapshots anew, so a pack that a sweep deleted meanwhile fails none.
-func (s *scrubber) failSnapshotsUsing(ctx context.Context, pack repository.Pack, damage error) error {
-	own, err := s.listOwnSnapshots(ctx, s.store)
-	if err != nil {
-		return err
-	}
+// damagedPack implements catalog.DamageHandler.
+type damagedPack struct {
+	*scrubber
+	passContext context.Context
+	pack        repository.Pack
+	damage      error
+}
+
+func (d *damagedPack) ListComplete() (numbers []uint64, err error) {
+	own, err := d.listOwnSnapshots(d.passContext, d.store)
 	for _, manifest := range own.complete {
-		if getAttemptNumber(manifest.ID) < getAttemptNumber(pack.SnapshotID) {
-			continue
-		}
-		packs, err := readPacks(ctx, s.store, manifest.ID)
-		switch {
-		case repository.IsDamage(err):
-		case err != nil:
-			return err
-		case !slices.Contains(packs, pack):
-			return nil // No later snapshot refers to it either; see catalog.FindGarbage.
-		default:
-			if err := s.failSnapshot(ctx, manifest.ID, damage); err != nil {
-				return err
-			}
-		}
+		numbers = append(numbers, getAttemptNumber(manifest.ID))
 	}
-	return nil
+	return numbers, err
+}
+
+func (d *damagedPack) RefersToObject(number uint64) (bool, error) {
+	packs, err := readPacks(d.passContext, d.store, repository.FormatID(d.clusterID, number))
+	if repository.IsDamage(err) {
+		return false, catalog.ErrUnknownReferences
+	}
+	return slices.Contains(packs, d.pack), err
+}
+
+func (d *damagedPack) FailSnapshot(number uint64) error {
+	return d.failSnapshot(d.passContext, repository.FormatID(d.clusterID, number), d.damage)
+}
+
+func (d *damagedPack) WaitForPublication() error {
+	return d.waitUntil(d.passContext, func() bool { return d.manager.GetHeader().Decision == nil })
 }
 
 // failSnapshot takes a snapshot off the list. Its objects stay, since most may still be readable.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -21,6 +22,9 @@ var (
 	barrierTests   = []string{"./internal/barrier"}
 	simulatorTests = []string{"./internal/simulator", "-run", "TestPromisesHoldUnderFaults"}
 )
+
+// expectedFailures holds, by mutant name, a pattern for the check that must fail, where that is known.
+var expectedFailures = map[string]string{}
 
 var mutants = []mutant{
 	{"post-pin hold check", "internal/barrier/member.go", "case !isHoldUnbroken:", "case false:", barrierTests},
@@ -47,9 +51,14 @@ func TestRemovingASafetyMechanismFailsATest(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-failfast", "-overlay", writeOverlay(t, root, m)}, m.testArguments...)...)
 			command.Dir, command.Env = root, append(os.Environ(), "GOMAXPROCS=2")
-			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL") {
+			output, _ := command.CombinedOutput()
+			if !strings.Contains(string(output), "--- FAIL") {
 				t.Fatalf("no test fails without the %s:\n%s", m.name, output)
 			}
+			if pattern := expectedFailures[m.name]; !regexp.MustCompile(pattern).Match(output) {
+				t.Fatalf("the failure without the %s does not match %q:\n%s", m.name, pattern, output)
+			}
+			t.Logf("%.400s", output)
 		})
 	}
 }

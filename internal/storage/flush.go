@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
@@ -28,7 +30,7 @@ func (e *Engine) Flush() error {
 	groups := e.listByKeyspace()
 	// The first pass finishes only the frozen table of a group whose last flush failed.
 	for passCount := 1 + min(e.failedFlushCount, 1); passCount > 0 && len(groups) > 0; passCount-- {
-		if _, err := e.flushStep(groups, math.MaxInt64, nil); err != nil {
+		if _, err := e.flushStep(groups, math.MaxInt64, 1, nil); err != nil {
 			return err
 		}
 	}
@@ -51,26 +53,38 @@ type groupFlush struct {
 	next descriptor
 }
 
-// flushStep atomically flushes a prefix of groups whose tables hold about maxBytes, and returns the
-// length of that prefix. The caller holds ingestMutex. A nil getUrgency means unpaced.
-func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, getUrgency func() float64) (count int, err error) {
-	var flushes []groupFlush
-	for byteCount := int64(0); count < len(groups) && byteCount < maxBytes; count++ {
-		if flush, isDirty := groups[count].freeze(); isDirty {
-			flushes = append(flushes, flush)
-			byteCount += flush.frozen.table.byteCount
+// flushStep atomically flushes a prefix of groups, and returns the length of that prefix. It has up to
+// writerCount goroutines, each of which writes tables of about maxBytes. The caller holds ingestMutex.
+// A nil getUrgency means unpaced.
+func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int, getUrgency func() float64) (count int, err error) {
+	var flushes []*groupFlush
+	var outputs []*stagedFiles
+	var writers errgroup.Group
+	for len(outputs) < writerCount && count < len(groups) {
+		start := len(flushes)
+		for byteCount := int64(0); count < len(groups) && byteCount < maxBytes; count++ {
+			if flush := groups[count].freeze(); flush != nil {
+				flushes = append(flushes, flush)
+				byteCount += flush.frozen.table.byteCount
+			}
 		}
+		assigned, files := flushes[start:], &stagedFiles{engine: e, fileBytes: flushFileBytes, getUrgency: getUrgency}
+		outputs = append(outputs, files)
+		defer files.discard()
+		writers.Go(func() error {
+			for _, flush := range assigned {
+				if err := e.writeGroup(files, flush); err != nil {
+					return err
+				}
+			}
+			return files.finishFile()
+		})
 	}
-	if len(flushes) == 0 {
+	if err = writers.Wait(); len(flushes) == 0 {
 		return count, nil
 	}
-	files := stagedFiles{engine: e, fileBytes: flushFileBytes, getUrgency: getUrgency}
-	defer files.discard()
-	for index := 0; index < len(flushes) && err == nil; index++ {
-		err = e.writeGroup(&files, &flushes[index])
-	}
 	if err == nil {
-		err = files.ingest()
+		err = e.ingest(outputs...)
 	}
 	if err != nil {
 		e.failedFlushCount++
@@ -87,13 +101,14 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, getUrgency func
 	return count, nil
 }
 
-// freeze makes the active table the frozen one, unless a failed flush has left one.
-func (l listedGroup) freeze() (flush groupFlush, isDirty bool) {
+// freeze makes the active table the frozen one, unless a failed flush has left one. It returns nil
+// if there is nothing to flush.
+func (l listedGroup) freeze() *groupFlush {
 	g := l.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.space != l.space || g.frozen == nil && !g.isDirty {
-		return groupFlush{}, false
+		return nil
 	}
 	if g.frozen == nil {
 		if g.active == nil {
@@ -101,9 +116,9 @@ func (l listedGroup) freeze() (flush groupFlush, isDirty bool) {
 		}
 		g.frozen, g.frozenApplied, g.active, g.isDirty = g.active, g.descriptor.applied, nil, false
 	}
-	flush = groupFlush{listedGroup: l, frozen: g.frozen.peek(), next: g.descriptor}
+	flush := &groupFlush{listedGroup: l, frozen: g.frozen.peek(), next: g.descriptor}
 	flush.next.applied = g.frozenApplied
-	return flush, true
+	return flush
 }
 
 // writeGroup stages the group's records, its change log run and its descriptor.
@@ -140,7 +155,7 @@ func (e *Engine) writeGroup(files *stagedFiles, flush *groupFlush) (err error) {
 }
 
 // finish retires the frozen table, which the published snapshot now includes.
-func (f groupFlush) finish() (freedBytes int64) {
+func (f *groupFlush) finish() (freedBytes int64) {
 	g := f.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,9 +18,10 @@ import (
 const (
 	maxTableBudgetBytes = 4 << 30
 	// A flush step writes a sixteenth of the budget, within these bounds. It always takes whole groups.
-	minStepBytes = 256 << 10
-	maxStepBytes = 16 << 20
-	retryDelay   = time.Second
+	minStepBytes        = 256 << 10
+	maxStepBytes        = 16 << 20
+	maxFlushWriterCount = 4
+	retryDelay          = time.Second
 	// compactionPollInterval is used only while flushes wait for compactions.
 	compactionPollInterval = 20 * time.Millisecond
 )
@@ -93,6 +95,12 @@ func (f *flusher) getUrgency() float64 {
 	return float64(f.usedBytes.Load()-f.startBytes) / (0.9*float64(f.budgetBytes) - float64(f.startBytes))
 }
 
+// countWriters returns the parallelism of the next step. One goroutine flushes about 600,000 keys a second.
+func (f *flusher) countWriters() int {
+	limit := max(min(runtime.GOMAXPROCS(0)/2, maxFlushWriterCount), 1)
+	return 1 + int(min(max(f.getUrgency(), 0), 1)*float64(limit-1))
+}
+
 func (f *flusher) run() {
 	lifetime := f.engine.lifetime
 	defer f.release(0)
@@ -131,7 +139,7 @@ func (f *flusher) sweep(isComplete bool) error {
 				_ = syncutil.Sleep(e.lifetime, compactionPollInterval)
 			}
 			e.ingestMutex.Lock()
-			count, err := e.flushStep(remaining, f.stepBytes, f.getUrgency)
+			count, err := e.flushStep(remaining, f.stepBytes, f.countWriters(), f.getUrgency)
 			e.ingestMutex.Unlock()
 			if err != nil {
 				return err

@@ -115,9 +115,6 @@ func (l *Loader) Install() error {
 	if l.err = l.wrapError(l.engine.replaceGroup(l.id, l)); l.err != nil {
 		return l.err
 	}
-	for _, part := range l.parts {
-		part.files.paths = nil
-	}
 	l.err = ErrClosed
 	return nil
 }
@@ -150,17 +147,17 @@ func (e *Engine) replaceGroup(id base.GroupID, loader *Loader) (err error) {
 	}
 	next := descriptor{group: id}
 	var space keyspace
-	var paths []string
+	outputs := []*stagedFiles{&files}
 	if loader != nil && err == nil {
 		next.applied, next.changeLogStart = loader.applied, loader.applied.Index
 		space = loader.space
 		for _, part := range loader.parts {
-			paths = append(paths, part.files.paths...)
+			outputs = append(outputs, &part.files)
 		}
 		err = files.set(space.encodeKey(sectionDescriptor, nil), next.encode())
 	}
 	if err == nil {
-		err = files.ingest(paths...)
+		err = e.ingest(outputs...)
 	}
 	if err != nil {
 		return err

@@ -89,15 +89,21 @@ func (s *stagedFiles) finishFile() error {
 	return writer.Close()
 }
 
-// ingest atomically and durably adds the files, and those of others, to the database.
-func (s *stagedFiles) ingest(otherPaths ...string) error {
-	if err := s.finishFile(); err != nil {
-		return err
+// ingest atomically and durably adds the files of all outputs to the database.
+func (e *Engine) ingest(outputs ...*stagedFiles) error {
+	var paths []string
+	for _, files := range outputs {
+		if err := files.finishFile(); err != nil {
+			return err
+		}
+		paths = append(paths, files.paths...)
 	}
-	if err := s.engine.database.Ingest(context.Background(), append(s.paths, otherPaths...)); err != nil {
-		return s.engine.classifyError(err)
+	if err := e.database.Ingest(context.Background(), paths); err != nil {
+		return e.classifyError(err)
 	}
-	s.paths = nil
+	for _, files := range outputs {
+		files.paths = nil
+	}
 	return nil
 }
 

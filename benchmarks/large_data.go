@@ -31,14 +31,16 @@ var phaseDuration = flag.Duration("phase", 10*time.Second, "duration of each loa
 
 func listLargeDataScenarios() []scenario {
 	return []scenario{
-		{"large-data/cold", withSeed(smallCluster, (*trial).measureColdData)},
-		{"large-data/node", withSeed(devcluster.Options{NodeCount: 1, ShardCount: 90}, (*trial).measureLargeNode)},
+		{"large-data/cold", withSeed((*trial).measureColdData)},
+		{"large-data/node", withSeed((*trial).measureLargeNode)},
 	}
 }
 
-// withSeed calls measure with a cluster whose nodes hold dataPerMemory times their memory budget.
-func withSeed(options devcluster.Options, measure func(*trial, system) error) func(*trial) error {
+// withSeed calls measure with one node that holds dataPerMemory times its memory budget. It has a disk
+// to itself, as in production, and takes the writes that a node with three replicas would apply.
+func withSeed(measure func(*trial, system) error) func(*trial) error {
 	return func(t *trial) error {
+		options := devcluster.Options{NodeCount: 1, ShardCount: 90}
 		options.MemoryBytes = max(int64(*dataGigabytes*1e9/dataPerMemory)>>20, 128) << 20
 		t.record("memory_MiB", float64(options.MemoryBytes>>20))
 		return t.withStillpoint(options, clusterclient.Options{}, func(s system) error {

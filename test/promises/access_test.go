@@ -145,6 +145,7 @@ func checkUserChanges(c *cluster) {
 		change       []string
 		expectedCode string
 	}{
+		{c.secrets.buildUserCommand("write", "read"), "NOPERM"},
 		{[]string{"user", "remove", "write", "--users-file", c.secrets.getPath("users")}, "NOAUTH"},
 	} {
 		expectExitCode(c.t, 0, "user "+step.change[1], runCommand(step.change...))

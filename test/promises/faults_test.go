@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -46,6 +45,7 @@ var faults = map[string]fault{
 		others := c.listOtherServers(victim)
 		rollBackDisk(c, victim, func() { killServers(others) }, others...)
 	},
+	"rollback-without-witnesses": rollBackWithoutWitnesses,
 	"lose-log-tail-and-kill-all": loseLogTail,
 	"long-kill": func(_ *cluster, victim, _ *server) {
 		victim.stopProcess(syscall.SIGKILL)
@@ -161,17 +161,43 @@ func wipeDisk(c *cluster, victim, _ *server) {
 	replaceDisk(c, victim, func() { requireNoError(c.t, os.RemoveAll(victim.getDataDirectory())) })
 }
 
-func rollBackDisk(c *cluster, victim *server, beforeRestart func(), others ...*server) {
+// backUpDisk restarts victim, and returns a function that puts its earlier data directory back.
+func backUpDisk(c *cluster, victim *server) (restoreBackup func()) {
 	backup := filepath.Join(c.t.TempDir(), "backup")
 	victim.stopProcess(syscall.SIGKILL)
-	requireNoError(c.t, exec.Command("cp", "-a", victim.getDataDirectory(), backup).Run())
+	requireProgram(c.t, "cp", "-a", victim.getDataDirectory(), backup)
 	victim.startProcess()
+	return func() {
+		requireNoError(c.t, os.RemoveAll(victim.getDataDirectory()))
+		requireProgram(c.t, "mv", backup, victim.getDataDirectory())
+	}
+}
+
+// rollBackWithoutWitnesses starts a copied disk and a lagging one while all servers that saw the later writes are down.
+func rollBackWithoutWitnesses(c *cluster, victim, lagging *server) {
+	witnesses := slices.DeleteFunc(c.listOtherServers(victim), func(s *server) bool { return s == lagging })
+	lagging.stopProcess(syscall.SIGKILL)
+	restoreBackup := backUpDisk(c, victim)
+	time.Sleep(3*time.Second + rand.N(time.Second))
+	killServers(append(witnesses, victim))
+	restoreBackup()
+	victim.startProcess()
+	lagging.startProcess()
+	time.Sleep(4*time.Second + rand.N(2*time.Second))
+	for _, s := range witnesses {
+		s.startProcess()
+	}
+}
+
+// rollBackDisk removes the file by which a server recognizes a copy, so the rollback looks like that of a block device.
+func rollBackDisk(c *cluster, victim *server, beforeRestart func(), others ...*server) {
+	restoreBackup := backUpDisk(c, victim)
 	c.waitUntilHealthy()
 	time.Sleep(time.Second + rand.N(time.Second))
 	replaceDisk(c, victim, func() {
 		beforeRestart()
-		requireNoError(c.t, os.RemoveAll(victim.getDataDirectory()))
-		requireNoError(c.t, exec.Command("mv", backup, victim.getDataDirectory()).Run())
+		restoreBackup()
+		requireNoError(c.t, os.Remove(filepath.Join(victim.getDataDirectory(), "current", "origin")))
 	}, others...)
 }
 

@@ -11,13 +11,14 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/pace"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 const (
 	defaultPackBytes = 256 << 20
-	// stepBytes is the work between two calls of the pacer. It takes about half a millisecond of CPU.
-	stepBytes = 128 << 10
+	// stepBytes is the work between two calls of the pacer. It takes about 0.1 ms of CPU.
+	stepBytes = 32 << 10
 	// maxStepDuration ends a step early on a slow disk, so that progress is still reported.
 	maxStepDuration = 500 * time.Millisecond
 )
@@ -50,8 +51,11 @@ type Request struct {
 type exporter struct {
 	Request
 	ctx       context.Context
+	pacer     *pace.ExportPacer
 	writer    *repository.PackWriter
 	packCount int
+	// rewriteCount is the number of shards that were re-based or merged.
+	rewriteCount int
 	// pending has the shards whose newest piece is in writer, in the order of those pieces.
 	pending []pendingShard
 	// unchanged has the shards that need no new piece and are not yet reported.
@@ -72,7 +76,8 @@ func Run(ctx context.Context, request Request) error {
 	if request.PackBytes <= 0 {
 		request.PackBytes = defaultPackBytes
 	}
-	e := &exporter{Request: request, ctx: ctx, stepStart: time.Now()}
+	pacer := request.Pacer.NewExportPacer()
+	e := &exporter{Request: request, ctx: driver.WithUploadPacer(ctx, pacer.WaitForUpload), pacer: pacer, stepStart: time.Now()}
 	defer func() {
 		if e.writer != nil {
 			e.writer.Abort()
@@ -106,6 +111,9 @@ func (e *exporter) exportShard(previous repository.Shard) error {
 		return err
 	}
 	shardsCounter.WithLabelValues(plan.kind).Inc()
+	if plan.kind == kindRebase || plan.kind == kindMerge {
+		e.rewriteCount++
+	}
 	shard := repository.Shard{ID: previous.ID, AppliedIndex: applied.Index, Term: applied.Term, Node: e.Node, Pieces: slices.Clone(plan.kept)}
 	if plan.kind == kindUnchanged {
 		e.unchanged = append(e.unchanged, shard)
@@ -169,7 +177,7 @@ func (e *exporter) recordWork(byteCount int) error {
 	if e.OnProgress != nil {
 		e.OnProgress(e.stepBytes)
 	}
-	err := e.Pacer.Wait(e.ctx, e.stepBytes)
+	err := e.pacer.Wait(e.ctx, e.stepBytes)
 	e.stepStart, e.stepBytes = time.Now(), 0
 	return err
 }

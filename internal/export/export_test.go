@@ -181,8 +181,8 @@ func TestSeriesOf500SnapshotsMeetsItsBounds(t *testing.T) {
 			result := runSeries(t, 16, 1000, 10, workload)
 			t.Logf("%+v", result)
 			// Without jitter, all shards would be re-based in one snapshot, whose share would be about 1.
-			if result.uploadRatio > 3 || result.maxReadRatio > 2 || result.maxUploadShare > 0.5 {
-				t.Fatalf("result = %+v, expected at most 3, 2 and 0.5", result)
+			if result.uploadRatio > 3 || result.maxReadRatio > 2 || result.maxUploadShare > 0.3 {
+				t.Fatalf("result = %+v, expected at most 3, 2 and 0.3", result)
 			}
 		})
 	}

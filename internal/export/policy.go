@@ -16,6 +16,9 @@ const (
 	// 1/mergeSizeRatio of those taken so far.
 	minMergeCount  = 8
 	mergeSizeRatio = 4
+	// After re-bases and merges of 1/rewriteBudgetDivisor of its shards, an export postpones the others
+	// up to the upper ends of both ranges. Jitter alone lets several shards coincide.
+	rewriteBudgetDivisor = 8
 	// measurementsPerTurnover records are scanned per changed record, which costs less than its lookup.
 	measurementsPerTurnover = 8
 	// pieceOverheadBytes approximates the framing of a piece.
@@ -29,6 +32,8 @@ type recordTotals struct{ count, bytes int64 }
 type chain struct {
 	shard  base.ShardID
 	pieces []repository.Piece
+	// isRewritePostponed selects the highest limits of size and length.
+	isRewritePostponed bool
 }
 
 // getJitter returns a number in [0, 1) that differs between shards and between their bases. It
@@ -37,6 +42,14 @@ func (c chain) getJitter() float64 {
 	hash := (uint64(c.shard)<<48 ^ c.pieces[0].AppliedIndex) * 0x9e3779b97f4a7c15
 	hash = (hash ^ hash>>32) * 0xbf58476d1ce4e5b9
 	return float64(hash>>11) / (1 << 53)
+}
+
+// selectLimit returns the chain's limit in the range from lowest to highest.
+func (c chain) selectLimit(lowest, highest float64) float64 {
+	if c.isRewritePostponed {
+		return highest
+	}
+	return lowest + c.getJitter()*(highest-lowest)
 }
 
 // estimateLiveBytes returns the shard's size after changes, assuming that each changed record
@@ -63,7 +76,7 @@ func (c chain) isTooLarge(changes recordTotals, liveBytes int64) bool {
 	for _, piece := range c.pieces {
 		totalBytes += piece.LogicalBytes
 	}
-	return float64(totalBytes) > float64(liveBytes)*(minChainRatio+c.getJitter()*(maxChainRatio-minChainRatio))
+	return float64(totalBytes) > float64(liveBytes)*c.selectLimit(minChainRatio, maxChainRatio)
 }
 
 // selectKeptCount returns the number of pieces that stay before a new increment, which replaces
@@ -71,7 +84,7 @@ func (c chain) isTooLarge(changes recordTotals, liveBytes int64) bool {
 // chain is at its limit and the change log is too short for any merge.
 func (c chain) selectKeptCount(changeLogStart uint64) int {
 	keptCount := len(c.pieces)
-	if keptCount < minLengthLimit+int(c.getJitter()*(maxLengthLimit-minLengthLimit+1)) {
+	if keptCount < int(c.selectLimit(minLengthLimit, maxLengthLimit)) {
 		return keptCount
 	}
 	var mergedBytes int64

@@ -66,7 +66,7 @@ func (e *exporter) planShard(group base.GroupID, appliedIndex uint64, previous r
 	if err != nil || changes.count == 0 {
 		return shardPlan{kind: kindUnchanged, kept: previous.Pieces}, err
 	}
-	current := chain{previous.ID, previous.Pieces}
+	current := chain{previous.ID, previous.Pieces, e.rewriteCount*rewriteBudgetDivisor >= len(e.Shards)}
 	liveBytes := current.estimateLiveBytes(changes)
 	if seemsTooLarge := current.isTooLarge(changes, liveBytes); seemsTooLarge || current.isMeasurementDue(changes) {
 		// The estimate misses growth, so it is checked before it causes an upload.

@@ -13,21 +13,26 @@ const (
 	// plus latencySlack.
 	latencyTolerance = 1.25
 	latencySlack     = 50 * time.Microsecond
+	// A smaller excess shows only in the moving average over windows. Above sustainedTolerance it
+	// lowers the rate and leaves the ceiling, because the cause may be a drift of the quiet latency.
+	sustainedTolerance = 1.1
 	// Congestion at some rate sets the ceiling to ceilingFactor times that rate, and pauses at half
-	// of the ceiling while the queue drains. The ceiling then grows by ceilingGrowth in every other
-	// window while it is used, so the congested rate is tested again after about a minute.
-	ceilingFactor = 0.75
-	ceilingGrowth = 1.001
+	// of the ceiling while the queue drains. The ceiling then grows by slowGrowth in each window that
+	// uses it, so the congested rate is tested again after slowWindowCount windows, about a minute.
+	// From then on, and before the first congestion, fastGrowth doubles it every 8 s.
+	ceilingFactor          = 0.75
+	slowGrowth, fastGrowth = 1.0005, 1.009
+	slowWindowCount        = 600
 	// The first ceiling is initialCeilingFactor times the floor. A disk with a burst allowance hides
-	// overload until it stalls, so a short export should not search for its limit.
+	// overload until it stalls, so short work should not search for its limit.
 	initialCeilingFactor = 3
 	// minSyncCount is the number of syncs in a window below which the foreground counts as idle.
 	minSyncCount = 3
-	// quietWeight is the weight of one window in the moving average of the quiet latency.
-	quietWeight = 0.1
+	// windowWeight is the weight of one window in the moving averages of the latency.
+	windowWeight = 0.1
 )
 
-// controller raises the rate additively, up to a ceiling below the last congested rate. Plain
+// controller raises the rate in small steps, up to a ceiling below the last congested rate. Plain
 // additive increase and multiplicative decrease congests the disk too often for a p99. The
 // controller reads no clock.
 type controller struct {
@@ -35,7 +40,11 @@ type controller struct {
 	// quietLatency is the mean sync latency, in nanoseconds, of windows whose background work did
 	// not exceed the floor. It is 0 until there has been one.
 	quietLatency float64
-	wasCongested bool
+	// recentLatency is the same average over all windows with foreground work.
+	recentLatency        float64
+	wasCongested, isIdle bool
+	// remainingSlowCount is the number of windows for which the ceiling still grows slowly.
+	remainingSlowCount int
 
 	windowStart     time.Time
 	syncCount       int
@@ -82,36 +91,48 @@ func (c *controller) startWindow(now time.Time) {
 // adjustRate ends a window in which background work ran at usedRate bytes per second.
 func (c *controller) adjustRate(usedRate float64) {
 	// A stalled disk completes few syncs too, but spends the window on them.
-	if c.syncCount < minSyncCount && c.syncTotal < windowDuration/4 {
+	if c.isIdle = c.syncCount < minSyncCount && c.syncTotal < windowDuration/4; c.isIdle {
 		c.rate = min(maxRate, 4*max(c.floor, usedRate))
 		return
 	}
-	c.updateQuietLatency(usedRate)
+	c.updateLatencies(usedRate)
 	switch {
 	case c.getExcessLatency() > 0:
 		c.handleCongestion(usedRate)
 		return
 	case usedRate < c.rate/2:
 		c.rate *= 0.95 // An unused limit is untested, so it decays.
-	case c.rate >= c.ceiling:
-		c.ceiling *= ceilingGrowth
+	case c.recentLatency > sustainedTolerance*c.quietLatency+float64(latencySlack):
+		c.rate *= 0.95
 	default:
-		c.rate += c.floor / 8
+		if c.rate >= c.ceiling {
+			c.raiseCeiling()
+		}
+		c.rate += max(c.floor/8, c.rate/32)
 	}
 	c.rate, c.wasCongested = max(c.floor, min(c.rate, c.ceiling)), false
 }
 
-func (c *controller) updateQuietLatency(usedRate float64) {
+func (c *controller) raiseCeiling() {
+	if c.remainingSlowCount > 0 {
+		c.ceiling, c.remainingSlowCount = c.ceiling*slowGrowth, c.remainingSlowCount-1
+	} else {
+		c.ceiling *= fastGrowth
+	}
+}
+
+func (c *controller) updateLatencies(usedRate float64) {
 	meanLatency := float64(c.syncTotal) / float64(c.syncCount)
+	c.recentLatency += windowWeight * (meanLatency - c.recentLatency)
 	switch {
 	case usedRate > 1.25*c.floor:
 	case c.quietLatency == 0:
 		c.quietLatency = meanLatency
 	case usedRate < c.floor/4:
-		c.quietLatency += quietWeight * (meanLatency - c.quietLatency)
+		c.quietLatency += windowWeight * (meanLatency - c.quietLatency)
 	default:
 		// Follows a change of the foreground load during background work that never pauses.
-		c.quietLatency += quietWeight / 8 * (meanLatency - c.quietLatency)
+		c.quietLatency += windowWeight / 8 * (meanLatency - c.quietLatency)
 	}
 }
 
@@ -121,7 +142,7 @@ func (c *controller) handleCongestion(usedRate float64) {
 	switch {
 	case c.wasCongested || usedRate < 2*c.floor:
 	case usedRate > 0.9*c.ceiling:
-		c.ceiling = ceilingFactor * usedRate
+		c.ceiling, c.remainingSlowCount = ceilingFactor*usedRate, slowWindowCount
 	default:
 		c.ceiling *= 0.9
 	}

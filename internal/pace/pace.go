@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 // maxCredit bounds the unused time that a caller may spend later, and so the size of a burst. It
@@ -45,8 +47,7 @@ type Options struct {
 type Pacer struct {
 	mutex      sync.Mutex
 	controller controller
-	// nextStarts has, for each queue, the time at which its granted bytes have been paid for.
-	nextStarts [2]time.Time
+	queues     [2]queue
 }
 
 // New returns a pacer. It starts no goroutine.
@@ -79,41 +80,44 @@ func (p *Pacer) WaitForMaintenance(ctx context.Context, byteCount int) error {
 	return p.waitInQueue(ctx, maintenanceQueue, byteCount)
 }
 
-func (p *Pacer) waitInQueue(ctx context.Context, queue, byteCount int) error {
+func (p *Pacer) waitInQueue(ctx context.Context, queueIndex, byteCount int) error {
 	if p == nil {
 		return ctx.Err()
 	}
-	bytesCounter.Add(float64(byteCount))
-	delay := p.reserve(time.Now(), queue, byteCount)
+	return sleepOrYield(ctx, p.reserve(time.Now(), queueIndex, byteCount))
+}
+
+func sleepOrYield(ctx context.Context, delay time.Duration) error {
 	if delay <= 0 {
 		runtime.Gosched()
 		return ctx.Err()
 	}
-	timer := time.NewTimer(delay)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return syncutil.Sleep(ctx, delay)
 }
 
 // reserve grants byteCount bytes and returns the delay after which the caller may use them.
-func (p *Pacer) reserve(now time.Time, queue, byteCount int) time.Duration {
+func (p *Pacer) reserve(now time.Time, queueIndex, byteCount int) time.Duration {
+	bytesCounter.Add(float64(byteCount))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	rate := p.controller.observeBackground(now, byteCount)
 	rateGauge.Set(rate)
-	if isShared := now.Sub(p.nextStarts[1-queue]) < windowDuration; isShared && queue == transferQueue {
+	if isShared := now.Sub(p.queues[1-queueIndex].nextStart) < windowDuration; isShared && queueIndex == transferQueue {
 		rate = max(rate/2, p.controller.floor)
 	} else if isShared {
 		rate /= 2
 	}
-	if earliest := now.Add(-maxCredit); p.nextStarts[queue].Before(earliest) {
-		p.nextStarts[queue] = earliest
+	return p.queues[queueIndex].reserve(now, byteCount, rate)
+}
+
+// queue spaces grants by their sizes. nextStart is the time at which all of them are paid for.
+type queue struct{ nextStart time.Time }
+
+func (q *queue) reserve(now time.Time, byteCount int, bytesPerSecond float64) time.Duration {
+	if earliest := now.Add(-maxCredit); q.nextStart.Before(earliest) {
+		q.nextStart = earliest
 	}
-	delay := p.nextStarts[queue].Sub(now)
-	p.nextStarts[queue] = p.nextStarts[queue].Add(time.Duration(float64(byteCount) / rate * float64(time.Second)))
+	delay := q.nextStart.Sub(now)
+	q.nextStart = q.nextStart.Add(time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second)))
 	return delay
 }

@@ -68,18 +68,22 @@ func (s *simulation) runForeground(pacer *Pacer, duration time.Duration) time.Du
 // simulateExport returns the ratio of the p99 during exportDuration of background writes to the quiet
 // p99, and the background rate. The writer may be 4 MiB ahead of the disk, as with writeback.
 func simulateExport(t *testing.T, disk diskModel, pacer *Pacer) (latencyRatio, bytesPerSecond float64) {
+	return simulateWork(t, disk, pacer, pacer.NewExportPacer().Wait, exportDuration)
+}
+
+func simulateWork(t *testing.T, disk diskModel, pacer *Pacer, wait func(context.Context, int) error, duration time.Duration) (latencyRatio, bytesPerSecond float64) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{diskModel: disk}
 		quietLatency := s.runForeground(pacer, 10*time.Second)
 		ctx, cancel := context.WithCancel(t.Context())
 		var background sync.WaitGroup
 		background.Go(func() {
-			for pacer.Wait(ctx, stepBytes) == nil {
-				bytesPerSecond += stepBytes / exportDuration.Seconds()
+			for wait(ctx, stepBytes) == nil {
+				bytesPerSecond += stepBytes / duration.Seconds()
 				time.Sleep(max(100*time.Microsecond, s.enqueue(stepBytes)-time.Duration(4<<20/disk.bytesPerSecond*1e9)))
 			}
 		})
-		latencyRatio = float64(s.runForeground(pacer, exportDuration)) / float64(quietLatency)
+		latencyRatio = float64(s.runForeground(pacer, duration)) / float64(quietLatency)
 		cancel()
 		background.Wait()
 	})
@@ -95,10 +99,14 @@ func TestBackgroundWorkLeavesLatencyNearQuiet(t *testing.T) {
 		{diskModel{bytesPerSecond: 100e6, burstBytes: 2 << 20}, 50e6},
 		{diskModel{bytesPerSecond: 100e6, burstBytes: 256 << 10}, 40e6},
 		{diskModel{bytesPerSecond: 100e6, burstBytes: 2 << 20, noiseFraction: 0.003}, 30e6},
-		{diskModel{bytesPerSecond: 1000e6}, 80e6},
+		{diskModel{bytesPerSecond: 1000e6}, 300e6},
 	} {
 		if ratio, rate := simulateExport(t, test.disk, New(Options{})); ratio > 1.25 || rate < test.minRate {
 			t.Errorf("p99 ratio = %.2f at %.0f B/s, expected at most 1.25 at %.0f or more", ratio, rate, test.minRate)
+		}
+		pacer := New(Options{})
+		if ratio, rate := simulateWork(t, test.disk, pacer, pacer.Wait, time.Minute); ratio > 1.25 || rate < test.minRate {
+			t.Errorf("p99 ratio of a transfer = %.2f at %.0f B/s, expected at most 1.25 at %.0f or more", ratio, rate, test.minRate)
 		}
 		if ratio, _ := simulateExport(t, test.disk, nil); ratio < 2 {
 			t.Errorf("unpaced p99 ratio = %.2f, expected the model to show at least 2", ratio)
@@ -156,6 +164,48 @@ func TestIdleForegroundLiftsLimit(t *testing.T) {
 			t.Fatalf("4 GiB took %v, expected at most 2 s", elapsed)
 		}
 	})
+}
+
+// measureExport returns the duration of an export of byteCount bytes, and of its upload, beside a
+// foreground whose latency is constant.
+func measureExport(t *testing.T, byteCount int, isForegroundIdle bool) (exportTime, uploadTime time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := New(Options{})
+		ctx, cancel := context.WithCancel(t.Context())
+		var foreground sync.WaitGroup
+		defer foreground.Wait()
+		defer cancel()
+		foreground.Go(func() {
+			for ; ctx.Err() == nil && !isForegroundIdle; time.Sleep(10 * time.Millisecond) {
+				pacer.ObserveSync(time.Millisecond)
+			}
+		})
+		time.Sleep(time.Second)
+		export := pacer.NewExportPacer()
+		measure := func(wait func(context.Context, int) error, byteCount int) time.Duration {
+			start := time.Now()
+			for range byteCount / stepBytes {
+				if err := wait(ctx, stepBytes); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return time.Since(start)
+		}
+		exportTime, uploadTime = measure(export.Wait, byteCount), measure(export.WaitForUpload, 8<<20)
+	})
+	return exportTime, uploadTime
+}
+
+func TestExportRateGrowsWithItsSize(t *testing.T) {
+	if exportTime, uploadTime := measureExport(t, 4<<20, false); exportTime < 900*time.Millisecond || uploadTime < time.Second {
+		t.Errorf("an export of 4 MiB took %v and an upload of 8 MiB %v, expected a second or more each", exportTime, uploadTime)
+	}
+	if exportTime, _ := measureExport(t, 75<<30, false); exportTime > 3*time.Minute {
+		t.Errorf("an export of 75 GiB took %v, expected at most 3 minutes", exportTime)
+	}
+	if exportTime, uploadTime := measureExport(t, 1<<30, true); exportTime+uploadTime > time.Second {
+		t.Errorf("an idle node took %v for 1 GiB, expected at most a second", exportTime+uploadTime)
+	}
 }
 
 func TestWaitEndsWithContext(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/s3blob" // Registers the s3 scheme.
@@ -88,6 +89,10 @@ func openS3(ctx context.Context, location string) (Driver, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open repository: %w", err)
 	}
+	// s3blob has no option for the HTTP client, and documents changing the exposed client instead.
+	var client *s3.Client
+	bucket.As(&client)
+	*client = *s3.New(client.Options(), func(options *s3.Options) { options.HTTPClient = pacedClient{options.HTTPClient} })
 	return s3Bucket{bucket}, nil
 }
 

@@ -13,14 +13,18 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-func TestConcurrentS3ReadsReuseTheirConnections(t *testing.T) {
-	const readerCount, roundCount, objectBytes = 64, 10, 100
+func setStaticCredentials(t *testing.T) {
 	for name, value := range map[string]string{
 		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_PROFILE": "", "AWS_EC2_METADATA_DISABLED": "true",
 		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
 	} {
 		t.Setenv(name, value)
 	}
+}
+
+func TestConcurrentS3ReadsReuseTheirConnections(t *testing.T) {
+	const readerCount, roundCount, objectBytes = 64, 10, 100
+	setStaticCredentials(t)
 	// No request is answered until all of its round have arrived, so all connections become idle at once.
 	var arrivals [roundCount]sync.WaitGroup
 	for round := range arrivals {

@@ -101,8 +101,10 @@ func (p *process) startStep(r *replica) {
 func (p *process) Apply(task *multiraft.ApplyTask) {
 	r, groups := p.replicas[task.Group], p.node.disk.groups
 	p.queueStep(r, func(finish func()) {
-		batch := records{}
-		maps.Copy(batch, p.getRecords(task.Group))
+		batch := maps.Clone(p.getRecords(task.Group))
+		if batch == nil {
+			batch = records{}
+		}
 		p.simulation.fail(task.Execute(r.machine, batch))
 		commit := func() {
 			groups[task.Group] = storedGroup{groupState{batch, task.Applied}, groups[task.Group].durable}

@@ -13,7 +13,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed to simulate")
 	seedStep  = flag.Uint64("seed-step", 1, "difference between two seeds; 8 from seed 1 selects the restore workload")
-	seedCount = flag.Uint64("seeds", 3000, "number of seeds to simulate; with 1, the trace is printed")
+	seedCount = flag.Uint64("seeds", 3600, "number of seeds to simulate; with 1, the trace is printed")
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {

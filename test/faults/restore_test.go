@@ -62,7 +62,11 @@ func (r *round) restoreAndCheck(previousState map[string]string) {
 
 func (s *suite) requireState(expected map[string]string, description string) {
 	s.t.Helper()
-	actual := s.readCluster()
+	s.requireEqualStates(s.readCluster(), expected, description+" the cluster")
+}
+
+func (s *suite) requireEqualStates(actual, expected map[string]string, description string) {
+	s.t.Helper()
 	var differences []string
 	for _, key := range slices.Concat(slices.Collect(maps.Keys(actual)), slices.Collect(maps.Keys(expected))) {
 		if actual[key] != expected[key] && len(differences) < 10 {
@@ -70,7 +74,7 @@ func (s *suite) requireState(expected map[string]string, description string) {
 		}
 	}
 	if !maps.Equal(actual, expected) {
-		s.t.Fatalf("P5: %s the cluster holds %d keys, expected %d: %q", description, len(actual), len(expected), differences)
+		s.t.Fatalf("P5: %s holds %d keys, expected %d: %q", description, len(actual), len(expected), differences)
 	}
 }
 

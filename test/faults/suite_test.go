@@ -77,17 +77,24 @@ type round struct {
 	errorCount map[string]int
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
-	redis.SetLogger(silentLogger{})
+func init() { redis.SetLogger(silentLogger{}) }
+
+// startSuite starts a cluster for t, which then runs in parallel with the other test.
+func startSuite(t *testing.T) *suite {
 	if *seed == 0 {
 		*seed = rand.Uint64()
 	}
 	t.Logf("seed %d", *seed)
+	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{NodeCount: *nodeCount, ShardCount: *shardCount, IsSecured: *isSecured}, "faults")
-	s := &suite{
+	return &suite{
 		t: t, cluster: cluster, random: rand.New(rand.NewPCG(*seed, 0)), start: time.Now(), setupClient: cluster.NewClient(),
 		failedIDs: make(map[string]bool), checkedIDs: make(map[string]bool),
 	}
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	s := startSuite(t)
 	for number := 1; !t.Failed(); number++ {
 		s.runRound(number)
 		s.logf("totals after round %d: %+v", number, s.totals)

@@ -37,7 +37,7 @@ func newUsageError(format string, arguments ...any) error {
 var groupDescriptions = map[string]string{
 	"snapshot": "Take, inspect and delete snapshots",
 	"shard":    "List and move shards",
-	"node":     "Drain and remove nodes",
+	"node":     "Drain, remove and read nodes",
 	"user":     "Edit a users file",
 	"key":      "Create the keys that sign and encrypt snapshots",
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/datadir"
 	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
@@ -65,23 +66,30 @@ func decompressTopology(compressed []byte) (*topology.Topology, error) {
 	return decodeTopology(data)
 }
 
-func (m *Member) loadTopology() error {
-	data, err := m.config.Directory.ReadTopology()
+// ReadCachedTopology returns the topology in directory and the id of its node, or nil if the node has
+// not joined a cluster.
+func ReadCachedTopology(directory *datadir.Directory, identity datadir.Identity) (*topology.Topology, base.NodeID, error) {
+	data, err := directory.ReadTopology()
 	if data == nil {
-		return err
+		return nil, 0, err
 	}
 	cached, err := decodeTopology(data)
 	if err != nil {
-		return fmt.Errorf("load cached topology: %w", err)
+		return nil, 0, fmt.Errorf("load cached topology: %w", err)
 	}
-	self := cached.FindToken(m.identity.Token)
+	self := cached.FindToken(identity.Token)
 	if self == nil {
-		return ErrNotMember
+		return nil, 0, ErrNotMember
 	}
-	m.id.Store(uint32(self.ID))
+	return cached, self.ID, nil
+}
+
+func (m *Member) loadTopology() error {
+	cached, self, err := ReadCachedTopology(m.config.Directory, m.identity)
+	m.id.Store(uint32(self))
 	m.topology.Store(cached)
 	m.savedTopology = cached
-	return nil
+	return err
 }
 
 // saveTopology makes the cache at least as new as current.

@@ -70,6 +70,22 @@ func Lock(path string) (*Directory, error) {
 	return &Directory{path: path, lockFile: lockFile}, nil
 }
 
+// LockExisting is Lock for a directory that must already hold a node's complete state.
+func LockExisting(path string) (*Directory, Identity, error) {
+	if _, err := os.Stat(filepath.Join(path, currentName, identityName)); err != nil {
+		return nil, Identity{}, fmt.Errorf("%s is not a data directory: %w", path, err)
+	}
+	directory, err := Lock(path)
+	if err != nil {
+		return nil, Identity{}, err
+	}
+	identity, err := directory.LoadIdentity()
+	if err != nil {
+		return nil, identity, errors.Join(err, directory.Close())
+	}
+	return directory, identity, nil
+}
+
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lockFile.Close() }
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -130,6 +131,9 @@ func TestHolderOfLostWritesRefusesToRejoin(t *testing.T) {
 	waitUntilReplaced(t, r.Cluster, 1, 3)
 	r.lagging.Kill()
 	r.expectKeys("later")
+	if output := r.MustRun("node", "dump", "--data-dir", r.holder.DataDirectory+".diverged"); bytes.Count(output, []byte(`"value":"new"`)) != rollbackKeyCount {
+		t.Errorf("dump = %s, expected the lost value of all %d keys", output, rollbackKeyCount)
+	}
 }
 
 // A frozen holder returns without the check at start-up, so replication must find the conflict.
@@ -187,5 +191,28 @@ func TestCopiedDisksStartAtNewAddresses(t *testing.T) {
 	if status := waitForStatus(t, c, isSettled); len(status.Nodes) != 5 || status.Nodes[4].ID != 5 {
 		t.Errorf("nodes = %+v, expected the original five", status.Nodes)
 	}
+	writes.verify()
+}
+
+func TestDumpHasTheLastWriteAndLeavesTheDirectoryUsable(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	node, writes := c.Nodes()[0], startLoad(t, c)
+	_, err := c.Run(t.Context(), "node", "dump", "--data-dir", node.DataDirectory)
+	requireFailure(t, err, 1, "another server is using it")
+	_, err = c.Run(t.Context(), "node", "dump", "--data-dir", t.TempDir())
+	requireFailure(t, err, 1, "is not a data directory")
+	c.Must(node.Terminate()) // The first writes are now in the engine, and later ones only in the log.
+	c.Must(node.Start())
+	writes.waitForWrites()
+	node.Kill()
+	_ = writes.stop()
+	output := c.MustRun("node", "dump", "--data-dir", node.DataDirectory)
+	for _, key := range writes.acknowledgedKeys {
+		if !bytes.Contains(output, fmt.Appendf(nil, `{"key":%[1]q,"value":%[1]q}`, key)) {
+			t.Fatalf("acknowledged key %s is missing from the dump", key)
+		}
+	}
+	c.Must(node.Start())
 	writes.verify()
 }

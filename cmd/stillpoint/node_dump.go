@@ -1,0 +1,29 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/node"
+)
+
+func init() { registerCommand("node", newNodeDumpCommand) }
+
+func newNodeDumpCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "dump",
+		Short: "Print the keys and values in a stopped node's data directory",
+		Long: `Print the keys of all replicas in a stopped node's data directory, in the format of "snapshot dump".
+Use it to recover writes that only this node has.
+
+This is not a snapshot. It has every write in the node's log, also those that were never
+acknowledged, and can have part of a transaction that was in flight. The output is complete only
+if the exit status is 0.`,
+		Example: "  stillpoint node dump --data-dir /var/lib/stillpoint.diverged > node.jsonl",
+	}
+	dataDirectory := command.Flags().String("data-dir", "", "`directory` with the node's state")
+	_ = command.MarkFlagRequired("data-dir")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return node.Dump(command.Context(), *dataDirectory, command.OutOrStdout())
+	}
+	return command
+}

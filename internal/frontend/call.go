@@ -25,6 +25,7 @@ const (
 	callOverheadBytes = int(unsafe.Sizeof(call{}))
 	// maxRecycledBytes keeps calls that hold large buffers out of callPool.
 	maxRecycledBytes = 8 << 10
+	maxRecycledCount = 64
 )
 
 // call is one request, from parsing until its reply is encoded. It belongs to the reader until it
@@ -51,35 +52,88 @@ type call struct {
 	isReplyShared bool
 	// execReplies has one element per queued command: its encoded reply, or nil for an operation.
 	execReplies [][]byte
-	request     kv.Request
-	transaction txn.Request
+	// firstReply and firstOperation back the lists of request, in adjacent cache lines.
+	firstReply     [1]kv.Reply
+	request        kv.Request
+	firstOperation [1]kv.Operation
+	transaction    txn.Request
 }
 
-var callPool = sync.Pool{New: func() any {
-	created := &call{}
-	created.request.Done, created.transaction.Done = created, created
-	return created
-}}
+// callPool holds lists of calls that are linked by next and not yet reset. The reader resets a whole
+// list at once, so that the cache misses overlap, and the writer does not modify its calls.
+var callPool sync.Pool
 
 func (c *connection) newCall() *call {
-	call := callPool.Get().(*call)
+	if c.spareCalls == nil {
+		c.spareCalls = takeCalls()
+	}
+	call := c.spareCalls
+	c.spareCalls, call.next = call.next, nil
 	call.version, call.arrivalTime, call.byteCount = c.version, c.arrivalTime, callOverheadBytes
 	return call
 }
 
-// recycle returns the call to callPool with its small buffers.
-func (c *call) recycle() {
-	if c.byteCount > maxRecycledBytes || c.isReplyShared || c.kind == callExec {
-		return
+// takeCalls returns a list of at least one unused call.
+func takeCalls() *call {
+	first, _ := callPool.Get().(*call)
+	if first == nil {
+		first = &call{}
+		first.request.Done, first.transaction.Done = first, first
+		first.request.Operations, first.request.Replies = first.firstOperation[:0], first.firstReply[:0]
 	}
+	for current := first; current != nil; current = current.next {
+		current.reset()
+	}
+	return first
+}
+
+// releaseSpareCalls keeps a connection that waits for a request from holding unused calls.
+func (c *connection) releaseSpareCalls() {
+	if c.spareCalls != nil {
+		callPool.Put(c.spareCalls)
+		c.spareCalls = nil
+	}
+}
+
+// reset keeps only the call's small buffers.
+func (c *call) reset() {
 	clear(c.request.Operations)
 	clear(c.request.Replies)
-	clear(c.transaction.Steps)
 	c.request.Operations, c.request.Replies, c.request.IsOrdered, c.request.Err = c.request.Operations[:0], c.request.Replies[:0], false, nil
-	c.transaction.Steps, c.transaction.ID, c.transaction.Pipeline, c.transaction.Err = c.transaction.Steps[:0], nil, nil, nil
+	if len(c.transaction.Steps) > 0 || c.transaction.ID != nil {
+		clear(c.transaction.Steps)
+		c.transaction.Steps, c.transaction.ID, c.transaction.Pipeline, c.transaction.Err = c.transaction.Steps[:0], nil, nil, nil
+	}
 	c.kind, c.isWrite, c.valueCount, c.reply = callLocal, false, 0, c.reply[:0]
-	c.pipeline, c.next, c.isFinished = nil, nil, false
-	callPool.Put(c)
+	c.pipeline, c.isFinished = nil, false
+}
+
+// recycledCalls collects the calls whose replies are encoded into lists for callPool.
+type recycledCalls struct {
+	first, last *call
+	count       int
+}
+
+func (r *recycledCalls) add(finished *call) {
+	if finished.byteCount > maxRecycledBytes || finished.isReplyShared || finished.kind == callExec {
+		r.flush()
+		return
+	}
+	// Consecutive calls of a pipeline are already linked.
+	if r.count++; r.first == nil {
+		r.first = finished
+	}
+	if r.last = finished; r.count == maxRecycledCount {
+		r.flush()
+	}
+}
+
+func (r *recycledCalls) flush() {
+	if r.first != nil {
+		r.last.next = nil
+		callPool.Put(r.first)
+		*r = recycledCalls{}
+	}
 }
 
 // Complete implements multiraft.Completer.

@@ -51,6 +51,7 @@ type connection struct {
 	isAdmitted   bool      // whether the current request has passed the wait for memory
 	readBytes    int       // of the values that reads have taken since the last waitForMemory
 	batch        []*kv.Request
+	spareCalls   *call
 	order        orderTracker
 	multi        multiState
 }
@@ -130,6 +131,7 @@ func (c *connection) readRequests() {
 			c.enqueue(c.reject(c.newCall(), replyError("ERR "+err.Error())))
 		default:
 			c.submitBatch()
+			c.releaseSpareCalls()
 			if c.server.hasMemoryPressure() {
 				c.reader.ReleaseBuffers()
 			}

@@ -94,9 +94,12 @@ func (p *pipeline) getByteLimit() int {
 }
 
 func (p *pipeline) skipFinishedCalls() {
+	var last *call
 	for p.firstUnfinished != nil && p.firstUnfinished.isFinished {
-		p.finishedSequence.Store(p.firstUnfinished.sequence)
-		p.firstUnfinished = p.firstUnfinished.next
+		last, p.firstUnfinished = p.firstUnfinished, p.firstUnfinished.next
+	}
+	if last != nil {
+		p.finishedSequence.Store(last.sequence)
 	}
 }
 

@@ -45,17 +45,19 @@ func (w *replyWriter) run() {
 		}
 		pooled := bufferPool.Get().(*[]byte)
 		w.buffer = *pooled
+		var recycled recycledCalls
 		for next := first; next != end; {
 			call := next
 			next = call.next
 			w.encodeReply(call)
 			w.countCall(call)
 			w.encodedBytes, w.lastSequence = w.encodedBytes+call.byteCount, call.sequence
-			call.recycle()
+			recycled.add(call)
 			if len(w.buffer) >= flushBytes || next == end {
 				w.flush()
 			}
 		}
+		recycled.flush()
 		*pooled, w.buffer = w.buffer, nil
 		bufferPool.Put(pooled)
 		w.updateMetrics()

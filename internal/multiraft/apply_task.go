@@ -86,8 +86,11 @@ func (t *ApplyTask) Complete() (needsFlush bool) {
 		if entry.proposed == nil || !entry.proposed.isDecided.CompareAndSwap(false, true) {
 			continue
 		}
+		// The first loop takes no lock, so its cache misses overlap.
 		for position, proposal := range entry.proposed.proposals {
 			proposal.Reply, proposal.Err = entry.replies[position], nil
+		}
+		for _, proposal := range entry.proposed.proposals {
 			proposal.Done.Complete()
 		}
 	}

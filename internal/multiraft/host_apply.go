@@ -176,7 +176,8 @@ func (p *applyPool) applyTasks(hosted *hostedReplica, tasks []*ApplyTask) error 
 		return err
 	}
 	hosted.machine.Publish()
-	if hosted.appliedTerm.Swap(applied.Term) != applied.Term {
+	if hosted.appliedTerm.Load() != applied.Term {
+		hosted.appliedTerm.Store(applied.Term)
 		p.host.replicas.changes.Notify()
 	}
 	for _, task := range tasks {

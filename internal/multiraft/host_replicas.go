@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -22,6 +24,9 @@ type hostedReplica struct {
 	status  atomic.Pointer[ReplicaStatus]
 	// appliedTerm is the term of the last entry applied by this process.
 	appliedTerm atomic.Uint64
+
+	// Every request reads the fields above, and every apply writes those below.
+	_ cpu.CacheLinePad
 
 	// machine belongs to the apply worker that runs the replica, or to an installation.
 	machine StateMachine

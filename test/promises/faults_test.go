@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -74,6 +75,7 @@ var faults = map[string]fault{
 	"power-loss-all":    func(c *cluster, _, _ *server) { cutPower(c.servers...) },
 	"disk-error":        func(_ *cluster, victim, _ *server) { failDisks(victim) },
 	"disk-error-all":    func(c *cluster, _, _ *server) { failDisks(c.servers...) },
+	"disk-sync-error":   failSync,
 	"disk-stall":        stallDisk,
 	"rotate-key":        rotateEncryptionKey,
 	"drain": func(c *cluster, victim, _ *server) {
@@ -292,6 +294,17 @@ func loseLogTail(c *cluster, victim, _ *server) {
 		killServers(others)
 		victim.editFiles("log/*.log", func(contents []byte, usedLength int) { clear(contents[max(4096, usedLength/2):]) })
 	}, others...)
+}
+
+// failSync makes the next fdatasync of each of victim's threads fail, while writes and retries succeed. It needs strace.
+func failSync(c *cluster, victim, _ *server) {
+	tracer := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO:when=1",
+		"-p", strconv.Itoa(victim.process.Process.Pid))
+	victim.isStopped = true
+	requireNoError(c.t, tracer.Start())
+	victim.waitForFailure()
+	requireNoError(c.t, tracer.Wait())
+	victim.startProcess()
 }
 
 // fillDisks leaves each volume 8 MiB for a while, and then nothing.

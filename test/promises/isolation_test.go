@@ -147,14 +147,7 @@ func failDisks(servers ...*server) {
 		s.shutDownVolume()
 	}
 	for _, s := range servers {
-		select {
-		case <-s.exited:
-		case <-time.After(settleTimeout):
-			s.t.Fatalf("server %s still runs after its disk failed", s.volume)
-		}
-		if s.process.ProcessState.ExitCode() != 1 {
-			s.t.Errorf("server %s after its disk failed: %v, expected exit status 1", s.volume, s.process.ProcessState)
-		}
+		s.waitForFailure()
 	}
 	for _, s := range servers {
 		s.remountAndStart()

@@ -79,6 +79,17 @@ func (s *server) stopProcess(signal syscall.Signal) {
 	}
 }
 
+func (s *server) waitForFailure() {
+	select {
+	case <-s.exited:
+	case <-time.After(settleTimeout):
+		s.t.Fatalf("server %s still runs after its disk failed", s.volume)
+	}
+	if s.process.ProcessState.ExitCode() != 1 {
+		s.t.Errorf("server %s after its disk failed: %v, expected exit status 1", s.volume, s.process.ProcessState)
+	}
+}
+
 // reservePorts returns the first of portCount consecutive free ports below the ephemeral range.
 // As in the other test packages, the lock on a TCP port is the UDP port with the same number.
 func reservePorts(t *testing.T, portCount int) int {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
@@ -35,6 +36,10 @@ type Engine struct {
 
 	reads           readStatistics
 	prefetchHelpers *semaphore.Weighted
+	// readerOptions opens the files of fileSets, which share Pebble's block cache.
+	readerOptions              sstable.ReaderOptions
+	fileSetWakeups             chan struct{}
+	openFileCount, filterBytes atomic.Int64
 
 	// ingestMutex serializes the changes of Pebble's contents, which are all ingestions.
 	ingestMutex       sync.Mutex
@@ -42,7 +47,7 @@ type Engine struct {
 	failedFlushCount  int
 	// snapshot is nil while the database is not open.
 	snapshot atomic.Pointer[sharedSnapshot]
-	// snapshotCount includes the earlier snapshots that views still use.
+	// snapshotCount includes the earlier snapshots that views still use, and the fileSets.
 	snapshotCount atomic.Int64
 
 	hasBackgroundError atomic.Bool
@@ -76,11 +81,12 @@ func Open(directory string, options Options) (*Engine, error) {
 	e := &Engine{
 		options: options, directory: directory, groups: map[base.GroupID]*Group{},
 		space:  spaceMonitor{fileSystem: options.FileSystem, directory: directory},
-		failed: make(chan struct{}), prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
+		failed: make(chan struct{}), fileSetWakeups: make(chan struct{}, 1),
+		prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
 	}
 	e.lifetime, e.stop = context.WithCancel(context.Background())
 	e.flusher.initialize(e, options.MemoryBytes/2)
-	e.rows.budgetBytes, e.reads.origin = options.MemoryBytes/4, time.Now()
+	e.rows.budgetBytes, e.reads.origin = options.MemoryBytes/8, time.Now()
 	if err := e.openDatabase(); err != nil {
 		e.stop()
 		return nil, fmt.Errorf("open storage %s: %w", directory, e.classifyError(err))
@@ -88,6 +94,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.space.refresh()
 	e.publishSnapshot(e.newSnapshot())
 	e.background.Go(e.flusher.run)
+	e.background.Go(e.refreshFileSets)
 	return e, nil
 }
 
@@ -101,6 +108,7 @@ func (e *Engine) openDatabase() (err error) {
 		return err
 	}
 	e.pebbleOptions = e.newPebbleOptions()
+	defer e.pebbleOptions.Cache.Unref()
 	// Without its manifest marker, Pebble would create an empty database and delete the tables.
 	e.pebbleOptions.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
 	if e.database, err = pebble.Open(e.directory, e.pebbleOptions); err != nil {
@@ -112,6 +120,8 @@ func (e *Engine) openDatabase() (err error) {
 	if err != nil {
 		return errors.Join(err, e.database.Close())
 	}
+	e.readerOptions = e.pebbleOptions.MakeReaderOptions()
+	e.readerOptions.CacheOpts.CacheHandle = e.pebbleOptions.Cache.NewHandle()
 	return nil
 }
 
@@ -231,6 +241,7 @@ func (e *Engine) Close() (err error) {
 				return
 			}
 		}
+		e.readerOptions.CacheOpts.CacheHandle.Close()
 		err = errors.Join(err, e.database.Close())
 	})
 	return err

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,10 +22,13 @@ import (
 // Each flush sweep adds a sublevel to level 0. Compactions start at 3 to 5 sublevels, and are paced
 // less and less from urgentSublevelCount to unpacedSublevelCount. Flushes wait at stopSublevelCount.
 const (
-	urgentSublevelCount   = 6
-	unpacedSublevelCount  = 12
-	stopSublevelCount     = 24
-	compactionConcurrency = 3
+	urgentSublevelCount  = 6
+	unpacedSublevelCount = 12
+	stopSublevelCount    = 24
+	// Pebble adds a compaction for every sublevelsPerCompaction, up to half of the cores.
+	minCompactionConcurrency = 3
+	maxCompactionConcurrency = 8
+	sublevelsPerCompaction   = 4
 	// deletionBytesPerSecond paces the deletion of obsolete files. Pebble exceeds it when they
 	// accumulate or the disk is nearly full.
 	deletionBytesPerSecond = 128 << 20
@@ -32,15 +36,19 @@ const (
 	// Larger blocks speed up scans and compactions and slow down uncached point reads.
 	blockBytes      = 8 << 10
 	indexBlockBytes = 32 << 10
+	// filterPolicy has 10 bits per key, and 1% false positives.
+	filterPolicy = bloom.FilterPolicy(10)
 	// maxFileBytes also bounds a filter block, which is read as a whole.
 	maxFileBytes = 64 << 20
 )
 
+// newPebbleOptions returns options with a Cache, whose reference the caller releases.
 func (e *Engine) newPebbleOptions() *pebble.Options {
+	compactionConcurrency := min(max(runtime.GOMAXPROCS(0)/2, minCompactionConcurrency), maxCompactionConcurrency)
 	options := &pebble.Options{
 		FS:                 compactionFileSystem{e.options.FileSystem, e},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          e.options.MemoryBytes / 4,
+		Cache:              pebble.NewCache(e.options.MemoryBytes / 8 * 3),
 		MaxOpenFiles:       getMaxOpenFiles(),
 		// Nothing is written through Pebble's memtable.
 		DisableWAL:   true,
@@ -50,13 +58,14 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		L0CompactionThreshold:      6 + rand.IntN(5),
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              max(2*e.flusher.budgetBytes, 64<<20),
-		CompactionConcurrencyRange: func() (int, int) { return compactionConcurrency, compactionConcurrency },
+		CompactionConcurrencyRange: func() (int, int) { return minCompactionConcurrency, compactionConcurrency },
 		TargetByteDeletionRate:     deletionBytesPerSecond,
 		Logger:                     pebbleLogger{},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				e.fail(fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
 			},
+			CompactionEnd: e.noteCompactionEnd,
 			BackgroundError: func(err error) {
 				if !e.hasBackgroundError.Swap(true) {
 					slog.Warn("storage compaction will be retried", "error", err.Error())
@@ -74,22 +83,23 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	// paced scan into bursts.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+	options.Experimental.L0CompactionConcurrency = sublevelsPerCompaction
 	// The scans of an export must not start compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].FilterPolicy = filterPolicy
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()
 	return options
 }
 
-// getMaxOpenFiles gives the engine half of the process's file descriptors. Pebble's default of 1,000
-// covers 64 GB, beyond which most reads would first open a file and read its metadata.
+// getMaxOpenFiles gives a third of the process's file descriptors to Pebble, and as many to the fileSets.
+// Pebble's default of 1,000 covers 64 GB, beyond which most reads would first open a file and read its metadata.
 func getMaxOpenFiles() int {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0
 	}
-	return int(min(limit.Cur/2, 1<<20))
+	return int(min(limit.Cur/3, 1<<20))
 }
 
 // sublevelCache limits the rate of Pebble's Metrics, which takes its locks.

@@ -35,6 +35,11 @@ func (s *readStatistics) record(start time.Time, valueBytes int) {
 	storedReadSecondsCounter.Add(duration.Seconds())
 }
 
+func (s *readStatistics) hasReadWithin(interval time.Duration) bool {
+	lastEnd := time.Duration(s.lastEnd.Load())
+	return lastEnd != 0 && time.Since(s.origin)-lastEnd < interval
+}
+
 // hasLargeValues reports that the row cache would not keep what is read. Concurrent reads of such
 // values would also take unbounded memory.
 func (s *readStatistics) hasLargeValues() bool { return s.meanValueBytes.Load() > maxCachedRowBytes }
@@ -42,8 +47,7 @@ func (s *readStatistics) hasLargeValues() bool { return s.meanValueBytes.Load() 
 // IsPrefetchUseful reports whether reads have recently missed the tables and the row cache. If not,
 // a Prefetch would only repeat their lookups.
 func (e *Engine) IsPrefetchUseful() bool {
-	lastEnd := time.Duration(e.reads.lastEnd.Load())
-	return lastEnd != 0 && time.Since(e.reads.origin)-lastEnd < recentReadInterval && !e.reads.hasLargeValues()
+	return e.reads.hasReadWithin(recentReadInterval) && !e.reads.hasLargeValues()
 }
 
 // Prefetch loads keys into the row cache concurrently, so that a goroutine that then reads them one

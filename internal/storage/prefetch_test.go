@@ -66,7 +66,7 @@ func TestPrefetchReadsConcurrentlyAndChangesNoResult(t *testing.T) {
 }
 
 func TestPinnedTablesAreChargedToTheRowCache(t *testing.T) {
-	const memoryBytes, keyCount = 8 << 20, 5000
+	const memoryBytes, keyCount = 16 << 20, 5000
 	engine := mustOpenEngine(t, testDirectory, Options{MemoryBytes: memoryBytes, FileSystem: vfs.NewMem()})
 	cached, pinned, value := mustOpenGroup(t, engine, 1), mustOpenGroup(t, engine, 2), make([]byte, 200)
 	requireNoError(t, writeRange(cached, 0, keyCount, value))
@@ -84,8 +84,8 @@ func TestPinnedTablesAreChargedToTheRowCache(t *testing.T) {
 	pin, err := engine.Pin([]base.GroupID{2})
 	requireNoError(t, err)
 	requireNoError(t, engine.Flush())
-	if usedBytes := readAll(); usedBytes+tableBytes > memoryBytes/4 {
-		t.Errorf("rows use %d bytes and the pinned table %d, expected at most %d together", usedBytes, tableBytes, memoryBytes/4)
+	if usedBytes := readAll(); usedBytes+tableBytes > memoryBytes/8 {
+		t.Errorf("rows use %d bytes and the pinned table %d, expected at most %d together", usedBytes, tableBytes, memoryBytes/8)
 	}
 	pin.Close()
 	if usedBytes := readAll(); usedBytes < unpinnedBytes*9/10 || engine.rows.retainedBytes.Load() != 0 {

@@ -57,8 +57,8 @@ type Applied struct {
 
 // Options configures an Engine. The zero value selects the defaults.
 type Options struct {
-	// MemoryBytes is divided into unflushed writes (half), cached rows and cached blocks (a quarter
-	// each). Memory is allocated on demand.
+	// MemoryBytes is divided into unflushed writes (half), cached rows (an eighth), and cached blocks
+	// and filters. Memory is allocated on demand.
 	MemoryBytes int64
 	// Pacer paces flushes, compactions and deletions. Nil means unpaced.
 	Pacer *pace.Pacer

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 // referenceCount counts the users of a resource. Once it has reached zero, it stays there.
@@ -34,6 +36,8 @@ type sharedSnapshot struct {
 	*pebble.Snapshot
 	engine     *Engine
 	references referenceCount
+	// files is nil once the snapshot is not the latest, so that a pin keeps no obsolete file.
+	files atomic.Pointer[fileSet]
 }
 
 func (s *sharedSnapshot) release() {
@@ -43,17 +47,23 @@ func (s *sharedSnapshot) release() {
 	}
 }
 
-// newSnapshot returns Pebble's current state, for publishSnapshot.
+// newSnapshot returns Pebble's current state, for publishSnapshot. The caller holds ingestMutex.
 func (e *Engine) newSnapshot() *sharedSnapshot {
 	snapshot := &sharedSnapshot{Snapshot: e.database.NewSnapshot(), engine: e}
 	e.snapshotCount.Add(1)
 	snapshot.references.count.Store(1)
+	if e.reads.hasReadWithin(fileSetTimeout) {
+		snapshot.files.Store(e.listFiles(e.snapshot.Load().files.Load()))
+	}
 	return snapshot
 }
 
 // publishSnapshot makes new views use snapshot. The caller releases the result.
 func (e *Engine) publishSnapshot(snapshot *sharedSnapshot) (previous *sharedSnapshot) {
-	return e.snapshot.Swap(snapshot)
+	if previous = e.snapshot.Swap(snapshot); previous != nil {
+		previous.files.Swap(nil).release()
+	}
+	return previous
 }
 
 // acquireSnapshot returns nil if the engine is closed.
@@ -150,10 +160,22 @@ func (e entry) copyValue() ([]byte, bool, error) {
 	return bytes.Clone(e.getValue()), !e.isTombstone(), nil
 }
 
-func (s *sharedSnapshot) getRecord(space keyspace, key []byte) ([]byte, bool, error) {
+func (s *sharedSnapshot) getRecord(space keyspace, key []byte) (value []byte, found bool, err error) {
 	start := time.Now()
-	value, closer, err := s.Get(space.encodeKey(sectionRecords, key))
+	key = space.encodeKey(sectionRecords, key)
+	value, result := s.getFromFiles(key)
+	if found = result == lookupFound; result == lookupUnknown {
+		value, found, err = s.getFromPebble(key)
+	}
 	s.engine.reads.record(start, len(value))
+	if s.files.Load() == nil && s == s.engine.snapshot.Load() {
+		syncutil.Wake(s.engine.fileSetWakeups)
+	}
+	return value, found, err
+}
+
+func (s *sharedSnapshot) getFromPebble(key []byte) ([]byte, bool, error) {
+	value, closer, err := s.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {

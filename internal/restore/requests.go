@@ -181,7 +181,8 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 		return Operation{}, err
 	}
 	if duplicate, err := initial.findDuplicate(request); err != nil {
-		return Operation{}, err
+		// A deposed coordinator would refuse the request because of an operation that has ended.
+		return Operation{}, cmp.Or(c.term.Confirm(), err)
 	} else if duplicate != nil {
 		return *duplicate, nil
 	}

@@ -197,6 +197,9 @@ func (n restoreNode) Hold(ctx context.Context, id, reason string) error {
 
 func (n restoreNode) ReleaseHold(ctx context.Context, id, reason string) error {
 	n.schedulePoint(pointRestoreEnd)
+	if running := n.getRunningOperation(); running != nil && running.Request.DryRun {
+		delete(n.protectedSnapshots, running.ID) // A dry run has read everything, and is still STAGING.
+	}
 	_, err := n.updateCatalog(ctx, func(m *catalog.Manager) ([]catalog.Action, error) {
 		return m.RemoveHold(n.readClock(), catalog.Hold{ID: id, Reason: reason}), nil
 	})

@@ -76,6 +76,8 @@ func (w *restoreWorkload) sendStartRequest(command *restoreCommand) {
 		}
 		command.server = c
 		c.process.Go(func() {
+			w.openStartCount++
+			defer func() { w.openStartCount-- }()
 			operation, err := c.process.restoreCore.GetCoordinator(c).HandleStart(context.Background(), command.request)
 			w.log(func() string { return fmt.Sprintf("%+v starts restore %d: %v", command.request, operation.ID, err) })
 			if command.server == c {
@@ -102,7 +104,9 @@ func (w *restoreWorkload) getOutcome(command *restoreCommand) restore.Operation 
 }
 
 func (w *restoreWorkload) waitForOutcome(command *restoreCommand) restore.Operation {
-	w.runUntil(restoreTimeout, "the restore to end", func() bool { return w.getOutcome(command).State.IsFinal() && w.getRunningOperation() == nil })
+	w.runUntil(restoreTimeout, "the restore to end", func() bool {
+		return w.getOutcome(command).State.IsFinal() && w.getRunningOperation() == nil && w.openStartCount == 0
+	})
 	return w.getOutcome(command)
 }
 

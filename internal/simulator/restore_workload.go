@@ -37,7 +37,8 @@ type restoreWorkload struct {
 	salvageCopies      map[string][]records
 	// stagedShardBytes is the size that staging reports, which decides whether a snapshot precedes the fence.
 	stagedShardBytes int64
-	requestCount     int
+	// openStartCount counts the start requests that coordinators are handling.
+	requestCount, openStartCount int
 }
 
 // keyWrite is a SET of one key, or a transaction that sets two.

@@ -76,6 +76,8 @@ var faults = map[string]fault{
 	"disk-error":        func(_ *cluster, victim, _ *server) { failDisks(victim) },
 	"disk-error-all":    func(c *cluster, _, _ *server) { failDisks(c.servers...) },
 	"disk-sync-error":   failSync,
+	"bare-majority":     restartBareMajority,
+	"overlapping":       overlapFaults,
 	"disk-stall":        stallDisk,
 	"rotate-key":        rotateEncryptionKey,
 	"drain": func(c *cluster, victim, _ *server) {
@@ -100,7 +102,7 @@ func (c *cluster) injectFault(name string, status clusterStatus) {
 	start := getTime()
 	faults[name](c, servers[0], servers[1])
 	c.statistics.recordEvent("fault "+name, getTime()-start)
-	if isRecoverable := strings.HasPrefix(name, "power-loss") || strings.HasPrefix(name, "disk-"); isRecoverable {
+	if isRecoverable := strings.HasPrefix(name, "power-loss") || strings.HasPrefix(name, "disk-") || name == "bare-majority" || name == "overlapping"; isRecoverable {
 		recovered := c.waitUntilHealthy()
 		for _, address := range c.clientAddresses {
 			if id, oldID := recovered.getNodeID(address), status.getNodeID(address); id != oldID {
@@ -117,6 +119,56 @@ func restartServers(signal syscall.Signal, servers ...*server) {
 	time.Sleep(rand.N(2 * time.Second))
 	for _, s := range servers {
 		s.startProcess()
+	}
+}
+
+// restartBareMajority checks P8: a snapshot completes while victim stays down after a restart of all others.
+func restartBareMajority(c *cluster, victim, _ *server) {
+	victim.stopProcess(syscall.SIGKILL)
+	restartServers(syscall.SIGKILL, c.listOtherServers(victim)...)
+	c.waitUntil("every shard serves without "+victim.volume, func() error {
+		status, err := c.getStatus()
+		if err == nil && status.UnavailableCount > 0 {
+			return fmt.Errorf("status is %+v", status)
+		}
+		return err
+	})
+	expectExitCode(c.t, 0, "snapshot create with a bare majority", c.runAdmin("snapshot", "create"))
+	victim.startProcess()
+}
+
+// overlapFaults starts and ends faults that keep the disks intact, on any number of servers and without waiting for recovery.
+func overlapFaults(c *cluster, _, _ *server) {
+	undos := map[*server]func(){}
+	for range 6 * len(c.servers) {
+		time.Sleep(rand.N(4 * time.Second / time.Duration(len(c.servers))))
+		s, kindCount := c.servers[rand.N(len(c.servers))], 3
+		if undo := undos[s]; undo != nil {
+			undo()
+			delete(undos, s)
+			continue
+		}
+		if s.namespace != "" {
+			kindCount = 6
+		}
+		switch rand.N(kindCount) {
+		case 0, 1:
+			s.stopProcess(syscall.SIGKILL)
+			undos[s] = s.startProcess
+		case 2:
+			s.sendSignal(syscall.SIGSTOP)
+			undos[s] = func() { s.sendSignal(syscall.SIGCONT) }
+		case 3:
+			s.sendSignal(syscall.SIGSTOP)
+			s.shutDownVolume()
+			s.stopProcess(syscall.SIGKILL)
+			undos[s] = s.remountAndStart
+		default:
+			undos[s] = dropPackets([]*server{s}, c.listOtherServers(s)[rand.N(2):])
+		}
+	}
+	for _, undo := range undos {
+		undo()
 	}
 }
 

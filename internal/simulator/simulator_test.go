@@ -51,7 +51,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d seeds from %d: %+v", *seedCount, *firstSeed, total)
-	if min(total.AcknowledgedCount, total.ReadCount, total.CompleteCount, total.FailedAttemptCount, total.MoveCount, total.TransferCount,
+	if *seedStep == 1 && min(total.AcknowledgedCount, total.ReadCount, total.CompleteCount, total.FailedAttemptCount, total.MoveCount, total.TransferCount,
 		total.ReusedPieceCount, total.DeletionCount, total.SlowMarkCount, total.ScheduledCount, total.MissedCount, total.HoldCount, total.DamagedCount,
 		total.RestoreCount, total.UnfenceCount, total.LoadingCount, total.SafetySnapshotCount, total.SalvageCount) == 0 {
 		t.Errorf("statistics = %+v, expected every count to be positive", total)

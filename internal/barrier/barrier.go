@@ -10,9 +10,8 @@
 // contains all that earlier leaders acknowledged. Timers only ever cause aborts.
 //
 // All holds of an attempt lie within one hold window, which starts when the coordinator sends
-// ACQUIRE. That bounds the delay of a request, however many members it waits for. A member derives
-// the window from its own clock and from durations that its ancestors measured, and never
-// overestimates what is left of it.
+// ACQUIRE. That bounds the delay of a request, however many members it waits for. The start of the
+// window is converted to each member's monotonic clock, and the conversion never makes it later.
 package barrier
 
 import (
@@ -51,9 +50,6 @@ const (
 	pollInterval       = time.Second
 	memberSilenceLimit = 5 * time.Second
 )
-
-// computeHoldWindow returns the length of the hold window for the configured holdTimeout.
-func computeHoldWindow(holdTimeout time.Duration) time.Duration { return 2 * holdTimeout }
 
 // AttemptID identifies an attempt and orders it after those of earlier coordinators.
 type AttemptID struct {

@@ -85,10 +85,11 @@ type Coordinator struct {
 	timelyReportCount, lateReportCount int
 	// probeFailure is a relay's explanation of why the current probe will time out.
 	probeFailure *Failure
-	// slowestRoundTrip is that of the probes that have returned.
+	clockOffsets clockOffsets
+	// slowestRoundTrip is that of the discovery and the probes.
 	slowestRoundTrip time.Duration
-	// probeStragglers holds the nodes that were blamed for a slow probe.
-	probeStragglers map[base.NodeID]bool
+	// slowBranches holds the indexes in tree of the branches that were blamed for a slow probe.
+	slowBranches map[int]bool
 	// holdTimeout is plan.HoldTimeout, extended if the probes were slow.
 	holdTimeout   time.Duration
 	finishedCount int
@@ -96,7 +97,8 @@ type Coordinator struct {
 
 // NewCoordinator starts an attempt and returns its first messages.
 func NewCoordinator(now time.Duration, plan Plan) (*Coordinator, []Send) {
-	c := &Coordinator{plan: plan, membersByNode: map[base.NodeID]*memberState{}, claims: make([]claim, plan.ShardCount), probeStragglers: map[base.NodeID]bool{}}
+	c := &Coordinator{plan: plan, membersByNode: map[base.NodeID]*memberState{}, claims: make([]claim, plan.ShardCount),
+		clockOffsets: clockOffsets{}, slowBranches: map[int]bool{}}
 	for _, node := range plan.Candidates {
 		c.membersByNode[node] = &memberState{node: node}
 		c.members = append(c.members, c.membersByNode[node])
@@ -158,6 +160,9 @@ func (c *Coordinator) Receive(now time.Duration, message Message) []Send {
 	case KindRefusal:
 		c.receiveRefusal(now, member, &message)
 	default:
+		if message.Kind == KindReady {
+			c.clockOffsets.observe(now, &message)
+		}
 		if c.confirmations.add(now, &message) {
 			c.finishCollection(now)
 		}

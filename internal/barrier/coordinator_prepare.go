@@ -59,6 +59,7 @@ func (c *Coordinator) receiveReport(now time.Duration, member *memberState, repo
 		member.leaderships = append(member.leaderships, leadership)
 	}
 	if c.claimedShardCount == len(c.claims) {
+		c.slowestRoundTrip = now - c.status.Phases[0].StartTime
 		c.selectMembers()
 		c.sendProbe(now)
 	}
@@ -124,18 +125,16 @@ func (c *Coordinator) findProbeStraggler(limit time.Duration) base.NodeID {
 // finishProbe starts ACQUIRE if the probe was fast enough. A hold lasts about one such round trip.
 //
 // A node that is slow by itself stops the attempt, so that it loses its leaderships. Once different
-// nodes have been slow, the cause is the load, which no retry avoids: the limit is then that of the
-// longest hold.
+// branches have been slow, the cause is the load, which no retry avoids. The limit is then that of the
+// longest hold, and the last probe has none, because the holds will remove much of that load.
 func (c *Coordinator) finishProbe(now time.Duration) {
 	roundTrip, limit := now-c.confirmations.startTime, c.getRoundTripLimit()
 	longestHoldTimeout := min(computeHoldWindow(c.plan.HoldTimeout), MaxHoldTimeout)
 	c.slowestRoundTrip = max(c.slowestRoundTrip, roundTrip)
 	if roundTrip > limit {
 		straggler := c.findProbeStraggler(limit)
-		if c.probeStragglers[straggler] = true; len(c.probeStragglers) > 1 {
-			limit = longestHoldTimeout * 3 / 4
-		}
-		if roundTrip > limit {
+		c.markBranchSlow(straggler)
+		if len(c.slowBranches) == 1 || roundTrip > longestHoldTimeout*3/4 && c.probeCount < maxProbeCount {
 			c.retryProbe(now, newFailure(straggler, CauseSlowMember,
 				"the round trip before the hold took %v, the limit is %v", roundTrip.Round(time.Microsecond), limit))
 			return
@@ -143,14 +142,20 @@ func (c *Coordinator) finishProbe(now time.Duration) {
 	}
 	c.holdTimeout = min(max(holdTimeoutPerRoundTrip*c.slowestRoundTrip, c.plan.HoldTimeout), longestHoldTimeout)
 	c.startPhase(now, PhaseAcquire)
+	request := Message{Kind: KindAcquire, Attempt: c.plan.Attempt, HoldTimeout: c.holdTimeout, IsOverloaded: c.probeCount > 1}
 	for _, nodes := range c.tree {
-		c.sends = append(c.sends, Send{To: nodes[0], Message: Message{Kind: KindAcquire, Attempt: c.plan.Attempt,
-			HoldTimeout: c.holdTimeout, WindowDelay: now - c.confirmations.getArrivalTime(nodes[0])}})
+		c.sends = append(c.sends, c.clockOffsets.addressAcquire(nodes[0], request, now))
 	}
 	c.startCollection(now, KindHeld, 0, c.holdTimeout)
 }
 
+// markBranchSlow records a branch and not a node, because a slow relay also makes its children seem slow.
+func (c *Coordinator) markBranchSlow(straggler base.NodeID) {
+	c.slowBranches[slices.IndexFunc(c.tree, func(nodes branch) bool { return slices.Contains(nodes, straggler) })] = true
+}
+
 func (c *Coordinator) retryProbe(now time.Duration, failure Failure) {
+	c.markBranchSlow(failure.Node)
 	if c.probeCount < maxProbeCount {
 		c.sendProbe(now)
 	} else {

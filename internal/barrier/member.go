@@ -61,7 +61,7 @@ func (n *Node) acceptProbe(now time.Duration, from base.NodeID, request *Message
 		n.fail(CauseHoldRate, "the member held writes less than %v ago", MinHoldInterval)
 		return
 	}
-	n.step, n.round, n.probeConfirmations, n.deadline = stepProbed, request.Round, collection{}, now+prepareLease
+	n.step, n.round, n.deadline = stepProbed, request.Round, now+prepareLease
 	n.leaderships, n.holdTimeout, n.children = request.Assignments[0].Leaderships, min(request.HoldTimeout, MaxHoldTimeout), nil
 	for _, child := range request.Assignments[1:] {
 		n.children = append(n.children, child.Node)
@@ -70,10 +70,11 @@ func (n *Node) acceptProbe(now time.Duration, from base.NodeID, request *Message
 	n.collect(now, Message{Kind: KindReady, Round: n.round, Origin: n.id})
 }
 
-func (n *Node) acquire(now time.Duration) {
+func (n *Node) acquire(now time.Duration, isOverloaded bool) {
 	n.step, n.holdStartTime, n.nextHoldTime = stepClosingGate, now, now+MinHoldInterval
 	n.deadline = now + n.holdTimeout
-	n.actions = append(n.actions, CloseGate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships, Timeout: n.deadline - now})
+	n.actions = append(n.actions, CloseGate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships, Timeout: n.deadline - now,
+		ShouldPauseLog: isOverloaded})
 }
 
 // OnGateClosed answers CloseGate. appliedTerms has one entry for each of its leaderships: the term

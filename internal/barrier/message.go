@@ -60,9 +60,11 @@ type Message struct {
 	Generation base.Generation
 	// HoldTimeout is the configured value in KindProbe, and the attempt's own in KindAcquire.
 	HoldTimeout time.Duration
-	// WindowDelay, in KindAcquire, is at most the time from the receiver's KindReady to the start of
-	// the hold window.
-	WindowDelay time.Duration
+	// Time is the sender's monotonic time in a confirmation. In KindAcquire, it is the start of the hold
+	// window in the receiver's.
+	Time time.Duration
+	// IsOverloaded, in KindAcquire, means that a probe exceeded its limit.
+	IsOverloaded bool
 	// Assignments lists the receiver and then the nodes that it relays the request to. It is empty
 	// in KindAcquire and KindCut, which follow the tree of KindProbe.
 	Assignments []Assignment
@@ -90,15 +92,11 @@ func (m *Message) IsForCoordinator(receiver base.NodeID) bool {
 
 // Encode returns the wire form of the message.
 func (m *Message) Encode() []byte {
-	var isFinished uint64
-	if m.IsFinished {
-		isFinished = 1
-	}
 	buffer := appendIntegers(append(make([]byte, 0, 64), messageVersion, byte(m.Kind)),
 		m.Attempt.Term, m.Attempt.Number, uint64(m.Attempt.Coordinator), uint64(m.Round), uint64(m.Generation),
-		uint64(m.HoldTimeout), uint64(m.WindowDelay), uint64(m.Origin), m.Incarnation, uint64(m.Slowest.Node), uint64(m.Slowest.Duration),
+		uint64(m.HoldTimeout), uint64(m.Time), encodeFlag(m.IsOverloaded), uint64(m.Origin), m.Incarnation, uint64(m.Slowest.Node), uint64(m.Slowest.Duration),
 		uint64(m.LongestHold.Node), uint64(m.LongestHold.Duration), uint64(m.FirstPieceIndex),
-		uint64(m.ProcessedBytes), isFinished, uint64(m.Failure.Node))
+		uint64(m.ProcessedBytes), encodeFlag(m.IsFinished), uint64(m.Failure.Node))
 	buffer = base.AppendBytes(base.AppendBytes(buffer, []byte(m.Failure.Cause)), []byte(m.Failure.Detail))
 	buffer = appendIntegers(appendLeaderships(buffer, m.Leaderships), uint64(len(m.Assignments)))
 	for _, assignment := range m.Assignments {
@@ -110,6 +108,13 @@ func (m *Message) Encode() []byte {
 		buffer = base.AppendBytes(appendIntegers(buffer, uint64(piece.Shard), piece.Term), piece.Descriptor)
 	}
 	return buffer
+}
+
+func encodeFlag(isSet bool) uint64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }
 
 func appendIntegers(buffer []byte, values ...uint64) []byte {
@@ -141,7 +146,8 @@ func DecodeMessage(data []byte) (Message, error) {
 		Round:           uint32(decoder.ReadUvarint()),
 		Generation:      base.Generation(decoder.ReadUvarint()),
 		HoldTimeout:     readDuration(),
-		WindowDelay:     readDuration(),
+		Time:            readDuration(),
+		IsOverloaded:    decoder.ReadUvarint() != 0,
 		Origin:          readNode(),
 		Incarnation:     decoder.ReadUvarint(),
 		Slowest:         Measurement{Node: readNode(), Duration: readDuration()},

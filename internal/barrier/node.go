@@ -29,12 +29,10 @@ type attemptState struct {
 	confirmations      collection
 	collectionDeadline time.Duration
 
-	round       uint32
-	generation  base.Generation
-	leaderships []Leadership
-	// probeConfirmations is the finished collection of the last probe, which was confirmed at readyTime.
-	probeConfirmations collection
-	readyTime          time.Duration
+	round        uint32
+	generation   base.Generation
+	leaderships  []Leadership
+	clockOffsets clockOffsets
 	// windowStartTime is not later than the start of the hold window.
 	windowStartTime time.Duration
 	// holdTimeout is the configured value until ACQUIRE, and then the duration of the hold timer.
@@ -94,6 +92,9 @@ func (n *Node) Receive(now time.Duration, from base.NodeID, message Message) []A
 		n.actions = append(n.actions, Send{To: message.Attempt.Coordinator, Message: message})
 	case KindReady, KindHeld, KindValidated:
 		if message.Attempt == n.attempt {
+			if message.Kind == KindReady && n.step == stepProbed {
+				n.clockOffsets.observe(now, &message)
+			}
 			n.collect(now, message)
 		}
 	case KindAcquire, KindCut:
@@ -117,7 +118,7 @@ func (n *Node) receiveAssignments(now time.Duration, from base.NodeID, message *
 		n.endAttempt()
 		n.attempt = message.Attempt
 		if message.Kind == KindPrepare {
-			n.step = stepPrepared
+			n.step, n.clockOffsets = stepPrepared, clockOffsets{}
 		}
 	}
 	switch {
@@ -141,7 +142,7 @@ func (n *Node) receiveHoldRequest(now time.Duration, from base.NodeID, message *
 	case n.attempt.isAfter(message.Attempt):
 	case message.Attempt != n.attempt || n.step == stepIdle:
 		n.refuseEndedAttempt(from, message.Attempt)
-	case message.Kind == KindAcquire && n.step == stepProbed && n.probeConfirmations.kind != 0:
+	case message.Kind == KindAcquire && n.step == stepProbed:
 		n.receiveAcquire(now, *message)
 	case message.Kind == KindCut && n.step == stepHolding:
 		for _, child := range n.children {
@@ -153,7 +154,7 @@ func (n *Node) receiveHoldRequest(now time.Duration, from base.NodeID, message *
 }
 
 func (n *Node) receiveAcquire(now time.Duration, request Message) {
-	n.windowStartTime = min(n.readyTime+request.WindowDelay, now)
+	n.windowStartTime = min(request.Time, now)
 	window := computeHoldWindow(n.holdTimeout)
 	n.holdTimeout = min(request.HoldTimeout, MaxHoldTimeout, n.windowStartTime+window-now)
 	if n.holdTimeout <= 0 {
@@ -161,12 +162,11 @@ func (n *Node) receiveAcquire(now time.Duration, request Message) {
 		return
 	}
 	for _, child := range n.children {
-		request.WindowDelay = n.windowStartTime - n.probeConfirmations.getArrivalTime(child)
-		n.actions = append(n.actions, Send{To: child, Message: request})
+		n.actions = append(n.actions, n.clockOffsets.addressAcquire(child, request, n.windowStartTime))
 	}
 	// The relay gives up before the hold timers fire, so that the abort names the straggler.
 	n.startCollection(now, KindHeld, 0, n.holdTimeout*4/5)
-	n.acquire(now)
+	n.acquire(now, request.IsOverloaded)
 }
 
 func (n *Node) startCollection(now time.Duration, kind Kind, round uint32, timeout time.Duration) {
@@ -183,10 +183,7 @@ func (n *Node) collect(now time.Duration, confirmation Message) {
 		return
 	}
 	slowest := Measurement{Node: n.confirmations.findStraggler(n.id, n.holdTimeout/2), Duration: now - n.confirmations.startTime}
-	n.send(n.parent, Message{Kind: confirmation.Kind, Round: confirmation.Round, Slowest: slowest, LongestHold: n.confirmations.longestHold})
-	if confirmation.Kind == KindReady {
-		n.probeConfirmations, n.readyTime = n.confirmations, now
-	}
+	n.send(n.parent, Message{Kind: confirmation.Kind, Round: confirmation.Round, Time: now, Slowest: slowest, LongestHold: n.confirmations.longestHold})
 	n.confirmations = collection{}
 }
 

@@ -67,11 +67,6 @@ func (c *collection) add(now time.Duration, message *Message) bool {
 	return len(c.pending) == 0
 }
 
-// getArrivalTime returns when the confirmation of node arrived, which it must have.
-func (c *collection) getArrivalTime(node base.NodeID) time.Duration {
-	return c.startTime + c.arrivals[slices.IndexFunc(c.arrivals, func(arrival Measurement) bool { return arrival.Node == node })].Duration
-}
-
 // findStraggler names the node that most likely kept the collection from finishing within limit.
 // If several other nodes were asked and none answered in time, that is the collector itself.
 // A relay that spent most of the time waiting for a child does not count as late.

@@ -15,10 +15,10 @@ func TestAllHoldsLieWithinTheHoldWindow(t *testing.T) {
 		c, random := newTestCluster(t, treeServerCount), rand.New(rand.NewPCG(seed, 0))
 		probeDelay := time.Duration(1+random.IntN(20)) * time.Millisecond
 		c.intercept = func(_ base.NodeID, send Send) time.Duration {
-			switch kind := send.Message.Kind; {
-			case kind == KindEnd || kind == KindRefusal:
+			switch send.Message.Kind {
+			case KindEnd, KindRefusal:
 				return Never // Only the members' own timers end their holds.
-			case kind == KindAcquire:
+			case KindAcquire:
 				return time.Duration(random.Int64N(int64(window)))
 			default:
 				return time.Duration(random.Int64N(int64(probeDelay)))
@@ -71,4 +71,20 @@ func TestSlowProbesOfDifferentNodesDoNotStopTheAttempt(t *testing.T) {
 		return 0
 	}
 	c.expectSuccess()
+}
+
+func TestOverloadedClusterCutsWithItsLogsPaused(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.intercept = func(from base.NodeID, send Send) time.Duration {
+		if send.Message.Kind == KindReady && from == leafID-base.NodeID(send.Message.Round%2) {
+			return 120 * time.Millisecond
+		}
+		return 0
+	}
+	c.expectSuccess()
+	for _, send := range c.sent {
+		if send.Message.Kind == KindAcquire && !send.Message.IsOverloaded {
+			t.Errorf("ACQUIRE for node %d has IsOverloaded = false, expected true", send.To)
+		}
+	}
 }

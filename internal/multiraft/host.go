@@ -210,6 +210,9 @@ func (h *Host) flushLocked() []Completer {
 	}
 	h.core.Flush()
 	h.frameSpace.setFull(h.core.IsFrameFull())
+	if h.core.IsFrameFull() {
+		h.gate.wakePausedLog()
+	}
 	if deadline := h.core.GetDeadline(); deadline != h.timerDeadline {
 		h.timerDeadline = deadline
 		h.timer.Reset(deadline - time.Since(h.startTime))
@@ -249,6 +252,7 @@ func (h *Host) runLogWriter() {
 	var position raftlog.Position
 	var frame []byte
 	for {
+		h.gate.waitWhileLogPaused(&h.frameSpace)
 		h.coreMutex.Lock()
 		if h.lifetime.Err() != nil {
 			h.coreMutex.Unlock()

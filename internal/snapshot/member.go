@@ -114,6 +114,9 @@ func (m *member) closeGate(action barrier.CloseGate) (appliedTerms []uint64, err
 	if m.hold, err = m.config.Host.Hold(action.Timeout); err != nil {
 		return nil, err
 	}
+	if action.ShouldPauseLog {
+		m.hold.PauseLog()
+	}
 	window.MarkBarrier()
 	if !isBarrierEnabled {
 		m.hold.Release()

@@ -31,6 +31,7 @@ var mutants = []mutant{
 	{"VALIDATE", "internal/barrier/member.go", "stepValidating):\n\tcase err != nil:", "stepValidating):\n\tcase false:", barrierTests},
 	{"own-term rule", "internal/barrier/member.go", "if appliedTerms[index] != leadership.Term {", "if index < 0 {", barrierTests},
 	{"member hold timer", "internal/barrier/member.go", "n.deadline = now + n.holdTimeout", "n.deadline = now + time.Hour", barrierTests},
+	{"hold window", "internal/barrier/node.go", "n.windowStartTime+window-now)", "window)", barrierTests},
 	{"gate hold timer", "internal/multiraft/gate.go", "time.AfterFunc(timeout,", "time.AfterFunc(time.Hour,", []string{"./internal/multiraft", "-run", "TestGateOpens"}},
 	{"coverage check", "internal/barrier/coordinator_export.go", "if pieceCount != 1 {", "if pieceCount < 0 {", barrierTests},
 	{"log fsync", "internal/raftlog/log.go", "err = l.current.file.SyncData()", "err = nil", []string{"./internal/raftlog"}},

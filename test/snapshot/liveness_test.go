@@ -22,11 +22,18 @@ import (
 func TestAlwaysSlowNodeCannotPreventSnapshots(t *testing.T) {
 	t.Parallel()
 	slowNetwork := fault.Plan{Links: []fault.Link{{Direction: fault.Outbound, Delay: 60 * time.Millisecond}}}
-	slowPin := fault.Plan{Points: []fault.Point{{Name: snapshot.PointMemberCut, Action: fault.ActionSleep, Duration: 60 * time.Millisecond}}}
+	delayPin := func(duration time.Duration) fault.Plan {
+		return fault.Plan{Points: []fault.Point{{Name: snapshot.PointMemberCut, Action: fault.ActionSleep, Duration: duration}}}
+	}
 	for name, test := range map[string]struct {
 		role string
 		plan fault.Plan
-	}{"network of a relay": {"relay", slowNetwork}, "network of the coordinator": {"coordinator", slowNetwork}, "pin of a leaf": {"leaf", slowPin}} {
+		// mayAvoidAborts is set if the delay fits in the hold timeout that slow probes extend.
+		mayAvoidAborts bool
+	}{
+		"network of a relay": {"relay", slowNetwork, false}, "network of the coordinator": {"coordinator", slowNetwork, false},
+		"pin of a leaf": {"leaf", delayPin(60 * time.Millisecond), true}, "pin of a leaf beyond any hold": {"leaf", delayPin(barrier.MaxHoldTimeout), false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, devcluster.Options{NodeCount: 5, ShardCount: 20})
@@ -35,7 +42,7 @@ func TestAlwaysSlowNodeCannotPreventSnapshots(t *testing.T) {
 			c.setFaults(victim, test.plan)
 			t.Logf("failures: %q, then %q", listFailures(load.takeSnapshot()), listFailures(load.takeSnapshot()))
 			load.finish()
-			if !slices.ContainsFunc(c.getHistory(), func(attempt catalog.Attempt) bool { return attempt.Member == victim.ID() }) {
+			if !test.mayAvoidAborts && !slices.ContainsFunc(c.getHistory(), func(attempt catalog.Attempt) bool { return attempt.Member == victim.ID() }) {
 				t.Errorf("no attempt in the history names node %d", victim.ID())
 			}
 		})

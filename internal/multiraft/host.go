@@ -52,6 +52,9 @@ type Host struct {
 	timer     *time.Timer
 	// timerDeadline is when timer fires, in the Core's time.
 	timerDeadline time.Duration
+	outboxes      map[base.NodeID]*outbox
+	// unsent lists the outboxes that the holder of coreMutex must send.
+	unsent []*outbox
 
 	frameSpace    frameSpace
 	proposals     inbox[*Proposal]
@@ -68,6 +71,7 @@ type Host struct {
 // until Start. Damage is reported as an error that wraps base.ErrCorrupt.
 func Open(config Config) (*Host, error) {
 	h := &Host{config: config, startTime: time.Now(), gate: newGate(), failed: make(chan error, 1), timer: time.NewTimer(0)}
+	h.outboxes = map[base.NodeID]*outbox{}
 	h.lifetime, h.cancel = context.WithCancel(context.Background())
 	h.proposals.signal, h.confirmations.signal = make(chan struct{}, 1), make(chan struct{}, 1)
 	h.shardPool, h.systemPool = newApplyPool(h, h.gate, getApplyWorkerCount()), newApplyPool(h, newGate(), 1)
@@ -195,11 +199,10 @@ func (h *Host) run(input func(*Core)) bool {
 	}
 	input(h.core)
 	completed := h.flushLocked()
-	needsWrite := h.core.HasLogWrite()
-	h.coreMutex.Unlock()
-	if needsWrite {
+	if h.core.HasLogWrite() {
 		syncutil.Wake(h.proposals.signal)
 	}
+	h.unlockAndSend()
 	completeAll(completed)
 	return true
 }
@@ -265,7 +268,7 @@ func (h *Host) runLogWriter() {
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()
 		h.frameSpace.setFull(h.core.IsFrameFull())
-		h.coreMutex.Unlock()
+		h.unlockAndSend()
 		completeAll(completed)
 		if frame == nil {
 			select {

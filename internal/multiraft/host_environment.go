@@ -6,7 +6,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/fault"
-	"github.com/lirawell/stillpoint/internal/transport"
 )
 
 // hostEnvironment implements Environment. Its methods run under coreMutex.
@@ -19,7 +18,7 @@ func (e hostEnvironment) BreakHold()                { e.host.gate.breakHold() }
 
 func (e hostEnvironment) Send(to base.NodeID, payload []byte) {
 	sentBatches.Inc()
-	e.host.config.Transport.Send(transport.LaneRaft, to, payload)
+	e.host.queueBatch(to, payload)
 }
 
 func (e hostEnvironment) FetchEntries(fetch *Fetch) {

@@ -3,7 +3,12 @@ package raftlog
 import (
 	"os"
 	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
+
+const hugePageBytes = 2 << 20
 
 // openDirect opens path for writes that bypass the page cache. It returns nil if that fails, as it
 // does on a file system without direct I/O.
@@ -13,4 +18,16 @@ func openDirect(path string) *os.File {
 		return nil
 	}
 	return file
+}
+
+// allocateHugePages is like allocateBlocks, but asks for physically contiguous memory. A direct
+// write from 4 KiB pages takes one scatter-gather segment for each (journal/raft-log.md).
+func allocateHugePages(byteCount int) []byte {
+	memory := make([]byte, byteCount+hugePageBytes)
+	start := int(-uintptr(unsafe.Pointer(&memory[0])) % hugePageBytes)
+	memory = memory[start : start+byteCount : start+byteCount]
+	// Both calls are only an optimization. The second drops the small pages, which hold only zeros.
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(memory, unix.MADV_DONTNEED)
+	return memory
 }

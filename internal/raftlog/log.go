@@ -21,6 +21,8 @@ const (
 	maxSegmentBytes = 1 << 30
 	// maxWriteBytes bounds the write buffer. A larger frame takes several writes.
 	maxWriteBytes = 2 << 20
+	// Only a log with frames above maxSmallPageWriteBytes takes a huge page for that buffer.
+	maxSmallPageWriteBytes = 128 << 10
 	// A new segment is filled with zeros only while the average frame is below maxZeroFillFrameBytes.
 	// For larger frames, writing everything twice costs more than the journal does.
 	maxZeroFillFrameBytes = 32 << 10
@@ -132,7 +134,7 @@ func (l *Log) Append(payload []byte) (Position, error) {
 func (l *Log) writeFrame(payload []byte) error {
 	length := int(l.offset % blockBytes)
 	if size := min(roundUpToBlock(length+frameHeaderBytes+len(payload)), maxWriteBytes); size > len(l.buffer) {
-		grown := allocateBlocks(min(2*size, maxWriteBytes))
+		grown := allocateWriteBuffer(size)
 		copy(grown, l.buffer[:length])
 		l.buffer = grown
 	}
@@ -151,6 +153,13 @@ func (l *Log) writeFrame(payload []byte) error {
 		}
 		blockOffset, length = blockOffset+int64(length), 0
 	}
+}
+
+func allocateWriteBuffer(minBytes int) []byte {
+	if minBytes > maxSmallPageWriteBytes {
+		return allocateHugePages(maxWriteBytes)
+	}
+	return allocateBlocks(2 * minBytes)
 }
 
 // startPreparation prepares the next segment in the background. Its zero fill is paced to four

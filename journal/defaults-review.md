@@ -32,7 +32,7 @@ transfers debit one merchant under a guard; one run each):
 A connection that multiplexes independent transfers needs no order, so `TXN id UNORDERED` restores the concurrency, and `bench` sends it.
 It is a keyword rather than a connection setting, so that it needs no hook in a library's connection set-up. One node then did 24,800, 31,700 and 29,200
 transfers/s, against 33,300, 35,900 and 32,200 for the old build in alternating runs. The builds also differed in other commits, and I
-did not find the cause of that gap. Not built: running the later transaction speculatively, with its guard raised by all pending debits.
+did not find the cause of that gap. The keyword was later removed, when [speculation](pipelined-debits.md) made the ordered default as fast.
 
 ### One connection could take 1 GiB
 
@@ -52,6 +52,7 @@ process's resident size now covers that. The peak is 253 to 257 MiB, and all rep
 | The safety snapshot becomes `latest`, so a repeated `restore latest` undoes the restore | A warning. The interface defines `latest`, and the second restore takes a safety snapshot too. |
 | In a shared repository, `latest` can be another cluster's, or the empty replacement's | A warning, and the runbook notes the id first. |
 | A restore right after one that filled the disk failed too, although the space was free again (found by a test on a 128 MiB tmpfs) | Staging pauses for up to 3 s, because erasure and the cached disk state lag. |
+| A server that starts with a wrong clock shortens the retention of ids | First kept, as only an error out of 24 hours. It can apply a payment twice, so ids now age by [a clock in the log](retention-clock.md). |
 | Removing the package left the server running | `preremove.sh` stops it. |
 | "this node is not the coordinator" after a lost system group | The error now says what to do. |
 
@@ -64,7 +65,6 @@ process's resident size now covers that. The peak is 253 to 257 MiB, and all rep
 | `import` overwrites keys, and is not atomic | That is the request, and what makes it repeatable after a failure. |
 | A restore checks signatures only with `--public-key` | Trust has to come from outside the repository. The deployment guide sets it on every node. |
 | Removing the newest snapshots passes `verify` | No repository can prove its own end. |
-| A server that starts with a wrong clock shortens the retention of ids | Only by the error, out of 24 hours. Not fixed. |
 | A read during a barrier can return a key that is just due | It is linearizable, and reads must not wait. |
 | Two reads can see half of a transfer | Each key is linearizable; only snapshots promise more. |
 | A killed node leaves multipart uploads in S3 | Storage cost only. A bucket rule removes them. |

@@ -15,8 +15,8 @@ barrier either. A read that meets a due key therefore computes the answer by the
 log. It uses the second answer unless a hold starts. Proposing only a tick and then applying the estimate to the old view is wrong: a
 PERSIST can commit in between.
 
-Transaction ids do not use this clock, because forgetting one early applies a payment twice. For one retention period after a step,
-a record is stamped with the later of the old and new times, and reclaimed by the earlier.
+Transaction ids do not use this clock, because forgetting one early applies a payment twice. They have
+[one of their own](retention-clock.md).
 
 ## Reclaiming
 

@@ -13,8 +13,9 @@ import (
 const benchmarkShardCount = 16
 
 // newLoadedFixture returns a fixture on disk with keyCount flushed keys in each shard.
-func newLoadedFixture(b *testing.B, keyCount int) (f *fixture, liveBytes int64) {
+func newLoadedFixture(b *testing.B, keyCount int, hasDocuments bool) (f *fixture, liveBytes int64) {
 	f = newFixture(b, benchmarkShardCount, openEngine(b, b.TempDir(), storage.Options{MemoryBytes: 256 << 20}))
+	f.hasDocuments = hasDocuments
 	liveBytes = f.write(listRange(0, keyCount), valueBytes)
 	requireNoError(b, f.replicas[0].Flush())
 	waitUntilIdle()
@@ -36,9 +37,12 @@ func waitUntilIdle() {
 
 // BenchmarkFullExport exports unpaced to a directory. The larger case needs 25 GB of disk.
 func BenchmarkFullExport(b *testing.B) {
-	for _, gigabytes := range []int{1, 10} {
-		b.Run(fmt.Sprintf("%dGB", gigabytes), func(b *testing.B) {
-			f, liveBytes := newLoadedFixture(b, gigabytes*280_000)
+	for _, test := range []struct {
+		gigabytes int
+		values    string
+	}{{1, "random"}, {1, "documents"}, {10, "random"}, {10, "documents"}} {
+		b.Run(fmt.Sprintf("%dGB/%s", test.gigabytes, test.values), func(b *testing.B) {
+			f, liveBytes := newLoadedFixture(b, test.gigabytes*280_000, test.values == "documents")
 			b.SetBytes(liveBytes)
 			startCPUTime := getProcessCPUTime()
 			for b.Loop() {
@@ -57,7 +61,7 @@ func BenchmarkIncrementalExport(b *testing.B) {
 	for _, keyCount := range []int{28_000, 280_000} {
 		for _, distribution := range []string{"uniform", "zipfian"} {
 			b.Run(fmt.Sprintf("%dkeys/%s", benchmarkShardCount*keyCount, distribution), func(b *testing.B) {
-				f, _ := newLoadedFixture(b, keyCount)
+				f, _ := newLoadedFixture(b, keyCount, false)
 				f.takeSnapshot(0)
 				bases := slices.Clone(f.shards)
 				changedBytes := f.write(f.drawKeys(2800, keyCount, distribution == "zipfian"), valueBytes)

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -35,6 +36,8 @@ type fixture struct {
 	repository *repository.Repository
 	recipients []string
 	packBytes  int64
+	// hasDocuments selects JSON values, which compress to about a quarter.
+	hasDocuments bool
 	// shards is the last snapshot.
 	shards        []repository.Shard
 	snapshotCount uint64
@@ -81,7 +84,7 @@ func (f *fixture) write(numbers []int, length int) (changedBytes int64) {
 				batches = append(batches, group.NewBatch())
 			}
 			for _, number := range batchNumbers {
-				_, _ = f.random.Read(value)
+				f.fillValue(value)
 				for _, batch := range batches {
 					if length < 0 {
 						batch.Delete(encodeKey(number))
@@ -98,6 +101,17 @@ func (f *fixture) write(numbers []int, length int) (changedBytes int64) {
 	}
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(numbers))))
 	return int64(len(f.shards) * distinctCount * (len(encodeKey(0)) + len(value)))
+}
+
+func (f *fixture) fillValue(value []byte) {
+	if !f.hasDocuments {
+		_, _ = f.random.Read(value)
+		return
+	}
+	first, second := f.random.Uint64(), f.random.Uint64()
+	copy(value, fmt.Appendf(value[:0], `{"id":"pay_%016x","account":"acct_%08d","merchant":"merchant_%04d","amount":%7d,"currency":"EUR",`+
+		`"status":"captured","method":"card","created":"2027-01-07T12:%02d:%02dZ","attempt":1}`,
+		first, second%1e8, second>>32%1e4, first%1e6, second>>48%60, second>>56%60))
 }
 
 func listRange(first, end int) (numbers []int) {

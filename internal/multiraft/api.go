@@ -87,8 +87,6 @@ type Proposal struct {
 	// Reply and Err hold the outcome when Done is called.
 	Reply []byte
 	Err   error
-
-	submitTime time.Duration
 }
 
 // Confirmation asks whether this node still leads Group in Term. Success shows that no higher

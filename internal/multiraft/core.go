@@ -26,8 +26,9 @@ type Environment interface {
 	// GetElapsed returns monotonic time, and GetWallTime the wall clock.
 	GetElapsed() time.Duration
 	GetWallTime() time.Time
-	// Send does not retain payload. It may lose it, but must not reorder or duplicate it.
-	Send(to base.NodeID, payload []byte)
+	// Send takes payload, and returns an empty buffer for the next one, or nil. It may lose payload,
+	// but must not reorder or duplicate it.
+	Send(to base.NodeID, payload []byte) (spare []byte)
 	// FetchEntries runs fetch.Read in the background and then calls Core.FinishFetch.
 	FetchEntries(fetch *Fetch)
 	RemoveLogBefore(segment uint32)
@@ -79,6 +80,7 @@ type Core struct {
 	// nextWaitTime is when election timers and queued proposals are next examined, or 0.
 	nextWaitTime time.Duration
 
+	encoder          proposalEncoder
 	uncommittedBytes int64
 	// applyBytes is the size of the queued apply tasks. ApplyTask.Complete lowers it.
 	applyBytes atomic.Int64

@@ -59,6 +59,9 @@ type Host struct {
 	frameSpace    frameSpace
 	proposals     inbox[*Proposal]
 	confirmations inbox[*Confirmation]
+	// drainMutex is held from taking proposals until the Core has them, which keeps their order.
+	drainMutex    sync.Mutex
+	backlogSignal chan struct{}
 
 	// lifetime ends when the host stops. background counts the goroutines that Close waits for.
 	lifetime   context.Context
@@ -71,7 +74,7 @@ type Host struct {
 // until Start. Damage is reported as an error that wraps base.ErrCorrupt.
 func Open(config Config) (*Host, error) {
 	h := &Host{config: config, startTime: time.Now(), gate: newGate(), failed: make(chan error, 1), timer: time.NewTimer(0)}
-	h.outboxes = map[base.NodeID]*outbox{}
+	h.outboxes, h.backlogSignal = map[base.NodeID]*outbox{}, make(chan struct{}, 1)
 	h.lifetime, h.cancel = context.WithCancel(context.Background())
 	h.proposals.signal, h.confirmations.signal = make(chan struct{}, 1), make(chan struct{}, 1)
 	h.shardPool, h.systemPool = newApplyPool(h, h.gate, getApplyWorkerCount()), newApplyPool(h, newGate(), 1)
@@ -152,6 +155,7 @@ func (h *Host) Start() {
 	h.config.Transport.HandleStream(transferMethod, h.receiveState)
 	h.background.Go(h.runLogWriter)
 	h.background.Go(h.runTimers)
+	h.background.Go(h.runProposer)
 	h.shardPool.start()
 	h.systemPool.start()
 }
@@ -264,7 +268,7 @@ func (h *Host) runLogWriter() {
 		if frame != nil {
 			h.core.FinishLogWrite(position)
 		}
-		h.proposals.drain(h.core.Propose)
+		h.takeProposalsLocked()
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()
 		h.frameSpace.setFull(h.core.IsFrameFull())
@@ -301,7 +305,7 @@ func (h *Host) runTimers() {
 			h.run(func(core *Core) {
 				h.timerDeadline = 0
 				core.SetDiskFull(h.config.Engine.IsNearlyFull())
-				h.proposals.drain(core.Propose)
+				h.takeProposalsLocked()
 				logRetainedBytes.Set(float64(core.GetLogBytes()))
 				applyQueueBytes.Set(float64(core.applyBytes.Load()))
 			})
@@ -314,28 +318,9 @@ func (h *Host) runTimers() {
 	}
 }
 
-// Propose submits proposals. Those of one group are applied, and completed, in submission order.
-func (h *Host) Propose(proposals ...*Proposal) {
-	if !h.proposals.add(proposals) {
-		for _, proposal := range proposals {
-			proposal.Reply, proposal.Err = nil, ErrNotProposed
-			proposal.Done.Complete()
-		}
-	}
-}
-
-// Execute proposes an essential command and waits for its outcome.
-func (h *Host) Execute(group base.GroupID, command []byte) ([]byte, error) {
-	done := make(chan struct{})
-	proposal := &Proposal{Group: group, Command: command, IsEssential: true, Done: CompleterFunc(func() { close(done) })}
-	h.Propose(proposal)
-	<-done
-	return proposal.Reply, proposal.Err
-}
-
 // Confirm submits quorum checks.
 func (h *Host) Confirm(confirmations ...*Confirmation) {
-	if !h.confirmations.add(confirmations) {
+	if !h.confirmations.add(confirmations, 0) {
 		for _, confirmation := range confirmations {
 			confirmation.Err = ErrNotProposed
 			confirmation.Done.Complete()

@@ -16,9 +16,9 @@ func (e hostEnvironment) GetWallTime() time.Time    { return fault.Now() }
 func (e hostEnvironment) RequestFlush()             { e.host.config.Engine.RequestFlush() }
 func (e hostEnvironment) BreakHold()                { e.host.gate.breakHold() }
 
-func (e hostEnvironment) Send(to base.NodeID, payload []byte) {
+func (e hostEnvironment) Send(to base.NodeID, payload []byte) (spare []byte) {
 	sentBatches.Inc()
-	e.host.queueBatch(to, payload)
+	return e.host.queueBatch(to, payload)
 }
 
 func (e hostEnvironment) FetchEntries(fetch *Fetch) {

@@ -10,15 +10,16 @@ import (
 type inbox[Request interface{ *Proposal | *Confirmation }] struct {
 	mutex         sync.Mutex
 	queued, spare []Request
+	byteCount     int
 	isClosed      bool
 	signal        chan struct{}
 }
 
-func (b *inbox[Request]) add(requests []Request) bool {
+func (b *inbox[Request]) add(requests []Request, byteCount int) bool {
 	b.mutex.Lock()
 	wasEmpty, isClosed := len(b.queued) == 0, b.isClosed
 	if !isClosed {
-		b.queued = append(b.queued, requests...)
+		b.queued, b.byteCount = append(b.queued, requests...), b.byteCount+byteCount
 	}
 	b.mutex.Unlock()
 	if wasEmpty {
@@ -27,10 +28,16 @@ func (b *inbox[Request]) add(requests []Request) bool {
 	return !isClosed
 }
 
-// drain must be called with coreMutex held, which keeps the requests in order.
+func (b *inbox[Request]) getByteCount() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.byteCount
+}
+
+// drain must not be called concurrently.
 func (b *inbox[Request]) drain(submit func(...Request)) {
 	b.mutex.Lock()
-	b.queued, b.spare = b.spare[:0], b.queued
+	b.queued, b.spare, b.byteCount = b.spare[:0], b.queued, 0
 	b.mutex.Unlock()
 	if len(b.spare) > 0 {
 		submit(b.spare...)

@@ -27,13 +27,11 @@ type outbox struct {
 	sending   []*[]byte
 }
 
-// add copies batch. It reports whether the caller must call send.
-func (o *outbox) add(batch []byte) (mustSend bool) {
-	buffer := batchPool.Get().(*[]byte)
-	*buffer = append((*buffer)[:0], batch...)
+// add reports whether the caller must call send.
+func (o *outbox) add(batch *[]byte) (mustSend bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.queued, o.queuedBytes = append(o.queued, buffer), o.queuedBytes+len(batch)
+	o.queued, o.queuedBytes = append(o.queued, batch), o.queuedBytes+len(*batch)
 	mustSend, o.isSending = !o.isSending, true
 	return mustSend
 }
@@ -61,19 +59,22 @@ func (o *outbox) send(isInline bool) {
 	}
 }
 
-// queueBatch must be called with coreMutex held.
-func (h *Host) queueBatch(to base.NodeID, batch []byte) {
+// queueBatch takes batch, and returns an empty buffer. It must be called with coreMutex held.
+func (h *Host) queueBatch(to base.NodeID, batch []byte) (spare []byte) {
+	buffer := batchPool.Get().(*[]byte)
+	spare, *buffer = (*buffer)[:0], batch
 	queue := h.outboxes[to]
 	if queue == nil {
 		queue = &outbox{transport: h.config.Transport, node: to}
 		h.outboxes[to] = queue
 	}
-	switch mustSend := queue.add(batch); {
+	switch mustSend := queue.add(buffer); {
 	case mustSend && len(batch) > maxInlineSendBytes:
 		go queue.send(false)
 	case mustSend:
 		h.unsent = append(h.unsent, queue)
 	}
+	return spare
 }
 
 // unlockAndSend releases coreMutex after a Flush, and sends the batches that it queued.

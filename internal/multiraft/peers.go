@@ -323,8 +323,7 @@ func (c *Core) sendBatch(p *peer) {
 		header.sequence = c.sequences.durable
 	}
 	header.put(p.batch)
-	c.Environment.Send(p.id, p.batch)
-	if p.batch = p.batch[:0]; cap(p.batch) > 2*maxEntryBytes || c.isExpired(p.sentTime, tickInterval) {
+	if p.batch = c.Environment.Send(p.id, p.batch); cap(p.batch) > 2*maxEntryBytes || c.isExpired(p.sentTime, tickInterval) {
 		p.batch = nil
 	}
 	p.sentFlags, p.sentTime = header.flags, c.now

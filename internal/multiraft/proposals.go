@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,12 +11,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// maxEntryBytes is the size at which an entry takes no more commands.
-const maxEntryBytes = 1 << 20
-
 // proposalQueue holds the proposals of one replica from submission to their outcome.
 type proposalQueue struct {
-	queued      []*Proposal
+	queued      []*proposalBatch
 	isProposing bool
 	// proposed is in log order. Its first committedCount entries have been passed to an apply task.
 	proposed       []*proposedEntry
@@ -40,15 +36,19 @@ func (q *proposalQueue) hasUndecidedProposal() bool {
 
 // Propose queues proposals. The next Flush puts those of one group into one entry.
 func (c *Core) Propose(proposals ...*Proposal) {
+	c.proposeBatches(c.encoder.encode(proposals, c.Environment.GetWallTime()))
+}
+
+func (c *Core) proposeBatches(batches []*proposalBatch) {
 	c.now = c.Environment.GetElapsed()
-	for _, proposal := range proposals {
-		r := c.replicas[proposal.Group]
+	for _, batch := range batches {
+		r := c.replicas[batch.group]
 		if r == nil {
-			c.failProposal(proposal, ErrNotLeader)
+			c.failProposals(batch.proposals, ErrNotLeader)
 			continue
 		}
-		proposal.submitTime = c.now
-		r.queued = append(r.queued, proposal)
+		batch.submitTime = c.now
+		r.queued = append(r.queued, batch)
 		if !r.isProposing {
 			r.isProposing = true
 			c.proposing = append(c.proposing, r)
@@ -56,21 +56,22 @@ func (c *Core) Propose(proposals ...*Proposal) {
 	}
 }
 
-func (c *Core) failProposal(proposal *Proposal, err error) {
-	proposal.Reply, proposal.Err = nil, err
-	c.completed = append(c.completed, proposal.Done)
+func (c *Core) failProposals(proposals []*Proposal, err error) {
+	for _, proposal := range proposals {
+		proposal.Reply, proposal.Err = nil, err
+		c.completed = append(c.completed, proposal.Done)
+	}
 }
 
 func (c *Core) proposeQueued() {
 	if len(c.proposing) == 0 {
 		return
 	}
-	timeMillis := c.Environment.GetWallTime().UnixMilli()
 	// Replicas that made progress move to the back, so that overload starves no group.
 	var served []*replica
 	c.proposing = slices.DeleteFunc(c.proposing, func(r *replica) bool {
 		queuedCount := len(r.queued)
-		c.proposeReplica(r, timeMillis)
+		c.proposeReplica(r)
 		r.isProposing = len(r.queued) > 0
 		if r.isProposing && len(r.queued) < queuedCount {
 			served = append(served, r)
@@ -84,7 +85,7 @@ func (c *Core) proposeQueued() {
 	}
 }
 
-func (c *Core) proposeReplica(r *replica, timeMillis int64) {
+func (c *Core) proposeReplica(r *replica) {
 	if r.leader != 0 && !r.isLeader() {
 		c.failQueued(r, len(r.queued), ErrNotLeader)
 		return
@@ -92,7 +93,7 @@ func (c *Core) proposeReplica(r *replica, timeMillis int64) {
 	if !r.isRemoved && r.isLeader() && r.membership.hasQuorum(c.isUp) && r.node.BasicStatus().LeadTransferee == raft.None {
 		c.refuseIfDiskFull(r)
 		for len(r.queued) > 0 && (r.group == base.SystemGroup || c.hasQueueSpace()) {
-			if !c.proposeEntry(r, timeMillis) {
+			if !c.proposeEntry(r) {
 				break
 			}
 		}
@@ -110,25 +111,27 @@ func (c *Core) refuseIfDiskFull(r *replica) {
 	if r.group == base.SystemGroup || !c.isDiskFull && r.membership.hasQuorum(c.isWritable) {
 		return
 	}
-	r.queued = slices.DeleteFunc(r.queued, func(proposal *Proposal) bool {
-		if proposal.IsEssential {
-			return false
+	r.queued = slices.DeleteFunc(r.queued, func(batch *proposalBatch) bool {
+		count := len(batch.proposals)
+		batch.proposals = slices.DeleteFunc(batch.proposals, func(proposal *Proposal) bool {
+			if !proposal.IsEssential {
+				c.failProposals([]*Proposal{proposal}, ErrDiskFull)
+			}
+			return !proposal.IsEssential
+		})
+		if len(batch.proposals) > 0 && len(batch.proposals) < count {
+			batch.encode(c.Environment.GetWallTime())
 		}
-		c.failProposal(proposal, ErrDiskFull)
-		return true
+		return len(batch.proposals) == 0
 	})
 }
 
-// proposeEntry proposes a prefix of the queue as one entry: the wall time, then the commands.
-func (c *Core) proposeEntry(r *replica, timeMillis int64) bool {
-	count, byteCount := 0, binary.MaxVarintLen64
-	for count < len(r.queued) && byteCount < maxEntryBytes {
-		byteCount += len(r.queued[count].Command) + binary.MaxVarintLen32
-		count++
-	}
-	data := binary.AppendVarint(make([]byte, 0, byteCount), timeMillis)
-	for _, proposal := range r.queued[:count] {
-		data = base.AppendBytes(data, proposal.Command)
+// proposeEntry proposes the first queued batch as one entry, with as many later ones as fit.
+func (c *Core) proposeEntry(r *replica) bool {
+	count, data, proposals := 1, r.queued[0].data, r.queued[0].proposals
+	for ; count < len(r.queued) && len(data)+len(r.queued[count].data) <= maxEntryBytes; count++ {
+		batch := r.queued[count]
+		data, proposals = append(data, batch.data[batch.commandsOffset:]...), append(proposals, batch.proposals...)
 	}
 	// Raft assigns the term and the index in place.
 	entries := []raftpb.Entry{{Data: data}}
@@ -139,7 +142,7 @@ func (c *Core) proposeEntry(r *replica, timeMillis int64) bool {
 	c.pruneDecided(r)
 	r.proposed = append(r.proposed, &proposedEntry{
 		index: entries[0].Index, term: entries[0].Term, byteCount: int64(len(data)),
-		proposeTime: c.now, proposals: slices.Clone(r.queued[:count]),
+		proposeTime: c.now, proposals: proposals,
 	})
 	r.queued = slices.Delete(r.queued, 0, count)
 	c.uncommittedBytes += int64(len(data))
@@ -147,17 +150,15 @@ func (c *Core) proposeEntry(r *replica, timeMillis int64) bool {
 }
 
 func (c *Core) failQueued(r *replica, count int, err error) {
-	for _, proposal := range r.queued[:count] {
-		c.failProposal(proposal, err)
+	for _, batch := range r.queued[:count] {
+		c.failProposals(batch.proposals, err)
 	}
 	r.queued = slices.Delete(r.queued, 0, count)
 }
 
 func (c *Core) failEntry(entry *proposedEntry, err error) {
 	if entry.isDecided.CompareAndSwap(false, true) {
-		for _, proposal := range entry.proposals {
-			c.failProposal(proposal, err)
-		}
+		c.failProposals(entry.proposals, err)
 	}
 }
 

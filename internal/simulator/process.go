@@ -217,8 +217,7 @@ func (p *process) GetWallTime() time.Time {
 }
 
 // Send implements multiraft.Environment.
-func (p *process) Send(to base.NodeID, payload []byte) {
-	payload = bytes.Clone(payload)
+func (p *process) Send(to base.NodeID, payload []byte) (spare []byte) {
 	p.send(to, true, func(receiver *process) {
 		err := receiver.core.Receive(p.node.id, payload)
 		if errors.Is(err, multiraft.ErrOutdatedDisk) && receiver.node.isRolledBack {
@@ -227,6 +226,7 @@ func (p *process) Send(to base.NodeID, payload []byte) {
 			p.simulation.fail(fmt.Errorf("node %d: %w", to, err))
 		}
 	})
+	return nil
 }
 
 // FetchEntries implements multiraft.Environment.

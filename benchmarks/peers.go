@@ -34,10 +34,10 @@ var snapshotPeers = []struct {
 
 // listPeerScenarios uses, for each system, the best of the settings in the tuning/ scenarios.
 func listPeerScenarios() []scenario {
-	unpipelined := clusterclient.Options{IsUnpipelined: true}
+	pipelined, unpipelined := clusterclient.Options{ConnectionsPerNode: 16}, clusterclient.Options{IsUnpipelined: true}
 	scenarios := []scenario{
-		{"peers/pipelined/stillpoint", measurePeerPeak(newStillpointPeer(smallCluster, clusterclient.Options{}), peerConcurrency)},
-		{"peers/pipelined/valkey", measurePeerPeak(newValkeyPeer(10, clusterclient.Options{ConnectionsPerNode: 16}), peerConcurrency)},
+		{"peers/pipelined/stillpoint", measurePeerPeak(newStillpointPeer(smallCluster, pipelined), peerConcurrency)},
+		{"peers/pipelined/valkey", measurePeerPeak(newValkeyPeer(10, pipelined), peerConcurrency)},
 		{"peers/pipelined/etcd", measurePeerPeak(runEtcd, 2048)},
 		{"peers/unpipelined/stillpoint", measurePeerPeak(newStillpointPeer(smallCluster, unpipelined), 768)},
 		{"peers/unpipelined/valkey", measurePeerPeak(newValkeyPeer(6, unpipelined), 768)},
@@ -52,8 +52,8 @@ func listPeerScenarios() []scenario {
 		for _, concurrency := range []int{16384, 65536, 262144} {
 			suffix := fmt.Sprintf("/%d-nodes/%d", count, concurrency)
 			scenarios = append(scenarios,
-				scenario{"tuning/pipelined/valkey" + suffix, measurePeerPeak(newValkeyPeer(count, clusterclient.Options{ConnectionsPerNode: 16}), concurrency)},
-				scenario{"tuning/pipelined/stillpoint" + suffix, measurePeerPeak(newStillpointPeer(options, clusterclient.Options{}), concurrency)})
+				scenario{"tuning/pipelined/valkey" + suffix, measurePeerPeak(newValkeyPeer(count, pipelined), concurrency)},
+				scenario{"tuning/pipelined/stillpoint" + suffix, measurePeerPeak(newStillpointPeer(options, pipelined), concurrency)})
 		}
 		for _, concurrency := range []int{768, 3072} {
 			suffix := fmt.Sprintf("/%d-nodes/%d", count, concurrency)

@@ -20,6 +20,8 @@ must stage identical contents: each checks the manifest's hash against the coord
 - **Every node of the layout must finish staging.** Continuing with a majority was the first plan. But a node that is only slow
   could install its staged shard after the switch, over a live replica. So a node that stays away for 15 s fails the restore,
   and the next one leaves it out. At 400 nodes that repeats all the staging; removing the node from the layout would avoid it.
+- **A node that leaves after staging is dropped from the layout at the switch.** Its id never returns, so it cannot install
+  anything late, and the planner adds the missing replicas. Giving its place to its successor would gain nothing: that has no staged data either.
 - **Nodes undo a failed restore by themselves.** If the coordinator sent "unfence", a shard that had no leader at that moment
   would stay fenced for good. The failed operation's id is therefore part of the topology, and whoever leads a shard unfences it.
 - **The fence names the replaced generation.** The first version took it from the coordinator's topology. A frozen coordinator

@@ -173,6 +173,12 @@ func (m *Manager) Delete(now Clock, ids []string, reason string) ([]Action, erro
 	return m.advance(), nil
 }
 
+// DeleteUnheld is Delete for those of ids that have no hold. One may have been added since
+// Header.SelectExpired, which must not keep the others.
+func (m *Manager) DeleteUnheld(now Clock, ids []string, reason string) ([]Action, error) {
+	return m.Delete(now, slices.DeleteFunc(slices.Clone(ids), m.catalog.IsHeld), reason)
+}
+
 // AddHold exempts a snapshot from deletion until RemoveHold.
 func (m *Manager) AddHold(now Clock, hold Hold) ([]Action, error) {
 	switch {

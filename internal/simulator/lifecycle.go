@@ -91,23 +91,25 @@ func (c *coordinator) applyRetention() []catalog.Action {
 	for _, number := range c.process.simulation.repository.listComplete() {
 		snapshots = append(snapshots, catalog.Published{ID: formatSnapshotID(number)})
 	}
-	return c.deleteSnapshots(header.SelectExpired(snapshots), retentionReason)
-}
-
-// deleteSnapshots does nothing if one of ids has a hold.
-func (c *coordinator) deleteSnapshots(ids []string, reason string) []catalog.Action {
-	actions, err := c.manager.Delete(c.process.readClock(), ids, reason)
-	if !errors.Is(err, catalog.ErrConflict) {
-		c.process.simulation.fail(err)
-	}
+	actions, err := c.manager.DeleteUnheld(c.process.readClock(), header.SelectExpired(snapshots), retentionReason)
+	c.process.simulation.fail(err)
 	return actions
 }
 
-// deleteRandomSnapshot is `snapshot delete` of one of the two newest snapshots.
+// deleteSnapshot is `snapshot delete`, which a hold refuses.
+func (s *simulation) deleteSnapshot(id string) {
+	s.runOnCoordinator(func(c *coordinator) {
+		actions, err := c.manager.Delete(c.process.readClock(), []string{id}, operatorReason)
+		if c.runActions(actions); !errors.Is(err, catalog.ErrConflict) {
+			s.fail(err)
+		}
+	})
+}
+
+// deleteRandomSnapshot deletes one of the two newest snapshots.
 func (s *simulation) deleteRandomSnapshot() {
 	if numbers := s.repository.listSnapshots(); len(numbers) > 0 {
-		id := formatSnapshotID(numbers[max(len(numbers)-1-s.random.IntN(2), 0)])
-		s.runOnCoordinator(func(c *coordinator) { c.runActions(c.deleteSnapshots([]string{id}, operatorReason)) })
+		s.deleteSnapshot(formatSnapshotID(numbers[max(len(numbers)-1-s.random.IntN(2), 0)]))
 	}
 }
 

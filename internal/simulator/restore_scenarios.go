@@ -199,7 +199,7 @@ func (w *restoreWorkload) injectRestoreFault(n *node) {
 		w.cancelRestore()
 	case 5, 6:
 		if running := w.getRunningOperation(); running != nil && running.SnapshotID != foreignSnapshotID {
-			w.runOnCoordinator(func(c *coordinator) { c.runActions(c.deleteSnapshots([]string{running.SnapshotID}, operatorReason)) })
+			w.deleteSnapshot(running.SnapshotID)
 		}
 	case 7, 8, 9, 10:
 		// The node restarts between two calls of the coordinator, which therefore sees no error, and

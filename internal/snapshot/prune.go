@@ -97,7 +97,7 @@ func (c *coordinator) applyRetention() error {
 	}
 	if ids := selectExpired(&own, new(c.getHeader())); len(ids) > 0 {
 		c.config.Logger.Info("deleting expired snapshots", "count", len(ids), "oldest", ids[0], "newest", ids[len(ids)-1])
-		return c.deleteAndWait(ctx, ids, retentionReason)
+		return c.deleteAndWait(ctx, c.manager.DeleteUnheld, ids, retentionReason)
 	}
 	return nil
 }
@@ -132,18 +132,18 @@ func (c *coordinator) deleteAndReport(ctx context.Context, store *repository.Rep
 	if isDryRun {
 		return response, nil
 	}
-	return response, c.deleteAndWait(ctx, ids, reason)
+	return response, c.deleteAndWait(ctx, c.manager.Delete, ids, reason)
 }
 
 // deleteAndWait records the deletions in the catalog and waits for the sweep. Once a batch is
 // recorded, this coordinator or a successor finishes it, whatever happens to the caller.
-func (c *coordinator) deleteAndWait(ctx context.Context, ids []string, reason string) error {
+func (c *coordinator) deleteAndWait(ctx context.Context, record func(catalog.Clock, []string, string) ([]catalog.Action, error), ids []string, reason string) error {
 	for isFirst := true; isFirst || len(ids) > 0; isFirst = false {
 		batch := ids[:min(len(ids), deletionBatchSize)]
 		ids = ids[len(batch):]
 		if _, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
 			c.sweepError = nil
-			return c.manager.Delete(now, batch, reason)
+			return record(now, batch, reason)
 		}); err != nil {
 			return err
 		}

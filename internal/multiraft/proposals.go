@@ -49,6 +49,7 @@ func (c *Core) proposeBatches(batches []*proposalBatch) {
 		}
 		batch.submitTime = c.now
 		r.queued = append(r.queued, batch)
+		r.requestCount += uint64(len(batch.proposals))
 		if !r.isProposing {
 			r.isProposing = true
 			c.proposing = append(c.proposing, r)

@@ -23,7 +23,10 @@ type Conditions struct {
 	IsDead func(base.NodeID) bool
 	// IsAvailable reports whether a group has a serving leader, without which it cannot move.
 	IsAvailable func(base.ShardID) bool
-	Tolerance   float64
+	// RequestRates holds the requests per second of each shard, by id. While it is nil, the load is
+	// unknown and leaders are not balanced.
+	RequestRates []float64
+	Tolerance    float64
 }
 
 // nodeLoad is the planner's model of one node.
@@ -66,7 +69,7 @@ func PlanMoves(editor *topology.Editor, conditions Conditions) {
 	p.separateZones()
 	p.fillUnderloadedNodes()
 	p.relieveOverloadedNodes()
-	BalanceLeaders(editor, conditions.Tolerance)
+	balanceLeaders(editor, conditions.RequestRates, conditions.Tolerance)
 }
 
 func newPlanner(editor *topology.Editor, conditions Conditions) *planner {

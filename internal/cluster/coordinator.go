@@ -46,7 +46,6 @@ type observations struct {
 	reports          map[base.NodeID]nodeReport
 	released         map[base.GroupID]releasedLeadership
 	unsavedSequences map[base.NodeID]uint64
-	requestRates     map[base.GroupID]reportedRate
 	// probing holds the nodes with a probe in flight.
 	probing map[base.NodeID]bool
 	// slowDeadlines holds the times at which exclusions from leadership end.
@@ -89,7 +88,6 @@ func (m *Member) runCoordinatorTerms() {
 				reports:          make(map[base.NodeID]nodeReport),
 				released:         make(map[base.GroupID]releasedLeadership),
 				unsavedSequences: make(map[base.NodeID]uint64),
-				requestRates:     make(map[base.GroupID]reportedRate),
 				probing:          make(map[base.NodeID]bool),
 				slowDeadlines:    make(map[base.NodeID]time.Time),
 			}

@@ -26,12 +26,11 @@ func (c *Coordinator) managePlacement() {
 	downTimes := make(map[base.NodeID]time.Time)
 	var deadNodes map[base.NodeID]bool
 	var plannedVersion uint64
-	var planTime time.Time
 	reportsChanged := c.observations.changes.Changes()
 	for c.ctx.Err() == nil {
 		topologyChanged, current := c.member.Changes(), c.GetTopology()
 		if dead := findDeadNodes(current, downTimes, c.member.config.RebuildDelay); current.Version != plannedVersion || !maps.Equal(dead, deadNodes) {
-			plannedVersion, deadNodes, planTime = current.Version, dead, time.Now()
+			plannedVersion, deadNodes = current.Version, dead
 			c.logFailure("update the placement", c.planPlacement(deadNodes))
 			_ = syncutil.Sleep(c.ctx, scaleInterval(10*time.Millisecond, planIntervalPerNode, len(current.Nodes)))
 		}
@@ -42,9 +41,6 @@ func (c *Coordinator) managePlacement() {
 		case <-ticker.C:
 			c.logFailure("record log sequences", c.saveSequences())
 			c.logFailure("readmit slow nodes", c.readmitSlowNodes())
-			if time.Since(planTime) > minLoadWindow && c.observations.hasRequestRates() {
-				plannedVersion = 0
-			}
 		case <-c.ctx.Done():
 		}
 	}
@@ -86,10 +82,9 @@ func (c *Coordinator) planPlacement(deadNodes map[base.NodeID]bool) error {
 			}
 		}
 		placement.PlanMoves(editor, placement.Conditions{
-			IsDead:       func(node base.NodeID) bool { return deadNodes[node] },
-			IsAvailable:  func(shard base.ShardID) bool { return leaderships[shard].node != 0 },
-			RequestRates: c.listRequestRates(editor.Topology),
-			Tolerance:    placement.DefaultTolerance,
+			IsDead:      func(node base.NodeID) bool { return deadNodes[node] },
+			IsAvailable: func(shard base.ShardID) bool { return leaderships[shard].node != 0 },
+			Tolerance:   placement.DefaultTolerance,
 		})
 		for _, node := range slices.Clone(editor.Nodes) {
 			if node.Mode.IsLeaving() && len(listAssignedReplicas(editor.Topology, node.ID)) == 0 {

@@ -51,7 +51,6 @@ type Host interface {
 	CreateReplica(group base.GroupID, replica base.ReplicaID, initialVoters []base.ReplicaID) error
 	RemoveReplica(group base.GroupID, replica base.ReplicaID) error
 	SetTarget(group base.GroupID, target multiraft.Target)
-	TakeRequestCounts() map[base.GroupID]uint64
 	GetLogSequence() uint64
 	CheckLogSequence(seen uint64) error
 	GetSeenSequence(node base.NodeID) uint64

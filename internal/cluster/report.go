@@ -27,8 +27,6 @@ type nodeReport struct {
 	Number      uint64
 	LogSequence uint64
 	Groups      []groupReport
-	// RequestRates is the last result of loadMeter.closeWindow.
-	RequestRates map[base.GroupID]uint64 `json:",omitempty"`
 }
 
 // groupReport describes a group that the sender serves as leader.
@@ -52,10 +50,9 @@ func (m *Member) sendReports() {
 		return
 	}
 	sent, sentKey := nodeReport{Incarnation: m.incarnation}, reportKey{}
-	sequenceTicker := time.NewTicker(computeSequenceInterval(m.GetTopology()))
+	sequenceTicker := time.NewTicker(scaleInterval(time.Second, sequenceIntervalPerNode, len(m.GetTopology().Nodes)))
 	defer sequenceTicker.Stop()
-	isPeriodicReportDue := false
-	var meter loadMeter
+	isSequenceDue := false
 	for {
 		hostChanged, topologyChanged := m.host.Changes(), m.Changes()
 		current := m.GetTopology()
@@ -71,10 +68,10 @@ func (m *Member) sendReports() {
 			continue
 		}
 		key, groups := reportKey{coordinatorTerm, self.Version}, m.listGroupReports(current)
-		if self.IsDown || isPeriodicReportDue || key != sentKey || !reflect.DeepEqual(groups, sent.Groups) {
+		if self.IsDown || isSequenceDue || key != sentKey || !reflect.DeepEqual(groups, sent.Groups) {
 			sent.Number++
 			sent.Groups, sent.LogSequence = groups, m.host.GetLogSequence()
-			if sentKey, isPeriodicReportDue = key, false; m.deliverReport(sent, self.IsDown) != nil {
+			if sentKey, isSequenceDue = key, false; m.deliverReport(sent, self.IsDown) != nil {
 				sentKey = reportKey{}
 			}
 			if syncutil.Sleep(m.ctx, computeReportInterval(current)) != nil {
@@ -86,12 +83,8 @@ func (m *Member) sendReports() {
 		case <-hostChanged:
 		case <-topologyChanged:
 		case <-sequenceTicker.C:
-			sequenceTicker.Reset(computeSequenceInterval(current))
-			isPeriodicReportDue = m.isSequenceReportDue(current, sent.LogSequence)
-			if time.Since(meter.windowStartTime) > computeLoadWindow(current)-computeSequenceInterval(current)/2 {
-				sent.RequestRates = meter.closeWindow(time.Now(), m.host.TakeRequestCounts())
-				isPeriodicReportDue = isPeriodicReportDue || sent.RequestRates != nil
-			}
+			sequenceTicker.Reset(scaleInterval(time.Second, sequenceIntervalPerNode, len(current.Nodes)))
+			isSequenceDue = m.isSequenceReportDue(current, sent.LogSequence)
 		case <-m.ctx.Done():
 			return
 		}
@@ -142,9 +135,6 @@ func (c *Coordinator) handleReport(from base.NodeID, report nodeReport) (struct{
 			c.observations.released[group.Group] = releasedLeadership{leadership{from, group}, time.Now()}
 		}
 	}
-	for group, rate := range report.RequestRates {
-		c.observations.requestRates[group] = reportedRate{rate, time.Now()}
-	}
 	if report.LogSequence != previous.LogSequence {
 		c.observations.unsavedSequences[from] = report.LogSequence
 	}
@@ -157,12 +147,14 @@ func (c *Coordinator) handleReport(from base.NodeID, report nodeReport) (struct{
 // waitForReports waits, early in a term, until every node that is up has reported. Without it a
 // new coordinator would describe healthy shards as unavailable.
 func (c *Coordinator) waitForReports(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, c.observations.getReportDeadline(c.GetTopology()))
+	ctx, cancel := context.WithDeadline(ctx, c.observations.startTime.Add(callTimeout+2*computeSpread(c.GetTopology())))
 	defer cancel()
 	for ctx.Err() == nil {
 		topologyChanged, reportsChanged := c.member.Changes(), c.observations.changes.Changes()
 		c.observations.mutex.Lock()
-		isMissing := c.observations.isReportMissing(c.GetTopology())
+		isMissing := slices.ContainsFunc(c.GetTopology().Nodes, func(node *topology.Node) bool {
+			return !node.IsDown && c.observations.reports[node.ID].Number == 0
+		})
 		c.observations.mutex.Unlock()
 		if !isMissing {
 			return
@@ -173,15 +165,6 @@ func (c *Coordinator) waitForReports(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (o *observations) getReportDeadline(current *topology.Topology) time.Time {
-	return o.startTime.Add(callTimeout + 2*computeSpread(current))
-}
-
-// isReportMissing reports whether a node that is up has not reported. The caller holds the mutex.
-func (o *observations) isReportMissing(current *topology.Topology) bool {
-	return slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool { return !node.IsDown && o.reports[node.ID].Number == 0 })
 }
 
 // leadership is the report of the node that serves a group. node is 0 if none does.

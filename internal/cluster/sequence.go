@@ -20,10 +20,6 @@ const (
 	minVoterSequenceStep = 32
 )
 
-func computeSequenceInterval(current *topology.Topology) time.Duration {
-	return scaleInterval(time.Second, sequenceIntervalPerNode, len(current.Nodes))
-}
-
 func formatSequenceKey(node base.NodeID) string { return sequencePrefix + strconv.Itoa(int(node)) }
 
 func (m *Member) isSequenceReportDue(current *topology.Topology, reportedSequence uint64) bool {

@@ -43,7 +43,6 @@ func (c *Core) Confirm(confirmations ...*Confirmation) {
 		}
 		r.confirmations = append(r.confirmations, pendingConfirmation{confirmation, c.confirmationRound, c.now})
 		r.needsRequest = true
-		r.requestCount++
 		c.markDirty(r)
 	}
 }

@@ -49,7 +49,6 @@ func (c *Core) proposeBatches(batches []*proposalBatch) {
 		}
 		batch.submitTime = c.now
 		r.queued = append(r.queued, batch)
-		r.requestCount += uint64(len(batch.proposals))
 		if !r.isProposing {
 			r.isProposing = true
 			c.proposing = append(c.proposing, r)

@@ -37,8 +37,6 @@ type replica struct {
 	lastIndex uint64
 	// lastWrite numbers the latest log write that has a record of this replica.
 	lastWrite uint64
-	// requestCount counts proposals and confirmations, for load balancing.
-	requestCount uint64
 
 	// initialVoters is the membership until the first entry is applied.
 	initialVoters []base.ReplicaID

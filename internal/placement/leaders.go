@@ -7,13 +7,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
-const (
-	// maxLeaderPasses bounds one call of balanceLeaders. The next call continues its work.
-	maxLeaderPasses = 8
-	// idleRequestRate is the number of requests per second that weigh as much as a node's share of
-	// the slots, which it exports and expires whatever the traffic. Lighter traffic moves little.
-	idleRequestRate = 1000
-)
+// maxLeaderPasses bounds one call of BalanceLeaders. The next call continues its work.
+const maxLeaderPasses = 8
 
 // ChooseLeader returns the node to which self, if it leads shard, should transfer leadership, or 0
 // for no preference. Temporary exclusions are resolved here rather than stored, so that the
@@ -36,45 +31,32 @@ func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID)
 	return candidates[int(id)/blockLength%len(candidates)]
 }
 
-// leaderBalancer evens the weight of the shards for which each node is the preferred leader. A
-// shard's weight is its slot count plus its request rate, converted by idleRequestRate.
+// leaderBalancer evens the number of slots for which each node is the preferred leader.
 type leaderBalancer struct {
 	editor *topology.Editor
-	// weights is indexed by shard id, and ledWeights and canLead by node id.
-	weights, ledWeights   []float64
-	canLead               []bool
-	lowWeight, highWeight float64
-	// minGap is the least lead that the source must keep over the destination after a change. It is
-	// the hysteresis that keeps a fluctuating load from reversing the change.
-	minGap float64
+	// ledSlots and canLead are indexed by node id.
+	ledSlots            []int
+	canLead             []bool
+	lowSlots, highSlots float64
 }
 
-// balanceLeaders changes preferred leaders until every node is within tolerance of the mean, or no
+// BalanceLeaders changes preferred leaders until every node is within tolerance of the mean, or no
 // change helps. It shifts the boundaries between ranges where it can, and otherwise creates as few
 // new ranges as possible, which keeps the slot map small.
-func balanceLeaders(editor *topology.Editor, requestRates []float64, tolerance float64) {
-	if requestRates == nil {
-		return
-	}
-	b := &leaderBalancer{
-		editor: editor, weights: make([]float64, editor.GetShardCount()+1),
-		ledWeights: make([]float64, editor.LastNodeID+1), canLead: make([]bool, editor.LastNodeID+1),
-	}
-	slotsPerRequest := base.SlotCount / float64(idleRequestRate*len(editor.Nodes))
+func BalanceLeaders(editor *topology.Editor, tolerance float64) {
+	b := &leaderBalancer{editor: editor, ledSlots: make([]int, editor.LastNodeID+1), canLead: make([]bool, editor.LastNodeID+1)}
 	for id, shard := range editor.Shards {
-		b.weights[id] = float64(countSlots(id, editor.GetShardCount())) + slotsPerRequest*requestRates[id]
-		b.ledWeights[shard.PreferredLeader] += b.weights[id]
-		b.minGap += tolerance * slotsPerRequest * requestRates[id] / float64(len(editor.Nodes))
+		b.ledSlots[shard.PreferredLeader] += countSlots(id, editor.GetShardCount())
 	}
-	leaderCount, totalWeight := 0, 0.0
+	leaderCount, totalSlots := 0, 0
 	for _, node := range editor.Nodes {
 		if b.canLead[node.ID] = node.CanLead(); b.canLead[node.ID] {
 			leaderCount++
-			totalWeight += b.ledWeights[node.ID]
+			totalSlots += b.ledSlots[node.ID]
 		}
 	}
-	mean := totalWeight / float64(max(1, leaderCount))
-	b.lowWeight, b.highWeight = mean*(1-tolerance), mean*(1+tolerance)
+	mean := float64(totalSlots) / float64(max(1, leaderCount))
+	b.lowSlots, b.highSlots = mean*(1-tolerance), mean*(1+tolerance)
 	for range maxLeaderPasses {
 		if !b.sweep(0) && !b.sweep(1) && !b.sweep(2) {
 			return
@@ -113,8 +95,8 @@ func (b *leaderBalancer) isUseful(id base.ShardID, to base.NodeID) bool {
 	if from == 0 {
 		return true
 	}
-	return b.canLead[from] && !shard.IsPinned && b.ledWeights[from]-b.ledWeights[to] >= 2*b.weights[id]+b.minGap &&
-		(b.ledWeights[from] > b.highWeight || b.ledWeights[to] < b.lowWeight)
+	return b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= 2*countSlots(id, b.editor.GetShardCount()) &&
+		(float64(b.ledSlots[from]) > b.highSlots || float64(b.ledSlots[to]) < b.lowSlots)
 }
 
 func (b *leaderBalancer) countAddedRanges(id base.ShardID, to base.NodeID) (count int) {
@@ -133,9 +115,10 @@ func (b *leaderBalancer) countAddedRanges(id base.ShardID, to base.NodeID) (coun
 }
 
 func (b *leaderBalancer) setLeader(id base.ShardID, to base.NodeID) {
+	slotCount := countSlots(id, b.editor.GetShardCount())
 	b.editor.UpdateShard(id, func(shard *topology.Shard) {
-		b.ledWeights[shard.PreferredLeader] -= b.weights[id]
-		b.ledWeights[to] += b.weights[id]
+		b.ledSlots[shard.PreferredLeader] -= slotCount
+		b.ledSlots[to] += slotCount
 		shard.PreferredLeader = to
 	})
 }

@@ -15,8 +15,6 @@ type model struct {
 	current   *topology.Topology
 	zoneCount int
 	tolerance float64
-	// requestRates is indexed by shard id.
-	requestRates []float64
 	// moveCount and roundCount describe the last call of converge, and senders and receivers list
 	// the nodes that took part.
 	moveCount, roundCount int
@@ -24,7 +22,7 @@ type model struct {
 }
 
 func newModel(t testing.TB, nodeCount, zoneCount, shardCount, replicationFactor int) *model {
-	m := &model{t: t, zoneCount: zoneCount, tolerance: DefaultTolerance, requestRates: make([]float64, shardCount+1)}
+	m := &model{t: t, zoneCount: zoneCount, tolerance: DefaultTolerance}
 	editor := topology.New("test", replicationFactor, "/repository")
 	for range nodeCount {
 		m.addNode(editor)
@@ -67,10 +65,9 @@ func markDown(node *topology.Node) { node.IsDown = true }
 func (m *model) plan() bool {
 	editor := m.current.Edit()
 	PlanMoves(editor, Conditions{
-		IsDead:       func(base.NodeID) bool { return true },
-		IsAvailable:  func(base.ShardID) bool { return true },
-		RequestRates: m.requestRates,
-		Tolerance:    m.tolerance,
+		IsDead:      func(base.NodeID) bool { return true },
+		IsAvailable: func(base.ShardID) bool { return true },
+		Tolerance:   m.tolerance,
 	})
 	m.current = editor.Topology
 	return editor.IsChanged

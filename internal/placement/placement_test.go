@@ -79,7 +79,7 @@ func TestNodeThatIsBrieflyDownMovesNothing(t *testing.T) {
 	m := newModel(t, 6, 0, 180, 3)
 	m.updateNode(1, markDown)
 	editor := m.current.Edit()
-	PlanMoves(editor, Conditions{IsDead: func(base.NodeID) bool { return false }, IsAvailable: func(base.ShardID) bool { return true }, RequestRates: m.requestRates, Tolerance: DefaultTolerance})
+	PlanMoves(editor, Conditions{IsDead: func(base.NodeID) bool { return false }, IsAvailable: func(base.ShardID) bool { return true }, Tolerance: DefaultTolerance})
 	if editor.IsChanged {
 		t.Error("the planner changed the placement, expected no change before the node counts as dead")
 	}
@@ -89,7 +89,7 @@ func TestShardWithoutMajorityIsNotMoved(t *testing.T) {
 	m := newModel(t, 6, 0, 12, 3)
 	m.updateNode(1, markDown)
 	editor := m.current.Edit()
-	PlanMoves(editor, Conditions{IsDead: func(base.NodeID) bool { return true }, IsAvailable: func(base.ShardID) bool { return false }, RequestRates: m.requestRates, Tolerance: DefaultTolerance})
+	PlanMoves(editor, Conditions{IsDead: func(base.NodeID) bool { return true }, IsAvailable: func(base.ShardID) bool { return false }, Tolerance: DefaultTolerance})
 	for id, shard := range editor.Groups {
 		if shard.IsMoving {
 			t.Errorf("shard %d is moving, expected no move without a leader", id)

@@ -23,10 +23,7 @@ type Conditions struct {
 	IsDead func(base.NodeID) bool
 	// IsAvailable reports whether a group has a serving leader, without which it cannot move.
 	IsAvailable func(base.ShardID) bool
-	// RequestRates holds the requests per second of each shard, by id. While it is nil, the load is
-	// unknown and leaders are not balanced.
-	RequestRates []float64
-	Tolerance    float64
+	Tolerance   float64
 }
 
 // nodeLoad is the planner's model of one node.
@@ -69,7 +66,7 @@ func PlanMoves(editor *topology.Editor, conditions Conditions) {
 	p.separateZones()
 	p.fillUnderloadedNodes()
 	p.relieveOverloadedNodes()
-	balanceLeaders(editor, conditions.RequestRates, conditions.Tolerance)
+	BalanceLeaders(editor, conditions.Tolerance)
 }
 
 func newPlanner(editor *topology.Editor, conditions Conditions) *planner {

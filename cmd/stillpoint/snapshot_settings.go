@@ -25,7 +25,7 @@ A setting that is not given keeps its value. Encryption and signing cannot be tu
   stillpoint snapshot settings --admin 127.0.0.1:7002 --recipient encryption.pub`,
 	}
 	flags := addAdminFlags(command)
-	holdTimeout := command.Flags().Duration("hold-timeout", 0, "longest time for which a member holds writes, from 5ms to 90ms")
+	holdTimeout := command.Flags().Duration("hold-timeout", 0, "time for which a member may hold writes, from 5ms to 90ms; up to doubled under load")
 	exportTimeout := command.Flags().Duration("export-timeout", 0, "time after which an unfinished export fails")
 	maxFlatFanOut := command.Flags().Int("max-flat-fan-out", 0, "largest number of members that the coordinator addresses without relays")
 	scrubInterval := command.Flags().Duration("scrub-interval", 0, "time between passes of the scrub; 0 turns it off")

@@ -44,6 +44,11 @@ func (w *restoreWorkload) observeCommit(committed clusterState) {
 			w.fail(json.Unmarshal(document, &stored))
 		}
 	}
+	if previous := w.getRunningOperation(); previous != nil && previous.State == restore.StateRollingBack {
+		if next := stored.Operations[len(stored.Operations)-1]; next.ID == previous.ID && next.State != previous.State && next.State != restore.StateFailed {
+			w.fail(fmt.Errorf("P5: restore %d goes from ROLLING_BACK to %s", next.ID, next.State))
+		}
+	}
 	if w.operations = stored.Operations; len(w.operations) == 0 {
 		return
 	}

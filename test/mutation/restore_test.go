@@ -21,7 +21,7 @@ func init() {
 		{"omission of a replaced node", "restore/phases.go", "{ return c.term.GetTopology().GetNode(node) == nil }", "{ return false }", "has left the cluster"},
 		{"generation above the snapshot's", "restore/requests.go", "max(current.Generation, manifest.Generation)+1", "current.Generation+1", "went live during restore"},
 		{"new generation after a failure", "restore/requests.go", "max(planned.Layout.Generation, state.LastGeneration+1)", "planned.Layout.Generation", "P5|P8|waited"},
-		{"check for a cancellation", "restore/state.go", "|| running.State != previous {", "{", "P5|every fence to be removed"},
+		{"check for a cancellation", "restore/state.go", "|| running.State != previous {", "{", "from ROLLING_BACK to"},
 		{"unfence after a failure", "restore/core.go", "notice.UnfenceEpoch != 0 {", "false {", "every fence to be removed"},
 		{"erasure of staged shards", "restore/stager.go", "if published.AbandonedGeneration <= current.Generation {", "if true {", "shards to be erased"},
 		{"fence epoch", "kv/machine.go", "(epoch == m.header.FenceEpoch && !m.header.IsFenced)", "false", "every fence to be removed"},

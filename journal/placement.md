@@ -72,6 +72,28 @@ to 7 s, and the ranges after growth from 1,017 to 887. A round without moves tak
 A node that is down, slow or drained of leaders changes no placement. Each leader computes the substitute
 from the topology (`ChooseLeader`), so the original contiguous ranges return when the state ends.
 
-## Not done
+## Balancing leaders by request rate: built, measured and removed
 
-Balancing uses slots only. Request rates and bytes are ignored, so a hot shard does not push its neighbours away.
+Built in 03ded88 and removed in 488c105. Leaders counted proposals and reads per shard, and reported the median of three 10 s windows.
+A shard weighed its slots plus its rate, and a change had to leave a margin of 10% of the mean load.
+
+On the model it worked. With Zipf keys, the busiest leader's request rate fell from 1.68 to 1.36 times the mean at 12 nodes, and from about 3.4 to about 2.0 at 400.
+Noise of 5% caused at most 2 changes in 100 rounds, and 60 unrelated loads left under 1,500 ranges.
+
+With real processes it gained nothing. 12 nodes with `GOMAXPROCS=1` and 360 shards ran on one 32-core machine, with Zipf 0.99 keys. After 36 s at 45,000 operations/s,
+the hottest shard's node led 12 or 13 shards in place of 30. Then `bench --peak`, in three alternating runs, in thousands of operations per second:
+
+| | By slots | By slots and request rate |
+|---|---|---|
+| Writes | 300, 379, 353 | 243, 330, 243 |
+| Half reads | 367, 408, 385 | 224, 343, 258 |
+| Reads | 684, 1,441, 851 | 815, 1,124, 862 |
+| Seconds that the machine's CPUs waited for their host | 192, 313, 65 | 462, 48, 521 |
+
+The host was busy, and more so during two runs of the candidate, so the size of the loss is uncertain. The two quietest runs differ by 6% for writes and 11% for the mix, against the candidate.
+
+My wrong guess was that a request costs the same on every shard. At a target of 200,000 operations/s, 95% of them reads (one run, shared machine), the hottest shard's leader used 0.60 cores **before**
+any change, and the other nodes 0.69 to 0.75. After it, the busiest node used 0.77. A hot key is probably cheap because it is cached, and shares one entry or quorum check with its other requests; I did not profile it.
+
+A useful balancer needs a cost per shard, such as CPU time or disk reads. It also needs replica moves, because followers do much of a write's work and leadership moves only within a copyset.
+Until then, `shard move` pins a shard by hand.

@@ -84,7 +84,7 @@ func (m *Member) followRing(ring uint64) {
 			}
 		}
 		successor := findSuccessor(current, ring, m.GetID(), retryTimes)
-		if time.Since(invitationTime) >= minInvitationInterval {
+		if time.Since(invitationTime) >= minInvitationInterval && !m.isClusterForming(current) {
 			if skipped := listSkippedNodes(current, ring, m.GetID(), successor); len(skipped) > 0 {
 				invitationTime = time.Now()
 				m.inviteServers(skipped)

@@ -14,7 +14,7 @@ import (
 const (
 	minInvitationInterval = pollWait / 2
 	// maxInvitationCount bounds the addresses that a node invites at a time, per ring.
-	maxInvitationCount = 8
+	maxInvitationCount = 4
 	// invitationWait is how long a server listens before it forms a cluster. Invitations are repeated
 	// after each poll.
 	invitationWait = pollWait + 500*time.Millisecond
@@ -38,4 +38,11 @@ func (m *Member) inviteServers(nodes []*topology.Node) {
 			_, _ = m.describeServer(m.ctx, nodes[index].PeerAddress, describeRequest{InviterAddress: m.config.Endpoint.PeerAddress})
 		})
 	}
+}
+
+// isClusterForming reports whether no coordinator has existed yet. The absent nodes are then still
+// joining, and invitations would only add to their load.
+func (m *Member) isClusterForming(current *topology.Topology) bool {
+	_, term := current.GetCoordinator()
+	return term == 0 && m.identity.ClusterID == ""
 }

@@ -12,7 +12,7 @@ const (
 	// maxIdleAllocationBytes is the most that a node allocates per idleCheckInterval and counts as idle.
 	maxIdleAllocationBytes = 1 << 20
 	// minReleasableBytes is the least growth that is worth a forced collection.
-	minReleasableBytes = 8 << 20
+	minReleasableBytes = 3 << 20
 )
 
 // releaseIdleMemory returns the heap of a past burst to the operating system once the node is idle.

@@ -13,6 +13,9 @@ and the old code lost the attempt to each:
 | Six writes of 0.4 s on the coordinator | A slow disk hands over all leaderships | The system group stays. It is off the write path, so its latency matters less than the export. |
 | One write of 5 s on both followers | The leader lost its quorum and stepped down | The term outlasts the Raft term by up to 5 s while no other node leads, and the last leader campaigns first. |
 
+With every log write of three loaded nodes delayed by 1.1 s, the old code completed no snapshot in 90 s. Now
+`TestSnapshotCompletesWhileAllDisksStaySlow` takes 15 to 18 s in all (4 runs).
+
 A term that continues is as safe as a frozen coordinator: commands are fenced by the stored term, which is compared again after the election,
 and answers need a quorum check. The 5 s keep a cut-off coordinator within the 10 s for which its successor deletes a failed attempt's objects.
 The price is that a cut-off coordinator runs its tasks for 5 s longer. It accepts no request meanwhile.

@@ -61,3 +61,18 @@ func TestExportSurvivesSlowSystemGroup(t *testing.T) {
 		})
 	}
 }
+
+// Under load, a commit waits for two log writes, so it takes longer than a client's write may.
+func TestSnapshotCompletesWhileAllDisksStaySlow(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{}, "faults")
+	writes := startLoad(t, c)
+	for _, node := range c.Nodes() {
+		setFaultPoints(t, c, node, fault.Point{Name: "multiraft.log.append", Action: fault.ActionSleep, Duration: 1100 * time.Millisecond})
+	}
+	c.MustVerifySnapshot(c.MustCreateSnapshot().ID)
+	for _, node := range c.Nodes() {
+		setFaultPoints(t, c, node)
+	}
+	writes.verify()
+}

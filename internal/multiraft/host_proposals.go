@@ -18,6 +18,7 @@ func (h *Host) Propose(proposals ...*Proposal) {
 	if !h.proposals.add(proposals, byteCount) {
 		refuseProposals(proposals)
 	}
+	syncutil.Wake(h.backlogSignal)
 }
 
 func refuseProposals(proposals []*Proposal) {

@@ -18,7 +18,6 @@ func (h *Host) Propose(proposals ...*Proposal) {
 	if !h.proposals.add(proposals, byteCount) {
 		refuseProposals(proposals)
 	}
-	syncutil.Wake(h.backlogSignal)
 }
 
 func refuseProposals(proposals []*Proposal) {

@@ -150,29 +150,6 @@ func listFiles(ctx context.Context, root *os.Root, parent, namePrefix string, vi
 	return ctx.Err()
 }
 
-func (d directory) Delete(ctx context.Context, name string) error {
-	root, err := d.openRoot(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = root.Close() }()
-	if err = root.Remove(name); err == nil {
-		err = syncAndClose(root.Open(path.Dir(name)))
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("delete from %s: %w", d.path, err)
-	}
-	removeEmptyParent(root, name)
-	return nil
-}
-
-// removeEmptyParent removes the directory of name if it is empty and not at the top level.
-func removeEmptyParent(root *os.Root, name string) {
-	if parent := path.Dir(name); strings.Contains(parent, "/") {
-		_ = root.Remove(parent)
-	}
-}
-
 // fileWriter writes a temporary file and hard-links it to its name, which fails if the name exists.
 type fileWriter struct {
 	ctx                 context.Context

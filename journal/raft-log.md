@@ -53,6 +53,47 @@ The cost is that a lagging follower's entries come from the disk. Direct reads w
 buffered readahead can race with a direct write. So the first read of the current segment switches it back to
 buffered writes, and all reads are buffered.
 
+## A huge page for the write buffer
+
+A direct write from ordinary memory takes one scatter-gather segment for each 4 KiB page, and the virtual disk accepts 254 in a
+request. Three writers in a loop of write and fdatasync, on an idle 32-core machine, one run of 1.2 s each:
+
+| MB/s | 4 KiB pages | Huge pages |
+|---|---|---|
+| 1 MiB, overwriting | 2,730 | 3,629 |
+| 1 MiB, new blocks | 2,147 | 2,898 |
+| 4 MiB, overwriting | 2,137 | 4,795 |
+
+A log whose frames exceed 128 KiB therefore asks for one huge page. In the cluster that alone gave 6 to 7%
+([write-path-roofline.md](write-path-roofline.md)).
+
+## More than one write in flight: not built
+
+The same loop shows that the disk has nothing to give for it. With 1 MiB writes, 3 writers reach 2,730 MB/s and 6 writers 2,139.
+With 4 KiB writes, the median sync grows from 241 µs with 3 writers to 340 with 6 and 521 with 12, which would use up half or more of
+the 200 to 280 µs that a frame waits for its predecessor, and add syncs at 60 to 100 µs of CPU each. It would also need frames padded
+to blocks, and a recovery that accepts a hole before the last frame. A network volume with 1 ms syncs and a deep queue might decide
+otherwise; none was available.
+
+`pwritev2` with `RWF_DSYNC` in place of the two calls changed neither latency nor CPU by more than 3%, apart from one p99 that was
+10% worse. The disk has no FUA.
+
+## Rewriting the last partial block
+
+An append rewrites the 4 KiB block that holds the end of the previous frame, which is acknowledged. Can a power loss destroy it?
+
+- The earlier bytes are written again unchanged, so any mix of old and new sectors keeps them.
+  `TestTornSectorsKeepEarlierFramesOfTheBlock` tries all 256 mixes of a block. Only a sector that ends as neither version loses data.
+- NVMe excludes that: AWUPF is at least one logical block, and an interrupted write of that size leaves all old or all new data.
+  Flash writes the new version elsewhere, so padding would not protect anything there.
+- SATA and SCSI promise nothing. PostgreSQL's `XLogWrite` rewrites its partial last page all the same, and Android builds SQLite
+  with the same assumption ("powersafe overwrite"). So does any log that appends through the page cache.
+- If a device does break it, an unreadable sector stops the node. A readable wrong one looks like a torn tail, but every
+  acknowledgement carries the log sequence, so a peer that recorded it reports the disk as outdated. Losing a write takes that on two nodes at once.
+
+Padding each frame would triple the log at the customer's rate (frames of 1 to 2 KB), and so cut to a third the time that a node may be
+down without needing state transfers. The rewrite stays, and the requirement is documented. No real power cut was tested.
+
 ## Checks
 
 The tests run on Pebble's crashable in-memory file system, which drops or tears unsynced blocks. Removing the

@@ -11,6 +11,8 @@ servers built with the race detector.
 | **A restored replica came back without the restored keys** if the files in `engine/` were lost and its log was not yet truncated. Pebble opens an empty directory as a new database, and staged data is in no log entry. The log sequence was intact, so no peer objected. | `TestRestoredGroupWithoutItsStagedStateIsCorrupt` failed: the host opened | The host reports `ErrCorrupt`, and the node quarantines its state |
 | **Calls to the coordinator did not back off.** The backoff reused the `cancel` variable that the attempt's watcher goroutine calls, so the watcher cancelled the backoff. Scale figures from before 07ae44c include this. | Over 400 race reports; `TestFailedCoordinatorCallsBackOff` saw three retries in 16 to 24 ms instead of at least 70 | A variable of its own |
 | A race in a server did not fail its test: `test/restore` passed with the race above. | With the check and the old code, the test that was tried failed | `clustertest` reads the logs; `make test-race` |
+| A follower's next log frame was bounded only by 8 MiB in flight per group, and one over 1 GiB stops the node. | `TestFollowerWithStoppedLogBoundsItsNextFrame` fails without the bound | The node stops reading from its peers, and after 100 ms drops their entries. Only dropping would make leaders resend under any overload; only waiting would hold up heartbeats and reads. |
+| An unknown version of a shard command, record or topology was `ErrCorrupt`, which quarantines the node. | `TestUnknownVersionIsNotCorruption` | `ErrUnknownVersion`, which stops it |
 
 ## Race detector runs
 
@@ -52,11 +54,9 @@ These come from reading, and none has a test.
 | Finding | Why it stays |
 |---|---|
 | One system command that is undecided for 1.5 s ends the coordinator's term, and so aborts a running export. Under sustained overload no snapshot completes (seen in the failed run). | It is safe. Waiting for the outcome instead needs a proposal without a deadline. |
-| An unknown version of a shard command or record is `ErrCorrupt`, so it quarantines the node instead of stopping it. | A release that changes one must also raise the data directory's and the peer protocol's versions, which are refused cleanly. |
-| A follower's next log frame is bounded only by 8 MiB in flight per group and the 2 s stall timeout, not by the memory budget. A frame over 1 GiB stops the node. | It needs a stalled disk while over 128 groups catch up at full speed. Nothing is lost. |
 | If `DropGroup` fails, the same group is created again, and the node restarts before its state transfer, the node quarantines itself. | It is safe, and needs three coincidences. |
 | A pin keeps flushed tables in memory outside the engine's budget, until their shards are exported. | At most one more table budget per pin. |
-| An append rewrites the last partial 4 KiB block, so the log assumes that a torn write leaves each sector old or new. | Padding every frame to a block would multiply the size of the log. |
+| An append rewrites the last partial 4 KiB block, so the log assumes that a torn write leaves each sector old or new. | Devices do, and padding would triple the log; see [raft-log.md](raft-log.md). |
 | An S3 retry after a lost response meets its own object, and fails the attempt with `ErrExists`. | The request retries with a new attempt. Manifests and shard tables compare the stored object instead. |
 | The users file's version is a comment, which the parser ignores. | People edit the file. |
 | A six-line "fail on error" helper stands in 11 test packages under four names, and a directory sync exists for each of `os`, `os.Root` and Pebble's `vfs`. | Sharing them adds more imports than it removes lines. |

@@ -36,9 +36,80 @@ The third row's gain is within the spread of its runs. It stays because it remov
 can abort a barrier.
 
 On the 32-core machine, three nodes then took 1.29 M writes/s while the disk wrote 1.02 GB/s and half of the CPU was idle.
-Six nodes were no faster. That is within 15% of the low end of the disk's sequential range, with other work on the same
-disk, so more CPU work would not raise the peak there. The remaining levers are fewer bytes (the values are incompressible)
-and more than one write in flight per log, which was not tried.
+
+## The peak was not the disk
+
+I had concluded that the disk was the limit. But each log was being written only 48 to 55% of the time, and 64-byte values, with half
+the bytes, left that share unchanged. The log writer spent the rest under the core's mutex, encoding and sending its node's proposals,
+while the peers' readers waited for the mutex.
+
+Single runs drift by 15% here. The rows marked "paired" therefore switch variants every 200 or 400 ms inside one run, on all nodes at
+once, and add up each variant's writes. Their figures are one node's; the noise is about 5%.
+
+| Change | Method | Before | After |
+|---|---|---|---|
+| 16 connections per node, as Valkey had. With 4, `--max-pipeline` admitted 24,576 of the 65,536 writes | One run each | 1,273,000 | 1,484,000 |
+| Recycle calls in lists; overlap cache misses in completion (a660829) | Two clusters side by side, per CPU-second | 112,000 | 124,000 |
+| Huge page for the log's buffer (873751b) | Paired | 493,000 | 523,000 |
+| Send to peers outside the mutex (873751b) | Paired | 493,000 | 565,000 |
+| Both | Paired | 493,000 | 604,000 |
+| **Failed:** a second goroutine takes every 1,024 proposals, or every 256, under the mutex | Paired | 604,000 | 560,000; 513,000 |
+| **Failed:** it takes them once per log write, under the mutex | Paired, busy machine | 363,000 | 376,000 |
+| **Failed:** prefetch the commands before copying them | Profile | 0.8 s | 0.8 s |
+| Load all proposals' first cache lines in one loop | Paired, busy machine, with the row above | 363,000 | 397,000 |
+| Encode the entries in that goroutine **outside** the mutex, and pass batches on without a copy (1f1e6ec) | Share of the time that the log is being written | 0.60 | 0.86 |
+
+The failed rows moved the work to another goroutine and left it under the mutex, for which the log writer then waited 20% of the time.
+
+`go run ./benchmarks -binaries OLD,NEW`, idle 32-core machine, alternating, both with 16 connections per node. OLD is 733a66d, and the
+commits in between include changes of other packages.
+
+| Writes/s | 733a66d | 17a16a5 | Valkey 9.1.0 |
+|---|---|---|---|
+| `peers/pipelined` | 1,520,000, 1,888,000, 1,768,000 | **2,239,000, 2,184,000, 2,115,000** | 898,000, 923,000, 940,000 |
+| The same, per server CPU-second | 112,000, 121,000, 119,000 | 131,000, 135,000, 135,000 | 69,800, 73,700, 74,900 |
+| The same, p99 ms | 204, 56, 61 | 55, 73, 89 | 348, 287, 294 |
+| `workloads/zipfian` (4 connections, 16,384 outstanding) | 1,212,000 | 1,554,000 | |
+| `workloads/uniform` | 1,249,000 | 1,505,000 | |
+| `workloads/100-kb` | 5,660 | 7,020 | |
+| `peers/unpipelined` | 154,000 | 148,000 (paired, the sending change: 50,000 and 49,000) | |
+| `workloads/overload`; largest resident size | 1,080,000; 443 MiB | 1,005,000; 461 MiB | |
+
+That is 2.37 times Valkey, and 2.26 times its 967,000 with four times as many writes outstanding. The logs now write 1.55 GB/s, against
+2.9 GB/s for new blocks in a bare loop. A run on the development machine reached 2.5 M with its logs busy 86% of the time and 7 of
+32 cores idle, so disk and CPU are now about equally near. The profile is flat.
+
+Not built: dropping a SET that a later one in the same entry overwrites. It would help only skewed keys at saturation.
+
+## Low rates: the waits cannot be removed for free
+
+Medians in µs of one write at 10,000/s on three nodes, from timestamps in the server, on an 8-core VM whose sync took 295:
+
+| Wait for the leader's running sync | Proposal to commit | Commit to applied | Arrival to reply |
+|---|---|---|---|
+| 205 | 845: two network hops of 75, the follower's wait of 265 for its running sync, and its sync | 35 | 1,175 |
+
+I expected hand-offs between goroutines to matter. They do not: latency is about four sync times, whatever the sync time. Paired
+variants, switched every 100 ms, on an idle 32-core machine; each cell is server-side p50 and p99 in µs, then CPU µs per write:
+
+| Variant | 3 nodes, 2,000/s | 3 nodes, 10,000/s | 12 nodes, 45,000/s |
+|---|---|---|---|
+| Before | 655, 1,215; 1,081 | 1,255, 2,235; 332 | 1,955, 3,705; 255 |
+| **Send outside the mutex** (kept) | 635, 1,305; 1,053 | 1,245, 2,125; 331 | 1,945, 4,015; 259 |
+| Followers apply lazily, leaders first | 655, 1,245; 1,027 | 1,235, 2,155; 324 | 1,995, 4,115; 252 |
+| Apply on the peer's reader (unsafe: it can block) | 655, 1,275; 1,006 | 1,255, 2,195; 322 | 1,895, 3,585; 251 |
+| No zero fill of log segments | | 1,255, 2,205; 337 | |
+| Propose at once, on a second goroutine | 635, 1,115; 1,106 | 1,115, 2,065; 408 | 1,745, 4,185; 349 |
+| Propose at once, on the client's reader | 615, 1,345; 1,111 | 1,135, 2,115; 379 | 1,775, 4,025; 323 |
+| Propose whenever a peer's batch arrives | 665, 1,285; 1,062 | 1,155, 2,125; 378 | 1,775, 4,945; 319 |
+| All: `RWF_DSYNC`, the first three, and the client's reader | | 1,025, 1,985; 377 | |
+
+Proposing at once is the one real trade-off. It lowers the median by a tenth, but doubles the packets: 14 to 37% more CPU, no better
+p99 at the customer's rate per server (the last column), and 8 to 10% fewer unpipelined writes at peak. It is commit e3b49a4, removed by
+765d23c. The others gain 3 to 7% of the CPU at most, and were not kept.
+
+As the client sees it, p99 at 10,000/s went from 3.03, 2.84 and 2.77 ms to 2.72, 2.75 and 2.75, and CPU did not change. Of that CPU,
+a third is system calls and a quarter the Go scheduler waking and parking threads. `GOGC=800` changed nothing.
 
 ## Wrong guesses
 

@@ -36,11 +36,11 @@ func (o *outbox) add(batch *[]byte) (mustSend bool) {
 	return mustSend
 }
 
-// send empties the queue. With isInline, it leaves a large backlog to a new goroutine.
+// send empties the queue. With isInline, it leaves a large or growing backlog to a new goroutine.
 func (o *outbox) send(isInline bool) {
-	for {
+	for passCount := 0; ; passCount++ {
 		o.mutex.Lock()
-		if isInline && o.queuedBytes > maxInlineSendBytes {
+		if isInline && (o.queuedBytes > maxInlineSendBytes || passCount > 1 && len(o.queued) > 0) {
 			o.mutex.Unlock()
 			go o.send(false)
 			return

@@ -270,7 +270,7 @@ func (c *Core) handleDecision(job *Transaction, result kv.Result, err error) {
 	}
 	recorded, err := decodeRecorded(result, err)
 	switch {
-	case errors.Is(err, multiraft.ErrUnknown) || errors.Is(err, base.ErrCorrupt):
+	case errors.Is(err, multiraft.ErrUnknown) || errors.Is(err, base.ErrCorrupt) || errors.Is(err, base.ErrUnknownVersion):
 		c.finish(job, kv.Reply{}, multiraft.ErrUnknown) // The attempt may commit, so only recovery may resolve it.
 	case err != nil:
 		c.abort(job, err)

@@ -55,7 +55,7 @@ once, and add up each variant's writes. Their figures are one node's; the noise 
 | Both | Paired | 493,000 | 604,000 |
 | **Failed:** a second goroutine takes every 1,024 proposals, or every 256, under the mutex | Paired | 604,000 | 560,000; 513,000 |
 | **Failed:** it takes them once per log write, under the mutex | Paired, busy machine | 363,000 | 376,000 |
-| **Failed:** prefetch the commands before copying them | Profile | 0.8 s | 0.8 s |
+| **Failed:** prefetch the commands before copying them | Profile: the misses only moved | | |
 | Load all proposals' first cache lines in one loop | Paired, busy machine, with the row above | 363,000 | 397,000 |
 | Encode the entries in that goroutine **outside** the mutex, and pass batches on without a copy (1f1e6ec) | Share of the time that the log is being written | 0.60 | 0.86 |
 
@@ -105,7 +105,7 @@ variants, switched every 100 ms, on an idle 32-core machine; each cell is server
 | All: `RWF_DSYNC`, the first three, and the client's reader | | 1,025, 1,985; 377 | |
 
 Proposing at once is the one real trade-off. It lowers the median by a tenth, but doubles the packets: 14 to 37% more CPU, no better
-p99 at the customer's rate per server (the last column), and 8 to 10% fewer unpipelined writes at peak. It is commit e3b49a4, removed by
+p99 at the customer's rate per server (the last column), and 8 to 16% fewer unpipelined writes at peak. It is commit e3b49a4, removed by
 765d23c. The others gain 3 to 7% of the CPU at most, and were not kept.
 
 As the client sees it, p99 at 10,000/s went from 3.03, 2.84 and 2.77 ms to 2.72, 2.75 and 2.75, and CPU did not change. Of that CPU,

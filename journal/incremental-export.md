@@ -54,7 +54,10 @@ bytes, without shard tables and manifests. "Queue" inserts new keys and deletes 
 | Queue | 1.78 | 2.68 | 2.58 | 2.64 | 1.92 | 1.60 |
 
 At 1%, the largest single upload was 10% of the data for updates and 21% for the queue. With only 16 shards the queue reached 34%,
-above the 30% that I had first written into the unit test; that test now allows 50%, which still fails a re-base of all shards at once.
+above the 30% that I had first written into the unit test: random limits let several shards coincide. Since 5b462b6 a member postpones
+merges and re-bases, up to the upper ends of their ranges, once it has rewritten an eighth of its shards. With 16 shards the largest upload is now
+12.7% for the queue and for updates, and the test allows 30% again. The uniform row changed by at most 0.03. At 5% of change per snapshot the
+upper ends come too soon, and the largest upload is 38%.
 The 1.5 bound holds for a snapshot that merges and re-bases nothing, not for each one of a series.
 
 ### The live size
@@ -79,8 +82,9 @@ Quiet 8-core VM, three alternating runs.
 | Drop the pack's pages after writeback, so that their memory is reused | 123, 129, 126 |
 | Also skip entropy coding for 15 blocks after one that shrank by under 10% | 195, 195, 197 |
 
-The final code gave 246 MB per CPU-second on 1 GB on the busy 32-core machine, and **186 on 10 GB** (199 MB/s elapsed, one run, with the
-engine's files on tmpfs and the repository on disk). So the goal of 200 MB/s per core is narrowly missed at that size. In a profile on 1 GB,
+A run on a busy machine gave 186 MB per CPU-second on 10 GB, which looked like a miss. It was the machine: on quiet 8-core VMs
+(`-bench Full/10GB -benchtime 1x`), the same scan and writer give **249, 263 and 272** (284 to 304 MB/s elapsed). JSON documents give **172**, which misses
+the goal of 200: zstd at its fastest level takes 60% of that time, and a faster codec would change the format for every reader. In a profile of incompressible values,
 Pebble's iterator takes about a third, SHA-256 a sixth and writing the pack a sixth. Without cgo, every block that the scan reads is a Go
 allocation and a cache insertion, and I found no option to bypass the cache.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -39,8 +40,12 @@ func listLargeDataScenarios() []scenario {
 // withSeed calls measure with one node that holds dataPerMemory times its memory budget. It has a disk
 // to itself, as in production, and takes the writes that a node with three replicas would apply.
 func withSeed(measure func(*trial, system) error) func(*trial) error {
-	return func(t *trial) error {
+	return func(t *trial) (err error) {
 		options := devcluster.Options{NodeCount: 1, ShardCount: 90}
+		if options.Repository, err = os.MkdirTemp(cmp.Or(*repositoryParent, t.directory), "repository-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(options.Repository)) }()
 		options.MemoryBytes = max(int64(*dataGigabytes*1e9/dataPerMemory)>>20, 128) << 20
 		t.record("memory_MiB", float64(options.MemoryBytes>>20))
 		return t.withStillpoint(options, clusterclient.Options{}, func(s system) error {

@@ -21,8 +21,8 @@ import (
 const recordBytes = 24 + 200
 
 var (
-	dataGigabytes = flag.Float64("gigabytes", 10, "size of one copy of the data of the restore/ and large-data/ scenarios")
-	seedDirectory = flag.String("seed-directory", "", "directory for the snapshot that those scenarios restore (default: beside the nodes' data)")
+	dataGigabytes    = flag.Float64("gigabytes", 10, "size of one copy of the data of the restore/ and large-data/ scenarios")
+	repositoryParent = flag.String("repository-parent", "", "directory for the repositories of those scenarios (default: beside the nodes' data)")
 )
 
 func listRestoreScenarios() []scenario {
@@ -42,7 +42,7 @@ func newSeedConfig(rate float64) workload.Config {
 
 // restoreSeed restores the seed of newSeedConfig into s, and returns the duration of the command.
 func (t *trial) restoreSeed(s system) (duration time.Duration, err error) {
-	location, err := os.MkdirTemp(cmp.Or(*seedDirectory, t.directory), "seed-")
+	location, err := os.MkdirTemp(cmp.Or(*repositoryParent, t.directory), "seed-")
 	if err != nil {
 		return 0, err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -30,7 +31,7 @@ func (t *trial) withStillpoint(options devcluster.Options, clientOptions cluster
 	if options.Directory, err = os.MkdirTemp(t.directory, "cluster-"); err != nil {
 		return err
 	}
-	options.Binary, options.Repository = t.binary, filepath.Join(t.directory, "repository")
+	options.Binary, options.Repository = t.binary, cmp.Or(options.Repository, filepath.Join(t.directory, "repository"))
 	cluster, err := devcluster.Start(t.ctx, options)
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func (e *Engine) NewLoader(id base.GroupID) (*Loader, error) {
 
 // NewPart returns a part whose keys must be greater than those of all earlier parts and of Loader.Add.
 func (l *Loader) NewPart() *LoaderPart {
-	part := &LoaderPart{loader: l, files: stagedFiles{engine: l.engine, omitsFilter: true, fileBytes: maxFileBytes}}
+	part := &LoaderPart{loader: l, files: stagedFiles{engine: l.engine, isBulkLoad: true, fileBytes: maxFileBytes}}
 	l.parts = append(l.parts, part)
 	return part
 }

@@ -25,10 +25,11 @@ type pacedFile struct {
 	vfs.File
 	engine *Engine
 	// getUrgency returns the fraction of the bytes that bypass the pacer. If it is nil, all do.
-	getUrgency   func() float64
-	buffer       *bufio.Writer
-	writtenBytes int64
-	unpacedBytes int
+	getUrgency    func() float64
+	buffer        *bufio.Writer
+	writtenBytes  int64
+	unpacedBytes  int
+	evictsOnClose bool
 }
 
 // stepWriter receives the full buffers of a pacedFile.
@@ -83,6 +84,9 @@ func (f *pacedFile) Close() error {
 		f.buffer.Reset(nil)
 		writeBufferPool.Put(f.buffer)
 		f.buffer = nil
+		if f.evictsOnClose {
+			evictFromPageCache(f.File)
+		}
 	}
 	return errors.Join(err, f.File.Close())
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -153,7 +154,9 @@ func (pebbleLogger) Errorf(format string, arguments ...any) {
 	slog.Error("storage engine", "message", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return. Pebble calls it when, for example, it cannot sync its manifest.
+// Fatalf must not return. Pebble calls it when, for example, it cannot sync its manifest. A panic
+// would exit with status 2, which is that of a usage error.
 func (pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("storage engine: " + fmt.Sprintf(format, arguments...))
+	slog.Error("storage engine cannot continue", "error", fmt.Sprintf(format, arguments...))
+	os.Exit(1)
 }

@@ -16,8 +16,9 @@ func (e *Engine) getStagingPath() string {
 // stagedFiles writes ascending Pebble keys to sstables in the staging directory.
 type stagedFiles struct {
 	engine *Engine
-	// omitsFilter is for files that will be in the bottom level, whose filters Pebble does not read.
-	omitsFilter bool
+	// isBulkLoad is for files that will be in the bottom level. They get no filter, which would not be
+	// read, and leave the page cache, where they would displace the live data.
+	isBulkLoad bool
 	// fileBytes is the uncompressed size at which a new file starts.
 	fileBytes int
 	// getUrgency is that of pacedFile.
@@ -70,12 +71,13 @@ func (s *stagedFiles) prepareWriter(byteCount int) error {
 		return err
 	}
 	s.paths = append(s.paths, path)
-	file = e.newPacedFile(file, s.getUrgency)
+	paced := e.newPacedFile(file, s.getUrgency)
+	paced.evictsOnClose = s.isBulkLoad
 	options := e.pebbleOptions.MakeWriterOptions(0, e.database.TableFormat())
-	if s.omitsFilter {
+	if s.isBulkLoad {
 		options.FilterPolicy = nil
 	}
-	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), options)
 	return nil
 }
 

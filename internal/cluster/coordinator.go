@@ -19,9 +19,9 @@ import (
 // ErrNotCoordinator means that the node is not the coordinator, or that the term has ended.
 var ErrNotCoordinator = errors.New("no coordinator is available; if this persists, the system group has lost its majority, so start its nodes again")
 
-// maxLeaderlessDuration is how long a term outlasts the Raft leadership of its node while no other
+// MaxLeaderlessDuration is how long a term outlasts the Raft leadership of its node while no other
 // node leads. It is below the 10 s after which a successor last deletes a failed attempt's objects.
-const maxLeaderlessDuration = 5 * time.Second
+const MaxLeaderlessDuration = 5 * time.Second
 
 // Coordinator is one term of this node as leader of the system group. The term continues if the
 // node loses its quorum and is elected again before another, because its end aborts the running
@@ -145,7 +145,7 @@ func (c *Coordinator) followLeadership() {
 			c.raftTerm.Store(status.Term)
 			leaderlessTimeout = nil
 		case leaderlessTimeout == nil:
-			leaderlessTimeout = time.After(maxLeaderlessDuration)
+			leaderlessTimeout = time.After(MaxLeaderlessDuration)
 		}
 		select {
 		case <-changed:

@@ -9,6 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/cluster"
 )
 
 // coordinator carries out the actions of the production catalog.Manager for one term.
@@ -16,6 +17,8 @@ type coordinator struct {
 	process *process
 	// raftTerm is the term of the system group. term is the simulated time of the takeover.
 	raftTerm, term uint64
+	// leaderlessDeadline is 0 while this node leads the system group.
+	leaderlessDeadline time.Duration
 	// manager is nil until the takeover has committed.
 	manager *catalog.Manager
 	// ctx ends with the term.
@@ -31,8 +34,8 @@ func (p *process) readClock() catalog.Clock {
 
 func (p *process) tickCoordinator() {
 	raftTerm, isServing := p.GetServingTerm(base.SystemGroup)
-	if c := p.coordinator; c != nil && (!isServing || c.raftTerm != raftTerm) {
-		c.endTerm()
+	if c := p.coordinator; c != nil {
+		c.followLeadership(raftTerm, isServing)
 	}
 	if c := p.coordinator; c == nil && isServing {
 		c = &coordinator{process: p, raftTerm: raftTerm, term: uint64(p.simulation.now)}
@@ -41,6 +44,25 @@ func (p *process) tickCoordinator() {
 		c.store(termKey, c.term, c.takeOver)
 	} else if c != nil && c.manager != nil && p.GetElapsed() >= c.manager.GetDeadline() {
 		c.runActions(c.manager.Tick(p.readClock()))
+	}
+}
+
+// followLeadership mirrors that of cluster.Coordinator: the term continues if this node is elected
+// again within cluster.MaxLeaderlessDuration, and before another.
+func (c *coordinator) followLeadership(raftTerm uint64, isServing bool) {
+	p := c.process
+	switch leader := p.GetLeader(base.SystemGroup); {
+	case leader != 0 && leader != p.node.id, isServing && raftTerm != c.raftTerm && p.readSystemRecord(termKey) != c.term:
+		c.endTerm()
+	case isServing:
+		if raftTerm != c.raftTerm {
+			p.simulation.ContinuedTermCount++
+		}
+		c.raftTerm, c.leaderlessDeadline = raftTerm, 0
+	case c.leaderlessDeadline == 0:
+		c.leaderlessDeadline = p.GetElapsed() + cluster.MaxLeaderlessDuration
+	case p.GetElapsed() >= c.leaderlessDeadline:
+		c.endTerm()
 	}
 }
 
@@ -89,13 +111,13 @@ func (s *simulation) getCatalog() *catalog.Catalog {
 
 func (c *coordinator) describeCluster() catalog.Cluster {
 	s := c.process.simulation
-	cluster := catalog.Cluster{Generation: c.GetTopology().Generation, ShardCount: s.shardCount}
+	description := catalog.Cluster{Generation: c.GetTopology().Generation, ShardCount: s.shardCount}
 	for _, n := range s.nodes {
 		if !n.isRetired {
-			cluster.Candidates = append(cluster.Candidates, n.id)
+			description.Candidates = append(description.Candidates, n.id)
 		}
 	}
-	return cluster
+	return description
 }
 
 func (c *coordinator) runActions(actions []catalog.Action) {

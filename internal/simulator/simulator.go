@@ -48,6 +48,8 @@ type Statistics struct {
 	// RestoreCount counts COMPLETE restores, and UnfenceCount those that failed after fencing began.
 	RestoreCount, UnfenceCount, LoadingCount int
 	SafetySnapshotCount, SalvageCount        int
+	// ContinuedTermCount counts the elections that a coordinator's term outlasted.
+	ContinuedTermCount int
 	// Digest covers the time and order of all events, to show that a seed replays.
 	Digest uint64
 }
@@ -67,6 +69,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.SlowMarkCount += other.SlowMarkCount
 	s.ScheduledCount += other.ScheduledCount
 	s.MissedCount += other.MissedCount
+	s.ContinuedTermCount += other.ContinuedTermCount
 	s.HoldCount += other.HoldCount
 	s.DamagedCount += other.DamagedCount
 	s.RestoreCount += other.RestoreCount

@@ -95,15 +95,23 @@ func (s *simulation) spreadTopology() {
 	}
 }
 
-// store commits value under key. A failure ends the term.
+// store commits value under key. It repeats a proposal that was not applied, and any other failure ends the term.
 func (c *coordinator) store(key systemKey, value uint64, onStored func()) {
 	p := c.process
 	proposal := &multiraft.Proposal{Command: append(base.AppendUvarints(nil, c.term, value), key...)}
 	proposal.Done = multiraft.CompleterFunc(func() {
 		p.schedule(0, func() {
-			if c.isCurrent() && len(proposal.Reply) > 0 {
+			switch {
+			case !c.isCurrent():
+			case len(proposal.Reply) > 0:
 				onStored()
-			} else if c.isCurrent() {
+			case errors.Is(proposal.Err, multiraft.ErrNotProposed), errors.Is(proposal.Err, multiraft.ErrNotLeader):
+				p.schedule(10*time.Millisecond, func() {
+					if c.isCurrent() {
+						c.store(key, value, onStored)
+					}
+				})
+			default:
 				c.endTerm()
 			}
 		})

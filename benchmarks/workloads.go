@@ -67,6 +67,10 @@ func listWorkloadScenarios() []scenario {
 		{"workloads/txn-merchant", measurePeak(mediumCluster, setLedger(0.5, 1_000_000))},
 		// Each transfer has a connection of its own, as from a stock client's pool.
 		{"workloads/txn-merchant-pooled", measurePeakWith(mediumCluster, clusterclient.Options{IsUnpipelined: true}, setLedger(0.5, 1_000_000))},
+		{"workloads/txn-merchant-4096", measurePeak(mediumCluster, func(c *workload.Config) {
+			setLedger(0.5, 1_000_000)(c)
+			c.Concurrency = 4096
+		})},
 		{"workloads/txn-merchant-low-balance", measurePeak(mediumCluster, setLedger(0.5, 1000))},
 		{"workloads/txn-latency", measureTransactionLatency},
 		{"workloads/overload", measureOverload},

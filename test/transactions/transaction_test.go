@@ -230,3 +230,30 @@ func TestRestoredIDIsRetainedAndThenReclaimed(t *testing.T) {
 	}
 	c.expect("GET a", "4")
 }
+
+// Each debit is covered only by the credit before it, and the one after it is never covered.
+func TestPipelinedGuardsHaveTheOutcomesOfRequestOrder(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	// The keys of the second tag are in the shard of the ids, so its transactions are one command each.
+	for _, tag := range []string{"", "{id}"} {
+		pipeline := c.connect(c.FindLeader("{id}")).Pipeline()
+		for round := range 100 {
+			for index, operations := range []string{"INCRBY %[1]sa 5", "IFGE %[1]sa 5 INCRBY %[1]sa -5 INCRBY %[1]sb 5", "IFGE %[1]sa 1 INCRBY %[1]sa -1"} {
+				pipeline.Do(t.Context(), splitCommand(fmt.Sprintf("TXN {id}%[1]s:%[2]d:%[3]d "+operations, tag, round, index))...)
+			}
+		}
+		startTime := time.Now()
+		commands, _ := pipeline.Exec(t.Context())
+		t.Logf("tag %q: %d commands took %v", tag, len(commands), time.Since(startTime))
+		for index, command := range commands {
+			reply := formatReply("OK", command.Err())
+			if reply != "OK" && !strings.HasPrefix(reply, "GUARDFAILED") {
+				t.Logf("command %d = %q, so later outcomes are undetermined", index, reply)
+				break
+			}
+			if (reply == "OK") == (index%3 == 2) {
+				t.Fatalf("tag %q: command %d = %q, expected only every third to fail", tag, index, reply)
+			}
+		}
+	}
+}

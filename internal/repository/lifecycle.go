@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/pace"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
@@ -123,6 +124,7 @@ func (r *Repository) FindMissingPacks(ctx context.Context, shards []Shard) ([]Pa
 	err := runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
 		sizes := make(map[string]int64)
 		err := r.ListObjects(ctx, ids[index]+"/", func(object Object) error {
+			pace.YieldProcessor(len(sizes))
 			sizes[object.Name] = object.Size
 			return nil
 		})

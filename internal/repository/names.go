@@ -3,8 +3,8 @@ package repository
 import (
 	"encoding/hex"
 	"fmt"
-	"regexp"
 	"strconv"
+	"strings"
 )
 
 const (
@@ -23,12 +23,9 @@ const (
 	signedPrefix    = "policy/signed-"
 )
 
-// Neither an id nor an object name can have a separator or a leading dot, so a stored name cannot
-// leave its directory.
-var idPattern = regexp.MustCompile(`^([0-9a-z]{1,64})-([0-9]{6,20})$`)
-
 // isObjectName reports whether name matches [0-9A-Za-z][0-9A-Za-z._-]{0,99}. A regular expression
-// would dominate the time to decode a large shard table.
+// would dominate the time to decode a large shard table. Neither an object name nor an id can have a
+// separator or a leading dot, so a stored name cannot leave its directory.
 func isObjectName(name string) bool {
 	for index, character := range []byte(name) {
 		isAlphanumeric := character >= '0' && character <= '9' || character|0x20 >= 'a' && character|0x20 <= 'z'
@@ -47,11 +44,14 @@ func FormatID(clusterID string, attemptNumber uint64) string {
 
 // ParseID is the inverse of FormatID.
 func ParseID(id string) (clusterID string, attemptNumber uint64, err error) {
-	if match := idPattern.FindStringSubmatch(id); match != nil {
-		attemptNumber, err := strconv.ParseUint(match[2], 10, 64)
-		if err == nil && FormatID(match[1], attemptNumber) == id {
-			return match[1], attemptNumber, nil
-		}
+	clusterID, digits, _ := strings.Cut(id, "-")
+	attemptNumber, err = strconv.ParseUint(digits, 10, 64)
+	isCanonical := err == nil && (len(digits) == 6 || len(digits) > 6 && digits[0] != '0')
+	isInvalid := func(character rune) bool {
+		return (character < '0' || character > '9') && (character < 'a' || character > 'z')
+	}
+	if isCanonical && len(clusterID) >= 1 && len(clusterID) <= 64 && !strings.ContainsFunc(clusterID, isInvalid) {
+		return clusterID, attemptNumber, nil
 	}
 	return "", 0, fmt.Errorf("snapshot id %.100q is not of the form CLUSTER-NUMBER, such as %s", id, FormatID("5f3a9c01", 42))
 }

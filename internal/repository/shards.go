@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/pace"
 )
 
 const (
@@ -71,7 +72,8 @@ func ListPacks(shards []Shard) []Pack {
 
 func indexPacks(shards []Shard) (packs []Pack, indexes map[Pack]int) {
 	indexes = make(map[Pack]int)
-	for _, shard := range shards {
+	for index, shard := range shards {
+		pace.YieldProcessor(index)
 		for _, piece := range shard.Pieces {
 			if _, isIndexed := indexes[piece.Pack]; !isIndexed {
 				indexes[piece.Pack] = len(packs)
@@ -90,6 +92,7 @@ func checkCoverage(shards []Shard, shardCount int, clusterID string) error {
 	}
 	idPrefix := clusterID + "-"
 	for index, shard := range shards {
+		pace.YieldProcessor(index)
 		if int(shard.ID) != index+1 {
 			return fmt.Errorf("shard table has shard %d instead of shard %d", shard.ID, index+1)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/pace"
 )
 
 const (
@@ -56,6 +57,7 @@ func encodeTable(table shardTable) []byte {
 	}
 	data = base.AppendUvarints(data, uint64(len(table.shards)))
 	for index, shard := range table.shards {
+		pace.YieldProcessor(index)
 		data = base.AppendUvarints(data, uint64(shard.ID), shard.AppliedIndex, shard.Term, uint64(shard.Node),
 			uint64(table.inheritedCounts[index]), uint64(len(shard.Pieces)))
 		for _, piece := range shard.Pieces {
@@ -92,11 +94,13 @@ func decodeTable(encoded []byte) (shardTable, error) {
 	}
 	var packs []Pack
 	for count := readBounded(&decoder, "pack count", base.SlotCount*MaxChainLength); count > 0 && decoder.Err() == nil; count-- {
+		pace.YieldProcessor(len(packs))
 		packs = append(packs, decodePack(&decoder, ids))
 	}
 	table.shards = make([]Shard, readBounded(&decoder, "shard count", base.SlotCount))
 	table.inheritedCounts = make([]int, len(table.shards))
 	for index := range table.shards {
+		pace.YieldProcessor(index)
 		table.shards[index], table.inheritedCounts[index] = decodeShard(&decoder, packs)
 		if table.inheritedCounts[index] > 0 && len(table.bases) == 0 {
 			decoder.Fail("inherited count without a base table")

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/pace"
 )
 
 // tableStack is the shard table of a snapshot with its base tables. A table that listed whole chains
@@ -110,6 +111,7 @@ func (s *tableStack) assembleChains(manifest Manifest) error {
 	}
 	s.shards, s.depths = slices.Clone(s.tables[0].shards), make([]int, manifest.ShardCount)
 	for index := range s.shards {
+		pace.YieldProcessor(index)
 		// The chain is filled from its end. Its first missingCount pieces are in older tables.
 		missingCount := s.tables[0].inheritedCounts[index]
 		if missingCount == 0 {
@@ -150,6 +152,7 @@ func (s tableStack) encodeSuccessor(manifest Manifest, shards []Shard) ([]byte, 
 	table := shardTable{shards: slices.Clone(shards), inheritedCounts: make([]int, len(shards))}
 	baseCount := 0
 	for index := range min(len(shards), len(s.shards)) {
+		pace.YieldProcessor(index)
 		// Adjacent shards have the same phase, because they share a leader and therefore packs.
 		if s.depths[index] == maxBaseTableCount || uint64(index*period/len(shards)) == attemptNumber%period {
 			continue

@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/catalog"
 	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/pace"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -55,9 +56,11 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 	}
 	c.base.set(table)
 	result.UploadedBytes = table.manifest.ShardTableSize
-	for _, pack := range repository.ListPacks(table.shards) {
+	baseNumber := getAttemptNumber(action.Attempt.BaseID)
+	for index, pack := range repository.ListPacks(table.shards) {
+		pace.YieldProcessor(index)
 		// Packs that are newer than the base come from this attempt or from failed ones that it reuses.
-		if getAttemptNumber(pack.SnapshotID) > getAttemptNumber(action.Attempt.BaseID) {
+		if getAttemptNumber(pack.SnapshotID) > baseNumber {
 			result.UploadedBytes += pack.Size
 		}
 	}
@@ -81,6 +84,7 @@ func buildShardTable(action *catalog.Stage) (*shardTable, error) {
 	}
 	keyID := repository.ComputeKeyID(action.Settings.Recipients)
 	for index, piece := range action.Pieces {
+		pace.YieldProcessor(index)
 		shard, err := decodeDescriptor(piece.Descriptor)
 		if err != nil {
 			return nil, err

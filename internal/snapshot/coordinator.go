@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/catalog"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/pace"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/syncutil"
 )
@@ -63,6 +64,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	c := &coordinator{Service: s, system: system, clusterID: system.GetTopology().ClusterID, stored: stored}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	defer c.cancel()
+	defer pace.ShareProcessors()() // The coordinator processes whole shard tables while it serves its own shards.
 	c.manager = catalog.NewManager(catalog.Config{
 		Node: s.member.id, Term: system.GetTerm(), Seed: rand.Uint64(), MinReusedBytes: catalog.DefaultMinReusedBytes,
 		FormatID: func(number uint64) string { return repository.FormatID(c.clusterID, number) }, GetCluster: c.describeCluster,

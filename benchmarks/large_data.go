@@ -137,7 +137,8 @@ func (t *trial) measureLargeNode(s system) error {
 		return errors.Join(err, errors.New("the full snapshot is not COMPLETE"))
 	}
 	t.record("idle_full_snapshot_s", time.Since(startTime).Seconds())
-	config = newSeedLoad(2*replicatedRate, 0.5)
+	// A node exports only the shards that it leads, so this has the rate of those.
+	config = newSeedLoad(2*replicatedRate/3, 0.5)
 	config.SnapshotCount, config.ChainCount = 3, 1
 	if report, err = t.runLoad(config, omitCounters(s.target, workload.NewSeed(config))); err != nil {
 		return err

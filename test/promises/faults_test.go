@@ -78,6 +78,7 @@ var faults = map[string]fault{
 	"disk-sync-error":   failSync,
 	"bare-majority":     restartBareMajority,
 	"overlapping":       overlapFaults,
+	"disk-read-error":   failReads,
 	"disk-stall":        stallDisk,
 	"rotate-key":        rotateEncryptionKey,
 	"drain": func(c *cluster, victim, _ *server) {
@@ -348,14 +349,37 @@ func loseLogTail(c *cluster, victim, _ *server) {
 	}, others...)
 }
 
-// failSync makes the next fdatasync of each of victim's threads fail, while writes and retries succeed. It needs strace.
+// injectErrors starts strace, which fails the calls of systemCall that its expression "when" selects in each thread.
+func (s *server) injectErrors(systemCall, when string) *exec.Cmd {
+	tracer := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-e", "trace="+systemCall, "-e", "inject="+systemCall+":error=EIO:when="+when,
+		"-p", strconv.Itoa(s.process.Process.Pid))
+	s.isStopped = true
+	requireNoError(s.t, tracer.Start())
+	return tracer
+}
+
+// failSync fails one fdatasync, while writes and retries succeed.
 func failSync(c *cluster, victim, _ *server) {
-	tracer := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO:when=1",
-		"-p", strconv.Itoa(victim.process.Process.Pid))
-	victim.isStopped = true
-	requireNoError(c.t, tracer.Start())
+	tracer := victim.injectErrors("fdatasync", "1")
 	victim.waitForFailure()
 	requireNoError(c.t, tracer.Wait())
+	victim.startProcess()
+}
+
+// failReads fails every file read for a while. A restart first empties the caches. The server may stop or continue.
+func failReads(c *cluster, victim, _ *server) {
+	restartServers(syscall.SIGTERM, victim)
+	c.waitUntilHealthy()
+	time.Sleep(rand.N(2 * time.Second))
+	tracer := victim.injectErrors("pread64", "1+")
+	select {
+	case <-victim.exited:
+		victim.waitForFailure()
+	case <-time.After(4 * time.Second):
+		_ = victim.process.Process.Kill() // It may just have exited.
+		<-victim.exited
+	}
+	_ = tracer.Wait() // strace fails if the server exits while it attaches.
 	victim.startProcess()
 }
 

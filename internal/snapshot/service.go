@@ -20,7 +20,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/transport"
 )
 
-// priorityDuration exceeds the time between two requests of an attempt, from PREPARE to CUT.
+// priorityDuration exceeds the time between two rounds of PREPARE, and from the last probe to CUT.
 const priorityDuration = 400 * time.Millisecond
 
 // Config holds the parts of a node that snapshots use.
@@ -122,7 +122,7 @@ func (s *Service) resetTimer(timer *time.Timer, deadline time.Duration) {
 // prioritizeHold gives the barrier lane priority from an attempt's first message until its CUT.
 func (s *Service) prioritizeHold(kind barrier.Kind) {
 	switch kind {
-	case barrier.KindPrepare, barrier.KindProbe, barrier.KindAcquire:
+	case barrier.KindPrepare, barrier.KindProbe:
 		s.config.Transport.PrioritizeBarrierLane(priorityDuration)
 	case barrier.KindCut:
 		s.config.Transport.PrioritizeBarrierLane(0)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,7 @@ const (
 	pollInterval = 200 * time.Microsecond
 	// minBusyCores is the CPU usage of the process below which the poller stays off: goroutines rarely
 	// queue then, and the wake-ups of its timer would slow down a machine with many processes.
-	minBusyCores      = 0.2
+	minBusyCores      = 0.1
 	cpuSampleInterval = time.Second
 )
 
@@ -28,8 +29,8 @@ type poller struct {
 	timer *time.Timer
 	// endTime is when polling stops.
 	endTime time.Time
-	// cpuSamples holds the older and the newer of the last two samples.
-	cpuSamples [2]cpuSample
+	// isBusy is set if the process used minBusyCores in the last cpuSampleInterval.
+	isBusy atomic.Bool
 	// descriptors[i] belongs to connections[i]. It only selects the connections to read, so it does
 	// no harm if the descriptor has been closed or reused.
 	connections []polledConnection
@@ -41,60 +42,49 @@ type polledConnection struct {
 	connection *connection
 }
 
-// cpuSample is the CPU time that the process had used at wallTime.
-type cpuSample struct {
-	wallTime time.Time
-	cpuTime  time.Duration
-}
-
-func takeCPUSample() cpuSample {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return cpuSample{time.Now(), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-}
-
 // startPoller returns an inactive poller, which samples the CPU usage until ctx ends.
 func startPoller(ctx context.Context) *poller {
-	p := &poller{cpuSamples: [2]cpuSample{takeCPUSample(), takeCPUSample()}}
+	p := &poller{}
 	p.timer = time.AfterFunc(time.Hour, p.poll)
 	p.timer.Stop()
-	go func() {
-		ticker := time.NewTicker(cpuSampleInterval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ticker.C:
-			case <-ctx.Done():
-				return
-			}
-			p.mutex.Lock()
-			p.cpuSamples = [2]cpuSample{p.cpuSamples[1], takeCPUSample()}
-			p.mutex.Unlock()
-		}
-	}()
+	go p.sampleCPUUsage(ctx)
 	return p
+}
+
+func (p *poller) sampleCPUUsage(ctx context.Context) {
+	ticker := time.NewTicker(cpuSampleInterval)
+	defer ticker.Stop()
+	for {
+		startTime, startCPUTime := time.Now(), readCPUTime()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		p.isBusy.Store((readCPUTime() - startCPUTime).Seconds() >= minBusyCores*time.Since(startTime).Seconds())
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // PrioritizeBarrierLane makes a busy process handle the messages of LaneBarrier ahead of its
 // runnable goroutines for duration, which replaces that of earlier calls and may be 0.
 func (t *Transport) PrioritizeBarrierLane(duration time.Duration) {
 	p := t.poller
+	if duration > 0 && !p.isBusy.Load() {
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	switch {
-	case duration == 0 || now.Before(p.endTime):
-		p.endTime = now.Add(duration)
-	case p.measureBusyCores() >= minBusyCores:
-		p.endTime = now.Add(duration)
+	if duration > 0 && now.After(p.endTime) {
 		p.timer.Reset(pollInterval)
 	}
-}
-
-// measureBusyCores returns the CPU usage over the last one to two sample intervals. It needs p.mutex.
-func (p *poller) measureBusyCores() float64 {
-	first, last := p.cpuSamples[0], takeCPUSample()
-	return float64(last.cpuTime-first.cpuTime) / float64(last.wallTime.Sub(first.wallTime))
+	p.endTime = now.Add(duration)
 }
 
 func (p *poller) addConnection(link *link, connection *connection) {

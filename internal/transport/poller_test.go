@@ -13,9 +13,7 @@ import (
 
 // startPolling starts the poller of transport as if the process were busy.
 func startPolling(transport *Transport) {
-	transport.poller.mutex.Lock()
-	transport.poller.cpuSamples[0].cpuTime -= time.Hour
-	transport.poller.mutex.Unlock()
+	transport.poller.isBusy.Store(true)
 	transport.PrioritizeBarrierLane(time.Hour)
 }
 

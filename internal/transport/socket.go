@@ -104,10 +104,14 @@ func (s *socket) runWithoutReadLock(read func(descriptor uintptr) (isDone bool))
 	return errWouldBlock
 }
 
-// waitUntilReadable returns once a read would not block.
+// waitUntilReadable returns once a read is unlikely to block.
 func (s *socket) waitUntilReadable() error {
-	return s.raw.Read(func(descriptor uintptr) bool {
-		return pollNonblocking([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}) != 0
+	hasWaited := false
+	return s.raw.Read(func(descriptor uintptr) (isDone bool) {
+		// RawConn.Read forgets earlier notifications, so the socket is checked before the wait.
+		isDone = hasWaited || pollNonblocking([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}) != 0
+		hasWaited = true
+		return isDone
 	})
 }
 

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/resp"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // replyError is an error reply as the client sees it. Its first word is the error code.
@@ -29,9 +31,10 @@ const (
 )
 
 const (
-	errNoCluster = replyError("CLUSTERDOWN This node has not joined a cluster; run stillpoint init")
-	errStarting  = replyError("LOADING This node is starting")
-	errUnknown   = replyError("UNKNOWN The write was proposed but is undecided; it may or may not take effect")
+	errNoCluster  = replyError("CLUSTERDOWN This node has not joined a cluster; run stillpoint init")
+	errStarting   = replyError("LOADING This node is starting")
+	errUnreadable = replyError("TRYAGAIN Not applied: this node could not read its data")
+	errUnknown    = replyError("UNKNOWN The write was proposed but is undecided; it may or may not take effect")
 )
 
 func newArityError(name string) error {
@@ -41,11 +44,16 @@ func newArityError(name string) error {
 // translateError returns the reply for an error of a service.
 func translateError(err error, isWrite bool) error {
 	var reply replyError
+	isUndecodable := errors.Is(err, base.ErrCorrupt) || errors.Is(err, base.ErrUnknownVersion)
 	switch {
 	case errors.As(err, &reply):
 		return reply
-	case errors.Is(err, multiraft.ErrUnknown) && isWrite:
+	case errors.Is(err, storage.ErrUnreadable): // A failed read of a proposed command gives ErrUnknown.
+		return errUnreadable
+	case (errors.Is(err, multiraft.ErrUnknown) || isUndecodable) && isWrite:
 		return errUnknown
+	case isUndecodable:
+		return errUnreadable
 	case errors.Is(err, kv.ErrLoading):
 		return replyError("LOADING A restore is replacing the contents of the cluster")
 	case errors.Is(err, multiraft.ErrUnknown), errors.Is(err, multiraft.ErrNotLeader),

@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/kv"
 	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/resp"
+	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -70,6 +71,8 @@ func TestServiceErrorsBecomeSpecifiedCodes(t *testing.T) {
 		multiraft.ErrUnknown:     {"-UNKNOWN ", "-TRYAGAIN "},
 		multiraft.ErrNotProposed: {"-TRYAGAIN ", "-TRYAGAIN "},
 		multiraft.ErrNotLeader:   {"-TRYAGAIN ", "-TRYAGAIN "}, // Never a redirect to this node.
+		storage.ErrUnreadable:    {"-TRYAGAIN ", "-TRYAGAIN "},
+		base.ErrCorrupt:          {"-UNKNOWN ", "-TRYAGAIN "},
 		multiraft.ErrDiskFull:    {"-ERR ", "-ERR "},
 		kv.ErrConflict:           {"-TRYAGAIN ", "-TRYAGAIN "},
 		kv.ErrLoading:            {"-LOADING ", "-LOADING "},

@@ -134,6 +134,19 @@ func (e *Engine) classifyError(err error) error {
 	return err
 }
 
+// classifyReadError makes err wrap ErrUnreadable. A failed system call fails the engine, so that
+// another replica takes over, unless the process only lacks descriptors or memory.
+func (e *Engine) classifyReadError(err error) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("%w: %w", ErrUnreadable, e.classifyError(err))
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && errno != syscall.EMFILE && errno != syscall.ENFILE && errno != syscall.ENOMEM {
+		e.fail(err)
+	}
+	return err
+}
+
 // classifyOpenError also recognizes missing and truncated files, which pebble.Open does not mark.
 func (e *Engine) classifyOpenError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, pebble.ErrDBDoesNotExist) ||

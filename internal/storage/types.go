@@ -17,6 +17,8 @@ const DefaultMemoryBytes = 1 << 30
 var (
 	// ErrClosed is returned by operations on a closed Engine or Pin.
 	ErrClosed = errors.New("storage is closed")
+	// ErrUnreadable is wrapped by the error of a Get or Scan that could not read a file.
+	ErrUnreadable = errors.New("read storage")
 	// ErrNoGroup is returned by operations on a group that was dropped or is not part of a Pin.
 	ErrNoGroup = errors.New("group is not stored")
 	// ErrChangeLogGap means that the change log does not reach back to the requested index.

@@ -179,7 +179,7 @@ func (s *sharedSnapshot) getFromPebble(key []byte) ([]byte, bool, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {
-		return nil, false, s.engine.classifyError(err)
+		return nil, false, s.engine.classifyReadError(err)
 	}
 	value = append([]byte{}, value...)
 	return value, true, closer.Close()
@@ -203,11 +203,11 @@ func (v *view) scanBelow(overlay tableView, lower, upper []byte, visit func(key,
 	bounds.LowerBound, bounds.UpperBound = v.space.encodeBounds(sectionRecords, lower, upper)
 	stored, err := v.snapshot.NewIter(&bounds)
 	if err != nil {
-		return v.group.engine.classifyError(err)
+		return v.group.engine.classifyReadError(err)
 	}
 	tables := newTableIterator([]tableView{overlay, v.active, v.frozen}, lower, upper)
 	mergeRecords(&tables, stored, visit)
-	return v.group.engine.classifyError(stored.Close())
+	return v.group.engine.classifyReadError(stored.Close())
 }
 
 // mergeRecords visits the records of tables and stored in ascending order. It stops at the first

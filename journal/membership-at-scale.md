@@ -73,6 +73,11 @@ The price is that `status` takes about 2 s, not 0.3 s, to be complete after a co
 **Leader reports cloned 262 kB per merge** on every node, 4% of start-up CPU in a profile of 40 nodes. The table is now
 copied in chunks of 128 entries. I did not measure that change by itself.
 
+**The coordinator's memory has no single cause.** With 400 nodes on one 8-core machine (one run), it had 52 MB resident: 21 MB private, against
+11 MB on the median node, and 31 MB of the executable. The executable's part was 39 to 44 MB in the runs above, and decides whether the goal is met.
+The largest item of its 14 MB heap was the placement, at 3 MB, which every node has. The threshold for returning idle memory went from 8 to 3 MiB of growth.
+700 nodes did not start on those 8 cores.
+
 ## What remains
 
 A placement change still costs each node a scan of all shards: 3.5% of a core on a node that takes no part in a

@@ -8,9 +8,8 @@ Instead every `init` is forwarded to the lowest join address and needs all join 
 write of topology version 1 is the commit. The other servers find their token in it and need no coordinator.
 The token is synced before it is announced, or a crash right after init would leave the first voters without owners.
 
-A wiped node whose only join address is itself cannot find its cluster, so the coordinator's probes of dead
-addresses double as invitations. One gap remains: `init --replicas 1` on such a node while the coordinator is
-unreachable forms a new cluster.
+A wiped node whose only join address is itself cannot find its cluster, so members invite the servers at the addresses
+of absent nodes. At first only the coordinator did; [disk-rollback.md](disk-rollback.md#wiped-nodes) has the gap that this left.
 
 ## Leader changes do not go through the system group
 
@@ -35,6 +34,7 @@ the topology, which needs a majority of each of its groups. The restart is an `e
 |---|---|---|
 | Simulator | A move counted as finished once the leader had the new voters. An election could still need the erased replica. | Wait until a quorum durably knows that the change is committed. |
 | Restore tests under load | During a joint configuration the union of voters had 3 live nodes, so `status` reported full replication. The test then killed a node, and the old majority was gone. | A shard is under-replicated while any old or new voter is down. |
+| A restore test, once in CI | A shard grew from two voters to three. Its leader applied the change and reported three, `status` showed full replication, and the test killed the leader. The other old voter probably did not know the commit yet, and so still needed the leader; the logs do not show it. | A growing shard is under-replicated until its move is finished. |
 | Reading the code | A node inferred "removed by an operator" from having seen its mode `REMOVING`. A drained node is removed 10 ms later, and a delta can skip the mode, so it would have rejoined as a new node. | The topology lists removed ids. |
 | 400-node rebalance | `status` showed up to 15 unavailable shards that were serving: the old leader's report arrived before the new one's. | A resigned leader counts for two report intervals. |
 | Client tests | `init` returned while some first elections had gone to another replica, and leaders then moved. | `init` also waits for the preferred leaders. |

@@ -111,9 +111,7 @@ func (c *Coordinator) GetStatus() Status {
 		for _, node := range shard.Replicas {
 			replicaCounts[node]++
 		}
-		// Until a move is finished, an election may need a majority of the old voters too.
-		isOldVoterDown := slices.ContainsFunc(current.GetShard(shard.ID).Departing, func(replica base.ReplicaID) bool { return !current.IsUp(replica.Node()) })
-		if isOldVoterDown || countUp(current, shard.Replicas) < max(current.ReplicationFactor, len(shard.Replicas)) {
+		if isUnderReplicated(current, shard) {
 			status.UnderReplicatedShardCount++
 		}
 		if chosen := placement.ChooseLeader(current, shard.ID, shard.Leader); shard.Leader != 0 && chosen != 0 && chosen != shard.Leader {
@@ -135,6 +133,16 @@ func (c *Coordinator) GetStatus() Status {
 		}
 	}
 	return status
+}
+
+// isUnderReplicated reports whether shard tolerates fewer failures than its replica count implies.
+// Until a move is finished, a follower may not know that the change is committed, so an election may
+// need a majority of the old voters too. Those of a growing group are too few.
+func isUnderReplicated(current *topology.Topology, shard ShardStatus) bool {
+	placed := current.GetShard(shard.ID)
+	isGrowing := placed.IsMoving && len(placed.Departing) == 0
+	isOldVoterDown := slices.ContainsFunc(placed.Departing, func(replica base.ReplicaID) bool { return !current.IsUp(replica.Node()) })
+	return isGrowing || isOldVoterDown || countUp(current, shard.Replicas) < max(current.ReplicationFactor, len(shard.Replicas))
 }
 
 // ListShards describes every shard, in slot order.

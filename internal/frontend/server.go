@@ -184,6 +184,10 @@ func (s *Server) addConnection(socket net.Conn) (isAccepted bool) {
 }
 
 func (s *Server) refuseConnection(socket net.Conn) {
+	if s.ctx.Err() != nil { // A client takes an ERR reply as final, and retries after a closed connection.
+		_ = socket.Close()
+		return
+	}
 	countDisconnect(reasonConnectionLimit)
 	select {
 	case s.refusals <- struct{}{}:

@@ -1,0 +1,32 @@
+package frontend
+
+import (
+	"io"
+	"net"
+	"testing"
+)
+
+// acceptOnceListener ignores Close, like a listener whose Accept has already returned.
+type acceptOnceListener struct {
+	net.Listener
+	socket net.Conn
+}
+
+func (l *acceptOnceListener) Close() error { return nil }
+
+func (l *acceptOnceListener) Accept() (socket net.Conn, err error) {
+	if socket, l.socket = l.socket, nil; socket == nil {
+		return nil, net.ErrClosed
+	}
+	return socket, nil
+}
+
+func TestConnectionAcceptedDuringCloseGetsNoReply(t *testing.T) {
+	server := newFourNodeFixture(t).server
+	server.Close()
+	client, socket := net.Pipe()
+	server.Serve(&acceptOnceListener{socket: socket})
+	if reply, err := io.ReadAll(client); len(reply) > 0 || err != nil {
+		t.Fatalf("reply = %q with error %v, expected the connection to be closed", reply, err)
+	}
+}

@@ -1,5 +1,7 @@
 # The barrier at 400 and 1,000 processes
 
+Saturated CPUs are the subject of [barrier-under-saturation.md](barrier-under-saturation.md), which came later.
+
 ## Problem
 
 The goal is a median longest hold within twice the floor of a bare two-level barrier on the same 32 cores:

@@ -10,7 +10,7 @@ import (
 // them. runtime.Gosched is not enough: the scheduler polls the network only when nothing is runnable.
 const (
 	sliceDuration = 2 * time.Millisecond
-	pauseDuration = 300 * time.Microsecond
+	pauseDuration = time.Millisecond
 	// stepsPerCheck exempts short loops, and spares most steps the reading of the clock.
 	stepsPerCheck = 32
 )

@@ -74,7 +74,7 @@ func runScale(b *testing.B, nodeCount, shardCount int) *workload.Report {
 	must(err)
 	config := workload.NewConfig()
 	config.Rate, config.SnapshotCount, config.SnapshotInterval = *scaleRate, *scaleSnapshotCount, 0
-	runContext, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(config.SnapshotCount)*5*time.Second)
+	runContext, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(config.SnapshotCount)*10*time.Second)
 	defer cancel()
 	report, runErr := workload.Run(runContext, config, workload.Instance{}, workload.NewTarget(clients.Data, clients.Admin, clients.Repository), func(string, ...any) {})
 	attempts, err := snapshot.GetHistory(ctx, clients.Admin)

@@ -79,6 +79,10 @@ That is 2.37 times Valkey, and 2.26 times its 967,000 with four times as many wr
 2.9 GB/s for new blocks in a bare loop. A run on the development machine reached 2.5 M with its logs busy 86% of the time and 7 of
 32 cores idle, so disk and CPU are now about equally near. The profile is flat.
 
+The cost is memory under overload. On a busy machine, with `--memory 512MiB`, the largest resident size of two runs was 482 and 511 MiB,
+against 411 and 415 before these changes and the engine's. One heap profile shows 206 MB live against 165, spread over all buffers,
+at 40% more throughput. GET is unchanged (1.97 M/s for both, three runs each).
+
 Not built: dropping a SET that a later one in the same entry overwrites. It would help only skewed keys at saturation.
 
 ## Low rates: the waits cannot be removed for free

@@ -81,6 +81,8 @@ With a time slice of 100 µs (`sched_setattr`), messages were read sooner, but t
 | 100 processes on 8 cores, 5,000 writes/s | 0 of 19, 0 of 25, 0 of 17 | 5 of 18, 8 of 10, 8 of 11 | 58, 44, 53 ms |
 | 100 processes on 8 cores, closed loop | 0 of 27, 0 of 29, 0 of 26 | **1 of 13, 1 of 14, 1 of 16** | 64, 159, 65 ms |
 
+"Before" is the parent of commit 3d35959, and "after" is d43e953, whose timer needed 0.2 cores. On a second VM the last row gave 0 of 12, 1 of 15 and 0 of 11.
+
 The checker ran on the separate VMs, and passed all 24 snapshots. No write failed there, and the longest hold was 74 ms. Those VMs share their
 core with a user-space tunnel, and are slow without snapshots too. For the two closed-loop runs, in ms:
 
@@ -99,8 +101,8 @@ CUT takes 2 to 7 ms, up to 40 ms for nothing. A zone that catches up was not mea
 With 250 processes on 8 cores, `perf` inside the holds shows no dominant cost: 28% idle, 12% Go scheduler, 11% sending, 8% foreground writes,
 5% each for reading, the monitor thread, the own-term check and the pin, and 7% allocation, mostly on cold caches. Cores idle while relays wait in another
 core's run queue. Nothing here cut that. The first version of the poller added to it: the median hold was 19.4 ms against 19.2 in six
-pairs of runs on two VMs, but 2 to 11 ms longer on a third, and ACQUIRE was about 2 ms longer. It called `getrusage` for each message and `ppoll`
-twice; one `ppoll` remains, after the reply. That version was not measured at this size.
+pairs of runs on two VMs, but 0 to 21 ms longer on a third, and ACQUIRE was about 2 ms longer. It called `getrusage` for each message and `ppoll`
+twice; one `ppoll` remains, after the reply. The final version was not measured at this size.
 
 ## The slow writes of the export window
 

@@ -80,6 +80,16 @@ speed. The limit is 4 MiB/s plus the bytes done per 15 s. A second, averaged sig
 
 The price is a small full snapshot that takes four times as long under load.
 
+A quarter of the `windows/reads` scenario (3 nodes, 90 shards, 250,000 keys, 12,500 operations/s of which a tenth are reads, 30 checked snapshots),
+alternating on two 8-core VMs. Each figure is the export-window p99 divided by the p99 between snapshots:
+
+| | Writes | Reads | Write p99 in the export window, ms |
+|---|---|---|---|
+| Before | 1.44, 1.23, 1.69, 1.39 | 1.67, 1.48, 2.36, 2.17 | 6.4, 7.9, 6.0, 7.4 |
+| Slow start | 0.97, 1.10, 1.12, 1.06 | 1.02, 1.19, 1.23, 1.16 | 5.9, 5.0, 4.3, 4.7 |
+
+Writes are at the goal of 1.1, and reads still miss it.
+
 The slow start also took over the job of the slow ceiling, which was to keep a short export from finding a capped disk's limit. So the
 ceiling now doubles in 8 s except for the minute after congestion. In the model of a 1 GB/s disk, a one-minute transfer averages 495 MB/s at
 1.07 times the quiet p99, and a four-minute export 609 MB/s (96 before). The test expects 300 MB/s again. No real fast disk was measured.
@@ -107,7 +117,24 @@ the saturated runs, whose compactions raised its quiet p99. In the last row the 
 - **The S3 driver undid the pacing**, as the kernel had: it collected 8 MiB and sent it at once. The request body is now paced too.
 - **The naive design did little harm here**, which I had not expected. The small S3 server limited it to 31 MB/s per node.
 - **Hold time does not depend on the data.** The longest hold had a median of 3.1 ms (at most 5.3) in 15 snapshots of 10,000 keys, and of
-  2.2 ms (at most 5.9) in the 17 snapshots above.
+  2.3 ms (at most 5.9) in the 17 snapshots above.
+
+A fifth cluster had an 8-core S3 server that stored in memory, and a 3 ms round trip. There the current design gave 1.04, 1.11 and **1.36**, in 43 to 47 s,
+alternating with the naive one at 1.09, 1.35 and 1.35, in 13 s. So 10 of 11 runs meet the goal. In the one that does not, the quiet p99 was low (9.8 ms)
+and the p99 stayed at 17 ms after the export, which suggests drift but does not prove it.
+
+### One capped disk for everything
+
+With S3, an export only reads the node's disk. The storm appears when it also writes there. Two 8-core VMs each ran three servers and a
+directory repository on one disk capped at 95 MiB/s, in one cgroup of 1.5 GiB, with the same data and command.
+
+| Design | Quiet p99, ms | Export p99, ms | Ratio | Export, s |
+|---|---|---|---|---|
+| Current | 3.1, 2.5, 5.1, 5.9 | 9.6, 5.6, 8.6, 8.8 | **3.1, 2.2, 1.7, 1.5** | 44 to 49 |
+| Naive | 2.3, 2.5, 4.5, 4.1 | 2,900, 1,210, 1,198, 890 | 218 to 1,263 | 24; one attempt aborted after 15 s without progress |
+
+This **misses** 1.25. In three of the runs, p99 rose after about 30 s, when the three exports together neared the cap, and then reached 10 to 34 ms in many seconds.
+My guess is that each pacer keeps probing: congestion below twice the floor does not lower the ceiling, and each node has only a third of the disk.
 
 ## De-synchronization
 
@@ -128,6 +155,15 @@ Wider ranges were not tried, because latency did not depend on how many nodes we
 from 1 ms to 13 to 30 ms for two seconds in each of six runs. One unlink of 256 MiB stalls the disk that long. In a script that only synced a log
 beside the deletion, p99 was 22 and 27 ms with unlink, 2.7 and 4.0 when the file was truncated by 16 MiB at a time, 3.2 and 2.8 by 4 MiB, and
 1.2 and 2.7 when idle. The driver now unlinks the file and then truncates it by 8 MiB, unless it has another hard link (f80b0ec).
+
+On a 4-core VM, three alternating runs then gave a p99 of 1.7 to 2.0 ms in the worst second, against 20 to 24 ms with unlink and 0.7 ms quiet. The
+deletion takes 3.1 s instead of 2.0.
+
+## Known limit: increments of uncached keys
+
+A point read that waits for the disk is charged as 2 KiB, so the floor exports about 7,000 such keys a second, twice a leader's 3,750 writes/s at the
+customer. At 11,250 uniform writes/s on a busy machine, consecutive increments took 4, 9 and 33 s: each was slower than the changes arrived.
+A lower charge was not tried, because at the floor these reads already take about 60 MB/s of the disk.
 
 ## Not measured
 

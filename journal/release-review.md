@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read `multiraft`, `raftlog`, `storage`, `export`, `restore`, `repository/driver` and most of
 `snapshot`, `kv` and `txn`, concentrating on the runtimes that the simulator does not run. It also ran the real-process tests on
-servers built with the race detector.
+servers built with the race detector. A [second review](#second-review) covers the later changes.
 
 ## Fixed
 
@@ -47,19 +47,60 @@ transport's 64 MiB (requests and watches are limited to 16 MiB each).
 - `deadcode` found one unused function, and one that only its own package's test used. Both are removed.
 - Imports follow the table in `docs/architecture.md`, and every format listed there has a version.
 
+## Second review
+
+Another model that wrote none of the code read the changes from a569180 to 67e3757 in `storage`, `multiraft`, `raftlog`, `frontend`,
+`transport`, `kv`, `txn`, `cluster`, `datadir`, `barrier`, `snapshot`, `export`, `pace` and `repository`, and the staging in `restore`. It
+did not read the changes in the simulator, or most of those in the restore's coordinator, which the simulator runs. **It found no bug.**
+
+It ran one experiment: six groups with 1,000 commits each and a 2 MiB budget, with concurrent views and prefetches that checked every
+value read. All seven runs passed, two of them with the race detector. The test was not kept, because
+`TestConcurrentReadersSeeWholeBatches` and `TestEngineMatchesModel` both fail for each of three mutations: level 0 searched from oldest
+to newest, a row cached across a flush, and an old view reading the latest files. Everything else below comes from reading.
+
+| Assumption that holds | Source |
+|---|---|
+| `DB.SSTables` lists level 0 by ascending sequence number, so the first file of the reversed list that has a key has its newest version | Pebble v2.1.7 `db.go`; `cmpSeqNum` in `table_metadata.go` |
+| `CompactionEnd` runs *before* the read state is updated. The refresh still lists the outputs, because it calls `NewSnapshot`, which waits for Pebble's mutex, before `SSTables`, which does not. | `compaction.go` |
+| A TLS read can be repeated after `EAGAIN` | `TestPollerAndReaderShareAConnectionInOrder`, with TLS |
+
+| Suspected failure | What excludes it |
+|---|---|
+| Deleting a pack truncates data that is still referenced | The file is truncated only after the unlink is durable, and only with a link count of 0. A reader opens the file for each range, so it gets a short read at worst. |
+| Sends outside the mutex reorder a peer's batches, or acknowledge before the sync | Batches are queued under the mutex, and one goroutine at a time drains a queue. The Core still decides when a message may leave. |
+| The proposer overtakes the log writer | `drainMutex` is held from taking proposals until the Core has them |
+| The logs stay paused | Every way of opening the gate, its timer included, goes through `openLocked` |
+| A command of an ended coordinator term applies later | It carries its term, and precedes the successor's first command in the log or is refused |
+| A restored id ages too early if the generation numbers of two clusters coincide | Its start time is then at least 0 on a clock that restarts at 0, so it is only kept longer |
+| Paced S3 uploads exceed the export's stall timeout of 15 s | They run at 6 MiB/s or more, and an upload buffers a few parts of 8 MiB |
+| Queued transactions hang at shutdown | `abandonJobs` visits `jobList`, which includes those without an attempt |
+
+`deadcode -test` reports nothing. Without tests it reports three functions outside the simulator and the test helpers, all of which tests call.
+Imports follow the table in `docs/architecture.md`.
+
+Three entries have left the next table:
+
+| Finding | Fix |
+|---|---|
+| A system command that was undecided for 1.5 s ended the coordinator's term | The coordinator waits for the outcome (31d8736, `TestExportSurvivesSlowSystemGroup`) |
+| A failed `DropGroup` could make a node quarantine itself | The group is erased before its replica is created (31d8736, `TestReplicaIsCreatedAgainAfterAFailedErasure`) |
+| A pin kept flushed tables outside the engine's budget | They are charged to the row cache (f8f2b25). The excess is still listed below. |
+
 ## Left
 
 These come from reading, and none has a test.
 
 | Finding | Why it stays |
 |---|---|
-| One system command that is undecided for 1.5 s ends the coordinator's term, and so aborts a running export. Under sustained overload no snapshot completes (seen in the failed run). | It is safe. Waiting for the outcome instead needs a proposal without a deadline. |
-| If `DropGroup` fails, the same group is created again, and the node restarts before its state transfer, the node quarantines itself. | It is safe, and needs three coincidences. |
-| A pin keeps flushed tables in memory outside the engine's budget, until their shards are exported. | At most one more table budget per pin. |
+| The row cache has an eighth of the engine's budget and the tables have half, so most of what a pin can retain is still outside the budget. | At most one more table budget per pin. Charging the flusher would let a snapshot block writers. |
+| Stepwise deletion frees at most 800 MiB/s per process, less the time of its syncs: over 10 hours for 30 TB in a directory repository. The pacer's floor allowed 1 GiB/s. | A faster rate stalls the log on the same disk. A sweep that times out after an hour has kept its progress. |
+| While a node's next log frame is full, its quorum checks wait up to 100 ms behind unread entries. | They share a connection. See the follower's bound above. |
+| The disk check reports a divergence without comparing an entry if a peer is known to be rolled back, and has compacted its log beyond this node's in a later term. A node that only lagged then stops too. | It keeps its data, and the alternative overwrites acknowledged writes. |
+| Point reads use Pebble's `sstable` and `sstable/block` packages and its file names directly, so an upgrade of Pebble can break them. | `TestFileSetAgreesWithPebble` compares both paths. |
 | An append rewrites the last partial 4 KiB block, so the log assumes that a torn write leaves each sector old or new. | Devices do, and padding would triple the log; see [raft-log.md](raft-log.md). |
 | An S3 retry after a lost response meets its own object, and fails the attempt with `ErrExists`. | The request retries with a new attempt. Manifests and shard tables compare the stored object instead. |
 | The users file's version is a comment, which the parser ignores. | People edit the file. |
 | A six-line "fail on error" helper stands in 11 test packages under four names, and a directory sync exists for each of `os`, `os.Root` and Pebble's `vfs`. | Sharing them adds more imports than it removes lines. |
 | `cmd/stillpoint` imports `barrier` and `catalog` for the types in admin responses, and `driver` to create key files durably. | A second set of types would only be copied field by field. |
 
-The pairs that the duplicate finder ranks highest are import blocks, struct declarations and command boilerplate.
+The most similar pairs of code are import blocks, struct declarations, command boilerplate and test setup.

@@ -48,26 +48,32 @@ configuration that still depended on a dead node, and the test then killed a sec
 
 ## Speed
 
-`go test ./test/restore -run '^$' -bench Restore -benchtime 1x -restore.bytes B -restore.nodes N -restore.shards S`: 24-byte
-keys, 200-byte incompressible values, a directory repository on the same disk, 1 GiB of `--memory`. The time is that of the whole
-command, and the rate counts all replicas. The disk figure is one buffered writer of the same number of bytes with a final sync,
-just before the restore.
+`go run ./benchmarks -gigabytes G '^restore/'`: 24-byte keys, 200-byte incompressible values, 1 GiB of `--memory`. The time is that
+of the whole command, and the rate counts all replicas, which share one disk. The disk figure is one file of the same size, written
+just before with direct I/O, four 4 MiB requests at a time, and a final sync. An earlier benchmark compared with one buffered writer,
+which measured the page cache's allocation more than the disk, and gave ratios of up to 3.5.
 
-| Machine | One copy | Nodes | Shards | Restore, MB/s | Disk, MB/s | Ratio | Peak RSS of a node |
-|---|---|---|---|---|---|---|---|
-| 8-core VM | 10 GB | 1 | 90 | 575 | 341 | 1.7 | 181 MB |
-| 8-core VM | 5 GB | 3 | 90 | 1,096 | 613 | 1.8 | 143 MB |
-| 8-core VM | 5 GB | 1 | 1 | 391 | 1,282 | 0.3 | 79 MB |
-| 32 cores, shared, load average 50 | 10 GB | 1 | 90 | 681, 1,140 | 219, 328 | 3.1, 3.5 | 354, 369 MB |
+Idle machine with 32 cores, commit f6c614c, 10 GB a copy, the repository on the same disk and in the page cache. Every run is listed.
 
-These are single runs on virtual disks whose bandwidth varied by a factor of four between runs, so the ratios are weak evidence.
-Against the 2,030 MB/s that such a disk has shown for 1 GiB on a quiet day, the 90-shard rates are 28% to 56%. A 10 GB restore
-with three replicas was not measured, for lack of disk space.
+| Replicas | Shards | Restore, MB/s | Disk, MB/s | Ratio | Peak RSS of a node, MiB |
+|---|---|---|---|---|---|
+| 3 | 90 | 911; 853; 651 | 1,341; 1,385; 804 | 0.68; 0.62; 0.81 | 295; 300; 295 |
+| 3 | 1 | 798; 868 | 1,112; 981 | 0.72; 0.88 | 285; 279 |
+| 1 | 1 | 575 | 1,765 | **0.33** | 336 |
 
-A shard is one stream: one goroutine reads and verifies, and one builds tables. So a node with a single shard **misses** half of
-the disk's bandwidth, and it takes several shards per node to reach it. Splitting a shard between several table writers would fix
-that, and was not built, because the design has 90 replicas per node. The two-goroutine pipeline was not measured against one; it is
-also what lets a cancelled restore leave a hung repository read behind.
+The last row misses half of the disk, for a reason that was not isolated.
+
+A shard used to be one stream: one goroutine reads and verifies, and one builds tables. Now a node with fewer shards than workers
+divides each shard into slot ranges, whose files one ingestion installs. On 8-core VMs, alternately, with the repository in memory:
+
+| MB/s (ratio to the disk) | One stream a shard | Slot ranges | And finished files leave the page cache (chosen) | Direct I/O instead |
+|---|---|---|---|---|
+| 5 GB, 1 replica, 1 shard | 113; 112 (0.03; 0.10) | 606; 664 (0.51; 0.62) | 900; 1,005 (0.77; 0.93) | 785 (0.47) |
+| 4 GB, 3 replicas, 90 shards | | 724; 782; 773 (0.15; 0.38; 0.42) | 1,269; 1,150; 1,246 (0.68; 0.73; 0.98) | 1,204; 1,196 (0.45; 0.77) |
+
+One stream had reached 391 MB/s on another VM. Evicting probably gains because the kernel reuses the same pages, and fresh ones are
+expensive in a VM. Its price is that the first reads after a restore or a transfer go to the disk. The two-goroutine pipeline was not
+measured against one; it is also what lets a cancelled restore leave a hung repository read behind.
 
 Other shapes, on the 8-core VM with `dev` and `restore --replace`, three restores each:
 

@@ -76,6 +76,7 @@ On the busy 32-core machine, one run each, side by side:
 | Bloom filters in the bottom level, through `SeekPrefixGE` | Absent keys 11.9 → 5.6 µs, present keys 10.5 → 12.0. Rejected: at 225 GB the filters exceed the block cache, and every read would load one. |
 
 I had assumed that reads from Pebble take about 2 µs. They take 10 once the data exceeds the block cache, which is why the row cache exists.
+[reads-from-disk.md](reads-from-disk.md) has the later work on reads, and on parallel flushes.
 
 ## Checks
 

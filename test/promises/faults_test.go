@@ -160,9 +160,7 @@ func overlapFaults(c *cluster, _, _ *server) {
 			s.sendSignal(syscall.SIGSTOP)
 			undos[s] = func() { s.sendSignal(syscall.SIGCONT) }
 		case 3:
-			s.sendSignal(syscall.SIGSTOP)
-			s.shutDownVolume()
-			s.stopProcess(syscall.SIGKILL)
+			powerOff(s)
 			undos[s] = s.remountAndStart
 		default:
 			undos[s] = dropPackets([]*server{s}, c.listOtherServers(s)[rand.N(2):])

@@ -126,14 +126,23 @@ func (s *server) remountAndStart() {
 	s.startProcess()
 }
 
-func cutPower(servers ...*server) {
+// powerOff requires the servers to run until SIGSTOP. A thread that has not stopped yet can then meet the failed disk, and exit first.
+func powerOff(servers ...*server) {
 	for _, s := range servers {
 		s.sendSignal(syscall.SIGSTOP)
+		s.isStopped = true
 	}
 	for _, s := range servers {
 		s.shutDownVolume()
 	}
-	killServers(servers)
+	for _, s := range servers {
+		_ = s.process.Process.Kill()
+		<-s.exited
+	}
+}
+
+func cutPower(servers ...*server) {
+	powerOff(servers...)
 	time.Sleep(rand.N(2 * time.Second))
 	for _, s := range servers {
 		s.remountAndStart()

@@ -155,10 +155,20 @@ func failDisks(servers ...*server) {
 		s.isStopped = true
 		s.shutDownVolume()
 	}
+	// A follower whose peers have all exited has nothing to write, and notices the failure only when they return.
+	var idleServers []*server
+	time.Sleep(2 * time.Second)
 	for _, s := range servers {
-		s.waitForFailure()
+		select {
+		case <-s.exited:
+			s.waitForFailure()
+			s.remountAndStart()
+		default:
+			idleServers = append(idleServers, s)
+		}
 	}
-	for _, s := range servers {
+	for _, s := range idleServers {
+		s.waitForFailure()
 		s.remountAndStart()
 	}
 }

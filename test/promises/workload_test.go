@@ -67,8 +67,12 @@ func (w *workload) startAll(ctx context.Context) {
 	w.startClients(ctx, 2**clientScale, 40*time.Millisecond, w.stepDrain)
 	w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
 	w.startClients(ctx, *bulkWriterCount, 10*time.Millisecond, writeBulkValue)
-	for index := range probeCount {
-		w.startProbe(ctx, w.formatKey("probe", index))
+	// Consecutive names have related slots, so each probe searches for one in its own range of slots.
+	for index, startedCount := 0, 0; startedCount < probeCount; index++ {
+		if key := w.formatKey("probe", index); computeSlot(key)*probeCount/16384 == startedCount {
+			w.startProbe(ctx, key)
+			startedCount++
+		}
 	}
 }
 

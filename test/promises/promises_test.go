@@ -289,8 +289,10 @@ func (c *cluster) checkCatalog(r *record, reportedStates map[string]string) {
 	c.waitUntil("the files of FAILED attempts are gone", func() error {
 		for id, state := range reportedStates {
 			paths, _ := filepath.Glob(filepath.Join(c.repository, "data", id, "*"))
-			if state == "FAILED" && len(paths) > 0 && !strings.Contains(*faultNames, "long-freeze") {
-				return fmt.Errorf("%v remain", paths)
+			for _, path := range paths {
+				if state == "FAILED" && !strings.Contains(*faultNames, "long-freeze") && !c.isPackNeeded(path, id, listed) {
+					return fmt.Errorf("%s remains", path)
+				}
 			}
 		}
 		return nil
@@ -300,6 +302,21 @@ func (c *cluster) checkCatalog(r *record, reportedStates map[string]string) {
 	if last := r.Snapshots[len(r.Snapshots)-1]; latest.ID < last.ID {
 		r.addViolation("snapshot-list", "latest is %s, expected %s or a later one", latest.ID, last.ID)
 	}
+}
+
+// isPackNeeded reports whether the first snapshot after the FAILED attempt id builds on its pack at path.
+func (c *cluster) isPackNeeded(path, id string, listed []attempt) bool {
+	index := slices.IndexFunc(listed, func(entry attempt) bool { return entry.ID > id })
+	if index < 0 {
+		return false
+	}
+	copied := &cluster{repository: filepath.Join(c.t.TempDir(), "copy"), secrets: c.secrets}
+	isNeeded := exec.Command("cp", "-al", c.repository, copied.repository).Run() == nil &&
+		copied.runOffline("snapshot", "verify", listed[index].ID).exitCode == 0 &&
+		os.Remove(filepath.Join(copied.repository, "data", id, filepath.Base(path))) == nil &&
+		copied.runOffline("snapshot", "verify", listed[index].ID).exitCode == 1
+	c.statistics.recordEvent(fmt.Sprint("pack of a FAILED attempt, needed: ", isNeeded), 0)
+	return isNeeded
 }
 
 func (r *record) checkListedSnapshots(listed []attempt, reportedStates map[string]string) {

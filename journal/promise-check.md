@@ -17,12 +17,17 @@ of them time out after 300 ms, so some keep asking a deposed leader while others
 | Pipelines of TXN and plain commands on private keys | Replies equal a sequential execution |
 | WATCH and MULTI; PX keys; SCAN | Atomic, no lost update; no early expiry, no reappearance, all expire; no omission |
 | Two snapshot clients | **One instant:** the latest start of anything that a snapshot contains precedes the earliest end of anything that it lacks, reads included. FAILED is unlisted, unreadable and reclaimed. |
+| Pipelined transfers on six hot accounts; several connections that pipeline debits of one account until it is empty | As for transfers; no guard fails while funds remain, and none succeeds after an earlier one failed |
+| A signed, encrypted series over 20,000 imported keys, against a model | Every dump and a diff equal the model after failovers, a key rotation, deletion, retention and a scrub; increments stay under 5%; nine kinds of tampering |
+| Each role, and none, on every documented command and route | Refused exactly where the docs say; no plaintext port; no secret in logs, API or repository; every pack is an age file |
+| Ids resent every 100 ms with a 15 s retention; a 2 s schedule | No id is applied again early and all are forgotten; snapshots continue, misses are reported |
 | `restore --replace` under load and a fault | Exact contents; no old read after a new one; each acknowledged write in the safety snapshot or the new generation; ids restored |
 
 APPEND was chosen over SET for the instant check because a value then names every write in it, so writes with an unknown outcome need no search.
 
-The checkers can fail: `TestEveryCheckerCanFail` injects 33 defects into a valid record. A `-tags nobarrier` build gave 11 instant and 104
-atomicity violations in 12 snapshot requests.
+The checkers can fail: `TestEveryCheckerCanFail` injects 49 defects into a valid record. A `-tags nobarrier` build gave 11 instant and 104
+atomicity violations in 12 snapshot requests. The faults have an effect: a server whose syncs `strace` skips never recovers from `power-loss-all`,
+and a569180, which does not recognize a copied directory, loses five shards in `rollback-without-witnesses`.
 
 ## Round 1
 
@@ -74,6 +79,46 @@ The slowest replies without faults were twice those of round 1, on other VMs. Th
 The holds were short and reads were as slow, so the barrier is an unlikely cause; it was not profiled.
 Time without writes: kill under 120 ms, power loss of one node 715 ms, partitions 851 to 1,044 ms, freeze 961 ms.
 
+## Round 3, while the product changed
+
+The harness gained faults that needed separate machines before. With `-isolate`, each server has a network namespace and an ext4 image.
+A wrong neighbour entry drops packets in one direction. `EXT4_IOC_SHUTDOWN` without a journal flush is a power loss if the server is killed,
+and a failed disk if it is not. `strace` fails single syncs, or all reads. The fault `overlapping` starts and ends kills, freezes, power losses and
+partitions on any number of servers without waiting for recovery.
+
+Twenty runs on one shared machine, on twelve commits from 653edaa to b09756d: 29 M requests, 9.6 M acknowledged writes, 489 faults, 520 snapshots
+(396 failed attempts), 449 moves and 76 restores, of which 4 failed cleanly. Six runs failed, on findings 7 to 9.
+
+## Round 4, on the final code
+
+`internal/` and `cmd/` are identical from 6783d28 to 760cb03. The VMs' network is tunnelled, and their speeds vary.
+
+| Runs | Requests | Acknowledged writes | Faults | Snapshots (failed attempts) | Moves | Restores | Result |
+|---|---|---|---|---|---|---|---|
+| 254 runs on eleven 8-core VMs, each with 3 to 7 local nodes and a random set of 39 kinds of faults; two in seven secured | 103 M | 30.5 M | 2,937 | 2,915 (2,291) | 3,049 | 714, 35 failed cleanly | 235 clean. 12 hit finding 12, one finding 13, one finding 14, and five a mistake of the harness. |
+| 9 runs on one 32-core machine, with 3 to 20 nodes | 7.8 M | 2.6 M | 146 | 158 (135) | 128 | 10 | 8 clean; one hit finding 14. Two needed the restart of finding 12. |
+| Six 2-core VMs and SeaweedFS, no faults | 0.1 M | 41 k | | 25 (0) | | | Clean. No refusal; longest hold 14 ms; slowest write 147 ms, TXN 194 ms, read 159 ms |
+| The same, two runs: kill, freeze, three kinds of partition, power loss of one and of all, wipe, rollback, loss, slow disks, clocks 30 and 48 hours ahead | 1.7 M | 459 k | 23 | 140 (29) | 211 | 4 | Clean |
+| `test/faults` for 13 minutes on each of three VMs, random seeds, one secured | 0.7 M | | 1,685 | 1,782 | | 193 | Clean |
+
+No record showed a lost, doubled or reordered write, a stale read, a split transfer, a wrong snapshot or a wrong restore. A run that stops on a fault has no
+checked record. Of the restores that failed, 31 lost a staging node and 4 its disk; all kept the old contents. 18 snapshot requests gave up without an outcome.
+
+Time without writes on the six VMs: under 120 ms after a kill, 762 ms after the power loss of one node, 992 to 1,022 ms after a freeze or a partition, and
+2.4 to 3.8 s after the power loss of all (5.5 s with disks at 200 IOPS), of which 1 to 2 s were before the restart. Several faults showed no outage, probably because their node led no probed shard.
+The slowest replies without faults count from the start of a pipeline, now also of contended transfers. They exceed 100 ms, but so do reads, which no barrier holds;
+this run neither shows nor rules out a delay of 100 ms by a snapshot.
+
+## The deployment guide and the runbook
+
+Their shell blocks were extracted and run in one Bash session against four Debian 12 machines under QEMU's software emulation, with systemd 252, SSH, TLS,
+users, signing, encryption, and SeaweedFS as S3. Only the repository URL and its credentials were replaced. That covers the installation, a rolling upgrade,
+adding and removing a node, a lost cluster, a rollback and its undo, and a diverged node, made by really rolling a volume back. A kill, an abort, a reboot, a corrupt
+engine and a purge behaved as documented. The *Lost majority* commands ran on a healthy cluster only; `TestRestoreOverALostMajorityKeepsASalvageCopy` has the real case.
+
+Prometheus scraped that cluster with the documented configuration. All alert rules loaded, and all 27 queries of the dashboard returned series.
+**The dashboard was not loaded into Grafana**, which neither Debian 12 nor conda-forge offered here.
+
 ## Findings
 
 1. **S3 reads exhausted the client's ports.** One `verify` of a long series opened 326 connections. Four at a time failed with `cannot assign
@@ -82,12 +127,28 @@ Time without writes: kill under 120 ms, power loss of one node 715 ms, partition
    rebuild. All other damage to one file recovered. Fixed in ac641db.
 3. **The documented undetectable rollback happens as described.** C is down, A and B take writes, A is killed, B is rolled back, B and C start: they
    serve the old value. When A returns, B is quarantined and the shards serve the new value again. The system group then had no coordinator for
-   the 28 s observed, in both trials, which no page mentioned. It is documented now, and **not fixed**.
+   the 28 s observed, in both trials, which no page mentioned. Since 31d8736 a copied directory waits for its peers, and a node that
+   returns with lost writes stops. A rollback below the file system is **still missed** while all witnesses are down.
 4. **A leader with a slow disk keeps leading.** At 10 IOPS its syncs stay under the 2 s stall limit, and its shards answered no write within
    300 ms for the whole 15 s, with two healthy followers. No promise covers this. Since 70f5f78 it hands over: 1.7 s in one trial, seen by one probe.
 5. **A restore fails if a node is wiped and rejoins between staging and the switch** (`layout places shard 6 on node 5, which has left the
    cluster`), although every new shard has a majority; `docs/restore.md` says that it continues when a node dies then. The old contents stayed
-   intact all 5 times. Not fixed.
+   intact all 5 times. Fixed in eddbd56. A wipe during staging still fails the restore cleanly, as documented.
+6. **A change of roles logged a user out.** `user add` salted the unchanged password again, so all open connections got `NOAUTH`. Fixed.
+7. **An engine read error reached clients as a final `ERR`**, 134 times in 32 faults. A resend of a committed transfer could thus be reported as
+   failed. Fixed in 46ab40c: `TRYAGAIN`, and the node stops.
+8. **A stopping server answered new connections with `ERR max number of clients reached`**, which is final too. Fixed in 791c1f5.
+9. **A failed write of Pebble's manifest was a panic**, with the exit status of a usage error. Fixed in bc4a76d.
+10. **systemd left a crashed node down.** The unit did not restart after status 2, which is also that of any Go panic, and gave up after five failed starts in 10 s. Fixed.
+11. **The runbook renamed `/var/lib/stillpoint`**, which fails on the mount point that the deployment guide advises. Fixed in both places.
+12. **A completely full disk can stop the server**, with `no space left on device` for a `.spare` log segment. It is a regression: ten such faults stopped no server of
+    a569180, and three of the final code. After a restart with free space the records were clean. **Not fixed**; `-faults full-disks` fails in about one run in three.
+13. **One node was rebuilt after a disk failure**, because its peers had seen one log frame more than its disk had. The record was clean. **The cause is unknown.**
+    It did not recur in 1,375 further disk failures or 300 failed log writes. A test of ext4 alone found no falsely acknowledged sync in 5,450 shutdowns,
+    so the product is not cleared. If it acknowledged a frame too early, two such failures at once could lose a write.
+14. **Packs of a FAILED attempt stayed in two runs.** The harness did not know that a retry may build on them, and the repositories were gone. It now checks that the
+    next snapshot needs such a pack. The one case in three runs with more data was such a retry. Sixteen rounds like the
+    failed ones left no pack, so **a rare leak is not ruled out**.
 
 Wrong guesses of the checker:
 
@@ -95,9 +156,13 @@ Wrong guesses of the checker:
   It now asks all nodes in parallel.
 - A minute without a coordinator hit several local clusters at once. The machine's disk had stalled (load 1,700); they recovered, and their records were clean.
 - An emptied `engine/` was expected to give a new node id. A node whose log is complete replays it, which is correct.
+- After the first simulated disk failure a server could not start again. `ip netns exec` had given every other server a copy of its mount, so the file system
+  stayed shut down. `nsenter --net` has no such effect.
+- Two SCANs omitted a shard. The logs showed that the node had lost it and led it again between two of the harness's reads. A SCAN is now checked only if its node won no election.
+- A server could exit on the failed disk before SIGSTOP reached all its threads (twice), and a follower without live peers never wrote to its failed disk (once).
 
-Not checked from outside: TLS and roles, signing and encryption, retention, the deployment guide's and the runbook's commands, a failed `fsync`,
-and the 24-hour retention of ids.
+Not checked from outside: the hourly, daily and monthly retention rules, certificate renewal, ids over a real 24 hours, and AWS's own S3. One capture of 60 MB
+on a secured node's interface had no key or value; the harness does not repeat that.
 
 ## Review of changed tests
 
@@ -115,3 +180,14 @@ and the 24-hour retention of ids.
 | f7c4654 | A slow-member scenario joins the simulator's draw | No check changed; each seed now means another run, and the other scenarios lose a tenth of their share |
 | 65fb017 | The largest upload of a series may be 0.5 of the data; the owner reports 0.3 before the commit | **Weaker.** Not a fault test; it still catches a missing jitter, whose share is about 1 |
 | 2e72ebb | The pacer must reach 80 MB/s on a fast disk in place of 300, over 4 minutes in place of 1 | **Weaker.** Not a fault test; it records a deliberate loss of export speed |
+| 5b462b6 | Restores the 0.3 and the 300 MB/s of the two rows above | Stricter |
+| ae85a1d, 12ae967 | The wall-clock retention test goes with its code; the simulator pipelines 75% of its transfers | As strict; new tests start servers 48 hours off |
+| c368234 | A malformed record may give an unknown-version error in place of corruption | Slightly looser; it is still refused |
+| eddbd56, 058977c | Restores take an eighth of the simulator's seeds | The sequence workload lost a sixth of its runs, until the default rose from 3,000 to 3,600 seeds |
+| 1fd59c6, c8ae509, 4897b8b, f5ced13, 0dfc9eb | More simulated operations; mutants must fail with an expected message | Stricter |
+| e46244d | A simulated restore also waits for open start requests | As strict; the timeout is the same |
+| 31d8736, ac859e3 | The simulated coordinator follows the product's new term rules | No bound changed |
+| d43e953 | A 60 ms pin need not abort an attempt, since the hold can now extend; a new 90 ms case must | As strict |
+| 7a3586f | The scale benchmark may take 10 s for each snapshot in place of 5 | **Looser.** Not a fault test |
+
+The corrections of the harness itself (20eeede, e0e0b8d, de6fc4c, 760cb03) have had no second reviewer.

@@ -114,7 +114,7 @@ func (h *Host) replayLog(segmentBytes int64) (*Recovery, error) {
 		appliedByGroup[id] = group.GetApplied()
 	}
 	recovery := NewRecovery(func(group base.GroupID) storage.Applied { return appliedByGroup[group] })
-	if h.log, err = raftlog.Open(h.config.LogDirectory, raftlog.Options{SegmentBytes: segmentBytes}, recovery.Replay); err != nil {
+	if h.log, err = raftlog.Open(h.config.LogDirectory, raftlog.Options{SegmentBytes: segmentBytes, Stopping: h.lifetime.Done()}, recovery.Replay); err != nil {
 		return nil, fmt.Errorf("open the Raft log: %w", err)
 	}
 	recovery.Finish()

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 const (
@@ -27,6 +30,8 @@ const (
 	// For larger frames, writing everything twice costs more than the journal does.
 	maxZeroFillFrameBytes = 32 << 10
 	maxZeroFillStepDelay  = 50 * time.Millisecond
+	// fullDiskRetryInterval is the delay before a write that found no free space is repeated.
+	fullDiskRetryInterval = 100 * time.Millisecond
 )
 
 // Position addresses one byte of the log: segment number<<32 | offset. A payload is contiguous, so
@@ -47,11 +52,14 @@ type Options struct {
 	SegmentBytes int64
 	// FileSystem defaults to that of the operating system.
 	FileSystem vfs.FS
+	// Stopping, once closed, makes an Append that waits for free space fail.
+	Stopping <-chan struct{}
 }
 
 // Log is an open log.
 type Log struct {
 	directory *segmentDirectory
+	stopping  <-chan struct{}
 
 	// The following fields belong to the caller of Append.
 	current      *segmentFile
@@ -94,7 +102,7 @@ func Open(directory string, options Options, replay func(payload []byte, positio
 	if err != nil {
 		return nil, fmt.Errorf("open log %s: %w", directory, err)
 	}
-	log := &Log{directory: segments, buffer: allocateBlocks(blockBytes)}
+	log := &Log{directory: segments, stopping: options.Stopping, buffer: allocateBlocks(blockBytes)}
 	if err := log.recoverSegments(numbers, replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), log.Close())
 	}
@@ -102,8 +110,8 @@ func Open(directory string, options Options, replay func(payload []byte, positio
 }
 
 // Append writes payload as one frame and returns its position after fdatasync. Only one goroutine
-// may call it at a time. After a failed write or sync every later call fails, because the kernel may
-// have discarded the unsynced pages.
+// may call it at a time. It blocks while the disk is full. After any other failed write, or any
+// failed sync, every later call fails, because the kernel may have discarded the unsynced pages.
 func (l *Log) Append(payload []byte) (Position, error) {
 	if len(payload) > MaxPayloadBytes {
 		return 0, fmt.Errorf("append to log: payload of %d bytes exceeds the limit of %d", len(payload), MaxPayloadBytes)
@@ -112,7 +120,7 @@ func (l *Log) Append(payload []byte) (Position, error) {
 		return 0, l.err
 	}
 	frameBytes := int64(frameHeaderBytes + len(payload))
-	err := l.rotateIfFull(frameBytes)
+	err := l.retryWhileDiskIsFull(func() error { return l.rotateIfFull(frameBytes) })
 	if err == nil {
 		err = l.writeFrame(payload)
 	}
@@ -144,7 +152,8 @@ func (l *Log) writeFrame(payload []byte) error {
 		count := copy(l.buffer[length:], payload)
 		payload, length = payload[count:], length+count
 		clear(l.buffer[length:roundUpToBlock(length)])
-		if err := l.current.writeBlocks(l.buffer[:roundUpToBlock(length)], blockOffset); err != nil {
+		blocks := l.buffer[:roundUpToBlock(length)]
+		if err := l.retryWhileDiskIsFull(func() error { return l.current.writeBlocks(blocks, blockOffset) }); err != nil {
 			return err
 		}
 		if len(payload) == 0 {
@@ -153,6 +162,22 @@ func (l *Log) writeFrame(payload []byte) error {
 		}
 		blockOffset, length = blockOffset+int64(length), 0
 	}
+}
+
+// retryWhileDiskIsFull repeats write, which must be idempotent, until it finds free space.
+func (l *Log) retryWhileDiskIsFull(write func() error) error {
+	err := write()
+	if base.IsDiskFull(err) {
+		slog.Warn("the Raft log waits for free disk space", "error", err)
+	}
+	for ; base.IsDiskFull(err); err = write() {
+		select {
+		case <-l.stopping:
+			return err
+		case <-time.After(fullDiskRetryInterval):
+		}
+	}
+	return err
 }
 
 func allocateWriteBuffer(minBytes int) []byte {

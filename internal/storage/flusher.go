@@ -2,16 +2,15 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
@@ -118,7 +117,7 @@ func (f *flusher) run() {
 			if isRequested {
 				f.isSweepRequested.Store(false)
 			}
-		case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+		case base.IsDiskFull(err):
 			slog.Warn("storage flush will be retried", "error", err)
 			_ = syncutil.Sleep(lifetime, retryDelay)
 		default:

@@ -91,7 +91,7 @@ Twenty runs on one shared machine, on twelve commits from 653edaa to b09756d: 29
 
 ## Round 4, on the final code
 
-`internal/` and `cmd/` are identical from 6783d28 to 760cb03. The VMs' network is tunnelled, and their speeds vary.
+`internal/` and `cmd/` are identical from 6783d28 to 760cb03. The fix of finding 12, 19d44ef, followed, and only the last row ran on it. The VMs' network is tunnelled, and their speeds vary.
 
 | Runs | Requests | Acknowledged writes | Faults | Snapshots (failed attempts) | Moves | Restores | Result |
 |---|---|---|---|---|---|---|---|
@@ -100,6 +100,7 @@ Twenty runs on one shared machine, on twelve commits from 653edaa to b09756d: 29
 | Six 2-core VMs and SeaweedFS, no faults | 0.1 M | 41 k | | 25 (0) | | | Clean. No refusal; longest hold 14 ms; slowest write 147 ms, TXN 194 ms, read 159 ms |
 | The same, two runs: kill, freeze, three kinds of partition, power loss of one and of all, wipe, rollback, loss, slow disks, clocks 30 and 48 hours ahead | 1.7 M | 459 k | 23 | 140 (29) | 211 | 4 | Clean |
 | `test/faults` for 13 minutes on each of three VMs, random seeds, one secured | 0.7 M | | 1,685 | 1,782 | | 193 | Clean |
+| 19d44ef on one machine: four runs with 40 full-disk faults, and a secured one with partitions, power loss and disk errors | 4.9 M | 1.0 M | 71 | 164 (81) | 100 | 7 | Clean |
 
 No record showed a lost, doubled or reordered write, a stale read, a split transfer, a wrong snapshot or a wrong restore. A run that stops on a fault has no
 checked record. Of the restores that failed, 31 lost a staging node and 4 its disk; all kept the old contents. 18 snapshot requests gave up without an outcome.
@@ -141,11 +142,12 @@ Prometheus scraped that cluster with the documented configuration. All alert rul
 9. **A failed write of Pebble's manifest was a panic**, with the exit status of a usage error. Fixed in bc4a76d.
 10. **systemd left a crashed node down.** The unit did not restart after status 2, which is also that of any Go panic, and gave up after five failed starts in 10 s. Fixed.
 11. **The runbook renamed `/var/lib/stillpoint`**, which fails on the mount point that the deployment guide advises. Fixed in both places.
-12. **A completely full disk can stop the server**, with `no space left on device` for a `.spare` log segment. It is a regression: ten such faults stopped no server of
-    a569180, and three of the final code. After a restart with free space the records were clean. **Not fixed**; `-faults full-disks` fails in about one run in three.
+12. **A completely full disk could stop the server**, with `no space left on device` for a `.spare` log segment. Ten such faults stopped no server of a569180, and
+    three of c5793c9. After a restart with free space the records were clean. Fixed in 19d44ef.
 13. **One node was rebuilt after a disk failure**, because its peers had seen one log frame more than its disk had. The record was clean. **The cause is unknown.**
     It did not recur in 1,375 further disk failures or 300 failed log writes. A test of ext4 alone found no falsely acknowledged sync in 5,450 shutdowns,
-    so the product is not cleared. If it acknowledged a frame too early, two such failures at once could lose a write.
+    so the product is not cleared. A reading of its code by another
+    helper found no path that announces a frame before its sync. If there is one, two such failures at once could lose a write.
 14. **Packs of a FAILED attempt stayed in two runs.** The harness did not know that a retry may build on them, and the repositories were gone. It now checks that the
     next snapshot needs such a pack. The one case in three runs with more data was such a retry. Sixteen rounds like the
     failed ones left no pack, so **a rare leak is not ruled out**.
@@ -190,4 +192,5 @@ on a secured node's interface had no key or value; the harness does not repeat t
 | d43e953 | A 60 ms pin need not abort an attempt, since the hold can now extend; a new 90 ms case must | As strict |
 | 7a3586f | The scale benchmark may take 10 s for each snapshot in place of 5 | **Looser.** Not a fault test |
 
-The corrections of the harness itself (20eeede, e0e0b8d, de6fc4c, 760cb03) have had no second reviewer.
+Another model helper reviewed the corrections of the harness itself: 20eeede and e0e0b8d are as strict, and de6fc4c and 760cb03 are looser than before
+but match the documented promises.

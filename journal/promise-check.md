@@ -145,8 +145,10 @@ Prometheus scraped that cluster with the documented configuration. All alert rul
 12. **A completely full disk could stop the server**, with `no space left on device` for a `.spare` log segment. Ten such faults stopped no server of a569180, and
     three of c5793c9. After a restart with free space the records were clean. Fixed in 19d44ef.
 13. **One node was rebuilt after a disk failure**, because its peers had seen one log frame more than its disk had. The record was clean. **The cause is unknown.**
-    It did not recur in 1,375 further disk failures or 300 failed log writes. A test of ext4 alone found no falsely acknowledged sync in 5,450 shutdowns,
-    so the product is not cleared. A reading of its code by another
+    It did not recur in 1,375 further disk failures or 300 failed log writes. A test of ext4 alone found no falsely acknowledged sync in 5,450 shutdowns.
+    A second one (32 writers that append 4 KiB with direct I/O and `fdatasync` to preallocated files, with CPU contention in half of the rounds) found
+    one synced block missing in 15,928 shutdowns. So a sync that races with the shutdown can apparently succeed without the product's code, but one
+    event on each side does not clear the product. A reading of its code by another
     helper found no path that announces a frame before its sync. If there is one, two such failures at once could lose a write.
 14. **Packs of a FAILED attempt stayed in two runs.** The harness did not know that a retry may build on them, and the repositories were gone. It now checks that the
     next snapshot needs such a pack. The one case in three runs with more data was such a retry. Sixteen rounds like the

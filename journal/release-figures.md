@@ -1,0 +1,68 @@
+# Figures of the release
+
+These follow the second round of work, and replace those of [final-figures.md](final-figures.md) where both have one. The product code is
+19d44ef. Commit 6783d28 differs from it only in the log's handling of a full disk. The machines and the load are those of that file.
+
+## Latency across snapshots (6783d28, alternating with `baseline`)
+
+`go run ./benchmarks -repeats 1 '^(windows/(writes|reads)|workloads/zipfian)$'`, each commit with its own generator, both built without cgo.
+Every run is listed, in ms. All 30 snapshots of each completed at the first attempt and passed the checker.
+
+| Figure | Baseline | Release |
+|---|---|---|
+| Quiet p99 | 9.56; 19.2; 6.20 | 5.25; 5.24 |
+| p99 between snapshots | 6.76; 5.28; 4.86 | 4.78; 4.43 |
+| Barrier-window p99 | 8.17; 6.07; 5.87 | 4.54; 4.54 |
+| Export-window p99 | 9.49; 7.45; 7.10 | 4.62; 4.64 |
+| Slowest write | 284; 53.6; 49.5 | 24.4; 29.2 |
+| Read p99: quiet, between, barrier, export | | 2.31, 2.50, 2.57, 2.60; 2.56, 2.51, 2.47, 2.62 |
+| Peak zipfian writes/s | 849,000; 870,000; 907,000 | 1,564,000; 1,548,000 |
+
+The release has two runs, not three. Its first reached the 400 s limit before it printed anything; the others took 399 s. The limit
+assumed exports as fast as before the [slow start](background-pacing.md), which was a wrong guess. The baseline's first run had much CPU wait on its host.
+
+## 1,000 processes (67e3757, one run each)
+
+    go test ./test/membership -run '^$' -bench Scale/nodes=1000 -benchtime 1x
+    go test ./test/snapshot -run '^$' -bench Scale/nodes=1000 -benchtime 1x -timeout 0 -rate 500 -threads 1 -v
+
+| Figure | Result |
+|---|---|
+| Start; restart of all nodes; 5% more nodes | 11 s; 31 s; 35 s |
+| Idle resident memory: median, largest | 57, 87 MB (11 and 41 MB anonymous). It was 55 and 78. |
+| Snapshots | 100 COMPLETE and checked, 98 at the first attempt |
+| Longest hold: median, worst | 21.7, 51.9 ms |
+| Median phases, ms | PREPARE 53, ACQUIRE 13, CUT 8, VALIDATE 66, EXPORT 1,124, COMMIT 4,622 |
+| Write p99 (slowest), ms | quiet 4.7 (21), barrier 26 (66), export 5.9 (1,109) |
+
+The five slowest writes, of 429 to 1,109 ms, all went to shards that the coordinator led, during EXPORT or COMMIT. Two of the three failed
+attempts lost their coordinator. So making its loops over the shard tables yield (64ce4d7) did not solve the problem at this size. The
+coordinator had one thread and the small memory budget of `dev`, so garbage collection is the first suspect; it was not profiled. The next
+things to try are a heap profile of COMMIT, and leading no shard on the coordinator of a large cluster.
+
+## Failures and overload (19d44ef, one run, the development machine)
+
+| Figure | Result |
+|---|---|
+| Failover of any node, and of the coordinator, ms | kill 15, 17; freeze 912, 812; partition 939, 998 |
+| Kill at 1.12 M writes/s | Other shards' p99 31.4 ms against 28.8; failover 105 ms; backlog gone 37 ms later |
+| Twice the peak offered | 1,022,000 writes/s against a peak of 1,106,000; 489 MiB of 512 |
+| `-gigabytes 6 large-data/node`, 8-core VM | Write p99 1.34 ms quiet, 1.41 in both windows; hold 0.12 ms; restart 4.1 s; 464 MiB with a budget of 440 |
+
+## Checks (19d44ef, 8-core VMs)
+
+| Check | Result |
+|---|---|
+| Simulator: 14 ranges of 72,000 seeds, starting every 100,000 from 20,000,000 | All 1,008,000 passed, with about 109,000 restores |
+| `go test ./test/faults -seed 0 -duration 4m`, three runs, one with `-secure` | Passed: 560 faults, 574 snapshots, 64 restores |
+
+The soak of one hour and the runs on 400 and 990 machines were not repeated on this code.
+
+## Two failures on the way
+
+- **A cluster was reported healthy too early.** A shard that grew from two voters to three counted as replicated before the followers knew
+  of the change, and a kill at that moment left it without a leader. One run of the restore tests found it; d84c8ba fixes it.
+- **A completely full disk stopped the server**, in 12 of 37 runs of the promise check and in none before the second round. The log had always
+  treated `ENOSPC` as fatal; why it now met that error was not established. Repeating the whole `Append` was rejected: it could rotate
+  first, and leave a copy of the frame in the previous segment. The log repeats only the failed write or the preparation, which are
+  idempotent (19d44ef). After that, 40 full-disk faults stopped no server.

@@ -37,8 +37,21 @@ assumed exports as fast as before the [slow start](background-pacing.md), which 
 
 The five slowest writes, of 429 to 1,109 ms, all went to shards that the coordinator led, during EXPORT or COMMIT. Two of the three failed
 attempts lost their coordinator. So making its loops over the shard tables yield (64ce4d7) did not solve the problem at this size. The
-coordinator had one thread and the small memory budget of `dev`, so garbage collection is the first suspect; it was not profiled. The next
-things to try are a heap profile of COMMIT, and leading no shard on the coordinator of a large cluster.
+coordinator has one thread under `dev`.
+
+At 400 nodes (19d44ef, `-rate 2000`), 100 of 100 snapshots passed at the first attempt, with a median longest hold of 7.9 ms. Write p99 (slowest) was
+2.4 (6.5) ms quiet, 8.0 (48) in the barrier window and 3.3 (198) in the export window. Again the five slowest writes went to the coordinator's shards,
+during COMMIT. A 12 s CPU profile of that coordinator, in a second run, had 3.8 s of samples:
+
+| Cumulative share | Work |
+|---|---|
+| 21% | Staging the manifest, in COMMIT |
+| 13% | Planning each member's export |
+| 15%, 14% | Encoding and decoding shard tables, within those two; zstd's `EncodeAll` alone is 11% |
+| 8% | Garbage collection, 19 cycles on a heap of 35 to 40 MB |
+
+I had guessed garbage collection, which is the smaller part. Not tried: compressing the tables in pieces that yield, a second thread for
+system-group voters, and leading no shard on the coordinator of a large cluster.
 
 ## Failures and overload (19d44ef, one run, the development machine)
 

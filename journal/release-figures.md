@@ -21,6 +21,13 @@ Every run is listed, in ms. All 30 snapshots of each completed at the first atte
 The release has two runs, not three. Its first reached the 400 s limit before it printed anything; the others took 399 s. The limit
 assumed exports as fast as before the [slow start](background-pacing.md), which was a wrong guess. The baseline's first run had much CPU wait on its host.
 
+## Peers and workloads (6783d28)
+
+[docs/performance.md](../docs/performance.md) has the medians and ranges. The pipelined peak was 1.95 M writes/s (2.22 times Valkey), where an earlier
+run on another machine gave 2.18 M (2.37). Against [final-figures.md](final-figures.md), inserts and data larger than memory gained, but unpipelined
+writes (163,000 to 138,000/s; Valkey 72,700 to 67,700), 64-byte and 100 KB values, GET and MGET are 10 to 23% lower, and SET p99 beside disk reads rose from 11 to
+68 ms. The hosts differ, and the servers are now built without cgo, so how much of that is a regression is unknown.
+
 ## 1,000 processes (67e3757, one run each)
 
     go test ./test/membership -run '^$' -bench Scale/nodes=1000 -benchtime 1x

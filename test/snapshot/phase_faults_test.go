@@ -47,7 +47,7 @@ type phaseFault struct {
 
 var phaseFaults = map[string]phaseFault{
 	"freeze":    {fault.ActionFreeze, faultDuration, func(testCluster, *devcluster.Node) {}},
-	"kill":      {fault.ActionKill, 0, func(c testCluster, victim *devcluster.Node) { c.Must(victim.Start()) }},
+	"kill":      {fault.ActionKill, 0, testCluster.restartAfterExit},
 	"partition": {fault.ActionSleep, 0, func(c testCluster, victim *devcluster.Node) { c.partition(victim, "") }},
 	// The victim still hears the others, and none of them hears it.
 	"one-way partition": {fault.ActionSleep, 0, func(c testCluster, victim *devcluster.Node) { c.partition(victim, fault.Outbound) }},
@@ -55,6 +55,12 @@ var phaseFaults = map[string]phaseFault{
 		c.KillNodes()
 		c.Must(c.StartNodes())
 	}},
+}
+
+// restartAfterExit waits first, because a node reports the trigger of a kill before it exits.
+func (c testCluster) restartAfterExit(victim *devcluster.Node) {
+	c.waitForExit(victim)
+	c.Must(victim.Start())
 }
 
 func (c testCluster) partition(victim *devcluster.Node, direction fault.Direction) {

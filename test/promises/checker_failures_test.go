@@ -41,8 +41,14 @@ func buildValidRecord() *record {
 	return r
 }
 
+func buildStalledTrial(slowestRead, slowestWrite time.Duration, errorReplies ...string) []*trial {
+	return []*trial{{name: "member frozen, snapshot" + stalledSuffix, errorReplies: errorReplies,
+		latencies: map[string][]time.Duration{"GET": {0, slowestRead}, "SET": {0, slowestWrite}}}}
+}
+
 func TestEveryCheckerCanFail(t *testing.T) {
 	valid := buildValidRecord()
+	valid.checkDelays(buildStalledTrial(time.Millisecond, stalledHold, "MOVED"))
 	if valid.checkAll(); len(valid.Violations) > 0 {
 		t.Fatalf("the valid record has violations: %v", valid.Violations)
 	}
@@ -114,6 +120,9 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		{"snapshot-ids", "held snapshot deleted", func(r *record) { r.checkIDs("", []string{"2"}, []string{"1", "2"}) }},
 		{"verdict", "tampering accepted", func(r *record) { r.checkVerdict("", commandResult{}, false) }},
 		{"verdict", "intact snapshot refused", func(r *record) { r.checkVerdict("", commandResult{exitCode: 1}, true) }},
+		{"write-delay", "a write waits for a frozen member", func(r *record) { r.checkDelays(buildStalledTrial(time.Millisecond, freezeDuration)) }},
+		{"blocked-read", "a read waits for the hold", func(r *record) { r.checkDelays(buildStalledTrial(stalledHold, stalledHold)) }},
+		{"write-refusal", "TRYAGAIN in a barrier", func(r *record) { r.checkDelays(buildStalledTrial(time.Millisecond, stalledHold, "TRYAGAIN")) }},
 		{"id-retention", "forgotten early", func(r *record) { r.checkRetainedID("", time.Second, idRetention) }},
 		{"schedule", "extra snapshot after a failover", func(r *record) { r.checkScheduledCount(4, 3*scheduleInterval) }},
 	} {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -81,6 +82,16 @@ var faults = map[string]fault{
 	"disk-read-error":   failReads,
 	"disk-stall":        stallDisk,
 	"rotate-key":        rotateEncryptionKey,
+	"remove-node":       removeNode,
+	"cancel-snapshots":  func(c *cluster, _, _ *server) { repeatAdminCommand(c, "snapshot", "cancel") },
+	"prune-and-kill": func(c *cluster, victim, _ *server) {
+		var commands sync.WaitGroup
+		commands.Go(func() { repeatAdminCommand(c, "snapshot", "prune") })
+		defer commands.Wait()
+		time.Sleep(rand.N(2 * time.Second))
+		restartServers(syscall.SIGKILL, victim)
+	},
+	"cancel-restore": func(c *cluster, _, _ *server) { c.runAdmin("restore", "cancel") },
 	"drain": func(c *cluster, victim, _ *server) {
 		id := strconv.Itoa(c.waitUntilHealthy().getNodeID(victim.clientAddress))
 		for _, verb := range []string{"drain", "undrain"} {
@@ -121,6 +132,26 @@ func restartServers(signal syscall.Signal, servers ...*server) {
 	for _, s := range servers {
 		s.startProcess()
 	}
+}
+
+// repeatAdminCommand accepts any outcome: the checks of the snapshots show what a command damaged.
+func repeatAdminCommand(c *cluster, arguments ...string) {
+	for start := getTime(); getTime()-start < 5*time.Second; time.Sleep(rand.N(400 * time.Millisecond)) {
+		c.statistics.recordEvent(fmt.Sprint(arguments, ", exit status ", c.runAdmin(arguments...).exitCode), 0)
+	}
+}
+
+// removeNode removes victim for good, and lets it join as a new node. It needs more nodes than replicas.
+func removeNode(c *cluster, victim, _ *server) {
+	victim.isStopped = true
+	requireOutput[document](c.t, c.runAdmin("node", "remove", strconv.Itoa(c.waitUntilHealthy().getNodeID(victim.clientAddress))))
+	select {
+	case <-victim.exited:
+	case <-time.After(settleTimeout):
+		c.t.Fatalf("server %s still runs after its removal", victim.volume)
+	}
+	requireNoError(c.t, os.RemoveAll(victim.getDataDirectory()))
+	victim.startProcess()
 }
 
 // restartBareMajority checks P8: a snapshot completes while victim stays down after a restart of all others.

@@ -43,7 +43,7 @@ var (
 	isIsolated      = flag.Bool("isolate", false, "give each local server a network namespace and a file system, for the faults of isolation_test.go; needs root")
 	shortTimeout    = flag.Duration("short-timeout", 300*time.Millisecond, "reply timeout of half of the clients")
 	clockError      = flag.Duration("clock-error", 5*time.Millisecond, "largest difference between the servers' clocks, by which a key may expire early")
-	artifactPath    = flag.String("artifact-directory", "", "output directory for the record and the logs of a failed run")
+	artifactPath    = flag.String("artifact-directory", "", "output directory for the record, logs, histories and repository of a failed run")
 
 	remoteClients    = flag.String("client-addresses", "", "client addresses of all nodes of a running cluster, whose faults come from outside")
 	remoteAdmins     = flag.String("admin-addresses", "", "admin addresses of all nodes of that cluster")
@@ -77,14 +77,33 @@ func saveArtifact(t *testing.T, name string, contents []byte) {
 	}
 }
 
-func TestPromisesHoldForClients(t *testing.T) {
-	t.Parallel()
+// saveRepository keeps the repository and the histories of a failed test, while its servers still run.
+func (c *cluster) saveRepository() {
+	if !c.t.Failed() || *artifactPath == "" {
+		return
+	}
+	for _, subject := range []string{"snapshot", "restore"} {
+		saveArtifact(c.t, subject+"-history.json", []byte(c.runAdmin(subject, "history").stdout))
+	}
+	if output, err := exec.Command("cp", "-a", c.repository, filepath.Join(*artifactPath, c.t.Name())).CombinedOutput(); err != nil {
+		c.t.Logf("copy of %s: %v: %s", c.repository, err, output)
+	}
+}
+
+// openCluster starts a local cluster, unless the flags name a running one. It logs the statistics when the test ends.
+func openCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, clientAddresses: strings.Split(*remoteClients, ","), adminAddresses: strings.Split(*remoteAdmins, ","),
 		repository: *remoteRepository, statistics: newStatistics()}
 	if *remoteClients == "" {
 		c = startLocalCluster(t, clusterOptions{nodeCount: *nodeCount, isSecure: *isSecure, isIsolated: *isIsolated})
 	}
-	defer func() { t.Log(c.statistics.formatSummary()) }()
+	t.Cleanup(func() { t.Log(c.statistics.formatSummary()) })
+	return c
+}
+
+func TestPromisesHoldForClients(t *testing.T) {
+	t.Parallel()
+	c := openCluster(t)
 	for round := 0; round < *roundCount && !t.Failed(); round++ {
 		w := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), cluster: c}
 		c.runRound(w)
@@ -236,9 +255,11 @@ func (w *workload) listKeys() []string {
 }
 
 type attempt struct {
-	ID, State, Reason string
-	Attempts          []attempt
-	MaxHoldMillis     float64 `json:"max_hold_ms"`
+	ID, State, Reason, Cause string
+	Attempts                 []attempt
+	BarrierTime              time.Time `json:"barrier_time"`
+	CutTime                  time.Time `json:"cut_time"`
+	MaxHoldMillis            float64   `json:"max_hold_ms"`
 }
 
 func (c *cluster) takeSnapshot(w *workload, reportedStates map[string]string) {

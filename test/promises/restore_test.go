@@ -92,7 +92,7 @@ func (c *cluster) restoreUnderLoad(w, during *workload, id string, status cluste
 		time.Sleep(rand.N(time.Second))
 		names := []string{"kill", "terminate", "freeze", "kill-two", "kill-all", "wipe"}
 		if *isIsolated {
-			names = append(names, "power-loss", "power-loss-all", "power-loss-all", "partition", "partition-halves", "disk-error")
+			names = append(names, "power-loss", "power-loss-all", "power-loss-all", "partition", "partition-halves", "disk-error", "cancel-restore")
 		}
 		c.injectFault(names[rand.N(len(names))], status)
 	}

@@ -164,6 +164,7 @@ func startLocalCluster(t *testing.T, options clusterOptions) *cluster {
 			}
 		})
 	}
+	t.Cleanup(c.saveRepository)
 	c.waitUntil("all servers respond", func() error { return c.probeNodes("/healthz") })
 	requireOutput[document](t, c.runAdmin(initArguments...))
 	return c

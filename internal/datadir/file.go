@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/durable"
 )
 
 // trailerBytes is the length of the result of formatTrailer.
@@ -57,10 +58,4 @@ func replaceChecksummedFile(path string, buildPayload func(temporaryPath string)
 	return syncDirectory(filepath.Dir(path))
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func syncDirectory(path string) error { return durable.SyncAndClose(os.Open(path)) }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/durable"
 )
 
 const (
@@ -126,6 +127,10 @@ func (l *Log) Append(payload []byte) (Position, error) {
 	}
 	if err == nil {
 		err = l.current.file.SyncData()
+	}
+	if err == nil {
+		// This also confirms the engine's syncs, on which a frame may rely.
+		err = durable.CheckJournal(l.current.file)
 	}
 	if err != nil {
 		l.err = fmt.Errorf("append %d bytes to log segment %d: %w", len(payload), l.current.number, err)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/durable"
 )
 
 const (
@@ -80,7 +82,7 @@ func (d *segmentDirectory) getPath(number uint32, suffix string) string {
 func (d *segmentDirectory) syncEntries() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.handle.Sync()
+	return durable.Sync(d.handle)
 }
 
 // getSegmentBytes returns the size of the segment number, unless it is recycled.

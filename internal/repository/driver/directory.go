@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/lirawell/stillpoint/internal/durable"
 	"github.com/lirawell/stillpoint/internal/fault"
 )
 
@@ -73,14 +74,7 @@ func CreateDirectory(directoryPath string) error {
 	if err := os.Mkdir(directoryPath, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncAndClose(os.Open(parent))
-}
-
-func syncAndClose(file *os.File, openErr error) error {
-	if openErr != nil {
-		return openErr
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durable.SyncAndClose(os.Open(parent))
 }
 
 func (d directory) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
@@ -178,7 +172,7 @@ func (w *fileWriter) Commit() error {
 		return fmt.Errorf("commit %s: %w", w.name, fs.ErrClosed)
 	}
 	defer w.Abort()
-	if err := errors.Join(syncAndClose(w.file, nil), w.ctx.Err()); err != nil {
+	if err := errors.Join(durable.SyncAndClose(w.file, nil), w.ctx.Err()); err != nil {
 		return err
 	}
 	linkErr := w.root.Link(w.temporaryName, w.name)
@@ -193,7 +187,7 @@ func (w *fileWriter) Commit() error {
 	}
 	for parent := w.name; parent != "."; {
 		parent = path.Dir(parent)
-		if err := syncAndClose(w.root.Open(parent)); err != nil {
+		if err := durable.SyncAndClose(w.root.Open(parent)); err != nil {
 			return err
 		}
 	}

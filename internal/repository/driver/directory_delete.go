@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/durable"
 	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
@@ -47,7 +48,7 @@ func removeFile(ctx context.Context, root *os.Root, name string) error {
 	if err := root.Remove(name); err != nil {
 		return err
 	}
-	err := syncAndClose(root.Open(path.Dir(name)))
+	err := durable.SyncAndClose(root.Open(path.Dir(name)))
 	if err == nil && openErr == nil {
 		truncateInSteps(ctx, file)
 	}

@@ -321,8 +321,11 @@ func (m *Manager) finishAttempt(attempt *Attempt, state State) {
 	m.answerRequests(attempt)
 	m.planNextStart(attempt)
 	isExportPossible := attempt.Cause == barrier.CauseCoordinatorLost || attempt.Phase == barrier.PhaseExport || attempt.Phase == barrier.PhaseCommit
-	if state == StateFailed && !isDecided && isExportPossible && !m.keepPiecesForRetry(attempt) {
-		m.addGarbage(attempt.ID)
+	if state == StateFailed && !isDecided && isExportPossible {
+		m.restartResweeps()
+		if !m.keepPiecesForRetry(attempt) {
+			m.addGarbage(attempt.ID)
+		}
 	}
 	if attempt.Phase == barrier.PhaseCommit || m.catalog.countPendingRequests() == 0 {
 		m.endReuse()

@@ -19,6 +19,10 @@ const (
 	// cleanupTimeout is how long a Reclaim may go unanswered before another one starts.
 	cleanupTimeout  = time.Minute
 	maxCleanupDelay = 5 * time.Minute
+	// No lease stops an upload that is under way, so an object can arrive at any later time. Sweeps
+	// therefore follow a failed export or a takeover, at intervals that double from reclaimDuration
+	// to maxResweepInterval (journal/late-uploads.md).
+	maxResweepInterval = time.Hour
 )
 
 // cleanup is the in-memory state of the deletion of objects. Objects are deleted only on the
@@ -37,6 +41,8 @@ type cleanup struct {
 	// sweepRequestVersion is the version at which a sweep was last requested, and sweepStartVersion
 	// the stored version at the start of the running one.
 	sweepRequestVersion, sweepStartVersion uint64
+	// resweepInterval precedes resweepTime. It is 0 while no late object is possible.
+	resweepTime, resweepInterval time.Duration
 }
 
 func (m *Manager) addGarbage(id string) {
@@ -65,10 +71,22 @@ func (m *Manager) requestSweep() {
 	m.sweepRequestVersion, m.sweepTime = m.version, 0
 }
 
+// restartResweeps returns to the shortest interval, and never postpones the next sweep.
+func (m *Manager) restartResweeps() {
+	m.resweepTime, m.resweepInterval = min(m.getResweepDeadline(), m.now.Monotonic+reclaimDuration), reclaimDuration
+}
+
+func (m *Manager) getResweepDeadline() time.Duration {
+	if m.resweepInterval == 0 {
+		return barrier.Never
+	}
+	return m.resweepTime
+}
+
 func (m *Manager) getCleanupDeadline() time.Duration {
-	deadline := barrier.Never
+	deadline := m.getResweepDeadline()
 	if m.canReclaim() {
-		deadline = m.reclaimTime
+		deadline = min(deadline, m.reclaimTime)
 	}
 	if m.canSweep() {
 		deadline = min(deadline, m.sweepTime)
@@ -89,6 +107,11 @@ func (m *Manager) canSweep() bool {
 }
 
 func (m *Manager) advanceCleanup() {
+	if m.now.Monotonic >= m.getResweepDeadline() {
+		m.resweepInterval = min(2*m.resweepInterval, maxResweepInterval)
+		m.resweepTime = m.now.Monotonic + m.resweepInterval
+		m.requestSweep()
+	}
 	if m.canReclaim() && m.now.Monotonic >= m.reclaimTime {
 		m.isReclaiming, m.reclaimStartTime, m.reclaimTime = true, m.now.Monotonic, m.now.Monotonic+cleanupTimeout
 		m.actions = append(m.actions, Reclaim{IDs: m.stored.Garbage})

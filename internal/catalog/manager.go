@@ -93,6 +93,7 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 	}
 	if m.catalog.LastNumber > 0 {
 		m.nextStartTime = now.Monotonic + barrier.MinHoldInterval // The predecessor may just have held writes.
+		m.restartResweeps()
 	}
 	m.recoverAttempt()
 	return m

@@ -183,7 +183,7 @@ func TestRetryBuildsOnFinishedPieces(t *testing.T) {
 	if len(plan.Reused) != testNodeCount-1 || string(plan.Reused[2]) != "1" || len(listActions[Reclaim](c)) != 0 {
 		t.Errorf("reused = %v, reclaims = %v, expected %d pieces of attempt 1 and no reclaim", plan.Reused, listActions[Reclaim](c), testNodeCount-1)
 	}
-	if sweeps := listActions[Sweep](c); len(sweeps) != 2 || sweeps[0].FirstProtectedNumber != 1 || sweeps[1].FirstProtectedNumber != 3 {
+	if sweeps := listActions[Sweep](c); len(sweeps) != 4 || sweeps[0].FirstProtectedNumber != 1 || sweeps[1].FirstProtectedNumber != 3 {
 		t.Errorf("sweeps = %+v, expected attempt 1 to be protected only until the retry has ended", sweeps)
 	}
 }
@@ -195,7 +195,7 @@ func TestFailedRequestKeepsNoPieces(t *testing.T) {
 	c.runFor(time.Minute)
 	c.expectOutcome("request", StateFailed, "1:FAILED 2:FAILED")
 	sweeps, reclaims := listActions[Sweep](c), listActions[Reclaim](c)
-	if len(sweeps) != 1 || sweeps[0].FirstProtectedNumber != 3 || reclaims[0].IDs[0] != "2" || c.stored.FirstReusedNumber != 0 {
+	if len(sweeps) != 3 || sweeps[0].FirstProtectedNumber != 3 || reclaims[0].IDs[0] != "2" || c.stored.FirstReusedNumber != 0 {
 		t.Errorf("sweeps = %+v, reclaims = %v, expected both attempts to be cleaned up", sweeps, reclaims)
 	}
 }

@@ -111,6 +111,28 @@ func (r *Repository) DeleteObject(ctx context.Context, snapshotID, name string) 
 	return r.driver.Delete(ctx, path)
 }
 
+// DeleteUnfinishedWrites removes what the attempts of a cluster before firstProtectedNumber began to
+// write and ListObjects does not report: multipart uploads, and the temporary files of manifests and
+// deletion records. The caller is not writing a deletion record.
+func (r *Repository) DeleteUnfinishedWrites(ctx context.Context, clusterID string, firstProtectedNumber uint64) error {
+	// hasEnded takes a name in directory whose id is followed by separator.
+	hasEnded := func(name, directory, separator string) bool {
+		id, _, _ := strings.Cut(name[len(directory):], separator)
+		_, number, err := ParseID(id)
+		return err == nil && number < firstProtectedNumber
+	}
+	errs := []error{r.driver.AbortUploads(ctx, dataPrefix+clusterID+"-", func(name string) bool { return hasEnded(name, dataPrefix, "/") })}
+	for directory, suffix := range map[string]string{snapshotPrefix: manifestSuffix, deletionPrefix: deletionSuffix} {
+		errs = append(errs, r.driver.List(ctx, directory+clusterID+"-", func(name string, _ int64) error {
+			if strings.HasSuffix(name, ".tmp") && hasEnded(name, directory, suffix+".") {
+				return r.driver.Delete(ctx, name)
+			}
+			return nil
+		}))
+	}
+	return errors.Join(errs...)
+}
+
 // FindMissingPacks returns the packs of shards that are absent or have the wrong size. It makes one
 // listing per attempt that wrote them. An unmounted directory makes all packs appear missing, so the
 // result is a reason not to build on them, but not proof of loss.

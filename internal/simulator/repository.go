@@ -24,6 +24,8 @@ type piece struct {
 	isDeleted bool
 	// isScrubbed is set once a scrub has finished with a corrupt piece.
 	isCorrupt, isScrubbed bool
+	// isLate is set if the piece arrived after its attempt had failed.
+	isLate bool
 }
 
 func (p *piece) isReadable() bool { return p == nil || !p.isDeleted && p.parent.isReadable() }
@@ -42,6 +44,8 @@ type repository struct {
 	checkedGeneration base.Generation
 	// Until these times, calls fail, or do not return.
 	fullUntil, hungUntil time.Duration
+	// lastUploadTime is when the last late upload arrives.
+	lastUploadTime time.Duration
 }
 
 func formatSnapshotID(number uint64) string { return clusterID + "-" + strconv.FormatUint(number, 10) }
@@ -195,6 +199,7 @@ func (s *simulation) observeAttempt(attempt catalog.Attempt) {
 		return
 	}
 	s.FailedAttemptCount++
+	s.scheduleLateUpload(attempt.ID)
 	s.repository.failedIDs = append(s.repository.failedIDs, attempt.ID)
 	if _, isPublished := s.repository.published[attempt.ID]; isPublished {
 		s.fail(fmt.Errorf("P3: snapshot %s is published and FAILED", attempt.ID))
@@ -263,12 +268,15 @@ func (s *simulation) sweepRepository(p *process, sweep catalog.Sweep, onDone fun
 }
 
 // isReclaimed reports whether no pin is left, and no object that no snapshot refers to.
+// checkLateUploads covers the late ones.
 func (s *simulation) isReclaimed() bool {
 	var live []catalog.Object
 	for _, number := range s.repository.listSnapshots() {
 		references, _ := s.repository.listReferences(number)
 		live = append(live, references...)
 	}
-	hasGarbage := slices.ContainsFunc(s.repository.pieces, func(stored *piece) bool { return !stored.isDeleted && !slices.Contains(live, stored.object) })
+	hasGarbage := slices.ContainsFunc(s.repository.pieces, func(stored *piece) bool {
+		return !stored.isDeleted && !stored.isLate && !slices.Contains(live, stored.object)
+	})
 	return !hasGarbage && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && n.process.member.pin != nil })
 }

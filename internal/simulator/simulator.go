@@ -50,6 +50,7 @@ type Statistics struct {
 	SafetySnapshotCount, SalvageCount        int
 	// ContinuedTermCount counts the elections that a coordinator's term outlasted.
 	ContinuedTermCount int
+	LateUploadCount    int
 	// Digest covers the time and order of all events, to show that a seed replays.
 	Digest uint64
 }
@@ -70,6 +71,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.ScheduledCount += other.ScheduledCount
 	s.MissedCount += other.MissedCount
 	s.ContinuedTermCount += other.ContinuedTermCount
+	s.LateUploadCount += other.LateUploadCount
 	s.HoldCount += other.HoldCount
 	s.DamagedCount += other.DamagedCount
 	s.RestoreCount += other.RestoreCount
@@ -151,6 +153,7 @@ func (s *simulation) checkRecovery() {
 	s.runUntil(recoveryTimeout, "the replicas to agree", s.haveReplicasConverged)
 	s.runUntil(20*time.Second, "expired snapshots to be deleted", s.isRetentionApplied)
 	s.runUntil(20*time.Second, "pins and failed attempts to be reclaimed", s.isReclaimed)
+	s.checkLateUploads()
 	if s.err == nil {
 		var shards []records
 		for _, group := range s.listShardGroups() {

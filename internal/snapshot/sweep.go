@@ -88,7 +88,8 @@ func (c *coordinator) sweep(action catalog.Sweep) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(append(failures, c.deleteObjects(ctx, store, garbage))...)
+	failures = append(failures, c.deleteObjects(ctx, store, garbage), store.DeleteUnfinishedWrites(ctx, c.clusterID, action.FirstProtectedNumber))
+	return errors.Join(failures...)
 }
 
 // findGarbage applies catalog.FindGarbage to the repository. remainingIDs is oldest first.

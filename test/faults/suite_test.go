@@ -116,6 +116,7 @@ func (s *suite) runRound(number int) {
 	finalState := s.readCluster()
 	r.checkRound(finalState)
 	if !s.t.Failed() {
+		clustertest.WaitUntil(s.t, func() error { return s.cluster.CheckReferences(s.t.Context()) })
 		r.restoreAndCheck(finalState)
 		r.deleteOlderData()
 	}

@@ -38,6 +38,9 @@ func (d directory) openRoot(ctx context.Context) (*os.Root, error) {
 
 func (d directory) Close() error { return nil }
 
+// AbortUploads has nothing to do, since List visits the temporary files.
+func (d directory) AbortUploads(context.Context, string, func(string) bool) error { return nil }
+
 func (d directory) Create(ctx context.Context, name string) (Writer, error) {
 	if err := CreateDirectory(d.path); err != nil {
 		return nil, err

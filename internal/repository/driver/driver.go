@@ -34,6 +34,9 @@ type Driver interface {
 	List(ctx context.Context, prefix string, visit func(name string, size int64) error) error
 	// Delete removes an object durably. Deleting an absent object succeeds.
 	Delete(ctx context.Context, name string) error
+	// AbortUploads discards the uncommitted objects that List does not visit, if their names start
+	// with prefix and isSelected accepts them. A process that dies while it writes leaves one.
+	AbortUploads(ctx context.Context, prefix string, isSelected func(name string) bool) error
 	Close() error
 }
 

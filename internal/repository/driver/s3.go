@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
@@ -66,7 +67,12 @@ func validateS3URL(location *url.URL) error {
 	return nil
 }
 
-type s3Bucket struct{ bucket *blob.Bucket }
+type s3Bucket struct {
+	bucket *blob.Bucket
+	// client makes the requests that bucket lacks. It needs bucketName and keyPrefix.
+	client                *s3.Client
+	bucketName, keyPrefix string
+}
 
 func openS3(ctx context.Context, location string) (Driver, error) {
 	parsed, err := url.Parse(location)
@@ -93,7 +99,7 @@ func openS3(ctx context.Context, location string) (Driver, error) {
 	var client *s3.Client
 	bucket.As(&client)
 	*client = *s3.New(client.Options(), func(options *s3.Options) { options.HTTPClient = pacedClient{options.HTTPClient} })
-	return s3Bucket{bucket}, nil
+	return s3Bucket{bucket: bucket, client: client, bucketName: parsed.Host, keyPrefix: query.Get("prefix")}, nil
 }
 
 func (s s3Bucket) Close() error { return s.bucket.Close() }
@@ -163,6 +169,37 @@ func (s s3Bucket) Delete(ctx context.Context, name string) error {
 	defer cancel()
 	if err := s.bucket.Delete(ctx, name); gcerrors.Code(err) != gcerrors.NotFound {
 		return err
+	}
+	return nil
+}
+
+// AbortUploads does nothing if the credentials or the server cannot list or abort multipart uploads.
+// Their parts are then left to a lifecycle rule, and do not keep objects from being deleted.
+func (s s3Bucket) AbortUploads(ctx context.Context, prefix string, isSelected func(name string) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, s3RequestTimeout)
+	defer cancel()
+	err := s.abortUploads(ctx, prefix, isSelected)
+	if code := getS3ErrorCode(err); code == "AccessDenied" || code == "NotImplemented" {
+		return nil
+	}
+	return err
+}
+
+func (s s3Bucket) abortUploads(ctx context.Context, prefix string, isSelected func(name string) bool) error {
+	pages := s3.NewListMultipartUploadsPaginator(s.client, &s3.ListMultipartUploadsInput{Bucket: &s.bucketName, Prefix: new(s.keyPrefix + prefix)})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return fmt.Errorf("list multipart uploads: %w", err)
+		}
+		for _, upload := range page.Uploads {
+			if name, isOwn := strings.CutPrefix(aws.ToString(upload.Key), s.keyPrefix); isOwn && strings.HasPrefix(name, prefix) && isSelected(name) {
+				_, err := s.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &s.bucketName, Key: upload.Key, UploadId: upload.UploadId})
+				if err != nil && getS3ErrorCode(err) != "NoSuchUpload" {
+					return fmt.Errorf("abort the upload of %s: %w", name, err)
+				}
+			}
+		}
 	}
 	return nil
 }

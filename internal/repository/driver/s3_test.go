@@ -11,6 +11,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -38,6 +40,28 @@ func TestS3(t *testing.T) {
 			}
 			return err
 		})
+	})
+	t.Run("AbortsOnlySelectedUploads", func(t *testing.T) {
+		for _, name := range []string{"a/abandoned", "a/running", "b/abandoned"} {
+			upload, err := server.Client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: new(s3test.Bucket), Key: new(t.Name() + "/" + name)})
+			mustSucceed(t, err)
+			_, err = server.Client.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("part")})
+			mustSucceed(t, err)
+		}
+		mustSucceed(t, openStore(t).AbortUploads(t.Context(), "a/", func(name string) bool { return name != "a/running" }))
+		// Credentials without the permission abort nothing, and that is no error.
+		s3test.SetEnvironment(t, s3test.Auditor)
+		mustSucceed(t, openStore(t).AbortUploads(t.Context(), "", func(string) bool { return true }))
+		result, err := server.Client.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: new(s3test.Bucket)})
+		mustSucceed(t, err)
+		var names []string
+		for _, upload := range result.Uploads {
+			names = append(names, strings.TrimPrefix(*upload.Key, t.Name()+"/"))
+		}
+		slices.Sort(names)
+		if expected := []string{"a/running", "b/abandoned"}; !slices.Equal(names, expected) {
+			t.Errorf("remaining uploads = %v, expected %v", names, expected)
+		}
 	})
 	t.Run("RetriesTransientFailures", func(t *testing.T) {
 		proxy := newFailingProxy(t, server.Endpoint)

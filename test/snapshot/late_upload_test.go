@@ -1,0 +1,71 @@
+package snapshot_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/catalog"
+	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/snapshot"
+)
+
+func (c testCluster) waitUntilAllObjectsAreReferenced() {
+	c.t.Helper()
+	clustertest.WaitUntil(c.t, func() error { return c.CheckReferences(c.t.Context()) })
+}
+
+// The member does not hear of the abort, and keeps its lease until after the retry and its sweep.
+func TestUploadOfAPartitionedMemberIsReclaimedAfterTheRetry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{})
+	// The other members export enough for the retry to build on their packs.
+	const valueBytes = 64 << 10
+	for index := 0; index < 2*catalog.DefaultMinReusedBytes/valueBytes; index += 64 {
+		c.writeKeys(index, 64, strings.Repeat("v", valueBytes))
+	}
+	member := c.listMembers()[0]
+	stall, partition := []fault.Point{{Name: snapshot.PointMemberExport, Action: fault.ActionSleep}}, []fault.Link{{Direction: fault.Inbound, DropPercent: 100}}
+	c.setFaults(member, fault.Plan{Points: stall})
+	wait := c.startSnapshot(0)
+	c.waitUntilTriggered(member, snapshot.PointMemberExport)
+	c.setFaults(member, fault.Plan{Points: []fault.Point{{Name: "repository.access", Action: fault.ActionSleep}}, Links: partition})
+	if outcome := wait(); outcome.State != catalog.StateComplete {
+		t.Fatalf("request is %s (%s), expected COMPLETE", outcome.State, outcome.Reason)
+	}
+	c.MustRunAdmin("snapshot", "prune") // It returns when the sweep has ended.
+	c.setFaults(member, fault.Plan{Links: partition})
+	clustertest.WaitUntil(t, c.checkNoPins)
+	t.Logf("after the member's export: %v", c.CheckReferences(t.Context()))
+	c.setFaults(member, fault.Plan{})
+	c.waitUntilAllObjectsAreReferenced()
+	c.MustVerifySnapshot("latest")
+}
+
+// The files stand for what a frozen member and a killed coordinator leave, at any time after their attempt.
+func TestNewCoordinatorReclaimsLateObjectsAndTemporaryFiles(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{NodeCount: 1})
+	c.writeKeys(0, 100, "value")
+	c.setPoint(c.Nodes()[0], fault.Point{Name: snapshot.PointMemberAcquire, Action: fault.ActionFail, TriggerLimit: 1})
+	outcome := c.startSnapshot(0)()
+	failedID := outcome.Attempts[0].ID
+	for _, name := range []string{
+		"data/" + failedID + "/n1-0", "data/" + failedID + "/n1-1.ABCDEFGH.tmp",
+		"snapshots/" + outcome.ID + ".manifest.ABCDEFGH.tmp", "deletions/" + outcome.ID + ".deleted.ABCDEFGH.tmp",
+	} {
+		path := filepath.Join(c.Repository, name)
+		c.Must(os.MkdirAll(filepath.Dir(path), 0o700))
+		c.Must(os.WriteFile(path, []byte("late"), 0o600))
+	}
+	if c.CheckReferences(t.Context()) == nil {
+		t.Fatal("CheckReferences accepts objects that no snapshot refers to")
+	}
+	c.KillNodes()
+	c.Must(c.StartNodes())
+	c.waitUntilAllObjectsAreReferenced()
+	c.MustVerifySnapshot(outcome.ID)
+}

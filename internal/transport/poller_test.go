@@ -63,12 +63,17 @@ func TestPollerHandlesMessagesWhileEveryProcessorIsBusy(t *testing.T) {
 	startPolling(receiver)
 	defer receiver.PrioritizeBarrierLane(0)
 	const messageCount = 100
-	for range messageCount {
+	for delayedCount, deadline := 0, time.Now().Add(testTimeout); delayedCount < messageCount && time.Now().Before(deadline); {
+		sendTime := time.Now()
 		if sender.Send(LaneBarrier, 2, nil); receiveValue(t, isPolled) {
 			return
 		}
+		// While the kernel preempts the thread with the busy goroutines, the reader is faster than the poller.
+		if time.Since(sendTime) > pollInterval {
+			delayedCount++
+		}
 	}
-	t.Errorf("the poller handled none of %d messages", messageCount)
+	t.Errorf("the poller handled no message, expected it to handle one of %d that wait longer than %v", messageCount, pollInterval)
 }
 
 // saturateProcessors keeps the run queues of two processors filled with goroutines that run for 100 µs at a time.

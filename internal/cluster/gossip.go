@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/topology"
 	"github.com/lirawell/stillpoint/internal/transport"
@@ -153,6 +154,7 @@ func computeRingPosition(ring uint64, id base.NodeID) uint64 {
 
 // publishLeaders reports each group that this node leads while the topology names another leader.
 // So the first election of a cluster causes no traffic, and a stale report corrects itself.
+// A former leader also reports its successor, which the rings skip if it has just restarted.
 func (m *Member) publishLeaders() {
 	for {
 		hostChanged, topologyChanged := m.host.Changes(), m.Changes()
@@ -160,10 +162,8 @@ func (m *Member) publishLeaders() {
 		var reports []topology.LeaderReport
 		replicas := m.host.ListReplicas()
 		for _, replica := range replicas {
-			// Every term of the system group is published, because it makes nodes repeat their reports.
-			if replica.Leader == self && current.HasGroup(replica.Group) &&
-				(replica.Group == base.SystemGroup || current.GetLeader(replica.Group.Shard()) != self) {
-				reports = append(reports, topology.LeaderReport{Group: replica.Group, Term: replica.Term, Node: self})
+			if isLeaderReportDue(current, self, replica) {
+				reports = append(reports, topology.LeaderReport{Group: replica.Group, Term: replica.Term, Node: replica.Leader})
 			}
 		}
 		m.topologyMutex.Lock()
@@ -179,4 +179,15 @@ func (m *Member) publishLeaders() {
 			return
 		}
 	}
+}
+
+func isLeaderReportDue(current *topology.Topology, self base.NodeID, replica multiraft.ReplicaStatus) bool {
+	if replica.Leader == 0 || !current.HasGroup(replica.Group) {
+		return false
+	}
+	if replica.Group == base.SystemGroup {
+		// Every term is published, because it makes nodes repeat their reports.
+		return replica.Leader == self
+	}
+	return (replica.Leader == self) != (current.GetLeader(replica.Group.Shard()) == self)
 }

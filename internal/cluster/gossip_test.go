@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/multiraft"
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
@@ -42,6 +43,21 @@ func TestRingsHaveConstantDegreeAndLogarithmicDiameter(t *testing.T) {
 		}
 		for id := base.NodeID(1); id <= 1000; id += 3 {
 			editor.UpdateNode(id, func(node *topology.Node) { node.IsDown = true })
+		}
+	}
+}
+
+func TestNewAndFormerLeaderReportAChangeOfLeader(t *testing.T) {
+	const shard, former, successor, follower = 1, 1, 2, 3
+	current := newTestTopology(3)
+	group := current.GetGroupID(shard)
+	current = current.MergeLeaders([]topology.LeaderReport{{Group: group, Term: 1, Node: former}})
+	for _, test := range []struct {
+		self, leader base.NodeID
+		isDue        bool
+	}{{former, former, false}, {former, 0, false}, {former, successor, true}, {successor, successor, true}, {follower, successor, false}} {
+		if isDue := isLeaderReportDue(current, test.self, multiraft.ReplicaStatus{Group: group, Term: 2, Leader: test.leader}); isDue != test.isDue {
+			t.Errorf("node %d reports leader %d: %t, expected %t", test.self, test.leader, isDue, test.isDue)
 		}
 	}
 }

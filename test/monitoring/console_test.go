@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -60,8 +61,10 @@ func (b browser) waitUntil(expression string) {
 	})
 }
 
-func (b browser) click(selector string) {
-	b.waitUntil(fmt.Sprintf(`document.querySelector(%q)?.dispatchEvent(new MouseEvent("click", {bubbles: true}))`, selector))
+// click clicks the first element that matches selector and contains text.
+func (b browser) click(selector, text string) {
+	b.waitUntil(fmt.Sprintf(`[...document.querySelectorAll(%q)].find((element) => element.textContent.includes(%q))
+		?.dispatchEvent(new MouseEvent("click", {bubbles: true}))`, selector, text))
 }
 
 // saveScreenshot writes name to the directory STILLPOINT_TEST_SCREENSHOTS, if that is set.
@@ -107,7 +110,15 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 
 	page.waitUntil(`count("#latency circle.complete") === 6 && count("#latency circle.failed") > 0 && count("#history .complete") === 6`)
 	page.waitUntil(`document.querySelector("#latency path.p99").getAttribute("d").split("L").length > 15 && getText("#timeline").includes("EXPORT")`)
-	page.click("#latency circle.failed")
+	// On a loaded machine, other attempts fail too.
+	attempts := clustertest.DecodeJSON[[]catalog.Attempt](t, running.MustRunAdmin("snapshot", "history", "--json"))
+	index := slices.IndexFunc(attempts, func(attempt catalog.Attempt) bool {
+		return attempt.State == catalog.StateFailed && attempt.Member == slow.ID()
+	})
+	if index < 0 {
+		t.Fatalf("attempts = %+v, expected one that failed because of node %d", attempts, slow.ID())
+	}
+	page.click("#latency circle.failed", attempts[index].ID)
 	page.waitUntil(fmt.Sprintf(`getText("#timeline").includes("aborted: node %d") && count("#timeline .reason") === 1`, slow.ID()))
 	page.waitUntil(`count(".node.up") === 6 && count("#error[hidden]") === 1`)
 	page.saveScreenshot("console.png")
@@ -156,7 +167,7 @@ func TestConsoleIsLegibleAt1000NodesAndTreatsDataAsText(t *testing.T) {
 	page.waitUntil(`count(".node") === 1000 && count(".node.down") === 3 && count("#node-details tbody tr") === 4`)
 	page.waitUntil(`document.getElementById("nodes").offsetHeight < 250 && document.documentElement.scrollWidth <= innerWidth`)
 	page.waitUntil(fmt.Sprintf(`getText("#timeline").includes(%q) && getText("#cluster").includes(%[1]q) && count("#injected") === 0`, markup))
-	page.click("#node-1000")
+	page.click("#node-1000", "")
 	page.waitUntil(`getText("#node-details").includes("db1000.invalid")`)
 	page.saveScreenshot("console-1000-nodes.png")
 }

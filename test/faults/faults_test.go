@@ -325,7 +325,14 @@ func (s *suite) failInSnapshotPhase() {
 		point.Action, point.Duration = fault.ActionFreeze, 2*time.Second
 	}
 	s.logf("node %d: %+v", node.ID(), point)
-	s.setPlan(node, fault.Plan{Points: []fault.Point{point}})
+	s.callNode(node, func(ctx context.Context, client *admin.Client) error {
+		_, err := admin.SetFaults.Call(ctx, client, fault.Plan{Points: []fault.Point{point}})
+		// A running snapshot can reach the point before the node has answered.
+		if !node.IsRunning() && strings.Contains(node.ReadLogTail(5), "point="+point.Name+" action=kill") {
+			return nil
+		}
+		return err
+	})
 	select {
 	case <-node.Exited():
 	case <-time.After(maxFaultDuration):

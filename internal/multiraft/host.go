@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/fault"
 	"github.com/lirawell/stillpoint/internal/pace"
@@ -32,6 +34,8 @@ type Config struct {
 	MemoryBytes      int64
 	OpenStateMachine OpenStateMachineFunc
 	Logger           *slog.Logger
+	// logFileSystem lets a test block or fail the syncs of the log.
+	logFileSystem vfs.FS
 }
 
 // Host runs a Core on the real log, network and engine. Its methods are safe for concurrent use.
@@ -114,7 +118,7 @@ func (h *Host) replayLog(segmentBytes int64) (*Recovery, error) {
 		appliedByGroup[id] = group.GetApplied()
 	}
 	recovery := NewRecovery(func(group base.GroupID) storage.Applied { return appliedByGroup[group] })
-	if h.log, err = raftlog.Open(h.config.LogDirectory, raftlog.Options{SegmentBytes: segmentBytes, Stopping: h.lifetime.Done()}, recovery.Replay); err != nil {
+	if h.log, err = raftlog.Open(h.config.LogDirectory, raftlog.Options{SegmentBytes: segmentBytes, FileSystem: h.config.logFileSystem, Stopping: h.lifetime.Done()}, recovery.Replay); err != nil {
 		return nil, fmt.Errorf("open the Raft log: %w", err)
 	}
 	recovery.Finish()

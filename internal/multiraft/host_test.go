@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/transport"
@@ -42,6 +44,8 @@ type testCluster struct {
 	directory string
 	addresses sync.Map
 	nodes     map[base.NodeID]testNode
+	// logFileSystem is for the nodes that start from now on.
+	logFileSystem vfs.FS
 }
 
 func must(t *testing.T, err error) {
@@ -79,6 +83,7 @@ func (c *testCluster) startNode(id base.NodeID) *Host {
 	host, err := Open(Config{
 		Node: id, LogDirectory: filepath.Join(c.getDirectory(id), "log"), Engine: engine, Transport: peers, Logger: slog.New(slog.DiscardHandler),
 		OpenStateMachine: func(base.GroupID, storage.Reader) (StateMachine, error) { return counterMachine{}, nil },
+		logFileSystem:    c.logFileSystem,
 	})
 	must(c.t, err)
 	host.Start()

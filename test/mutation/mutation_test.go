@@ -19,8 +19,9 @@ type mutant struct {
 }
 
 var (
-	barrierTests   = []string{"./internal/barrier"}
-	simulatorTests = []string{"./internal/simulator", "-run", "TestPromisesHoldUnderFaults"}
+	barrierTests       = []string{"./internal/barrier"}
+	unsyncedFrameTests = []string{"./internal/multiraft", "-run", "TestPeersHearNothing"}
+	simulatorTests     = []string{"./internal/simulator", "-run", "TestPromisesHoldUnderFaults"}
 )
 
 // expectedFailures holds, by mutant name, a pattern for the check that must fail, where that is known.
@@ -35,6 +36,10 @@ var mutants = []mutant{
 	{"gate hold timer", "internal/multiraft/gate.go", "time.AfterFunc(timeout,", "time.AfterFunc(time.Hour,", []string{"./internal/multiraft", "-run", "TestGateOpens"}},
 	{"coverage check", "internal/barrier/coordinator_export.go", "if pieceCount != 1 {", "if pieceCount < 0 {", barrierTests},
 	{"log fsync", "internal/raftlog/log.go", "err = l.current.file.SyncData()", "err = nil", []string{"./internal/raftlog"}},
+	{"sync before a response", "internal/multiraft/log_writer.go", "case r.lastWrite <= c.finishedWriteCount:", "case len(entries) == 0 || r.lastWrite <= c.finishedWriteCount:", unsyncedFrameTests},
+	{"sync before a sequence report", "internal/multiraft/peers.go", "header.sequence = c.sequences.durable", "header.sequence = max(c.sequences.durable, c.current.sequence)", unsyncedFrameTests},
+	{"stop after a failed sync", "internal/multiraft/host.go", "h.log.Append(frame); err != nil {", "h.log.Append(frame); false {", unsyncedFrameTests},
+	{"recurring sweeps", "internal/catalog/cleanup.go", "if m.resweepInterval == 0 {", "if true {", simulatorTests},
 	{"durable term and vote", "internal/multiraft/log_writer.go", "if mustSync {", "if len(entries) > 0 {", simulatorTests},
 	{"quorum check of reads", "internal/multiraft/confirmations.go", "return id == r.id || slices", "return true || slices", simulatorTests},
 	{"apply gate", "internal/barrier/member.go", "n.step = stepHolding\n", "n.step = stepHolding\n\tn.actions = append(n.actions, OpenGate{})\n", simulatorTests},

@@ -292,13 +292,16 @@ func formatTrials(trials []*trial) string {
 	var text strings.Builder
 	groups := groupTrials(trials)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
-		errorCounts := map[string]int{}
+		errorCounts, exceededCount := map[string]int{}, 0
 		for _, current := range groups[name] {
+			if current.getWriteDelay() > maxWriteDelay {
+				exceededCount++
+			}
 			for _, code := range current.errorReplies {
 				errorCounts[code]++
 			}
 		}
-		fmt.Fprintf(&text, "\n%s: %d trials, errors %v", name, len(groups[name]), errorCounts)
+		fmt.Fprintf(&text, "\n%s: %d trials, %d with a write delay over %v, errors %v", name, len(groups[name]), exceededCount, maxWriteDelay, errorCounts)
 		for _, kind := range []string{"GET", pipelinedRead, "SET", "TXN"} {
 			all, maxima := collectLatencies(groups[name], kind)
 			fmt.Fprintf(&text, "\n  %-7s %d requests, p50 %v, p99 %v, slowest of the median trial %v, slowest %v",
@@ -308,18 +311,25 @@ func formatTrials(trials []*trial) string {
 	return text.String()
 }
 
-// checkDelays takes a write's delay to be its latency above the median of its trial. A blocked read would wait
-// about as long as a write in every stalled barrier, whereas a stall of the machine hits only some trials.
+// getWriteDelay returns the largest latency of a SET or TXN above the median of its kind. It includes stalls of the machine.
+func (t *trial) getWriteDelay() (delay time.Duration) {
+	for _, kind := range []string{"SET", "TXN"} {
+		all, _ := collectLatencies([]*trial{t}, kind)
+		delay = max(delay, getQuantile(all, 1)-getQuantile(all, 0.5))
+	}
+	return delay
+}
+
+// checkDelays compares medians for reads: a blocked read would wait about as long as a write in every
+// stalled barrier, whereas a stall of the machine hits only some trials.
 func (r *record) checkDelays(trials []*trial) {
 	for _, current := range trials {
 		if !strings.Contains(current.name, ", snapshot") {
 			continue
 		}
-		for _, kind := range []string{"SET", "TXN"} {
-			if all, _ := collectLatencies([]*trial{current}, kind); getQuantile(all, 1)-getQuantile(all, 0.5) > maxWriteDelay {
-				r.addViolation("write-delay", "%s at %s: a %s took %v, the median %v, the slowest GET %v; the probe was up to %v late", current.name, formatTime(current.start),
-					kind, getQuantile(all, 1), getQuantile(all, 0.5), slices.Max(append(current.latencies["GET"], 0)), current.maxLateness)
-			}
+		if delay := current.getWriteDelay(); delay > maxWriteDelay {
+			r.addViolation("write-delay", "%s at %s: a write was delayed by %v; the slowest GET took %v, and the probe was up to %v late",
+				current.name, formatTime(current.start), delay, slices.Max(append(current.latencies["GET"], 0)), current.maxLateness)
 		}
 		// Leaders move after repeated aborts, and clients follow MOVED.
 		if codes := slices.DeleteFunc(slices.Clone(current.errorReplies), func(code string) bool { return code == "MOVED" }); len(codes) > 0 {

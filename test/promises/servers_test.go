@@ -101,16 +101,22 @@ func reservePorts(t *testing.T, portCount int) int {
 				break
 			}
 			t.Cleanup(func() { lock.Close() })
-			listener, err := net.Listen("tcp", formatAddress(first+freeCount))
-			if err != nil {
+			if !isPortFree(first + freeCount) {
 				break
 			}
-			listener.Close()
 		}
 		if freeCount == portCount {
 			return first
 		}
 	}
+}
+
+// isPortFree excludes forks, because a child would keep the listener open until it calls exec.
+func isPortFree(port int) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	listener, err := net.Listen("tcp", formatAddress(port))
+	return err == nil && listener.Close() == nil
 }
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

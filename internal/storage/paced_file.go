@@ -94,7 +94,7 @@ func (f *pacedFile) Close() error {
 // compactionCategory is the category with which Pebble creates the outputs of compactions.
 const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
-// compactionFileSystem paces the files that compactions write.
+// compactionFileSystem paces the files that compactions write, and extends the readahead of scans.
 type compactionFileSystem struct {
 	vfs.FS
 	engine *Engine
@@ -116,3 +116,20 @@ func (s compactionFileSystem) Create(name string, category vfs.DiskWriteCategory
 }
 
 func (s compactionFileSystem) Unwrap() vfs.FS { return s.FS }
+
+func (s compactionFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := s.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readaheadFile{file}, nil
+}
+
+// readaheadFile overlaps the disk reads of a scan with its computation. Pebble prefetches a range only
+// when it reads the first block of it, and so waits for the disk once per range.
+type readaheadFile struct{ vfs.File }
+
+// Prefetch also starts the read of the next range. The kernel skips the pages that it already has.
+func (f readaheadFile) Prefetch(offset, length int64) error {
+	return f.File.Prefetch(offset, 2*length)
+}

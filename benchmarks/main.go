@@ -73,7 +73,7 @@ func main() {
 
 func run(ctx context.Context) (err error) {
 	scenarios := slices.Concat(listSnapshotScenarios(), listPeerScenarios(), listWorkloadScenarios(), listFailureScenarios(),
-		listRestoreScenarios(), listLargeDataScenarios(), listPlotScenarios())
+		listRestoreScenarios(), listLargeDataScenarios(), listMemoryScenarios(), listPlotScenarios())
 	if flag.NArg() != 1 {
 		for _, listed := range scenarios {
 			fmt.Println(listed.name)

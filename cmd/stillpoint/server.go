@@ -65,7 +65,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` by which clients and other nodes reach this one (default: that of each address)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "comma-separated peer `addresses` of a few servers; give every server the same list")
 	flags.StringVar(&config.Zone, "zone", "", "failure `domain`; the replicas of a shard are placed in different ones")
-	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "memory `budget` for caches, queues and the Go heap")
+	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "`budget` for the resident memory of the process, at least 128MiB")
 	flags.DurationVar(&config.TransactionRetention, "transaction-retention", txn.DefaultRetention, "`duration` for which a resent TXN id gets its first outcome; use the same value on all nodes")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-after", node.DefaultRebuildDelay, "`duration` for which a node may be down before its replicas are rebuilt elsewhere")
 	limits, defaults := &config.ClientLimits, frontend.DefaultLimits

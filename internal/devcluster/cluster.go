@@ -194,7 +194,7 @@ func (c *Cluster) appendNode(firstPort int) *Node {
 
 // computeNodeMemory divides half of the machine's memory between the nodes.
 func computeNodeMemory(machineBytes int64, nodeCount int) int64 {
-	return min(max(machineBytes/2/int64(nodeCount), 64<<20), 1<<30)
+	return min(max(machineBytes/2/int64(nodeCount), 128<<20), 1<<30)
 }
 
 // computeThreadCount oversubscribes the cores twofold, because load is uneven between nodes. With

@@ -95,12 +95,19 @@ func Open(config Config) (*Host, error) {
 	h.core, err = NewCore(CoreConfig{
 		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		RetainedLogBytes: retainedLogBytes, QueueBytes: min(max(config.MemoryBytes/16, 4<<20), 64<<20),
+		RetainedLogBytes: retainedLogBytes, QueueBytes: computeQueueBytes(config.MemoryBytes),
 	}, recovery)
 	if err != nil {
 		return nil, errors.Join(err, h.log.Close())
 	}
 	return h, nil
+}
+
+// computeQueueBytes returns CoreConfig.QueueBytes. Under overload the queues hold about ten times that:
+// each of the two log frames has twice as much, and keeps its entries beside their encoded copies.
+// Below 16 MiB, large values lose throughput (journal/memory-budget.md).
+func computeQueueBytes(memoryBytes int64) int64 {
+	return max(min(memoryBytes/64, 64<<20), min(memoryBytes/16, 16<<20), 4<<20)
 }
 
 func (h *Host) replayLog(segmentBytes int64) (*Recovery, error) {

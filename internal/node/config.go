@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/auth"
@@ -17,7 +15,7 @@ const (
 	// DefaultMemoryBytes is the default of Config.MemoryBytes.
 	DefaultMemoryBytes = 2 << 30
 	// MinMemoryBytes is the smallest supported Config.MemoryBytes.
-	MinMemoryBytes = 64 << 20
+	MinMemoryBytes = 128 << 20
 	// DefaultRebuildDelay is the default of Config.RebuildDelay.
 	DefaultRebuildDelay = 30 * time.Second
 )
@@ -31,7 +29,7 @@ type Config struct {
 	AdvertiseHost string
 	JoinAddresses []string
 	Zone          string
-	// MemoryBytes is the budget from which all caches, queues and the Go memory limit are sized.
+	// MemoryBytes is the budget for the resident size. All caches, queues and the Go memory limit are sized from it.
 	MemoryBytes int64
 	// RebuildDelay is how long a node stays down before its replicas are rebuilt elsewhere.
 	RebuildDelay time.Duration
@@ -91,24 +89,4 @@ func (c *Config) getAdvertisedAddress(listenAddress string, listener net.Listene
 	}
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	return net.JoinHostPort(host, port)
-}
-
-// Budget divides Config.MemoryBytes. Replication sizes its queues from the total, and the
-// remainder is headroom for the garbage collector.
-type Budget struct {
-	// EngineBytes bounds unflushed writes and cached blocks.
-	EngineBytes int64
-	// ClientBytes bounds the requests and replies that client connections hold.
-	ClientBytes int64
-}
-
-func newBudget(memoryBytes int64) Budget {
-	return Budget{EngineBytes: memoryBytes / 2, ClientBytes: memoryBytes / 8}
-}
-
-// setMemoryLimit sets the Go runtime's soft limit, unless the environment has set GOMEMLIMIT.
-func setMemoryLimit(memoryBytes int64) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryBytes)
-	}
 }

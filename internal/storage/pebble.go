@@ -43,13 +43,17 @@ const (
 	maxFileBytes = 64 << 20
 )
 
+// ComputeBlockCacheBytes returns the block cache's share of Options.MemoryBytes. In a build with cgo, that
+// cache is outside the Go heap.
+func ComputeBlockCacheBytes(memoryBytes int64) int64 { return memoryBytes / 8 * 3 }
+
 // newPebbleOptions returns options with a Cache, whose reference the caller releases.
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	compactionConcurrency := min(max(runtime.GOMAXPROCS(0)/2, minCompactionConcurrency), maxCompactionConcurrency)
 	options := &pebble.Options{
 		FS:                 compactionFileSystem{e.options.FileSystem, e},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Cache:              pebble.NewCache(e.options.MemoryBytes / 8 * 3),
+		Cache:              pebble.NewCache(ComputeBlockCacheBytes(e.options.MemoryBytes)),
 		MaxOpenFiles:       getMaxOpenFiles(),
 		// Nothing is written through Pebble's memtable.
 		DisableWAL:   true,
@@ -80,7 +84,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	// This is the default scheduler without its 100 ms ticker, which costs an idle node 0.4% of a core
 	// and only serves to notice a change of the concurrency limit.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	// Pebble's own readahead is at most 256 KiB. The kernel's can be megabytes, which would turn a
+	// With readaheadFile, readahead is at most 512 KiB. The kernel's can be megabytes, which would turn a
 	// paced scan into bursts.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)

@@ -114,13 +114,15 @@ func (c *Client) call(ctx context.Context, method, target string, body []byte, i
 			case err == nil:
 				return response, nil
 			case ctx.Err() != nil:
+				// A node that is cut off from the coordinator still answers probes, so the caller's retry tries another.
+				c.preferNextNode(index)
 				return nil, ctx.Err()
 			case isAnswered && !errors.Is(err, ErrUnavailable):
 				return nil, err
 			case !isAnswered && !isRepeatable:
 				return nil, Errorf(ErrOutcomeUnknown, "the request may or may not have taken effect: %w", err)
 			}
-			c.preferredIndex.Store(int64(index+1) % int64(len(c.baseURLs)))
+			c.preferNextNode(index)
 			// A long request that was interrupted gets the whole RetryTimeout again.
 			if time.Since(startTime) > 3*probeTimeout {
 				failingSince = time.Now()
@@ -139,6 +141,10 @@ func (c *Client) call(ctx context.Context, method, target string, body []byte, i
 		case <-time.After(retryDelay):
 		}
 	}
+}
+
+func (c *Client) preferNextNode(index int) {
+	c.preferredIndex.Store(int64(index+1) % int64(len(c.baseURLs)))
 }
 
 // findResponsiveNode probes the addresses in overlapping sequence, and returns the first to answer.

@@ -1,0 +1,47 @@
+# Test reliability
+
+One test failed once in CI and blocked a release. The suite had been run often, but never counted, so its failure rate was unknown.
+
+## Method
+
+A slow machine shows a race sooner, so the suite ran on 8-core virtual machines with two or four packages at a time
+(load average 15 to 67), with the tag `external` and without the two browser tests. Each failure was then reproduced
+alone, before and after its fix.
+
+## Failures
+
+| Test | Cause | Kind | Before | After |
+|---|---|---|---|---|
+| `TestFaultInEveryPhase` | A node counts a trigger before it sends itself SIGKILL. The test saw the count and started a process that was still running. It now waits for the exit. | Test | Once in CI. With 100 ms inserted before the signal, at the first fault. | Passes with the inserted delay |
+| `TestRollingRestartFailsNoWrite` | Slot maps named the stopping node for as long as it redirected (below). | Product | 1 of 40 suite runs; 4 of 189 with 12 copies on 8 cores | 0 of 196 |
+| `TestPollerHandlesMessagesWhileEveryProcessorIsBusy` | All 100 messages took 20 ms or less in total, so the processors were not busy, probably because the kernel had preempted the thread with the busy goroutines. Only a message that waits longer than the poll interval now counts. | Test | 1 of 40 suite runs; 10 of 2,400 with 6 copies on 2 cores | 0 of 7,200. It still fails without the poller. |
+
+### The rolling restart
+
+The failure looked like an overloaded machine: four writes got "connection refused". But go-redis reloads its slot map after
+MOVED and not after a connection error, so a map must still have named the node after its second of redirects.
+
+Only a new leader reported a change of leader, and the rings skip a node for a second after a failed poll. In a rolling restart,
+the next node hands shards to the node that has just returned, and nobody was polling that one. A node without a replica of such
+a shard kept naming the old leader. The time from SIGTERM until no slot map named the node, in three rolling restarts of four nodes:
+
+| Reporter | First node | Second to fourth node |
+|---|---|---|
+| The new leader | 16 to 22 ms | 873 to 1,062 ms |
+| The former leader too | 7 to 25 ms | 13 to 33 ms |
+
+A longer redirect period would have hidden the stale maps and slowed every restart. It was not tried.
+
+## Races found by reading
+
+None of these was seen in a run.
+
+| Test | Race | Fix |
+|---|---|---|
+| Fault suite, `snapshot-phase` | A running snapshot reaches the kill point before the node has answered the request that arms it, and the exit counts as a crash. | The exit is accepted if the log shows the kill at that point. |
+| Console | It clicked the first FAILED attempt and expected the paused node's name. Under load an earlier attempt can fail. | It clicks the attempt that names the paused node. |
+| Promise check | A child that a parallel test has just forked holds a copy of the listener that probes a port. | The probe holds `syscall.ForkLock`. |
+
+The other tests that use a kill point already waited for the exit or the closed connection.
+
+Several tests assume that no leader moves between finding it and injecting a fault. A machine that stalls for an election timeout breaks that assumption.

@@ -45,7 +45,7 @@ func (s *Snapshot) Verify(ctx context.Context, progress Progress) (Verification,
 	if err != nil {
 		return Verification{}, err
 	}
-	wrongSize, err := s.repository.FindMissingPacks(ctx, s.Shards)
+	wrongSize, err := s.repository.FindMissingPacks(ctx, repository.ListPacks(s.Shards))
 	if err != nil {
 		return Verification{}, err
 	}

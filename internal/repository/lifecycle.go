@@ -133,12 +133,12 @@ func (r *Repository) DeleteUnfinishedWrites(ctx context.Context, clusterID strin
 	return errors.Join(errs...)
 }
 
-// FindMissingPacks returns the packs of shards that are absent or have the wrong size. It makes one
+// FindMissingPacks returns those of packs that are absent or have the wrong size. It makes one
 // listing per attempt that wrote them. An unmounted directory makes all packs appear missing, so the
 // result is a reason not to build on them, but not proof of loss.
-func (r *Repository) FindMissingPacks(ctx context.Context, shards []Shard) ([]Pack, error) {
+func (r *Repository) FindMissingPacks(ctx context.Context, packs []Pack) ([]Pack, error) {
 	packsByAttempt := make(map[string][]Pack)
-	for _, pack := range ListPacks(shards) {
+	for _, pack := range packs {
 		packsByAttempt[pack.SnapshotID] = append(packsByAttempt[pack.SnapshotID], pack)
 	}
 	ids := slices.Sorted(maps.Keys(packsByAttempt))

@@ -1,12 +1,10 @@
 package repository
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -31,7 +29,7 @@ type Manifest struct {
 	// Predecessor is the manifest that the cluster published before this one.
 	Predecessor Link `json:"predecessor,omitzero"`
 
-	// StageManifest sets the remaining fields.
+	// NewDraft sets the remaining fields.
 	ShardTableSize int64 `json:"shard_table_size"`
 	ShardTableHash Hash  `json:"shard_table_hash"`
 
@@ -51,7 +49,7 @@ func (m Manifest) GetLink() Link {
 	if m.storedHash != (Hash{}) {
 		return Link{ID: m.ID, Hash: m.storedHash}
 	}
-	// Encoding fails only for a time that StageManifest has refused.
+	// Encoding fails only for a time that NewDraft has refused.
 	statement, _ := encodeStatement(manifestKind, m)
 	return Link{ID: m.ID, Hash: sha256.Sum256(statement)}
 }
@@ -77,73 +75,6 @@ func checkPredecessor(id string, predecessor Link) error {
 		return fmt.Errorf("predecessor %.100q is not an earlier snapshot of the same cluster", predecessor.ID)
 	}
 	return nil
-}
-
-// StageManifest does every check that could stop Publish, uploads the shard table, and returns the
-// finished manifest. shards may be in any order. They must cover each shard exactly once, and their
-// packs must be in this repository. The snapshot does not exist until Publish.
-func (r *Repository) StageManifest(ctx context.Context, manifest Manifest, shards []Shard) (Manifest, error) {
-	manifest, err := r.stageManifest(ctx, manifest, shards, tableStack{})
-	if err != nil {
-		return Manifest{}, fmt.Errorf("stage snapshot %s: %w", manifest.ID, err)
-	}
-	return manifest, nil
-}
-
-// StageIncrement is like StageManifest, but the shard table lists only the pieces that those of
-// manifest.Predecessor and its base tables do not. The caller must keep the predecessor from being
-// deleted until the attempt ends. If the predecessor is unusable, the table is a full one.
-func (r *Repository) StageIncrement(ctx context.Context, manifest Manifest, shards []Shard) (Manifest, error) {
-	var stack tableStack
-	predecessor, err := r.ReadManifest(ctx, manifest.Predecessor.ID)
-	if err == nil && predecessor.GetLink() == manifest.Predecessor && predecessor.ShardCount == manifest.ShardCount {
-		stack, err = r.readTableStack(ctx, predecessor)
-	}
-	if err != nil || len(stack.tables) == 0 {
-		return r.StageManifest(ctx, manifest, shards)
-	}
-	if manifest, err = r.stageManifest(ctx, manifest, shards, stack); err != nil {
-		return Manifest{}, fmt.Errorf("stage snapshot %s: %w", manifest.ID, err)
-	}
-	return manifest, nil
-}
-
-func (r *Repository) stageManifest(ctx context.Context, manifest Manifest, shards []Shard, predecessor tableStack) (Manifest, error) {
-	shards = slices.SortedFunc(slices.Values(shards), func(a, b Shard) int { return cmp.Compare(a.ID, b.ID) })
-	table, err := predecessor.encodeSuccessor(manifest, shards)
-	if err != nil {
-		return manifest, err
-	}
-	manifest.ShardTableSize, manifest.ShardTableHash = int64(len(table)), sha256.Sum256(table)
-	manifest.CutTime, manifest.CutStartTime, manifest.CutEndTime = manifest.CutTime.UTC(), manifest.CutStartTime.UTC(), manifest.CutEndTime.UTC()
-	manifest.storedHash = Hash{}
-	if _, err := encodeStatement(manifestKind, manifest); err != nil {
-		return manifest, err
-	}
-	if err := manifest.validate(); err != nil {
-		return manifest, err
-	}
-	missing, err := r.FindMissingPacks(ctx, shards)
-	if err != nil {
-		return manifest, err
-	}
-	if len(missing) > 0 {
-		return manifest, fmt.Errorf("the coordinator does not see %d packs, such as %s; every node must reach the same repository: %w",
-			len(missing), missing[0].GetPath(), ErrNotFound)
-	}
-	if slices.ContainsFunc(ListPacks(shards), func(pack Pack) bool { return pack.KeyID == "" }) {
-		if err := r.enforcePolicy(ctx, encryptedPrefix, false, errPlaintextRefused); err != nil {
-			return manifest, err
-		}
-	}
-	if err := r.enforceSigning(ctx, manifest.ID); err != nil {
-		return manifest, err
-	}
-	err = driver.WriteObject(ctx, r.driver, manifest.getTableReference().getPath(), table)
-	if errors.Is(err, driver.ErrExists) {
-		_, err = r.ReadShards(ctx, manifest)
-	}
-	return manifest, err
 }
 
 // Publish makes a staged snapshot COMPLETE. It is idempotent, so a successor of the coordinator can

@@ -65,52 +65,55 @@ type Shard struct {
 }
 
 // ListPacks returns the distinct packs that shards refer to, in order of first reference.
-func ListPacks(shards []Shard) []Pack {
-	packs, _ := indexPacks(shards)
+func ListPacks(shards []Shard) []Pack { return indexPacks(shards).list }
+
+// packIndex numbers distinct packs in order of first reference.
+type packIndex struct {
+	list    []Pack
+	indexes map[Pack]int
+}
+
+func (p *packIndex) add(pieces []Piece) {
+	if p.indexes == nil {
+		p.indexes = make(map[Pack]int)
+	}
+	for _, piece := range pieces {
+		if _, isIndexed := p.indexes[piece.Pack]; !isIndexed {
+			p.indexes[piece.Pack] = len(p.list)
+			p.list = append(p.list, piece.Pack)
+		}
+	}
+}
+
+func indexPacks(shards []Shard) (packs packIndex) {
+	for index, shard := range shards {
+		pace.YieldProcessor(index)
+		packs.add(shard.Pieces)
+	}
 	return packs
 }
 
-func indexPacks(shards []Shard) (packs []Pack, indexes map[Pack]int) {
-	indexes = make(map[Pack]int)
-	for index, shard := range shards {
-		pace.YieldProcessor(index)
-		for _, piece := range shard.Pieces {
-			if _, isIndexed := indexes[piece.Pack]; !isIndexed {
-				indexes[piece.Pack] = len(packs)
-				packs = append(packs, piece.Pack)
-			}
-		}
-	}
-	return packs, indexes
-}
-
-// checkCoverage returns an error unless shards has each of the shards 1 to shardCount once, in
-// order, and each chain belongs to clusterID, is ordered by applied index and fits in memory.
-func checkCoverage(shards []Shard, shardCount int, clusterID string) error {
-	if len(shards) != shardCount {
-		return fmt.Errorf("shard table has %d shards, expected %d", len(shards), shardCount)
+// checkChain returns an error unless shard belongs at index of a shard table, and its chain belongs
+// to clusterID, is ordered by applied index and fits in memory.
+func checkChain(shard *Shard, index int, clusterID string) error {
+	if int(shard.ID) != index+1 {
+		return fmt.Errorf("shard table has shard %d instead of shard %d", shard.ID, index+1)
 	}
 	idPrefix := clusterID + "-"
-	for index, shard := range shards {
-		pace.YieldProcessor(index)
-		if int(shard.ID) != index+1 {
-			return fmt.Errorf("shard table has shard %d instead of shard %d", shard.ID, index+1)
+	var previousIndex uint64
+	var memoryBytes int64
+	for _, piece := range shard.Pieces {
+		if !strings.HasPrefix(piece.Pack.SnapshotID, idPrefix) {
+			return fmt.Errorf("shard %d refers to pack %s, which is not of cluster %s", shard.ID, piece.Pack.GetPath(), clusterID)
 		}
-		var previousIndex uint64
-		var memoryBytes int64
-		for _, piece := range shard.Pieces {
-			if !strings.HasPrefix(piece.Pack.SnapshotID, idPrefix) {
-				return fmt.Errorf("shard %d refers to pack %s, which is not of cluster %s", shard.ID, piece.Pack.GetPath(), clusterID)
-			}
-			if piece.AppliedIndex < previousIndex || piece.AppliedIndex > shard.AppliedIndex {
-				return fmt.Errorf("shard %d has a piece at index %d, expected %d to %d", shard.ID, piece.AppliedIndex, previousIndex, shard.AppliedIndex)
-			}
-			previousIndex = piece.AppliedIndex
-			memoryBytes += piece.MemoryBytes
+		if piece.AppliedIndex < previousIndex || piece.AppliedIndex > shard.AppliedIndex {
+			return fmt.Errorf("shard %d has a piece at index %d, expected %d to %d", shard.ID, piece.AppliedIndex, previousIndex, shard.AppliedIndex)
 		}
-		if memoryBytes > maxChainMemoryBytes {
-			return fmt.Errorf("shard %d needs %d bytes of memory to read, the limit is %d", shard.ID, memoryBytes, maxChainMemoryBytes)
-		}
+		previousIndex = piece.AppliedIndex
+		memoryBytes += piece.MemoryBytes
+	}
+	if memoryBytes > maxChainMemoryBytes {
+		return fmt.Errorf("shard %d needs %d bytes of memory to read, the limit is %d", shard.ID, memoryBytes, maxChainMemoryBytes)
 	}
 	return nil
 }

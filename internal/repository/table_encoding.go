@@ -47,9 +47,9 @@ func encodeTable(table shardTable) []byte {
 		data = base.AppendBytes(data, []byte(reference.snapshotID))
 		data = base.AppendBytes(base.AppendUvarints(data, uint64(reference.size)), reference.hash[:])
 	}
-	packs, packIndexes := indexPacks(table.shards)
-	data = base.AppendUvarints(data, uint64(len(packs)))
-	for _, pack := range packs {
+	packs := indexPacks(table.shards)
+	data = base.AppendUvarints(data, uint64(len(packs.list)))
+	for _, pack := range packs.list {
 		for _, field := range []string{pack.SnapshotID, pack.Name, pack.KeyID} {
 			data = base.AppendBytes(data, []byte(field))
 		}
@@ -61,7 +61,7 @@ func encodeTable(table shardTable) []byte {
 		data = base.AppendUvarints(data, uint64(shard.ID), shard.AppliedIndex, shard.Term, uint64(shard.Node),
 			uint64(table.inheritedCounts[index]), uint64(len(shard.Pieces)))
 		for _, piece := range shard.Pieces {
-			data = base.AppendUvarints(data, uint64(packIndexes[piece.Pack]), uint64(piece.Offset), uint64(piece.Length), uint64(piece.RootLength),
+			data = base.AppendUvarints(data, uint64(packs.indexes[piece.Pack]), uint64(piece.Offset), uint64(piece.Length), uint64(piece.RootLength),
 				piece.AppliedIndex, uint64(piece.RecordCount), uint64(piece.LogicalBytes), uint64(max(piece.LiveBytes, 0)), uint64(piece.MemoryBytes))
 			data = base.AppendBytes(data, piece.RootHash[:])
 		}
@@ -70,38 +70,50 @@ func encodeTable(table shardTable) []byte {
 }
 
 // DecodeShards is the inverse of EncodeShards. It checks all names and bounds.
-func DecodeShards(encoded []byte) ([]Shard, error) {
-	table, err := decodeTable(encoded)
+func DecodeShards(encoded []byte) ([]Shard, error) { return new(tableDecoder).decodeShards(encoded) }
+
+func decodeTable(encoded []byte) (shardTable, error) { return new(tableDecoder).decodeTable(encoded) }
+
+// tableDecoder reuses its buffers for the next table. No result refers to them.
+type tableDecoder struct {
+	data  []byte
+	packs []Pack
+	ids   idSet
+}
+
+func (t *tableDecoder) decodeShards(encoded []byte) ([]Shard, error) {
+	table, err := t.decodeTable(encoded)
 	if err == nil && len(table.bases) > 0 {
 		return nil, fmt.Errorf("shard list refers to %d base tables, expected none: %w", len(table.bases), base.ErrCorrupt)
 	}
 	return table.shards, err
 }
 
-func decodeTable(encoded []byte) (shardTable, error) {
-	data, err := decompress(nil, encoded, maxShardTableBytes)
-	if err != nil {
+func (t *tableDecoder) decodeTable(encoded []byte) (table shardTable, err error) {
+	if t.data, err = decompress(t.data, encoded, maxShardTableBytes); err != nil {
 		return shardTable{}, err
 	}
-	decoder := base.NewDecoder(data)
+	decoder := base.NewDecoder(t.data)
 	if version := decoder.ReadUvarint(); decoder.Err() == nil && version != shardTableVersion {
 		return shardTable{}, fmt.Errorf("shard table has version %d, this program reads version %d", version, shardTableVersion)
 	}
-	ids := make(idSet)
-	table := shardTable{bases: make([]tableReference, readBounded(&decoder, "base table count", maxBaseTableCount))}
-	for index := range table.bases {
-		table.bases[index] = tableReference{ids.readID(&decoder), readBounded(&decoder, "base table size", maxShardTableBytes), *readHash(&decoder)}
+	if t.ids == nil {
+		t.ids = make(idSet)
 	}
-	var packs []Pack
+	table.bases = make([]tableReference, readBounded(&decoder, "base table count", maxBaseTableCount))
+	for index := range table.bases {
+		table.bases[index] = tableReference{t.ids.readID(&decoder), readBounded(&decoder, "base table size", maxShardTableBytes), *readHash(&decoder)}
+	}
+	t.packs = t.packs[:0]
 	for count := readBounded(&decoder, "pack count", base.SlotCount*MaxChainLength); count > 0 && decoder.Err() == nil; count-- {
-		pace.YieldProcessor(len(packs))
-		packs = append(packs, decodePack(&decoder, ids))
+		pace.YieldProcessor(len(t.packs))
+		t.packs = append(t.packs, decodePack(&decoder, t.ids))
 	}
 	table.shards = make([]Shard, readBounded(&decoder, "shard count", base.SlotCount))
 	table.inheritedCounts = make([]int, len(table.shards))
 	for index := range table.shards {
 		pace.YieldProcessor(index)
-		table.shards[index], table.inheritedCounts[index] = decodeShard(&decoder, packs)
+		table.shards[index], table.inheritedCounts[index] = decodeShard(&decoder, t.packs)
 		if table.inheritedCounts[index] > 0 && len(table.bases) == 0 {
 			decoder.Fail("inherited count without a base table")
 		}
@@ -125,6 +137,7 @@ func (s idSet) readID(decoder *base.Decoder) string {
 		id = string(field)
 		if _, _, err := ParseID(id); err != nil {
 			decoder.Fail(fmt.Sprintf("name (%v)", err))
+			return ""
 		}
 		s[id] = id
 	}

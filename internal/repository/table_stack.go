@@ -78,14 +78,9 @@ func (r *Repository) readTable(ctx context.Context, reference tableReference, bu
 	if budget.storedBytes.Add(reference.size) > computeFrameLimit(maxShardTableBytes) {
 		return shardTable{}, limitErr
 	}
-	// The extra byte detects appended data.
-	encoded := make([]byte, reference.size+1)
-	length, err := r.driver.ReadAt(ctx, path, encoded, 0)
+	encoded, err := r.readEncodedTable(ctx, reference)
 	if err != nil {
-		return shardTable{}, r.confirmNotFound(ctx, err)
-	}
-	if encoded = encoded[:length]; sha256.Sum256(encoded) != reference.hash {
-		return shardTable{}, fmt.Errorf("checksum mismatch in %s: %w", path, base.ErrCorrupt)
+		return shardTable{}, err
 	}
 	// decodeTable reports a frame without a valid size.
 	if size, _ := readContentSize(encoded, maxShardTableBytes); budget.contentBytes.Add(int64(size)) > maxShardTableBytes {
@@ -96,6 +91,20 @@ func (r *Repository) readTable(ctx context.Context, reference tableReference, bu
 		return shardTable{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return table, nil
+}
+
+// readEncodedTable returns the stored bytes of a table, after checking their hash.
+func (r *Repository) readEncodedTable(ctx context.Context, reference tableReference) ([]byte, error) {
+	// The extra byte detects appended data.
+	encoded := make([]byte, reference.size+1)
+	length, err := r.driver.ReadAt(ctx, reference.getPath(), encoded, 0)
+	if err != nil {
+		return nil, r.confirmNotFound(ctx, err)
+	}
+	if encoded = encoded[:length]; sha256.Sum256(encoded) != reference.hash {
+		return nil, fmt.Errorf("checksum mismatch in %s: %w", reference.getPath(), base.ErrCorrupt)
+	}
+	return encoded, nil
 }
 
 // assembleChains sets shards and depths from tables, and checks them against manifest.
@@ -134,46 +143,13 @@ func (s *tableStack) assembleChains(manifest Manifest) error {
 		}
 		s.shards[index].Pieces = chain
 	}
-	return checkCoverage(s.shards, manifest.ShardCount, clusterID)
-}
-
-// encodeSuccessor returns the table of the snapshot that follows s, which may be the zero stack. Each
-// table lists the whole chains of a different 16th of the shards, which bounds the number of base
-// tables without making any table large.
-func (s tableStack) encodeSuccessor(manifest Manifest, shards []Shard) ([]byte, error) {
-	_, attemptNumber, err := ParseID(manifest.ID)
-	if err != nil {
-		return nil, err
-	}
-	if len(shards) != manifest.ShardCount {
-		return nil, fmt.Errorf("%d shards were given, expected %d", len(shards), manifest.ShardCount)
-	}
-	const period = maxBaseTableCount + 1
-	table := shardTable{shards: slices.Clone(shards), inheritedCounts: make([]int, len(shards))}
-	baseCount := 0
-	for index := range min(len(shards), len(s.shards)) {
+	for index := range s.shards {
 		pace.YieldProcessor(index)
-		// Adjacent shards have the same phase, because they share a leader and therefore packs.
-		if s.depths[index] == maxBaseTableCount || uint64(index*period/len(shards)) == attemptNumber%period {
-			continue
-		}
-		if count := CountSharedPieces(shards[index].Pieces, s.shards[index].Pieces); count > 0 {
-			table.inheritedCounts[index], table.shards[index].Pieces = count, shards[index].Pieces[count:]
-			baseCount = max(baseCount, s.depths[index]+1)
+		if err := checkChain(&s.shards[index], index, clusterID); err != nil {
+			return err
 		}
 	}
-	table.bases = s.references[:baseCount]
-	encoded := encodeTable(table)
-
-	// Decoding applies the checks of a reader before the table is stored.
-	if table, err = decodeTable(encoded); err != nil {
-		return nil, err
-	}
-	successor := tableStack{
-		references: append([]tableReference{{snapshotID: manifest.ID}}, table.bases...),
-		tables:     append([]shardTable{table}, s.tables[:baseCount]...),
-	}
-	return encoded, successor.assembleChains(manifest)
+	return nil
 }
 
 // CountSharedPieces returns the length of the common prefix of two chains.

@@ -24,6 +24,7 @@ type tableSeries struct {
 	nodeCount int
 	number    uint64
 	manifest  Manifest
+	summary   *Summary
 }
 
 func newTableSeries(t testing.TB, shardCount, nodeCount int) *tableSeries {
@@ -56,20 +57,25 @@ func (s *tableSeries) changeChains() {
 	}
 }
 
-// storeTable stores the next shard table, without the checks of StageIncrement that need real packs.
+// storeTable stores the next shard table, without the checks of Stage that need real packs. Every
+// fifth one builds on a summary that is read back, as after a change of coordinator.
 func (s *tableSeries) storeTable() {
 	s.t.Helper()
-	var predecessor tableStack
-	var err error
-	if s.manifest.ID != "" {
-		predecessor, err = s.target.readTableStack(s.t.Context(), s.manifest)
-		mustSucceed(s.t, err)
+	manifest := Manifest{ID: FormatID("5f3a9c01", s.number), ShardCount: len(s.shards)}
+	if s.summary != nil {
+		manifest.Predecessor = s.manifest.GetLink()
+		if s.number%5 == 0 {
+			stored, err := s.target.ReadSummary(s.t.Context(), s.manifest)
+			if mustSucceed(s.t, err); !reflect.DeepEqual(stored, s.summary) {
+				s.t.Fatalf("the stored summary of %s differs from that of its draft", s.manifest.ID)
+			}
+			s.summary = stored
+		}
 	}
-	s.manifest = Manifest{ID: FormatID("5f3a9c01", s.number), ShardCount: len(s.shards)}
-	table, err := predecessor.encodeSuccessor(s.manifest, s.shards)
+	draft, err := NewDraft(manifest, encodeDescriptors(s.shards), s.summary)
 	mustSucceed(s.t, err)
-	s.manifest.ShardTableSize, s.manifest.ShardTableHash = int64(len(table)), sha256.Sum256(table)
-	mustSucceed(s.t, driver.WriteObject(s.t.Context(), s.target.driver, s.manifest.getTableReference().getPath(), table))
+	s.manifest, s.summary = draft.Manifest, draft.Summary
+	mustSucceed(s.t, driver.WriteObject(s.t.Context(), s.target.driver, s.manifest.getTableReference().getPath(), draft.table))
 }
 
 func TestIncrementalTablesAreSmallAndNeedOnlyTheirReferences(t *testing.T) {
@@ -111,12 +117,18 @@ func TestLostBaseTableIsDamageAndIsNotBuiltOn(t *testing.T) {
 	manifests := publishSeries(t, source, "c", 1)
 	shards, err := source.ReadShards(t.Context(), manifests[0])
 	mustSucceed(t, err)
+	summary, err := source.ReadSummary(t.Context(), manifests[0])
+	mustSucceed(t, err)
 	publishIncrement := func() {
-		predecessor := manifests[len(manifests)-1].GetLink()
-		manifest, err := source.StageIncrement(t.Context(), Manifest{ID: FormatID("c", uint64(len(manifests)+1)), ShardCount: 1, Predecessor: predecessor}, shards)
+		manifest := Manifest{ID: FormatID("c", uint64(len(manifests)+1)), ShardCount: 1, Predecessor: summary.Manifest.GetLink()}
+		if !source.CanBuildOn(t.Context(), summary) {
+			summary = nil
+		}
+		draft, err := NewDraft(manifest, encodeDescriptors(shards), summary)
 		mustSucceed(t, err)
-		mustSucceed(t, source.Publish(t.Context(), manifest))
-		manifests = append(manifests, manifest)
+		mustSucceed(t, source.Stage(t.Context(), draft))
+		mustSucceed(t, source.Publish(t.Context(), draft.Manifest))
+		manifests, summary = append(manifests, draft.Manifest), draft.Summary
 	}
 	publishIncrement()
 	mustSucceed(t, source.DeleteObject(t.Context(), "c-000001", ShardTableName))

@@ -19,7 +19,7 @@ func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (
 		return repository.Manifest{}, err
 	}
 	defer func() { _ = source.Close() }()
-	missing, err := source.FindMissingPacks(ctx, snapshot.Shards)
+	missing, err := source.FindMissingPacks(ctx, repository.ListPacks(snapshot.Shards))
 	if err == nil && len(missing) > 0 {
 		err = fmt.Errorf("snapshot %s is damaged: %s is missing or has the wrong size", snapshot.Manifest.ID, missing[0].GetPath())
 	}

@@ -37,70 +37,78 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 	if result.SigningKey, err = c.checkSigningKey(&action.Settings); err != nil {
 		return result, err
 	}
-	table, err := buildShardTable(&action)
-	if err != nil {
-		return result, err
-	}
 	store, err := c.openRepository(ctx)
 	if err != nil {
 		return result, err
 	}
-	stageManifest := store.StageManifest
-	if baseID := action.Attempt.BaseID; baseID != "" && baseID == table.manifest.Predecessor.ID {
-		stageManifest = store.StageIncrement // The catalog protects the base until the attempt ends.
+	draft, err := buildDraft(&action, c.findPredecessor(ctx, store, action.Attempt.BaseID))
+	if err != nil {
+		return result, err
 	}
-	if table.manifest, err = stageManifest(ctx, table.manifest, table.shards); isAbsent(err) {
-		return result, c.handleMissingPacks(ctx, store, action.Attempt.ID, table.shards, err)
+	if err := store.Stage(ctx, draft); isAbsent(err) {
+		return result, c.handleMissingPacks(ctx, store, draft, err)
 	} else if err != nil {
 		return result, err
 	}
-	c.base.set(table)
-	result.UploadedBytes = table.manifest.ShardTableSize
+	c.base.summary.Store(draft.Summary)
+	result.UploadedBytes = draft.Manifest.ShardTableSize
 	baseNumber := getAttemptNumber(action.Attempt.BaseID)
-	for index, pack := range repository.ListPacks(table.shards) {
+	for index, pack := range draft.Packs {
 		pace.YieldProcessor(index)
 		// Packs that are newer than the base come from this attempt or from failed ones that it reuses.
 		if getAttemptNumber(pack.SnapshotID) > baseNumber {
 			result.UploadedBytes += pack.Size
 		}
 	}
-	result.Decision, err = json.Marshal(table.manifest)
+	result.Decision, err = json.Marshal(draft.Manifest)
 	return result, err
 }
 
-func buildShardTable(action *catalog.Stage) (*shardTable, error) {
-	attempt := &action.Attempt
-	table := &shardTable{
-		manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount,
-			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime},
-		shards: make([]repository.Shard, len(action.Pieces)),
+// findPredecessor returns the base snapshot if the next shard table can refer to its tables, and
+// otherwise nil. The catalog protects the base until the attempt ends.
+func (c *coordinator) findPredecessor(ctx context.Context, store *repository.Repository, baseID string) *repository.Summary {
+	if baseID == "" {
+		return nil
 	}
+	if summary, err := c.loadBase(baseID); err == nil && store.CanBuildOn(ctx, summary) {
+		return summary
+	}
+	return nil
+}
+
+func buildDraft(action *catalog.Stage, predecessor *repository.Summary) (repository.Draft, error) {
+	attempt := &action.Attempt
+	manifest := repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount,
+		CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime}
 	if action.Predecessor != nil {
-		var predecessor repository.Manifest
-		if err := json.Unmarshal(action.Predecessor, &predecessor); err != nil {
-			return nil, fmt.Errorf("decode the previous manifest in the catalog: %w", err)
+		var previous repository.Manifest
+		if err := json.Unmarshal(action.Predecessor, &previous); err != nil {
+			return repository.Draft{}, fmt.Errorf("decode the previous manifest in the catalog: %w", err)
 		}
-		table.manifest.Predecessor = predecessor.GetLink()
+		manifest.Predecessor = previous.GetLink()
+	}
+	descriptors := make([][]byte, len(action.Pieces))
+	for index, piece := range action.Pieces {
+		descriptors[index] = piece.Descriptor
+	}
+	draft, err := repository.NewDraft(manifest, descriptors, predecessor)
+	if err != nil {
+		return repository.Draft{}, err
 	}
 	keyID := repository.ComputeKeyID(action.Settings.Recipients)
-	for index, piece := range action.Pieces {
-		pace.YieldProcessor(index)
-		shard, err := decodeDescriptor(piece.Descriptor)
-		if err != nil {
-			return nil, err
+	for _, pack := range draft.Packs {
+		if pack.KeyID != keyID {
+			return repository.Draft{}, fmt.Errorf("pack %s is not encrypted for the recipients in the snapshot settings", pack.GetPath())
 		}
-		if slices.ContainsFunc(shard.Pieces, func(piece repository.Piece) bool { return piece.Pack.KeyID != keyID }) {
-			return nil, fmt.Errorf("shard %d is not encrypted for the recipients in the snapshot settings", shard.ID)
-		}
-		table.shards[index] = shard
 	}
-	return table, nil
+	return draft, nil
 }
 
 // handleMissingPacks explains stageError. Missing packs of an earlier attempt make the next
 // snapshot full. Missing packs of this one are in a directory that only their writer sees.
-func (c *coordinator) handleMissingPacks(ctx context.Context, store *repository.Repository, id string, shards []repository.Shard, stageError error) error {
-	missing, err := store.FindMissingPacks(ctx, shards)
+func (c *coordinator) handleMissingPacks(ctx context.Context, store *repository.Repository, draft repository.Draft, stageError error) error {
+	id := draft.Manifest.ID
+	missing, err := store.FindMissingPacks(ctx, draft.Packs)
 	if err != nil {
 		return stageError
 	}
@@ -114,7 +122,9 @@ func (c *coordinator) handleMissingPacks(ctx context.Context, store *repository.
 		}
 	}
 	writers := map[base.NodeID]bool{}
-	for _, shard := range shards {
+	for index, descriptor := range draft.Descriptors {
+		pace.YieldProcessor(index)
+		shard, _ := repository.DecodeDescriptor(descriptor) // NewDraft has decoded it.
 		if !writers[shard.Node] && slices.ContainsFunc(shard.Pieces, func(piece repository.Piece) bool { return piece.Pack.SnapshotID == id && isUnseen[piece.Pack.Name] }) {
 			writers[shard.Node] = true
 			go func() {

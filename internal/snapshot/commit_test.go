@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,23 +37,35 @@ func newTestShards(shardCount, nodeCount, chainLength int) []repository.Shard {
 
 func newStageAction(shards []repository.Shard) *catalog.Stage {
 	action := &catalog.Stage{Attempt: catalog.Attempt{ID: repository.FormatID(testClusterID, 100), Generation: 1, ShardCount: len(shards)}}
-	for index, shard := range shards {
-		action.Pieces = append(action.Pieces, barrier.Piece{Shard: shard.ID, Term: shard.Term, Descriptor: repository.EncodeShards(shards[index : index+1])})
+	for _, shard := range shards {
+		action.Pieces = append(action.Pieces, barrier.Piece{Shard: shard.ID, Term: shard.Term, Descriptor: repository.EncodeDescriptor(shard)})
 	}
 	return action
 }
 
-func TestShardTableKeepsTheMembersChains(t *testing.T) {
+func TestNextPlanHasTheMembersChains(t *testing.T) {
 	shards := newTestShards(1000, 7, 3)
-	if table, err := buildShardTable(newStageAction(shards)); err != nil || !reflect.DeepEqual(table.shards, shards) {
-		t.Errorf("the table differs from the members' shards, error = %v", err)
+	draft, err := buildDraft(newStageAction(shards), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &coordinator{}
+	c.base.summary.Store(draft.Summary)
+	ids := []base.ShardID{1000, 3, 4}
+	reused := repository.Shard{ID: 4, AppliedIndex: 7}
+	for generation, expected := range map[base.Generation][]repository.Shard{1: {shards[999], shards[2], reused}, 2: {{ID: 1000}, {ID: 3}, reused}} {
+		plan := catalog.ExportPlan{BaseID: draft.Manifest.ID, Generation: generation, Reused: map[base.ShardID][]byte{4: repository.EncodeDescriptor(reused)}}
+		descriptors, selectErr := c.selectBases(&plan, ids)
+		if bases, err := decodeBases(ids, descriptors); selectErr != nil || err != nil || !reflect.DeepEqual(bases, expected) {
+			t.Errorf("bases in generation %d = %v with errors %v and %v, expected %v", generation, bases, selectErr, err, expected)
+		}
 	}
 }
 
 func TestPlaintextPieceIsRefusedOnceRecipientsAreSet(t *testing.T) {
 	action := newStageAction(newTestShards(4, 2, 1))
 	action.Settings.Recipients = []string{"age1example"}
-	if _, err := buildShardTable(action); err == nil || !strings.Contains(err.Error(), "not encrypted") {
+	if _, err := buildDraft(action, nil); err == nil || !strings.Contains(err.Error(), "not encrypted") {
 		t.Errorf("error = %v, expected a refusal of the plaintext pieces", err)
 	}
 }
@@ -74,35 +87,26 @@ func BenchmarkCommit(b *testing.B) {
 		must(os.WriteFile(path, nil, 0o600))
 		must(os.Truncate(path, pack.Size))
 	}
-	b.Run("plans", func(b *testing.B) {
-		var byteCount int
-		for b.Loop() {
-			byteCount = 0
-			for node := range nodeCount {
-				byteCount += len(repository.EncodeShards(shards[node*len(shards)/nodeCount : (node+1)*len(shards)/nodeCount]))
-			}
+	store, err := repository.Open(b.Context(), directory, repository.Options{})
+	must(err)
+	var predecessor *repository.Summary
+	commit := func() {
+		if predecessor != nil && !store.CanBuildOn(b.Context(), predecessor) {
+			b.Fatal("the predecessor is unusable")
 		}
-		b.ReportMetric(float64(byteCount)/1e6, "sent-MB")
-	})
-	b.Run("descriptors", func(b *testing.B) {
-		b.ReportAllocs()
-		for b.Loop() {
-			_, err := buildShardTable(action)
-			must(err)
-		}
-		var byteCount int
-		for _, piece := range action.Pieces {
-			byteCount += len(piece.Descriptor)
-		}
-		b.ReportMetric(float64(byteCount)/1e6, "received-MB")
-	})
-	b.Run("stage", func(b *testing.B) {
-		b.ReportAllocs()
-		store, err := repository.Open(b.Context(), directory, repository.Options{})
+		draft, err := buildDraft(action, predecessor)
 		must(err)
-		for number := uint64(100); b.Loop(); number++ {
-			_, err := store.StageManifest(b.Context(), repository.Manifest{ID: repository.FormatID(testClusterID, number), Generation: 1, ShardCount: len(shards)}, shards)
-			must(err)
-		}
-	})
+		must(store.Stage(b.Context(), draft))
+		must(store.Publish(b.Context(), draft.Manifest))
+		predecessor, action.Attempt.ID = draft.Summary, repository.FormatID(testClusterID, getAttemptNumber(action.Attempt.ID)+1)
+		action.Predecessor, err = json.Marshal(draft.Manifest)
+		must(err)
+	}
+	for range 17 { // The full first table leaves the stack.
+		commit()
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		commit()
+	}
 }

@@ -93,7 +93,7 @@ func (m *member) fetchPlan(ctx context.Context, action barrier.Export) (export.R
 	if err != nil {
 		return export.Request{}, err
 	}
-	bases, err := repository.DecodeShards(response.Bases)
+	bases, err := decodeBases(request.Shards, response.Bases)
 	return export.Request{SnapshotID: response.SnapshotID, Node: m.id, Generation: action.Generation,
 		Recipients: response.Recipients, Pacer: m.config.Pacer, Shards: bases}, err
 }
@@ -119,7 +119,7 @@ func (m *member) upload(ctx context.Context, attempt barrier.AttemptID, request 
 	request.OnShards = func(shards []repository.Shard) {
 		pieces := make([]barrier.Piece, len(shards))
 		for index, shard := range shards {
-			pieces[index] = barrier.Piece{Shard: shard.ID, Term: shard.Term, Descriptor: repository.EncodeShards(shards[index : index+1])}
+			pieces[index] = barrier.Piece{Shard: shard.ID, Term: shard.Term, Descriptor: repository.EncodeDescriptor(shard)}
 		}
 		report(pieces)
 		if err := fault.Inject(PointMemberPack); err != nil {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
@@ -31,41 +31,20 @@ type planRequest struct {
 type planResponse struct {
 	SnapshotID string
 	Recipients []string
-	// Bases has one entry for each requested shard, in the form of repository.EncodeShards.
-	Bases []byte
+	// Bases has the descriptor of each requested shard's base. It is empty for a shard without one.
+	Bases [][]byte
 }
 
-// baseCache holds the shard table of the snapshot that was staged or read last.
+// baseCache holds the summary of the snapshot that was staged or read last. That of a lost or
+// damaged snapshot has only an id.
 type baseCache struct {
-	loads singleflight.Group
-	mutex sync.Mutex
-	table *shardTable
+	loads   singleflight.Group
+	summary atomic.Pointer[repository.Summary]
 }
 
-type shardTable struct {
-	manifest repository.Manifest
-	// shards is ordered by id. It is nil if the snapshot is lost or damaged.
-	shards []repository.Shard
-}
-
-func (b *baseCache) get(id string) *shardTable {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.table != nil && b.table.manifest.ID == id {
-		return b.table
-	}
-	return nil
-}
-
-func (b *baseCache) set(table *shardTable) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.table = table
-}
-
-func (c *coordinator) loadBase(id string) (*shardTable, error) {
-	if table := c.base.get(id); table != nil {
-		return table, nil
+func (c *coordinator) loadBase(id string) (*repository.Summary, error) {
+	if summary := c.base.summary.Load(); summary != nil && summary.Manifest.ID == id {
+		return summary, nil
 	}
 	result, err, _ := c.base.loads.Do(id, func() (any, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, barrier.StallTimeout)
@@ -74,21 +53,22 @@ func (c *coordinator) loadBase(id string) (*shardTable, error) {
 		if err != nil {
 			return nil, err
 		}
-		table := &shardTable{}
-		if table.manifest, err = store.ReadManifest(ctx, id); err == nil {
-			table.shards, err = store.ReadShards(ctx, table.manifest)
+		var summary *repository.Summary
+		manifest, err := store.ReadManifest(ctx, id)
+		if err == nil {
+			summary, err = store.ReadSummary(ctx, manifest)
 		}
 		if isAbsent(err) || errors.Is(err, repository.ErrFailed) {
 			c.config.Logger.Warn("the next snapshot is full because its base is unusable", "base", id, "error", err)
-			table, err = &shardTable{manifest: repository.Manifest{ID: id}}, nil
+			summary, err = &repository.Summary{Manifest: repository.Manifest{ID: id}}, nil
 		}
 		if err == nil {
-			c.base.set(table)
+			c.base.summary.Store(summary)
 		}
-		return table, err
+		return summary, err
 	})
-	table, _ := result.(*shardTable)
-	return table, err
+	summary, _ := result.(*repository.Summary)
+	return summary, err
 }
 
 func (s *Service) handlePlan(ctx context.Context, from base.NodeID, request planRequest) (planResponse, error) {
@@ -106,49 +86,45 @@ func (c *coordinator) planExport(request planRequest) (planResponse, error) {
 		return planResponse{}, fmt.Errorf("attempt %d is not running: %w", request.Attempt.Number, cluster.ErrNotCoordinator)
 	}
 	bases, err := c.selectBases(&plan, request.Shards)
-	return planResponse{SnapshotID: plan.SnapshotID, Recipients: plan.Recipients, Bases: repository.EncodeShards(bases)}, err
+	return planResponse{SnapshotID: plan.SnapshotID, Recipients: plan.Recipients, Bases: bases}, err
 }
 
-func (c *coordinator) selectBases(plan *catalog.ExportPlan, ids []base.ShardID) ([]repository.Shard, error) {
-	var previous []repository.Shard
+func (c *coordinator) selectBases(plan *catalog.ExportPlan, ids []base.ShardID) ([][]byte, error) {
+	var previous [][]byte
 	if plan.BaseID != "" {
-		table, err := c.loadBase(plan.BaseID)
+		summary, err := c.loadBase(plan.BaseID)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errBaseUnreadable, err)
 		}
 		// Raft indexes of another generation mean nothing in this one.
-		if table.manifest.Generation == plan.Generation {
-			previous = table.shards
+		if summary.Manifest.Generation == plan.Generation {
+			previous = summary.Descriptors
 		}
 	}
-	bases := make([]repository.Shard, len(ids))
+	bases := make([][]byte, len(ids))
 	for index, id := range ids {
-		var err error
-		switch descriptor := plan.Reused[id]; {
-		case descriptor != nil:
-			bases[index], err = decodeDescriptor(descriptor)
-		case id >= 1 && int(id) <= len(previous):
+		if bases[index] = plan.Reused[id]; bases[index] == nil && id >= 1 && int(id) <= len(previous) {
 			bases[index] = previous[id-1]
-		default:
-			bases[index] = repository.Shard{ID: id}
-		}
-		if err != nil {
-			return nil, err
 		}
 	}
 	return bases, nil
 }
 
-// decodeDescriptor decodes barrier.Piece.Descriptor, which is a shard table with one entry.
-func decodeDescriptor(descriptor []byte) (repository.Shard, error) {
-	shards, err := repository.DecodeShards(descriptor)
-	if err != nil {
-		return repository.Shard{}, fmt.Errorf("decode piece descriptor: %w", err)
+// decodeBases decodes planResponse.Bases for the requested shards ids.
+func decodeBases(ids []base.ShardID, descriptors [][]byte) (bases []repository.Shard, err error) {
+	if len(descriptors) != len(ids) {
+		return nil, fmt.Errorf("the export plan has %d shards, expected %d", len(descriptors), len(ids))
 	}
-	if len(shards) != 1 {
-		return repository.Shard{}, fmt.Errorf("piece descriptor has %d shards, expected 1: %w", len(shards), base.ErrCorrupt)
+	for index, descriptor := range descriptors {
+		shard := repository.Shard{ID: ids[index]}
+		if len(descriptor) > 0 {
+			if shard, err = repository.DecodeDescriptor(descriptor); err != nil {
+				return nil, err
+			}
+		}
+		bases = append(bases, shard)
 	}
-	return shards[0], nil
+	return bases, nil
 }
 
 // isAbsent reports whether err shows that the repository, as this node sees it, lacks intact data.

@@ -97,13 +97,13 @@ func (c *coordinator) scrubMissingPacks(store *repository.Repository, id string)
 	if id == "" {
 		return nil
 	}
-	table, err := c.loadBase(id)
+	summary, err := c.loadBase(id)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, packReadTimeout)
 	defer cancel()
-	missing, err := store.FindMissingPacks(ctx, table.shards)
+	missing, err := store.FindMissingPacks(ctx, summary.Packs)
 	if err != nil {
 		return err
 	}

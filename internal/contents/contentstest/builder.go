@@ -22,7 +22,7 @@ type Builder struct {
 	target        *repository.Repository
 	clusterID     string
 	attemptNumber uint64
-	predecessor   repository.Link
+	predecessor   *repository.Summary
 	shards        []repository.Shard
 	// changes maps a record key to its value, or to nil for a tombstone.
 	changes     map[string][]byte
@@ -88,12 +88,19 @@ func (b *Builder) Publish() string {
 	id := repository.FormatID(b.clusterID, b.attemptNumber)
 	b.writePieces(id)
 	now := time.Now()
-	manifest, err := b.target.StageIncrement(b.t.Context(), repository.Manifest{
-		ID: id, Generation: 1, ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now, Predecessor: b.predecessor,
-	}, b.shards)
+	var descriptors [][]byte
+	for _, shard := range b.shards {
+		descriptors = append(descriptors, repository.EncodeDescriptor(shard))
+	}
+	manifest := repository.Manifest{ID: id, Generation: 1, ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now}
+	if b.predecessor != nil {
+		manifest.Predecessor = b.predecessor.Manifest.GetLink()
+	}
+	draft, err := repository.NewDraft(manifest, descriptors, b.predecessor)
 	b.must(err)
-	b.must(b.target.Publish(b.t.Context(), manifest))
-	b.predecessor = manifest.GetLink()
+	b.must(b.target.Stage(b.t.Context(), draft))
+	b.must(b.target.Publish(b.t.Context(), draft.Manifest))
+	b.predecessor = draft.Summary
 	return id
 }
 

@@ -21,6 +21,7 @@ var beforeHostStart = []feature{
 	createRepositoryDirectory,
 	startSnapshots,
 	startRestores,
+	reserveCoordinatorMemory,
 }
 
 // afterHostStart runs once replication and membership work.

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -20,6 +21,7 @@ var (
 	sharerCount      atomic.Int32
 	// sliceStartTime is a duration since processStartTime. It is in the future during a pause.
 	sliceStartTime atomic.Int64
+	longStepMutex  sync.Mutex
 )
 
 // ShareProcessors makes YieldProcessor pause in the whole process until stop is called. It is for
@@ -46,4 +48,15 @@ func YieldProcessor(stepIndex int) {
 	time.Sleep(startTime - now)
 	// The timer of an idle process is up to 1 ms late, which must not count toward the next slice.
 	sliceStartTime.CompareAndSwap(int64(startTime), int64(time.Since(processStartTime)))
+}
+
+// RunLongStep runs step, which computes for milliseconds without a pause. Within ShareProcessors
+// such steps run one at a time, with pauses between them. step must not call RunLongStep.
+func RunLongStep(step func()) {
+	if sharerCount.Load() > 0 {
+		longStepMutex.Lock()
+		defer longStepMutex.Unlock()
+		YieldProcessor(stepsPerCheck - 1)
+	}
+	step()
 }

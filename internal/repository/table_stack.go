@@ -86,8 +86,8 @@ func (r *Repository) readTable(ctx context.Context, reference tableReference, bu
 	if size, _ := readContentSize(encoded, maxShardTableBytes); budget.contentBytes.Add(int64(size)) > maxShardTableBytes {
 		return shardTable{}, limitErr
 	}
-	table, err := decodeTable(encoded)
-	if err != nil {
+	var table shardTable
+	if pace.RunLongStep(func() { table, err = decodeTable(encoded) }); err != nil {
 		return shardTable{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return table, nil
@@ -101,7 +101,9 @@ func (r *Repository) readEncodedTable(ctx context.Context, reference tableRefere
 	if err != nil {
 		return nil, r.confirmNotFound(ctx, err)
 	}
-	if encoded = encoded[:length]; sha256.Sum256(encoded) != reference.hash {
+	encoded = encoded[:length]
+	var hash Hash
+	if pace.RunLongStep(func() { hash = sha256.Sum256(encoded) }); hash != reference.hash {
 		return nil, fmt.Errorf("checksum mismatch in %s: %w", reference.getPath(), base.ErrCorrupt)
 	}
 	return encoded, nil

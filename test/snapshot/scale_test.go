@@ -32,7 +32,7 @@ var (
 //
 //	go test ./test/snapshot -run '^$' -bench Scale/nodes=400 -benchtime 1x -timeout 0
 func BenchmarkScale(b *testing.B) {
-	for _, size := range []struct{ nodeCount, shardCount int }{{12, 360}, {100, 3000}, {250, 4096}, {400, 12000}, {1000, 16384}} {
+	for _, size := range []struct{ nodeCount, shardCount int }{{12, 360}, {24, 12000}, {100, 3000}, {250, 4096}, {400, 12000}, {1000, 16384}} {
 		b.Run(fmt.Sprintf("nodes=%d,shards=%d", size.nodeCount, size.shardCount), func(b *testing.B) {
 			report := runScale(b, size.nodeCount, size.shardCount)
 			b.Logf("%d snapshots: %d COMPLETE, %d at the first attempt, %d checked, %d violations; %.0f writes/s on %.1f server cores",

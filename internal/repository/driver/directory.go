@@ -15,6 +15,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/durable"
 	"github.com/lirawell/stillpoint/internal/fault"
+	"github.com/lirawell/stillpoint/internal/pace"
 )
 
 // writebackBytes is the amount of data after which a writer starts writeback. It keeps the final
@@ -112,6 +113,9 @@ func (d directory) List(ctx context.Context, prefix string, visit func(name stri
 	return listFiles(ctx, root, parent, namePrefix, visit)
 }
 
+// listBatchSize bounds the calls of lstat between two pauses. A snapshot lists many directories at once.
+const listBatchSize = 32
+
 // listFiles visits the files below the entries of parent whose names start with namePrefix. parent
 // is empty or ends in a slash. An unreadable directory is an error, never an empty result.
 func listFiles(ctx context.Context, root *os.Root, parent, namePrefix string, visit func(string, int64) error) error {
@@ -124,14 +128,15 @@ func listFiles(ctx context.Context, root *os.Root, parent, namePrefix string, vi
 	}
 	defer func() { _ = file.Close() }()
 	for ctx.Err() == nil {
-		entries, err := file.Readdir(1024)
+		entries, err := file.Readdir(listBatchSize)
 		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		for _, entry := range entries {
+		for index, entry := range entries {
+			pace.YieldProcessor(index)
 			switch name := entry.Name(); {
 			case !strings.HasPrefix(name, namePrefix):
 			case entry.IsDir():

@@ -41,13 +41,16 @@ func YieldProcessor(stepIndex int) {
 	if now >= startTime && now < startTime+sliceDuration {
 		return
 	}
-	if now >= startTime {
-		startTime = now + pauseDuration
-		sliceStartTime.Store(int64(startTime))
+	// Each goroutine that arrives extends the pause. Otherwise it would pass while the others finish their steps.
+	startTime = now + pauseDuration
+	sliceStartTime.Store(int64(startTime))
+	for now < startTime {
+		time.Sleep(startTime - now)
+		now = time.Since(processStartTime)
+		// The timer of an idle process is up to 1 ms late, which must not count toward the next slice.
+		sliceStartTime.CompareAndSwap(int64(startTime), int64(now))
+		startTime = time.Duration(sliceStartTime.Load())
 	}
-	time.Sleep(startTime - now)
-	// The timer of an idle process is up to 1 ms late, which must not count toward the next slice.
-	sliceStartTime.CompareAndSwap(int64(startTime), int64(time.Since(processStartTime)))
 }
 
 // RunLongStep runs step, which computes for milliseconds without a pause. Within ShareProcessors

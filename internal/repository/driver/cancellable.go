@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -12,6 +14,9 @@ const (
 	abortTimeout = time.Second
 	// listQueueLength is the number of objects by which a listing may lead its visitor.
 	listQueueLength = 256
+	// maxListingCount bounds concurrent listings. Those of a local directory only compute, so more
+	// of them would fill the run queue ahead of clients' requests (journal/coordinator-load.md).
+	maxListingCount = 3
 )
 
 // blockingCalls bounds the threads that a hung file system can block in this process.
@@ -19,7 +24,14 @@ var blockingCalls = make(chan struct{}, 512)
 
 // cancellable makes the calls of a driver return when their context ends, even if a system call
 // never does, as on a hard NFS mount whose server is down.
-type cancellable struct{ Driver }
+type cancellable struct {
+	Driver
+	listings *semaphore.Weighted
+}
+
+func newCancellable(driver Driver) cancellable {
+	return cancellable{driver, semaphore.NewWeighted(maxListingCount)}
+}
 
 // runBlocking returns the result of call, or an error as soon as ctx ends. In that case call may
 // still be running, and if it succeeds, its result goes to discard, which may be nil.
@@ -77,6 +89,10 @@ func (c cancellable) List(ctx context.Context, prefix string, visit func(name st
 		name string
 		size int64
 	}
+	if err := c.listings.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for other listings: %w", err)
+	}
+	defer c.listings.Release(1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	objects, listErr := make(chan object, listQueueLength), make(chan error, 1)

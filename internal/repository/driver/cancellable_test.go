@@ -30,7 +30,7 @@ func (h hungStore) List(_ context.Context, _ string, visit func(string, int64) e
 func TestHungFileSystemDoesNotBlockCallers(t *testing.T) {
 	hung := hungStore{resume: make(chan struct{})}
 	defer close(hung.resume)
-	store := cancellable{hung}
+	store := newCancellable(hung)
 	for name, call := range map[string]func(context.Context) error{
 		"write":  func(ctx context.Context) error { return WriteObject(ctx, store, "a", nil) },
 		"read":   func(ctx context.Context) error { _, err := store.ReadAt(ctx, "a", nil, 0); return err },

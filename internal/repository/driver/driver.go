@@ -86,7 +86,7 @@ func Open(ctx context.Context, location string) (Driver, error) {
 	if strings.HasPrefix(location, "s3://") {
 		return openS3(ctx, location)
 	}
-	return cancellable{directory{path: location}}, nil
+	return newCancellable(directory{path: location}), nil
 }
 
 // WriteObject durably stores data under name. It returns ErrExists instead of overwriting.

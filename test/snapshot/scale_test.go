@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,7 +77,19 @@ func runScale(b *testing.B, nodeCount, shardCount int) *workload.Report {
 	config.Rate, config.SnapshotCount, config.SnapshotInterval = *scaleRate, *scaleSnapshotCount, 0
 	runContext, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(config.SnapshotCount)*10*time.Second)
 	defer cancel()
-	report, runErr := workload.Run(runContext, config, workload.Instance{}, workload.NewTarget(clients.Data, clients.Admin, clients.Repository), func(string, ...any) {})
+	status, err := cluster.GetStatus(ctx)
+	must(err)
+	probeContext, stopProbe := context.WithCancel(ctx)
+	defer stopProbe()
+	probeResult := make(chan string, 1)
+	go func() { probeResult <- probeLeader(probeContext, cluster.FindNode(status.Coordinator), shards) }()
+	report, runErr := workload.Run(runContext, config, workload.Instance{}, workload.NewTarget(clients.Data, clients.Admin, clients.Repository), func(format string, _ ...any) {
+		if strings.HasPrefix(format, "checking") { // The checker saturates the machine.
+			stopProbe()
+		}
+	})
+	stopProbe()
+	b.Log("the coordinator's shards: ", <-probeResult)
 	attempts, err := snapshot.GetHistory(ctx, clients.Admin)
 	must(err)
 	b.Log(describeAttempts(attempts))

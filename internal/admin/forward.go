@@ -7,10 +7,15 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 	"github.com/lirawell/stillpoint/internal/transport"
 )
 
-const coordinatorCheckInterval = 100 * time.Millisecond
+const (
+	coordinatorCheckInterval = 100 * time.Millisecond
+	// coordinatorSilenceTimeout ends a forwarded request whose coordinator answers no probe.
+	coordinatorSilenceTimeout = 5 * time.Second
+)
 
 // forwardedRequest was authorized by the sending node. Peers trust each other.
 type forwardedRequest struct {
@@ -27,6 +32,8 @@ type forwardedResponse struct {
 
 var forwardMethod = transport.Method[forwardedRequest, forwardedResponse]{Name: "admin.forward"}
 
+var probeMethod = transport.Method[Empty, Empty]{Name: "admin.probe"}
+
 func (s *Server) dispatchRequest(ctx context.Context, route *registeredRoute, body []byte) ([]byte, error) {
 	if !route.RunsOnCoordinator {
 		return s.runLocally(ctx, route, body)
@@ -41,6 +48,7 @@ func (s *Server) dispatchRequest(ctx context.Context, route *registeredRoute, bo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.cancelOnNewCoordinator(ctx, coordinator, cancel)
+	go s.cancelOnSilence(ctx, coordinator, cancel)
 	response, err := forwardMethod.Call(ctx, s.options.Transport, coordinator, forwardedRequest{route.getPattern(), GetUserName(ctx), body})
 	switch {
 	case errors.Is(err, transport.ErrUnreachable):
@@ -65,6 +73,17 @@ func (s *Server) cancelOnNewCoordinator(ctx context.Context, coordinator base.No
 		}
 	}
 	cancel()
+}
+
+// cancelOnSilence ends a call if this node is cut off, and so would not hear of a new coordinator either.
+func (s *Server) cancelOnSilence(ctx context.Context, coordinator base.NodeID, cancel context.CancelFunc) {
+	timer := time.AfterFunc(coordinatorSilenceTimeout, cancel)
+	defer timer.Stop()
+	for syncutil.Sleep(ctx, probeInterval) == nil {
+		if _, err := probeMethod.Call(ctx, s.options.Transport, coordinator, Empty{}); err == nil {
+			timer.Reset(coordinatorSilenceTimeout)
+		}
+	}
 }
 
 func (s *Server) serveForwardedRequest(ctx context.Context, from base.NodeID, request forwardedRequest) (forwardedResponse, error) {

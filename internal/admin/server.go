@@ -91,6 +91,7 @@ func NewServer(options Options) *Server {
 	s.HandleHTTP("GET /debug/pprof/trace", auth.RoleAdmin, http.HandlerFunc(pprof.Trace))
 	if options.Transport != nil {
 		forwardMethod.Handle(options.Transport, s.serveForwardedRequest)
+		probeMethod.Handle(options.Transport, func(context.Context, base.NodeID, Empty) (Empty, error) { return Empty{}, nil })
 	}
 	ListRoutes.Handle(s, func(context.Context, Empty) (map[string]string, error) {
 		roleNames := map[string]string{}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"testing"
@@ -62,6 +63,8 @@ func TestAcknowledgedWritesSurviveAFailingFileSystem(t *testing.T) {
 	image := formatImage(t)
 	// A thread that is stalled must not keep the others from getting a processor.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4 * writerCount))
+	// The collector runs only between rounds: on a real-time thread it would wait forever for a stalled one.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	for name, inject := range map[string]func(*disk) error{"shutdown": (*disk).shutDown, "write-errors": (*disk).failWrites} {
 		for _, subject := range subjects {
 			t.Run(name+"/"+subject.name, func(t *testing.T) {
@@ -69,6 +72,7 @@ func TestAcknowledgedWritesSurviveAFailingFileSystem(t *testing.T) {
 				for range *roundCount {
 					acknowledged, lost := runRound(mountCopy(t, image, directory), subject, inject)
 					acknowledgedCount, lostCount = acknowledgedCount+acknowledged, lostCount+lost
+					runtime.GC()
 				}
 				t.Logf("%s %s: faults=%d acknowledged=%d lost=%d", name, subject.name, *roundCount, acknowledgedCount, lostCount)
 				if acknowledgedCount == 0 || subject.isProduct && lostCount > 0 {

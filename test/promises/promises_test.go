@@ -306,12 +306,12 @@ func (c *cluster) checkCatalog(r *record, reportedStates map[string]string) {
 		})
 	}
 	requireNoError(c.t, verifications.Wait())
-	// A member that is frozen for over 10 s may leave a pack behind. An S3 repository matches no path.
+	// An S3 repository matches no path.
 	c.waitUntil("the files of FAILED attempts are gone", func() error {
 		for id, state := range reportedStates {
 			paths, _ := filepath.Glob(filepath.Join(c.repository, "data", id, "*"))
 			for _, path := range paths {
-				if state == "FAILED" && !strings.Contains(*faultNames, "long-freeze") && !c.isPackNeeded(path, id, listed) {
+				if state == "FAILED" && !c.isPackNeeded(path, id, listed) {
 					return fmt.Errorf("%s remains", path)
 				}
 			}

@@ -36,7 +36,7 @@ var mutants = []mutant{
 	{"gate hold timer", "internal/multiraft/gate.go", "time.AfterFunc(timeout,", "time.AfterFunc(time.Hour,", []string{"./internal/multiraft", "-run", "TestGateOpens"}},
 	{"coverage check", "internal/barrier/coordinator_export.go", "if pieceCount != 1 {", "if pieceCount < 0 {", barrierTests},
 	{"log fsync", "internal/raftlog/log.go", "err = l.current.file.SyncData()", "err = nil", []string{"./internal/raftlog"}},
-	{"sync before a response", "internal/multiraft/log_writer.go", "case r.lastWrite <= c.finishedWriteCount:", "case len(entries) == 0 || r.lastWrite <= c.finishedWriteCount:", unsyncedFrameTests},
+	{"sync before a response", "internal/multiraft/log_writer.go", "case r.lastWrite <= c.finishedWriteCount:", "case len(entries) == 0 || r.lastWrite <= c.finishedWriteCount:", simulatorTests},
 	{"sync before a sequence report", "internal/multiraft/peers.go", "header.sequence = c.sequences.durable", "header.sequence = max(c.sequences.durable, c.current.sequence)", unsyncedFrameTests},
 	{"stop after a failed sync", "internal/multiraft/host.go", "h.log.Append(frame); err != nil {", "h.log.Append(frame); false {", unsyncedFrameTests},
 	{"recurring sweeps", "internal/catalog/cleanup.go", "if m.resweepInterval == 0 {", "if true {", simulatorTests},

@@ -11,7 +11,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
@@ -42,8 +44,15 @@ func TestRulesDashboardAndDocsNameOnlyExportedMetrics(t *testing.T) {
 		readProjectFile(t, "deploy/alerts.yml")+readProjectFile(t, "deploy/grafana-dashboard.json")+readProjectFile(t, "docs/monitoring.md"), -1)
 	// A labeled counter has no series before its first increment.
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "stillpoint_snapshot_aborts_total" })
+	// A barrier can follow its request by a second, so the writes continue throughout.
+	var writer sync.WaitGroup
+	t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			client.Set(t.Context(), "key", 1, 0)
+		}
+	})
 	clustertest.WaitUntil(t, func() error {
-		client.Set(t.Context(), "key", 1, 0)
 		cluster.MustCreateSnapshot()
 		var all strings.Builder
 		for _, node := range cluster.Nodes() {

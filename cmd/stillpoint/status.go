@@ -56,9 +56,6 @@ func printStatus(output io.Writer, status cluster.Status) {
 		if node.IsSlow {
 			node.Mode += ",SLOW"
 		}
-		if node.IsDedicated {
-			node.Mode += ",DEDICATED"
-		}
 		_, _ = fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\n", node.ID, node.ClientAddress, node.Zone, node.State, node.Mode, node.LeaderCount, node.ReplicaCount)
 	}
 }

@@ -81,7 +81,6 @@ func (c *Coordinator) planPlacement(deadNodes map[base.NodeID]bool) error {
 				finishedMoves.Inc()
 			}
 		}
-		placement.DedicateCoordinator(editor, c.member.GetID())
 		placement.PlanMoves(editor, placement.Conditions{
 			IsDead:      func(node base.NodeID) bool { return deadNodes[node] },
 			IsAvailable: func(shard base.ShardID) bool { return leaderships[shard].node != 0 },

@@ -77,7 +77,7 @@ func (c *Coordinator) MoveShard(ctx context.Context, id base.ShardID, from, to b
 				editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsPinned = true })
 			case shard.IsMoving || leader == 0:
 			case shard.HasTarget(to):
-				progress.IsDone = leader != from && (leader == to || shard.PreferredLeader != to || !editor.GetNode(to).ShouldLead())
+				progress.IsDone = leader != from && (leader == to || shard.PreferredLeader != to || !editor.GetNode(to).CanLead())
 			default:
 				editor.MoveReplica(id, from, to)
 				editor.UpdateShard(id, func(shard *topology.Shard) {

@@ -72,7 +72,6 @@ type NodeStatus struct {
 	State         string      `json:"state"`
 	Mode          string      `json:"mode"`
 	IsSlow        bool        `json:"is_slow"`
-	IsDedicated   bool        `json:"is_dedicated"`
 	LeaderCount   int         `json:"leader_count"`
 	ReplicaCount  int         `json:"replica_count"`
 }
@@ -126,7 +125,7 @@ func (c *Coordinator) GetStatus() Status {
 	for index, node := range current.Nodes {
 		status.Nodes[index] = NodeStatus{
 			ID: node.ID, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress, AdminAddress: node.AdminAddress,
-			Zone: node.Zone, State: StateUp, Mode: node.Mode.String(), IsSlow: node.IsSlow, IsDedicated: node.IsDedicated,
+			Zone: node.Zone, State: StateUp, Mode: node.Mode.String(), IsSlow: node.IsSlow,
 			LeaderCount: leaderCounts[node.ID], ReplicaCount: replicaCounts[node.ID],
 		}
 		if node.IsDown {

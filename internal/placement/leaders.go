@@ -7,38 +7,21 @@ import (
 	"github.com/lirawell/stillpoint/internal/topology"
 )
 
-const (
-	// DedicationShardCount is the shard count from which the coordinator leads no shard. Its work on
-	// the shard table of a snapshot would delay their writes (journal/dedicated-coordinator.md).
-	DedicationShardCount = 1024
-	// maxLeaderPasses bounds one call of BalanceLeaders. The next call continues its work.
-	maxLeaderPasses = 8
-)
-
-// DedicateCoordinator marks coordinator as dedicated if the cluster is large, and no other node.
-func DedicateCoordinator(editor *topology.Editor, coordinator base.NodeID) {
-	for _, node := range editor.Nodes {
-		if isDedicated := node.ID == coordinator && editor.GetShardCount() >= DedicationShardCount; node.IsDedicated != isDedicated {
-			editor.UpdateNode(node.ID, func(entry *topology.Node) { entry.IsDedicated = isDedicated })
-		}
-	}
-}
+// maxLeaderPasses bounds one call of BalanceLeaders. The next call continues its work.
+const maxLeaderPasses = 8
 
 // ChooseLeader returns the node to which self, if it leads shard, should transfer leadership, or 0
 // for no preference. Temporary exclusions are resolved here rather than stored, so that the
 // placement is unchanged when they end.
 func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID) base.NodeID {
 	shard := current.GetShard(id)
-	if current.GetNode(shard.PreferredLeader).ShouldLead() {
+	if current.GetNode(shard.PreferredLeader).CanLead() {
 		return shard.PreferredLeader
 	}
-	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow && (!node.IsDedicated || id == topology.SystemShard) {
+	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow {
 		return 0
 	}
-	candidates := slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !current.GetNode(node).ShouldLead() })
-	if len(candidates) == 0 {
-		candidates = slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !current.GetNode(node).CanLead() })
-	}
+	candidates := slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !current.GetNode(node).CanLead() })
 	if len(candidates) == 0 {
 		return 0
 	}
@@ -55,8 +38,6 @@ type leaderBalancer struct {
 	ledSlots            []int
 	canLead             []bool
 	lowSlots, highSlots float64
-	// dedicatedNode gives up all of its shards. It is 0 if there is none.
-	dedicatedNode base.NodeID
 }
 
 // BalanceLeaders changes preferred leaders until every node is within tolerance of the mean, or no
@@ -69,11 +50,8 @@ func BalanceLeaders(editor *topology.Editor, tolerance float64) {
 	}
 	leaderCount, totalSlots := 0, 0
 	for _, node := range editor.Nodes {
-		if b.canLead[node.ID] = node.ShouldLead(); b.canLead[node.ID] {
+		if b.canLead[node.ID] = node.CanLead(); b.canLead[node.ID] {
 			leaderCount++
-			totalSlots += b.ledSlots[node.ID]
-		} else if node.IsDedicated {
-			b.dedicatedNode = node.ID
 			totalSlots += b.ledSlots[node.ID]
 		}
 	}
@@ -114,7 +92,7 @@ func (b *leaderBalancer) isUseful(id base.ShardID, to base.NodeID) bool {
 	if !b.canLead[to] || shard.IsMoving || !shard.HasTarget(to) {
 		return false
 	}
-	if from == 0 || from == b.dedicatedNode && !shard.IsPinned {
+	if from == 0 {
 		return true
 	}
 	return b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= 2*countSlots(id, b.editor.GetShardCount()) &&

@@ -160,9 +160,7 @@ func (m *model) summarize() (result summary) {
 	for _, node := range nodes {
 		storedRatio, ledRatio := stored[node.ID]/meanLed/float64(m.current.ReplicationFactor), led[node.ID]/meanLed
 		result.minStored, result.maxStored = min(result.minStored, storedRatio), max(result.maxStored, storedRatio)
-		if !node.IsDedicated {
-			result.minLed, result.maxLed = min(result.minLed, ledRatio), max(result.maxLed, ledRatio)
-		}
+		result.minLed, result.maxLed = min(result.minLed, ledRatio), max(result.maxLed, ledRatio)
 		result.maxPeers = max(result.maxPeers, len(peers[node.ID])-1)
 		result.meanPeers += float64(len(peers[node.ID])-1) / float64(len(nodes))
 	}

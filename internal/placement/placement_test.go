@@ -152,54 +152,6 @@ func TestExcludedLeaderChoosesAnEligibleReplica(t *testing.T) {
 	}
 }
 
-func TestCoordinatorOfALargeClusterLeadsNoShard(t *testing.T) {
-	m := newModel(t, 400, 3, 12000, 3)
-	voters := m.current.GetShard(topology.SystemShard).ListNodes()
-	for _, coordinator := range slices.Repeat(voters, 4) {
-		m.edit(func(editor *topology.Editor) { DedicateCoordinator(editor, coordinator) })
-		previous := m.current
-		m.converge()
-		changedCount := 0
-		for id, shard := range m.current.Shards {
-			if shard.PreferredLeader == coordinator || shard.HasTarget(coordinator) && ChooseLeader(previous, id, coordinator) == coordinator {
-				t.Fatalf("shard %d is assigned to node %d, the coordinator", id, coordinator)
-			}
-			if shard.PreferredLeader != previous.GetShard(id).PreferredLeader {
-				changedCount++
-			}
-		}
-		actual := m.summarize()
-		t.Logf("coordinator %d: %d leaders changed; %v", coordinator, changedCount, actual)
-		if actual.maxLed > 1.55 { // Leadership moves only within a copyset.
-			t.Fatalf("placement is %v, expected no node to lead over 1.55 times the mean", actual)
-		}
-		if m.moveCount > 0 || changedCount > 600 || actual.rangeCount > 500 {
-			t.Fatalf("%d moves, %d leader changes and %d ranges, expected at most 0, 600 and 500", m.moveCount, changedCount, actual.rangeCount)
-		}
-	}
-}
-
-func TestDedicatedCoordinatorIsTheLastChoiceOfLeader(t *testing.T) {
-	for _, shardCount := range []int{DedicationShardCount - 1, DedicationShardCount} {
-		m := newModel(t, 3, 0, shardCount, 3)
-		m.edit(func(editor *topology.Editor) {
-			DedicateCoordinator(editor, 1)
-			editor.UpdateShard(topology.SystemShard, func(shard *topology.Shard) { shard.PreferredLeader = 0 })
-		})
-		if actual, expected := m.current.GetNode(1).IsDedicated, shardCount == DedicationShardCount; actual != expected {
-			t.Errorf("IsDedicated = %v with %d shards, expected %v", actual, shardCount, expected)
-		}
-		if actual := ChooseLeader(m.current, topology.SystemShard, 1); actual != 0 {
-			t.Errorf("the coordinator would pass the system group to node %d, expected it to keep it", actual)
-		}
-		m.updateNode(2, markDown)
-		m.updateNode(3, func(node *topology.Node) { node.Mode = topology.ModeLeadersDrained })
-		if actual := ChooseLeader(m.current, 1, 3); actual != 1 {
-			t.Errorf("the drained node would pass shard 1 to node %d, expected the coordinator, node 1", actual)
-		}
-	}
-}
-
 // TestSlotMapStaysSmallAtCustomerSize logs the figures of journal/placement.md.
 func TestSlotMapStaysSmallAtCustomerSize(t *testing.T) {
 	m := newModel(t, 360, 3, 12000, 3)

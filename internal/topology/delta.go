@@ -138,7 +138,7 @@ func (t *Topology) readHeader(decoder *base.Decoder, sinceVersion uint64) {
 }
 
 func appendNode(buffer []byte, node *Node) []byte {
-	buffer = base.AppendUvarints(buffer, uint64(node.ID), node.Version, uint64(node.Mode), encodeFlags(node.IsDown, node.IsSlow, node.IsDedicated))
+	buffer = base.AppendUvarints(buffer, uint64(node.ID), node.Version, uint64(node.Mode), encodeFlags(node.IsDown, node.IsSlow))
 	for _, field := range node.listFields() {
 		buffer = base.AppendBytes(buffer, []byte(*field))
 	}
@@ -150,7 +150,7 @@ func readNode(decoder *base.Decoder, id base.NodeID) *Node {
 	if node.Mode > ModeReplaced {
 		decoder.Fail("node mode")
 	}
-	decodeFlags(decoder.ReadUint8(), &node.IsDown, &node.IsSlow, &node.IsDedicated)
+	node.IsDown, node.IsSlow = decodeFlags(decoder.ReadUint8())
 	for _, field := range node.listFields() {
 		*field = string(decoder.ReadBytes())
 	}
@@ -182,7 +182,7 @@ func readShard(decoder *base.Decoder) *Shard {
 		InitialLeader:   base.NodeID(decoder.ReadUvarint()),
 		PreferredLeader: base.NodeID(decoder.ReadUvarint()),
 	}
-	decodeFlags(decoder.ReadUint8(), &shard.IsMoving, &shard.IsPinned)
+	shard.IsMoving, shard.IsPinned = decodeFlags(decoder.ReadUint8())
 	shard.Replicas, shard.Departing = readReplicas(decoder), readReplicas(decoder)
 	if len(shard.Replicas) == 0 {
 		decoder.Fail("replica list")
@@ -202,18 +202,14 @@ func readReplicas(decoder *base.Decoder) []base.ReplicaID {
 	return replicas
 }
 
-// encodeFlags returns the first of flags in the lowest bit.
-func encodeFlags(flags ...bool) (bits uint64) {
-	for index, isSet := range flags {
-		if isSet {
-			bits |= 1 << index
-		}
+func encodeFlags(first, second bool) (flags uint64) {
+	if first {
+		flags |= 1
 	}
-	return bits
+	if second {
+		flags |= 2
+	}
+	return flags
 }
 
-func decodeFlags(bits uint8, flags ...*bool) {
-	for index, flag := range flags {
-		*flag = bits>>index&1 != 0
-	}
-}
+func decodeFlags(flags uint8) (first, second bool) { return flags&1 != 0, flags&2 != 0 }

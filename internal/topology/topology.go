@@ -58,18 +58,12 @@ type Node struct {
 	IsDown bool
 	// IsSlow is set while the node is excluded from leadership because it delays snapshots.
 	IsSlow bool
-	// IsDedicated is set on the coordinator of a large cluster, which leads a shard only if no other
-	// replica can.
-	IsDedicated bool
 	// Version is the topology version that last changed this entry.
 	Version uint64
 }
 
 // CanLead reports whether leadership may be given to the node. A nil node cannot lead.
 func (n *Node) CanLead() bool { return n.CanStore() && !n.IsSlow }
-
-// ShouldLead is like CanLead, but false for a node that leads shards only as the last choice.
-func (n *Node) ShouldLead() bool { return n.CanLead() && !n.IsDedicated }
 
 // CanStore reports whether replicas may be given to the node. A nil node cannot store.
 func (n *Node) CanStore() bool { return n != nil && n.Mode == ModeActive && !n.IsDown }

@@ -95,10 +95,30 @@ Commit 084505c, 8-core VMs, one replica, `--memory` 880 MiB.
 | Full snapshot, idle | 156 s, and 235 s on another VM |
 | Restart after SIGKILL | Not reached within the time limit; 4.3 and 4.5 s with 6 GB |
 
+## Readahead of a scan
+
+A full export of files that were not in the page cache ran at 51 to 77 MB/s, against 125 to 160 MB/s with cached files. Pebble asks the kernel for
+256 KiB only when it reads the first block of that range, so the scan waited for the disk once per range. The engine now asks for twice the range.
+An idle node on an 8-core VM exported 3.4 GB after `drop_caches`, alternating: 51.2, 41.7 and 46.5 s before, and **33.5, 32.5 and 33.2 s** after
+(73 to 102 MB/s). The kernel's own readahead was not tried: it can be megabytes, which defeats the pacer. Compactions get the same readahead, and the
+effect on the log's syncs on a capped disk was not measured.
+
+## A node with 48 GB
+
+`-gigabytes 48 -repository-parent /dev/shm large-data/node` at 3e557da, on the idle 32-core machine, `--memory` 3,521 MiB, one run.
+
+| Figure | Result |
+|---|---|
+| Generating and restoring the data | About 110 s |
+| Uniform overwrites, six phases of 10 s | 784,000; 626,000; 630,000; 778,000; 782,000; 773,000 a second |
+| The last phase | p99 9.3 ms, slowest 21 ms; 57.9 GB on disk; write amplification 1.85, far from a steady state |
+| Peak GETs/s | 31,600. A restore leaves its files out of the page cache, so these probably all read the disk. |
+| Full snapshot | **Not finished** after about 415 s, when my time limit ended the run, so below 116 MB/s |
+
+Hold, increments, resident size and restart come after that snapshot in the scenario, and so were not measured at this size. The limit assumed
+200 MB/s, which was a wrong guess. An export is one goroutine, and at 100 MB/s a node that leads 75 GB needs 13 minutes.
+
 ## Open
 
-- A full export of files that are not in the page cache ran at 51 to 77 MB/s, against 125 to 160 MB/s with 6 GB of cached files. One
-  scan with at most 256 KiB of readahead is the likely cause; it was not isolated.
 - Replay after a crash repeats the disk reads of up to 2 GiB of log. For INCRBY alone that would be over ten million reads, or about five
   minutes at 40,000 a second (extrapolated). Flushing after a number of reads would bound it, at the price of more compaction.
-- Under small loads and `--memory 128MiB`, a node's resident size reached 148 MiB, of which about 40 MB is the executable.

@@ -26,7 +26,21 @@ assumed exports as fast as before the [slow start](background-pacing.md), which 
 [docs/performance.md](../docs/performance.md) has the medians and ranges. The pipelined peak was 1.95 M writes/s (2.22 times Valkey), where an earlier
 run on another machine gave 2.18 M (2.37). Against [final-figures.md](final-figures.md), inserts and data larger than memory gained, but unpipelined
 writes (163,000 to 138,000/s; Valkey 72,700 to 67,700), 64-byte and 100 KB values, GET and MGET are 10 to 23% lower, and SET p99 beside disk reads rose from 11 to
-68 ms. The hosts differ, and the servers are now built without cgo, so how much of that is a regression is unknown.
+68 ms. The hosts differed, and the servers are now built without cgo.
+
+So the two builds were run alternately on one idle machine, each with its own generator. Most of the difference was the host.
+
+| Per second | 8034bdf, with cgo | 0e5f6b8, without | Ratio of medians |
+|---|---|---|---|
+| Unpipelined SET | 157,000; 171,000; 165,000 | 154,000; 158,000; 150,000 | **0.94** |
+| SET, 64 bytes | 1,555,000; 1,679,000; 1,752,000 | 1,925,000; 1,902,000; 1,835,000 | 1.13 |
+| SET, 100 KB | 5,720; 6,110; 5,870 | 7,300; 6,680; 5,500 | 1.14 |
+| GET | 1,710,000; 1,734,000; 1,710,000 | 1,966,000; 1,899,000; 1,884,000 | 1.11 |
+| MGET | 542,000; 562,000; 570,000 | 437,000; 544,000; 513,000 | **0.91** |
+
+The two losses are probably real, although the ranges touch. Their cause was not found: reading the changes of the read path showed no added work, and no
+bisection was run. The higher SET p99 beside disk reads was not repeated here. [reads-from-disk.md](reads-from-disk.md) had measured it side by side: writes
+run twice as fast in that closed loop, and now wait for flushes.
 
 ## 1,000 processes (67e3757, one run each)
 

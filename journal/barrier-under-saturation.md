@@ -120,6 +120,7 @@ shard tables in several goroutines, and each of the goroutines that a write pass
 | 1 ms every 2 ms (chosen) | 108 | 24 | 246 |
 
 An execution trace shows a garbage collection of about 100 ms in each COMMIT, on the one thread, which is the likely rest.
+[coordinator-load.md](coordinator-load.md) continues from here.
 
 The writes of up to 4 s on 990 VMs are not explained by this. That network opens a tunnel on demand when it has over 256 machines, which can take
 seconds, and the aborts there moved leaderships to servers that a generator had not used. That is a hypothesis. On 100 VMs no write took over 318 ms.

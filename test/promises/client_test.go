@@ -91,6 +91,9 @@ func computeSlot(key string) int {
 	return int(checksum % 16384)
 }
 
+// getRouteIndex groups slots that are in one shard, if the shard count is a power of two.
+func getRouteIndex(slot int) int { return slot * max(256, *shardCount) / 16384 }
+
 type connection struct {
 	net.Conn
 	reader *bufio.Reader
@@ -104,13 +107,13 @@ type client struct {
 	timeout     time.Duration
 	connections map[string]*connection
 	failureTime map[string]time.Time
-	routes      [256]string // by slot/64; exact for shard counts that divide 256
+	routes      map[int]string // by getRouteIndex
 	statistics  *statistics
 }
 
 func (c *cluster) createClient(timeout time.Duration) *client {
 	return &client{addresses: c.clientAddresses, credentials: c.getCredentials("write"), timeout: timeout, statistics: c.statistics,
-		connections: map[string]*connection{}, failureTime: map[string]time.Time{}}
+		connections: map[string]*connection{}, failureTime: map[string]time.Time{}, routes: map[int]string{}}
 }
 
 func (c *client) openConnection(address string) (*connection, error) {
@@ -159,7 +162,7 @@ func (c *client) closeConnections() {
 }
 
 func (c *client) getAddress(key string) string {
-	address := c.routes[computeSlot(key)/64]
+	address := c.routes[getRouteIndex(computeSlot(key))]
 	if address == "" || time.Since(c.failureTime[address]) < c.timeout/2 {
 		return c.addresses[rand.N(len(c.addresses))]
 	}
@@ -169,13 +172,13 @@ func (c *client) getAddress(key string) string {
 // sendTo pipelines commands to address, and updates the route of key.
 func (c *client) sendTo(address, key string, commands ...[]string) []reply {
 	replies := make([]reply, len(commands))
-	route := &c.routes[computeSlot(key)/64]
+	routeIndex := getRouteIndex(computeSlot(key))
 	failFrom := func(index int, code string) []reply {
 		for ; index < len(replies); index++ {
 			replies[index] = reply{Error: code}
 			c.statistics.recordReply(commands[index][0], replies[index], 0)
 		}
-		c.failureTime[address], *route = time.Now(), ""
+		c.failureTime[address], c.routes[routeIndex] = time.Now(), ""
 		return replies
 	}
 	open := c.connections[address]
@@ -188,7 +191,7 @@ func (c *client) sendTo(address, key string, commands ...[]string) []reply {
 	}
 	start := time.Now()
 	err := open.writeCommands(c.timeout, commands...)
-	*route = address
+	c.routes[routeIndex] = address
 	for index := range replies {
 		if err == nil {
 			replies[index], err = readReply(open.reader)
@@ -201,9 +204,9 @@ func (c *client) sendTo(address, key string, commands ...[]string) []reply {
 		c.statistics.recordReply(commands[index][0], replies[index], time.Since(start))
 		if fields := strings.Fields(replies[index].Error); len(fields) == 3 && fields[0] == "MOVED" {
 			slot, _ := strconv.Atoi(fields[1])
-			c.routes[slot/64] = fields[2]
+			c.routes[getRouteIndex(slot)] = fields[2]
 		} else if replies[index].isRefused() && rand.N(2) == 0 {
-			*route = ""
+			c.routes[routeIndex] = ""
 		}
 	}
 	return replies
@@ -228,16 +231,13 @@ func (c *client) sendUntilFinal(command ...string) reply {
 
 // readKeys returns the values of the keys that exist.
 func (c *client) readKeys(keys []string) (map[string]string, error) {
-	var batches [256][][]string
+	batches := map[int][][]string{}
 	for _, key := range keys {
-		index := computeSlot(key) / 64
+		index := getRouteIndex(computeSlot(key))
 		batches[index] = append(batches[index], []string{"GET", key})
 	}
 	values := map[string]string{}
 	for _, batch := range batches {
-		if len(batch) == 0 {
-			continue
-		}
 		c.sendUntilFinal(batch[0]...)
 		for index, result := range c.send(batch[0][1], batch...) {
 			if result.Error != "" {

@@ -34,7 +34,7 @@ var (
 	restoreCount    = flag.Int("restores", 1, "restores at the end of each round; they replace the cluster's contents")
 	hasMoves        = flag.Bool("moves", true, "move shards throughout")
 	nodeCount       = flag.Int("nodes", 4, "number of local servers")
-	shardCount      = flag.Int("shards", 16, "number of shards of the local cluster; a power of two up to 256")
+	shardCount      = flag.Int("shards", 16, "number of shards of the local cluster; a power of two")
 	clientScale     = flag.Int("client-scale", 2, "tenth of the number of clients")
 	bulkWriterCount = flag.Int("bulk-writers", 1, "clients that write 64 KiB values")
 	snapshotPause   = flag.Duration("snapshot-pause", time.Second, "longest pause between two requests of each of the two snapshot clients")

@@ -82,7 +82,7 @@ The differences are well inside the spread of these VMs, which could hide a cost
 ## The product's side
 
 `TestPeersHearNothingOfAnUnsyncedFrame` stops one of three hosts and blocks or fails the sync of another. No write is acknowledged, no election is won, and
-no peer sees the frame's sequence. Three mutants fail it: an early response, an early sequence report and an ignored sync error.
+no peer sees the frame's sequence. It fails if a vote, an append response or a sequence is sent early, or a sync error is ignored. The last two are in `test/mutation`.
 
 ## Wrong guesses
 

@@ -33,7 +33,9 @@ as long as it was late, and at most an hour. The intervals are not stored, becau
 Each pass costs two catalog writes and the listing that retention makes after every snapshot. That cost was not measured on a large repository.
 
 The sweep also aborts the multipart uploads of ended attempts, and removes the temporary files of manifests and deletion records.
-It is the same sweep as that of `prune`, so it also deletes the packs that only a manually removed manifest referred to.
+It is the same sweep as that of `prune`, so at first it also deleted the packs that only a manually removed manifest referred to. That turned a
+repairable mistake into a lost snapshot within an hour, under default settings. A predecessor that is neither listed nor has a deletion record now counts as damaged, and
+keeps its objects. Deletion records are not followed, because their number has no bound, so that protection ends when the successor is deleted.
 
 What remains: the temporary file of a failure record, of a few hundred bytes, if the coordinator dies while a scrub writes it. The sweep cannot tell it from one being written.
 Multipart uploads remain if the credentials may not list them.

@@ -125,6 +125,26 @@ func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
 	return listing, nil
 }
 
+// FindMissingPredecessors returns the predecessors of manifests that are not in listedIDs and have
+// no deletion record. Something other than their cluster has removed their manifests.
+func (r *Repository) FindMissingPredecessors(ctx context.Context, manifests []Manifest, listedIDs []string) ([]string, error) {
+	listedIDs = slices.Sorted(slices.Values(listedIDs))
+	var ids []string
+	for _, manifest := range manifests {
+		if _, isListed := slices.BinarySearch(listedIDs, manifest.Predecessor.ID); !isListed && manifest.Predecessor.ID != "" {
+			ids = append(ids, manifest.Predecessor.ID)
+		}
+	}
+	err := runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
+		isDeleted, err := r.hasObject(ctx, formatEnvelopeName(deletionKind, ids[index]))
+		if isDeleted {
+			ids[index] = ""
+		}
+		return err
+	})
+	return slices.DeleteFunc(ids, func(id string) bool { return id == "" }), err
+}
+
 // findLatest returns the last snapshot of ListSnapshots, reading one manifest per cluster. If such
 // a manifest is unreadable it fails, because silently restoring an older snapshot would lose data.
 func (r *Repository) findLatest(ctx context.Context) (Manifest, error) {

@@ -124,7 +124,7 @@ type DeleteResponse struct {
 	DeletedIDs []string `json:"deleted_ids"`
 	// FreedBytes excludes the packs that remaining snapshots share with the deleted ones.
 	FreedBytes int64 `json:"freed_bytes"`
-	// DamagedIDs lists snapshots that are unreadable or FAILED. They stay until they are deleted by id.
+	// DamagedIDs lists snapshots that are unreadable, missing or FAILED. They stay until they are deleted by id.
 	DamagedIDs []string `json:"damaged_ids,omitempty"`
 }
 

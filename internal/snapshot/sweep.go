@@ -30,7 +30,7 @@ const (
 type ownSnapshots struct {
 	// complete is oldest first.
 	complete []repository.Manifest
-	// damagedIDs holds the snapshots that are FAILED or unreadable.
+	// damagedIDs holds the snapshots that are FAILED, unreadable, or missing without a deletion record.
 	damagedIDs []string
 	unreadable []repository.UnreadableManifest
 }
@@ -39,6 +39,9 @@ func (c *coordinator) isOwnID(id string) bool { return strings.HasPrefix(id, c.c
 
 func (c *coordinator) listOwnSnapshots(ctx context.Context, store *repository.Repository) (ownSnapshots, error) {
 	listing, err := store.ListSnapshots(ctx)
+	if err != nil {
+		return ownSnapshots{}, err
+	}
 	own := ownSnapshots{
 		complete:   slices.DeleteFunc(listing.Manifests, func(manifest repository.Manifest) bool { return !c.isOwnID(manifest.ID) }),
 		damagedIDs: slices.DeleteFunc(listing.FailedIDs, func(id string) bool { return !c.isOwnID(id) }),
@@ -47,6 +50,8 @@ func (c *coordinator) listOwnSnapshots(ctx context.Context, store *repository.Re
 	for _, manifest := range own.unreadable {
 		own.damagedIDs = append(own.damagedIDs, manifest.ID)
 	}
+	missingIDs, err := store.FindMissingPredecessors(ctx, own.complete, own.listIDs())
+	own.damagedIDs = append(own.damagedIDs, missingIDs...)
 	return own, err
 }
 

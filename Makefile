@@ -24,10 +24,11 @@ test-race:
 test-external:
 	$(GO_TEST) -tags external $$(grep -rl --include='*_test.go' '^//go:build.*external' . | xargs -n 1 dirname | sort -u)
 
+# A cache that is shared with a deleted checkout reports issues that //nolint suppresses.
 lint:
 	go vet ./...
 	go vet -tags external,faults,nobarrier ./...
-	golangci-lint run
+	GOLANGCI_LINT_CACHE="$(CURDIR)/.tools/golangci-lint" golangci-lint run
 
 simulate:
 	go test ./internal/simulator -run TestPromisesHoldUnderFaults -v -timeout 0 -seeds $(SIMULATOR_SEEDS)

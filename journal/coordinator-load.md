@@ -40,6 +40,9 @@ since any of them can become the coordinator.
 My first two fixes were wrong or too weak. Pausing did nothing, because the 1 ms had passed before the last of 32 goroutines had reached it. Extending the pause still left bursts of
 32 steps, and a write waits for one at each of its goroutines. Only the limit helped. S3 keeps 32 requests, since those wait for the network; its effect on the run queue was not measured.
 
+On the final code (80070ec), the slowest write of the load and of the probe took 63 and 55 ms at 1,000 processes, and 79 and 72 ms at 400. A run at 400 beside
+other work had 95 and 91 ms.
+
 ## The customer's chains
 
 Those runs have short chains. This one has the customer's table: 24 nodes with three threads and 2 GiB each, 12,000 shards, 4 M keys, and 12,000 uniform writes/s, so that

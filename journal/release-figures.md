@@ -3,6 +3,26 @@
 These follow the second round of work, and replace those of [final-figures.md](final-figures.md) where both have one. The product code is
 19d44ef. Commit 6783d28 differs from it only in the log's handling of a full disk. The machines and the load are those of that file.
 
+The sections marked *final code* replace the older ones below them. They are from 7914a0a and 80070ec, which differ only in the repository's sweep.
+
+## Final code: latency across snapshots (7914a0a, alternating with `baseline`)
+
+The command is that of the next latency section. Every run is listed, in ms, and all 30 snapshots of each completed at the first attempt and passed the checker.
+
+| Figure | Baseline | Final | Final, with reads: writes | Reads |
+|---|---|---|---|---|
+| Quiet p99 | 7.85; 5.78; 8.60 | 7.21; 5.51; 6.94 | 5.94; 5.45; 6.17 | 2.62; 2.40; 2.85 |
+| p99 between snapshots | 6.32; 5.04; 8.97 | 4.94; 4.29; 6.02 | 5.32; 6.18; 5.18 | 2.60; 2.80; 2.48 |
+| Barrier-window p99 | 7.72; 5.68; 10.8 | 5.33; 4.63; 6.33 | 5.17; 5.12; 5.61 | 2.60; 2.58; 2.51 |
+| Export-window p99 | 9.13; 6.85; 13.1 | 5.29; 4.54; 6.51 | 5.04; **6.05**; 4.82 | 2.63; **2.85**; 2.53 |
+| Slowest | 296; 56.7; 37.4 | 19.7; 23.8; 21.0 | 18.6; 18.4; 18.4 | 24.0; 23.1; 35.2 |
+| Longest hold of all | 4.85; 2.08; 4.24 | 3.05; 1.42; 2.14 | 2.07; 3.63; 2.43 | |
+| Peak zipfian writes/s | 836,000; 911,000; 702,000 | 1,536,000; 1,524,000; 1,477,000 | | |
+| Seconds that the CPUs waited for the host | 30; 2; 250 | 13; 56; 134 | | |
+
+In the run that missed the export goal, the time between snapshots was as slow as the export window. Every p99 of writes is higher than at 6783d28
+(barrier window 4.54), on another host; the two were not run side by side.
+
 ## Latency across snapshots (6783d28, alternating with `baseline`)
 
 `go run ./benchmarks -repeats 1 '^(windows/(writes|reads)|workloads/zipfian)$'`, each commit with its own generator, both built without cgo.

@@ -21,11 +21,13 @@ of them time out after 300 ms, so some keep asking a deposed leader while others
 | A signed, encrypted series over 20,000 imported keys, against a model | Every dump and a diff equal the model after failovers, a key rotation, deletion, retention and a scrub; increments stay under 5%; nine kinds of tampering |
 | Each role, and none, on every documented command and route | Refused exactly where the docs say; no plaintext port; no secret in logs, API or repository; every pack is an age file |
 | Ids resent every 100 ms with a 15 s retention; a 2 s schedule | No id is applied again early and all are forgotten; snapshots continue, misses are reported |
+| Single open-loop requests to every node, with and without a snapshot and a frozen node | No write delayed by over 100 ms, no refusal, and no read that waits with the writes; see [the delay probe](#the-delay-probe) |
+| A broken certificate, a renewal and a new CA; 80 snapshots over about a year of clock steps | Every port follows without a restart, and open connections stay; the list equals a model of the hourly, daily and monthly rules |
 | `restore --replace` under load and a fault | Exact contents; no old read after a new one; each acknowledged write in the safety snapshot or the new generation; ids restored |
 
 APPEND was chosen over SET for the instant check because a value then names every write in it, so writes with an unknown outcome need no search.
 
-The checkers can fail: `TestEveryCheckerCanFail` injects 49 defects into a valid record. A `-tags nobarrier` build gave 11 instant and 104
+The checkers can fail: `TestEveryCheckerCanFail` injects 52 defects into a valid record. A `-tags nobarrier` build gave 11 instant and 104
 atomicity violations in 12 snapshot requests. The faults have an effect: a server whose syncs `strace` skips never recovers from `power-loss-all`,
 and a569180, which does not recognize a copied directory, loses five shards in `rollback-without-witnesses`.
 
@@ -89,7 +91,7 @@ partitions on any number of servers without waiting for recovery.
 Twenty runs on one shared machine, on twelve commits from 653edaa to b09756d: 29 M requests, 9.6 M acknowledged writes, 489 faults, 520 snapshots
 (396 failed attempts), 449 moves and 76 restores, of which 4 failed cleanly. Six runs failed, on findings 7 to 9.
 
-## Round 4, on the final code
+## Round 4
 
 `internal/` and `cmd/` are identical from 6783d28 to 760cb03. The fix of finding 12, 19d44ef, followed, and only the last row ran on it. The VMs' network is tunnelled, and their speeds vary.
 
@@ -109,6 +111,56 @@ Time without writes on the six VMs: under 120 ms after a kill, 762 ms after the 
 2.4 to 3.8 s after the power loss of all (5.5 s with disks at 200 IOPS), of which 1 to 2 s were before the restart. Several faults showed no outage, probably because their node led no probed shard.
 The slowest replies without faults count from the start of a pipeline, now also of contended transfers. They exceed 100 ms, but so do reads, which no barrier holds;
 this run neither shows nor rules out a delay of 100 ms by a snapshot.
+
+## Round 5, on the final code
+
+Every row ran on 80070ec. Before it, 96 rehearsal runs on three commits and 40 runs on 7914a0a were clean; the others on 7914a0a were stopped for the last fix. The harness gained `node remove`,
+`snapshot cancel`, `restore cancel` and `prune` as faults, and up to 1,024 shards.
+
+| Runs | Requests | Acknowledged writes | Faults | Snapshots (failed attempts) | Moves | Restores | Result |
+|---|---|---|---|---|---|---|---|
+| 140 runs, three at a time on each of seven 8-core VMs: 3 to 7 local nodes, 8 to 1,024 shards, a random set of 43 kinds of faults; 47 secured | 54 M | 14.6 M | 1,768 | 3,382 (1,740) | 2,457 | 396, 45 failed cleanly | No violation. 132 clean; 8 of the 21 with 1,024 shards timed out (finding 15). |
+| Six 4-core VMs and SeaweedFS, two runs: kill, freeze, four kinds of partition, power loss of one and of all, wipe, both kinds of rollback, loss, slow disks, clocks +30 h and -5 h | 3.5 M | 926 k | 39 | 137 (36) | 206 | 9 | Clean |
+| The series with failovers, deletion, retention and scrub: 47 runs with 16, 256 and 1,024 shards | | | | | | | Clean |
+| Calendar retention, three random policies; certificates and the other default tests, once | | | | | | | Clean |
+| `test/faults`, four runs of 15 minutes with random seeds, two secured | 0.9 M | | 1,386 | 1,624 | | 66 | Clean |
+| Simulator, 1,000,000 seeds from 25,750,000 | | 164 M | 11.1 M | 2.9 M (1.9 M) | 1.9 M | 109 k | Clean |
+
+The local faults include 214 disk errors and stalls, 179 power losses, 88 full disks, 231 partitions and 121 rollbacks. Findings 12 to 14 did not recur.
+Every snapshot request completed, apart from 421 that `snapshot cancel` ended. Of the failed restores, 29 lost a staging node, 3 its disk, and 13 were cancelled.
+
+Time without writes on the six VMs: under 120 ms after a kill, 717 and 745 ms after the power loss of one node, 874 to 1,184 ms after a freeze or a partition that
+left a majority, and 2.0 s with a disk at 10 IOPS. After the power loss of all it was 4.1 and 5.7 s, and 9.0 s at 200 IOPS, with at least 1 s before the restart.
+That is longer than in round 4, on other VMs; the cause was not examined.
+
+### The delay probe
+
+The slowest replies of the earlier rounds could neither show nor rule out a delay of 100 ms. The probe sends one request per connection at a time, and counts from the
+intended send time. A barrier lasts about a millisecond, so the probe adjusts the time from the request to SIGSTOP after each trial, and 10 to 20% of the freezes
+then leave the other nodes holding until their timers fire. Those are the *stalled* barriers. The frozen node's own shards are not probed.
+
+Slowest GET, SET and TXN in ms, on 80070ec. No request was refused, and no write was delayed by over 100 ms.
+
+| Cluster | Attempts (stalled) | Without a snapshot | With one | With a stalled one |
+|---|---|---|---|---|
+| 4 nodes on an 8-core VM | 240 (33) | 12, 15, 27 | 16, 16, 26 | 5, 43, 56 |
+| The same with 15,000 more writes/s | 180 (13) | 34, 36, 51 | 34, 53, 62 | 14, 46, 56 |
+| 20 nodes with relays, on an 8-core VM | 120 (17) | 41, 43, 59 | 48, 52, 64 | 10, 49, 69 |
+| Six VMs, 3,000 more writes/s | 40 (0) | 22, 25, 48 | 25, 30, 50 | |
+| Six VMs, one of which loses 10% of its packets | 35 (5) | 67, 70, 92 | 21, 26, 51 | 17, 52, 71 |
+
+The probe can fail. It did with these builds and settings:
+
+| Defect | Result |
+|---|---|
+| A member's hold timer is ten times too long | A write is delayed by 299 ms while the coordinator is frozen |
+| A read waits while the gate is closed | In the median stalled barrier the slowest GET takes 40 ms, in place of 3 |
+| `--hold-timeout 90ms` with 40,000 more writes/s | A TXN takes 107 ms. Without that load the slowest takes 97 ms, so this setting alone does not fail it. |
+
+It cannot tell a snapshot's delay from other ones, and failed twice in rehearsals on six 2-core VMs with default settings. In one trial a TXN took 121 ms and a GET 69 ms,
+while no hold exceeded 12 ms; a trial without a snapshot had 161 ms. The other, with 15% loss on one node, had 353 ms and seven `TRYAGAIN` just after that node had lost
+a shard, with `MOVED` replies that suggest its return. At 40,000 writes/s, a frozen node also delayed a SET on another one by 185 ms without any snapshot.
+The probe did not run at saturation or above 20 nodes.
 
 ## The deployment guide and the runbook
 
@@ -144,15 +196,15 @@ Prometheus scraped that cluster with the documented configuration. All alert rul
 11. **The runbook renamed `/var/lib/stillpoint`**, which fails on the mount point that the deployment guide advises. Fixed in both places.
 12. **A completely full disk could stop the server**, with `no space left on device` for a `.spare` log segment. Ten such faults stopped no server of a569180, and
     three of c5793c9. After a restart with free space the records were clean. Fixed in 19d44ef.
-13. **One node was rebuilt after a disk failure**, because its peers had seen one log frame more than its disk had. The record was clean. **The cause is unknown.**
-    It did not recur in 1,375 further disk failures or 300 failed log writes. A test of ext4 alone found no falsely acknowledged sync in 5,450 shutdowns.
-    A second one (32 writers that append 4 KiB with direct I/O and `fdatasync` to preallocated files, with CPU contention in half of the rounds) found
-    one synced block missing in 15,928 shutdowns. So a sync that races with the shutdown can apparently succeed without the product's code, but one
-    event on each side does not clear the product. A reading of its code by another
-    helper found no path that announces a frame before its sync. If there is one, two such failures at once could lose a write.
+13. **One node was rebuilt after a disk failure**, because its peers had seen one log frame more than its disk had. The record was clean, and it did not recur in 1,375
+    further disk failures. A test of ext4 alone lost one synced block in 15,928 shutdowns. The cause of that: ext4 can report a sync as successful after its journal has failed,
+    and the log did lose acknowledged frames that way. Fixed in c51b947; see [false-sync.md](false-sync.md). That the one event had this cause is an inference.
 14. **Packs of a FAILED attempt stayed in two runs.** The harness did not know that a retry may build on them, and the repositories were gone. It now checks that the
-    next snapshot needs such a pack. The one case in three runs with more data was such a retry. Sixteen rounds like the
-    failed ones left no pack, so **a rare leak is not ruled out**.
+    next snapshot needs such a pack, and keeps the repository of a failed run. There was a real leak, of uploads that arrive late. Fixed in cfa0543; see [late-uploads.md](late-uploads.md).
+15. **A rebuild moved at most 8 replicas a second to a node**, although each held well under a megabyte. 1,024 replicas took about 130 s, twice, on a VM with one cluster, and over
+    180 s on one with three. No promise bounds this, and the shards kept serving. Four runs hit the harness's 3-minute timeout, with 843 to 1,008 replicas done, and four
+    the 12 minutes that each run was given. Three of the latter had passed the check of their record and were restoring; **the other five records are unchecked**.
+    The timeouts were left as they are. Thirteen runs with 1,024 shards, and the one on its own VM, were clean. Not fixed.
 
 Wrong guesses of the checker:
 
@@ -163,9 +215,10 @@ Wrong guesses of the checker:
 - After the first simulated disk failure a server could not start again. `ip netns exec` had given every other server a copy of its mount, so the file system
   stayed shut down. `nsenter --net` has no such effect.
 - Two SCANs omitted a shard. The logs showed that the node had lost it and led it again between two of the harness's reads. A SCAN is now checked only if its node won no election.
+- The delay probe first took `hold_broken` for a stalled barrier. A member that is frozen after the others have released gives that cause too, so it now reads the others' hold metric.
 - A server could exit on the failed disk before SIGSTOP reached all its threads (twice), and a follower without live peers never wrote to its failed disk (once).
 
-Not checked from outside: the hourly, daily and monthly retention rules, certificate renewal, ids over a real 24 hours, and AWS's own S3. One capture of 60 MB
+Not checked from outside: ids over a real 24 hours, and AWS's own S3. One capture of 60 MB
 on a secured node's interface had no key or value; the harness does not repeat that.
 
 ## Review of changed tests
@@ -193,6 +246,12 @@ on a secured node's interface had no key or value; the harness does not repeat t
 | 31d8736, ac859e3 | The simulated coordinator follows the product's new term rules | No bound changed |
 | d43e953 | A 60 ms pin need not abort an attempt, since the hold can now extend; a new 90 ms case must | As strict |
 | 7a3586f | The scale benchmark may take 10 s for each snapshot in place of 5 | **Looser.** Not a fault test |
+| 5aa4665 | Waits for the killed node's exit before its restart | As strict; it now also requires the exit |
+| ff91f0f | The fault suite accepts a kill that precedes the answer to its fault plan | As strict: only if the log names that kill point |
+| 52288ee, d80d224, 1000900 | The poller test counts only delayed messages; the console test selects the paused node's attempt; the metrics test writes throughout | As strict |
+| c18e33f | The simulator, in place of a host test, must reject the mutant of an early response | As strict |
+| cfa0543 | The simulator adds late uploads, with their own 60 s bound; two unit tests expect the repeated sweeps | Stricter: the 20 s bound skips only the added objects. Each seed now means another run. |
+| e691544 | Tests of shard tables follow the new staging, and compare a stored summary with its draft | As strict. Not fault tests |
 
 Another model helper reviewed the corrections of the harness itself: 20eeede and e0e0b8d are as strict, and de6fc4c and 760cb03 are looser than before
 but match the documented promises.

@@ -204,7 +204,8 @@ Prometheus scraped that cluster with the documented configuration. All alert rul
 15. **A rebuild moved at most 8 replicas a second to a node**, although each held well under a megabyte. 1,024 replicas took about 130 s, twice, on a VM with one cluster, and over
     180 s on one with three. No promise bounds this, and the shards kept serving. Four runs hit the harness's 3-minute timeout, with 843 to 1,008 replicas done, and four
     the 12 minutes that each run was given. Three of the latter had passed the check of their record and were restoring; **the other five records are unchecked**.
-    The timeouts were left as they are. Thirteen runs with 1,024 shards, and the one on its own VM, were clean. Not fixed.
+    The timeouts were left as they are. Thirteen runs with 1,024 shards, and the one on its own VM, were clean. Not fixed: a move has about five steps, each on the
+    leader's 100 ms tick, and a node receives four at a time. That adds 11 s to a rebuild of 90 replicas, whose data takes far longer. The rate is now documented.
 
 Wrong guesses of the checker:
 

@@ -41,7 +41,8 @@ My first two fixes were wrong or too weak. Pausing did nothing, because the 1 ms
 32 steps, and a write waits for one at each of its goroutines. Only the limit helped. S3 keeps 32 requests, since those wait for the network; its effect on the run queue was not measured.
 
 On the final code (80070ec), the slowest write of the load and of the probe took 63 and 55 ms at 1,000 processes, and 79 and 72 ms at 400. A run at 400 beside
-other work had 95 and 91 ms.
+other work had 95 and 91 ms. The median longest hold at 400 was 9.2 ms, against 7.9 in an earlier report. That is the machine and not the change:
+alternating runs of 30 snapshots gave 9.5 and 11.2 ms before it, and 10.1 and 10.4 ms after.
 
 ## The customer's chains
 

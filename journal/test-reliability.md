@@ -5,8 +5,17 @@ One test failed once in CI and blocked a release. The suite had been run often, 
 ## Method
 
 A slow machine shows a race sooner, so the suite ran on 8-core virtual machines with two or four packages at a time
-(load average 15 to 67), with the tag `external` and without the two browser tests. Each failure was then reproduced
-alone, before and after its fix.
+(load average 15 to 67), with the tag `external` and without the two browser tests.
+
+| Runs | Commit | Failed |
+|---|---|---|
+| 40 of the suite | 5aa4665 | 2 |
+| 1,684 of single unit-test packages, at least 47 of each but the simulator, 14 at a time on 8 cores | ff91f0f | 0 |
+| 30 of the suite | 9473b7f, with new tests | 14 |
+| 7 of `.ci/run` on 32 cores, without cached results, about 4 minutes each | Code and tests of 80070ec | 1, in the linter, before the fix of its cache |
+
+The aim of 100 runs was missed for the real-process packages, which had 76. The final code had only the last 6 of them.
+Those cannot exclude a failure rate of several percent.
 
 ## Failures
 
@@ -15,6 +24,10 @@ alone, before and after its fix.
 | `TestFaultInEveryPhase` | A node counts a trigger before it sends itself SIGKILL. The test saw the count and started a process that was still running. It now waits for the exit. | Test | Once in CI. With 100 ms inserted before the signal, at the first fault. | Passes with the inserted delay |
 | `TestRollingRestartFailsNoWrite` | Slot maps named the stopping node for as long as it redirected (below). | Product | 1 of 40 suite runs; 4 of 189 with 12 copies on 8 cores | 0 of 196 |
 | `TestPollerHandlesMessagesWhileEveryProcessorIsBusy` | All 100 messages took 20 ms or less in total, so the processors were not busy, probably because the kernel had preempted the thread with the busy goroutines. Only a message that waits longer than the poll interval now counts. | Test | 1 of 40 suite runs; 10 of 2,400 with 6 copies on 2 cores | 0 of 7,200. It still fails without the poller. |
+| Mutant "sync before a response" | I first thought that it survived. In fact Raft panicked before a test printed FAIL. The simulator now checks the mutant, and rejects it at seed 1. | Test | 14 of 30 suite runs | 0 of 6 |
+| `TestRulesDashboardAndDocsNameOnlyExportedMetrics` | One write before each request had to fall within 125 ms of the barrier. Barriers are a second apart, so in practice only the first try could succeed. Writes now continue throughout. | Test | 2 of 70 suite runs | 0 of 36 |
+| `TestUploadOfAPartitionedMemberIsReclaimedAfterTheRetry` | A node that was cut off forwarded `snapshot prune` and waited forever. It now probes the coordinator (c4ba89e). | Product | 1 of 30 suite runs | 0 of 48, too few to show the fix by themselves |
+| `make lint` | The shared cache held an issue from a deleted checkout, whose `//nolint` comment could no longer be read. Each checkout now has its own cache. | Tooling | 1 of 1 | 0 of 6 |
 
 ### The rolling restart
 
@@ -45,3 +58,5 @@ None of these was seen in a run.
 The other tests that use a kill point already waited for the exit or the closed connection.
 
 Several tests assume that no leader moves between finding it and injecting a fault. A machine that stalls for an election timeout breaks that assumption.
+
+The mutant "sync before a sequence report" is detected, but parts of its test then wait for 60 s timeouts. Under load the mutation package took up to 230 s.

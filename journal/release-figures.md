@@ -23,6 +23,47 @@ The command is that of the next latency section. Every run is listed, in ms, and
 In the run that missed the export goal, the time between snapshots was as slow as the export window. Every p99 of writes is higher than at 6783d28
 (barrier window 4.54), on another host; the two were not run side by side.
 
+## Final code: peers, workloads and failures (80070ec)
+
+Three rounds on one idle machine, each of `peers/`, then `workloads/`, then `failures/`. Every run is listed. The first two workload rows are from the section above.
+
+| Figure | Stillpoint | Valkey | etcd |
+|---|---|---|---|
+| Peak writes/s, pipelined | 2,189,000; 1,836,000; 2,025,000 | 789,000; 814,000; 971,000 | 21,400; 21,900; 23,900 |
+| Writes per server CPU-second there | 128,000; 124,000; 126,000 | 60,400; 70,800; 80,000 | 2,810; 3,030; 3,220 |
+| Peak writes/s, 768 connections with one write each | 131,000; 152,000; 135,000 | 75,800; 74,200; 75,100 | |
+| The same with 3,072 connections | 276,000; 284,000; 316,000 | 114,000; 118,000; 120,000 | |
+| Quiet p99 at 10,000 writes/s on 3.5 M keys, ms | 2.53; 2.51; 2.64 | 5.61; 6.28; 5.96 | |
+| p99 during a full snapshot, ms | 2.81; 2.81; 2.99 | 11.1; 13.3; 13.6 | |
+| Duration of that snapshot, s | 24.9; 24.9; 24.9 | 2.29; 2.41; 2.2 | |
+
+| Workload | Per second | p99 ms |
+|---|---|---|
+| SET at the baseline | 836,000; 911,000; 702,000 | 38.1; 31.9; 43.4 |
+| SET | 1,536,000; 1,524,000; 1,477,000 | 19.5; 20.1; 19.9 |
+| SET with TLS and authentication | 1,407,000; 1,394,000; 1,361,000 | 20.6; 21.6; 21.5 |
+| SET, uniform keys | 1,256,000; 1,433,000; 1,435,000 | 26.1; 22; 22.2 |
+| SET, insert-only | 908,000; 964,000; 856,000 | 70.7; 68.7; 98.2 |
+| SET, 64 bytes | 1,702,000; 1,840,000; 1,810,000 | 19.7; 18.2; 18.7 |
+| SET, 100 KB | 5,800; 5,460; 5,380 | 32.8; 36.8; 37 |
+| SET beside as many GETs (p99 87.3 ms), data 4.4 times `--memory`, page cache unlimited | 264,000; 283,000; 286,000 | 117; 65.4; 75.6 |
+| GET | 1,735,000; 1,657,000; 1,879,000 | 5.69; 6.47; 5.13 |
+| MGET of 10 keys | 380,000; 434,000; 540,000 | 7.15; 6.39; 5.44 |
+| SCAN of 100 keys | 27,200; 29,000; 30,200 | 5.88; 5.22; 4.79 |
+| TXN with one merchant account in half of the transfers; 6 nodes, 512 outstanding | 34,600; 32,400; 37,100 | 20.9; 23.3; 19.7 |
+
+| Failover, ms | Any node | The coordinator |
+|---|---|---|
+| SIGKILL | 51; 38; 60 | 67; 37; 22 |
+| SIGSTOP | 957; 862; 967 | 958; 989; 983 |
+| Partition | 937; 960; 965 | 966; 968; 961 |
+
+- The unpipelined goal at 768 connections, borderline before, is now missed: 1.73, 2.04 and 1.80 times Valkey in the three rounds.
+- Offered twice its peak, the cluster kept 92, 85 and **71%** of it, at 459, 474 and 428 MiB of 512. It kept 92% in the one earlier run. The
+  [smaller engine share](memory-budget.md) may be a cause; that was not compared side by side.
+- `windows/secured` ran once: p99 7.86 ms quiet, 5.51 between snapshots, 5.48 at the barrier and 5.70 during export; 3,944 writes per CPU-second, against 4,214 without security on another host.
+- Not repeated for lack of time: etcd's snapshot, the plots, and `large-data/` at 12 GB.
+
 ## Latency across snapshots (6783d28, alternating with `baseline`)
 
 `go run ./benchmarks -repeats 1 '^(windows/(writes|reads)|workloads/zipfian)$'`, each commit with its own generator, both built without cgo.

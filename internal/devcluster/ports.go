@@ -1,11 +1,13 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"strconv"
+	"syscall"
 )
 
 const (
@@ -85,16 +87,20 @@ func (r *PortReservation) Release() {
 	r.locks = nil
 }
 
+// checkPortIsFree binds without listening, and excludes forks. A child's copy of a listener would
+// keep the next user of the port from binding.
 func checkPortIsFree(port int) error {
-	// A child that is forked by another goroutine would hold a copy of the listener until it
-	// calls exec, and the server that is started next could then fail to bind.
-	spawnMutex.RLock()
-	defer spawnMutex.RUnlock()
-	listener, err := net.Listen("tcp4", formatAddress(port))
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	if err := errors.Join(syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}), syscall.Close(socket)); err != nil {
+		return fmt.Errorf("bind %s: %w", formatAddress(port), err)
+	}
+	return nil
 }
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

@@ -6,9 +6,6 @@ import (
 	"sync"
 )
 
-// spawnMutex is write-locked from the fork of a child process to its exec.
-var spawnMutex sync.RWMutex
-
 // getSpawnQueue returns the queue of a goroutine that owns an operating system thread for the
 // life of the process. Linux sends the parent-death signal when the forking thread exits.
 var getSpawnQueue = sync.OnceValue(func() chan<- func() {
@@ -16,9 +13,7 @@ var getSpawnQueue = sync.OnceValue(func() chan<- func() {
 	go func() {
 		runtime.LockOSThread()
 		for spawn := range queue {
-			spawnMutex.Lock()
 			spawn()
-			spawnMutex.Unlock()
 		}
 	}()
 	return queue

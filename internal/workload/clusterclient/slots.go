@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/resp"
+	"github.com/lirawell/stillpoint/internal/syncutil"
 )
 
 const (
@@ -206,8 +208,27 @@ func (c *Client) ReadServerCPU(ctx context.Context) (map[string]float64, error) 
 	return secondsByAddress, err
 }
 
-// CountKeys adds up DBSIZE over the leaders. The result is exact only while no leader changes.
-func (c *Client) CountKeys(ctx context.Context) (keyCount int64, err error) {
+// CountKeys returns the number of keys in an idle cluster. A shard whose leader changes during one
+// count is counted twice or not at all, so it counts until two consecutive results agree.
+func (c *Client) CountKeys(ctx context.Context) (int64, error) {
+	const interval, maxPassCount = 200 * time.Millisecond, 50
+	var counts []int64
+	for len(counts) < maxPassCount {
+		keyCount, err := c.sumLeaderKeyCounts(ctx)
+		if err != nil || len(counts) > 0 && keyCount == counts[len(counts)-1] {
+			return keyCount, err
+		}
+		if counts = append(counts, keyCount); len(counts) > 1 {
+			slog.Warn("the number of keys changed between two counts", "counts", counts)
+		}
+		if err := syncutil.Sleep(ctx, interval); err != nil {
+			return 0, err
+		}
+	}
+	return 0, fmt.Errorf("the number of keys does not settle: %v", counts)
+}
+
+func (c *Client) sumLeaderKeyCounts(ctx context.Context) (keyCount int64, err error) {
 	ranges, err := c.fetchSlots(ctx, c.selectResponsiveNode().address, replyTimeout)
 	if err != nil {
 		return 0, err

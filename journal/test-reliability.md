@@ -60,3 +60,19 @@ The other tests that use a kill point already waited for the exit or the closed 
 Several tests assume that no leader moves between finding it and injecting a fault. A machine that stalls for an election timeout breaks that assumption.
 
 The mutant "sync before a sequence report" is detected, but parts of its test then wait for 60 s timeouts. Under load the mutation package took up to 230 s.
+
+## The final code
+
+32 more runs of `go test ./...` on 8-core VMs, three packages at a time, had two failures. After their fixes, the five packages that were repeated passed 32 times each.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestDevNamesAPortThatIsInUse` | It could not bind a port that had just been probed. A forked child probably held a copy of the probe's listener, since only the forks of `devcluster` were excluded. | The probe binds without listening, and excludes all forks. |
+| `TestDemoAuditsTheRestoredCluster` | Every key matched, but the sum of `DBSIZE` over the nodes was 26,647 for a snapshot of 23,691 keys. | The count is repeated until two results agree, and a difference is logged. |
+
+The second looked like a wrong restore. But the excess of 2,956 is one shard of eight, and the load had written at most 26,421 keys by the cut, so no restore could have had that many.
+A shard whose leader changes between two calls is counted twice. That is an inference: 223 further demos did not show it again. Another model helper found the new count as strict for
+lasting extra keys; it would miss ones that vanish within 200 ms.
+
+Those demos ran four at a time on each VM, partly beside the test suite. Another 34 ran out of time or left transfers undecided, on nine VMs. The one whose log I read, at a load average of 60 to 80, completed no snapshot.
+That is the known weakness on [saturated cores](barrier-under-saturation.md).

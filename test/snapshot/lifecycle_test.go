@@ -15,7 +15,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/devcluster"
 	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/fault"
-	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/snapshot"
 )
 
@@ -47,21 +46,11 @@ func (c testCluster) runDeletion(arguments ...string) snapshot.DeleteResponse {
 	return clustertest.DecodeJSON[snapshot.DeleteResponse](c.t, c.MustRunAdmin(append(append([]string{"snapshot"}, arguments...), "--json")...))
 }
 
-// listReferencedFiles returns the paths, below the repository's data directory, that the listed snapshots need.
-func (c testCluster) listReferencedFiles() (paths []string) {
-	store, err := repository.Open(c.t.Context(), c.Repository, repository.Options{})
+// listReferencedFiles returns the sorted result of ListReferences.
+func (c testCluster) listReferencedFiles() []string {
+	isReferenced, err := c.ListReferences(c.t.Context())
 	c.Must(err)
-	listing, err := store.ListSnapshots(c.t.Context())
-	c.Must(err)
-	for _, manifest := range listing.Manifests {
-		objects, err := store.ListReferences(c.t.Context(), manifest)
-		c.Must(err)
-		for _, object := range objects {
-			paths = append(paths, object.SnapshotID+"/"+object.Name)
-		}
-	}
-	slices.Sort(paths)
-	return slices.Compact(paths)
+	return slices.Sorted(maps.Keys(isReferenced))
 }
 
 func (c testCluster) waitUntilNoGarbage() {

@@ -15,20 +15,22 @@ import (
 // CheckReferences returns an error if the repository, which is a directory, has a temporary file or
 // an object that no COMPLETE snapshot refers to. No attempt may be running.
 func (c *Cluster) CheckReferences(ctx context.Context) error {
-	isReferenced, err := listReferences(ctx, c.Repository)
+	isReferenced, err := c.ListReferences(ctx)
 	if err != nil {
 		return err
 	}
 	return fs.WalkDir(os.DirFS(c.Repository), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && (strings.HasSuffix(name, ".tmp") || strings.HasPrefix(name, "data/") && !isReferenced[name]) {
+		dataPath, isData := strings.CutPrefix(name, "data/")
+		if err == nil && !entry.IsDir() && (strings.HasSuffix(name, ".tmp") || isData && !isReferenced[dataPath]) {
 			return fmt.Errorf("no snapshot refers to %s", name)
 		}
 		return err
 	})
 }
 
-func listReferences(ctx context.Context, location string) (isReferenced map[string]bool, err error) {
-	store, err := repository.Open(ctx, location, repository.Options{})
+// ListReferences returns the paths, below the repository's data directory, that COMPLETE snapshots need.
+func (c *Cluster) ListReferences(ctx context.Context) (isReferenced map[string]bool, err error) {
+	store, err := repository.Open(ctx, c.Repository, repository.Options{})
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +46,7 @@ func listReferences(ctx context.Context, location string) (isReferenced map[stri
 			return nil, err
 		}
 		for _, object := range objects {
-			isReferenced[path.Join("data", object.SnapshotID, object.Name)] = true
+			isReferenced[path.Join(object.SnapshotID, object.Name)] = true
 		}
 	}
 	return isReferenced, nil

@@ -14,7 +14,7 @@ build:
 # Needs only Go.
 test:
 	$(GO_TEST) ./...
-	$(GO_TEST) -tags faults ./internal/fault ./internal/transport
+	$(GO_TEST) -tags faults ./internal/base/fault ./internal/network/transport
 
 # The variable also reaches the build of the servers. A race in a server's log fails its test.
 test-race:
@@ -31,7 +31,7 @@ lint:
 	GOLANGCI_LINT_CACHE="$(CURDIR)/.tools/golangci-lint" golangci-lint run
 
 simulate:
-	go test ./internal/simulator -run TestPromisesHoldUnderFaults -v -timeout 0 -seeds $(SIMULATOR_SEEDS)
+	go test ./internal/tooling/simulator -run TestPromisesHoldUnderFaults -v -timeout 0 -seeds $(SIMULATOR_SEEDS)
 
 fuzz:
 	grep -rHoE --include='*_test.go' '^func Fuzz[A-Za-z0-9]+' . | while IFS=': ' read -r file _ name; do \

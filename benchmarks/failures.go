@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lirawell/stillpoint/internal/admin"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/fault"
-	"github.com/lirawell/stillpoint/internal/history"
-	"github.com/lirawell/stillpoint/internal/workload"
-	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/history"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
 )
 
 const (

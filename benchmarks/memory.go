@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/workload"
-	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
 )
 
 // listMemoryScenarios compares the resident size with --memory, under loads that fill the tables, the

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/workload"
-	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
 )
 
 // peerConcurrency is the number of outstanding writes in the pipelined comparison.

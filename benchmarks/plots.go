@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/workload"
-	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
 )
 
 // The layout of a plot, in pixels. Each panel has a logarithmic latency axis.

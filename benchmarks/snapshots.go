@@ -6,9 +6,9 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/workload"
-	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/workload"
-	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
 )
 
 // The cluster sizes. The main one has the customer's 30 shards per server.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/admin"
-	"github.com/lirawell/stillpoint/internal/auth"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/auth"
 )
 
 const passwordVariable = variablePrefix + "PASSWORD"

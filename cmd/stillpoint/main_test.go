@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/auth"
+	"github.com/lirawell/stillpoint/internal/network/auth"
 )
 
 // expectExitStatus runs a command in this process and returns its stdout followed by its stderr.

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/node"
+	"github.com/lirawell/stillpoint/internal/server/node"
 )
 
 func init() { registerCommand("node", newNodeDumpCommand) }

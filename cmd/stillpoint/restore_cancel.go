@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/restore"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 )
 
 func newRestoreCancelCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/admin"
-	"github.com/lirawell/stillpoint/internal/restore"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
 func newRestoreHistoryCommand() *cobra.Command {

@@ -10,10 +10,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/frontend"
-	"github.com/lirawell/stillpoint/internal/node"
 	"github.com/lirawell/stillpoint/internal/repository"
-	"github.com/lirawell/stillpoint/internal/txn"
+	"github.com/lirawell/stillpoint/internal/server/frontend"
+	"github.com/lirawell/stillpoint/internal/server/node"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
 func init() { registerCommand("", newServerCommand) }

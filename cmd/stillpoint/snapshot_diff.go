@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/contents"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
 func init() { registerCommand("snapshot", newSnapshotDiffCommand) }

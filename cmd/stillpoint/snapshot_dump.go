@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/contents"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
 func init() { registerCommand("snapshot", newSnapshotDumpCommand) }

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/snapshot"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 )
 
 func init() { registerCommand("snapshot", newSnapshotPruneCommand) }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/catalog"
-	"github.com/lirawell/stillpoint/internal/snapshot"
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 )
 
 func init() { registerCommand("snapshot", newSnapshotRetentionCommand) }

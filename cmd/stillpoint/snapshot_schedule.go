@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/admin"
-	"github.com/lirawell/stillpoint/internal/catalog"
-	"github.com/lirawell/stillpoint/internal/snapshot"
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
 func init() { registerCommand("snapshot", newSnapshotScheduleCommand) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lirawell/stillpoint/internal/contents"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
 type sumResult struct {

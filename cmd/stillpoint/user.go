@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/lirawell/stillpoint/internal/auth"
+	"github.com/lirawell/stillpoint/internal/network/auth"
 )
 
 // newPasswordVariable differs from passwordVariable, so that an operator's own password, set for other

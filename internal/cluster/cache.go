@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/datadir"
-	"github.com/lirawell/stillpoint/internal/syncutil"
-	"github.com/lirawell/stillpoint/internal/topology"
-	"github.com/lirawell/stillpoint/internal/transport"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 // lazySaveDelay is the mean delay before a change that does not affect local replicas is saved.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/syncutil"
-	"github.com/lirawell/stillpoint/internal/topology"
-	"github.com/lirawell/stillpoint/internal/transport"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 const minRetryDelay = 10 * time.Millisecond

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/placement"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/storage"
-	"github.com/lirawell/stillpoint/internal/topology"
 )
 
 // SharedPrefix starts the keys of documents that also appear in Topology.Documents on every node.

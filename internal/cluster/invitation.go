@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 // Each node invites the servers at the addresses of the absent nodes that it skips on a ring. A

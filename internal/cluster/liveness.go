@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/topology"
-	"github.com/lirawell/stillpoint/internal/transport"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 // suspectMethod tells the coordinator that a node did not answer a poll.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 func TestMoveDuringARebalanceNamesTheRunningMove(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/datadir"
-	"github.com/lirawell/stillpoint/internal/multiraft"
-	"github.com/lirawell/stillpoint/internal/placement"
-	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 // reconcileConcurrency bounds the replicas that are created or removed at once. They share log syncs.

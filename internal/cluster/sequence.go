@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 // The system group records each node's durable log sequence, so that an outdated disk is detected

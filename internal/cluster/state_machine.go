@@ -7,9 +7,9 @@ import (
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/multiraft"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
-	"github.com/lirawell/stillpoint/internal/topology"
 )
 
 const commandFormatVersion = 1

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/multiraft"
-	"github.com/lirawell/stillpoint/internal/placement"
-	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
 // mapStore is a storage.Writer without Scan, which the state machine does not use.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/topology"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 // The leader reports the new voter as soon as it has applied the change, before its followers do.

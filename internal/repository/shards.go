@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/pace"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 const (

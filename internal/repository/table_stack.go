@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/pace"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 // tableStack is the shard table of a snapshot with its base tables. A table that listed whole chains

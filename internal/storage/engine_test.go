@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/pace"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 func waitUntil(t *testing.T, description string, condition func() bool) {

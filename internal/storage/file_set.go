@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/lirawell/stillpoint/internal/syncutil"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 // fileSetTimeout is how long after the last point read new snapshots still get a fileSet.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/syncutil"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lirawell/stillpoint/internal/syncutil"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 // writeStepBytes is written and handed to the disk at a time. Without that, the final fsync of a

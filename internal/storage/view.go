@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/lirawell/stillpoint/internal/syncutil"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 // referenceCount counts the users of a resource. Once it has reached zero, it stays there.

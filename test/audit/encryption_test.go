@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
 // expectNoPlaintext requires each pack to be an age file, and no file to contain the text "confidential".

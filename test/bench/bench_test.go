@@ -8,9 +8,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
-	"github.com/lirawell/stillpoint/internal/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
 )
 
 func runBench(t *testing.T, cluster *clustertest.Cluster, arguments string) ([]byte, error) {

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
-	"github.com/lirawell/stillpoint/internal/resp"
+	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
 // commandTemplates generates requests. A lower-case word is replaced with a random element of its

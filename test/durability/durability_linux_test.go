@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lirawell/stillpoint/internal/durable"
+	"github.com/lirawell/stillpoint/internal/base/durable"
 )
 
 var (

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lirawell/stillpoint/internal/raftlog"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
+	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
 
 const (

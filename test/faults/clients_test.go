@@ -13,9 +13,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
-	"github.com/lirawell/stillpoint/internal/history"
-	"github.com/lirawell/stillpoint/internal/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/tooling/history"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/cluster"
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
 func runInit(t *testing.T, c *clustertest.Cluster, node *devcluster.Node, arguments ...string) ([]byte, error) {

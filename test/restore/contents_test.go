@@ -15,10 +15,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
-	"github.com/lirawell/stillpoint/internal/fault"
-	"github.com/lirawell/stillpoint/internal/restore"
-	"github.com/lirawell/stillpoint/internal/snapshot"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
 func TestRestoreFromACopiedRepositoryIntoOtherShapes(t *testing.T) {

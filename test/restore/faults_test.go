@@ -12,12 +12,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/lirawell/stillpoint/internal/admin"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/devcluster"
-	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
-	"github.com/lirawell/stillpoint/internal/fault"
-	"github.com/lirawell/stillpoint/internal/restore"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
 var coordinatorPoints = []string{"STAGING", "FENCING", "fenced", "SAFETY_SNAPSHOT", "switch", "STARTING"}

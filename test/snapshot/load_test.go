@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/workload"
-	"github.com/lirawell/stillpoint/internal/workload/clusterclient"
+	"github.com/lirawell/stillpoint/internal/tooling/workload"
+	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
 )
 
 // load is a recorded workload whose snapshots the test starts one at a time. When it finishes,

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lirawell/stillpoint/internal/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 )
 
 func TestSweepKeepsTheObjectsOfMissingManifests(t *testing.T) {

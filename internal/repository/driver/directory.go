@@ -13,9 +13,9 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/lirawell/stillpoint/internal/durable"
-	"github.com/lirawell/stillpoint/internal/fault"
-	"github.com/lirawell/stillpoint/internal/pace"
+	"github.com/lirawell/stillpoint/internal/base/durable"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 // writebackBytes is the amount of data after which a writer starts writeback. It keeps the final

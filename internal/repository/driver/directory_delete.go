@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/durable"
-	"github.com/lirawell/stillpoint/internal/syncutil"
+	"github.com/lirawell/stillpoint/internal/base/durable"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 // Freeing a pack of 256 MiB at once stalls the log syncs on the same disk for 13 to 30 ms, so it is

@@ -20,9 +20,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/lirawell/stillpoint/internal/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
-	"github.com/lirawell/stillpoint/internal/repository/s3test"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+	"github.com/lirawell/stillpoint/internal/tooling/s3test"
 )
 
 func TestS3(t *testing.T) {

@@ -1,0 +1,211 @@
+package catalog
+
+import (
+	"container/list"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const testNodeCount = 6
+
+// testCluster drives a Manager on node 1. Node i leads shard i, and every action is answered at
+// once unless intercept takes it. Faults in the barrier itself are tested in package barrier.
+type testCluster struct {
+	t       *testing.T
+	now     Clock
+	term    uint64
+	manager *Manager
+	nodes   []*barrier.Node
+	queue   list.List
+	stored  Catalog
+	// actions records the manager's actions other than Send and Store.
+	actions []Action
+	// intercept returns true to leave an action unanswered.
+	intercept func(Action) bool
+	// exportError, if set, decides how the export of a node ends.
+	exportError func(base.NodeID) error
+	holdTimes   []time.Duration
+}
+
+func newTestCluster(t *testing.T) *testCluster {
+	c := &testCluster{t: t, now: Clock{Wall: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}}
+	for index := range testNodeCount {
+		c.nodes = append(c.nodes, barrier.NewNode(base.NodeID(index+1), 1))
+	}
+	c.replaceManager()
+	return c
+}
+
+// replaceManager starts a new term from the stored catalog.
+func (c *testCluster) replaceManager() {
+	c.term++
+	c.intercept = nil
+	c.queue.Init()
+	c.manager = NewManager(Config{
+		Node: 1, Term: c.term, MinReusedBytes: 1000,
+		FormatID: func(number uint64) string { return strconv.FormatUint(number, 10) },
+		GetCluster: func() Cluster {
+			return Cluster{Generation: 1, ShardCount: testNodeCount, Candidates: []base.NodeID{1, 2, 3, 4, 5, 6}}
+		},
+	}, c.stored, c.now)
+	c.run(c.manager.Tick(c.now), nil)
+}
+
+// run carries out the result of a command, and all that follows from it without time passing.
+func (c *testCluster) run(actions []Action, err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.enqueue(actions)
+	for c.queue.Len() > 0 {
+		next, _ := c.queue.Remove(c.queue.Front()).(func())
+		next()
+	}
+}
+
+func (c *testCluster) runFor(duration time.Duration) {
+	for end := c.now.Monotonic + duration; c.now.Monotonic < end; {
+		next := min(end, c.manager.GetDeadline())
+		for _, node := range c.nodes {
+			next = min(next, node.GetDeadline())
+		}
+		elapsed := max(next-c.now.Monotonic, time.Microsecond)
+		c.now = Clock{Monotonic: c.now.Monotonic + elapsed, Wall: c.now.Wall.Add(elapsed)}
+		for index, node := range c.nodes {
+			c.executeOnNode(base.NodeID(index+1), node.Tick(c.now.Monotonic))
+		}
+		c.run(c.manager.Tick(c.now), nil)
+	}
+}
+
+func (c *testCluster) enqueue(actions []Action) {
+	for _, action := range actions {
+		c.queue.PushBack(func() { c.execute(action) })
+	}
+}
+
+func (c *testCluster) execute(action Action) {
+	switch action.(type) {
+	case Send, Store:
+	default:
+		c.actions = append(c.actions, action)
+	}
+	if c.intercept != nil && c.intercept(action) {
+		return
+	}
+	switch action := action.(type) {
+	case Send:
+		c.deliver(1, barrier.Send(action))
+	case Store:
+		c.stored = action.Catalog
+		c.enqueue(c.manager.OnStored(c.now))
+	case Stage:
+		c.enqueue(c.manager.OnStaged(c.now, action.Attempt.ID, StageResult{Decision: []byte(action.Attempt.ID)}, nil))
+	case Publish:
+		if c.stored.findUnfinished() == nil || string(c.stored.Decision) != action.ID {
+			c.t.Fatalf("snapshot %s is published while the stored decision is %q", action.ID, c.stored.Decision)
+		}
+		c.enqueue(c.manager.OnPublished(c.now, action.ID, nil))
+	case Reclaim:
+		c.enqueue(c.manager.OnReclaimed(c.now, action.IDs, nil))
+	case Sweep:
+		c.enqueue(c.manager.OnSwept(c.now, nil))
+	}
+}
+
+func (c *testCluster) deliver(from base.NodeID, send barrier.Send) {
+	if send.Message.IsForCoordinator(send.To) {
+		c.enqueue(c.manager.Receive(c.now, send.Message))
+	} else {
+		c.executeOnNode(send.To, c.nodes[send.To-1].Receive(c.now.Monotonic, from, send.Message))
+	}
+}
+
+func (c *testCluster) executeOnNode(id base.NodeID, actions []barrier.Action) {
+	node, now, shard := c.nodes[id-1], c.now.Monotonic, base.ShardID(id)
+	for _, action := range actions {
+		var next []barrier.Action
+		switch action := action.(type) {
+		case barrier.Send:
+			c.queue.PushBack(func() { c.deliver(id, action) })
+		case barrier.ListLeaderships:
+			next = node.OnLeadershipsListed(now, action.Attempt, []barrier.Leadership{{Shard: shard, Term: 1}})
+		case barrier.CloseGate:
+			if id == 1 {
+				c.holdTimes = append(c.holdTimes, now)
+			}
+			next = node.OnGateClosed(now, action.Attempt, []uint64{1}, nil)
+		case barrier.Pin:
+			next = append(node.OnPinned(now, action.Attempt, true, nil), node.Tick(now)...)
+		case barrier.Validate:
+			next = node.OnValidated(now, action.Attempt, nil)
+		case barrier.Export:
+			var err error
+			if c.exportError != nil {
+				err = c.exportError(id)
+			}
+			if err == nil {
+				node.OnExportProgress(now, action.Attempt, 250, []barrier.Piece{{Shard: shard, Term: 1, Descriptor: fmt.Append(nil, action.Attempt.Number)}})
+			}
+			next = node.OnExportFinished(now, action.Attempt, barrier.CauseRepository, err)
+		}
+		c.executeOnNode(id, next)
+	}
+}
+
+// interceptAll leaves all actions of one type unanswered.
+func interceptAll[Type Action](action Action) bool {
+	_, isType := action.(Type)
+	return isType
+}
+
+// dropMessages loses the coordinator's messages of one kind to one node.
+func dropMessages(kind barrier.Kind, to base.NodeID) func(Action) bool {
+	return func(action Action) bool {
+		send, isSend := action.(Send)
+		return isSend && send.Message.Kind == kind && send.To == to
+	}
+}
+
+func listActions[Type Action](c *testCluster) (matching []Type) {
+	for _, action := range c.actions {
+		if typed, isType := action.(Type); isType {
+			matching = append(matching, typed)
+		}
+	}
+	return matching
+}
+
+// expectOutcome checks a request's state and the ids and states of its attempts, as in "1:FAILED 2:COMPLETE".
+func (c *testCluster) expectOutcome(requestID string, state State, attempts string) Outcome {
+	c.t.Helper()
+	outcome, actual := c.manager.GetOutcome(c.now, requestID), ""
+	for index, attempt := range outcome.Attempts {
+		if index > 0 {
+			actual += " "
+		}
+		actual += attempt.ID + ":" + string(attempt.State)
+	}
+	if outcome.State != state || actual != attempts {
+		c.t.Fatalf("request %s is %s (%s) after %q, expected %s after %q", requestID, outcome.State, outcome.Reason, actual, state, attempts)
+	}
+	return outcome
+}
+
+func (c *testCluster) takeSnapshot() string {
+	c.t.Helper()
+	requestID := fmt.Sprint("request-", c.now.Monotonic)
+	c.run(c.manager.Submit(c.now, requestID, 1))
+	c.runFor(barrier.MinHoldInterval + holdIntervalMargin)
+	outcome := c.manager.GetOutcome(c.now, requestID)
+	if outcome.State != StateComplete {
+		c.t.Fatalf("request %s is %s (%s), expected COMPLETE", requestID, outcome.State, outcome.Reason)
+	}
+	return outcome.ID
+}

@@ -1,0 +1,267 @@
+package catalog
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+var errRepositoryFull = errors.New("no space left on device")
+
+func failExportOn(node base.NodeID) func(base.NodeID) error {
+	return func(id base.NodeID) error { return map[base.NodeID]error{node: errRepositoryFull}[id] }
+}
+
+func TestRequestsDuringAnAttemptShareTheNextCut(t *testing.T) {
+	c := newTestCluster(t)
+	c.intercept = interceptAll[Stage]
+	c.run(c.manager.Submit(c.now, "first", 0))
+	c.run(c.manager.Submit(c.now, "second", 0))
+	c.run(c.manager.Submit(c.now, "third", 0))
+	c.intercept = nil
+	c.run(c.manager.OnStaged(c.now, "1", StageResult{Decision: []byte("1")}, nil), nil)
+	c.expectOutcome("first", StateComplete, "1:COMPLETE")
+	c.expectOutcome("second", StateRunning, "")
+	c.runFor(2 * time.Second)
+	c.expectOutcome("second", StateComplete, "2:COMPLETE")
+	c.expectOutcome("third", StateComplete, "2:COMPLETE")
+	if stages := listActions[Stage](c); string(stages[1].Predecessor) != "1" || stages[1].Attempt.BaseID != "1" {
+		t.Errorf("predecessor = %q, base = %q, expected snapshot 1 for both", stages[1].Predecessor, stages[1].Attempt.BaseID)
+	}
+}
+
+func TestRepeatedRequestTakesNoSecondSnapshot(t *testing.T) {
+	c := newTestCluster(t)
+	c.run(c.manager.Submit(c.now, "request", 0))
+	c.replaceManager()
+	c.run(c.manager.Submit(c.now, "request", 0))
+	c.runFor(5 * time.Second)
+	c.expectOutcome("request", StateComplete, "1:COMPLETE")
+	if c.stored.LastNumber != 1 {
+		t.Errorf("attempt count = %d, expected 1", c.stored.LastNumber)
+	}
+}
+
+func TestSuccessorFailsAnUndecidedAttemptAndRetries(t *testing.T) {
+	isDecision := func(action Action) bool {
+		store, isStore := action.(Store)
+		return isStore && store.Catalog.Decision != nil
+	}
+	for name, intercept := range map[string]func(Action) bool{
+		"PREPARE": dropMessages(barrier.KindPrepare, 2), "ACQUIRE": dropMessages(barrier.KindAcquire, 2), "CUT": dropMessages(barrier.KindCut, 2),
+		"EXPORT": dropMessages(barrier.KindExport, 2), "staging": interceptAll[Stage], "deciding": isDecision,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.intercept = intercept
+			c.run(c.manager.Submit(c.now, "request", 0))
+			c.replaceManager()
+			c.runFor(20 * time.Second)
+			outcome := c.expectOutcome("request", StateComplete, "1:FAILED 2:COMPLETE")
+			if cause := outcome.Attempts[0].Cause; cause != barrier.CauseCoordinatorLost {
+				t.Errorf("cause = %s, expected %s", cause, barrier.CauseCoordinatorLost)
+			}
+			reclaims := listActions[Reclaim](c)
+			if len(reclaims) < 2 || !slices.Equal(reclaims[0].IDs, []string{"1"}) || len(c.stored.Garbage) != 0 {
+				t.Errorf("reclaims = %v, garbage = %v, expected repeated reclaims of attempt 1 and no garbage", reclaims, c.stored.Garbage)
+			}
+			if publishes := listActions[Publish](c); len(publishes) != 1 || publishes[0].ID != "2" {
+				t.Errorf("publishes = %v, expected only snapshot 2", publishes)
+			}
+		})
+	}
+}
+
+func TestSuccessorFinishesARecordedDecision(t *testing.T) {
+	c := newTestCluster(t)
+	c.intercept = interceptAll[Publish]
+	c.run(c.manager.Submit(c.now, "request", 1))
+	c.expectOutcome("request", StateRunning, "1:COMMITTING")
+	c.replaceManager()
+	if outcome := c.expectOutcome("request", StateComplete, "1:COMPLETE"); outcome.CutTime.IsZero() || len(listActions[Reclaim](c)) != 0 {
+		t.Errorf("cut time = %v, reclaims = %v, expected a cut time and no reclaim", outcome.CutTime, listActions[Reclaim](c))
+	}
+}
+
+func TestDecidedAttemptOutlastsARepositoryOutage(t *testing.T) {
+	c := newTestCluster(t)
+	c.intercept = interceptAll[Publish]
+	c.run(c.manager.Submit(c.now, "decided", 0))
+	c.run(c.manager.Submit(c.now, "waiting", 0))
+	c.runFor(CommitTimeout + time.Second)
+	c.expectOutcome("decided", StateCommitting, "1:COMMITTING")
+	c.expectOutcome("waiting", StateFailed, "")
+	c.intercept = nil
+	c.runFor(CommitTimeout)
+	if c.stored.Latest.ID != "1" {
+		t.Errorf("latest = %q, expected 1", c.stored.Latest.ID)
+	}
+}
+
+func TestDecidedAttemptFailsIfItsDataIsLost(t *testing.T) {
+	c := newTestCluster(t)
+	c.intercept = func(action Action) bool {
+		publish, isPublish := action.(Publish)
+		if isPublish && publish.ID == "1" {
+			c.enqueue(c.manager.OnPublished(c.now, publish.ID, ErrStagedDataLost))
+		}
+		return isPublish && publish.ID == "1"
+	}
+	c.run(c.manager.Submit(c.now, "request", 0))
+	c.runFor(2 * CommitTimeout)
+	c.expectOutcome("request", StateComplete, "1:FAILED 2:COMPLETE")
+	if sweeps := listActions[Sweep](c); len(sweeps) != 1 || sweeps[0].Deletions[0].ID != "1" {
+		t.Errorf("sweeps = %+v, expected one that writes a deletion record for snapshot 1", sweeps)
+	}
+}
+
+func TestRepositoryFailuresEndARequest(t *testing.T) {
+	c := newTestCluster(t)
+	c.intercept = interceptAll[Stage]
+	c.run(c.manager.Submit(c.now, "default", 0))
+	c.run(c.manager.Submit(c.now, "explicit", 4))
+	c.runFor(10 * time.Minute)
+	c.expectOutcome("default", StateFailed, "1:FAILED 2:FAILED 3:FAILED")
+	c.expectOutcome("explicit", StateFailed, "2:FAILED 3:FAILED 4:FAILED 5:FAILED")
+}
+
+func TestRetriesAreSpacedAndMarkTheSlowMember(t *testing.T) {
+	c := newTestCluster(t)
+	c.intercept = dropMessages(barrier.KindAcquire, 4)
+	c.run(c.manager.Submit(c.now, "request", 0))
+	for len(listActions[MarkSlow](c)) == 0 && c.now.Monotonic < time.Minute {
+		c.runFor(100 * time.Millisecond)
+	}
+	if marks := listActions[MarkSlow](c); len(marks) != 1 || marks[0].Node != 4 || len(c.holdTimes) != slowBlameCount {
+		t.Fatalf("marks = %v after %d holds, expected node 4 after %d", marks, len(c.holdTimes), slowBlameCount)
+	}
+	c.runFor(5 * time.Minute)
+	gaps := map[time.Duration]bool{}
+	for index := 1; index < len(c.holdTimes); index++ {
+		gap := c.holdTimes[index] - c.holdTimes[index-1]
+		if gaps[gap] || gap < barrier.MinHoldInterval || gap > barrier.MinHoldInterval+2*maxBackoff {
+			t.Errorf("gap between holds = %v, expected a jittered value of 1 s to 5 s", gap)
+		}
+		gaps[gap] = true
+	}
+	if outcome := c.manager.GetOutcome(c.now, "request"); outcome.State != StateFailed || len(outcome.Attempts) != DefaultMaxAttempts || outcome.Attempts[0].Member != 4 {
+		t.Errorf("outcome = %s after %d attempts, expected FAILED after %d that name node 4", outcome.State, len(outcome.Attempts), DefaultMaxAttempts)
+	}
+}
+
+func TestAtMostAThirdOfTheNodesAreMarkedSlow(t *testing.T) {
+	c := newTestCluster(t)
+	for node := base.NodeID(2); node <= 5; node++ {
+		c.intercept = dropMessages(barrier.KindAcquire, node)
+		c.run(c.manager.Submit(c.now, fmt.Sprint(node), slowBlameCount))
+		c.runFor(time.Minute)
+	}
+	expected := []MarkSlow{{2, slowMarkDuration}, {3, slowMarkDuration}, {2, 0}, {4, slowMarkDuration}, {3, 0}, {5, slowMarkDuration}}
+	if marks := listActions[MarkSlow](c); !slices.Equal(marks, expected) {
+		t.Errorf("marks = %v, expected %v", marks, expected)
+	}
+}
+
+func TestRetryBuildsOnFinishedPieces(t *testing.T) {
+	c := newTestCluster(t)
+	c.exportError = failExportOn(1) // The coordinator's node is the last to export.
+	c.run(c.manager.Submit(c.now, "request", 0))
+	c.run(c.manager.Delete(c.now, nil, ""))
+	var plan ExportPlan
+	c.exportError = func(base.NodeID) error {
+		plan, _ = c.manager.GetExportPlan(c.manager.getAttemptID())
+		return nil
+	}
+	c.runFor(time.Minute)
+	c.expectOutcome("request", StateComplete, "1:FAILED 2:COMPLETE")
+	if len(plan.Reused) != testNodeCount-1 || string(plan.Reused[2]) != "1" || len(listActions[Reclaim](c)) != 0 {
+		t.Errorf("reused = %v, reclaims = %v, expected %d pieces of attempt 1 and no reclaim", plan.Reused, listActions[Reclaim](c), testNodeCount-1)
+	}
+	if sweeps := listActions[Sweep](c); len(sweeps) != 4 || sweeps[0].FirstProtectedNumber != 1 || sweeps[1].FirstProtectedNumber != 3 {
+		t.Errorf("sweeps = %+v, expected attempt 1 to be protected only until the retry has ended", sweeps)
+	}
+}
+
+func TestFailedRequestKeepsNoPieces(t *testing.T) {
+	c := newTestCluster(t)
+	c.exportError = failExportOn(1)
+	c.run(c.manager.Submit(c.now, "request", 2))
+	c.runFor(time.Minute)
+	c.expectOutcome("request", StateFailed, "1:FAILED 2:FAILED")
+	sweeps, reclaims := listActions[Sweep](c), listActions[Reclaim](c)
+	if len(sweeps) != 3 || sweeps[0].FirstProtectedNumber != 3 || reclaims[0].IDs[0] != "2" || c.stored.FirstReusedNumber != 0 {
+		t.Errorf("sweeps = %+v, reclaims = %v, expected both attempts to be cleaned up", sweeps, reclaims)
+	}
+}
+
+func TestKeysCannotBeDropped(t *testing.T) {
+	c := newTestCluster(t)
+	c.intercept = interceptAll[Stage]
+	c.run(c.manager.Submit(c.now, "request", 0))
+	c.run(c.manager.UpdateSettings(c.now, func(settings *Settings) { settings.Recipients = []string{"key"} }))
+	c.expectOutcome("request", StateRunning, "1:FAILED") // It had written plaintext.
+	c.runFor(2 * time.Second)
+	c.run(c.manager.OnStaged(c.now, "2", StageResult{Decision: []byte("2"), SigningKey: "signer"}, nil), nil)
+	c.replaceManager()
+	if settings := c.manager.GetHeader().Settings; len(settings.Recipients) != 1 || len(settings.SigningKeys) != 1 {
+		t.Fatalf("settings after a failover = %+v, expected one recipient and one signing key", settings)
+	}
+	for name, change := range map[string]func(*Settings){
+		"no recipients":   func(settings *Settings) { settings.Recipients = nil },
+		"no signing keys": func(settings *Settings) { settings.SigningKeys = nil },
+		"long hold":       func(settings *Settings) { settings.HoldTimeout = Duration(time.Second) },
+		"short interval":  func(settings *Settings) { settings.Interval = Duration(time.Millisecond) },
+		"negative count":  func(settings *Settings) { settings.Retention.KeepDaily = -1 },
+	} {
+		if _, err := c.manager.UpdateSettings(c.now, change); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%s: error = %v, expected %v", name, err, ErrInvalid)
+		}
+	}
+}
+
+func TestCatalogStaysBounded(t *testing.T) {
+	c := newTestCluster(t)
+	measureSize := func(snapshotCount int) int {
+		for index := range snapshotCount {
+			if index%10 == 0 {
+				c.exportError = failExportOn(2)
+				c.run(c.manager.Submit(c.now, fmt.Sprint("failing-", c.now.Monotonic), 1))
+				c.runFor(2 * time.Second)
+				c.exportError = nil
+			}
+			c.takeSnapshot()
+			c.actions = nil
+		}
+		encoded, err := json.Marshal(c.stored)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(encoded)
+	}
+	early, late := measureSize(500), measureSize(9500)
+	t.Logf("the catalog has %d bytes after 500 snapshots and %d after 10,000", early, late)
+	if late > early*21/20 || len(c.stored.Attempts) != MaxHistoryLength {
+		t.Errorf("size grew from %d to %d bytes with %d attempts, expected no growth", early, late, len(c.stored.Attempts))
+	}
+}
+
+func TestCancelSparesOnlyADecidedAttempt(t *testing.T) {
+	for state, intercept := range map[State]func(Action) bool{StateFailed: dropMessages(barrier.KindExport, 2), StateComplete: interceptAll[Publish]} {
+		c := newTestCluster(t)
+		c.intercept = intercept
+		c.run(c.manager.Submit(c.now, "running", 0))
+		c.run(c.manager.Submit(c.now, "waiting", 0))
+		actions, _ := c.manager.Cancel(c.now, "canceled")
+		c.run(actions, nil)
+		c.replaceManager()
+		c.runFor(time.Minute)
+		c.expectOutcome("running", state, "1:"+string(state))
+		c.expectOutcome("waiting", StateFailed, "")
+	}
+}

@@ -1,0 +1,156 @@
+// Package restore replaces the contents of a running cluster with those of a snapshot.
+//
+// Every node stages its shards of a new generation beside the live data. The coordinator then
+// fences the old shards, snapshots them, and switches the generation with one update of the system
+// group. Each phase is idempotent and recorded there, so a new coordinator continues the operation.
+// docs/restore.md describes the behaviour, and journal/restore.md the reasons.
+package restore
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// SafetyMode says whether the replaced contents are snapshotted first.
+type SafetyMode string
+
+// The values of SafetyMode.
+const (
+	// SafetyAuto takes the snapshot, or a salvage copy if a shard is unavailable when the restore starts.
+	SafetyAuto SafetyMode = "auto"
+	// SafetyAlways refuses the restore if a shard is unavailable.
+	SafetyAlways SafetyMode = "always"
+	SafetyNever  SafetyMode = "never"
+)
+
+// State is the phase of an operation.
+type State string
+
+// The states, in order. An operation can leave the first three for StateRollingBack. The change to
+// StateStarting is the decision, and is atomic with the switch of the generation.
+const (
+	StateStaging        State = "STAGING"
+	StateFencing        State = "FENCING"
+	StateSafetySnapshot State = "SAFETY_SNAPSHOT"
+	StateStarting       State = "STARTING"
+	StateComplete       State = "COMPLETE"
+	StateRollingBack    State = "ROLLING_BACK"
+	StateFailed         State = "FAILED"
+)
+
+// IsFinal reports whether the operation has ended.
+func (s State) IsFinal() bool { return s == StateComplete || s == StateFailed }
+
+func (s State) canRollBack() bool {
+	return s == StateStaging || s == StateFencing || s == StateSafetySnapshot
+}
+
+// Request describes a restore.
+type Request struct {
+	// RequestID makes a resent request return the operation that it started.
+	RequestID string `json:"request_id,omitempty"`
+	// SnapshotID may be repository.Latest.
+	SnapshotID string `json:"snapshot_id"`
+	// ManifestHash, if set, must be the hash of the snapshot's manifest.
+	ManifestHash repository.Hash `json:"manifest_hash,omitzero"`
+	// Repository is read by the nodes. The default is the cluster's own.
+	Repository     string     `json:"repository,omitempty"`
+	Replace        bool       `json:"replace,omitempty"`
+	DryRun         bool       `json:"dry_run,omitempty"`
+	SafetySnapshot SafetyMode `json:"safety_snapshot,omitempty"`
+}
+
+// Plan is what a Request means for the cluster in its current state.
+type Plan struct {
+	SnapshotID   string          `json:"snapshot_id"`
+	ManifestHash repository.Hash `json:"manifest_hash"`
+	CutTime      time.Time       `json:"cut_time"`
+	Repository   string          `json:"repository"`
+	// NodeCount counts the nodes that receive shards, and ReplicaCount the replicas of each shard.
+	NodeCount    int `json:"node_count"`
+	ShardCount   int `json:"shard_count"`
+	ReplicaCount int `json:"replica_count"`
+	// HasKeys reports whether an available shard holds a key.
+	HasKeys bool `json:"has_keys"`
+	// UnavailableShardCount counts shards that can be neither fenced nor snapshotted.
+	UnavailableShardCount int      `json:"unavailable_shard_count"`
+	Warnings              []string `json:"warnings,omitempty"`
+}
+
+// Operation is one restore, running or ended.
+type Operation struct {
+	// ID counts the cluster's restores. It is also the epoch of the operation's fence.
+	ID    uint64 `json:"id"`
+	State State  `json:"state"`
+	// Reason explains StateRollingBack and StateFailed.
+	Reason  string  `json:"reason,omitempty"`
+	User    string  `json:"user"`
+	Request Request `json:"request"`
+	Plan
+	// Generation is the generation that is staged. It is 0 in a dry run.
+	Generation       base.Generation `json:"generation,omitempty"`
+	SafetySnapshotID string          `json:"safety_snapshot_id,omitempty"`
+	// Salvage takes the place of the safety snapshot if a shard is unavailable.
+	Salvage Salvage `json:"salvage,omitzero"`
+	Progress
+	// UnservedShardCount counts restored shards that had no leader when the operation completed.
+	UnservedShardCount int       `json:"unserved_shard_count,omitempty"`
+	StartTime          time.Time `json:"start_time"`
+	// FenceTime is when clients began to be refused. It is absent if they never were.
+	FenceTime time.Time `json:"fence_time,omitzero"`
+	EndTime   time.Time `json:"end_time,omitzero"`
+}
+
+// Salvage describes a copy of the reachable replicas of the replaced shards. It is not a consistent
+// cut, so it is the only snapshot of a repository of its own, and is not signed.
+type Salvage struct {
+	Repository string `json:"repository"`
+	// StaleShardCount counts shards that were copied from a replica that can lack their last writes.
+	StaleShardCount int `json:"stale_shard_count"`
+	// MissingShardCount counts shards that are empty in the copy, because no replica was reachable.
+	MissingShardCount int `json:"missing_shard_count"`
+}
+
+// Progress measures staging.
+type Progress struct {
+	// StagedPercent is the share of the slots that are staged, over all replicas.
+	StagedPercent int `json:"staged_percent"`
+	// StagedBytes is the size of the staged records, over all replicas.
+	StagedBytes int64 `json:"staged_bytes"`
+	// KeyCount counts the staged keys of one copy.
+	KeyCount int64 `json:"key_count"`
+}
+
+// Selector names an operation. ID 0 is the newest.
+type Selector struct {
+	ID uint64 `json:"id,omitempty"`
+}
+
+// The admin routes.
+var (
+	// PlanRoute checks a request and changes nothing.
+	PlanRoute = admin.Route[Request, Plan]{
+		Method: http.MethodPost, Path: "/v1/restore/plan", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+	}
+	// StartRoute starts an operation, or returns the running one if it has the same effect.
+	StartRoute = admin.Route[Request, Operation]{
+		Method: http.MethodPost, Path: "/v1/restore/start", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+	}
+	// WaitRoute returns an operation once its state changes, and after at most half a second.
+	WaitRoute = admin.Route[Selector, Operation]{
+		Method: http.MethodGet, Path: "/v1/restore/wait", Role: auth.RoleAny, RunsOnCoordinator: true,
+	}
+	// HistoryRoute returns the recent operations, oldest first.
+	HistoryRoute = admin.Route[admin.Empty, []Operation]{
+		Method: http.MethodGet, Path: "/v1/restore/history", Role: auth.RoleAny, RunsOnCoordinator: true,
+	}
+	// CancelRoute rolls an operation back, unless it has switched the generation.
+	CancelRoute = admin.Route[Selector, Operation]{
+		Method: http.MethodPost, Path: "/v1/restore/cancel", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+	}
+)

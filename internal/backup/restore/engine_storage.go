@@ -1,0 +1,99 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/export"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// engineStorage implements Storage with the engine of a server.
+type engineStorage struct{ *Service }
+
+func (s engineStorage) ListGroups() ([]base.GroupID, error) { return s.Engine.ListGroups() }
+func (s engineStorage) DropGroup(group base.GroupID) error  { return s.Engine.DropGroup(group) }
+
+func (s engineStorage) GetAppliedIndex(id base.GroupID) (uint64, error) {
+	group, err := s.Engine.OpenGroup(id)
+	if err != nil {
+		return 0, err
+	}
+	return group.GetApplied().Index, nil
+}
+
+func (s engineStorage) StartStaging(request StageRequest) Job {
+	ctx, cancel := context.WithCancel(context.Background())
+	job := &stagingJob{service: s.Service, request: request, cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(job.done)
+		job.err = job.run(ctx)
+		job.isCancelled = ctx.Err() != nil
+	}()
+	return job
+}
+
+// Done implements Job.
+func (j *stagingJob) Done() <-chan struct{} { return j.done }
+
+// GetStatus implements Job.
+func (j *stagingJob) GetStatus() (response StageResponse, err error) {
+	select {
+	case <-j.done:
+		if j.isCancelled {
+			return response, errors.New("staging was interrupted")
+		}
+		if response.IsDone = j.err == nil; !response.IsDone {
+			response.Failure = j.err.Error()
+		}
+	default:
+	}
+	response.SlotCount, response.ByteCount, response.KeyCount = j.slotCount.Load(), j.byteCount.Load(), j.keyCount.Load()
+	return response, nil
+}
+
+// Cancel implements Job.
+func (j *stagingJob) Cancel() {
+	j.cancel()
+	j.engineMutex.Lock()
+	defer j.engineMutex.Unlock()
+}
+
+func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageRequest) ([]byte, error) {
+	if err := fault.Inject("restore.member.salvage"); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("the export made no progress for %v", stallTimeout)) })
+	defer stallTimer.Stop()
+	destination, err := repository.Open(ctx, request.Repository, repository.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = destination.Close() }()
+	var groups []base.GroupID
+	var shards, exported []repository.Shard
+	for _, source := range request.Sources {
+		groups, shards = append(groups, base.NewGroupID(request.Generation, source.Shard)), append(shards, repository.Shard{ID: source.Shard})
+	}
+	pin, err := s.Engine.Pin(groups)
+	if err != nil {
+		return nil, err
+	}
+	defer pin.Close()
+	err = export.Run(ctx, export.Request{
+		Pin: pin, Repository: destination, SnapshotID: request.SnapshotID, Node: s.Member.GetID(), Generation: request.Generation,
+		Recipients: request.Recipients, Shards: shards,
+		OnShards:   func(finished []repository.Shard) { exported = append(exported, finished...) },
+		OnProgress: func(int) { stallTimer.Reset(stallTimeout) },
+	})
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return repository.EncodeShards(exported), err
+}

@@ -1,0 +1,119 @@
+package restore
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// Environment is all that a Core uses. Service connects it to a server, and package simulator to a
+// simulated node. So that a simulation is deterministic, a Core starts goroutines, blocks and reads
+// the time only through it, and holds no sync.Mutex across a call that can block.
+type Environment struct {
+	Scheduler
+	Member       Member
+	Host         Host
+	Store        Store
+	Storage      Storage
+	Peers        Peers
+	Repositories Repositories
+	Snapshots    Snapshots
+	Logger       *slog.Logger
+}
+
+// Scheduler provides goroutines and time.
+type Scheduler interface {
+	Go(task func())
+	// Wait returns nil after one receive from any of signals, or an error once ctx has ended.
+	Wait(ctx context.Context, signals ...<-chan struct{}) error
+	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
+	// GetElapsed reads a monotonic clock.
+	GetElapsed() time.Duration
+	GetWallTime() time.Time
+}
+
+// Member is the part of *cluster.Member that a Core uses.
+type Member interface {
+	GetID() base.NodeID
+	GetTopology() *topology.Topology
+	Changes() <-chan struct{}
+}
+
+// Term is the part of *cluster.Coordinator that a Core uses.
+type Term interface {
+	Context() context.Context
+	GetTerm() uint64
+	GetTopology() *topology.Topology
+	Get(key string) (document cluster.Document, isFound bool, err error)
+	Update(update cluster.Update) error
+	Confirm() error
+}
+
+// Host is the part of *multiraft.Host that a Core uses.
+type Host interface {
+	ListReplicas() []multiraft.ReplicaStatus
+	Changes() <-chan struct{}
+	ConfirmTerm(group base.GroupID, term uint64) error
+}
+
+// Store is the part of *kv.Service that a Core uses.
+type Store interface {
+	Execute(group base.GroupID, command []byte) (kv.Result, error)
+	View(group base.GroupID, read func(storage.Reader) error) (term uint64, err error)
+}
+
+// Snapshots is the part of *snapshot.Service that a Core uses.
+type Snapshots interface {
+	CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
+	Hold(ctx context.Context, id, reason string) error
+	ReleaseHold(ctx context.Context, id, reason string) error
+	GetSettings(ctx context.Context) (catalog.Settings, error)
+}
+
+// Storage is the node's engine.
+type Storage interface {
+	ListGroups() ([]base.GroupID, error)
+	DropGroup(group base.GroupID) error
+	GetAppliedIndex(group base.GroupID) (uint64, error)
+	// StartStaging returns at once. The job skips the groups that the engine already holds.
+	StartStaging(request StageRequest) Job
+	// ExportReplicas returns the exported shards in the form of repository.EncodeShards.
+	ExportReplicas(ctx context.Context, request SalvageRequest) ([]byte, error)
+}
+
+// Job stages one node's shards of one operation.
+type Job interface {
+	// Done returns a channel that is closed when the job has ended.
+	Done() <-chan struct{}
+	// GetStatus returns an error if the job has ended because it was cancelled.
+	GetStatus() (StageResponse, error)
+	// Cancel returns once the job will never touch the engine again. The job may still be blocked
+	// in the repository.
+	Cancel()
+}
+
+// Peers calls the handlers of the Core of node, which may be this one. ctx is the only timeout.
+type Peers interface {
+	Stage(ctx context.Context, node base.NodeID, request StageRequest) (StageResponse, error)
+	Survey(ctx context.Context, node base.NodeID, request SurveyRequest) (SurveyResponse, error)
+	Locate(ctx context.Context, node base.NodeID, generation base.Generation) ([]ReplicaState, error)
+	Salvage(ctx context.Context, node base.NodeID, request SalvageRequest) ([]byte, error)
+}
+
+// Repositories reads and writes the repository at a location.
+type Repositories interface {
+	// ReadManifest returns the requested manifest, if every pack that it needs exists.
+	ReadManifest(ctx context.Context, request Request) (repository.Manifest, error)
+	CountClusters(ctx context.Context, location string) (int, error)
+	// PublishSalvage publishes the results of Storage.ExportReplicas, and missingShards as empty.
+	PublishSalvage(ctx context.Context, location string, manifest repository.Manifest, exports [][]byte, missingShards []base.ShardID) error
+}

@@ -1,0 +1,294 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+const (
+	// nodeTimeout is how long a staging node may be unreachable. It allows for a restart.
+	nodeTimeout = 15 * time.Second
+	// stallTimeout is how long a staging node may make no progress, as with a hung repository.
+	stallTimeout = 2 * time.Minute
+	// fenceTimeout bounds the wait for the leaders of the old shards, to fence or to unfence them.
+	fenceTimeout = 10 * time.Second
+	// serveTimeout bounds the wait for the leaders of the new shards.
+	serveTimeout = time.Minute
+	// minBaseSnapshotBytes is the staged size per node from which a snapshot precedes the fence. The
+	// safety snapshot builds on it, so clients are not refused for the length of a full export.
+	minBaseSnapshotBytes = 64 << 20
+	callTimeout          = 3 * time.Second
+	retryDelay           = 200 * time.Millisecond
+)
+
+// Run advances the running operation, if there is one, until the term ends.
+func (c *Coordinator) Run() {
+	termContext := c.term.Context()
+	for termContext.Err() == nil {
+		changed := c.changes.Changes()
+		// A phase is interrupted by any other change of the state, which can only be a cancellation.
+		ctx, cancel := context.WithCancel(termContext)
+		c.Go(func() {
+			_ = c.Wait(ctx, changed)
+			cancel()
+		})
+		state, err := c.loadState()
+		if running := state.getRunning(); err == nil && running != nil {
+			err = c.advanceOperation(ctx, *running)
+		} else if err == nil {
+			_ = c.Wait(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			c.Logger.Error("cannot advance the restore", "error", err)
+			sleep(ctx, c, time.Second)
+		}
+		cancel()
+	}
+}
+
+// advanceOperation runs the phase of the operation's state, and records the next state.
+func (c *Coordinator) advanceOperation(ctx context.Context, operation Operation) error {
+	planned, err := c.loadPlacement()
+	if err != nil {
+		return err
+	}
+	previous := operation.State
+	if err = fault.Inject("restore.coordinator." + string(previous)); err == nil {
+		err = c.runPhase(ctx, &operation, planned)
+	}
+	if err == nil && operation.State == StateStarting {
+		err = c.switchGeneration(ctx, previous, operation, planned.Layout)
+	} else if err == nil {
+		err = c.changeState(previous, operation, nil)
+	}
+	if err == nil || ctx.Err() != nil || !previous.canRollBack() {
+		return err
+	}
+	operation.State, operation.Reason = StateRollingBack, err.Error()
+	return c.changeState(previous, operation, nil)
+}
+
+// runPhase sets operation.State to the next state if it succeeds.
+func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planned storedPlacement) (err error) {
+	switch operation.State {
+	case StateStaging:
+		if err := c.setHold(ctx, *operation, true); err != nil {
+			return fmt.Errorf("protect snapshot %s from deletion: %w", operation.SnapshotID, err)
+		}
+		if operation.Progress, err = c.stageShards(ctx, *operation, planned.Layout); err != nil {
+			return err
+		}
+		if operation.Request.DryRun {
+			operation.State, operation.EndTime = StateComplete, c.GetWallTime()
+			return c.setHold(ctx, *operation, false)
+		}
+		if operation.needsSafetySnapshot() && operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes {
+			if _, err := c.takeSnapshot(ctx, *operation, "base"); err != nil {
+				return err
+			}
+			// The next barrier may have to wait this long, which must not happen behind the fence.
+			sleep(ctx, c, barrier.MinHoldInterval)
+		}
+		operation.State, operation.FenceTime = StateFencing, c.GetWallTime()
+
+	case StateFencing:
+		if err := c.fenceShards(ctx, operation, planned); err != nil {
+			return err
+		}
+		operation.State = StateStarting
+		if operation.needsSafetySnapshot() || operation.needsSalvage() {
+			operation.State = StateSafetySnapshot
+		}
+
+	case StateSafetySnapshot:
+		if operation.needsSalvage() {
+			if operation.Salvage, err = c.salvageShards(ctx, *operation, planned); err != nil {
+				return fmt.Errorf("the salvage copy failed (--safety-snapshot never restores without it): %w", err)
+			}
+		} else if operation.SafetySnapshotID, err = c.takeSnapshot(ctx, *operation, "fenced"); err != nil {
+			return err
+		}
+		operation.State = StateStarting
+
+	case StateStarting:
+		// Waiting for every node too means that none still routes clients by the old placement.
+		found := c.surveyShards(ctx, SurveyRequest{Generation: operation.Generation}, serveTimeout, func(found *survey) bool {
+			return found.isEveryShardSeen() && found.isEveryNodeTried()
+		})
+		operation.State, operation.EndTime, operation.UnservedShardCount = StateComplete, c.GetWallTime(), len(found.listUnseenShards())
+		return errors.Join(ctx.Err(), c.setHold(ctx, *operation, false))
+
+	case StateRollingBack:
+		// Each leader unfences its shards by itself. This only delays the answer until they serve.
+		if !operation.FenceTime.IsZero() {
+			request := SurveyRequest{Generation: planned.ReplacedGeneration, Epoch: operation.ID, Action: actionUnfence}
+			c.surveyShards(ctx, request, fenceTimeout, func(found *survey) bool { return found.findUnseenShard(planned.UnavailableShards) == 0 })
+		}
+		operation.State, operation.EndTime = StateFailed, c.GetWallTime()
+		return errors.Join(ctx.Err(), c.setHold(ctx, *operation, false))
+
+	case StateComplete, StateFailed:
+	}
+	return nil
+}
+
+// setHold protects the operation's snapshot from deletion, or ends that. Only the cluster that took
+// a snapshot can hold it.
+func (c *Coordinator) setHold(ctx context.Context, operation Operation, isHeld bool) error {
+	if !strings.HasPrefix(operation.SnapshotID, c.term.GetTopology().ClusterID+"-") {
+		return nil
+	}
+	reason := fmt.Sprintf("restore %d", operation.ID)
+	if isHeld {
+		return c.Snapshots.Hold(ctx, operation.SnapshotID, reason)
+	}
+	return c.Snapshots.ReleaseHold(ctx, operation.SnapshotID, reason)
+}
+
+func (o Operation) needsSafetySnapshot() bool {
+	return o.HasKeys && o.UnavailableShardCount == 0 && o.Request.SafetySnapshot != SafetyNever
+}
+
+func (o Operation) needsSalvage() bool {
+	return o.UnavailableShardCount > 0 && o.Request.SafetySnapshot != SafetyNever
+}
+
+// takeSnapshot takes one snapshot for each operation and purpose, also across coordinators.
+func (c *Coordinator) takeSnapshot(ctx context.Context, operation Operation, purpose string) (string, error) {
+	outcome, err := c.Snapshots.CreateSnapshot(ctx, fmt.Sprintf("restore-%d-%d-%s", operation.ID, operation.StartTime.UnixNano(), purpose), 0)
+	if err == nil && outcome.State != catalog.StateComplete {
+		err = fmt.Errorf("state %s: %s", outcome.State, outcome.Reason)
+	}
+	if err != nil {
+		return "", fmt.Errorf("the safety snapshot failed (--safety-snapshot never restores without it): %w", err)
+	}
+	return outcome.ID, nil
+}
+
+func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, planned storedPlacement) error {
+	request := SurveyRequest{Generation: planned.ReplacedGeneration, Epoch: operation.ID, Action: actionFence}
+	found := c.surveyShards(ctx, request, fenceTimeout, func(found *survey) bool {
+		return found.isEveryShardSeen() || (found.findUnseenShard(planned.UnavailableShards) == 0 && found.isEveryNodeTried())
+	})
+	if shard := found.findUnseenShard(planned.UnavailableShards); shard != 0 {
+		return fmt.Errorf("shard %d could not be fenced within %v, because it has no leader; run the restore again", shard, fenceTimeout)
+	}
+	operation.HasKeys = found.hasKeys
+	if found.hasKeys && !operation.Request.Replace {
+		return errHasKeys
+	}
+	return fault.Inject("restore.coordinator.fenced")
+}
+
+func newStageRequest(operation Operation, shards []AssignedShard) StageRequest {
+	return StageRequest{
+		OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository,
+		SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shards,
+	}
+}
+
+// stageShards returns once every node of layout has durably staged all of its shards. A node that
+// missed one could not be told apart from a node that is still writing it after the switch.
+func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layout topology.Layout) (Progress, error) {
+	var mutex sync.Mutex
+	var slotCount int64
+	var progress Progress
+	shardsByNode := listShardsByNode(layout)
+	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
+		var last StageResponse
+		return c.followStaging(ctx, node, newStageRequest(operation, shardsByNode[node]), func(response StageResponse) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			slotCount += response.SlotCount - last.SlotCount
+			progress.StagedBytes += response.ByteCount - last.ByteCount
+			progress.KeyCount += response.KeyCount - last.KeyCount
+			progress.StagedPercent = int(100 * slotCount / int64(base.SlotCount*operation.ReplicaCount))
+			last = response
+			c.setProgress(operation.ID, progress)
+		})
+	})
+	return progress, err
+}
+
+func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, request StageRequest, onProgress func(StageResponse)) error {
+	var last StageResponse
+	contactTime, progressTime := c.GetElapsed(), c.GetElapsed()
+	for ctx.Err() == nil {
+		callContext, cancel := c.WithTimeout(ctx, callTimeout)
+		response, err := c.Peers.Stage(callContext, node, request)
+		cancel()
+		if err != nil {
+			if c.GetElapsed()-contactTime > nodeTimeout {
+				return fmt.Errorf("node %d did not respond for %v; run the restore again to place the shards without it: %w", node, nodeTimeout, err)
+			}
+			sleep(ctx, c, retryDelay)
+			continue
+		}
+		if contactTime = c.GetElapsed(); response != last {
+			last, progressTime = response, contactTime
+			onProgress(response)
+		}
+		switch {
+		case response.Failure != "":
+			return fmt.Errorf("node %d: %s", node, response.Failure)
+		case response.IsDone:
+			return nil
+		case c.GetElapsed()-progressTime > stallTimeout:
+			return fmt.Errorf("node %d staged nothing for %v; check its disk and its access to repository %s", node, stallTimeout, request.Repository)
+		}
+	}
+	return ctx.Err()
+}
+
+// switchGeneration records the decision. A node that was replaced or removed since staging is left
+// out of its shards, which package cluster then gives another replica.
+func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next Operation, staged topology.Layout) error {
+	hasLeft := func(node base.NodeID) bool { return c.term.GetTopology().GetNode(node) == nil }
+	for {
+		if err := c.checkStagedMajorities(ctx, staged); err != nil {
+			return err
+		}
+		layout := topology.Layout{Generation: staged.Generation}
+		for _, nodes := range staged.Shards {
+			layout.Shards = append(layout.Shards, slices.DeleteFunc(slices.Clone(nodes), hasLeft))
+		}
+		// The update is refused if one more node leaves just before it.
+		if err := c.changeState(previous, next, &layout); err == nil || !slices.ContainsFunc(slices.Concat(layout.Shards...), hasLeft) {
+			return err
+		}
+	}
+}
+
+// checkStagedMajorities refuses the switch if nodes have failed since staging and left a new shard
+// without a majority.
+func (c *Coordinator) checkStagedMajorities(ctx context.Context, layout topology.Layout) error {
+	findWeakShard := func(found *survey) int {
+		return slices.IndexFunc(layout.Shards, func(nodes []base.NodeID) bool {
+			responsiveCount := 0
+			for _, node := range nodes {
+				if found.isResponsive[node] {
+					responsiveCount++
+				}
+			}
+			return 2*responsiveCount <= len(nodes)
+		})
+	}
+	found := c.surveyShards(ctx, SurveyRequest{Action: actionPing}, fenceTimeout, func(found *survey) bool { return findWeakShard(found) < 0 })
+	if index := findWeakShard(found); index >= 0 {
+		return fmt.Errorf("restored shard %d would have no majority on nodes %v; run the restore again to place the shards on live nodes",
+			index+1, layout.Shards[index])
+	}
+	return fault.Inject("restore.coordinator.switch")
+}

@@ -1,0 +1,273 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+const (
+	// inspectTimeout is how long a shard may lack a leader before it counts as unavailable. It
+	// exceeds the slowest failover several times, because an unavailable shard prevents the safety snapshot.
+	inspectTimeout = 8 * time.Second
+	// repositoryTimeout bounds reading a manifest and checking that its packs exist.
+	repositoryTimeout = time.Minute
+	waitDuration      = 500 * time.Millisecond
+	maxRequestIDBytes = 128
+)
+
+var errHasKeys = admin.Errorf(admin.ErrConflict, "the cluster holds keys; give --replace to discard them")
+
+func (r *Request) normalize(defaultRepository string) (err error) {
+	r.SafetySnapshot = cmp.Or(r.SafetySnapshot, SafetyAuto)
+	if !slices.Contains([]SafetyMode{SafetyAuto, SafetyAlways, SafetyNever}, r.SafetySnapshot) {
+		return admin.Errorf(admin.ErrInvalid, "safety_snapshot is %q, expected auto, always or never", r.SafetySnapshot)
+	}
+	if r.SnapshotID == "" || len(r.RequestID) > maxRequestIDBytes {
+		return admin.Errorf(admin.ErrInvalid, "snapshot_id is required, and request_id is limited to %d bytes", maxRequestIDBytes)
+	}
+	if r.Repository, err = repository.NormalizeLocation(cmp.Or(r.Repository, defaultRepository)); err != nil {
+		return admin.Errorf(admin.ErrInvalid, "%w", err)
+	}
+	return nil
+}
+
+// hasSameEffect reports whether a client that asks for other can wait for r instead.
+func (r Request) hasSameEffect(other Request) bool {
+	r.RequestID, other.RequestID = "", ""
+	return r == other
+}
+
+func (c *Coordinator) readManifest(ctx context.Context, request Request) (repository.Manifest, error) {
+	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
+	defer cancel()
+	manifest, err := c.Repositories.ReadManifest(ctx, request)
+	if err == nil && manifest.Generation > math.MaxInt32 {
+		err = fmt.Errorf("snapshot %s has generation %d, expected at most %d", manifest.ID, manifest.Generation, math.MaxInt32)
+	}
+	return manifest, err
+}
+
+// planRestore returns the plan for a normalized request. The layout's generation is the lowest
+// that is above both the cluster's and the snapshot's: restored transaction records bar attempts
+// of their own generation and below.
+func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, storedPlacement, error) {
+	manifest, err := c.readManifest(ctx, request)
+	if errors.Is(err, repository.ErrNotFound) {
+		err = admin.Errorf(admin.ErrNotFound, "%w", err)
+	}
+	if err != nil {
+		return Plan{}, storedPlacement{}, err
+	}
+	current := c.term.GetTopology()
+	found := c.surveyShards(ctx, SurveyRequest{Generation: current.Generation}, inspectTimeout, func(found *survey) bool {
+		return (found.hasKeys && !request.Replace) || (found.isEveryShardSeen() && found.isEveryNodeTried())
+	})
+	// A coordinator that is cut off would find every shard unavailable.
+	if err := cmp.Or(ctx.Err(), c.term.Confirm()); err != nil {
+		return Plan{}, storedPlacement{}, err
+	}
+	nodes := slices.DeleteFunc(slices.Clone(c.term.GetTopology().Nodes), func(node *topology.Node) bool {
+		return node.Mode != topology.ModeActive || !found.isResponsive[node.ID]
+	})
+	unavailableShards := found.listUnseenShards()
+	plan := Plan{
+		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository,
+		NodeCount: len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
+		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards),
+	}
+	if err := plan.checkRequest(request); err != nil {
+		return Plan{}, storedPlacement{}, err
+	}
+	if plan.UnavailableShardCount > 0 {
+		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so they cannot be fenced, and only a salvage copy "+
+			"of the replaced contents is possible; make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))
+	}
+	if request.SnapshotID == repository.Latest {
+		if err := c.warnOfUnexpectedLatest(ctx, &plan); err != nil {
+			return Plan{}, storedPlacement{}, err
+		}
+	}
+	if plan.ReplicaCount < current.ReplicationFactor {
+		plan.Warnings = append(plan.Warnings, fmt.Sprintf("only %d active nodes respond, so shards start with %d of %d replicas",
+			plan.NodeCount, plan.ReplicaCount, current.ReplicationFactor))
+	}
+	layout := placement.PlanLayout(nodes, max(current.Generation, manifest.Generation)+1, plan.ShardCount, current.ReplicationFactor)
+	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards}, nil
+}
+
+// warnOfUnexpectedLatest adds a warning for each reason why the operator may not mean the latest snapshot.
+func (c *Coordinator) warnOfUnexpectedLatest(ctx context.Context, plan *Plan) error {
+	state, err := c.loadState()
+	if err != nil {
+		return err
+	}
+	for _, earlier := range state.Operations {
+		if earlier.SafetySnapshotID == plan.SnapshotID && earlier.State == StateComplete {
+			plan.Warnings = append(plan.Warnings, fmt.Sprintf(
+				"the latest snapshot, %s, holds the contents that restore %d replaced, so this undoes that restore", plan.SnapshotID, earlier.ID))
+		}
+	}
+	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
+	defer cancel()
+	clusterCount, err := c.Repositories.CountClusters(ctx, plan.Repository)
+	if clusterCount > 1 {
+		plan.Warnings = append(plan.Warnings, fmt.Sprintf(
+			"the repository has snapshots of %d clusters, and the latest of all is %s; give an id to choose another cluster's", clusterCount, plan.SnapshotID))
+	}
+	return err
+}
+
+func (p Plan) checkRequest(request Request) error {
+	switch {
+	case p.HasKeys && !request.Replace:
+		return errHasKeys
+	case p.UnavailableShardCount > 0 && !request.Replace:
+		return admin.Errorf(admin.ErrConflict, "%d shards have no majority and may hold keys; give --replace to discard them", p.UnavailableShardCount)
+	case p.UnavailableShardCount > 0 && request.SafetySnapshot == SafetyAlways:
+		return admin.Errorf(admin.ErrConflict, "%d shards have no majority, so no safety snapshot is possible; "+
+			"bring their nodes back, or give --safety-snapshot auto for a salvage copy", p.UnavailableShardCount)
+	case p.NodeCount == 0:
+		return admin.Errorf(admin.ErrConflict, "no active node responds; undrain or add a node")
+	}
+	return nil
+}
+
+// HandlePlan answers PlanRoute.
+func (c *Coordinator) HandlePlan(ctx context.Context, request Request) (Plan, error) {
+	if err := request.normalize(c.term.GetTopology().RepositoryURL); err != nil {
+		return Plan{}, err
+	}
+	plan, _, err := c.planRestore(ctx, request)
+	return plan, err
+}
+
+// findDuplicate returns the operation that answers request, or an error if another one is running.
+func (s *storedState) findDuplicate(request Request) (*Operation, error) {
+	for index := range s.Operations {
+		if request.RequestID != "" && s.Operations[index].Request.RequestID == request.RequestID {
+			return &s.Operations[index], nil
+		}
+	}
+	running := s.getRunning()
+	if running == nil || (running.State != StateRollingBack && running.Request.hasSameEffect(request)) {
+		return running, nil
+	}
+	if running.State == StateRollingBack {
+		return nil, admin.Errorf(admin.ErrUnavailable, "restore %d is still rolling back", running.ID)
+	}
+	return nil, admin.Errorf(admin.ErrConflict, "restore %d of snapshot %s is in state %s; wait for it, or run `stillpoint restore cancel`",
+		running.ID, running.SnapshotID, running.State)
+}
+
+// HandleStart answers StartRoute.
+func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operation, error) {
+	if err := request.normalize(c.term.GetTopology().RepositoryURL); err != nil {
+		return Operation{}, err
+	}
+	initial, err := c.loadState()
+	if err != nil {
+		return Operation{}, err
+	}
+	if duplicate, err := initial.findDuplicate(request); err != nil {
+		// A deposed coordinator would refuse the request because of an operation that has ended.
+		return Operation{}, cmp.Or(c.term.Confirm(), err)
+	} else if duplicate != nil {
+		return *duplicate, nil
+	}
+	operation := Operation{ID: initial.getLastID() + 1, State: StateStaging, User: admin.GetUserName(ctx), Request: request, StartTime: c.GetWallTime()}
+	var planned storedPlacement
+	if operation.Plan, planned, err = c.planRestore(ctx, request); err != nil {
+		return Operation{}, err
+	}
+	err = c.updateState(func(state *storedState, update *cluster.Update) error {
+		if state.getLastID() != initial.getLastID() {
+			return admin.Errorf(admin.ErrUnavailable, "another restore started during planning")
+		}
+		if !request.DryRun {
+			operation.Generation = max(planned.Layout.Generation, state.LastGeneration+1)
+			planned.Layout.Generation, state.LastGeneration = operation.Generation, operation.Generation
+		}
+		state.Operations = append(state.Operations[max(0, len(state.Operations)+1-historyLength):], operation)
+		update.Puts = append(update.Puts, encodeDocument(placementKey, planned))
+		return nil
+	})
+	return operation, err
+}
+
+func (s *storedState) getLastID() uint64 {
+	if len(s.Operations) == 0 {
+		return 0
+	}
+	return s.Operations[len(s.Operations)-1].ID
+}
+
+// HandleHistory answers HistoryRoute.
+func (c *Coordinator) HandleHistory(context.Context, admin.Empty) ([]Operation, error) {
+	state, err := c.loadState()
+	return state.Operations, cmp.Or(err, c.term.Confirm())
+}
+
+func (c *Coordinator) findOperation(ctx context.Context, selector Selector) (Operation, error) {
+	operations, err := c.HandleHistory(ctx, admin.Empty{})
+	if err != nil {
+		return Operation{}, err
+	}
+	for _, operation := range slices.Backward(operations) {
+		if selector.ID == 0 || operation.ID == selector.ID {
+			return operation, nil
+		}
+	}
+	return Operation{}, admin.Errorf(admin.ErrNotFound, "the cluster has no such restore")
+}
+
+// HandleWait answers WaitRoute.
+func (c *Coordinator) HandleWait(ctx context.Context, selector Selector) (Operation, error) {
+	changed := c.changes.Changes()
+	operation, err := c.findOperation(ctx, selector)
+	if err != nil || operation.State.IsFinal() {
+		return operation, err
+	}
+	waitAtMost(ctx, c, waitDuration, changed)
+	return c.findOperation(ctx, Selector{ID: operation.ID})
+}
+
+// HandleCancel answers CancelRoute.
+func (c *Coordinator) HandleCancel(ctx context.Context, selector Selector) (Operation, error) {
+	for {
+		operation, err := c.findOperation(ctx, selector)
+		if err != nil || operation.State == StateRollingBack || operation.State == StateFailed {
+			return operation, err
+		}
+		if !operation.State.canRollBack() {
+			return operation, admin.Errorf(admin.ErrConflict, "restore %d is in state %s and cannot be cancelled", operation.ID, operation.State)
+		}
+		previous := operation.State
+		operation.State, operation.Reason = StateRollingBack, fmt.Sprintf("cancelled by user %q", admin.GetUserName(ctx))
+		if err := c.changeState(previous, operation, nil); !errors.Is(err, errSuperseded) {
+			return operation, err
+		}
+	}
+}
+
+// listShardsByNode inverts layout.
+func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
+	shardsByNode := map[base.NodeID][]AssignedShard{}
+	for index, nodes := range layout.Shards {
+		for replicaIndex, node := range nodes {
+			shardsByNode[node] = append(shardsByNode[node], AssignedShard{ID: base.ShardID(index + 1), CountsKeys: replicaIndex == 0})
+		}
+	}
+	return shardsByNode
+}

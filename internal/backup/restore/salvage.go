@@ -1,0 +1,213 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// ReplicaState describes a replica that a salvage copy could read.
+type ReplicaState struct {
+	Shard        base.ShardID
+	Node         base.NodeID
+	AppliedIndex uint64
+	// IsLeader is set if a quorum confirmed that the replica leads, so that it has every acknowledged write.
+	IsLeader bool
+}
+
+// SalvageRequest asks a node to export some of its replicas.
+type SalvageRequest struct {
+	Repository string
+	SnapshotID string
+	Generation base.Generation
+	Recipients []string
+	// Sources describes the replicas as they were selected.
+	Sources []ReplicaState
+}
+
+// salvageShards copies the most recent reachable replica of each replaced shard.
+func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement) (salvage Salvage, err error) {
+	settings, err := c.Snapshots.GetSettings(ctx)
+	if err != nil {
+		return salvage, err
+	}
+	sources, err := c.selectSources(ctx, planned)
+	if err != nil {
+		return salvage, err
+	}
+	// Objects cannot be overwritten, so a new coordinator starts in a new directory.
+	current, startTime := c.term.GetTopology(), c.GetWallTime()
+	name := fmt.Sprintf("salvage/%s-restore%d-term%d", current.ClusterID, operation.ID, c.term.GetTerm())
+	salvage.Repository = repository.JoinLocation(current.RepositoryURL, name)
+	request := SalvageRequest{
+		Repository: salvage.Repository, SnapshotID: repository.FormatID(current.ClusterID+"salvage", operation.ID),
+		Generation: planned.ReplacedGeneration, Recipients: settings.Recipients,
+	}
+	var missingShards []base.ShardID
+	sourcesByNode := map[base.NodeID][]ReplicaState{}
+	for index, source := range sources {
+		if source.Node == 0 {
+			salvage.MissingShardCount++
+			missingShards = append(missingShards, base.ShardID(index+1))
+			continue
+		}
+		if slices.Contains(planned.UnavailableShards, source.Shard) {
+			salvage.StaleShardCount++
+		}
+		sourcesByNode[source.Node] = append(sourcesByNode[source.Node], source)
+	}
+	exports, err := c.exportShards(ctx, request, sourcesByNode)
+	if err != nil {
+		return salvage, err
+	}
+	manifest := repository.Manifest{
+		ID: request.SnapshotID, Generation: request.Generation, ShardCount: len(sources),
+		CutTime: startTime, CutStartTime: operation.StartTime, CutEndTime: c.GetWallTime(),
+	}
+	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
+	defer cancel()
+	return salvage, c.Repositories.PublishSalvage(ctx, salvage.Repository, manifest, exports, missingShards)
+}
+
+// selectSources returns the replica to copy for each shard, which is zero if none is reachable.
+// It waits for the leader of each fenced shard, because a follower can lag behind the fence.
+func (c *Coordinator) selectSources(ctx context.Context, planned storedPlacement) ([]ReplicaState, error) {
+	for deadline := c.GetElapsed() + fenceTimeout; ctx.Err() == nil; sleep(ctx, c, retryDelay) {
+		sources := make([]ReplicaState, len(planned.Layout.Shards))
+		hasLeader := make([]bool, len(sources))
+		for _, replica := range c.locateReplicas(ctx, planned.ReplacedGeneration) {
+			index := replica.Shard - 1
+			if source := sources[index]; source.Node == 0 || replica.AppliedIndex > source.AppliedIndex ||
+				replica.AppliedIndex == source.AppliedIndex && replica.IsLeader {
+				sources[index] = replica
+			}
+			hasLeader[index] = hasLeader[index] || replica.IsLeader
+		}
+		shard := (&survey{isSeen: hasLeader}).findUnseenShard(planned.UnavailableShards)
+		if shard == 0 {
+			return sources, nil
+		}
+		if c.GetElapsed() > deadline {
+			return nil, fmt.Errorf("shard %d has had no leader for %v; run the restore again", shard, fenceTimeout)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// locateReplicas returns the replicas of generation on the nodes that respond.
+func (c *Coordinator) locateReplicas(ctx context.Context, generation base.Generation) (replicas []ReplicaState) {
+	ctx, cancel := c.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	_ = runForEach(ctx, c, c.term.GetTopology().Nodes, func(ctx context.Context, node *topology.Node) error {
+		if !node.IsDown {
+			located, _ := c.Peers.Locate(ctx, node.ID, generation)
+			mutex.Lock()
+			defer mutex.Unlock()
+			replicas = append(replicas, located...)
+		}
+		return nil
+	})
+	return replicas
+}
+
+func (c *Coordinator) exportShards(ctx context.Context, request SalvageRequest, sourcesByNode map[base.NodeID][]ReplicaState) (exports [][]byte, err error) {
+	var mutex sync.Mutex
+	err = runForEach(ctx, c, slices.Sorted(maps.Keys(sourcesByNode)), func(ctx context.Context, node base.NodeID) error {
+		nodeRequest := request
+		nodeRequest.Sources = sourcesByNode[node]
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		c.Go(func() { cancel(c.waitForSilence(ctx, node)) })
+		exported, err := c.Peers.Salvage(ctx, node, nodeRequest)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if err != nil {
+			return fmt.Errorf("node %d: %w", node, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		exports = append(exports, exported)
+		return nil
+	})
+	return exports, err
+}
+
+// waitForSilence returns an error once node has not answered for nodeTimeout, or ctx has ended.
+func (c *Coordinator) waitForSilence(ctx context.Context, node base.NodeID) error {
+	for deadline := c.GetElapsed() + nodeTimeout; ctx.Err() == nil; sleep(ctx, c, time.Second) {
+		callContext, cancel := c.WithTimeout(ctx, deadline-c.GetElapsed())
+		_, err := c.Peers.Survey(callContext, node, SurveyRequest{Action: actionPing})
+		if cancel(); err == nil {
+			deadline = c.GetElapsed() + nodeTimeout
+		} else if c.GetElapsed() >= deadline {
+			return fmt.Errorf("node %d has not answered for %v", node, nodeTimeout)
+		}
+	}
+	return ctx.Err()
+}
+
+// HandleLocate lists this node's replicas of generation.
+func (c *Core) HandleLocate(ctx context.Context, generation base.Generation) ([]ReplicaState, error) {
+	var mutex sync.Mutex
+	isLeader := map[base.ShardID]bool{}
+	_ = runForEach(ctx, c, c.listLedShards(generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
+		isConfirmed := c.Host.ConfirmTerm(replica.Group, replica.Term) == nil
+		mutex.Lock()
+		defer mutex.Unlock()
+		isLeader[replica.Group.Shard()] = isConfirmed
+		return nil
+	})
+	replicas, err := c.describeReplicas(generation)
+	for index := range replicas {
+		replicas[index].IsLeader = isLeader[replicas[index].Shard]
+	}
+	return replicas, err
+}
+
+func (c *Core) describeReplicas(generation base.Generation) (replicas []ReplicaState, err error) {
+	for _, replica := range c.Host.ListReplicas() {
+		// A replica without voters is still waiting for its first state transfer.
+		if replica.Group == base.SystemGroup || replica.Group.Generation() != generation || len(replica.Voters) == 0 {
+			continue
+		}
+		appliedIndex, err := c.Storage.GetAppliedIndex(replica.Group)
+		if err != nil {
+			return nil, err
+		}
+		replicas = append(replicas, ReplicaState{Shard: replica.Group.Shard(), Node: c.Member.GetID(), AppliedIndex: appliedIndex})
+	}
+	return replicas, nil
+}
+
+// HandleSalvage exports the replicas of request once each has applied as much as when it was
+// selected. A node that has restarted since then is behind until it has replayed its log.
+func (c *Core) HandleSalvage(ctx context.Context, request SalvageRequest) ([]byte, error) {
+	for deadline := c.GetElapsed() + fenceTimeout; ctx.Err() == nil; sleep(ctx, c, retryDelay) {
+		replicas, err := c.describeReplicas(request.Generation)
+		if err != nil {
+			return nil, err
+		}
+		appliedIndexes := map[base.ShardID]uint64{}
+		for _, replica := range replicas {
+			appliedIndexes[replica.Shard] = replica.AppliedIndex
+		}
+		index := slices.IndexFunc(request.Sources, func(source ReplicaState) bool { return appliedIndexes[source.Shard] < source.AppliedIndex })
+		if index < 0 {
+			return c.Storage.ExportReplicas(ctx, request)
+		}
+		if source := request.Sources[index]; c.GetElapsed() > deadline {
+			return nil, fmt.Errorf("shard %d has applied index %d, expected at least %d; run the restore again",
+				source.Shard, appliedIndexes[source.Shard], source.AppliedIndex)
+		}
+	}
+	return nil, ctx.Err()
+}

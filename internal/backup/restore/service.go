@@ -1,0 +1,150 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"reflect"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+var (
+	endedOperations = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stillpoint_restore_operations_total",
+		Help: "Restores that this node ended as coordinator, by final state.",
+	}, []string{"state"})
+	stagedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_restore_staged_bytes_total",
+		Help: "Bytes of records that this node read for restores.",
+	})
+)
+
+var (
+	stageMethod   = transport.Method[StageRequest, StageResponse]{Name: "restore.stage"}
+	surveyMethod  = transport.Method[SurveyRequest, SurveyResponse]{Name: "restore.survey"}
+	locateMethod  = transport.Method[base.Generation, []ReplicaState]{Name: "restore.locate"}
+	salvageMethod = transport.Method[SalvageRequest, []byte]{Name: "restore.salvage"}
+)
+
+// Config connects a Service to its node.
+type Config struct {
+	Member    *cluster.Member
+	Host      *multiraft.Host
+	Engine    *storage.Engine
+	Pacer     *pace.Pacer
+	Transport *transport.Transport
+	Admin     *admin.Server
+	Store     *kv.Service
+	Snapshots *snapshot.Service
+	// Keys decrypt snapshots and check their signatures.
+	Keys repository.Options
+	// MemoryBytes bounds the buffers of staging, unless one shard alone needs more.
+	MemoryBytes int64
+	Logger      *slog.Logger
+}
+
+// Service runs a Core on a server.
+type Service struct {
+	Config
+	core *Core
+}
+
+// NewService registers the routes, the peer calls and the coordinator's task. Call it before Member.Start.
+func NewService(config Config) *Service {
+	s := &Service{Config: config}
+	s.core = NewCore(Environment{
+		Scheduler: runtimeScheduler{startTime: time.Now()}, Member: s.Member, Host: s.Host, Store: s.Store, Snapshots: s.Snapshots,
+		Storage: engineStorage{s}, Peers: transportPeers{s.Transport}, Repositories: serverRepositories{s}, Logger: s.Logger,
+	})
+	handleFromMember(s, stageMethod, s.core.HandleStage)
+	handleFromMember(s, surveyMethod, s.core.HandleSurvey)
+	handleFromMember(s, locateMethod, s.core.HandleLocate)
+	handleFromMember(s, salvageMethod, s.core.HandleSalvage)
+	s.Member.RunAsCoordinator(func(_ context.Context, term *cluster.Coordinator) { s.core.GetCoordinator(term).Run() })
+	handleOnCoordinator(s, PlanRoute, (*Coordinator).HandlePlan)
+	handleOnCoordinator(s, StartRoute, (*Coordinator).HandleStart)
+	handleOnCoordinator(s, WaitRoute, (*Coordinator).HandleWait)
+	handleOnCoordinator(s, HistoryRoute, (*Coordinator).HandleHistory)
+	handleOnCoordinator(s, CancelRoute, (*Coordinator).HandleCancel)
+	return s
+}
+
+// Run is Core.Run.
+func (s *Service) Run(ctx context.Context) { s.core.Run(ctx) }
+
+func handleFromMember[Request, Response any](s *Service, method transport.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
+	method.Handle(s.Transport, func(ctx context.Context, from base.NodeID, request Request) (response Response, err error) {
+		if from == 0 {
+			return response, errors.New("the caller is not a member of the cluster")
+		}
+		return handle(ctx, request)
+	})
+}
+
+func handleOnCoordinator[Request, Response any](s *Service, route admin.Route[Request, Response],
+	handle func(*Coordinator, context.Context, Request) (Response, error),
+) {
+	route.Handle(s.Admin, func(ctx context.Context, request Request) (response Response, err error) {
+		term := s.Member.GetCoordinator()
+		if term == nil {
+			return response, cluster.ErrNotCoordinator
+		}
+		return handle(s.core.GetCoordinator(term), ctx, request)
+	})
+}
+
+// transportPeers implements Peers.
+type transportPeers struct{ transport *transport.Transport }
+
+func (p transportPeers) Stage(ctx context.Context, node base.NodeID, request StageRequest) (StageResponse, error) {
+	return stageMethod.Call(ctx, p.transport, node, request)
+}
+
+func (p transportPeers) Survey(ctx context.Context, node base.NodeID, request SurveyRequest) (SurveyResponse, error) {
+	return surveyMethod.Call(ctx, p.transport, node, request)
+}
+
+func (p transportPeers) Locate(ctx context.Context, node base.NodeID, generation base.Generation) ([]ReplicaState, error) {
+	return locateMethod.Call(ctx, p.transport, node, generation)
+}
+
+func (p transportPeers) Salvage(ctx context.Context, node base.NodeID, request SalvageRequest) ([]byte, error) {
+	return salvageMethod.Call(ctx, p.transport, node, request)
+}
+
+// runtimeScheduler implements Scheduler with the Go runtime.
+type runtimeScheduler struct{ startTime time.Time }
+
+func (runtimeScheduler) Go(task func())              { go task() }
+func (s runtimeScheduler) GetElapsed() time.Duration { return time.Since(s.startTime) }
+func (runtimeScheduler) GetWallTime() time.Time      { return fault.Now() }
+
+func (runtimeScheduler) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, timeout)
+}
+
+func (runtimeScheduler) Wait(ctx context.Context, signals ...<-chan struct{}) error {
+	cases := []reflect.SelectCase{{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(ctx.Done())}}
+	for _, signal := range signals {
+		cases = append(cases, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(signal)})
+	}
+	if chosen, _, _ := reflect.Select(cases); chosen == 0 {
+		return ctx.Err()
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// AssignedShard is one shard that a node stages.
+type AssignedShard struct {
+	ID base.ShardID
+	// CountsKeys is set on one replica of each shard.
+	CountsKeys bool `json:",omitempty"`
+}
+
+// StageRequest lists what one node stages for one operation.
+type StageRequest struct {
+	OperationID uint64
+	// Generation is 0 in a dry run, which reads everything and stores nothing.
+	Generation   base.Generation
+	Repository   string
+	SnapshotID   string
+	ManifestHash repository.Hash
+	ShardCount   int
+	Shards       []AssignedShard
+}
+
+// StageResponse is the progress of a Job.
+type StageResponse struct {
+	IsDone bool
+	// Failure is final for the operation.
+	Failure                        string
+	SlotCount, ByteCount, KeyCount int64
+}
+
+// stager runs at most one Job on its node.
+type stager struct {
+	Environment
+
+	mutex sync.Mutex
+	// job belongs to the operation operationID.
+	job         Job
+	operationID uint64
+	isStopped   bool
+}
+
+// HandleStage starts staging unless it has started, and reports its progress. It returns when
+// staging ends, and after at most waitDuration.
+func (c *Core) HandleStage(ctx context.Context, request StageRequest) (StageResponse, error) {
+	job, err := c.stager.startJob(request)
+	if err != nil {
+		return StageResponse{}, err
+	}
+	waitAtMost(ctx, c, waitDuration, job.Done())
+	return job.GetStatus()
+}
+
+func (s *stager) startJob(request StageRequest) (Job, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	published, err := readNotice(s.Member.GetTopology())
+	switch {
+	case err != nil:
+		return nil, err
+	case s.isStopped:
+		return nil, errors.New("the node is stopping")
+	case request.OperationID <= published.EndedID || request.OperationID < s.operationID:
+		return nil, fmt.Errorf("restore %d has ended", request.OperationID)
+	case s.job != nil && request.OperationID == s.operationID:
+		return s.job, nil
+	}
+	s.cancelJob()
+	s.job, s.operationID = s.Storage.StartStaging(request), request.OperationID
+	return s.job, nil
+}
+
+// cancelJob needs s.mutex.
+func (s *stager) cancelJob() {
+	if s.job != nil {
+		s.job.Cancel()
+		s.job = nil
+	}
+}
+
+func (s *stager) stop() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopped = true
+	s.cancelJob()
+}
+
+// eraseAbandoned ends the job of an ended operation, and drops the groups that will never go live.
+// Package cluster drops unused groups of the current generation and below.
+func (s *stager) eraseAbandoned(current *topology.Topology, published notice) error {
+	s.mutex.Lock()
+	if s.operationID <= published.EndedID {
+		s.cancelJob()
+	}
+	s.mutex.Unlock()
+	if published.AbandonedGeneration <= current.Generation {
+		return nil
+	}
+	groups, err := s.Storage.ListGroups()
+	groups = slices.DeleteFunc(groups, func(group base.GroupID) bool {
+		return group.Generation() <= current.Generation || group.Generation() > published.AbandonedGeneration
+	})
+	if err != nil || len(groups) == 0 {
+		return err
+	}
+	for _, group := range groups {
+		if err := s.Storage.DropGroup(group); err != nil {
+			return err
+		}
+	}
+	s.Logger.Info("erased the staged shards of a failed restore", "shard_count", len(groups))
+	return nil
+}

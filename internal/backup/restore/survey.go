@@ -1,0 +1,227 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+type surveyAction uint8
+
+const (
+	// actionInspect confirms leadership with a quorum, and looks for keys.
+	actionInspect surveyAction = iota
+	actionFence
+	actionUnfence
+	// actionPing touches no shard.
+	actionPing
+)
+
+// SurveyRequest asks a node to act on the shards that it leads. A survey repeats it on every node
+// until the leaders' answers cover the shards, so it needs no knowledge of who leads what.
+type SurveyRequest struct {
+	Action     surveyAction
+	Generation base.Generation
+	Epoch      uint64
+}
+
+// SurveyResponse answers a SurveyRequest.
+type SurveyResponse struct {
+	// Generation is that of the node's topology.
+	Generation base.Generation
+	// Shards lists the shards on which the action succeeded.
+	Shards  []base.ShardID
+	HasKeys bool
+}
+
+// survey accumulates the responses.
+type survey struct {
+	hasKeys bool
+	// isSeen is indexed by shard id minus 1.
+	isSeen      []bool
+	unseenCount int
+	// isResponsive holds the outcome of the last call to each node. A node is absent until a call has
+	// failed or found it in the generation.
+	isResponsive map[base.NodeID]bool
+	nodes        []*topology.Node
+}
+
+func (s *survey) isEveryShardSeen() bool { return s.unseenCount == 0 }
+
+func (s *survey) isEveryNodeTried() bool {
+	return !slices.ContainsFunc(s.nodes, func(node *topology.Node) bool {
+		_, isTried := s.isResponsive[node.ID]
+		return !isTried && !node.IsDown
+	})
+}
+
+func (s *survey) listUnseenShards() (shards []base.ShardID) {
+	for index, isSeen := range s.isSeen {
+		if !isSeen {
+			shards = append(shards, base.ShardID(index+1))
+		}
+	}
+	return shards
+}
+
+// findUnseenShard returns an unseen shard that is not in the sorted list ignored, or 0.
+func (s *survey) findUnseenShard(ignored []base.ShardID) base.ShardID {
+	for index, isSeen := range s.isSeen {
+		if shard := base.ShardID(index + 1); !isSeen {
+			if _, isIgnored := slices.BinarySearch(ignored, shard); !isIgnored {
+				return shard
+			}
+		}
+	}
+	return 0
+}
+
+func (s *survey) addResponse(response SurveyResponse) {
+	s.hasKeys = s.hasKeys || response.HasKeys
+	for _, shard := range response.Shards {
+		if index := int(shard) - 1; index >= 0 && index < len(s.isSeen) && !s.isSeen[index] {
+			s.isSeen[index] = true
+			s.unseenCount--
+		}
+	}
+}
+
+// surveyShards calls all nodes repeatedly until isDone returns true or timeout has passed.
+func (c *Coordinator) surveyShards(ctx context.Context, request SurveyRequest, timeout time.Duration, isDone func(*survey) bool) *survey {
+	ctx, finish := c.WithTimeout(ctx, timeout)
+	defer finish()
+	shardCount := c.term.GetTopology().GetShardCount()
+	found := &survey{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}}
+	var mutex sync.Mutex
+	var lastNodeID base.NodeID
+	surveyNode := func(ctx context.Context, node *topology.Node) error {
+		for delay := 10 * time.Millisecond; ctx.Err() == nil; delay = min(delay*3/2, 2*retryDelay) {
+			if c.term.GetTopology().LastNodeID != lastNodeID {
+				return errors.New("a node has joined")
+			}
+			callContext, cancel := c.WithTimeout(ctx, callTimeout)
+			response, err := c.Peers.Survey(callContext, node.ID, request)
+			cancel()
+			mutex.Lock()
+			if ctx.Err() == nil {
+				if err != nil || response.Generation >= request.Generation {
+					found.isResponsive[node.ID] = err == nil
+				}
+				if found.addResponse(response); isDone(found) {
+					finish()
+				}
+			}
+			mutex.Unlock()
+			sleep(ctx, c, delay)
+		}
+		return nil
+	}
+	// A node that joins can lead shards before the survey ends, so the calls start again with it.
+	for ctx.Err() == nil {
+		current := c.term.GetTopology()
+		found.nodes, lastNodeID = current.Nodes, current.LastNodeID
+		_ = runForEach(ctx, c, current.Nodes, surveyNode)
+	}
+	return found
+}
+
+// HandleSurvey applies the action of request to each shard that this node leads.
+func (c *Core) HandleSurvey(ctx context.Context, request SurveyRequest) (SurveyResponse, error) {
+	response := SurveyResponse{Generation: c.Member.GetTopology().Generation}
+	if request.Action == actionPing {
+		return response, nil
+	}
+	var mutex sync.Mutex
+	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
+		hasKeys, err := c.applyAction(request, replica)
+		if err != nil {
+			c.Logger.Debug("restore survey skips a shard", "group", replica.Group.String(), "error", err)
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		response.Shards, response.HasKeys = append(response.Shards, replica.Group.Shard()), response.HasKeys || hasKeys
+		return nil
+	})
+	return response, err
+}
+
+func (c *Core) listLedShards(generation base.Generation) []multiraft.ReplicaStatus {
+	return slices.DeleteFunc(c.Host.ListReplicas(), func(replica multiraft.ReplicaStatus) bool {
+		return !replica.IsServing || replica.Group == base.SystemGroup || replica.Group.Generation() != generation
+	})
+}
+
+func (c *Core) applyAction(request SurveyRequest, replica multiraft.ReplicaStatus) (hasKeys bool, err error) {
+	switch request.Action {
+	case actionFence:
+		return c.fenceShard(replica.Group, request.Epoch)
+	case actionUnfence:
+		return false, c.unfenceShard(replica.Group, request.Epoch)
+	case actionInspect, actionPing:
+	}
+	if hasKeys, err = c.findKey(replica.Group); err != nil {
+		return false, err
+	}
+	return hasKeys, c.Host.ConfirmTerm(replica.Group, replica.Term)
+}
+
+func (c *Core) fenceShard(group base.GroupID, epoch uint64) (hasKeys bool, err error) {
+	if err := fault.Inject("restore.member.fence"); err != nil {
+		return false, err
+	}
+	result, err := c.Store.Execute(group, kv.EncodeFenceCommand(epoch))
+	if err == nil && result.Status != kv.StatusDone {
+		err = fmt.Errorf("fence %s: epoch %d has been superseded", group, epoch)
+	}
+	return result.Number != 0, err
+}
+
+func (c *Core) unfenceShard(group base.GroupID, epoch uint64) error {
+	_, err := c.Store.Execute(group, kv.EncodeUnfenceCommand(epoch))
+	return err
+}
+
+// findKey reports whether the local replica of group has a key that has not expired. It only
+// refuses a restore early; the fence gives the binding answer.
+func (c *Core) findKey(group base.GroupID) (isFound bool, err error) {
+	start, end := base.GetSlotRange(group.Shard(), c.Member.GetTopology().GetShardCount())
+	nowMillis := c.GetWallTime().UnixMilli()
+	_, err = c.Store.View(group, func(reader storage.Reader) error {
+		_, err := kv.ScanRecords(reader, kv.RecordRange{Kind: record.KindValue, StartSlot: start, EndSlot: end}, func(_, data []byte) (bool, error) {
+			value, err := record.DecodeValue(data)
+			isFound = !value.IsExpired(nowMillis)
+			return !isFound, err
+		})
+		return err
+	})
+	return isFound, err
+}
+
+// unfenceShards unfences the led shards for which unfencedEpochs does not have epoch yet.
+func (c *Core) unfenceShards(ctx context.Context, current *topology.Topology, epoch uint64, unfencedEpochs map[base.GroupID]uint64) error {
+	replicas := slices.DeleteFunc(c.listLedShards(current.Generation), func(replica multiraft.ReplicaStatus) bool {
+		return unfencedEpochs[replica.Group] == epoch
+	})
+	var mutex sync.Mutex
+	return runForEach(ctx, c, replicas, func(_ context.Context, replica multiraft.ReplicaStatus) error {
+		if err := c.unfenceShard(replica.Group, epoch); err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		unfencedEpochs[replica.Group] = epoch
+		return nil
+	})
+}

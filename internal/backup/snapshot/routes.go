@@ -1,0 +1,138 @@
+package snapshot
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/auth"
+)
+
+// The admin routes of this package. All of them run on the coordinator.
+var (
+	// CreateRoute submits a request and waits up to a second for its outcome. WaitRoute does the
+	// same without an audit record. Repeat it with the same request while the state is RUNNING.
+	CreateRoute = newPostRoute[CreateRequest, CreateResponse]("/v1/snapshots/create", auth.RoleSnapshot)
+	WaitRoute   = admin.Route[CreateRequest, CreateResponse]{Method: http.MethodPost, Path: "/v1/snapshots/wait",
+		Role: auth.RoleSnapshot, RunsOnCoordinator: true, IsIdempotent: true, IsPolled: true}
+	CancelRoute = newPostRoute[admin.Empty, CancelResponse]("/v1/snapshots/cancel", auth.RoleAdmin)
+
+	// HistoryRoute returns the recent attempts, oldest first.
+	HistoryRoute = newGetRoute[[]catalog.Attempt]("/v1/snapshots/history")
+	StatusRoute  = newGetRoute[Status]("/v1/snapshots/status")
+
+	GetSettingsRoute    = newGetRoute[catalog.Settings]("/v1/snapshots/settings")
+	UpdateSettingsRoute = newPostRoute[SettingsChange, catalog.Settings]("/v1/snapshots/settings", auth.RoleAdmin)
+
+	ListHoldsRoute  = newGetRoute[[]catalog.Hold]("/v1/snapshots/holds")
+	AddHoldRoute    = newPostRoute[catalog.Hold, []catalog.Hold]("/v1/snapshots/holds/add", auth.RoleAdmin)
+	RemoveHoldRoute = newPostRoute[catalog.Hold, []catalog.Hold]("/v1/snapshots/holds/remove", auth.RoleAdmin)
+
+	DeleteRoute = newPostRoute[DeleteRequest, DeleteResponse]("/v1/snapshots/delete", auth.RoleAdmin)
+	PruneRoute  = newPostRoute[PruneRequest, DeleteResponse]("/v1/snapshots/prune", auth.RoleAdmin)
+	ScrubRoute  = newPostRoute[admin.Empty, ScrubReport]("/v1/snapshots/scrub", auth.RoleAdmin)
+)
+
+func newGetRoute[Response any](path string) admin.Route[admin.Empty, Response] {
+	return admin.Route[admin.Empty, Response]{Method: http.MethodGet, Path: path, Role: auth.RoleAny, RunsOnCoordinator: true}
+}
+
+func newPostRoute[Request, Response any](path string, role auth.Role) admin.Route[Request, Response] {
+	return admin.Route[Request, Response]{Method: http.MethodPost, Path: path, Role: role, RunsOnCoordinator: true, IsIdempotent: true}
+}
+
+// CreateRequest asks for a snapshot.
+type CreateRequest struct {
+	// RequestID is chosen by the client. Requests with the same id are one request.
+	RequestID string `json:"request_id"`
+	// MaxAttempts is 0 for the default limits.
+	MaxAttempts int `json:"max_attempts,omitempty"`
+}
+
+// CreateResponse is the state of a request.
+type CreateResponse struct {
+	catalog.Outcome
+	// RequestTime and ResponseTime are the coordinator's clock when it received the call and when
+	// it answered, from which a client can bound the offset of its own clock.
+	RequestTime  time.Time `json:"request_time"`
+	ResponseTime time.Time `json:"response_time"`
+}
+
+// CancelResponse says how many requests were ended.
+type CancelResponse struct {
+	RequestCount int `json:"request_count"`
+}
+
+// Status summarizes the snapshots of a cluster.
+type Status struct {
+	// LatestID and LatestCutTime describe the snapshot that was completed last.
+	LatestID      string    `json:"latest_id,omitempty"`
+	LatestCutTime time.Time `json:"latest_cut_time,omitzero"`
+	// RunningID and RunningPhase describe the unfinished attempt, if there is one.
+	RunningID    string           `json:"running_id,omitempty"`
+	RunningPhase barrier.Phase    `json:"running_phase,omitempty"`
+	Interval     catalog.Duration `json:"interval"`
+	catalog.ScheduleState
+	HoldCount            int       `json:"hold_count"`
+	PendingDeletionCount int       `json:"pending_deletion_count"`
+	LastScrubTime        time.Time `json:"last_scrub_time,omitzero"`
+}
+
+// SettingsChange holds new values for catalog.Settings. A nil field leaves its setting unchanged.
+type SettingsChange struct {
+	Interval *catalog.Duration `json:"interval,omitempty"`
+	RetentionChange
+	HoldTimeout         *catalog.Duration `json:"hold_timeout,omitempty"`
+	ExportTimeout       *catalog.Duration `json:"export_timeout,omitempty"`
+	MaxFlatFanOut       *int              `json:"max_flat_fan_out,omitempty"`
+	ScrubInterval       *catalog.Duration `json:"scrub_interval,omitempty"`
+	ScrubBytesPerSecond *int64            `json:"scrub_bytes_per_second,omitempty"`
+	Recipients          *[]string         `json:"recipients,omitempty"`
+	// SigningKeys are Ed25519 public keys in the form of FormatSigningKey.
+	SigningKeys *[]string `json:"signing_keys,omitempty"`
+}
+
+// RetentionChange holds new values for catalog.Retention. A nil field leaves its rule unchanged.
+type RetentionChange struct {
+	KeepLast    *int `json:"keep_last,omitempty"`
+	KeepHourly  *int `json:"keep_hourly,omitempty"`
+	KeepDaily   *int `json:"keep_daily,omitempty"`
+	KeepMonthly *int `json:"keep_monthly,omitempty"`
+}
+
+// DeleteRequest names snapshots of this cluster that are COMPLETE or were found damaged.
+type DeleteRequest struct {
+	IDs      []string `json:"ids"`
+	IsDryRun bool     `json:"dry_run,omitempty"`
+	// Repository, unless empty, must be the cluster's repository.
+	Repository string `json:"repository,omitempty"`
+}
+
+// PruneRequest applies a retention policy once, and removes the objects that nothing refers to.
+type PruneRequest struct {
+	// Retention replaces the stored policy for this request.
+	Retention  *catalog.Retention `json:"retention,omitempty"`
+	IsDryRun   bool               `json:"dry_run,omitempty"`
+	Repository string             `json:"repository,omitempty"`
+}
+
+// DeleteResponse says what was deleted, or what would be.
+type DeleteResponse struct {
+	IsDryRun   bool     `json:"dry_run"`
+	DeletedIDs []string `json:"deleted_ids"`
+	// FreedBytes excludes the packs that remaining snapshots share with the deleted ones.
+	FreedBytes int64 `json:"freed_bytes"`
+	// DamagedIDs lists snapshots that are unreadable, missing or FAILED. They stay until they are deleted by id.
+	DamagedIDs []string `json:"damaged_ids,omitempty"`
+}
+
+// ScrubReport is the result of one pass over the cluster's snapshots.
+type ScrubReport struct {
+	SnapshotCount int   `json:"snapshot_count"`
+	PackCount     int   `json:"pack_count"`
+	CheckedBytes  int64 `json:"checked_bytes"`
+	// FailedIDs lists the snapshots that this pass marked FAILED.
+	FailedIDs []string `json:"failed_ids"`
+}

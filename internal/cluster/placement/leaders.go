@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// maxLeaderPasses bounds one call of BalanceLeaders. The next call continues its work.
+const maxLeaderPasses = 8
+
+// ChooseLeader returns the node to which self, if it leads shard, should transfer leadership, or 0
+// for no preference. Temporary exclusions are resolved here rather than stored, so that the
+// placement is unchanged when they end.
+func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID) base.NodeID {
+	shard := current.GetShard(id)
+	if current.GetNode(shard.PreferredLeader).CanLead() {
+		return shard.PreferredLeader
+	}
+	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow {
+		return 0
+	}
+	candidates := slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !current.GetNode(node).CanLead() })
+	if len(candidates) == 0 {
+		return 0
+	}
+	// The node's range is split into about one contiguous block per candidate.
+	slices.Sort(candidates)
+	blockLength := max(1, current.GetShardCount()/len(current.Nodes)/len(candidates))
+	return candidates[int(id)/blockLength%len(candidates)]
+}
+
+// leaderBalancer evens the number of slots for which each node is the preferred leader.
+type leaderBalancer struct {
+	editor *topology.Editor
+	// ledSlots and canLead are indexed by node id.
+	ledSlots            []int
+	canLead             []bool
+	lowSlots, highSlots float64
+}
+
+// BalanceLeaders changes preferred leaders until every node is within tolerance of the mean, or no
+// change helps. It shifts the boundaries between ranges where it can, and otherwise creates as few
+// new ranges as possible, which keeps the slot map small.
+func BalanceLeaders(editor *topology.Editor, tolerance float64) {
+	b := &leaderBalancer{editor: editor, ledSlots: make([]int, editor.LastNodeID+1), canLead: make([]bool, editor.LastNodeID+1)}
+	for id, shard := range editor.Shards {
+		b.ledSlots[shard.PreferredLeader] += countSlots(id, editor.GetShardCount())
+	}
+	leaderCount, totalSlots := 0, 0
+	for _, node := range editor.Nodes {
+		if b.canLead[node.ID] = node.CanLead(); b.canLead[node.ID] {
+			leaderCount++
+			totalSlots += b.ledSlots[node.ID]
+		}
+	}
+	mean := float64(totalSlots) / float64(max(1, leaderCount))
+	b.lowSlots, b.highSlots = mean*(1-tolerance), mean*(1+tolerance)
+	for range maxLeaderPasses {
+		if !b.sweep(0) && !b.sweep(1) && !b.sweep(2) {
+			return
+		}
+	}
+}
+
+// sweep makes every useful change that adds at most maxAddedRanges ranges to the slot map, and
+// extends each over the adjacent shards. It reports whether it changed anything.
+func (b *leaderBalancer) sweep(maxAddedRanges int) (isChanged bool) {
+	for id := range b.editor.Shards {
+		for _, replica := range b.editor.GetShard(id).Replicas {
+			to := replica.Node()
+			if !b.isUseful(id, to) || b.countAddedRanges(id, to) > maxAddedRanges {
+				continue
+			}
+			isChanged = true
+			b.setLeader(id, to)
+			for previous := id - 1; previous >= 1 && b.isUseful(previous, to); previous-- {
+				b.setLeader(previous, to)
+			}
+			for next := id + 1; int(next) <= b.editor.GetShardCount() && b.isUseful(next, to); next++ {
+				b.setLeader(next, to)
+			}
+		}
+	}
+	return isChanged
+}
+
+func (b *leaderBalancer) isUseful(id base.ShardID, to base.NodeID) bool {
+	shard := b.editor.GetShard(id)
+	from := shard.PreferredLeader
+	if !b.canLead[to] || shard.IsMoving || !shard.HasTarget(to) {
+		return false
+	}
+	if from == 0 {
+		return true
+	}
+	return b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= 2*countSlots(id, b.editor.GetShardCount()) &&
+		(float64(b.ledSlots[from]) > b.highSlots || float64(b.ledSlots[to]) < b.lowSlots)
+}
+
+func (b *leaderBalancer) countAddedRanges(id base.ShardID, to base.NodeID) (count int) {
+	for _, adjacent := range [...]base.ShardID{id - 1, id + 1} {
+		if adjacent < 1 || int(adjacent) > b.editor.GetShardCount() {
+			continue
+		}
+		switch b.editor.GetShard(adjacent).PreferredLeader {
+		case to:
+			count--
+		case b.editor.GetShard(id).PreferredLeader:
+			count++
+		}
+	}
+	return count
+}
+
+func (b *leaderBalancer) setLeader(id base.ShardID, to base.NodeID) {
+	slotCount := countSlots(id, b.editor.GetShardCount())
+	b.editor.UpdateShard(id, func(shard *topology.Shard) {
+		b.ledSlots[shard.PreferredLeader] -= slotCount
+		b.ledSlots[to] += slotCount
+		shard.PreferredLeader = to
+	})
+}

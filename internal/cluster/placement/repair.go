@@ -1,0 +1,94 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// mustEvict reports whether the node's replicas belong elsewhere.
+func (p *planner) mustEvict(node *nodeLoad) bool {
+	switch node.Mode {
+	case topology.ModeActive:
+		return node.IsDown && p.IsDead(node.ID)
+	case topology.ModeLeadersDrained:
+		return false
+	default:
+		return true
+	}
+}
+
+// getExpectedCount returns the number of replicas that the group should have.
+func (p *planner) getExpectedCount(shard base.ShardID) int {
+	if shard == topology.SystemShard {
+		return computeVoterCount(len(p.receivers))
+	}
+	return p.editor.ReplicationFactor
+}
+
+// repairGroups replaces replicas on dead, drained and departing nodes, and adds missing ones.
+// Groups that have lost a copy go first.
+func (p *planner) repairGroups() {
+	for _, needsDownNode := range [...]bool{true, false} {
+		for id, shard := range p.editor.Groups {
+			// Only a replica that is down can block a move, so only that supersedes one.
+			if p.isPlanned[id] || !p.IsAvailable(id) || (shard.IsMoving && !needsDownNode) {
+				continue
+			}
+			index := slices.IndexFunc(p.targets[id], func(node *nodeLoad) bool {
+				return node.IsDown == needsDownNode && p.mustEvict(node)
+			})
+			if index >= 0 {
+				p.evictReplica(id, p.targets[id][index])
+			} else if !shard.IsMoving && len(shard.Replicas) < p.getExpectedCount(id) {
+				if receiver := p.chooseReceiver(id, nil); receiver != nil {
+					p.planMove(id, nil, receiver)
+				}
+			}
+		}
+	}
+}
+
+func (p *planner) evictReplica(id base.ShardID, from *nodeLoad) {
+	if receiver := p.chooseReceiver(id, from); receiver != nil {
+		p.planMove(id, from, receiver)
+		return
+	}
+	// Without a receiver, a removal can still finish by shrinking the group: the system group may
+	// be smaller, and a node with a departing replica can receive a new one once that is gone.
+	shard := p.editor.GetShard(id)
+	canRegrow := slices.ContainsFunc(shard.Departing, func(replica base.ReplicaID) bool { return p.nodes[replica.Node()].CanStore() })
+	upCount := 0
+	for _, node := range p.targets[id] {
+		if node != from && !node.IsDown {
+			upCount++
+		}
+	}
+	if from.Mode.IsLeaving() && (id == topology.SystemShard || canRegrow) && upCount > (len(shard.Replicas)-1)/2 {
+		p.removeTarget(id, from)
+		p.isPlanned[id] = true
+		p.editor.MoveReplica(id, from.ID, 0)
+	}
+}
+
+// separateZones moves one replica of each group that has more replicas in a zone than necessary.
+func (p *planner) separateZones() {
+	for id := range p.editor.Groups {
+		targets := p.targets[id]
+		var from *nodeLoad
+		for _, node := range targets {
+			if p.countInZone(id, node.zone, node) > 0 && (from == nil || node.storedSlots > from.storedSlots) &&
+				p.countInZone(id, node.zone, nil) > computeZoneLimit(p.zoneSizes, len(targets)) {
+				from = node
+			}
+		}
+		if from == nil || !p.isSettled(id) || p.movingCount >= maxBalancingMoves {
+			continue
+		}
+		to := p.chooseReceiver(id, from)
+		if to != nil && p.countInZone(id, to.zone, from) < p.countInZone(id, from.zone, from) {
+			p.planMove(id, from, to)
+		}
+	}
+}

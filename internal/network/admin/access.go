@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lirawell/stillpoint/internal/network/auth"
+)
+
+const maxAuditedBytes = 2048
+
+var refusedRequests = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "stillpoint_admin_refused_requests_total",
+	Help: "Admin requests refused, by reason: credentials, role, host or origin.",
+}, []string{"reason"})
+
+type userContextKey struct{}
+
+// GetUserName returns the user of the request that ctx belongs to, also after forwarding.
+func GetUserName(ctx context.Context) string {
+	name, _ := ctx.Value(userContextKey{}).(string)
+	return name
+}
+
+// refuseForeignPages keeps other sites' pages in the operator's browser from using the port.
+func (s *Server) refuseForeignPages(next http.Handler) http.Handler {
+	crossOrigin := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("X-Frame-Options", "DENY")
+		header.Set("Cross-Origin-Resource-Policy", "same-origin")
+		header.Set("Cache-Control", "no-store")
+		if host := (&url.URL{Host: request.Host}).Hostname(); request.TLS == nil && !s.isAllowedHost(host) {
+			refusedRequests.WithLabelValues("host").Inc()
+			writeError(writer, Errorf(ErrForbidden, "host name %q is not allowed without TLS; use the node's IP address or its --advertise-host", host))
+			return
+		}
+		// CrossOriginProtection permits every GET. A profile is a GET that costs CPU, so the only
+		// request that another site may cause is navigation to the console.
+		site := request.Header.Get("Sec-Fetch-Site")
+		isForeignRead := (site == "cross-site" || site == "same-site") &&
+			(request.URL.Path != "/" || request.Header.Get("Sec-Fetch-Mode") != "navigate")
+		if isForeignRead || crossOrigin.Check(request) != nil {
+			refusedRequests.WithLabelValues("origin").Inc()
+			writeError(writer, Errorf(ErrForbidden, "cross-origin browser requests are not allowed"))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func (s *Server) isAllowedHost(host string) bool {
+	return host == "" || auth.IsLoopbackHost(host) || net.ParseIP(host) != nil ||
+		slices.ContainsFunc(s.options.AllowedHosts, func(allowed string) bool { return strings.EqualFold(allowed, host) })
+}
+
+func (s *Server) requireRole(role auth.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		user := s.options.Security.Users.GetInitialUser()
+		if name, password, hasCredentials := request.BasicAuth(); user == nil && hasCredentials {
+			var err error
+			if user, err = s.options.Security.Users.Authenticate(request.Context(), name, password); err != nil {
+				// The name is not logged, because it may be a password typed into the wrong field.
+				logRefusal(request, "", "credentials")
+			}
+		}
+		if user == nil {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="stillpoint", charset="UTF-8"`)
+			writeError(writer, Errorf(ErrUnauthenticated, "missing or wrong user name or password; give --user and --password-file"))
+			return
+		}
+		if !user.HasRole(role) {
+			logRefusal(request, user.Name, "role")
+			writeError(writer, Errorf(ErrForbidden, "user %q lacks the role %q, which %s %s needs", user.Name, role, request.Method, request.URL.Path))
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), userContextKey{}, user.Name)))
+	})
+}
+
+func logRefusal(request *http.Request, userName, reason string) {
+	refusedRequests.WithLabelValues(reason).Inc()
+	slog.Warn("audit", "event", "refused", "user", userName, "route", request.Pattern, "remote", request.RemoteAddr, "reason", reason)
+}
+
+// runAudited logs a POST before it runs, so that a crash cannot hide it, and again with its outcome.
+func (s *Server) runAudited(request *http.Request, route *registeredRoute, body []byte) ([]byte, error) {
+	ctx := request.Context()
+	if route.Method == http.MethodGet || route.IsPolled {
+		return s.dispatchRequest(ctx, route, body)
+	}
+	logger := slog.With("user", GetUserName(ctx), "route", route.getPattern(), "remote", request.RemoteAddr)
+	logger.Info("audit", "event", "requested", "request", removeURLSecrets(body))
+	response, err := s.dispatchRequest(ctx, route, body)
+	if err != nil {
+		logger.Info("audit", "event", "failed", "status", findStatus(err), "error", removeURLSecrets([]byte(err.Error())))
+	} else {
+		logger.Info("audit", "event", "succeeded")
+	}
+	return response, err
+}
+
+var urlCredentialsPattern = regexp.MustCompile(`://[^"@\s]*@`)
+
+// removeURLSecrets truncates text, and removes credentials that a user put into a repository URL.
+func removeURLSecrets(text []byte) string {
+	text = urlCredentialsPattern.ReplaceAll(text, []byte("://REDACTED@"))
+	return string(text[:min(len(text), maxAuditedBytes)])
+}

@@ -1,0 +1,245 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/network/auth"
+)
+
+const (
+	healthyBody = "ok\n"
+	// probeStagger is how long one address may stay silent before the next is probed as well.
+	probeStagger = 100 * time.Millisecond
+	// probeTimeout is how long a node may stay silent before a request to it is abandoned.
+	probeTimeout  = 3 * time.Second
+	probeInterval = 500 * time.Millisecond
+	retryDelay    = 100 * time.Millisecond
+	// wrongAddressTimeout replaces RetryTimeout while no address has ever answered and none is merely
+	// silent, which usually means that the addresses are wrong. It covers the restart of a server.
+	wrongAddressTimeout = 5 * time.Second
+	maxResponseBytes    = 256 << 20
+)
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	// Addresses are HOST:PORT pairs, optionally after "http://" or "https://".
+	Addresses []string
+	// TLS turns on HTTPS if it is not nil.
+	TLS            *tls.Config
+	User, Password string
+	// RetryTimeout limits how long one call retries while the cluster is unavailable. The default is 20 s.
+	RetryTimeout time.Duration
+}
+
+// Client calls routes on whichever of its addresses responds. It is safe for concurrent use.
+type Client struct {
+	options        ClientOptions
+	baseURLs       []string
+	http           *http.Transport
+	preferredIndex atomic.Int64
+	// isAddressPlausible is set once a probe has succeeded or timed out.
+	isAddressPlausible atomic.Bool
+}
+
+// NewClient validates options. It does not connect.
+func NewClient(options ClientOptions) (*Client, error) {
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, 20*time.Second)
+	client := &Client{options: options, http: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: probeTimeout}).DialContext,
+		TLSClientConfig:     options.TLS,
+		TLSHandshakeTimeout: 2 * probeTimeout,
+		IdleConnTimeout:     idleTimeout / 2,
+	}}
+	for _, address := range options.Addresses {
+		address = strings.TrimSuffix(strings.TrimSpace(address), "/")
+		if address == "" {
+			continue
+		}
+		if strings.Contains(address, "@") {
+			return nil, errors.New("an admin address must not contain credentials; give --user and --password-file")
+		}
+		scheme := "http://"
+		if options.TLS != nil || strings.HasPrefix(address, "https://") {
+			scheme = "https://"
+		}
+		hostPort := strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://")
+		host, port, err := net.SplitHostPort(hostPort)
+		if _, portErr := net.LookupPort("tcp", port); err != nil || portErr != nil || port == "" {
+			return nil, fmt.Errorf("invalid admin address %q: expected HOST:PORT", address)
+		}
+		client.baseURLs = append(client.baseURLs, scheme+net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
+	}
+	if len(client.baseURLs) == 0 {
+		return nil, errors.New("no admin address is given")
+	}
+	return client, nil
+}
+
+// SendsPasswordInPlaintext reports whether a password would cross a network without TLS.
+func (c *Client) SendsPasswordInPlaintext() bool {
+	for _, baseURL := range c.baseURLs {
+		hostPort, isPlaintext := strings.CutPrefix(baseURL, "http://")
+		if host, _, _ := net.SplitHostPort(hostPort); isPlaintext && c.options.Password != "" && !auth.IsLoopbackHost(host) {
+			return true
+		}
+	}
+	return false
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+func (c *Client) call(ctx context.Context, method, target string, body []byte, isRepeatable bool) ([]byte, error) {
+	failingSince := time.Now()
+	for {
+		index, err := c.findResponsiveNode(ctx)
+		if err == nil {
+			startTime := time.Now()
+			var response []byte
+			response, err = c.sendWhileResponsive(ctx, method, c.baseURLs[index], target, body)
+			_, isAnswered := errors.AsType[*statusError](err)
+			switch {
+			case err == nil:
+				return response, nil
+			case ctx.Err() != nil:
+				// A node that is cut off from the coordinator still answers probes, so the caller's retry tries another.
+				c.preferNextNode(index)
+				return nil, ctx.Err()
+			case isAnswered && !errors.Is(err, ErrUnavailable):
+				return nil, err
+			case !isAnswered && !isRepeatable:
+				return nil, Errorf(ErrOutcomeUnknown, "the request may or may not have taken effect: %w", err)
+			}
+			c.preferNextNode(index)
+			// A long request that was interrupted gets the whole RetryTimeout again.
+			if time.Since(startTime) > 3*probeTimeout {
+				failingSince = time.Now()
+			}
+		}
+		timeout := c.options.RetryTimeout
+		if !c.isAddressPlausible.Load() {
+			timeout = min(timeout, wrongAddressTimeout)
+		}
+		if time.Since(failingSince) >= timeout {
+			return nil, Errorf(ErrUnavailable, "%w", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w; last error: %w", ctx.Err(), err)
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+func (c *Client) preferNextNode(index int) {
+	c.preferredIndex.Store(int64(index+1) % int64(len(c.baseURLs)))
+}
+
+// findResponsiveNode probes the addresses in overlapping sequence, and returns the first to answer.
+func (c *Client) findResponsiveNode(ctx context.Context) (int, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		index int
+		err   error
+	}
+	results := make(chan result, len(c.baseURLs))
+	firstIndex := int(c.preferredIndex.Load())
+	var failures []error
+	for startedCount := 0; len(failures) < len(c.baseURLs); {
+		var stagger <-chan time.Time
+		if startedCount < len(c.baseURLs) {
+			index := (firstIndex + startedCount) % len(c.baseURLs)
+			go func() { results <- result{index, c.probeNode(ctx, c.baseURLs[index])} }()
+			startedCount++
+			stagger = time.After(probeStagger)
+		}
+		select {
+		case <-stagger:
+		case result := <-results:
+			if result.err == nil {
+				c.preferredIndex.Store(int64(result.index))
+				return result.index, nil
+			}
+			failures = append(failures, result.err)
+		}
+	}
+	return 0, fmt.Errorf("no admin address responds; check --admin and that the servers run: %w", errors.Join(failures[:min(len(failures), 3)]...))
+}
+
+func (c *Client) probeNode(ctx context.Context, baseURL string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	body, err := c.send(ctx, http.MethodGet, baseURL, healthPath, nil)
+	if err == nil && string(body) == healthyBody || errors.Is(err, context.DeadlineExceeded) {
+		c.isAddressPlausible.Store(true)
+	}
+	if err == nil && string(body) != healthyBody {
+		err = errors.New("not a Stillpoint admin port")
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", baseURL, err)
+	}
+	return nil
+}
+
+func (c *Client) sendWhileResponsive(ctx context.Context, method, baseURL, target string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(probeInterval):
+			}
+			if err := c.probeNode(ctx, baseURL); errors.Is(err, context.DeadlineExceeded) {
+				cancel(fmt.Errorf("%s stopped responding for %v", baseURL, probeTimeout))
+			}
+		}
+	}()
+	return c.send(ctx, method, baseURL, target, body)
+}
+
+func (c *Client) send(ctx context.Context, method, baseURL, target string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, baseURL+target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if method == http.MethodPost {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	if c.options.User != "" && target != healthPath {
+		request.SetBasicAuth(c.options.User, c.options.Password)
+	}
+	response, err := c.http.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseBytes)); err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return body, nil
+	}
+	statusErr := &statusError{status: response.StatusCode}
+	if bytes.Contains(body, []byte("HTTP request to an HTTPS server")) {
+		statusErr.Message = "the admin port uses TLS; give --tls-ca"
+	} else if json.Unmarshal(body, statusErr) != nil || statusErr.Message == "" {
+		statusErr.Message = fmt.Sprintf("%s %s: %s", method, target, response.Status)
+	}
+	return nil, statusErr
+}

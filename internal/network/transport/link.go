@@ -1,0 +1,288 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+)
+
+const (
+	// maxQueuedBytes bounds a link's queue. One message may exceed the remaining space.
+	maxQueuedBytes = 32 << 20
+	// queueEntryBytes is charged for each queued frame, so empty messages are bounded too.
+	queueEntryBytes       = 64
+	readBufferBytes       = 32 << 10
+	minDialBackoff        = 10 * time.Millisecond
+	maxDialBackoff        = 250 * time.Millisecond
+	unacknowledgedTimeout = 3 * time.Second
+)
+
+// linkKey is the node id followed by one byte for the lane.
+type linkKey uint64
+
+// link is one lane to one peer. Both ends write to the connection that either dialed, so TCP
+// acknowledgements share packets with replies. After simultaneous dials, each may use its own.
+type link struct {
+	transport *Transport
+	lane      Lane
+	peer      base.NodeID
+	isLocal   bool
+
+	mu sync.Mutex
+	// isWriting is true while one goroutine owns writing and dialing. Otherwise queue is empty.
+	isWriting    bool
+	queue        []frame
+	queuedBytes  int
+	current      *connection // where frames are written; nil if there is none
+	epoch        uint64      // counts the values of current
+	dialBackoff  time.Duration
+	dialFailedAt time.Time
+	pingSequence uint64
+	pings        map[uint64]chan error
+
+	// receiveMutex serializes the handler between an old and a new connection.
+	receiveMutex               sync.Mutex
+	peerIncarnation, peerEpoch uint64
+}
+
+func (t *Transport) getLink(lane Lane, peer base.NodeID) *link {
+	key := linkKey(peer)<<8 | linkKey(lane)
+	value, isPresent := t.links.Load(key)
+	if !isPresent {
+		value, _ = t.links.LoadOrStore(key, &link{
+			transport: t, lane: lane, peer: peer, isLocal: peer == t.GetNodeID(), pings: map[uint64]chan error{},
+		})
+	}
+	return value.(*link)
+}
+
+func (l *link) send(f frame) bool {
+	if fault.IsEnabled && !l.isLocal {
+		delayed := frame{f.kind, bytes.Clone(f.payload)}
+		if fault.InterceptMessage(l.peer, fault.Outbound, func() { l.write(delayed) }) {
+			return true
+		}
+	}
+	return l.write(f)
+}
+
+func (l *link) write(f frame) bool {
+	l.mu.Lock()
+	connection := l.current
+	if connection == nil || l.isWriting || len(f.payload) > maxBufferedBytes {
+		defer l.mu.Unlock()
+		if l.queuedBytes >= maxQueuedBytes || (connection == nil && time.Since(l.dialFailedAt) < l.dialBackoff) {
+			return false
+		}
+		l.queue = append(l.queue, frame{f.kind, bytes.Clone(f.payload)})
+		l.queuedBytes += len(f.payload) + queueEntryBytes
+		if !l.isWriting {
+			l.isWriting = true
+			go l.drainQueue()
+		}
+		return true
+	}
+	l.isWriting = true
+	l.mu.Unlock()
+
+	isComplete, err := connection.tryWriteFrame(f)
+	if err != nil {
+		l.closeConnection(connection)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if isComplete && len(l.queue) == 0 {
+		l.isWriting = false
+	} else {
+		go l.drainQueue()
+	}
+	return err == nil
+}
+
+// drainQueue runs while isWriting is true, and clears it once the queue is empty.
+func (l *link) drainQueue() {
+	var batch []frame
+	for isFirstPass := true; ; isFirstPass = false {
+		l.mu.Lock()
+		connection := l.current
+		// The first pass also flushes what an inline write left in the socket's buffer.
+		if len(l.queue) == 0 && (!isFirstPass || connection == nil) {
+			l.isWriting = false
+			l.mu.Unlock()
+			return
+		}
+		if connection == nil && !l.isLocal {
+			l.mu.Unlock()
+			l.dial()
+			continue
+		}
+		batch, l.queue, l.queuedBytes = l.queue, batch[:0], 0
+		l.mu.Unlock()
+		if l.isLocal {
+			for _, f := range batch {
+				l.handleFrame(f)
+			}
+		} else if err := connection.writeFrames(batch); err != nil {
+			l.closeConnection(connection)
+		}
+		clear(batch)
+	}
+}
+
+func (l *link) dial() {
+	connection, err := l.transport.dialNode(l.transport.ctx, handshakeRequest{purpose: purposeLane, lane: l.lane, to: l.peer})
+	if err == nil {
+		l.acceptConnection(connection)
+		return
+	}
+	if !isPeerGone(err) && l.transport.ctx.Err() == nil {
+		l.transport.refusalLog.Do(func() { slog.Warn("dial peer", "node", l.peer, "lane", l.lane.String(), "error", err) })
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current != nil {
+		return
+	}
+	l.dialBackoff, l.dialFailedAt = min(max(2*l.dialBackoff, minDialBackoff), maxDialBackoff), time.Now()
+	droppedMessages[l.lane].Add(float64(len(l.queue)))
+	l.queue, l.queuedBytes = nil, 0
+	l.failPings(err)
+}
+
+// acceptConnection starts to read from connection, and writes to it unless the link already has one.
+func (l *link) acceptConnection(connection *connection) {
+	connection.socket.isBuffered.Store(true)
+	connection.socket.setUnacknowledgedTimeout(unacknowledgedTimeout)
+	l.mu.Lock()
+	if l.current == nil {
+		l.current, l.dialBackoff = connection, 0
+		l.epoch++
+		marker := frame{frameEpoch, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.transport.incarnation), l.epoch)}
+		connection.appendHeader(marker)
+		connection.plaintext = append(connection.plaintext, marker.payload...)
+	}
+	l.mu.Unlock()
+	go l.runReader(connection)
+}
+
+func (l *link) closeConnection(connection *connection) {
+	l.mu.Lock()
+	wasClosed := connection.isClosed
+	connection.isClosed = true
+	if l.current == connection {
+		l.current = nil
+		l.failPings(errors.New("connection closed"))
+	}
+	l.mu.Unlock()
+	if wasClosed {
+		return
+	}
+	_ = connection.socket.Close()
+	if l.lane == LaneRaft {
+		go l.transport.probePeer(l.peer)
+	}
+}
+
+// failPings needs l.mu.
+func (l *link) failPings(err error) {
+	for sequence, result := range l.pings {
+		result <- err
+		delete(l.pings, sequence)
+	}
+}
+
+func (l *link) runReader(connection *connection) {
+	l.closeWhenIdle(connection)
+	connection.reader.source = bufio.NewReaderSize(connection, readBufferBytes)
+	if l.lane == LaneBarrier {
+		// This goroutine waits without readMutex, so that the poller can read in its place.
+		connection.socket.isReadNonblocking = true
+		l.transport.poller.addConnection(l, connection)
+		defer l.transport.poller.removeConnection(l, connection)
+	}
+	for isOpen := true; isOpen; {
+		connection.readMutex.Lock()
+		isOpen = l.readFrames(connection)
+		connection.readMutex.Unlock()
+		isOpen = isOpen && connection.socket.waitUntilReadable() == nil
+	}
+	l.closeConnection(connection)
+}
+
+// readFrames handles frames until a read would block, and then returns true, or until the
+// connection fails, and then closes it. It needs connection.readMutex.
+func (l *link) readFrames(connection *connection) (isOpen bool) {
+	for !connection.hasReadFailed {
+		f, err := connection.reader.readFrame()
+		if errors.Is(err, errWouldBlock) {
+			return true
+		}
+		if errors.Is(err, base.ErrCorrupt) {
+			slog.Warn("closing peer connection", "node", l.peer, "error", err)
+		}
+		connection.hasReadFailed = err != nil || !l.receiveInOrder(connection, f)
+	}
+	l.closeConnection(connection)
+	return false
+}
+
+// receiveInOrder drops f and returns false if the sender has replaced connection.
+func (l *link) receiveInOrder(connection *connection, f frame) (isCurrent bool) {
+	connection.wasUsed.Store(true)
+	l.receiveMutex.Lock()
+	defer l.receiveMutex.Unlock()
+	if f.kind == frameEpoch {
+		connection.incarnation, connection.epoch = binary.BigEndian.Uint64(f.payload), binary.BigEndian.Uint64(f.payload[8:])
+		if connection.incarnation != l.peerIncarnation || connection.epoch > l.peerEpoch {
+			l.peerIncarnation, l.peerEpoch = connection.incarnation, connection.epoch
+		}
+	}
+	isCurrent = connection.incarnation == l.peerIncarnation && connection.epoch == l.peerEpoch
+	if isCurrent && f.kind != frameEpoch {
+		l.receive(f)
+	}
+	return isCurrent
+}
+
+func (l *link) receive(f frame) {
+	if !fault.IsEnabled || !fault.InterceptMessage(l.peer, fault.Inbound, func() { l.handleFrame(f) }) {
+		l.handleFrame(f)
+	}
+}
+
+func (l *link) handleFrame(f frame) {
+	switch f.kind {
+	case frameMessage:
+		if handler := l.transport.receivers[l.lane].Load(); handler != nil {
+			(*handler)(l.peer, f.payload)
+		}
+	case framePing:
+		l.send(frame{framePong, f.payload})
+	case framePong:
+		sequence := binary.BigEndian.Uint64(f.payload)
+		l.mu.Lock()
+		if result := l.pings[sequence]; result != nil {
+			result <- nil
+			delete(l.pings, sequence)
+		}
+		l.mu.Unlock()
+	case frameEpoch:
+	}
+}
+
+func (l *link) closeWhenIdle(connection *connection) {
+	time.AfterFunc(l.transport.options.IdleTimeout, func() {
+		if connection.wasUsed.Swap(false) {
+			l.closeWhenIdle(connection)
+		} else {
+			l.closeConnection(connection)
+		}
+	})
+}

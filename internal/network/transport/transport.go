@@ -1,0 +1,165 @@
+// Package transport carries all traffic between nodes on one TCP port, with optional mutual TLS.
+//
+// It offers three services: lanes (Send and Receive), which carry ordered, lossy messages and
+// never block the sender; streams (OpenStream and HandleStream) for bulk data; and typed calls
+// (Method) for control requests. Connections are dialed on first use and closed when idle.
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/auth"
+)
+
+// Lane is a class of messages with its own connection to each peer.
+type Lane uint8
+
+// The lanes.
+const (
+	LaneRaft Lane = iota
+	LaneBarrier
+	LaneTransaction
+	laneCount
+)
+
+func (l Lane) String() string { return [...]string{"raft", "barrier", "transaction"}[l] }
+
+// MaxPayloadBytes limits one lane message, and the request and the response of a call.
+const MaxPayloadBytes = 64 << 20
+
+// ErrUnreachable is wrapped by errors that prove that the peer received no request.
+var ErrUnreachable = errors.New("peer is unreachable")
+
+// ErrOtherCluster is wrapped, with ErrUnreachable, when the peer belongs to another cluster.
+var ErrOtherCluster = errors.New("peer belongs to another cluster")
+
+// Options configures a Transport.
+type Options struct {
+	// Resolve returns the peer address of a node, or "" if it is unknown. It is called before each dial.
+	Resolve func(base.NodeID) string
+	// Certificates turns on mutual TLS if it is not nil.
+	Certificates *auth.Certificates
+	// IdleTimeout closes a lane connection after one to two such periods without traffic. The default is 5 minutes.
+	IdleTimeout time.Duration
+}
+
+type identity struct {
+	clusterID string
+	node      base.NodeID
+}
+
+// Transport is one node's endpoint. All methods are safe for concurrent use, and handlers may be
+// registered at any time.
+type Transport struct {
+	options     Options
+	listener    net.Listener
+	ctx         context.Context // ends at Close
+	cancel      context.CancelFunc
+	identity    atomic.Pointer[identity]
+	incarnation uint64 // distinguishes this process from earlier ones of the same node
+
+	receivers      [laneCount]atomic.Pointer[func(base.NodeID, []byte)]
+	links          sync.Map // linkKey to *link
+	streamHandlers sync.Map // method name to StreamHandler
+	callHandlers   sync.Map // method name to callHandler
+	poller         *poller
+	callClient     *http.Transport
+	callListener   *connectionQueue
+	refusalLog     rate.Sometimes
+
+	mu                sync.Mutex
+	peerDownCallbacks []func(base.NodeID)
+}
+
+// New starts to serve on listener, which must be a TCP listener. Until SetIdentity, only
+// Method.CallAddress works, in either direction.
+func New(listener net.Listener, options Options) *Transport {
+	if options.IdleTimeout == 0 {
+		options.IdleTimeout = 5 * time.Minute
+	}
+	t := &Transport{options: options, listener: listener, incarnation: rand.Uint64()}
+	t.refusalLog.Interval = 10 * time.Second
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.identity.Store(&identity{})
+	t.poller = startPoller(t.ctx)
+	t.startCalls()
+	go t.acceptConnections()
+	return t
+}
+
+// SetIdentity sets the ids that later handshakes present. Peers with another clusterID are refused.
+func (t *Transport) SetIdentity(clusterID string, node base.NodeID) {
+	t.identity.Store(&identity{clusterID, node})
+	t.callClient.CloseIdleConnections()
+}
+
+// GetNodeID returns the node given to SetIdentity, or 0.
+func (t *Transport) GetNodeID() base.NodeID { return t.identity.Load().node }
+
+// GetAddress returns the address of the listener.
+func (t *Transport) GetAddress() string { return t.listener.Addr().String() }
+
+// Close closes the listener and all connections, and cancels the contexts of handlers. It does
+// not wait for handlers to return.
+func (t *Transport) Close() error {
+	err := t.listener.Close()
+	t.cancel()
+	return err
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		raw, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("accept peer connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		go t.serveConnection(t.newSocket(raw))
+	}
+}
+
+func (t *Transport) serveConnection(socket *socket) {
+	connection, request, err := t.acceptHandshake(socket)
+	if err != nil {
+		_ = socket.Close()
+		// The dialing end logs errOtherNode, which is normal while this node has no id yet.
+		if !isPeerGone(err) && !errors.Is(err, errOtherNode) {
+			t.refusalLog.Do(func() { slog.Warn("refused peer connection", "remote", socket.RemoteAddr(), "error", err) })
+		}
+		return
+	}
+	switch request.purpose {
+	case purposeLane:
+		t.getLink(request.lane, request.from).acceptConnection(connection)
+	case purposeStream:
+		t.serveStream(connection, request.method)
+	case purposeCall:
+		t.callListener.add(connection)
+	case purposeProbe:
+		_ = connection.Close()
+	}
+}
+
+func (t *Transport) dialNode(ctx context.Context, request handshakeRequest) (*connection, error) {
+	address := t.options.Resolve(request.to)
+	if address == "" || request.to == 0 {
+		return nil, fmt.Errorf("node %d has no known address: %w", request.to, ErrUnreachable)
+	}
+	return t.dialAddress(ctx, address, request)
+}

@@ -1,0 +1,225 @@
+package multiraft
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage/raftlog"
+)
+
+const (
+	// tickInterval is the period of each leader's upkeep. heartbeatInterval is that of node
+	// heartbeats, and of the ticks of an idle node, whose CPU use is mostly wake-ups.
+	tickInterval      = 100 * time.Millisecond
+	heartbeatInterval = 2 * tickInterval
+	// waitInterval is the timer resolution while a replica has no leader or has blocked proposals.
+	waitInterval = 10 * time.Millisecond
+)
+
+// Environment performs the I/O of a Core. No method may block or call back into the Core.
+type Environment interface {
+	// GetElapsed returns monotonic time, and GetWallTime the wall clock.
+	GetElapsed() time.Duration
+	GetWallTime() time.Time
+	// Send takes payload, and returns an empty buffer for the next one, or nil. It may lose payload,
+	// but must not reorder or duplicate it.
+	Send(to base.NodeID, payload []byte) (spare []byte)
+	// FetchEntries runs fetch.Read in the background and then calls Core.FinishFetch.
+	FetchEntries(fetch *Fetch)
+	RemoveLogBefore(segment uint32)
+	// Apply queues task. The tasks of one group run in order.
+	Apply(task *ApplyTask)
+	// GetDurableIndex returns the applied index of group that survives a power loss.
+	GetDurableIndex(group base.GroupID) uint64
+	RequestFlush()
+	// SendState streams the applied state to a replica and then calls Core.FinishTransfer.
+	SendState(transfer Transfer)
+	// UpdateStatus reports a change of leader, term or membership. IsServing is never set.
+	UpdateStatus(status ReplicaStatus)
+	// BreakHold opens the apply gate, because this node won the election of a shard.
+	BreakHold()
+}
+
+// CoreConfig configures a Core.
+type CoreConfig struct {
+	Node        base.NodeID
+	Environment Environment
+	Random      *rand.Rand
+	Logger      *slog.Logger
+	// RetainedLogBytes is the size above which old log segments are removed.
+	RetainedLogBytes int64
+	// QueueBytes bounds the uncommitted proposals, and separately the entries that await apply.
+	// Twice as much may wait for the log.
+	QueueBytes int64
+}
+
+// Core is the replication logic of one node. It is not safe for concurrent use. After any inputs,
+// the caller runs Flush, then TakeCompleted, and passes TakeLogWrite to the log.
+type Core struct {
+	CoreConfig
+	now time.Duration
+
+	replicas map[base.GroupID]*replica
+	// ordered holds the replicas by ascending group, so that iteration is deterministic.
+	ordered []*replica
+	// removed holds the highest removed replica id of each group.
+	removed map[base.GroupID]base.ReplicaID
+	// dirty replicas may have Raft output. proposing replicas have queued proposals.
+	dirty, proposing []*replica
+	completed        []Completer
+
+	peerSet
+	logWriter
+
+	nextTickTime time.Duration
+	// nextWaitTime is when election timers and queued proposals are next examined, or 0.
+	nextWaitTime time.Duration
+
+	encoder          proposalEncoder
+	uncommittedBytes int64
+	// applyBytes is the size of the queued apply tasks. ApplyTask.Complete lowers it.
+	applyBytes atomic.Int64
+
+	confirmationRound uint64
+	suspendedUntil    time.Duration
+	isHandingOver     bool
+	isDiskFull        bool
+	transferCount     int
+	// divergence wraps ErrDiverged once a leader has contradicted an applied entry.
+	divergence error
+}
+
+// NewCore builds a Core from a replayed log. It returns an error that wraps base.ErrCorrupt if the
+// log and the applied state do not fit together.
+func NewCore(config CoreConfig, recovery *Recovery) (*Core, error) {
+	c := &Core{
+		CoreConfig: config,
+		now:        config.Environment.GetElapsed(),
+		replicas:   map[base.GroupID]*replica{},
+		removed:    recovery.removed,
+	}
+	c.startPeers(recovery.seenSequences)
+	c.startLog(recovery)
+	for _, group := range recovery.ListGroups() {
+		stored := recovery.groups[group]
+		wasInstalled, err := stored.reconcile(group)
+		if err != nil {
+			return nil, err
+		}
+		r, err := c.addReplica(group, stored)
+		if err != nil {
+			return nil, err
+		}
+		if wasInstalled {
+			c.writeReset(r)
+		}
+	}
+	c.writeCheckpoint()
+	return c, nil
+}
+
+// Flush runs the timers that are due and turns all inputs since the last call into output.
+func (c *Core) Flush() {
+	c.now = c.Environment.GetElapsed()
+	if c.now >= c.nextTickTime {
+		c.runTick()
+	}
+	if c.nextWaitTime != 0 && c.now >= c.nextWaitTime {
+		c.nextWaitTime = 0
+		c.updateAvailability()
+		for _, r := range c.ordered {
+			c.runElectionTimer(r)
+		}
+	}
+	c.processDirty()
+	c.proposeQueued()
+	c.processDirty()
+	c.sendBatches()
+}
+
+// GetDeadline returns the monotonic time at which Flush must next be called.
+func (c *Core) GetDeadline() time.Duration {
+	if c.nextWaitTime != 0 {
+		return min(c.nextWaitTime, c.nextTickTime)
+	}
+	return c.nextTickTime
+}
+
+// TakeCompleted returns the requests that have an outcome. The caller completes each of them.
+func (c *Core) TakeCompleted() []Completer {
+	completed := c.completed
+	c.completed = nil
+	return completed
+}
+
+// SetDiskFull tells the Core whether the local disk is nearly full.
+func (c *Core) SetDiskFull(isFull bool) { c.isDiskFull = isFull }
+
+// Stop fails all outstanding requests. The Core must not be flushed afterwards.
+func (c *Core) Stop() {
+	for _, r := range c.ordered {
+		c.abandonRequests(r, ErrNotProposed)
+	}
+}
+
+func (c *Core) runTick() {
+	c.tickPeers()
+	handOverBudget, isIdle := maxLeaderTransfersPerTick, c.isExpired(c.progressTime, heartbeatInterval)
+	for _, r := range c.ordered {
+		c.expireProposals(r)
+		r.log.dropUnusedWindow()
+		if r.install != nil {
+			continue
+		}
+		c.tickConfirmations(r)
+		if r.isLeader() {
+			c.tickLeader(r, &handOverBudget)
+			isIdle = isIdle && r.isQuiescent
+		} else {
+			c.tickFollower(r)
+		}
+	}
+	c.tickLog()
+	if c.nextTickTime = c.now + tickInterval; isIdle {
+		c.nextTickTime = c.now + heartbeatInterval
+	}
+}
+
+// scheduleWait makes the short timers run within delay.
+func (c *Core) scheduleWait(delay time.Duration) {
+	if deadline := c.now + max(delay, 1); c.nextWaitTime == 0 || deadline < c.nextWaitTime {
+		c.nextWaitTime = deadline
+	}
+}
+
+func (c *Core) markDirty(r *replica) {
+	if !r.isDirty {
+		r.isDirty = true
+		c.dirty = append(c.dirty, r)
+	}
+}
+
+func (c *Core) processDirty() {
+	for index := 0; index < len(c.dirty); index++ {
+		r := c.dirty[index]
+		c.processReplica(r)
+		r.isDirty = false
+	}
+	clear(c.dirty)
+	c.dirty = c.dirty[:0]
+}
+
+func (c *Core) findOrderedIndex(group base.GroupID) int {
+	index, _ := slices.BinarySearchFunc(c.ordered, group, func(r *replica, group base.GroupID) int {
+		return cmp.Compare(r.group, group)
+	})
+	return index
+}
+
+// ReadLogFunc fills buffer from the log at position.
+type ReadLogFunc func(buffer []byte, position raftlog.Position) error

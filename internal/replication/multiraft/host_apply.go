@@ -1,0 +1,207 @@
+package multiraft
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+)
+
+// Waking a worker costs more than applying a few small entries, so another one starts only when
+// the running ones have this much work queued each, or have left work waiting for this long.
+const (
+	bytesPerApplyWorker = 32 << 10
+	maxApplyDelay       = 200 * time.Microsecond
+	// maxApplyBatchBytes bounds one commit, and so the wait for the gate to close.
+	maxApplyBatchBytes = 256 << 10
+	// maxReadingWorkerCount bounds the workers that are replaced while they wait for the disk.
+	maxReadingWorkerCount = 128
+)
+
+// getApplyWorkerCount returns the number of workers that run at once, without those that wait for the disk.
+func getApplyWorkerCount() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
+
+// applyQueue is a replica's state in its applyPool, guarded by the pool's mutex.
+type applyQueue struct {
+	tasks []*ApplyTask
+	// isScheduled is set while the replica is in the ready list or being applied.
+	isScheduled bool
+	readyTime   time.Time
+	idleWaiters []chan struct{}
+}
+
+// applyPool applies committed entries. Groups run in parallel, and each group's tasks in order.
+type applyPool struct {
+	host        *Host
+	gate        *gate
+	workerCount int
+	wakeups     chan struct{}
+
+	mutex       sync.Mutex
+	ready       []*hostedReplica
+	readyBytes  int64
+	activeCount int
+	// readingCount workers wait for the disk, and are not in activeCount. addedCount workers were
+	// started to replace such ones.
+	readingCount, addedCount int
+}
+
+func newApplyPool(host *Host, gate *gate, workerCount int) *applyPool {
+	return &applyPool{host: host, gate: gate, workerCount: workerCount, wakeups: make(chan struct{}, workerCount+maxReadingWorkerCount)}
+}
+
+func (p *applyPool) start() {
+	for range p.workerCount {
+		p.host.background.Go(p.runWorker)
+	}
+}
+
+// add queues task. No worker is woken until dispatch.
+func (p *applyPool) add(hosted *hostedReplica, task *ApplyTask) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	hosted.tasks = append(hosted.tasks, task)
+	p.readyBytes += task.byteCount
+	if !hosted.isScheduled {
+		hosted.isScheduled, hosted.readyTime = true, time.Now()
+		p.ready = append(p.ready, hosted)
+	}
+}
+
+func (p *applyPool) dispatch() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dispatchLocked()
+}
+
+func (p *applyPool) dispatchLocked() {
+	if len(p.ready) == 0 || p.activeCount >= p.workerCount || p.activeCount+p.readingCount == p.workerCount+p.addedCount {
+		return
+	}
+	if p.readyBytes >= int64(p.activeCount)*bytesPerApplyWorker || time.Since(p.ready[0].readyTime) > time.Duration(p.activeCount)*maxApplyDelay {
+		p.activeCount++
+		p.wakeups <- struct{}{}
+	}
+}
+
+// BeginRead implements storage.ReadObserver. Another worker takes over, so that a read from disk
+// delays only its own group.
+func (p *applyPool) BeginRead() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.activeCount--
+	if p.readingCount++; p.addedCount < min(p.readingCount, maxReadingWorkerCount) {
+		p.addedCount++
+		p.host.background.Go(p.runWorker)
+	}
+	p.dispatchLocked()
+}
+
+// EndRead implements storage.ReadObserver.
+func (p *applyPool) EndRead() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.activeCount++
+	p.readingCount--
+}
+
+func (p *applyPool) runWorker() {
+	var tasks []*ApplyTask
+	for {
+		select {
+		case <-p.wakeups:
+		case <-p.host.lifetime.Done():
+			return
+		}
+		var hosted *hostedReplica
+		for {
+			if hosted, tasks = p.takeNext(hosted, tasks[:0]); hosted == nil {
+				break
+			}
+			if err := p.applyTasks(hosted, tasks); err != nil {
+				p.host.fail(err)
+				return
+			}
+			clear(tasks)
+		}
+	}
+}
+
+// takeNext releases finished, and returns the next replica with its tasks appended to tasks.
+func (p *applyPool) takeNext(finished *hostedReplica, tasks []*ApplyTask) (*hostedReplica, []*ApplyTask) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if finished != nil && len(finished.tasks) > 0 {
+		finished.readyTime = time.Now()
+		p.ready = append(p.ready, finished)
+	} else if finished != nil {
+		for _, waiter := range finished.idleWaiters {
+			close(waiter)
+		}
+		finished.isScheduled, finished.idleWaiters = false, nil
+	}
+	if len(p.ready) == 0 || p.activeCount > p.workerCount || p.host.lifetime.Err() != nil {
+		p.activeCount--
+		return nil, tasks
+	}
+	hosted := p.ready[0]
+	p.ready = p.ready[1:]
+	for byteCount := int64(0); len(tasks) < len(hosted.tasks) && byteCount < maxApplyBatchBytes; {
+		task := hosted.tasks[len(tasks)]
+		tasks, byteCount = append(tasks, task), byteCount+task.byteCount
+		p.readyBytes -= task.byteCount
+	}
+	remainingCount := copy(hosted.tasks, hosted.tasks[len(tasks):])
+	clear(hosted.tasks[remainingCount:])
+	hosted.tasks = hosted.tasks[:remainingCount]
+	p.dispatchLocked()
+	return hosted, tasks
+}
+
+// applyTasks executes outside the gate, where it may read the disk, and commits inside it.
+func (p *applyPool) applyTasks(hosted *hostedReplica, tasks []*ApplyTask) error {
+	batch := hosted.storage.NewBatch()
+	batch.ReadObserver = p
+	for _, task := range tasks {
+		if err := task.Execute(hosted.machine, batch); err != nil {
+			return err
+		}
+	}
+	applied := tasks[len(tasks)-1].Applied
+	p.gate.enter()
+	err := batch.Commit(applied)
+	p.gate.exit()
+	if err != nil {
+		return err
+	}
+	hosted.machine.Publish()
+	if hosted.appliedTerm.Load() != applied.Term {
+		hosted.appliedTerm.Store(applied.Term)
+		p.host.replicas.changes.Notify()
+	}
+	for _, task := range tasks {
+		if task.Complete() {
+			syncutil.Wake(p.host.proposals.signal)
+		}
+	}
+	return nil
+}
+
+// waitUntilIdle returns once all queued tasks of hosted are applied.
+func (p *applyPool) waitUntilIdle(hosted *hostedReplica) error {
+	idle := make(chan struct{})
+	p.mutex.Lock()
+	if hosted.isScheduled {
+		hosted.idleWaiters = append(hosted.idleWaiters, idle)
+	} else {
+		close(idle)
+	}
+	p.mutex.Unlock()
+	select {
+	case <-idle:
+		return nil
+	case <-p.host.lifetime.Done():
+		return ErrStopped
+	}
+}

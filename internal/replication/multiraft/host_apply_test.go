@@ -1,0 +1,73 @@
+package multiraft
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+func TestBlockedDiskReadsDelayNeitherOtherGroupsNorAHold(t *testing.T) {
+	const blockedGroupCount = 40
+	var isBlocking atomic.Bool
+	var blockedCount atomic.Int32
+	unblocked := make(chan struct{})
+	engine, err := storage.Open("engine", storage.Options{FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isBlocking.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+			blockedCount.Add(1)
+			<-unblocked
+		}
+		return nil
+	}))})
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	peers := transport.New(listener, transport.Options{Resolve: func(base.NodeID) string { return "" }})
+	peers.SetIdentity("test", 1)
+	host, err := Open(Config{
+		Node: 1, LogDirectory: t.TempDir(), Engine: engine, Transport: peers, Logger: slog.New(slog.DiscardHandler),
+		OpenStateMachine: func(base.GroupID, storage.Reader) (StateMachine, error) { return counterMachine{}, nil },
+	})
+	must(t, err)
+	host.Start()
+	unblock := sync.OnceFunc(func() { close(unblocked) })
+	defer func() {
+		unblock()
+		must(t, errors.Join(peers.Close(), host.Close(), engine.Close()))
+	}()
+	c := &testCluster{t: t}
+	write := func(shard base.ShardID) {
+		c.waitUntil("a write to succeed", func() bool {
+			_, err := host.Execute(base.NewGroupID(1, shard), []byte{1})
+			return err == nil
+		})
+	}
+	replica := base.NewReplicaID(1, 1)
+	for shard := range base.ShardID(blockedGroupCount + 1) {
+		must(t, host.CreateReplica(base.NewGroupID(1, shard+1), replica, []base.ReplicaID{replica}))
+		write(shard + 1)
+		must(t, engine.Flush()) // Each group gets a file of its own.
+	}
+	// After this, only the counter of the last group is in memory.
+	write(blockedGroupCount + 1)
+	isBlocking.Store(true)
+	for shard := range base.ShardID(blockedGroupCount) {
+		host.Propose(&Proposal{Group: base.NewGroupID(1, shard+1), Command: []byte{1}, Done: CompleterFunc(func() {})})
+	}
+	c.waitUntil("more blocked reads than workers", func() bool { return int(blockedCount.Load()) > getApplyWorkerCount() })
+	write(blockedGroupCount + 1)
+	hold, err := host.Hold(time.Minute)
+	must(t, err)
+	hold.Release()
+}

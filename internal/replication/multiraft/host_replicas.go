@@ -1,0 +1,196 @@
+package multiraft
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// hostedReplica is the part of a replica that lives outside the Core.
+type hostedReplica struct {
+	group   base.GroupID
+	id      base.ReplicaID
+	storage *storage.Group
+	pool    *applyPool
+	status  atomic.Pointer[ReplicaStatus]
+	// appliedTerm is the term of the last entry applied by this process.
+	appliedTerm atomic.Uint64
+
+	// Every request reads the fields above, and every apply writes those below.
+	_ cpu.CacheLinePad
+
+	// machine belongs to the apply worker that runs the replica, or to an installation.
+	machine StateMachine
+	applyQueue
+}
+
+// replicaTable is the registry of hosted replicas. Lookups take no lock.
+type replicaTable struct {
+	byGroup sync.Map
+	// lifecycle holds a *sync.Mutex per group, which orders creation, installation and removal.
+	lifecycle sync.Map
+	changes   syncutil.Notifier
+}
+
+func (t *replicaTable) get(group base.GroupID) *hostedReplica {
+	value, _ := t.byGroup.Load(group)
+	hosted, _ := value.(*hostedReplica)
+	return hosted
+}
+
+func (t *replicaTable) lockLifecycle(group base.GroupID) (unlock func()) {
+	value, _ := t.lifecycle.LoadOrStore(group, &sync.Mutex{})
+	mutex, _ := value.(*sync.Mutex)
+	mutex.Lock()
+	return mutex.Unlock
+}
+
+// Changes returns a channel that is closed at the next change of any replica's status. Call it
+// before reading the status.
+func (h *Host) Changes() <-chan struct{} { return h.replicas.changes.Changes() }
+
+func (h *Host) describeReplica(hosted *hostedReplica) ReplicaStatus {
+	status := *hosted.status.Load()
+	status.IsServing = status.Leader == h.config.Node && status.Term == hosted.appliedTerm.Load()
+	return status
+}
+
+// GetStatus returns the status of the local replica of group, if there is one.
+func (h *Host) GetStatus(group base.GroupID) (ReplicaStatus, bool) {
+	hosted := h.replicas.get(group)
+	if hosted == nil {
+		return ReplicaStatus{}, false
+	}
+	return h.describeReplica(hosted), true
+}
+
+// GetServingTerm returns the term in which this node leads group, if it has applied an entry of that
+// term. State read after this call is current if a later Confirmation of the term succeeds.
+func (h *Host) GetServingTerm(group base.GroupID) (uint64, bool) {
+	status, _ := h.GetStatus(group)
+	return status.Term, status.IsServing
+}
+
+// GetLeader returns the leader that the local replica of group knows, or 0.
+func (h *Host) GetLeader(group base.GroupID) base.NodeID {
+	status, _ := h.GetStatus(group)
+	return status.Leader
+}
+
+// ListReplicas returns the status of all local replicas, by ascending group.
+func (h *Host) ListReplicas() (statuses []ReplicaStatus) {
+	for _, value := range h.replicas.byGroup.Range {
+		if hosted, isReplica := value.(*hostedReplica); isReplica {
+			statuses = append(statuses, h.describeReplica(hosted))
+		}
+	}
+	slices.SortFunc(statuses, func(a, b ReplicaStatus) int { return cmp.Compare(a.Group, b.Group) })
+	return statuses
+}
+
+// SetTarget sets the membership that group converges on while this node leads it. It does nothing
+// if the node has no replica of group.
+func (h *Host) SetTarget(group base.GroupID, target Target) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	h.core.SetTarget(group, target)
+}
+
+func (h *Host) openReplica(group base.GroupID, id base.ReplicaID) error {
+	stored, err := h.config.Engine.OpenGroup(group)
+	if err != nil {
+		return err
+	}
+	hosted := &hostedReplica{group: group, id: id, storage: stored, pool: h.shardPool}
+	if group == base.SystemGroup {
+		hosted.pool = h.systemPool
+	}
+	hosted.status.Store(&ReplicaStatus{Group: group, Replica: id})
+	if err := h.openStateMachine(hosted); err != nil {
+		return err
+	}
+	h.replicas.byGroup.Store(group, hosted)
+	return nil
+}
+
+func (h *Host) openStateMachine(hosted *hostedReplica) error {
+	return hosted.storage.View(func(reader storage.Reader) (err error) {
+		if hosted.machine, err = h.config.OpenStateMachine(hosted.group, reader); err != nil {
+			return fmt.Errorf("open the state machine of %s: %w", hosted.group, err)
+		}
+		return nil
+	})
+}
+
+// runDurably runs input and waits until the Core completes done.
+func (h *Host) runDurably(input func(core *Core, done Completer) error) error {
+	durable := make(chan struct{})
+	var err error
+	if !h.run(func(core *Core) { err = input(core, CompleterFunc(func() { close(durable) })) }) {
+		return ErrStopped
+	}
+	if err != nil {
+		return err
+	}
+	select {
+	case <-durable:
+		return nil
+	case <-h.lifetime.Done():
+		return ErrStopped
+	}
+}
+
+// CreateReplica durably creates a replica, unless it exists. With initialVoters it starts a new
+// group from the state that the engine holds; without, it waits for a state transfer. It must be
+// called after Start. Concurrent calls share one sync.
+func (h *Host) CreateReplica(group base.GroupID, id base.ReplicaID, initialVoters []base.ReplicaID) error {
+	defer h.replicas.lockLifecycle(group)()
+	if hosted := h.replicas.get(group); hosted != nil && hosted.id == id {
+		return nil
+	}
+	h.coreMutex.Lock()
+	err := h.core.checkNewReplica(group, id)
+	h.coreMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := h.openReplica(group, id); err != nil {
+		return err
+	}
+	return h.runDurably(func(core *Core, done Completer) error { return core.CreateReplica(group, id, initialVoters, done) })
+}
+
+// RemoveReplica stops the replica of group for good and erases its state, if its id is at most id.
+// It must be called after Start.
+func (h *Host) RemoveReplica(group base.GroupID, id base.ReplicaID) error {
+	defer h.replicas.lockLifecycle(group)()
+	hosted := h.replicas.get(group)
+	if hosted == nil || hosted.id > id {
+		return nil
+	}
+	err := h.runDurably(func(core *Core, done Completer) error {
+		core.RemoveReplica(group, id, done)
+		h.replicas.byGroup.Delete(group)
+		return nil
+	})
+	h.replicas.changes.Notify()
+	if err == nil {
+		err = hosted.pool.waitUntilIdle(hosted)
+	}
+	if err == nil {
+		err = fault.Inject("multiraft.replica.drop")
+	}
+	if err != nil {
+		return err
+	}
+	return h.config.Engine.DropGroup(group)
+}

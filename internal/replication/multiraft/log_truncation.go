@@ -1,0 +1,85 @@
+package multiraft
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/lirawell/stillpoint/internal/storage/raftlog"
+)
+
+// laggingRetentionFactor is how many times RetainedLogBytes the log may grow for a live follower
+// that is catching up. Truncating earlier would restart its state transfer.
+const laggingRetentionFactor = 4
+
+type segmentSize struct {
+	number    uint32
+	byteCount int64
+}
+
+func recordFrame(segments []segmentSize, position raftlog.Position, byteCount int) []segmentSize {
+	if len(segments) == 0 || segments[len(segments)-1].number != position.Segment() {
+		segments = append(segments, segmentSize{number: position.Segment()})
+	}
+	segments[len(segments)-1].byteCount += int64(byteCount)
+	return segments
+}
+
+// GetLogBytes returns the size of the retained log.
+func (c *Core) GetLogBytes() (byteCount int64) {
+	for _, segment := range c.segments {
+		byteCount += segment.byteCount
+	}
+	return byteCount
+}
+
+// truncateLog removes the oldest segments once the log exceeds RetainedLogBytes. An entry is
+// removed only when the engine has made its effect durable.
+func (c *Core) truncateLog() {
+	totalBytes := c.GetLogBytes()
+	if totalBytes <= c.RetainedLogBytes || slices.ContainsFunc(c.ordered, func(r *replica) bool { return r.install != nil }) {
+		return
+	}
+	count := 0
+	for remaining := totalBytes; remaining > c.RetainedLogBytes*3/4 && count < len(c.segments)-1; count++ {
+		remaining -= c.segments[count].byteCount
+	}
+	goal := c.segments[count].number
+	firstKept, needsFlush := goal, false
+	for _, r := range c.ordered {
+		lastOldIndex := r.log.findLastIndexBefore(goal)
+		if lastOldIndex == r.log.compactedIndex {
+			continue
+		}
+		removableIndex := max(c.Environment.GetDurableIndex(r.group), r.log.compactedIndex)
+		needsFlush = needsFlush || removableIndex < min(lastOldIndex, r.log.appliedIndex)
+		if lastOldIndex > r.log.appliedIndex && r.lastWrite <= c.finishedWriteCount {
+			// Uncommitted entries of a group without a quorum would keep the segment forever.
+			c.writeEntries(r, slices.Clone(r.log.unapplied), true, nil)
+		}
+		if r.isLeader() && r.retainedIndex > r.log.compactedIndex && totalBytes < laggingRetentionFactor*c.RetainedLogBytes {
+			removableIndex = min(removableIndex, r.retainedIndex-1)
+		}
+		if removableIndex < lastOldIndex {
+			firstKept = min(firstKept, r.log.getLocation(removableIndex+1).position.Segment())
+		}
+	}
+	if needsFlush {
+		c.Environment.RequestFlush()
+	}
+	if firstKept <= c.segments[0].number {
+		return
+	}
+	for _, r := range c.ordered {
+		r.log.compact(r.log.findLastIndexBefore(firstKept))
+	}
+	c.segments = slices.DeleteFunc(c.segments, func(segment segmentSize) bool { return segment.number < firstKept })
+	c.writeCheckpoint()
+	c.next.removedBefore = firstKept
+}
+
+// findLastIndexBefore returns the last index stored before segment, or the compacted index.
+func (l *replicaLog) findLastIndexBefore(segment uint32) uint64 {
+	return l.compactedIndex + uint64(sort.Search(len(l.locations), func(offset int) bool {
+		return l.locations[offset].position.Segment() >= segment
+	}))
+}

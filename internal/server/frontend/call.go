@@ -1,0 +1,161 @@
+package frontend
+
+import (
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
+)
+
+// callKind says where the reply of a call comes from.
+type callKind uint8
+
+const (
+	callLocal       callKind = iota // reply is already encoded
+	callOperation                   // request, with one operation
+	callExec                        // request, interleaved with execReplies, unless reply is set
+	callTransaction                 // transaction
+)
+
+const (
+	callOverheadBytes = int(unsafe.Sizeof(call{}))
+	// maxRecycledBytes keeps calls that hold large buffers out of callPool.
+	maxRecycledBytes = 8 << 10
+	maxRecycledCount = 64
+)
+
+// call is one request, from parsing until its reply is encoded. It belongs to the reader until it
+// is submitted, to a service until Complete, and then to the writer.
+type call struct {
+	kind        callKind
+	version     resp.Version
+	isWrite     bool
+	slot        base.Slot
+	arrivalTime time.Time
+	// valueCount is the number of stored values that the reply can contain, if the call goes through the log.
+	valueCount int
+	// byteCount is the memory charged for the call: its arguments, and later also its reply.
+	byteCount int
+
+	// These fields are guarded by pipeline.mutex.
+	pipeline   *pipeline
+	next       *call
+	sequence   uint64
+	isFinished bool
+
+	reply []byte
+	// isReplyShared is set if reply is a cached encoding, which must not be reused as a buffer.
+	isReplyShared bool
+	// execReplies has one element per queued command: its encoded reply, or nil for an operation.
+	execReplies [][]byte
+	// firstReply and firstOperation back the lists of request, in adjacent cache lines.
+	firstReply     [1]kv.Reply
+	request        kv.Request
+	firstOperation [1]kv.Operation
+	transaction    txn.Request
+}
+
+// callPool holds lists of calls that are linked by next and not yet reset. The reader resets a whole
+// list at once, so that the cache misses overlap, and the writer does not modify its calls.
+var callPool sync.Pool
+
+func (c *connection) newCall() *call {
+	if c.spareCalls == nil {
+		c.spareCalls = takeCalls()
+	}
+	call := c.spareCalls
+	c.spareCalls, call.next = call.next, nil
+	call.version, call.arrivalTime, call.byteCount = c.version, c.arrivalTime, callOverheadBytes
+	return call
+}
+
+// takeCalls returns a list of at least one unused call.
+func takeCalls() *call {
+	first, _ := callPool.Get().(*call)
+	if first == nil {
+		first = &call{}
+		first.request.Done, first.transaction.Done = first, first
+		first.request.Operations, first.request.Replies = first.firstOperation[:0], first.firstReply[:0]
+	}
+	for current := first; current != nil; current = current.next {
+		current.reset()
+	}
+	return first
+}
+
+// releaseSpareCalls keeps a connection that waits for a request from holding unused calls.
+func (c *connection) releaseSpareCalls() {
+	if c.spareCalls != nil {
+		callPool.Put(c.spareCalls)
+		c.spareCalls = nil
+	}
+}
+
+// reset keeps only the call's small buffers.
+func (c *call) reset() {
+	clear(c.request.Operations)
+	clear(c.request.Replies)
+	c.request.Operations, c.request.Replies, c.request.IsOrdered, c.request.Err = c.request.Operations[:0], c.request.Replies[:0], false, nil
+	if len(c.transaction.Steps) > 0 || c.transaction.ID != nil {
+		clear(c.transaction.Steps)
+		c.transaction.Steps, c.transaction.ID, c.transaction.Pipeline, c.transaction.Err = c.transaction.Steps[:0], nil, nil, nil
+	}
+	c.kind, c.isWrite, c.valueCount, c.reply = callLocal, false, 0, c.reply[:0]
+	c.pipeline, c.isFinished = nil, false
+}
+
+// recycledCalls collects the calls whose replies are encoded into lists for callPool.
+type recycledCalls struct {
+	first, last *call
+	count       int
+}
+
+func (r *recycledCalls) add(finished *call) {
+	if finished.byteCount > maxRecycledBytes || finished.isReplyShared || finished.kind == callExec {
+		r.flush()
+		return
+	}
+	// Consecutive calls of a pipeline are already linked.
+	if r.count++; r.first == nil {
+		r.first = finished
+	}
+	if r.last = finished; r.count == maxRecycledCount {
+		r.flush()
+	}
+}
+
+func (r *recycledCalls) flush() {
+	if r.first != nil {
+		r.last.next = nil
+		callPool.Put(r.first)
+		*r = recycledCalls{}
+	}
+}
+
+// Complete implements multiraft.Completer.
+func (c *call) Complete() { c.pipeline.finish(c, measureReplies(c.request.Replies)) }
+
+// setError makes the call a local one that replies with err.
+func (c *call) setError(err error) {
+	c.kind, c.valueCount, c.reply = callLocal, 0, appendErrorReply(c.reply[:0], err)
+}
+
+func (c *call) setOK() { c.reply = resp.AppendSimpleString(c.reply, "OK") }
+
+func measureReplies(replies []kv.Reply) (byteCount int) {
+	for index := range replies {
+		byteCount += int(unsafe.Sizeof(kv.Reply{})) + len(replies[index].Bytes) + measureReplies(replies[index].Elements)
+	}
+	return byteCount
+}
+
+func measureArguments(arguments [][]byte) (byteCount int) {
+	for _, argument := range arguments {
+		byteCount += int(unsafe.Sizeof(argument)) + len(argument)
+	}
+	return byteCount
+}

@@ -1,0 +1,205 @@
+package frontend
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+const (
+	// maxNameBytes exceeds the length of every command name and option.
+	maxNameBytes = 24
+	// maxQuotedBytes limits the client input that an error reply repeats.
+	maxQuotedBytes = 128
+)
+
+// nameBuffer lets a command name or an option be compared in lower case without an allocation.
+type nameBuffer [maxNameBytes]byte
+
+// toLower returns name in lower case, truncated to maxNameBytes.
+func (b *nameBuffer) toLower(name []byte) []byte {
+	lower := b[:copy(b[:], name)]
+	for index, character := range lower {
+		if 'A' <= character && character <= 'Z' {
+			lower[index] += 'a' - 'A'
+		}
+	}
+	return lower
+}
+
+// truncate returns the part of argument that an error reply quotes. As in Valkey, a NUL byte ends it.
+func truncate(argument []byte) []byte {
+	quoted, _, _ := bytes.Cut(argument[:min(len(argument), maxQuotedBytes)], []byte{0})
+	return quoted
+}
+
+// findCommand returns the command or subcommand that arguments name. It also returns the command
+// with an error about the number of arguments.
+func findCommand(arguments [][]byte) (*command, error) {
+	var buffer nameBuffer
+	command := commandsByName[string(buffer.toLower(arguments[0]))]
+	if command == nil || strings.Contains(command.name, "|") {
+		var quoted strings.Builder
+		for _, argument := range arguments[1:] {
+			if quoted.Len() < maxQuotedBytes {
+				fmt.Fprintf(&quoted, "'%s' ", truncate(argument[:min(len(argument), maxQuotedBytes-quoted.Len())]))
+			}
+		}
+		return nil, newReplyError("ERR unknown command '%s', with args beginning with: %s", truncate(arguments[0]), quoted.String())
+	}
+	if command.subcommands != nil && len(arguments) > 1 {
+		parent := command
+		if command = commandsByName[parent.name+"|"+string(buffer.toLower(arguments[1]))]; command == nil {
+			return nil, newUnknownSubcommandError(parent, arguments[1])
+		}
+	}
+	if command.arity > 0 && len(arguments) != command.arity || len(arguments) < -command.arity {
+		return command, newArityError(command.name)
+	}
+	return command, nil
+}
+
+func newUnknownSubcommandError(parent *command, name []byte) error {
+	var names []string
+	for _, subcommand := range parent.subcommands {
+		names = append(names, strings.ToUpper(strings.TrimPrefix(subcommand.name, parent.name+"|")))
+	}
+	return newReplyError("ERR unknown subcommand '%s'. %s supports %s.", truncate(name), strings.ToUpper(parent.name), strings.Join(names, ", "))
+}
+
+// dispatch enqueues exactly one call for a request.
+func (c *connection) dispatch(arguments [][]byte) {
+	call := c.newCall()
+	command, err := findCommand(arguments)
+	if err == nil {
+		err = c.authorize(command)
+	}
+	switch {
+	case command == nil && isHTTPRequest(arguments[0]):
+		// A web page can make a browser post text to this port. The body must not run as commands.
+		countDisconnect(reasonProtocolError)
+		c.isClosing = true
+		call.setError(replyError("ERR Protocol error: this port serves RESP; HTTP is on the admin port"))
+	case err != nil && command != nil && command.name == "exec" && c.multi.isOpen:
+		c.resetMulti()
+		call.setError(newReplyError("EXECABORT Transaction discarded because of: %s", strings.TrimPrefix(err.Error(), "ERR ")))
+	case err != nil:
+		c.reject(call, err)
+	case c.multi.isOpen && command.inMulti != multiImmediate:
+		if err := c.queueCommand(call, command, arguments); err != nil {
+			c.reject(call, err)
+		}
+	default:
+		if err := c.execute(call, command, arguments); err != nil {
+			call.setError(err)
+		}
+	}
+	c.enqueue(call)
+}
+
+// reject sets the reply of call to err, which also makes a following EXEC fail.
+func (c *connection) reject(call *call, err error) *call {
+	c.multi.hasError = c.multi.isOpen
+	call.setError(err)
+	return call
+}
+
+func isHTTPRequest(name []byte) bool {
+	return strings.EqualFold(string(truncate(name)), "post") || strings.EqualFold(string(truncate(name)), "host:")
+}
+
+func (c *connection) authorize(command *command) error {
+	switch {
+	case command.role == 0 || c.user.HasRole(command.role):
+		return nil
+	case !c.user.HasRole(auth.RoleAny):
+		return errNotAuthenticated
+	default:
+		return newReplyError("NOPERM User %s has no permissions to run the '%s' command", c.user.Name, command.name)
+	}
+}
+
+func (c *connection) execute(call *call, command *command, arguments [][]byte) (err error) {
+	if command.handle != nil {
+		return command.handle(c, call, arguments)
+	}
+	if call.slot, err = command.findSlot(arguments); err != nil {
+		return err
+	}
+	if err := call.addOperation(command, arguments); err != nil {
+		return err
+	}
+	if call.request.Group, err = c.route(call.slot); err != nil {
+		return err
+	}
+	call.kind = callOperation
+	c.orderRequest(call)
+	return nil
+}
+
+// getLastKeyIndex returns the position of the last key among argumentCount arguments.
+func (l keyLayout) getLastKeyIndex(argumentCount int) int {
+	if l.last < 0 {
+		return argumentCount - 1
+	}
+	return l.last
+}
+
+// findSlot checks the keys among arguments and returns their common slot.
+func (c *command) findSlot(arguments [][]byte) (slot base.Slot, err error) {
+	for index := c.keys.first; index <= c.keys.getLastKeyIndex(len(arguments)); index += c.keys.step {
+		if err := checkKey(arguments[index]); err != nil {
+			return 0, err
+		}
+		keySlot := base.ComputeSlot(arguments[index])
+		if index > c.keys.first && keySlot != slot {
+			return 0, errCrossSlot
+		}
+		slot = keySlot
+	}
+	return slot, nil
+}
+
+func checkKey(key []byte) error     { return checkSize("key", key, kv.MaxKeyBytes) }
+func checkValue(value []byte) error { return checkSize("value", value, kv.MaxValueBytes) }
+
+func checkSize(name string, argument []byte, maxBytes int) error {
+	if len(argument) > maxBytes {
+		return newReplyError("ERR %s of %d bytes exceeds the %s limit of %s", name, len(argument), name, resp.FormatSize(maxBytes))
+	}
+	return nil
+}
+
+// addOperation parses a command that has a code, and appends its operation to the call's request.
+func (c *call) addOperation(command *command, arguments [][]byte) error {
+	operations := append(c.request.Operations, kv.Operation{Code: command.code})
+	operation := &operations[len(operations)-1]
+	if command.keys == oneKey {
+		operation.Key = arguments[1]
+	} else {
+		// The reader reuses the outer slice for the next request of the batch.
+		operation.Keys = slices.Clone(arguments[1:])
+	}
+	if command.parse != nil {
+		if err := command.parse(operation, arguments); err != nil {
+			*operation = kv.Operation{}
+			return err
+		}
+	}
+	c.request.Operations = operations
+	c.isWrite = c.isWrite || operation.Code.IsWrite()
+	c.byteCount += measureArguments(arguments)
+	switch code := operation.Code; {
+	case code == kv.CodeMultiGet:
+		c.valueCount += min(len(operation.Keys), kv.MaxReplyBytes/kv.MaxValueBytes)
+	case code == kv.CodeGet || code == kv.CodeGetRange || code == kv.CodeGetDelete || operation.Flags&kv.FlagGet != 0:
+		c.valueCount++
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package frontend
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/network/resp"
+)
+
+func handleInfo(c *connection, call *call, arguments [][]byte) error {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		return err
+	}
+	server, loading := c.server, 1
+	if server.router.isAttached.Load() {
+		loading = 0
+	}
+	sections := [][2]string{
+		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:stillpoint\nredis_mode:cluster\nprocess_id:%d\nuptime_in_seconds:%d\nnode_id:%d\n",
+			protocolLevel, os.Getpid(), int(time.Since(server.startTime).Seconds()), server.Membership.GetID())},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", server.CountConnections(), server.Limits.MaxConnectionCount)},
+		{"Memory", fmt.Sprintf("mem_clients_normal:%d\n", server.memoryBytes.Load())},
+		{"Persistence", fmt.Sprintf("loading:%d\n", loading)},
+		{"Replication", "role:master\n"},
+		{"CPU", fmt.Sprintf("used_cpu_sys:%.6f\nused_cpu_user:%.6f\n",
+			time.Duration(usage.Stime.Nano()).Seconds(), time.Duration(usage.Utime.Nano()).Seconds())},
+		{"Cluster", "cluster_enabled:1\n"},
+	}
+	isRequested := func(name string) bool {
+		return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return bytes.EqualFold(argument, []byte(name)) })
+	}
+	includesAll := len(arguments) == 1 || isRequested("all") || isRequested("default") || isRequested("everything")
+	var texts []string
+	for _, section := range sections {
+		if includesAll || isRequested(section[0]) {
+			texts = append(texts, "# "+section[0]+"\n"+section[1])
+		}
+	}
+	call.reply = resp.AppendVerbatimString(call.reply, c.version, strings.ReplaceAll(strings.Join(texts, "\n"), "\n", "\r\n"))
+	return nil
+}
+
+// handleCommand answers COMMAND and COMMAND INFO.
+func handleCommand(c *connection, call *call, arguments [][]byte) error {
+	selected := commands
+	if len(arguments) > 2 {
+		if len(arguments) > 2+len(commandsByName) {
+			return newReplyError("ERR COMMAND INFO exceeds the limit of %d names", len(commandsByName))
+		}
+		selected = nil
+		var buffer nameBuffer
+		for _, name := range arguments[2:] {
+			selected = append(selected, commandsByName[string(buffer.toLower(name))])
+		}
+	}
+	call.reply = appendCommandDescriptions(call.reply, c.version, selected)
+	return nil
+}
+
+// appendCommandDescriptions uses the ten-field form of Redis 7, without tips and key specifications.
+func appendCommandDescriptions(buffer []byte, version resp.Version, selected []*command) []byte {
+	buffer = resp.AppendArrayHeader(buffer, len(selected))
+	for _, command := range selected {
+		if command == nil {
+			buffer = resp.AppendNull(buffer, version)
+			continue
+		}
+		flag, category := "fast", "@connection"
+		switch command.role {
+		case auth.RoleRead:
+			flag, category = "readonly", "@read"
+		case auth.RoleWrite:
+			flag, category = "write", "@write"
+		}
+		buffer = resp.AppendBulkString(resp.AppendArrayHeader(buffer, 10), command.name)
+		buffer = resp.AppendInteger(buffer, int64(command.arity))
+		buffer = resp.AppendSimpleString(resp.AppendSetHeader(buffer, version, 1), flag)
+		for _, position := range []int{command.keys.first, command.keys.last, command.keys.step} {
+			buffer = resp.AppendInteger(buffer, int64(position))
+		}
+		buffer = resp.AppendSimpleString(resp.AppendSetHeader(buffer, version, 1), category)
+		buffer = resp.AppendSetHeader(resp.AppendSetHeader(buffer, version, 0), version, 0)
+		buffer = appendCommandDescriptions(buffer, version, command.subcommands)
+	}
+	return buffer
+}
+
+func handleCommandCount(_ *connection, call *call, _ [][]byte) error {
+	call.reply = resp.AppendInteger(call.reply, int64(len(commands)))
+	return nil
+}
+
+func handleCommandList(_ *connection, call *call, _ [][]byte) error {
+	call.reply = resp.AppendArrayHeader(call.reply, len(commandsByName))
+	for name := range commandsByName {
+		call.reply = resp.AppendBulkString(call.reply, name)
+	}
+	return nil
+}
+
+func handleCommandGetKeys(_ *connection, call *call, arguments [][]byte) error {
+	arguments = arguments[2:]
+	command, err := findCommand(arguments)
+	switch {
+	case command == nil:
+		return replyError("ERR Invalid command specified")
+	case command.keys == keyLayout{}:
+		return replyError("ERR The command has no key arguments")
+	case err != nil:
+		return replyError("ERR Invalid number of arguments specified for command")
+	}
+	var keys [][]byte
+	for index := command.keys.first; index <= command.keys.getLastKeyIndex(len(arguments)); index += command.keys.step {
+		keys = append(keys, arguments[index])
+	}
+	call.reply = resp.AppendCommand(call.reply, keys...)
+	return nil
+}

@@ -1,0 +1,213 @@
+package frontend
+
+import (
+	"bytes"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+// maxWatchCount limits the WATCH commands before one EXEC.
+const maxWatchCount = 1000
+
+type queuedCommand struct {
+	command   *command
+	arguments [][]byte
+}
+
+// multiState holds a connection's watches and the commands between MULTI and EXEC.
+type multiState struct {
+	isOpen bool
+	// hasError is set once a command was rejected instead of queued.
+	hasError     bool
+	queue        []queuedCommand
+	queuedSlots  slotSet
+	queuedBytes  int
+	watches      []kv.Watch
+	watchedSlots slotSet // the first slot of each watched shard
+	watchedBytes int
+}
+
+// slotSet tells apart no slot, one slot and several slots.
+type slotSet struct {
+	slot            base.Slot
+	hasSlot, isMany bool
+}
+
+func (s *slotSet) add(other slotSet) {
+	if other.hasSlot {
+		*s = slotSet{slot: other.slot, hasSlot: true, isMany: s.isMany || other.isMany || s.hasSlot && s.slot != other.slot}
+	}
+}
+
+// selectShard returns the set of the first slot in the shard of slot, which has been routed before.
+func (c *connection) selectShard(slot base.Slot) slotSet {
+	shardCount := c.server.Membership.GetTopology().GetShardCount()
+	firstSlot, _ := base.GetSlotRange(base.FindShard(slot, shardCount), shardCount)
+	return slotSet{slot: firstSlot, hasSlot: true}
+}
+
+func (c *connection) releaseWatches() {
+	if len(c.multi.watches) > 0 {
+		c.server.store.Unwatch(c.multi.watches)
+	}
+	c.multi.watches, c.multi.watchedSlots, c.multi.watchedBytes = nil, slotSet{}, 0
+}
+
+func (c *connection) resetMulti() {
+	c.releaseWatches()
+	c.multi = multiState{}
+}
+
+func handleMulti(c *connection, call *call, _ [][]byte) error {
+	c.multi.isOpen = true
+	call.setOK()
+	return nil
+}
+
+func handleDiscard(c *connection, call *call, _ [][]byte) error {
+	if !c.multi.isOpen {
+		return replyError("ERR DISCARD without MULTI")
+	}
+	c.resetMulti()
+	call.setOK()
+	return nil
+}
+
+func handleWatch(c *connection, call *call, arguments [][]byte) error {
+	slot, err := commandsByName["watch"].findSlot(arguments)
+	if err != nil {
+		return err
+	}
+	watchedBytes := c.multi.watchedBytes + measureArguments(arguments)
+	if len(c.multi.watches) == maxWatchCount || watchedBytes > resp.MaxRequestBytes {
+		return newReplyError("ERR watches exceed the limit of %d WATCH commands or %s", maxWatchCount, resp.FormatSize(resp.MaxRequestBytes))
+	}
+	c.waitForAllCalls()
+	group, err := c.route(slot)
+	if err != nil {
+		return err
+	}
+	watch, err := c.server.store.Watch(group, arguments[1:])
+	if err != nil {
+		return err
+	}
+	c.multi.watches, c.multi.watchedBytes = append(c.multi.watches, watch), watchedBytes
+	c.multi.watchedSlots.add(c.selectShard(slot))
+	call.setOK()
+	return nil
+}
+
+// handleUnwatch has no effect inside EXEC, which consumes the watches itself.
+func handleUnwatch(c *connection, call *call, _ [][]byte) error {
+	if !c.multi.isOpen {
+		c.releaseWatches()
+	}
+	call.setOK()
+	return nil
+}
+
+func (c *connection) queueCommand(call *call, command *command, arguments [][]byte) error {
+	if command.inMulti == multiForbidden {
+		return newReplyError("ERR Command '%s' not allowed inside a transaction", command.name)
+	}
+	if command.code != 0 {
+		slot, err := command.findSlot(arguments)
+		if err != nil {
+			return err
+		}
+		if _, err := c.route(slot); err != nil {
+			return err
+		}
+		c.multi.queuedSlots.add(slotSet{slot: slot, hasSlot: true})
+	}
+	queuedBytes := c.multi.queuedBytes + measureArguments(arguments)
+	if queuedBytes > resp.MaxRequestBytes {
+		return newReplyError("ERR the commands of a MULTI exceed the request limit of %s", resp.FormatSize(resp.MaxRequestBytes))
+	}
+	queued := queuedCommand{command: command, arguments: make([][]byte, len(arguments))}
+	for index, argument := range arguments {
+		queued.arguments[index] = bytes.Clone(argument)
+	}
+	c.multi.queue, c.multi.queuedBytes = append(c.multi.queue, queued), queuedBytes
+	call.reply = resp.AppendSimpleString(call.reply, "QUEUED")
+	return nil
+}
+
+func handleExec(c *connection, call *call, _ [][]byte) (err error) {
+	if !c.multi.isOpen {
+		return replyError("ERR EXEC without MULTI")
+	}
+	defer c.resetMulti()
+	// As in Valkey, the queued keys share a slot, and watched keys need only be replicated with it.
+	slots, shards := c.multi.queuedSlots, c.multi.watchedSlots
+	if slots.hasSlot {
+		shards.add(c.selectShard(slots.slot))
+	} else {
+		slots = shards
+	}
+	switch {
+	case c.multi.hasError:
+		return replyError("EXECABORT Transaction discarded because of previous errors.")
+	case slots.isMany && c.multi.watchedSlots.hasSlot && !c.multi.watchedSlots.isMany:
+		// As in Valkey, a failed watch takes precedence, so only the watches are executed.
+		call.slot, call.reply, c.multi.queue = c.multi.watchedSlots.slot, appendErrorReply(call.reply, errCrossSlot), nil
+		if call.request.Group, err = c.route(call.slot); err != nil {
+			return err
+		}
+	case slots.isMany || shards.isMany:
+		return errCrossSlot
+	case slots.hasSlot:
+		call.slot = slots.slot
+		if call.request.Group, err = c.route(call.slot); err != nil {
+			return err
+		}
+	}
+	for _, queued := range c.multi.queue {
+		// The user's roles can have changed since the command was queued.
+		if err := c.authorize(queued.command); err != nil {
+			return err
+		}
+	}
+	for _, queued := range c.multi.queue {
+		call.execReplies = append(call.execReplies, c.prepareQueuedCommand(call, queued))
+	}
+	if len(call.request.Operations) == 0 && len(c.multi.watches) == 0 {
+		call.reply, call.execReplies = appendExecReply(call.reply, call), nil
+		return nil
+	}
+	call.kind, call.byteCount = callExec, callOverheadBytes+c.multi.queuedBytes
+	call.request.Watches, c.multi.watches = c.multi.watches, nil
+	c.orderRequest(call)
+	return nil
+}
+
+// prepareQueuedCommand adds the operation of queued to exec and returns nil, or returns the reply
+// of a command that needs no shard. As in Valkey, an invalid option fails only its own command.
+func (c *connection) prepareQueuedCommand(exec *call, queued queuedCommand) (reply []byte) {
+	local := call{version: exec.version}
+	var err error
+	if queued.command.code != 0 {
+		err = exec.addOperation(queued.command, queued.arguments)
+	} else {
+		err = queued.command.handle(c, &local, queued.arguments)
+	}
+	if err != nil {
+		local.setError(err)
+	}
+	return local.reply
+}
+
+func appendExecReply(buffer []byte, call *call) []byte {
+	buffer = resp.AppendArrayHeader(buffer, len(call.execReplies))
+	replies := call.request.Replies
+	for _, encoded := range call.execReplies {
+		if encoded != nil {
+			buffer = append(buffer, encoded...)
+		} else {
+			buffer, replies = appendReply(buffer, call.version, &replies[0]), replies[1:]
+		}
+	}
+	return buffer
+}

@@ -1,0 +1,164 @@
+package frontend
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+func TestReadBehindHeldWriteSeesItAndOtherConnectionsDoNotWait(t *testing.T) {
+	f := newSingleNodeFixture(t, Limits{})
+	writer := f.connect()
+	writer.send("SET a 1", "SET b 1").expect("+OK", "+OK")
+	f.store.hold()
+	writer.send("GET a", "SET a 2", "GET a", "GET b", "SET a 3", "PING", "GET a", "SET b 2").expect(`"1"`)
+	f.expectHeld(5) // Three writes and the two reads of a.
+	f.connect().send("GET a").expect(`"1"`)
+	f.store.release()
+	writer.expect("+OK", `"2"`, `"1"`, "+OK", "+PONG", `"3"`, "+OK")
+}
+
+func TestPipelinedCallsOverlapUnlessTheyConflict(t *testing.T) {
+	for _, test := range []struct {
+		first, second string
+		heldCount     int
+	}{
+		{"TXN 1 IFGE b 1 INCRBY b -1 INCRBY a 1", "TXN 2 IFGE c 1 INCRBY c -1 INCRBY a 1", 2},
+		{"TXN 1 IFGE a 1 SET b x", "TXN 2 IFGE a 2 SET c x", 2},
+		{"TXN 1 INCRBY a 1", "TXN 2 IFGE a 1 INCRBY a -1", 2},
+		{"TXN 1 IFGE a 1 INCRBY a -1", "TXN 2 IFGE a 1 INCRBY a -1", 2},
+		{"TXN 1 IFGE a 1", "SET a x", 1},
+		{"TXN 1 INCRBY a 1", "TXN 1 INCRBY a 1", 1},
+		{"TXN 1 INCRBY a 1", "TXN 2 INCRBY a 1 SET a x", 1},
+		{"TXN 1 SET a x", "TXN 2 INCRBY a 1", 1},
+		{"TXN 1 INCRBY a 1", "SET a x", 1},
+		{"TXN a INCRBY b 1", "SET a x", 2},
+		{"SET a x", "TXN 1 INCRBY a 1", 1},
+		{"SET a x", "TXN 1 INCRBY b 1", 2},
+	} {
+		t.Run(test.first+" then "+test.second, func(t *testing.T) {
+			f := newSingleNodeFixture(t, Limits{})
+			f.store.hold()
+			client := f.connect().send(test.first, test.second)
+			f.expectHeld(test.heldCount)
+			f.store.release()
+			client.expect("+OK", "+OK")
+		})
+	}
+}
+
+func TestWatchedKeysMustBeInTheShardOfExec(t *testing.T) {
+	// Of 4 shards, a and d are in shards 4 and 3, and b and f in different slots of shard 1.
+	client := newSingleNodeFixture(t, Limits{}).connect()
+	client.send("WATCH b", "MULTI", "SET f 1", "EXEC").expect("+OK", "+OK", "+QUEUED", "*[+OK]")
+	client.send("WATCH a", "MULTI", "SET d 1", "EXEC").expect("+OK", "+OK", "+QUEUED", "-CROSSSLOT")
+	client.send("MULTI", "SET b 1", "SET f 1", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "-CROSSSLOT")
+}
+
+func TestReadsKeepTheirPositionAroundTransaction(t *testing.T) {
+	f := newSingleNodeFixture(t, Limits{})
+	client := f.connect()
+	client.send("GET a", "TXN 1 SET a 1").expect(`""`, "+OK")
+	f.store.hold()
+	client.send("TXN 2 SET a 2", "GET a")
+	f.expectHeld(1)
+	f.store.release()
+	client.expect("+OK", `"2"`)
+}
+
+func TestDeepPipelineIsSentBeforeAnyReplyIsRead(t *testing.T) {
+	f := newSingleNodeFixture(t, Limits{})
+	var commands, expected []string
+	for index := range 30_000 {
+		commands = append(commands, fmt.Sprintf("SET key%d %d", index%1000, index), fmt.Sprintf("GET key%d", index%1000))
+		expected = append(expected, "+OK", fmt.Sprintf(`"%d"`, index))
+	}
+	client := f.connect().send(commands...)
+	if err := client.socket.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	client.expect(expected...)
+	client.expectClosed()
+}
+
+func TestCloseAnswersSubmittedWrites(t *testing.T) {
+	f := newSingleNodeFixture(t, Limits{})
+	f.store.hold()
+	client := f.connect().send("SET a 1")
+	f.expectHeld(1)
+	go f.server.Close()
+	<-f.server.ctx.Done()
+	f.store.release()
+	client.expect("+OK")
+	client.expectClosed()
+}
+
+// FuzzCommands checks that every request gets exactly one well-formed reply.
+func FuzzCommands(f *testing.F) {
+	for _, command := range commandsByName {
+		name := strings.ReplaceAll(command.name, "|", " ")
+		f.Add(name + "\n" + name + " 1\n" + name + " a 1\nMULTI\n" + name + " a 1 1\nEXEC")
+	}
+	f.Add("WATCH a\nMULTI\nSET a b EX 1 NX GET\nUNWATCH\nEXEC\nTXN 1 IFGE a 1 DEL b\nHELLO 3 SETNAME a\nSCAN 0 MATCH * COUNT 1")
+	f.Fuzz(func(t *testing.T, script string) {
+		commands := slices.DeleteFunc(strings.Split(script, "\n"), func(line string) bool {
+			words := strings.Fields(line)
+			return len(words) == 0 || strings.EqualFold(words[0], "quit") || isHTTPRequest([]byte(words[0]))
+		})
+		client := newSingleNodeFixture(t, Limits{}).connect().send(append(commands, "QUIT")...)
+		client.expect(append(make([]string, len(commands)), "+OK")...)
+		client.expectClosed()
+	})
+}
+
+// immediateStore completes every request at once, so that a benchmark measures only the frontend.
+type immediateStore struct{ *fakeStore }
+
+func (immediateStore) SubmitWithin(_ int, requests ...*kv.Request) (count, readBytes int) {
+	for _, request := range requests {
+		request.Replies = append(request.Replies[:0], kv.ReplyOK)
+		request.Done.Complete()
+	}
+	return len(requests), 0
+}
+
+func BenchmarkSet(b *testing.B) {
+	for _, depth := range []int{1, 256} {
+		b.Run(fmt.Sprint("depth=", depth), func(b *testing.B) {
+			f := newSingleNodeFixture(b, Limits{})
+			f.server.store = immediateStore{}
+			var request []byte
+			for index := range depth {
+				request = resp.AppendCommand(request, []byte("SET"), fmt.Append(nil, "account:", index), bytes.Repeat([]byte("x"), 100))
+			}
+			client, replies := f.connect(), make([]byte, depth*len("+OK\r\n"))
+			b.ReportAllocs()
+			for count := 0; count < b.N; count += depth {
+				if _, err := io.ReadFull(client.sendBytes(request).socket, replies); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func TestEveryCommandIsDocumented(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/commands.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range commandsByName {
+		if !regexp.MustCompile("`" + strings.ReplaceAll(strings.ToUpper(name), "|", "[^`]*") + `\b`).Match(page) {
+			t.Errorf("docs/commands.md lacks the command %s", name)
+		}
+	}
+}

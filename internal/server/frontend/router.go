@@ -1,0 +1,113 @@
+package frontend
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+// errNoLeader makes waitForRoute wait. It never reaches a client.
+var errNoLeader = errors.New("no leader is known")
+
+// router decides which node serves a slot.
+type router struct {
+	membership Membership
+	leadership Leadership // may be used once isAttached is set
+	isAttached atomic.Bool
+
+	mutex   sync.Mutex
+	slotMap *slotMap
+}
+
+// getTopology returns an error reply until this node can serve.
+func (r *router) getTopology() (*topology.Topology, error) {
+	switch isAttached, current := r.isAttached.Load(), r.membership.GetTopology(); {
+	case current == nil:
+		return nil, errNoCluster
+	case !isAttached:
+		return nil, errStarting
+	default:
+		return current, nil
+	}
+}
+
+// findLeader returns the leader of shard, which can be this node before it serves, or 0. A local
+// replica learns of a failover first, so the topology is used only for the other shards.
+func (r *router) findLeader(current *topology.Topology, shard base.ShardID) base.NodeID {
+	if leader := r.leadership.GetLeader(current.GetGroupID(shard)); current.GetNode(leader) != nil {
+		return leader
+	}
+	leader := current.GetLeader(shard)
+	if !current.IsUp(leader) || current.GetShard(shard).HasTarget(r.membership.GetID()) && !r.leadership.IsPeerUp(leader) {
+		return 0
+	}
+	return leader
+}
+
+// findRoute returns the group of slot if this node serves it, and otherwise the error reply or
+// errNoLeader.
+func (r *router) findRoute(slot base.Slot) (base.GroupID, error) {
+	current, err := r.getTopology()
+	if err != nil {
+		return 0, err
+	}
+	shard := base.FindShard(slot, current.GetShardCount())
+	group := current.GetGroupID(shard)
+	if _, isServing := r.leadership.GetServingTerm(group); isServing {
+		return group, nil
+	}
+	leader := current.GetNode(r.findLeader(current, shard))
+	// A replaced node can have the address of this one, and a redirect to it would loop.
+	if self := current.GetNode(r.membership.GetID()); leader == nil || self != nil && leader.ClientAddress == self.ClientAddress {
+		return 0, errNoLeader
+	}
+	return 0, newReplyError("MOVED %d %s", slot, newEndpoint(current, leader).address)
+}
+
+// waitForRoute is findRoute, but waits for an election until ProposeTimeout after arrivalTime.
+// Several clients do not retry TRYAGAIN, and a redirect to a guessed leader uses up their attempts.
+func (r *router) waitForRoute(slot base.Slot, arrivalTime time.Time) (base.GroupID, error) {
+	timer := time.NewTimer(multiraft.ProposeTimeout - time.Since(arrivalTime))
+	defer timer.Stop()
+	for {
+		leadershipChanges, membershipChanges := r.leadership.Changes(), r.membership.Changes()
+		if group, err := r.findRoute(slot); !errors.Is(err, errNoLeader) {
+			return group, err
+		}
+		select {
+		case <-leadershipChanges:
+		case <-membershipChanges:
+		case <-timer.C:
+			return 0, newNoLeaderError(r.membership.GetTopology(), slot)
+		}
+	}
+}
+
+func newNoLeaderError(current *topology.Topology, slot base.Slot) error {
+	shard := base.FindShard(slot, current.GetShardCount())
+	replicas, upCount := current.GetShard(shard).Replicas, 0
+	for _, replica := range replicas {
+		if current.IsUp(replica.Node()) {
+			upCount++
+		}
+	}
+	if 2*upCount <= len(replicas) {
+		return newReplyError("CLUSTERDOWN Shard %d has %d of %d replicas up, which is not a majority", shard, upCount, len(replicas))
+	}
+	return newReplyError("TRYAGAIN Not applied: shard %d has no leader", shard)
+}
+
+// route returns the local group that serves slot, or the error reply.
+func (c *connection) route(slot base.Slot) (base.GroupID, error) {
+	group, err := c.server.router.findRoute(slot)
+	if err != nil && errors.Is(err, errNoLeader) {
+		c.submitBatch()
+		return c.server.router.waitForRoute(slot, c.arrivalTime)
+	}
+	return group, err
+}

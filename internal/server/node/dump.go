@@ -1,0 +1,75 @@
+package node
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
+)
+
+// Dump writes the keys of the stopped node in dataDirectory to output, in the format of
+// contents.Snapshot.Dump. It opens no socket, and leaves the directory usable.
+func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err error) {
+	directory, identity, err := datadir.LockExisting(dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = directory.Close() }()
+	cached, self, err := cluster.ReadCachedTopology(directory, identity)
+	if cached == nil {
+		return cmp.Or(err, cluster.ErrNotInitialized)
+	}
+	n := &Node{Config: Config{MemoryBytes: DefaultMemoryBytes}, Budget: newBudget(DefaultMemoryBytes), Logger: slog.Default(), Directory: directory}
+	defer n.stop()
+	if err := n.openEngine(); err != nil {
+		return err
+	}
+	store := kv.NewService(kv.Config{Engine: n.Engine, GetShardCount: cached.GetShardCount})
+	host, err := multiraft.Open(multiraft.Config{
+		Node: self, LogDirectory: directory.GetLogPath(), Engine: n.Engine, MemoryBytes: DefaultMemoryBytes, Logger: n.Logger,
+		OpenStateMachine: func(group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {
+			if group == base.SystemGroup || !cached.HasGroup(group) {
+				return nil, nil //nolint:nilnil // The group is never applied.
+			}
+			return store.OpenStateMachine(group, reader)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.closeOnStop("replication", host.Close)
+	lines := bufio.NewWriter(output)
+	for _, replica := range host.ListReplicas() {
+		if err == nil && replica.Group != base.SystemGroup && cached.HasGroup(replica.Group) {
+			err = host.ViewLoggedState(replica.Group, func(reader storage.Reader) error { return writeValues(ctx, reader, lines) })
+		}
+	}
+	return errors.Join(err, lines.Flush())
+}
+
+func writeValues(ctx context.Context, reader storage.Reader, lines *bufio.Writer) (err error) {
+	scanErr := reader.Scan(nil, nil, func(recordKey, data []byte) bool {
+		_, kind, key, keyErr := record.ParseKey(recordKey)
+		if err = cmp.Or(keyErr, ctx.Err()); err != nil || kind != record.KindValue {
+			return err == nil
+		}
+		var value record.Value
+		if value, err = record.DecodeValue(data); err == nil {
+			entry := contents.Entry{Key: key, Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis}
+			_, err = lines.Write(append(entry.AppendJSON(lines.AvailableBuffer()), '\n'))
+		}
+		return err == nil
+	})
+	return errors.Join(scanErr, err)
+}

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/cluster"
+)
+
+// startSnapshots makes the node a member of snapshot barriers, and their coordinator while it
+// leads the system group.
+func startSnapshots(n *Node) error {
+	n.Snapshots = snapshot.NewService(snapshot.Config{
+		Member: n.Member, Host: n.Host, Engine: n.Engine, Transport: n.Transport, Pacer: n.Pacer, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
+	})
+	n.OnStop(n.Snapshots.Close)
+	n.Snapshots.RegisterRoutes(n.Admin)
+	n.AddStatusSection("snapshots", func(ctx context.Context, _ *cluster.Coordinator) (json.RawMessage, error) {
+		status, err := n.Snapshots.GetStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(status)
+	})
+	return nil
+}

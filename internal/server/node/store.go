@@ -1,0 +1,28 @@
+package node
+
+import (
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
+)
+
+// openStore makes the key-value state machine that of every shard.
+func openStore(n *Node) error {
+	n.Store = kv.NewService(kv.Config{
+		Engine: n.Engine, Logger: n.Logger,
+		GetShardCount: func() int { return n.Member.GetTopology().GetShardCount() },
+	})
+	n.OpenStateMachine = n.Store.OpenStateMachine
+	return nil
+}
+
+// startStore starts the services that execute client commands and transactions.
+func startStore(n *Node) error {
+	n.Store.Start(n.Host)
+	n.OnStop(n.Store.Close)
+	n.Transactions = txn.NewService(txn.Config{
+		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport,
+		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Logger: n.Logger,
+	})
+	n.OnStop(n.Transactions.Close)
+	return nil
+}

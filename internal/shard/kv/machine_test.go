@@ -1,0 +1,197 @@
+package kv
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+func TestCommandsReplyAsValkeyDoes(t *testing.T) {
+	p := newReplicaPair(t)
+	compare := func(operation Operation, flags Flags, comparison string) Operation {
+		operation.Flags, operation.Comparison = flags, []byte(comparison)
+		return operation
+	}
+	getRange := func(start, end int64) Operation {
+		return Operation{Code: CodeGetRange, Key: []byte("a"), Integer: start, End: end}
+	}
+	p.expect("nil none 0 -2", newGet("a"), newOperation(CodeType, "a"), newOperation(CodeLength, "a"), newOperation(CodeTTL, "a"))
+	p.expect("nil OK nil", newSet("a", "x", FlagIfPresent, 0), newSet("a", "1", FlagIfAbsent, 0), newSet("a", "x", FlagIfAbsent, 0))
+	p.expect("nil 1 2", compare(newSet("a", "x", 0, 0), FlagIfEqual, "2"), compare(newSet("a", "2", 0, 0), FlagIfEqual|FlagGet, "1"), newGet("a"))
+	p.expect("5 2abcd", Operation{Code: CodeAppend, Key: []byte("a"), Value: []byte("abcd")}, newGet("a"))
+	p.expect("2abcd bc  2 ", getRange(0, -1), getRange(-3, 3), getRange(3, 1), getRange(-100, -50), getRange(-1, -2))
+	p.expect("ERR value is not an integer or out of range 2abcd", newIncrement("a", 1), newOperation(CodeGetDelete, "a"))
+	p.expect("9223372036854775807 ERR increment or decrement would overflow 9223372036854775807", newIncrement("a", math.MaxInt64), newIncrement("a", 1), newGet("a"))
+	p.expect("0 OK [nil 2 3]", newMultiKey(CodeMultiSetIfAbsent, "z 1 a 1"), newMultiKey(CodeMultiSet, "b 1 c 3 b 2"), newMultiKey(CodeMultiGet, "z b c"))
+	p.expect("0 1", compare(newOperation(CodeDeleteIf, "b"), FlagIfEqual, "1"), compare(newOperation(CodeDeleteIf, "b"), FlagIfNotEqual, "1"))
+	p.expect("3 2 0", newMultiKey(CodeExists, "a a b c"), newMultiKey(CodeDelete, "a a b c"), newMultiKey(CodeExists, "a c"))
+	p.expect("OK  string", newSet("", "", 0, 0), newGet(""), newOperation(CodeType, ""))
+}
+
+func TestLimitsApplyNothing(t *testing.T) {
+	p := newReplicaPair(t)
+	p.expect("OK", newSet("a", strings.Repeat("v", MaxValueBytes), 0, 0))
+	p.expect(string(replyValueTooLarge.Bytes)+" 4194304", Operation{Code: CodeAppend, Key: []byte("a"), Value: []byte("v")}, newOperation(CodeLength, "a"))
+	p.expect(string(replyTooLarge.Bytes), newMultiKey(CodeMultiGet, strings.Repeat("a ", MaxReplyBytes/MaxValueBytes+1)))
+}
+
+func TestExpiryOptions(t *testing.T) {
+	p := newReplicaPair(t)
+	expire := func(flags Flags, millis int64) Operation {
+		return Operation{Code: CodeExpire, Key: []byte("a"), Flags: flags | FlagExpireAfter, Integer: millis}
+	}
+	getTTL := newOperation(CodeTTLMillis, "a")
+	p.expect("OK 1500 2", newSet("a", "1", FlagExpireAfter, 1500), getTTL, newOperation(CodeTTL, "a"))
+	p.expect("2 OK 1500 OK -1", newIncrement("a", 1), newSet("a", "1", FlagKeepExpiry, 0), getTTL, newSet("a", "1", 0, 0), getTTL)
+	p.expect("0 0 1 0 0 1 20", expire(FlagIfPresent, 5), expire(FlagIfLater, 5), expire(FlagIfEarlier, 10), expire(FlagIfAbsent, 5), expire(FlagIfEarlier, 10), expire(FlagIfLater, 20), getTTL)
+	p.expect("1 0 1 -2", newOperation(CodePersist, "a"), newOperation(CodePersist, "a"), expire(0, -1), getTTL)
+	p.expect("OK nil", newSet("a", "1", FlagExpireAt, 1), newGet("a"))
+	p.expect("OK 1", newSet("a", "1", FlagExpireAfter, math.MaxInt64), newGet("a"))
+}
+
+func TestExpiredKeyStaysExpiredWhenTimeGoesBack(t *testing.T) {
+	p := newReplicaPair(t)
+	p.expect("OK", newSet("a", "1", FlagExpireAfter, 100))
+	p.timeMillis += 100
+	p.expect("nil", newGet("a"))
+	p.timeMillis -= 3_600_000
+	p.expect("nil 1", newGet("a"), newIncrement("a", 1))
+}
+
+func TestPlainSetAllocatesAndReadsNothing(t *testing.T) {
+	machine := newReplicaPair(t).leader
+	input := multiraft.Command{Data: AppendOperationsCommand(nil, 0, []Operation{newSet("key", "value", 0, 0)}, nil), NeedsReply: true}
+	writer := &writeOnlyRecords{t: t}
+	if count := testing.AllocsPerRun(100, func() { _, _ = machine.Apply(writer, input) }); count != 0 || writer.setCount != 101 {
+		t.Errorf("allocations = %v and writes = %d, expected 0 and 101", count, writer.setCount)
+	}
+}
+
+type writeOnlyRecords struct {
+	memoryRecords
+	t        *testing.T
+	setCount int
+}
+
+func (r *writeOnlyRecords) Set(_, _ []byte) { r.setCount++ }
+
+func (r *writeOnlyRecords) Get(key []byte) ([]byte, bool, error) {
+	r.t.Errorf("unexpected read of %q", key)
+	return nil, false, nil
+}
+
+func TestWaitingWriteIsNotOvertaken(t *testing.T) {
+	p := newReplicaPair(t)
+	sequence := p.prepare("prepared", 1, PrepareNoWait, "SET a 10")
+	p.expect("nil", newGet("a"))
+	p.expect("waiting", newIncrement("a", 1), newSet("b", "first", 0, 0))
+	p.expect("waiting", newSet("b", "second", 0, 0))
+	p.expect("waiting", newGet("b"))
+	p.expect("OK", newSet("c", "free", 0, 0))
+	p.prepare("conflict", 2, PrepareNoWait, "SET b third")
+	p.prepare("waiting", 3, PrepareAndCommit, "SET b third")
+	p.resolve(1, sequence)
+	p.expectResumed("11 OK", "OK", "second", "committed 3")
+	p.expectNothingPending()
+}
+
+func TestCancelledWriteIsNeverApplied(t *testing.T) {
+	p := newReplicaPair(t)
+	p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1")
+	waiting := p.apply(AppendOperationsCommand(nil, 0, []Operation{newMultiKey(CodeMultiSet, "a 5 b 5")}, nil))
+	p.expect("waiting", newIncrement("b", 1))
+	p.apply(encodeNumberCommand(commandCancel, waiting.Number))
+	p.expectResumed("conflict", "1")
+	p.resolve(1, 0)
+	p.expect("nil", newGet("a"))
+	p.expectNothingPending()
+}
+
+func TestWatchSeesEveryChange(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*replicaPair)
+		expected string
+	}{
+		"other key":       {func(p *replicaPair) { p.expect("OK 1", newSet("b", "1", 0, 0), newMultiKey(CodeDelete, "b")) }, "OK"},
+		"false condition": {func(p *replicaPair) { p.expect("nil", newSet("a", "1", FlagIfAbsent, 0)) }, "OK"},
+		"same value":      {func(p *replicaPair) { p.expect("OK", newSet("a", "1", 0, 0)) }, "watch failed"},
+		"set and deleted": {func(p *replicaPair) { p.expect("OK 1", newSet("z", "1", 0, 0), newMultiKey(CodeDelete, "z")) }, "watch failed"},
+		"expired":         {func(p *replicaPair) { p.timeMillis += 100 }, "watch failed"},
+		"transaction":     {func(p *replicaPair) { p.resolve(1, p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1")) }, "watch failed"},
+		"new leader": {func(p *replicaPair) {
+			p.apply(encodeNumberCommand(commandUnwatch, p.apply(encodeWatchCommand(p.timeMillis, 2, nil)).Number))
+		}, "watch failed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newReplicaPair(t)
+			p.expect("OK", newSet("a", "1", FlagExpireAfter, 100))
+			keys := [][]byte{[]byte("a"), []byte("z")}
+			watched := Watch{sequence: p.apply(encodeWatchCommand(p.timeMillis, 1, keys)).Number, keys: keys}
+			test.change(p)
+			p.expectResult(test.expected, p.apply(AppendOperationsCommand(nil, p.timeMillis, []Operation{newSet("c", "1", 0, 0)}, []Watch{watched})))
+			p.expectNothingPending()
+		})
+	}
+}
+
+func TestExecWaitsForAnIntentOnAWatchedKey(t *testing.T) {
+	p := newReplicaPair(t)
+	keys := [][]byte{[]byte("a")}
+	watched := Watch{sequence: p.apply(encodeWatchCommand(0, 1, keys)).Number, keys: keys}
+	sequence := p.prepare("prepared", 1, PrepareNoWait, "SET a 1")
+	p.expectResult("waiting", p.apply(AppendOperationsCommand(nil, 0, []Operation{newSet("b", "1", 0, 0)}, []Watch{watched})))
+	p.resolve(1, sequence)
+	p.expectResumed("watch failed")
+}
+
+func TestFenceRefusesClientsAndIgnoresOldEpochs(t *testing.T) {
+	p := newReplicaPair(t)
+	fence := func(epoch uint64) Result { return p.apply(encodeNumberCommand(commandFence, epoch)) }
+	if fence(1).Number != 0 {
+		t.Error("an empty shard reports keys")
+	}
+	p.expect("fenced", newSet("a", "1", 0, 0))
+	p.apply(encodeNumberCommand(commandUnfence, 1))
+	p.expectResult("conflict", fence(1))
+	sequence := p.prepare("prepared", 1, PrepareNoWait, "SET a 1")
+	p.expect("waiting", newSet("a", "2", 0, 0))
+	if fence(2).Number != 1 {
+		t.Error("a shard with an intent reports no keys")
+	}
+	p.expectResumed("fenced")
+	p.resolve(1, sequence)
+	p.apply(encodeNumberCommand(commandUnfence, 1))
+	p.prepare("fenced", 2, PrepareNoWait, "SET b 1")
+	if fence(2).Number != 1 {
+		t.Error("a shard with a key reports no keys")
+	}
+	p.apply(encodeNumberCommand(commandUnfence, 2))
+	p.expect("1", newGet("a"))
+}
+
+func FuzzApply(f *testing.F) {
+	f.Add(AppendOperationsCommand(nil, 0, []Operation{newSet("a", "1", 0, 0)}, nil))
+	f.Add(AppendOperationsCommand(nil, 5, []Operation{newSet("b", "1", FlagExpireAfter, 5), newMultiKey(CodeMultiSet, "a 1"), newGet("b")}, []Watch{{sequence: 1}}))
+	f.Add(encodeTestPrepare(2, PrepareWait, 0, "IFGE a 1 INCRBY a -1 SET b 1"))
+	f.Add(EncodeDecideCommand(formatTestID(1), &record.Transaction{Outcome: record.OutcomeAborted, Attempt: getTestAttempt(1).Attempt}))
+	f.Add(EncodeForgetCommand(record.Attempt{Term: 1}, []RecordedID{{ID: []byte("t")}}))
+	f.Add(encodeWatchCommand(1, 1, [][]byte{[]byte("a")}))
+	f.Add(encodeReclaimCommand(math.MaxInt64, [][]byte{[]byte("a")}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if result, _, err := DecodeResults(data); err == nil {
+			_, _ = DecodeReplies(nil, result.Payload)
+		}
+		if new(command).decode(data) != nil {
+			return
+		}
+		p := newReplicaPair(t)
+		p.expect("OK", newSet("a", "1", FlagExpireAfter, 100))
+		sequence := p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1")
+		p.apply(data)
+		p.resolve(1, sequence)
+		p.apply(data)
+	})
+}

@@ -1,0 +1,252 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// After any of these errors, the request was not applied and never will be.
+var (
+	// ErrLoading means that a restore has fenced the shard.
+	ErrLoading = errors.New("a restore is in progress")
+	// ErrConflict means that unfinished transactions kept a key locked for too long.
+	ErrConflict = errors.New("a key is locked by an unfinished transaction")
+	// ErrWatchFailed means that a watched key has changed.
+	ErrWatchFailed = errors.New("a watched key has changed")
+)
+
+// Host is the part of multiraft.Host that a Service uses.
+type Host interface {
+	Propose(proposals ...*multiraft.Proposal)
+	Confirm(confirmations ...*multiraft.Confirmation)
+	GetServingTerm(group base.GroupID) (term uint64, isServing bool)
+	GetStatus(group base.GroupID) (multiraft.ReplicaStatus, bool)
+	GetLastHoldTime() time.Time
+	Changes() <-chan struct{}
+}
+
+// Config configures a Service.
+type Config struct {
+	Engine *storage.Engine
+	// GetShardCount must be valid whenever a state machine is opened.
+	GetShardCount func() int
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Service executes client requests on the shards that its node leads. It is safe for concurrent use.
+type Service struct {
+	config     Config
+	host       Host
+	stop       context.CancelFunc
+	background sync.WaitGroup
+
+	shardsMutex sync.RWMutex
+	shards      map[base.GroupID]*shard
+
+	waitingMutex sync.Mutex
+	waiting      map[waiterKey]*waitingRequest
+	// handleResumedPrepare is guarded by waitingMutex.
+	handleResumedPrepare func(base.GroupID, Resumed)
+
+	cursors cursorTable
+	// countPermit lets one DBSIZE run at a time.
+	countPermit                 chan struct{}
+	expiryWakeups, sweepWakeups chan struct{}
+}
+
+// NewService returns a service that can open state machines. It executes requests after Start.
+func NewService(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	return &Service{
+		config: config, stop: func() {}, shards: map[base.GroupID]*shard{}, waiting: map[waiterKey]*waitingRequest{},
+		countPermit: make(chan struct{}, 1), expiryWakeups: make(chan struct{}, 1), sweepWakeups: make(chan struct{}, 1),
+	}
+}
+
+// OpenStateMachine is the multiraft.OpenStateMachineFunc of all groups but the system group.
+func (s *Service) OpenStateMachine(group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {
+	machine, err := OpenMachine(group, s.config.GetShardCount(), reader)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := s.config.Engine.OpenGroup(group)
+	if err != nil {
+		return nil, err
+	}
+	opened := newShard(machine, stored, s.expiryWakeups)
+	s.shardsMutex.Lock()
+	defer s.shardsMutex.Unlock()
+	s.shards[group] = opened
+	return opened, nil
+}
+
+// Start connects the service to host, and starts expiring keys.
+func (s *Service) Start(host Host) {
+	var ctx context.Context
+	ctx, s.stop = context.WithCancel(context.Background())
+	s.host = host
+	s.background.Go(func() { s.runExpiryTimer(ctx) })
+	s.background.Go(func() { s.runSweeper(ctx) })
+}
+
+// Close stops the background work. Call it before closing the engine.
+func (s *Service) Close() {
+	s.stop()
+	s.background.Wait()
+}
+
+func (s *Service) getShard(group base.GroupID) *shard {
+	s.shardsMutex.RLock()
+	defer s.shardsMutex.RUnlock()
+	return s.shards[group]
+}
+
+// listShards returns the local replicas in ascending order.
+func (s *Service) listShards() []*shard {
+	s.shardsMutex.RLock()
+	shards := slices.AppendSeq(make([]*shard, 0, len(s.shards)), maps.Values(s.shards))
+	s.shardsMutex.RUnlock()
+	slices.SortFunc(shards, func(left, right *shard) int { return cmp.Compare(left.group, right.group) })
+	return shards
+}
+
+// ListServingMachines returns, in ascending order, the machines of the shards that this node
+// serves and that satisfy isSelected.
+func (s *Service) ListServingMachines(isSelected func(*Machine) bool) []*Machine {
+	var machines []*Machine
+	s.shardsMutex.RLock()
+	for _, local := range s.shards {
+		if isSelected(local.Machine) && s.isServing(local.group) {
+			machines = append(machines, local.Machine)
+		}
+	}
+	s.shardsMutex.RUnlock()
+	slices.SortFunc(machines, func(left, right *Machine) int { return cmp.Compare(left.group, right.group) })
+	return machines
+}
+
+func (s *Service) isServing(group base.GroupID) bool {
+	_, isServing := s.host.GetServingTerm(group)
+	return isServing
+}
+
+// View calls read with a state that this node has applied as the leader of group, and returns the
+// term. A later leader may exist: confirm the term before treating the state as current.
+func (s *Service) View(group base.GroupID, read func(storage.Reader) error) (term uint64, err error) {
+	local, term, err := s.getServingShard(group)
+	if err != nil {
+		return 0, err
+	}
+	if err := local.view(read); err != nil {
+		return 0, err
+	}
+	if currentTerm, isServing := s.host.GetServingTerm(group); !isServing || currentTerm != term {
+		return 0, multiraft.ErrNotLeader
+	}
+	return term, nil
+}
+
+func (s *Service) getServingShard(group base.GroupID) (local *shard, term uint64, err error) {
+	term, isServing := s.host.GetServingTerm(group)
+	if local = s.getShard(group); local == nil || !isServing {
+		return nil, 0, multiraft.ErrNotLeader
+	}
+	if local.isFenced.Load() {
+		return nil, 0, ErrLoading
+	}
+	return local, term, nil
+}
+
+// EstimateTimeMillis returns the time to put in a command for group.
+func (s *Service) EstimateTimeMillis(group base.GroupID) int64 {
+	if local := s.getShard(group); local != nil {
+		return local.estimateTimeMillis()
+	}
+	return fault.Now().UnixMilli()
+}
+
+// Propose replicates command, and calls done with its result. done must not block.
+func (s *Service) Propose(group base.GroupID, command []byte, isEssential bool, done func(Result, error)) {
+	proposal := &multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}
+	proposal.Done = multiraft.CompleterFunc(func() { done(s.takeResult(proposal)) })
+	s.host.Propose(proposal)
+}
+
+// Execute is the blocking form of Propose, for essential commands.
+func (s *Service) Execute(group base.GroupID, command []byte) (result Result, err error) {
+	done := make(chan struct{})
+	s.Propose(group, command, true, func(finalResult Result, finalErr error) {
+		result, err = finalResult, finalErr
+		close(done)
+	})
+	<-done
+	return result, err
+}
+
+// proposeAndIgnore is for commands whose loss is harmless or repaired by a retry.
+func (s *Service) proposeAndIgnore(group base.GroupID, command []byte) {
+	s.Propose(group, command, true, func(Result, error) {})
+}
+
+// takeResult decodes a finished proposal, and completes the waiting commands that it released.
+func (s *Service) takeResult(proposal *multiraft.Proposal) (Result, error) {
+	if proposal.Err != nil {
+		return Result{}, proposal.Err
+	}
+	result, resumed, err := DecodeResults(proposal.Reply)
+	for _, entry := range resumed {
+		s.deliverResumed(proposal.Group, entry)
+	}
+	return result, err
+}
+
+// ConvertStatus returns the error for a status that refuses a command, or nil.
+func ConvertStatus(status Status) error {
+	switch status {
+	case StatusConflict:
+		return ErrConflict
+	case StatusFenced:
+		return ErrLoading
+	case StatusWatchFailed:
+		return ErrWatchFailed
+	default:
+		return nil
+	}
+}
+
+// Watch starts watching keys, which it copies. Pass the result to a Request or to Unwatch.
+func (s *Service) Watch(group base.GroupID, keys [][]byte) (Watch, error) {
+	local, term, err := s.getServingShard(group)
+	if err != nil {
+		return Watch{}, err
+	}
+	var watched command
+	data := encodeWatchCommand(local.estimateTimeMillis(), term, keys)
+	if err := watched.decode(data); err != nil {
+		return Watch{}, err
+	}
+	result, err := s.Execute(group, data)
+	if errors.Is(err, multiraft.ErrUnknown) {
+		err = multiraft.ErrNotProposed // A watch changes no key, so a retry is safe.
+	}
+	return Watch{group: group, sequence: result.Number, keys: watched.keys}, cmp.Or(err, ConvertStatus(result.Status))
+}
+
+// Unwatch releases watches without waiting.
+func (s *Service) Unwatch(watches []Watch) {
+	for _, released := range watches {
+		s.proposeAndIgnore(released.group, encodeNumberCommand(commandUnwatch, released.sequence))
+	}
+}

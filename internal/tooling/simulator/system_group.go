@@ -1,0 +1,217 @@
+package simulator
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// systemKey is a record key of the system group. Each record is a uvarint.
+type systemKey string
+
+const (
+	// termKey holds the number of the coordinator that took over last.
+	termKey systemKey = "term"
+	// catalogKey holds an index into simulation.catalogs, and clusterKey one into simulation.clusterStates.
+	catalogKey systemKey = "catalog"
+	clusterKey systemKey = "cluster"
+)
+
+// clusterState is what package cluster keeps in the system group. Of the topology, the nodes, the
+// generation and the shared documents are in use; placement has the replicas.
+type clusterState struct {
+	topology  *topology.Topology
+	documents map[string][]byte
+}
+
+// systemMachine applies commands of a coordinator's number, a value and its key. It replies with
+// nothing if a later coordinator has taken over.
+type systemMachine struct{ process *process }
+
+func (systemMachine) Apply(writer storage.Writer, command multiraft.Command) ([]byte, error) {
+	stored, _, err := writer.Get([]byte(termKey))
+	storedTerm, _ := binary.Uvarint(stored)
+	proposed := base.NewDecoder(command.Data)
+	term, value := proposed.ReadUvarint(), proposed.ReadUvarint()
+	if term < storedTerm {
+		return nil, err
+	}
+	writer.Set(proposed.ReadRest(), binary.AppendUvarint(nil, value))
+	return []byte{1}, err
+}
+
+func (m systemMachine) Publish() {
+	s, index := m.process.simulation, m.process.readSystemRecord(clusterKey)
+	if index > s.committedIndex {
+		s.committedIndex = index
+		s.restores.observeCommit(s.clusterStates[index])
+	}
+	m.process.learnTopology(s.clusterStates[index].topology)
+}
+
+func (p *process) readSystemRecord(key systemKey) uint64 {
+	value, _ := binary.Uvarint(p.getRecords(base.SystemGroup)[string(key)])
+	return value
+}
+
+// getTopology returns the committed topology, which no node may know yet.
+func (s *simulation) getTopology() *topology.Topology {
+	return s.clusterStates[s.committedIndex].topology
+}
+
+func (s *simulation) getGeneration() base.Generation { return s.getTopology().Generation }
+
+func (p *process) learnTopology(next *topology.Topology) {
+	if next.Version <= p.topology.Version {
+		return
+	}
+	if next.Generation != p.topology.Generation {
+		p.schedule(p.simulation.drawDuration(0, 20*time.Millisecond), p.reconcilePlacement)
+	}
+	p.topology = next
+	p.topologyChanges.Notify()
+}
+
+// spreadTopology stands in for the gossip of package cluster. It is subject to network faults.
+func (s *simulation) spreadTopology() {
+	s.schedule(s.drawDuration(0, 100*time.Millisecond), s.spreadTopology)
+	for _, n := range s.nodes {
+		if n.process == nil || n.process.topology == s.getTopology() {
+			continue
+		}
+		if sender := s.nodes[s.random.IntN(len(s.nodes))].process; sender != nil && !sender.isFrozen && sender.topology.Version > n.process.topology.Version {
+			sent := sender.topology
+			sender.send(n.id, false, func(receiver *process) { receiver.learnTopology(sent) })
+		}
+	}
+}
+
+// store commits value under key. It repeats a proposal that was not applied, and any other failure ends the term.
+func (c *coordinator) store(key systemKey, value uint64, onStored func()) {
+	p := c.process
+	proposal := &multiraft.Proposal{Command: append(base.AppendUvarints(nil, c.term, value), key...)}
+	proposal.Done = multiraft.CompleterFunc(func() {
+		p.schedule(0, func() {
+			switch {
+			case !c.isCurrent():
+			case len(proposal.Reply) > 0:
+				onStored()
+			case errors.Is(proposal.Err, multiraft.ErrNotProposed), errors.Is(proposal.Err, multiraft.ErrNotLeader):
+				p.schedule(10*time.Millisecond, func() {
+					if c.isCurrent() {
+						c.store(key, value, onStored)
+					}
+				})
+			default:
+				c.endTerm()
+			}
+		})
+	})
+	p.Propose(proposal)
+}
+
+// Context implements restore.Term.
+func (c *coordinator) Context() context.Context { return c.ctx }
+
+// GetTerm implements restore.Term.
+func (c *coordinator) GetTerm() uint64 { return c.term }
+
+// GetTopology implements restore.Term.
+func (c *coordinator) GetTopology() *topology.Topology { return c.process.topology }
+
+func (c *coordinator) checkTerm() error {
+	if !c.isCurrent() {
+		return cluster.ErrNotCoordinator
+	}
+	return nil
+}
+
+func (c *coordinator) getDocuments() map[string][]byte {
+	return c.process.simulation.clusterStates[c.process.readSystemRecord(clusterKey)].documents
+}
+
+// Get implements restore.Term.
+func (c *coordinator) Get(key string) (cluster.Document, bool, error) {
+	value, isFound := c.getDocuments()[key]
+	return cluster.Document{Key: key, Value: value}, isFound, c.checkTerm()
+}
+
+// Confirm implements restore.Term.
+func (c *coordinator) Confirm() error {
+	if err := c.process.ConfirmTerm(base.SystemGroup, c.raftTerm); err != nil {
+		return errors.Join(cluster.ErrNotCoordinator, err)
+	}
+	return c.checkTerm()
+}
+
+// Update implements restore.Term.
+func (c *coordinator) Update(update cluster.Update) error {
+	if update.Layout != nil {
+		c.process.schedulePoint(pointRestoreSwitch)
+	}
+	return c.commit(update, update.EditTopology)
+}
+
+func (c *coordinator) commit(update cluster.Update, edit func(*topology.Editor) error) error {
+	p, s := c.process, c.process.simulation
+	if p.waitUntil(c.ctx, func() bool { return !c.isCommitting }) != nil || !c.isCurrent() {
+		return cluster.ErrNotCoordinator
+	}
+	editor := p.topology.Edit()
+	if err := edit(editor); err != nil || !editor.IsChanged && len(update.Puts) == 0 {
+		return err
+	}
+	next := clusterState{topology: p.topology, documents: maps.Clone(c.getDocuments())}
+	if editor.IsChanged {
+		next.topology = editor.Topology
+	}
+	for _, key := range update.Deletes {
+		delete(next.documents, key)
+	}
+	for _, put := range update.Puts {
+		next.documents[put.Key] = put.Value
+	}
+	s.clusterStates = append(s.clusterStates, next)
+	isStored := false
+	c.isCommitting = true
+	c.store(clusterKey, uint64(len(s.clusterStates)-1), func() { isStored, c.isCommitting = true, false })
+	if p.waitUntil(c.ctx, func() bool { return isStored }) != nil {
+		return cluster.ErrNotCoordinator
+	}
+	return nil
+}
+
+// manageMembership stands in for package cluster: it adds new nodes, marks those that it cannot
+// reach, and removes a retired node once that has no replicas.
+func (c *coordinator) manageMembership() {
+	p, s := c.process, c.process.simulation
+	for p.sleep(c.ctx, s.drawDuration(0, 600*time.Millisecond)) == nil {
+		_ = c.commit(cluster.Update{}, func(editor *topology.Editor) error {
+			for int(editor.LastNodeID) < len(s.nodes) {
+				editor.AddNode(topology.Endpoint{})
+			}
+			for _, entry := range slices.Clone(editor.Nodes) {
+				n := s.getNode(entry.ID)
+				editor.UpdateNode(n.id, func(entry *topology.Node) {
+					entry.IsDown = n.process == nil || s.network.getLink(p.node.id, n.id).lossPercent == 100
+					if n.isRetired {
+						entry.Mode = topology.ModeReplaced
+					}
+				})
+				if n.isRetired && s.areTargetsReached() && !slices.ContainsFunc(s.placement.groups, func(g *groupPlacement) bool { return g.hasVoter(n.id) }) {
+					editor.RemoveNode(n.id)
+				}
+			}
+			return nil
+		})
+	}
+}

@@ -1,0 +1,159 @@
+package workload
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/tooling/history"
+)
+
+// Check is the result of checking one state of the store: a snapshot, or the live cluster.
+type Check struct {
+	history.Verdict
+	// WriteCount is the number of keys that hold a value from this run.
+	WriteCount int `json:"write_count"`
+	// LedgerTotal is the sum of all balances, in the ledger workload.
+	LedgerTotal int64 `json:"ledger_total,omitempty"`
+	// IntervalMillis is how narrowly the history bounds the instant of a snapshot.
+	IntervalMillis float64 `json:"interval_ms,omitempty"`
+}
+
+func (c *Check) merge(other Check) {
+	c.Merge(other.Verdict)
+	c.WriteCount += other.WriteCount
+	c.LedgerTotal += other.LedgerTotal
+	c.IntervalMillis = max(c.IntervalMillis, other.IntervalMillis)
+}
+
+// checkSnapshot reads this instance's share of the slots, sends each instance what it found of
+// that instance's writes, and checks what it receives against its own history.
+func (r *runner) checkSnapshot(record snapshotRecord) (Check, error) {
+	observations, err := r.scanSnapshot(record.ID)
+	if err != nil {
+		return Check{}, fmt.Errorf("read snapshot %s: %w", record.ID, err)
+	}
+	if observations, err = exchange(r.group, observations); err != nil {
+		return Check{}, err
+	}
+	for _, other := range observations[1:] {
+		observations[0].merge(other)
+	}
+	return r.checkObservation(observations[0], history.Snapshot{RequestTime: record.requestTime, ResponseTime: record.responseTime}), nil
+}
+
+func (r *runner) checkObservation(observation Observation, snapshot history.Snapshot) Check {
+	snapshot.Writes = observation.Writes
+	interval, verdict := history.CheckSnapshot(r.log, snapshot)
+	check := Check{Verdict: observation.Verdict, WriteCount: len(observation.Writes), IntervalMillis: toMillis(max(interval.End-interval.Start, 0))}
+	check.Merge(verdict)
+	if r.ledger != nil {
+		check.LedgerTotal, verdict = r.ledger.Audit(observation, func(sequence history.Sequence) bool {
+			return int(sequence) < r.log.Len() && r.log.Get(sequence).Class == ClassTransfer
+		})
+		check.Merge(verdict)
+	}
+	return check
+}
+
+// scanSnapshot returns an observation for each instance.
+func (r *runner) scanSnapshot(id string) ([]Observation, error) {
+	scan, err := r.target.OpenSnapshot(r.ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	first, end := getSlotShare(r.group.index, r.group.size)
+	workerCount := min(runtime.GOMAXPROCS(0), 16, end-first)
+	observations := make([]Observation, r.group.size)
+	var mutex sync.Mutex
+	workers, ctx := errgroup.WithContext(r.ctx)
+	for worker := range workerCount {
+		workers.Go(func() error {
+			partial := make([]Observation, r.group.size)
+			start, limit := first+worker*(end-first)/workerCount, first+(worker+1)*(end-first)/workerCount
+			err := scan(ctx, base.Slot(start), base.Slot(limit), r.newObserver(partial))
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index := range partial {
+				observations[index].merge(partial[index])
+			}
+			return err
+		})
+	}
+	return observations, workers.Wait()
+}
+
+// newObserver returns a function that verifies one key and adds it to the observation of the
+// instance that wrote it. It ignores other programs' keys and intact values from other runs.
+func (r *runner) newObserver(observations []Observation) func(key, value []byte) {
+	var verifier valueVerifier
+	prefix := []byte(r.config.KeyPrefix)
+	instancesByLedger := make(map[string]int)
+	for index, ledger := range r.ledgers {
+		instancesByLedger[ledger.Name] = index
+	}
+	return func(key, value []byte) {
+		if bytes.HasPrefix(key, prefix) {
+			if id, isValid := verifier.verifyValue(key, value); !isValid {
+				observations[r.group.index].Verdict.Addf("P5: key %q holds %.40q, which no write stored there", key, value)
+			} else if id.runID == r.runID && int(id.instance) < len(observations) {
+				observations[id.instance].Writes = append(observations[id.instance].Writes, id.sequence)
+			}
+		} else if name, isLedgerKey := ParseLedgerKey(string(key)); isLedgerKey {
+			if index, isOurs := instancesByLedger[name]; isOurs {
+				r.ledgers[index].Observe(&observations[index], string(key), string(value))
+			}
+		}
+	}
+}
+
+// checkLiveLedger reads back every key that the run has written. First it resends the transfers
+// with unknown outcomes, so that none takes effect during the reads.
+func (r *runner) checkLiveLedger() (Check, error) {
+	var undecided []history.Sequence
+	var keys []string
+	isListed := make(map[uint32]bool)
+	for sequence, operation := range r.log.All() {
+		if operation.Class == ClassTransfer {
+			keys = append(keys, r.ledger.GetJournalKey(sequence))
+			if operation.Outcome == history.OutcomeFailed && operation.IsAmbiguous {
+				undecided = append(undecided, sequence)
+			}
+		} else if operation.IsWrite && !isListed[operation.Key] {
+			keys, isListed[operation.Key] = append(keys, string(r.keyspace.AppendName(nil, operation.Key))), true
+		}
+	}
+	for account := range uint32(r.ledger.AccountCount) {
+		keys = append(keys, r.ledger.GetAccountKey(account))
+	}
+	err := r.runSetupSteps("resend undecided transfers", len(undecided), func(t *task, index int) {
+		t.prepareCommand(r.ledger.GetTransferCommand(undecided[index])...)
+	})
+	if err != nil {
+		return Check{}, err
+	}
+	observations := make([]Observation, r.group.size)
+	observe := r.newObserver(observations)
+	requestTime := r.getTime()
+	err = r.runSetupSteps("audit the live ledger", len(keys), func(t *task, index int) {
+		t.prepareCommand("GET", keys[index])
+		t.onReply = func(_ *task, reply resp.Reply) {
+			if reply.Kind != resp.KindNull {
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				observe([]byte(keys[index]), reply.Text)
+			}
+		}
+	})
+	if err != nil {
+		return Check{}, err
+	}
+	check := r.checkObservation(observations[r.group.index], history.Snapshot{RequestTime: requestTime, ResponseTime: r.getTime()})
+	check.IntervalMillis = 0
+	return check, nil
+}

@@ -1,0 +1,206 @@
+// Package workload generates load, takes snapshots during it, checks them against the recorded
+// history and reports latency by window. Several instances can share one run.
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/tooling/history"
+	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
+)
+
+// The values of Config.Workload, Config.Distribution and Config.ReadCommand.
+const (
+	WorkloadSet    = "set"
+	WorkloadLedger = "ledger"
+
+	DistributionZipfian = "zipfian"
+	DistributionHotspot = "hotspot"
+	DistributionUniform = "uniform"
+	DistributionInsert  = "insert"
+
+	ReadGet  = "get"
+	ReadMGet = "mget"
+	ReadScan = "scan"
+)
+
+const (
+	maxInstanceCount = 9999
+	maxKeyCount      = 1 << 31
+	maxValueBytes    = 4 << 20
+	maxChainCount    = 1024
+	maxGroupSize     = 1000
+)
+
+// Config describes a run. All instances of a run have the same Config, and rates and counts are
+// totals over the instances unless stated otherwise.
+type Config struct {
+	Workload string `json:"workload"`
+	// Rate is the operations per second of the open loop. Zero selects the closed loop.
+	Rate float64 `json:"rate"`
+	// Concurrency is the number of outstanding operations per instance in the closed loop.
+	Concurrency int `json:"concurrency"`
+	// BatchInterval is the least time between two wake-ups of the open loop.
+	BatchInterval time.Duration `json:"batch_interval_ns"`
+	// Timeout ends the resends of an operation, counted from its intended send time.
+	Timeout time.Duration `json:"timeout_ns"`
+
+	Warmup time.Duration `json:"warmup_ns"`
+	// QuietDuration is the measured time before the first snapshot.
+	QuietDuration time.Duration `json:"quiet_duration_ns"`
+	SnapshotCount int           `json:"snapshot_count"`
+	// SnapshotInterval is the time from one snapshot's outcome to the next request.
+	SnapshotInterval time.Duration `json:"snapshot_interval_ns"`
+	// SeriesInterval is the resolution of Report.Series. Zero omits the series.
+	SeriesInterval time.Duration `json:"series_interval_ns"`
+
+	KeyPrefix    string  `json:"key_prefix"`
+	KeyCount     int     `json:"key_count"`
+	Distribution string  `json:"distribution"`
+	ZipfExponent float64 `json:"zipf_exponent"`
+	// GroupSize, if positive, puts that many consecutive keys of every instance in one slot.
+	GroupSize int `json:"group_size"`
+	// UsesLocalSlots keeps each instance's keys, except those of its chains, in its own share of the slots.
+	UsesLocalSlots bool       `json:"local_slots"`
+	ValueSizes     ValueSizes `json:"value_sizes"`
+	ShouldPreload  bool       `json:"preload"`
+	ReadFraction   float64    `json:"read_fraction"`
+	ReadCommand    string     `json:"read_command"`
+	// ChainCount is the number of causal chains per instance, in addition to Rate.
+	ChainCount int `json:"chain_count"`
+
+	AccountCount   int   `json:"account_count"`
+	OpeningBalance int64 `json:"opening_balance"`
+	// MerchantFraction is the share of transfers that involve the one merchant account.
+	MerchantFraction float64 `json:"merchant_fraction"`
+	// ShouldSplitTransfers sends debit and credit as two writes, which the checker must detect.
+	ShouldSplitTransfers bool `json:"split_transfers"`
+
+	InstanceCount int `json:"instance_count"`
+}
+
+// NewConfig returns the default configuration.
+func NewConfig() Config {
+	return Config{
+		Workload: WorkloadSet, Rate: 10_000, Concurrency: 4096, Timeout: 10 * time.Second,
+		Warmup: 2 * time.Second, QuietDuration: 10 * time.Second, SnapshotInterval: 1200 * time.Millisecond,
+		KeyPrefix: "bench:", KeyCount: 1_000_000, Distribution: DistributionZipfian, ZipfExponent: 0.99,
+		ValueSizes: ValueSizes{{Bytes: 200, Weight: 1}}, ReadCommand: ReadGet, ChainCount: 1,
+		AccountCount: 10_000, OpeningBalance: 10_000, MerchantFraction: 0.5, InstanceCount: 1,
+	}
+}
+
+// Validate returns an error that names every invalid field.
+func (c Config) Validate() error {
+	var errs []error
+	require := func(isValid bool, format string, arguments ...any) {
+		if !isValid {
+			errs = append(errs, fmt.Errorf(format, arguments...))
+		}
+	}
+	requireChoice := func(name, value string, choices ...string) {
+		require(slices.Contains(choices, value), "%s is %q, expected one of %s", name, value, strings.Join(choices, ", "))
+	}
+	requireChoice("workload", c.Workload, WorkloadSet, WorkloadLedger)
+	requireChoice("distribution", c.Distribution, DistributionZipfian, DistributionHotspot, DistributionUniform, DistributionInsert)
+	requireChoice("read command", c.ReadCommand, ReadGet, ReadMGet, ReadScan)
+	require(c.InstanceCount >= 1 && c.InstanceCount <= maxInstanceCount, "instance count %d is not between 1 and %d", c.InstanceCount, maxInstanceCount)
+	require(c.Rate >= 0 && c.Concurrency > 0, "rate %v and concurrency %d must be positive", c.Rate, c.Concurrency)
+	require(c.QuietDuration > 0 && c.Timeout > 0, "duration %v and timeout %v must be positive", c.QuietDuration, c.Timeout)
+	require(min(c.Warmup, c.SnapshotInterval, c.BatchInterval) >= 0 && c.SnapshotCount >= 0, "warm-up, intervals and snapshot count must not be negative")
+	require(c.SeriesInterval == 0 || c.SeriesInterval >= time.Millisecond, "series interval %v is less than 1 ms", c.SeriesInterval)
+	require(c.KeyCount >= c.InstanceCount && c.KeyCount <= maxKeyCount, "key count %d is not between the instance count and %d", c.KeyCount, maxKeyCount)
+	require(c.KeyPrefix != "" && !strings.ContainsAny(c.KeyPrefix, "{}"), "key prefix %q must not be empty or contain braces", c.KeyPrefix)
+	require(c.ZipfExponent > 0 && c.ZipfExponent < 1, "zipf exponent %v is not between 0 and 1, exclusive", c.ZipfExponent)
+	require(c.GroupSize >= 0 && c.GroupSize <= maxGroupSize, "group size %d is not between 0 and %d", c.GroupSize, maxGroupSize)
+	require(c.ReadCommand != ReadMGet || c.GroupSize > 0, "read command mget needs a group size, because its keys must share a slot")
+	require(c.ReadFraction >= 0 && c.ReadFraction <= 1, "read fraction %v is not between 0 and 1", c.ReadFraction)
+	require(c.MerchantFraction >= 0 && c.MerchantFraction <= 1, "merchant fraction %v is not between 0 and 1", c.MerchantFraction)
+	require(c.ChainCount >= 0 && c.ChainCount <= maxChainCount, "chain count %d is not between 0 and %d", c.ChainCount, maxChainCount)
+	require(c.Workload != WorkloadLedger || c.AccountCount >= 3*c.InstanceCount && c.AccountCount <= maxKeyCount,
+		"account count %d is not between 3 per instance and %d", c.AccountCount, maxKeyCount)
+	require(c.OpeningBalance >= 0 && c.OpeningBalance <= 1<<31, "opening balance %d is not between 0 and %d", c.OpeningBalance, 1<<31)
+	require(c.Workload != WorkloadLedger || !c.UsesLocalSlots, "the ledger workload cannot use local slots")
+	require(len(c.ValueSizes) > 0, "no value size is given")
+	duration := c.Warmup + c.QuietDuration + time.Duration(c.SnapshotCount)*c.SnapshotInterval
+	require(c.Rate*duration.Seconds() <= history.MaxOperationCount*float64(c.InstanceCount),
+		"%v operations/s for %v exceed the history limit of %d operations per instance", c.Rate, duration, history.MaxOperationCount)
+	return errors.Join(errs...)
+}
+
+// ValueSize is one value length and its relative frequency.
+type ValueSize struct {
+	Bytes  int `json:"bytes"`
+	Weight int `json:"weight"`
+}
+
+// ValueSizes is a mix of value lengths. As a flag it reads "200" or "64:90,4096:10".
+type ValueSizes []ValueSize
+
+// Set parses text.
+func (s *ValueSizes) Set(text string) error {
+	*s = nil
+	for element := range strings.SplitSeq(text, ",") {
+		bytesText, weightText, hasWeight := strings.Cut(strings.TrimSpace(element), ":")
+		if !hasWeight {
+			weightText = "1"
+		}
+		byteCount, _ := strconv.Atoi(bytesText)
+		weight, _ := strconv.Atoi(weightText)
+		if byteCount < minValueBytes || byteCount > maxValueBytes || weight < 1 || weight > 1<<30 {
+			return fmt.Errorf("%q is not BYTES or BYTES:WEIGHT with %d to %d bytes and a positive weight", element, minValueBytes, maxValueBytes)
+		}
+		*s = append(*s, ValueSize{byteCount, weight})
+	}
+	return nil
+}
+
+func (s *ValueSizes) String() string {
+	var elements []string
+	for _, size := range *s {
+		elements = append(elements, fmt.Sprintf("%d:%d", size.Bytes, size.Weight))
+	}
+	return strings.TrimSuffix(strings.Join(elements, ","), ":1")
+}
+
+// Type names the flag's argument in help texts.
+func (*ValueSizes) Type() string { return "sizes" }
+
+// Target is the system under load.
+type Target struct {
+	// Send has the contract of clusterclient.Client.Send.
+	Send func(*clusterclient.Batch, *clusterclient.Request)
+	// ReadServerCPU returns the CPU seconds used so far by each server. It may be nil.
+	ReadServerCPU func(context.Context) (map[string]float64, error)
+	// TakeSnapshot blocks until a snapshot is COMPLETE or FAILED. Only the first instance calls it.
+	TakeSnapshot func(context.Context) (Snapshot, error)
+	// OpenSnapshot returns a reader of a COMPLETE snapshot. If it is nil, snapshots are not checked.
+	OpenSnapshot func(ctx context.Context, id string) (ScanFunc, error)
+}
+
+// ScanFunc visits the keys in the slots [start, end) of a snapshot. It is safe for concurrent use.
+type ScanFunc func(ctx context.Context, start, end base.Slot, visit func(key, value []byte)) error
+
+// Snapshot is the outcome of a snapshot request.
+type Snapshot struct {
+	ID            string
+	IsComplete    bool
+	MaxHoldMillis float64
+	UploadedBytes int64
+	Attempts      []Attempt
+}
+
+// Attempt is one attempt of a snapshot request. Its times are by its coordinator's clock, and
+// zero for phases that it did not reach.
+type Attempt struct {
+	Coordinator                                     base.NodeID
+	FailureReason                                   string
+	StartTime, BarrierTime, CutTime, CompletionTime time.Time
+}

@@ -1,0 +1,309 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/tooling/history"
+)
+
+// Report is the result of a run, merged over all instances. Times in seconds count from the end
+// of the warm-up.
+type Report struct {
+	Config  Config  `json:"config"`
+	Seconds float64 `json:"seconds"`
+	Counts
+	// ServerCPUSeconds and WritesPerServerCPUSecond are 0 if a server restarted or did not answer.
+	ServerCPUSeconds         float64 `json:"server_cpu_seconds"`
+	WritesPerServerCPUSecond float64 `json:"writes_per_server_cpu_second"`
+
+	Writes Windows `json:"writes"`
+	Reads  Windows `json:"reads"`
+	// SendLag is the part of the latency that passed in the generator before the first send.
+	SendLag Latency `json:"send_lag"`
+
+	CompleteCount     int              `json:"complete_snapshot_count"`
+	FirstAttemptCount int              `json:"first_attempt_snapshot_count"`
+	CheckedCount      int              `json:"checked_snapshot_count"`
+	AttemptCount      int              `json:"attempt_count"`
+	MedianHoldMillis  float64          `json:"median_max_hold_ms"`
+	MaxHoldMillis     float64          `json:"max_hold_ms"`
+	Snapshots         []SnapshotReport `json:"snapshots"`
+	LiveLedger        *Check           `json:"live_ledger,omitempty"`
+	// Verdict holds all violations: of reads, of snapshots and of the live ledger.
+	history.Verdict
+
+	Series []SeriesPoint `json:"series,omitempty"`
+
+	local *LocalRecord
+}
+
+// GetLocalRecord returns the record of the instance whose Run returned the report.
+func (r *Report) GetLocalRecord() *LocalRecord { return r.local }
+
+// LocalRecord lets a caller analyze one instance's operations further.
+type LocalRecord struct {
+	Log      *history.Log
+	Keyspace *Keyspace
+	// Origin is the zero of the times in Log, and MeasurementStart the end of the warm-up.
+	Origin           time.Time
+	MeasurementStart time.Duration
+}
+
+// Counts are the figures of the measured period that add up over instances.
+type Counts struct {
+	// WritesPerSecond counts acknowledged writes, those of the causal chains included.
+	WritesPerSecond      float64 `json:"writes_per_second"`
+	ChainWritesPerSecond float64 `json:"chain_writes_per_second"`
+	ReadsPerSecond       float64 `json:"reads_per_second"`
+	ReadKeysPerSecond    float64 `json:"read_keys_per_second"`
+	// RejectedCount counts transfers whose guard failed.
+	RejectedCount int64 `json:"rejected_count"`
+	FailedCount   int64 `json:"failed_count"`
+	// RetryCount and LastError cover the whole run.
+	RetryCount int64  `json:"retry_count"`
+	LastError  string `json:"last_error,omitempty"`
+}
+
+func (c *Counts) add(other Counts) {
+	c.WritesPerSecond += other.WritesPerSecond
+	c.ChainWritesPerSecond += other.ChainWritesPerSecond
+	c.ReadsPerSecond += other.ReadsPerSecond
+	c.ReadKeysPerSecond += other.ReadKeysPerSecond
+	c.RejectedCount += other.RejectedCount
+	c.FailedCount += other.FailedCount
+	c.RetryCount += other.RetryCount
+	c.LastError = cmp.Or(c.LastError, other.LastError)
+}
+
+// SnapshotReport describes one snapshot request.
+type SnapshotReport struct {
+	ID                string    `json:"id"`
+	IsComplete        bool      `json:"is_complete"`
+	AttemptCount      int       `json:"attempt_count"`
+	FailureReasons    []string  `json:"failure_reasons,omitempty"`
+	MaxHoldMillis     float64   `json:"max_hold_ms"`
+	UploadedBytes     int64     `json:"uploaded_bytes"`
+	BarrierSeconds    []float64 `json:"barrier_seconds"`
+	CutSeconds        float64   `json:"cut_seconds,omitempty"`
+	CompletionSeconds float64   `json:"completion_seconds,omitempty"`
+	Check             *Check    `json:"check,omitempty"`
+}
+
+// SeriesPoint is the latency of the writes that were due in one Config.SeriesInterval.
+type SeriesPoint struct {
+	StartSeconds float64 `json:"start_seconds"`
+	Latency
+}
+
+// Err returns an error unless every snapshot is COMPLETE, no check failed and an operation succeeded.
+func (r *Report) Err() error {
+	switch {
+	case r.ViolationCount > 0:
+		return fmt.Errorf("the checker found %d violations, the first: %s", r.ViolationCount, r.Examples[0])
+	case r.CompleteCount < len(r.Snapshots):
+		return fmt.Errorf("%d of %d snapshots FAILED", len(r.Snapshots)-r.CompleteCount, len(r.Snapshots))
+	case r.WritesPerSecond+r.ReadsPerSecond == 0:
+		return errors.New("no operation succeeded: " + r.LastError)
+	}
+	return nil
+}
+
+// instanceReport is what an instance sends to the hub.
+type instanceReport struct {
+	Counts     Counts
+	Histograms [][]byte // by window index
+	Checks     []Check  // by snapshot
+	LiveLedger Check
+	Verdict    history.Verdict
+}
+
+// buildReport runs the checks, after the load so that they do not disturb it, and merges all results.
+func (r *runner) buildReport(measured timeline) (*Report, error) {
+	times, err := broadcast(r.group, convertSnapshotTimes(measured.snapshots, r.group.start))
+	if err != nil {
+		return nil, err
+	}
+	local := instanceReport{Counts: r.countOperations(measured), Checks: make([]Check, len(measured.snapshots)), Verdict: r.verdict}
+	if local.Histograms, err = r.encodeHistograms(measured, times); err != nil {
+		return nil, err
+	}
+	if r.ledger != nil {
+		if local.LiveLedger, err = r.checkLiveLedger(); err != nil {
+			return nil, err
+		}
+	}
+	for index, record := range measured.snapshots {
+		if record.IsComplete && r.target.OpenSnapshot != nil {
+			r.reportProgress("checking snapshot %d of %d", index+1, len(measured.snapshots))
+			if local.Checks[index], err = r.checkSnapshot(record); err != nil {
+				return nil, err
+			}
+		}
+	}
+	r.group.isFinishing.Store(true)
+	instances, err := gather(r.group, local)
+	if err != nil {
+		return nil, err
+	}
+	report := Report{Config: r.config, Seconds: (measured.end - measured.start).Seconds(), ServerCPUSeconds: measured.serverCPUSeconds}
+	if r.group.isHub() {
+		r.mergeSnapshots(&report, measured, times, instances)
+		if err := report.mergeInstances(instances); err != nil {
+			return nil, err
+		}
+	}
+	if report, err = broadcast(r.group, report); err != nil {
+		return nil, err
+	}
+	report.local = &LocalRecord{r.log, r.keyspace, r.group.start, measured.start}
+	return &report, nil
+}
+
+// countOperations counts throughput by reply time, so that an overloaded run reports what it achieved.
+func (r *runner) countOperations(measured timeline) Counts {
+	seconds := (measured.end - measured.start).Seconds()
+	counts := Counts{ReadKeysPerSecond: float64(measured.readKeyCount) / seconds, RetryCount: r.retryCount.Load()}
+	if message := r.lastError.Load(); message != nil {
+		counts.LastError = *message
+	}
+	var successCounts [ClassSetup + 1]float64
+	for _, operation := range r.log.All() {
+		switch {
+		case operation.EndTime < measured.start:
+		case operation.Outcome == history.OutcomeFailed:
+			counts.FailedCount++
+		case operation.EndTime >= measured.end:
+		case operation.Outcome == history.OutcomeRejected:
+			counts.RejectedCount++
+		default:
+			successCounts[operation.Class]++
+		}
+	}
+	counts.WritesPerSecond = (successCounts[ClassSet] + successCounts[ClassTransfer] + successCounts[ClassChain]) / seconds
+	counts.ChainWritesPerSecond, counts.ReadsPerSecond = successCounts[ClassChain]/seconds, successCounts[ClassRead]/seconds
+	return counts
+}
+
+func (r *runner) encodeHistograms(measured timeline, times []snapshotTimes) (encoded [][]byte, err error) {
+	histograms := make([]Histogram, firstSeriesIndex)
+	barriers, exports := listWindowSpans(times)
+	for _, operation := range r.log.All() {
+		instant := operation.IntendedTime
+		if operation.Class > ClassRead || instant < measured.start || instant >= measured.end {
+			continue
+		}
+		histograms[sendLagIndex].recordMicros((operation.SendTime - instant).Microseconds())
+		windows := histograms[windowCount:]
+		if operation.IsWrite {
+			windows = histograms
+		}
+		isInBarrier, isInExport := barriers.contains(instant), exports.contains(instant)
+		for window, isInWindow := range [windowCount]bool{
+			windowQuiet:   instant < measured.quietEnd,
+			windowBarrier: isInBarrier,
+			windowExport:  isInExport,
+			windowBetween: instant >= measured.quietEnd && !isInBarrier && !isInExport,
+			windowAll:     true,
+		} {
+			if isInWindow {
+				windows[window].Record(operation)
+			}
+		}
+		if operation.IsWrite && r.config.SeriesInterval > 0 {
+			index := firstSeriesIndex + int((instant-measured.start)/r.config.SeriesInterval)
+			for len(histograms) <= index {
+				histograms = append(histograms, Histogram{isCoarse: true})
+			}
+			histograms[index].Record(operation)
+		}
+	}
+	encoded = make([][]byte, len(histograms))
+	for index := range histograms {
+		if encoded[index], err = histograms[index].encode(); err != nil {
+			return nil, err
+		}
+	}
+	return encoded, nil
+}
+
+func (r *Report) mergeInstances(instances []instanceReport) error {
+	histogramCount := 0
+	var liveLedger Check
+	for _, instance := range instances {
+		r.add(instance.Counts)
+		r.Merge(instance.Verdict)
+		liveLedger.merge(instance.LiveLedger)
+		histogramCount = max(histogramCount, len(instance.Histograms))
+	}
+	if r.Config.Workload == WorkloadLedger {
+		r.LiveLedger = &liveLedger
+		r.Merge(liveLedger.Verdict)
+	}
+	if r.ServerCPUSeconds > 0 {
+		r.WritesPerServerCPUSecond = r.WritesPerSecond * r.Seconds / r.ServerCPUSeconds
+	}
+	latencies := make([]Latency, histogramCount)
+	for index := range latencies {
+		var merged Histogram
+		for _, instance := range instances {
+			if index < len(instance.Histograms) {
+				if err := merged.mergeEncoded(instance.Histograms[index]); err != nil {
+					return err
+				}
+			}
+		}
+		latencies[index] = merged.Summarize()
+	}
+	newWindows := func(latencies []Latency) Windows {
+		return Windows{latencies[windowQuiet], latencies[windowBarrier], latencies[windowExport], latencies[windowBetween], latencies[windowAll]}
+	}
+	r.Writes, r.Reads, r.SendLag = newWindows(latencies), newWindows(latencies[windowCount:]), latencies[sendLagIndex]
+	for index, latency := range latencies[firstSeriesIndex:] {
+		r.Series = append(r.Series, SeriesPoint{(time.Duration(index) * r.Config.SeriesInterval).Seconds(), latency})
+	}
+	return nil
+}
+
+func (r *runner) mergeSnapshots(report *Report, measured timeline, times []snapshotTimes, instances []instanceReport) {
+	toSeconds := func(instant time.Duration) float64 { return toMillis(instant-measured.start) / 1000 }
+	var holds []float64
+	for index, record := range measured.snapshots {
+		snapshot := SnapshotReport{
+			ID: record.ID, IsComplete: record.IsComplete, AttemptCount: len(record.Attempts),
+			MaxHoldMillis: record.MaxHoldMillis, UploadedBytes: record.UploadedBytes,
+		}
+		for _, attempt := range record.Attempts {
+			if attempt.FailureReason != "" {
+				snapshot.FailureReasons = append(snapshot.FailureReasons, attempt.FailureReason)
+			}
+		}
+		for _, barrier := range times[index].Barriers {
+			snapshot.BarrierSeconds = append(snapshot.BarrierSeconds, toSeconds(barrier))
+		}
+		report.AttemptCount += snapshot.AttemptCount
+		if record.IsComplete {
+			snapshot.CutSeconds, snapshot.CompletionSeconds = toSeconds(times[index].Cut), toSeconds(times[index].Completion)
+			holds = append(holds, record.MaxHoldMillis)
+			if snapshot.AttemptCount == 1 {
+				report.FirstAttemptCount++
+			}
+		}
+		if record.IsComplete && r.target.OpenSnapshot != nil {
+			snapshot.Check = new(Check)
+			for _, instance := range instances {
+				snapshot.Check.merge(instance.Checks[index])
+			}
+			report.CheckedCount++
+			report.Merge(snapshot.Check.Verdict)
+		}
+		report.Snapshots = append(report.Snapshots, snapshot)
+	}
+	if report.CompleteCount = len(holds); len(holds) > 0 {
+		slices.Sort(holds)
+		report.MedianHoldMillis, report.MaxHoldMillis = holds[len(holds)/2], holds[len(holds)-1]
+	}
+}

@@ -19,7 +19,7 @@ func computeCoordinatorLimit(memoryBytes int64, shardCount int) int64 {
 
 // reserveCoordinatorMemory raises the memory limit during each term as coordinator, if the budget is
 // too small for the cluster's shard count.
-func reserveCoordinatorMemory(n *Node) error {
+func (n *Node) reserveCoordinatorMemory() {
 	var termMutex sync.Mutex // The task of a term may outlast the start of the next.
 	n.Member.RunAsCoordinator(func(ctx context.Context, _ *cluster.Coordinator) {
 		termMutex.Lock()
@@ -38,5 +38,4 @@ func reserveCoordinatorMemory(n *Node) error {
 			}
 		}
 	})
-	return nil
 }

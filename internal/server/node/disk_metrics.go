@@ -9,7 +9,7 @@ import (
 )
 
 // exportDiskMetrics reports the file system of the data directory at each scrape.
-func exportDiskMetrics(n *Node) error {
+func (n *Node) exportDiskMetrics() {
 	exportUsage := func(name, help string, selectBytes func(vfs.DiskUsage) uint64) {
 		promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			usage, err := vfs.Default.GetDiskUsage(n.Config.DataDirectory)
@@ -27,5 +27,4 @@ func exportDiskMetrics(n *Node) error {
 		}
 		return 0
 	})
-	return nil
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/server/console"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
 )
 
@@ -13,16 +12,15 @@ const redirectDuration = time.Second
 
 // listenForClients answers on the client port at once, so that a client of a starting node gets an
 // error instead of a timeout.
-func listenForClients(n *Node) error {
+func (n *Node) listenForClients() {
 	limits := n.Config.ClientLimits
 	limits.MemoryBytes = n.Budget.ClientBytes
 	n.Frontend = frontend.NewServer(frontend.Config{Membership: n.Member, Security: n.Security, Limits: limits, Logger: n.Logger})
 	go n.Frontend.Serve(n.ClientListener)
 	n.OnStop(n.Frontend.Close)
-	return nil
 }
 
-func serveClients(n *Node) error {
+func (n *Node) serveClients() {
 	n.Frontend.Attach(n.Host, n.Store, n.Transactions)
 	// Closing again at this position in the stop order answers the last requests while the services run.
 	n.OnStop(n.Frontend.Close)
@@ -31,11 +29,4 @@ func serveClients(n *Node) error {
 			time.Sleep(redirectDuration)
 		}
 	})
-	return nil
-}
-
-func serveConsole(n *Node) error {
-	console.HandleFiles(n.Admin)
-	console.HandleLatency(n.Admin, n.Transport, n.Member.GetTopology)
-	return nil
 }

@@ -17,7 +17,7 @@ const (
 
 // releaseIdleMemory returns the heap of a past burst to the operating system once the node is idle.
 // The runtime would keep it for minutes, because an idle process rarely collects garbage.
-func releaseIdleMemory(n *Node) error {
+func (n *Node) releaseIdleMemory() {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
@@ -43,5 +43,4 @@ func releaseIdleMemory(n *Node) error {
 			previousAllocatedBytes = allocatedBytes
 		}
 	})
-	return nil
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
-	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
@@ -38,14 +37,13 @@ const (
 // a new process image, and it then joins as a new node.
 var ErrQuarantined = errors.New("the data directory's state was quarantined")
 
-// Node holds the subsystems of a running server. features.go says when each field is set.
+// Node holds the subsystems of a running server. start says when each field is set.
 type Node struct {
-	Config    Config
-	Budget    Budget
-	Logger    *slog.Logger
-	Security  auth.Security
-	Directory *datadir.Directory
-	// ClientListener is bound from the start.
+	Config         Config
+	Budget         Budget
+	Logger         *slog.Logger
+	Security       auth.Security
+	Directory      *datadir.Directory
 	ClientListener net.Listener
 	Transport      *transport.Transport
 	Admin          *admin.Server
@@ -57,9 +55,10 @@ type Node struct {
 	Transactions   *txn.Service
 	Snapshots      *snapshot.Service
 	Frontend       *frontend.Server
-	// OpenStateMachine opens the state machine of a shard. A feature sets it in beforeHostOpen.
+	// OpenStateMachine opens the state machine of a shard.
 	OpenStateMachine multiraft.OpenStateMachineFunc
 
+	peerListener, adminListener      net.Listener
 	stopFunctions, handOverFunctions []func()
 	failures                         chan error
 	isStopping                       atomic.Bool
@@ -140,121 +139,6 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	}
 	return err
-}
-
-func (n *Node) start(ctx context.Context) error {
-	stages := slices.Concat(
-		[]feature{(*Node).startListeners}, beforeJoin,
-		[]feature{func(n *Node) error { return n.Member.Join(ctx) }, (*Node).openEngine}, beforeHostOpen,
-		[]feature{(*Node).openHost, func(n *Node) error { return n.Member.Attach(ctx, n.Host, n.Engine) }}, beforeHostStart,
-		[]feature{(*Node).startHost}, afterHostStart,
-	)
-	for _, stage := range stages {
-		if err := stage(n); err != nil {
-			return err
-		}
-	}
-	n.Admin.SetStarting(false)
-	n.Logger.Info("serving", "node", n.Member.GetID(), "client_address", n.ClientListener.Addr().String())
-	return nil
-}
-
-// startListeners binds all three ports, loads the node's identity, and serves the peer and admin ports.
-func (n *Node) startListeners() (err error) {
-	var listeners [3]net.Listener
-	var advertised [3]string
-	for index, address := range [...]string{n.Config.ClientAddress, n.Config.PeerAddress, n.Config.AdminAddress} {
-		if listeners[index], err = net.Listen("tcp", address); err != nil {
-			return err
-		}
-		n.OnStop(func() { _ = listeners[index].Close() })
-		advertised[index] = n.Config.getAdvertisedAddress(address, listeners[index])
-	}
-	n.ClientListener = listeners[0]
-	if n.Member, err = cluster.Open(cluster.Config{
-		Directory:     n.Directory,
-		Endpoint:      topology.Endpoint{ClientAddress: advertised[0], PeerAddress: advertised[1], AdminAddress: advertised[2], Zone: n.Config.Zone},
-		JoinAddresses: n.Config.JoinAddresses,
-		RebuildDelay:  n.Config.RebuildDelay,
-		Logger:        n.Logger,
-	}); err != nil {
-		return err
-	}
-	n.Transport = transport.New(listeners[1], transport.Options{Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates})
-	n.OnStop(func() { _ = n.Transport.Close() })
-	n.Member.Listen(n.Transport)
-	adminHost, _, _ := net.SplitHostPort(n.Config.AdminAddress)
-	n.Admin = admin.NewServer(admin.Options{
-		Security:        n.Security,
-		AllowedHosts:    []string{n.Config.AdvertiseHost, adminHost},
-		Transport:       n.Transport,
-		GetCoordinator:  n.getCoordinatorID,
-		CheckReady:      n.checkReady,
-		RetryableErrors: []error{cluster.ErrNotCoordinator},
-	})
-	n.Admin.SetStarting(true)
-	n.Member.HandleRoutes(n.Admin)
-	go func() { n.Fail(n.Admin.Serve(listeners[2])) }()
-	n.OnStop(func() { _ = n.Admin.Close() })
-	return nil
-}
-
-func (n *Node) getCoordinatorID() (id base.NodeID) {
-	if current := n.Member.GetTopology(); current != nil {
-		id, _ = current.GetCoordinator()
-	}
-	return id
-}
-
-func (n *Node) checkReady() error {
-	switch {
-	case n.Member.GetTopology() == nil:
-		return cluster.ErrNotInitialized
-	case n.isStopping.Load():
-		return errors.New("this node is stopping")
-	case !n.Member.IsReady():
-		return errors.New("some replicas of this node have not found their leader yet")
-	}
-	return nil
-}
-
-func (n *Node) openEngine() (err error) {
-	n.Pacer = pace.New(pace.Options{})
-	if n.Engine, err = storage.Open(n.Directory.GetEnginePath(), storage.Options{MemoryBytes: n.Budget.EngineBytes, Pacer: n.Pacer}); err != nil {
-		return err
-	}
-	n.closeOnStop("storage engine", n.Engine.Close)
-	return nil
-}
-
-func (n *Node) openHost() (err error) {
-	if n.Host, err = multiraft.Open(multiraft.Config{
-		Node:         n.Member.GetID(),
-		LogDirectory: n.Directory.GetLogPath(),
-		Engine:       n.Engine,
-		Transport:    n.Transport,
-		Pacer:        n.Pacer,
-		MemoryBytes:  n.Config.MemoryBytes,
-		Logger:       n.Logger,
-		OpenStateMachine: func(group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {
-			if group == base.SystemGroup {
-				return n.Member.OpenStateMachine(reader)
-			}
-			return n.OpenStateMachine(group, reader)
-		},
-	}); err != nil {
-		return err
-	}
-	// The host stops first, which fails the requests that the member's goroutines wait for.
-	n.closeOnStop("membership", n.Member.Close)
-	n.closeOnStop("replication", n.Host.Close)
-	return nil
-}
-
-func (n *Node) startHost() error {
-	n.Host.Start()
-	n.Member.Start()
-	return nil
 }
 
 func (n *Node) closeOnStop(name string, closeSubsystem func() error) {

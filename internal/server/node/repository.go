@@ -11,7 +11,7 @@ import (
 // createRepositoryDirectory makes the coordinator create a directory repository, so that listing it
 // works before the first snapshot. `stillpoint init` cannot: it may run on another machine or as
 // another user.
-func createRepositoryDirectory(n *Node) error {
+func (n *Node) createRepositoryDirectory() {
 	n.Member.RunAsCoordinator(func(context.Context, *cluster.Coordinator) {
 		location := n.Member.GetTopology().RepositoryURL
 		if !filepath.IsAbs(location) {
@@ -24,5 +24,4 @@ func createRepositoryDirectory(n *Node) error {
 			}
 		}()
 	})
-	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 // startSnapshots makes the node a member of snapshot barriers, and their coordinator while it
 // leads the system group.
-func startSnapshots(n *Node) error {
+func (n *Node) startSnapshots() {
 	n.Snapshots = snapshot.NewService(snapshot.Config{
 		Member: n.Member, Host: n.Host, Engine: n.Engine, Transport: n.Transport, Pacer: n.Pacer, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
 	})
@@ -23,5 +23,4 @@ func startSnapshots(n *Node) error {
 		}
 		return json.Marshal(status)
 	})
-	return nil
 }

@@ -6,17 +6,16 @@ import (
 )
 
 // openStore makes the key-value state machine that of every shard.
-func openStore(n *Node) error {
+func (n *Node) openStore() {
 	n.Store = kv.NewService(kv.Config{
 		Engine: n.Engine, Logger: n.Logger,
 		GetShardCount: func() int { return n.Member.GetTopology().GetShardCount() },
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine
-	return nil
 }
 
 // startStore starts the services that execute client commands and transactions.
-func startStore(n *Node) error {
+func (n *Node) startStore() {
 	n.Store.Start(n.Host)
 	n.OnStop(n.Store.Close)
 	n.Transactions = txn.NewService(txn.Config{
@@ -24,5 +23,4 @@ func startStore(n *Node) error {
 		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Logger: n.Logger,
 	})
 	n.OnStop(n.Transactions.Close)
-	return nil
 }

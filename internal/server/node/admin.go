@@ -1,0 +1,31 @@
+package node
+
+import (
+	"net"
+
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/server/console"
+)
+
+// serveAdmin serves the admin port.
+func (n *Node) serveAdmin() {
+	adminHost, _, _ := net.SplitHostPort(n.Config.AdminAddress)
+	n.Admin = admin.NewServer(admin.Options{
+		Security:        n.Security,
+		AllowedHosts:    []string{n.Config.AdvertiseHost, adminHost},
+		Transport:       n.Transport,
+		GetCoordinator:  n.getCoordinatorID,
+		CheckReady:      n.checkReady,
+		RetryableErrors: []error{cluster.ErrNotCoordinator},
+	})
+	n.Admin.SetStarting(true)
+	n.Member.HandleRoutes(n.Admin)
+	go func() { n.Fail(n.Admin.Serve(n.adminListener)) }()
+	n.OnStop(func() { _ = n.Admin.Close() })
+}
+
+func (n *Node) serveConsole() {
+	console.HandleFiles(n.Admin)
+	console.HandleLatency(n.Admin, n.Transport, n.Member.GetTopology)
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+func (n *Node) getCoordinatorID() (id base.NodeID) {
+	if current := n.Member.GetTopology(); current != nil {
+		id, _ = current.GetCoordinator()
+	}
+	return id
+}
+
+func (n *Node) checkReady() error {
+	switch {
+	case n.Member.GetTopology() == nil:
+		return cluster.ErrNotInitialized
+	case n.isStopping.Load():
+		return errors.New("this node is stopping")
+	case !n.Member.IsReady():
+		return errors.New("some replicas of this node have not found their leader yet")
+	}
+	return nil
+}
+
+// openMember loads the node's identity.
+func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
+	n.Member, err = cluster.Open(cluster.Config{
+		Directory:     n.Directory,
+		Endpoint:      endpoint,
+		JoinAddresses: n.Config.JoinAddresses,
+		RebuildDelay:  n.Config.RebuildDelay,
+		Logger:        n.Logger,
+	})
+	return err
+}

@@ -1,0 +1,12 @@
+package node
+
+import (
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+// servePeers serves the peer port.
+func (n *Node) servePeers() {
+	n.Transport = transport.New(n.peerListener, transport.Options{Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates})
+	n.OnStop(func() { _ = n.Transport.Close() })
+	n.Member.Listen(n.Transport)
+}

@@ -6,11 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -163,14 +159,14 @@ func (t *trial) measureSustainedWrites(s system) error {
 	var report *workload.Report
 	var writtenBytes, recordCount float64
 	for phase := range 6 {
-		initialBytes, err := readMetric(t.ctx, s.Nodes()[0], writtenMetric)
+		initialBytes, err := s.Nodes()[0].ReadMetric(t.ctx, writtenMetric)
 		if err != nil {
 			return err
 		}
 		if report, err = t.runLoad(config, s.target); err != nil {
 			return err
 		}
-		finalBytes, err := readMetric(t.ctx, s.Nodes()[0], writtenMetric)
+		finalBytes, err := s.Nodes()[0].ReadMetric(t.ctx, writtenMetric)
 		if err != nil {
 			return err
 		}
@@ -221,23 +217,4 @@ func omitCounters(target workload.Target, seed *workload.Seed) workload.Target {
 		}, err
 	}
 	return target
-}
-
-// readMetric returns the value of a metric without labels.
-func readMetric(ctx context.Context, node *devcluster.Node, name string) (float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.AdminAddress+"/metrics", nil)
-	if err != nil {
-		return 0, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	text, err := io.ReadAll(response.Body)
-	if err = errors.Join(err, response.Body.Close()); err != nil {
-		return 0, err
-	}
-	_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
-	value, _, _ := strings.Cut(rest, "\n")
-	return strconv.ParseFloat(value, 64)
 }

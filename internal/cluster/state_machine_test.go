@@ -7,21 +7,11 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
-
-// mapStore is a storage.Writer without Scan, which the state machine does not use.
-type mapStore map[string][]byte
-
-func (s mapStore) Get(key []byte) ([]byte, bool, error) {
-	value, isFound := s[string(key)]
-	return value, isFound, nil
-}
-func (s mapStore) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { panic("unexpected Scan") }
-func (s mapStore) Set(key, value []byte)                            { s[string(key)] = value }
-func (s mapStore) Delete(key []byte)                                { delete(s, string(key)) }
 
 func newTestTopology(nodeCount int) *topology.Topology {
 	servers := make([]topology.Endpoint, nodeCount)
@@ -32,7 +22,7 @@ func newTestTopology(nodeCount int) *topology.Topology {
 }
 
 // applyCommand reopens the state machine, so that every command also depends on the stored state alone.
-func applyCommand(t *testing.T, store mapStore, command systemCommand) (reply systemReply, published *topology.Topology) {
+func applyCommand(t *testing.T, store testkit.MapStore, command systemCommand) (reply systemReply, published *topology.Topology) {
 	t.Helper()
 	machine, err := openSystemStateMachine(store, func(committed *topology.Topology) { published = committed })
 	if err != nil {
@@ -51,7 +41,7 @@ func applyCommand(t *testing.T, store mapStore, command systemCommand) (reply sy
 }
 
 func TestEarlierTermIsFencedOff(t *testing.T) {
-	store := mapStore{}
+	store := testkit.MapStore{}
 	first, _ := applyCommand(t, store, systemCommand{})
 	second, _ := applyCommand(t, store, systemCommand{})
 	reply, _ := applyCommand(t, store, systemCommand{Term: first.Term, Puts: []Put{{Key: "key"}}})
@@ -61,7 +51,7 @@ func TestEarlierTermIsFencedOff(t *testing.T) {
 }
 
 func TestFailedConditionChangesNeitherDocumentsNorTopology(t *testing.T) {
-	store, first := mapStore{}, newTestTopology(3)
+	store, first := testkit.MapStore{}, newTestTopology(3)
 	applyCommand(t, store, systemCommand{Delta: first.EncodeDelta(0)})
 	create := systemCommand{Term: 1, Conditions: []Condition{{Key: "key"}}, Puts: []Put{{"key", []byte("first")}}}
 	applyCommand(t, store, create)
@@ -83,7 +73,7 @@ func TestFailedConditionChangesNeitherDocumentsNorTopology(t *testing.T) {
 }
 
 func TestDeltaThatDoesNotFollowIsRejected(t *testing.T) {
-	store, first := mapStore{}, newTestTopology(3)
+	store, first := testkit.MapStore{}, newTestTopology(3)
 	applyCommand(t, store, systemCommand{Delta: first.EncodeDelta(0)})
 	for _, delta := range [][]byte{first.EncodeDelta(0), first.Edit().Edit().EncodeDelta(2)} {
 		if reply, published := applyCommand(t, store, systemCommand{Term: 1, Delta: delta}); reply.Term != 0 || published.Version != 1 {
@@ -113,7 +103,7 @@ func FuzzSystemCommand(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeTopology(data)
 		_, _ = decompressTopology(data)
-		store := mapStore{}
+		store := testkit.MapStore{}
 		if _, err := (&systemStateMachine{}).Apply(store, multiraft.Command{Data: data}); err != nil && len(store) > 0 {
 			t.Errorf("a failed command wrote %d records: %v", len(store), err)
 		}

@@ -14,23 +14,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
 
 func countRecords(reader Reader) (count int, err error) {
 	err = reader.Scan(nil, nil, func(_, _ []byte) bool { count++; return true })
@@ -143,7 +134,7 @@ func TestCloseWaitsForOpenView(t *testing.T) {
 	closeResult := make(chan error, 1)
 	requireNoError(t, group.View(func(reader Reader) error {
 		go func() { closeResult <- engine.Close() }()
-		waitUntil(t, "new views are refused", func() bool { return errors.Is(group.View(func(Reader) error { return nil }), ErrClosed) })
+		testkit.WaitUntil(t, "new views are refused", func() bool { return errors.Is(group.View(func(Reader) error { return nil }), ErrClosed) })
 		if count, err := countRecords(reader); count != 10 {
 			t.Errorf("record count = %d, expected 10; error %v", count, err)
 		}
@@ -190,7 +181,7 @@ func TestFullDiskBlocksWritersUntilSpaceReturns(t *testing.T) {
 		}
 		result <- err
 	}()
-	waitUntil(t, "the tables are full", func() bool { return engine.flusher.usedBytes.Load() >= memoryBytes/2 })
+	testkit.WaitUntil(t, "the tables are full", func() bool { return engine.flusher.usedBytes.Load() >= memoryBytes/2 })
 	if err := engine.Flush(); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Flush: error = %v, expected ENOSPC", err)
 	}
@@ -232,7 +223,7 @@ func TestNearlyFullFollowsFreeSpace(t *testing.T) {
 			usage.AvailBytes = 1 << 30
 		}
 		fileSystem.TestingSetDiskUsage(usage)
-		waitUntil(t, fmt.Sprint("IsNearlyFull is ", isExpected), func() bool { return engine.IsNearlyFull() == isExpected })
+		testkit.WaitUntil(t, fmt.Sprint("IsNearlyFull is ", isExpected), func() bool { return engine.IsNearlyFull() == isExpected })
 	}
 }
 
@@ -302,7 +293,7 @@ func TestDroppedGroupFreesItsDiskSpaceAfterLastPin(t *testing.T) {
 		t.Fatalf("pin has %d records, expected 100000; error %v", count, err)
 	}
 	pin.Close()
-	waitUntil(t, "the files are deleted", func() bool { return engine.database.Metrics().Total().TablesSize < 10_000 })
+	testkit.WaitUntil(t, "the files are deleted", func() bool { return engine.database.Metrics().Total().TablesSize < 10_000 })
 }
 
 func TestChangeLogIsBoundedAndReportsGap(t *testing.T) {

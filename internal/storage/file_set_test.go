@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 // acquireFileSet returns the latest snapshot with its fileSet. The caller releases both.
@@ -90,7 +91,7 @@ func TestPointReadOfADamagedBlockIsCorruption(t *testing.T) {
 	group := mustOpenGroup(t, engine, 1)
 	requireNoError(t, errors.Join(writeRange(group, 0, 20_000, make([]byte, 200)), engine.Flush()))
 	requireValue(t, group, 0, make([]byte, 200))
-	waitUntil(t, "the snapshot has a fileSet", func() bool { return engine.snapshot.Load().files.Load() != nil })
+	testkit.WaitUntil(t, "the snapshot has a fileSet", func() bool { return engine.snapshot.Load().files.Load() != nil })
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
 	contents, err := os.ReadFile(paths[0])
 	copy(contents[len(contents)/3:], "damaged!")

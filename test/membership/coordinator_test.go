@@ -29,7 +29,7 @@ func TestExportSurvivesSlowSystemGroup(t *testing.T) {
 			c := clustertest.Start(t, devcluster.Options{NodeCount: 4}, "faults")
 			writes, status := startLoad(t, c), getStatus(t, c)
 			exporter := c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *devcluster.Node) bool { return !slices.Contains(status.SystemVoters, node.ID()) })]
-			setFaultPoints(t, c, exporter, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
+			c.SetFaultPoints(exporter, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
 			ctx, client, done := clustertest.NewContext(t), newAdminClient(t, c), make(chan error, 1)
 			var response snapshot.CreateResponse
 			go func() {
@@ -45,13 +45,13 @@ func TestExportSurvivesSlowSystemGroup(t *testing.T) {
 					delay = delays.coordinator
 				}
 				if delay > 0 {
-					setFaultPoints(t, c, c.FindNode(voter), fault.Point{Name: "multiraft.log.append", Action: fault.ActionSleep, Duration: delay, TriggerLimit: delays.triggerLimit})
+					c.SetFaultPoints(c.FindNode(voter), fault.Point{Name: "multiraft.log.append", Action: fault.ActionSleep, Duration: delay, TriggerLimit: delays.triggerLimit})
 				}
 			}
 			for _, holdTimeout := range []string{"41ms", "42ms", "43ms", "44ms"} {
 				c.MustRunAdmin("snapshot", "settings", "--hold-timeout", holdTimeout)
 			}
-			setFaultPoints(t, c, exporter)
+			c.SetFaultPoints(exporter)
 			c.Must(<-done)
 			if response.State != catalog.StateComplete || response.CutTime.After(delayTime) {
 				t.Errorf("outcome = %+v, expected the attempt that was cut before %v to complete", response.Outcome, delayTime)
@@ -68,11 +68,11 @@ func TestSnapshotCompletesWhileAllDisksStaySlow(t *testing.T) {
 	c := clustertest.Start(t, devcluster.Options{}, "faults")
 	writes := startLoad(t, c)
 	for _, node := range c.Nodes() {
-		setFaultPoints(t, c, node, fault.Point{Name: "multiraft.log.append", Action: fault.ActionSleep, Duration: 1100 * time.Millisecond})
+		c.SetFaultPoints(node, fault.Point{Name: "multiraft.log.append", Action: fault.ActionSleep, Duration: 1100 * time.Millisecond})
 	}
 	c.MustVerifySnapshot(c.MustCreateSnapshot().ID)
 	for _, node := range c.Nodes() {
-		setFaultPoints(t, c, node)
+		c.SetFaultPoints(node)
 	}
 	writes.verify()
 }

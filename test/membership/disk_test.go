@@ -216,7 +216,7 @@ func TestReplicaIsCreatedAgainAfterAFailedErasure(t *testing.T) {
 	node, other := c.Nodes()[(coordinator.Index+1)%3], c.Nodes()[(coordinator.Index+2)%3]
 	shards := c.MustListShards()
 	shard := shards[slices.IndexFunc(shards, func(shard devcluster.Shard) bool { return shard.Leader == node.ID() })].ID
-	setFaultPoints(t, c, node, fault.Point{Name: dropPoint, Action: fault.ActionSleep}, fault.Point{Name: dropPoint, Action: fault.ActionFail})
+	c.SetFaultPoints(node, fault.Point{Name: dropPoint, Action: fault.ActionSleep}, fault.Point{Name: dropPoint, Action: fault.ActionFail})
 	c.MustRunAdmin("shard", "move", formatID(shard), "--from", formatID(node.ID()), "--to", formatID(other.ID()))
 	waitForLog(t, node, "fault triggered")
 	go func() {

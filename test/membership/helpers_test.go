@@ -17,7 +17,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
@@ -187,11 +186,4 @@ func newAdminClient(t *testing.T, c *clustertest.Cluster, nodes ...*devcluster.N
 	c.Must(err)
 	t.Cleanup(client.Close)
 	return client
-}
-
-// setFaultPoints replaces the fault plan of node, which must be built with the tag "faults".
-func setFaultPoints(t *testing.T, c *clustertest.Cluster, node *devcluster.Node, points ...fault.Point) {
-	t.Helper()
-	_, err := admin.SetFaults.Call(clustertest.NewContext(t), newAdminClient(t, c, node), fault.Plan{Points: points})
-	c.Must(err)
 }

@@ -4,8 +4,6 @@ package monitoring
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -27,16 +25,6 @@ func readProjectFile(t *testing.T, name string) string {
 	return string(data)
 }
 
-func scrapeMetrics(node *devcluster.Node) (string, error) {
-	response, err := http.Get("http://" + node.AdminAddress + "/metrics")
-	if err != nil {
-		return "", err
-	}
-	defer func() { _ = response.Body.Close() }()
-	body, err := io.ReadAll(response.Body)
-	return string(body), err
-}
-
 func TestRulesDashboardAndDocsNameOnlyExportedMetrics(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Options{ShardCount: 1000})
 	client := cluster.NewClient()
@@ -56,7 +44,7 @@ func TestRulesDashboardAndDocsNameOnlyExportedMetrics(t *testing.T) {
 		cluster.MustCreateSnapshot()
 		var all strings.Builder
 		for _, node := range cluster.Nodes() {
-			metrics, err := scrapeMetrics(node)
+			metrics, err := node.ScrapeMetrics(t.Context())
 			if err != nil {
 				return err
 			}

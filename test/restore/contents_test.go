@@ -109,7 +109,7 @@ func TestKeyWrittenDuringStagingIsNotDiscarded(t *testing.T) {
 	target.Must(err)
 	waitUntilBlocked()
 	target.writeKeys(liveValue)
-	target.setFaults(node)
+	target.SetFaultPoints(node)
 	if operation = target.waitForState(operation, restore.StateFailed); !strings.Contains(operation.Reason, "--replace") {
 		t.Fatalf("reason = %q, expected a mention of --replace", operation.Reason)
 	}

@@ -49,7 +49,7 @@ func TestRestoreResumesAfterTheCoordinatorFails(t *testing.T) {
 						return nil
 					})
 					coordinator.Resume()
-					cluster.setFaults(coordinator)
+					cluster.SetFaultPoints(coordinator)
 				}
 				operation = cluster.waitForState(operation, restore.StateComplete)
 				cluster.expectKeys(snapshotValue)
@@ -113,7 +113,7 @@ func TestNodeThatIsWipedAfterStagingIsRebuilt(t *testing.T) {
 	waitUntilBlocked()
 	member := cluster.listOtherNodes(coordinator)[0]
 	cluster.Must(member.Wipe())
-	cluster.setFaults(coordinator)
+	cluster.SetFaultPoints(coordinator)
 	cluster.waitForState(operation, restore.StateComplete)
 	cluster.Must(member.Start())
 	cluster.MustBecomeHealthy()
@@ -139,7 +139,7 @@ func TestRestoreCompletesAfterAStagedNodeIsReplaced(t *testing.T) {
 		return nil
 	})
 	for _, node := range cluster.Nodes() {
-		cluster.setFaults(node)
+		cluster.SetFaultPoints(node)
 	}
 	cluster.waitForState(operation, restore.StateComplete)
 	// The new node has received the third replica of every restored shard.
@@ -153,7 +153,7 @@ func TestFailureInEveryPhaseUnfencesAndErasesStagedShards(t *testing.T) {
 	cluster.watchForMixedContents()
 	for _, point := range []string{"member.install", "coordinator.FENCING", "coordinator.fenced", "coordinator.SAFETY_SNAPSHOT", "coordinator.switch"} {
 		for _, node := range cluster.Nodes() {
-			cluster.setFaults(node, fault.Point{Name: "restore." + point, Action: fault.ActionFail})
+			cluster.SetFaultPoints(node, fault.Point{Name: "restore." + point, Action: fault.ActionFail})
 		}
 		cluster.expectRefusal("injected fault", snapshotID, "--replace")
 		cluster.expectKeys(liveValue)
@@ -165,7 +165,7 @@ func TestFailureInEveryPhaseUnfencesAndErasesStagedShards(t *testing.T) {
 			}
 			return nil
 		})
-		cluster.setFaults(node)
+		cluster.SetFaultPoints(node)
 	}
 	// The failed operations must have released their holds.
 	cluster.mustRestore(snapshotID, "--replace")
@@ -271,7 +271,7 @@ func TestNodeThatIsPartitionedAcrossTheSwitchNeverServesOldContents(t *testing.T
 			member := cluster.listOtherNodes(coordinator)[0]
 			_, err := admin.SetFaults.Call(ctx, cluster.newAdminClient(member), fault.Plan{Links: []fault.Link{{Direction: direction, DropPercent: 100}}})
 			cluster.Must(err)
-			cluster.setFaults(coordinator)
+			cluster.SetFaultPoints(coordinator)
 			operation, err = restore.Wait(ctx, cluster.newAdminClient(coordinator), operation, nil)
 			cluster.Must(errors.Join(err, operation.GetError()))
 
@@ -288,7 +288,7 @@ func TestNodeThatIsPartitionedAcrossTheSwitchNeverServesOldContents(t *testing.T
 					t.Fatalf("the partitioned node answered %v", reply)
 				}
 			}
-			cluster.setFaults(member)
+			cluster.SetFaultPoints(member)
 			cluster.MustBecomeHealthy()
 			cluster.expectKeys(snapshotValue)
 		})
@@ -317,7 +317,7 @@ func TestShardsMoveAndNodesJoinDuringARestore(t *testing.T) {
 			t.Fatalf("a fenced shard answered %v after it moved", reply)
 		}
 	}
-	cluster.setFaults(coordinator)
+	cluster.SetFaultPoints(coordinator)
 	cluster.waitForState(operation, restore.StateComplete)
 	// The restored shards were staged on the drained node, and leave it again.
 	cluster.MustRunAdmin("node", "drain", fmt.Sprint(drained.ID()))

@@ -137,16 +137,10 @@ func (c testCluster) waitForState(operation restore.Operation, expected restore.
 	return operation
 }
 
-func (c testCluster) setFaults(node *devcluster.Node, points ...fault.Point) {
-	c.t.Helper()
-	_, err := admin.SetFaults.Call(clustertest.NewContext(c.t), c.newAdminClient(node), fault.Plan{Points: points})
-	c.Must(err)
-}
-
 // blockAt makes node stop at a fault point, and returns a function that waits until it is there.
 func (c testCluster) blockAt(node *devcluster.Node, point fault.Point) (waitUntilBlocked func()) {
 	point.Action = fault.ActionSleep
-	c.setFaults(node, point)
+	c.SetFaultPoints(node, point)
 	client := c.newAdminClient(node)
 	return func() {
 		c.t.Helper()

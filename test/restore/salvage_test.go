@@ -28,9 +28,9 @@ func TestRestoreOverLostShardsSalvagesTheReachableReplicas(t *testing.T) {
 	}
 
 	survivor := cluster.FindNode(shards[0].Replicas[2])
-	cluster.setFaults(survivor, fault.Point{Name: "restore.member.salvage", Action: fault.ActionFail})
+	cluster.SetFaultPoints(survivor, fault.Point{Name: "restore.member.salvage", Action: fault.ActionFail})
 	cluster.expectRefusal("the salvage copy failed", snapshotID, "--replace")
-	cluster.setFaults(survivor)
+	cluster.SetFaultPoints(survivor)
 
 	salvage := cluster.mustRestore(snapshotID, "--replace").Salvage
 	if salvage.StaleShardCount == 0 || salvage.StaleShardCount == shardCount || salvage.MissingShardCount != 0 {

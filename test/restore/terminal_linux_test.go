@@ -58,7 +58,7 @@ func TestTerminalUserMustConfirmAndCanInterrupt(t *testing.T) {
 	if err := command.Wait(); command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "cancelled by user") {
 		t.Fatalf("interrupted restore = %v, expected exit status 1 after a cancellation:\n%s", err, output)
 	}
-	cluster.setFaults(member)
+	cluster.SetFaultPoints(member)
 	cluster.expectKeys(liveValue)
 
 	if output, err = cluster.newRestoreCommand(snapshotID, "Yes\n").CombinedOutput(); err != nil || !strings.Contains(string(output), "Restored snapshot") {

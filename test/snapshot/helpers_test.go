@@ -5,14 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +17,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
-	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -41,17 +36,6 @@ func (c testCluster) newAdminClient(nodes ...*devcluster.Node) *admin.Client {
 	c.Must(err)
 	c.t.Cleanup(client.Close)
 	return client
-}
-
-func (c testCluster) setFaults(node *devcluster.Node, plan fault.Plan) {
-	c.t.Helper()
-	_, err := admin.SetFaults.Call(clustertest.NewContext(c.t), c.newAdminClient(node), plan)
-	c.Must(err)
-}
-
-func (c testCluster) setPoint(node *devcluster.Node, point fault.Point) {
-	c.t.Helper()
-	c.setFaults(node, fault.Plan{Points: []fault.Point{point}})
 }
 
 // waitUntilTriggered waits until node has reached the point, or until one of alternatives is true.
@@ -155,24 +139,6 @@ func (c testCluster) expectCommandError(exitCode int, fragment string, arguments
 	}
 }
 
-// readMetric returns the value of a metric without labels, or -1 if the node does not report it.
-func readMetric(ctx context.Context, node *devcluster.Node, name string) (float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.AdminAddress+"/metrics", nil)
-	if err != nil {
-		return 0, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if match := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(body); match != nil {
-		return strconv.ParseFloat(string(match[1]), 64)
-	}
-	return -1, err
-}
-
 // listFiles returns the size of each file below directory, by relative path.
 func listFiles(directory string) map[string]int64 {
 	sizes := map[string]int64{}
@@ -195,7 +161,7 @@ func sumSizes(sizes map[string]int64) (total int64) {
 
 func (c testCluster) checkNoPins() error {
 	for _, node := range c.Nodes() {
-		if pinCount, err := readMetric(c.t.Context(), node, "stillpoint_storage_pins"); node.IsRunning() && (err != nil || pinCount != 0) {
+		if pinCount, err := node.ReadMetric(c.t.Context(), "stillpoint_storage_pins"); node.IsRunning() && (err != nil || pinCount != 0) {
 			return fmt.Errorf("node %d has %v pins: %w", node.ID(), pinCount, err)
 		}
 	}

@@ -29,18 +29,18 @@ func TestUploadOfAPartitionedMemberIsReclaimedAfterTheRetry(t *testing.T) {
 	}
 	member := c.listMembers()[0]
 	stall, partition := []fault.Point{{Name: snapshot.PointMemberExport, Action: fault.ActionSleep}}, []fault.Link{{Direction: fault.Inbound, DropPercent: 100}}
-	c.setFaults(member, fault.Plan{Points: stall})
+	c.SetFaultPlan(member, fault.Plan{Points: stall})
 	wait := c.startSnapshot(0)
 	c.waitUntilTriggered(member, snapshot.PointMemberExport)
-	c.setFaults(member, fault.Plan{Points: []fault.Point{{Name: "repository.access", Action: fault.ActionSleep}}, Links: partition})
+	c.SetFaultPlan(member, fault.Plan{Points: []fault.Point{{Name: "repository.access", Action: fault.ActionSleep}}, Links: partition})
 	if outcome := wait(); outcome.State != catalog.StateComplete {
 		t.Fatalf("request is %s (%s), expected COMPLETE", outcome.State, outcome.Reason)
 	}
 	c.MustRunAdmin("snapshot", "prune") // It returns when the sweep has ended.
-	c.setFaults(member, fault.Plan{Links: partition})
+	c.SetFaultPlan(member, fault.Plan{Links: partition})
 	clustertest.WaitUntil(t, c.checkNoPins)
 	t.Logf("after the member's export: %v", c.CheckReferences(t.Context()))
-	c.setFaults(member, fault.Plan{})
+	c.SetFaultPlan(member, fault.Plan{})
 	c.waitUntilAllObjectsAreReferenced()
 	c.MustVerifySnapshot("latest")
 }
@@ -50,7 +50,7 @@ func TestNewCoordinatorReclaimsLateObjectsAndTemporaryFiles(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{NodeCount: 1})
 	c.writeKeys(0, 100, "value")
-	c.setPoint(c.Nodes()[0], fault.Point{Name: snapshot.PointMemberAcquire, Action: fault.ActionFail, TriggerLimit: 1})
+	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: snapshot.PointMemberAcquire, Action: fault.ActionFail, TriggerLimit: 1})
 	outcome := c.startSnapshot(0)()
 	failedID := outcome.Attempts[0].ID
 	for _, name := range []string{

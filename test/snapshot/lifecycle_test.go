@@ -124,7 +124,7 @@ func TestInterruptedDeletionIsFinishedByTheSuccessor(t *testing.T) {
 	ids, digests := c.takeSeries(4)
 	coordinator := c.FindCoordinator()
 	coordinator.ExpectExit()
-	c.setPoint(coordinator, fault.Point{Name: snapshot.PointCoordinatorDelete, Action: fault.ActionKill, SkipCount: 1})
+	c.SetFaultPoints(coordinator, fault.Point{Name: snapshot.PointCoordinatorDelete, Action: fault.ActionKill, SkipCount: 1})
 	c.runDeletion("prune", "--keep-last", "1")
 	c.waitForExit(coordinator)
 	c.expectListed(ids[3])
@@ -139,7 +139,7 @@ func TestDeletionDuringASnapshot(t *testing.T) {
 	for _, pointName := range []string{snapshot.PointCoordinatorStage, snapshot.PointCoordinatorPublish} {
 		c.writeKeys(0, 50, rand.Text())
 		coordinator, deleted := c.FindCoordinator(), make(chan error)
-		c.setPoint(coordinator, fault.Point{Name: pointName, Action: fault.ActionSleep, TriggerLimit: 1})
+		c.SetFaultPoints(coordinator, fault.Point{Name: pointName, Action: fault.ActionSleep, TriggerLimit: 1})
 		wait := c.startSnapshot(0)
 		c.waitUntilTriggered(coordinator, pointName)
 		go func() {
@@ -147,7 +147,7 @@ func TestDeletionDuringASnapshot(t *testing.T) {
 			deleted <- err
 		}()
 		time.Sleep(time.Second) // A deletion that does not wait for the attempt would be done by now.
-		c.setFaults(coordinator, fault.Plan{})
+		c.SetFaultPlan(coordinator, fault.Plan{})
 		c.Must(<-deleted)
 		ids = []string{wait().ID}
 		c.expectListed(ids...)
@@ -243,10 +243,10 @@ func TestScheduleAndRetentionSurviveAFailover(t *testing.T) {
 	})
 
 	for _, node := range c.Nodes() {
-		c.setPoint(node, fault.Point{Name: "repository.write", Action: fault.ActionFail})
+		c.SetFaultPoints(node, fault.Point{Name: "repository.write", Action: fault.ActionFail})
 	}
 	clustertest.WaitUntil(t, func() error {
-		isMissed, err := readMetric(t.Context(), c.FindCoordinator(), "stillpoint_snapshot_missed")
+		isMissed, err := c.FindCoordinator().ReadMetric(t.Context(), "stillpoint_snapshot_missed")
 		if status := c.getSnapshotStatus(); !status.IsMissed || status.MissedCount == 0 || isMissed != 1 {
 			return fmt.Errorf("status = %+v, metric = %v, expected a missed snapshot: %w", status, isMissed, err)
 		}
@@ -292,7 +292,7 @@ func TestDeletionDuringARestoreSparesItsSnapshot(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodeCount: 1})
 	ids, digests := c.takeSeries(3)
 	node, restored := c.Nodes()[0], make(chan error)
-	c.setPoint(node, fault.Point{Name: pointName, Action: fault.ActionSleep})
+	c.SetFaultPoints(node, fault.Point{Name: pointName, Action: fault.ActionSleep})
 	go func() {
 		_, err := c.RunAdmin(t.Context(), "restore", ids[1], "--repository", c.Repository, "--replace")
 		restored <- err
@@ -301,7 +301,7 @@ func TestDeletionDuringARestoreSparesItsSnapshot(t *testing.T) {
 	c.expectCommandError(1, "has a hold", "snapshot", "delete", ids[1])
 	c.runDeletion("prune", "--keep-last", "1")
 	c.expectListed(ids[1:]...)
-	c.setFaults(node, fault.Plan{})
+	c.SetFaultPlan(node, fault.Plan{})
 	c.Must(<-restored)
 	// The next snapshot is of a new generation, and must not build on those of the old one.
 	next := c.MustCreateSnapshot().ID

@@ -39,7 +39,7 @@ func TestAlwaysSlowNodeCannotPreventSnapshots(t *testing.T) {
 			c := startCluster(t, devcluster.Options{NodeCount: 5, ShardCount: 20})
 			c.MustRunAdmin("snapshot", "settings", "--max-flat-fan-out", "1")
 			victim, load := c.findRole(test.role), c.newLoad(2)
-			c.setFaults(victim, test.plan)
+			c.SetFaultPlan(victim, test.plan)
 			t.Logf("failures: %q, then %q", listFailures(load.takeSnapshot()), listFailures(load.takeSnapshot()))
 			load.finish()
 			if !test.mayAvoidAborts && !slices.ContainsFunc(c.getHistory(), func(attempt catalog.Attempt) bool { return attempt.Member == victim.ID() }) {
@@ -84,7 +84,7 @@ func TestSnapshotsCompleteWithLossAndSteppedClocks(t *testing.T) {
 	load := c.newLoad(4)
 	for round := range 4 {
 		for index, node := range c.Nodes() {
-			c.setFaults(node, fault.Plan{ClockOffset: time.Duration((index+round)%3-1) * 5 * time.Hour,
+			c.SetFaultPlan(node, fault.Plan{ClockOffset: time.Duration((index+round)%3-1) * 5 * time.Hour,
 				Links: []fault.Link{{Direction: fault.Outbound, DropPercent: 2, Delay: time.Millisecond}}})
 		}
 		load.takeSnapshot()
@@ -142,7 +142,7 @@ func TestReplicaRemovedBetweenCutAndExport(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodeCount: 4, ShardCount: 4})
 	c.writeKeys(0, 400, "before the cut")
 	victim := c.FindLeader("key:0")
-	c.setPoint(victim, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
+	c.SetFaultPoints(victim, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
 	wait := c.startSnapshot(0)
 	c.waitUntilTriggered(victim, snapshot.PointMemberExport)
 	for _, shard := range c.MustListShards() {
@@ -151,7 +151,7 @@ func TestReplicaRemovedBetweenCutAndExport(t *testing.T) {
 		}
 	}
 	c.writeKeys(400, 100, "after the cut")
-	c.setFaults(victim, fault.Plan{})
+	c.SetFaultPlan(victim, fault.Plan{})
 	outcome := wait()
 	// On a loaded machine the move can outlast the stall timeout, and the retry has a later cut.
 	expectedCount := int64(400)
@@ -167,13 +167,13 @@ func TestRequestDuringASnapshotGetsANewCut(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{})
 	coordinator := c.FindCoordinator()
-	c.setPoint(coordinator, fault.Point{Name: snapshot.PointCoordinatorStage, Action: fault.ActionSleep})
+	c.SetFaultPoints(coordinator, fault.Point{Name: snapshot.PointCoordinatorStage, Action: fault.ActionSleep})
 	waitForFirst := c.startSnapshot(0)
 	c.waitUntilTriggered(coordinator, snapshot.PointCoordinatorStage)
 	c.writeKeys(0, 100, "acknowledged before the second request")
 	waitForSecond := c.startSnapshot(0)
 	time.Sleep(300 * time.Millisecond) // The request should arrive while the first is running.
-	c.setFaults(coordinator, fault.Plan{})
+	c.SetFaultPlan(coordinator, fault.Plan{})
 	first, second := c.MustVerifySnapshot(waitForFirst().ID), c.MustVerifySnapshot(waitForSecond().ID)
 	if first.KeyCount != 0 || second.KeyCount != 100 {
 		t.Errorf("key counts = %d and %d, expected 0 and 100", first.KeyCount, second.KeyCount)
@@ -188,7 +188,7 @@ func TestRetryReusesFinishedPacksAndIncrementsSurviveLeaderChanges(t *testing.T)
 		c.writeKeys(index, 50, strings.Repeat("v", valueBytes))
 	}
 	victim := c.listMembers()[0]
-	c.setPoint(victim, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
+	c.SetFaultPoints(victim, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
 	wait := c.startSnapshot(0)
 	var failedID string
 	clustertest.WaitUntil(t, func() error {

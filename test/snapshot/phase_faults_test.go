@@ -64,7 +64,7 @@ func (c testCluster) restartAfterExit(victim *devcluster.Node) {
 }
 
 func (c testCluster) partition(victim *devcluster.Node, direction fault.Direction) {
-	c.setFaults(victim, fault.Plan{Links: []fault.Link{{Direction: direction, DropPercent: 100}}})
+	c.SetFaultPlan(victim, fault.Plan{Links: []fault.Link{{Direction: direction, DropPercent: 100}}})
 	time.Sleep(faultDuration)
 }
 
@@ -111,7 +111,7 @@ func TestFaultInEveryPhase(t *testing.T) {
 // runPhaseFault takes one snapshot, and reports whether the victim reached the point during it.
 func (c testCluster) runPhaseFault(load *load, injected phaseFault, victim *devcluster.Node, point fault.Point) bool {
 	point.Action, point.Duration, point.TriggerLimit = injected.action, injected.duration, 1
-	c.setPoint(victim, point)
+	c.SetFaultPoints(victim, point)
 	if point.Action == fault.ActionKill {
 		victim.ExpectExit()
 	}
@@ -121,7 +121,7 @@ func (c testCluster) runPhaseFault(load *load, injected phaseFault, victim *devc
 	if isTriggered {
 		injected.complete(c, victim)
 	}
-	c.setFaults(victim, fault.Plan{})
+	c.SetFaultPlan(victim, fault.Plan{})
 	outcome := load.waitForSnapshot()
 	if !isTriggered {
 		return false
@@ -152,7 +152,7 @@ func TestStragglerDelaysOnlyItsOwnShards(t *testing.T) {
 			load.takeSnapshot()
 			victim, shards, startTime := c.findRole(role), c.MustListShards(), time.Now()
 			point.Action, point.Duration, point.TriggerLimit = fault.ActionFreeze, faultDuration, 1
-			c.setPoint(victim, point)
+			c.SetFaultPoints(victim, point)
 			failures := listFailures(load.takeSnapshot())
 			load.finish()
 			slowest := load.findSlowestWrite(startTime, time.Now(), func(slot base.Slot) bool { return shards[base.FindShard(slot, shardCount)-1].Leader != victim.ID() })

@@ -63,12 +63,12 @@ func TestRepositoryFaultFailsTheAttempt(t *testing.T) {
 			c.writeKeys(0, 100, "value")
 			c.MustRunAdmin("snapshot", "settings", "--export-timeout", test.exportTimeout)
 			for _, node := range c.Nodes() {
-				c.setPoint(node, test.point)
+				c.SetFaultPoints(node, test.point)
 			}
 			c.expectRepositoryFailure(test.fragment)
 			clustertest.WaitUntil(t, c.checkNoPins) // Even while the repository is still hung.
 			for _, node := range c.Nodes() {
-				c.setFaults(node, fault.Plan{})
+				c.SetFaultPlan(node, fault.Plan{})
 			}
 			c.MustCreateSnapshot()
 			c.expectAllOrNothing()
@@ -147,7 +147,7 @@ func TestFailedAttemptsLeakNothing(t *testing.T) {
 	points := []string{snapshot.PointMemberAcquire, snapshot.PointMemberCut, snapshot.PointMemberValidate, snapshot.PointMemberPack, snapshot.PointCoordinatorStage}
 	for index := range *failedAttemptCount {
 		for _, node := range c.Nodes() {
-			c.setPoint(node, fault.Point{Name: points[index%len(points)], Action: fault.ActionFail})
+			c.SetFaultPoints(node, fault.Point{Name: points[index%len(points)], Action: fault.ActionFail})
 		}
 		if outcome := c.startSnapshot(1)(); outcome.State != catalog.StateFailed {
 			t.Fatalf("attempt %d is %s, expected FAILED", index, outcome.State)
@@ -169,7 +169,7 @@ func TestCancelEndsAnExport(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{NodeCount: 1})
 	c.writeKeys(0, 100, "value")
-	c.setPoint(c.Nodes()[0], fault.Point{Name: "repository.write", Action: fault.ActionSleep})
+	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: "repository.write", Action: fault.ActionSleep})
 	wait := c.startSnapshot(0)
 	c.waitUntilTriggered(c.Nodes()[0], "repository.write")
 	c.MustRunAdmin("snapshot", "cancel")

@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"reflect"
 	"strings"
 	"testing"
@@ -15,7 +13,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -106,14 +103,6 @@ func (c testCluster) connect(node *devcluster.Node) *redis.Client {
 	return client
 }
 
-func (c testCluster) setPlan(node *devcluster.Node, plan fault.Plan) {
-	c.t.Helper()
-	client, err := c.NewAdminClient(node)
-	c.Must(err)
-	_, err = admin.SetFaults.Call(clustertest.NewContext(c.t), client, plan)
-	c.Must(err)
-}
-
 // findKey returns a key with prefix whose shard is not led by excluded.
 func (c testCluster) findKey(prefix string, excluded *devcluster.Node) string {
 	for number := 0; ; number++ {
@@ -146,17 +135,4 @@ func (c testCluster) waitForTrigger(node *devcluster.Node, point string) {
 		}
 		return err
 	})
-}
-
-func (c testCluster) getMetric(node *devcluster.Node, name string) (value float64) {
-	c.t.Helper()
-	response, err := http.Get("http://" + node.AdminAddress + "/metrics")
-	c.Must(err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	c.Must(err)
-	_, rest, _ := strings.Cut(string(body), "\n"+name+" ")
-	_, err = fmt.Sscan(rest, &value)
-	c.Must(err)
-	return value
 }

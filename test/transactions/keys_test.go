@@ -24,7 +24,7 @@ func TestExpirySurvivesSteppedClocksAndFailover(t *testing.T) {
 	c.expect("SET {k}hour v EX 3600", "OK")
 	c.expect("SET {k}day v EX 86400", "OK")
 	leader := c.FindLeader("k")
-	c.setPlan(leader, fault.Plan{ClockOffset: 5 * time.Hour})
+	c.SetFaultPlan(leader, fault.Plan{ClockOffset: 5 * time.Hour})
 	c.expect("GET {k}hour", "nil")
 	leader.Kill()
 	c.expect("GET {k}hour", "nil")

@@ -62,7 +62,7 @@ func TestOrphansAreDecidedWithoutAResend(t *testing.T) {
 			first, second := c.findKey("first", coordinator), c.findKey("second", coordinator)
 			transaction := fmt.Sprintf("TXN id INCRBY %s 5 INCRBY %s 5", first, second)
 			coordinator.ExpectExit()
-			c.setPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionKill}}})
+			c.SetFaultPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionKill}}})
 			var errorReply redis.Error
 			if err := c.connect(coordinator).Do(t.Context(), splitCommand(transaction)...).Err(); err == nil || errors.As(err, &errorReply) {
 				t.Fatalf("the transaction got a reply (error %v), expected its coordinator to die", err)
@@ -84,7 +84,7 @@ func TestSnapshotDecidesAPendingTransactionByItsRecord(t *testing.T) {
 			coordinator := c.FindLeader("id")
 			first, second := c.findKey("first", coordinator), c.findKey("second", coordinator)
 			// The stalled coordinator answers no recovery request, so the intents stay.
-			c.setPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionSleep, Duration: time.Hour}}})
+			c.SetFaultPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionSleep, Duration: time.Hour}}})
 			var sender sync.WaitGroup
 			sender.Go(func() { c.send(fmt.Sprintf("TXN id INCRBY %s 5 INCRBY %s 5", first, second)) })
 			c.waitForTrigger(coordinator, point)
@@ -92,7 +92,7 @@ func TestSnapshotDecidesAPendingTransactionByItsRecord(t *testing.T) {
 			if _, values := c.dumpSnapshot(); values[first] != expected || values[second] != expected {
 				t.Errorf("snapshot = %v, expected %q for both keys", values, expected)
 			}
-			c.setPlan(coordinator, fault.Plan{})
+			c.SetFaultPlan(coordinator, fault.Plan{})
 			sender.Wait()
 			c.expect("GET "+first, "5")
 		})
@@ -163,7 +163,7 @@ func TestPipelinedWritesKeepTheirOrderBehindIntents(t *testing.T) {
 			}
 		}
 	}
-	if waitCount := c.getMetric(c.FindLeader("hot"), "stillpoint_intent_waits_total"); appliedCount == 0 || waitCount == 0 {
+	if waitCount := c.MustReadMetric(c.FindLeader("hot"), "stillpoint_intent_waits_total"); appliedCount == 0 || waitCount == 0 {
 		t.Errorf("applied writes = %d and waits = %v, expected some of each", appliedCount, waitCount)
 	}
 }
@@ -181,7 +181,7 @@ func TestClockStepDoesNotReclaimIDs(t *testing.T) {
 	startTime := time.Now()
 	c.expect("TXN id INCRBY a 1 INCRBY b 1", "OK")
 	for _, node := range c.Nodes() {
-		c.setPlan(node, fault.Plan{ClockOffset: 48 * time.Hour})
+		c.SetFaultPlan(node, fault.Plan{ClockOffset: 48 * time.Hour})
 	}
 	time.Sleep(5 * time.Second) // More than two passes of the reclaimer.
 	if reply := c.send("TXN id INCRBY a 2"); reply != mismatchedReply && time.Since(startTime) < 30*time.Second {
@@ -225,7 +225,7 @@ func TestRestoredIDIsRetainedAndThenReclaimed(t *testing.T) {
 	c.MustRunAdmin("restore", id, "--repository", c.Repository, "--replace")
 	c.waitForReply("TXN old INCRBY a 3", "OK")
 	// A very slow machine can reclaim the id before the snapshot.
-	if elapsed := time.Since(startTime); elapsed < retention && c.getMetric(c.Nodes()[0], "stillpoint_transaction_ids_reclaimed_total") > 1 {
+	if elapsed := time.Since(startTime); elapsed < retention && c.MustReadMetric(c.Nodes()[0], "stillpoint_transaction_ids_reclaimed_total") > 1 {
 		t.Errorf("the id was reclaimed %v after the restore, expected at least %v", elapsed, retention)
 	}
 	c.expect("GET a", "4")

@@ -5,11 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
 // discardingRecords leaves out the cost of the engine.
-type discardingRecords struct{ memoryRecords }
+type discardingRecords struct{ testkit.MapStore }
 
 func (discardingRecords) Set(_, _ []byte) {}
 

@@ -10,50 +10,31 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 var testGroup = base.NewGroupID(1, 1)
 
-// memoryRecords implements storage.Writer.
-type memoryRecords map[string][]byte
-
-func (r memoryRecords) Get(key []byte) ([]byte, bool, error) {
-	value, found := r[string(key)]
-	return value, found, nil
-}
-
-func (r memoryRecords) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	for _, key := range slices.Sorted(maps.Keys(r)) {
-		if key >= string(lower) && key < string(upper) && !visit([]byte(key), r[key]) {
-			break
-		}
-	}
-	return nil
-}
-
-func (r memoryRecords) Set(key, value []byte) { r[string(key)] = bytes.Clone(value) }
-func (r memoryRecords) Delete(key []byte)     { delete(r, string(key)) }
-
 // replicaPair applies each command to a leader, and to a follower that restarts before each
 // command. Their records must stay equal.
 type replicaPair struct {
 	t                        testing.TB
 	leader                   *Machine
-	records, followerRecords memoryRecords
+	records, followerRecords testkit.MapStore
 	index                    uint64
 	timeMillis               int64
 	resumed                  []Resumed
 }
 
 func newReplicaPair(t testing.TB) *replicaPair {
-	pair := &replicaPair{t: t, records: memoryRecords{}, followerRecords: memoryRecords{}, timeMillis: 1_000_000}
+	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, timeMillis: 1_000_000}
 	pair.leader = pair.openMachine(pair.records)
 	return pair
 }
 
-func (p *replicaPair) openMachine(records memoryRecords) *Machine {
+func (p *replicaPair) openMachine(records testkit.MapStore) *Machine {
 	machine, err := OpenMachine(testGroup, 1, records)
 	if err != nil {
 		p.t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -71,7 +72,7 @@ func TestPlainSetAllocatesAndReadsNothing(t *testing.T) {
 }
 
 type writeOnlyRecords struct {
-	memoryRecords
+	testkit.MapStore
 	t        *testing.T
 	setCount int
 }

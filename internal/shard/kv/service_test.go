@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -36,7 +37,7 @@ func newTestHost(t *testing.T) *testHost {
 	}
 	h := &testHost{Service: NewService(Config{Engine: engine, GetShardCount: func() int { return 1 }}), t: t, proposals: make(chan *multiraft.Proposal, 1024)}
 	if h.stored, err = engine.OpenGroup(testGroup); err == nil {
-		h.machine, err = h.OpenStateMachine(testGroup, memoryRecords{})
+		h.machine, err = h.OpenStateMachine(testGroup, testkit.MapStore{})
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // A node quarantines its data after base.ErrCorrupt, and keeps it after any other error.
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
-	apply := func(records memoryRecords, command []byte) error {
+	apply := func(records testkit.MapStore, command []byte) error {
 		machine, err := OpenMachine(testGroup, 1, records)
 		if err == nil {
 			_, err = machine.Apply(records, multiraft.Command{Data: command, Index: 2})
@@ -21,16 +22,16 @@ func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	key := []byte("key")
 	get := AppendOperationsCommand(nil, 1, []Operation{{Code: CodeGet, Key: key}}, nil)
 	for name, err := range map[string]error{
-		"command version": apply(memoryRecords{}, []byte{commandVersion + 1, byte(commandSet)}),
-		"command kind":    apply(memoryRecords{}, []byte{commandVersion, 200}),
-		"header version":  apply(memoryRecords{string(record.AppendKey(nil, 0, record.KindHeader, nil)): {200}}, get),
-		"value layout":    apply(memoryRecords{string(record.AppendValueKey(nil, key)): {200}}, get),
+		"command version": apply(testkit.MapStore{}, []byte{commandVersion + 1, byte(commandSet)}),
+		"command kind":    apply(testkit.MapStore{}, []byte{commandVersion, 200}),
+		"header version":  apply(testkit.MapStore{string(record.AppendKey(nil, 0, record.KindHeader, nil)): {200}}, get),
+		"value layout":    apply(testkit.MapStore{string(record.AppendValueKey(nil, key)): {200}}, get),
 	} {
 		if !errors.Is(err, base.ErrUnknownVersion) || errors.Is(err, base.ErrCorrupt) {
 			t.Errorf("%s: error = %v, expected ErrUnknownVersion and not ErrCorrupt", name, err)
 		}
 	}
-	if err := apply(memoryRecords{}, []byte{commandVersion}); !errors.Is(err, base.ErrCorrupt) {
+	if err := apply(testkit.MapStore{}, []byte{commandVersion}); !errors.Is(err, base.ErrCorrupt) {
 		t.Errorf("truncated command: error = %v, expected ErrCorrupt", err)
 	}
 }

@@ -1,29 +1,17 @@
 package txn
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
-
-// memoryRecords implements storage.Writer for a machine that starts empty and never scans.
-type memoryRecords map[string][]byte
-
-func (r memoryRecords) Get(key []byte) ([]byte, bool, error) {
-	value, found := r[string(key)]
-	return value, found, nil
-}
-
-func (r memoryRecords) Scan(_, _ []byte, _ func(key, value []byte) bool) error { return nil }
-func (r memoryRecords) Set(key, value []byte)                                  { r[string(key)] = bytes.Clone(value) }
-func (r memoryRecords) Delete(key []byte)                                      { delete(r, string(key)) }
 
 // testCluster has one unreplicated shard on each node. Shard, node and index + 1 are equal.
 type testCluster struct {
@@ -40,7 +28,7 @@ type testNode struct {
 	id        base.NodeID
 	core      *Core
 	machine   *kv.Machine
-	records   memoryRecords
+	records   testkit.MapStore
 	index     uint64
 	proposals []func()
 }
@@ -48,7 +36,7 @@ type testNode struct {
 func newTestCluster(t *testing.T, seed uint64, shardCount int) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	for index := range shardCount {
-		n := &testNode{testCluster: c, id: base.NodeID(index + 1), records: memoryRecords{}}
+		n := &testNode{testCluster: c, id: base.NodeID(index + 1), records: testkit.MapStore{}}
 		var err error
 		n.machine, err = kv.OpenMachine(base.NewGroupID(1, base.ShardID(n.id)), shardCount, n.records)
 		c.mustSucceed(err)

@@ -49,11 +49,11 @@ func measureFailover(t *trial) error {
 				if err != nil {
 					return err
 				}
-				victim := s.FindNode(status.Coordinator)
+				faultedNode := s.FindNode(status.Coordinator)
 				if role == "member" {
-					victim = s.Nodes()[(victim.Index+mediumCluster.NodeCount/2)%mediumCluster.NodeCount]
+					faultedNode = s.Nodes()[(faultedNode.Index+mediumCluster.NodeCount/2)%mediumCluster.NodeCount]
 				}
-				failoverTime, err := t.timeFailover(s, victim, name)
+				failoverTime, err := t.timeFailover(s, faultedNode, name)
 				t.record(name+"_"+role+"_ms", float64(failoverTime.Milliseconds()))
 				return err
 			})
@@ -65,7 +65,7 @@ func measureFailover(t *trial) error {
 	return nil
 }
 
-func (t *trial) timeFailover(s system, victim *devcluster.Node, faultName string) (time.Duration, error) {
+func (t *trial) timeFailover(s system, faultedNode *devcluster.Node, faultName string) (time.Duration, error) {
 	config := newOpenLoop(5000)
 	config.ShouldPreload, config.Warmup, config.QuietDuration = false, 0, time.Second
 	if _, err := t.runLoad(config, s.target); err != nil {
@@ -75,25 +75,25 @@ func (t *trial) timeFailover(s system, victim *devcluster.Node, faultName string
 	if err != nil {
 		return 0, err
 	}
-	victimClient, err := s.NewAdminClient(victim)
+	faultedClient, err := s.NewAdminClient(faultedNode)
 	if err != nil {
 		return 0, err
 	}
-	defer victimClient.Close()
+	defer faultedClient.Close()
 	start := time.Now()
 	switch faultName {
 	case "kill":
-		victim.Kill()
+		faultedNode.Kill()
 	case "freeze":
-		victim.Pause()
+		faultedNode.Pause()
 	default:
-		if _, err := admin.SetFaults.Call(t.ctx, victimClient, fault.Plan{Links: []fault.Link{{DropPercent: 100}}}); err != nil {
+		if _, err := admin.SetFaults.Call(t.ctx, faultedClient, fault.Plan{Links: []fault.Link{{DropPercent: 100}}}); err != nil {
 			return 0, err
 		}
 	}
 	var probes errgroup.Group
 	for _, shard := range shards {
-		if shard.Leader == victim.ID() {
+		if shard.Leader == faultedNode.ID() {
 			probes.Go(func() error { return t.waitForWrite(s, shard, len(shards)) })
 		}
 	}
@@ -139,16 +139,16 @@ func measureKillUnderLoad(t *trial) error {
 		}
 		config.Rate, config.ShouldPreload, config.SnapshotCount = 0.7*peak.WritesPerSecond, false, 1
 		t.record("offered_writes/s", config.Rate)
-		victim := s.Nodes()[mainCluster.NodeCount-1]
+		faultedNode := s.Nodes()[mainCluster.NodeCount-1]
 		var isAffected [base.SlotCount]bool
 		var killTime time.Time
 		// The kill takes the place of the snapshot in the run's schedule.
 		target := workload.Target{Send: s.target.Send, TakeSnapshot: func(context.Context) (workload.Snapshot, error) {
 			for slot := range isAffected {
-				isAffected[slot] = s.clients.Data.GetLeaderAddress(base.Slot(slot)) == victim.ClientAddress
+				isAffected[slot] = s.clients.Data.GetLeaderAddress(base.Slot(slot)) == faultedNode.ClientAddress
 			}
 			killTime = time.Now()
-			victim.Kill()
+			faultedNode.Kill()
 			time.Sleep(killObservation)
 			return workload.Snapshot{IsComplete: true}, nil
 		}}
@@ -176,7 +176,7 @@ func (t *trial) recordKill(report *workload.Report, killTime time.Duration, isAf
 		if slot := base.ComputeSlot(key); isAffected[slot] {
 			affected = append(affected, write)
 			shard := base.FindShard(slot, mainCluster.ShardCount)
-			// The victim may still answer for a moment after the signal was sent.
+			// The faulted node may still answer for a moment after the signal was sent.
 			if first, isKnown := firstReplies[shard]; write.IntendedTime > killTime+5*time.Millisecond && (!isKnown || write.EndTime < first) {
 				firstReplies[shard] = write.EndTime
 			}

@@ -276,7 +276,7 @@ func (s *suite) killDuringMove() {
 	for slices.Contains(shard.Replicas, destination.ID()) {
 		destination = s.selectNode()
 	}
-	victim := []*devcluster.Node{s.cluster.FindNode(shard.Replicas[0]), destination, s.selectNode()}[s.random.IntN(3)]
+	faultedNode := []*devcluster.Node{s.cluster.FindNode(shard.Replicas[0]), destination, s.selectNode()}[s.random.IntN(3)]
 	s.logf("moving shard %d from node %d to node %d", shard.ID, shard.Replicas[0], destination.ID())
 	ctx, result := clustertest.NewContext(s.t), make(chan error, 1)
 	go func() {
@@ -284,7 +284,7 @@ func (s *suite) killDuringMove() {
 		result <- err
 	}()
 	s.sleepUpTo(200 * time.Millisecond)
-	s.killAndRestart(victim)
+	s.killAndRestart(faultedNode)
 	if err := <-result; ctx.Err() != nil {
 		s.t.Fatalf("the move neither finished nor failed: %v", err)
 	}

@@ -27,14 +27,14 @@ func (r *round) restoreAndCheck(previousState map[string]string) {
 		_, err := r.cluster.RunAdmin(ctx, "restore", id, "--repository", r.cluster.Repository, "--replace")
 		return err
 	}
-	victim := r.selectNode()
-	r.logf("restore of %s, killing node %d", id, victim.ID())
+	faultedNode := r.selectNode()
+	r.logf("restore of %s, killing node %d", id, faultedNode.ID())
 	result := make(chan error)
 	go func() { result <- restore() }()
 	r.sleepUpTo(500 * time.Millisecond) // about as long as the restore takes
-	victim.Kill()
+	faultedNode.Kill()
 	r.sleepUpTo(time.Second)
-	startErr := victim.Start()
+	startErr := faultedNode.Start()
 	err := <-result
 	r.cluster.Must(startErr)
 	r.waitForRecovery()

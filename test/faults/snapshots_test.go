@@ -233,7 +233,7 @@ func (r *round) checkState(state map[string]string, record snapshotRecord) {
 	remaining := maps.Clone(state)
 	for key, expected := range r.initialState {
 		if value, isPresent := remaining[key]; !isPresent || value != expected {
-			observation.Verdict.Addf("P2: key %q of an earlier round holds %.40q, expected %.40q", key, value, expected)
+			observation.CheckResult.Addf("P2: key %q of an earlier round holds %.40q, expected %.40q", key, value, expected)
 		}
 		delete(remaining, key)
 	}
@@ -246,7 +246,7 @@ func (r *round) checkState(state map[string]string, record snapshotRecord) {
 		if _, err := fmt.Sscanf(value, "%d:%d", new(int), &sequence); err == nil && value == formatRegisterValue(register, sequence) {
 			observation.Writes = append(observation.Writes, sequence)
 		} else if isPresent {
-			observation.Verdict.Addf("P5: key %q holds %q, which no write stored there", key, value)
+			observation.CheckResult.Addf("P5: key %q holds %q, which no write stored there", key, value)
 		}
 	}
 	for index := range bulkKeyCount {
@@ -257,23 +257,23 @@ func (r *round) checkState(state map[string]string, record snapshotRecord) {
 	for key, value := range remaining {
 		r.ledger.Observe(&observation, key, value)
 	}
-	_, instantVerdict := history.CheckSnapshot(r.log, history.Snapshot{RequestTime: record.requestTime, ResponseTime: record.responseTime, Writes: observation.Writes})
-	_, ledgerVerdict := r.ledger.Audit(observation, func(sequence history.Sequence) bool {
+	_, instantCheckResult := history.CheckSnapshot(r.log, history.Snapshot{RequestTime: record.requestTime, ResponseTime: record.responseTime, Writes: observation.Writes})
+	_, ledgerCheckResult := r.ledger.Audit(observation, func(sequence history.Sequence) bool {
 		return int(sequence) < r.log.Len() && r.log.Get(sequence).Class == workload.ClassTransfer
 	})
-	observation.Verdict.Merge(instantVerdict)
-	observation.Verdict.Merge(ledgerVerdict)
-	if verdict := observation.Verdict; verdict.ViolationCount > 0 {
-		r.t.Errorf("%s (from %v to %v) has %d violations:\n%s", record.id, record.requestTime, record.responseTime, verdict.ViolationCount, strings.Join(verdict.Examples, "\n"))
+	observation.CheckResult.Merge(instantCheckResult)
+	observation.CheckResult.Merge(ledgerCheckResult)
+	if checkResult := observation.CheckResult; checkResult.ViolationCount > 0 {
+		r.t.Errorf("%s (from %v to %v) has %d violations:\n%s", record.id, record.requestTime, record.responseTime, checkResult.ViolationCount, strings.Join(checkResult.Examples, "\n"))
 	}
 }
 
 func (r *round) checkRegisters() {
-	failedKeys, verdict := history.CheckLinearizability(r.registers, time.Minute)
-	if verdict.ViolationCount == 0 {
+	failedKeys, checkResult := history.CheckLinearizability(r.registers, time.Minute)
+	if checkResult.ViolationCount == 0 {
 		return
 	}
-	r.t.Errorf("%d keys are not linearizable:\n%s", verdict.ViolationCount, strings.Join(verdict.Examples, "\n"))
+	r.t.Errorf("%d keys are not linearizable:\n%s", checkResult.ViolationCount, strings.Join(checkResult.Examples, "\n"))
 	var lines []string
 	for _, operation := range r.registers {
 		if slices.Contains(failedKeys, operation.Key) {

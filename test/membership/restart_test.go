@@ -91,21 +91,21 @@ func TestRoutingFollowsAFailoverWithoutTheSystemGroup(t *testing.T) {
 	// Three voters in different copysets take down the system group and no shard. The first one
 	// leads shard 1, so that shard fails over while nothing can be committed centrally.
 	shards, voters := c.MustListShards(), getStatus(t, c).SystemVoters
-	var victims []base.NodeID
+	var faultedNodes []base.NodeID
 	for _, voter := range voters {
-		if len(victims) < 3 && !slices.ContainsFunc(shards, func(shard devcluster.Shard) bool {
-			return slices.Contains(shard.Replicas, voter) && slices.ContainsFunc(victims, func(victim base.NodeID) bool { return slices.Contains(shard.Replicas, victim) })
+		if len(faultedNodes) < 3 && !slices.ContainsFunc(shards, func(shard devcluster.Shard) bool {
+			return slices.Contains(shard.Replicas, voter) && slices.ContainsFunc(faultedNodes, func(faultedNode base.NodeID) bool { return slices.Contains(shard.Replicas, faultedNode) })
 		}) {
-			victims = append(victims, voter)
+			faultedNodes = append(faultedNodes, voter)
 		}
 	}
-	if len(victims) != 3 {
-		t.Fatalf("voters %v include only %v without a common shard, expected 3", voters, victims)
+	if len(faultedNodes) != 3 {
+		t.Fatalf("voters %v include only %v without a common shard, expected 3", voters, faultedNodes)
 	}
-	for _, id := range victims {
+	for _, id := range faultedNodes {
 		c.FindNode(id).Pause()
 	}
-	for _, id := range victims {
+	for _, id := range faultedNodes {
 		c.FindNode(id).Kill()
 	}
 	// Each survivor's slot map must name only live leaders, also for shards that it does not store.
@@ -117,7 +117,7 @@ func TestRoutingFollowsAFailoverWithoutTheSystemGroup(t *testing.T) {
 		clustertest.WaitUntil(t, func() error {
 			ranges, err := client.ClusterSlots(t.Context()).Result() //nolint:staticcheck // Clients route by this command.
 			for _, slots := range ranges {
-				if slices.ContainsFunc(victims, func(id base.NodeID) bool { return c.FindNode(id).ClientAddress == slots.Nodes[0].Addr }) {
+				if slices.ContainsFunc(faultedNodes, func(id base.NodeID) bool { return c.FindNode(id).ClientAddress == slots.Nodes[0].Addr }) {
 					return fmt.Errorf("node %d maps slot %d to the dead node at %s", node.ID(), slots.Start, slots.Nodes[0].Addr)
 				}
 			}

@@ -93,8 +93,8 @@ func checkRouteRoles(c *cluster, r *record, user string) {
 }
 
 func checkUntrustedConnections(c *cluster) {
-	t, victim := c.t, c.servers[0]
-	plain, err := net.Dial("tcp", victim.clientAddress)
+	t, faultedNode := c.t, c.servers[0]
+	plain, err := net.Dial("tcp", faultedNode.clientAddress)
 	requireNoError(t, err)
 	defer plain.Close()
 	requireNoError(t, (&connection{Conn: plain}).writeCommands(time.Minute, []string{"AUTH", "admin", c.secrets.passwords["admin"]}))
@@ -109,20 +109,20 @@ func checkUntrustedConnections(c *cluster) {
 	if code, _, err := sendHTTP(wrongPassword, http.MethodGet, c.adminAddresses[0]+"/v1/status", ""); code != http.StatusUnauthorized {
 		t.Errorf("status with another user's password = %d, %v, expected 401", code, err)
 	}
-	if _, err := (&client{credentials: wrongPassword, timeout: time.Minute}).openConnection(victim.clientAddress); !strings.Contains(fmt.Sprint(err), "WRONGPASS") {
+	if _, err := (&client{credentials: wrongPassword, timeout: time.Minute}).openConnection(faultedNode.clientAddress); !strings.Contains(fmt.Sprint(err), "WRONGPASS") {
 		t.Errorf("AUTH with another user's password: %v, expected WRONGPASS", err)
 	}
 
-	// In TLS 1.3, the server's verdict on the client's certificate arrives with the first read.
-	foreign := createSecrets(t, []string{victim.host})
+	// In TLS 1.3, the server's check result on the client's certificate arrives with the first read.
+	foreign := createSecrets(t, []string{faultedNode.host})
 	for directory, isTrusted := range map[*secrets]bool{nil: false, foreign: false, c.secrets: true} {
 		config := c.secrets.tlsConfig.Clone()
 		if directory != nil {
-			certificate, err := tls.LoadX509KeyPair(directory.getPath("certs/"+victim.host+".crt"), directory.getPath("certs/"+victim.host+".key"))
+			certificate, err := tls.LoadX509KeyPair(directory.getPath("certs/"+faultedNode.host+".crt"), directory.getPath("certs/"+faultedNode.host+".key"))
 			requireNoError(t, err)
 			config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
 		}
-		peer, err := tls.Dial("tcp", victim.peerAddress, config)
+		peer, err := tls.Dial("tcp", faultedNode.peerAddress, config)
 		requireNoError(t, err)
 		_ = peer.CloseWrite() // It fails if the server has already refused.
 		_, err = io.ReadAll(peer)

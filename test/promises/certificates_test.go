@@ -58,8 +58,8 @@ func (c *cluster) waitForCertificate(expected tls.Certificate) {
 	}
 }
 
-// waitForPeerVerdict waits until every peer port accepts, or refuses, certificate.
-func (c *cluster) waitForPeerVerdict(certificate tls.Certificate, isTrusted bool) {
+// waitForPeerTrust waits until every peer port accepts, or refuses, certificate.
+func (c *cluster) waitForPeerTrust(certificate tls.Certificate, isTrusted bool) {
 	for _, s := range c.servers {
 		c.waitUntil(fmt.Sprintf("%s trusts the certificate: %t", s.peerAddress, isTrusted), func() error {
 			peer, err := c.secrets.dialWithCertificate(s.peerAddress, certificate)
@@ -129,16 +129,16 @@ func TestCertificatesChangeWithoutARestart(t *testing.T) {
 
 	next := createSecrets(t, []string{host})
 	nextCA, replacement := next.readFile(t, "certs/ca.crt"), next.loadCertificate(t, host)
-	c.waitForPeerVerdict(replacement, false)
+	c.waitForPeerTrust(replacement, false)
 	c.secrets.tlsConfig.RootCAs.AppendCertsFromPEM(nextCA)
 	c.secrets.replaceFile(t, "certs/ca.crt", slices.Concat(c.secrets.readFile(t, "certs/ca.crt"), nextCA))
-	c.waitForPeerVerdict(replacement, true)
+	c.waitForPeerTrust(replacement, true)
 	for _, name := range []string{"certs/" + host + ".crt", "certs/" + host + ".key"} {
 		c.secrets.replaceFile(t, name, next.readFile(t, name))
 	}
 	c.waitForCertificate(replacement)
 	c.secrets.replaceFile(t, "certs/ca.crt", nextCA)
-	c.waitForPeerVerdict(renewed, false)
+	c.waitForPeerTrust(renewed, false)
 	pingOpenConnections()
 
 	// The restarted node knows only the new CA, so the others must also dial with the new certificate.

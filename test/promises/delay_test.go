@@ -62,7 +62,7 @@ type delayProbe struct {
 	*cluster
 	prefix  string
 	clients map[string]chan *client
-	// freezeOffsets has, for each kind of victim, the time from the request to SIGSTOP. It converges on the barrier.
+	// freezeOffsets has, for each kind of faulted node, the time from the request to SIGSTOP. It converges on the barrier.
 	freezeOffsets map[string]time.Duration
 }
 
@@ -86,15 +86,15 @@ func TestSnapshotsDelayWritesBrieflyAndNoReads(t *testing.T) {
 			p.clients[address] <- sender
 		}
 	}
-	victimKinds := []string{"nothing"}
+	faultedKinds := []string{"nothing"}
 	if len(c.servers) > 0 {
-		victimKinds = append(victimKinds, "member", "coordinator")
+		faultedKinds = append(faultedKinds, "member", "coordinator")
 	}
 	p.runTrial("nothing", false) // It opens the connections.
 	var trials []*trial
 	for range *delayRoundCount {
-		for _, victimKind := range victimKinds {
-			trials = append(trials, p.runTrial(victimKind, false), p.runTrial(victimKind, true))
+		for _, faultedKind := range faultedKinds {
+			trials = append(trials, p.runTrial(faultedKind, false), p.runTrial(faultedKind, true))
 		}
 	}
 	t.Log(formatTrials(trials))
@@ -119,20 +119,20 @@ func (c *cluster) startBackgroundLoad() {
 	time.Sleep(5 * time.Second)
 }
 
-// runTrial probes all nodes but the victim, whose own shards wait for the freeze with or without a snapshot.
-func (p *delayProbe) runTrial(victimKind string, hasSnapshot bool) *trial {
+// runTrial probes all nodes but the faulted node, whose own shards wait for the freeze with or without a snapshot.
+func (p *delayProbe) runTrial(faultedKind string, hasSnapshot bool) *trial {
 	omittedAddress, coordinatorIndex := *impairedAddress, 0
-	var victim *server
+	var faultedNode *server
 	if len(p.servers) > 0 {
 		coordinator := p.findCoordinator()
 		coordinatorIndex = slices.Index(p.servers, coordinator)
-		victim = map[string]*server{"coordinator": coordinator, "member": p.listOtherServers(coordinator)[rand.N(len(p.servers)-1)]}[victimKind]
+		faultedNode = map[string]*server{"coordinator": coordinator, "member": p.listOtherServers(coordinator)[rand.N(len(p.servers)-1)]}[faultedKind]
 	}
-	if victim != nil {
-		omittedAddress = victim.clientAddress
+	if faultedNode != nil {
+		omittedAddress = faultedNode.clientAddress
 	}
 	keys := p.listKeysByLeader(omittedAddress)
-	current := &trial{name: victimKind + " frozen, no snapshot", start: getTime(), latencies: map[string][]time.Duration{}}
+	current := &trial{name: faultedKind + " frozen, no snapshot", start: getTime(), latencies: map[string][]time.Duration{}}
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -142,19 +142,19 @@ func (p *delayProbe) runTrial(victimKind string, hasSnapshot bool) *trial {
 	}
 	holdsBefore := p.readHoldSeconds(keys)
 	time.Sleep(trialWarmUp)
-	offset := cmp.Or(p.freezeOffsets[victimKind], 3*time.Millisecond)
-	if victim != nil {
+	offset := cmp.Or(p.freezeOffsets[faultedKind], 3*time.Millisecond)
+	if faultedNode != nil {
 		workers.Go(func() {
 			time.Sleep(offset)
-			victim.sendSignal(syscall.SIGSTOP)
+			faultedNode.sendSignal(syscall.SIGSTOP)
 			time.Sleep(freezeDuration)
-			victim.sendSignal(syscall.SIGCONT)
+			faultedNode.sendSignal(syscall.SIGCONT)
 		})
 	}
 	if hasSnapshot {
 		requestTime := time.Now()
 		outcome := p.requestOneAttempt(p.adminAddresses[coordinatorIndex])
-		current.name = victimKind + " frozen, snapshot"
+		current.name = faultedKind + " frozen, snapshot"
 		var longestHold time.Duration
 		time.Sleep(maxWriteDelay) // A member can still hold when the attempt has failed.
 		for address, seconds := range p.readHoldSeconds(keys) {
@@ -164,9 +164,9 @@ func (p *delayProbe) runTrial(victimKind string, hasSnapshot bool) *trial {
 		case longestHold >= stalledHold:
 			current.name += stalledSuffix
 		case !outcome.BarrierTime.IsZero() && outcome.BarrierTime.Sub(requestTime) < freezeDuration:
-			p.freezeOffsets[victimKind] = offset * 14 / 15
+			p.freezeOffsets[faultedKind] = offset * 14 / 15
 		default:
-			p.freezeOffsets[victimKind] = offset * 15 / 14
+			p.freezeOffsets[faultedKind] = offset * 15 / 14
 		}
 		p.statistics.recordEvent(fmt.Sprintf("%s: %s %s, and its hold", current.name, outcome.State, outcome.Cause), longestHold)
 	}

@@ -19,62 +19,66 @@ import (
 // rebuildDelay is the default of server --rebuild-after.
 const rebuildDelay = 30 * time.Second
 
-// A fault starts on a healthy cluster, and returns with all servers running. victim and other differ.
-type fault func(c *cluster, victim, other *server)
+// A fault starts on a healthy cluster, and returns with all servers running. faulted node and other differ.
+type fault func(c *cluster, faultedNode, other *server)
 
 var faults = map[string]fault{
 	"none":       func(*cluster, *server, *server) { time.Sleep(5 * time.Second) },
-	"kill":       func(_ *cluster, victim, _ *server) { restartServers(syscall.SIGKILL, victim) },
-	"kill-two":   func(_ *cluster, victim, other *server) { restartServers(syscall.SIGKILL, victim, other) },
+	"kill":       func(_ *cluster, faultedNode, _ *server) { restartServers(syscall.SIGKILL, faultedNode) },
+	"kill-two":   func(_ *cluster, faultedNode, other *server) { restartServers(syscall.SIGKILL, faultedNode, other) },
 	"kill-all":   func(c *cluster, _, _ *server) { restartServers(syscall.SIGKILL, c.servers...) },
-	"terminate":  func(_ *cluster, victim, _ *server) { restartServers(syscall.SIGTERM, victim) },
-	"freeze":     func(_ *cluster, victim, _ *server) { freezeServers(victim) },
-	"freeze-two": func(_ *cluster, victim, other *server) { freezeServers(victim, other) },
-	"stutter": func(_ *cluster, victim, _ *server) {
+	"terminate":  func(_ *cluster, faultedNode, _ *server) { restartServers(syscall.SIGTERM, faultedNode) },
+	"freeze":     func(_ *cluster, faultedNode, _ *server) { freezeServers(faultedNode) },
+	"freeze-two": func(_ *cluster, faultedNode, other *server) { freezeServers(faultedNode, other) },
+	"stutter": func(_ *cluster, faultedNode, _ *server) {
 		for range 30 {
-			victim.sendSignal(syscall.SIGSTOP)
+			faultedNode.sendSignal(syscall.SIGSTOP)
 			time.Sleep(rand.N(150 * time.Millisecond))
-			victim.sendSignal(syscall.SIGCONT)
+			faultedNode.sendSignal(syscall.SIGCONT)
 			time.Sleep(rand.N(50 * time.Millisecond))
 		}
 	},
 	"wipe":     wipeDisk,
-	"rollback": func(c *cluster, victim, _ *server) { rollBackDisk(c, victim, func() {}) },
-	"rollback-and-kill": func(c *cluster, victim, other *server) {
-		rollBackDisk(c, victim, func() { other.stopProcess(syscall.SIGKILL) }, other)
+	"rollback": func(c *cluster, faultedNode, _ *server) { rollBackDisk(c, faultedNode, func() {}) },
+	"rollback-and-kill": func(c *cluster, faultedNode, other *server) {
+		rollBackDisk(c, faultedNode, func() { other.stopProcess(syscall.SIGKILL) }, other)
 	},
-	"rollback-and-kill-all": func(c *cluster, victim, _ *server) {
-		others := c.listOtherServers(victim)
-		rollBackDisk(c, victim, func() { killServers(others) }, others...)
+	"rollback-and-kill-all": func(c *cluster, faultedNode, _ *server) {
+		others := c.listOtherServers(faultedNode)
+		rollBackDisk(c, faultedNode, func() { killServers(others) }, others...)
 	},
 	"rollback-without-witnesses": rollBackWithoutWitnesses,
 	"lose-log-tail-and-kill-all": loseLogTail,
-	"long-kill": func(_ *cluster, victim, _ *server) {
-		victim.stopProcess(syscall.SIGKILL)
+	"long-kill": func(_ *cluster, faultedNode, _ *server) {
+		faultedNode.stopProcess(syscall.SIGKILL)
 		time.Sleep(rebuildDelay + rand.N(4*time.Second))
-		victim.startProcess()
+		faultedNode.startProcess()
 	},
-	"long-freeze": func(_ *cluster, victim, _ *server) {
-		victim.sendSignal(syscall.SIGSTOP)
+	"long-freeze": func(_ *cluster, faultedNode, _ *server) {
+		faultedNode.sendSignal(syscall.SIGSTOP)
 		time.Sleep(rebuildDelay + rand.N(4*time.Second))
-		victim.sendSignal(syscall.SIGCONT)
+		faultedNode.sendSignal(syscall.SIGCONT)
 	},
-	"corrupt-log":       func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "log/*.log") },
-	"corrupt-engine":    func(c *cluster, victim, other *server) { corruptFiles(c, victim, other, "engine/*.sst") },
-	"damage-any-file":   damageAnyFile,
-	"empty-engine":      emptyEngine,
-	"torn-tail":         tearLogTail,
-	"full-disk":         func(c *cluster, victim, _ *server) { fillDisks(c, victim) },
-	"full-disks":        func(c *cluster, _, _ *server) { fillDisks(c, c.servers...) },
-	"partition":         func(c *cluster, victim, _ *server) { partitionServers([]*server{victim}, c.listOtherServers(victim)) },
-	"partition-halves":  partitionHalves,
-	"partition-link":    func(_ *cluster, victim, other *server) { partitionServers([]*server{victim}, []*server{other}) },
+	"corrupt-log":     func(c *cluster, faultedNode, other *server) { corruptFiles(c, faultedNode, other, "log/*.log") },
+	"corrupt-engine":  func(c *cluster, faultedNode, other *server) { corruptFiles(c, faultedNode, other, "engine/*.sst") },
+	"damage-any-file": damageAnyFile,
+	"empty-engine":    emptyEngine,
+	"torn-tail":       tearLogTail,
+	"full-disk":       func(c *cluster, faultedNode, _ *server) { fillDisks(c, faultedNode) },
+	"full-disks":      func(c *cluster, _, _ *server) { fillDisks(c, c.servers...) },
+	"partition": func(c *cluster, faultedNode, _ *server) {
+		partitionServers([]*server{faultedNode}, c.listOtherServers(faultedNode))
+	},
+	"partition-halves": partitionHalves,
+	"partition-link": func(_ *cluster, faultedNode, other *server) {
+		partitionServers([]*server{faultedNode}, []*server{other})
+	},
 	"partition-one-way": partitionOneWay,
 	"partition-random":  partitionRandomly,
-	"power-loss":        func(_ *cluster, victim, _ *server) { cutPower(victim) },
-	"power-loss-two":    func(_ *cluster, victim, other *server) { cutPower(victim, other) },
+	"power-loss":        func(_ *cluster, faultedNode, _ *server) { cutPower(faultedNode) },
+	"power-loss-two":    func(_ *cluster, faultedNode, other *server) { cutPower(faultedNode, other) },
 	"power-loss-all":    func(c *cluster, _, _ *server) { cutPower(c.servers...) },
-	"disk-error":        func(_ *cluster, victim, _ *server) { failDisks(victim) },
+	"disk-error":        func(_ *cluster, faultedNode, _ *server) { failDisks(faultedNode) },
 	"disk-error-all":    func(c *cluster, _, _ *server) { failDisks(c.servers...) },
 	"disk-sync-error":   failSync,
 	"bare-majority":     restartBareMajority,
@@ -84,16 +88,16 @@ var faults = map[string]fault{
 	"rotate-key":        rotateEncryptionKey,
 	"remove-node":       removeNode,
 	"cancel-snapshots":  func(c *cluster, _, _ *server) { repeatAdminCommand(c, "snapshot", "cancel") },
-	"prune-and-kill": func(c *cluster, victim, _ *server) {
+	"prune-and-kill": func(c *cluster, faultedNode, _ *server) {
 		var commands sync.WaitGroup
 		commands.Go(func() { repeatAdminCommand(c, "snapshot", "prune") })
 		defer commands.Wait()
 		time.Sleep(rand.N(2 * time.Second))
-		restartServers(syscall.SIGKILL, victim)
+		restartServers(syscall.SIGKILL, faultedNode)
 	},
 	"cancel-restore": func(c *cluster, _, _ *server) { c.runAdmin("restore", "cancel") },
-	"drain": func(c *cluster, victim, _ *server) {
-		id := strconv.Itoa(c.waitUntilHealthy().getNodeID(victim.clientAddress))
+	"drain": func(c *cluster, faultedNode, _ *server) {
+		id := strconv.Itoa(c.waitUntilHealthy().getNodeID(faultedNode.clientAddress))
 		for _, verb := range []string{"drain", "undrain"} {
 			if result := c.runAdmin("node", verb, id); result.exitCode != 0 {
 				c.t.Errorf("node %s %s: %+v", verb, id, result)
@@ -102,7 +106,7 @@ var faults = map[string]fault{
 	},
 }
 
-// injectFault picks the coordinator as the victim in about half of the calls.
+// injectFault picks the coordinator as the faulted node in about half of the calls.
 func (c *cluster) injectFault(name string, status clusterStatus) {
 	servers := c.shuffleServers()
 	index := slices.IndexFunc(servers, func(s *server) bool { return status.getNodeID(s.clientAddress) == status.Coordinator })
@@ -141,24 +145,24 @@ func repeatAdminCommand(c *cluster, arguments ...string) {
 	}
 }
 
-// removeNode removes victim for good, and lets it join as a new node. It needs more nodes than replicas.
-func removeNode(c *cluster, victim, _ *server) {
-	victim.isStopped = true
-	requireOutput[document](c.t, c.runAdmin("node", "remove", strconv.Itoa(c.waitUntilHealthy().getNodeID(victim.clientAddress))))
+// removeNode removes faulted node for good, and lets it join as a new node. It needs more nodes than replicas.
+func removeNode(c *cluster, faultedNode, _ *server) {
+	faultedNode.isStopped = true
+	requireOutput[document](c.t, c.runAdmin("node", "remove", strconv.Itoa(c.waitUntilHealthy().getNodeID(faultedNode.clientAddress))))
 	select {
-	case <-victim.exited:
+	case <-faultedNode.exited:
 	case <-time.After(settleTimeout):
-		c.t.Fatalf("server %s still runs after its removal", victim.volume)
+		c.t.Fatalf("server %s still runs after its removal", faultedNode.volume)
 	}
-	requireNoError(c.t, os.RemoveAll(victim.getDataDirectory()))
-	victim.startProcess()
+	requireNoError(c.t, os.RemoveAll(faultedNode.getDataDirectory()))
+	faultedNode.startProcess()
 }
 
-// restartBareMajority checks P8: a snapshot completes while victim stays down after a restart of all others.
-func restartBareMajority(c *cluster, victim, _ *server) {
-	victim.stopProcess(syscall.SIGKILL)
-	restartServers(syscall.SIGKILL, c.listOtherServers(victim)...)
-	c.waitUntil("every shard serves without "+victim.volume, func() error {
+// restartBareMajority checks P8: a snapshot completes while faulted node stays down after a restart of all others.
+func restartBareMajority(c *cluster, faultedNode, _ *server) {
+	faultedNode.stopProcess(syscall.SIGKILL)
+	restartServers(syscall.SIGKILL, c.listOtherServers(faultedNode)...)
+	c.waitUntil("every shard serves without "+faultedNode.volume, func() error {
 		status, err := c.getStatus()
 		if err == nil && status.UnavailableCount > 0 {
 			return fmt.Errorf("status is %+v", status)
@@ -166,7 +170,7 @@ func restartBareMajority(c *cluster, victim, _ *server) {
 		return err
 	})
 	expectExitCode(c.t, 0, "snapshot create with a bare majority", c.runAdmin("snapshot", "create"))
-	victim.startProcess()
+	faultedNode.startProcess()
 }
 
 // overlapFaults starts and ends faults that keep the disks intact, on any number of servers and without waiting for recovery.
@@ -208,8 +212,8 @@ func killServers(servers []*server) {
 	}
 }
 
-func (c *cluster) listOtherServers(victim *server) []*server {
-	return slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return s == victim })
+func (c *cluster) listOtherServers(faultedNode *server) []*server {
+	return slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return s == faultedNode })
 }
 
 func freezeServers(servers ...*server) {
@@ -222,50 +226,50 @@ func freezeServers(servers ...*server) {
 	}
 }
 
-// replaceDisk kills victim, calls changeDisk, restarts it with others, and expects it to get a new node id.
-func replaceDisk(c *cluster, victim *server, changeDisk func(), others ...*server) {
-	oldID := c.waitUntilHealthy().getNodeID(victim.clientAddress)
-	victim.stopProcess(syscall.SIGKILL)
+// replaceDisk kills faulted node, calls changeDisk, restarts it with others, and expects it to get a new node id.
+func replaceDisk(c *cluster, faultedNode *server, changeDisk func(), others ...*server) {
+	oldID := c.waitUntilHealthy().getNodeID(faultedNode.clientAddress)
+	faultedNode.stopProcess(syscall.SIGKILL)
 	changeDisk()
-	victim.startProcess()
+	faultedNode.startProcess()
 	for _, other := range others {
 		time.Sleep(rand.N(3 * time.Second / time.Duration(len(others))))
 		other.startProcess()
 	}
-	c.waitUntil(victim.volume+" has a new node id", func() error {
+	c.waitUntil(faultedNode.volume+" has a new node id", func() error {
 		status, err := c.getStatus()
-		if id := status.getNodeID(victim.clientAddress); err == nil && (id == 0 || id == oldID) {
+		if id := status.getNodeID(faultedNode.clientAddress); err == nil && (id == 0 || id == oldID) {
 			return fmt.Errorf("its id is %d and was %d", id, oldID)
 		}
 		return err
 	})
 }
 
-func wipeDisk(c *cluster, victim, _ *server) {
-	replaceDisk(c, victim, func() { requireNoError(c.t, os.RemoveAll(victim.getDataDirectory())) })
+func wipeDisk(c *cluster, faultedNode, _ *server) {
+	replaceDisk(c, faultedNode, func() { requireNoError(c.t, os.RemoveAll(faultedNode.getDataDirectory())) })
 }
 
-// backUpDisk restarts victim, and returns a function that puts its earlier data directory back.
-func backUpDisk(c *cluster, victim *server) (restoreBackup func()) {
+// backUpDisk restarts faulted node, and returns a function that puts its earlier data directory back.
+func backUpDisk(c *cluster, faultedNode *server) (restoreBackup func()) {
 	backup := filepath.Join(c.t.TempDir(), "backup")
-	victim.stopProcess(syscall.SIGKILL)
-	requireProgram(c.t, "cp", "-a", victim.getDataDirectory(), backup)
-	victim.startProcess()
+	faultedNode.stopProcess(syscall.SIGKILL)
+	requireProgram(c.t, "cp", "-a", faultedNode.getDataDirectory(), backup)
+	faultedNode.startProcess()
 	return func() {
-		requireNoError(c.t, os.RemoveAll(victim.getDataDirectory()))
-		requireProgram(c.t, "mv", backup, victim.getDataDirectory())
+		requireNoError(c.t, os.RemoveAll(faultedNode.getDataDirectory()))
+		requireProgram(c.t, "mv", backup, faultedNode.getDataDirectory())
 	}
 }
 
 // rollBackWithoutWitnesses starts a copied disk and a lagging one while all servers that saw the later writes are down.
-func rollBackWithoutWitnesses(c *cluster, victim, lagging *server) {
-	witnesses := slices.DeleteFunc(c.listOtherServers(victim), func(s *server) bool { return s == lagging })
+func rollBackWithoutWitnesses(c *cluster, faultedNode, lagging *server) {
+	witnesses := slices.DeleteFunc(c.listOtherServers(faultedNode), func(s *server) bool { return s == lagging })
 	lagging.stopProcess(syscall.SIGKILL)
-	restoreBackup := backUpDisk(c, victim)
+	restoreBackup := backUpDisk(c, faultedNode)
 	time.Sleep(3*time.Second + rand.N(time.Second))
-	killServers(append(witnesses, victim))
+	killServers(append(witnesses, faultedNode))
 	restoreBackup()
-	victim.startProcess()
+	faultedNode.startProcess()
 	lagging.startProcess()
 	time.Sleep(4*time.Second + rand.N(2*time.Second))
 	for _, s := range witnesses {
@@ -274,14 +278,14 @@ func rollBackWithoutWitnesses(c *cluster, victim, lagging *server) {
 }
 
 // rollBackDisk removes the file by which a server recognizes a copy, so the rollback looks like that of a block device.
-func rollBackDisk(c *cluster, victim *server, beforeRestart func(), others ...*server) {
-	restoreBackup := backUpDisk(c, victim)
+func rollBackDisk(c *cluster, faultedNode *server, beforeRestart func(), others ...*server) {
+	restoreBackup := backUpDisk(c, faultedNode)
 	c.waitUntilHealthy()
 	time.Sleep(time.Second + rand.N(time.Second))
-	replaceDisk(c, victim, func() {
+	replaceDisk(c, faultedNode, func() {
 		beforeRestart()
 		restoreBackup()
-		requireNoError(c.t, os.Remove(filepath.Join(victim.getDataDirectory(), "current", "origin")))
+		requireNoError(c.t, os.Remove(filepath.Join(faultedNode.getDataDirectory(), "current", "origin")))
 	}, others...)
 }
 
@@ -302,28 +306,28 @@ func (s *server) editFiles(pattern string, edit func(contents []byte, usedLength
 
 // corruptFiles flips one bit in about half of the files. Damage can stay unread, so the disk is wiped
 // afterwards: otherwise it could add up to a majority with that of a later fault.
-func corruptFiles(c *cluster, victim, other *server, pattern string) {
-	victim.stopProcess(syscall.SIGTERM)
+func corruptFiles(c *cluster, faultedNode, other *server, pattern string) {
+	faultedNode.stopProcess(syscall.SIGTERM)
 	isFirst := true
-	victim.editFiles(pattern, func(contents []byte, usedLength int) {
+	faultedNode.editFiles(pattern, func(contents []byte, usedLength int) {
 		if usedLength > 0 && (isFirst || rand.N(2) == 0) {
 			contents[rand.N(usedLength)] ^= 1 << rand.N(8)
 			isFirst = false
 		}
 	})
-	victim.startProcess()
+	faultedNode.startProcess()
 	c.waitUntilHealthy()
 	time.Sleep(4 * time.Second)
-	wipeDisk(c, victim, other)
+	wipeDisk(c, faultedNode, other)
 }
 
 // damageAnyFile flips a bit in, truncates or removes one file or directory. Like corruptFiles, it ends with a wipe.
-func damageAnyFile(c *cluster, victim, other *server) {
-	victim.stopProcess([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[rand.N(2)])
+func damageAnyFile(c *cluster, faultedNode, other *server) {
+	faultedNode.stopProcess([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[rand.N(2)])
 	patterns := []string{"*", "*", "log/*", "engine/*.sst", "engine/MANIFEST*", "engine/OPTIONS*", "engine/marker*", "engine/*.log"}
 	var paths []string
 	for len(paths) == 0 {
-		paths, _ = filepath.Glob(filepath.Join(victim.getDataDirectory(), "current", patterns[rand.N(len(patterns))]))
+		paths, _ = filepath.Glob(filepath.Join(faultedNode.getDataDirectory(), "current", patterns[rand.N(len(patterns))]))
 	}
 	path, action := paths[rand.N(len(paths))], []string{"flip", "truncate", "remove"}[rand.N(3)]
 	contents, _ := os.ReadFile(path) // A directory has no contents, and is removed.
@@ -337,44 +341,44 @@ func damageAnyFile(c *cluster, victim, other *server) {
 		requireNoError(c.t, os.Truncate(path, rand.Int64N(int64(usedLength))))
 	}
 	c.t.Logf("%s %s", action, path)
-	victim.startProcess()
+	faultedNode.startProcess()
 	c.waitUntilHealthy()
 	time.Sleep(3 * time.Second)
-	wipeDisk(c, victim, other)
+	wipeDisk(c, faultedNode, other)
 }
 
 // emptyEngine expects no new node id, because a node whose log is still complete can replay it.
-func emptyEngine(c *cluster, victim, _ *server) {
-	victim.stopProcess(syscall.SIGKILL)
-	engine := filepath.Join(victim.getDataDirectory(), "current", "engine")
+func emptyEngine(c *cluster, faultedNode, _ *server) {
+	faultedNode.stopProcess(syscall.SIGKILL)
+	engine := filepath.Join(faultedNode.getDataDirectory(), "current", "engine")
 	requireNoError(c.t, errors.Join(os.RemoveAll(engine), os.Mkdir(engine, 0o700)))
-	victim.startProcess()
+	faultedNode.startProcess()
 	time.Sleep(3 * time.Second)
 }
 
 // tearLogTail writes garbage into the zeros after the last frame, as an interrupted write would.
-func tearLogTail(c *cluster, victim, _ *server) {
-	oldID := c.waitUntilHealthy().getNodeID(victim.clientAddress)
-	victim.stopProcess(syscall.SIGKILL)
+func tearLogTail(c *cluster, faultedNode, _ *server) {
+	oldID := c.waitUntilHealthy().getNodeID(faultedNode.clientAddress)
+	faultedNode.stopProcess(syscall.SIGKILL)
 	const blockSize = 4096
-	victim.editFiles("log/*.log", func(contents []byte, usedLength int) {
+	faultedNode.editFiles("log/*.log", func(contents []byte, usedLength int) {
 		start := ((usedLength+64)/blockSize + 1) * blockSize // A frame may end in a few zeros.
 		for index := start; usedLength > blockSize && index < min(len(contents), start+700); index++ {
 			contents[index] = byte(rand.N(256))
 		}
 	})
-	victim.startProcess()
-	if id := c.waitUntilHealthy().getNodeID(victim.clientAddress); id != oldID {
-		c.t.Errorf("%s was rebuilt after a torn log tail: node id %d, expected %d", victim.volume, id, oldID)
+	faultedNode.startProcess()
+	if id := c.waitUntilHealthy().getNodeID(faultedNode.clientAddress); id != oldID {
+		c.t.Errorf("%s was rebuilt after a torn log tail: node id %d, expected %d", faultedNode.volume, id, oldID)
 	}
 }
 
-// loseLogTail kills all servers, and zeroes the second half of each of victim's log segments.
-func loseLogTail(c *cluster, victim, _ *server) {
-	others := c.listOtherServers(victim)
-	replaceDisk(c, victim, func() {
+// loseLogTail kills all servers, and zeroes the second half of each of faulted node's log segments.
+func loseLogTail(c *cluster, faultedNode, _ *server) {
+	others := c.listOtherServers(faultedNode)
+	replaceDisk(c, faultedNode, func() {
 		killServers(others)
-		victim.editFiles("log/*.log", func(contents []byte, usedLength int) { clear(contents[max(4096, usedLength/2):]) })
+		faultedNode.editFiles("log/*.log", func(contents []byte, usedLength int) { clear(contents[max(4096, usedLength/2):]) })
 	}, others...)
 }
 
@@ -388,28 +392,28 @@ func (s *server) injectErrors(systemCall, when string) *exec.Cmd {
 }
 
 // failSync fails one fdatasync, while writes and retries succeed.
-func failSync(c *cluster, victim, _ *server) {
-	tracer := victim.injectErrors("fdatasync", "1")
-	victim.waitForFailure()
+func failSync(c *cluster, faultedNode, _ *server) {
+	tracer := faultedNode.injectErrors("fdatasync", "1")
+	faultedNode.waitForFailure()
 	requireNoError(c.t, tracer.Wait())
-	victim.startProcess()
+	faultedNode.startProcess()
 }
 
 // failReads fails every file read for a while. A restart first empties the caches. The server may stop or continue.
-func failReads(c *cluster, victim, _ *server) {
-	restartServers(syscall.SIGTERM, victim)
+func failReads(c *cluster, faultedNode, _ *server) {
+	restartServers(syscall.SIGTERM, faultedNode)
 	c.waitUntilHealthy()
 	time.Sleep(rand.N(2 * time.Second))
-	tracer := victim.injectErrors("pread64", "1+")
+	tracer := faultedNode.injectErrors("pread64", "1+")
 	select {
-	case <-victim.exited:
-		victim.waitForFailure()
+	case <-faultedNode.exited:
+		faultedNode.waitForFailure()
 	case <-time.After(4 * time.Second):
-		_ = victim.process.Process.Kill() // It may just have exited.
-		<-victim.exited
+		_ = faultedNode.process.Process.Kill() // It may just have exited.
+		<-faultedNode.exited
 	}
 	_ = tracer.Wait() // strace fails if the server exits while it attaches.
-	victim.startProcess()
+	faultedNode.startProcess()
 }
 
 // fillDisks leaves each volume 8 MiB for a while, and then nothing.

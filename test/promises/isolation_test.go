@@ -94,8 +94,8 @@ func partitionHalves(c *cluster, _, _ *server) {
 	partitionServers(servers[:len(servers)/2], servers[len(servers)/2:])
 }
 
-func partitionOneWay(c *cluster, victim, _ *server) {
-	sides := [][]*server{{victim}, c.listOtherServers(victim)}
+func partitionOneWay(c *cluster, faultedNode, _ *server) {
+	sides := [][]*server{{faultedNode}, c.listOtherServers(faultedNode)}
 	sender := rand.N(2)
 	defer dropPackets(sides[sender], sides[1-sender])()
 	waitDuringFault()
@@ -173,11 +173,11 @@ func failDisks(servers ...*server) {
 	}
 }
 
-func stallDisk(_ *cluster, victim, _ *server) {
-	victim.requireIsolation()
-	requireProgram(victim.t, "fsfreeze", "--freeze", victim.volume)
+func stallDisk(_ *cluster, faultedNode, _ *server) {
+	faultedNode.requireIsolation()
+	requireProgram(faultedNode.t, "fsfreeze", "--freeze", faultedNode.volume)
 	waitDuringFault()
-	requireProgram(victim.t, "fsfreeze", "--unfreeze", victim.volume)
+	requireProgram(faultedNode.t, "fsfreeze", "--unfreeze", faultedNode.volume)
 }
 
 func (c *cluster) shuffleServers() []*server {

@@ -91,8 +91,8 @@ func (c *cluster) getCredentials(user string) *credentials {
 	return &credentials{c.secrets.tlsConfig, user, c.secrets.passwords[user]}
 }
 
-// rotateEncryptionKey changes the recipient and an unrelated setting, and then kills victim.
-func rotateEncryptionKey(c *cluster, victim, _ *server) {
+// rotateEncryptionKey changes the recipient and an unrelated setting, and then kills faulted node.
+func rotateEncryptionKey(c *cluster, faultedNode, _ *server) {
 	if c.secrets == nil {
 		c.t.Fatal("the fault rotate-key needs -secure")
 	}
@@ -100,7 +100,7 @@ func rotateEncryptionKey(c *cluster, victim, _ *server) {
 	recipient := c.secrets.getPath([]string{"first", "second"}[c.secrets.rotationCount%2] + "/encryption.pub")
 	requireOutput[document](c.t, c.runAdmin("snapshot", "settings", "--recipient", recipient))
 	requireOutput[document](c.t, c.runAdmin("snapshot", "settings", "--scrub-interval", fmt.Sprint(c.secrets.rotationCount, "h")))
-	restartServers(syscall.SIGKILL, victim)
+	restartServers(syscall.SIGKILL, faultedNode)
 }
 
 // listPacks includes the temporary files of unfinished uploads, and the packs of salvage copies.

@@ -76,7 +76,7 @@ func (s *series) importDuringFailover() {
 	path := filepath.Join(s.t.TempDir(), "input.jsonl")
 	requireNoError(s.t, os.WriteFile(path, input, 0o600))
 	expectExitCode(s.t, 1, "import with the role read", s.runAdminAs("read", "import", path))
-	victim := s.findCoordinator()
+	faultedNode := s.findCoordinator()
 	var command sync.WaitGroup
 	command.Go(func() { expectExitCode(s.t, 0, "import", s.runAdminAs("write", "import", path)) })
 	s.waitUntil("the import has started", func() error {
@@ -85,7 +85,7 @@ func (s *series) importDuringFailover() {
 		}
 		return nil
 	})
-	restartServers(syscall.SIGKILL, victim)
+	restartServers(syscall.SIGKILL, faultedNode)
 	command.Wait()
 
 	key := s.Prefix + "before-error"
@@ -191,15 +191,15 @@ func (s *series) checkKeyRotation() {
 		expectExitCode(s.t, 1, "verify without a key", runCommand("snapshot", "verify", id, "--repository", s.repository))
 		for _, key := range []string{"first", "second"} {
 			result := runCommand("snapshot", "verify", id, "--repository", s.repository, "--identity-file", s.secrets.getPath(key+"/encryption.key"))
-			s.checkVerdict("verify of "+id+" with the "+key+" key", result, key == rightKey)
+			s.assertCheckResult("verify of "+id+" with the "+key+" key", result, key == rightKey)
 		}
 	}
 	s.checkPacksAreEncrypted(s.repository)
 }
 
-func (r *record) checkVerdict(name string, result commandResult, isValid bool) {
+func (r *record) assertCheckResult(name string, result commandResult, isValid bool) {
 	if isValid && result.exitCode != 0 || !isValid && result.exitCode != 1 {
-		r.addViolation("verdict", "%s: %+v; expected to pass: %t", name, result, isValid)
+		r.addViolation("checkResult", "%s: %+v; expected to pass: %t", name, result, isValid)
 	}
 }
 
@@ -211,7 +211,7 @@ func (s *series) checkDeletion() {
 	requireOutput[document](s.t, s.runAdmin("snapshot", "prune"))
 	s.checkIDs("the snapshots after a dry run and a prune without a policy", s.listSnapshotIDs(), s.ids)
 
-	deleted, victim := slices.Concat(s.ids[:4], s.ids[5:12], s.ids[len(s.ids)-1:]), s.findCoordinator()
+	deleted, faultedNode := slices.Concat(s.ids[:4], s.ids[5:12], s.ids[len(s.ids)-1:]), s.findCoordinator()
 	var command sync.WaitGroup
 	command.Go(func() { s.runAdmin(append([]string{"snapshot", "delete"}, deleted...)...) })
 	s.waitUntil("the deletion has started", func() error {
@@ -223,10 +223,10 @@ func (s *series) checkDeletion() {
 		}
 		return fmt.Errorf("there is no deletion record")
 	})
-	restartServers(syscall.SIGKILL, victim)
+	restartServers(syscall.SIGKILL, faultedNode)
 	command.Wait()
 	s.waitForIDs(slices.DeleteFunc(slices.Clone(s.ids), func(id string) bool { return slices.Contains(deleted, id) }))
-	s.checkVerdict("delete of a held snapshot", s.runAdmin("snapshot", "delete", held), false)
+	s.assertCheckResult("delete of a held snapshot", s.runAdmin("snapshot", "delete", held), false)
 	s.takeSnapshot()
 	s.checkListedContents()
 }
@@ -267,12 +267,12 @@ func (s *series) checkRetention() {
 // checkScrub damages a pack that only the newest snapshot refers to.
 func (s *series) checkScrub() {
 	id, _ := s.takeSnapshot()
-	s.checkVerdict("scrub of an intact repository", s.runAdmin("snapshot", "scrub"), true)
+	s.assertCheckResult("scrub of an intact repository", s.runAdmin("snapshot", "scrub"), true)
 	paths := listPacks(s.repository)
 	editFile(s.t, paths[slices.IndexFunc(paths, func(path string) bool { return strings.Contains(path, id) })], flipMiddleBit)
-	s.checkVerdict("scrub of a damaged pack", s.runAdmin("snapshot", "scrub"), false)
+	s.assertCheckResult("scrub of a damaged pack", s.runAdmin("snapshot", "scrub"), false)
 	s.ids = s.ids[:len(s.ids)-1]
-	s.checkVerdict("restore of a damaged snapshot", s.runAdmin("restore", id, "--replace"), false)
+	s.assertCheckResult("restore of a damaged snapshot", s.runAdmin("restore", id, "--replace"), false)
 	s.takeSnapshot()
 	s.checkListedContents()
 }
@@ -347,12 +347,12 @@ func (s *series) checkTampering() {
 		requireProgram(t, "cp", "-a", s.repository, root)
 		test.tamper(root)
 		verify := []string{"snapshot", "verify", latest, "--repository", root, "--identity-file", s.secrets.getPath("second/encryption.key")}
-		s.checkVerdict("verify with "+test.name, runCommand(verify...), test.passesUnsigned)
-		s.checkVerdict("verify --public-key with "+test.name, runCommand(append(verify, "--public-key", s.secrets.getPath("first/signing.pub"))...), test.passesSignature)
+		s.assertCheckResult("verify with "+test.name, runCommand(verify...), test.passesUnsigned)
+		s.assertCheckResult("verify --public-key with "+test.name, runCommand(append(verify, "--public-key", s.secrets.getPath("first/signing.pub"))...), test.passesSignature)
 		if strings.Contains(test.name, "a forged manifest") || strings.Contains(test.name, "signature") {
-			s.checkVerdict("restore with "+test.name, s.runAdmin("restore", latest, "--replace", "--repository", root), false)
+			s.assertCheckResult("restore with "+test.name, s.runAdmin("restore", latest, "--replace", "--repository", root), false)
 		}
 	}
-	s.checkVerdict("verify with another public key", runCommand("snapshot", "verify", latest, "--repository", s.repository,
+	s.assertCheckResult("verify with another public key", runCommand("snapshot", "verify", latest, "--repository", s.repository,
 		"--identity-file", s.secrets.getPath("second/encryption.key"), "--public-key", s.secrets.getPath("second/signing.pub")), false)
 }

@@ -112,6 +112,6 @@ func TestScheduleSurvivesFailoverAndReportsMisses(t *testing.T) {
 	time.Sleep(2 * scheduleInterval)
 	r.checkIDs("the snapshots with the schedule off", c.listSnapshotIDs(), ids)
 	for _, id := range ids {
-		r.checkVerdict("verify of "+id, c.runOffline("snapshot", "verify", id), true)
+		r.assertCheckResult("verify of "+id, c.runOffline("snapshot", "verify", id), true)
 	}
 }

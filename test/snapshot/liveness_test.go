@@ -38,12 +38,12 @@ func TestAlwaysSlowNodeCannotPreventSnapshots(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, devcluster.Options{NodeCount: 5, ShardCount: 20})
 			c.MustRunAdmin("snapshot", "settings", "--max-flat-fan-out", "1")
-			victim, load := c.findRole(test.role), c.newLoad(2)
-			c.SetFaultPlan(victim, test.plan)
+			faultedNode, load := c.findRole(test.role), c.newLoad(2)
+			c.SetFaultPlan(faultedNode, test.plan)
 			t.Logf("failures: %q, then %q", listFailures(load.takeSnapshot()), listFailures(load.takeSnapshot()))
 			load.finish()
-			if !test.mayAvoidAborts && !slices.ContainsFunc(c.getHistory(), func(attempt catalog.Attempt) bool { return attempt.Member == victim.ID() }) {
-				t.Errorf("no attempt in the history names node %d", victim.ID())
+			if !test.mayAvoidAborts && !slices.ContainsFunc(c.getHistory(), func(attempt catalog.Attempt) bool { return attempt.Member == faultedNode.ID() }) {
+				t.Errorf("no attempt in the history names node %d", faultedNode.ID())
 			}
 		})
 	}
@@ -141,17 +141,17 @@ func TestReplicaRemovedBetweenCutAndExport(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{NodeCount: 4, ShardCount: 4})
 	c.writeKeys(0, 400, "before the cut")
-	victim := c.FindLeader("key:0")
-	c.SetFaultPoints(victim, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
+	faultedNode := c.FindLeader("key:0")
+	c.SetFaultPoints(faultedNode, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
 	wait := c.startSnapshot(0)
-	c.waitUntilTriggered(victim, snapshot.PointMemberExport)
+	c.waitUntilTriggered(faultedNode, snapshot.PointMemberExport)
 	for _, shard := range c.MustListShards() {
-		if shard.Leader == victim.ID() {
+		if shard.Leader == faultedNode.ID() {
 			c.Must(c.moveReplica(clustertest.NewContext(t), shard, true))
 		}
 	}
 	c.writeKeys(400, 100, "after the cut")
-	c.SetFaultPlan(victim, fault.Plan{})
+	c.SetFaultPlan(faultedNode, fault.Plan{})
 	outcome := wait()
 	// On a loaded machine the move can outlast the stall timeout, and the retry has a later cut.
 	expectedCount := int64(400)
@@ -187,8 +187,8 @@ func TestRetryReusesFinishedPacksAndIncrementsSurviveLeaderChanges(t *testing.T)
 	for index := 0; index < keyCount; index += 50 {
 		c.writeKeys(index, 50, strings.Repeat("v", valueBytes))
 	}
-	victim := c.listMembers()[0]
-	c.SetFaultPoints(victim, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
+	faultedNode := c.listMembers()[0]
+	c.SetFaultPoints(faultedNode, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
 	wait := c.startSnapshot(0)
 	var failedID string
 	clustertest.WaitUntil(t, func() error {
@@ -199,7 +199,7 @@ func TestRetryReusesFinishedPacksAndIncrementsSurviveLeaderChanges(t *testing.T)
 		}
 		return errors.New("the other members have not finished their exports")
 	})
-	c.Must(victim.Restart())
+	c.Must(faultedNode.Restart())
 	outcome := wait()
 	if !slices.ContainsFunc(c.listReferencedFiles(), func(path string) bool { return strings.HasPrefix(path, failedID) }) || outcome.ID == failedID {
 		t.Errorf("snapshot %s refers to %v, expected packs of the failed attempt %s", outcome.ID, c.listReferencedFiles(), failedID)

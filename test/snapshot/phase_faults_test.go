@@ -42,15 +42,15 @@ type phaseFault struct {
 	// duration is that of the action. For fault.ActionSleep, 0 keeps the node at the point.
 	duration time.Duration
 	// complete runs once the node is at the point, and inflicts whatever the action does not.
-	complete func(c testCluster, victim *devcluster.Node)
+	complete func(c testCluster, faultedNode *devcluster.Node)
 }
 
 var phaseFaults = map[string]phaseFault{
 	"freeze":    {fault.ActionFreeze, faultDuration, func(testCluster, *devcluster.Node) {}},
 	"kill":      {fault.ActionKill, 0, testCluster.restartAfterExit},
-	"partition": {fault.ActionSleep, 0, func(c testCluster, victim *devcluster.Node) { c.partition(victim, "") }},
-	// The victim still hears the others, and none of them hears it.
-	"one-way partition": {fault.ActionSleep, 0, func(c testCluster, victim *devcluster.Node) { c.partition(victim, fault.Outbound) }},
+	"partition": {fault.ActionSleep, 0, func(c testCluster, faultedNode *devcluster.Node) { c.partition(faultedNode, "") }},
+	// The faulted node still hears the others, and none of them hears it.
+	"one-way partition": {fault.ActionSleep, 0, func(c testCluster, faultedNode *devcluster.Node) { c.partition(faultedNode, fault.Outbound) }},
 	"kill all": {fault.ActionSleep, 0, func(c testCluster, _ *devcluster.Node) {
 		c.KillNodes()
 		c.Must(c.StartNodes())
@@ -58,13 +58,13 @@ var phaseFaults = map[string]phaseFault{
 }
 
 // restartAfterExit waits first, because a node reports the trigger of a kill before it exits.
-func (c testCluster) restartAfterExit(victim *devcluster.Node) {
-	c.waitForExit(victim)
-	c.Must(victim.Start())
+func (c testCluster) restartAfterExit(faultedNode *devcluster.Node) {
+	c.waitForExit(faultedNode)
+	c.Must(faultedNode.Start())
 }
 
-func (c testCluster) partition(victim *devcluster.Node, direction fault.Direction) {
-	c.SetFaultPlan(victim, fault.Plan{Links: []fault.Link{{Direction: direction, DropPercent: 100}}})
+func (c testCluster) partition(faultedNode *devcluster.Node, direction fault.Direction) {
+	c.SetFaultPlan(faultedNode, fault.Plan{Links: []fault.Link{{Direction: direction, DropPercent: 100}}})
 	time.Sleep(faultDuration)
 }
 
@@ -108,33 +108,33 @@ func TestFaultInEveryPhase(t *testing.T) {
 	}
 }
 
-// runPhaseFault takes one snapshot, and reports whether the victim reached the point during it.
-func (c testCluster) runPhaseFault(load *load, injected phaseFault, victim *devcluster.Node, point fault.Point) bool {
+// runPhaseFault takes one snapshot, and reports whether the faulted node reached the point during it.
+func (c testCluster) runPhaseFault(load *load, injected phaseFault, faultedNode *devcluster.Node, point fault.Point) bool {
 	point.Action, point.Duration, point.TriggerLimit = injected.action, injected.duration, 1
-	c.SetFaultPoints(victim, point)
+	c.SetFaultPoints(faultedNode, point)
 	if point.Action == fault.ActionKill {
-		victim.ExpectExit()
+		faultedNode.ExpectExit()
 	}
 	startTime := time.Now()
 	load.startSnapshot()
-	isTriggered := c.waitUntilTriggered(victim, point.Name, func() bool { return len(load.outcomes) > 0 })
+	isTriggered := c.waitUntilTriggered(faultedNode, point.Name, func() bool { return len(load.outcomes) > 0 })
 	if isTriggered {
-		injected.complete(c, victim)
+		injected.complete(c, faultedNode)
 	}
-	c.SetFaultPlan(victim, fault.Plan{})
+	c.SetFaultPlan(faultedNode, fault.Plan{})
 	outcome := load.waitForSnapshot()
 	if !isTriggered {
 		return false
 	}
 	failures := listFailures(outcome)
-	c.t.Logf("node %d at %s: COMPLETE after %v and the failures %q", victim.ID(), point.Name, time.Since(startTime).Round(time.Millisecond), failures)
+	c.t.Logf("node %d at %s: COMPLETE after %v and the failures %q", faultedNode.ID(), point.Name, time.Since(startTime).Round(time.Millisecond), failures)
 	// A node that is held at the point only until the test notices may still be within its hold timer.
 	isStoppedForLong := point.Action != fault.ActionSleep
 	if isStoppedForLong && slices.Contains(holdPoints, point.Name) && len(failures) == 0 {
 		c.t.Errorf("the attempt survived a fault at %s", point.Name)
 	}
-	if last := outcome.Attempts[len(outcome.Attempts)-1]; slices.Contains(decidedPoints, point.Name) && last.Coordinator != victim.ID() {
-		c.t.Errorf("the snapshot was taken by node %d, expected the decision of node %d to be finished", last.Coordinator, victim.ID())
+	if last := outcome.Attempts[len(outcome.Attempts)-1]; slices.Contains(decidedPoints, point.Name) && last.Coordinator != faultedNode.ID() {
+		c.t.Errorf("the snapshot was taken by node %d, expected the decision of node %d to be finished", last.Coordinator, faultedNode.ID())
 	}
 	c.MustBecomeHealthy()
 	return true
@@ -150,12 +150,14 @@ func TestStragglerDelaysOnlyItsOwnShards(t *testing.T) {
 			c.MustRunAdmin("snapshot", "settings", "--max-flat-fan-out", "1")
 			load := c.newLoad(2)
 			load.takeSnapshot()
-			victim, shards, startTime := c.findRole(role), c.MustListShards(), time.Now()
+			faultedNode, shards, startTime := c.findRole(role), c.MustListShards(), time.Now()
 			point.Action, point.Duration, point.TriggerLimit = fault.ActionFreeze, faultDuration, 1
-			c.SetFaultPoints(victim, point)
+			c.SetFaultPoints(faultedNode, point)
 			failures := listFailures(load.takeSnapshot())
 			load.finish()
-			slowest := load.findSlowestWrite(startTime, time.Now(), func(slot base.Slot) bool { return shards[base.FindShard(slot, shardCount)-1].Leader != victim.ID() })
+			slowest := load.findSlowestWrite(startTime, time.Now(), func(slot base.Slot) bool {
+				return shards[base.FindShard(slot, shardCount)-1].Leader != faultedNode.ID()
+			})
 			t.Logf("slowest write to another node's shard: %v; failures: %q", slowest, failures)
 			if slowest == 0 || slowest > *maxWriteDelay {
 				t.Errorf("slowest write = %v, expected at most %v", slowest, *maxWriteDelay)

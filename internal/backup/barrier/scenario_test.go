@@ -125,12 +125,12 @@ func TestCoverageCheckRefusesWrongPieces(t *testing.T) {
 }
 
 func TestStragglerIsNamed(t *testing.T) {
-	for _, victim := range []base.NodeID{leafID, relayID} {
+	for _, faultedNode := range []base.NodeID{leafID, relayID} {
 		for kind, phase := range map[Kind]Phase{KindPrepare: PhasePrepare, KindProbe: PhasePrepare, KindAcquire: PhaseAcquire, KindCut: PhaseCut} {
-			t.Run(fmt.Sprintf("node %d at message kind %d", victim, kind), func(t *testing.T) {
+			t.Run(fmt.Sprintf("node %d at message kind %d", faultedNode, kind), func(t *testing.T) {
 				c := newTestCluster(t, treeServerCount)
-				c.onFirst(kind, victim, func() { c.getServer(victim).frozenUntil = c.now + 3*time.Second })
-				c.expectFailure(phase, CauseSlowMember, victim)
+				c.onFirst(kind, faultedNode, func() { c.getServer(faultedNode).frozenUntil = c.now + 3*time.Second })
+				c.expectFailure(phase, CauseSlowMember, faultedNode)
 				if phase == PhasePrepare && c.countHolds() != 0 {
 					t.Errorf("hold count = %d, expected 0 for an abort in PREPARE", c.countHolds())
 				}
@@ -149,17 +149,17 @@ func TestFrozenCoordinatorBlamesItself(t *testing.T) {
 }
 
 func TestSlowNodeStopsTheAttemptBeforeAnyHold(t *testing.T) {
-	for _, victim := range []base.NodeID{1, relayID, leafID} {
+	for _, faultedNode := range []base.NodeID{1, relayID, leafID} {
 		c := newTestCluster(t, treeServerCount)
 		c.intercept = func(from base.NodeID, send Send) time.Duration {
-			if from == victim && send.To != victim {
+			if from == faultedNode && send.To != faultedNode {
 				return 50 * time.Millisecond
 			}
 			return 0
 		}
-		c.expectFailure(PhasePrepare, CauseSlowMember, victim)
+		c.expectFailure(PhasePrepare, CauseSlowMember, faultedNode)
 		if c.countHolds() != 0 {
-			t.Errorf("slow node %d: hold count = %d, expected 0", victim, c.countHolds())
+			t.Errorf("slow node %d: hold count = %d, expected 0", faultedNode, c.countHolds())
 		}
 	}
 }
@@ -262,11 +262,11 @@ func TestExportFailuresNameTheMember(t *testing.T) {
 			server.node, server.isPinned = NewNode(server.id, 2), false
 		}},
 	} {
-		for _, victim := range []base.NodeID{relayID, leafID} {
-			t.Run(fmt.Sprint(name, " on node ", victim), func(t *testing.T) {
+		for _, faultedNode := range []base.NodeID{relayID, leafID} {
+			t.Run(fmt.Sprint(name, " on node ", faultedNode), func(t *testing.T) {
 				c := newTestCluster(t, treeServerCount)
-				c.getServer(victim).export = func(action Export) { c.schedule(0, func() { test.export(c, c.getServer(victim), action) }) }
-				c.expectFailure(PhaseExport, test.cause, victim)
+				c.getServer(faultedNode).export = func(action Export) { c.schedule(0, func() { test.export(c, c.getServer(faultedNode), action) }) }
+				c.expectFailure(PhaseExport, test.cause, faultedNode)
 			})
 		}
 	}

@@ -104,7 +104,7 @@ type Job interface {
 // Peers calls the handlers of the Core of node, which may be this one. ctx is the only timeout.
 type Peers interface {
 	Stage(ctx context.Context, node base.NodeID, request StageRequest) (StageResponse, error)
-	Survey(ctx context.Context, node base.NodeID, request SurveyRequest) (SurveyResponse, error)
+	ShardQuery(ctx context.Context, node base.NodeID, request ShardQueryRequest) (ShardQueryResponse, error)
 	Locate(ctx context.Context, node base.NodeID, generation base.Generation) ([]ReplicaState, error)
 	Salvage(ctx context.Context, node base.NodeID, request SalvageRequest) ([]byte, error)
 }

@@ -124,7 +124,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 
 	case StateStarting:
 		// Waiting for every node too means that none still routes clients by the old placement.
-		found := c.surveyShards(ctx, SurveyRequest{Generation: operation.Generation}, serveTimeout, func(found *survey) bool {
+		found := c.queryShards(ctx, ShardQueryRequest{Generation: operation.Generation}, serveTimeout, func(found *shardQueryResult) bool {
 			return found.isEveryShardSeen() && found.isEveryNodeTried()
 		})
 		operation.State, operation.EndTime, operation.UnservedShardCount = StateComplete, c.GetWallTime(), len(found.listUnseenShards())
@@ -133,8 +133,8 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 	case StateRollingBack:
 		// Each leader unfences its shards by itself. This only delays the answer until they serve.
 		if !operation.FenceTime.IsZero() {
-			request := SurveyRequest{Generation: planned.ReplacedGeneration, Epoch: operation.ID, Action: actionUnfence}
-			c.surveyShards(ctx, request, fenceTimeout, func(found *survey) bool { return found.findUnseenShard(planned.UnavailableShards) == 0 })
+			request := ShardQueryRequest{Generation: planned.ReplacedGeneration, Epoch: operation.ID, Action: actionUnfence}
+			c.queryShards(ctx, request, fenceTimeout, func(found *shardQueryResult) bool { return found.findUnseenShard(planned.UnavailableShards) == 0 })
 		}
 		operation.State, operation.EndTime = StateFailed, c.GetWallTime()
 		return errors.Join(ctx.Err(), c.setHold(ctx, *operation, false))
@@ -178,8 +178,8 @@ func (c *Coordinator) takeSnapshot(ctx context.Context, operation Operation, pur
 }
 
 func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, planned storedPlacement) error {
-	request := SurveyRequest{Generation: planned.ReplacedGeneration, Epoch: operation.ID, Action: actionFence}
-	found := c.surveyShards(ctx, request, fenceTimeout, func(found *survey) bool {
+	request := ShardQueryRequest{Generation: planned.ReplacedGeneration, Epoch: operation.ID, Action: actionFence}
+	found := c.queryShards(ctx, request, fenceTimeout, func(found *shardQueryResult) bool {
 		return found.isEveryShardSeen() || (found.findUnseenShard(planned.UnavailableShards) == 0 && found.isEveryNodeTried())
 	})
 	if shard := found.findUnseenShard(planned.UnavailableShards); shard != 0 {
@@ -274,7 +274,7 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 // checkStagedMajorities refuses the switch if nodes have failed since staging and left a new shard
 // without a majority.
 func (c *Coordinator) checkStagedMajorities(ctx context.Context, layout topology.Layout) error {
-	findWeakShard := func(found *survey) int {
+	findShardWithoutQuorum := func(found *shardQueryResult) int {
 		return slices.IndexFunc(layout.Shards, func(nodes []base.NodeID) bool {
 			responsiveCount := 0
 			for _, node := range nodes {
@@ -285,8 +285,8 @@ func (c *Coordinator) checkStagedMajorities(ctx context.Context, layout topology
 			return 2*responsiveCount <= len(nodes)
 		})
 	}
-	found := c.surveyShards(ctx, SurveyRequest{Action: actionPing}, fenceTimeout, func(found *survey) bool { return findWeakShard(found) < 0 })
-	if index := findWeakShard(found); index >= 0 {
+	found := c.queryShards(ctx, ShardQueryRequest{Action: actionPing}, fenceTimeout, func(found *shardQueryResult) bool { return findShardWithoutQuorum(found) < 0 })
+	if index := findShardWithoutQuorum(found); index >= 0 {
 		return fmt.Errorf("restored shard %d would have no majority on nodes %v; run the restore again to place the shards on live nodes",
 			index+1, layout.Shards[index])
 	}

@@ -71,7 +71,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		return Plan{}, storedPlacement{}, err
 	}
 	current := c.term.GetTopology()
-	found := c.surveyShards(ctx, SurveyRequest{Generation: current.Generation}, inspectTimeout, func(found *survey) bool {
+	found := c.queryShards(ctx, ShardQueryRequest{Generation: current.Generation}, inspectTimeout, func(found *shardQueryResult) bool {
 		return (found.hasKeys && !request.Replace) || (found.isEveryShardSeen() && found.isEveryNodeTried())
 	})
 	// A coordinator that is cut off would find every shard unavailable.

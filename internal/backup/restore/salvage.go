@@ -91,7 +91,7 @@ func (c *Coordinator) selectSources(ctx context.Context, planned storedPlacement
 			}
 			hasLeader[index] = hasLeader[index] || replica.IsLeader
 		}
-		shard := (&survey{isSeen: hasLeader}).findUnseenShard(planned.UnavailableShards)
+		shard := (&shardQueryResult{isSeen: hasLeader}).findUnseenShard(planned.UnavailableShards)
 		if shard == 0 {
 			return sources, nil
 		}
@@ -145,7 +145,7 @@ func (c *Coordinator) exportShards(ctx context.Context, request SalvageRequest, 
 func (c *Coordinator) waitForSilence(ctx context.Context, node base.NodeID) error {
 	for deadline := c.GetElapsed() + nodeTimeout; ctx.Err() == nil; sleep(ctx, c, time.Second) {
 		callContext, cancel := c.WithTimeout(ctx, deadline-c.GetElapsed())
-		_, err := c.Peers.Survey(callContext, node, SurveyRequest{Action: actionPing})
+		_, err := c.Peers.ShardQuery(callContext, node, ShardQueryRequest{Action: actionPing})
 		if cancel(); err == nil {
 			deadline = c.GetElapsed() + nodeTimeout
 		} else if c.GetElapsed() >= deadline {

@@ -35,10 +35,10 @@ var (
 )
 
 var (
-	stageMethod   = transport.Method[StageRequest, StageResponse]{Name: "restore.stage"}
-	surveyMethod  = transport.Method[SurveyRequest, SurveyResponse]{Name: "restore.survey"}
-	locateMethod  = transport.Method[base.Generation, []ReplicaState]{Name: "restore.locate"}
-	salvageMethod = transport.Method[SalvageRequest, []byte]{Name: "restore.salvage"}
+	stageMethod      = transport.Method[StageRequest, StageResponse]{Name: "restore.stage"}
+	shardQueryMethod = transport.Method[ShardQueryRequest, ShardQueryResponse]{Name: "restore.query_shards"}
+	locateMethod     = transport.Method[base.Generation, []ReplicaState]{Name: "restore.locate"}
+	salvageMethod    = transport.Method[SalvageRequest, []byte]{Name: "restore.salvage"}
 )
 
 // Config connects a Service to its node.
@@ -72,7 +72,7 @@ func NewService(config Config) *Service {
 		Storage: engineStorage{s}, Peers: transportPeers{s.Transport}, Repositories: serverRepositories{s}, Logger: s.Logger,
 	})
 	handleFromMember(s, stageMethod, s.core.HandleStage)
-	handleFromMember(s, surveyMethod, s.core.HandleSurvey)
+	handleFromMember(s, shardQueryMethod, s.core.HandleShardQuery)
 	handleFromMember(s, locateMethod, s.core.HandleLocate)
 	handleFromMember(s, salvageMethod, s.core.HandleSalvage)
 	s.Member.RunAsCoordinator(func(_ context.Context, term *cluster.Coordinator) { s.core.GetCoordinator(term).Run() })
@@ -115,8 +115,8 @@ func (p transportPeers) Stage(ctx context.Context, node base.NodeID, request Sta
 	return stageMethod.Call(ctx, p.transport, node, request)
 }
 
-func (p transportPeers) Survey(ctx context.Context, node base.NodeID, request SurveyRequest) (SurveyResponse, error) {
-	return surveyMethod.Call(ctx, p.transport, node, request)
+func (p transportPeers) ShardQuery(ctx context.Context, node base.NodeID, request ShardQueryRequest) (ShardQueryResponse, error) {
+	return shardQueryMethod.Call(ctx, p.transport, node, request)
 }
 
 func (p transportPeers) Locate(ctx context.Context, node base.NodeID, generation base.Generation) ([]ReplicaState, error) {

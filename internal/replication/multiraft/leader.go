@@ -222,24 +222,24 @@ func (c *Core) proposeChange(r *replica, changes []raftpb.ConfChangeSingle) {
 func (c *Core) transferLeadership(r *replica, budget *int) bool {
 	isTargeted := func(id base.ReplicaID) bool { return !r.hasUsableTarget() || slices.Contains(r.target.Voters, id) }
 	// A slow disk does not move the system group, which would abort the running snapshot.
-	isUnfit := !c.canLead(r.id) && (r.group != base.SystemGroup || c.isHandingOver || c.isDiskFull)
+	isIneligible := !c.canLead(r.id) && (r.group != base.SystemGroup || c.isHandingOver || c.isDiskFull)
 	isReplaced := !isTargeted(r.id) && len(r.membership.learners) == 0
 	isPreferred := r.target.Leader == 0 || r.target.Leader == c.Node || !r.hasUsableTarget()
-	if !isUnfit && (*budget == 0 || !isReplaced && isPreferred || !c.isExpired(r.electionTime, leaderSettleTime)) {
+	if !isIneligible && (*budget == 0 || !isReplaced && isPreferred || !c.isExpired(r.electionTime, leaderSettleTime)) {
 		return false
 	}
 	var successor base.ReplicaID
 	voters := r.membership.voters
 	for offset := range voters {
 		id := voters[(offset+r.getSuccessorOffset())%len(voters)]
-		if id == r.id || !c.canLead(id) || !isUnfit && !isTargeted(id) || !c.isCurrent(r, id) {
+		if id == r.id || !c.canLead(id) || !isIneligible && !isTargeted(id) || !c.isCurrent(r, id) {
 			continue
 		}
 		if id.Node() == r.target.Leader && c.isExpired(c.getPeer(id.Node()).upTime, leaderSettleTime) {
 			successor = id
 			break
 		}
-		if successor == 0 && (isUnfit || isReplaced) {
+		if successor == 0 && (isIneligible || isReplaced) {
 			successor = id
 		}
 	}

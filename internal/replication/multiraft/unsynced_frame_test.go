@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// One node is stopped, so every commit and election needs the victim, whose sync blocks or fails.
+// One node is stopped, so every commit and election needs the faulted node, whose sync blocks or fails.
 func TestPeersHearNothingOfAnUnsyncedFrame(t *testing.T) {
 	for _, isLeaderStopped := range []bool{false, true} {
 		for _, isBlocked := range []bool{false, true} {
@@ -27,7 +27,7 @@ func TestPeersHearNothingOfAnUnsyncedFrame(t *testing.T) {
 func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 	c := newTestCluster(t)
 	_, leader := c.write(1)
-	victimID, stoppedID, peerID := leader%3+1, (leader+1)%3+1, leader
+	faultedID, stoppedID, peerID := leader%3+1, (leader+1)%3+1, leader
 	if isLeaderStopped {
 		stoppedID, peerID = peerID, stoppedID
 	}
@@ -35,7 +35,7 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 	released := make(chan struct{})
 	release := sync.OnceFunc(func() { close(released) })
 	defer release()
-	c.stopNode(victimID)
+	c.stopNode(faultedID)
 	c.logFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind != errorfs.OpFileSyncData || !isFaulty.Load() {
 			return nil
@@ -46,16 +46,16 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 		<-released
 		return nil
 	}))
-	victim, peer := c.startNode(victimID), c.nodes[peerID]
+	faultedNode, peer := c.startNode(faultedID), c.nodes[peerID]
 	count, _ := c.write(1)
-	c.waitForCount(victimID, count)
+	c.waitForCount(faultedID, count)
 
 	isFaulty.Store(true)
 	var maxSyncedTerm uint64
-	victim.run(func(core *Core) { maxSyncedTerm = core.replicas[testGroup].hardState.Term })
+	faultedNode.run(func(core *Core) { maxSyncedTerm = core.replicas[testGroup].hardState.Term })
 	if isLeaderStopped {
-		// The victim then cannot win an election, and has to vote.
-		victim.run(func(core *Core) { core.slowDiskUntil = time.Hour })
+		// The faulted node then cannot win an election, and has to vote.
+		faultedNode.run(func(core *Core) { core.slowDiskUntil = time.Hour })
 	}
 	c.stopNode(stoppedID)
 	var isAcknowledged atomic.Bool
@@ -68,29 +68,29 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 			}
 		}()
 	}
-	c.waitUntil("a sync of the victim", isTriggered.Load)
-	// firstUnsynced is a lower bound of the sequences that the victim's disk lacks.
+	c.waitUntil("a sync of the faultedNode", isTriggered.Load)
+	// firstUnsynced is a lower bound of the sequences that the faulted node's disk lacks.
 	var firstUnsynced uint64
-	victim.coreMutex.Lock()
-	if firstUnsynced = victim.core.current.sequence; !victim.core.current.isSignificant {
+	faultedNode.coreMutex.Lock()
+	if firstUnsynced = faultedNode.core.current.sequence; !faultedNode.core.current.isSignificant {
 		firstUnsynced++
 	}
-	victim.coreMutex.Unlock()
+	faultedNode.coreMutex.Unlock()
 	for end := time.Now().Add(stallTimeout); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
 		if isAcknowledged.Load() {
 			t.Fatal("a write was acknowledged with one durable copy")
 		}
 		if status := peer.ListReplicas()[0]; status.Leader != 0 && status.Term > maxSyncedTerm {
-			t.Fatalf("node %d leads term %d, although the victim has synced no term after %d", status.Leader, status.Term, maxSyncedTerm)
+			t.Fatalf("node %d leads term %d, although the faultedNode has synced no term after %d", status.Leader, status.Term, maxSyncedTerm)
 		}
-		if sequence := max(peer.GetSeenSequence(victimID), victim.GetLogSequence()); sequence >= firstUnsynced {
+		if sequence := max(peer.GetSeenSequence(faultedID), faultedNode.GetLogSequence()); sequence >= firstUnsynced {
 			t.Fatalf("reported log sequence = %d, expected less than %d", sequence, firstUnsynced)
 		}
 	}
 	if release(); isBlocked {
-		victim.run(func(core *Core) { core.slowDiskUntil = 0 })
+		faultedNode.run(func(core *Core) { core.slowDiskUntil = 0 })
 		c.waitUntil("a write after the sync has returned", isAcknowledged.Load)
-	} else if err := <-victim.Failed(); !errors.Is(err, errorfs.ErrInjected) {
-		t.Errorf("failure of the victim = %v, expected the error of the sync", err)
+	} else if err := <-faultedNode.Failed(); !errors.Is(err, errorfs.ErrInjected) {
+		t.Errorf("failure of the faultedNode = %v, expected the error of the sync", err)
 	}
 }

@@ -25,9 +25,9 @@ func withOutcome(operation Operation, outcome Outcome, isAmbiguous bool) Operati
 	return operation
 }
 
-func requireVerdict(t *testing.T, verdict Verdict, expectedText string) {
+func requireCheckResult(t *testing.T, checkResult CheckResult, expectedText string) {
 	t.Helper()
-	if text := strings.Join(verdict.Examples, "\n"); (expectedText == "") != (verdict.ViolationCount == 0) || !strings.Contains(text, expectedText) {
+	if text := strings.Join(checkResult.Examples, "\n"); (expectedText == "") != (checkResult.ViolationCount == 0) || !strings.Contains(text, expectedText) {
 		t.Fatalf("violations = %q, expected %q", text, expectedText)
 	}
 }
@@ -56,8 +56,8 @@ func TestCheckSnapshot(t *testing.T) {
 		"duplicate key":                   {[]Operation{newWrite(0, 10, 20)}, []Sequence{0, 0}, "twice"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, verdict := CheckSnapshot(newLog(test.writes...), Snapshot{100, 200, test.present})
-			requireVerdict(t, verdict, test.expected)
+			_, checkResult := CheckSnapshot(newLog(test.writes...), Snapshot{100, 200, test.present})
+			requireCheckResult(t, checkResult, test.expected)
 		})
 	}
 }
@@ -74,7 +74,7 @@ func TestCheckSnapshotAcceptsOneInstantAndRejectsTwo(t *testing.T) {
 			applyTimes[sequence] = sendTime + time.Duration(random.IntN(maxLatency/2))
 			*write = newWrite(random.Uint32N(keyCount), sendTime, applyTimes[sequence]+time.Duration(random.IntN(maxLatency/2)))
 		}
-		checkCut := func(skew time.Duration) Verdict {
+		checkCut := func(skew time.Duration) CheckResult {
 			latest := make(map[uint32]Sequence)
 			for sequence, write := range log.All() {
 				previous, isSet := latest[write.Key]
@@ -86,11 +86,11 @@ func TestCheckSnapshotAcceptsOneInstantAndRejectsTwo(t *testing.T) {
 			for _, sequence := range latest {
 				snapshot.Writes = append(snapshot.Writes, sequence)
 			}
-			_, verdict := CheckSnapshot(log, snapshot)
-			return verdict
+			_, checkResult := CheckSnapshot(log, snapshot)
+			return checkResult
 		}
-		if verdict := checkCut(0); verdict.ViolationCount > 0 {
-			t.Fatalf("seed %d: a true instant has violations: %v", seed, verdict.Examples)
+		if checkResult := checkCut(0); checkResult.ViolationCount > 0 {
+			t.Fatalf("seed %d: a true instant has violations: %v", seed, checkResult.Examples)
 		}
 		if checkCut(4*maxLatency).ViolationCount == 0 {
 			t.Fatalf("seed %d: a skewed cut has no violation", seed)
@@ -114,8 +114,8 @@ func TestLedgerCheck(t *testing.T) {
 		"overdraft":             {map[uint32]int64{0: -1, 1: 21}, []Transfer{{From: 0, To: 1, Amount: 11}}, "overdrawn"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, verdict := ledger.Check(test.balances, test.journal)
-			requireVerdict(t, verdict, test.expected)
+			_, checkResult := ledger.Check(test.balances, test.journal)
+			requireCheckResult(t, checkResult, test.expected)
 		})
 	}
 }
@@ -146,8 +146,8 @@ func TestCheckLinearizability(t *testing.T) {
 		"two swaps of one value":        {[]RegisterOperation{write("a", 0, false), swap("a", "b", 10), swap("a", "c", 10)}, "Illegal"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, verdict := CheckLinearizability(test.operations, time.Minute)
-			requireVerdict(t, verdict, test.expected)
+			_, checkResult := CheckLinearizability(test.operations, time.Minute)
+			requireCheckResult(t, checkResult, test.expected)
 		})
 	}
 }

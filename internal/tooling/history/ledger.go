@@ -14,12 +14,12 @@ type Ledger struct {
 
 // Check checks P7 on one state of the ledger: the total is conserved, no balance is negative, and
 // each balance is the opening balance plus the transfers in journal. It returns the total.
-func (l Ledger) Check(balances map[uint32]int64, journal []Transfer) (total int64, verdict Verdict) {
+func (l Ledger) Check(balances map[uint32]int64, journal []Transfer) (total int64, checkResult CheckResult) {
 	for _, balance := range balances {
 		total += balance
 	}
 	if expected := int64(l.AccountCount) * l.OpeningBalance; total != expected {
-		verdict.Addf("P7: the total is %d, expected %d", total, expected)
+		checkResult.Addf("P7: the total is %d, expected %d", total, expected)
 	}
 	changes := make([]int64, l.AccountCount)
 	for _, transfer := range journal {
@@ -29,12 +29,12 @@ func (l Ledger) Check(balances map[uint32]int64, journal []Transfer) (total int6
 	for account, change := range changes {
 		switch balance, isPresent := balances[uint32(account)]; {
 		case !isPresent:
-			verdict.Addf("P7: account %d is missing", account)
+			checkResult.Addf("P7: account %d is missing", account)
 		case balance != l.OpeningBalance+change:
-			verdict.Addf("P7: account %d holds %d, but its journal entries give %d", account, balance, l.OpeningBalance+change)
+			checkResult.Addf("P7: account %d holds %d, but its journal entries give %d", account, balance, l.OpeningBalance+change)
 		case balance < 0:
-			verdict.Addf("P7: account %d is overdrawn: %d", account, balance)
+			checkResult.Addf("P7: account %d is overdrawn: %d", account, balance)
 		}
 	}
-	return total, verdict
+	return total, checkResult
 }

@@ -41,7 +41,7 @@ var registerModel = porcupine.Model{
 // CheckLinearizability checks each key's operations with Porcupine. Writes that are known not to
 // have been applied must be left out. Every conditional write must observe, unless it is ambiguous.
 // A key that is undecided after timeout counts as a violation.
-func CheckLinearizability(operations []RegisterOperation, timeout time.Duration) (failedKeys []string, verdict Verdict) {
+func CheckLinearizability(operations []RegisterOperation, timeout time.Duration) (failedKeys []string, checkResult CheckResult) {
 	// The first time by which each value is known to have been stored.
 	observationTimes := make(map[string]time.Duration)
 	for _, operation := range operations {
@@ -65,10 +65,10 @@ func CheckLinearizability(operations []RegisterOperation, timeout time.Duration)
 	}
 	for key, keyHistory := range histories {
 		if result := porcupine.CheckOperationsTimeout(registerModel, keyHistory, timeout); result != porcupine.Ok {
-			verdict.Addf("P1: Porcupine's result for the %d operations on key %q is %s", len(keyHistory), key, result)
+			checkResult.Addf("P1: Porcupine's result for the %d operations on key %q is %s", len(keyHistory), key, result)
 			failedKeys = append(failedKeys, key)
 		}
 	}
 	slices.Sort(failedKeys)
-	return failedKeys, verdict
+	return failedKeys, checkResult
 }

@@ -25,9 +25,9 @@ type Interval struct{ Start, End time.Duration }
 // acknowledgement of every write that is missing. A write is missing if its key is absent, or
 // holds the value of a write that ended before it was sent. The returned interval is the range of
 // such instants.
-func CheckSnapshot(log *Log, snapshot Snapshot) (Interval, Verdict) {
-	var verdict Verdict
-	present, newest := indexWritesByKey(log, snapshot.Writes, &verdict)
+func CheckSnapshot(log *Log, snapshot Snapshot) (Interval, CheckResult) {
+	var checkResult CheckResult
+	present, newest := indexWritesByKey(log, snapshot.Writes, &checkResult)
 	var oldestMissing *Operation
 	for _, write := range log.All() {
 		if !write.IsWrite || write.Outcome != OutcomeSucceeded || oldestMissing != nil && write.EndTime >= oldestMissing.EndTime {
@@ -45,36 +45,36 @@ func CheckSnapshot(log *Log, snapshot Snapshot) (Interval, Verdict) {
 	if newest != nil {
 		interval.Start = max(interval.Start, newest.SendTime)
 		if newest.SendTime > snapshot.ResponseTime {
-			verdict.Addf("P6: the %s is present, but the snapshot was COMPLETE at %v", describeWrite(newest), snapshot.ResponseTime)
+			checkResult.Addf("P6: the %s is present, but the snapshot was COMPLETE at %v", describeWrite(newest), snapshot.ResponseTime)
 		}
 	}
 	if oldestMissing != nil {
 		interval.End = min(interval.End, oldestMissing.EndTime)
 		if oldestMissing.EndTime < snapshot.RequestTime {
-			verdict.Addf("P2: the %s is missing, but the snapshot was requested at %v", describeWrite(oldestMissing), snapshot.RequestTime)
+			checkResult.Addf("P2: the %s is missing, but the snapshot was requested at %v", describeWrite(oldestMissing), snapshot.RequestTime)
 		} else if newest != nil && oldestMissing.EndTime < newest.SendTime {
-			verdict.Addf("P2, P6: the %s is missing, but the later %s is present", describeWrite(oldestMissing), describeWrite(newest))
+			checkResult.Addf("P2, P6: the %s is missing, but the later %s is present", describeWrite(oldestMissing), describeWrite(newest))
 		}
 	}
-	return interval, verdict
+	return interval, checkResult
 }
 
 // indexWritesByKey returns sequence+1 of the write for each key, and the write that was sent last.
-func indexWritesByKey(log *Log, sequences []Sequence, verdict *Verdict) (present []Sequence, newest *Operation) {
+func indexWritesByKey(log *Log, sequences []Sequence, checkResult *CheckResult) (present []Sequence, newest *Operation) {
 	for _, sequence := range sequences {
 		if int(sequence) >= log.Len() || !log.Get(sequence).IsWrite {
-			verdict.Addf("P5: a value names operation %d, which is not a recorded write", sequence)
+			checkResult.Addf("P5: a value names operation %d, which is not a recorded write", sequence)
 			continue
 		}
 		write := log.Get(sequence)
 		if write.Outcome == OutcomeRejected || write.Outcome == OutcomeFailed && !write.IsAmbiguous {
-			verdict.Addf("P5: the %s is present, but the reply said that it was not applied", describeWrite(write))
+			checkResult.Addf("P5: the %s is present, but the reply said that it was not applied", describeWrite(write))
 		}
 		if missingLength := int(write.Key) + 1 - len(present); missingLength > 0 {
 			present = append(present, make([]Sequence, missingLength)...)
 		}
 		if present[write.Key] != 0 {
-			verdict.Addf("P5: key %d is present twice", write.Key)
+			checkResult.Addf("P5: key %d is present twice", write.Key)
 		}
 		present[write.Key] = sequence + 1
 		if newest == nil || write.SendTime > newest.SendTime {

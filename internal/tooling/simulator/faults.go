@@ -37,10 +37,10 @@ type faultState struct {
 	slowSyncEndTime time.Duration
 	// isBounded is set while at most one node is faulty, so that the time bounds apply.
 	isBounded bool
-	// victim is that node. Its shards must take writes again from recoveryTime on.
-	victim       *node
-	victimGroups []base.GroupID
-	recoveryTime time.Duration
+	// faulted node is that node. Its shards must take writes again from recoveryTime on.
+	faultedNode   *node
+	faultedGroups []base.GroupID
+	recoveryTime  time.Duration
 	// slowNode, if set, sends its barrier messages slowDelay late.
 	slowNode  *node
 	slowDelay time.Duration
@@ -101,9 +101,9 @@ func (s *simulation) runSingleFault() {
 		if reached != trigger {
 			return
 		}
-		s.faults.onPoint, s.faults.victim, s.faults.recoveryTime = nil, p.node, s.now+1500*time.Millisecond
+		s.faults.onPoint, s.faults.faultedNode, s.faults.recoveryTime = nil, p.node, s.now+1500*time.Millisecond
 		for _, leadership := range p.listLeaderships(firstGeneration) {
-			s.faults.victimGroups = append(s.faults.victimGroups, base.NewGroupID(firstGeneration, leadership.Shard))
+			s.faults.faultedGroups = append(s.faults.faultedGroups, base.NewGroupID(firstGeneration, leadership.Shard))
 		}
 		switch s.random.IntN(3) {
 		case 0:
@@ -272,6 +272,6 @@ func (s *simulation) degradeLinks(n *node, direction int, duration time.Duration
 // The caller asks again at the deadline, because the fault may start in between.
 func (s *simulation) isExpectedToServe(p *process, group base.GroupID, sendTime time.Duration) bool {
 	f := &s.faults
-	return f.isBounded && (p == nil || p.node != f.victim || sendTime >= f.recoveryTime) &&
-		(sendTime >= f.recoveryTime || !slices.Contains(f.victimGroups, group))
+	return f.isBounded && (p == nil || p.node != f.faultedNode || sendTime >= f.recoveryTime) &&
+		(sendTime >= f.recoveryTime || !slices.Contains(f.faultedGroups, group))
 }

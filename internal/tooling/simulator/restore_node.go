@@ -131,9 +131,9 @@ func (n restoreNode) Stage(ctx context.Context, node base.NodeID, request restor
 	})
 }
 
-func (n restoreNode) Survey(ctx context.Context, node base.NodeID, request restore.SurveyRequest) (restore.SurveyResponse, error) {
-	return callPeer(ctx, n.process, node, func(c *restore.Core) (restore.SurveyResponse, error) {
-		return c.HandleSurvey(context.Background(), request)
+func (n restoreNode) ShardQuery(ctx context.Context, node base.NodeID, request restore.ShardQueryRequest) (restore.ShardQueryResponse, error) {
+	return callPeer(ctx, n.process, node, func(c *restore.Core) (restore.ShardQueryResponse, error) {
+		return c.HandleShardQuery(context.Background(), request)
 	})
 }
 

@@ -145,13 +145,13 @@ func (w *restoreWorkload) runRestoreWithSingleFault() {
 			return
 		}
 		w.faults.onPoint = nil
-		victim := []*node{p.node, w.nodes[w.random.IntN(len(w.nodes))]}[w.random.IntN(2)]
+		faultedNode := []*node{p.node, w.nodes[w.random.IntN(len(w.nodes))]}[w.random.IntN(2)]
 		running := w.getRunningOperation()
 		switch kind := w.random.IntN(7); {
 		case kind == 0:
-			w.freezeNode(victim, duration)
+			w.freezeNode(faultedNode, duration)
 		case kind == 1:
-			w.degradeLinks(victim, w.random.IntN(3), duration, linkState{lossPercent: 100})
+			w.degradeLinks(faultedNode, w.random.IntN(3), duration, linkState{lossPercent: 100})
 		case kind == 2:
 			w.crashAllNodes(duration)
 		case kind == 3:
@@ -159,9 +159,9 @@ func (w *restoreWorkload) runRestoreWithSingleFault() {
 		case kind < 6 && running != nil && running.State != restore.StateStaging:
 			// A hung repository delays the switch until the cluster has removed the node.
 			w.repository.hungUntil = w.now + w.drawDuration(0, 2*duration)
-			w.wipeNode(victim)
+			w.wipeNode(faultedNode)
 		default:
-			w.crashNode(victim, w.drawChance(50), duration)
+			w.crashNode(faultedNode, w.drawChance(50), duration)
 		}
 	}
 	w.requireCompletion(w.startRestore(w.drawRequest()), 0)

@@ -15,7 +15,7 @@ import (
 
 // Check is the result of checking one state of the store: a snapshot, or the live cluster.
 type Check struct {
-	history.Verdict
+	history.CheckResult
 	// WriteCount is the number of keys that hold a value from this run.
 	WriteCount int `json:"write_count"`
 	// LedgerTotal is the sum of all balances, in the ledger workload.
@@ -25,7 +25,7 @@ type Check struct {
 }
 
 func (c *Check) merge(other Check) {
-	c.Merge(other.Verdict)
+	c.Merge(other.CheckResult)
 	c.WriteCount += other.WriteCount
 	c.LedgerTotal += other.LedgerTotal
 	c.IntervalMillis = max(c.IntervalMillis, other.IntervalMillis)
@@ -49,14 +49,14 @@ func (r *runner) checkSnapshot(record snapshotRecord) (Check, error) {
 
 func (r *runner) checkObservation(observation Observation, snapshot history.Snapshot) Check {
 	snapshot.Writes = observation.Writes
-	interval, verdict := history.CheckSnapshot(r.log, snapshot)
-	check := Check{Verdict: observation.Verdict, WriteCount: len(observation.Writes), IntervalMillis: toMillis(max(interval.End-interval.Start, 0))}
-	check.Merge(verdict)
+	interval, checkResult := history.CheckSnapshot(r.log, snapshot)
+	check := Check{CheckResult: observation.CheckResult, WriteCount: len(observation.Writes), IntervalMillis: toMillis(max(interval.End-interval.Start, 0))}
+	check.Merge(checkResult)
 	if r.ledger != nil {
-		check.LedgerTotal, verdict = r.ledger.Audit(observation, func(sequence history.Sequence) bool {
+		check.LedgerTotal, checkResult = r.ledger.Audit(observation, func(sequence history.Sequence) bool {
 			return int(sequence) < r.log.Len() && r.log.Get(sequence).Class == ClassTransfer
 		})
-		check.Merge(verdict)
+		check.Merge(checkResult)
 	}
 	return check
 }
@@ -100,7 +100,7 @@ func (r *runner) newObserver(observations []Observation) func(key, value []byte)
 	return func(key, value []byte) {
 		if bytes.HasPrefix(key, prefix) {
 			if id, isValid := verifier.verifyValue(key, value); !isValid {
-				observations[r.group.index].Verdict.Addf("P5: key %q holds %.40q, which no write stored there", key, value)
+				observations[r.group.index].CheckResult.Addf("P5: key %q holds %.40q, which no write stored there", key, value)
 			} else if id.runID == r.runID && int(id.instance) < len(observations) {
 				observations[id.instance].Writes = append(observations[id.instance].Writes, id.sequence)
 			}

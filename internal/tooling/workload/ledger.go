@@ -101,8 +101,8 @@ type Observation struct {
 	// Writes lists the writes and transfers whose values are present.
 	Writes   []history.Sequence
 	Balances map[uint32]int64
-	// Verdict holds the violations that are evident without a history.
-	Verdict history.Verdict
+	// CheckResult holds the violations that are evident without a history.
+	CheckResult history.CheckResult
 }
 
 func (o *Observation) setBalance(account uint32, balance int64) {
@@ -117,7 +117,7 @@ func (o *Observation) merge(other Observation) {
 	for account, balance := range other.Balances {
 		o.setBalance(account, balance)
 	}
-	o.Verdict.Merge(other.Verdict)
+	o.CheckResult.Merge(other.CheckResult)
 }
 
 // Observe adds one of this ledger's keys to observation.
@@ -130,13 +130,13 @@ func (l *Ledger) Observe(observation *Observation, key, value string) {
 	case key == l.GetJournalKey(sequence) && value == formatJournalEntry(l.GetTransfer(sequence)):
 		observation.Writes = append(observation.Writes, sequence)
 	default:
-		observation.Verdict.Addf("P5: key %q holds %.40q, which no transfer wrote", key, value)
+		observation.CheckResult.Addf("P5: key %q holds %.40q, which no transfer wrote", key, value)
 	}
 }
 
 // Audit checks the balances in observation against its journal entries, and returns their total.
 // isTransfer selects the journal entries among observation.Writes.
-func (l *Ledger) Audit(observation Observation, isTransfer func(history.Sequence) bool) (total int64, verdict history.Verdict) {
+func (l *Ledger) Audit(observation Observation, isTransfer func(history.Sequence) bool) (total int64, checkResult history.CheckResult) {
 	var journal []history.Transfer
 	for _, sequence := range observation.Writes {
 		if isTransfer(sequence) {

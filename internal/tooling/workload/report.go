@@ -33,8 +33,8 @@ type Report struct {
 	MaxHoldMillis     float64          `json:"max_hold_ms"`
 	Snapshots         []SnapshotReport `json:"snapshots"`
 	LiveLedger        *Check           `json:"live_ledger,omitempty"`
-	// Verdict holds all violations: of reads, of snapshots and of the live ledger.
-	history.Verdict
+	// CheckResult holds all violations: of reads, of snapshots and of the live ledger.
+	history.CheckResult
 
 	Series []SeriesPoint `json:"series,omitempty"`
 
@@ -114,11 +114,11 @@ func (r *Report) Err() error {
 
 // instanceReport is what an instance sends to the hub.
 type instanceReport struct {
-	Counts     Counts
-	Histograms [][]byte // by window index
-	Checks     []Check  // by snapshot
-	LiveLedger Check
-	Verdict    history.Verdict
+	Counts      Counts
+	Histograms  [][]byte // by window index
+	Checks      []Check  // by snapshot
+	LiveLedger  Check
+	CheckResult history.CheckResult
 }
 
 // buildReport runs the checks, after the load so that they do not disturb it, and merges all results.
@@ -127,7 +127,7 @@ func (r *runner) buildReport(measured timeline) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	local := instanceReport{Counts: r.countOperations(measured), Checks: make([]Check, len(measured.snapshots)), Verdict: r.verdict}
+	local := instanceReport{Counts: r.countOperations(measured), Checks: make([]Check, len(measured.snapshots)), CheckResult: r.checkResult}
 	if local.Histograms, err = r.encodeHistograms(measured, times); err != nil {
 		return nil, err
 	}
@@ -235,13 +235,13 @@ func (r *Report) mergeInstances(instances []instanceReport) error {
 	var liveLedger Check
 	for _, instance := range instances {
 		r.add(instance.Counts)
-		r.Merge(instance.Verdict)
+		r.Merge(instance.CheckResult)
 		liveLedger.merge(instance.LiveLedger)
 		histogramCount = max(histogramCount, len(instance.Histograms))
 	}
 	if r.Config.Workload == WorkloadLedger {
 		r.LiveLedger = &liveLedger
-		r.Merge(liveLedger.Verdict)
+		r.Merge(liveLedger.CheckResult)
 	}
 	if r.ServerCPUSeconds > 0 {
 		r.WritesPerServerCPUSecond = r.WritesPerSecond * r.Seconds / r.ServerCPUSeconds
@@ -298,7 +298,7 @@ func (r *runner) mergeSnapshots(report *Report, measured timeline, times []snaps
 				snapshot.Check.merge(instance.Checks[index])
 			}
 			report.CheckedCount++
-			report.Merge(snapshot.Check.Verdict)
+			report.Merge(snapshot.Check.CheckResult)
 		}
 		report.Snapshots = append(report.Snapshots, snapshot)
 	}

@@ -44,8 +44,8 @@ type runner struct {
 	readKeyCount atomic.Int64
 	lastError    atomic.Pointer[string]
 
-	mutex   sync.Mutex
-	verdict history.Verdict // of reads and of the live ledger
+	mutex       sync.Mutex
+	checkResult history.CheckResult // of reads and of the live ledger
 }
 
 // timeline is what happened during the measured period.
@@ -247,5 +247,5 @@ func (r *runner) recordError(message string) { r.lastError.Store(&message) }
 func (r *runner) addViolation(format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.verdict.Addf(format, arguments...)
+	r.checkResult.Addf(format, arguments...)
 }

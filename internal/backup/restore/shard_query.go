@@ -17,27 +17,27 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-type surveyAction uint8
+type shardQueryAction uint8
 
 const (
 	// actionInspect confirms leadership with a quorum, and looks for keys.
-	actionInspect surveyAction = iota
+	actionInspect shardQueryAction = iota
 	actionFence
 	actionUnfence
 	// actionPing touches no shard.
 	actionPing
 )
 
-// SurveyRequest asks a node to act on the shards that it leads. A survey repeats it on every node
+// ShardQueryRequest asks a node to act on the shards that it leads. A shard query repeats it on every node
 // until the leaders' answers cover the shards, so it needs no knowledge of who leads what.
-type SurveyRequest struct {
-	Action     surveyAction
+type ShardQueryRequest struct {
+	Action     shardQueryAction
 	Generation base.Generation
 	Epoch      uint64
 }
 
-// SurveyResponse answers a SurveyRequest.
-type SurveyResponse struct {
+// ShardQueryResponse answers a ShardQueryRequest.
+type ShardQueryResponse struct {
 	// Generation is that of the node's topology.
 	Generation base.Generation
 	// Shards lists the shards on which the action succeeded.
@@ -45,8 +45,8 @@ type SurveyResponse struct {
 	HasKeys bool
 }
 
-// survey accumulates the responses.
-type survey struct {
+// shard query accumulates the responses.
+type shardQueryResult struct {
 	hasKeys bool
 	// isSeen is indexed by shard id minus 1.
 	isSeen      []bool
@@ -57,16 +57,16 @@ type survey struct {
 	nodes        []*topology.Node
 }
 
-func (s *survey) isEveryShardSeen() bool { return s.unseenCount == 0 }
+func (s *shardQueryResult) isEveryShardSeen() bool { return s.unseenCount == 0 }
 
-func (s *survey) isEveryNodeTried() bool {
+func (s *shardQueryResult) isEveryNodeTried() bool {
 	return !slices.ContainsFunc(s.nodes, func(node *topology.Node) bool {
 		_, isTried := s.isResponsive[node.ID]
 		return !isTried && !node.IsDown
 	})
 }
 
-func (s *survey) listUnseenShards() (shards []base.ShardID) {
+func (s *shardQueryResult) listUnseenShards() (shards []base.ShardID) {
 	for index, isSeen := range s.isSeen {
 		if !isSeen {
 			shards = append(shards, base.ShardID(index+1))
@@ -76,7 +76,7 @@ func (s *survey) listUnseenShards() (shards []base.ShardID) {
 }
 
 // findUnseenShard returns an unseen shard that is not in the sorted list ignored, or 0.
-func (s *survey) findUnseenShard(ignored []base.ShardID) base.ShardID {
+func (s *shardQueryResult) findUnseenShard(ignored []base.ShardID) base.ShardID {
 	for index, isSeen := range s.isSeen {
 		if shard := base.ShardID(index + 1); !isSeen {
 			if _, isIgnored := slices.BinarySearch(ignored, shard); !isIgnored {
@@ -87,7 +87,7 @@ func (s *survey) findUnseenShard(ignored []base.ShardID) base.ShardID {
 	return 0
 }
 
-func (s *survey) addResponse(response SurveyResponse) {
+func (s *shardQueryResult) addResponse(response ShardQueryResponse) {
 	s.hasKeys = s.hasKeys || response.HasKeys
 	for _, shard := range response.Shards {
 		if index := int(shard) - 1; index >= 0 && index < len(s.isSeen) && !s.isSeen[index] {
@@ -97,21 +97,21 @@ func (s *survey) addResponse(response SurveyResponse) {
 	}
 }
 
-// surveyShards calls all nodes repeatedly until isDone returns true or timeout has passed.
-func (c *Coordinator) surveyShards(ctx context.Context, request SurveyRequest, timeout time.Duration, isDone func(*survey) bool) *survey {
+// queryShards calls all nodes repeatedly until isDone returns true or timeout has passed.
+func (c *Coordinator) queryShards(ctx context.Context, request ShardQueryRequest, timeout time.Duration, isDone func(*shardQueryResult) bool) *shardQueryResult {
 	ctx, finish := c.WithTimeout(ctx, timeout)
 	defer finish()
 	shardCount := c.term.GetTopology().GetShardCount()
-	found := &survey{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}}
+	found := &shardQueryResult{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}}
 	var mutex sync.Mutex
 	var lastNodeID base.NodeID
-	surveyNode := func(ctx context.Context, node *topology.Node) error {
+	queryNode := func(ctx context.Context, node *topology.Node) error {
 		for delay := 10 * time.Millisecond; ctx.Err() == nil; delay = min(delay*3/2, 2*retryDelay) {
 			if c.term.GetTopology().LastNodeID != lastNodeID {
 				return errors.New("a node has joined")
 			}
 			callContext, cancel := c.WithTimeout(ctx, callTimeout)
-			response, err := c.Peers.Survey(callContext, node.ID, request)
+			response, err := c.Peers.ShardQuery(callContext, node.ID, request)
 			cancel()
 			mutex.Lock()
 			if ctx.Err() == nil {
@@ -127,18 +127,18 @@ func (c *Coordinator) surveyShards(ctx context.Context, request SurveyRequest, t
 		}
 		return nil
 	}
-	// A node that joins can lead shards before the survey ends, so the calls start again with it.
+	// A node that joins can lead shards before the shard query ends, so the calls start again with it.
 	for ctx.Err() == nil {
 		current := c.term.GetTopology()
 		found.nodes, lastNodeID = current.Nodes, current.LastNodeID
-		_ = runForEach(ctx, c, current.Nodes, surveyNode)
+		_ = runForEach(ctx, c, current.Nodes, queryNode)
 	}
 	return found
 }
 
-// HandleSurvey applies the action of request to each shard that this node leads.
-func (c *Core) HandleSurvey(ctx context.Context, request SurveyRequest) (SurveyResponse, error) {
-	response := SurveyResponse{Generation: c.Member.GetTopology().Generation}
+// HandleShardQuery applies the action of request to each shard that this node leads.
+func (c *Core) HandleShardQuery(ctx context.Context, request ShardQueryRequest) (ShardQueryResponse, error) {
+	response := ShardQueryResponse{Generation: c.Member.GetTopology().Generation}
 	if request.Action == actionPing {
 		return response, nil
 	}
@@ -146,7 +146,7 @@ func (c *Core) HandleSurvey(ctx context.Context, request SurveyRequest) (SurveyR
 	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
 		hasKeys, err := c.applyAction(request, replica)
 		if err != nil {
-			c.Logger.Debug("restore survey skips a shard", "group", replica.Group.String(), "error", err)
+			c.Logger.Debug("restore shardQueryResult skips a shard", "group", replica.Group.String(), "error", err)
 			return nil
 		}
 		mutex.Lock()
@@ -163,7 +163,7 @@ func (c *Core) listLedShards(generation base.Generation) []multiraft.ReplicaStat
 	})
 }
 
-func (c *Core) applyAction(request SurveyRequest, replica multiraft.ReplicaStatus) (hasKeys bool, err error) {
+func (c *Core) applyAction(request ShardQueryRequest, replica multiraft.ReplicaStatus) (hasKeys bool, err error) {
 	switch request.Action {
 	case actionFence:
 		return c.fenceShard(replica.Group, request.Epoch)

@@ -4,15 +4,15 @@ import "fmt"
 
 const maxExampleCount = 10
 
-// Verdict collects violations. The zero value has none.
-type Verdict struct {
+// CheckResult collects violations. The zero value has none.
+type CheckResult struct {
 	ViolationCount int `json:"violation_count"`
 	// Examples describes the first few violations. Each starts with the promise that it breaks.
 	Examples []string `json:"violations,omitempty"`
 }
 
 // Addf records one violation.
-func (v *Verdict) Addf(format string, arguments ...any) {
+func (v *CheckResult) Addf(format string, arguments ...any) {
 	v.ViolationCount++
 	if len(v.Examples) < maxExampleCount {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, arguments...))
@@ -20,7 +20,7 @@ func (v *Verdict) Addf(format string, arguments ...any) {
 }
 
 // Merge adds the violations of other.
-func (v *Verdict) Merge(other Verdict) {
+func (v *CheckResult) Merge(other CheckResult) {
 	v.ViolationCount += other.ViolationCount
 	v.Examples = append(v.Examples, other.Examples[:min(len(other.Examples), maxExampleCount-len(v.Examples))]...)
 }

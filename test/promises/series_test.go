@@ -199,7 +199,7 @@ func (s *series) checkKeyRotation() {
 
 func (r *record) assertCheckResult(name string, result commandResult, isValid bool) {
 	if isValid && result.exitCode != 0 || !isValid && result.exitCode != 1 {
-		r.addViolation("checkResult", "%s: %+v; expected to pass: %t", name, result, isValid)
+		r.addViolation("verification", "%s: %+v; expected to pass: %t", name, result, isValid)
 	}
 }
 

@@ -146,7 +146,7 @@ func (c *Core) HandleShardQuery(ctx context.Context, request ShardQueryRequest) 
 	err := runForEach(ctx, c, c.listLedShards(request.Generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {
 		hasKeys, err := c.applyAction(request, replica)
 		if err != nil {
-			c.Logger.Debug("restore shardQueryResult skips a shard", "group", replica.Group.String(), "error", err)
+			c.Logger.Debug("restore query skips a shard", "group", replica.Group.String(), "error", err)
 			return nil
 		}
 		mutex.Lock()

@@ -68,7 +68,7 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 			}
 		}()
 	}
-	c.waitUntil("a sync of the faultedNode", isTriggered.Load)
+	c.waitUntil("a sync of the faulted node", isTriggered.Load)
 	// firstUnsynced is a lower bound of the sequences that the faulted node's disk lacks.
 	var firstUnsynced uint64
 	faultedNode.coreMutex.Lock()
@@ -81,7 +81,7 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 			t.Fatal("a write was acknowledged with one durable copy")
 		}
 		if status := peer.ListReplicas()[0]; status.Leader != 0 && status.Term > maxSyncedTerm {
-			t.Fatalf("node %d leads term %d, although the faultedNode has synced no term after %d", status.Leader, status.Term, maxSyncedTerm)
+			t.Fatalf("node %d leads term %d, although the faulted node has synced no term after %d", status.Leader, status.Term, maxSyncedTerm)
 		}
 		if sequence := max(peer.GetSeenSequence(faultedID), faultedNode.GetLogSequence()); sequence >= firstUnsynced {
 			t.Fatalf("reported log sequence = %d, expected less than %d", sequence, firstUnsynced)
@@ -91,6 +91,6 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 		faultedNode.run(func(core *Core) { core.slowDiskUntil = 0 })
 		c.waitUntil("a write after the sync has returned", isAcknowledged.Load)
 	} else if err := <-faultedNode.Failed(); !errors.Is(err, errorfs.ErrInjected) {
-		t.Errorf("failure of the faultedNode = %v, expected the error of the sync", err)
+		t.Errorf("failure of the faulted node = %v, expected the error of the sync", err)
 	}
 }

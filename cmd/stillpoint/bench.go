@@ -43,7 +43,7 @@ from the intended send time to the final reply. The checks run after the load ha
 status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes are not removed.`,
 		Example: `  stillpoint bench --dir ./cluster --rate 20000 --snapshots 30
   stillpoint bench --dir ./cluster --peak --distribution uniform --json
-  stillpoint bench --dir ./cluster --workload ledger --rate 5000 --snapshots 5
+  stillpoint bench --dir ./cluster --workload payment --rate 3750 --snapshots 5
   stillpoint bench --admin db1:7002 --rate 1500000 --snapshots 30 --instances 50 --instance 7 --hub load1:7100`,
 		RunE: func(command *cobra.Command, _ []string) error { return runBench(command, &options) },
 	}
@@ -51,8 +51,8 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags, config := command.Flags(), &options.config
 	flags.StringSliceVar(&options.client.Addresses, "address", nil, "comma-separated client `addresses`; one that responds is enough (default: ask --admin)")
 	flags.StringVar(&options.clusterDirectory, "dir", "", "`directory` of a dev cluster, in place of --admin")
-	flags.StringVar(&config.Workload, "workload", config.Workload, "set, or ledger for guarded cross-shard transfers")
-	flags.Float64Var(&config.Rate, "rate", config.Rate, "operations per second of the open loop, over all instances")
+	flags.StringVar(&config.Workload, "workload", config.Workload, "set, ledger (guarded transfers across four shards) or payment (a mix of transfers and reads)")
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "operations per second of the open loop, over all instances; payment: transfers per second")
 	flags.BoolVar(&options.isPeak, "peak", false, "use a closed loop instead of --rate")
 	flags.IntVar(&config.Concurrency, "concurrency", config.Concurrency, "outstanding operations of each instance with --peak")
 	flags.IntVar(&options.client.ConnectionsPerNode, "connections", 0, "pipelined connections to each node (default 1 to 4, by cluster size)")
@@ -74,21 +74,28 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags.BoolVar(&config.UsesLocalSlots, "local-slots", false, "keep each instance's keys in its own share of the slots, so that it talks to few servers; chains still span all")
 	flags.Var(&config.ValueSizes, "value-size", "bytes per value, or a weighted mix such as 64:90,4096:10")
 	flags.BoolVar(&config.ShouldPreload, "preload", false, "write every key once before the run")
-	flags.Float64Var(&config.ReadFraction, "read-fraction", 0, "share of operations that are reads")
+	flags.Float64Var(&config.ReadFraction, "read-fraction", 0, "share of operations that are reads (payment: default 0.5)")
 	flags.StringVar(&config.ReadCommand, "read-command", config.ReadCommand, "get, mget (one group) or scan (100 keys)")
 	flags.IntVar(&config.ChainCount, "chains", config.ChainCount, "cross-shard causal chains of each instance, in addition to --rate")
-	flags.IntVar(&config.AccountCount, "accounts", config.AccountCount, "ledger: number of accounts, over all instances")
-	flags.Int64Var(&config.OpeningBalance, "opening-balance", config.OpeningBalance, "ledger: first balance of each account; transfers are 1 to 100")
+	flags.IntVar(&config.AccountCount, "accounts", config.AccountCount, "ledger, payment: number of accounts, over all instances; payment derives its default from --rate")
+	flags.Int64Var(&config.OpeningBalance, "opening-balance", config.OpeningBalance, "ledger, payment: first balance of each account; transfers are 1 to 100")
 	flags.Float64Var(&config.MerchantFraction, "merchant-fraction", config.MerchantFraction, "ledger: share of transfers that involve one merchant account")
-	flags.BoolVar(&config.ShouldSplitTransfers, "split-transfers", false, "ledger: send debit and credit as two writes, to show the check failing")
+	flags.BoolVar(&config.ShouldSplitTransfers, "split-transfers", false, "ledger, payment: send debit and credit as two writes, to show the check failing")
+	payment := &config.Payment
+	flags.Float64Var(&payment.HotFraction, "hot-fraction", payment.HotFraction, "payment: share of transfers that involve the hot account")
+	flags.Float64Var(&payment.HotRate, "hot-rate", payment.HotRate, "payment: most transfers per second that involve the hot account, except with --peak")
+	flags.Int64Var(&payment.HotBalance, "hot-balance", 0, "payment: first balance of the hot account; with 0 it is nearly empty for a tenth of the time")
+	flags.IntVar(&payment.ShardsPerTransfer, "shards-per-transfer", 0, "payment: 1 to 4 (default: 15%, 50%, 30% and 5% of the transfers)")
+	flags.Float64Var(&payment.ExpiringFraction, "expiring-fraction", payment.ExpiringFraction, "payment: share of journal keys that expire")
+	flags.DurationVar(&payment.JournalTimeToLive, "journal-ttl", payment.JournalTimeToLive, "payment: time after which those journal keys expire")
 	flags.IntVar(&config.InstanceCount, "instances", config.InstanceCount, "number of bench processes that share the run")
 	flags.IntVar(&options.instance.Index, "instance", 0, "`index` of this process, from 0")
-	flags.StringVar(&options.instance.HubAddress, "hub", "", "`address` on which instance 0 listens for the others, without authentication")
+	flags.StringVar(&options.instance.HubAddress, "hub", "", "`address` on which instance 0 listens for the others, without authentication; instance N listens on that port plus N")
 	return command
 }
 
 // complete fills in the settings that follow from others, and validates the result.
-func (o *benchOptions) complete() error {
+func (o *benchOptions) complete(command *cobra.Command) error {
 	if o.clusterDirectory != "" {
 		description, err := devcluster.ReadDescription(o.clusterDirectory)
 		if err != nil {
@@ -106,6 +113,15 @@ func (o *benchOptions) complete() error {
 		o.config.Rate = 0
 	case o.config.Rate <= 0:
 		return newUsageError("--rate is %v, expected a positive number; use --peak for a closed loop", o.config.Rate)
+	}
+	if o.config.Workload == workload.WorkloadPayment {
+		defaults := workload.NewPaymentConfig(o.config.Rate)
+		if !command.Flags().Changed("read-fraction") {
+			o.config.ReadFraction = defaults.ReadFraction
+		}
+		if !command.Flags().Changed("accounts") {
+			o.config.AccountCount = defaults.AccountCount
+		}
 	}
 	if o.client.ConnectionsPerNode < 0 {
 		return newUsageError("--connections is %d, expected a positive number", o.client.ConnectionsPerNode)
@@ -157,7 +173,7 @@ func (o *benchOptions) writeReport(report *workload.Report) error {
 }
 
 func runBench(command *cobra.Command, options *benchOptions) error {
-	if err := options.complete(); err != nil {
+	if err := options.complete(command); err != nil {
 		return err
 	}
 	loaded, err := options.admin.loadCredentials()

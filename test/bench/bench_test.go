@@ -14,7 +14,7 @@ import (
 )
 
 func runBench(t *testing.T, cluster *clustertest.Cluster, arguments string) ([]byte, error) {
-	common := "bench --json --warmup 200ms --duration 1s --timeout 60s --keys 5000 --accounts 300 --dir " + cluster.Directory + " "
+	common := "bench --json --warmup 200ms --duration 1s --timeout 60s --keys 3000 --accounts 300 --dir " + cluster.Directory + " "
 	return cluster.Run(clustertest.NewContext(t), strings.Fields(common+arguments)...)
 }
 
@@ -70,8 +70,8 @@ func TestInstancesShareOneRun(t *testing.T) {
 	t.Parallel()
 	const instanceCount = 3
 	cluster := clustertest.Start(t, devcluster.Options{})
-	for _, arguments := range []string{"--preload --keys 3000 --chains 0", "--local-slots", "--workload ledger"} {
-		port := clustertest.ReservePorts(t, 1)
+	for _, arguments := range []string{"--preload --chains 0", "--local-slots", "--workload ledger", "--workload payment --read-fraction 0 --expiring-fraction 0"} {
+		port := clustertest.ReservePorts(t, instanceCount)
 		var outputs [instanceCount][]byte
 		var errs [instanceCount]error
 		var instances sync.WaitGroup
@@ -105,10 +105,12 @@ func TestCheckerFailsWithoutTheBarrier(t *testing.T) {
 func TestLedgerCheckFailsWhenATransferIsTwoWrites(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{})
-	output, err := runBench(t, cluster, "--workload ledger --split-transfers --peak --concurrency 32 --snapshots 3")
-	requireViolation(t, output, err, "P7")
-	if live := clustertest.DecodeJSON[workload.Report](t, output).LiveLedger; live.ViolationCount > 0 {
-		t.Errorf("the live ledger has violations once both writes are done: %q", live.Examples)
+	for _, arguments := range []string{"--workload ledger", "--workload payment --expiring-fraction 0"} {
+		output, err := runBench(t, cluster, arguments+" --split-transfers --peak --concurrency 32 --snapshots 3")
+		requireViolation(t, output, err, "P7")
+		if live := clustertest.DecodeJSON[workload.Report](t, output).LiveLedger; live.ViolationCount > 0 {
+			t.Errorf("the live ledger has violations once both writes are done: %q", live.Examples)
+		}
 	}
 }
 

@@ -56,7 +56,7 @@ func TestCheckSnapshot(t *testing.T) {
 		"duplicate key":                   {[]Operation{newWrite(0, 10, 20)}, []Sequence{0, 0}, "twice"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, checkResult := CheckSnapshot(newLog(test.writes...), Snapshot{100, 200, test.present})
+			_, checkResult := CheckSnapshot(newLog(test.writes...), Snapshot{RequestTime: 100, ResponseTime: 200, Writes: test.present})
 			requireCheckResult(t, checkResult, test.expected)
 		})
 	}

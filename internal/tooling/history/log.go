@@ -42,6 +42,11 @@ type Operation struct {
 	Class       uint8 // defined by the workload
 }
 
+// isRefused reports whether the replies say that no send of the operation is ever applied.
+func (o *Operation) isRefused() bool {
+	return o.Outcome == OutcomeRejected || o.Outcome == OutcomeFailed && !o.IsAmbiguous
+}
+
 // Sequence is the index of an operation in its Log.
 type Sequence uint32
 

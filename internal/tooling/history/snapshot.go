@@ -12,6 +12,8 @@ type Snapshot struct {
 	// Writes lists the write whose value each key holds. A key that is absent, or holds a value
 	// from before the log began, has no element.
 	Writes []Sequence
+	// IsExpiring, if set, selects writes whose absence CheckSnapshot leaves to CheckExpiry.
+	IsExpiring func(Sequence) bool
 }
 
 // Interval bounds the instant that a snapshot represents.
@@ -29,7 +31,7 @@ func CheckSnapshot(log *Log, snapshot Snapshot) (Interval, CheckResult) {
 	var checkResult CheckResult
 	present, newest := indexWritesByKey(log, snapshot.Writes, &checkResult)
 	var oldestMissing *Operation
-	for _, write := range log.All() {
+	for sequence, write := range log.All() {
 		if !write.IsWrite || write.Outcome != OutcomeSucceeded || oldestMissing != nil && write.EndTime >= oldestMissing.EndTime {
 			continue
 		}
@@ -39,7 +41,9 @@ func CheckSnapshot(log *Log, snapshot Snapshot) (Interval, CheckResult) {
 				continue
 			}
 		}
-		oldestMissing = write
+		if snapshot.IsExpiring == nil || !snapshot.IsExpiring(sequence) {
+			oldestMissing = write
+		}
 	}
 	interval := Interval{snapshot.RequestTime, snapshot.ResponseTime}
 	if newest != nil {
@@ -67,7 +71,7 @@ func indexWritesByKey(log *Log, sequences []Sequence, checkResult *CheckResult) 
 			continue
 		}
 		write := log.Get(sequence)
-		if write.Outcome == OutcomeRejected || write.Outcome == OutcomeFailed && !write.IsAmbiguous {
+		if write.isRefused() {
 			checkResult.Addf("P5: the %s is present, but the reply said that it was not applied", describeWrite(write))
 		}
 		if missingLength := int(write.Key) + 1 - len(present); missingLength > 0 {

@@ -3,7 +3,6 @@ package workload
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -13,13 +12,18 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/history"
 )
 
+// scanWorkerCount exceeds the core count of a small generator, to overlap the round trips to S3.
+const scanWorkerCount = 16
+
 // Check is the result of checking one state of the store: a snapshot, or the live cluster.
 type Check struct {
 	history.CheckResult
 	// WriteCount is the number of keys that hold a value from this run.
 	WriteCount int `json:"write_count"`
-	// LedgerTotal is the sum of all balances, in the ledger workload.
+	// LedgerTotal is the sum of all balances, in the ledger and payment workloads.
 	LedgerTotal int64 `json:"ledger_total,omitempty"`
+	// ExpiredCount is the number of transfers whose journal keys have expired.
+	ExpiredCount int `json:"expired_count,omitempty"`
 	// IntervalMillis is how narrowly the history bounds the instant of a snapshot.
 	IntervalMillis float64 `json:"interval_ms,omitempty"`
 }
@@ -27,6 +31,7 @@ type Check struct {
 func (c *Check) merge(other Check) {
 	c.Merge(other.CheckResult)
 	c.WriteCount += other.WriteCount
+	c.ExpiredCount += other.ExpiredCount
 	c.LedgerTotal += other.LedgerTotal
 	c.IntervalMillis = max(c.IntervalMillis, other.IntervalMillis)
 }
@@ -38,7 +43,8 @@ func (r *runner) checkSnapshot(record snapshotRecord) (Check, error) {
 	if err != nil {
 		return Check{}, fmt.Errorf("read snapshot %s: %w", record.ID, err)
 	}
-	if observations, err = exchange(r.group, observations); err != nil {
+	observations, err = exchange(r.group, observations)
+	if err != nil {
 		return Check{}, err
 	}
 	for _, other := range observations[1:] {
@@ -47,18 +53,42 @@ func (r *runner) checkSnapshot(record snapshotRecord) (Check, error) {
 	return r.checkObservation(observations[0], history.Snapshot{RequestTime: record.requestTime, ResponseTime: record.responseTime}), nil
 }
 
+func (r *runner) isTransfer(sequence history.Sequence) bool {
+	return int(sequence) < r.log.Len() && r.log.Get(sequence).Class == ClassTransfer
+}
+
 func (r *runner) checkObservation(observation Observation, snapshot history.Snapshot) Check {
 	snapshot.Writes = observation.Writes
+	snapshot.IsExpiring = func(sequence history.Sequence) bool { return r.isTransfer(sequence) && r.ledger.isExpiring(sequence) }
 	interval, checkResult := history.CheckSnapshot(r.log, snapshot)
 	check := Check{CheckResult: observation.CheckResult, WriteCount: len(observation.Writes), IntervalMillis: toMillis(max(interval.End-interval.Start, 0))}
 	check.Merge(checkResult)
-	if r.ledger != nil {
-		check.LedgerTotal, checkResult = r.ledger.Audit(observation, func(sequence history.Sequence) bool {
-			return int(sequence) < r.log.Len() && r.log.Get(sequence).Class == ClassTransfer
-		})
-		check.Merge(checkResult)
+	var ledgerResult history.CheckResult
+	switch r.config.Workload {
+	case WorkloadLedger:
+		check.LedgerTotal, ledgerResult = r.ledger.Audit(observation, r.isTransfer)
+	case WorkloadPayment:
+		expiry, expiryResult := history.CheckExpiry(r.log, snapshot, interval, r.config.Payment.JournalTimeToLive)
+		check.Merge(expiryResult)
+		check.ExpiredCount = len(expiry.Expired)
+		applied := r.ledger.listTransfers(append(observation.Writes, expiry.Expired...), r.isTransfer)
+		check.LedgerTotal, ledgerResult = r.ledger.auditPayments(observation.Balances, applied, r.ledger.listTransfers(expiry.Undecided, r.isTransfer))
 	}
+	check.Merge(ledgerResult)
 	return check
+}
+
+// mergeChecks combines the instances' checks of one state. The instances of the payment workload
+// share an account, so only their sum is conserved.
+func (c Config) mergeChecks(instances []instanceReport, selectCheck func(instanceReport) Check) *Check {
+	merged := new(Check)
+	for _, instance := range instances {
+		merged.merge(selectCheck(instance))
+	}
+	if c.Workload == WorkloadPayment {
+		merged.Merge(history.CheckTotal(merged.LedgerTotal, c.getPaymentTotal()))
+	}
+	return merged
 }
 
 // scanSnapshot returns an observation for each instance.
@@ -68,7 +98,7 @@ func (r *runner) scanSnapshot(id string) ([]Observation, error) {
 		return nil, err
 	}
 	first, end := getSlotShare(r.group.index, r.group.size)
-	workerCount := min(runtime.GOMAXPROCS(0), 16, end-first)
+	workerCount := min(scanWorkerCount, end-first)
 	observations := make([]Observation, r.group.size)
 	var mutex sync.Mutex
 	workers, ctx := errgroup.WithContext(r.ctx)
@@ -104,23 +134,23 @@ func (r *runner) newObserver(observations []Observation) func(key, value []byte)
 			} else if id.runID == r.runID && int(id.instance) < len(observations) {
 				observations[id.instance].Writes = append(observations[id.instance].Writes, id.sequence)
 			}
-		} else if name, isLedgerKey := ParseLedgerKey(string(key)); isLedgerKey {
-			if index, isOurs := instancesByLedger[name]; isOurs {
+		} else if name, isLedgerKey := parseLedgerKey(key); isLedgerKey {
+			if index, isOurs := instancesByLedger[string(name)]; isOurs {
 				r.ledgers[index].Observe(&observations[index], string(key), string(value))
 			}
 		}
 	}
 }
 
-// checkLiveLedger reads back every key that the run has written. First it resends the transfers
+// checkLiveLedger reads back every key that the run has written. First it decides the transfers
 // with unknown outcomes, so that none takes effect during the reads.
 func (r *runner) checkLiveLedger() (Check, error) {
-	var undecided []history.Sequence
+	var transfers, undecided []history.Sequence
 	var keys []string
 	isListed := make(map[uint32]bool)
 	for sequence, operation := range r.log.All() {
 		if operation.Class == ClassTransfer {
-			keys = append(keys, r.ledger.GetJournalKey(sequence))
+			transfers = append(transfers, sequence)
 			if operation.Outcome == history.OutcomeFailed && operation.IsAmbiguous {
 				undecided = append(undecided, sequence)
 			}
@@ -128,25 +158,40 @@ func (r *runner) checkLiveLedger() (Check, error) {
 			keys, isListed[operation.Key] = append(keys, string(r.keyspace.AppendName(nil, operation.Key))), true
 		}
 	}
-	for account := range uint32(r.ledger.AccountCount) {
+	for account := range uint32(r.ledger.countOwnAccounts()) {
 		keys = append(keys, r.ledger.GetAccountKey(account))
 	}
-	err := r.runSetupSteps("resend undecided transfers", len(undecided), func(t *task, index int) {
-		t.prepareCommand(r.ledger.GetTransferCommand(undecided[index])...)
+	err := r.runSetupSteps("decide ambiguous transfers", len(undecided), func(t *task, index int) {
+		t.isFence = r.config.Workload == WorkloadPayment
+		if t.isFence {
+			t.prepareCommand(r.ledger.getFenceCommand(undecided[index])...)
+		} else {
+			t.prepareCommand(r.ledger.GetTransferCommand(undecided[index])...)
+		}
 	})
 	if err != nil {
+		return Check{}, err
+	}
+	// The other instances must have stopped changing the hot account.
+	if err := r.group.synchronize(); err != nil {
 		return Check{}, err
 	}
 	observations := make([]Observation, r.group.size)
 	observe := r.newObserver(observations)
 	requestTime := r.getTime()
-	err = r.runSetupSteps("audit the live ledger", len(keys), func(t *task, index int) {
-		t.prepareCommand("GET", keys[index])
+	err = r.runSteps("audit the live ledger", len(keys)+len(transfers), setupConcurrency, func(t *task, index int) {
+		var key string
+		if index < len(keys) {
+			key = keys[index]
+		} else {
+			key = r.ledger.GetJournalKey(transfers[index-len(keys)])
+		}
+		t.prepareCommand("GET", key)
 		t.onReply = func(_ *task, reply resp.Reply) {
 			if reply.Kind != resp.KindNull {
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
-				observe([]byte(keys[index]), reply.Text)
+				observe([]byte(key), reply.Text)
 			}
 		}
 	})

@@ -18,8 +18,9 @@ import (
 
 // The values of Config.Workload, Config.Distribution and Config.ReadCommand.
 const (
-	WorkloadSet    = "set"
-	WorkloadLedger = "ledger"
+	WorkloadSet     = "set"
+	WorkloadLedger  = "ledger"
+	WorkloadPayment = "payment"
 
 	DistributionZipfian = "zipfian"
 	DistributionHotspot = "hotspot"
@@ -43,7 +44,8 @@ const (
 // totals over the instances unless stated otherwise.
 type Config struct {
 	Workload string `json:"workload"`
-	// Rate is the operations per second of the open loop. Zero selects the closed loop.
+	// Rate is the operations per second of the open loop. Zero selects the closed loop. In the payment
+	// workload it counts the transfers, and the reads are additional.
 	Rate float64 `json:"rate"`
 	// Concurrency is the number of outstanding operations per instance in the closed loop.
 	Concurrency int `json:"concurrency"`
@@ -81,7 +83,8 @@ type Config struct {
 	// MerchantFraction is the share of transfers that involve the one merchant account.
 	MerchantFraction float64 `json:"merchant_fraction"`
 	// ShouldSplitTransfers sends debit and credit as two writes, which the checker must detect.
-	ShouldSplitTransfers bool `json:"split_transfers"`
+	ShouldSplitTransfers bool          `json:"split_transfers"`
+	Payment              PaymentConfig `json:"payment"`
 
 	InstanceCount int `json:"instance_count"`
 }
@@ -94,6 +97,7 @@ func NewConfig() Config {
 		KeyPrefix: "bench:", KeyCount: 1_000_000, Distribution: DistributionZipfian, ZipfExponent: 0.99,
 		ValueSizes: ValueSizes{{Bytes: 200, Weight: 1}}, ReadCommand: ReadGet, ChainCount: 1,
 		AccountCount: 10_000, OpeningBalance: 10_000, MerchantFraction: 0.5, InstanceCount: 1,
+		Payment: PaymentConfig{HotFraction: 0.1, HotRate: 5000, ExpiringFraction: 0.1, JournalTimeToLive: 20 * time.Second},
 	}
 }
 
@@ -108,7 +112,7 @@ func (c Config) Validate() error {
 	requireChoice := func(name, value string, choices ...string) {
 		require(slices.Contains(choices, value), "%s is %q, expected one of %s", name, value, strings.Join(choices, ", "))
 	}
-	requireChoice("workload", c.Workload, WorkloadSet, WorkloadLedger)
+	requireChoice("workload", c.Workload, WorkloadSet, WorkloadLedger, WorkloadPayment)
 	requireChoice("distribution", c.Distribution, DistributionZipfian, DistributionHotspot, DistributionUniform, DistributionInsert)
 	requireChoice("read command", c.ReadCommand, ReadGet, ReadMGet, ReadScan)
 	require(c.InstanceCount >= 1 && c.InstanceCount <= maxInstanceCount, "instance count %d is not between 1 and %d", c.InstanceCount, maxInstanceCount)
@@ -127,12 +131,32 @@ func (c Config) Validate() error {
 	require(c.Workload != WorkloadLedger || c.AccountCount >= 3*c.InstanceCount && c.AccountCount <= maxKeyCount,
 		"account count %d is not between 3 per instance and %d", c.AccountCount, maxKeyCount)
 	require(c.OpeningBalance >= 0 && c.OpeningBalance <= 1<<31, "opening balance %d is not between 0 and %d", c.OpeningBalance, 1<<31)
-	require(c.Workload != WorkloadLedger || !c.UsesLocalSlots, "the ledger workload cannot use local slots")
+	require(c.Workload == WorkloadSet || !c.UsesLocalSlots, "the %s workload cannot use local slots", c.Workload)
+	if payment := c.Payment; c.Workload == WorkloadPayment {
+		require(c.AccountCount >= 2*accountsPerCustomer*c.InstanceCount && c.AccountCount <= maxKeyCount,
+			"account count %d is not between %d per instance and %d", c.AccountCount, 2*accountsPerCustomer, maxKeyCount)
+		require(c.ReadFraction < 1, "read fraction is %v, but the payment workload needs transfers", c.ReadFraction)
+		require(payment.HotFraction >= 0 && payment.HotFraction <= 1, "hot fraction %v is not between 0 and 1", payment.HotFraction)
+		require(payment.HotRate >= 0, "hot rate %v is negative", payment.HotRate)
+		require(payment.HotBalance >= 0 && payment.HotBalance <= 1<<60, "hot balance %d is not between 0 and %d", payment.HotBalance, 1<<60)
+		require(payment.ShardsPerTransfer >= 0 && payment.ShardsPerTransfer <= len(shardCountShares),
+			"shards per transfer %d is not between 0 and %d", payment.ShardsPerTransfer, len(shardCountShares))
+		require(payment.ExpiringFraction >= 0 && payment.ExpiringFraction <= 0.5, "expiring fraction %v is not between 0 and 0.5", payment.ExpiringFraction)
+		require(payment.JournalTimeToLive >= time.Second, "journal time to live %v is less than 1 s", payment.JournalTimeToLive)
+	}
 	require(len(c.ValueSizes) > 0, "no value size is given")
 	duration := c.Warmup + c.QuietDuration + time.Duration(c.SnapshotCount)*c.SnapshotInterval
-	require(c.Rate*duration.Seconds() <= history.MaxOperationCount*float64(c.InstanceCount),
-		"%v operations/s for %v exceed the history limit of %d operations per instance", c.Rate, duration, history.MaxOperationCount)
+	require(c.getOperationRate()*duration.Seconds() <= history.MaxOperationCount*float64(c.InstanceCount),
+		"%v operations/s for %v exceed the history limit of %d operations per instance", c.getOperationRate(), duration, history.MaxOperationCount)
 	return errors.Join(errs...)
+}
+
+// getOperationRate returns the reads and writes per second of the open loop, over all instances.
+func (c Config) getOperationRate() float64 {
+	if c.Workload == WorkloadPayment && c.ReadFraction < 1 {
+		return c.Rate / (1 - c.ReadFraction)
+	}
+	return c.Rate
 }
 
 // ValueSize is one value length and its relative frequency.

@@ -2,14 +2,18 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 const (
@@ -22,9 +26,10 @@ const (
 
 // Instance identifies this process among the Config.InstanceCount processes of a run.
 type Instance struct {
-	// Index 0 is the hub: it listens, takes the snapshots and relays all messages.
+	// Index 0 is the hub: it introduces the instances to each other and takes the snapshots.
 	Index int
-	// HubAddress is where instance 0 listens. A run with one instance needs none.
+	// HubAddress is where instance 0 listens. Each other instance listens on that port plus its
+	// index. A run with one instance needs none.
 	HubAddress string
 }
 
@@ -39,13 +44,14 @@ func (i Instance) Validate(instanceCount int) error {
 	return nil
 }
 
-// group connects the instances of a run. They all make the same sequence of calls.
+// group connects every pair of instances, so that none relays the data of the checks.
+// They all make the same sequence of calls.
 type group struct {
 	index, size int
 	// start is the origin of the run's time. The instances' origins differ by about one network
 	// delay, whatever their wall clocks say. Only latency windows rely on that; the checks do not.
 	start time.Time
-	links []*link // on the hub by instance index, with a nil first element; elsewhere only the hub
+	links []*link // by instance index; nil for this instance
 	// ctx ends when an instance is lost, unless isFinishing is set, after which any instance may exit.
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
@@ -58,11 +64,17 @@ type link struct {
 	inbox   chan envelope // closed when the connection ends
 }
 
-// envelope carries one part for each instance to the hub, and one part from each instance back.
+// greeting is the first message of the instance that dials, which has the higher index.
+type greeting struct {
+	Index, InstanceCount int
+	ListenAddress        string
+}
+
+// envelope carries one step of exchangeParts from one instance to another.
 type envelope struct {
-	Index   int
-	HubTime time.Duration
-	Parts   [][]byte
+	SendTime    time.Duration
+	Part        []byte
+	arrivalTime time.Time
 }
 
 // newLink closes socket when ctx ends.
@@ -74,24 +86,22 @@ func newLink(ctx context.Context, socket net.Conn) *link {
 // joinGroup returns once all instances are connected. The connections close when ctx ends, and
 // cancel is called as soon as one of them breaks.
 func joinGroup(ctx context.Context, cancel context.CancelCauseFunc, instance Instance, size int) (*group, error) {
-	g := &group{index: instance.Index, size: size, start: time.Now(), ctx: ctx, cancel: cancel}
+	g := &group{index: instance.Index, size: size, start: time.Now(), links: make([]*link, size), ctx: ctx, cancel: cancel}
 	if size == 1 {
 		return g, nil
 	}
-	connect := g.dialHub
-	if g.isHub() {
-		connect = g.acceptInstances
-	}
-	if err := connect(ctx, instance.HubAddress); err != nil {
+	if err := g.connectInstances(instance.HubAddress); err != nil {
 		return nil, fmt.Errorf("connect the instances at %s: %w", instance.HubAddress, err)
 	}
+	g.start = time.Now()
 	for sampleIndex := range clockSampleCount {
 		received, err := g.exchangeParts(make([][]byte, size))
 		if err != nil {
 			return nil, err
 		}
 		// Each sample is late by the delay of its message, so the earliest is the best.
-		if sample := time.Now().Add(-received.HubTime); !g.isHub() && (sampleIndex == 0 || sample.Before(g.start)) {
+		sample := received[0].arrivalTime.Add(-received[0].SendTime)
+		if !g.isHub() && (sampleIndex == 0 || sample.Before(g.start)) {
 			g.start = sample
 		}
 	}
@@ -100,75 +110,119 @@ func joinGroup(ctx context.Context, cancel context.CancelCauseFunc, instance Ins
 
 func (g *group) isHub() bool { return g.index == 0 }
 
-func (g *group) acceptInstances(ctx context.Context, address string) error {
-	listener, err := net.Listen("tcp", address)
+// connectInstances learns the other instances' addresses from the hub, and connects to all of them.
+func (g *group) connectInstances(hubAddress string) error {
+	ctx, cancel := context.WithTimeout(g.ctx, JoinTimeout)
+	defer cancel()
+	if g.isHub() {
+		return g.introduceInstances(ctx, hubAddress)
+	}
+	hubSocket, err := dialUntilConnected(ctx, hubAddress)
 	if err != nil {
 		return err
 	}
-	joinContext, cancel := context.WithTimeout(ctx, JoinTimeout)
-	defer cancel()
-	context.AfterFunc(joinContext, func() { _ = listener.Close() })
-	g.links = make([]*link, g.size)
-	for joinedCount := 1; joinedCount < g.size; joinedCount++ {
+	hub := newLink(g.ctx, hubSocket)
+	address := net.TCPAddr{IP: hubSocket.LocalAddr().(*net.TCPAddr).IP, Port: hubSocket.RemoteAddr().(*net.TCPAddr).Port + g.index}
+	listener, err := listenUntilDone(ctx, address.String())
+	if err != nil {
+		return err
+	}
+	hello := greeting{g.index, g.size, address.String()}
+	var addresses []string
+	if err := errors.Join(hub.encoder.Encode(hello), hub.decoder.Decode(&addresses)); err != nil {
+		return fmt.Errorf("instance 0 left the run: %w", err)
+	}
+	g.addLink(0, hub)
+	for index := 1; index < g.index; index++ {
+		socket, err := (&net.Dialer{Timeout: helloTimeout}).DialContext(ctx, "tcp", addresses[index])
+		if err != nil {
+			return fmt.Errorf("dial instance %d: %w", index, err)
+		}
+		g.addLink(index, newLink(g.ctx, socket))
+		if err := g.links[index].encoder.Encode(hello); err != nil {
+			return err
+		}
+	}
+	_, err = g.acceptInstances(ctx, listener)
+	return err
+}
+
+func (g *group) introduceInstances(ctx context.Context, hubAddress string) error {
+	listener, err := listenUntilDone(ctx, hubAddress)
+	if err != nil {
+		return err
+	}
+	addresses, err := g.acceptInstances(ctx, listener)
+	if err != nil {
+		return err
+	}
+	return g.visitLinks(func(_ int, peer *link) error { return peer.encoder.Encode(addresses) })
+}
+
+func listenUntilDone(ctx context.Context, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = listener.Close() })
+	}
+	return listener, err
+}
+
+func dialUntilConnected(ctx context.Context, address string) (net.Conn, error) {
+	for {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil || syncutil.Sleep(ctx, redialInterval) != nil {
+			return socket, err
+		}
+	}
+}
+
+// acceptInstances accepts the instances with higher indexes, and returns their addresses by index.
+func (g *group) acceptInstances(ctx context.Context, listener net.Listener) ([]string, error) {
+	addresses := make([]string, g.size)
+	for joinedCount := g.index + 1; joinedCount < g.size; joinedCount++ {
 		socket, err := listener.Accept()
 		if err != nil {
-			return fmt.Errorf("%d of %d instances joined: %w", joinedCount, g.size, context.Cause(joinContext))
+			return nil, fmt.Errorf("%d of %d instances joined: %w", joinedCount, g.size, cmp.Or(context.Cause(ctx), err))
 		}
-		accepted := newLink(ctx, socket)
-		var hello envelope
+		accepted := newLink(g.ctx, socket)
+		var hello greeting
 		timer := time.AfterFunc(helloTimeout, func() { _ = socket.Close() })
 		err = accepted.decoder.Decode(&hello)
 		timer.Stop()
-		if err != nil {
-			return fmt.Errorf("read the greeting of %s: %w", socket.RemoteAddr(), err)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("read the greeting of %s: %w", socket.RemoteAddr(), err)
+		case hello.InstanceCount != g.size:
+			return nil, fmt.Errorf("instance %d has instance count %d, expected %d", hello.Index, hello.InstanceCount, g.size)
+		case hello.Index <= g.index || hello.Index >= g.size || g.links[hello.Index] != nil:
+			return nil, fmt.Errorf("%s has instance index %d, which is taken or not between %d and %d", socket.RemoteAddr(), hello.Index, g.index+1, g.size-1)
 		}
-		if hello.Index < 1 || hello.Index >= g.size || g.links[hello.Index] != nil {
-			return fmt.Errorf("%s has instance index %d, which is taken or not between 1 and %d", socket.RemoteAddr(), hello.Index, g.size-1)
-		}
-		g.links[hello.Index] = accepted
-		go g.readEnvelopes(hello.Index, accepted)
+		addresses[hello.Index] = hello.ListenAddress
+		g.addLink(hello.Index, accepted)
 	}
-	g.start = time.Now()
-	return nil
+	return addresses, nil
 }
 
-func (g *group) dialHub(ctx context.Context, address string) error {
-	dialer := net.Dialer{Deadline: time.Now().Add(JoinTimeout)}
-	for {
-		socket, err := dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			g.links = []*link{newLink(ctx, socket)}
-			go g.readEnvelopes(0, g.links[0])
-			return g.links[0].encoder.Encode(envelope{Index: g.index})
-		}
-		if ctx.Err() != nil || time.Now().After(dialer.Deadline) {
-			return err
-		}
-		time.Sleep(redialInterval)
-	}
+func (g *group) addLink(index int, peer *link) {
+	g.links[index] = peer
+	go g.readEnvelopes(index, peer)
 }
 
 // exchangeParts sends parts[i] to instance i. It returns only after every instance has called it.
-func (g *group) exchangeParts(parts [][]byte) (received envelope, err error) {
-	if !g.isHub() {
-		if err = g.links[0].encoder.Encode(envelope{Parts: parts}); err == nil {
-			received, err = g.receive(0)
+func (g *group) exchangeParts(parts [][]byte) ([]envelope, error) {
+	received := make([]envelope, g.size)
+	received[g.index].Part = parts[g.index]
+	return received, g.visitLinks(func(index int, peer *link) error {
+		if err := peer.encoder.Encode(envelope{SendTime: time.Since(g.start), Part: parts[index]}); err != nil {
+			return fmt.Errorf("instance %d left the run: %w", index, err)
 		}
-		return received, err
-	}
-	sent := make([]envelope, g.size)
-	sent[0].Parts = parts
-	if err := g.visitLinks(func(index int) (err error) { sent[index], err = g.receive(index); return err }); err != nil {
-		return received, err
-	}
-	collectParts := func(index int) (result envelope) {
-		for _, source := range sent {
-			result.Parts = append(result.Parts, source.Parts[index])
+		next, isOpen := <-peer.inbox
+		if !isOpen {
+			return fmt.Errorf("instance %d left the run", index)
 		}
-		result.HubTime = time.Since(g.start)
-		return result
-	}
-	return collectParts(0), g.visitLinks(func(index int) error { return g.links[index].encoder.Encode(collectParts(index)) })
+		received[index] = next
+		return nil
+	})
 }
 
 func (g *group) readEnvelopes(index int, source *link) {
@@ -181,6 +235,7 @@ func (g *group) readEnvelopes(index int, source *link) {
 			}
 			return
 		}
+		received.arrivalTime = time.Now()
 		select {
 		case source.inbox <- received:
 		case <-g.ctx.Done():
@@ -189,21 +244,12 @@ func (g *group) readEnvelopes(index int, source *link) {
 	}
 }
 
-func (g *group) receive(index int) (envelope, error) {
-	received, isOpen := <-g.links[index].inbox
-	if !isOpen {
-		return received, fmt.Errorf("instance %d left the run", index)
-	}
-	if len(received.Parts) != g.size {
-		return received, fmt.Errorf("instance %d has instance count %d, expected %d", index, len(received.Parts), g.size)
-	}
-	return received, nil
-}
-
-func (g *group) visitLinks(visit func(index int) error) error {
+func (g *group) visitLinks(visit func(index int, peer *link) error) error {
 	var visits errgroup.Group
-	for index := 1; index < g.size; index++ {
-		visits.Go(func() error { return visit(index) })
+	for index, peer := range g.links {
+		if peer != nil {
+			visits.Go(func() error { return visit(index, peer) })
+		}
 	}
 	return visits.Wait()
 }
@@ -227,9 +273,9 @@ func exchange[T any](g *group, values []T) ([]T, error) {
 		return nil, err
 	}
 	results := make([]T, g.size)
-	for index, part := range received.Parts {
-		if len(part) > 0 {
-			if err := gob.NewDecoder(bytes.NewReader(part)).Decode(&results[index]); err != nil {
+	for index, message := range received {
+		if len(message.Part) > 0 {
+			if err := gob.NewDecoder(bytes.NewReader(message.Part)).Decode(&results[index]); err != nil {
 				return nil, fmt.Errorf("decode a message of instance %d: %w", index, err)
 			}
 		}

@@ -25,7 +25,7 @@ const (
 	// The open loop waits at either limit. Latency still counts from the intended send time.
 	maxOutstandingCount = 1 << 18
 	maxOutstandingBytes = 256 << 20
-	// setupConcurrency is divided between the instances.
+	// setupConcurrency is divided between the instances for writes, and applies to each for reads.
 	setupConcurrency = 4096
 )
 
@@ -36,7 +36,7 @@ var errNotSent = errors.New("timeout before the first send: the load exceeds wha
 func (r *runner) startLoad(startTime time.Duration) (wait func()) {
 	var loops sync.WaitGroup
 	r.stopTime.Store(math.MaxInt64)
-	if rate := r.config.Rate / float64(r.group.size); rate > 0 {
+	if rate := r.config.getOperationRate() / float64(r.group.size); rate > 0 {
 		pacerCount := int(math.Ceil(rate / ratePerPacer))
 		interval := float64(time.Second) * float64(pacerCount) / rate
 		for pacer := range pacerCount {
@@ -161,9 +161,13 @@ func (r *runner) runChain(firstKey uint32) {
 
 // runSetupSteps performs the steps 0 to stepCount-1, which must all succeed or be rejected by a guard.
 func (r *runner) runSetupSteps(description string, stepCount int, prepare func(t *task, step int)) error {
+	return r.runSteps(description, stepCount, max(setupConcurrency/r.group.size, 256), prepare)
+}
+
+func (r *runner) runSteps(description string, stepCount, concurrency int, prepare func(t *task, step int)) error {
 	var nextStep atomic.Int64
 	var hasFailed atomic.Bool
-	r.runClosedLoop(r.limitOutstanding(max(setupConcurrency/r.group.size, 256)), func(t *task) bool {
+	r.runClosedLoop(r.limitOutstanding(concurrency), func(t *task) bool {
 		if t.operation != nil && t.operation.Outcome == history.OutcomeFailed {
 			hasFailed.Store(true)
 		}

@@ -33,6 +33,8 @@ type Report struct {
 	MaxHoldMillis     float64          `json:"max_hold_ms"`
 	Snapshots         []SnapshotReport `json:"snapshots"`
 	LiveLedger        *Check           `json:"live_ledger,omitempty"`
+	// CheckSeconds is the time that the checks took after the load.
+	CheckSeconds float64 `json:"check_seconds"`
 	// CheckResult holds all violations: of reads, of snapshots and of the live ledger.
 	history.CheckResult
 
@@ -131,6 +133,7 @@ func (r *runner) buildReport(measured timeline) (*Report, error) {
 	if local.Histograms, err = r.encodeHistograms(measured, times); err != nil {
 		return nil, err
 	}
+	checkStart := r.getTime()
 	if r.ledger != nil {
 		if local.LiveLedger, err = r.checkLiveLedger(); err != nil {
 			return nil, err
@@ -150,6 +153,7 @@ func (r *runner) buildReport(measured timeline) (*Report, error) {
 		return nil, err
 	}
 	report := Report{Config: r.config, Seconds: (measured.end - measured.start).Seconds(), ServerCPUSeconds: measured.serverCPUSeconds}
+	report.CheckSeconds = toMillis(r.getTime()-checkStart) / 1000
 	if r.group.isHub() {
 		r.mergeSnapshots(&report, measured, times, instances)
 		if err := report.mergeInstances(instances); err != nil {
@@ -232,16 +236,14 @@ func (r *runner) encodeHistograms(measured timeline, times []snapshotTimes) (enc
 
 func (r *Report) mergeInstances(instances []instanceReport) error {
 	histogramCount := 0
-	var liveLedger Check
 	for _, instance := range instances {
 		r.add(instance.Counts)
 		r.Merge(instance.CheckResult)
-		liveLedger.merge(instance.LiveLedger)
 		histogramCount = max(histogramCount, len(instance.Histograms))
 	}
-	if r.Config.Workload == WorkloadLedger {
-		r.LiveLedger = &liveLedger
-		r.Merge(liveLedger.CheckResult)
+	if r.Config.Workload != WorkloadSet {
+		r.LiveLedger = r.Config.mergeChecks(instances, func(instance instanceReport) Check { return instance.LiveLedger })
+		r.Merge(r.LiveLedger.CheckResult)
 	}
 	if r.ServerCPUSeconds > 0 {
 		r.WritesPerServerCPUSecond = r.WritesPerSecond * r.Seconds / r.ServerCPUSeconds
@@ -293,10 +295,7 @@ func (r *runner) mergeSnapshots(report *Report, measured timeline, times []snaps
 			}
 		}
 		if record.IsComplete && r.target.OpenSnapshot != nil {
-			snapshot.Check = new(Check)
-			for _, instance := range instances {
-				snapshot.Check.merge(instance.Checks[index])
-			}
+			snapshot.Check = r.config.mergeChecks(instances, func(instance instanceReport) Check { return instance.Checks[index] })
 			report.CheckedCount++
 			report.Merge(snapshot.Check.CheckResult)
 		}

@@ -115,7 +115,7 @@ func (r *runner) agreeOnRun() error {
 	}
 	r.runID = announced.RunID
 	r.keyspace = NewKeyspace(r.config, r.runID, r.group.index)
-	if r.config.Workload == WorkloadLedger {
+	if r.config.Workload != WorkloadSet {
 		for index := range r.group.size {
 			r.ledgers = append(r.ledgers, &Ledger{
 				Ledger:           history.Ledger{AccountCount: r.config.AccountCount / r.group.size, OpeningBalance: r.config.OpeningBalance},
@@ -123,6 +123,9 @@ func (r *runner) agreeOnRun() error {
 				Seed:             uint64(r.runID)<<32 | uint64(index),
 				MerchantFraction: r.config.MerchantFraction,
 			})
+			if r.config.Workload == WorkloadPayment {
+				r.ledgers[index].payment = newPaymentMix(r.config, index, r.ledgers[0].Name)
+			}
 		}
 		r.ledger = r.ledgers[r.group.index]
 	}
@@ -138,7 +141,7 @@ func (r *runner) loadInitialData() error {
 	if r.ledger == nil {
 		return nil
 	}
-	return r.runSetupSteps("open accounts", r.ledger.AccountCount, func(t *task, account int) {
+	return r.runSetupSteps("open accounts", r.ledger.countOwnAccounts(), func(t *task, account int) {
 		t.prepareCommand(r.ledger.GetOpenCommand(uint32(account))...)
 	})
 }

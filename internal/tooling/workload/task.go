@@ -37,6 +37,7 @@ type task struct {
 	key        []byte
 	verifier   valueVerifier
 	credit     []string // the second write of a split transfer
+	isFence    bool     // the operation reuses the id of a transfer, so a conflict is expected
 	scanCursor string
 	scanSlot   base.Slot
 }
@@ -56,6 +57,7 @@ func (t *task) begin(intendedTime time.Duration, class uint8) bool {
 	}
 	*t.operation = history.Operation{IntendedTime: intendedTime, SendTime: r.getTime(), Class: class}
 	t.request.Deadline, t.request.IsRead, t.onReply = r.group.start.Add(intendedTime+r.config.Timeout), false, nil
+	t.isFence = false
 	return true
 }
 
@@ -182,7 +184,7 @@ func (t *task) finish(batch *clusterclient.Batch, reply resp.Reply, err error) {
 		if t.onReply != nil {
 			t.onReply(t, reply)
 		}
-	case reply.HasErrorCode("GUARDFAILED"):
+	case reply.HasErrorCode("GUARDFAILED"), t.isFence && isIDConflict(reply):
 		operation.Outcome = history.OutcomeRejected
 	default:
 		operation.Outcome = history.OutcomeFailed
@@ -190,4 +192,9 @@ func (t *task) finish(batch *clusterclient.Batch, reply resp.Reply, err error) {
 	}
 	operation.EndTime = r.getTime()
 	t.onEnd(batch, t)
+}
+
+// isIDConflict also accepts the reply of release 0.1, so that releases can be compared.
+func isIDConflict(reply resp.Reply) bool {
+	return reply.HasErrorCode("IDCONFLICT") || bytes.Contains(reply.Text, []byte("id was already used"))
 }

@@ -146,7 +146,7 @@ func TestLocalSlotsKeepKeysInTheInstancesShare(t *testing.T) {
 func TestRunEndsAtOnceWhenAnotherInstanceLeaves(t *testing.T) {
 	config := NewConfig()
 	config.Rate, config.QuietDuration, config.ChainCount, config.InstanceCount = 100, time.Hour, 0, 2
-	address := fmt.Sprintf("127.0.0.1:%d", clustertest.ReservePorts(t, 1))
+	address := fmt.Sprintf("127.0.0.1:%d", clustertest.ReservePorts(t, 2))
 	leavingContext, leave := context.WithCancel(t.Context())
 	target := Target{Send: func(batch *clusterclient.Batch, request *clusterclient.Request) {
 		leave()

@@ -3,13 +3,20 @@ package base
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 )
 
 // ErrUnknownVersion means that intact data has a format that this release cannot read. Unlike
 // ErrCorrupt, it stops a node without quarantining its data.
-var ErrUnknownVersion = errors.New("run the release that wrote the data")
+var ErrUnknownVersion = NewError("unknown_version", "run the release that wrote the data")
+
+// CodedError is a sentinel error that other nodes recognize by Code, so that a release may reword it.
+type CodedError struct{ Code, Message string }
+
+func (e *CodedError) Error() string { return e.Message }
+
+// NewError returns a *CodedError. Use it for each sentinel that the caller of a peer tests for.
+func NewError(code, message string) error { return &CodedError{code, message} }
 
 // AppendBytes appends value to buffer, preceded by its length as a uvarint.
 func AppendBytes(buffer, value []byte) []byte {
@@ -45,6 +52,21 @@ func (d *Decoder) Fail(field string) {
 	if d.err == nil {
 		d.FailWith(fmt.Errorf("malformed %s with %d bytes remaining: %w", field, len(d.remaining), ErrCorrupt))
 	}
+}
+
+// FailUnknown records that the named operation code, kind or flag has a value that only another
+// release can have written. The error wraps ErrUnknownVersion.
+func (d *Decoder) FailUnknown(field string, value uint64) {
+	d.FailWith(fmt.Errorf("%s %#x is unknown to this release: %w", field, value, ErrUnknownVersion))
+}
+
+// ReadFlags reads one byte of flags, and fails with ErrUnknownVersion if it has any outside known.
+func (d *Decoder) ReadFlags(field string, known uint8) uint8 {
+	flags := d.ReadUint8()
+	if flags&^known != 0 {
+		d.FailUnknown(field, uint64(flags&^known))
+	}
+	return flags
 }
 
 // FailWith records err, unless an error is already recorded.
@@ -91,9 +113,16 @@ func (d *Decoder) ReadUint8() uint8 {
 // ReadVersion reads the one-byte version of the named format, and fails with ErrUnknownVersion
 // unless it equals expected.
 func (d *Decoder) ReadVersion(format string, expected uint8) {
-	if version := d.ReadUint8(); d.err == nil && version != expected {
-		d.FailWith(fmt.Errorf("%s has format version %d, but this release reads version %d: %w", format, version, expected, ErrUnknownVersion))
+	d.ReadVersionInRange(format, expected, expected)
+}
+
+// ReadVersionInRange is ReadVersion for a format whose versions from oldest to newest are readable.
+func (d *Decoder) ReadVersionInRange(format string, oldest, newest uint8) uint8 {
+	version := d.ReadUint8()
+	if d.err == nil && (version < oldest || version > newest) {
+		d.FailWith(fmt.Errorf("%s has format version %d, but this release reads version %d: %w", format, version, newest, ErrUnknownVersion))
 	}
+	return version
 }
 
 // ReadBytes reads a field written by AppendBytes.

@@ -26,9 +26,13 @@ const (
 	callIdleTimeout = 5 * time.Second
 	// nodeHostSuffix marks a URL host as a node id. The top-level domain is reserved (RFC 2606).
 	nodeHostSuffix = ".node.invalid"
+	// clusterHeader has the caller's cluster id. Either end may have joined a cluster since the handshake.
+	clusterHeader = "Stillpoint-Cluster"
 )
 
-// Method is a typed remote call. Request and Response are encoded as JSON. Declare it once:
+// Method is a typed remote call. Request and Response are encoded as JSON. A field that the reader
+// does not know fails the call with base.ErrUnknownVersion, so a new field needs omitzero and must
+// stay zero until the cluster version permits it. Declare a method once:
 //
 //	var joinMethod = transport.Method[JoinRequest, JoinResponse]{Name: "cluster.join"}
 type Method[Request, Response any] struct {
@@ -40,23 +44,31 @@ type callHandler func(ctx context.Context, from base.NodeID, request []byte) ([]
 // RemoteError is an error that the handler of a call returned.
 type RemoteError struct {
 	Message string `json:"message"`
-	// Causes has the text of every error in the handler's error tree.
+	// Causes identifies every error in the handler's error tree.
 	Causes []string `json:"causes"`
 }
 
 func (e *RemoteError) Error() string { return e.Message }
 
-// Is matches by text, so errors.Is finds the handler's sentinel errors without registration.
-// ErrUnreachable never matches, because the request did arrive.
+// Is makes errors.Is find the handler's sentinel errors. ErrUnreachable never matches, because the
+// request did arrive.
 func (e *RemoteError) Is(target error) bool {
-	return target.Error() != ErrUnreachable.Error() && slices.Contains(e.Causes, target.Error())
+	return target.Error() != ErrUnreachable.Error() && slices.Contains(e.Causes, identifyError(target))
+}
+
+// identifyError returns the code of a base.CodedError, and the text of any other error.
+func identifyError(err error) string {
+	if coded, isCoded := err.(*base.CodedError); isCoded { //nolint:errorlint // A wrapper is another error.
+		return coded.Code
+	}
+	return err.Error()
 }
 
 func listCauses(err error) []string {
 	if err == nil {
 		return nil
 	}
-	causes := []string{err.Error()}
+	causes := []string{identifyError(err)}
 	switch wrapper := err.(type) { //nolint:errorlint // This walks the tree one level at a time.
 	case *RemoteError:
 		causes = append(causes, wrapper.Causes...)
@@ -70,12 +82,21 @@ func listCauses(err error) []string {
 	return causes
 }
 
+func decodeMessage[Message any](body []byte, message *Message) error {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(message); err != nil {
+		return fmt.Errorf("%w: %w", err, base.ErrUnknownVersion)
+	}
+	return nil
+}
+
 // Handle sets the method's handler on t. ctx ends when the caller cancels or disconnects. from is
 // 0 for a caller without an id in this cluster.
 func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context.Context, from base.NodeID, request Request) (Response, error)) {
 	t.callHandlers.Store(m.Name, callHandler(func(ctx context.Context, from base.NodeID, body []byte) ([]byte, error) {
 		var request Request
-		if err := json.Unmarshal(body, &request); err != nil {
+		if err := decodeMessage(body, &request); err != nil {
 			return nil, fmt.Errorf("decode request of %s: %w", m.Name, err)
 		}
 		response, err := handler(ctx, from, request)
@@ -99,8 +120,9 @@ func (m Method[Request, Response]) CallAddress(ctx context.Context, t *Transport
 	if err != nil {
 		return response, fmt.Errorf("encode request of %s: %w", m.Name, err)
 	}
-	if body, err = t.call(ctx, address, m.Name, body); err == nil {
-		err = json.Unmarshal(body, &response)
+	body, err = t.call(ctx, address, m.Name, body)
+	if err == nil {
+		err = decodeMessage(body, &response)
 	}
 	if _, isRemote := errors.AsType[*RemoteError](err); err != nil && !isRemote {
 		if node, isNode := strings.CutSuffix(address, nodeHostSuffix); isNode {
@@ -120,6 +142,7 @@ func (t *Transport) call(ctx context.Context, host, method string, body []byte) 
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
+	request.Header.Set(clusterHeader, t.identity.Load().clusterID)
 	response, err := t.callClient.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -133,6 +156,8 @@ func (t *Transport) call(ctx context.Context, host, method string, body []byte) 
 		return body, nil
 	case http.StatusNotFound:
 		return nil, errNoHandler
+	case http.StatusMisdirectedRequest:
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, ErrOtherCluster)
 	}
 	remoteErr := &RemoteError{}
 	if err := json.Unmarshal(body, remoteErr); err != nil {
@@ -162,6 +187,11 @@ func (t *Transport) serveCall(writer http.ResponseWriter, request *http.Request)
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxPayloadBytes))
 	if err != nil {
 		panic(http.ErrAbortHandler)
+	}
+	if caller, own := request.Header.Get(clusterHeader), t.identity.Load().clusterID; caller != "" && own != "" && caller != own {
+		writer.Header().Set("Connection", "close")
+		writer.WriteHeader(http.StatusMisdirectedRequest)
+		return
 	}
 	from := request.Context().Value(peerContextKey{}).(base.NodeID)
 	body, err = t.runHandler(request.Context(), from, strings.TrimPrefix(request.URL.Path, "/"), body)

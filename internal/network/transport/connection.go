@@ -2,12 +2,14 @@ package transport
 
 import (
 	"bufio"
+	"crypto/x509"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -73,6 +75,9 @@ type connection struct {
 	net.Conn
 	socket *socket
 	peer   base.NodeID // 0 if the other end has no id in this cluster
+	// authorities last verified the peer's certificate. Both fields are zero without TLS.
+	authorities   *x509.CertPool
+	handshakeTime time.Time
 
 	// The remaining fields are used by lanes only.
 	plaintext []byte      // frames not yet passed to Conn; owned by the link's writer

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -15,10 +16,11 @@ import (
 )
 
 // Both handshake messages are: magic (4 bytes), protocol version (1), body length (2, big-endian),
-// body. A reader ignores unknown trailing fields of the body.
+// body. The protocol version covers only this framing. Each body starts with the sender's range of
+// cluster versions, which covers everything after it.
 const (
 	handshakeMagic       = "STLP"
-	protocolVersion      = 1
+	protocolVersion      = 2
 	handshakeHeaderBytes = 7
 	handshakeTimeout     = 5 * time.Second
 	// connectTimeout is below the kernel's second SYN retransmission, so a healed partition is noticed within 1 s.
@@ -33,6 +35,19 @@ const (
 	purposeCall
 	purposeProbe
 )
+
+// versionRange is the range of cluster versions in which a node can take part.
+type versionRange struct{ min, max base.ClusterVersion }
+
+func (r versionRange) encode() []byte { return []byte{byte(r.min), byte(r.max)} }
+
+// checkPeer reads the peer's range, and fails decoder with ErrIncompatibleVersion unless it overlaps r.
+func (r versionRange) checkPeer(decoder *base.Decoder) {
+	peer := versionRange{base.ClusterVersion(decoder.ReadUint8()), base.ClusterVersion(decoder.ReadUint8())}
+	if max(r.min, peer.min) > min(r.max, peer.max) {
+		decoder.FailWith(fmt.Errorf("the peer supports cluster versions %d to %d, and this node %d to %d: %w", peer.min, peer.max, r.min, r.max, ErrIncompatibleVersion))
+	}
+}
 
 type handshakeRequest struct {
 	purpose   purpose
@@ -50,18 +65,20 @@ const (
 	statusOtherCluster
 	statusOtherNode
 	statusUnknownMethod
+	statusRefused
 )
 
 var errOtherNode = errors.New("the address does not belong to the expected node")
 
-func (r handshakeRequest) encode() []byte {
-	body := base.AppendBytes([]byte{byte(r.purpose), byte(r.lane)}, []byte(r.clusterID))
+func (r handshakeRequest) encode(versions versionRange) []byte {
+	body := base.AppendBytes(append(versions.encode(), byte(r.purpose), byte(r.lane)), []byte(r.clusterID))
 	body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(r.from)), uint64(r.to))
 	return base.AppendBytes(body, []byte(r.method))
 }
 
-func decodeHandshakeRequest(body []byte) (handshakeRequest, error) {
+func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeRequest, error) {
 	decoder := base.NewDecoder(body)
+	versions.checkPeer(&decoder)
 	request := handshakeRequest{
 		purpose:   purpose(decoder.ReadUint8()),
 		lane:      Lane(decoder.ReadUint8()),
@@ -70,8 +87,11 @@ func decodeHandshakeRequest(body []byte) (handshakeRequest, error) {
 		to:        base.NodeID(decoder.ReadUvarint()),
 		method:    string(decoder.ReadBytes()),
 	}
-	if request.purpose > purposeProbe || request.lane >= laneCount {
-		decoder.Fail("handshake purpose or lane")
+	if request.purpose > purposeProbe {
+		decoder.FailUnknown("handshake purpose", uint64(request.purpose))
+	}
+	if request.lane >= laneCount {
+		decoder.FailUnknown("lane", uint64(request.lane))
 	}
 	if request.purpose != purposeCall && (request.from == 0 || request.to == 0) {
 		decoder.Fail("handshake node id")
@@ -93,32 +113,40 @@ func readHandshake(reader io.Reader) ([]byte, error) {
 	if string(header[:4]) != handshakeMagic {
 		return nil, errors.New("the other end does not use the peer protocol; check that this is a peer address and that both nodes have TLS on or off")
 	}
-	if header[4] != protocolVersion {
-		return nil, fmt.Errorf("peer protocol version is %d, expected %d", header[4], protocolVersion)
-	}
 	body := make([]byte, binary.BigEndian.Uint16(header[5:]))
 	_, err := io.ReadFull(reader, body)
+	if header[4] != protocolVersion {
+		return nil, fmt.Errorf("peer protocol version is %d, expected %d (release 0.1 has version 1): %w", header[4], protocolVersion, ErrIncompatibleVersion)
+	}
 	return body, err
 }
 
 func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeRequest, error) {
 	connection := &connection{Conn: socket, socket: socket}
 	if config := t.options.Certificates.NewPeerConfig(""); config != nil {
-		connection.Conn = tls.Server(socket, config)
+		connection.Conn, connection.authorities, connection.handshakeTime = tls.Server(socket, config), config.RootCAs, time.Now()
 	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	var request handshakeRequest
+	versions := t.getVersions()
 	body, err := readHandshake(connection)
-	if err != nil {
-		// A reply lets the other end name the mismatch instead of reporting a closed connection.
-		_ = writeHandshake(socket, nil)
-		return nil, handshakeRequest{}, err
+	if err == nil {
+		request, err = decodeHandshakeRequest(body, versions)
 	}
-	request, err := decodeHandshakeRequest(body)
+	// A reply lets the other end name the mismatch instead of reporting a closed connection.
+	if errors.Is(err, ErrIncompatibleVersion) {
+		_ = writeHandshake(connection, versions.encode())
+	} else if err != nil {
+		_ = writeHandshake(socket, nil)
+	}
 	if err != nil {
 		return nil, request, err
 	}
 	self, status := t.identity.Load(), statusAccepted
 	isSameCluster := request.clusterID == self.clusterID
+	if isSameCluster {
+		connection.peer = request.from
+	}
 	_, hasStreamHandler := t.streamHandlers.Load(request.method)
 	switch {
 	case !isSameCluster && request.clusterID != "" && self.clusterID != "":
@@ -127,18 +155,22 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 		status = statusOtherNode
 	case request.purpose == purposeStream && !hasStreamHandler:
 		status = statusUnknownMethod
+	default:
+		err = t.admitConnection(connection)
+		if err != nil {
+			status = statusRefused
+		}
 	}
-	if err := writeHandshake(connection, binary.AppendUvarint([]byte{byte(status)}, uint64(self.node))); err != nil {
-		return nil, request, err
+	response := binary.AppendUvarint(append(versions.encode(), byte(status)), uint64(self.node))
+	if err != nil {
+		response = append(response, err.Error()...)
 	}
-	if isSameCluster {
-		connection.peer = request.from
-	}
+	writeErr := writeHandshake(connection, response)
 	_ = socket.SetDeadline(time.Time{})
-	return connection, request, request.describeRefusal(status)
+	return connection, request, cmp.Or(err, writeErr, request.describeRefusal(status, nil))
 }
 
-func (r handshakeRequest) describeRefusal(status handshakeStatus) error {
+func (r handshakeRequest) describeRefusal(status handshakeStatus, reason []byte) error {
 	switch status {
 	case statusAccepted:
 		return nil
@@ -148,6 +180,8 @@ func (r handshakeRequest) describeRefusal(status handshakeStatus) error {
 		return fmt.Errorf("connection to node %d: %w", r.to, errOtherNode)
 	case statusUnknownMethod:
 		return fmt.Errorf("stream method %q has no handler", r.method)
+	case statusRefused:
+		return fmt.Errorf("the peer refuses this node: %q", reason)
 	}
 	return fmt.Errorf("handshake refused with status %d", status)
 }
@@ -166,11 +200,14 @@ func (t *Transport) dialAddress(ctx context.Context, address string, request han
 	connection := &connection{Conn: socket, socket: socket}
 	host, _, _ := net.SplitHostPort(address)
 	if config := t.options.Certificates.NewPeerConfig(host); config != nil {
-		connection.Conn = tls.Client(socket, config)
+		connection.Conn, connection.authorities, connection.handshakeTime = tls.Client(socket, config), config.RootCAs, time.Now()
 	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	stopWatching := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	err = connection.requestHandshake(request)
+	err = connection.requestHandshake(request, t.getVersions())
+	if err == nil {
+		err = t.admitConnection(connection)
+	}
 	if !stopWatching() {
 		err = ctx.Err()
 	}
@@ -182,8 +219,8 @@ func (t *Transport) dialAddress(ctx context.Context, address string, request han
 	return connection, nil
 }
 
-func (c *connection) requestHandshake(request handshakeRequest) error {
-	if err := writeHandshake(c, request.encode()); err != nil {
+func (c *connection) requestHandshake(request handshakeRequest, versions versionRange) error {
+	if err := writeHandshake(c, request.encode(versions)); err != nil {
 		return err
 	}
 	body, err := readHandshake(c)
@@ -194,9 +231,10 @@ func (c *connection) requestHandshake(request handshakeRequest) error {
 		return errors.New("the peer refused the handshake; check that both nodes have TLS on or off")
 	}
 	decoder := base.NewDecoder(body)
+	versions.checkPeer(&decoder)
 	status := handshakeStatus(decoder.ReadUint8())
 	c.peer = base.NodeID(decoder.ReadUvarint())
-	return errors.Join(decoder.Err(), request.describeRefusal(status))
+	return errors.Join(decoder.Err(), request.describeRefusal(status, decoder.ReadRest()))
 }
 
 // isPeerGone reports whether err shows that no process serves the other end. A process that is

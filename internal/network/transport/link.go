@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -46,7 +47,9 @@ type link struct {
 	dialFailedAt time.Time
 	pingSequence uint64
 	pings        map[uint64]chan error
+	silence      silenceDetector
 
+	receivedFrameCount atomic.Uint64
 	// receiveMutex serializes the handler between an old and a new connection.
 	receiveMutex               sync.Mutex
 	peerIncarnation, peerEpoch uint64
@@ -258,6 +261,7 @@ func (l *link) receive(f frame) {
 }
 
 func (l *link) handleFrame(f frame) {
+	l.receivedFrameCount.Add(1)
 	switch f.kind {
 	case frameMessage:
 		if handler := l.transport.receivers[l.lane].Load(); handler != nil {

@@ -20,7 +20,7 @@ var errWouldBlock error = syscall.EAGAIN
 type socket struct {
 	net.Conn
 	raw        syscall.RawConn
-	unregister func() bool
+	unregister func()
 	isBuffered atomic.Bool
 	// isReadNonblocking makes Read return errWouldBlock in place of waiting.
 	isReadNonblocking bool
@@ -70,7 +70,11 @@ func (t *socketTransfer) run(poll func(func(uintptr) bool) error, data []byte, m
 func (t *Transport) newSocket(connection net.Conn) *socket {
 	s := &socket{Conn: connection}
 	s.raw, _ = connection.(*net.TCPConn).SyscallConn() // fails only for a nil connection
-	s.unregister = context.AfterFunc(t.ctx, func() { _ = connection.Close() })
+	stopWatching := context.AfterFunc(t.ctx, func() { _ = connection.Close() })
+	s.unregister = func() {
+		stopWatching()
+		t.admitted.Delete(s)
+	}
 	s.reader.initialize(readNonblocking)
 	s.writer.initialize(writeNonblocking)
 	return s

@@ -7,6 +7,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,12 +46,18 @@ var ErrUnreachable = errors.New("peer is unreachable")
 // ErrOtherCluster is wrapped, with ErrUnreachable, when the peer belongs to another cluster.
 var ErrOtherCluster = errors.New("peer belongs to another cluster")
 
+// ErrIncompatibleVersion is wrapped, with ErrUnreachable, when the two nodes share no cluster version.
+var ErrIncompatibleVersion = errors.New("the nodes run incompatible releases")
+
 // Options configures a Transport.
 type Options struct {
 	// Resolve returns the peer address of a node, or "" if it is unknown. It is called before each dial.
 	Resolve func(base.NodeID) string
 	// Certificates turns on mutual TLS if it is not nil.
 	Certificates *auth.Certificates
+	// CheckPeer, unless nil, is called by both ends of each handshake and by RecheckPeers. An error
+	// refuses the peer. node is 0 for a peer without an id, and certificate is nil without TLS.
+	CheckPeer func(node base.NodeID, certificate *x509.Certificate) error
 	// IdleTimeout closes a lane connection after one to two such periods without traffic. The default is 5 minutes.
 	IdleTimeout time.Duration
 }
@@ -69,7 +76,9 @@ type Transport struct {
 	cancel      context.CancelFunc
 	identity    atomic.Pointer[identity]
 	incarnation uint64 // distinguishes this process from earlier ones of the same node
+	versions    atomic.Pointer[versionRange]
 
+	admitted       sync.Map // *socket to *connection, from the handshake to Close
 	receivers      [laneCount]atomic.Pointer[func(base.NodeID, []byte)]
 	links          sync.Map // linkKey to *link
 	streamHandlers sync.Map // method name to StreamHandler
@@ -93,6 +102,10 @@ func New(listener net.Listener, options Options) *Transport {
 	t.refusalLog.Interval = 10 * time.Second
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.identity.Store(&identity{})
+	t.SetClusterVersion(0)
+	if options.Certificates != nil {
+		go t.watchAuthorities()
+	}
 	t.poller = startPoller(t.ctx)
 	t.startCalls()
 	go t.acceptConnections()
@@ -104,6 +117,13 @@ func (t *Transport) SetIdentity(clusterID string, node base.NodeID) {
 	t.identity.Store(&identity{clusterID, node})
 	t.callClient.CloseIdleConnections()
 }
+
+// SetClusterVersion makes later handshakes refuse peers that support only versions below version.
+func (t *Transport) SetClusterVersion(version base.ClusterVersion) {
+	t.versions.Store(&versionRange{max(version, base.MinClusterVersion), base.MaxClusterVersion})
+}
+
+func (t *Transport) getVersions() versionRange { return *t.versions.Load() }
 
 // GetNodeID returns the node given to SetIdentity, or 0.
 func (t *Transport) GetNodeID() base.NodeID { return t.identity.Load().node }

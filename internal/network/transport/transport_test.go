@@ -358,7 +358,7 @@ func TestPeerWithoutATrustedCertificateIsRefused(t *testing.T) {
 		}
 		stream, err := tls.Dial("tcp", callee.GetAddress(), config)
 		if err == nil {
-			err = (&connection{Conn: stream}).requestHandshake(handshakeRequest{purpose: purposeCall})
+			err = (&connection{Conn: stream}).requestHandshake(handshakeRequest{purpose: purposeCall}, testVersions)
 			_ = stream.Close()
 		}
 		if (err == nil) != (name == "own CA") {
@@ -369,15 +369,15 @@ func TestPeerWithoutATrustedCertificateIsRefused(t *testing.T) {
 
 func FuzzReadHandshake(f *testing.F) {
 	var seed bytes.Buffer
-	_ = writeHandshake(&seed, handshakeRequest{purposeStream, LaneBarrier, "cluster", 1, 2, "method"}.encode())
+	_ = writeHandshake(&seed, handshakeRequest{purposeStream, LaneBarrier, "cluster", 1, 2, "method"}.encode(testVersions))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body, err := readHandshake(bytes.NewReader(data))
 		if err != nil {
 			return
 		}
-		if request, err := decodeHandshakeRequest(body); err == nil {
-			if decoded, err := decodeHandshakeRequest(request.encode()); decoded != request || request.lane >= laneCount {
+		if request, err := decodeHandshakeRequest(body, testVersions); err == nil {
+			if decoded, err := decodeHandshakeRequest(request.encode(testVersions), testVersions); decoded != request || request.lane >= laneCount {
 				t.Fatalf("round trip of %+v = %+v, %v", request, decoded, err)
 			}
 		}

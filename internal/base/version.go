@@ -1,0 +1,20 @@
+package base
+
+import "fmt"
+
+// ClusterVersion numbers the formats and messages that the nodes of a cluster may write. A node
+// writes only those of its cluster's version, which `stillpoint upgrade finalize` raises once every
+// node supports a higher one. Until then a node can return to the previous release.
+type ClusterVersion uint8
+
+// MinClusterVersion and MaxClusterVersion bound the versions in which this build takes part. Data of
+// version 1, which release 0.1 wrote, is converted to version 2 on reading.
+const MinClusterVersion ClusterVersion = 2
+
+// CheckSupport returns an error that wraps ErrUnknownVersion unless this build supports v.
+func (v ClusterVersion) CheckSupport() error {
+	if v < MinClusterVersion || v > MaxClusterVersion {
+		return fmt.Errorf("the cluster version is %d, but this release supports versions %d to %d: %w", v, MinClusterVersion, MaxClusterVersion, ErrUnknownVersion)
+	}
+	return nil
+}

@@ -1,0 +1,6 @@
+//go:build !nextrelease
+
+package base
+
+// MaxClusterVersion is the version of a cluster that this build creates.
+const MaxClusterVersion ClusterVersion = 2

@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const (
+	// pingDelay is the silence after which IsSuspected pings a node, and the period of further pings.
+	pingDelay = 40 * time.Millisecond
+	// suspicionDelay is how long a node may stay silent after the first ping.
+	suspicionDelay = 120 * time.Millisecond
+	// suspicionExpiry is the gap between calls after which earlier silence no longer counts.
+	suspicionExpiry = time.Second
+)
+
+// silenceDetector finds a silent peer without periodic traffic: it runs only while it is polled.
+type silenceDetector struct {
+	frameCount uint64
+	// firstPingTime is zero until a ping was sent in the current silence.
+	pollTime, nextPingTime, firstPingTime time.Time
+}
+
+// poll takes the number of frames that the peer has sent so far.
+func (d *silenceDetector) poll(now time.Time, frameCount uint64) (mustPing, isSuspected bool) {
+	if frameCount != d.frameCount || now.Sub(d.pollTime) > suspicionExpiry {
+		*d = silenceDetector{frameCount: frameCount, nextPingTime: now.Add(pingDelay)}
+	}
+	d.pollTime = now
+	mustPing = !now.Before(d.nextPingTime)
+	if mustPing {
+		d.nextPingTime, d.firstPingTime = now.Add(pingDelay), cmp.Or(d.firstPingTime, now)
+	}
+	return mustPing, !d.firstPingTime.IsZero() && now.Sub(d.firstPingTime) >= suspicionDelay
+}
+
+// IsSuspected reports whether node is probably dead, frozen or cut off: the last dial failed, or
+// it sends nothing on lane although it was pinged. It never blocks. Call it every 10 to 25 ms while
+// waiting for node, because only these calls send the pings.
+func (t *Transport) IsSuspected(lane Lane, node base.NodeID) bool {
+	link, now := t.getLink(lane, node), time.Now()
+	if link.isLocal {
+		return false
+	}
+	link.mu.Lock()
+	mustPing, isSuspected := link.silence.poll(now, link.receivedFrameCount.Load())
+	hasDialFailed := link.current == nil && link.dialBackoff > 0 && now.Sub(link.dialFailedAt) < link.dialBackoff+pingDelay
+	link.mu.Unlock()
+	if mustPing {
+		link.send(frame{framePing, make([]byte, 8)}) // No Warm waits for sequence 0.
+	}
+	return isSuspected || hasDialFailed
+}

@@ -84,34 +84,12 @@ func ReadCachedTopology(directory *datadir.Directory, identity datadir.Identity)
 	return cached, self.ID, nil
 }
 
-func (m *Member) loadTopology() error {
-	cached, self, err := ReadCachedTopology(m.config.Directory, m.identity)
-	m.id.Store(uint32(self))
-	m.topology.Store(cached)
-	m.savedTopology = cached
-	return err
-}
-
-// saveTopology makes the cache at least as new as current.
-func (m *Member) saveTopology(current *topology.Topology) error {
-	m.saveMutex.Lock()
-	defer m.saveMutex.Unlock()
-	if saved := m.savedTopology; saved != nil && (saved == current || saved.Version > current.Version) {
-		return nil
-	}
-	if err := m.config.Directory.SaveTopology(encodeTopology(current)); err != nil {
-		return fmt.Errorf("save topology version %d: %w", current.Version, err)
-	}
-	m.savedTopology = current
-	return nil
-}
-
 // saveTopologyLazily saves changes after a random delay, so that one change does not make every
 // node sync at once. A stale cache only costs a larger delta after a restart.
-func (m *Member) saveTopologyLazily() {
-	for syncutil.Sleep(m.ctx, lazySaveDelay/2+rand.N(lazySaveDelay)) == nil {
-		if err := m.saveTopology(m.GetTopology()); err != nil {
-			m.logger.Warn("cannot save the topology", "error", err)
+func (n *localNode) saveTopologyLazily() {
+	for syncutil.Sleep(n.ctx, lazySaveDelay/2+rand.N(lazySaveDelay)) == nil {
+		if err := n.saveTopology(n.GetTopology()); err != nil {
+			n.logger.Warn("cannot save the topology", "error", err)
 		}
 	}
 }

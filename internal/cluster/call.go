@@ -34,15 +34,15 @@ func computeRetryTimeout(current *topology.Topology) time.Duration {
 // CallCoordinator calls call with the node that is probably the coordinator, and repeats it after
 // every error until ctx ends. It then returns the last error. The context of call also ends when
 // another coordinator becomes known, so a frozen one does not block the caller.
-func (m *Member) CallCoordinator(ctx context.Context, call func(ctx context.Context, node base.NodeID) error) error {
-	return m.retryCoordinatorCall(ctx, minRetryDelay, call)
+func (n *localNode) CallCoordinator(ctx context.Context, call func(ctx context.Context, node base.NodeID) error) error {
+	return n.retryCoordinatorCall(ctx, minRetryDelay, call)
 }
 
 // retryCoordinatorCall backs off from firstDelay. A new term ends the backoff within firstDelay.
-func (m *Member) retryCoordinatorCall(ctx context.Context, firstDelay time.Duration, call func(context.Context, base.NodeID) error) error {
+func (n *localNode) retryCoordinatorCall(ctx context.Context, firstDelay time.Duration, call func(context.Context, base.NodeID) error) error {
 	var lastErr error
 	for attempt, delay := 0, firstDelay; ; attempt, delay = attempt+1, min(2*delay, max(retryInterval, 4*firstDelay)) {
-		current := m.GetTopology()
+		current := n.GetTopology()
 		if current == nil {
 			return ErrNotInitialized
 		}
@@ -53,7 +53,7 @@ func (m *Member) retryCoordinatorCall(ctx context.Context, firstDelay time.Durat
 		}
 		attemptContext, cancel := context.WithCancel(ctx)
 		go func() {
-			m.waitForNewTerm(attemptContext, term, node)
+			n.waitForNewTerm(attemptContext, term, node)
 			cancel()
 		}()
 		err := call(attemptContext, node)
@@ -64,7 +64,7 @@ func (m *Member) retryCoordinatorCall(ctx context.Context, firstDelay time.Durat
 			lastErr = err
 		}
 		backoffContext, cancelBackoff := context.WithTimeout(ctx, delay)
-		m.waitForNewTerm(backoffContext, term, 0)
+		n.waitForNewTerm(backoffContext, term, 0)
 		cancelBackoff()
 		if syncutil.Sleep(ctx, rand.N(firstDelay)) != nil {
 			return lastErr
@@ -72,28 +72,14 @@ func (m *Member) retryCoordinatorCall(ctx context.Context, firstDelay time.Durat
 	}
 }
 
-// waitForNewTerm returns when ctx ends, or a node other than ignored leads the system group after term.
-func (m *Member) waitForNewTerm(ctx context.Context, term uint64, ignored base.NodeID) {
-	for ctx.Err() == nil {
-		changed := m.Changes()
-		if node, newTerm := m.GetTopology().GetCoordinator(); newTerm > term && node != ignored {
-			return
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-}
-
 // callCoordinator calls a method that was registered with handleAsCoordinator, and that every node
 // may be calling at the same time.
-func callCoordinator[Request, Response any](ctx context.Context, m *Member, method transport.Method[Request, Response], request Request) (response Response, err error) {
-	spread := computeSpread(m.GetTopology())
-	err = m.retryCoordinatorCall(ctx, spread, func(ctx context.Context, node base.NodeID) error {
+func callCoordinator[Request, Response any](ctx context.Context, n *localNode, method transport.Method[Request, Response], request Request) (response Response, err error) {
+	spread := computeSpread(n.GetTopology())
+	err = n.retryCoordinatorCall(ctx, spread, func(ctx context.Context, node base.NodeID) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout+4*spread)
 		defer cancel()
-		response, err = method.Call(ctx, m.transport, node, request)
+		response, err = method.Call(ctx, n.transport, node, request)
 		return err
 	})
 	return response, err

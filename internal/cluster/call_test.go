@@ -11,7 +11,7 @@ import (
 
 func TestFailedCoordinatorCallsBackOff(t *testing.T) {
 	const firstDelay = 10 * time.Millisecond
-	var member Member
+	var member localNode
 	member.topology.Store(newTestTopology(3))
 	synctest.Test(t, func(t *testing.T) {
 		start, callCount := time.Now(), 0

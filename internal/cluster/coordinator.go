@@ -228,7 +228,7 @@ func (c *Coordinator) commit(command *systemCommand, edit func(*topology.Editor)
 // execute proposes command and waits for its outcome for as long as the term lasts. Any failure ends
 // the term: an undecided command could otherwise take effect after the caller has acted on its absence.
 func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err error) {
-	command.FormatVersion, command.Term = commandFormatVersion, c.term
+	command.FormatVersion, command.Term = int(c.GetTopology().ClusterVersion), c.term
 	data, err := json.Marshal(command)
 	if err != nil {
 		return reply, err

@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -45,6 +46,17 @@ type Update struct {
 	Deletes    []string
 	// Layout, if set, replaces all shards with those of a higher generation.
 	Layout *topology.Layout
+	// RepositoryURL, if set, replaces the location of the cluster's repository.
+	RepositoryURL string
+	// Replacement, if set, publishes the state of a restore.
+	Replacement *Replacement
+}
+
+// Replacement holds the values of Topology.IsReplacing and of each Shard.IsFenced.
+type Replacement struct {
+	IsRunning bool
+	// FencedShards is sorted.
+	FencedShards []base.ShardID
 }
 
 // viewSystemGroup reads the local replica of the system group.
@@ -97,7 +109,7 @@ func (c *Coordinator) Update(update Update) error {
 	return c.commit(&command, update.EditTopology)
 }
 
-// EditTopology makes the changes of u that every node sees: the shared documents and the layout.
+// EditTopology makes the changes of u that every node sees.
 func (u Update) EditTopology(editor *topology.Editor) error {
 	for _, key := range u.Deletes {
 		if strings.HasPrefix(key, SharedPrefix) {
@@ -107,6 +119,17 @@ func (u Update) EditTopology(editor *topology.Editor) error {
 	for _, put := range u.Puts {
 		if strings.HasPrefix(put.Key, SharedPrefix) {
 			editor.SetDocument(put.Key, append([]byte{}, put.Value...))
+		}
+	}
+	if u.RepositoryURL != "" {
+		editor.RepositoryURL, editor.IsChanged = u.RepositoryURL, true
+	}
+	if u.Replacement != nil {
+		editor.IsReplacing, editor.IsChanged = u.Replacement.IsRunning, true
+		for id, shard := range editor.Shards {
+			if _, isFenced := slices.BinarySearch(u.Replacement.FencedShards, id); isFenced != shard.IsFenced {
+				editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsFenced = isFenced })
+			}
 		}
 	}
 	if u.Layout == nil {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,6 +27,9 @@ const (
 	pollIntervalPerNode = 250 * time.Microsecond
 )
 
+// gossiper exchanges the topology and the leader reports with other nodes.
+type gossiper struct{ *localNode }
+
 var pollMethod = transport.Method[pollCursor, pollResponse]{Name: "cluster.poll"}
 
 // pollCursor states what the caller already has.
@@ -43,15 +47,15 @@ type pollResponse struct {
 	Leaders     []byte `json:",omitempty"`
 }
 
-func (m *Member) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCursor) (pollResponse, error) {
-	if cursor.Incarnation != m.incarnation {
+func (g *gossiper) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCursor) (pollResponse, error) {
+	if cursor.Incarnation != g.incarnation {
 		cursor.LeaderStamp = 0
 	}
-	changed, current := m.Changes(), m.GetTopology()
+	changed, current := g.Changes(), g.GetTopology()
 	if current == nil {
 		return pollResponse{}, ErrNotInitialized
 	}
-	if m.isChecking.Load() {
+	if g.isChecking.Load() {
 		return pollResponse{}, syncutil.Sleep(ctx, pollWait/4)
 	}
 	if current.Version <= cursor.Version && current.GetLeaderStamp() == cursor.LeaderStamp {
@@ -60,9 +64,9 @@ func (m *Member) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCurso
 		case <-ctx.Done():
 		case <-time.After(pollWait):
 		}
-		current = m.GetTopology()
+		current = g.GetTopology()
 	}
-	response := pollResponse{Incarnation: m.incarnation, LeaderStamp: current.GetLeaderStamp(), Leaders: current.EncodeLeaders(cursor.LeaderStamp)}
+	response := pollResponse{Incarnation: g.incarnation, LeaderStamp: current.GetLeaderStamp(), Leaders: current.EncodeLeaders(cursor.LeaderStamp)}
 	if current.Version > cursor.Version {
 		response.Delta = current.EncodeDelta(cursor.Version)
 	}
@@ -71,48 +75,51 @@ func (m *Member) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCurso
 
 // followRing polls this node's successor on one ring. It reports a successor that does not answer
 // to the coordinator, and skips it for a while.
-func (m *Member) followRing(ring uint64) {
+func (g *gossiper) followRing(ring uint64) {
 	var cursor pollCursor
 	var invitationTime time.Time
 	retryTimes := make(map[base.NodeID]time.Time)
 	limiter := rate.NewLimiter(rate.Inf, pollBurst)
-	for limiter.Wait(m.ctx) == nil {
-		current := m.GetTopology()
+	for limiter.Wait(g.ctx) == nil {
+		current := g.GetTopology()
 		limiter.SetLimit(rate.Every(scaleInterval(5*time.Millisecond, pollIntervalPerNode, len(current.Nodes))))
 		for id, retryTime := range retryTimes {
 			if time.Now().After(retryTime) {
 				delete(retryTimes, id)
 			}
 		}
-		successor := findSuccessor(current, ring, m.GetID(), retryTimes)
-		if time.Since(invitationTime) >= minInvitationInterval && !m.isClusterForming(current) {
-			if skipped := listSkippedNodes(current, ring, m.GetID(), successor); len(skipped) > 0 {
+		successor := findSuccessor(current, ring, g.GetID(), retryTimes)
+		if time.Since(invitationTime) >= minInvitationInterval && !g.isClusterForming(current) {
+			if skipped := listSkippedNodes(current, ring, g.GetID(), successor); len(skipped) > 0 {
 				invitationTime = time.Now()
-				m.inviteServers(skipped)
+				g.inviteServers(skipped)
 			}
 		}
 		if successor == nil {
-			_ = syncutil.Sleep(m.ctx, retryInterval)
+			_ = syncutil.Sleep(g.ctx, retryInterval)
 			continue
 		}
 		cursor.Version = current.Version
 		startTime := time.Now()
-		if err := m.pollNode(successor.ID, &cursor); err != nil && m.ctx.Err() == nil {
+		if err := g.pollNode(successor.ID, &cursor); err != nil && g.ctx.Err() == nil {
 			// A frozen node is skipped for longer, because each attempt stalls this ring.
 			retryTimes[successor.ID] = time.Now().Add(retryInterval + time.Since(startTime))
 			if !successor.IsDown {
-				m.routines.Go(func() { m.reportSuspect(successor.ID) })
+				g.routines.Go(func() { g.reportSuspect(successor.ID) })
 			}
 		}
 	}
 }
 
-func (m *Member) pollNode(id base.NodeID, cursor *pollCursor) error {
-	ctx, cancel := context.WithTimeout(m.ctx, 2*pollWait)
+func (g *gossiper) pollNode(id base.NodeID, cursor *pollCursor) error {
+	ctx, cancel := context.WithTimeout(g.ctx, 2*pollWait)
 	defer cancel()
-	response, err := pollMethod.Call(ctx, m.transport, id, *cursor)
+	response, err := pollMethod.Call(ctx, g.transport, id, *cursor)
 	if err == nil {
-		err = m.mergeTopology(response.Delta, response.Leaders)
+		err = g.mergeTopology(response.Delta, response.Leaders)
+		if errors.Is(err, base.ErrUnknownVersion) {
+			g.fail(err)
+		}
 	}
 	if err == nil {
 		cursor.Incarnation, cursor.LeaderStamp = response.Incarnation, response.LeaderStamp
@@ -155,27 +162,25 @@ func computeRingPosition(ring uint64, id base.NodeID) uint64 {
 // publishLeaders reports each group that this node leads while the topology names another leader.
 // So the first election of a cluster causes no traffic, and a stale report corrects itself.
 // A former leader also reports its successor, which the rings skip if it has just restarted.
-func (m *Member) publishLeaders() {
+func (g *gossiper) publishLeaders() {
 	for {
-		hostChanged, topologyChanged := m.host.Changes(), m.Changes()
-		current, self := m.GetTopology(), m.GetID()
+		hostChanged, topologyChanged := g.host.Changes(), g.Changes()
+		current, self := g.GetTopology(), g.GetID()
 		var reports []topology.LeaderReport
-		replicas := m.host.ListReplicas()
+		replicas := g.host.ListReplicas()
 		for _, replica := range replicas {
 			if isLeaderReportDue(current, self, replica) {
 				reports = append(reports, topology.LeaderReport{Group: replica.Group, Term: replica.Term, Node: replica.Leader})
 			}
 		}
-		m.topologyMutex.Lock()
-		m.storeTopology(m.GetTopology().MergeLeaders(reports))
-		m.topologyMutex.Unlock()
-		if !m.IsReady() {
-			m.isReady.Store(hasAllLeaders(current, self, replicas))
+		g.mergeLeaders(reports)
+		if !g.hasFoundLeaders.Load() {
+			g.hasFoundLeaders.Store(hasAllLeaders(current, self, replicas))
 		}
 		select {
 		case <-hostChanged:
 		case <-topologyChanged:
-		case <-m.ctx.Done():
+		case <-g.ctx.Done():
 			return
 		}
 	}
@@ -190,4 +195,13 @@ func isLeaderReportDue(current *topology.Topology, self base.NodeID, replica mul
 		return replica.Leader == self
 	}
 	return (replica.Leader == self) != (current.GetLeader(replica.Group.Shard()) == self)
+}
+
+func (g *gossiper) reportSuspect(id base.NodeID) {
+	if _, term := g.GetTopology().GetCoordinator(); term == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(g.ctx, callTimeout)
+	defer cancel()
+	_, _ = callCoordinator(ctx, g.localNode, suspectMethod, id) // The next failed poll reports it again.
 }

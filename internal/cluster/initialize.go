@@ -79,34 +79,34 @@ func (r InitRequest) Validate() error {
 // Every call is forwarded to the same founder, the lowest join address, and needs all join
 // addresses to answer. The founder's write of the first topology is the only commit point, so
 // neither a crash nor a concurrent call can produce two clusters.
-func (m *Member) Initialize(ctx context.Context, request InitRequest) (InitResult, error) {
-	return m.initialize(ctx, request, true)
+func (j *joiner) Initialize(ctx context.Context, request InitRequest) (InitResult, error) {
+	return j.initialize(ctx, request, true)
 }
 
-func (m *Member) handleFound(ctx context.Context, _ base.NodeID, request InitRequest) (InitResult, error) {
-	return m.initialize(ctx, request, false)
+func (j *joiner) handleFound(ctx context.Context, _ base.NodeID, request InitRequest) (InitResult, error) {
+	return j.initialize(ctx, request, false)
 }
 
-func (m *Member) initialize(ctx context.Context, request InitRequest, canForward bool) (InitResult, error) {
+func (j *joiner) initialize(ctx context.Context, request InitRequest, canForward bool) (InitResult, error) {
 	if err := request.Validate(); err != nil {
 		return InitResult{}, err
 	}
-	servers, founder, err := m.waitForServers(ctx, request)
+	servers, founder, err := j.waitForServers(ctx, request)
 	if err != nil {
 		return InitResult{}, err
 	}
 	var clusterID string
 	if servers != nil {
-		if founder.Token != m.identity.Token && canForward {
+		if founder.Token != j.identity.Token && canForward {
 			request.NodeCount = len(servers)
-			return foundMethod.CallAddress(ctx, m.transport, founder.PeerAddress, request)
+			return foundMethod.CallAddress(ctx, j.transport, founder.PeerAddress, request)
 		}
 		clusterID = strings.ToLower(rand.Text()[:clusterIDLength])
-		if err := m.adoptTopology(buildFirstTopology(clusterID, servers, request)); err != nil {
+		if err := j.adoptTopology(buildFirstTopology(clusterID, servers, request)); err != nil {
 			return InitResult{}, err
 		}
 	}
-	current := m.GetTopology()
+	current := j.GetTopology()
 	if current.GetShardCount() != request.ShardCount || current.ReplicationFactor != request.ReplicationFactor || current.RepositoryURL != request.RepositoryURL {
 		return InitResult{}, newInvalidRequestError("cluster %s is already initialized, with %d shards, %d replicas and repository %s",
 			current.ClusterID, current.GetShardCount(), current.ReplicationFactor, current.RepositoryURL)
@@ -115,10 +115,10 @@ func (m *Member) initialize(ctx context.Context, request InitRequest, canForward
 }
 
 // waitForServers returns the servers of the new cluster, or nil once this one has joined a cluster.
-func (m *Member) waitForServers(ctx context.Context, request InitRequest) (servers []topology.Endpoint, founder topology.Endpoint, err error) {
+func (j *joiner) waitForServers(ctx context.Context, request InitRequest) (servers []topology.Endpoint, founder topology.Endpoint, err error) {
 	previousCount, changeTime := 0, time.Now()
-	for m.GetTopology() == nil {
-		servers, founder, err = m.discoverServers(ctx)
+	for j.GetTopology() == nil {
+		servers, founder, err = j.discoverServers(ctx)
 		if len(servers) > previousCount {
 			previousCount, changeTime = len(servers), time.Now()
 		}
@@ -127,7 +127,7 @@ func (m *Member) waitForServers(ctx context.Context, request InitRequest) (serve
 		case err != nil:
 		case len(servers) < expectedCount:
 			err = fmt.Errorf("found %d servers, expected at least %d; start more servers with --join, or lower --replicas or --nodes", len(servers), expectedCount)
-		case time.Since(m.openTime) < invitationWait:
+		case time.Since(j.openTime) < invitationWait:
 		case request.NodeCount != 0 || time.Since(changeTime) >= settleTime:
 			return servers, founder, nil
 		}
@@ -141,12 +141,12 @@ func (m *Member) waitForServers(ctx context.Context, request InitRequest) (serve
 // discoverServers walks join addresses and announcements from this server, and returns the servers
 // sorted by peer address. It fails if a join address does not answer, because that server may
 // belong to a cluster.
-func (m *Member) discoverServers(ctx context.Context) (servers []topology.Endpoint, founder topology.Endpoint, err error) {
+func (j *joiner) discoverServers(ctx context.Context) (servers []topology.Endpoint, founder topology.Endpoint, err error) {
 	type outcome struct {
 		description description
 		err         error
 	}
-	self, _ := m.handleDescribe(ctx, 0, describeRequest{})
+	self, _ := j.handleDescribe(ctx, 0, describeRequest{})
 	outcomes := map[string]*outcome{self.Endpoint.PeerAddress: {description: self}}
 	for frontier := slices.Collect(maps.Values(outcomes)); len(frontier) > 0; {
 		var calls errgroup.Group
@@ -160,7 +160,7 @@ func (m *Member) discoverServers(ctx context.Context) (servers []topology.Endpoi
 				result := new(outcome)
 				outcomes[address], next = result, append(next, result)
 				calls.Go(func() error {
-					result.description, result.err = m.describeServer(ctx, address, describeRequest{})
+					result.description, result.err = j.describeServer(ctx, address, describeRequest{})
 					return nil
 				})
 			}
@@ -190,12 +190,6 @@ func (m *Member) discoverServers(ctx context.Context) (servers []topology.Endpoi
 	return slices.Compact(servers), slices.MinFunc(seeds, comparePeerAddresses), nil
 }
 
-func (m *Member) describeServer(ctx context.Context, address string, request describeRequest) (description, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return describeMethod.CallAddress(ctx, m.transport, address, request)
-}
-
 // comparePeerAddresses orders by host and then by port, with node9 before node10.
 func comparePeerAddresses(a, b topology.Endpoint) int {
 	hostA, portA, _ := net.SplitHostPort(a.PeerAddress)
@@ -208,6 +202,7 @@ func buildFirstTopology(clusterID string, servers []topology.Endpoint, request I
 	for _, server := range servers {
 		editor.AddNode(server)
 	}
+	editor.ClusterVersion = findCommonVersion(editor.Topology)
 	// In a large cluster the first servers, which are usually the join addresses, are busy admitting the others.
 	candidates := editor.Nodes
 	if len(candidates) > largeClusterNodeCount {

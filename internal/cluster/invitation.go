@@ -31,18 +31,18 @@ func listSkippedNodes(current *topology.Topology, ring uint64, self base.NodeID,
 	return skipped
 }
 
-func (m *Member) inviteServers(nodes []*topology.Node) {
+func (g *gossiper) inviteServers(nodes []*topology.Node) {
 	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxInvitationCount)] {
-		m.routines.Go(func() {
+		g.routines.Go(func() {
 			// The address is usually silent.
-			_, _ = m.describeServer(m.ctx, nodes[index].PeerAddress, describeRequest{InviterAddress: m.config.Endpoint.PeerAddress})
+			_, _ = g.describeServer(g.ctx, nodes[index].PeerAddress, describeRequest{InviterAddress: g.config.Endpoint.PeerAddress})
 		})
 	}
 }
 
 // isClusterForming reports whether no coordinator has existed yet. The absent nodes are then still
 // joining, and invitations would only add to their load.
-func (m *Member) isClusterForming(current *topology.Topology) bool {
+func (g *gossiper) isClusterForming(current *topology.Topology) bool {
 	_, term := current.GetCoordinator()
-	return term == 0 && m.identity.ClusterID == ""
+	return term == 0 && g.identity.ClusterID == ""
 }

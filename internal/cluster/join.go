@@ -49,32 +49,36 @@ type description struct {
 	AnnouncedAddresses []string
 }
 
-// discovery holds the addresses that a server learns before it has joined.
-type discovery struct {
+// joiner makes a server a member of a cluster, and admits other servers.
+type joiner struct {
+	*localNode
+	openTime  time.Time
+	joinReply compressionCache
+	// adoptMutex lets only one topology be adopted.
+	adoptMutex sync.Mutex
+
+	// mutex guards the addresses that a server learns before it has joined.
 	mutex          sync.Mutex
 	announced      map[string]struct{}
 	inviterAddress string
 	invitations    syncutil.Notifier
-	// adoptMutex lets only one topology be adopted.
-	adoptMutex sync.Mutex
 }
 
-// Join blocks until this node belongs to a cluster, through init or through an existing member.
-func (m *Member) Join(ctx context.Context) error {
-	joined := m.Changes()
-	if m.GetTopology() != nil {
+func (j *joiner) waitUntilJoined(ctx context.Context) error {
+	joined := j.Changes()
+	if j.GetTopology() != nil {
 		return nil
 	}
-	m.logger.Info("waiting to join a cluster", "join", m.config.JoinAddresses)
+	j.logger.Info("waiting to join a cluster", "join", j.config.JoinAddresses)
 	ctx, cancel := context.WithCancel(ctx)
 	var routines sync.WaitGroup
 	defer routines.Wait()
 	defer cancel()
 	var joinMutex sync.Mutex
-	for _, address := range m.config.JoinAddresses {
-		routines.Go(func() { m.joinThrough(ctx, &joinMutex, func() string { return address }) })
+	for _, address := range j.config.JoinAddresses {
+		routines.Go(func() { j.joinThrough(ctx, &joinMutex, func() string { return address }) })
 	}
-	routines.Go(func() { m.joinThrough(ctx, &joinMutex, m.chooseLearnedAddress) })
+	routines.Go(func() { j.joinThrough(ctx, &joinMutex, j.chooseLearnedAddress) })
 	select {
 	case <-joined:
 		return nil
@@ -85,18 +89,18 @@ func (m *Member) Join(ctx context.Context) error {
 
 // joinThrough announces this server to the addresses that getAddress returns, and joins the first
 // cluster that one of them belongs to.
-func (m *Member) joinThrough(ctx context.Context, joinMutex *sync.Mutex, getAddress func() string) {
+func (j *joiner) joinThrough(ctx context.Context, joinMutex *sync.Mutex, getAddress func() string) {
 	var lastMessage string
 	for delay := 50 * time.Millisecond; ctx.Err() == nil; delay = min(2*delay, retryInterval) {
-		invited := m.discovery.invitations.Changes()
-		if address := getAddress(); address != "" && address != m.config.Endpoint.PeerAddress {
-			err := m.tryJoin(ctx, joinMutex, address)
+		invited := j.invitations.Changes()
+		if address := getAddress(); address != "" && address != j.config.Endpoint.PeerAddress {
+			err := j.tryJoin(ctx, joinMutex, address)
 			if err == nil {
 				continue
 			}
 			if delay == retryInterval && err.Error() != lastMessage && ctx.Err() == nil {
 				lastMessage = err.Error()
-				m.logger.Warn("cannot join yet", "address", address, "error", err)
+				j.logger.Warn("cannot join yet", "address", address, "error", err)
 			}
 		}
 		select {
@@ -107,20 +111,20 @@ func (m *Member) joinThrough(ctx context.Context, joinMutex *sync.Mutex, getAddr
 	}
 }
 
-func (m *Member) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address string) error {
+func (j *joiner) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, announceWait+joinTimeout)
 	defer cancel()
-	isMember, err := announceMethod.CallAddress(ctx, m.transport, address, m.config.Endpoint.PeerAddress)
+	isMember, err := announceMethod.CallAddress(ctx, j.transport, address, j.config.Endpoint.PeerAddress)
 	if !isMember {
 		return err
 	}
 	joinMutex.Lock()
 	defer joinMutex.Unlock()
-	if m.GetTopology() != nil {
+	if j.GetTopology() != nil {
 		<-ctx.Done()
 		return nil
 	}
-	data, err := joinMethod.CallAddress(ctx, m.transport, address, m.newRegistration())
+	data, err := joinMethod.CallAddress(ctx, j.transport, address, j.newRegistration())
 	if err != nil {
 		return err
 	}
@@ -128,85 +132,85 @@ func (m *Member) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address str
 	if err != nil {
 		return err
 	}
-	return m.adoptTopology(joined)
+	return j.adoptTopology(joined)
 }
 
-func (m *Member) chooseLearnedAddress() string {
-	m.discovery.mutex.Lock()
-	defer m.discovery.mutex.Unlock()
-	if m.discovery.inviterAddress != "" || len(m.discovery.announced) == 0 {
-		return m.discovery.inviterAddress
+func (j *joiner) chooseLearnedAddress() string {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.inviterAddress != "" || len(j.announced) == 0 {
+		return j.inviterAddress
 	}
-	return slices.Collect(maps.Keys(m.discovery.announced))[rand.N(len(m.discovery.announced))]
+	return slices.Collect(maps.Keys(j.announced))[rand.N(len(j.announced))]
 }
 
 // adoptTopology durably makes this server a member of joined, unless it is a member of a cluster.
-func (m *Member) adoptTopology(joined *topology.Topology) error {
-	m.discovery.adoptMutex.Lock()
-	defer m.discovery.adoptMutex.Unlock()
-	if m.GetTopology() != nil {
+func (j *joiner) adoptTopology(joined *topology.Topology) error {
+	j.adoptMutex.Lock()
+	defer j.adoptMutex.Unlock()
+	if j.GetTopology() != nil {
 		return nil
 	}
-	self := joined.FindToken(m.identity.Token)
+	self := joined.FindToken(j.identity.Token)
 	if self == nil {
 		return fmt.Errorf("topology version %d of cluster %s does not list this server", joined.Version, joined.ClusterID)
 	}
-	if err := m.saveTopology(joined); err != nil {
+	if err := j.saveTopology(joined); err != nil {
 		return err
 	}
-	m.id.Store(uint32(self.ID))
-	m.transport.SetIdentity(joined.ClusterID, self.ID)
-	m.topologyMutex.Lock()
-	defer m.topologyMutex.Unlock()
-	m.storeTopology(joined)
-	m.logger.Info("joined the cluster", "cluster", joined.ClusterID, "node", self.ID)
+	j.id.Store(uint32(self.ID))
+	j.transport.SetIdentity(joined.ClusterID, self.ID)
+	j.topologyMutex.Lock()
+	defer j.topologyMutex.Unlock()
+	j.storeTopology(joined)
+	j.logger.Info("joined the cluster", "cluster", joined.ClusterID, "node", self.ID)
 	return nil
 }
 
-func (m *Member) handleAnnounce(ctx context.Context, _ base.NodeID, address string) (bool, error) {
-	joined := m.Changes()
-	if m.GetTopology() != nil {
+func (j *joiner) handleAnnounce(ctx context.Context, _ base.NodeID, address string) (bool, error) {
+	joined := j.Changes()
+	if j.GetTopology() != nil {
 		return true, nil
 	}
-	m.discovery.mutex.Lock()
-	if m.discovery.announced == nil {
-		m.discovery.announced = make(map[string]struct{})
+	j.mutex.Lock()
+	if j.announced == nil {
+		j.announced = make(map[string]struct{})
 	}
-	if len(m.discovery.announced) < maxLearnedAddresses {
-		m.discovery.announced[address] = struct{}{}
+	if len(j.announced) < maxLearnedAddresses {
+		j.announced[address] = struct{}{}
 	}
-	m.discovery.mutex.Unlock()
+	j.mutex.Unlock()
 	select {
 	case <-joined:
 	case <-ctx.Done():
 	case <-time.After(announceWait):
 	}
-	return m.GetTopology() != nil, nil
+	return j.GetTopology() != nil, nil
 }
 
-func (m *Member) handleDescribe(_ context.Context, _ base.NodeID, request describeRequest) (description, error) {
-	result := description{Endpoint: m.config.Endpoint, IsMember: m.GetTopology() != nil, WasMember: len(m.quarantine) > 0}
+func (j *joiner) handleDescribe(_ context.Context, _ base.NodeID, request describeRequest) (description, error) {
+	result := description{Endpoint: j.config.Endpoint, IsMember: j.GetTopology() != nil, WasMember: len(j.quarantine) > 0}
 	if result.IsMember {
 		return result, nil
 	}
-	m.discovery.mutex.Lock()
-	defer m.discovery.mutex.Unlock()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
 	if request.InviterAddress != "" {
-		m.discovery.inviterAddress = request.InviterAddress
-		m.discovery.invitations.Notify()
+		j.inviterAddress = request.InviterAddress
+		j.invitations.Notify()
 	}
-	result.JoinAddresses = slices.Clone(m.config.JoinAddresses)
-	if m.discovery.inviterAddress != "" {
-		result.JoinAddresses = append(result.JoinAddresses, m.discovery.inviterAddress)
+	result.JoinAddresses = slices.Clone(j.config.JoinAddresses)
+	if j.inviterAddress != "" {
+		result.JoinAddresses = append(result.JoinAddresses, j.inviterAddress)
 	}
-	result.AnnouncedAddresses = slices.Collect(maps.Keys(m.discovery.announced))
+	result.AnnouncedAddresses = slices.Collect(maps.Keys(j.announced))
 	return result, nil
 }
 
 // handleJoin admits a server. One that the topology already lists needs no coordinator, which
 // lets the first members join before the system group exists.
-func (m *Member) handleJoin(ctx context.Context, _ base.NodeID, request registration) ([]byte, error) {
-	current := m.GetTopology()
+func (j *joiner) handleJoin(ctx context.Context, _ base.NodeID, request registration) ([]byte, error) {
+	current := j.GetTopology()
 	if current == nil {
 		return nil, ErrNotInitialized
 	}
@@ -217,9 +221,9 @@ func (m *Member) handleJoin(ctx context.Context, _ base.NodeID, request registra
 	if current.FindToken(request.Endpoint.Token) == nil && !request.IsMember {
 		ctx, cancel := context.WithTimeout(ctx, joinTimeout/2)
 		defer cancel()
-		if _, err := m.register(ctx, request); err != nil {
+		if _, err := j.register(ctx, request); err != nil {
 			return nil, errors.Join(errors.New("the cluster has no reachable coordinator"), err)
 		}
 	}
-	return m.joinReply.compressTopology(m.GetTopology()), nil
+	return j.joinReply.compressTopology(j.GetTopology()), nil
 }

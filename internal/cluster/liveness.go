@@ -1,8 +1,6 @@
 package cluster
 
 import (
-	"context"
-
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -10,15 +8,6 @@ import (
 
 // suspectMethod tells the coordinator that a node did not answer a poll.
 var suspectMethod = transport.Method[base.NodeID, struct{}]{Name: "cluster.suspect"}
-
-func (m *Member) reportSuspect(id base.NodeID) {
-	if _, term := m.GetTopology().GetCoordinator(); term == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(m.ctx, callTimeout)
-	defer cancel()
-	_, _ = callCoordinator(ctx, m, suspectMethod, id) // The next failed poll reports it again.
-}
 
 func (c *Coordinator) handleSuspect(_, id base.NodeID) (struct{}, error) {
 	if node := c.GetTopology().GetNode(id); node != nil && !node.IsDown && id != c.member.GetID() {

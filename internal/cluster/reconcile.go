@@ -20,45 +20,40 @@ import (
 // reconcileConcurrency bounds the replicas that are created or removed at once. They share log syncs.
 const reconcileConcurrency = 256
 
+// reconciler creates and erases the local replicas.
+type reconciler struct{ *localNode }
+
 // reconcileReplicas makes the local replicas and their targets match each version of the topology.
-func (m *Member) reconcileReplicas() {
+func (r *reconciler) reconcileReplicas() {
 	var reconciledVersion uint64
-	quarantine, hasLog := slices.Clone(m.quarantine), m.identity.HasLog
+	quarantine, hasLog := slices.Clone(r.quarantine), r.identity.HasLog
 	for {
-		changed, current := m.Changes(), m.GetTopology()
-		if current.GetNode(m.GetID()) == nil {
-			m.fail(m.recordRemoval(current))
+		changed, current := r.Changes(), r.GetTopology()
+		if current.GetNode(r.GetID()) == nil {
+			r.fail(r.recordRemoval(current))
 			return
 		}
 		var retry <-chan time.Time
 		if current.Version != reconciledVersion {
-			if err := m.reconcileVersion(current); err != nil {
-				m.logger.Error("cannot update the local replicas", "version", current.Version, "error", err)
+			if err := r.reconcileVersion(current); err != nil {
+				r.logger.Error("cannot update the local replicas", "version", current.Version, "error", err)
 				retry = time.After(retryInterval)
 			} else {
 				reconciledVersion = current.Version
 			}
-			if !hasLog && m.host.GetLogSequence() != 0 {
+			if !hasLog && r.host.GetLogSequence() != 0 {
 				// After a failure, the next version or start repeats it.
-				hasLog = m.updateIdentity(func(identity *datadir.Identity) { identity.HasLog = true }) == nil
+				hasLog = r.updateIdentity(func(identity *datadir.Identity) { identity.HasLog = true }) == nil
 			}
-			quarantine = m.eraseQuarantine(current, quarantine)
+			quarantine = r.eraseQuarantine(current, quarantine)
 		}
 		select {
 		case <-changed:
 		case <-retry:
-		case <-m.ctx.Done():
+		case <-r.ctx.Done():
 			return
 		}
 	}
-}
-
-// recordRemoval returns why current no longer lists this node.
-func (m *Member) recordRemoval(current *topology.Topology) error {
-	if !slices.Contains(current.RemovedNodes, m.GetID()) {
-		return ErrNotMember
-	}
-	return errors.Join(ErrRemoved, m.updateIdentity(func(identity *datadir.Identity) { identity.IsRemoved = true }))
 }
 
 // listAssignedReplicas returns the replicas that node must have.
@@ -80,13 +75,13 @@ func hasAllLeaders(current *topology.Topology, node base.NodeID, replicas []mult
 	return len(replicas) >= len(listAssignedReplicas(current, node))
 }
 
-func (m *Member) reconcileVersion(current *topology.Topology) error {
-	assigned := listAssignedReplicas(current, m.GetID())
+func (r *reconciler) reconcileVersion(current *topology.Topology) error {
+	assigned := listAssignedReplicas(current, r.GetID())
 	existing := make(map[base.GroupID]base.ReplicaID)
-	for _, replica := range m.host.ListReplicas() {
+	for _, replica := range r.host.ListReplicas() {
 		existing[replica.Group] = replica.Replica
 	}
-	storedGroups, err := m.engine.Load().ListGroups()
+	storedGroups, err := r.engine.Load().ListGroups()
 	if err != nil {
 		return err
 	}
@@ -96,32 +91,32 @@ func (m *Member) reconcileVersion(current *topology.Topology) error {
 	})
 	for group, replica := range assigned {
 		if existing[group] == replica {
-			m.setTarget(current, group)
+			r.setTarget(current, group)
 		}
 	}
 	if maps.Equal(assigned, existing) && len(orphans) == 0 {
 		return nil
 	}
 	// After a restart, an older cached topology would undo the changes below.
-	if err := m.saveTopology(current); err != nil {
+	if err := r.saveTopology(current); err != nil {
 		return err
 	}
-	err = m.replaceReplicas(current, assigned, existing, storedGroups)
+	err = r.replaceReplicas(current, assigned, existing, storedGroups)
 	for _, group := range orphans {
-		err = errors.Join(err, m.engine.Load().DropGroup(group))
+		err = errors.Join(err, r.engine.Load().DropGroup(group))
 	}
 	return err
 }
 
-func (m *Member) setTarget(current *topology.Topology, group base.GroupID) {
+func (r *reconciler) setTarget(current *topology.Topology, group base.GroupID) {
 	shard := current.GetShard(group.Shard())
-	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Leader: placement.ChooseLeader(current, group.Shard(), m.GetID())}
-	m.host.SetTarget(group, target)
+	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Leader: placement.ChooseLeader(current, group.Shard(), r.GetID())}
+	r.host.SetTarget(group, target)
 }
 
 // replaceReplicas creates the missing replicas and then erases the unassigned ones. The topology
 // drops a replica only after its group has committed a membership without it.
-func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing map[base.GroupID]base.ReplicaID, storedGroups []base.GroupID) error {
+func (r *reconciler) replaceReplicas(current *topology.Topology, assigned, existing map[base.GroupID]base.ReplicaID, storedGroups []base.GroupID) error {
 	var changes errgroup.Group
 	changes.SetLimit(reconcileConcurrency)
 	for group, replica := range assigned {
@@ -135,27 +130,27 @@ func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing 
 		}
 		changes.Go(func() error {
 			if previous := existing[group]; previous != 0 {
-				if err := m.host.RemoveReplica(group, previous); err != nil {
+				if err := r.host.RemoveReplica(group, previous); err != nil {
 					return fmt.Errorf("remove previous replica of %v: %w", group, err)
 				}
 			}
 			// A replica that awaits a state transfer starts empty. An earlier erasure may have failed.
 			if initialVoters == nil && slices.Contains(storedGroups, group) {
-				if err := m.engine.Load().DropGroup(group); err != nil {
+				if err := r.engine.Load().DropGroup(group); err != nil {
 					return err
 				}
 			}
-			if err := m.host.CreateReplica(group, replica, initialVoters); err != nil {
+			if err := r.host.CreateReplica(group, replica, initialVoters); err != nil {
 				return fmt.Errorf("create replica of %v: %w", group, err)
 			}
-			m.setTarget(current, group)
+			r.setTarget(current, group)
 			return nil
 		})
 	}
 	_ = changes.Wait() // The second Wait returns the first error of either phase.
 	for group, replica := range existing {
 		if assigned[group] == 0 {
-			changes.Go(func() error { return m.host.RemoveReplica(group, replica) })
+			changes.Go(func() error { return r.host.RemoveReplica(group, replica) })
 		}
 	}
 	return changes.Wait()
@@ -163,7 +158,7 @@ func (m *Member) replaceReplicas(current *topology.Topology, assigned, existing 
 
 // eraseQuarantine erases each state whose node has left the topology, which happens only after all
 // of its groups have a majority without it. It returns the remaining states.
-func (m *Member) eraseQuarantine(current *topology.Topology, states []datadir.QuarantinedState) []datadir.QuarantinedState {
+func (r *reconciler) eraseQuarantine(current *topology.Topology, states []datadir.QuarantinedState) []datadir.QuarantinedState {
 	return slices.DeleteFunc(states, func(state datadir.QuarantinedState) bool {
 		isNeeded := slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
 			// With an unreadable identity, any absent node may be the state's owner.
@@ -172,10 +167,10 @@ func (m *Member) eraseQuarantine(current *topology.Topology, states []datadir.Qu
 		if isNeeded {
 			return false
 		}
-		m.routines.Go(func() {
-			m.logger.Info("erasing quarantined state, because its shards are rebuilt", "path", state.Path)
+		r.routines.Go(func() {
+			r.logger.Info("erasing quarantined state, because its shards are rebuilt", "path", state.Path)
 			if err := os.RemoveAll(state.Path); err != nil {
-				m.logger.Warn("cannot erase quarantined state", "error", err)
+				r.logger.Warn("cannot erase quarantined state", "error", err)
 			}
 		})
 		return true

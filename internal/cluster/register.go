@@ -34,9 +34,9 @@ type registrationResult struct {
 	LogSequence uint64
 }
 
-func (m *Member) newRegistration() registration {
-	request := registration{Endpoint: m.config.Endpoint, Incarnation: m.incarnation, IsMember: m.GetID() != 0}
-	for _, state := range m.quarantine {
+func (n *localNode) newRegistration() registration {
+	request := registration{Endpoint: n.config.Endpoint, Incarnation: n.incarnation, IsMember: n.GetID() != 0}
+	for _, state := range n.quarantine {
 		request.ReplacedTokens = append(request.ReplacedTokens, state.Identity.Token)
 		if state.Identity.ClusterID != "" {
 			request.ClusterID = state.Identity.ClusterID
@@ -46,52 +46,13 @@ func (m *Member) newRegistration() registration {
 }
 
 // register sends request to the coordinator and merges the resulting topology.
-func (m *Member) register(ctx context.Context, request registration) (registrationResult, error) {
-	request.KnownVersion = m.GetTopology().Version
-	result, err := callCoordinator(ctx, m, registerMethod, request)
+func (n *localNode) register(ctx context.Context, request registration) (registrationResult, error) {
+	request.KnownVersion = n.GetTopology().Version
+	result, err := callCoordinator(ctx, n, registerMethod, request)
 	if err != nil {
 		return result, err
 	}
-	return result, m.mergeTopology(result.Delta, nil)
-}
-
-// registerSelf registers this process and compares its disk with the system group's record. It
-// reports whether both succeeded. It must precede the process's first report of its log sequence.
-func (m *Member) registerSelf() bool {
-	// A new cluster has no coordinator to call until the rings report one.
-	ctx, cancel := context.WithTimeout(m.ctx, 16*computeSpread(m.GetTopology()))
-	m.waitForNewTerm(ctx, 0, 0)
-	cancel()
-	for attempt := 0; syncutil.Sleep(m.ctx, rand.N(computeSpread(m.GetTopology()))) == nil; attempt++ {
-		ctx, cancel := context.WithTimeout(m.ctx, computeRetryTimeout(m.GetTopology()))
-		result, err := m.register(ctx, m.newRegistration())
-		cancel()
-		if err == nil {
-			if err = m.host.CheckLogSequence(result.LogSequence); err != nil {
-				m.fail(err)
-			}
-			return err == nil
-		}
-		if m.ctx.Err() == nil {
-			m.logger.Warn("cannot reach the coordinator", "error", err)
-			m.refreshFromJoinAddress(attempt)
-		}
-	}
-	return false
-}
-
-// refreshFromJoinAddress fetches the topology through --join, for a node that was absent for so
-// long that none of the nodes in its cache remains.
-func (m *Member) refreshFromJoinAddress(attempt int) {
-	if len(m.config.JoinAddresses) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(m.ctx, callTimeout)
-	defer cancel()
-	address := m.config.JoinAddresses[attempt%len(m.config.JoinAddresses)]
-	if response, err := pollMethod.CallAddress(ctx, m.transport, address, pollCursor{Version: m.GetTopology().Version}); err == nil {
-		_ = m.mergeTopology(response.Delta, response.Leaders) // The next attempt reports what remains wrong.
-	}
+	return result, n.mergeTopology(result.Delta, nil)
 }
 
 func (c *Coordinator) handleRegister(_ base.NodeID, request registration) (result registrationResult, err error) {
@@ -148,5 +109,44 @@ func unpinShards(editor *topology.Editor) {
 		if shard.IsPinned && !shard.IsMoving {
 			editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsPinned = false })
 		}
+	}
+}
+
+// registerSelf registers this process and compares its disk with the system group's record. It
+// reports whether both succeeded. It must precede the process's first report of its log sequence.
+func (r *reporter) registerSelf() bool {
+	// A new cluster has no coordinator to call until the rings report one.
+	ctx, cancel := context.WithTimeout(r.ctx, 16*computeSpread(r.GetTopology()))
+	r.waitForNewTerm(ctx, 0, 0)
+	cancel()
+	for attempt := 0; syncutil.Sleep(r.ctx, rand.N(computeSpread(r.GetTopology()))) == nil; attempt++ {
+		ctx, cancel := context.WithTimeout(r.ctx, computeRetryTimeout(r.GetTopology()))
+		result, err := r.register(ctx, r.newRegistration())
+		cancel()
+		if err == nil {
+			if err = r.host.CheckLogSequence(result.LogSequence); err != nil {
+				r.fail(err)
+			}
+			return err == nil
+		}
+		if r.ctx.Err() == nil {
+			r.logger.Warn("cannot reach the coordinator", "error", err)
+			r.refreshFromJoinAddress(attempt)
+		}
+	}
+	return false
+}
+
+// refreshFromJoinAddress fetches the topology through --join, for a node that was absent for so
+// long that none of the nodes in its cache remains.
+func (r *reporter) refreshFromJoinAddress(attempt int) {
+	if len(r.config.JoinAddresses) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
+	defer cancel()
+	address := r.config.JoinAddresses[attempt%len(r.config.JoinAddresses)]
+	if response, err := pollMethod.CallAddress(ctx, r.transport, address, pollCursor{Version: r.GetTopology().Version}); err == nil {
+		_ = r.mergeTopology(response.Delta, response.Leaders) // The next attempt reports what remains wrong.
 	}
 }

@@ -44,37 +44,53 @@ type reportKey struct {
 	nodeVersion     uint64
 }
 
+// ShardLoad is the recent request rate of one shard.
+type ShardLoad struct {
+	ReadsPerSecond  int64 `json:"reads_per_second"`
+	WritesPerSecond int64 `json:"writes_per_second"`
+}
+
+// SetLoadSource sets the function that measures the shards that this node leads. Call it before Start.
+func (m *Member) SetLoadSource(getLoad func(base.GroupID) ShardLoad) { m.reporter.getLoad = getLoad }
+
+// reporter keeps the coordinator's view of this node current.
+type reporter struct {
+	*localNode
+	getLoad             func(base.GroupID) ShardLoad
+	isSequenceReportDue func(current *topology.Topology, reportedSequence uint64) bool
+}
+
 // sendReports registers this process, and then keeps the coordinator's view of it current.
-func (m *Member) sendReports() {
-	if !m.registerSelf() {
+func (r *reporter) sendReports() {
+	if !r.registerSelf() {
 		return
 	}
-	sent, sentKey := nodeReport{Incarnation: m.incarnation}, reportKey{}
-	sequenceTicker := time.NewTicker(scaleInterval(time.Second, sequenceIntervalPerNode, len(m.GetTopology().Nodes)))
+	sent, sentKey := nodeReport{Incarnation: r.incarnation}, reportKey{}
+	sequenceTicker := time.NewTicker(scaleInterval(time.Second, sequenceIntervalPerNode, len(r.GetTopology().Nodes)))
 	defer sequenceTicker.Stop()
 	isSequenceDue := false
 	for {
-		hostChanged, topologyChanged := m.host.Changes(), m.Changes()
-		current := m.GetTopology()
-		self := current.GetNode(m.GetID())
+		hostChanged, topologyChanged := r.host.Changes(), r.Changes()
+		current := r.GetTopology()
+		self := current.GetNode(r.GetID())
 		if self == nil {
 			return
 		}
 		_, coordinatorTerm := current.GetCoordinator()
 		if sentKey.coordinatorTerm != 0 && sentKey.coordinatorTerm != coordinatorTerm {
 			// Every node sees the new term at the same moment.
-			_ = syncutil.Sleep(m.ctx, rand.N(computeSpread(current)))
+			_ = syncutil.Sleep(r.ctx, rand.N(computeSpread(current)))
 			sentKey = reportKey{}
 			continue
 		}
-		key, groups := reportKey{coordinatorTerm, self.Version}, m.listGroupReports(current)
+		key, groups := reportKey{coordinatorTerm, self.Version}, r.listGroupReports(current)
 		if self.IsDown || isSequenceDue || key != sentKey || !reflect.DeepEqual(groups, sent.Groups) {
 			sent.Number++
-			sent.Groups, sent.LogSequence = groups, m.host.GetLogSequence()
-			if sentKey, isSequenceDue = key, false; m.deliverReport(sent, self.IsDown) != nil {
+			sent.Groups, sent.LogSequence = groups, r.host.GetLogSequence()
+			if sentKey, isSequenceDue = key, false; r.deliverReport(sent, self.IsDown) != nil {
 				sentKey = reportKey{}
 			}
-			if syncutil.Sleep(m.ctx, computeReportInterval(current)) != nil {
+			if syncutil.Sleep(r.ctx, computeReportInterval(current)) != nil {
 				return
 			}
 			continue
@@ -84,28 +100,28 @@ func (m *Member) sendReports() {
 		case <-topologyChanged:
 		case <-sequenceTicker.C:
 			sequenceTicker.Reset(scaleInterval(time.Second, sequenceIntervalPerNode, len(current.Nodes)))
-			isSequenceDue = m.isSequenceReportDue(current, sent.LogSequence)
-		case <-m.ctx.Done():
+			isSequenceDue = r.isSequenceReportDue(current, sent.LogSequence)
+		case <-r.ctx.Done():
 			return
 		}
 	}
 }
 
-func (m *Member) deliverReport(report nodeReport, isMarkedDown bool) error {
-	ctx, cancel := context.WithTimeout(m.ctx, computeRetryTimeout(m.GetTopology()))
+func (r *reporter) deliverReport(report nodeReport, isMarkedDown bool) error {
+	ctx, cancel := context.WithTimeout(r.ctx, computeRetryTimeout(r.GetTopology()))
 	defer cancel()
 	if isMarkedDown {
-		if _, err := m.register(ctx, m.newRegistration()); err != nil {
+		if _, err := r.register(ctx, r.newRegistration()); err != nil {
 			return err
 		}
 	}
-	_, err := callCoordinator(ctx, m, reportMethod, report)
+	_, err := callCoordinator(ctx, r.localNode, reportMethod, report)
 	return err
 }
 
-func (m *Member) listGroupReports(current *topology.Topology) []groupReport {
+func (r *reporter) listGroupReports(current *topology.Topology) []groupReport {
 	var reports []groupReport
-	for _, replica := range m.host.ListReplicas() {
+	for _, replica := range r.host.ListReplicas() {
 		if !replica.IsServing || !current.HasGroup(replica.Group) {
 			continue
 		}

@@ -58,7 +58,7 @@ func (m *Member) HandleRoutes(server *admin.Server) {
 		if request.RepositoryURL, err = repository.NormalizeLocation(request.RepositoryURL); err != nil {
 			return result, admin.Errorf(admin.ErrInvalid, "%w", err)
 		}
-		result, err = m.Initialize(ctx, request)
+		result, err = m.joiner.Initialize(ctx, request)
 		return result, convertError(err)
 	})
 	handleRoute(m, server, StatusRoute, func(ctx context.Context, c *Coordinator, _ admin.Empty) (status Status, err error) {
@@ -73,6 +73,9 @@ func (m *Member) HandleRoutes(server *admin.Server) {
 	})
 	handleRoute(m, server, ListShardsRoute, func(_ context.Context, c *Coordinator, _ admin.Empty) ([]ShardStatus, error) {
 		return c.ListShards(), c.Confirm()
+	})
+	handleRoute(m, server, FinalizeRoute, func(_ context.Context, c *Coordinator, request FinalizeRequest) (admin.Empty, error) {
+		return admin.Empty{}, c.editTopology(func(editor *topology.Editor) error { return raiseClusterVersion(editor, request.ClusterVersion) })
 	})
 	handleRoute(m, server, MoveShardRoute, func(ctx context.Context, c *Coordinator, request MoveRequest) (Progress, error) {
 		return c.MoveShard(ctx, request.Shard, request.From, request.To)

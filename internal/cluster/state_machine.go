@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -11,8 +12,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
-
-const commandFormatVersion = 1
 
 // The record keys of the system group.
 var (
@@ -26,6 +25,7 @@ const documentPrefix = "d"
 
 // systemCommand is one atomic change of the system group.
 type systemCommand struct {
+	// FormatVersion is the cluster version under which the command was proposed.
 	FormatVersion int
 	// Term is the term of the proposing coordinator. Zero starts a new term.
 	Term       uint64
@@ -34,6 +34,20 @@ type systemCommand struct {
 	Deletes    []string    `json:",omitempty"`
 	// Delta must turn the stored topology into the next version, or be the first version.
 	Delta []byte `json:",omitempty"`
+}
+
+// decodeSystemCommand refuses what it cannot interpret, because other replicas may apply it. The log
+// has verified the checksum, so that is never damage.
+func decodeSystemCommand(data []byte) (command systemCommand, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&command); err != nil {
+		return command, fmt.Errorf("%w: %w", err, base.ErrUnknownVersion)
+	}
+	if command.FormatVersion < 1 || command.FormatVersion > int(base.MaxClusterVersion) {
+		return command, fmt.Errorf("format version is %d, expected 1 to %d: %w", command.FormatVersion, base.MaxClusterVersion, base.ErrUnknownVersion)
+	}
+	return command, nil
 }
 
 type systemReply struct {
@@ -81,12 +95,9 @@ func (s *systemStateMachine) Publish() {
 }
 
 func (s *systemStateMachine) Apply(writer storage.Writer, entry multiraft.Command) ([]byte, error) {
-	var command systemCommand
-	if err := json.Unmarshal(entry.Data, &command); err != nil {
+	command, err := decodeSystemCommand(entry.Data)
+	if err != nil {
 		return nil, fmt.Errorf("decode system command at index %d: %w", entry.Index, err)
-	}
-	if command.FormatVersion != commandFormatVersion {
-		return nil, fmt.Errorf("system command at index %d has format version %d, expected %d", entry.Index, command.FormatVersion, commandFormatVersion)
 	}
 	reply, err := s.applyCommand(writer, command)
 	if err != nil {
@@ -109,8 +120,11 @@ func (s *systemStateMachine) applyCommand(writer storage.Writer, command systemC
 	if command.Delta != nil {
 		// Only a deposed coordinator sends a delta that does not follow the stored version.
 		next, err := s.topology.ApplyDelta(command.Delta)
-		if err != nil || next == s.topology {
-			return systemReply{}, nil //nolint:nilerr // The command is rejected on every replica alike.
+		if errors.Is(err, topology.ErrDeltaGap) || err == nil && next == s.topology {
+			return systemReply{}, nil
+		}
+		if err != nil {
+			return systemReply{}, err
 		}
 		s.topology = next
 		writer.Set(topologyKey, next.EncodeDelta(0))

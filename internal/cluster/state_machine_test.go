@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 func newTestTopology(nodeCount int) *topology.Topology {
 	servers := make([]topology.Endpoint, nodeCount)
 	for index := range servers {
-		servers[index] = topology.Endpoint{Token: fmt.Sprint("token", index+1), PeerAddress: fmt.Sprint("host:", index+1)}
+		servers[index] = topology.Endpoint{Token: fmt.Sprint("token", index+1), MaxClusterVersion: base.MaxClusterVersion, PeerAddress: fmt.Sprint("host:", index+1)}
 	}
 	return buildFirstTopology("test", servers, InitRequest{ShardCount: nodeCount, ReplicationFactor: 3})
 }
@@ -28,7 +29,7 @@ func applyCommand(t *testing.T, store testkit.MapStore, command systemCommand) (
 	if err != nil {
 		t.Fatal(err)
 	}
-	command.FormatVersion = commandFormatVersion
+	command.FormatVersion = int(base.MinClusterVersion)
 	data, _ := json.Marshal(command)
 	if data, err = machine.Apply(store, multiraft.Command{Data: data}); err != nil {
 		t.Fatal(err)
@@ -108,4 +109,28 @@ func FuzzSystemCommand(f *testing.F) {
 			t.Errorf("a failed command wrote %d records: %v", len(store), err)
 		}
 	})
+}
+
+func TestCommandOfALaterReleaseStopsTheReplica(t *testing.T) {
+	first := newTestTopology(3)
+	laterFormat, laterCluster := first.Edit().EncodeDelta(1), first.Edit()
+	laterFormat[0]++
+	laterCluster.ClusterVersion = base.MaxClusterVersion + 1
+	encodeCommand := func(command systemCommand) string {
+		data, _ := json.Marshal(command)
+		return string(data)
+	}
+	for name, data := range map[string]string{
+		"command version":  encodeCommand(systemCommand{FormatVersion: int(base.MaxClusterVersion) + 1, Term: 1}),
+		"command field":    `{"FormatVersion":2,"Term":1,"Renames":["key"]}`,
+		"topology version": encodeCommand(systemCommand{FormatVersion: 2, Term: 1, Delta: laterFormat}),
+		"cluster version":  encodeCommand(systemCommand{FormatVersion: 2, Term: 1, Delta: laterCluster.EncodeDelta(1)}),
+	} {
+		store := testkit.MapStore{}
+		applyCommand(t, store, systemCommand{Delta: first.EncodeDelta(0)})
+		_, err := (&systemStateMachine{topology: first}).Apply(store, multiraft.Command{Data: []byte(data)})
+		if !errors.Is(err, base.ErrUnknownVersion) || errors.Is(err, base.ErrCorrupt) {
+			t.Errorf("unknown %s: error = %v, expected ErrUnknownVersion", name, err)
+		}
+	}
 }

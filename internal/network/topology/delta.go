@@ -10,7 +10,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-const deltaFormatVersion = 1
+const (
+	// legacyFormatVersion is that of release 0.1. It is still read, from logs and cached topologies.
+	legacyFormatVersion = 1
+	deltaFormatVersion  = 2
+)
 
 // ErrDeltaGap means that a delta starts after the version to which it was applied.
 var ErrDeltaGap = errors.New("topology delta does not follow the local version")
@@ -23,15 +27,16 @@ func (t *Topology) EncodeDelta(sinceVersion uint64) []byte {
 	buffer = base.AppendBytes(buffer, []byte(t.ClusterID))
 	buffer = base.AppendBytes(buffer, []byte(t.RepositoryURL))
 	buffer = base.AppendUvarints(buffer, uint64(t.ReplicationFactor), uint64(t.LastNodeID), t.removalVersion,
-		t.documentsVersion, uint64(t.Generation), uint64(t.GetShardCount()))
+		t.documentsVersion, uint64(t.Generation), uint64(t.GetShardCount()), uint64(t.ClusterVersion), encodeFlags(&t.IsReplacing))
 	if t.removalVersion > sinceVersion {
 		buffer = base.AppendUvarints(buffer, uint64(len(t.Nodes)))
 		for _, node := range t.Nodes {
 			buffer = base.AppendUvarints(buffer, uint64(node.ID))
 		}
-		buffer = base.AppendUvarints(buffer, uint64(len(t.RemovedNodes)))
-		for _, id := range t.RemovedNodes {
-			buffer = base.AppendUvarints(buffer, uint64(id))
+		buffer = appendNodeIDs(appendNodeIDs(buffer, t.RemovedNodes), t.LostNodes)
+		buffer = base.AppendUvarints(buffer, uint64(len(t.RevokedCertificates)))
+		for _, certificateID := range t.RevokedCertificates {
+			buffer = base.AppendBytes(buffer, []byte(certificateID))
 		}
 	}
 	if t.documentsVersion > sinceVersion {
@@ -54,14 +59,25 @@ func (t *Topology) EncodeDelta(sinceVersion uint64) []byte {
 	return buffer
 }
 
+// deltaDecoder reads a delta of either format version.
+type deltaDecoder struct {
+	base.Decoder
+	isLegacy bool
+}
+
 // Decode decodes the result of EncodeDelta(0).
 func Decode(data []byte) (*Topology, error) { return (*Topology)(nil).ApplyDelta(data) }
 
 // ApplyDelta returns the topology that data describes, with t's leader reports. It returns t itself
 // if data is not newer, and ErrDeltaGap if data omits changes that t lacks. A nil t has version 0.
 func (t *Topology) ApplyDelta(data []byte) (*Topology, error) {
-	decoder := base.NewDecoder(data)
-	if decoder.ReadVersion("topology", deltaFormatVersion); decoder.Err() != nil {
+	decoder := deltaDecoder{Decoder: base.NewDecoder(data), isLegacy: len(data) > 0 && data[0] == legacyFormatVersion}
+	if decoder.isLegacy {
+		decoder.ReadUint8()
+	} else {
+		decoder.ReadVersion("topology", deltaFormatVersion)
+	}
+	if decoder.Err() != nil {
 		return nil, decoder.Err()
 	}
 	sinceVersion, version, clusterID := decoder.ReadUvarint(), decoder.ReadUvarint(), string(decoder.ReadBytes())
@@ -106,7 +122,7 @@ func (t *Topology) ApplyDelta(data []byte) (*Topology, error) {
 }
 
 // readHeader reads the fields between the cluster id and the node entries.
-func (t *Topology) readHeader(decoder *base.Decoder, sinceVersion uint64) {
+func (t *Topology) readHeader(decoder *deltaDecoder, sinceVersion uint64) {
 	t.RepositoryURL = string(decoder.ReadBytes())
 	t.ReplicationFactor = int(decoder.ReadUvarint())
 	t.LastNodeID = base.NodeID(decoder.ReadUvarint())
@@ -117,15 +133,26 @@ func (t *Topology) readHeader(decoder *base.Decoder, sinceVersion uint64) {
 	} else if generation != t.Generation || int(shardCount) != t.GetShardCount() {
 		t.resetShards(generation, int(shardCount))
 	}
+	t.ClusterVersion = base.MinClusterVersion
+	if !decoder.isLegacy {
+		t.ClusterVersion = base.ClusterVersion(decoder.ReadUint8())
+		if err := t.ClusterVersion.CheckSupport(); err != nil {
+			decoder.FailWith(err)
+		}
+		decoder.readFlags(&t.IsReplacing)
+	}
 	if t.removalVersion > sinceVersion {
 		isMember := make(map[base.NodeID]bool)
 		for range decoder.ReadCount() {
 			isMember[base.NodeID(decoder.ReadUvarint())] = true
 		}
 		t.Nodes = slices.DeleteFunc(t.Nodes, func(node *Node) bool { return !isMember[node.ID] })
-		t.RemovedNodes = make([]base.NodeID, decoder.ReadCount())
-		for index := range t.RemovedNodes {
-			t.RemovedNodes[index] = base.NodeID(decoder.ReadUvarint())
+		t.RemovedNodes = readNodeIDs(decoder)
+		if !decoder.isLegacy {
+			t.LostNodes, t.RevokedCertificates = readNodeIDs(decoder), nil
+			for range decoder.ReadCount() {
+				t.RevokedCertificates = append(t.RevokedCertificates, string(decoder.ReadBytes()))
+			}
 		}
 	}
 	if t.documentsVersion > sinceVersion {
@@ -137,34 +164,67 @@ func (t *Topology) readHeader(decoder *base.Decoder, sinceVersion uint64) {
 	}
 }
 
-func appendNode(buffer []byte, node *Node) []byte {
-	buffer = base.AppendUvarints(buffer, uint64(node.ID), node.Version, uint64(node.Mode), encodeFlags(node.IsDown, node.IsSlow))
-	for _, field := range node.listFields() {
-		buffer = base.AppendBytes(buffer, []byte(*field))
+func appendNodeIDs(buffer []byte, ids []base.NodeID) []byte {
+	buffer = base.AppendUvarints(buffer, uint64(len(ids)))
+	for _, id := range ids {
+		buffer = base.AppendUvarints(buffer, uint64(id))
 	}
 	return buffer
 }
 
-func readNode(decoder *base.Decoder, id base.NodeID) *Node {
-	node := &Node{ID: id, Version: decoder.ReadUvarint(), Mode: Mode(decoder.ReadUint8())}
-	if node.Mode > ModeReplaced {
-		decoder.Fail("node mode")
+func readNodeIDs(decoder *deltaDecoder) (ids []base.NodeID) {
+	for range decoder.ReadCount() {
+		ids = append(ids, base.NodeID(decoder.ReadUvarint()))
 	}
-	node.IsDown, node.IsSlow = decodeFlags(decoder.ReadUint8())
-	for _, field := range node.listFields() {
+	return ids
+}
+
+// listFlags returns the flags of the node in encoding order.
+func (n *Node) listFlags() []*bool {
+	return []*bool{&n.IsDown, &n.IsSlow, &n.IsFaulty, &n.IsPartitioned}
+}
+
+// listStrings returns the text fields of the node in encoding order.
+func (n *Node) listStrings(isLegacy bool) []*string {
+	fields := []*string{&n.Token, &n.ClientAddress, &n.PeerAddress, &n.AdminAddress, &n.Zone}
+	if isLegacy {
+		return fields
+	}
+	return append(fields, &n.MountPoint, &n.Release, &n.CertificateID)
+}
+
+func appendNode(buffer []byte, node *Node) []byte {
+	buffer = base.AppendUvarints(buffer, uint64(node.ID), node.Version, uint64(node.Mode), encodeFlags(node.listFlags()...))
+	for _, field := range node.listStrings(false) {
+		buffer = base.AppendBytes(buffer, []byte(*field))
+	}
+	return base.AppendUvarints(buffer, uint64(node.MaxClusterVersion), uint64(node.FailureTimeMillis), uint64(node.DisplacementTimeMillis))
+}
+
+func readNode(decoder *deltaDecoder, id base.NodeID) *Node {
+	node := &Node{ID: id, Version: decoder.ReadUvarint(), Mode: Mode(decoder.ReadUint8())}
+	if node.Mode > ModeLost {
+		decoder.FailWith(fmt.Errorf("node %d has the unknown mode %d: %w", id, uint8(node.Mode), base.ErrUnknownVersion))
+	}
+	decoder.readFlags(node.listFlags()...)
+	for _, field := range node.listStrings(decoder.isLegacy) {
 		*field = string(decoder.ReadBytes())
+	}
+	if !decoder.isLegacy {
+		node.MaxClusterVersion = base.ClusterVersion(decoder.ReadUvarint())
+		node.FailureTimeMillis, node.DisplacementTimeMillis = int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())
 	}
 	return node
 }
 
-// listFields returns the fields of the endpoint in encoding order.
-func (e *Endpoint) listFields() [5]*string {
-	return [...]*string{&e.Token, &e.ClientAddress, &e.PeerAddress, &e.AdminAddress, &e.Zone}
-}
-
 func appendShard(buffer []byte, shard *Shard) []byte {
+	isExtended := shard.Reinstated != 0 || shard.RecoveredReplica != 0
 	buffer = base.AppendUvarints(buffer, shard.Version, uint64(shard.LastSerial), uint64(shard.InitialCount),
-		uint64(shard.InitialLeader), uint64(shard.PreferredLeader), encodeFlags(shard.IsMoving, shard.IsPinned))
+		uint64(shard.InitialLeader), uint64(shard.PreferredLeader), encodeFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended))
+	if isExtended {
+		buffer = base.AppendUvarints(buffer, uint64(shard.Reinstated), uint64(shard.RecoveredReplica), shard.RecoveryTerm)
+		buffer = base.AppendBytes(buffer, []byte(shard.RecoverySource))
+	}
 	for _, replicas := range [...][]base.ReplicaID{shard.Replicas, shard.Departing} {
 		buffer = base.AppendUvarints(buffer, uint64(len(replicas)))
 		for _, replica := range replicas {
@@ -174,7 +234,7 @@ func appendShard(buffer []byte, shard *Shard) []byte {
 	return buffer
 }
 
-func readShard(decoder *base.Decoder) *Shard {
+func readShard(decoder *deltaDecoder) *Shard {
 	shard := &Shard{
 		Version:         decoder.ReadUvarint(),
 		LastSerial:      uint32(decoder.ReadUvarint()),
@@ -182,7 +242,12 @@ func readShard(decoder *base.Decoder) *Shard {
 		InitialLeader:   base.NodeID(decoder.ReadUvarint()),
 		PreferredLeader: base.NodeID(decoder.ReadUvarint()),
 	}
-	shard.IsMoving, shard.IsPinned = decodeFlags(decoder.ReadUint8())
+	var isExtended bool
+	decoder.readFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended)
+	if isExtended {
+		shard.Reinstated, shard.RecoveredReplica = base.ReplicaID(decoder.ReadUvarint()), base.ReplicaID(decoder.ReadUvarint())
+		shard.RecoveryTerm, shard.RecoverySource = decoder.ReadUvarint(), string(decoder.ReadBytes())
+	}
 	shard.Replicas, shard.Departing = readReplicas(decoder), readReplicas(decoder)
 	if len(shard.Replicas) == 0 {
 		decoder.Fail("replica list")
@@ -190,7 +255,7 @@ func readShard(decoder *base.Decoder) *Shard {
 	return shard
 }
 
-func readReplicas(decoder *base.Decoder) []base.ReplicaID {
+func readReplicas(decoder *deltaDecoder) []base.ReplicaID {
 	count := decoder.ReadCount()
 	if count == 0 {
 		return nil
@@ -202,14 +267,23 @@ func readReplicas(decoder *base.Decoder) []base.ReplicaID {
 	return replicas
 }
 
-func encodeFlags(first, second bool) (flags uint64) {
-	if first {
-		flags |= 1
+// encodeFlags gives flags[i] the bit 1<<i.
+func encodeFlags(flags ...*bool) (bits uint64) {
+	for index, flag := range flags {
+		if *flag {
+			bits |= 1 << index
+		}
 	}
-	if second {
-		flags |= 2
-	}
-	return flags
+	return bits
 }
 
-func decodeFlags(flags uint8) (first, second bool) { return flags&1 != 0, flags&2 != 0 }
+// readFlags reads the result of encodeFlags, and refuses bits beyond flags.
+func (d *deltaDecoder) readFlags(flags ...*bool) {
+	bits := d.ReadUvarint()
+	if bits>>len(flags) != 0 {
+		d.FailWith(fmt.Errorf("the topology has the unknown flags %#x: %w", bits, base.ErrUnknownVersion))
+	}
+	for index, flag := range flags {
+		*flag = bits&(1<<index) != 0
+	}
+}

@@ -21,6 +21,7 @@ func New(clusterID string, replicationFactor int, repositoryURL string) *Editor 
 	return &Editor{Topology: &Topology{
 		ClusterID:         clusterID,
 		Version:           1,
+		ClusterVersion:    base.MinClusterVersion,
 		ReplicationFactor: replicationFactor,
 		RepositoryURL:     repositoryURL,
 		shards:            make([]*Shard, 1),
@@ -60,14 +61,28 @@ func (e *Editor) UpdateNode(id base.NodeID, update func(*Node)) {
 	}
 }
 
-// RemoveNode removes a node that has no replicas.
+// RemoveNode removes a node that has no replicas. If an operator asked for that, it also revokes the
+// node's certificate, unless another member uses it.
 func (e *Editor) RemoveNode(id base.NodeID) {
-	if node := e.GetNode(id); node != nil && node.Mode == ModeRemoving {
-		e.RemovedNodes = append(slices.Clip(e.RemovedNodes), id)
-	}
+	removed := e.GetNode(id)
 	e.Nodes = slices.DeleteFunc(e.Nodes, func(node *Node) bool { return node.ID == id })
-	e.removalVersion = e.Version
-	e.IsChanged = true
+	e.removalVersion, e.IsChanged = e.Version, true
+	if removed == nil || removed.Mode != ModeRemoving {
+		return
+	}
+	e.RemovedNodes = append(slices.Clip(e.RemovedNodes), id)
+	isShared := slices.ContainsFunc(e.Nodes, func(node *Node) bool { return node.CertificateID == removed.CertificateID })
+	if removed.CertificateID != "" && !isShared {
+		e.RevokedCertificates = append(slices.Clip(e.RevokedCertificates), removed.CertificateID)
+	}
+}
+
+// MarkAsLost gives a node ModeLost, which is final.
+func (e *Editor) MarkAsLost(id base.NodeID) {
+	e.UpdateNode(id, func(node *Node) { node.Mode, node.IsDown = ModeLost, true })
+	if !slices.Contains(e.LostNodes, id) {
+		e.LostNodes, e.removalVersion = append(slices.Clip(e.LostNodes), id), e.Version
+	}
 }
 
 // SetShard replaces the placement of id with shard, of which it takes ownership.
@@ -107,7 +122,7 @@ func (e *Editor) MoveReplica(id base.ShardID, from, to base.NodeID) {
 
 // FinishMove records that the group has reached its target voter set.
 func (e *Editor) FinishMove(id base.ShardID) {
-	e.UpdateShard(id, func(shard *Shard) { shard.IsMoving, shard.Departing = false, nil })
+	e.UpdateShard(id, func(shard *Shard) { shard.IsMoving, shard.Departing, shard.Reinstated = false, nil, 0 })
 }
 
 // SetLayout replaces all shards with those of a new generation.

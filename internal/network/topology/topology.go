@@ -30,13 +30,16 @@ const (
 	// ModeReplaced nodes leave like ModeRemoving, because their server came back with another data
 	// directory. They become active again if the original directory returns first.
 	ModeReplaced
+	// ModeLost nodes were absent when `shard recover` re-formed one of their groups. No peer talks to
+	// them again, and they leave like ModeRemoving, but keep their data.
+	ModeLost
 )
 
 // IsLeaving reports whether the node is removed once it has no replicas.
-func (m Mode) IsLeaving() bool { return m == ModeRemoving || m == ModeReplaced }
+func (m Mode) IsLeaving() bool { return m == ModeRemoving || m == ModeReplaced || m == ModeLost }
 
 func (m Mode) String() string {
-	return [...]string{"ACTIVE", "LEADERS_DRAINED", "DRAINED", "REMOVING", "REPLACED"}[m]
+	return [...]string{"ACTIVE", "LEADERS_DRAINED", "DRAINED", "REMOVING", "REPLACED", "LOST"}[m]
 }
 
 // Endpoint is what a server process states about itself.
@@ -47,6 +50,11 @@ type Endpoint struct {
 	PeerAddress   string
 	AdminAddress  string
 	Zone          string
+	// MountPoint is that of the file system with the data directory.
+	MountPoint string
+	// Release is the version of the program, which supports cluster versions up to MaxClusterVersion.
+	Release           string
+	MaxClusterVersion base.ClusterVersion
 }
 
 // Node is one member of the cluster.
@@ -56,6 +64,18 @@ type Node struct {
 	Mode Mode
 	// IsDown is set while the coordinator cannot reach the node.
 	IsDown bool
+	// IsFaulty is set while the node reports that its disk does not work.
+	IsFaulty bool
+	// FailureTimeMillis is the coordinator's wall time at which the node became down or faulty, or 0.
+	FailureTimeMillis int64
+	// IsPartitioned is set while the node is excluded from leadership because it cannot exchange
+	// messages with another node that is up.
+	IsPartitioned bool
+	// CertificateID identifies the key of the node's certificate. It is empty without TLS.
+	CertificateID string
+	// DisplacementTimeMillis is the coordinator's wall time at which the node, with an empty data
+	// directory, took the address of another one. It is 0 once the other's disk is unlikely to return.
+	DisplacementTimeMillis int64
 	// IsSlow is set while the node is excluded from leadership because it delays snapshots.
 	IsSlow bool
 	// Version is the topology version that last changed this entry.
@@ -63,10 +83,13 @@ type Node struct {
 }
 
 // CanLead reports whether leadership may be given to the node. A nil node cannot lead.
-func (n *Node) CanLead() bool { return n.CanStore() && !n.IsSlow }
+func (n *Node) CanLead() bool { return n.CanStore() && !n.IsSlow && !n.IsPartitioned }
 
 // CanStore reports whether replicas may be given to the node. A nil node cannot store.
-func (n *Node) CanStore() bool { return n != nil && n.Mode == ModeActive && !n.IsDown }
+func (n *Node) CanStore() bool { return n.IsWorking() && n.Mode == ModeActive }
+
+// IsWorking reports whether the node is up and its disk works. A nil node does not work.
+func (n *Node) IsWorking() bool { return n != nil && !n.IsDown && !n.IsFaulty }
 
 // Shard is the placement of one Raft group.
 type Shard struct {
@@ -78,6 +101,18 @@ type Shard struct {
 	IsMoving bool
 	// IsPinned exempts a shard that an operator moved from balancing.
 	IsPinned bool
+	// IsFenced makes every node refuse the shard's commands. A restore sets it for a shard that has no
+	// majority, and so cannot log a fence.
+	IsFenced bool
+	// Reinstated is a target replica that was departing until its move was reverted, or 0.
+	Reinstated base.ReplicaID
+	// RecoveredReplica is the replica from which `shard recover` last re-formed the group, or 0. Entries
+	// that were committed before may be missing since then. The group's terms start at RecoveryTerm.
+	RecoveredReplica base.ReplicaID
+	RecoveryTerm     uint64
+	// RecoverySource is the snapshot or recovery point that RecoveredReplica starts from. If it is
+	// empty, that replica continues the previous one on its node.
+	RecoverySource string
 	// LastSerial is the highest serial number given to a replica of the group.
 	LastSerial uint32
 	// InitialCount is the number of replicas that the group was created with.
@@ -150,6 +185,7 @@ type Topology struct {
 	ClusterID string
 	// Version counts the changes committed by the system group. Leader reports do not change it.
 	Version           uint64
+	ClusterVersion    base.ClusterVersion
 	Generation        base.Generation
 	ReplicationFactor int
 	RepositoryURL     string
@@ -159,6 +195,12 @@ type Topology struct {
 	Nodes []*Node
 	// RemovedNodes lists the nodes that an operator removed, so that they do not rejoin unaided.
 	RemovedNodes []base.NodeID
+	// LostNodes lists the nodes that have or had ModeLost.
+	LostNodes []base.NodeID
+	// RevokedCertificates lists the CertificateID of removed nodes.
+	RevokedCertificates []string
+	// IsReplacing is set while a restore is replacing the contents of Generation.
+	IsReplacing bool
 	// Documents holds the system group's documents whose key starts with cluster.SharedPrefix.
 	Documents map[string][]byte
 

@@ -21,10 +21,8 @@ func (n *Node) checkReady() error {
 		return cluster.ErrNotInitialized
 	case n.isStopping.Load():
 		return errors.New("this node is stopping")
-	case !n.Member.IsReady():
-		return errors.New("some replicas of this node have not found their leader yet")
 	}
-	return nil
+	return n.Member.CheckReady()
 }
 
 // openMember loads the node's identity.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
@@ -49,7 +50,7 @@ func (w stepWriter) Write(data []byte) (int, error) {
 			// The timeout keeps work that becomes urgent from waiting behind large reservations. It and
 			// Close end the pacing, not the write.
 			ctx, cancel := context.WithTimeout(w.engine.lifetime, maxPacingDelay)
-			_ = w.engine.options.Pacer.WaitForMaintenance(ctx, w.unpacedBytes)
+			_ = w.engine.options.Pacer.WaitForBytes(ctx, pace.PriorityMaintenance, w.unpacedBytes)
 			cancel()
 			w.unpacedBytes = 0
 		}

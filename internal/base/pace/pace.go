@@ -1,16 +1,18 @@
-// Package pace limits a node's background work (export, flush, compaction, replica transfer and
-// deletion) to a rate at which the latency of its foreground log syncs stays near the quiet level.
+// Package pace is a node's load controller. From measured delays it decides which writes to admit, and
+// how fast background work (replica transfer, backup, flush, compaction and scrub) may run.
 package pace
 
 import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
@@ -18,12 +20,37 @@ import (
 // exceeds the timer resolution, so that oversleeping does not reduce the rate.
 const maxCredit = 2 * time.Millisecond
 
-// Transfers and engine maintenance wait in separate queues. In one queue, a flush and three
-// compactions would leave an export a small fraction of the floor.
+// writeSampleInterval bounds how often a finished write takes the pacer's mutex.
+const writeSampleInterval = 500 * time.Microsecond
+
+// Priority is a class of background work.
+type Priority int
+
 const (
-	transferQueue = iota
-	maintenanceQueue
+	// PriorityRedundancy is for rebuilding, moving and restoring replicas.
+	PriorityRedundancy Priority = iota
+	// PriorityChanges is for the uploads that a recovery point or a snapshot waits for.
+	PriorityChanges
+	// PriorityMaintenance is for flushes and compactions.
+	PriorityMaintenance
+	// PriorityBulk is for whole copies and scans that something waits for.
+	PriorityBulk
+	// PriorityScrub is for work that nothing waits for.
+	PriorityScrub
+	priorityCount
+
+	transferQueue = PriorityBulk
 )
+
+// The priorities that have work divide the rate by weight. Each gets at least its fraction of the
+// floor, so that all work ends.
+var shares = [priorityCount]struct{ weight, floorFraction float64 }{
+	PriorityRedundancy:  {32, 1},
+	PriorityChanges:     {16, 1},
+	PriorityMaintenance: {6, 0.5},
+	PriorityBulk:        {8, 1},
+	PriorityScrub:       {1, 0.25},
+}
 
 var (
 	rateGauge = promauto.NewGauge(prometheus.GaugeOpts{
@@ -34,6 +61,10 @@ var (
 		Name: "stillpoint_background_bytes_total",
 		Help: "Bytes of paced background work.",
 	})
+	refusedWritesCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_overload_refusals_total",
+		Help: "Transactions and batches of writes that found their shard at its limit of writes in progress.",
+	})
 )
 
 // Options configures a Pacer. The zero value selects the defaults.
@@ -43,11 +74,16 @@ type Options struct {
 	FloorBytesPerSecond float64
 }
 
-// Pacer is shared by all background work of one node. A nil *Pacer is unpaced.
+// Pacer is the load controller of one node. A nil *Pacer limits nothing.
 type Pacer struct {
 	mutex      sync.Mutex
 	controller controller
-	queues     [2]queue
+	queues     [priorityCount]queue
+
+	gate   gateClock
+	shards [base.SlotCount]atomic.Pointer[groupAdmission]
+	// nextSampleTime is a reading of gate.
+	nextSampleTime atomic.Int64
 }
 
 // New returns a pacer. It starts no goroutine.
@@ -55,7 +91,7 @@ func New(options Options) *Pacer {
 	if options.FloorBytesPerSecond <= 0 {
 		options.FloorBytesPerSecond = 16 << 20
 	}
-	return &Pacer{controller: newController(options.FloorBytesPerSecond)}
+	return &Pacer{controller: newController(options.FloorBytesPerSecond), gate: gateClock{origin: time.Now()}}
 }
 
 // ObserveSync records the duration of one foreground log sync.
@@ -69,22 +105,29 @@ func (p *Pacer) ObserveSync(duration time.Duration) {
 	p.controller.observeSync(now, duration)
 }
 
-// Wait blocks until the caller may process byteCount bytes, or until ctx ends. It always yields the
-// processor. Callers pass about 256 KiB at a time, which bounds bursts of both I/O and CPU.
+// sampleWrite records the delay of a write that finished at the gate clock's time now.
+func (p *Pacer) sampleWrite(now, delay time.Duration) {
+	sampleTime := p.nextSampleTime.Load()
+	if int64(now) < sampleTime || !p.nextSampleTime.CompareAndSwap(sampleTime, int64(now+writeSampleInterval)) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.controller.observeWrite(time.Now(), delay)
+}
+
+// Wait is WaitForBytes with PriorityBulk.
 func (p *Pacer) Wait(ctx context.Context, byteCount int) error {
-	return p.waitInQueue(ctx, transferQueue, byteCount)
+	return p.WaitForBytes(ctx, PriorityBulk, byteCount)
 }
 
-// WaitForMaintenance is Wait for flushes and compactions.
-func (p *Pacer) WaitForMaintenance(ctx context.Context, byteCount int) error {
-	return p.waitInQueue(ctx, maintenanceQueue, byteCount)
-}
-
-func (p *Pacer) waitInQueue(ctx context.Context, queueIndex, byteCount int) error {
+// WaitForBytes blocks until the caller may process byteCount bytes, or until ctx ends. It always yields
+// the processor. Callers pass about 256 KiB at a time, which bounds bursts of both I/O and CPU.
+func (p *Pacer) WaitForBytes(ctx context.Context, priority Priority, byteCount int) error {
 	if p == nil {
 		return ctx.Err()
 	}
-	return sleepOrYield(ctx, p.reserve(time.Now(), queueIndex, byteCount))
+	return sleepOrYield(ctx, p.reserve(time.Now(), priority, byteCount))
 }
 
 func sleepOrYield(ctx context.Context, delay time.Duration) error {
@@ -96,18 +139,20 @@ func sleepOrYield(ctx context.Context, delay time.Duration) error {
 }
 
 // reserve grants byteCount bytes and returns the delay after which the caller may use them.
-func (p *Pacer) reserve(now time.Time, queueIndex, byteCount int) time.Duration {
+func (p *Pacer) reserve(now time.Time, priority Priority, byteCount int) time.Duration {
 	bytesCounter.Add(float64(byteCount))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	rate := p.controller.observeBackground(now, byteCount)
 	rateGauge.Set(rate)
-	if isShared := now.Sub(p.queues[1-queueIndex].nextStart) < windowDuration; isShared && queueIndex == transferQueue {
-		rate = max(rate/2, p.controller.floor)
-	} else if isShared {
-		rate /= 2
+	var totalWeight float64
+	for other := range priorityCount {
+		if other == priority || now.Sub(p.queues[other].nextStart) < adjustmentInterval/4 {
+			totalWeight += shares[other].weight
+		}
 	}
-	return p.queues[queueIndex].reserve(now, byteCount, rate)
+	share := shares[priority]
+	return p.queues[priority].reserve(now, byteCount, max(rate*share.weight/totalWeight, p.controller.floor*share.floorFraction))
 }
 
 // queue spaces grants by their sizes. nextStart is the time at which all of them are paid for.

@@ -25,6 +25,8 @@ type diskModel struct {
 	burstBytes     float64
 	// noiseFraction of the syncs take ten times as long, whatever the background does.
 	noiseFraction float64
+	// stallFraction of the syncs take 30 ms longer, whatever the background does.
+	stallFraction float64
 }
 
 type simulation struct {
@@ -55,6 +57,9 @@ func (s *simulation) runForeground(pacer *Pacer, duration time.Duration) time.Du
 		if random.Float64() < s.noiseFraction {
 			syncTime *= 10
 		}
+		if s.stallFraction > 0 && random.Float64() < s.stallFraction {
+			syncTime += 30 * time.Millisecond
+		}
 		time.Sleep(syncTime + s.enqueue(8<<10))
 		pacer.ObserveSync(time.Since(start))
 		for ; !arrival.After(start); arrival = arrival.Add(500 * time.Microsecond) {
@@ -65,20 +70,16 @@ func (s *simulation) runForeground(pacer *Pacer, duration time.Duration) time.Du
 	return latencies[len(latencies)*99/100]
 }
 
-// simulateExport returns the ratio of the p99 during exportDuration of background writes to the quiet
+// simulateExport returns the ratio of the p99 during duration of background writes to the quiet
 // p99, and the background rate. The writer may be 4 MiB ahead of the disk, as with writeback.
-func simulateExport(t *testing.T, disk diskModel, pacer *Pacer) (latencyRatio, bytesPerSecond float64) {
-	return simulateWork(t, disk, pacer, pacer.NewExportPacer().Wait, exportDuration)
-}
-
-func simulateWork(t *testing.T, disk diskModel, pacer *Pacer, wait func(context.Context, int) error, duration time.Duration) (latencyRatio, bytesPerSecond float64) {
+func simulateExport(t *testing.T, disk diskModel, pacer *Pacer, duration time.Duration) (latencyRatio, bytesPerSecond float64) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{diskModel: disk}
 		quietLatency := s.runForeground(pacer, 10*time.Second)
 		ctx, cancel := context.WithCancel(t.Context())
 		var background sync.WaitGroup
 		background.Go(func() {
-			for wait(ctx, stepBytes) == nil {
+			for pacer.WaitForBytes(ctx, PriorityBulk, stepBytes) == nil {
 				bytesPerSecond += stepBytes / duration.Seconds()
 				time.Sleep(max(100*time.Microsecond, s.enqueue(stepBytes)-time.Duration(4<<20/disk.bytesPerSecond*1e9)))
 			}
@@ -100,22 +101,22 @@ func TestBackgroundWorkLeavesLatencyNearQuiet(t *testing.T) {
 		{diskModel{bytesPerSecond: 100e6, burstBytes: 256 << 10}, 40e6},
 		{diskModel{bytesPerSecond: 100e6, burstBytes: 2 << 20, noiseFraction: 0.003}, 30e6},
 		{diskModel{bytesPerSecond: 1000e6}, 300e6},
+		{diskModel{bytesPerSecond: 1000e6, stallFraction: 0.0005}, 200e6},
 	} {
-		if ratio, rate := simulateExport(t, test.disk, New(Options{})); ratio > 1.25 || rate < test.minRate {
+		if ratio, rate := simulateExport(t, test.disk, New(Options{}), exportDuration); ratio > 1.25 || rate < test.minRate {
 			t.Errorf("p99 ratio = %.2f at %.0f B/s, expected at most 1.25 at %.0f or more", ratio, rate, test.minRate)
 		}
-		pacer := New(Options{})
-		if ratio, rate := simulateWork(t, test.disk, pacer, pacer.Wait, time.Minute); ratio > 1.25 || rate < test.minRate {
+		if ratio, rate := simulateExport(t, test.disk, New(Options{}), time.Minute); ratio > 1.25 || rate < test.minRate {
 			t.Errorf("p99 ratio of a transfer = %.2f at %.0f B/s, expected at most 1.25 at %.0f or more", ratio, rate, test.minRate)
 		}
-		if ratio, _ := simulateExport(t, test.disk, nil); ratio < 2 {
+		if ratio, _ := simulateExport(t, test.disk, nil, 10*time.Second); ratio < 2 && test.disk.stallFraction == 0 {
 			t.Errorf("unpaced p99 ratio = %.2f, expected the model to show at least 2", ratio)
 		}
 	}
 }
 
 func TestCongestedDiskStillGetsFloor(t *testing.T) {
-	if _, rate := simulateExport(t, diskModel{bytesPerSecond: 20e6}, New(Options{})); rate < 0.95*floorRate {
+	if _, rate := simulateExport(t, diskModel{bytesPerSecond: 20e6}, New(Options{}), exportDuration); rate < 0.95*floorRate {
 		t.Fatalf("rate = %.0f B/s, expected the floor of %d", rate, floorRate)
 	}
 }
@@ -138,12 +139,12 @@ func TestMaintenanceLeavesTransferItsFloor(t *testing.T) {
 		for range 4 {
 			others.Go(func() {
 				for err := error(nil); err == nil; {
-					err = pacer.WaitForMaintenance(ctx, 2*stepBytes)
+					err = pacer.WaitForBytes(ctx, PriorityMaintenance, 2*stepBytes)
 				}
 			})
 		}
 		var rate float64
-		for pacer.Wait(ctx, stepBytes) == nil {
+		for pacer.WaitForBytes(ctx, PriorityBulk, stepBytes) == nil {
 			rate += stepBytes / duration.Seconds()
 		}
 		if rate < 0.95*floorRate || rate > 1.2*floorRate {
@@ -156,7 +157,7 @@ func TestIdleForegroundLiftsLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, start := New(Options{}), time.Now()
 		for range 4 << 30 / stepBytes {
-			if err := pacer.Wait(t.Context(), stepBytes); err != nil {
+			if err := pacer.WaitForBytes(t.Context(), PriorityBulk, stepBytes); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -166,55 +167,37 @@ func TestIdleForegroundLiftsLimit(t *testing.T) {
 	})
 }
 
-// measureExport returns the duration of an export of byteCount bytes, and of its upload, beside a
-// foreground whose latency is constant.
-func measureExport(t *testing.T, byteCount int, isForegroundIdle bool) (exportTime, uploadTime time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
-		pacer := New(Options{})
-		ctx, cancel := context.WithCancel(t.Context())
-		var foreground sync.WaitGroup
-		defer foreground.Wait()
-		defer cancel()
-		foreground.Go(func() {
-			for ; ctx.Err() == nil && !isForegroundIdle; time.Sleep(10 * time.Millisecond) {
-				pacer.ObserveSync(time.Millisecond)
-			}
-		})
-		time.Sleep(time.Second)
-		export := pacer.NewExportPacer()
-		measure := func(wait func(context.Context, int) error, byteCount int) time.Duration {
-			start := time.Now()
-			for range byteCount / stepBytes {
-				if err := wait(ctx, stepBytes); err != nil {
-					t.Fatal(err)
-				}
-			}
-			return time.Since(start)
-		}
-		exportTime, uploadTime = measure(export.Wait, byteCount), measure(export.WaitForUpload, 8<<20)
-	})
-	return exportTime, uploadTime
-}
-
-func TestExportRateGrowsWithItsSize(t *testing.T) {
-	if exportTime, uploadTime := measureExport(t, 4<<20, false); exportTime < 900*time.Millisecond || uploadTime < time.Second {
-		t.Errorf("an export of 4 MiB took %v and an upload of 8 MiB %v, expected a second or more each", exportTime, uploadTime)
-	}
-	if exportTime, _ := measureExport(t, 75<<30, false); exportTime > 3*time.Minute {
-		t.Errorf("an export of 75 GiB took %v, expected at most 3 minutes", exportTime)
-	}
-	if exportTime, uploadTime := measureExport(t, 1<<30, true); exportTime+uploadTime > time.Second {
-		t.Errorf("an idle node took %v for 1 GiB, expected at most a second", exportTime+uploadTime)
-	}
-}
-
 func TestWaitEndsWithContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := New(Options{})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		if err := errors.Join(pacer.Wait(ctx, 1<<30), pacer.Wait(ctx, 1)); !errors.Is(err, context.DeadlineExceeded) {
+		if err := errors.Join(pacer.WaitForBytes(ctx, PriorityBulk, 1<<30), pacer.WaitForBytes(ctx, PriorityBulk, 1)); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("error = %v, expected DeadlineExceeded", err)
+		}
+	})
+}
+
+func TestRedundancyGetsMostOfTheRateAndNoPriorityStarves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = time.Minute
+		pacer, disk := New(Options{}), &simulation{diskModel: diskModel{bytesPerSecond: 500e6}}
+		ctx, cancel := context.WithCancel(t.Context())
+		var rates [priorityCount]float64
+		var workers sync.WaitGroup
+		for _, priority := range []Priority{PriorityRedundancy, PriorityBulk, PriorityScrub} {
+			workers.Go(func() {
+				for pacer.WaitForBytes(ctx, priority, stepBytes) == nil {
+					rates[priority] += stepBytes / duration.Seconds()
+					time.Sleep(disk.enqueue(stepBytes))
+				}
+			})
+		}
+		disk.runForeground(pacer, duration)
+		cancel()
+		workers.Wait()
+		if rates[PriorityRedundancy] < 2*rates[PriorityBulk] || rates[PriorityBulk] < floorRate || rates[PriorityScrub] < floorRate/4 {
+			t.Fatalf("rates by priority = %.0f, expected redundancy to get twice the bulk rate, and each priority its floor", rates)
 		}
 	})
 }

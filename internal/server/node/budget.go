@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -17,17 +18,38 @@ const (
 	fixedHeapBytes = 32 << 20
 )
 
-// Budget divides Config.MemoryBytes. Replication sizes its queues from the total, and the
-// remainder is for the tables that pins retain and headroom for the garbage collector.
+// Budget divides Config.MemoryBytes. The remainder is for the memtables that pins retain, and
+// headroom for the garbage collector.
 type Budget struct {
 	// EngineBytes bounds unflushed writes and cached blocks.
 	EngineBytes int64
-	// ClientBytes bounds the requests and replies that client connections hold.
+	// ClientBytes is the limit of Clients.
 	ClientBytes int64
+	// Clients holds the requests and replies of client connections.
+	Clients *memory.Account
+	// Replication holds proposals, log frames, unapplied entries, the log index and catch-up messages.
+	Replication *memory.Account
+	// Apply holds the writes of batches that are not yet committed.
+	Apply *memory.Account
+	// Transactions holds the state of transactions in progress.
+	Transactions *memory.Account
+	// Transfers holds the buffers of replica transfers and restores.
+	Transfers *memory.Account
+	// Backup holds the buffers of uploads and of the repository's scrub.
+	Backup *memory.Account
 }
 
 func newBudget(memoryBytes int64) Budget {
-	return Budget{EngineBytes: (computeAllocatableBytes(memoryBytes) - fixedHeapBytes) / 2, ClientBytes: memoryBytes / 8}
+	return Budget{
+		EngineBytes:  (computeAllocatableBytes(memoryBytes) - fixedHeapBytes) / 2,
+		ClientBytes:  memoryBytes / 8,
+		Clients:      memory.NewAccount(memoryBytes / 8),
+		Replication:  memory.NewAccount(memoryBytes / 8),
+		Apply:        memory.NewAccount(memoryBytes / 16),
+		Transactions: memory.NewAccount(memoryBytes / 32),
+		Transfers:    memory.NewAccount(memoryBytes / 32),
+		Backup:       memory.NewAccount(memoryBytes / 16),
+	}
 }
 
 func computeAllocatableBytes(memoryBytes int64) int64 {

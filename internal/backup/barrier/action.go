@@ -36,9 +36,6 @@ type CloseGate struct {
 	Generation  base.Generation
 	Leaderships []Leadership
 	Timeout     time.Duration
-	// ShouldPauseLog also stops the replication of writes while the gate is closed. That frees CPU for
-	// the barrier, but the hold then adds to the commit latency and does not overlap it.
-	ShouldPauseLog bool
 }
 
 // OpenGate opens the apply gate if it is closed.

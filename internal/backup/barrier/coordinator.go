@@ -56,6 +56,8 @@ type memberState struct {
 	// reportRound is the round of the newest report, or 0.
 	reportRound uint32
 	incarnation uint64
+	// relay is the root of the branch through which the first report came. It may be node.
+	relay base.NodeID
 	// leaderships holds the reported shards until the probe, and then the assigned ones.
 	leaderships    []Leadership
 	pieces         []Piece
@@ -81,6 +83,8 @@ type Coordinator struct {
 	claims            []claim
 	claimedShardCount int
 	probeCount        int
+	// relays[i] holds the root of each candidate's branch in round i+1 of PREPARE.
+	relays []map[base.NodeID]base.NodeID
 	// These count the other nodes, members or not, by how fast they answered the first PREPARE.
 	timelyReportCount, lateReportCount int
 	// probeFailure is a relay's explanation of why the current probe will time out.

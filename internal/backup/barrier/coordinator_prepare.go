@@ -30,15 +30,47 @@ func (c *Coordinator) sendPrepare(now time.Duration) {
 		silent = slices.Concat(silent[offset:], silent[:offset])
 	}
 	c.round++
-	c.tree = buildTree(append(responsive, silent...), c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
+	if c.round%2 != 0 || !c.planDetours(responsive, silent) {
+		c.tree = buildTree(append(responsive, silent...), c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
+	}
+	relays := make(map[base.NodeID]base.NodeID, len(c.members))
+	for _, nodes := range c.tree {
+		for _, node := range nodes {
+			relays[node] = nodes[0]
+		}
+	}
+	c.relays = append(c.relays, relays)
 	c.deadline = min(now+discoveryInterval*time.Duration(c.round), c.status.Phases[0].StartTime+discoveryTimeout)
 	c.sendToTree(Message{Kind: KindPrepare, Round: c.round, Generation: c.plan.Generation}, func(*memberState) Assignment { return Assignment{} })
+}
+
+// planDetours builds a tree in which each silent candidate has a responsive relay, other than its
+// parent in the previous round: only the link to that parent may be down. It reports whether there is a relay.
+func (c *Coordinator) planDetours(responsive, silent []base.NodeID) bool {
+	tree := buildTree(responsive, c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
+	relayCount := len(tree)
+	if slices.Contains(responsive, c.plan.Attempt.Coordinator) {
+		relayCount--
+	}
+	if relayCount == 0 {
+		return false
+	}
+	previousRelays := c.relays[len(c.relays)-1]
+	for index, node := range silent {
+		branchIndex := (index + int(c.round/2)) % relayCount
+		if tree[branchIndex][0] == previousRelays[node] {
+			branchIndex = (branchIndex + 1) % relayCount
+		}
+		tree[branchIndex] = append(tree[branchIndex], node)
+	}
+	c.tree = tree
+	return true
 }
 
 // receiveReport starts the probe as soon as every shard has a leader. Candidates that have not
 // answered by then are not members. Of two claims to a shard, the lower term is a deposed leader's.
 func (c *Coordinator) receiveReport(now time.Duration, member *memberState, report *Message) {
-	if c.probeCount > 0 || report.Round <= member.reportRound {
+	if c.probeCount > 0 || report.Round <= member.reportRound || report.Round > c.round {
 		return
 	}
 	for _, leadership := range member.leaderships {
@@ -46,6 +78,9 @@ func (c *Coordinator) receiveReport(now time.Duration, member *memberState, repo
 			current.member = nil
 			c.claimedShardCount--
 		}
+	}
+	if member.reportRound == 0 || c.membersByNode[member.relay].reportRound == 0 {
+		member.relay = c.relays[report.Round-1][member.node]
 	}
 	member.reportRound, member.incarnation, member.leaderships = report.Round, report.Incarnation, nil
 	for _, leadership := range report.Leaderships {
@@ -58,14 +93,24 @@ func (c *Coordinator) receiveReport(now time.Duration, member *memberState, repo
 		c.claims[leadership.Shard-1] = claim{member: member, term: leadership.Term}
 		member.leaderships = append(member.leaderships, leadership)
 	}
-	if c.claimedShardCount == len(c.claims) {
+	if c.claimedShardCount == len(c.claims) && c.findSilentRelay() == nil {
 		c.slowestRoundTrip = now - c.status.Phases[0].StartTime
 		c.selectMembers()
 		c.sendProbe(now)
 	}
 }
 
-// selectMembers assigns each shard to its leader and releases the other candidates.
+// findSilentRelay returns the relay of a leader whose own report has not arrived, or nil.
+func (c *Coordinator) findSilentRelay() *memberState {
+	for _, member := range c.members {
+		if relay := c.membersByNode[member.relay]; len(member.leaderships) > 0 && relay.reportRound == 0 {
+			return relay
+		}
+	}
+	return nil
+}
+
+// selectMembers assigns each shard to its leader, and releases the candidates that neither lead nor relay.
 func (c *Coordinator) selectMembers() {
 	for _, member := range c.members {
 		member.leaderships = nil
@@ -73,22 +118,48 @@ func (c *Coordinator) selectMembers() {
 	for index, current := range c.claims {
 		current.member.leaderships = append(current.member.leaderships, Leadership{Shard: base.ShardID(index + 1), Term: current.term})
 	}
-	var nodes, others []base.NodeID
+	isRelay := map[base.NodeID]bool{}
 	for _, member := range c.members {
 		if len(member.leaderships) > 0 {
-			nodes = append(nodes, member.node)
-		} else {
-			others = append(others, member.node)
+			isRelay[member.relay] = true
 		}
 	}
+	var others []base.NodeID
+	c.members = slices.DeleteFunc(c.members, func(member *memberState) bool {
+		if len(member.leaderships) > 0 || isRelay[member.node] {
+			return false
+		}
+		others = append(others, member.node)
+		delete(c.membersByNode, member.node)
+		return true
+	})
 	c.tree = buildTree(others, c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
 	c.sendEnd()
-	for _, node := range others {
-		delete(c.membersByNode, node)
+	c.buildMemberTree()
+	c.status.MemberCount = len(c.members)
+}
+
+// buildMemberTree uses only links that a report has crossed.
+func (c *Coordinator) buildMemberTree() {
+	c.tree = nil
+	branchIndexes := map[base.NodeID]int{}
+	for _, member := range c.members {
+		if member.node == c.plan.Attempt.Coordinator || len(member.leaderships) == 0 {
+			continue
+		}
+		if _, hasBranch := branchIndexes[member.relay]; !hasBranch {
+			branchIndexes[member.relay] = len(c.tree)
+			c.tree = append(c.tree, branch{member.relay})
+		}
 	}
-	c.members = slices.DeleteFunc(c.members, func(member *memberState) bool { return len(member.leaderships) == 0 })
-	c.tree = buildTree(nodes, c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
-	c.status.MemberCount = len(nodes)
+	for _, member := range c.members {
+		if _, isRoot := branchIndexes[member.node]; !isRoot && member.node != c.plan.Attempt.Coordinator {
+			c.tree[branchIndexes[member.relay]] = append(c.tree[branchIndexes[member.relay]], member.node)
+		}
+	}
+	if c.membersByNode[c.plan.Attempt.Coordinator] != nil {
+		c.tree = append(c.tree, branch{c.plan.Attempt.Coordinator})
+	}
 }
 
 func (c *Coordinator) sendProbe(now time.Duration) {
@@ -142,7 +213,7 @@ func (c *Coordinator) finishProbe(now time.Duration) {
 	}
 	c.holdTimeout = min(max(holdTimeoutPerRoundTrip*c.slowestRoundTrip, c.plan.HoldTimeout), longestHoldTimeout)
 	c.startPhase(now, PhaseAcquire)
-	request := Message{Kind: KindAcquire, Attempt: c.plan.Attempt, HoldTimeout: c.holdTimeout, IsOverloaded: c.probeCount > 1}
+	request := Message{Kind: KindAcquire, Attempt: c.plan.Attempt, HoldTimeout: c.holdTimeout}
 	for _, nodes := range c.tree {
 		c.sends = append(c.sends, c.clockOffsets.addressAcquire(nodes[0], request, now))
 	}
@@ -178,6 +249,9 @@ func (c *Coordinator) handlePrepareTimeout(now time.Duration) {
 }
 
 func (c *Coordinator) explainMissingLeader() Failure {
+	if c.claimedShardCount == len(c.claims) {
+		return newFailure(c.findSilentRelay().node, CauseSlowMember, "PREPARE was not answered within %v", discoveryTimeout)
+	}
 	index := slices.IndexFunc(c.claims, func(current claim) bool { return current.member == nil })
 	missingCount := len(c.claims) - c.claimedShardCount
 	if index < len(c.plan.KnownLeaders) {

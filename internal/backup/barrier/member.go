@@ -70,11 +70,10 @@ func (n *Node) acceptProbe(now time.Duration, from base.NodeID, request *Message
 	n.collect(now, Message{Kind: KindReady, Round: n.round, Origin: n.id})
 }
 
-func (n *Node) acquire(now time.Duration, isOverloaded bool) {
+func (n *Node) acquire(now time.Duration) {
 	n.step, n.holdStartTime, n.nextHoldTime = stepClosingGate, now, now+MinHoldInterval
 	n.deadline = now + n.holdTimeout
-	n.actions = append(n.actions, CloseGate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships, Timeout: n.deadline - now,
-		ShouldPauseLog: isOverloaded})
+	n.actions = append(n.actions, CloseGate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships, Timeout: n.deadline - now})
 }
 
 // OnGateClosed answers CloseGate. appliedTerms has one entry for each of its leaderships: the term

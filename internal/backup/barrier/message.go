@@ -39,7 +39,7 @@ const (
 	KindRefusal
 )
 
-const messageVersion = 2
+const messageVersion = 3
 
 // Assignment is the part of a request that concerns one node.
 type Assignment struct {
@@ -63,8 +63,6 @@ type Message struct {
 	// Time is the sender's monotonic time in a confirmation. In KindAcquire, it is the start of the hold
 	// window in the receiver's.
 	Time time.Duration
-	// IsOverloaded, in KindAcquire, means that a probe exceeded its limit.
-	IsOverloaded bool
 	// Assignments lists the receiver and then the nodes that it relays the request to. It is empty
 	// in KindAcquire and KindCut, which follow the tree of KindProbe.
 	Assignments []Assignment
@@ -94,7 +92,7 @@ func (m *Message) IsForCoordinator(receiver base.NodeID) bool {
 func (m *Message) Encode() []byte {
 	buffer := appendIntegers(append(make([]byte, 0, 64), messageVersion, byte(m.Kind)),
 		m.Attempt.Term, m.Attempt.Number, uint64(m.Attempt.Coordinator), uint64(m.Round), uint64(m.Generation),
-		uint64(m.HoldTimeout), uint64(m.Time), encodeFlag(m.IsOverloaded), uint64(m.Origin), m.Incarnation, uint64(m.Slowest.Node), uint64(m.Slowest.Duration),
+		uint64(m.HoldTimeout), uint64(m.Time), uint64(m.Origin), m.Incarnation, uint64(m.Slowest.Node), uint64(m.Slowest.Duration),
 		uint64(m.LongestHold.Node), uint64(m.LongestHold.Duration), uint64(m.FirstPieceIndex),
 		uint64(m.ProcessedBytes), encodeFlag(m.IsFinished), uint64(m.Failure.Node))
 	buffer = base.AppendBytes(base.AppendBytes(buffer, []byte(m.Failure.Cause)), []byte(m.Failure.Detail))
@@ -136,7 +134,7 @@ func appendLeaderships(buffer []byte, leaderships []Leadership) []byte {
 func DecodeMessage(data []byte) (Message, error) {
 	decoder := base.NewDecoder(data)
 	if version := decoder.ReadUint8(); version != messageVersion {
-		return Message{}, fmt.Errorf("barrier message has version %d, expected %d: %w", version, messageVersion, base.ErrCorrupt)
+		return Message{}, fmt.Errorf("barrier message has version %d, expected %d: %w", version, messageVersion, base.ErrUnknownVersion)
 	}
 	readNode := func() base.NodeID { return base.NodeID(decoder.ReadUvarint()) }
 	readDuration := func() time.Duration { return time.Duration(decoder.ReadUvarint()) }
@@ -147,7 +145,6 @@ func DecodeMessage(data []byte) (Message, error) {
 		Generation:      base.Generation(decoder.ReadUvarint()),
 		HoldTimeout:     readDuration(),
 		Time:            readDuration(),
-		IsOverloaded:    decoder.ReadUvarint() != 0,
 		Origin:          readNode(),
 		Incarnation:     decoder.ReadUvarint(),
 		Slowest:         Measurement{Node: readNode(), Duration: readDuration()},

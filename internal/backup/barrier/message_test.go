@@ -7,7 +7,7 @@ import (
 )
 
 var fullMessage = Message{
-	Kind: KindProgress, Attempt: AttemptID{Term: 1, Number: 2, Coordinator: 3}, Round: 4, Generation: 5, HoldTimeout: 6, Time: 25, IsOverloaded: true,
+	Kind: KindProgress, Attempt: AttemptID{Term: 1, Number: 2, Coordinator: 3}, Round: 4, Generation: 5, HoldTimeout: 6, Time: 25,
 	Assignments: []Assignment{{Node: 7, Incarnation: 8, Leaderships: []Leadership{{Shard: 9, Term: 10}}, PieceCount: 11}},
 	Origin:      12, Incarnation: 13, Leaderships: []Leadership{{Shard: 14, Term: 15}},
 	Slowest: Measurement{Node: 16, Duration: 17}, LongestHold: Measurement{Node: 18, Duration: 19},

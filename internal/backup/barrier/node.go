@@ -166,7 +166,7 @@ func (n *Node) receiveAcquire(now time.Duration, request Message) {
 	}
 	// The relay gives up before the hold timers fire, so that the abort names the straggler.
 	n.startCollection(now, KindHeld, 0, n.holdTimeout*4/5)
-	n.acquire(now, request.IsOverloaded)
+	n.acquire(now)
 }
 
 func (n *Node) startCollection(now time.Duration, kind Kind, round uint32, timeout time.Duration) {

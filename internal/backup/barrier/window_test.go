@@ -73,7 +73,7 @@ func TestSlowProbesOfDifferentNodesDoNotStopTheAttempt(t *testing.T) {
 	c.expectSuccess()
 }
 
-func TestOverloadedClusterCutsWithItsLogsPaused(t *testing.T) {
+func TestOverloadedClusterCuts(t *testing.T) {
 	c := newTestCluster(t, treeServerCount)
 	c.intercept = func(from base.NodeID, send Send) time.Duration {
 		if send.Message.Kind == KindReady && from == leafID-base.NodeID(send.Message.Round%2) {
@@ -82,9 +82,4 @@ func TestOverloadedClusterCutsWithItsLogsPaused(t *testing.T) {
 		return 0
 	}
 	c.expectSuccess()
-	for _, send := range c.sent {
-		if send.Message.Kind == KindAcquire && !send.Message.IsOverloaded {
-			t.Errorf("ACQUIRE for node %d has IsOverloaded = false, expected true", send.To)
-		}
-	}
 }

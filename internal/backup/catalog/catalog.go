@@ -161,6 +161,13 @@ type MemberTiming struct {
 	DurationMillis float64     `json:"duration_ms"`
 }
 
+// The ids of the cluster's own requests start with InternalRequestPrefix, which clients cannot use.
+const (
+	InternalRequestPrefix = "internal/"
+	// SafetyRequestPrefix makes a request one for a safety snapshot.
+	SafetyRequestPrefix = InternalRequestPrefix + "safety/"
+)
+
 // Request is one demand for a snapshot. It is served by the attempts FirstNumber to LastNumber,
 // all of which start after it arrived. An attempt serves all the requests that wait at its start.
 type Request struct {

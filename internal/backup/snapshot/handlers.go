@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/cluster"
@@ -56,6 +57,9 @@ func handleQuery[Response any](s *Service, server *admin.Server, route admin.Rou
 }
 
 func (c *coordinator) handleCreate(ctx context.Context, request CreateRequest) (CreateResponse, error) {
+	if strings.HasPrefix(request.RequestID, catalog.InternalRequestPrefix) {
+		return CreateResponse{}, admin.Errorf(admin.ErrInvalid, "request_id must not start with %q", catalog.InternalRequestPrefix)
+	}
 	requestTime := c.readClock().Wall
 	ctx, cancel := context.WithTimeout(ctx, createWaitDuration)
 	defer cancel()

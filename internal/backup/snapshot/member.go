@@ -15,20 +15,18 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// member carries out the actions of a barrier.Node. ACQUIRE and CUT run to completion on the
-// goroutine that read them from the network, so a hold waits for no scheduler hand-off.
+// member implements barrier.Server. ACQUIRE and CUT run to completion on the goroutine that read
+// them from the network, so a hold waits for no scheduler hand-off.
 type member struct {
 	*Service
 	id base.NodeID
 
 	mutex    sync.Mutex
 	node     *barrier.Node
+	executor *barrier.Executor
 	timer    *time.Timer
 	isClosed bool
 
-	hold          *multiraft.Hold
-	holdStartTime time.Time
-	holdTimeout   time.Duration
 	// pin passes to the export goroutine when that starts.
 	pin          *storage.Pin
 	cancelExport context.CancelFunc
@@ -38,6 +36,7 @@ type member struct {
 func newMember(service *Service) *member {
 	id := service.config.Member.GetID()
 	m := &member{Service: service, id: id, node: barrier.NewNode(id, rand.Uint64())}
+	m.executor = barrier.NewExecutor(m.node, m)
 	m.timer = time.AfterFunc(barrier.Never, func() { m.handle(m.node.Tick) })
 	return m
 }
@@ -46,8 +45,7 @@ func (m *member) close() {
 	m.mutex.Lock()
 	m.isClosed = true
 	m.timer.Stop()
-	m.openGate()
-	m.unpin()
+	m.executor.Close()
 	m.mutex.Unlock()
 	m.exports.Wait()
 }
@@ -56,106 +54,71 @@ func (m *member) close() {
 func (m *member) handle(event func(now time.Duration) []barrier.Action) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.isClosed {
-		return
+	if !m.isClosed {
+		m.executor.Handle(event)
+		m.resetTimer(m.timer, m.node.GetDeadline())
 	}
-	for actions := event(m.getMonotonicTime()); len(actions) > 0; {
-		actions = append(actions[1:], m.execute(actions[0])...)
-	}
-	m.resetTimer(m.timer, m.node.GetDeadline())
 }
 
-// execute starts one action. If that has an immediate answer, it returns the actions that follow from it.
-func (m *member) execute(action barrier.Action) []barrier.Action {
-	switch action := action.(type) {
-	case barrier.Send:
-		m.send(action)
-	case barrier.SuspendChanges:
-		m.config.Host.SuspendChanges(action.Timeout)
-	case barrier.ResumeChanges:
-		m.config.Host.ResumeChanges()
-	case barrier.ListLeaderships:
-		if fault.Inject(PointMemberPrepare) == nil {
-			return m.node.OnLeadershipsListed(m.getMonotonicTime(), action.Attempt, m.listLeaderships(action.Generation))
-		}
-	case barrier.CloseGate:
-		appliedTerms, err := m.closeGate(action)
-		return m.node.OnGateClosed(m.getMonotonicTime(), action.Attempt, appliedTerms, err)
-	case barrier.OpenGate:
-		m.openGate()
-	case barrier.Pin:
-		return m.cut(action)
-	case barrier.Validate:
-		go func() {
-			err := m.confirmLeaderships(action)
-			m.handle(func(now time.Duration) []barrier.Action { return m.node.OnValidated(now, action.Attempt, err) })
-		}()
-	case barrier.Export:
-		m.startExport(action)
-	case barrier.Unpin:
-		m.unpin()
-	}
-	return nil
+func (m *member) GetMonotonicTime() time.Duration      { return m.getMonotonicTime() }
+func (m *member) SendMessage(send barrier.Send)        { m.send(send) }
+func (m *member) SuspendChanges(timeout time.Duration) { m.config.Host.SuspendChanges(timeout) }
+func (m *member) ResumeChanges()                       { m.config.Host.ResumeChanges() }
+
+func (m *member) GetServingTerm(group base.GroupID) (uint64, bool) {
+	return m.config.Host.GetServingTerm(group)
 }
 
-// listLeaderships omits a shard whose new leader has yet to apply an entry of its term: ACQUIRE
-// would be refused for it, whereas PREPARE can ask again at no cost to writers.
-func (m *member) listLeaderships(generation base.Generation) (leaderships []barrier.Leadership) {
-	for _, replica := range m.config.Host.ListReplicas() {
-		if replica.IsServing && replica.Group.Generation() == generation {
-			leaderships = append(leaderships, barrier.Leadership{Shard: replica.Group.Shard(), Term: replica.Term})
-		}
-	}
-	return leaderships
-}
-
-func (m *member) closeGate(action barrier.CloseGate) (appliedTerms []uint64, err error) {
-	m.holdStartTime, m.holdTimeout = time.Now(), action.Timeout
-	if m.hold, err = m.config.Host.Hold(action.Timeout); err != nil {
+func (m *member) ListGroups() (groups []base.GroupID, err error) {
+	if err := fault.Inject(PointMemberPrepare); err != nil {
 		return nil, err
 	}
-	if action.ShouldPauseLog {
-		m.hold.PauseLog()
+	for _, replica := range m.config.Host.ListReplicas() {
+		groups = append(groups, replica.Group)
+	}
+	return groups, nil
+}
+
+// timedHold reports the duration of a hold when it is released.
+type timedHold struct {
+	hold      *multiraft.Hold
+	startTime time.Time
+	timeout   time.Duration
+}
+
+func (h timedHold) IsUnbroken() bool { return h.hold.IsUnbroken() || !isBarrierEnabled }
+
+func (h timedHold) Release() {
+	h.hold.Release()
+	holdSeconds.Observe(min(time.Since(h.startTime), h.timeout).Seconds())
+}
+
+func (m *member) CloseGate(timeout time.Duration) (barrier.Hold, error) {
+	startTime := time.Now()
+	hold, err := m.config.Host.Hold(timeout)
+	if err != nil {
+		return nil, err
 	}
 	window.MarkBarrier()
 	if !isBarrierEnabled {
-		m.hold.Release()
+		hold.Release()
 	}
-	appliedTerms = make([]uint64, len(action.Leaderships))
-	for index, leadership := range action.Leaderships {
-		if term, isServing := m.config.Host.GetServingTerm(base.NewGroupID(action.Generation, leadership.Shard)); isServing {
-			appliedTerms[index] = term
-		}
+	if err := fault.Inject(PointMemberAcquire); err != nil {
+		hold.Release()
+		return nil, err
 	}
-	return appliedTerms, fault.Inject(PointMemberAcquire)
+	return timedHold{hold, startTime, timeout}, nil
 }
 
-func (m *member) openGate() {
-	if m.hold != nil {
-		m.hold.Release()
-		m.hold = nil
-		holdSeconds.Observe(min(time.Since(m.holdStartTime), m.holdTimeout).Seconds())
+func (m *member) PinGroups(groups []base.GroupID) (err error) {
+	if err := fault.Inject(PointMemberCut); err != nil {
+		return err
 	}
+	m.pin, err = m.config.Engine.Pin(groups)
+	return err
 }
 
-func (m *member) cut(action barrier.Pin) []barrier.Action {
-	err := fault.Inject(PointMemberCut)
-	if err == nil {
-		m.pin, err = m.pinShards(action.Generation, action.Leaderships)
-	}
-	isHoldUnbroken := m.hold.IsUnbroken() || !isBarrierEnabled
-	return m.node.OnPinned(m.getMonotonicTime(), action.Attempt, isHoldUnbroken, err)
-}
-
-func (m *member) pinShards(generation base.Generation, leaderships []barrier.Leadership) (*storage.Pin, error) {
-	groups := make([]base.GroupID, len(leaderships))
-	for index, leadership := range leaderships {
-		groups[index] = base.NewGroupID(generation, leadership.Shard)
-	}
-	return m.config.Engine.Pin(groups)
-}
-
-func (m *member) unpin() {
+func (m *member) ReleasePin() {
 	if m.pin != nil {
 		m.pin.Close()
 	}
@@ -165,16 +128,23 @@ func (m *member) unpin() {
 	m.pin, m.cancelExport = nil, nil
 }
 
-func (m *member) confirmLeaderships(action barrier.Validate) error {
+func (m *member) StartValidation(attempt barrier.AttemptID, leaderships []barrier.GroupTerm) {
+	go func() {
+		err := m.confirmLeaderships(leaderships)
+		m.handle(func(now time.Duration) []barrier.Action { return m.node.OnValidated(now, attempt, err) })
+	}()
+}
+
+func (m *member) confirmLeaderships(leaderships []barrier.GroupTerm) error {
 	if err := fault.Inject(PointMemberValidate); err != nil {
 		return err
 	}
 	var pending sync.WaitGroup
-	pending.Add(len(action.Leaderships))
+	pending.Add(len(leaderships))
 	done := multiraft.CompleterFunc(pending.Done)
-	confirmations := make([]*multiraft.Confirmation, len(action.Leaderships))
-	for index, leadership := range action.Leaderships {
-		confirmations[index] = &multiraft.Confirmation{Group: base.NewGroupID(action.Generation, leadership.Shard), Term: leadership.Term, Done: done}
+	confirmations := make([]*multiraft.Confirmation, len(leaderships))
+	for index, leadership := range leaderships {
+		confirmations[index] = &multiraft.Confirmation{Group: leadership.Group, Term: leadership.Term, Done: done}
 	}
 	m.config.Host.Confirm(confirmations...)
 	pending.Wait()

@@ -36,7 +36,7 @@ var errDiskFull = errors.New("the disk is nearly full, and the pin keeps space f
 // discardMethod makes a node delete the objects of a failed attempt as it sees them.
 var discardMethod = transport.Method[string, admin.Empty]{Name: "snapshot.discard"}
 
-func (m *member) startExport(action barrier.Export) {
+func (m *member) StartExport(action barrier.Export) {
 	ctx, cancel := context.WithCancel(context.Background())
 	pin := m.pin
 	m.pin, m.cancelExport = nil, cancel
@@ -59,7 +59,7 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 	if !isBarrierEnabled {
 		time.Sleep(rand.N(maxUncoordinatedDelay))
 		var err error
-		if pin, err = m.pinShards(action.Generation, action.Leaderships); err != nil {
+		if pin, err = m.config.Engine.Pin(barrier.ListGroups(action.Generation, action.Leaderships)); err != nil {
 			return barrier.CauseStorage, err
 		}
 		defer pin.Close()

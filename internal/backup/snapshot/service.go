@@ -69,6 +69,26 @@ func (s *Service) CreateSnapshot(ctx context.Context, requestID string, maxAttem
 	})
 }
 
+// CreateSafetySnapshot is CreateSnapshot for the data that a restore replaces. No client can submit
+// or wait for its request.
+func (s *Service) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
+	return s.CreateSnapshot(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)
+}
+
+// AdoptRecipients turns encryption on, unless the cluster already has recipients.
+func (s *Service) AdoptRecipients(ctx context.Context, recipients []string) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
+		return c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+			return c.manager.UpdateSettings(now, func(settings *catalog.Settings) {
+				if len(settings.Recipients) == 0 {
+					settings.Recipients = recipients
+				}
+			})
+		})
+	})
+	return err
+}
+
 // Hold durably exempts the snapshot id from deletion until ReleaseHold is called with the same
 // reason. Check that the snapshot exists afterwards. It works only on the coordinator.
 func (s *Service) Hold(ctx context.Context, id, reason string) error {

@@ -2,7 +2,8 @@ package simulator
 
 import (
 	"errors"
-	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
@@ -10,9 +11,10 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
-// member carries out the actions of the production barrier.Node.
+// member runs the production barrier.Node and barrier.Executor.
 type member struct {
-	machine *barrier.Node
+	machine  *barrier.Node
+	executor *barrier.Executor
 	// pin is nil while nothing is pinned.
 	pin map[base.ShardID]groupState
 	// pinCount identifies the pin, so that a released one ends its export.
@@ -21,11 +23,12 @@ type member struct {
 
 func (p *process) startMember() {
 	p.member.machine = barrier.NewNode(p.node.id, p.simulation.random.Uint64())
+	p.member.executor = barrier.NewExecutor(p.member.machine, barrierServer{p})
 }
 
 func (p *process) tickMember() {
-	if now := p.GetElapsed(); now >= p.member.machine.GetDeadline() {
-		p.runMemberActions(p.member.machine.Tick(now))
+	if p.GetElapsed() >= p.member.machine.GetDeadline() {
+		p.member.executor.Handle(p.member.machine.Tick)
 	}
 }
 
@@ -49,101 +52,103 @@ func (p *process) sendBarrierMessage(send barrier.Send) {
 
 func (p *process) receiveBarrierMessage(from base.NodeID, message barrier.Message) {
 	if !message.IsForCoordinator(p.node.id) {
-		p.runMemberActions(p.member.machine.Receive(p.GetElapsed(), from, message))
+		p.member.executor.Handle(func(now time.Duration) []barrier.Action { return p.member.machine.Receive(now, from, message) })
 	} else if c := p.coordinator; c != nil && c.manager != nil {
 		c.runActions(c.manager.Receive(p.readClock(), message))
 	}
 }
 
-// answerMember runs answer after the time that a local call takes, in which faults can strike.
+// answerMember passes an answer to the member after the time that a local call takes.
 func (p *process) answerMember(answer func(now time.Duration) []barrier.Action) {
-	p.schedule(p.simulation.drawDuration(0, 200*time.Microsecond), func() { p.runMemberActions(answer(p.GetElapsed())) })
+	p.schedule(p.simulation.drawDuration(0, 200*time.Microsecond), func() { p.member.executor.Handle(answer) })
 }
 
-func (p *process) runMemberActions(actions []barrier.Action) {
-	m := &p.member
-	for _, action := range actions {
-		switch action := action.(type) {
-		case barrier.Send:
-			p.sendBarrierMessage(action)
-		case barrier.SuspendChanges:
-			p.core.SuspendChanges(action.Timeout)
-		case barrier.ResumeChanges:
-			p.core.SuspendChanges(0)
-		case barrier.ListLeaderships:
-			p.answerMember(func(now time.Duration) []barrier.Action {
-				return m.machine.OnLeadershipsListed(now, action.Attempt, p.listLeaderships(action.Generation))
-			})
-		case barrier.CloseGate:
-			p.closeGate(action.Timeout)
-			appliedTerms := p.listAppliedTerms(action.Generation, action.Leaderships)
-			p.answerMember(func(now time.Duration) []barrier.Action {
-				return m.machine.OnGateClosed(now, action.Attempt, appliedTerms, nil)
-			})
-		case barrier.OpenGate:
-			p.BreakHold()
-		case barrier.Pin:
-			p.pinShards(action)
-		case barrier.Unpin:
-			m.pin = nil
-			m.pinCount++
-		case barrier.Validate:
-			p.validateLeaderships(action)
-		case barrier.Export:
-			p.exportShard(action, 0, m.pinCount)
-		default:
-			p.simulation.fail(fmt.Errorf("unhandled barrier action %T", action))
-		}
-	}
+// barrierServer implements barrier.Server.
+type barrierServer struct{ *process }
+
+func (b barrierServer) GetMonotonicTime() time.Duration      { return b.GetElapsed() }
+func (b barrierServer) SendMessage(send barrier.Send)        { b.sendBarrierMessage(send) }
+func (b barrierServer) SuspendChanges(timeout time.Duration) { b.core.SuspendChanges(timeout) }
+func (b barrierServer) ResumeChanges()                       { b.core.SuspendChanges(0) }
+func (b barrierServer) StartExport(action barrier.Export) {
+	b.exportShard(action, 0, b.member.pinCount)
 }
 
+func (b barrierServer) ListGroups() ([]base.GroupID, error) {
+	return slices.Sorted(maps.Keys(b.replicas)), nil
+}
+
+// listLeaderships returns the shards of generation that this node believes it leads.
 func (p *process) listLeaderships(generation base.Generation) (leaderships []barrier.Leadership) {
-	for shard := range p.simulation.shardCount {
-		if group := base.NewGroupID(generation, base.ShardID(shard+1)); p.GetLeader(group) == p.node.id {
+	for _, group := range slices.Sorted(maps.Keys(p.replicas)) {
+		if group.Generation() == generation && p.GetLeader(group) == p.node.id {
 			leaderships = append(leaderships, barrier.Leadership{Shard: group.Shard(), Term: p.replicas[group].status.Term})
 		}
 	}
 	return leaderships
 }
 
-func (p *process) listAppliedTerms(generation base.Generation, leaderships []barrier.Leadership) []uint64 {
-	appliedTerms := make([]uint64, len(leaderships))
-	for index, leadership := range leaderships {
-		if term, isServing := p.GetServingTerm(base.NewGroupID(generation, leadership.Shard)); isServing {
-			appliedTerms[index] = term
+// gateHold implements barrier.Hold.
+type gateHold struct {
+	process *process
+	number  int
+}
+
+func (h gateHold) IsUnbroken() bool {
+	return h.process.gate.isClosed && h.process.gate.holdCount == h.number
+}
+
+func (h gateHold) Release() {
+	if h.IsUnbroken() {
+		h.process.BreakHold()
+	}
+}
+
+func (b barrierServer) CloseGate(timeout time.Duration) (barrier.Hold, error) {
+	b.closeGate(timeout)
+	return gateHold{b.process, b.gate.holdCount}, nil
+}
+
+func (b barrierServer) PinGroups(groups []base.GroupID) error {
+	s := b.simulation
+	s.reachPoint(pointPin, b.process)
+	if s.faults.isChaotic && s.drawChance(3) {
+		// The pin starts so late that the gate's timer has fired and the held batches have committed.
+		waiting := b.gate.waiting
+		b.gate.isClosed, b.gate.waiting = false, nil
+		for _, commit := range waiting {
+			commit()
 		}
 	}
-	return appliedTerms
+	b.member.pin = map[base.ShardID]groupState{}
+	for _, group := range groups {
+		b.member.pin[group.Shard()] = b.node.disk.groups[group].current
+	}
+	return nil
 }
 
-func (p *process) pinShards(action barrier.Pin) {
-	m, pinCount, hold := &p.member, p.member.pinCount, p.gate.holdCount
-	p.simulation.reachPoint(pointPin, p)
-	p.answerMember(func(now time.Duration) []barrier.Action {
-		if m.pinCount == pinCount {
-			m.pin = map[base.ShardID]groupState{}
-			for _, leadership := range action.Leaderships {
-				m.pin[leadership.Shard] = p.node.disk.groups[base.NewGroupID(action.Generation, leadership.Shard)].current
-			}
+func (b barrierServer) ReleasePin() {
+	b.member.pin = nil
+	b.member.pinCount++
+}
+
+func (b barrierServer) StartValidation(attempt barrier.AttemptID, leaderships []barrier.GroupTerm) {
+	remainingCount, err := len(leaderships)+1, error(nil)
+	finishOne := func() {
+		remainingCount--
+		if remainingCount == 0 {
+			b.answerMember(func(now time.Duration) []barrier.Action { return b.member.machine.OnValidated(now, attempt, err) })
 		}
-		return m.machine.OnPinned(now, action.Attempt, p.gate.isClosed && p.gate.holdCount == hold, nil)
-	})
-}
-
-func (p *process) validateLeaderships(action barrier.Validate) {
-	remainingCount, err := len(action.Leaderships), error(nil)
-	for _, leadership := range action.Leaderships {
-		confirmation := &multiraft.Confirmation{Group: base.NewGroupID(action.Generation, leadership.Shard), Term: leadership.Term}
+	}
+	for _, leadership := range leaderships {
+		confirmation := &multiraft.Confirmation{Group: leadership.Group, Term: leadership.Term}
 		confirmation.Done = multiraft.CompleterFunc(func() {
 			err = errors.Join(err, confirmation.Err)
-			if remainingCount--; remainingCount == 0 {
-				p.answerMember(func(now time.Duration) []barrier.Action {
-					return p.member.machine.OnValidated(now, action.Attempt, err)
-				})
-			}
+			finishOne()
 		})
-		p.Confirm(confirmation)
+		b.Confirm(confirmation)
 	}
+	finishOne()
 }
 
 // exportShard uploads the shard at index of action.Leaderships, and then the next.
@@ -158,13 +163,15 @@ func (p *process) exportShard(action barrier.Export, index, pinCount int) {
 			err = errors.New("the attempt has ended")
 		}
 		if err != nil || index == len(action.Leaderships) {
-			p.runMemberActions(m.machine.OnExportFinished(p.GetElapsed(), action.Attempt, barrier.CauseRepository, err))
+			m.executor.Handle(func(now time.Duration) []barrier.Action {
+				return m.machine.OnExportFinished(now, action.Attempt, barrier.CauseRepository, err)
+			})
 			return
 		}
 		shard := action.Leaderships[index].Shard
 		state := m.pin[shard]
 		pieces := []barrier.Piece{{Shard: shard, Term: state.applied.Term, Descriptor: s.uploadPiece(plan, shard, state)}}
-		p.runMemberActions(m.machine.OnExportProgress(p.GetElapsed(), action.Attempt, int64(index+1), pieces))
+		m.machine.OnExportProgress(p.GetElapsed(), action.Attempt, int64(index+1), pieces)
 		p.exportShard(action, index+1, pinCount)
 	})
 }

@@ -1,12 +1,14 @@
 package frontend
 
 import (
+	"bytes"
+
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-var stepCodes = map[string]kv.StepCode{
-	"set": kv.StepSet, "del": kv.StepDelete, "incrby": kv.StepIncrement,
-	"ifeq": kv.StepIfEqual, "ifabsent": kv.StepIfAbsent, "ifge": kv.StepIfAtLeast,
+var stepCodes = map[string]kv.Code{
+	"set": kv.CodeSet, "del": kv.CodeDeleteIf, "incrby": kv.CodeIncrement,
+	"ifeq": kv.CodeIfEqual, "ifabsent": kv.CodeIfAbsent, "ifge": kv.CodeIfAtLeast,
 }
 
 func handleTransaction(c *connection, call *call, arguments [][]byte) (err error) {
@@ -27,7 +29,7 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 }
 
 // parseSteps appends the operations of a TXN to steps.
-func parseSteps(steps []kv.Step, arguments [][]byte) (_ []kv.Step, err error) {
+func parseSteps(steps []kv.Operation, arguments [][]byte) (_ []kv.Operation, err error) {
 	var buffer nameBuffer
 	for len(arguments) > 0 {
 		if len(steps) == kv.MaxStepCount {
@@ -38,17 +40,17 @@ func parseSteps(steps []kv.Step, arguments [][]byte) (_ []kv.Step, err error) {
 			return nil, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, IFEQ, IFABSENT or IFGE", truncate(arguments[0]))
 		}
 		argumentCount := 3
-		if code == kv.StepDelete || code == kv.StepIfAbsent {
+		if code == kv.CodeDeleteIf || code == kv.CodeIfAbsent {
 			argumentCount = 2
 		}
 		if len(arguments) < argumentCount {
-			return nil, newReplyError("ERR syntax error: wrong number of arguments for TXN operation %s", code)
+			return nil, newReplyError("ERR syntax error: wrong number of arguments for TXN operation %s", bytes.ToUpper(arguments[0]))
 		}
-		step := kv.Step{Code: code, Key: arguments[1]}
+		step := kv.Operation{Code: code, Key: arguments[1]}
 		switch code {
-		case kv.StepSet, kv.StepIfEqual:
+		case kv.CodeSet, kv.CodeIfEqual:
 			step.Value, err = arguments[2], checkValue(arguments[2])
-		case kv.StepIncrement, kv.StepIfAtLeast:
+		case kv.CodeIncrement, kv.CodeIfAtLeast:
 			step.Integer, err = parseInteger(arguments[2])
 		}
 		if err == nil {

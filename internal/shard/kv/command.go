@@ -89,7 +89,7 @@ type command struct {
 	operations  []Operation
 	watches     []Watch
 	prepare     Prepare
-	steps       []Step
+	steps       []Operation
 	attemptKey  AttemptKey
 	id          []byte
 	transaction record.Transaction
@@ -143,7 +143,7 @@ func encodeReclaimCommand(timeMillis int64, keys [][]byte) []byte {
 	return appendList(binary.AppendVarint(appendCommandKind(nil, commandReclaim), timeMillis), keys)
 }
 
-// EncodePrepareCommand returns the command that evaluates steps, as written by AppendStep. It is
+// EncodePrepareCommand returns the command that evaluates steps, as written by AppendTransactionOperation. It is
 // idempotent while its attempt is waiting or prepared.
 func EncodePrepareCommand(prepare *Prepare, steps []byte) []byte {
 	buffer := appendCommandKind(make([]byte, 0, 64+len(prepare.ID)+len(steps)), commandPrepare)
@@ -161,6 +161,7 @@ func EncodePrepareCommand(prepare *Prepare, steps []byte) []byte {
 // is the record in force. The shard sets transaction.RetentionStartMillis.
 func EncodeDecideCommand(id []byte, transaction *record.Transaction) []byte {
 	buffer := appendCommandKind(make([]byte, 0, 96+len(id)), commandDecide)
+	transaction.IsLegacy = true
 	return record.AppendTransaction(base.AppendBytes(buffer, id), transaction)
 }
 
@@ -260,7 +261,7 @@ func (c *command) decodePrepare(decoder *base.Decoder) {
 	}
 	c.timeMillis = c.prepare.TimeMillis
 	c.attemptKey = AttemptKey{Slot: base.ComputeSlot(c.prepare.ID), Attempt: c.prepare.Attempt}
-	c.steps = readSteps(decoder, c.steps)
+	c.steps = readTransactionOperations(decoder, c.steps)
 }
 
 // visitKeys calls visit for each key that an operations or prepare command depends on.

@@ -27,19 +27,19 @@ func (e *evaluation) addFailure(rank int, reply []byte) {
 	}
 }
 
-func (e *evaluation) addError(step *Step, reply Reply) {
-	e.addFailure(MaxStepCount+step.position, reply.Bytes)
+func (e *evaluation) addError(step *Operation, reply Reply) {
+	e.addFailure(MaxStepCount+int(step.position), reply.Bytes)
 }
 
-func (e *evaluation) addFalseGuard(step *Step) {
-	guard := step.Code.String() + " " + formatArgument(step.Key)
+func (e *evaluation) addFalseGuard(step *Operation) {
+	guard := TransactionSyntaxes[findSyntaxIndex(step.Code)].Name + " " + formatArgument(step.Key)
 	switch step.Code {
-	case StepIfEqual:
+	case CodeIfEqual:
 		guard += " " + formatArgument(step.Value)
-	case StepIfAtLeast:
+	case CodeIfAtLeast:
 		guard += " " + strconv.FormatInt(step.Integer, 10)
 	}
-	e.addFailure(step.position, fmt.Appendf(nil, "GUARDFAILED %s (operation %d)", guard, step.position+1))
+	e.addFailure(int(step.position), fmt.Appendf(nil, "GUARDFAILED %s (operation %d)", guard, int(step.position)+1))
 }
 
 // formatArgument returns a short, printable form of a key or value. The result is stored, so it
@@ -59,7 +59,7 @@ func formatArgument(argument []byte) string {
 // outcome even if another key is blocked.
 func (m *Machine) evaluateSteps(c *command, self *waiter) evaluation {
 	steps := c.steps
-	slices.SortStableFunc(steps, func(left, right Step) int { return bytes.Compare(left.Key, right.Key) })
+	slices.SortStableFunc(steps, func(left, right Operation) int { return bytes.Compare(left.Key, right.Key) })
 	var outcome evaluation
 	for len(steps) > 0 {
 		count := 1
@@ -81,7 +81,7 @@ func (m *Machine) evaluateSteps(c *command, self *waiter) evaluation {
 	return outcome
 }
 
-func (m *Machine) evaluateKey(steps []Step, self *waiter, outcome *evaluation) {
+func (m *Machine) evaluateKey(steps []Operation, self *waiter, outcome *evaluation) {
 	effect := summarizeSteps(steps)
 	var holders []*record.Effect
 	if keyLock := m.locks[string(effect.Key)]; keyLock != nil {
@@ -95,7 +95,7 @@ func (m *Machine) evaluateKey(steps []Step, self *waiter, outcome *evaluation) {
 	}
 	var value record.Value
 	var found bool
-	if slices.ContainsFunc(steps, func(step Step) bool { return step.Code != StepSet && step.Code != StepDelete }) {
+	if slices.ContainsFunc(steps, func(step Operation) bool { return step.Code != CodeSet && step.Code != CodeDeleteIf }) {
 		value, found = m.loadValue(effect.Key)
 	}
 	if found && m.observeExpiry(value.ExpiresAtMillis) {
@@ -126,17 +126,17 @@ func canShareKey(left, right record.EffectKind) bool {
 
 // summarizeSteps returns the weakest effect that covers steps. EffectSet stands for any exclusive
 // effect, which evaluateExactly completes.
-func summarizeSteps(steps []Step) record.Effect {
+func summarizeSteps(steps []Operation) record.Effect {
 	effect := record.Effect{Key: steps[0].Key, Minimum: math.MinInt64}
 	hasWrite, commutes := false, true
 	for index := range steps {
 		step, isInRange := &steps[index], true
 		switch {
-		case step.Code == StepIfAtLeast:
+		case step.Code == CodeIfAtLeast:
 			effect.Minimum = max(effect.Minimum, step.Integer)
-		case step.Code == StepIncrement && step.Integer > 0:
+		case step.Code == CodeIncrement && step.Integer > 0:
 			effect.Credit, isInRange = base.AddIntegers(effect.Credit, step.Integer)
-		case step.Code == StepIncrement:
+		case step.Code == CodeIncrement:
 			effect.Debit, isInRange = base.AddIntegers(effect.Debit, step.Integer)
 		}
 		hasWrite, commutes = hasWrite || !step.Code.IsGuard(), commutes && isInRange && step.Code.Commutes()
@@ -155,25 +155,25 @@ func summarizeSteps(steps []Step) record.Effect {
 }
 
 // evaluateExactly runs steps on a value that no intent can change.
-func evaluateExactly(steps []Step, effect *record.Effect, before record.Value, existed bool, outcome *evaluation) {
+func evaluateExactly(steps []Operation, effect *record.Effect, before record.Value, existed bool, outcome *evaluation) {
 	counter, isInteger := parseCounter(before, existed)
 	after, exists := before, existed
 	for index := range steps {
 		step, isTrue := &steps[index], true
 		switch step.Code {
-		case StepIfEqual:
+		case CodeIfEqual:
 			isTrue = existed && bytes.Equal(before.Data, step.Value)
-		case StepIfAbsent:
+		case CodeIfAbsent:
 			isTrue = !existed
-		case StepIfAtLeast:
+		case CodeIfAtLeast:
 			if isTrue = !isInteger || counter >= step.Integer; !isInteger {
 				outcome.addError(step, replyNotInteger)
 			}
-		case StepSet:
+		case CodeSet:
 			after, exists = record.Value{Data: step.Value}, true
-		case StepDelete:
+		case CodeDeleteIf:
 			after, exists = record.Value{}, false
-		case StepIncrement:
+		case CodeIncrement:
 			var reply Reply
 			if after, reply = incrementValue(after, exists, step.Integer); reply.Kind == ReplyError {
 				outcome.addError(step, reply)
@@ -201,14 +201,14 @@ func isRangeRepresentable(low, high int64, effect *record.Effect) bool {
 // evaluateEscrow decides steps if all subsets of the pending increments give the same answer.
 // It keeps two invariants for every such subset: the sum does not overflow, and each granted
 // bound holds without the increment of its own transaction.
-func evaluateEscrow(steps []Step, effect *record.Effect, counter int64, holders []*record.Effect, outcome *evaluation) {
+func evaluateEscrow(steps []Operation, effect *record.Effect, counter int64, holders []*record.Effect, outcome *evaluation) {
 	low, high := counter, counter
 	for _, holder := range holders {
 		low, high = low+holder.Debit, high+holder.Credit
 	}
-	var increments []*Step
+	var increments []*Operation
 	for index := range steps {
-		if step := &steps[index]; step.Code == StepIncrement {
+		if step := &steps[index]; step.Code == CodeIncrement {
 			increments = append(increments, step)
 		} else if high < step.Integer {
 			outcome.addFalseGuard(step)

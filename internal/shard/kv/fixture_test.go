@@ -110,22 +110,24 @@ func getTestAttempt(number int) AttemptKey {
 func encodeTestPrepare(number int, mode PrepareMode, timeMillis int64, text string) []byte {
 	var encoded []byte
 	for position, step := range parseSteps(text) {
-		encoded = AppendStep(encoded, &step, position)
+		encoded = AppendTransactionOperation(encoded, &step, position)
 	}
 	prepare := Prepare{Mode: mode, TimeMillis: timeMillis, Coordinator: 1, ID: formatTestID(number), Attempt: getTestAttempt(number).Attempt}
 	return EncodePrepareCommand(&prepare, encoded)
 }
 
-func parseSteps(text string) (steps []Step) {
+func parseSteps(text string) (steps []Operation) {
 	for words := strings.Fields(text); len(words) > 0; {
-		step := Step{Code: StepSet, Key: []byte(words[1])}
-		for step.Code.String() != words[0] {
-			step.Code++
+		step := Operation{Code: CodeSet, Key: []byte(words[1])}
+		for _, syntax := range TransactionSyntaxes {
+			if syntax.Name == words[0] {
+				step.Code = syntax.Code
+			}
 		}
 		switch words = words[2:]; step.Code {
-		case StepSet, StepIfEqual:
+		case CodeSet, CodeIfEqual:
 			step.Value, words = []byte(words[0]), words[1:]
-		case StepIncrement, StepIfAtLeast:
+		case CodeIncrement, CodeIfAtLeast:
 			step.Integer, _ = strconv.ParseInt(words[0], 10, 64)
 			words = words[1:]
 		}

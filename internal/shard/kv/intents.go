@@ -213,7 +213,7 @@ func ReadTransaction(reader storage.Reader, id []byte) (record.Transaction, erro
 }
 
 func (m *Machine) storeTransaction(id []byte, transaction *record.Transaction) (data []byte) {
-	transaction.RetentionStartMillis = m.header.Retention.NextMillis
+	transaction.IsLegacy, transaction.RetentionStartMillis = true, m.header.Retention.NextMillis
 	data = record.AppendTransaction(make([]byte, 0, 80), transaction)
 	m.keyBuffer = record.AppendTransactionKey(m.keyBuffer[:0], id)
 	m.writer.Set(m.keyBuffer, data)

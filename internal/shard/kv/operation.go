@@ -78,8 +78,10 @@ const (
 
 // Operation is one parsed and validated command. All of its keys are in one slot.
 type Operation struct {
-	Code         Code
-	Flags        Flags
+	Code  Code
+	Flags Flags
+	// position is the index of a decoded TXN operation in its TXN.
+	position     uint16
 	Key          []byte
 	Value        []byte
 	Comparison   []byte
@@ -127,7 +129,7 @@ func readOperation(decoder *base.Decoder) Operation {
 	}
 	code := operation.Code
 	if (code < CodeGet || code > CodeTTLMillis) && (code < CodeSet || code > CodePersist) {
-		decoder.Fail("operation code")
+		decoder.FailUnknown("operation code", uint64(code))
 	}
 	if (code == CodeMultiSet || code == CodeMultiSetIfAbsent) && len(operation.Keys)%2 != 0 {
 		decoder.Fail("list of keys and values")

@@ -54,8 +54,8 @@ var submissionPool = sync.Pool{New: func() any { return &submission{} }}
 // fails at once with multiraft.ErrNotLeader unless this node serves its shard.
 func (s *Service) Submit(requests ...*Request) { s.SubmitWithin(math.MaxInt, requests...) }
 
-// SubmitWithin is like Submit, but starts no further request once reads have taken maxReadBytes of
-// values. It returns the number of started requests, and the bytes that they have taken.
+// SubmitWithin is like Submit, but stops before a plain read that would bring the values of all reads
+// above maxReadBytes. It returns the number of started requests, and the bytes that they have taken.
 func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, readBytes int) {
 	batch, _ := submissionPool.Get().(*submission)
 	submitTime := time.Now()
@@ -68,9 +68,12 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 		if request.usesLog() {
 			s.startProposal(request, batch)
 		} else {
-			batch.source.budget = MaxReplyBytes
-			s.startRead(request, batch)
-			readBytes += MaxReplyBytes - int(batch.source.budget)
+			budget := min(MaxReplyBytes, maxReadBytes-readBytes)
+			batch.source.budget = replyBudget(budget)
+			if !s.startRead(request, batch) {
+				break
+			}
+			readBytes += budget - int(batch.source.budget)
 		}
 	}
 	if len(batch.proposals) > 0 {
@@ -200,15 +203,22 @@ func (v *viewSource) readAll(reader storage.Reader) error {
 	return v.err
 }
 
-func (s *Service) startRead(request *Request, batch *submission) {
+// startRead returns false, and starts nothing, if the values exceed a budget below MaxReplyBytes.
+func (s *Service) startRead(request *Request, batch *submission) (isStarted bool) {
+	budget := batch.source.budget
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
-		batch.source = viewSource{shard: local, request: request, keyBuffer: batch.source.keyBuffer, budget: MaxReplyBytes}
+		batch.source = viewSource{shard: local, request: request, keyBuffer: batch.source.keyBuffer, budget: budget}
 		err = local.view(batch.source.readAll)
 	}
 	if err != nil {
 		request.finish(err)
-		return
+		return true
+	}
+	if budget < MaxReplyBytes && slices.ContainsFunc(request.Replies, func(reply Reply) bool { return reply.Kind == ReplyError }) {
+		clear(request.Replies)
+		request.Replies = request.Replies[:0]
+		return false
 	}
 	request.confirmation = multiraft.Confirmation{Group: request.Group, Term: term, Done: (*confirmedRequest)(request)}
 	if batch.source.isOverdue && !s.hasHeldSince(request.submitTime) {
@@ -216,6 +226,7 @@ func (s *Service) startRead(request *Request, batch *submission) {
 	} else {
 		batch.confirmations = append(batch.confirmations, &request.confirmation)
 	}
+	return true
 }
 
 func (s *Service) hasHeldSince(instant time.Time) bool {

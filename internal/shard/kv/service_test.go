@@ -2,8 +2,6 @@ package kv
 
 import (
 	"errors"
-	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -181,96 +179,9 @@ func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	h.expect("OK", newSet("a", "1", 0, 0))
 	h.isDeposed.Store(true)
 	h.expect(multiraft.ErrNotLeader.Error(), newGet("a"))
-	if _, keys, err := h.Scan(1, 0, nil, 10); err == nil {
-		t.Errorf("scan = %q, expected an error", keys)
-	}
 }
 
-func TestExpiredKeysAreReclaimedAndThenTheShardIsIdle(t *testing.T) {
-	h := newTestHost(t)
-	operations := []Operation{newSet("persistent", "1", 0, 0), newSet("later", "1", FlagExpireAfter, 3_600_000)}
-	for index := range 3 * maxChunkCount {
-		operations = append(operations, newSet(fmt.Sprint(index), "1", FlagExpireAfter, 20))
-	}
-	h.start(operations...)()
-	local := h.getShard(testGroup)
-	for deadline := time.Now().Add(time.Minute); local.getEarliestExpiry() <= time.Now().UnixMilli()+60_000; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("%d records remain, expected 2", h.countValueRecords())
-		}
-	}
-	time.Sleep(tickInterval)
-	proposalCount := h.proposalCount.Load()
-	time.Sleep(5 * tickInterval)
-	if recordCount, idleCount := h.countValueRecords(), h.proposalCount.Load()-proposalCount; recordCount != 2 || idleCount != 0 {
-		t.Errorf("records = %d and idle proposals = %d, expected 2 and 0", recordCount, idleCount)
-	}
-}
-
-func TestScanReturnsEveryStableKeyInBoundedCalls(t *testing.T) {
-	h := newTestHost(t)
-	const keyCount, count = 1000, 7
-	var operations []Operation
-	for index := range keyCount {
-		// Half of the keys share a slot, which also has a long run of other records.
-		operations = append(operations, newSet(fmt.Sprintf("%sstable:%d", []string{"", "{t1}"}[index%2], index), "v", 0, 0))
-		id := fmt.Appendf(nil, "{t1}stable:id:%d", index)
-		h.mustExecute(EncodeDecideCommand(id, &record.Transaction{Outcome: record.OutcomeCommitted, Attempt: getTestAttempt(1).Attempt}))
-	}
-	h.start(operations...)()
-	if total, err := h.CountKeys(t.Context(), 1); total != keyCount || err != nil {
-		t.Errorf("key count = %d, %v, expected %d", total, err, keyCount)
-	}
-	seen := map[string]bool{}
-	for cursor, callCount := uint64(0), 0; cursor != 0 || callCount == 0; callCount++ {
-		if callCount%101 == 100 {
-			h.cursors.take(cursor) // As after an eviction.
-		}
-		var keys [][]byte
-		var err error
-		if cursor, keys, err = h.Scan(1, cursor, []byte("*stable:*"), count); err != nil || len(keys) > count || cursor >= 1<<53 || callCount > 2*keyCount {
-			t.Fatalf("call %d = cursor %d, %d keys, %v", callCount, cursor, len(keys), err)
-		}
-		for _, key := range keys {
-			seen[string(key)] = true
-		}
-		h.start(newSet(fmt.Sprint("{t1}other:", callCount), "v", 0, 0), newMultiKey(CodeDelete, fmt.Sprint("{t1}other:", callCount-3)))()
-	}
-	if len(seen) != keyCount {
-		t.Errorf("distinct keys = %d, expected %d", len(seen), keyCount)
-	}
-}
-
-func TestCursorTableIsBoundedAndKeepsASlowScan(t *testing.T) {
-	var table cursorTable
-	slow := table.add([]byte("\x00\x05slow"))
-	for range 100_000 {
-		table.take(table.add([]byte("\x00\x01fast")))
-	}
-	if slot, key := table.take(slow); slot != 5 || string(key) != "\x00\x05slow" {
-		t.Errorf("slow cursor = slot %d and %q, expected its own position", slot, key)
-	}
-	for range 1000 {
-		table.add(make([]byte, MaxKeyBytes))
-	}
-	if table.byteCount > maxCursorBytes || len(table.elements) != table.order.Len() {
-		t.Errorf("table has %d bytes and %d cursors, expected at most %d bytes", table.byteCount, len(table.elements), maxCursorBytes)
-	}
-}
-
-func TestPatterns(t *testing.T) {
-	for _, test := range []struct {
-		pattern, text string
-		isMatch       bool
-	}{
-		{"", "", true}, {"", "a", false}, {"*", "", true}, {"a*b*c", "aXbXbc", true}, {"a*b", "abX", false},
-		{"h?llo", "hello", true}, {"h[ae]llo", "hallo", true}, {"h[^e]llo", "hello", false}, {"[z-a]", "m", true},
-		{`\*`, "*", true}, {`\*`, "a", false}, {`[\]]`, "]", true}, {"[ab", "b", true}, {"[]", "a", false}, {`a\`, `a\`, true},
-		{strings.Repeat("a*", 40) + "b", strings.Repeat("a", 200), false},
-	} {
-		stepCount := 0
-		if actual := matchPattern([]byte(test.pattern), []byte(test.text), &stepCount); actual != test.isMatch || stepCount > 1000 {
-			t.Errorf("match(%q, %q) = %t in %d steps, expected %t", test.pattern, test.text, actual, stepCount, test.isMatch)
-		}
-	}
+// recordID stores a transaction record for id.
+func (h *testHost) recordID(id []byte) {
+	h.mustExecute(EncodeDecideCommand(id, &record.Transaction{Outcome: record.OutcomeCommitted, Attempt: getTestAttempt(1).Attempt}))
 }

@@ -113,6 +113,11 @@ func (s *shard) view(read func(storage.Reader) error) error {
 	return err
 }
 
+// viewRange calls read with the state of local as clients see it, for the keys that start with keyPrefix.
+func (s *Service) viewRange(local *shard, _ []byte, read func(storage.Reader) error) error { //nolint:unused // For range reads.
+	return local.view(read)
+}
+
 func (s *shard) selectValues(resumeKey []byte) RecordRange {
 	return RecordRange{Kind: record.KindValue, StartSlot: s.startSlot, EndSlot: s.endSlot, ResumeKey: resumeKey}
 }

@@ -86,7 +86,7 @@ func TestGuardFailureIsFinal(t *testing.T) {
 }
 
 // executeSerially is an independent model of TXN. It changes state only if it returns true.
-func executeSerially(state map[string]string, steps []Step) bool {
+func executeSerially(state map[string]string, steps []Operation) bool {
 	next := maps.Clone(state)
 	parseValue := func(values map[string]string, key []byte) (*big.Int, bool) {
 		if value, found := values[string(key)]; found {
@@ -98,18 +98,18 @@ func executeSerially(state map[string]string, steps []Step) bool {
 		before, existed := state[string(step.Key)]
 		isValid := true
 		switch step.Code {
-		case StepSet:
+		case CodeSet:
 			next[string(step.Key)] = string(step.Value)
-		case StepDelete:
+		case CodeDeleteIf:
 			delete(next, string(step.Key))
-		case StepIfEqual:
+		case CodeIfEqual:
 			isValid = existed && before == string(step.Value)
-		case StepIfAbsent:
+		case CodeIfAbsent:
 			isValid = !existed
-		case StepIfAtLeast:
+		case CodeIfAtLeast:
 			value, isInteger := parseValue(state, step.Key)
 			isValid = isInteger && value.Cmp(big.NewInt(step.Integer)) >= 0
-		case StepIncrement:
+		case CodeIncrement:
 			value, isInteger := parseValue(next, step.Key)
 			isValid = isInteger && value.Add(value, big.NewInt(step.Integer)).IsInt64()
 			next[string(step.Key)] = value.String()

@@ -6,18 +6,21 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// formatVersion is the first byte of a header, an intent and a transaction record.
-const formatVersion = 1
+// The first byte of a header, an intent and a transaction record is one of these versions.
+const (
+	legacyVersion = 1
+	formatVersion = 2
+)
 
 const (
 	headerHasExpiries = 1 << iota
 	headerIsFenced
+	headerIsOpenBucketEmpty
+	headerFlagLimit
 )
 
-// Header is the state of a shard as a whole.
-//
-// A restore writes Header{HasExpiries: x} at the first slot of each new shard, where x is true if
-// it is true in any source shard that overlaps the new one (always true is also correct).
+// Header is the state of a shard as a whole. A restore builds the header of each new shard with
+// AddRestoreSource.
 type Header struct {
 	// ClockMillis is the shard's replicated time, in Unix milliseconds. It never decreases.
 	ClockMillis int64
@@ -27,10 +30,16 @@ type Header struct {
 	IsFenced bool
 	// FenceEpoch is the highest epoch that has fenced or unfenced the shard.
 	FenceEpoch uint64
-	// ReclaimedAttempt replaces the reclaimed transaction records as the bar to old attempts: no
-	// attempt up to it may commit.
+	// ReclaimedAttempt is used only by commands of version 1.
 	ReclaimedAttempt Attempt
 	Retention        RetentionClock
+
+	// The remaining fields need version 2, which is written only if one of them is set.
+	Buckets
+	// Records of KindEvidence below EvidenceStartSequence are retired. They were all written before
+	// the Unix time EvidenceStartMillis.
+	EvidenceStartSequence uint64
+	EvidenceStartMillis   int64
 }
 
 // AppendHeader appends the encoding of header to buffer.
@@ -42,15 +51,30 @@ func AppendHeader(buffer []byte, header Header) []byte {
 	if header.IsFenced {
 		flags |= headerIsFenced
 	}
-	buffer = binary.AppendVarint(append(buffer, formatVersion, flags), header.ClockMillis)
+	if header.IsOpenBucketEmpty {
+		flags |= headerIsOpenBucketEmpty
+	}
+	isLegacy := !header.IsOpenBucketEmpty && header.OpenBucket == 0 && header.OpenedMillis == 0 && len(header.ClosedBuckets) == 0 &&
+		header.EvidenceStartSequence == 0 && header.EvidenceStartMillis == 0
+	buffer = binary.AppendVarint(append(buffer, selectVersion(isLegacy), flags), header.ClockMillis)
 	buffer = AppendAttempt(binary.AppendUvarint(buffer, header.FenceEpoch), header.ReclaimedAttempt)
-	return binary.AppendVarint(binary.AppendVarint(buffer, header.Retention.NowMillis), header.Retention.NextMillis)
+	buffer = binary.AppendVarint(binary.AppendVarint(buffer, header.Retention.NowMillis), header.Retention.NextMillis)
+	if isLegacy {
+		return buffer
+	}
+	buffer = binary.AppendVarint(binary.AppendUvarint(buffer, header.EvidenceStartSequence), header.EvidenceStartMillis)
+	buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(header.OpenBucket)), header.OpenedMillis)
+	buffer = binary.AppendUvarint(buffer, uint64(len(header.ClosedBuckets)))
+	for _, closed := range header.ClosedBuckets {
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(closed.Bucket)), closed.ClosedMillis)
+	}
+	return buffer
 }
 
 // DecodeHeader decodes a record of KindHeader.
 func DecodeHeader(data []byte) (Header, error) {
-	decoder := newVersionedDecoder(data)
-	flags := decoder.ReadUint8()
+	decoder, isLegacy := newVersionedDecoder(data)
+	flags := decoder.ReadFlags("header flag", headerFlagLimit-1)
 	header := Header{
 		HasExpiries:      flags&headerHasExpiries != 0,
 		IsFenced:         flags&headerIsFenced != 0,
@@ -59,13 +83,42 @@ func DecodeHeader(data []byte) (Header, error) {
 		ReclaimedAttempt: ReadAttempt(&decoder),
 		Retention:        RetentionClock{NowMillis: decoder.ReadVarint(), NextMillis: decoder.ReadVarint()},
 	}
+	if isLegacy {
+		return header, decoder.Err()
+	}
+	header.EvidenceStartSequence, header.EvidenceStartMillis = decoder.ReadUvarint(), decoder.ReadVarint()
+	header.Buckets = Buckets{IsOpenBucketEmpty: flags&headerIsOpenBucketEmpty != 0, OpenBucket: Bucket(decoder.ReadUvarint()), OpenedMillis: decoder.ReadVarint()}
+	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+		header.ClosedBuckets = append(header.ClosedBuckets, ClosedBucket{Bucket: Bucket(decoder.ReadUvarint()), ClosedMillis: decoder.ReadVarint()})
+	}
 	return header, decoder.Err()
 }
 
-func newVersionedDecoder(data []byte) base.Decoder {
-	decoder := base.NewDecoder(data)
-	decoder.ReadVersion("record", formatVersion)
-	return decoder
+// Getter reads single records of one state.
+type Getter interface {
+	Get(recordKey []byte) (data []byte, found bool, err error)
+}
+
+// ReadHeader returns the header of the shard that starts at startSlot.
+func ReadHeader(records Getter, startSlot base.Slot) (Header, error) {
+	data, found, err := records.Get(AppendKey(nil, startSlot, KindHeader, nil))
+	if err != nil || !found {
+		return Header{}, err
+	}
+	return DecodeHeader(data)
+}
+
+func selectVersion(isLegacy bool) byte {
+	if isLegacy {
+		return legacyVersion
+	}
+	return formatVersion
+}
+
+func newVersionedDecoder(data []byte) (decoder base.Decoder, isLegacy bool) {
+	decoder, isLegacy = base.NewDecoder(data), len(data) > 0 && data[0] == legacyVersion
+	decoder.ReadVersion("record", selectVersion(isLegacy))
+	return decoder, isLegacy
 }
 
 // maxListLength bounds the effects of an intent and the participants of a transaction, so that

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"strconv"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -25,6 +26,9 @@ const (
 	EffectBound EffectKind = 5
 )
 
+// IsEscrow reports whether effects of this kind share a key with increments.
+func (k EffectKind) IsEscrow() bool { return k == EffectIncrement || k == EffectBound }
+
 // Effect is what a prepared transaction does to one key if it commits.
 type Effect struct {
 	Kind EffectKind
@@ -34,8 +38,9 @@ type Effect struct {
 	// Credit (at least 0) and Debit (at most 0) are the sums of the positive and of the negative
 	// deltas of EffectIncrement.
 	Credit, Debit int64
-	// Minimum is the granted IFGE bound of EffectIncrement or EffectBound, or math.MinInt64.
-	Minimum int64
+	// Minimum and Maximum are the granted IFGE and IFLE bounds of EffectIncrement or EffectBound, or
+	// the limits of int64.
+	Minimum, Maximum int64
 }
 
 // IsWrite reports whether the effect changes its key.
@@ -67,50 +72,117 @@ func (e *Effect) Apply(stored Value, found bool) (result Value, exists bool, err
 	}
 }
 
-// Intent is the prepared part of one transaction attempt on one shard.
+// VoteState is what a shard knows about an attempt on which it has voted.
+type VoteState uint8
+
+// The states. The numbers are a stored format.
+const (
+	// VotePending is a grant whose effects are not applied yet, and lock their keys.
+	VotePending VoteState = 0
+	// VoteCommitted is a grant whose effects are applied. Its effects have no values.
+	VoteCommitted VoteState = 1
+	// VoteFailed is a refusal because a guard or an increment failed.
+	VoteFailed VoteState = 2
+	// VoteRefused is any other refusal, or a grant of an attempt that was aborted.
+	VoteRefused VoteState = 3
+)
+
+// IsGrant reports whether the vote counts toward the commit of its attempt.
+func (s VoteState) IsGrant() bool { return s == VotePending || s == VoteCommitted }
+
+// Intent is the vote of one shard on one transaction attempt.
 type Intent struct {
-	ID      []byte
-	Attempt Attempt
-	// Participant identifies this intent in the transaction record.
+	State       VoteState
+	Coordinator base.NodeID
+	ID          []byte
+	Attempt     Attempt
 	Participant Participant
+	// ClockMillis is the shard's clock at the grant. While the intent is pending, that value decides
+	// the expiry of its keys. It is math.MaxInt64 in version 1.
+	ClockMillis int64
 	// Effects has one element for each distinct key.
 	Effects []Effect
 }
 
+// IsLegacy reports whether the intent has version 1, which stores no Coordinator, State, ClockMillis
+// or Effect.Maximum.
+func (i *Intent) IsLegacy() bool { return i.Coordinator == 0 }
+
 // AppendIntent appends the encoding of intent to buffer.
 func AppendIntent(buffer []byte, intent *Intent) []byte {
-	buffer = AppendAttempt(base.AppendBytes(append(buffer, formatVersion), intent.ID), intent.Attempt)
-	buffer = binary.AppendUvarint(appendParticipant(buffer, intent.Participant), uint64(len(intent.Effects)))
+	buffer = AppendAttempt(base.AppendBytes(append(buffer, selectVersion(intent.IsLegacy())), intent.ID), intent.Attempt)
+	buffer = appendParticipant(buffer, intent.Participant)
+	if !intent.IsLegacy() {
+		buffer = binary.AppendVarint(binary.AppendUvarint(append(buffer, byte(intent.State)), uint64(intent.Coordinator)), intent.ClockMillis)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(intent.Effects)))
 	for index := range intent.Effects {
 		effect := &intent.Effects[index]
 		buffer = base.AppendBytes(append(buffer, byte(effect.Kind)), effect.Key)
-		switch effect.Kind {
-		case EffectSet:
+		switch {
+		case effect.Kind == EffectSet && intent.State == VotePending:
 			buffer = base.AppendBytes(binary.AppendVarint(buffer, effect.Value.ExpiresAtMillis), effect.Value.Data)
-		case EffectIncrement, EffectBound:
+		case effect.Kind.IsEscrow() && intent.IsLegacy():
+			buffer = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(buffer, effect.Credit), effect.Debit), effect.Minimum)
+		case effect.Kind.IsEscrow():
 			buffer = binary.AppendVarint(binary.AppendVarint(buffer, effect.Credit), effect.Debit)
-			buffer = binary.AppendVarint(buffer, effect.Minimum)
+			buffer = appendBound(appendBound(buffer, effect.Minimum, math.MinInt64), effect.Maximum, math.MaxInt64)
 		}
 	}
 	return buffer
 }
 
+// appendBound appends a zero byte if bound equals unbounded, and otherwise the byte 1 and bound.
+func appendBound(buffer []byte, bound, unbounded int64) []byte {
+	if bound == unbounded {
+		return append(buffer, 0)
+	}
+	return binary.AppendVarint(append(buffer, 1), bound)
+}
+
+func readBound(decoder *base.Decoder, unbounded int64) int64 {
+	if decoder.ReadUint8() == 0 {
+		return unbounded
+	}
+	return decoder.ReadVarint()
+}
+
 // DecodeIntent decodes a record of KindIntent. The result aliases data.
-func DecodeIntent(data []byte) (Intent, error) {
-	decoder := newVersionedDecoder(data)
-	intent := Intent{ID: decoder.ReadBytes(), Attempt: ReadAttempt(&decoder), Participant: readParticipant(&decoder)}
+func DecodeIntent(data []byte) (intent Intent, err error) {
+	err = intent.Decode(data)
+	return intent, err
+}
+
+// Decode is like DecodeIntent, but reuses the capacity of i.Effects.
+func (i *Intent) Decode(data []byte) error {
+	decoder, isLegacy := newVersionedDecoder(data)
+	*i = Intent{
+		ID: decoder.ReadBytes(), Attempt: ReadAttempt(&decoder), Participant: readParticipant(&decoder),
+		ClockMillis: math.MaxInt64, Effects: i.Effects[:0],
+	}
+	if !isLegacy {
+		i.State, i.Coordinator, i.ClockMillis = VoteState(decoder.ReadUint8()), base.NodeID(decoder.ReadUvarint()), decoder.ReadVarint()
+	}
+	if isLegacy != i.IsLegacy() {
+		decoder.Fail("coordinator")
+	}
+	if i.State > VoteRefused {
+		decoder.FailUnknown("vote state", uint64(i.State))
+	}
 	for count := readListLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
 		effect := Effect{Kind: EffectKind(decoder.ReadUint8()), Key: decoder.ReadBytes()}
-		switch effect.Kind {
-		case EffectRead, EffectDelete:
-		case EffectSet:
+		switch {
+		case effect.Kind < EffectRead || effect.Kind > EffectBound:
+			decoder.FailUnknown("effect kind", uint64(effect.Kind))
+		case effect.Kind == EffectSet && i.State == VotePending:
 			effect.Value = Value{ExpiresAtMillis: decoder.ReadVarint(), Data: decoder.ReadBytes()}
-		case EffectIncrement, EffectBound:
-			effect.Credit, effect.Debit, effect.Minimum = decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint()
-		default:
-			decoder.Fail("effect kind")
+		case effect.Kind.IsEscrow() && isLegacy:
+			effect.Credit, effect.Debit, effect.Minimum, effect.Maximum = decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint(), math.MaxInt64
+		case effect.Kind.IsEscrow():
+			effect.Credit, effect.Debit = decoder.ReadVarint(), decoder.ReadVarint()
+			effect.Minimum, effect.Maximum = readBound(&decoder, math.MinInt64), readBound(&decoder, math.MaxInt64)
 		}
-		intent.Effects = append(intent.Effects, effect)
+		i.Effects = append(i.Effects, effect)
 	}
-	return intent, decoder.Err()
+	return decoder.Err()
 }

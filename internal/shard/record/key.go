@@ -4,10 +4,12 @@
 // A record key is slot (2 bytes, big-endian) | kind (1 byte) | name. Shard-level records use the
 // first slot of their shard and the lowest kinds, so they sort before all other records of the shard.
 //
-// To resolve the contents of a shard: read its Header and its intents; for each intent, look up the
-// Transaction of Intent.ID (on the shard of the id's slot); if IsCommitted, pass each of the
-// intent's effects through Effect.Apply, in any order; then drop the values for which
-// Value.IsExpired(Header.ClockMillis).
+// To resolve the contents of a shard in a Cut:
+//
+//  1. Pass its shard-level records to ShardState.AddRecord.
+//  2. For each intent for which IsIntentCommitted, pass its effects through Effect.Apply, in any order.
+//  3. Drop the values for which Value.IsExpired(ShardState.GetClockMillis(key)).
+//  4. Pass each transaction record through ResolveTransaction.
 package record
 
 import (
@@ -30,10 +32,17 @@ const (
 	KindWaiter Kind = 0x02
 	// KindWatch is the state of one WATCH command. Snapshot readers ignore it.
 	KindWatch Kind = 0x03
+	// KindWatermark holds the lowest attempt sequence of one coordinator on which the shard still
+	// votes. Its name is the 4-byte id of that node. Snapshot readers ignore it.
+	KindWatermark Kind = 0x04
+	// KindEvidence is a list of Evidence. Its name is an 8-byte sequence. Backups omit it.
+	KindEvidence Kind = 0x0f
 	// KindValue is a Value. Its name is the user's key.
 	KindValue Kind = 0x10
-	// KindTransaction is a Transaction. Its name is the transaction id.
+	// KindTransaction is a Transaction in Bucket 0. Its name is the transaction id.
 	KindTransaction Kind = 0x11
+	// KindBucketedTransaction is a Transaction in a later Bucket, whose 4 bytes precede the id.
+	KindBucketedTransaction Kind = 0x12
 )
 
 // PrefixLength is the number of bytes before the name in a record key.
@@ -42,6 +51,9 @@ const PrefixLength = 3
 // IsShardLevel reports whether records of this kind belong to a shard rather than to a slot.
 // A restore does not copy them.
 func (k Kind) IsShardLevel() bool { return k < KindValue }
+
+// IsTransaction reports whether records of this kind hold a Transaction.
+func (k Kind) IsTransaction() bool { return k == KindTransaction || k == KindBucketedTransaction }
 
 // AppendKey appends a record key to buffer. With an empty name, it is the lower bound of all
 // records of that slot and kind. slot may be base.SlotCount, to form an upper bound.
@@ -54,19 +66,26 @@ func AppendValueKey(buffer, key []byte) []byte {
 	return AppendKey(buffer, base.ComputeSlot(key), KindValue, key)
 }
 
-// AppendTransactionKey appends the record key of a transaction id to buffer.
+// AppendTransactionKey appends the record key of a transaction id in Bucket 0 to buffer.
 func AppendTransactionKey(buffer, id []byte) []byte {
-	return AppendKey(buffer, base.ComputeSlot(id), KindTransaction, id)
+	return Bucket(0).AppendKey(buffer, base.ComputeSlot(id), id)
 }
 
-// ParseKey splits a record key. name aliases key.
+// ParseKey splits a record key. name aliases key, and does not include a Bucket.
 func ParseKey(key []byte) (slot base.Slot, kind Kind, name []byte, err error) {
-	if len(key) < PrefixLength {
-		return 0, 0, nil, fmt.Errorf("record key has %d bytes, expected at least %d: %w", len(key), PrefixLength, base.ErrCorrupt)
+	prefixLength := PrefixLength
+	if len(key) >= PrefixLength && Kind(key[2]) == KindBucketedTransaction {
+		prefixLength += bucketLength
+	}
+	if len(key) < prefixLength {
+		return 0, 0, nil, fmt.Errorf("record key has %d bytes, expected at least %d: %w", len(key), prefixLength, base.ErrCorrupt)
 	}
 	slot, kind = base.Slot(binary.BigEndian.Uint16(key)), Kind(key[2])
-	if slot >= base.SlotCount || kind > KindTransaction || (kind > KindWatch && kind < KindValue) {
-		return 0, 0, nil, fmt.Errorf("record key has invalid slot %d or kind %d: %w", slot, kind, base.ErrCorrupt)
+	if slot >= base.SlotCount {
+		return 0, 0, nil, fmt.Errorf("record key has the invalid slot %d: %w", slot, base.ErrCorrupt)
 	}
-	return slot, kind, key[PrefixLength:], nil
+	if kind > KindBucketedTransaction || (kind > KindWatermark && kind < KindEvidence) {
+		return 0, 0, nil, fmt.Errorf("record key has the unknown kind %d: %w", kind, base.ErrUnknownVersion)
+	}
+	return slot, kind, key[prefixLength:], nil
 }

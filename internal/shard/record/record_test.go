@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"encoding/hex"
+	"math"
 	"reflect"
 	"testing"
 )
@@ -10,13 +11,13 @@ import (
 var (
 	exampleAttempt = Attempt{Generation: 1, Term: 2, Sequence: 3}
 	exampleHeader  = Header{ClockMillis: 1000, HasExpiries: true, FenceEpoch: 7, ReclaimedAttempt: exampleAttempt, Retention: RetentionClock{4, 5}}
-	exampleIntent  = Intent{ID: []byte("t"), Attempt: exampleAttempt, Participant: Participant{Slot: 4, Sequence: 5}, Effects: []Effect{
+	exampleIntent  = Intent{ClockMillis: math.MaxInt64, ID: []byte("t"), Attempt: exampleAttempt, Participant: Participant{Slot: 4, Sequence: 5}, Effects: []Effect{
 		{Kind: EffectSet, Key: []byte("a"), Value: Value{Data: []byte("v"), ExpiresAtMillis: 9}},
-		{Kind: EffectIncrement, Key: []byte("b"), Credit: 1, Debit: -2, Minimum: 3},
+		{Kind: EffectIncrement, Key: []byte("b"), Credit: 1, Debit: -2, Minimum: 3, Maximum: math.MaxInt64},
 		{Kind: EffectDelete, Key: []byte("c")},
 	}}
 	exampleTransaction = Transaction{
-		Outcome: OutcomeCommitted, Attempt: exampleAttempt, RetentionStartMillis: 6, Digest: Digest{0xff},
+		IsLegacy: true, Outcome: OutcomeCommitted, Attempt: exampleAttempt, RetentionStartMillis: 6, Digest: Digest{0xff},
 		Participants: []Participant{{Slot: 0, Sequence: 9}, {Slot: 4, Sequence: 5}}, Failure: []byte{},
 	}
 )

@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -31,13 +32,33 @@ func ReadAttempt(decoder *base.Decoder) Attempt {
 	return Attempt{Generation: base.Generation(decoder.ReadUvarint()), Term: decoder.ReadUvarint(), Sequence: decoder.ReadUvarint()}
 }
 
-// Participant identifies one intent of an attempt. A duplicate of a prepare message that arrives
-// after its intent was resolved creates an intent with another Sequence, which is never committed.
+// SequenceShift is the number of low bits of a sequence that number it within its log entry. The
+// other bits are the Raft index.
+const SequenceShift = 20
+
+// Participant identifies the vote of one shard on an attempt.
 type Participant struct {
-	// Slot is the first slot of the intent's shard.
+	// Slot is the first slot of the shard.
 	Slot base.Slot
-	// Sequence is unique within the intent's shard.
+	// Sequence is unique within the shard. It is 0 in a record with OutcomeStaged.
 	Sequence uint64
+}
+
+// AppendParticipants appends the encoding of participants to buffer.
+func AppendParticipants(buffer []byte, participants []Participant) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(participants)))
+	for _, participant := range participants {
+		buffer = appendParticipant(buffer, participant)
+	}
+	return buffer
+}
+
+// ReadParticipants appends a list that was written by AppendParticipants to participants.
+func ReadParticipants(decoder *base.Decoder, participants []Participant) []Participant {
+	for count := readListLength(decoder); count > 0 && decoder.Err() == nil; count-- {
+		participants = append(participants, readParticipant(decoder))
+	}
+	return participants
 }
 
 func appendParticipant(buffer []byte, participant Participant) []byte {
@@ -57,28 +78,33 @@ type Outcome uint8
 
 // The outcomes. The numbers are a stored format.
 const (
-	// OutcomeAborted bars all attempts up to Transaction.Attempt. A later attempt may replace it.
+	// OutcomeAborted occurs only in version 1, and is equivalent to a missing record.
 	OutcomeAborted Outcome = 1
 	// OutcomeCommitted is final.
 	OutcomeCommitted Outcome = 2
 	// OutcomeFailed is final: a guard or an increment failed, and nothing was applied.
 	OutcomeFailed Outcome = 3
+	// OutcomeStaged means that the attempt is committed if and only if all participants grant it.
+	OutcomeStaged Outcome = 4
 )
 
 // Digest is the first 16 bytes of the SHA-256 hash of a transaction's encoded operations.
 type Digest [16]byte
 
-// Transaction is the record of a transaction id. A restore copies these records unchanged.
+// Transaction is the record of a transaction id, in the shard of the id's slot: its home.
 type Transaction struct {
 	Outcome Outcome
-	Attempt Attempt
-	// RetentionStartMillis is the time, by the shard's RetentionClock, from which the retention counts.
-	RetentionStartMillis int64
-	Digest               Digest
-	// Participants lists the committed intents.
+	// IsLegacy selects version 1, whose OutcomeCommitted lists the committed intents in Participants.
+	IsLegacy bool
+	Attempt  Attempt
+	Digest   Digest
+	// Coordinator and Participants are set for OutcomeStaged.
+	Coordinator  base.NodeID
 	Participants []Participant
 	// Failure is the error reply of OutcomeFailed.
 	Failure []byte
+	// RetentionStartMillis exists only in version 1.
+	RetentionStartMillis int64
 }
 
 // IsFinal reports whether every resend of the id gets this outcome.
@@ -86,18 +112,23 @@ func (t *Transaction) IsFinal() bool {
 	return t.Outcome == OutcomeCommitted || t.Outcome == OutcomeFailed
 }
 
-// IsCommitted is the recovery rule: an intent is committed if and only if the record of its
-// transaction id says so. transaction is nil if the id has no record.
+// IsStaged reports whether the votes on attempt decide the id.
+func (t *Transaction) IsStaged(attempt Attempt) bool {
+	return t.Outcome == OutcomeStaged && t.Attempt == attempt
+}
+
+// IsCommitted reports whether transaction, which may be nil, is a final record that commits intent.
+// IsIntentCommitted is the whole recovery rule.
 func IsCommitted(intent *Intent, transaction *Transaction) bool {
-	if transaction == nil {
+	if transaction == nil || transaction.Outcome != OutcomeCommitted || transaction.Attempt != intent.Attempt {
 		return false
 	}
-	sequence, found := transaction.FindCommitted(intent.Attempt, intent.Participant.Slot)
-	return found && sequence == intent.Participant.Sequence
+	// In version 1, a late duplicate of a prepare created a second intent, which never commits.
+	return !transaction.IsLegacy || slices.Contains(transaction.Participants, intent.Participant)
 }
 
 // FindCommitted returns the sequence of the intent that attempt committed on the shard whose
-// first slot is slot. found is false if the attempt committed no intent there.
+// first slot is slot, in a record of version 1. found is false if it committed no intent there.
 func (t *Transaction) FindCommitted(attempt Attempt, slot base.Slot) (sequence uint64, found bool) {
 	if t.Outcome == OutcomeCommitted && t.Attempt == attempt {
 		for _, participant := range t.Participants {
@@ -111,27 +142,43 @@ func (t *Transaction) FindCommitted(attempt Attempt, slot base.Slot) (sequence u
 
 // AppendTransaction appends the encoding of transaction to buffer.
 func AppendTransaction(buffer []byte, transaction *Transaction) []byte {
-	buffer = AppendAttempt(append(buffer, formatVersion, byte(transaction.Outcome)), transaction.Attempt)
-	buffer = base.AppendBytes(binary.AppendVarint(buffer, transaction.RetentionStartMillis), transaction.Digest[:])
-	buffer = binary.AppendUvarint(buffer, uint64(len(transaction.Participants)))
-	for _, participant := range transaction.Participants {
-		buffer = appendParticipant(buffer, participant)
+	// Only version 1 lists the participants of a commit.
+	isLegacy := transaction.IsLegacy || (transaction.Outcome == OutcomeCommitted && len(transaction.Participants) > 0)
+	buffer = AppendAttempt(append(buffer, selectVersion(isLegacy), byte(transaction.Outcome)), transaction.Attempt)
+	if isLegacy {
+		buffer = base.AppendBytes(binary.AppendVarint(buffer, transaction.RetentionStartMillis), transaction.Digest[:])
+		return base.AppendBytes(AppendParticipants(buffer, transaction.Participants), transaction.Failure)
 	}
-	return base.AppendBytes(buffer, transaction.Failure)
+	buffer = base.AppendBytes(buffer, transaction.Digest[:])
+	switch transaction.Outcome {
+	case OutcomeStaged:
+		return AppendParticipants(binary.AppendUvarint(buffer, uint64(transaction.Coordinator)), transaction.Participants)
+	case OutcomeFailed:
+		return base.AppendBytes(buffer, transaction.Failure)
+	default:
+		return buffer
+	}
 }
 
-// DecodeTransaction decodes a record of KindTransaction. The result aliases data.
+// DecodeTransaction decodes a transaction record. The result aliases data.
 func DecodeTransaction(data []byte) (Transaction, error) {
-	decoder := newVersionedDecoder(data)
-	transaction := Transaction{Outcome: Outcome(decoder.ReadUint8()), Attempt: ReadAttempt(&decoder), RetentionStartMillis: decoder.ReadVarint()}
-	if transaction.Outcome != OutcomeAborted && !transaction.IsFinal() {
-		decoder.Fail("transaction outcome")
+	decoder, isLegacy := newVersionedDecoder(data)
+	transaction := Transaction{IsLegacy: isLegacy, Outcome: Outcome(decoder.ReadUint8()), Attempt: ReadAttempt(&decoder)}
+	if transaction.Outcome < OutcomeAborted || transaction.Outcome > OutcomeStaged {
+		decoder.FailUnknown("transaction outcome", uint64(transaction.Outcome))
+	}
+	if isLegacy {
+		transaction.RetentionStartMillis = decoder.ReadVarint()
 	}
 	transaction.Digest = ReadDigest(&decoder)
-	for count := readListLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
-		transaction.Participants = append(transaction.Participants, readParticipant(&decoder))
+	switch {
+	case isLegacy:
+		transaction.Participants, transaction.Failure = ReadParticipants(&decoder, nil), decoder.ReadBytes()
+	case transaction.Outcome == OutcomeStaged:
+		transaction.Coordinator, transaction.Participants = base.NodeID(decoder.ReadUvarint()), ReadParticipants(&decoder, make([]Participant, 0, 4))
+	case transaction.Outcome == OutcomeFailed:
+		transaction.Failure = decoder.ReadBytes()
 	}
-	transaction.Failure = decoder.ReadBytes()
 	return transaction, decoder.Err()
 }
 

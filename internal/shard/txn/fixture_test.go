@@ -56,7 +56,7 @@ func (c *testCluster) findNode(key []byte) *testNode {
 	return c.nodes[base.FindShard(base.ComputeSlot(key), len(c.nodes))-1]
 }
 
-func (c *testCluster) begin(pipeline *Pipeline, id string, steps []kv.Step, done func(kv.Reply, error)) {
+func (c *testCluster) begin(pipeline *Pipeline, id string, steps []kv.Operation, done func(kv.Reply, error)) {
 	n := c.findNode([]byte(id))
 	transaction := NewTransaction(n.machine.GetGroup(), len(c.nodes), []byte(id), steps)
 	transaction.Pipeline, transaction.Done = pipeline, done

@@ -13,7 +13,7 @@ import (
 
 func FuzzPacket(f *testing.F) {
 	group, key := base.NewGroupID(1, 2), kv.AttemptKey{Slot: 3, Attempt: record.Attempt{Generation: 1, Term: 4, Sequence: 5}}
-	steps := kv.AppendStep(nil, &kv.Step{Code: kv.StepSet, Key: []byte("a")}, 0)
+	steps := kv.AppendTransactionOperation(nil, &kv.Operation{Code: kv.CodeSet, Key: []byte("a")}, 0)
 	for _, seed := range []message{
 		{kind: messagePrepare, group: group, job: key, mode: kv.PrepareWait, id: []byte("id"), steps: steps, isBroadcast: true},
 		{kind: messageResolve, group: group, target: key, committedSequence: 6},
@@ -42,7 +42,7 @@ func recodePacket(packet []byte) (encoded []byte, err error) {
 
 // A restore changes the shard count, and a resend after it must still match its record.
 func TestDigestDependsOnTheOperationsOnly(t *testing.T) {
-	steps := []kv.Step{{Code: kv.StepIncrement, Key: []byte("a"), Integer: -1}, {Code: kv.StepIncrement, Key: []byte("b"), Integer: 1}}
+	steps := []kv.Operation{{Code: kv.CodeIncrement, Key: []byte("a"), Integer: -1}, {Code: kv.CodeIncrement, Key: []byte("b"), Integer: 1}}
 	expected := NewTransaction(base.NewGroupID(1, 1), 1, []byte("id"), steps).digest
 	if actual := NewTransaction(base.NewGroupID(2, 9), 360, []byte("id"), steps).digest; actual != expected {
 		t.Errorf("digest with 360 shards = %x, expected %x", actual, expected)

@@ -69,7 +69,7 @@ type pipelinePosition struct {
 func (p *pipelinePosition) hasPredecessors() bool { return p.blockedCount > 0 }
 
 // listOrderedKeys returns one element for each key that steps increment or bound.
-func listOrderedKeys(steps []kv.Step) []orderedKey {
+func listOrderedKeys(steps []kv.Operation) []orderedKey {
 	keys, indexes := make([]orderedKey, 0, 2), map[uint64]int{}
 	for index := range steps {
 		step := &steps[index]
@@ -84,7 +84,7 @@ func listOrderedKeys(steps []kv.Step) []orderedKey {
 			position, indexes[hash] = len(keys), len(keys)
 			keys = append(keys, orderedKey{hash: hash, slot: slot})
 		}
-		if step.Code == kv.StepIfAtLeast {
+		if step.Code == kv.CodeIfAtLeast {
 			keys[position].use |= useBound
 		} else {
 			keys[position].use |= useIncrement

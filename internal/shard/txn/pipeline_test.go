@@ -25,13 +25,13 @@ type testTransfer struct {
 	err                  error
 }
 
-func (t *testTransfer) listSteps() (steps []kv.Step) {
+func (t *testTransfer) listSteps() (steps []kv.Operation) {
 	if t.from >= 0 {
 		key := []byte(testAccounts[t.from])
-		steps = []kv.Step{{Code: kv.StepIfAtLeast, Key: key, Integer: t.amount}, {Code: kv.StepIncrement, Key: key, Integer: -t.amount}}
+		steps = []kv.Operation{{Code: kv.CodeIfAtLeast, Key: key, Integer: t.amount}, {Code: kv.CodeIncrement, Key: key, Integer: -t.amount}}
 	}
 	if t.to >= 0 {
-		steps = append(steps, kv.Step{Code: kv.StepIncrement, Key: []byte(testAccounts[t.to]), Integer: t.amount})
+		steps = append(steps, kv.Operation{Code: kv.CodeIncrement, Key: []byte(testAccounts[t.to]), Integer: t.amount})
 	}
 	return steps
 }

@@ -39,13 +39,24 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// Predecessor is an earlier transaction of the same connection that increments a key in Slot which
+// its successor guards, or the reverse. It may have finished.
+type Predecessor struct {
+	Transaction *Transaction
+	Slot        base.Slot
+}
+
 // Request is one TXN command. It can be reused once Done was called.
 type Request struct {
 	// Group owns the slot of ID.
 	Group base.GroupID
 	// ID and Steps, which must not be empty, are read only during Submit.
 	ID    []byte
-	Steps []kv.Step
+	Steps []kv.Operation
+	// Predecessors lists the earlier transactions that this one must follow. It is read only during Begin.
+	Predecessors []Predecessor
+	// IsReadOnly means that all of Steps have kv.CodeGet.
+	IsReadOnly bool
 	// Pipeline may be nil.
 	Pipeline *Pipeline
 	Done     multiraft.Completer
@@ -93,9 +104,12 @@ func (s *Service) Close() {
 	s.background.Wait()
 }
 
-// Submit starts request. It fails at once with multiraft.ErrNotLeader unless this node serves
+// Submit is Begin without a result.
+func (s *Service) Submit(request *Request) { s.Begin(request) }
+
+// Begin starts request. It fails at once with multiraft.ErrNotLeader unless this node serves
 // request.Group. Only request.Pipeline orders it with other requests.
-func (s *Service) Submit(request *Request) {
+func (s *Service) Begin(request *Request) *Transaction {
 	transaction := NewTransaction(request.Group, s.config.GetTopology().GetShardCount(), request.ID, request.Steps)
 	transaction.Pipeline, transaction.Done = request.Pipeline, request.finish
 	_, err := s.config.Store.View(request.Group, func(reader storage.Reader) (err error) {
@@ -104,9 +118,10 @@ func (s *Service) Submit(request *Request) {
 	})
 	if err != nil {
 		request.finish(kv.Reply{}, err)
-		return
+		return transaction
 	}
 	s.begin(transaction)
+	return transaction
 }
 
 func (r *Request) finish(reply kv.Reply, err error) {

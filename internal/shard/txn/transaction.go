@@ -78,7 +78,7 @@ type request struct {
 }
 
 // NewTransaction copies id and steps, of which there is at least one. group owns the slot of id.
-func NewTransaction(group base.GroupID, shardCount int, id []byte, steps []kv.Step) *Transaction {
+func NewTransaction(group base.GroupID, shardCount int, id []byte, steps []kv.Operation) *Transaction {
 	type encodedStep struct {
 		shard      base.ShardID
 		start, end int
@@ -90,7 +90,7 @@ func NewTransaction(group base.GroupID, shardCount int, id []byte, steps []kv.St
 	encoded, locations := make([]byte, 0, byteCount), make([]encodedStep, 0, 8)
 	for index := range steps {
 		start := len(encoded)
-		encoded = kv.AppendStep(encoded, &steps[index], index)
+		encoded = kv.AppendTransactionOperation(encoded, &steps[index], index)
 		locations = append(locations, encodedStep{base.FindShard(base.ComputeSlot(steps[index].Key), shardCount), start, len(encoded)})
 	}
 	hash := sha256.Sum256(encoded)

@@ -43,7 +43,7 @@ type ledgerTransfer struct {
 	id, journalKey []byte
 	from, to       int
 	amount         int64
-	steps          []kv.Step
+	steps          []kv.Operation
 	// sendTime is that of the first send, and ackTime that of the first OK.
 	sendTime, ackTime time.Duration
 	// reply is the first final outcome.
@@ -104,15 +104,15 @@ func (w *ledgerWorkload) addTransfer() *ledgerTransfer {
 	if t.from != 0 && t.to != 0 && w.drawChance(25) {
 		*[]*int{&t.from, &t.to}[w.random.IntN(2)] = 0
 	}
-	t.steps = []kv.Step{
-		{Code: kv.StepIfAtLeast, Key: formatAccountKey(t.from), Integer: minBalance + t.amount},
-		{Code: kv.StepIncrement, Key: formatAccountKey(t.from), Integer: -t.amount},
-		{Code: kv.StepIncrement, Key: formatAccountKey(t.to), Integer: t.amount},
-		{Code: kv.StepSet, Key: t.journalKey},
+	t.steps = []kv.Operation{
+		{Code: kv.CodeIfAtLeast, Key: formatAccountKey(t.from), Integer: minBalance + t.amount},
+		{Code: kv.CodeIncrement, Key: formatAccountKey(t.from), Integer: -t.amount},
+		{Code: kv.CodeIncrement, Key: formatAccountKey(t.to), Integer: t.amount},
+		{Code: kv.CodeSet, Key: t.journalKey},
 	}
 	if w.drawChance(25) {
 		for _, key := range pairKeys {
-			t.steps = append(t.steps, kv.Step{Code: kv.StepSet, Key: key, Value: t.id})
+			t.steps = append(t.steps, kv.Operation{Code: kv.CodeSet, Key: key, Value: t.id})
 		}
 	}
 	w.transfers = append(w.transfers, t)

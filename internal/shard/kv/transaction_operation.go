@@ -1,0 +1,91 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// MaxStepCount is the largest number of operations in a TXN. The caller enforces it.
+const MaxStepCount = 1000
+
+// The codes of guards, which occur only in a TXN, with the fields of Operation that each uses. A TXN
+// can also have CodeSet, CodeDeleteIf, CodeIncrement and CodeExpire (by a duration), without Flags.
+const (
+	CodeIfEqual    Code = 64 // Key, Value
+	CodeIfNotEqual Code = 65 // Key, Value
+	CodeIfAbsent   Code = 66 // Key
+	CodeIfPresent  Code = 67 // Key
+	CodeIfAtLeast  Code = 68 // Key, Integer
+	CodeIfAtMost   Code = 69 // Key, Integer
+)
+
+// IsGuard reports whether the code is a condition of a TXN.
+func (c Code) IsGuard() bool { return c >= CodeIfEqual }
+
+// Commutes reports whether TXN operations of this code can share a key with others that commute.
+func (c Code) Commutes() bool { return c == CodeIncrement || c == CodeIfAtLeast || c == CodeIfAtMost }
+
+// TransactionSyntax describes one operation of a TXN. Its first argument is a key.
+type TransactionSyntax struct {
+	Name                 string
+	Code                 Code
+	HasValue, HasInteger bool
+}
+
+// TransactionSyntaxes lists the operations of a TXN that writes. The index of each, plus one, is a
+// stored format: it is in the log, and in the input of every stored digest.
+var TransactionSyntaxes = [...]TransactionSyntax{
+	{Name: "SET", Code: CodeSet, HasValue: true},
+	{Name: "DEL", Code: CodeDeleteIf},
+	{Name: "INCRBY", Code: CodeIncrement, HasInteger: true},
+	{Name: "IFEQ", Code: CodeIfEqual, HasValue: true},
+	{Name: "IFABSENT", Code: CodeIfAbsent},
+	{Name: "IFGE", Code: CodeIfAtLeast, HasInteger: true},
+	{Name: "IFLE", Code: CodeIfAtMost, HasInteger: true},
+	{Name: "IFNE", Code: CodeIfNotEqual, HasValue: true},
+	{Name: "IFEXISTS", Code: CodeIfPresent},
+	{Name: "PEXPIRE", Code: CodeExpire, HasInteger: true},
+}
+
+func findSyntaxIndex(code Code) int {
+	for index := range TransactionSyntaxes {
+		if TransactionSyntaxes[index].Code == code {
+			return index
+		}
+	}
+	panic(fmt.Sprintf("operation code %d is invalid in a TXN", code))
+}
+
+// AppendTransactionOperation appends operation, which has the index position in its TXN, to buffer.
+// Fields that its code does not use must be zero.
+func AppendTransactionOperation(buffer []byte, operation *Operation, position int) []byte {
+	buffer = binary.AppendUvarint(append(buffer, byte(findSyntaxIndex(operation.Code)+1)), uint64(position))
+	return binary.AppendVarint(base.AppendBytes(base.AppendBytes(buffer, operation.Key), operation.Value), operation.Integer)
+}
+
+// readTransactionOperations appends the operations up to the end of the input to operations.
+func readTransactionOperations(decoder *base.Decoder, operations []Operation) []Operation {
+	for count := 0; decoder.Len() > 0; count++ {
+		number, position := decoder.ReadUint8(), decoder.ReadUvarint()
+		if number == 0 || int(number) > len(TransactionSyntaxes) {
+			decoder.FailUnknown("transaction operation", uint64(number))
+			break
+		}
+		if position >= MaxStepCount || count >= MaxStepCount {
+			decoder.Fail("position of a transaction operation")
+		}
+		operations = append(operations, Operation{
+			Code: TransactionSyntaxes[number-1].Code, position: uint16(position), Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Integer: decoder.ReadVarint(),
+		})
+	}
+	return operations
+}
+
+// ValidateSteps returns an error if a prepare command with the encoded steps would stop a node.
+func ValidateSteps(encoded []byte) error {
+	decoder := base.NewDecoder(encoded)
+	readTransactionOperations(&decoder, make([]Operation, 0, 4))
+	return decoder.Err()
+}

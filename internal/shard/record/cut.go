@@ -1,0 +1,122 @@
+package record
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// Cut is the applied state of all shards at one instant.
+type Cut interface {
+	// Getter reads a record from the shard that owns its slot.
+	Getter
+	// GetShardState returns the state of the shard that owns slot. It must not resolve any intent.
+	GetShardState(slot base.Slot) (*ShardState, error)
+}
+
+// ShardState holds the shard-level records of one shard. The zero value has none.
+type ShardState struct {
+	Header Header
+	// Intents lists the votes with VotePending.
+	Intents []Intent
+
+	grants map[grantKey]struct{}
+	// clocks has the lowest Intent.ClockMillis of each key with a pending intent.
+	clocks map[string]int64
+}
+
+type grantKey struct {
+	homeSlot base.Slot
+	attempt  Attempt
+}
+
+// AddRecord adds a copy of a shard-level record. It ignores the kinds that affect no contents.
+func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
+	if kind == KindHeader {
+		s.Header, err = DecodeHeader(data)
+	}
+	if kind != KindIntent {
+		return err
+	}
+	intent, err := DecodeIntent(bytes.Clone(data))
+	if err != nil || !intent.State.IsGrant() {
+		return err
+	}
+	if s.grants == nil {
+		s.grants, s.clocks = map[grantKey]struct{}{}, map[string]int64{}
+	}
+	s.grants[grantKey{base.ComputeSlot(intent.ID), intent.Attempt}] = struct{}{}
+	if intent.State == VotePending {
+		s.Intents = append(s.Intents, intent)
+		for index := range intent.Effects {
+			key := string(intent.Effects[index].Key)
+			if clockMillis, found := s.clocks[key]; !found || intent.ClockMillis < clockMillis {
+				s.clocks[key] = intent.ClockMillis
+			}
+		}
+	}
+	return nil
+}
+
+// GetClockMillis returns the time that decides whether the user's key has expired. It stands still
+// while the key has a pending intent, committed or not.
+func (s *ShardState) GetClockMillis(key []byte) int64 {
+	if clockMillis, found := s.clocks[string(key)]; found {
+		return min(clockMillis, s.Header.ClockMillis)
+	}
+	return s.Header.ClockMillis
+}
+
+// IsIntentCommitted is the recovery rule: an attempt is committed if and only if the record of its
+// id says so, or that record is staged for it and every participant has granted it.
+func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
+	homeSlot := base.ComputeSlot(intent.ID)
+	home, err := cut.GetShardState(homeSlot)
+	if err != nil {
+		return false, err
+	}
+	data, _, err := home.Header.FindTransaction(cut, nil, intent.ID)
+	if err != nil || data == nil {
+		return false, err
+	}
+	transaction, err := DecodeTransaction(data)
+	if err != nil {
+		return false, err
+	}
+	if transaction.IsStaged(intent.Attempt) {
+		return hasAllGrants(cut, homeSlot, &transaction)
+	}
+	return IsCommitted(intent, &transaction), nil
+}
+
+func hasAllGrants(cut Cut, homeSlot base.Slot, staged *Transaction) (bool, error) {
+	if len(staged.Participants) == 0 {
+		return false, fmt.Errorf("a staged transaction of slot %d has no participants: %w", homeSlot, base.ErrCorrupt)
+	}
+	for _, participant := range staged.Participants {
+		state, err := cut.GetShardState(participant.Slot)
+		if err != nil {
+			return false, err
+		}
+		if _, isGranted := state.grants[grantKey{homeSlot, staged.Attempt}]; !isGranted {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// ResolveTransaction returns what a restore stores for the transaction record data of homeSlot,
+// under the same key, or nil for nothing. The caller skips the records for which Header.IsOmitted.
+func ResolveTransaction(cut Cut, homeSlot base.Slot, data []byte) ([]byte, error) {
+	transaction, err := DecodeTransaction(data)
+	if err != nil || transaction.Outcome != OutcomeStaged {
+		return data, err
+	}
+	isCommitted, err := hasAllGrants(cut, homeSlot, &transaction)
+	if !isCommitted {
+		return nil, err
+	}
+	transaction.Outcome, transaction.Participants = OutcomeCommitted, nil
+	return AppendTransaction(nil, &transaction), nil
+}

@@ -133,7 +133,7 @@ func (s *suite) scanLeaders(ctx context.Context, shards []devcluster.Shard) (map
 		if iterator.Err() != nil {
 			return iterator.Err()
 		}
-		replies, err := leader.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
+		replies, err := client.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
 			for _, key := range keys {
 				pipeline.Get(ctx, key)
 			}

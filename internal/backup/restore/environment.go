@@ -73,7 +73,7 @@ type Store interface {
 
 // Snapshots is the part of *snapshot.Service that a Core uses.
 type Snapshots interface {
-	CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
+	CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
 	Hold(ctx context.Context, id, reason string) error
 	ReleaseHold(ctx context.Context, id, reason string) error
 	GetSettings(ctx context.Context) (catalog.Settings, error)

@@ -167,7 +167,7 @@ func (o Operation) needsSalvage() bool {
 
 // takeSnapshot takes one snapshot for each operation and purpose, also across coordinators.
 func (c *Coordinator) takeSnapshot(ctx context.Context, operation Operation, purpose string) (string, error) {
-	outcome, err := c.Snapshots.CreateSnapshot(ctx, fmt.Sprintf("restore-%d-%d-%s", operation.ID, operation.StartTime.UnixNano(), purpose), 0)
+	outcome, err := c.Snapshots.CreateSafetySnapshot(ctx, fmt.Sprintf("restore-%d-%d-%s", operation.ID, operation.StartTime.UnixNano(), purpose), 0)
 	if err == nil && outcome.State != catalog.StateComplete {
 		err = fmt.Errorf("state %s: %s", outcome.State, outcome.Reason)
 	}

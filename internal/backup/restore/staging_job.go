@@ -160,7 +160,9 @@ func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end ba
 	if err != nil {
 		return err
 	}
-	return visit(record.AppendKey(nil, start, record.KindHeader, nil), record.AppendHeader(nil, record.Header{HasExpiries: header.HasExpiries}))
+	var restored record.Header
+	restored.AddRestoreSource(header)
+	return visit(record.AppendKey(nil, start, record.KindHeader, nil), record.AppendHeader(nil, restored))
 }
 
 // recordWriter receives the records of one slot range.

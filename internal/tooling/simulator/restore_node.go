@@ -174,14 +174,14 @@ func (c *coordinator) waitUntil(ctx context.Context, condition func() bool) erro
 	return c.checkTerm()
 }
 
-func (n restoreNode) CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (outcome catalog.Outcome, err error) {
+func (n restoreNode) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (outcome catalog.Outcome, err error) {
 	n.schedulePoint(pointRestoreSnapshot)
 	c, err := n.updateCatalog(ctx, func(m *catalog.Manager) ([]catalog.Action, error) {
-		return m.Submit(n.readClock(), requestID, maxAttempts)
+		return m.Submit(n.readClock(), catalog.SafetyRequestPrefix+requestID, maxAttempts)
 	})
 	if err == nil {
 		err = c.waitUntil(ctx, func() bool {
-			outcome = c.manager.GetOutcome(n.readClock(), requestID)
+			outcome = c.manager.GetOutcome(n.readClock(), catalog.SafetyRequestPrefix+requestID)
 			return outcome.State != catalog.StateRunning
 		})
 	}

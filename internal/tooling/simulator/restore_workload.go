@@ -161,7 +161,7 @@ func (w *restoreWorkload) sendWrite(n *ledgerNode, group base.GroupID, sent *key
 		return
 	}
 	second := []byte(sent.keys[1])
-	transaction := txn.NewTransaction(group, w.shardCount, first, []kv.Step{{Code: kv.StepSet, Key: first, Value: first}, {Code: kv.StepSet, Key: second, Value: second}})
+	transaction := txn.NewTransaction(group, w.shardCount, first, []kv.Operation{{Code: kv.CodeSet, Key: first, Value: first}, {Code: kv.CodeSet, Key: second, Value: second}})
 	transaction.Done = receive
 	n.transactions.Begin(transaction)
 	n.finishInput()

@@ -15,16 +15,15 @@ const (
 	sequencePrefix = "cluster/sequence/"
 	// sequenceIntervalPerNode paces the records, so that the coordinator gets at most 20 a second.
 	sequenceIntervalPerNode = 50 * time.Millisecond
-	// minVoterSequenceStep keeps an idle cluster idle: recording a sequence advances the log of
-	// each voter of the system group, which must not cause another record.
-	minVoterSequenceStep = 32
+	// minSequenceStep keeps an idle cluster nearly idle. Every log advances once a second, and a record
+	// advances that of each voter of the system group.
+	minSequenceStep = 32
 )
 
 func formatSequenceKey(node base.NodeID) string { return sequencePrefix + strconv.Itoa(int(node)) }
 
-func (m *Member) isSequenceReportDue(current *topology.Topology, reportedSequence uint64) bool {
-	step := m.host.GetLogSequence() - reportedSequence
-	return step >= minVoterSequenceStep || (step > 0 && current.GetShard(topology.SystemShard).FindReplica(m.GetID()) == 0)
+func (m *Member) isSequenceReportDue(_ *topology.Topology, reportedSequence uint64) bool {
+	return m.host.GetLogSequence()-reportedSequence >= minSequenceStep
 }
 
 func (m *Member) readRecordedSequence(node base.NodeID) (uint64, error) {

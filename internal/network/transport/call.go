@@ -48,6 +48,10 @@ type RemoteError struct {
 	Causes []string `json:"causes"`
 }
 
+func newRemoteError(err error) *RemoteError {
+	return &RemoteError{Message: err.Error(), Causes: listCauses(err)}
+}
+
 func (e *RemoteError) Error() string { return e.Message }
 
 // Is makes errors.Is find the handler's sentinel errors. ErrUnreachable never matches, because the
@@ -110,7 +114,11 @@ func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context
 // Call runs the method at most once on a node, which may be this one. ctx is its only timeout. The
 // error is a *RemoteError if the handler failed, and wraps ErrUnreachable if the handler did not run.
 func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, to base.NodeID, request Request) (Response, error) {
-	return m.CallAddress(ctx, t, strconv.FormatUint(uint64(to), 10)+nodeHostSuffix, request)
+	response, err := m.CallAddress(ctx, t, strconv.FormatUint(uint64(to), 10)+nodeHostSuffix, request)
+	if _, isRemote := errors.AsType[*RemoteError](err); !isRemote {
+		t.recordFailure(to, err)
+	}
+	return response, err
 }
 
 // CallAddress is like Call, for a peer address. Either end may still be without an identity.
@@ -176,7 +184,7 @@ func (t *Transport) runHandler(ctx context.Context, from base.NodeID, method str
 	}
 	body, err := handler.(callHandler)(ctx, from, body)
 	if err != nil {
-		return nil, &RemoteError{Message: err.Error(), Causes: listCauses(err)}
+		return nil, newRemoteError(err)
 	}
 	return body, nil
 }

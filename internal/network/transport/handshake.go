@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -163,12 +164,20 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 	}
 	response := binary.AppendUvarint(append(versions.encode(), byte(status)), uint64(self.node))
 	if err != nil {
-		response = append(response, err.Error()...)
+		reason, _ := json.Marshal(newRemoteError(err)) // It holds only strings.
+		response = append(response, reason...)
 	}
 	writeErr := writeHandshake(connection, response)
 	_ = socket.SetDeadline(time.Time{})
 	return connection, request, cmp.Or(err, writeErr, request.describeRefusal(status, nil))
 }
+
+// refusalError matches the errors that the peer's CheckPeer wrapped. It is no *RemoteError, because
+// no handler ran.
+type refusalError struct{ cause *RemoteError }
+
+func (e refusalError) Error() string        { return "the peer refuses this node: " + e.cause.Message }
+func (e refusalError) Is(target error) bool { return e.cause.Is(target) }
 
 func (r handshakeRequest) describeRefusal(status handshakeStatus, reason []byte) error {
 	switch status {
@@ -181,7 +190,10 @@ func (r handshakeRequest) describeRefusal(status handshakeStatus, reason []byte)
 	case statusUnknownMethod:
 		return fmt.Errorf("stream method %q has no handler", r.method)
 	case statusRefused:
-		return fmt.Errorf("the peer refuses this node: %q", reason)
+		cause := &RemoteError{}
+		if json.Unmarshal(reason, cause) == nil {
+			return refusalError{cause}
+		}
 	}
 	return fmt.Errorf("handshake refused with status %d", status)
 }

@@ -5,10 +5,11 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
-	"strings"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,9 +81,10 @@ func TestCallWithAnUnknownFieldIsRefusedByCode(t *testing.T) {
 func TestRefusedPeerLosesItsConnections(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, network *testNetwork) {
 		var isRefused atomic.Bool
+		errRevoked := base.NewError("revoked", "the certificate is revoked")
 		network.options.CheckPeer = func(node base.NodeID, certificate *x509.Certificate) error {
 			if node == 2 && isRefused.Load() && (certificate != nil) == (network.options.Certificates != nil) {
-				return errors.New("revoked")
+				return fmt.Errorf("node 2: %w", errRevoked)
 			}
 			return nil
 		}
@@ -92,7 +94,7 @@ func TestRefusedPeerLosesItsConnections(t *testing.T) {
 		member.RecheckPeers()
 		testkit.WaitUntil(t, "the connection closes", func() bool { return getCurrentConnection(removed, LaneRaft, 1) == nil })
 		for _, err := range []error{removed.Warm(t.Context(), LaneBarrier, 1), member.Warm(t.Context(), LaneBarrier, 2)} {
-			if err == nil || !strings.Contains(err.Error(), "revoked") {
+			if !errors.Is(err, errRevoked) || !errors.Is(err, ErrUnreachable) {
 				t.Errorf("error = %v, expected the reason of the refusal", err)
 			}
 		}
@@ -146,6 +148,27 @@ func TestBlockedPeerIsSuspectedUntilItAnswers(t *testing.T) {
 	network.startNode(2).Receive(LaneTransaction, func(base.NodeID, []byte) { <-resume })
 	sender.Send(LaneTransaction, 2, nil)
 	testkit.WaitUntil(t, "the peer is suspected", func() bool { return sender.IsSuspected(LaneTransaction, 2) })
+	testkit.WaitUntil(t, "the peer is listed", func() bool {
+		return sender.IsSuspected(LaneTransaction, 2) && slices.Contains(sender.TakeSuspects(), 2)
+	})
 	close(resume)
 	testkit.WaitUntil(t, "the suspicion ends", func() bool { return !sender.IsSuspected(LaneTransaction, 2) })
+}
+
+func TestSilentConnectionsAreBoundedAndKeepNoPeerOut(t *testing.T) {
+	network := &testNetwork{TB: t, options: Options{maxHandshakeCount: 4}}
+	server := network.startNode(1)
+	for range 20 {
+		stream, err := net.Dial("tcp", server.GetAddress())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = stream.Close() })
+	}
+	mustWarm(t, network.startNode(2), LaneRaft, 1)
+	server.mu.Lock()
+	defer server.mu.Unlock()
+	if count := len(server.handshaking); count > 4 {
+		t.Fatalf("connections in their handshake = %d, expected at most 4", count)
+	}
 }

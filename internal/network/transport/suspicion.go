@@ -2,6 +2,10 @@ package transport
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -51,5 +55,25 @@ func (t *Transport) IsSuspected(lane Lane, node base.NodeID) bool {
 	if mustPing {
 		link.send(frame{framePing, make([]byte, 8)}) // No Warm waits for sequence 0.
 	}
+	if isSuspected && mustPing {
+		t.recordFailure(node, ErrUnreachable)
+	}
 	return isSuspected || hasDialFailed
+}
+
+func (t *Transport) recordFailure(node base.NodeID, err error) {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.suspects[node] = struct{}{}
+	}
+}
+
+// TakeSuspects returns the nodes that were suspected, or to which a dial, a Warm or a call failed or
+// timed out, since it was last called.
+func (t *Transport) TakeSuspects() []base.NodeID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer clear(t.suspects)
+	return slices.Sorted(maps.Keys(t.suspects))
 }

@@ -6,6 +6,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -14,8 +15,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -60,6 +63,8 @@ type Options struct {
 	CheckPeer func(node base.NodeID, certificate *x509.Certificate) error
 	// IdleTimeout closes a lane connection after one to two such periods without traffic. The default is 5 minutes.
 	IdleTimeout time.Duration
+	// maxHandshakeCount lets a test replace computeHandshakeLimit.
+	maxHandshakeCount int
 }
 
 type identity struct {
@@ -90,6 +95,9 @@ type Transport struct {
 
 	mu                sync.Mutex
 	peerDownCallbacks []func(base.NodeID)
+	suspects          map[base.NodeID]struct{}
+	// handshaking lists the accepted sockets that have not finished their handshake, oldest first.
+	handshaking []*socket
 }
 
 // New starts to serve on listener, which must be a TCP listener. Until SetIdentity, only
@@ -98,7 +106,7 @@ func New(listener net.Listener, options Options) *Transport {
 	if options.IdleTimeout == 0 {
 		options.IdleTimeout = 5 * time.Minute
 	}
-	t := &Transport{options: options, listener: listener, incarnation: rand.Uint64()}
+	t := &Transport{options: options, listener: listener, incarnation: rand.Uint64(), suspects: map[base.NodeID]struct{}{}}
 	t.refusalLog.Interval = 10 * time.Second
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.identity.Store(&identity{})
@@ -140,6 +148,7 @@ func (t *Transport) Close() error {
 }
 
 func (t *Transport) acceptConnections() {
+	maxHandshakeCount := cmp.Or(t.options.maxHandshakeCount, computeHandshakeLimit())
 	for {
 		raw, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -150,12 +159,33 @@ func (t *Transport) acceptConnections() {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		go t.serveConnection(t.newSocket(raw))
+		socket := t.newSocket(raw)
+		t.mu.Lock()
+		t.handshaking = append(t.handshaking, socket)
+		if len(t.handshaking) > maxHandshakeCount {
+			_ = t.handshaking[0].Close()
+			t.handshaking = t.handshaking[1:]
+		}
+		t.mu.Unlock()
+		go t.serveConnection(socket)
 	}
+}
+
+// computeHandshakeLimit keeps silent connections from using up the open files. The oldest one is
+// closed instead of the newest refused, so that they do not keep peers out either.
+func computeHandshakeLimit() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for invalid arguments
+	return int(min(max(limit.Cur/16, 16), 4096))
 }
 
 func (t *Transport) serveConnection(socket *socket) {
 	connection, request, err := t.acceptHandshake(socket)
+	t.mu.Lock()
+	if index := slices.Index(t.handshaking, socket); index >= 0 {
+		t.handshaking = slices.Delete(t.handshaking, index, index+1)
+	}
+	t.mu.Unlock()
 	if err != nil {
 		_ = socket.Close()
 		// The dialing end logs errOtherNode, which is normal while this node has no id yet.
@@ -181,5 +211,7 @@ func (t *Transport) dialNode(ctx context.Context, request handshakeRequest) (*co
 	if address == "" || request.to == 0 {
 		return nil, fmt.Errorf("node %d has no known address: %w", request.to, ErrUnreachable)
 	}
-	return t.dialAddress(ctx, address, request)
+	connection, err := t.dialAddress(ctx, address, request)
+	t.recordFailure(request.to, err)
+	return connection, err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -32,17 +33,18 @@ var (
 	ErrUnknown = errors.New("the outcome is unknown")
 )
 
-// ErrOutdatedDisk means that a peer has seen log writes of this node that its disk lacks.
-var ErrOutdatedDisk = errors.New("the data directory is older than the state that this node acknowledged")
+// These errors of package rollback stop a Host.
+var (
+	ErrOutdatedDisk = rollback.ErrOutdatedDisk
+	ErrDiverged     = rollback.ErrDiverged
+)
 
 // Command is one committed proposal.
 type Command struct {
 	// Data is immutable. Retaining it keeps a whole network or log buffer alive, so copy it instead.
 	Data []byte
-	// Index is the Raft index of the entry. Many commands can share one entry.
-	Index uint64
-	// TimeMillis is the proposing leader's wall clock in Unix milliseconds. It can go backwards.
-	TimeMillis int64
+	// Index and Term identify the Raft entry. Many commands can share one entry.
+	Index, Term uint64
 	// NeedsReply is set only on the node where the proposer waits.
 	NeedsReply bool
 }
@@ -51,7 +53,7 @@ type Command struct {
 type StateMachine interface {
 	// Apply executes command deterministically. Its writes stay invisible until Publish, which a
 	// closed apply gate delays. The reply passes to the proposer and must not be modified later.
-	// An error stops the node.
+	// An error that wraps base.ErrCorrupt halts the replica until it is repaired. Any other stops the node.
 	Apply(writer storage.Writer, command Command) (reply []byte, err error)
 	// Publish is called after the writes of the preceding Apply calls became visible, and before
 	// their proposals complete.
@@ -127,4 +129,13 @@ type ReplicaStatus struct {
 	// IsSettled is set on a leader once a quorum durably knows that this membership is committed.
 	// Until then an election may need the votes of removed replicas, so they must not be erased.
 	IsSettled bool
+	// LaggingVoters lists, on a leader, the voters that could not stand in for another one now: they
+	// are unreachable, over a second behind, damaged, or short of disk space.
+	LaggingVoters []base.ReplicaID
+	// IsCatchingUp is set until a leader has found this replica current, and whenever it lags again.
+	IsCatchingUp bool
+	// IsDamaged is set while the replica's stored state awaits repair.
+	IsDamaged bool
+
+	clock *groupClock
 }

@@ -12,90 +12,130 @@ import (
 // entryOverheadBytes is the memory that an entry takes beside its data, for flow control.
 const entryOverheadBytes = 64
 
-// ApplyTask is a run of committed entries of one group. The environment calls Execute, commits the
-// writes with Applied while the apply gate is open, calls StateMachine.Publish, and then Complete.
+// ApplyTask is a run of committed entries of one group, under one membership. The environment calls
+// Load and Execute, commits the writes with Applied while the apply gate is open, calls
+// StateMachine.Publish, and then Complete.
 type ApplyTask struct {
 	Group   base.GroupID
 	Applied storage.Applied
 
-	entries   []committedEntry
+	entries []committedEntry
+	// executedCount entries have been executed, and completedCount acknowledged.
+	executedCount, completedCount int
+	// locations is set for a replay, whose entries stay on disk until Load.
+	locations []entryLocation
 	byteCount int64
-	core      *Core
+	replica   *replica
 }
 
 type committedEntry struct {
-	index uint64
-	data  []byte
+	index, term uint64
+	data        []byte
 	// proposed is nil unless the proposers wait on this node.
 	proposed *proposedEntry
 	replies  [][]byte
 }
 
-func (c *Core) queueApply(r *replica, entries []raftpb.Entry) {
-	task := &ApplyTask{Group: r.group, entries: make([]committedEntry, 0, len(entries)), core: c}
-	for index := range entries {
-		entry := &entries[index]
-		proposed := c.matchCommitted(r, entry)
-		if entry.Type == raftpb.EntryConfChangeV2 {
-			c.applyMembershipChange(r, entry)
-		} else if len(entry.Data) > 0 {
-			task.entries = append(task.entries, committedEntry{index: entry.Index, data: entry.Data, proposed: proposed})
-		}
-		task.byteCount += int64(len(entry.Data)) + entryOverheadBytes
+func (t *ApplyTask) addEntry(entry *raftpb.Entry, proposed *proposedEntry) {
+	if entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
+		t.entries = append(t.entries, committedEntry{index: entry.Index, term: entry.Term, data: entry.Data, proposed: proposed})
 	}
-	last := &entries[len(entries)-1]
-	task.Applied = storage.Applied{Index: last.Index, Term: last.Term, Configuration: r.membership.encoded}
-	r.log.appliedIndex = last.Index
-	c.applyBytes.Add(task.byteCount)
-	c.Environment.Apply(task)
+}
+
+// Load reads the entries that are not in memory.
+func (t *ApplyTask) Load(readLog ReadLogFunc) error {
+	for offset, location := range t.locations {
+		entry, err := location.read(readLog, t.Applied.Index-uint64(len(t.locations)-1-offset))
+		if err != nil {
+			return fmt.Errorf("replay %s: %w", t.Group, err)
+		}
+		t.addEntry(&entry, nil)
+	}
+	return nil
 }
 
 // Execute applies the task's commands to machine.
 func (t *ApplyTask) Execute(machine StateMachine, writer storage.Writer) error {
-	for index := range t.entries {
-		entry := &t.entries[index]
-		decoder := base.NewDecoder(entry.data)
-		command := Command{Index: entry.index, TimeMillis: decoder.ReadVarint(), NeedsReply: entry.proposed != nil}
-		if command.NeedsReply {
-			entry.replies = make([][]byte, 0, len(entry.proposed.proposals))
-		}
-		for decoder.Len() > 0 {
-			if command.Data = decoder.ReadBytes(); decoder.Err() != nil {
-				break
-			}
-			reply, err := machine.Apply(writer, command)
-			if err != nil {
-				return fmt.Errorf("apply index %d of %s: %w", entry.index, t.Group, err)
-			}
-			if command.NeedsReply {
-				entry.replies = append(entry.replies, reply)
-			}
-		}
-		if err := decoder.Err(); err != nil {
-			return fmt.Errorf("decode index %d of %s: %w", entry.index, t.Group, err)
+	for t.executedCount < len(t.entries) {
+		if _, err := t.executeEntry(machine, writer); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// Complete acknowledges the task's proposals. It is safe to call concurrently with the Core. It
-// reports whether the Core was waiting for the apply queue to shrink, and so needs a Flush.
-func (t *ApplyTask) Complete() (needsFlush bool) {
-	for index := range t.entries {
-		entry := &t.entries[index]
+// executeEntry executes the next entry, and returns the size of the replies that it retains.
+func (t *ApplyTask) executeEntry(machine StateMachine, writer storage.Writer) (replyBytes int, err error) {
+	entry := &t.entries[t.executedCount]
+	decoder := base.NewDecoder(entry.data)
+	decoder.ReadVarint() // See entryPrefix.
+	command := Command{Index: entry.index, Term: entry.term, NeedsReply: entry.proposed != nil}
+	if command.NeedsReply {
+		entry.replies = make([][]byte, 0, len(entry.proposed.proposals))
+	}
+	for decoder.Len() > 0 {
+		command.Data = decoder.ReadBytes()
+		if decoder.Err() != nil {
+			break
+		}
+		reply, err := machine.Apply(writer, command)
+		if err != nil {
+			return 0, fmt.Errorf("apply index %d of %s: %w", entry.index, t.Group, err)
+		}
+		if command.NeedsReply {
+			entry.replies, replyBytes = append(entry.replies, reply), replyBytes+len(reply)
+		}
+	}
+	if err := decoder.Err(); err != nil {
+		return 0, fmt.Errorf("decode index %d of %s: %w", entry.index, t.Group, err)
+	}
+	t.executedCount++
+	return replyBytes, nil
+}
+
+// getExecuted describes the state after the entries executed so far.
+func (t *ApplyTask) getExecuted() storage.Applied {
+	if t.executedCount == len(t.entries) {
+		return t.Applied
+	}
+	entry := &t.entries[t.executedCount-1]
+	return storage.Applied{Index: entry.index, Term: entry.term, Configuration: t.Applied.Configuration}
+}
+
+// completeExecuted acknowledges the proposals of the entries executed so far, which must be visible.
+func (t *ApplyTask) completeExecuted() {
+	for ; t.completedCount < t.executedCount; t.completedCount++ {
+		entry := &t.entries[t.completedCount]
+		replies := entry.replies
+		entry.replies = nil
 		if entry.proposed == nil || !entry.proposed.isDecided.CompareAndSwap(false, true) {
 			continue
 		}
 		// The first loop takes no lock, so its cache misses overlap.
 		for position, proposal := range entry.proposed.proposals {
-			proposal.Reply, proposal.Err = entry.replies[position], nil
+			proposal.Reply, proposal.Err = replies[position], nil
 		}
 		for _, proposal := range entry.proposed.proposals {
 			proposal.Done.Complete()
 		}
 	}
-	remaining := t.core.applyBytes.Add(-t.byteCount)
-	return remaining < t.core.QueueBytes && remaining+t.byteCount >= t.core.QueueBytes
 }
 
-func (c *Core) isApplyQueueFull() bool { return c.applyBytes.Load() >= c.QueueBytes }
+// Complete acknowledges the task's proposals. It is safe to call concurrently with the Core. It
+// reports whether the Core was waiting for the apply queue to shrink, and so needs a Flush.
+func (t *ApplyTask) Complete() (needsFlush bool) {
+	t.completeExecuted()
+	return t.release()
+}
+
+// release removes the task from the apply queue, whether or not it was executed.
+func (t *ApplyTask) release() (needsFlush bool) {
+	r := t.replica
+	if t.locations != nil {
+		r.replayTaskCount.Add(-1)
+	} else {
+		r.backlogBytes.Add(-t.byteCount)
+		r.core.applyBytes.Add(-t.byteCount)
+	}
+	return r.core.isWaitingForApply.Load() && r.core.isWaitingForApply.Swap(false)
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
@@ -37,8 +38,9 @@ type Environment interface {
 	// GetDurableIndex returns the applied index of group that survives a power loss.
 	GetDurableIndex(group base.GroupID) uint64
 	RequestFlush()
-	// SendState streams the applied state to a replica and then calls Core.FinishTransfer.
-	SendState(transfer Transfer)
+	// ReceiveState fetches a state in the background, passes it to Core.OfferState if it arrives, and
+	// then calls Core.FinishTransfer.
+	ReceiveState(transfer Transfer)
 	// UpdateStatus reports a change of leader, term or membership. IsServing is never set.
 	UpdateStatus(status ReplicaStatus)
 	// BreakHold opens the apply gate, because this node won the election of a shard.
@@ -53,6 +55,8 @@ type CoreConfig struct {
 	Logger      *slog.Logger
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
+	// MinEntryBytes is the least that an entry counts towards that size, which bounds the log's index.
+	MinEntryBytes int64
 	// QueueBytes bounds the uncommitted proposals, and separately the entries that await apply.
 	// Twice as much may wait for the log.
 	QueueBytes int64
@@ -71,7 +75,9 @@ type Core struct {
 	removed map[base.GroupID]base.ReplicaID
 	// dirty replicas may have Raft output. proposing replicas have queued proposals.
 	dirty, proposing []*replica
-	completed        []Completer
+	// These replicas wait to acknowledge entries, to read old ones, and to receive a state.
+	withholding, fetchQueue, transferQueue []*replica
+	completed                              []Completer
 
 	peerSet
 	logWriter
@@ -83,7 +89,10 @@ type Core struct {
 	encoder          proposalEncoder
 	uncommittedBytes int64
 	// applyBytes is the size of the queued apply tasks. ApplyTask.Complete lowers it.
-	applyBytes atomic.Int64
+	applyBytes        atomic.Int64
+	isWaitingForApply atomic.Bool
+	// fetchedBytes is the size of the old entries that are loaded for lagging followers.
+	fetchedBytes int64
 
 	confirmationRound uint64
 	suspendedUntil    time.Duration
@@ -105,16 +114,18 @@ func NewCore(config CoreConfig, recovery *Recovery) (*Core, error) {
 	}
 	c.startPeers(recovery.seenSequences)
 	c.startLog(recovery)
+	c.updateClockEstimates()
 	for _, group := range recovery.ListGroups() {
 		stored := recovery.groups[group]
 		wasInstalled, err := stored.reconcile(group)
 		if err != nil {
 			return nil, err
 		}
-		r, err := c.addReplica(group, stored)
+		members, err := loadMembership(group, stored.applied, stored.initialVoters)
 		if err != nil {
 			return nil, err
 		}
+		r := c.addReplica(group, stored, members)
 		if wasInstalled {
 			c.writeReset(r)
 		}
@@ -139,6 +150,9 @@ func (c *Core) Flush() {
 	c.processDirty()
 	c.proposeQueued()
 	c.processDirty()
+	c.withholding = slices.DeleteFunc(c.withholding, func(r *replica) bool { return c.sendWithheld(r) })
+	c.startFetches()
+	c.startTransfers()
 	c.sendBatches()
 }
 
@@ -157,6 +171,15 @@ func (c *Core) TakeCompleted() []Completer {
 	return completed
 }
 
+// getHeldBytes returns the memory of the queues and of the log's index.
+func (c *Core) getHeldBytes() int64 {
+	byteCount := c.uncommittedBytes + c.applyBytes.Load() + c.fetchedBytes + int64(cap(c.next.payload)+cap(c.current.payload))
+	for _, segment := range c.segments {
+		byteCount += segment.entryCount * int64(unsafe.Sizeof(entryLocation{}))
+	}
+	return byteCount
+}
+
 // SetDiskFull tells the Core whether the local disk is nearly full.
 func (c *Core) SetDiskFull(isFull bool) { c.isDiskFull = isFull }
 
@@ -170,9 +193,13 @@ func (c *Core) Stop() {
 func (c *Core) runTick() {
 	c.tickPeers()
 	handOverBudget, isIdle := maxLeaderTransfersPerTick, c.isExpired(c.progressTime, heartbeatInterval)
+	haveClocksChanged := c.updateClockEstimates()
 	for _, r := range c.ordered {
+		if haveClocksChanged {
+			r.clock.update(&r.membership, c.getClockOffset)
+		}
 		c.expireProposals(r)
-		r.log.dropUnusedWindow()
+		c.dropUnusedWindow(r)
 		if r.install != nil {
 			continue
 		}
@@ -184,8 +211,10 @@ func (c *Core) runTick() {
 			c.tickFollower(r)
 		}
 	}
-	c.tickLog()
-	if c.nextTickTime = c.now + tickInterval; isIdle {
+	c.tickLog(c.listContacts())
+	c.truncateLog()
+	c.nextTickTime = c.now + tickInterval
+	if isIdle {
 		c.nextTickTime = c.now + heartbeatInterval
 	}
 }

@@ -1,27 +1,20 @@
 package multiraft
 
 import (
-	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 )
 
 // A rolled-back disk that no reachable peer recognizes can form a majority with a lagging replica,
 // and commit other entries in place of the lost ones. Raft assumes that this never happens and does
 // not notice it. The checks here do, on the node that still has the lost entries.
 
-// ErrDiverged means that a group has committed other entries in place of some that this node applied.
-var ErrDiverged = errors.New("this node has writes that the cluster lost, because a majority served from a rolled-back disk while it was absent")
-
 // EntryID identifies one entry of a group's log.
-type EntryID struct {
-	Group       base.GroupID
-	Index, Term uint64
-}
+type EntryID = rollback.EntryID
 
 // screenMessage runs before Raft sees message, and reports whether Raft may see it.
 func (c *Core) screenMessage(r *replica, message *raftpb.Message) bool {
@@ -44,7 +37,7 @@ func (c *Core) checkLeaderEntry(r *replica, index, term uint64) {
 		return
 	}
 	if localTerm := r.getTermBound(index); term > localTerm || term < localTerm && index >= r.log.compactedIndex {
-		c.divergence = newDivergenceError(EntryID{r.group, index, term}, localTerm)
+		c.divergence = newDivergenceError(EntryID{Group: r.group, Index: index, Term: term}, localTerm)
 	}
 }
 
@@ -63,13 +56,12 @@ func newDivergenceError(entry EntryID, localTerm uint64) error {
 // would be indistinguishable. The replica then moves to the time of this run's start, in Unix
 // milliseconds, which is above those terms.
 func (c *Core) skipUntrustedTerms(r *replica, from uint64) {
-	run := c.sequences.gaps[len(c.sequences.gaps)-1]
-	firstTerm := run.before / uint64(time.Millisecond)
+	firstTerm := c.sequences.GetFirstTerm()
 	isUnchecked := func(id base.ReplicaID) bool {
 		p := c.peers[id.Node()]
 		return p == nil || !p.hasChecked
 	}
-	if run.after != 0 && r.leader == 0 && r.hardState.Term < firstTerm && r.membership.hasQuorum(isUnchecked) {
+	if r.leader == 0 && r.hardState.Term < firstTerm && r.membership.hasQuorum(isUnchecked) {
 		// Any message with a higher term makes Raft a follower in that term.
 		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgAppResp, From: from, To: uint64(r.id), Term: firstTerm})
 	}
@@ -81,48 +73,4 @@ func (c *Core) getCommittedIndex(r *replica) uint64 {
 		return r.log.appliedIndex // A write in progress may replace entries below the commit index.
 	}
 	return min(r.hardState.Commit, r.log.getLastIndex())
-}
-
-// ListLastCommitted returns the last committed entry of each local replica.
-func (h *Host) ListLastCommitted() (entries []EntryID) {
-	h.coreMutex.Lock()
-	defer h.coreMutex.Unlock()
-	for _, r := range h.core.ordered {
-		index := h.core.getCommittedIndex(r)
-		entries = append(entries, EntryID{r.group, index, r.getTermBound(index)})
-	}
-	return entries
-}
-
-// FindNearestCommitted returns, for each of entries whose group has a local replica, the committed
-// entry with the nearest index whose term is still known.
-func (h *Host) FindNearestCommitted(entries []EntryID) (nearest []EntryID) {
-	h.coreMutex.Lock()
-	defer h.coreMutex.Unlock()
-	for _, entry := range entries {
-		if r := h.core.replicas[entry.Group]; r != nil && r.install == nil {
-			index := max(min(entry.Index, h.core.getCommittedIndex(r)), r.log.compactedIndex)
-			nearest = append(nearest, EntryID{r.group, index, r.getTermBound(index)})
-		}
-	}
-	return nearest
-}
-
-// CheckCommitted returns ErrDiverged if one of a peer's committed entries has replaced a local one.
-// A peer that has compacted its log beyond the local one offers nothing to compare. If it is known to
-// be rolled back, it has then served for long, and a later term counts as a replacement.
-func (h *Host) CheckCommitted(entries []EntryID, isPeerRolledBack bool) error {
-	h.coreMutex.Lock()
-	defer h.coreMutex.Unlock()
-	for _, entry := range entries {
-		r := h.core.replicas[entry.Group]
-		if r == nil || r.log.getLastIndex() == 0 {
-			continue
-		}
-		index := min(entry.Index, h.core.getCommittedIndex(r))
-		if localTerm := r.getTermBound(index); entry.Term > localTerm && (index == entry.Index || isPeerRolledBack) {
-			return newDivergenceError(entry, localTerm)
-		}
-	}
-	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -41,6 +42,9 @@ func (c *Core) handleRoleChange(r *replica, state *raft.SoftState, previousTerm 
 		r.role, r.leader = state.RaftState, base.ReplicaID(state.Lead)
 		r.lastLeader = cmp.Or(r.leader, r.lastLeader)
 	}
+	if r.leader != previousLeader {
+		r.currentTerm = 0
+	}
 	hasNewTerm := r.hardState.Term != previousTerm
 	if wasLeader && (!r.isLeader() || hasNewTerm) {
 		c.finishConfirmations(r, len(r.confirmations), ErrNotLeader)
@@ -59,7 +63,7 @@ func (c *Core) handleRoleChange(r *replica, state *raft.SoftState, previousTerm 
 	case hasNewTerm:
 		// A candidate is collecting votes. Another campaign now would only disturb it.
 		if previousLeader != 0 {
-			r.retryDelay = 0
+			r.leaderLossTime, r.retryDelay = c.now, 0
 		}
 		c.delayCampaign(r)
 	case previousLeader != 0:
@@ -92,12 +96,18 @@ func (c *Core) runElectionTimer(r *replica) {
 	if r.retryDelay == 0 {
 		campaignTime = r.leaderLossTime + time.Duration(c.getElectionRank(r))*r.stagger
 	}
+	if r.isDamaged {
+		campaignTime = max(campaignTime, r.leaderLossTime+maxElectionRetry)
+	}
 	if c.now < campaignTime {
 		c.scheduleWait(max(campaignTime-c.now, waitInterval))
 		return
 	}
 	if r.lastWrite <= c.finishedWriteCount {
 		// Otherwise the previous vote is still being synced, and a new campaign would discard it.
+		for _, id := range r.membership.voters {
+			c.sendCommitNotice(r, id, r.log.appliedIndex)
+		}
 		_ = r.node.Campaign()
 		c.markDirty(r)
 		r.retryDelay = min(2*r.retryDelay, maxElectionRetry)
@@ -137,7 +147,8 @@ func (c *Core) forgetLeader(r *replica) {
 }
 
 // handlePreVote runs before Raft sees the request, which it ignores while it has a leader.
-func (c *Core) handlePreVote(r *replica, from base.ReplicaID) {
+func (c *Core) handlePreVote(r *replica, from base.ReplicaID, lastIndex uint64) {
+	c.sendCommitNotice(r, from, min(r.log.appliedIndex, lastIndex))
 	switch {
 	case r.isLeader():
 		r.isQuiescent = false
@@ -148,7 +159,36 @@ func (c *Core) handlePreVote(r *replica, from base.ReplicaID) {
 	}
 }
 
+// A membership change takes effect on a replica when it learns of the commit. If the leader dies
+// after telling only some, the replica with the longest log may be no voter in its own view, while
+// the others need its vote in theirs. So candidates and voters tell each other what is committed.
+func (c *Core) sendCommitNotice(r *replica, to base.ReplicaID, index uint64) {
+	if r.membership.targetVersion != 0 && index >= r.log.compactedIndex {
+		c.sendSignal(to, signal{kind: itemCommitNotice, group: r.group, term: r.getTermBound(index), round: index})
+	}
+}
+
+func (c *Core) handleCommitNotice(r *replica, from base.ReplicaID, notice signal) {
+	c.processReplica(r)
+	term, err := r.log.Term(notice.round)
+	hasChange := slices.ContainsFunc(r.log.unapplied, func(entry raftpb.Entry) bool {
+		return entry.Type == raftpb.EntryConfChangeV2 && entry.Index > r.hardState.Commit && entry.Index <= notice.round
+	})
+	// Without a write in progress, Raft's log is the durable one.
+	if r.leader == 0 && hasChange && err == nil && term == notice.term && r.lastWrite <= c.finishedWriteCount {
+		// Only a heartbeat sets Raft's commit index and nothing else, apart from the leader.
+		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(from), To: uint64(r.id), Term: r.hardState.Term, Commit: notice.round})
+		c.forgetLeader(r)
+	}
+}
+
 func (c *Core) tickFollower(r *replica) {
+	if r.isDamaged {
+		c.requestRepair(r)
+	}
+	if r.leader != 0 && c.isUp(r.leader) {
+		c.checkSelf(r)
+	}
 	switch {
 	case r.leader == 0:
 	case !c.isUp(r.leader):
@@ -163,11 +203,15 @@ func (c *Core) tickFollower(r *replica) {
 func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
 	for _, r := range c.ordered {
 		id := r.membership.findReplica(node)
+		if isUp && id != 0 {
+			r.clock.update(&r.membership, c.getClockOffset)
+		}
 		switch {
 		case r.isLeader() && id != 0:
 			r.isQuiescent = false
 			if !isUp {
 				r.node.ReportUnreachable(uint64(id))
+				c.setCurrent(r, id, false)
 			}
 		case !isUp && r.leader.Node() == node:
 			c.forgetLeader(r)

@@ -38,8 +38,10 @@ func FuzzRecoveryYieldsContiguousLogs(f *testing.F) {
 		}
 		recovery.Finish()
 		for group, stored := range recovery.groups {
-			if _, err := stored.reconcile(group); err == nil && len(stored.log.unapplied) < len(stored.log.locations) {
-				t.Fatalf("%s has %d entries in memory, expected %d", group, len(stored.log.unapplied), len(stored.log.locations))
+			_, err := stored.reconcile(group)
+			uncommittedCount := int(stored.log.getLastIndex() - max(stored.hardState.Commit, stored.log.compactedIndex))
+			if err == nil && len(stored.log.unapplied) < uncommittedCount {
+				t.Fatalf("%s has %d entries in memory, expected %d", group, len(stored.log.unapplied), uncommittedCount)
 			}
 		}
 	})

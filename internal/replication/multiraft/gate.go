@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 // Errors of Host.Hold.
@@ -23,8 +25,8 @@ type gate struct {
 	commitCount int
 	// releaseTime is nil before the first hold, and points to the zero time during a hold.
 	releaseTime atomic.Pointer[time.Time]
-	// isLogPaused is written with the mutex held.
-	isLogPaused atomic.Bool
+	// pacer is told of each hold, so that it does not take the delay for overload.
+	pacer *pace.Pacer
 }
 
 // Hold keeps the apply gate closed: no shard's applied state changes while it is unbroken.
@@ -51,29 +53,8 @@ func (g *gate) enter() {
 func (g *gate) exit() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.commitCount--; g.commitCount == 0 && g.hold != nil {
-		g.changed.Broadcast()
-	}
-}
-
-// waitWhileLogPaused blocks the log writer from Hold.PauseLog to the end of that hold, except while
-// space is full: that stops the reading of peers' batches, and with them the quorum checks of reads.
-func (g *gate) waitWhileLogPaused(space *frameSpace) {
-	if !g.isLogPaused.Load() {
-		return
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for g.isLogPaused.Load() && space.full.Load() == nil {
-		g.changed.Wait()
-	}
-}
-
-// wakePausedLog must be called after the next log frame has become full.
-func (g *gate) wakePausedLog() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.isLogPaused.Load() {
+	g.commitCount--
+	if g.commitCount == 0 && g.hold != nil {
 		g.changed.Broadcast()
 	}
 }
@@ -86,6 +67,7 @@ func (g *gate) close(timeout time.Duration) (*Hold, error) {
 	}
 	hold := &Hold{gate: g}
 	g.releaseTime.Store(&time.Time{})
+	g.pacer.SetGateClosed(true)
 	g.hold, hold.timer = hold, time.AfterFunc(timeout, hold.Release)
 	for g.commitCount > 0 && g.hold == hold {
 		g.changed.Wait()
@@ -107,7 +89,7 @@ func (g *gate) openLocked() {
 	if g.hold != nil {
 		g.hold.timer.Stop()
 		g.hold = nil
-		g.isLogPaused.Store(false)
+		g.pacer.SetGateClosed(false)
 		g.releaseTime.Store(new(time.Now()))
 		g.changed.Broadcast()
 	}
@@ -129,16 +111,6 @@ func (h *Hold) IsUnbroken() bool {
 	h.gate.mutex.Lock()
 	defer h.gate.mutex.Unlock()
 	return h.gate.hold == h
-}
-
-// PauseLog keeps the node from starting another log write until the hold ends. Reads and
-// heartbeats continue.
-func (h *Hold) PauseLog() {
-	h.gate.mutex.Lock()
-	defer h.gate.mutex.Unlock()
-	if h.gate.hold == h {
-		h.gate.isLogPaused.Store(true)
-	}
 }
 
 // Release opens the gate, unless the hold has already ended.

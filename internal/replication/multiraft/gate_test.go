@@ -62,24 +62,3 @@ func TestEndedHoldDoesNotAffectTheNext(t *testing.T) {
 		second.Release()
 	})
 }
-
-func TestPausedLogResumesAfterTheHoldOrForAFullFrame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g, space, start := newGate(), &frameSpace{}, time.Now()
-		expectWait := func(expected time.Duration) {
-			t.Helper()
-			if g.waitWhileLogPaused(space); time.Since(start) != expected {
-				t.Fatalf("the log writer continued after %v, expected %v", time.Since(start), expected)
-			}
-		}
-		hold := mustCloseGate(t, g)
-		expectWait(0)
-		hold.PauseLog()
-		time.AfterFunc(time.Millisecond, func() { space.setFull(true); g.wakePausedLog() })
-		expectWait(time.Millisecond)
-		space.setFull(false)
-		expectWait(testHoldTimeout)
-		hold.PauseLog()
-		expectWait(testHoldTimeout)
-	})
-}

@@ -13,12 +13,17 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/transfer"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
+
+// minEntryBytes keeps the log's index, of about 30 bytes an entry, under a thirty-second of the memory budget.
+const minEntryBytes = 512
 
 // ErrStopped means that the host was closed or has failed.
 var ErrStopped = errors.New("replication has stopped")
@@ -31,9 +36,12 @@ type Config struct {
 	Transport    *transport.Transport
 	Pacer        *pace.Pacer
 	// MemoryBytes is the node's memory budget, from which the queue and log sizes follow.
-	MemoryBytes      int64
-	OpenStateMachine OpenStateMachineFunc
-	Logger           *slog.Logger
+	MemoryBytes int64
+	// ReplicationMemory is charged for the queues, ApplyMemory for uncommitted batches, and
+	// TransferMemory for the buffers of state transfers. Each may be nil.
+	ReplicationMemory, ApplyMemory, TransferMemory *memory.Account
+	OpenStateMachine                               OpenStateMachineFunc
+	Logger                                         *slog.Logger
 	// logFileSystem lets a test block or fail the syncs of the log.
 	logFileSystem vfs.FS
 }
@@ -49,6 +57,7 @@ type Host struct {
 	// The system group has its own apply worker, outside the gate.
 	shardPool, systemPool *applyPool
 	replicas              replicaTable
+	transfers             *transfer.Service
 
 	coreMutex sync.Mutex
 	core      *Core
@@ -79,6 +88,7 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	h := &Host{config: config, startTime: time.Now(), gate: newGate(), failed: make(chan error, 1), timer: time.NewTimer(0)}
 	h.outboxes, h.backlogSignal = map[base.NodeID]*outbox{}, make(chan struct{}, 1)
+	h.gate.pacer = config.Pacer
 	h.lifetime, h.cancel = context.WithCancel(context.Background())
 	h.proposals.signal, h.confirmations.signal = make(chan struct{}, 1), make(chan struct{}, 1)
 	h.shardPool, h.systemPool = newApplyPool(h, h.gate, getApplyWorkerCount()), newApplyPool(h, newGate(), 1)
@@ -88,14 +98,14 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	for _, group := range recovery.ListGroups() {
-		if err = h.openReplica(group, recovery.groups[group].id); err != nil {
+		if err := h.openStoredReplica(group, recovery.groups[group]); err != nil {
 			return nil, errors.Join(err, h.log.Close())
 		}
 	}
 	h.core, err = NewCore(CoreConfig{
 		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		RetainedLogBytes: retainedLogBytes, QueueBytes: computeQueueBytes(config.MemoryBytes),
+		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes),
 	}, recovery)
 	if err != nil {
 		return nil, errors.Join(err, h.log.Close())
@@ -140,7 +150,7 @@ func (h *Host) replayLog(segmentBytes int64) (*Recovery, error) {
 func (h *Host) reconcileEngine(recovery *Recovery, appliedByGroup map[base.GroupID]storage.Applied) error {
 	for id, logged := range recovery.groups {
 		// Staged data is in no log entry, so a replay would not bring it back.
-		if _, isStored := appliedByGroup[id]; !isStored && id.Generation().IsRestored() && len(logged.initialVoters) > 0 {
+		if _, isStored := appliedByGroup[id]; !isStored && !logged.isDamaged && id.Generation().IsRestored() && len(logged.initialVoters) > 0 {
 			return fmt.Errorf("%s started from restored data but is missing from the engine: %w", id, base.ErrCorrupt)
 		}
 	}
@@ -158,12 +168,12 @@ func (h *Host) reconcileEngine(recovery *Recovery, appliedByGroup map[base.Group
 
 // Start begins replication.
 func (h *Host) Start() {
+	h.transfers = transfer.NewService(transfer.Config{Engine: h.config.Engine, Transport: h.config.Transport, Pacer: h.config.Pacer, Memory: h.config.TransferMemory}, h.serveState)
 	h.coreMutex.Lock()
 	h.isRunning = h.lifetime.Err() == nil
 	h.coreMutex.Unlock()
 	h.config.Transport.Receive(transport.LaneRaft, h.receiveBatch)
 	h.config.Transport.OnPeerDown(func(node base.NodeID) { h.run(func(core *Core) { core.ReportPeerDown(node) }) })
-	h.config.Transport.HandleStream(transferMethod, h.receiveState)
 	h.background.Go(h.runLogWriter)
 	h.background.Go(h.runTimers)
 	h.background.Go(h.runProposer)
@@ -228,9 +238,6 @@ func (h *Host) flushLocked() []Completer {
 	}
 	h.core.Flush()
 	h.frameSpace.setFull(h.core.IsFrameFull())
-	if h.core.IsFrameFull() {
-		h.gate.wakePausedLog()
-	}
 	if deadline := h.core.GetDeadline(); deadline != h.timerDeadline {
 		h.timerDeadline = deadline
 		h.timer.Reset(deadline - time.Since(h.startTime))
@@ -252,14 +259,15 @@ func (h *Host) receiveBatch(from base.NodeID, payload []byte) {
 	isFatal := false
 	h.run(func(core *Core) {
 		err = core.Receive(from, payload)
-		if isFatal = errors.Is(err, ErrOutdatedDisk) || errors.Is(err, ErrDiverged); isFatal {
+		isFatal = errors.Is(err, ErrOutdatedDisk) || errors.Is(err, ErrDiverged)
+		if isFatal {
 			h.isRunning = false // Nothing more may be sent, not even by this Flush.
 		}
 	})
 	if isFatal {
 		h.fail(err)
 	} else if err != nil {
-		h.config.Logger.Warn("dropped a malformed batch", "peer", from, "error", err)
+		h.config.Logger.Warn("dropped an unreadable batch", "peer", from, "error", err)
 	}
 }
 
@@ -270,7 +278,6 @@ func (h *Host) runLogWriter() {
 	var position raftlog.Position
 	var frame []byte
 	for {
-		h.gate.waitWhileLogPaused(&h.frameSpace)
 		h.coreMutex.Lock()
 		if h.lifetime.Err() != nil {
 			h.coreMutex.Unlock()
@@ -308,6 +315,7 @@ func (h *Host) runLogWriter() {
 
 // runTimers also takes the quorum checks, which must not wait for the disk.
 func (h *Host) runTimers() {
+	var chargedBytes int64
 	for {
 		select {
 		case <-h.confirmations.signal:
@@ -319,6 +327,10 @@ func (h *Host) runTimers() {
 				h.takeProposalsLocked()
 				logRetainedBytes.Set(float64(core.GetLogBytes()))
 				applyQueueBytes.Set(float64(core.applyBytes.Load()))
+				previousBytes := chargedBytes
+				chargedBytes = core.getHeldBytes()
+				h.config.ReplicationMemory.ChargeBytes(chargedBytes)
+				h.config.ReplicationMemory.ReleaseBytes(previousBytes)
 			})
 		case <-h.config.Engine.Failed():
 			h.fail(h.config.Engine.Err())
@@ -380,20 +392,6 @@ func (h *Host) HandOverLeadership(ctx context.Context) error {
 			return fmt.Errorf("hand leadership over: %w", ctx.Err())
 		}
 	}
-}
-
-// GetLogSequence returns the sequence of the last durable log frame.
-func (h *Host) GetLogSequence() uint64 {
-	h.coreMutex.Lock()
-	defer h.coreMutex.Unlock()
-	return h.core.GetLogSequence()
-}
-
-// CheckLogSequence returns ErrOutdatedDisk unless this disk has the frame with sequence seen.
-func (h *Host) CheckLogSequence(seen uint64) error {
-	h.coreMutex.Lock()
-	defer h.coreMutex.Unlock()
-	return h.core.CheckLogSequence(seen)
 }
 
 // IsPeerUp reports whether node is this node, or shares a group with it and is reachable.

@@ -3,9 +3,8 @@ package multiraft
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 // Waking a worker costs more than applying a few small entries, so another one starts only when
@@ -13,7 +12,8 @@ import (
 const (
 	bytesPerApplyWorker = 32 << 10
 	maxApplyDelay       = 200 * time.Microsecond
-	// maxApplyBatchBytes bounds one commit, and so the wait for the gate to close.
+	// maxApplyBatchBytes bounds the entries of one turn of a group, and the writes and replies after
+	// which a batch is committed. So it also bounds the wait for the gate to close.
 	maxApplyBatchBytes = 256 << 10
 	// maxReadingWorkerCount bounds the workers that are replaced while they wait for the disk.
 	maxReadingWorkerCount = 128
@@ -37,6 +37,12 @@ type applyPool struct {
 	gate        *gate
 	workerCount int
 	wakeups     chan struct{}
+	// overdraft is held by the one worker whose batch may exceed Config.ApplyMemory.
+	overdraft sync.Mutex
+	// unflushedTime is the sum of the replicas' replayCost.
+	unflushedTime   atomic.Int64
+	flushCount      atomic.Uint64
+	replayCoreCount int
 
 	mutex       sync.Mutex
 	ready       []*hostedReplica
@@ -48,7 +54,7 @@ type applyPool struct {
 }
 
 func newApplyPool(host *Host, gate *gate, workerCount int) *applyPool {
-	return &applyPool{host: host, gate: gate, workerCount: workerCount, wakeups: make(chan struct{}, workerCount+maxReadingWorkerCount)}
+	return &applyPool{host: host, gate: gate, workerCount: workerCount, replayCoreCount: min(runtime.GOMAXPROCS(0), replayCoreCount), wakeups: make(chan struct{}, workerCount+maxReadingWorkerCount)}
 }
 
 func (p *applyPool) start() {
@@ -108,6 +114,7 @@ func (p *applyPool) EndRead() {
 
 func (p *applyPool) runWorker() {
 	var tasks []*ApplyTask
+	worker := applyWorker{pool: p}
 	for {
 		select {
 		case <-p.wakeups:
@@ -119,7 +126,7 @@ func (p *applyPool) runWorker() {
 			if hosted, tasks = p.takeNext(hosted, tasks[:0]); hosted == nil {
 				break
 			}
-			if err := p.applyTasks(hosted, tasks); err != nil {
+			if err := worker.applyTasks(hosted, tasks); err != nil {
 				p.host.fail(err)
 				return
 			}
@@ -157,35 +164,6 @@ func (p *applyPool) takeNext(finished *hostedReplica, tasks []*ApplyTask) (*host
 	hosted.tasks = hosted.tasks[:remainingCount]
 	p.dispatchLocked()
 	return hosted, tasks
-}
-
-// applyTasks executes outside the gate, where it may read the disk, and commits inside it.
-func (p *applyPool) applyTasks(hosted *hostedReplica, tasks []*ApplyTask) error {
-	batch := hosted.storage.NewBatch()
-	batch.ReadObserver = p
-	for _, task := range tasks {
-		if err := task.Execute(hosted.machine, batch); err != nil {
-			return err
-		}
-	}
-	applied := tasks[len(tasks)-1].Applied
-	p.gate.enter()
-	err := batch.Commit(applied)
-	p.gate.exit()
-	if err != nil {
-		return err
-	}
-	hosted.machine.Publish()
-	if hosted.appliedTerm.Load() != applied.Term {
-		hosted.appliedTerm.Store(applied.Term)
-		p.host.replicas.changes.Notify()
-	}
-	for _, task := range tasks {
-		if task.Complete() {
-			syncutil.Wake(p.host.proposals.signal)
-		}
-	}
-	return nil
 }
 
 // waitUntilIdle returns once all queued tasks of hosted are applied.

@@ -26,7 +26,8 @@ func (e hostEnvironment) FetchEntries(fetch *Fetch) {
 	h.background.Go(func() {
 		fetch.Read(h.log.ReadAt)
 		var err error
-		if h.run(func(core *Core) { err = core.FinishFetch(fetch) }); err != nil {
+		h.run(func(core *Core) { err = core.FinishFetch(fetch) })
+		if err != nil {
 			h.fail(err)
 		}
 	})
@@ -50,11 +51,11 @@ func (e hostEnvironment) GetDurableIndex(group base.GroupID) uint64 {
 	return e.host.replicas.get(group).storage.GetDurableIndex()
 }
 
-func (e hostEnvironment) SendState(transfer Transfer) {
+func (e hostEnvironment) ReceiveState(transfer Transfer) {
 	h := e.host
 	h.background.Go(func() {
-		if err := h.sendState(transfer); err != nil {
-			h.config.Logger.Warn("state transfer failed", "group", transfer.Group, "peer", transfer.To.Node(), "error", err)
+		if err := h.receiveState(transfer); err != nil && h.lifetime.Err() == nil {
+			h.config.Logger.Warn("receiving a state failed", "group", transfer.Group, "peer", transfer.From.Node(), "error", err)
 		}
 		h.run(func(core *Core) { core.FinishTransfer(transfer) })
 	})

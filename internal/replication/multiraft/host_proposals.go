@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
@@ -52,7 +51,7 @@ func (h *Host) takeProposalsLocked() {
 func (h *Host) runProposer() {
 	var encoder proposalEncoder
 	submit := func(proposals ...*Proposal) {
-		batches := encoder.encode(proposals, fault.Now())
+		batches := encoder.encode(proposals)
 		if !h.run(func(core *Core) { core.proposeBatches(batches) }) {
 			refuseProposals(proposals)
 		}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,6 +31,9 @@ type hostedReplica struct {
 
 	// machine belongs to the apply worker that runs the replica, or to an installation.
 	machine StateMachine
+	// isHalted has the same owner. It makes the worker discard the replica's tasks.
+	isHalted   bool
+	replayCost replayCost
 	applyQueue
 }
 
@@ -105,26 +109,24 @@ func (h *Host) SetTarget(group base.GroupID, target Target) {
 	h.core.SetTarget(group, target)
 }
 
-func (h *Host) openReplica(group base.GroupID, id base.ReplicaID) error {
+// openReplica also returns the replica if only its state machine failed to open.
+func (h *Host) openReplica(group base.GroupID, id base.ReplicaID) (*hostedReplica, error) {
 	stored, err := h.config.Engine.OpenGroup(group)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hosted := &hostedReplica{group: group, id: id, storage: stored, pool: h.shardPool}
 	if group == base.SystemGroup {
 		hosted.pool = h.systemPool
 	}
 	hosted.status.Store(&ReplicaStatus{Group: group, Replica: id})
-	if err := h.openStateMachine(hosted); err != nil {
-		return err
-	}
-	h.replicas.byGroup.Store(group, hosted)
-	return nil
+	return hosted, h.openStateMachine(hosted)
 }
 
 func (h *Host) openStateMachine(hosted *hostedReplica) error {
 	return hosted.storage.View(func(reader storage.Reader) (err error) {
-		if hosted.machine, err = h.config.OpenStateMachine(hosted.group, reader); err != nil {
+		hosted.machine, err = h.config.OpenStateMachine(hosted.group, reader)
+		if err != nil {
 			return fmt.Errorf("open the state machine of %s: %w", hosted.group, err)
 		}
 		return nil
@@ -157,16 +159,50 @@ func (h *Host) CreateReplica(group base.GroupID, id base.ReplicaID, initialVoter
 	if hosted := h.replicas.get(group); hosted != nil && hosted.id == id {
 		return nil
 	}
+	if err := h.openNewReplica(group, id); err != nil {
+		return err
+	}
+	return h.runDurably(func(core *Core, done Completer) error { return core.CreateReplica(group, id, initialVoters, done) })
+}
+
+func (h *Host) openNewReplica(group base.GroupID, id base.ReplicaID) error {
 	h.coreMutex.Lock()
 	err := h.core.checkNewReplica(group, id)
 	h.coreMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	if err := h.openReplica(group, id); err != nil {
+	hosted, err := h.openReplica(group, id)
+	if err == nil {
+		h.replicas.byGroup.Store(group, hosted)
+	}
+	return err
+}
+
+// openStoredReplica opens a replica that the log has. One whose state is corrupt starts halted.
+func (h *Host) openStoredReplica(group base.GroupID, stored *storedReplica) error {
+	hosted, err := h.openReplica(group, stored.id)
+	if hosted != nil && errors.Is(err, base.ErrCorrupt) {
+		h.logDamage(group, err)
+		stored.isDamaged, stored.isHalted = true, true
+	} else if err != nil {
 		return err
 	}
-	return h.runDurably(func(core *Core, done Completer) error { return core.CreateReplica(group, id, initialVoters, done) })
+	h.replicas.byGroup.Store(group, hosted)
+	return nil
+}
+
+func (h *Host) logDamage(group base.GroupID, cause error) {
+	damagedReplicas.Inc()
+	h.config.Logger.Error("a replica is damaged, and will be repaired from a peer", "group", group, "error", cause)
+}
+
+// ReportDamage starts the repair of the replica of group, in whose stored state cause was found.
+func (h *Host) ReportDamage(group base.GroupID, cause error) {
+	if status, exists := h.GetStatus(group); exists && !status.IsDamaged {
+		h.logDamage(group, cause)
+		h.run(func(core *Core) { core.ReportDamage(group, false) })
+	}
 }
 
 // RemoveReplica stops the replica of group for good and erases its state, if its id is at most id.

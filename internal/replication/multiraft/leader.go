@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -37,8 +39,6 @@ type leaderState struct {
 	isSettled   bool
 	// retainedIndex is the lowest index that a live follower still needs from the log, or 0.
 	retainedIndex uint64
-	// transferring lists the followers that are being sent the applied state.
-	transferring []pendingTransfer
 }
 
 // SetTarget sets the membership that group converges on while this node leads it.
@@ -72,15 +72,18 @@ func (c *Core) IsHandOverDone() bool {
 }
 
 func (c *Core) startLeading(r *replica) {
-	r.leaderState = leaderState{electionTime: c.now, changeIndex: r.lastIndex + 1, transferring: r.transferring}
+	r.leaderState = leaderState{electionTime: c.now, changeIndex: r.lastIndex + 1}
 	r.confirmedRounds = r.confirmedRounds[:0]
+	r.currentVoters, r.requiredIndex, r.nextRequiredIndex = nil, 0, 0
+	r.clock.update(&r.membership, c.getClockOffset)
+	c.checkVoters(r)
 	if r.group != base.SystemGroup {
 		c.Environment.BreakHold()
 	}
 }
 
 func (c *Core) tickLeader(r *replica, handOverBudget *int) {
-	c.expireTransfers(r)
+	c.checkVoters(r)
 	isTransferring := r.node.BasicStatus().LeadTransferee != raft.None
 	isSuspended := c.now < c.suspendedUntil && r.group != base.SystemGroup
 	if !isTransferring && !isSuspended && r.log.appliedIndex >= r.changeIndex {
@@ -94,24 +97,40 @@ func (c *Core) tickLeader(r *replica, handOverBudget *int) {
 		return
 	}
 	r.isQuiescent = !isTransferring && r.hardState.Commit == r.lastIndex && r.membership.hasQuorum(c.isUp)
+	c.examineFollowers(r)
+	r.node.Tick()
+	c.markDirty(r)
+}
+
+// examineFollowers finds the live followers that lag, and what they need.
+func (c *Core) examineFollowers(r *replica) {
 	r.retainedIndex = 0
+	var silent []uint64
 	r.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := base.ReplicaID(raftID)
-		if id == r.id || !c.isUp(id) || progress.Match == r.lastIndex {
+		if id == r.id || !c.isUp(id) {
+			return
+		}
+		if !progress.RecentActive && progress.Match > 0 {
+			silent = append(silent, raftID)
+		}
+		if progress.Match == r.lastIndex {
 			return
 		}
 		r.isQuiescent = false
-		if progress.Next > r.log.compactedIndex {
-			r.retainFrom(max(progress.Match+1, r.log.compactedIndex+1))
-		} else if progress.RecentActive {
-			c.startTransfer(r, id)
+		if progress.Match < r.requiredIndex {
+			c.setCurrent(r, id, false)
+		}
+		r.retainedIndex = min(cmp.Or(r.retainedIndex, math.MaxUint64), max(progress.Match, r.log.compactedIndex)+1)
+		if lastMissing := max(r.log.compactedIndex, r.damagedIndex); progress.Next <= lastMissing {
+			c.sendSignal(id, signal{kind: itemStateNeeded, group: r.group, term: r.hardState.Term, round: lastMissing})
 		}
 	})
-	for _, transfer := range r.transferring {
-		r.retainFrom(transfer.firstNeededIndex)
+	for _, raftID := range silent {
+		// The follower's node is up, so its responses are only queued behind other traffic. Raft takes a
+		// stale rejection as a sign of life and otherwise ignores it, so overload deposes no leader.
+		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgAppResp, From: raftID, To: uint64(r.id), Term: r.hardState.Term, Reject: true})
 	}
-	r.node.Tick()
-	c.markDirty(r)
 }
 
 func (c *Core) settleMembership(r *replica) {
@@ -124,12 +143,6 @@ func (c *Core) settleMembership(r *replica) {
 	case r.log.appliedIndex >= r.settleIndex:
 		r.isSettled = true
 		c.publishStatus(r)
-	}
-}
-
-func (r *replica) retainFrom(index uint64) {
-	if r.retainedIndex == 0 || index < r.retainedIndex {
-		r.retainedIndex = index
 	}
 }
 
@@ -222,7 +235,7 @@ func (c *Core) proposeChange(r *replica, changes []raftpb.ConfChangeSingle) {
 func (c *Core) transferLeadership(r *replica, budget *int) bool {
 	isTargeted := func(id base.ReplicaID) bool { return !r.hasUsableTarget() || slices.Contains(r.target.Voters, id) }
 	// A slow disk does not move the system group, which would abort the running snapshot.
-	isIneligible := !c.canLead(r.id) && (r.group != base.SystemGroup || c.isHandingOver || c.isDiskFull)
+	isIneligible := r.isDamaged || !c.canLead(r.id) && (r.group != base.SystemGroup || c.isHandingOver || c.isDiskFull)
 	isReplaced := !isTargeted(r.id) && len(r.membership.learners) == 0
 	isPreferred := r.target.Leader == 0 || r.target.Leader == c.Node || !r.hasUsableTarget()
 	if !isIneligible && (*budget == 0 || !isReplaced && isPreferred || !c.isExpired(r.electionTime, leaderSettleTime)) {
@@ -232,7 +245,7 @@ func (c *Core) transferLeadership(r *replica, budget *int) bool {
 	voters := r.membership.voters
 	for offset := range voters {
 		id := voters[(offset+r.getSuccessorOffset())%len(voters)]
-		if id == r.id || !c.canLead(id) || !isIneligible && !isTargeted(id) || !c.isCurrent(r, id) {
+		if id == r.id || !c.canLead(id) || !isIneligible && !isTargeted(id) || !c.isCurrent(r, id) || !r.isHalted && !slices.Contains(r.currentVoters, id) {
 			continue
 		}
 		if id.Node() == r.target.Leader && c.isExpired(c.getPeer(id.Node()).upTime, leaderSettleTime) {

@@ -10,13 +10,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
 
 // A frame is a format version, a sequence and records. All integers in records are uvarints.
 const (
-	frameFormatVersion = 1
+	// Version 1 lacks recordContacts and recordApplyState.
+	frameFormatVersion = 2
 	frameHeaderBytes   = 9
 )
 
@@ -36,9 +38,16 @@ const (
 	recordRemoval
 	// recordSeenSequence has a node and the highest log sequence that it reported.
 	recordSeenSequence
-	// recordSequenceGaps has the gaps of sequenceHistory.
+	// recordSequenceGaps has the gaps of rollback.History.
 	recordSequenceGaps
+	// recordContacts has the nodes of rollback.Contacts.
+	recordContacts
+	// recordApplyState starts like the first four, and continues with flags, the applied index and the
+	// membership at that index. With them a replica can vote although the engine has lost its state.
+	recordApplyState
 )
+
+const applyFlagDamaged = 1
 
 func putFrameHeader(payload []byte, sequence uint64) {
 	payload[0] = frameFormatVersion
@@ -57,6 +66,11 @@ type storedReplica struct {
 	hasGap bool
 	// installIndex and installTerm are set while the last record is a recordInstall.
 	installIndex, installTerm uint64
+	// changes holds the membership changes of the log, in order.
+	changes []raftpb.Entry
+	// loggedApplied is from the last recordApplyState. It has no term.
+	loggedApplied       storage.Applied
+	isDamaged, isHalted bool
 }
 
 // Recovery rebuilds a node's replicas from the frames of its log.
@@ -65,7 +79,8 @@ type Recovery struct {
 	groups        map[base.GroupID]*storedReplica
 	removed       map[base.GroupID]base.ReplicaID
 	seenSequences map[base.NodeID]uint64
-	sequences     sequenceHistory
+	sequences     rollback.History
+	contacts      rollback.Contacts
 	segments      []segmentSize
 }
 
@@ -96,13 +111,13 @@ func (y *Recovery) IsRemoved(group base.GroupID) bool {
 // Replay reads the frame at position. Frames must be passed in log order.
 func (y *Recovery) Replay(payload []byte, position raftlog.Position) error {
 	decoder := base.NewDecoder(payload)
-	decoder.ReadVersion("log frame", frameFormatVersion)
-	y.sequences.durable = decoder.ReadUint64()
-	y.segments = recordFrame(y.segments, position, len(payload))
+	decoder.ReadVersionInRange("log frame", 1, frameFormatVersion)
+	y.sequences.Durable = decoder.ReadUint64()
+	entryCount := 0
 	for decoder.Len() > 0 {
 		switch kind := recordKind(decoder.ReadUint8()); kind {
 		case recordEntries:
-			y.readReplica(&decoder).replayEntries(&decoder, payload, position)
+			entryCount += y.readReplica(&decoder).replayEntries(&decoder, payload, position)
 		case recordCheckpoint, recordReset:
 			y.readReplica(&decoder).replayState(&decoder, kind == recordReset)
 		case recordInstall:
@@ -118,11 +133,21 @@ func (y *Recovery) Replay(payload []byte, position raftlog.Position) error {
 			node := base.NodeID(decoder.ReadUvarint())
 			y.seenSequences[node] = decoder.ReadUvarint()
 		case recordSequenceGaps:
-			y.sequences.readGaps(&decoder)
+			y.sequences.ReadGaps(&decoder)
+		case recordContacts:
+			y.contacts = rollback.Contacts{IsRecorded: true}
+			for range decoder.ReadCount() {
+				y.contacts.Nodes = append(y.contacts.Nodes, base.NodeID(decoder.ReadUvarint()))
+			}
+		case recordApplyState:
+			stored := y.readReplica(&decoder)
+			stored.isDamaged = decoder.ReadFlags("apply state flag", applyFlagDamaged) != 0
+			stored.loggedApplied = storage.Applied{Index: decoder.ReadUvarint(), Configuration: bytes.Clone(decoder.ReadBytes())}
 		default:
-			decoder.Fail("log record kind")
+			decoder.FailUnknown("log record kind", uint64(kind))
 		}
 	}
+	y.segments = recordFrame(y.segments, position, len(payload), entryCount)
 	if err := decoder.Err(); err != nil {
 		return fmt.Errorf("log frame at %#x: %w", uint64(position), err)
 	}
@@ -141,35 +166,42 @@ func (y *Recovery) readReplica(decoder *base.Decoder) *storedReplica {
 	stored := y.groups[group]
 	if stored == nil {
 		stored = &storedReplica{applied: y.getApplied(group)}
-		stored.log.appliedIndex = stored.applied.Index
 		y.groups[group] = stored
 	}
 	stored.hardState = raftpb.HardState{Term: decoder.ReadUvarint(), Vote: decoder.ReadUvarint(), Commit: decoder.ReadUvarint()}
 	return stored
 }
 
-func (s *storedReplica) replayEntries(decoder *base.Decoder, payload []byte, position raftlog.Position) {
+// replayEntries returns the number of entries. It keeps the data only of those that are not known to
+// be committed; the others are read again when they are applied.
+func (s *storedReplica) replayEntries(decoder *base.Decoder, payload []byte, position raftlog.Position) int {
 	firstIndex, count := decoder.ReadUvarint(), decoder.ReadCount()
 	if count == 0 {
-		return
+		return 0
 	}
 	if firstIndex == 0 || firstIndex+uint64(count) < firstIndex {
 		decoder.Fail("first entry index")
-		return
+		return 0
 	}
 	if firstIndex > s.log.getLastIndex()+1 || s.hasGap && firstIndex <= s.log.compactedIndex {
 		s.log.reset(firstIndex-1, 0)
 		s.hasGap = true
 	}
-	s.installIndex = 0
+	s.installIndex, s.log.appliedIndex = 0, s.hardState.Commit
+	s.log.evictApplied()
+	s.changes = slices.DeleteFunc(s.changes, func(change raftpb.Entry) bool { return change.Index >= firstIndex })
 	for offset := range uint64(count) {
 		start := len(payload) - decoder.Len()
 		entry := readEntry(decoder, firstIndex+offset)
-		if entry.Index > s.applied.Index {
+		if entry.Index > s.log.appliedIndex || entry.Type == raftpb.EntryConfChangeV2 {
 			entry.Data = bytes.Clone(entry.Data)
+		}
+		if entry.Type == raftpb.EntryConfChangeV2 {
+			s.changes = append(s.changes, entry)
 		}
 		s.log.append(entry, locateEntry(payload[start:len(payload)-decoder.Len()], position+raftlog.Position(start), entry.Term))
 	}
+	return count
 }
 
 func (s *storedReplica) replayState(decoder *base.Decoder, isReset bool) {
@@ -179,7 +211,7 @@ func (s *storedReplica) replayState(decoder *base.Decoder, isReset bool) {
 	switch {
 	case isReset || index >= s.log.getLastIndex():
 		s.log.reset(index, term)
-		s.hasGap, s.installIndex = false, 0
+		s.hasGap, s.installIndex, s.log.appliedIndex, s.changes = false, 0, 0, nil
 	case index >= s.log.compactedIndex:
 		s.log.compact(index)
 		s.log.compactedTerm, s.hasGap = term, false
@@ -198,7 +230,12 @@ func (s *storedReplica) reconcile(group base.GroupID) (wasInstalled bool, err er
 		appliedIndex = max(appliedIndex, bootstrapIndex)
 	}
 	term, termErr := s.log.Term(appliedIndex)
-	if s.id == 0 || s.hasGap || termErr != nil || appliedIndex > bootstrapIndex && term != s.applied.Term || s.hardState.Commit > s.log.getLastIndex() {
+	isContinued := termErr == nil && (appliedIndex <= bootstrapIndex || term == s.applied.Term)
+	if s.isDamaged && !isContinued && s.loggedApplied.Configuration != nil {
+		_, termErr = s.log.Term(s.loggedApplied.Index)
+		s.applied, s.isHalted, isContinued = s.loggedApplied, true, termErr == nil
+	}
+	if s.id == 0 || s.hasGap || !isContinued || s.hardState.Commit > s.log.getLastIndex() || s.hardState.Commit < s.log.appliedIndex {
 		return false, fmt.Errorf("%s has applied index %d in term %d and commit index %d, but its log holds indexes %d to %d: %w",
 			group, appliedIndex, s.applied.Term, s.hardState.Commit, s.log.compactedIndex+1, s.log.getLastIndex(), base.ErrCorrupt)
 	}

@@ -8,19 +8,20 @@ import (
 )
 
 // laggingRetentionFactor is how many times RetainedLogBytes the log may grow for a live follower
-// that is catching up. Truncating earlier would restart its state transfer.
-const laggingRetentionFactor = 4
+// that is catching up. Truncating earlier would cost it another state transfer.
+const laggingRetentionFactor = 2
 
 type segmentSize struct {
-	number    uint32
-	byteCount int64
+	number                uint32
+	byteCount, entryCount int64
 }
 
-func recordFrame(segments []segmentSize, position raftlog.Position, byteCount int) []segmentSize {
+func recordFrame(segments []segmentSize, position raftlog.Position, byteCount, entryCount int) []segmentSize {
 	if len(segments) == 0 || segments[len(segments)-1].number != position.Segment() {
 		segments = append(segments, segmentSize{number: position.Segment()})
 	}
 	segments[len(segments)-1].byteCount += int64(byteCount)
+	segments[len(segments)-1].entryCount += int64(entryCount)
 	return segments
 }
 
@@ -35,13 +36,20 @@ func (c *Core) GetLogBytes() (byteCount int64) {
 // truncateLog removes the oldest segments once the log exceeds RetainedLogBytes. An entry is
 // removed only when the engine has made its effect durable.
 func (c *Core) truncateLog() {
-	totalBytes := c.GetLogBytes()
-	if totalBytes <= c.RetainedLogBytes || slices.ContainsFunc(c.ordered, func(r *replica) bool { return r.install != nil }) {
-		return
+	weigh := func(segment segmentSize) int64 { return max(segment.byteCount, segment.entryCount*c.MinEntryBytes) }
+	totalBytes := int64(0)
+	for _, segment := range c.segments {
+		totalBytes += weigh(segment)
 	}
 	count := 0
-	for remaining := totalBytes; remaining > c.RetainedLogBytes*3/4 && count < len(c.segments)-1; count++ {
-		remaining -= c.segments[count].byteCount
+	for remaining := totalBytes; count < len(c.segments)-1; count++ {
+		if c.segments[count].number >= c.firstIntactSegment && (totalBytes <= c.RetainedLogBytes || remaining <= c.RetainedLogBytes*3/4) {
+			break
+		}
+		remaining -= weigh(c.segments[count])
+	}
+	if count == 0 || slices.ContainsFunc(c.ordered, func(r *replica) bool { return r.install != nil }) {
+		return
 	}
 	goal := c.segments[count].number
 	firstKept, needsFlush := goal, false
@@ -51,13 +59,16 @@ func (c *Core) truncateLog() {
 			continue
 		}
 		removableIndex := max(c.Environment.GetDurableIndex(r.group), r.log.compactedIndex)
+		if r.isHalted {
+			removableIndex = r.log.appliedIndex // The repair brings the effect of these entries.
+		}
 		needsFlush = needsFlush || removableIndex < min(lastOldIndex, r.log.appliedIndex)
 		if lastOldIndex > r.log.appliedIndex && r.lastWrite <= c.finishedWriteCount {
 			// Uncommitted entries of a group without a quorum would keep the segment forever.
 			c.writeEntries(r, slices.Clone(r.log.unapplied), true, nil)
 		}
-		if r.isLeader() && r.retainedIndex > r.log.compactedIndex && totalBytes < laggingRetentionFactor*c.RetainedLogBytes {
-			removableIndex = min(removableIndex, r.retainedIndex-1)
+		if retainedIndex := r.getRetainedIndex(); retainedIndex > r.log.compactedIndex && totalBytes < laggingRetentionFactor*c.RetainedLogBytes {
+			removableIndex = min(removableIndex, retainedIndex-1)
 		}
 		if removableIndex < lastOldIndex {
 			firstKept = min(firstKept, r.log.getLocation(removableIndex+1).position.Segment())
@@ -82,4 +93,15 @@ func (l *replicaLog) findLastIndexBefore(segment uint32) uint64 {
 	return l.compactedIndex + uint64(sort.Search(len(l.locations), func(offset int) bool {
 		return l.locations[offset].position.Segment() >= segment
 	}))
+}
+
+// getRetainedIndex returns the lowest index that a follower or a running repair needs, or 0.
+func (r *replica) getRetainedIndex() uint64 {
+	switch {
+	case r.isLeader():
+		return r.retainedIndex
+	case r.isDamaged && r.isReceiving:
+		return r.log.compactedIndex + 1
+	}
+	return 0
 }

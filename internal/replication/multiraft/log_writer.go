@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
 
@@ -51,17 +53,22 @@ type logWriter struct {
 	progressTime   time.Duration
 	slowWriteCount int
 	slowDiskUntil  time.Duration
-	sequences      sequenceHistory
+	sequences      rollback.History
+	contacts       rollback.Contacts
+	// sequenceSecond is the second of the wall clock in which the sequence last advanced.
+	sequenceSecond int64
 	// unsavedSeen lists the peers whose seen sequence is newer than the logged one.
 	unsavedSeen []base.NodeID
 	// segments is ordered by number.
 	segments []segmentSize
+	// firstIntactSegment follows the last segment in which a read found damage.
+	firstIntactSegment uint32
 }
 
 func (c *Core) startLog(recovery *Recovery) {
 	c.logWriter = logWriter{next: &logWrite{}, current: &logWrite{}, sequences: recovery.sequences, progressTime: c.now}
-	c.segments = recovery.segments
-	c.sequences.startRun(c.Environment.GetWallTime())
+	c.segments, c.contacts, c.initialContacts = recovery.segments, recovery.contacts, recovery.contacts.Nodes
+	c.sequences.StartRun(c.Environment.GetWallTime())
 }
 
 // beginRecord starts a record in the next frame, and returns the payload for the caller to extend.
@@ -114,6 +121,24 @@ func (c *Core) writeEntries(r *replica, entries []raftpb.Entry, mustSync bool, r
 func (c *Core) writeReplicaState(kind recordKind, r *replica) {
 	payload := base.AppendUvarints(c.beginReplicaRecord(kind, r), uint64(r.id), r.log.compactedIndex, r.log.compactedTerm)
 	c.next.payload = appendReplicaIDs(payload, r.initialVoters)
+	c.writeApplyState(r)
+}
+
+func (c *Core) writeApplyState(r *replica) {
+	flags := uint8(0)
+	if r.isDamaged {
+		flags = applyFlagDamaged
+	}
+	payload := binary.AppendUvarint(append(c.beginReplicaRecord(recordApplyState, r), flags), r.log.appliedIndex)
+	c.next.payload = base.AppendBytes(payload, r.membership.encoded)
+}
+
+func (c *Core) writeContacts() {
+	payload := binary.AppendUvarint(c.beginRecord(recordContacts), uint64(len(c.contacts.Nodes)))
+	for _, node := range c.contacts.Nodes {
+		payload = binary.AppendUvarint(payload, uint64(node))
+	}
+	c.next.payload = payload
 }
 
 // writeReset logs that the replica has no entries after its compacted index.
@@ -129,7 +154,10 @@ func (c *Core) writeSeenSequence(node base.NodeID) {
 
 // writeCheckpoint logs everything but the entries, so that no earlier segment is needed for it.
 func (c *Core) writeCheckpoint() {
-	c.next.payload = c.sequences.appendGaps(c.beginRecord(recordSequenceGaps))
+	c.next.payload = c.sequences.AppendGaps(c.beginRecord(recordSequenceGaps))
+	if c.contacts.IsRecorded {
+		c.writeContacts()
+	}
 	for _, group := range slices.Sorted(maps.Keys(c.removed)) {
 		c.writeRemoval(group)
 	}
@@ -141,7 +169,11 @@ func (c *Core) writeCheckpoint() {
 	}
 }
 
-func (c *Core) markSequenceSeen(node base.NodeID) {
+func (c *Core) recordSeenSequence(node base.NodeID, sequence uint64) {
+	if sequence <= c.seenSequences[node] {
+		return
+	}
+	c.seenSequences[node] = sequence
 	if !slices.Contains(c.unsavedSeen, node) {
 		c.unsavedSeen = append(c.unsavedSeen, node)
 	}
@@ -155,14 +187,14 @@ func (c *Core) saveSeenSequences() {
 }
 
 // IsFrameFull reports whether the next frame takes no more entries from leaders. This node's own
-// proposals fill at most half of it.
+// proposals fill at most three quarters of it.
 func (c *Core) IsFrameFull() bool { return int64(len(c.next.payload)) >= 2*c.QueueBytes }
 
-// HasLogWrite reports whether TakeLogWrite would return a frame. While the apply queue is full, no
-// frame is written: that withholds this node's acknowledgements and so slows its leaders.
-func (c *Core) HasLogWrite() bool {
-	return !c.isWriting && len(c.next.payload) > 0 && !c.isApplyQueueFull()
-}
+// HasLogWrite reports whether TakeLogWrite would return a frame.
+func (c *Core) HasLogWrite() bool { return !c.isWriting && len(c.next.payload) > 0 }
+
+// GetLogSequence returns the sequence of the last durable frame.
+func (c *Core) GetLogSequence() uint64 { return c.sequences.Durable }
 
 // TakeLogWrite returns the next frame, or nil. The caller appends it to the log, syncs it and calls
 // FinishLogWrite. The frame is valid until then.
@@ -172,9 +204,9 @@ func (c *Core) TakeLogWrite() []byte {
 	}
 	c.saveSeenSequences()
 	c.current, c.next, c.isWriting = c.next, c.current, true
-	c.current.sequence = c.sequences.durable
+	c.current.sequence = c.sequences.Durable
 	if c.current.isSignificant {
-		c.current.sequence = c.sequences.takeNext()
+		c.current.sequence, c.sequenceSecond = c.sequences.TakeNext(), c.getWallSecond()
 	}
 	putFrameHeader(c.current.payload, c.current.sequence)
 	return c.current.payload
@@ -189,9 +221,9 @@ func (c *Core) FinishLogWrite(position raftlog.Position) {
 	} else if c.slowWriteCount++; c.slowWriteCount >= slowWriteLimit {
 		c.slowDiskUntil = c.now + slowDiskPenalty
 	}
-	c.isWriting, c.progressTime, c.sequences.durable = false, c.now, write.sequence
+	c.isWriting, c.progressTime, c.sequences.Durable = false, c.now, write.sequence
 	c.finishedWriteCount++
-	c.segments = recordFrame(c.segments, position, len(write.payload))
+	c.segments = recordFrame(c.segments, position, len(write.payload), len(write.locations))
 	locations := write.locations
 	for _, pending := range write.appends {
 		for index, entry := range pending.entries {
@@ -224,9 +256,16 @@ func (c *Core) isLogStalled() bool {
 	return (c.isWriting || len(c.next.payload) > 0) && c.isExpired(c.progressTime, stallTimeout)
 }
 
-func (c *Core) tickLog() {
+func (c *Core) getWallSecond() int64 { return (c.now.Milliseconds() + c.localClock.offset) / 1000 }
+
+// tickLog advances the sequence every second even on an idle node, so that peers can date a copy of
+// its disk. All nodes do so at the turn of the second, which lets each save what it saw in one frame.
+func (c *Core) tickLog(contacts []base.NodeID) {
+	if c.getWallSecond() != c.sequenceSecond && !c.next.isSignificant || !c.contacts.IsRecorded || !slices.Equal(contacts, c.contacts.Nodes) {
+		c.contacts = rollback.Contacts{Nodes: contacts, IsRecorded: true}
+		c.writeContacts()
+	}
 	if c.isExpired(c.progressTime, tickInterval) {
 		c.saveSeenSequences()
 	}
-	c.truncateLog()
 }

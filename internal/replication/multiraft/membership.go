@@ -109,12 +109,16 @@ func hasMajority(voters []base.ReplicaID, isCounted func(base.ReplicaID) bool) b
 	return count > len(voters)/2
 }
 
-// applyMembershipChange makes a committed membership entry take effect in Raft.
-func (c *Core) applyMembershipChange(r *replica, entry *raftpb.Entry) {
-	var change raftpb.ConfChangeV2
+// A change's context is the version of its target. That of a forced change continues with the only voter.
+func decodeMembershipChange(entry *raftpb.Entry) (change raftpb.ConfChangeV2) {
 	if err := change.Unmarshal(entry.Data); err != nil {
-		panic(fmt.Sprintf("%s: malformed membership change at index %d: %v", r.group, entry.Index, err))
+		panic(fmt.Sprintf("malformed membership change at index %d: %v", entry.Index, err))
 	}
+	return change
+}
+
+// applyMembershipChange makes a committed change take effect in Raft.
+func (c *Core) applyMembershipChange(r *replica, change raftpb.ConfChangeV2) {
 	targetVersion, _ := binary.Uvarint(change.Context)
 	confState := r.node.ApplyConfChange(change)
 	r.membership = buildMembership(*confState, max(targetVersion, r.membership.targetVersion), r.membership.highestID)
@@ -124,6 +128,11 @@ func (c *Core) applyMembershipChange(r *replica, entry *raftpb.Entry) {
 
 func (c *Core) handleMembershipChange(r *replica) {
 	c.arePeersStale = true
+	r.clock.update(&r.membership, c.getClockOffset)
+	if r.isLeader() {
+		r.currentVoters = slices.DeleteFunc(r.currentVoters, func(id base.ReplicaID) bool { return !slices.Contains(r.membership.voters, id) })
+		c.checkVoters(r)
+	}
 	c.publishStatus(r)
 	c.scheduleWait(0)
 }

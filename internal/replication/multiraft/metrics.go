@@ -25,7 +25,7 @@ var (
 	electionsWon = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_raft_elections_won_total", Help: "Elections that this node won.",
 	})
-	transferredBytes = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "stillpoint_raft_state_transfer_sent_bytes_total", Help: "Bytes sent to replicas that needed a state transfer.",
+	damagedReplicas = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_raft_damaged_replicas_total", Help: "Replicas whose stored state was found corrupt.",
 	})
 )

@@ -1,7 +1,8 @@
 package multiraft
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
+	"errors"
+	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -11,16 +12,20 @@ import (
 // committed, and stores none of it. The log lags in marking entries as committed, so a lesser state
 // would lack acknowledged writes. Afterwards the host must be closed without ever being started.
 func (h *Host) ViewLoggedState(group base.GroupID, read func(storage.Reader) error) error {
-	hosted, task := h.replicas.get(group), &ApplyTask{Group: group}
-	log := h.core.replicas[group].log
-	for _, entry := range log.unapplied {
-		if entry.Index > log.appliedIndex && entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
-			task.entries = append(task.entries, committedEntry{index: entry.Index, data: entry.Data})
-		}
+	hosted, uncommitted := h.replicas.get(group), &ApplyTask{Group: group}
+	r := h.core.replicas[group]
+	if r.isHalted {
+		return fmt.Errorf("the state of %s awaits repair: %w", group, base.ErrCorrupt)
+	}
+	for _, entry := range r.log.unapplied {
+		uncommitted.addEntry(&entry, nil)
 	}
 	batch := hosted.storage.NewBatch()
-	if err := task.Execute(hosted.machine, batch); err != nil {
-		return err
+	for _, task := range append(hosted.tasks, uncommitted) {
+		if err := errors.Join(task.Load(h.log.ReadAt), task.Execute(hosted.machine, batch)); err != nil {
+			return err
+		}
 	}
+	hosted.tasks = nil
 	return read(batch)
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,6 +39,7 @@ const (
 	flagHandingOver
 	// flagNeedsPeer asks the receiver for heartbeats.
 	flagNeedsPeer
+	knownPeerFlags = 1<<iota - 1
 )
 
 // peer is another node with which this one exchanges batches.
@@ -51,6 +53,9 @@ type peer struct {
 	isNeeded                                  bool
 	flags, sentFlags                          peerFlags
 	heardTime, sentTime, upTime, requestUntil time.Duration
+	// contactUntil is when the peer stops counting as a witness of this node's log.
+	contactUntil time.Duration
+	clock        clockEstimate
 
 	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
 	batch []byte
@@ -66,6 +71,9 @@ type peerSet struct {
 	// seenSequences holds the highest durable log sequence that each node has reported.
 	seenSequences map[base.NodeID]uint64
 	arePeersStale bool
+	localClock    clockEstimate
+	// initialContacts have checked the disk before the first Flush.
+	initialContacts []base.NodeID
 
 	startTime               time.Duration
 	hasStarted, isAvailable bool
@@ -132,33 +140,22 @@ func (c *Core) getFlagsFor(p *peer) peerFlags {
 }
 
 // Receive handles a batch from a peer. It returns ErrOutdatedDisk or ErrDiverged if this node must
-// stop, and an error that wraps base.ErrCorrupt if the rest of a malformed batch was dropped.
+// stop, and any other error if the rest of an unreadable batch was dropped.
 func (c *Core) Receive(from base.NodeID, payload []byte) error {
 	c.now = c.Environment.GetElapsed()
 	decoder := base.NewDecoder(payload)
 	header := readBatchHeader(&decoder)
 	if decoder.Err() != nil || from == c.Node {
-		return fmt.Errorf("batch header from node %d: %w", from, base.ErrCorrupt)
+		return fmt.Errorf("batch header from node %d: %w", from, cmp.Or(decoder.Err(), base.ErrCorrupt))
 	}
-	if err := c.CheckLogSequence(header.seenSequence); err != nil {
+	if err := c.sequences.Check(header.seenSequence); err != nil {
 		return fmt.Errorf("node %d reports: %w", from, err)
 	}
-	if header.sequence > c.seenSequences[from] {
-		c.seenSequences[from] = header.sequence
-		c.markSequenceSeen(from)
-	}
-	p := c.getPeer(from)
-	p.hasChecked, p.isHeard, p.heardTime, p.flags = true, true, c.now, header.flags
-	if header.flags&flagNeedsPeer != 0 {
-		p.requestUntil = c.now + peerIdleTimeout
-	}
+	p := c.recordHeader(from, header)
 	if !c.hasStarted {
 		c.updateAvailability()
 	}
 	c.updatePeer(p)
-	if header.flags&flagNotHearing != 0 {
-		c.openBatch(p)
-	}
 	var message raftpb.Message
 	for p.isUp && decoder.Len() > 0 {
 		item := readItem(&decoder, from, c.Node, &message)
@@ -167,6 +164,41 @@ func (c *Core) Receive(from base.NodeID, payload []byte) error {
 		}
 	}
 	return cmp.Or(c.divergence, decoder.Err())
+}
+
+func (c *Core) recordHeader(from base.NodeID, header batchHeader) *peer {
+	c.recordSeenSequence(from, header.sequence)
+	p := c.getPeer(from)
+	if !p.isHeard {
+		p.clock = clockEstimate{offset: header.wallMillis - c.now.Milliseconds()}
+	}
+	p.clock.addSample(header.wallMillis, c.now)
+	p.hasChecked, p.isHeard, p.heardTime, p.flags = true, true, c.now, header.flags
+	if header.flags&flagNeedsPeer != 0 {
+		p.requestUntil = c.now + peerIdleTimeout
+	}
+	if header.flags&(flagNotHearing|flagUnavailable) == 0 {
+		p.contactUntil = c.now + peerTimeout
+	}
+	if header.flags&flagNotHearing != 0 {
+		c.openBatch(p)
+	}
+	return p
+}
+
+// listContacts returns the nodes for rollback.Contacts, in ascending order.
+func (c *Core) listContacts() (nodes []base.NodeID) {
+	for _, node := range c.initialContacts {
+		c.getPeer(node).contactUntil = c.now + startupTimeout + peerTimeout
+	}
+	c.initialContacts = nil
+	for _, p := range c.orderedPeers {
+		if c.now < p.contactUntil {
+			nodes = append(nodes, p.id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Message) {
@@ -193,6 +225,17 @@ func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Me
 		}
 	case itemLeaderQuery:
 		r.isQuiescent = r.isQuiescent && item.round >= r.hardState.Commit
+	case itemCatchUpQuery:
+		c.handleCatchUpQuery(r, from, item)
+	case itemCatchUpReply:
+		if r.isLeader() && item.term == r.hardState.Term {
+			c.setCurrent(r, from, item.round != 0)
+		}
+	case itemStateNeeded:
+		c.handleStateNeeded(r, from, item)
+	case itemCommitNotice:
+		c.handleCommitNotice(r, from, item)
+	case itemKindEnd:
 	}
 }
 
@@ -217,7 +260,7 @@ func (c *Core) updatePeer(p *peer) {
 }
 
 // updateAvailability decides whether this node takes part in its groups. A restarted node does not
-// until each peer has checked its disk or startupTimeout has passed, and until its log is applied.
+// until each peer has checked its disk or startupTimeout has passed.
 func (c *Core) updateAvailability() {
 	c.refreshPeers()
 	if !c.hasStarted {
@@ -228,7 +271,7 @@ func (c *Core) updateAvailability() {
 		for _, p := range c.orderedPeers {
 			isChecked = isChecked && (p.hasChecked || !p.isNeeded)
 		}
-		c.hasStarted = (isChecked || c.isExpired(c.startTime, startupTimeout)) && c.finishedWriteCount > 0 && !c.isApplyQueueFull()
+		c.hasStarted = (isChecked || c.isExpired(c.startTime, startupTimeout)) && c.finishedWriteCount > 0
 	}
 	if isAvailable := c.hasStarted && !c.isLogStalled(); isAvailable != c.isAvailable {
 		c.isAvailable = isAvailable
@@ -307,6 +350,12 @@ func (c *Core) sendSignal(to base.ReplicaID, item signal) {
 	c.queueItem(p, appendSignal(c.openBatch(p), item))
 }
 
+func (c *Core) sendRaftMessage(group base.GroupID, message *raftpb.Message) {
+	if p := c.getPeer(base.ReplicaID(message.To).Node()); p.isUp {
+		c.queueItem(p, appendRaftItem(c.openBatch(p), group, message))
+	}
+}
+
 func (c *Core) sendBatches() {
 	for _, p := range c.batching {
 		if len(p.batch) > 0 {
@@ -317,10 +366,10 @@ func (c *Core) sendBatches() {
 }
 
 func (c *Core) sendBatch(p *peer) {
-	header := batchHeader{flags: c.getFlagsFor(p), seenSequence: c.seenSequences[p.id]}
+	header := batchHeader{flags: c.getFlagsFor(p), seenSequence: c.seenSequences[p.id], wallMillis: c.now.Milliseconds() + c.localClock.offset}
 	if p.hasChecked {
 		// Any earlier, the peer would overwrite the record that reveals an outdated disk.
-		header.sequence = c.sequences.durable
+		header.sequence = c.sequences.Durable
 	}
 	header.put(p.batch)
 	if p.batch = c.Environment.Send(p.id, p.batch); cap(p.batch) > 2*maxEntryBytes || c.isExpired(p.sentTime, tickInterval) {

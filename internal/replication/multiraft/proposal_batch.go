@@ -10,23 +10,22 @@ import (
 // maxEntryBytes is the size at which an entry takes no more commands.
 const maxEntryBytes = 1 << 20
 
-// proposalBatch holds proposals of one group, and the data of an entry with their commands: the
-// wall time, then each command.
+// entryPrefix starts the data of an entry. Release 0.1 wrote a time there, as a varint, and never read it.
+const entryPrefix = "\x00"
+
+// proposalBatch holds proposals of one group, and the data of an entry with their commands.
 type proposalBatch struct {
-	group     base.GroupID
-	proposals []*Proposal
-	data      []byte
-	// commandsOffset is where the first command starts in data.
-	commandsOffset int
-	submitTime     time.Duration
+	group      base.GroupID
+	proposals  []*Proposal
+	data       []byte
+	submitTime time.Duration
 
 	// count and byteCount are the sizes to allocate.
 	count, byteCount int
 }
 
-func (b *proposalBatch) encode(wallTime time.Time) {
-	b.data = binary.AppendVarint(make([]byte, 0, binary.MaxVarintLen64+b.byteCount), wallTime.UnixMilli())
-	b.commandsOffset = len(b.data)
+func (b *proposalBatch) encode() {
+	b.data = append(make([]byte, 0, len(entryPrefix)+b.byteCount), entryPrefix...)
 	for _, proposal := range b.proposals {
 		b.data = base.AppendBytes(b.data, proposal.Command)
 	}
@@ -43,7 +42,7 @@ type proposalEncoder struct {
 }
 
 // encode returns the batches of proposals. Those of one group keep their order.
-func (e *proposalEncoder) encode(proposals []*Proposal, wallTime time.Time) (batches []*proposalBatch) {
+func (e *proposalEncoder) encode(proposals []*Proposal) (batches []*proposalBatch) {
 	if e.open == nil {
 		e.open = map[base.GroupID]*proposalBatch{}
 	}
@@ -68,7 +67,7 @@ func (e *proposalEncoder) encode(proposals []*Proposal, wallTime time.Time) (bat
 		batch.proposals = append(batch.proposals, proposals[index])
 	}
 	for _, batch := range batches {
-		batch.encode(wallTime)
+		batch.encode()
 		delete(e.open, batch.group)
 	}
 	clear(e.assigned)

@@ -18,6 +18,8 @@ type proposalQueue struct {
 	// proposed is in log order. Its first committedCount entries have been passed to an apply task.
 	proposed       []*proposedEntry
 	committedCount int
+	// proposedBytes is the replica's part of uncommittedBytes.
+	proposedBytes int64
 }
 
 // proposedEntry is a log entry whose proposers wait on this node.
@@ -36,7 +38,7 @@ func (q *proposalQueue) hasUndecidedProposal() bool {
 
 // Propose queues proposals. The next Flush puts those of one group into one entry.
 func (c *Core) Propose(proposals ...*Proposal) {
-	c.proposeBatches(c.encoder.encode(proposals, c.Environment.GetWallTime()))
+	c.proposeBatches(c.encoder.encode(proposals))
 }
 
 func (c *Core) proposeBatches(batches []*proposalBatch) {
@@ -90,9 +92,9 @@ func (c *Core) proposeReplica(r *replica) {
 		c.failQueued(r, len(r.queued), ErrNotLeader)
 		return
 	}
-	if !r.isRemoved && r.isLeader() && r.membership.hasQuorum(c.isUp) && r.node.BasicStatus().LeadTransferee == raft.None {
+	if !r.isRemoved && !r.isHalted && r.isLeader() && r.membership.hasQuorum(c.isUp) && r.node.BasicStatus().LeadTransferee == raft.None {
 		c.refuseIfDiskFull(r)
-		for len(r.queued) > 0 && (r.group == base.SystemGroup || c.hasQueueSpace()) {
+		for len(r.queued) > 0 && (r.group == base.SystemGroup || c.hasQueueSpace(r)) {
 			if !c.proposeEntry(r) {
 				break
 			}
@@ -105,7 +107,14 @@ func (c *Core) proposeReplica(r *replica) {
 	c.failQueued(r, expiredCount, ErrNotProposed)
 }
 
-func (c *Core) hasQueueSpace() bool { return c.uncommittedBytes < c.QueueBytes }
+func (c *Core) hasQueueSpace(r *replica) bool {
+	return c.hasShare(r.proposedBytes, c.uncommittedBytes, c.QueueBytes*3/4) && c.hasApplySpace(r)
+}
+
+func (c *Core) addUncommitted(r *replica, byteCount int64) {
+	r.proposedBytes += byteCount
+	c.uncommittedBytes += byteCount
+}
 
 func (c *Core) refuseIfDiskFull(r *replica) {
 	if r.group == base.SystemGroup || !c.isDiskFull && r.membership.hasQuorum(c.isWritable) {
@@ -120,7 +129,7 @@ func (c *Core) refuseIfDiskFull(r *replica) {
 			return !proposal.IsEssential
 		})
 		if len(batch.proposals) > 0 && len(batch.proposals) < count {
-			batch.encode(c.Environment.GetWallTime())
+			batch.encode()
 		}
 		return len(batch.proposals) == 0
 	})
@@ -131,7 +140,7 @@ func (c *Core) proposeEntry(r *replica) bool {
 	count, data, proposals := 1, r.queued[0].data, r.queued[0].proposals
 	for ; count < len(r.queued) && len(data)+len(r.queued[count].data) <= maxEntryBytes; count++ {
 		batch := r.queued[count]
-		data, proposals = append(data, batch.data[batch.commandsOffset:]...), append(proposals, batch.proposals...)
+		data, proposals = append(data, batch.data[len(entryPrefix):]...), append(proposals, batch.proposals...)
 	}
 	// Raft assigns the term and the index in place.
 	entries := []raftpb.Entry{{Data: data}}
@@ -145,7 +154,7 @@ func (c *Core) proposeEntry(r *replica) bool {
 		proposeTime: c.now, proposals: proposals,
 	})
 	r.queued = slices.Delete(r.queued, 0, count)
-	c.uncommittedBytes += int64(len(data))
+	c.addUncommitted(r, int64(len(data)))
 	return true
 }
 
@@ -172,7 +181,7 @@ func (c *Core) matchCommitted(r *replica, committed *raftpb.Entry) *proposedEntr
 			break
 		}
 		r.committedCount++
-		c.uncommittedBytes -= entry.byteCount
+		c.addUncommitted(r, -entry.byteCount)
 		if isMatch {
 			return entry
 		}
@@ -185,7 +194,7 @@ func (c *Core) pruneDecided(r *replica) {
 	count := 0
 	for count < len(r.proposed) && r.proposed[count].isDecided.Load() {
 		if count >= r.committedCount {
-			c.uncommittedBytes -= r.proposed[count].byteCount
+			c.addUncommitted(r, -r.proposed[count].byteCount)
 		}
 		count++
 	}

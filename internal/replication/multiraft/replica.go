@@ -26,6 +26,7 @@ type replica struct {
 	id    base.ReplicaID
 	node  *raft.RawNode
 	log   *replicaLog
+	core  *Core
 
 	// hardState is Raft's latest. It may not be durable yet.
 	hardState raftpb.HardState
@@ -47,10 +48,17 @@ type replica struct {
 	confirmationQueue
 	electionState
 	leaderState
+	lagTracker
+	applyBacklog
+	fetcher
+	stateReceiver
+	clock groupClock
 	// install is set while a received state replaces the replica, which then ignores messages.
 	install *Offer
 
-	isDirty, isRemoved bool
+	// A damaged replica goes on applying until that fails. It is then halted, and applies nothing.
+	isDamaged, isHalted bool
+	isDirty, isRemoved  bool
 }
 
 func (r *replica) isLeader() bool { return r.role == raft.StateLeader }
@@ -58,22 +66,26 @@ func (r *replica) isLeader() bool { return r.role == raft.StateLeader }
 // CreateReplica starts a replica. initialVoters is empty for one that waits for a state transfer.
 // done is completed once the replica is durable.
 func (c *Core) CreateReplica(group base.GroupID, id base.ReplicaID, initialVoters []base.ReplicaID, done Completer) error {
-	if err := c.checkNewReplica(group, id); err != nil {
-		return err
-	}
-	stored := &storedReplica{id: id, initialVoters: slices.Sorted(slices.Values(initialVoters))}
-	if len(initialVoters) > 0 {
-		stored.hardState = raftpb.HardState{Term: bootstrapIndex, Commit: bootstrapIndex}
-		stored.log.reset(bootstrapIndex, bootstrapIndex)
-	}
 	c.now = c.Environment.GetElapsed()
-	r, err := c.addReplica(group, stored)
-	if err != nil {
+	if _, err := c.createReplica(group, id, initialVoters, storage.Applied{}); err != nil {
 		return err
 	}
-	c.writeReset(r)
 	c.next.waiters = append(c.next.waiters, done)
 	return nil
+}
+
+func (c *Core) createReplica(group base.GroupID, id base.ReplicaID, initialVoters []base.ReplicaID, applied storage.Applied) (*replica, error) {
+	if err := c.checkNewReplica(group, id); err != nil {
+		return nil, err
+	}
+	stored := &storedReplica{id: id, initialVoters: slices.Sorted(slices.Values(initialVoters)), applied: applied}
+	if len(initialVoters) > 0 {
+		stored.hardState = raftpb.HardState{Term: max(applied.Term, bootstrapIndex), Commit: max(applied.Index, bootstrapIndex)}
+		stored.log.reset(stored.hardState.Commit, stored.hardState.Term)
+	}
+	r := c.addReplica(group, stored, newMembership(stored.initialVoters))
+	c.writeReset(r)
+	return r, nil
 }
 
 func (c *Core) checkNewReplica(group base.GroupID, id base.ReplicaID) error {
@@ -96,27 +108,61 @@ func (c *Core) RemoveReplica(group base.GroupID, id base.ReplicaID, done Complet
 		if r.install != nil && !r.install.isAccepted {
 			c.completed = append(c.completed, r.install.Done)
 		}
-		r.isRemoved = true
-		delete(c.replicas, group)
-		index := c.findOrderedIndex(group)
-		c.ordered = slices.Delete(c.ordered, index, index+1)
-		c.arePeersStale = true
+		c.deleteReplica(r)
 	}
 	c.removed[group] = max(c.removed[group], id)
 	c.writeRemoval(group)
 	c.next.waiters = append(c.next.waiters, done)
 }
 
-func (c *Core) addReplica(group base.GroupID, stored *storedReplica) (*replica, error) {
+func (c *Core) deleteReplica(r *replica) {
+	r.isRemoved, c.arePeersStale = true, true
+	delete(c.replicas, r.group)
+	index := c.findOrderedIndex(r.group)
+	c.ordered = slices.Delete(c.ordered, index, index+1)
+}
+
+// addReplica starts a replica whose applied state has the given members.
+func (c *Core) addReplica(group base.GroupID, stored *storedReplica, members membership) *replica {
 	r := &replica{
-		group: group, id: stored.id, log: &stored.log, hardState: stored.hardState,
-		initialVoters: stored.initialVoters, lastIndex: stored.log.getLastIndex(),
+		core: c, group: group, id: stored.id, log: &stored.log, hardState: stored.hardState, membership: members,
+		initialVoters: stored.initialVoters, lastIndex: stored.log.getLastIndex(), isDamaged: stored.isDamaged, isHalted: stored.isHalted,
 	}
-	if err := r.loadMembership(stored.applied); err != nil {
-		return nil, err
+	r.isCatchingUp = true
+	c.replicas[group] = r
+	c.ordered = slices.Insert(c.ordered, c.findOrderedIndex(group), r)
+	c.replayCommitted(r, max(stored.applied.Index, r.log.compactedIndex), stored.changes)
+	c.handleMembershipChange(r)
+	c.armElectionTimer(r, initialElectionStagger)
+	c.markDirty(r)
+	return r
+}
+
+// replayCommitted starts Raft at the commit index, and queues the entries from appliedIndex up to it
+// without loading them. changes must include their membership changes.
+func (c *Core) replayCommitted(r *replica, appliedIndex uint64, changes []raftpb.Entry) {
+	r.hardState.Commit = max(r.hardState.Commit, appliedIndex)
+	r.log.appliedIndex = r.hardState.Commit
+	r.log.evictApplied()
+	c.startRaft(r)
+	for _, entry := range changes {
+		if entry.Index <= appliedIndex || entry.Index > r.hardState.Commit {
+			continue
+		}
+		c.queueReplay(r, appliedIndex, entry.Index-1)
+		appliedIndex = entry.Index - 1
+		change := decodeMembershipChange(&entry)
+		if voter := findForcedVoter(change); voter != 0 {
+			r.membership = buildMembership(raftpb.ConfState{Voters: []uint64{uint64(voter)}}, r.membership.targetVersion, voter)
+			c.startRaft(r)
+		} else {
+			c.applyMembershipChange(r, change)
+		}
 	}
-	r.log.appliedIndex = max(stored.applied.Index, r.log.compactedIndex)
-	r.hardState.Commit = max(r.hardState.Commit, r.log.appliedIndex)
+	c.queueReplay(r, appliedIndex, r.hardState.Commit)
+}
+
+func (c *Core) startRaft(r *replica) {
 	r.log.initialHardState, r.log.initialConfState = r.hardState, r.membership.confState
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.id), Storage: r.log, Applied: r.log.appliedIndex,
@@ -125,38 +171,31 @@ func (c *Core) addReplica(group base.GroupID, stored *storedReplica) (*replica, 
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxEntryBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 8 * maxEntryBytes,
 		MaxCommittedSizePerReady: 4 * maxEntryBytes,
-		Logger:                   newRaftLogger(c.Logger, group),
+		Logger:                   newRaftLogger(c.Logger, r.group),
 	})
 	if err != nil {
-		return nil, fmt.Errorf("start %s: %w", group, err)
+		panic(fmt.Sprintf("start %s: %v", r.group, err))
 	}
 	r.node = node
-	c.replicas[group] = r
-	c.ordered = slices.Insert(c.ordered, c.findOrderedIndex(group), r)
-	c.arePeersStale = true
-	c.publishStatus(r)
-	c.armElectionTimer(r, initialElectionStagger)
-	c.markDirty(r)
-	return r, nil
 }
 
-func (r *replica) loadMembership(applied storage.Applied) error {
+func loadMembership(group base.GroupID, applied storage.Applied, initialVoters []base.ReplicaID) (membership, error) {
 	if len(applied.Configuration) == 0 {
-		r.membership = newMembership(r.initialVoters)
-		return nil
+		return newMembership(initialVoters), nil
 	}
-	var err error
-	if r.membership, err = decodeMembership(applied.Configuration); err != nil {
-		return fmt.Errorf("load the membership of %s: %w", r.group, err)
+	members, err := decodeMembership(applied.Configuration)
+	if err != nil {
+		return members, fmt.Errorf("load the membership of %s: %w", group, err)
 	}
-	return nil
+	return members, nil
 }
 
 func (c *Core) publishStatus(r *replica) {
 	c.Environment.UpdateStatus(ReplicaStatus{
 		Group: r.group, Replica: r.id, Term: r.hardState.Term, Leader: r.leader.Node(),
 		Voters: r.membership.voters, Learners: r.membership.learners, TargetVersion: r.membership.targetVersion,
-		IsSettled: r.isLeader() && (r.isSettled || r.membership.targetVersion == 0),
+		IsSettled:     r.isLeader() && (r.isSettled || r.membership.targetVersion == 0),
+		LaggingVoters: c.listLaggingVoters(r), IsCatchingUp: r.isCatchingUp, IsDamaged: r.isDamaged, clock: &r.clock,
 	})
 }
 
@@ -175,7 +214,8 @@ func (c *Core) processReplica(r *replica) {
 		return
 	}
 	r.allowsEmptyAppend = false
-	c.startFetch(r)
+	c.queueFetch(r)
+	c.answerCatchUpQuery(r)
 	c.sendConfirmationRequests(r)
 }
 
@@ -219,21 +259,16 @@ func (c *Core) deliverResponses(r *replica, responses []raftpb.Message) {
 }
 
 func (c *Core) sendMessage(r *replica, message *raftpb.Message) {
-	to := c.getPeer(base.ReplicaID(message.To).Node())
-	if !to.isUp {
-		return
-	}
-	if message.Type == raftpb.MsgApp {
+	switch isAppend := message.Type == raftpb.MsgApp; {
+	case isAppend && len(message.Entries) == 0 && !r.allowsEmptyAppend:
 		// Raft announces each commit with an empty append, which doubles the message count. The next
 		// append or heartbeat carries the commit index instead; only leaders answer clients.
-		if len(message.Entries) == 0 && !r.allowsEmptyAppend {
-			return
-		}
-		if to.isDiskFull() && r.group != base.SystemGroup && r.membership.hasQuorum(c.isWritable) {
-			return
-		}
+	case isAppend && !c.isWritable(base.ReplicaID(message.To)) && r.group != base.SystemGroup && r.membership.hasQuorum(c.isWritable):
+		// A full disk gets no entries while the others form a quorum.
+	case message.Type == raftpb.MsgAppResp && !message.Reject && c.withholdAcknowledgement(r, message):
+	default:
+		c.sendRaftMessage(r.group, message)
 	}
-	c.queueItem(to, appendRaftItem(c.openBatch(to), r.group, message))
 }
 
 // receiveMessage handles a Raft message from a peer.
@@ -243,13 +278,13 @@ func (c *Core) receiveMessage(r *replica, message *raftpb.Message) {
 	case !c.screenMessage(r, message):
 		return
 	case message.Type == raftpb.MsgPreVote:
-		c.handlePreVote(r, from)
+		c.handlePreVote(r, from, message.Index)
 	case message.Type == raftpb.MsgVoteResp && !message.Reject:
 		// Raft lets the other voters elect a candidate whose own term is not durable yet. After a crash,
 		// it could win that term again and give an index other contents, so votes wait for its log.
 		c.writeEntries(r, nil, false, []raftpb.Message{*message})
 		return
-	case len(message.Entries) > 0 && r.group != base.SystemGroup && c.IsFrameFull():
+	case len(message.Entries) > 0 && c.mustDropEntries(r):
 		return // The leader sends the entries again after its next heartbeat or rejected append.
 	case message.Type == raftpb.MsgHeartbeatResp, message.Type == raftpb.MsgAppResp && message.Reject:
 		r.allowsEmptyAppend = true

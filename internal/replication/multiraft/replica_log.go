@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
@@ -39,9 +38,9 @@ type replicaLog struct {
 	unapplied []raftpb.Entry
 
 	// window holds fetched entries. missedIndex is the first entry that Raft lacked, or 0.
-	window                   []raftpb.Entry
-	missedIndex              uint64
-	isFetching, isWindowUsed bool
+	window       []raftpb.Entry
+	missedIndex  uint64
+	isWindowUsed bool
 
 	initialHardState raftpb.HardState
 	initialConfState raftpb.ConfState
@@ -88,7 +87,7 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error)
 	entries := sliceEntries(l.unapplied, low, high, maxBytes)
 	if entries == nil {
 		entries = sliceEntries(l.window, low, high, maxBytes)
-		l.isWindowUsed = true
+		l.isWindowUsed = l.isWindowUsed || entries != nil
 	}
 	if entries == nil {
 		l.missedIndex = low
@@ -155,76 +154,26 @@ func (l *replicaLog) reset(index, term uint64) {
 	l.locations, l.unapplied, l.window = nil, nil, nil
 }
 
-func (l *replicaLog) dropUnusedWindow() {
-	if !l.isWindowUsed {
-		l.window = nil
+// sliceLocations returns the locations from firstIndex on, up to lastIndex and about maxBytes, and
+// the memory that their entries take. The result must not be modified.
+func (l *replicaLog) sliceLocations(firstIndex, lastIndex uint64, maxBytes int64) (locations []entryLocation, byteCount int64) {
+	locations = l.locations[firstIndex-l.compactedIndex-1 : lastIndex-l.compactedIndex]
+	count := 0
+	for ; count < len(locations) && byteCount < maxBytes; count++ {
+		byteCount += int64(locations[count].length) + entryOverheadBytes
 	}
-	l.isWindowUsed = false
+	return locations[:count:count], byteCount
 }
 
-// Fetch reads old entries of one replica from the log.
-type Fetch struct {
-	replica    *replica
-	firstIndex uint64
-	locations  []entryLocation
-	entries    []raftpb.Entry
-	err        error
-}
-
-// Read loads and verifies the entries. It is safe to call concurrently with the Core.
-func (f *Fetch) Read(readLog ReadLogFunc) {
-	for offset, location := range f.locations {
-		index := f.firstIndex + uint64(offset)
-		encoded := make([]byte, location.length)
-		if f.err = readLog(encoded, location.position); f.err == nil && crc32.Checksum(encoded, castagnoliTable) != location.checksum {
-			f.err = fmt.Errorf("checksum mismatch at log position %#x: %w", uint64(location.position), base.ErrCorrupt)
-		}
-		if f.err != nil {
-			return
-		}
-		decoder := base.NewDecoder(encoded)
-		f.entries = append(f.entries, readEntry(&decoder, index))
+// read loads and verifies the entry at the location, which has the given index.
+func (l entryLocation) read(readLog ReadLogFunc, index uint64) (raftpb.Entry, error) {
+	encoded := make([]byte, l.length)
+	if err := readLog(encoded, l.position); err != nil {
+		return raftpb.Entry{}, err
 	}
-}
-
-func (c *Core) startFetch(r *replica) {
-	log := r.log
-	firstIndex := log.missedIndex
-	log.missedIndex = 0
-	if log.isFetching || firstIndex <= log.compactedIndex || firstIndex > log.appliedIndex {
-		return
+	if crc32.Checksum(encoded, castagnoliTable) != l.checksum {
+		return raftpb.Entry{}, fmt.Errorf("checksum mismatch at log position %#x: %w", uint64(l.position), base.ErrCorrupt)
 	}
-	fetch := &Fetch{replica: r, firstIndex: firstIndex}
-	for index, byteCount := firstIndex, 0; index <= log.appliedIndex && byteCount < maxEntryBytes; index++ {
-		location := log.getLocation(index)
-		fetch.locations = append(fetch.locations, location)
-		byteCount += int(location.length) + entryOverheadBytes
-	}
-	log.isFetching = true
-	c.Environment.FetchEntries(fetch)
-}
-
-// FinishFetch resumes replication to the followers that wait for the entries of fetch. An error
-// means that the log is damaged and that the node must stop.
-func (c *Core) FinishFetch(fetch *Fetch) error {
-	r := fetch.replica
-	r.log.isFetching = false
-	if r.isRemoved || !r.isLeader() || fetch.firstIndex <= r.log.compactedIndex {
-		return nil // The segment may have been removed during the read.
-	}
-	if fetch.err != nil {
-		return fmt.Errorf("read %s from index %d: %w", r.group, fetch.firstIndex, fetch.err)
-	}
-	r.log.window, r.log.isWindowUsed = fetch.entries, true
-	var waiting []uint64
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.Next == fetch.firstIndex && c.isUp(base.ReplicaID(id)) {
-			waiting = append(waiting, id)
-		}
-	})
-	for _, id := range waiting {
-		// A heartbeat response is what makes Raft try a stalled follower again.
-		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: id, To: uint64(r.id), Term: r.hardState.Term})
-	}
-	return nil
+	decoder := base.NewDecoder(encoded)
+	return readEntry(&decoder, index), nil
 }

@@ -12,23 +12,29 @@ import (
 // A batch is a fixed-size header followed by items. Its version is that of the peer handshake.
 // Replica ids travel as serial numbers, because the connection identifies both nodes.
 
-const batchHeaderBytes = 17
+const batchHeaderBytes = 25
 
 type batchHeader struct {
 	flags peerFlags
 	// sequence is the sender's durable log sequence, and seenSequence the highest that the sender
 	// has seen from the receiver.
 	sequence, seenSequence uint64
+	// wallMillis is the sender's clock.
+	wallMillis int64
 }
 
 func (h batchHeader) put(batch []byte) {
 	batch[0] = byte(h.flags)
 	binary.LittleEndian.PutUint64(batch[1:], h.sequence)
 	binary.LittleEndian.PutUint64(batch[9:], h.seenSequence)
+	binary.LittleEndian.PutUint64(batch[17:], uint64(h.wallMillis))
 }
 
 func readBatchHeader(decoder *base.Decoder) batchHeader {
-	return batchHeader{flags: peerFlags(decoder.ReadUint8()), sequence: decoder.ReadUint64(), seenSequence: decoder.ReadUint64()}
+	return batchHeader{
+		flags:    peerFlags(decoder.ReadFlags("batch flag", uint8(knownPeerFlags))),
+		sequence: decoder.ReadUint64(), seenSequence: decoder.ReadUint64(), wallMillis: int64(decoder.ReadUint64()),
+	}
 }
 
 type itemKind uint8
@@ -41,6 +47,15 @@ const (
 	// itemLeaderQuery asks whether the receiver leads in a term. itemResignation says that it does not.
 	itemLeaderQuery
 	itemResignation
+	// itemCatchUpQuery names an index. The follower repeats it in an itemCatchUpReply once it has that
+	// entry and applies promptly. A reply with index 0 withdraws earlier ones.
+	itemCatchUpQuery
+	itemCatchUpReply
+	// itemStateNeeded tells a follower to fetch a state of at least the given index.
+	itemStateNeeded
+	// itemCommitNotice has the index and the term of a committed entry.
+	itemCommitNotice
+	itemKindEnd
 )
 
 // signal is an item that is not a Raft message, and the common prefix of one that is.
@@ -48,7 +63,7 @@ type signal struct {
 	kind                 itemKind
 	group                base.GroupID
 	fromSerial, toSerial uint32
-	// round numbers a quorum check. In an itemLeaderQuery it is the follower's commit index.
+	// round numbers a quorum check. In the other items it is an index.
 	term, round uint64
 }
 
@@ -87,8 +102,8 @@ func readItem(decoder *base.Decoder, from, to base.NodeID, message *raftpb.Messa
 		fromSerial: uint32(decoder.ReadUvarint()), toSerial: uint32(decoder.ReadUvarint()),
 		term: decoder.ReadUvarint(), round: decoder.ReadUvarint(),
 	}
-	if item.kind < itemRaft || item.kind > itemResignation {
-		decoder.Fail("item kind")
+	if item.kind < itemRaft || item.kind >= itemKindEnd {
+		decoder.FailUnknown("item kind", uint64(item.kind))
 	}
 	if item.kind != itemRaft {
 		return item
@@ -123,7 +138,7 @@ func appendEntry(buffer []byte, entry *raftpb.Entry) []byte {
 func readEntry(decoder *base.Decoder, index uint64) raftpb.Entry {
 	entry := raftpb.Entry{Index: index, Type: raftpb.EntryType(decoder.ReadUint8()), Term: decoder.ReadUvarint(), Data: decoder.ReadBytes()}
 	if entry.Type != raftpb.EntryNormal && entry.Type != raftpb.EntryConfChangeV2 {
-		decoder.Fail("entry type")
+		decoder.FailUnknown("entry type", uint64(entry.Type))
 	}
 	return entry
 }

@@ -8,13 +8,16 @@ import (
 
 func (n *Node) openHost() (err error) {
 	if n.Host, err = multiraft.Open(multiraft.Config{
-		Node:         n.Member.GetID(),
-		LogDirectory: n.Directory.GetLogPath(),
-		Engine:       n.Engine,
-		Transport:    n.Transport,
-		Pacer:        n.Pacer,
-		MemoryBytes:  n.Config.MemoryBytes,
-		Logger:       n.Logger,
+		Node:              n.Member.GetID(),
+		LogDirectory:      n.Directory.GetLogPath(),
+		Engine:            n.Engine,
+		Transport:         n.Transport,
+		Pacer:             n.Pacer,
+		MemoryBytes:       n.Config.MemoryBytes,
+		ReplicationMemory: n.Budget.Replication,
+		ApplyMemory:       n.Budget.Apply,
+		TransferMemory:    n.Budget.Transfers,
+		Logger:            n.Logger,
 		OpenStateMachine: func(group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {
 			if group == base.SystemGroup {
 				return n.Member.OpenStateMachine(reader)

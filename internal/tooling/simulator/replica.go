@@ -105,6 +105,7 @@ func (p *process) Apply(task *multiraft.ApplyTask) {
 		if batch == nil {
 			batch = records{}
 		}
+		p.simulation.fail(task.Load(p.node.disk.readLog))
 		p.simulation.fail(task.Execute(r.machine, batch))
 		commit := func() {
 			groups[task.Group] = storedGroup{groupState{batch, task.Applied}, groups[task.Group].durable}
@@ -124,22 +125,19 @@ func (p *process) Apply(task *multiraft.ApplyTask) {
 	})
 }
 
-// SendState implements multiraft.Environment.
-func (p *process) SendState(transfer multiraft.Transfer) {
+// ReceiveState implements multiraft.Environment.
+func (p *process) ReceiveState(transfer multiraft.Transfer) {
 	s := p.simulation
-	p.schedule(s.drawDuration(0, 5*time.Millisecond), func() {
-		state := p.node.disk.groups[transfer.Group].current
-		duration := s.drawDuration(time.Millisecond, 200*time.Millisecond)
-		p.schedule(duration+s.drawDuration(0, 20*time.Millisecond), func() { p.core.FinishTransfer(transfer) })
-		if transfer.CanSend(state.applied) {
-			p.send(transfer.To.Node(), false, func(receiver *process) {
-				receiver.schedule(duration, func() { receiver.receiveState(transfer, state) })
-			})
+	duration := s.drawDuration(time.Millisecond, 200*time.Millisecond)
+	p.schedule(duration+s.drawDuration(0, 20*time.Millisecond), func() { p.core.FinishTransfer(transfer) })
+	p.send(transfer.From.Node(), false, func(sender *process) {
+		if state := sender.node.disk.groups[transfer.Group].current; transfer.CanUse(state.applied) {
+			sender.send(p.node.id, false, func(*process) { p.schedule(duration, func() { p.installState(transfer, state) }) })
 		}
 	})
 }
 
-func (p *process) receiveState(transfer multiraft.Transfer, state groupState) {
+func (p *process) installState(transfer multiraft.Transfer, state groupState) {
 	s, r := p.simulation, p.replicas[transfer.Group]
 	if r == nil || r.isChanging {
 		return

@@ -1,0 +1,121 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// LogDescription tells how much of its group's history a replica has.
+type LogDescription struct {
+	Term, LastIndex, LastTerm, CommitIndex uint64
+	// LastContactTime is a time before which the log has every committed entry. It is zero unless
+	// the replica has been current since the process started.
+	LastContactTime time.Time
+	IsDamaged       bool
+}
+
+// DescribeLog describes the durable log of the local replica of group, if there is one.
+func (c *Core) DescribeLog(group base.GroupID) (description LogDescription, exists bool) {
+	r := c.replicas[group]
+	if r == nil {
+		return description, false
+	}
+	lastIndex := r.log.getLastIndex()
+	description = LogDescription{
+		Term: r.hardState.Term, LastIndex: lastIndex, LastTerm: r.getTermBound(lastIndex), CommitIndex: c.getCommittedIndex(r), IsDamaged: r.isDamaged,
+	}
+	if r.currentTime != 0 {
+		// A lag is noticed after up to twice maxLag, and a silent leader after peerTimeout.
+		description.LastContactTime = time.UnixMilli(r.clock.offset.Load()).Add(r.currentTime - 2*maxLag - peerTimeout).UTC()
+	}
+	return description, true
+}
+
+// RecoverReplica re-forms a group that has lost its majority for good. The local replica takes its
+// whole log as committed and becomes id, the only voter, in minTerm or later. The former members
+// address its old id, so it ignores them. Without a local replica, the group starts from applied,
+// the state in the engine. done is completed once the change is durable.
+func (c *Core) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uint64, applied storage.Applied, done Completer) (err error) {
+	c.now = c.Environment.GetElapsed()
+	r := c.replicas[group]
+	switch {
+	case r == nil:
+		applied.Configuration = nil
+		r, err = c.createReplica(group, id, []base.ReplicaID{id}, applied)
+	case id.Node() != c.Node || id <= max(r.id, r.membership.highestID):
+		err = fmt.Errorf("replica %#x is not a new replica of node %d", uint64(id), c.Node)
+	case r.install != nil || r.isHalted || r.lastIndex == 0:
+		err = errors.New("the local replica has no usable state")
+	}
+	if err != nil {
+		return fmt.Errorf("recover %s: %w", group, err)
+	}
+	c.processReplica(r)
+	c.abandonRequests(r, ErrNotLeader)
+	change := raftpb.ConfChangeV2{Context: base.AppendUvarints(nil, r.membership.targetVersion, uint64(id))}
+	entry := raftpb.Entry{Type: raftpb.EntryConfChangeV2, Index: r.lastIndex + 1, Term: max(r.hardState.Term+1, minTerm)}
+	entry.Data, _ = change.Marshal() // It cannot fail.
+	// Until the frame is durable, r only keeps the group in the log's checkpoints.
+	r.isRemoved, r.install, r.role, r.leader = true, &Offer{isAccepted: true}, raft.StateFollower, 0
+	c.publishStatus(r)
+	r.id, r.hardState = id, raftpb.HardState{Term: entry.Term, Commit: entry.Index}
+	c.writeEntries(r, []raftpb.Entry{entry}, true, nil)
+	c.writeReplicaState(recordCheckpoint, r)
+	c.next.waiters = append(c.next.waiters, done)
+	c.next.afterSync = append(c.next.afterSync, func() {
+		if c.replicas[group] == r {
+			c.deleteReplica(r)
+			c.addReplica(group, &storedReplica{
+				id: id, hardState: r.hardState, initialVoters: r.initialVoters, log: *r.log, changes: []raftpb.Entry{entry},
+				applied: storage.Applied{Index: r.log.appliedIndex}, isDamaged: r.isDamaged, isHalted: r.isHalted,
+			}, r.membership)
+		}
+	})
+	return nil
+}
+
+// findForcedVoter returns the only voter after a change of RecoverReplica, or 0 for any other
+// change. Such a change is committed as it is logged, and later members start from a state that
+// includes it, so only a replay meets it.
+func findForcedVoter(change raftpb.ConfChangeV2) base.ReplicaID {
+	decoder := base.NewDecoder(change.Context)
+	decoder.ReadUvarint()
+	if decoder.Len() == 0 {
+		return 0
+	}
+	return base.ReplicaID(decoder.ReadUvarint())
+}
+
+// DescribeLog is Core.DescribeLog.
+func (h *Host) DescribeLog(group base.GroupID) (description LogDescription, exists bool) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	return h.core.DescribeLog(group)
+}
+
+// RecoverReplica is Core.RecoverReplica. It does nothing if the replica already is id.
+func (h *Host) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uint64) error {
+	defer h.replicas.lockLifecycle(group)()
+	if hosted := h.replicas.get(group); hosted == nil {
+		if err := h.openNewReplica(group, id); err != nil {
+			return err
+		}
+	} else if hosted.id == id {
+		return nil
+	}
+	hosted := h.replicas.get(group)
+	err := h.runDurably(func(core *Core, done Completer) error {
+		return core.RecoverReplica(group, id, minTerm, hosted.storage.GetApplied(), done)
+	})
+	if err == nil {
+		hosted.id = id
+	}
+	return err
+}

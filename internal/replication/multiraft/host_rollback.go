@@ -1,0 +1,95 @@
+package multiraft
+
+import (
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
+)
+
+// GetHistory implements rollback.Log.
+func (h *Host) GetHistory() rollback.History {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	return h.core.sequences
+}
+
+// GetLogSequence returns the sequence of the last durable log frame.
+func (h *Host) GetLogSequence() uint64 { return h.GetHistory().Durable }
+
+// CheckLogSequence returns ErrOutdatedDisk unless this disk has the frame with sequence seen.
+func (h *Host) CheckLogSequence(seen uint64) error {
+	history := h.GetHistory()
+	return history.Check(seen)
+}
+
+// GetSeenSequence implements rollback.Log.
+func (h *Host) GetSeenSequence(node base.NodeID) uint64 {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	return h.core.seenSequences[node]
+}
+
+// GetContacts implements rollback.Log.
+func (h *Host) GetContacts() rollback.Contacts {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	return h.core.contacts
+}
+
+// SetContacts implements rollback.Log. It must be called before Start.
+func (h *Host) SetContacts(nodes []base.NodeID) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	h.core.initialContacts = nodes
+}
+
+// CheckCommitted is CheckCommittedEntries for a peer that does not name the term.
+func (h *Host) CheckCommitted(entries []EntryID, isPeerRolledBack bool) error {
+	if isPeerRolledBack {
+		return h.CheckCommittedEntries(entries, 1)
+	}
+	return h.CheckCommittedEntries(entries, 0)
+}
+
+// ListLastCommitted returns the last committed entry of each local replica.
+func (h *Host) ListLastCommitted() (entries []EntryID) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	for _, r := range h.core.ordered {
+		index := h.core.getCommittedIndex(r)
+		entries = append(entries, EntryID{Group: r.group, Index: index, Term: r.getTermBound(index)})
+	}
+	return entries
+}
+
+// FindNearestCommitted returns, for each of entries whose group has a local replica, the committed
+// entry with the nearest index whose term is still known.
+func (h *Host) FindNearestCommitted(entries []EntryID) (nearest []EntryID) {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	for _, entry := range entries {
+		if r := h.core.replicas[entry.Group]; r != nil && r.install == nil {
+			index := max(min(entry.Index, h.core.getCommittedIndex(r)), r.log.compactedIndex)
+			nearest = append(nearest, EntryID{Group: r.group, Index: index, Term: r.getTermBound(index)})
+		}
+	}
+	return nearest
+}
+
+// CheckCommittedEntries returns ErrDiverged if one of a peer's committed entries has replaced a local one.
+// A peer that has compacted its log beyond the local one offers nothing to compare. Its entry then counts as
+// a replacement only if it was made after a rollback of that peer, in firstTermAfterLoss or later.
+func (h *Host) CheckCommittedEntries(entries []EntryID, firstTermAfterLoss uint64) error {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	for _, entry := range entries {
+		r := h.core.replicas[entry.Group]
+		if r == nil || r.log.getLastIndex() == 0 {
+			continue
+		}
+		index := min(entry.Index, h.core.getCommittedIndex(r))
+		if localTerm := r.getTermBound(index); entry.Term > localTerm && (index == entry.Index || firstTermAfterLoss != 0 && entry.Term >= firstTermAfterLoss) {
+			return newDivergenceError(entry, localTerm)
+		}
+	}
+	return nil
+}

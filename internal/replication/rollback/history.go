@@ -1,0 +1,100 @@
+// Package rollback detects a data directory that has lost writes which its node acknowledged,
+// because its files or its volume were replaced by an earlier copy.
+//
+// A History numbers the frames of the Raft log, and peers remember the highest number that they
+// saw. Origin tells whether files were copied. Before a node votes or answers, a Checker compares
+// its disk with enough peers to be sure that one of them would know of a lost write.
+package rollback
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// ErrOutdatedDisk means that a peer has seen log writes of this node that its disk lacks.
+var ErrOutdatedDisk = errors.New("the data directory is older than the state that this node acknowledged")
+
+// maxGapCount is the number of restarts for which an outdated disk stays detectable.
+const maxGapCount = 64
+
+// History numbers the frames of a log. Each run of the process skips ahead to the wall clock in
+// nanoseconds and records the skipped range. The frames that a rolled-back disk lost fall into that
+// gap, so they are recognized even after the disk has written more. A wrong clock can only hide a
+// loss; it never makes an intact disk look outdated.
+type History struct {
+	// Durable is the sequence of the last synced frame.
+	Durable uint64
+	next    uint64
+	gaps    []gap
+}
+
+// gap is an exclusive range of sequences that this disk never wrote.
+type gap struct{ after, before uint64 }
+
+// getFirstTerm returns the start of the run after the gap in Unix milliseconds, which exceeds every
+// Raft term of the runs before it.
+func (g gap) getFirstTerm() uint64 { return g.before / uint64(time.Millisecond) }
+
+// StartRun must precede the first TakeNext of a process.
+func (h *History) StartRun(wallTime time.Time) {
+	h.next = max(h.Durable+1, uint64(max(wallTime.UnixNano(), 0)))
+	h.gaps = append(h.gaps[max(len(h.gaps)+1-maxGapCount, 0):], gap{h.Durable, h.next})
+}
+
+// TakeNext returns the sequence of a new frame.
+func (h *History) TakeNext() uint64 {
+	h.next++
+	return h.next - 1
+}
+
+// AppendGaps encodes the gaps for ReadGaps.
+func (h *History) AppendGaps(payload []byte) []byte {
+	payload = binary.AppendUvarint(payload, uint64(len(h.gaps)))
+	for _, gap := range h.gaps {
+		payload = base.AppendUvarints(payload, gap.after, gap.before)
+	}
+	return payload
+}
+
+// ReadGaps replaces the gaps.
+func (h *History) ReadGaps(decoder *base.Decoder) {
+	h.gaps = nil
+	for range decoder.ReadCount() {
+		h.gaps = append(h.gaps, gap{decoder.ReadUvarint(), decoder.ReadUvarint()})
+	}
+}
+
+func (h *History) findGap(sequence uint64) int {
+	return slices.IndexFunc(h.gaps, func(g gap) bool { return g.after < sequence && sequence < g.before })
+}
+
+// Check returns ErrOutdatedDisk unless this disk wrote the frame whose sequence a peer has seen.
+func (h *History) Check(seen uint64) error {
+	if seen > h.Durable || h.findGap(seen) >= 0 {
+		return fmt.Errorf("log sequence %d is missing from this disk, which is at %d: %w", seen, h.Durable, ErrOutdatedDisk)
+	}
+	return nil
+}
+
+// GetFirstTerm returns the term to which a replica must move before an election among voters that
+// have not checked this disk. It is 0 in the disk's first run.
+func (h *History) GetFirstTerm() uint64 {
+	if run := h.gaps[len(h.gaps)-1]; run.after != 0 {
+		return run.getFirstTerm()
+	}
+	return 0
+}
+
+// FindFirstTermAfterLoss returns GetFirstTerm of the run that started without the frame seen, or 0
+// if the disk has that frame. Only entries from that term on can have replaced lost ones.
+func (h *History) FindFirstTermAfterLoss(seen uint64) uint64 {
+	if index := h.findGap(seen); index >= 0 {
+		return h.gaps[index].getFirstTerm()
+	}
+	return 0
+}

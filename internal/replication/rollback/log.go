@@ -1,0 +1,38 @@
+package rollback
+
+import (
+	"errors"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// ErrDiverged means that a group has committed other entries in place of some that this node applied.
+var ErrDiverged = errors.New("this node has writes that the cluster lost, because a majority served from a rolled-back disk while it was absent")
+
+// EntryID identifies one entry of a group's log.
+type EntryID struct {
+	Group       base.GroupID
+	Index, Term uint64
+}
+
+// Contacts lists the peers that were exchanging messages with a node when it wrote the last frame
+// of its log. Had the node run on for a second, each of them would have seen a later sequence.
+type Contacts struct {
+	Nodes []base.NodeID
+	// IsRecorded is unset for an empty log and for a log of release 0.1.
+	IsRecorded bool
+}
+
+// Log is the evidence that the Raft log offers. *multiraft.Host implements it.
+type Log interface {
+	// GetHistory returns a copy of the log's history.
+	GetHistory() History
+	// GetSeenSequence returns the highest log sequence that node has reported to this one.
+	GetSeenSequence(node base.NodeID) uint64
+	GetContacts() Contacts
+	// SetContacts names the peers that count as in contact when replication starts.
+	SetContacts(nodes []base.NodeID)
+	ListLastCommitted() []EntryID
+	FindNearestCommitted(entries []EntryID) []EntryID
+	CheckCommittedEntries(entries []EntryID, firstTermAfterLoss uint64) error
+}

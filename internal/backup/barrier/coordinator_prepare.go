@@ -48,11 +48,8 @@ func (c *Coordinator) sendPrepare(now time.Duration) {
 // parent in the previous round: only the link to that parent may be down. It reports whether there is a relay.
 func (c *Coordinator) planDetours(responsive, silent []base.NodeID) bool {
 	tree := buildTree(responsive, c.plan.Attempt.Coordinator, c.plan.MaxFlatFanOut)
-	relayCount := len(tree)
-	if slices.Contains(responsive, c.plan.Attempt.Coordinator) {
-		relayCount--
-	}
-	if relayCount == 0 {
+	relayCount := len(tree) - 1
+	if relayCount < 1 || !slices.Contains(responsive, c.plan.Attempt.Coordinator) {
 		return false
 	}
 	previousRelays := c.relays[len(c.relays)-1]

@@ -38,3 +38,16 @@ func TestNodeWithoutShardsRelaysAcrossADeadLink(t *testing.T) {
 	cutLink(c, 1, 3)
 	c.expectSuccess()
 }
+
+func TestCoordinatorNeverGetsARelay(t *testing.T) {
+	c := newTestCluster(t, 2)
+	delete(c.getServer(2).terms, 2)
+	c.electLeader(1, 2, true)
+	c.intercept = func(_ base.NodeID, send Send) time.Duration {
+		if send.To == 1 && send.Message.Kind == KindPrepare && send.Message.Round == 1 {
+			return Never
+		}
+		return 0
+	}
+	c.expectSuccess()
+}

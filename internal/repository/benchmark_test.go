@@ -15,9 +15,7 @@ func BenchmarkListing(b *testing.B) {
 	mustSucceed(b, os.Mkdir(filepath.Join(directory, snapshotPrefix), 0o700))
 	for number := range uint64(snapshotCount) {
 		manifest := Manifest{ID: FormatID("c", number), ShardCount: base.SlotCount, ShardTableSize: 1}
-		statement, err := encodeStatement(manifestKind, manifest)
-		mustSucceed(b, err)
-		mustSucceed(b, os.WriteFile(filepath.Join(directory, formatEnvelopeName(manifestKind, manifest.ID)), sealStatement(statement, nil), 0o600))
+		mustSucceed(b, os.WriteFile(filepath.Join(directory, manifest.getObjectName()), manifest.getEnvelope().encode(nil), 0o600))
 	}
 	source := mustOpen(b, directory, Options{})
 	b.Run("List", func(b *testing.B) {

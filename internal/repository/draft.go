@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
@@ -88,10 +91,10 @@ func (d *Draft) build(predecessor *Summary) error {
 		return err
 	}
 	manifest := &d.Manifest
-	manifest.ShardTableSize, manifest.ShardTableHash, manifest.storedHash = int64(len(d.table)), sha256.Sum256(d.table), Hash{}
+	manifest.ShardTableSize, manifest.ShardTableHash, manifest.stored = int64(len(d.table)), sha256.Sum256(d.table), envelope{}
 	manifest.CutTime, manifest.CutStartTime, manifest.CutEndTime = manifest.CutTime.UTC(), manifest.CutStartTime.UTC(), manifest.CutEndTime.UTC()
 	d.references = append([]tableReference{manifest.getTableReference()}, table.bases...)
-	if _, err := encodeStatement(manifestKind, *manifest); err != nil {
+	if _, err := json.Marshal(manifest); err != nil {
 		return err
 	}
 	return manifest.validate()
@@ -113,10 +116,9 @@ func (d *Draft) buildTable(predecessor *Summary) (shardTable, error) {
 	table := shardTable{shards: make([]Shard, shardCount), inheritedCounts: make([]int, shardCount)}
 	d.depths = make([]int, shardCount)
 	var packs packIndex
-	var decoder tableDecoder
 	for index, descriptor := range d.Descriptors {
 		pace.YieldProcessor(index)
-		shard, err := decoder.decodeDescriptor(descriptor)
+		shard, err := DecodeDescriptor(descriptor)
 		if err == nil {
 			err = checkChain(&shard, index, clusterID)
 		}
@@ -126,7 +128,7 @@ func (d *Draft) buildTable(predecessor *Summary) (shardTable, error) {
 		packs.add(shard.Pieces)
 		// Adjacent shards have the same phase, because they share a leader and therefore packs.
 		if index < len(predecessor.depths) && predecessor.depths[index] < maxBaseTableCount && uint64(index*period/shardCount) != attemptNumber%period {
-			previous, err := decoder.decodeDescriptor(predecessor.Descriptors[index])
+			previous, err := DecodeDescriptor(predecessor.Descriptors[index])
 			if err != nil {
 				return shardTable{}, err
 			}
@@ -161,11 +163,11 @@ func (r *Repository) stage(ctx context.Context, draft Draft) error {
 			len(missing), missing[0].GetPath(), ErrNotFound)
 	}
 	if slices.ContainsFunc(draft.Packs, func(pack Pack) bool { return pack.KeyID == "" }) {
-		if err := r.enforcePolicy(ctx, encryptedPrefix, false, errPlaintextRefused); err != nil {
+		if err := r.enforcePolicy(ctx, encryptedPrefix, false, 0, errPlaintextRefused); err != nil {
 			return err
 		}
 	}
-	if err := r.enforceSigning(ctx, draft.Manifest.ID); err != nil {
+	if err := r.enforceSigning(ctx, getClusterID(draft.Manifest.ID)); err != nil {
 		return err
 	}
 	err = driver.WriteObject(ctx, r.driver, draft.references[0].getPath(), draft.table)
@@ -187,4 +189,89 @@ func (r *Repository) StageManifest(ctx context.Context, manifest Manifest, shard
 		return Manifest{}, err
 	}
 	return draft.Manifest, nil
+}
+
+// Publish makes a staged snapshot COMPLETE. It is idempotent, so a successor of the coordinator can
+// repeat it. It refuses a snapshot that has been deleted, or whose shard table is not in this
+// repository.
+func (r *Repository) Publish(ctx context.Context, manifest Manifest) error {
+	if err := r.publish(ctx, manifest); err != nil {
+		return fmt.Errorf("publish snapshot %s: %w", manifest.ID, err)
+	}
+	return nil
+}
+
+func (r *Repository) publish(ctx context.Context, manifest Manifest) error {
+	if err := manifest.validate(); err != nil {
+		return err
+	}
+	if err := r.checkNotDeleted(ctx, manifest.ID, false); err != nil {
+		return err
+	}
+	if err := r.readExactly(ctx, manifest.getTableReference().getPath(), make([]byte, 1), manifest.ShardTableSize-1); err != nil {
+		return err
+	}
+	return r.writeManifest(ctx, manifest)
+}
+
+// MarkFailed removes a published snapshot from the list without deleting anything. It is idempotent.
+func (r *Repository) MarkFailed(ctx context.Context, id, reason string) error {
+	if err := r.enforceSigning(ctx, getClusterID(id)); err != nil {
+		return err
+	}
+	return r.writeFailureRecord(ctx, failureRecord{ID: id, Time: time.Now().UTC(), Reason: truncateReason(reason)})
+}
+
+// DeleteSnapshot stores a deletion record and then removes the manifest. It is idempotent.
+func (r *Repository) DeleteSnapshot(ctx context.Context, deletion Deletion) error {
+	if err := r.enforceSigning(ctx, getClusterID(deletion.ID)); err != nil {
+		return err
+	}
+	deletion.Time, deletion.Reason = time.Now().UTC(), truncateReason(deletion.Reason)
+	if err := r.writeDeletionRecord(ctx, deletion); err != nil {
+		return fmt.Errorf("delete snapshot %s: %w", deletion.ID, err)
+	}
+	return r.deleteManifest(ctx, deletion.ID)
+}
+
+// DeleteObject removes an object that ListObjects reports. It is idempotent.
+func (r *Repository) DeleteObject(ctx context.Context, snapshotID, name string) error {
+	path, err := formatDataName(snapshotID, name)
+	if err != nil {
+		return err
+	}
+	return r.deleteObject(ctx, path)
+}
+
+// DeleteUnfinishedWrites removes what the attempts of a cluster before firstProtectedNumber began to
+// write and ListObjects does not report: multipart uploads, and the temporary files of manifests and
+// deletion records. The caller is not writing a deletion record.
+func (r *Repository) DeleteUnfinishedWrites(ctx context.Context, clusterID string, firstProtectedNumber uint64) error {
+	// hasEnded takes a name in directory whose id is followed by separator.
+	hasEnded := func(name, directory, separator string) bool {
+		id, _, _ := strings.Cut(name[len(directory):], separator)
+		_, number, err := ParseID(id)
+		return err == nil && number < firstProtectedNumber
+	}
+	errs := []error{r.driver.AbortUploads(ctx, dataPrefix+clusterID+"-", func(name string) bool { return hasEnded(name, dataPrefix, "/") })}
+	for directory, suffix := range map[string]string{snapshotPrefix: manifestSuffix, deletionPrefix: deletionSuffix} {
+		errs = append(errs, r.driver.List(ctx, directory+clusterID+"-", func(name string, _ int64) error {
+			if strings.HasSuffix(name, ".tmp") && hasEnded(name, directory, suffix+".") {
+				return r.deleteObject(ctx, name)
+			}
+			return nil
+		}))
+	}
+	return errors.Join(errs...)
+}
+
+// ReadManifest is Resolve, except that Latest stands for the newest snapshot of any cluster.
+func (r *Repository) ReadManifest(ctx context.Context, selector string) (Manifest, error) {
+	manifest, err := r.Resolve(ctx, selector, "")
+	if selector == Latest && errors.Is(err, ErrAmbiguous) {
+		if listing, _ := r.ListSnapshots(ctx); len(listing.Manifests) > 0 && len(listing.Unreadable) == 0 {
+			return listing.Manifests[len(listing.Manifests)-1], nil
+		}
+	}
+	return manifest, err
 }

@@ -18,7 +18,8 @@ import (
 const (
 	maxRecipientCount = 32
 	// ageChunkBytes is the stored size of one chunk of an age payload: 64 KiB and a 16-byte tag.
-	ageChunkBytes = 64<<10 + 16
+	ageChunkBytes     = agePlaintextBytes + 16
+	agePlaintextBytes = 64 << 10
 	// maxAgeOpenBytes bounds what age may read to open a pack: the header and the last chunk.
 	maxAgeOpenBytes = 4 * ageChunkBytes
 )

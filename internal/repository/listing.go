@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // Listing is the result of ListSnapshots.
@@ -27,11 +25,6 @@ type Listing struct {
 type UnreadableManifest struct {
 	ID  string
 	Err error
-}
-
-// compareIDs orders the valid ids of one cluster by attempt number.
-func compareIDs(first, second string) int {
-	return cmp.Or(cmp.Compare(len(first), len(second)), cmp.Compare(first, second))
 }
 
 // listIDs returns the ids of the objects named directory+id+suffix, for each suffix. Only ids that
@@ -51,25 +44,25 @@ func (r *Repository) listIDs(ctx context.Context, directory, idPrefix string) (m
 	return idsBySuffix, nil
 }
 
-// listSeries returns, for each cluster, the ids that have a manifest and no failure record, in
-// order of attempt number. It also returns the ids that have a failure record.
-func (r *Repository) listSeries(ctx context.Context) (series [][]string, failedIDs []string, err error) {
+// listSeries returns, for each cluster, the ids that have a manifest, in order of attempt number. It also
+// returns the ids that may have a failure record.
+func (r *Repository) listSeries(ctx context.Context) (series map[string][]string, mayHaveFailed map[string]bool, err error) {
 	idsBySuffix, err := r.listIDs(ctx, snapshotPrefix, "")
 	if err != nil {
 		return nil, nil, err
 	}
-	failedIDs = slices.Sorted(slices.Values(idsBySuffix[failureSuffix]))
-	idsByCluster := make(map[string][]string)
-	for _, id := range idsBySuffix[manifestSuffix] {
-		if _, isFailed := slices.BinarySearch(failedIDs, id); !isFailed {
-			clusterID, _, _ := strings.Cut(id, "-")
-			idsByCluster[clusterID] = append(idsByCluster[clusterID], id)
-		}
+	series, mayHaveFailed = make(map[string][]string), make(map[string]bool)
+	for _, id := range slices.SortedFunc(slices.Values(idsBySuffix[manifestSuffix]), compareIDs) {
+		series[getClusterID(id)] = append(series[getClusterID(id)], id)
 	}
-	for _, clusterID := range slices.Sorted(maps.Keys(idsByCluster)) {
-		series = append(series, slices.SortedFunc(slices.Values(idsByCluster[clusterID]), compareIDs))
+	for _, id := range idsBySuffix[failureSuffix] {
+		mayHaveFailed[id] = true
 	}
-	return series, failedIDs, nil
+	return series, mayHaveFailed, r.driver.List(ctx, failurePrefix, func(name string, _ int64) error {
+		id, _, _ := strings.Cut(name[len(failurePrefix):], "/")
+		mayHaveFailed[id] = true
+		return nil
+	})
 }
 
 // CountClusters returns the number of clusters that have a snapshot in the repository.
@@ -78,31 +71,33 @@ func (r *Repository) CountClusters(ctx context.Context) (int, error) {
 	return len(series), err
 }
 
-// runParallel calls task for each index below count, requestParallelism at a time, until one fails.
-func runParallel(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(requestParallelism)
-	for index := 0; index < count && groupContext.Err() == nil; index++ {
-		group.Go(func() error { return task(groupContext, index) })
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
+// readListedManifests returns a manifest or an error for each of ids. The error is ErrFailed for a FAILED
+// snapshot, even if its manifest is the damaged part, and ErrNotFound for a deleted one.
+func (r *Repository) readListedManifests(ctx context.Context, ids []string, mayHaveFailed map[string]bool) ([]Manifest, []error, error) {
+	manifests, errs := make([]Manifest, len(ids)), make([]error, len(ids))
+	return manifests, errs, runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
+		manifest, err := r.ReadFailedManifest(ctx, ids[index])
+		if mayHaveFailed[ids[index]] && !errors.Is(err, ErrNotFound) {
+			err = cmp.Or(r.checkNotFailed(ctx, ids[index], manifest.stored.isSigned), err)
+		}
+		manifests[index], errs[index] = manifest, err
+		return nil
+	})
 }
 
 // ListSnapshots reads all manifests. The snapshots of one cluster are ordered by attempt number,
 // whatever its clock did, and those of different clusters are interleaved by cut time.
 func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
-	series, failedIDs, err := r.listSeries(ctx)
+	series, mayHaveFailed, err := r.listSeries(ctx)
 	if err != nil {
 		return Listing{}, err
 	}
-	listing := Listing{FailedIDs: failedIDs}
+	var listing Listing
 	sortTimes := make(map[string]time.Time)
-	for _, ids := range series {
-		manifests, errs := make([]Manifest, len(ids)), make([]error, len(ids))
-		if err := runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
-			manifests[index], errs[index] = r.loadLiveManifest(ctx, ids[index])
-			return nil
-		}); err != nil {
+	for _, clusterID := range slices.Sorted(maps.Keys(series)) {
+		ids := series[clusterID]
+		manifests, errs, err := r.readListedManifests(ctx, ids, mayHaveFailed)
+		if err != nil {
 			return Listing{}, err
 		}
 		// A snapshot sorts at the earliest cut time of itself and its successors.
@@ -114,9 +109,12 @@ func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
 			sortTimes[ids[index]] = sortTime
 		}
 		for index, err := range errs {
-			if err == nil {
+			switch {
+			case err == nil:
 				listing.Manifests = append(listing.Manifests, manifests[index])
-			} else if !errors.Is(err, ErrNotFound) { // Otherwise it has been deleted.
+			case errors.Is(err, ErrFailed):
+				listing.FailedIDs = append(listing.FailedIDs, ids[index])
+			case !errors.Is(err, ErrNotFound): // Otherwise it has been deleted.
 				listing.Unreadable = append(listing.Unreadable, UnreadableManifest{ID: ids[index], Err: err})
 			}
 		}
@@ -136,40 +134,11 @@ func (r *Repository) FindMissingPredecessors(ctx context.Context, manifests []Ma
 		}
 	}
 	err := runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
-		isDeleted, err := r.hasObject(ctx, formatEnvelopeName(deletionKind, ids[index]))
+		_, isDeleted, err := r.readDeletion(ctx, ids[index], false)
 		if isDeleted {
 			ids[index] = ""
 		}
 		return err
 	})
 	return slices.DeleteFunc(ids, func(id string) bool { return id == "" }), err
-}
-
-// findLatest returns the last snapshot of ListSnapshots, reading one manifest per cluster. If such
-// a manifest is unreadable it fails, because silently restoring an older snapshot would lose data.
-func (r *Repository) findLatest(ctx context.Context) (Manifest, error) {
-	series, _, err := r.listSeries(ctx)
-	if err != nil {
-		return Manifest{}, err
-	}
-	var latest Manifest
-	for _, ids := range series {
-		for _, id := range slices.Backward(ids) {
-			manifest, err := r.loadLiveManifest(ctx, id)
-			if errors.Is(err, ErrNotFound) {
-				continue
-			}
-			if err != nil {
-				return Manifest{}, fmt.Errorf("the latest snapshot is unreadable; choose an id from `stillpoint snapshot list`: %w", err)
-			}
-			if latest.ID == "" || !manifest.CutTime.Before(latest.CutTime) {
-				latest = manifest
-			}
-			break
-		}
-	}
-	if latest.ID == "" {
-		return Manifest{}, fmt.Errorf("repository has no COMPLETE snapshot: %w", ErrNotFound)
-	}
-	return latest, nil
 }

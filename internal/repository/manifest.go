@@ -2,9 +2,10 @@ package repository
 
 import (
 	"context"
-	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -17,152 +18,195 @@ type Link struct {
 	Hash Hash   `json:"hash"`
 }
 
-// Manifest describes a snapshot. Its size does not depend on the number of shards.
+// Kind is the reason for which a cut was taken.
+type Kind string
+
+// The kinds of cut.
+const (
+	KindScheduled Kind = "scheduled"
+	KindManual    Kind = "manual"
+	// KindSafety is the snapshot that a restore takes of the data that it replaces.
+	KindSafety Kind = "safety"
+	// KindPoint is a recovery point that was not taken as a snapshot.
+	KindPoint Kind = "point"
+)
+
+// Manifest describes a cut: a snapshot or a recovery point. Its size does not depend on the number of shards.
 type Manifest struct {
-	ID         string          `json:"id"`
+	ID string `json:"id"`
+	// Kind is empty in format 1.
+	Kind Kind `json:"kind,omitempty"`
+	// IsReplaced is true if a restore was already replacing the data of the cut.
+	IsReplaced bool            `json:"is_replaced,omitempty"`
 	Generation base.Generation `json:"generation"`
 	ShardCount int             `json:"shard_count"`
 	// The cut fell between CutStartTime and CutEndTime. All three are by the coordinator's clock.
 	CutTime      time.Time `json:"cut_time"`
 	CutStartTime time.Time `json:"cut_start_time"`
 	CutEndTime   time.Time `json:"cut_end_time"`
-	// Predecessor is the manifest that the cluster published before this one.
+	// Recipients has the age public keys for which the cut is encrypted. It is empty in format 1.
+	Recipients []string `json:"recipients,omitempty"`
+
+	// SequenceWriter.Stage sets the remaining fields.
+
+	// Predecessor is the snapshot that the cluster took before this one. It is zero for KindPoint.
 	Predecessor Link `json:"predecessor,omitzero"`
+	// SequenceNumber is the number of the statement that decided the cut.
+	SequenceNumber uint64 `json:"sequence_number,omitempty"`
+	// Tables is oldest first. The last table is the cut's own, and lists the pieces that it added.
+	Tables []TableReference `json:"tables,omitempty"`
 
-	// NewDraft sets the remaining fields.
-	ShardTableSize int64 `json:"shard_table_size"`
-	ShardTableHash Hash  `json:"shard_table_hash"`
+	// ShardTableSize and ShardTableHash take the place of Tables in format 1.
+	ShardTableSize int64 `json:"shard_table_size,omitempty"`
+	ShardTableHash Hash  `json:"shard_table_hash,omitzero"`
 
-	// storedHash is the hash of a manifest that was read from a repository. It covers fields that
-	// this version does not know.
-	storedHash Hash
+	// stored is the envelope of a manifest that was read from a repository or a statement. It has the
+	// fields that this release does not know.
+	stored envelope
 }
 
-func (m Manifest) getSnapshotID() string { return m.ID }
+func formatManifestName(id string) string { return snapshotPrefix + id + manifestSuffix }
+
+func (m Manifest) getObjectName() string { return formatManifestName(m.ID) }
+
+func (m Manifest) isFormat1() bool { return len(m.Tables) == 0 }
 
 func (m Manifest) getTableReference() tableReference {
 	return tableReference{m.ID, m.ShardTableSize, m.ShardTableHash}
 }
 
-// GetLink returns the Predecessor of the next manifest of the cluster.
-func (m Manifest) GetLink() Link {
-	if m.storedHash != (Hash{}) {
-		return Link{ID: m.ID, Hash: m.storedHash}
+// GetSnapshotKind returns the kind under which the cut is listed as a snapshot. A held recovery point
+// and a snapshot of format 1 count as manual.
+func (m Manifest) GetSnapshotKind() Kind {
+	if m.Kind == "" || m.Kind == KindPoint {
+		return KindManual
 	}
-	// Encoding fails only for a time that NewDraft has refused.
-	statement, _ := encodeStatement(manifestKind, m)
-	return Link{ID: m.ID, Hash: sha256.Sum256(statement)}
+	return m.Kind
 }
 
+// isSelectable reports whether Latest or a time may stand for the cut.
+func (m Manifest) isSelectable() bool { return m.Kind != KindSafety && !m.IsReplaced }
+
+func (m Manifest) getEnvelope() envelope {
+	if m.stored.document != nil {
+		return m.stored
+	}
+	// Encoding fails only for a time that Stage refuses.
+	document, _ := json.Marshal(m)
+	if m.isFormat1() {
+		return envelope{kind: manifestKind, version: 1, document: document}
+	}
+	return envelope{kind: manifestKind, version: formatVersion, document: document}
+}
+
+// GetLink returns the id and the hash of the manifest.
+func (m Manifest) GetLink() Link { return Link{ID: m.ID, Hash: m.getEnvelope().computeHash()} }
+
+// validate returns an error that wraps base.ErrCorrupt or base.ErrUnknownVersion.
 func (m Manifest) validate() error {
+	if !m.isFormat1() && !slices.Contains([]Kind{KindScheduled, KindManual, KindSafety, KindPoint}, m.Kind) {
+		return fmt.Errorf("manifest %.100q has the unknown kind %.20q: %w", m.ID, m.Kind, base.ErrUnknownVersion)
+	}
+	if err := m.checkFields(); err != nil {
+		return fmt.Errorf("manifest %.100q: %w: %w", m.ID, err, base.ErrCorrupt)
+	}
+	return nil
+}
+
+func (m Manifest) checkFields() error {
+	clusterID, attemptNumber, err := ParseID(m.ID)
+	if err != nil {
+		return err
+	}
 	if m.ShardCount < 1 || m.ShardCount > base.SlotCount {
 		return fmt.Errorf("shard_count is %d, expected 1 to %d", m.ShardCount, base.SlotCount)
 	}
-	if limit := computeFrameLimit(maxShardTableBytes); m.ShardTableSize < 1 || m.ShardTableSize > limit {
+	if limit := computeFrameLimit(maxShardTableBytes); m.isFormat1() && (m.ShardTableSize < 1 || m.ShardTableSize > limit) {
 		return fmt.Errorf("shard_table_size is %d, expected 1 to %d", m.ShardTableSize, limit)
 	}
-	return checkPredecessor(m.ID, m.Predecessor)
-}
-
-// checkPredecessor returns an error unless predecessor is zero or an earlier attempt of id's cluster.
-func checkPredecessor(id string, predecessor Link) error {
-	clusterID, attemptNumber, err := ParseID(id)
-	if err != nil || predecessor == (Link{}) {
-		return err
+	if len(m.Tables) > maxTableCount {
+		return fmt.Errorf("%d tables are listed, the limit is %d", len(m.Tables), maxTableCount)
 	}
-	earlierClusterID, earlierNumber, err := ParseID(predecessor.ID)
+	for _, table := range m.Tables {
+		if err := table.validate(clusterID); err != nil {
+			return err
+		}
+	}
+	if m.Predecessor == (Link{}) {
+		return nil
+	}
+	earlierClusterID, earlierNumber, err := ParseID(m.Predecessor.ID)
 	if err != nil || earlierClusterID != clusterID || earlierNumber >= attemptNumber {
-		return fmt.Errorf("predecessor %.100q is not an earlier snapshot of the same cluster", predecessor.ID)
+		return fmt.Errorf("predecessor %.100q is not an earlier snapshot of the same cluster", m.Predecessor.ID)
 	}
 	return nil
 }
 
-// Publish makes a staged snapshot COMPLETE. It is idempotent, so a successor of the coordinator can
-// repeat it. It refuses a snapshot that has been deleted, or whose shard table is not in this
-// repository.
-func (r *Repository) Publish(ctx context.Context, manifest Manifest) error {
-	if err := r.publish(ctx, manifest); err != nil {
-		return fmt.Errorf("publish snapshot %s: %w", manifest.ID, err)
-	}
-	return nil
-}
-
-func (r *Repository) publish(ctx context.Context, manifest Manifest) error {
-	if err := manifest.validate(); err != nil {
-		return err
-	}
-	if err := r.checkNotDeleted(ctx, manifest.ID); err != nil {
-		return err
-	}
-	if err := r.readExactly(ctx, manifest.getTableReference().getPath(), make([]byte, 1), manifest.ShardTableSize-1); err != nil {
-		return err
-	}
-	if err := r.writeEnvelope(ctx, manifestKind, manifest); !errors.Is(err, driver.ErrExists) {
-		return err
-	}
-	stored, err := r.loadManifest(ctx, manifest.ID)
-	if err == nil && stored.GetLink() != manifest.GetLink() {
-		return fmt.Errorf("a different manifest has the same id: %w", base.ErrCorrupt)
+// writeManifest lists a cut as a snapshot. It is idempotent.
+func (r *Repository) writeManifest(ctx context.Context, manifest Manifest) error {
+	err := r.writeEnvelope(ctx, getClusterID(manifest.ID), manifest.getObjectName(), manifest.getEnvelope())
+	if errors.Is(err, driver.ErrExists) {
+		_, err = r.loadLinkedManifest(ctx, manifest.GetLink())
 	}
 	return err
 }
 
-// loadManifest reads a manifest, even if its snapshot is marked FAILED.
+// loadManifest reads the manifest of a snapshot, even if it is FAILED or has a deletion record.
 func (r *Repository) loadManifest(ctx context.Context, id string) (manifest Manifest, err error) {
-	if manifest.storedHash, err = r.readEnvelope(ctx, manifestKind, id, &manifest); err != nil {
+	clusterID, _, err := ParseID(id)
+	if err != nil {
 		return Manifest{}, err
 	}
-	if err := manifest.validate(); err != nil {
-		return Manifest{}, fmt.Errorf("manifest of snapshot %s: %w: %w", id, err, base.ErrCorrupt)
-	}
-	return manifest, nil
-}
-
-// checkNotDeleted returns errDeleted if the snapshot id has a deletion record.
-func (r *Repository) checkNotDeleted(ctx context.Context, id string) error {
-	if _, _, err := ParseID(id); err != nil {
-		return err
-	}
-	isDeleted, err := r.hasObject(ctx, formatEnvelopeName(deletionKind, id))
-	if isDeleted {
-		return fmt.Errorf("%s: %w", id, errDeleted)
-	}
-	return err
-}
-
-// loadLiveManifest reads the manifest of a snapshot that has no deletion record. A manifest exists
-// beside such a record after an interrupted deletion, or if a deposed coordinator published it late.
-func (r *Repository) loadLiveManifest(ctx context.Context, id string) (Manifest, error) {
-	if err := r.checkNotDeleted(ctx, id); err != nil {
-		return Manifest{}, err
-	}
-	return r.loadManifest(ctx, id)
-}
-
-// ReadManifest returns the manifest of the COMPLETE snapshot id, which may be Latest. It returns
-// ErrFailed for a snapshot that has been marked FAILED.
-func (r *Repository) ReadManifest(ctx context.Context, id string) (Manifest, error) {
-	if id == Latest {
-		return r.findLatest(ctx)
-	}
-	manifest, err := r.loadLiveManifest(ctx, id)
-	if errors.Is(err, ErrNotFound) && !errors.Is(err, errDeleted) {
-		return Manifest{}, fmt.Errorf("no COMPLETE snapshot has id %s: %w", id, r.confirmNotFound(ctx, ErrNotFound))
+	manifest.stored, err = r.readEnvelope(ctx, manifestKind, clusterID, formatManifestName(id), &manifest)
+	if err == nil {
+		err = manifest.validate()
 	}
 	if err != nil {
 		return Manifest{}, err
 	}
-	var failure failureRecord
-	switch _, err = r.readEnvelope(ctx, failureKind, id, &failure); {
-	case errors.Is(err, ErrNotFound):
-		return manifest, nil
-	case err == nil:
-		err = fmt.Errorf("%s: %w: %q", id, ErrFailed, failure.Reason)
-	}
-	return Manifest{}, err
+	return manifest, nil
 }
 
-// ReadFailedManifest returns the manifest of the snapshot id, even if it is marked FAILED.
+// loadLinkedManifest is loadManifest, except that a hash in link takes the place of the signature.
+func (r *Repository) loadLinkedManifest(ctx context.Context, link Link) (Manifest, error) {
+	if link.Hash == (Hash{}) {
+		return r.loadManifest(ctx, link.ID)
+	}
+	manifest, err := r.withoutSignatureChecks().loadManifest(ctx, link.ID)
+	if err != nil {
+		return Manifest{}, err
+	}
+	return manifest, link.checkManifest(manifest)
+}
+
+func (l Link) checkManifest(manifest Manifest) error {
+	if actual := manifest.GetLink(); actual != l {
+		return fmt.Errorf("the manifest of snapshot %s does not have the expected hash %s, but %s: %w", l.ID, l.Hash, actual.Hash, base.ErrCorrupt)
+	}
+	return nil
+}
+
+// ReadFailedManifest returns the manifest of the snapshot id, even if it is marked FAILED. It refuses
+// a snapshot with a deletion record, whose manifest exists until it is collected.
 func (r *Repository) ReadFailedManifest(ctx context.Context, id string) (Manifest, error) {
-	return r.loadLiveManifest(ctx, id)
+	manifest, err := r.loadManifest(ctx, id)
+	if err != nil && !IsDamage(err) && !isUnverified(err) {
+		return Manifest{}, err
+	}
+	if err := r.checkNotDeleted(ctx, id, manifest.stored.isSigned); err != nil {
+		return Manifest{}, err
+	}
+	return manifest, err
+}
+
+// readSnapshotManifest returns the manifest of the COMPLETE snapshot id.
+func (r *Repository) readSnapshotManifest(ctx context.Context, id string) (Manifest, error) {
+	manifest, err := r.ReadFailedManifest(ctx, id)
+	if err == nil {
+		err = r.checkNotFailed(ctx, id, manifest.stored.isSigned)
+	}
+	if err != nil {
+		return Manifest{}, err
+	}
+	return manifest, nil
 }

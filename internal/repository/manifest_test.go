@@ -24,17 +24,38 @@ var firstCutTime = time.Date(2027, 1, 1, 0, 0, 0, 1, time.UTC)
 func publishSeries(t *testing.T, target *Repository, clusterID string, cutHours ...int) []Manifest {
 	t.Helper()
 	var manifests []Manifest
-	var predecessor Link
 	for index, hours := range cutHours {
 		id := FormatID(clusterID, uint64(index+1))
 		shards := []Shard{{ID: 1, AppliedIndex: 1, Pieces: writePack(t, target, id, nil, recordSet{"key": []byte(id)})}}
-		cutTime := firstCutTime.Add(time.Duration(hours) * time.Hour)
-		manifest, err := target.StageManifest(t.Context(), Manifest{ID: id, ShardCount: 1, CutTime: cutTime, Predecessor: predecessor}, shards)
+		manifest, err := target.WriteSnapshot(t.Context(), Manifest{ID: id, ShardCount: 1, CutTime: firstCutTime.Add(time.Duration(hours) * time.Hour)}, shards)
 		mustSucceed(t, err)
-		mustSucceed(t, target.Publish(t.Context(), manifest))
-		manifests, predecessor = append(manifests, manifest), manifest.GetLink()
+		manifests = append(manifests, manifest)
 	}
 	return manifests
+}
+
+// appendEvent publishes an event about the snapshot id.
+func appendEvent(t *testing.T, target *Repository, kind EventKind, id, reason string) error {
+	head, err := target.ReadHead(t.Context(), getClusterID(id))
+	if err == nil {
+		_, err = target.AppendChange(t.Context(), getClusterID(id), head, Change{Events: []Event{{Kind: kind, Snapshot: Link{ID: id}, Reason: reason}}})
+	}
+	return err
+}
+
+// replaceEnvelope stores body with a valid checksum, as anyone with write access can.
+func replaceEnvelope(t testing.TB, store driver.Driver, kind string, name string, body document, key ed25519.PrivateKey) {
+	t.Helper()
+	encoded, err := json.Marshal(body)
+	mustSucceed(t, err)
+	deleteObject(t, store, name)
+	mustSucceed(t, driver.WriteObject(t.Context(), store, name, envelope{kind: kind, version: formatVersion, document: encoded}.encode(key)))
+}
+
+func deleteObject(t testing.TB, store driver.Driver, name string) {
+	t.Helper()
+	_, err := store.Delete(t.Context(), name)
+	mustSucceed(t, err)
 }
 
 func expectListed(t *testing.T, source *Repository, expectedIDs ...string) Listing {
@@ -48,7 +69,10 @@ func expectListed(t *testing.T, source *Repository, expectedIDs ...string) Listi
 	if !slices.Equal(ids, expectedIDs) {
 		t.Fatalf("listed ids = %v, expected %v", ids, expectedIDs)
 	}
-	if latest, err := source.ReadManifest(t.Context(), Latest); len(ids) > 0 && latest.ID != ids[len(ids)-1] {
+	if len(ids) == 0 {
+		return listing
+	}
+	if latest, err := source.Resolve(t.Context(), Latest, getClusterID(ids[len(ids)-1])); latest.ID != ids[len(ids)-1] {
 		t.Fatalf("latest = %q with error %v, expected the last of %v", latest.ID, err, ids)
 	}
 	return listing
@@ -59,37 +83,6 @@ func generateSigningOptions(t *testing.T) Options {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	mustSucceed(t, err)
 	return Options{SigningKey: privateKey, PublicKeys: []ed25519.PublicKey{publicKey}}
-}
-
-func TestSnapshotExistsOnlyAfterPublishWhichIsIdempotent(t *testing.T) {
-	source := mustOpen(t, t.TempDir(), Options{})
-	pieces := writePack(t, source, "c-000001", nil, recordSet{"a": {1}}, recordSet{"b": nil})
-	shards := []Shard{{ID: 2, AppliedIndex: 9, Term: 3, Node: 4, Pieces: pieces}, {ID: 1}}
-	staged, err := source.StageManifest(t.Context(), Manifest{ID: "c-000001", ShardCount: 2, CutTime: time.Now()}, shards)
-	mustSucceed(t, err)
-	expectListed(t, source)
-
-	// A successor of the coordinator has only the JSON form of the decision.
-	decision, err := json.Marshal(staged)
-	mustSucceed(t, err)
-	var recovered Manifest
-	mustSucceed(t, json.Unmarshal(decision, &recovered))
-	mustSucceed(t, source.Publish(t.Context(), staged))
-	mustSucceed(t, source.Publish(t.Context(), recovered))
-	stored := expectListed(t, source, "c-000001").Manifests[0]
-	if stored.GetLink() != recovered.GetLink() {
-		t.Errorf("stored link = %v, expected %v", stored.GetLink(), recovered.GetLink())
-	}
-	if read, err := source.ReadShards(t.Context(), stored); err != nil || !reflect.DeepEqual(read, []Shard{shards[1], shards[0]}) {
-		t.Errorf("shards = %+v with error %v, expected %+v in order", read, err, shards)
-	}
-	recovered.Generation++
-	if source.Publish(t.Context(), recovered) == nil {
-		t.Error("a different manifest with the same id was reported as published")
-	}
-	if mustOpen(t, t.TempDir(), Options{}).Publish(t.Context(), staged) == nil {
-		t.Error("a manifest was published in a repository without its shard table")
-	}
 }
 
 func TestStageRefusesWrongCoverage(t *testing.T) {
@@ -104,7 +97,7 @@ func TestStageRefusesWrongCoverage(t *testing.T) {
 		"pack in other location": {{ID: 1}, {ID: 2, AppliedIndex: 1, Pieces: elsewhere}},
 		"piece after the cut":    {{ID: 1}, {ID: 2, Pieces: writePack(t, source, "c-000002", nil, recordSet{})}},
 	} {
-		if _, err := source.StageManifest(t.Context(), Manifest{ID: "c-000003", ShardCount: 2}, shards); err == nil {
+		if _, err := source.WriteSnapshot(t.Context(), Manifest{ID: "c-000003", ShardCount: 2}, shards); err == nil {
 			t.Errorf("%s was accepted", name)
 		}
 	}
@@ -125,7 +118,7 @@ func TestDamagedManifestBlocksNothingElse(t *testing.T) {
 	source := mustOpen(t, directory, generateSigningOptions(t))
 	publishSeries(t, source, "c", 1, 2, 3)
 	reader := mustOpen(t, directory, Options{})
-	path := filepath.Join(directory, formatEnvelopeName(manifestKind, "c-000002"))
+	path := filepath.Join(directory, formatManifestName("c-000002"))
 	original, err := os.ReadFile(path)
 	mustSucceed(t, err)
 	for offset := range original {
@@ -139,11 +132,12 @@ func TestDamagedManifestBlocksNothingElse(t *testing.T) {
 	if unreadable := expectListed(t, reader, "c-000001", "c-000003").Unreadable; len(unreadable) != 1 || unreadable[0].ID != "c-000002" {
 		t.Errorf("unreadable manifests = %v, expected c-000002", unreadable)
 	}
-	mustSucceed(t, source.DeleteSnapshot(t.Context(), Deletion{ID: "c-000002"}))
+	mustSucceed(t, appendEvent(t, source, EventDeletion, "c-000002", ""))
+	mustSucceed(t, source.deleteManifest(t.Context(), "c-000002"))
 	if report, err := source.VerifySeries(t.Context(), "c-000003"); err != nil || !slices.Equal(report.UnlinkedIDs, []string{"c-000002"}) {
 		t.Errorf("series report = %+v with error %v, expected c-000002 to be unlinked", report, err)
 	}
-	mustSucceed(t, os.Truncate(filepath.Join(directory, formatEnvelopeName(manifestKind, "c-000003")), 0))
+	mustSucceed(t, os.Truncate(filepath.Join(directory, formatManifestName("c-000003")), 0))
 	if latest, err := reader.ReadManifest(t.Context(), Latest); err == nil {
 		t.Errorf("latest = %s, expected an error instead of an older snapshot", latest.ID)
 	}
@@ -151,16 +145,11 @@ func TestDamagedManifestBlocksNothingElse(t *testing.T) {
 
 func TestFailedAndDeletedSnapshotsLeaveTheList(t *testing.T) {
 	source := mustOpen(t, t.TempDir(), Options{})
-	manifests := publishSeries(t, source, "c", 1, 2, 3)
+	publishSeries(t, source, "c", 1, 2, 3)
 	for range 2 {
-		mustSucceed(t, source.MarkFailed(t.Context(), "c-000002", strings.Repeat("\x00", 1<<20)))
-		mustSucceed(t, source.DeleteSnapshot(t.Context(), Deletion{ID: "c-000003"}))
+		mustSucceed(t, appendEvent(t, source, EventDamage, "c-000002", strings.Repeat("\x00", 1<<20)))
+		mustSucceed(t, appendEvent(t, source, EventDeletion, "c-000003", ""))
 	}
-	if source.Publish(t.Context(), manifests[2]) == nil {
-		t.Error("a deleted snapshot was published again")
-	}
-	// A deposed coordinator that passed the checks of Publish before the deletion writes this.
-	mustSucceed(t, source.writeEnvelope(t.Context(), manifestKind, manifests[2]))
 	if failedIDs := expectListed(t, source, "c-000001").FailedIDs; !slices.Equal(failedIDs, []string{"c-000002"}) {
 		t.Errorf("failed ids = %v, expected c-000002", failedIDs)
 	}
@@ -169,6 +158,8 @@ func TestFailedAndDeletedSnapshotsLeaveTheList(t *testing.T) {
 			t.Errorf("%s: error = %v, expected %v", id, err, expected)
 		}
 	}
+	mustSucceed(t, appendEvent(t, source, EventRepair, "c-000002", ""))
+	expectListed(t, source, "c-000001", "c-000002")
 }
 
 func TestUnmountedDirectoryIsNotDamage(t *testing.T) {
@@ -176,13 +167,17 @@ func TestUnmountedDirectoryIsNotDamage(t *testing.T) {
 	manifest := publishSeries(t, source, "c", 1)[0]
 	shards, err := source.ReadShards(t.Context(), manifest)
 	mustSucceed(t, err)
+	head, err := source.ReadHead(t.Context(), "c")
+	mustSucceed(t, err)
 	for _, directory := range []string{t.TempDir(), filepath.Join(t.TempDir(), "absent")} {
 		unmounted := mustOpen(t, directory, Options{})
 		_, manifestErr := unmounted.ReadManifest(t.Context(), manifest.ID)
 		_, shardsErr := unmounted.ReadShards(t.Context(), manifest)
 		_, chainErr := readChain(t.Context(), unmounted, shards[0].Pieces)
 		packErr := unmounted.CheckPack(t.Context(), shards[0].Pieces[0].Pack, nil)
-		for index, err := range []error{manifestErr, shardsErr, chainErr, packErr, unmounted.DeleteSnapshot(t.Context(), Deletion{ID: manifest.ID})} {
+		_, collectErr := unmounted.Collect(t.Context(), Collection{Head: head})
+		_, stageErr := unmounted.NewSequenceWriter("c").Stage(t.Context(), head, Change{})
+		for index, err := range []error{manifestErr, shardsErr, chainErr, packErr, collectErr, stageErr, unmounted.CheckCluster(t.Context(), "c")} {
 			if err == nil || IsDamage(err) {
 				t.Errorf("error %d = %v, expected one that is not damage", index, err)
 			}
@@ -192,13 +187,9 @@ func TestUnmountedDirectoryIsNotDamage(t *testing.T) {
 
 func TestSeriesDetectsTampering(t *testing.T) {
 	options := generateSigningOptions(t)
-	manifestName := formatEnvelopeName(manifestKind, "c-000003")
-	replaceEnvelope := func(t *testing.T, store driver.Driver, kind string, body document, key ed25519.PrivateKey) {
-		statement, err := encodeStatement(kind, body)
-		mustSucceed(t, err)
-		name := formatEnvelopeName(kind, "c-000003")
-		mustSucceed(t, store.Delete(t.Context(), manifestName))
-		mustSucceed(t, driver.WriteObject(t.Context(), store, name, sealStatement(statement, key)))
+	manifestName := formatManifestName("c-000003")
+	replaceManifest := func(t *testing.T, store driver.Driver, body Manifest, key ed25519.PrivateKey) {
+		replaceEnvelope(t, store, manifestKind, manifestName, body, key)
 	}
 	for name, test := range map[string]struct {
 		tamper   func(t *testing.T, store driver.Driver, manifests []Manifest)
@@ -206,47 +197,57 @@ func TestSeriesDetectsTampering(t *testing.T) {
 	}{
 		"nothing": {func(*testing.T, driver.Driver, []Manifest) {}, nil},
 		"removed manifest": {func(t *testing.T, store driver.Driver, _ []Manifest) {
-			mustSucceed(t, store.Delete(t.Context(), manifestName))
+			deleteObject(t, store, manifestName)
 		}, ErrNotFound},
 		"removed first manifest": {func(t *testing.T, store driver.Driver, _ []Manifest) {
-			mustSucceed(t, store.Delete(t.Context(), formatEnvelopeName(manifestKind, "c-000001")))
+			deleteObject(t, store, formatManifestName("c-000001"))
 		}, ErrNotFound},
 		"removed deletion record": {func(t *testing.T, store driver.Driver, _ []Manifest) {
-			mustSucceed(t, store.Delete(t.Context(), formatEnvelopeName(deletionKind, "c-000002")))
+			deleteObject(t, store, "deletions/c-000002.deleted")
 		}, ErrNotFound},
 		"stripped signature": {func(t *testing.T, store driver.Driver, manifests []Manifest) {
-			replaceEnvelope(t, store, manifestKind, manifests[2], nil)
+			replaceManifest(t, store, manifests[2], nil)
 		}, ErrBadSignature},
 		"other signer": {func(t *testing.T, store driver.Driver, manifests []Manifest) {
-			replaceEnvelope(t, store, manifestKind, manifests[2], generateSigningOptions(t).SigningKey)
+			replaceManifest(t, store, manifests[2], generateSigningOptions(t).SigningKey)
 		}, ErrBadSignature},
 		"copy of another manifest": {func(t *testing.T, store driver.Driver, manifests []Manifest) {
-			replaceEnvelope(t, store, manifestKind, manifests[3], options.SigningKey)
+			replaceManifest(t, store, manifests[3], options.SigningKey)
 		}, base.ErrCorrupt},
 		"rewritten with the right key": {func(t *testing.T, store driver.Driver, manifests []Manifest) {
 			manifests[2].Generation++
-			replaceEnvelope(t, store, manifestKind, manifests[2], options.SigningKey)
+			replaceManifest(t, store, manifests[2], options.SigningKey)
 		}, base.ErrCorrupt},
 		"unsigned deletion record": {func(t *testing.T, store driver.Driver, manifests []Manifest) {
-			replaceEnvelope(t, store, deletionKind, Deletion{ID: "c-000003", ManifestHash: manifests[2].GetLink().Hash}, nil)
+			deleteObject(t, store, manifestName)
+			replaceEnvelope(t, store, deletionKind, "deletions/c-000003.deleted", Deletion{ID: "c-000003", ManifestHash: manifests[2].GetLink().Hash}, nil)
 		}, ErrBadSignature},
 		"unsigned failure record": {func(t *testing.T, store driver.Driver, _ []Manifest) {
-			statement, _ := encodeStatement(failureKind, failureRecord{ID: "c-000003"})
-			mustSucceed(t, driver.WriteObject(t.Context(), store, formatEnvelopeName(failureKind, "c-000003"), sealStatement(statement, nil)))
+			replaceEnvelope(t, store, failureKind, "snapshots/c-000003.failed", failureRecord{ID: "c-000003"}, nil)
 		}, ErrBadSignature},
+		"removed newest manifest": {func(t *testing.T, store driver.Driver, _ []Manifest) {
+			deleteObject(t, store, formatManifestName("c-000004"))
+		}, ErrNotFound},
+		"removed history record": {func(t *testing.T, store driver.Driver, _ []Manifest) {
+			deleteObject(t, store, formatHistoryName("c", 2))
+		}, ErrNotFound},
+		"history rewritten with the right key": {func(t *testing.T, store driver.Driver, _ []Manifest) {
+			replaceEnvelope(t, store, historyKind, formatHistoryName("c", 1), historyRecord{ClusterID: "c", Number: 1}, options.SigningKey)
+		}, base.ErrCorrupt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			source := mustOpen(t, directory, options)
 			manifests := publishSeries(t, source, "c", 1, 2, 3, 4)
 			publishSeries(t, mustOpen(t, directory, Options{}), "unsigned", 1)
-			mustSucceed(t, source.DeleteSnapshot(t.Context(), Deletion{ID: "c-000002", Reason: "retention"}))
+			mustSucceed(t, appendEvent(t, source, EventDeletion, "c-000002", "retention"))
+			mustSucceed(t, source.deleteManifest(t.Context(), "c-000002"))
 			test.tamper(t, source.driver, manifests)
 			report, err := source.VerifySeries(t.Context(), "c-000004")
 			if !errors.Is(err, test.expected) {
 				t.Fatalf("error = %v, expected %v", err, test.expected)
 			}
-			if expected := (SeriesReport{ManifestCount: 3, DeletedCount: 1, Newest: manifests[3].GetLink()}); err == nil && !reflect.DeepEqual(report, expected) {
+			if expected := (SeriesReport{ManifestCount: 3, DeletedCount: 1, Newest: manifests[3].GetLink(), History: HistoryLink{5, report.History.Hash}}); err == nil && !reflect.DeepEqual(report, expected) {
 				t.Fatalf("report = %+v, expected %+v", report, expected)
 			}
 		})
@@ -257,8 +258,8 @@ func TestSigningCannotBeDropped(t *testing.T) {
 	directory := t.TempDir()
 	publishSeries(t, mustOpen(t, directory, generateSigningOptions(t)), "c", 1)
 	keyless := mustOpen(t, directory, Options{})
-	_, stageErr := keyless.StageManifest(t.Context(), Manifest{ID: "c-000002", ShardCount: 1}, []Shard{{ID: 1}})
-	for _, err := range []error{stageErr, keyless.DeleteSnapshot(t.Context(), Deletion{ID: "c-000001"}), keyless.MarkFailed(t.Context(), "c-000001", "")} {
+	_, stageErr := keyless.WriteSnapshot(t.Context(), Manifest{ID: "c-000002", ShardCount: 1}, []Shard{{ID: 1}})
+	for _, err := range []error{stageErr, appendEvent(t, keyless, EventDeletion, "c-000001", ""), appendEvent(t, keyless, EventDamage, "c-000001", "")} {
 		if err == nil || !strings.Contains(err.Error(), "--signing-key-file") {
 			t.Errorf("error = %v, expected one that names --signing-key-file", err)
 		}
@@ -271,9 +272,9 @@ func TestHostileShardTablesAreRefusedInBoundedMemory(t *testing.T) {
 	encode := func(change func(*Piece), pieceCount int) []byte {
 		piece := valid
 		change(&piece)
-		return EncodeShards([]Shard{{ID: 1, Pieces: slices.Repeat([]Piece{piece}, pieceCount)}})
+		return encodeTable(shardTable{shards: []Shard{{ID: 1, Pieces: slices.Repeat([]Piece{piece}, pieceCount)}}, inheritedCounts: []int{0}})
 	}
-	_, err := DecodeShards(encode(func(*Piece) {}, MaxChainLength))
+	_, err := decodeTable(encode(func(*Piece) {}, MaxChainLength))
 	mustSucceed(t, err)
 	for name, table := range map[string][]byte{
 		"parent directory in the name": encode(func(piece *Piece) { piece.Pack.Name = "../../x" }, 1),
@@ -288,11 +289,11 @@ func TestHostileShardTablesAreRefusedInBoundedMemory(t *testing.T) {
 		"huge pack count":              appendCompressed(nil, base.AppendUvarints(nil, shardTableVersion, 0, 1<<40)),
 		"huge shard count":             appendCompressed(nil, base.AppendUvarints(nil, shardTableVersion, 0, 0, 1<<40)),
 		"frame that states 1 TiB":      []byte("\x28\xb5\x2f\xfd\xe0\x00\x00\x00\x00\x00\x01\x00\x00\x01\x00\x00"),
-		"bomb after a small frame":     appendCompressed(EncodeShards(nil), make([]byte, 64<<20)),
+		"bomb after a small frame":     appendCompressed(encodeTable(shardTable{}), make([]byte, 64<<20)),
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := DecodeShards(table)
+		_, err := decodeTable(table)
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, base.ErrCorrupt) || allocated > 8<<20 {
 			t.Errorf("%s: error = %v after allocating %d bytes, expected ErrCorrupt and under 8 MiB", name, err, allocated)
@@ -334,14 +335,14 @@ func TestKeyFilesTolerateEditorsAndHideSecrets(t *testing.T) {
 }
 
 func FuzzManifest(f *testing.F) {
-	statement, _ := encodeStatement(manifestKind, Manifest{ID: "c-000002", ShardCount: 1, ShardTableSize: 1, Predecessor: Link{ID: "c-000001"}})
-	f.Add(statement)
-	f.Add(sealStatement(statement, nil))
+	seed := Manifest{ID: "c-000002", ShardCount: 1, ShardTableSize: 1, Predecessor: Link{ID: "c-000001"}}.getEnvelope()
+	f.Add(seed.document)
+	f.Add(seed.encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		// Sealing lets the input pass the checksum and reach the JSON decoder.
-		for _, stored := range [][]byte{data, sealStatement(data, nil)} {
+		// The envelope lets the input pass the checksum and reach the JSON decoder.
+		for _, stored := range [][]byte{data, envelope{kind: manifestKind, version: 1, document: data}.encode(nil)} {
 			manifest, err := New(memoryStore{data: stored}, Options{}).loadManifest(t.Context(), "c-000002")
-			if err == nil && (manifest.ID != "c-000002" || manifest.ShardCount < 1 || manifest.ShardTableSize < 1) {
+			if err == nil && (manifest.ID != "c-000002" || manifest.ShardCount < 1 || manifest.ShardTableSize < 1 && len(manifest.Tables) == 0) {
 				t.Fatalf("accepted the invalid manifest %+v", manifest)
 			}
 		}
@@ -350,13 +351,16 @@ func FuzzManifest(f *testing.F) {
 
 func FuzzShardTable(f *testing.F) {
 	piece := Piece{Pack: Pack{SnapshotID: "c-000001", Name: "pack", Size: 100}, Length: 100, RootLength: 10}
-	seed, err := decompress(nil, EncodeShards([]Shard{{ID: 1, Pieces: []Piece{piece}}, {ID: 2}}), maxShardTableBytes)
+	seedShards := []Shard{{ID: 1, Pieces: []Piece{piece}}, {ID: 2}}
+	seed, err := decompress(nil, encodeTable(shardTable{shards: seedShards, inheritedCounts: []int{0, 0}}), maxShardTableBytes)
 	mustSucceed(f, err)
 	f.Add(seed)
+	f.Add(EncodeShards(seedShards))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		shards, err := DecodeShards(appendCompressed(nil, data))
+		shards, err := DecodeShards(data)
 		if err != nil {
-			return
+			table, _ := decodeTable(appendCompressed(nil, data))
+			shards = append([]Shard{}, table.shards...)
 		}
 		for _, pack := range ListPacks(shards) {
 			if path := pack.GetPath(); filepath.Clean(path) != path || strings.Count(path, "/") != 2 {

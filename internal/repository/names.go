@@ -1,10 +1,14 @@
 package repository
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 const (
@@ -18,6 +22,12 @@ const (
 	failureSuffix   = ".failed"
 	deletionPrefix  = "deletions/"
 	deletionSuffix  = ".deleted"
+	failurePrefix   = "failures/"
+	clusterPrefix   = "clusters/"
+	sequencePrefix  = "sequence/"
+	historyPrefix   = "history/"
+	probePrefix     = "probes/"
+	reservePrefix   = "reserve/"
 	dataPrefix      = "data/"
 	encryptedPrefix = "policy/encrypted/"
 	signedPrefix    = "policy/signed-"
@@ -36,24 +46,59 @@ func isObjectName(name string) bool {
 	return len(name) >= 1 && len(name) <= 100
 }
 
-// FormatID returns the id of a snapshot attempt. clusterID has 1 to 64 digits and lowercase letters.
-// A later attempt of the same cluster must have a higher attemptNumber.
+// FormatID returns an id without a random part, for a writer that cannot be forked. clusterID has 1 to
+// 64 digits and lowercase letters. A later cut of the same cluster must have a higher attemptNumber.
 func FormatID(clusterID string, attemptNumber uint64) string {
 	return fmt.Sprintf("%s-%06d", clusterID, attemptNumber)
 }
 
-// ParseID is the inverse of FormatID.
+// NewID returns the id of an attempt or an upload job. A copy of a cluster repeats its numbers, and
+// random keeps their ids apart.
+func NewID(clusterID string, attemptNumber uint64, random uint32) string {
+	return fmt.Sprintf("%s-%08x", FormatID(clusterID, attemptNumber), random)
+}
+
+// NewForkID returns the id under which a cluster continues when it cannot extend its sequence.
+func NewForkID(clusterID string, random uint32) string {
+	return fmt.Sprintf("%s0%08x", clusterID, random)
+}
+
+// NewPackName returns a name that no other writer uses, not even a copy of node.
+func NewPackName(node base.NodeID) string { return fmt.Sprintf("n%d-%08x", node, rand.Uint32()) }
+
+// ParseID returns the cluster and the number of an id from FormatID or NewID.
 func ParseID(id string) (clusterID string, attemptNumber uint64, err error) {
-	clusterID, digits, _ := strings.Cut(id, "-")
+	clusterID, rest, _ := strings.Cut(id, "-")
+	digits, random, hasRandom := strings.Cut(rest, "-")
 	attemptNumber, err = strconv.ParseUint(digits, 10, 64)
 	isCanonical := err == nil && (len(digits) == 6 || len(digits) > 6 && digits[0] != '0')
+	if isCanonical && isClusterID(clusterID) && (!hasRandom || len(random) == 8 && isClusterID(random)) {
+		return clusterID, attemptNumber, nil
+	}
+	return "", 0, fmt.Errorf("snapshot id %.100q is not of the form CLUSTER-NUMBER-RANDOM, such as %s", id, NewID("5f3a9c01", 42, 0x9d41c7e0))
+}
+
+func isClusterID(id string) bool {
 	isInvalid := func(character rune) bool {
 		return (character < '0' || character > '9') && (character < 'a' || character > 'z')
 	}
-	if isCanonical && len(clusterID) >= 1 && len(clusterID) <= 64 && !strings.ContainsFunc(clusterID, isInvalid) {
-		return clusterID, attemptNumber, nil
-	}
-	return "", 0, fmt.Errorf("snapshot id %.100q is not of the form CLUSTER-NUMBER, such as %s", id, FormatID("5f3a9c01", 42))
+	return len(id) >= 1 && len(id) <= 64 && !strings.ContainsFunc(id, isInvalid)
+}
+
+// getClusterID and getAttemptNumber return the parts of a valid id.
+func getClusterID(id string) string {
+	clusterID, _, _ := strings.Cut(id, "-")
+	return clusterID
+}
+
+func getAttemptNumber(id string) uint64 {
+	_, number, _ := ParseID(id)
+	return number
+}
+
+// compareIDs orders the valid ids of one cluster by attempt number.
+func compareIDs(first, second string) int {
+	return cmp.Or(cmp.Compare(getAttemptNumber(first), getAttemptNumber(second)), cmp.Compare(first, second))
 }
 
 // formatDataName returns the full name of the pack or shard table name of a snapshot.

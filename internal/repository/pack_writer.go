@@ -29,6 +29,9 @@ const (
 	maxBlockBytes       = maxValueBytes + 4*targetBlockBytes
 	maxRootBytes        = 128 << 20
 	writeBufferBytes    = 256 << 10
+	// After largeIndexBytes of index, a block has blockBytesPerSeparatorByte for each byte of its separator.
+	largeIndexBytes            = 4 << 20
+	blockBytesPerSeparatorByte = 1 << 10
 	// saltBytes is the length of the random field in the root of an encrypted piece. Without it,
 	// the root hash in the plaintext shard table would confirm a guess of a small piece.
 	saltBytes = 16
@@ -62,13 +65,25 @@ type PackWriter struct {
 	frame             []byte
 }
 
-// packObject computes the size and checksum of the stored bytes.
+// packObject computes the size and the checksums of the stored bytes.
 type packObject struct {
 	writer driver.Writer
 	pack   Pack
+	// chunkChecksums has the CRC-32C of the header of an encrypted pack, and then of each chunk.
+	chunkChecksums []uint32
 }
 
 func (o *packObject) Write(data []byte) (int, error) {
+	for rest, offset := data, o.pack.Size; len(rest) > 0 && o.pack.HeaderBytes > 0; {
+		end := o.pack.HeaderBytes + int64(len(o.chunkChecksums)-1)*ageChunkBytes
+		if offset == end {
+			o.chunkChecksums = append(o.chunkChecksums, 0)
+			continue
+		}
+		length, checksum := min(int64(len(rest)), end-offset), &o.chunkChecksums[len(o.chunkChecksums)-1]
+		*checksum = crc32.Update(*checksum, castagnoliTable, rest[:length])
+		rest, offset = rest[length:], offset+length
+	}
 	o.pack.Size += int64(len(data))
 	o.pack.Checksum = crc32.Update(o.pack.Checksum, castagnoliTable, data)
 	return o.writer.Write(data)
@@ -78,32 +93,61 @@ func (o *packObject) Write(data []byte) (int, error) {
 // which are age public keys. Once a repository has had an encrypted pack, recipients must not be
 // empty. The caller must call Commit or Abort.
 func (r *Repository) NewPackWriter(ctx context.Context, snapshotID, name string, recipients []string) (*PackWriter, error) {
-	path, err := formatDataName(snapshotID, name)
-	if err != nil {
-		return nil, err
-	}
 	parsedRecipients, err := parseRecipients(recipients)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.enforcePolicy(ctx, encryptedPrefix, len(recipients) > 0, errPlaintextRefused); err != nil {
+	if err := r.enforcePolicy(ctx, encryptedPrefix, len(recipients) > 0, policyRecheckInterval, errPlaintextRefused); err != nil {
+		return nil, err
+	}
+	w, err := r.newPlaintextWriter(ctx, snapshotID, name)
+	if err != nil || len(recipients) == 0 {
+		return w, err
+	}
+	w.encrypter, err = age.Encrypt(w.buffered, parsedRecipients...)
+	if err != nil {
+		w.Abort()
+		return nil, fmt.Errorf("encrypt %s: %w", w.object.pack.GetPath(), err)
+	}
+	w.object.pack.KeyID, w.object.pack.HeaderBytes = ComputeKeyID(recipients), int64(w.buffered.Buffered())
+	w.object.chunkChecksums = []uint32{0}
+	w.output = w.encrypter
+	return w, nil
+}
+
+func (r *Repository) newPlaintextWriter(ctx context.Context, snapshotID, name string) (*PackWriter, error) {
+	path, err := formatDataName(snapshotID, name)
+	if err != nil {
 		return nil, err
 	}
 	writer, err := r.driver.Create(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	w := &PackWriter{object: &packObject{writer, Pack{SnapshotID: snapshotID, Name: name, KeyID: ComputeKeyID(recipients)}}}
+	w := &PackWriter{object: &packObject{writer: writer, pack: Pack{SnapshotID: snapshotID, Name: name}}}
 	w.buffered = bufio.NewWriterSize(w.object, writeBufferBytes)
 	w.output = w.buffered
-	if len(recipients) > 0 {
-		if w.encrypter, err = age.Encrypt(w.buffered, parsedRecipients...); err != nil {
-			writer.Abort()
-			return nil, fmt.Errorf("encrypt %s: %w", path, err)
-		}
-		w.output = w.encrypter
-	}
 	return w, nil
+}
+
+// WritePiece writes the records of source as the piece (afterIndex, appliedIndex]. If source has no
+// record and the piece is not a base, it writes nothing and Commit returns no piece for it.
+func (w *PackWriter) WritePiece(ctx context.Context, source base.Source, afterIndex, appliedIndex uint64) (recordCount int64, err error) {
+	err = source(ctx, func(record base.Record) error {
+		if record.IsTombstone {
+			return w.AddTombstone(record.Key)
+		}
+		return w.Add(record.Key, record.Value)
+	})
+	recordCount = w.piece.RecordCount
+	if err != nil && recordCount > 0 {
+		w.err = err // The records of a partial piece cannot be taken back.
+	}
+	if err != nil || recordCount == 0 && afterIndex > 0 {
+		return 0, err
+	}
+	w.piece.AfterIndex = afterIndex
+	return recordCount, w.FinishPiece(appliedIndex)
 }
 
 // Size returns the number of compressed bytes written so far.
@@ -128,7 +172,7 @@ func (w *PackWriter) addRecord(key, value []byte, valueTag int) error {
 		return w.err
 	}
 	w.lastKey = append(w.lastKey[:sharedLength], key[sharedLength:]...)
-	if len(w.block)+recordOverheadBytes+len(key)+len(value) > targetBlockBytes {
+	if len(w.block)+recordOverheadBytes+len(key)+len(value) > w.getBlockLimit() {
 		w.finishBlock()
 	}
 	if len(w.block) == 0 {
@@ -140,6 +184,15 @@ func (w *PackWriter) addRecord(key, value []byte, valueTag int) error {
 	w.piece.RecordCount++
 	w.piece.LogicalBytes += int64(len(key) + len(value))
 	return w.err
+}
+
+// getBlockLimit returns the size at which the current block ends. Long keys with a common prefix have
+// long separators, so a piece with a large index uses larger blocks to keep its root within the limit.
+func (w *PackWriter) getBlockLimit() int {
+	if len(w.index) < largeIndexBytes {
+		return targetBlockBytes
+	}
+	return min(max(targetBlockBytes, blockBytesPerSeparatorByte*len(w.separator)), maxValueBytes)
 }
 
 // countSharedBytes returns the length of the common prefix of first and second.
@@ -175,10 +228,11 @@ func (w *PackWriter) writeFrame(data []byte) (length int64, hash Hash) {
 	w.frame = w.compressor.appendCompressed(w.frame[:0], data)
 	_, w.err = w.output.Write(w.frame)
 	w.size += int64(len(w.frame))
+	w.piece.Checksum = crc32.Update(w.piece.Checksum, castagnoliTable, w.frame)
 	return int64(len(w.frame)), sha256.Sum256(w.frame)
 }
 
-// FinishPiece ends the current piece, which may be empty, and starts the next one.
+// FinishPiece ends the current piece, which is a base and may be empty, and starts the next one.
 func (w *PackWriter) FinishPiece(appliedIndex uint64) error {
 	if w.err == nil {
 		w.finishBlock()
@@ -225,15 +279,30 @@ func (w *PackWriter) Commit() ([]Piece, error) {
 		w.err = w.buffered.Flush()
 	}
 	if w.err == nil {
+		w.completePieces()
 		w.err = w.object.writer.Commit()
 	}
 	if w.err != nil {
 		return nil, fmt.Errorf("write %s: %w", w.object.pack.GetPath(), w.err)
 	}
-	for index := range w.pieces {
-		w.pieces[index].Pack = w.object.pack
-	}
 	return w.pieces, nil
+}
+
+// completePieces sets the fields that depend on the whole pack.
+func (w *PackWriter) completePieces() {
+	for index := range w.pieces {
+		piece := &w.pieces[index]
+		piece.Pack = w.object.pack
+		if w.encrypter == nil {
+			continue
+		}
+		piece.Checksum = 0
+		for _, chunks := range listChunkRanges(*piece) {
+			for _, checksum := range w.object.chunkChecksums[chunks.start:chunks.end] {
+				piece.Checksum = addChunkChecksum(piece.Checksum, checksum)
+			}
+		}
+	}
 }
 
 // Abort discards the pack. It does nothing after Commit.

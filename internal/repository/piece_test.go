@@ -195,6 +195,59 @@ func TestDamageAnywhereInPackIsDetected(t *testing.T) {
 	})
 }
 
+func TestCheckPieceJudgesExactlyTheBytesThatAReaderNeeds(t *testing.T) {
+	runPlainAndEncrypted(t, func(t *testing.T, options Options, recipients []string) {
+		directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 0))
+		source, keyless := mustOpen(t, directory, options), mustOpen(t, directory, Options{})
+		pieces := writePack(t, source, "c-000001", recipients,
+			generateRecords(random, 1000, 600), generateRecords(random, 1000, 4000), recordSet{"a": nil}, generateRecords(random, 1000, 600))
+		path := filepath.Join(directory, pieces[0].Pack.GetPath())
+		original, err := os.ReadFile(path)
+		mustSucceed(t, err)
+		offsets := []int{100, len(original) - 1}
+		for range 30 {
+			offsets = append(offsets, random.IntN(len(original)))
+		}
+		for _, offset := range offsets {
+			damaged := bytes.Clone(original)
+			damaged[offset] ^= 1
+			mustSucceed(t, os.WriteFile(path, damaged, 0o600))
+			for index, piece := range pieces {
+				_, readErr := readChain(t.Context(), source, []Piece{piece})
+				if err := keyless.CheckPiece(t.Context(), piece, nil); IsDamage(err) != (readErr != nil) {
+					t.Fatalf("bit flip at offset %d: piece %d has the check error %v and the read error %v", offset, index, err, readErr)
+				}
+				piece.Checksum = 0
+				if err := keyless.CheckPiece(t.Context(), piece, nil); IsDamage(err) != (readErr != nil || recipients != nil) {
+					t.Fatalf("bit flip at offset %d: piece %d of format 1 has the check error %v and the read error %v", offset, index, err, readErr)
+				}
+			}
+		}
+	})
+}
+
+func TestManyLongKeysWithACommonPrefixFitOnePiece(t *testing.T) {
+	// With one block per record, the separators alone would exceed maxRootBytes.
+	const recordCount = 8600
+	source := mustOpen(t, t.TempDir(), Options{})
+	writer, err := source.NewPackWriter(t.Context(), "c-000001", "pack", nil)
+	mustSucceed(t, err)
+	prefix, value := bytes.Repeat([]byte("k"), 16000), make([]byte, 18000)
+	formatKey := func(index int) []byte { return fmt.Appendf(slices.Clip(prefix), "%05d", index) }
+	for index := range recordCount {
+		mustSucceed(t, writer.Add(formatKey(index), value))
+	}
+	mustSucceed(t, writer.FinishPiece(1))
+	pieces, err := writer.Commit()
+	mustSucceed(t, err)
+	iterator := source.NewIterator(t.Context(), pieces)
+	for index := 0; index < recordCount; index += 43 {
+		if !iterator.SeekGE(formatKey(index)) || !bytes.Equal(iterator.Key(), formatKey(index)) {
+			t.Fatalf("record %d is not found: %v", index, iterator.Err())
+		}
+	}
+}
+
 // observedStore counts the bytes that are read, and fails reads while isDown is set.
 type observedStore struct {
 	driver.Driver
@@ -248,7 +301,7 @@ func TestEncryptedRepositoryHasNoPlaintext(t *testing.T) {
 	if _, err := writer.NewPackWriter(t.Context(), "other-000001", "pack", nil); !errors.Is(err, errPlaintextRefused) {
 		t.Errorf("plaintext pack: error = %v, expected a refusal", err)
 	}
-	_, err := writer.StageManifest(t.Context(), Manifest{ID: "c-000003", ShardCount: 1}, []Shard{{ID: 1, AppliedIndex: 1, Pieces: plaintextPieces}})
+	_, err := writer.WriteSnapshot(t.Context(), Manifest{ID: "c-000003", ShardCount: 1}, []Shard{{ID: 1, AppliedIndex: 1, Pieces: plaintextPieces}})
 	if !errors.Is(err, errPlaintextRefused) {
 		t.Errorf("manifest with a plaintext piece: error = %v, expected a refusal", err)
 	}

@@ -1,23 +1,26 @@
 // Package repository reads and writes snapshots in the format of docs/snapshot-format.md.
 //
-// A snapshot is a manifest, which names a shard table by its hash. That table, with the earlier ones
-// that it names, gives each shard a chain of pieces, and names the root of each piece by its hash. A
-// root names the blocks of its piece by their hashes. Objects are immutable, and the manifest is
-// written last.
+// A cluster appends statements to a numbered, hash-chained sequence. A statement decides a cut, an
+// expiry or a deletion, and nothing is deleted without one. A cut, which is a snapshot or a recovery
+// point, has a manifest that names shard tables by their hashes. Together the tables give each shard a
+// chain of pieces, and name the root of each piece by its hash. A root names the blocks of its piece
+// by their hashes. Objects are immutable.
 //
 // Record keys and values are opaque here; package contents interprets them.
 package repository
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 
 	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
@@ -36,26 +39,41 @@ var (
 	// ErrBadSignature means that a record is not signed by any of Options.PublicKeys.
 	ErrBadSignature = errors.New("signature check failed")
 
+	// ErrArchived means that a lifecycle rule has moved an object to where it cannot be read.
+	ErrArchived = driver.ErrArchived
+	// ErrAccessDenied means that the credentials do not permit the operation.
+	ErrAccessDenied = driver.ErrAccessDenied
+
 	errDeleted = fmt.Errorf("snapshot was deleted: %w", ErrNotFound)
 )
 
 // requestParallelism is the number of concurrent requests for small objects.
 const requestParallelism = 32
 
-// IsDamage reports whether err proves that stored data is lost or corrupt. Any other error, such as
-// an unreachable repository or a wrong key, says nothing about the data.
+// IsDamage reports whether err proves that stored data is lost, corrupt or archived. Any other error,
+// such as an unreachable repository or a wrong key, says nothing about the data.
 func IsDamage(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, base.ErrCorrupt)
+	return errors.Is(err, ErrNotFound) || errors.Is(err, base.ErrCorrupt) || errors.Is(err, ErrArchived)
 }
 
 // Options holds the keys of a repository client. The zero value has none.
 type Options struct {
 	// Identities decrypt packs.
 	Identities []age.Identity
-	// SigningKey, if set, signs manifests and the records of deletions and failures.
+	// SigningKey, if set, signs every envelope.
 	SigningKey ed25519.PrivateKey
 	// PublicKeys, if not empty, makes reading a record fail unless one of these keys signed it.
 	PublicKeys []ed25519.PublicKey
+	// GetClusterKeys, if set, returns keys that count as PublicKeys for the records of one cluster.
+	GetClusterKeys func(clusterID string) []ed25519.PublicKey
+}
+
+// getPublicKeys returns the keys of which one must have signed the records of a cluster.
+func (o Options) getPublicKeys(clusterID string) []ed25519.PublicKey {
+	if o.GetClusterKeys == nil {
+		return o.PublicKeys
+	}
+	return slices.Concat(o.PublicKeys, o.GetClusterKeys(clusterID))
 }
 
 // GetSigningPublicKey returns the public half of SigningKey, or nil.
@@ -68,9 +86,12 @@ func (o Options) GetSigningPublicKey() ed25519.PublicKey {
 
 // Repository is a client of one repository. It is safe for concurrent use.
 type Repository struct {
-	driver  driver.Driver
-	options Options
-	roots   *rootCache
+	driver   driver.Driver
+	options  Options
+	roots    *rootCache
+	policies *policyCache
+	// hasReserve is true for a directory, which can fill up.
+	hasReserve bool
 }
 
 // Open returns a client of the repository at location, which is a directory path, a file:// URL or
@@ -80,19 +101,34 @@ func Open(ctx context.Context, location string, options Options) (*Repository, e
 	if err != nil {
 		return nil, err
 	}
-	return New(store, options), nil
+	opened := New(store, options)
+	opened.hasReserve = !driver.IsS3(location)
+	return opened, nil
 }
 
 // New returns a client of the repository in store.
 func New(store driver.Driver, options Options) *Repository {
-	return &Repository{driver: store, options: options}
+	return &Repository{driver: store, options: options, policies: new(policyCache)}
 }
 
 // WithCache returns a client for a reader of many consecutive snapshots, which share most pieces.
 // It keeps up to capacityBytes of what it reads, and is closed with r.
 func (r *Repository) WithCache(capacityBytes int64) *Repository {
-	return New(driver.WithCache(r.driver, capacityBytes), r.options)
+	cached := *r
+	cached.driver = driver.WithCache(r.driver, capacityBytes)
+	return &cached
 }
+
+// withoutSignatureChecks returns a client for callers that know the hash of what they read. They
+// must keep working when the key that signed it has been rotated out.
+func (r *Repository) withoutSignatureChecks() *Repository {
+	unchecked := *r
+	unchecked.options.PublicKeys, unchecked.options.GetClusterKeys = nil, nil
+	return &unchecked
+}
+
+// IsSameLocation reports whether two valid locations are spellings of the same repository.
+func IsSameLocation(first, second string) bool { return driver.IsSameLocation(first, second) }
 
 // NormalizeLocation validates location and returns either an absolute path or an s3:// URL.
 func NormalizeLocation(location string) (string, error) { return driver.Normalize(location) }
@@ -140,20 +176,26 @@ func (r *Repository) hasObject(ctx context.Context, name string) (bool, error) {
 	return err == nil, err
 }
 
-// enforcePolicy keeps a protection from being dropped once it has been used. A policy is in force if
-// any object has policyPrefix. If isProtected, it puts the policy in force; otherwise it returns
-// refusal if the policy is in force.
-func (r *Repository) enforcePolicy(ctx context.Context, policyPrefix string, isProtected bool, refusal error) error {
-	err := r.driver.List(ctx, policyPrefix, func(string, int64) error { return refusal })
-	switch isInForce := errors.Is(err, refusal); {
-	case isInForce && isProtected:
-		return nil
-	case err != nil && !errors.Is(err, driver.ErrNoDirectory):
-		return err
-	case !isProtected:
+// deleteObject is Delete of the driver, for callers that count no bytes.
+func (r *Repository) deleteObject(ctx context.Context, name string) error {
+	_, err := r.driver.Delete(ctx, name)
+	return err
+}
+
+// runParallel calls task for each index below count, requestParallelism at a time, until one fails.
+func runParallel(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(requestParallelism)
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return task(groupContext, index) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// ignoreError returns nil if err is ignored, and otherwise err.
+func ignoreError(err, ignored error) error {
+	if errors.Is(err, ignored) {
 		return nil
 	}
-	// All members arrive here at once. The name is random because conditional writes of one name are
-	// serialized with seconds of backoff (journal/repository-s3.md).
-	return driver.WriteObject(ctx, r.driver, policyPrefix+rand.Text(), nil)
+	return err
 }

@@ -85,7 +85,9 @@ func (r *root) getBlockLimit(piece Piece) int64 { return min(piece.MemoryBytes-r
 // WithRootCache returns a client that shares the connections of r and caches the roots of pieces. It
 // suits one pass over a snapshot, which opens a piece once per slot range or lookup.
 func (r *Repository) WithRootCache() *Repository {
-	return &Repository{driver: r.driver, options: r.options, roots: &rootCache{entries: make(map[Piece]*root)}}
+	cached := *r
+	cached.roots = &rootCache{entries: make(map[Piece]*root)}
+	return &cached
 }
 
 // rootCache is a bounded cache with random eviction. A nil cache stores nothing.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -18,23 +19,27 @@ type SeriesReport struct {
 	ManifestCount int `json:"manifest_count"`
 	FailedCount   int `json:"failed_count"`
 	DeletedCount  int `json:"deleted_count"`
-	// Newest is the end of the series. Removing snapshots from the end leaves no trace in the
-	// repository, so an auditor compares Newest with a record that is kept elsewhere.
+	// Newest is the end of the series. A repository that was rolled back as a whole shows no trace of
+	// it, so an auditor compares Newest with a record that is kept elsewhere.
 	Newest Link `json:"newest"`
 	// UnlinkedIDs has the deletions whose manifests were unreadable. Their predecessors are unknown.
 	UnlinkedIDs []string `json:"unlinked_ids,omitempty"`
+	// History is the end of the cluster's history. It is zero if the cluster wrote only format 1.
+	History HistoryLink `json:"history,omitzero"`
 }
 
 // seriesEntry is what one envelope states about a snapshot.
 type seriesEntry struct {
 	kind              string
 	link, predecessor Link
+	isRepaired        bool
 	err               error
 }
 
 // VerifySeries checks all manifests, deletion records and failure records of the cluster that took
 // the snapshot id. Each must be signed by one of Options.PublicKeys, and each predecessor must be
-// present with the stated hash, as a manifest or as a deletion record.
+// present with the stated hash, as a manifest or as a deletion record. So must each snapshot that the
+// history of the cluster names.
 func (r *Repository) VerifySeries(ctx context.Context, id string) (SeriesReport, error) {
 	clusterID, _, err := ParseID(id)
 	if err != nil {
@@ -42,6 +47,10 @@ func (r *Repository) VerifySeries(ctx context.Context, id string) (SeriesReport,
 	}
 	if len(r.options.PublicKeys) == 0 {
 		return SeriesReport{}, errors.New("verifying a series requires a public key")
+	}
+	history, err := r.ReadHistory(ctx, clusterID)
+	if err != nil {
+		return SeriesReport{}, err
 	}
 	// A deletion stores its record before it removes the manifest, so reading in the opposite order
 	// finds at least one of the two.
@@ -53,9 +62,14 @@ func (r *Repository) VerifySeries(ctx context.Context, id string) (SeriesReport,
 	if err != nil {
 		return SeriesReport{}, err
 	}
-	entries = append(entries, deletions...)
+	failures, err := r.readFailureEntries(ctx, clusterID)
+	if err != nil {
+		return SeriesReport{}, err
+	}
+	entries = slices.Concat(entries, deletions, failures)
 	slices.SortStableFunc(entries, func(a, b seriesEntry) int { return compareIDs(a.link.ID, b.link.ID) })
-	report, problems := checkSeries(entries)
+	report, problems := checkSeries(entries, history)
+	problems = append(problems, history.Problems...)
 	if len(problems) > 0 {
 		return report, fmt.Errorf("the series of cluster %s has %d problems:\n%w", clusterID, len(problems),
 			errors.Join(problems[:min(len(problems), maxSeriesProblemCount)]...))
@@ -71,7 +85,7 @@ func (r *Repository) readSeriesEntries(ctx context.Context, directory, clusterID
 	var entries []seriesEntry
 	for suffix, kind := range map[string]string{manifestSuffix: manifestKind, failureSuffix: failureKind, deletionSuffix: deletionKind} {
 		for _, id := range idsBySuffix[suffix] {
-			if formatEnvelopeName(kind, id) == directory+id+suffix {
+			if (kind == deletionKind) == (directory == deletionPrefix) {
 				entries = append(entries, seriesEntry{kind: kind, link: Link{ID: id}})
 			}
 		}
@@ -84,23 +98,56 @@ func (r *Repository) readSeriesEntries(ctx context.Context, directory, clusterID
 }
 
 func (r *Repository) readSeriesEntry(ctx context.Context, entry *seriesEntry) {
+	id := entry.link.ID
 	switch entry.kind {
 	case manifestKind:
-		manifest, err := r.loadManifest(ctx, entry.link.ID)
-		entry.link.Hash, entry.predecessor, entry.err = manifest.storedHash, manifest.Predecessor, err
+		manifest, err := r.loadManifest(ctx, id)
+		entry.link.Hash, entry.predecessor, entry.err = manifest.GetLink().Hash, manifest.Predecessor, err
 	case deletionKind:
 		var deletion Deletion
-		_, entry.err = r.readEnvelope(ctx, deletionKind, entry.link.ID, &deletion)
+		_, entry.err = r.readEnvelope(ctx, deletionKind, getClusterID(id), Deletion{ID: id}.getObjectName(), &deletion)
 		entry.link.Hash, entry.predecessor = deletion.ManifestHash, deletion.Predecessor
 	default:
-		_, entry.err = r.readEnvelope(ctx, failureKind, entry.link.ID, new(failureRecord))
+		_, entry.err = r.readEnvelope(ctx, failureKind, getClusterID(id), failureRecord{ID: id}.getObjectName(), new(failureRecord))
 	}
 }
 
-// checkSeries checks the links between entries, which are ordered by attempt number.
-func checkSeries(entries []seriesEntry) (report SeriesReport, problems []error) {
+// readFailureEntries returns the numbered failure records of a cluster, oldest first for each snapshot.
+func (r *Repository) readFailureEntries(ctx context.Context, clusterID string) ([]seriesEntry, error) {
+	var names []string
+	err := r.driver.List(ctx, failurePrefix+clusterID+"-", func(name string, _ int64) error {
+		if !strings.HasSuffix(name, ".tmp") {
+			names = append(names, name)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	entries := make([]seriesEntry, len(names))
+	err = runParallel(ctx, len(names), func(ctx context.Context, index int) error {
+		var record failureRecord
+		_, err := r.readEnvelope(ctx, failureKind, clusterID, names[index], &record)
+		entries[index] = seriesEntry{kind: failureKind, link: Link{ID: record.ID}, isRepaired: record.IsRepaired, err: err}
+		return nil
+	})
+	return slices.DeleteFunc(entries, func(entry seriesEntry) bool { return errors.Is(entry.err, ErrNotFound) }), err
+}
+
+// checkSeries checks the links between entries, which are ordered by attempt number, and from history to them.
+func checkSeries(entries []seriesEntry, history History) (report SeriesReport, problems []error) {
+	report.History = history.Head.History
 	// A zero hash stands for a snapshot that is accounted for, but whose hash is unknown.
-	hashes := make(map[string]Hash)
+	hashes, isFailed, isDeleted := make(map[string]Hash), make(map[string]bool), make(map[string]bool)
+	checkLink := func(link Link, referrer string) {
+		if hash, isPresent := hashes[link.ID]; !isPresent {
+			problems = append(problems, fmt.Errorf("snapshot %s, %s, is missing and has no deletion record: %w", link.ID, referrer, ErrNotFound))
+			hashes[link.ID] = Hash{}
+		} else if hash != (Hash{}) && hash != link.Hash {
+			problems = append(problems, fmt.Errorf("snapshot %s, %s, has hash %s, expected %s: %w", link.ID, referrer, hash, link.Hash, base.ErrCorrupt))
+		}
+	}
 	for _, entry := range entries {
 		id := entry.link.ID
 		if entry.err != nil {
@@ -108,29 +155,35 @@ func checkSeries(entries []seriesEntry) (report SeriesReport, problems []error) 
 			hashes[id] = Hash{}
 			continue
 		}
-		switch entry.kind {
-		case failureKind:
-			report.FailedCount++
+		if entry.kind == failureKind {
+			isFailed[id] = !entry.isRepaired
 			continue
-		case manifestKind:
-			report.ManifestCount++
-		default:
-			report.DeletedCount++
 		}
+		isDeleted[id] = entry.kind == deletionKind
 		if entry.link.Hash == (Hash{}) {
 			report.UnlinkedIDs = append(report.UnlinkedIDs, id)
 		}
-		// An interrupted deletion leaves both entries. The manifest comes first and has priority.
+		// A snapshot has both entries until it is collected. The manifest comes first and has priority.
 		if _, isPresent := hashes[id]; !isPresent {
 			hashes[id], report.Newest = entry.link.Hash, entry.link
 		}
-		if entry.predecessor == (Link{}) {
+		if entry.predecessor != (Link{}) {
+			checkLink(entry.predecessor, "the predecessor of "+id)
+		}
+	}
+	for _, event := range history.Events[:len(history.Events)-history.unpublishedCount] {
+		if event.Kind == EventSnapshot {
+			checkLink(event.Snapshot, "which the history names")
+		}
+	}
+	for id, isDeleted := range isDeleted {
+		if isDeleted {
+			report.DeletedCount++
 			continue
 		}
-		if hash, isPresent := hashes[entry.predecessor.ID]; !isPresent {
-			problems = append(problems, fmt.Errorf("snapshot %s, the predecessor of %s, is missing and has no deletion record: %w", entry.predecessor.ID, id, ErrNotFound))
-		} else if hash != (Hash{}) && hash != entry.predecessor.Hash {
-			problems = append(problems, fmt.Errorf("snapshot %s has hash %s, but its successor %s expects %s: %w", entry.predecessor.ID, hash, id, entry.predecessor.Hash, base.ErrCorrupt))
+		report.ManifestCount++
+		if isFailed[id] {
+			report.FailedCount++
 		}
 	}
 	return report, problems

@@ -18,7 +18,7 @@ const (
 
 // Pack describes an object that holds the pieces written by one PackWriter.
 type Pack struct {
-	// SnapshotID is the attempt that wrote the pack.
+	// SnapshotID is the attempt or upload job that wrote the pack.
 	SnapshotID string `json:"snapshot_id"`
 	Name       string `json:"name"`
 	// Size and Checksum (CRC-32C) cover the stored bytes, so that a scrub needs no decryption key.
@@ -26,13 +26,15 @@ type Pack struct {
 	Checksum uint32 `json:"checksum"`
 	// KeyID identifies the recipients of an encrypted pack. It is empty for a plaintext pack.
 	KeyID string `json:"key_id,omitempty"`
+	// HeaderBytes is the length of the age header and nonce of an encrypted pack.
+	HeaderBytes int64 `json:"header_bytes,omitempty"`
 }
 
 // GetPath returns the name of the pack relative to the repository.
 func (p Pack) GetPath() string { return dataPrefix + p.SnapshotID + "/" + p.Name }
 
-// Piece describes the sorted records of one shard at one Raft index: all of them if it is the first
-// piece of a chain, and otherwise those that differ from the earlier pieces.
+// Piece describes the sorted records of one shard at AppliedIndex: a value or a tombstone for each
+// key that an entry in (AfterIndex, AppliedIndex] touched. A base has AfterIndex 0, and all records.
 type Piece struct {
 	Pack Pack `json:"pack"`
 	// Offset and Length locate the piece in the plaintext of the pack. The root is its last
@@ -41,7 +43,11 @@ type Piece struct {
 	Length     int64 `json:"length"`
 	RootLength int64 `json:"root_length"`
 	RootHash   Hash  `json:"root_hash"`
+	// Checksum covers the stored bytes that reading the piece needs. It is 0 in format 1.
+	Checksum uint32 `json:"checksum,omitempty"`
 
+	// AfterIndex is 0 for every piece in format 1.
+	AfterIndex   uint64 `json:"after_index,omitempty"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// RecordCount includes tombstones. LogicalBytes is the total length of the keys and values.
 	RecordCount  int64 `json:"record_count"`
@@ -49,14 +55,18 @@ type Piece struct {
 	// LiveBytes is the exporter's estimate of the shard's logical size at AppliedIndex. It decides when
 	// a chain is replaced by a full piece; readers ignore it.
 	LiveBytes int64 `json:"live_bytes"`
+	// WriteTimeSeconds is a Unix time that the exporter sets for the same purpose.
+	WriteTimeSeconds int64 `json:"write_time_seconds,omitempty"`
 	// MemoryBytes is the decompressed size of the root plus that of the largest block.
 	MemoryBytes int64 `json:"memory_bytes"`
 }
 
-// Shard describes one shard at the cut of a snapshot.
+// Shard describes one shard at a cut.
 type Shard struct {
-	ID           base.ShardID `json:"id"`
-	AppliedIndex uint64       `json:"applied_index"`
+	ID base.ShardID `json:"id"`
+	// Pieces has every change in (AfterIndex, AppliedIndex]. AfterIndex is 0 for a whole chain.
+	AfterIndex   uint64 `json:"after_index,omitempty"`
+	AppliedIndex uint64 `json:"applied_index"`
 	// Node led the shard in Term.
 	Term uint64      `json:"term"`
 	Node base.NodeID `json:"node"`

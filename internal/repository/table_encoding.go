@@ -36,11 +36,6 @@ type tableReference struct {
 
 func (t tableReference) getPath() string { return dataPrefix + t.snapshotID + "/" + ShardTableName }
 
-// EncodeShards returns shards in the format of a shard table. They need not cover a cluster.
-func EncodeShards(shards []Shard) []byte {
-	return encodeTable(shardTable{shards: shards, inheritedCounts: make([]int, len(shards))})
-}
-
 func encodeTable(table shardTable) []byte {
 	data := base.AppendUvarints(nil, shardTableVersion, uint64(len(table.bases)))
 	for _, reference := range table.bases {
@@ -69,9 +64,6 @@ func encodeTable(table shardTable) []byte {
 	return appendCompressed(nil, data)
 }
 
-// DecodeShards is the inverse of EncodeShards. It checks all names and bounds.
-func DecodeShards(encoded []byte) ([]Shard, error) { return new(tableDecoder).decodeShards(encoded) }
-
 func decodeTable(encoded []byte) (shardTable, error) { return new(tableDecoder).decodeTable(encoded) }
 
 // tableDecoder reuses its buffers for the next table. No result refers to them.
@@ -79,14 +71,6 @@ type tableDecoder struct {
 	data  []byte
 	packs []Pack
 	ids   idSet
-}
-
-func (t *tableDecoder) decodeShards(encoded []byte) ([]Shard, error) {
-	table, err := t.decodeTable(encoded)
-	if err == nil && len(table.bases) > 0 {
-		return nil, fmt.Errorf("shard list refers to %d base tables, expected none: %w", len(table.bases), base.ErrCorrupt)
-	}
-	return table.shards, err
 }
 
 func (t *tableDecoder) decodeTable(encoded []byte) (table shardTable, err error) {
@@ -193,17 +177,7 @@ func decodeShard(decoder *base.Decoder, packs []Pack) (shard Shard, inheritedCou
 		if decoder.Err() != nil {
 			break
 		}
-		piece := Piece{Pack: packs[packIndex]}
-		piece.Offset = readBounded(decoder, "piece offset", piece.Pack.Size)
-		piece.Length = readBounded(decoder, "piece length", piece.Pack.Size-piece.Offset)
-		piece.RootLength = readBounded(decoder, "root length", piece.Length)
-		piece.AppliedIndex = decoder.ReadUvarint()
-		piece.RecordCount = readBounded(decoder, "record count", maxPackBytes)
-		piece.LogicalBytes = readBounded(decoder, "logical bytes", maxPackBytes)
-		piece.LiveBytes = readBounded(decoder, "live bytes", maxPackBytes)
-		piece.MemoryBytes = readBounded(decoder, "memory bytes", maxChainMemoryBytes)
-		piece.RootHash = *readHash(decoder)
-		shard.Pieces = append(shard.Pieces, piece)
+		shard.Pieces = append(shard.Pieces, decodePiece(decoder, packs[packIndex]))
 	}
 	return shard, inheritedCount
 }

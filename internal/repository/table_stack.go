@@ -23,28 +23,6 @@ type tableStack struct {
 	depths []int
 }
 
-// ReadShards returns the shards of manifest, ordered by id, with their whole chains.
-func (r *Repository) ReadShards(ctx context.Context, manifest Manifest) ([]Shard, error) {
-	stack, err := r.readTableStack(ctx, manifest)
-	return stack.shards, err
-}
-
-// ListReferences returns all objects that manifest needs: its packs and its shard tables.
-func (r *Repository) ListReferences(ctx context.Context, manifest Manifest) ([]Object, error) {
-	stack, err := r.readTableStack(ctx, manifest)
-	if err != nil {
-		return nil, err
-	}
-	var objects []Object
-	for _, reference := range stack.references {
-		objects = append(objects, Object{reference.snapshotID, ShardTableName, reference.size})
-	}
-	for _, pack := range ListPacks(stack.shards) {
-		objects = append(objects, Object{pack.SnapshotID, pack.Name, pack.Size})
-	}
-	return objects, nil
-}
-
 func (r *Repository) readTableStack(ctx context.Context, manifest Manifest) (tableStack, error) {
 	if err := manifest.validate(); err != nil {
 		return tableStack{}, err

@@ -2,7 +2,6 @@ package repository
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -109,35 +108,6 @@ func TestIncrementalTablesAreSmallAndNeedOnlyTheirReferences(t *testing.T) {
 	t.Logf("bytes per shard and snapshot: %d incremental, %d full", tableBytes/200/64, fullTableBytes/200/64)
 	if tableBytes*6 > fullTableBytes {
 		t.Errorf("incremental tables have %d bytes, expected under a sixth of %d", tableBytes, fullTableBytes)
-	}
-}
-
-func TestLostBaseTableIsDamageAndIsNotBuiltOn(t *testing.T) {
-	source := mustOpen(t, t.TempDir(), Options{})
-	manifests := publishSeries(t, source, "c", 1)
-	shards, err := source.ReadShards(t.Context(), manifests[0])
-	mustSucceed(t, err)
-	summary, err := source.ReadSummary(t.Context(), manifests[0])
-	mustSucceed(t, err)
-	publishIncrement := func() {
-		manifest := Manifest{ID: FormatID("c", uint64(len(manifests)+1)), ShardCount: 1, Predecessor: summary.Manifest.GetLink()}
-		if !source.CanBuildOn(t.Context(), summary) {
-			summary = nil
-		}
-		draft, err := NewDraft(manifest, encodeDescriptors(shards), summary)
-		mustSucceed(t, err)
-		mustSucceed(t, source.Stage(t.Context(), draft))
-		mustSucceed(t, source.Publish(t.Context(), draft.Manifest))
-		manifests, summary = append(manifests, draft.Manifest), draft.Summary
-	}
-	publishIncrement()
-	mustSucceed(t, source.DeleteObject(t.Context(), "c-000001", ShardTableName))
-	if _, err := source.ReadShards(t.Context(), manifests[1]); !errors.Is(err, ErrNotFound) {
-		t.Errorf("error without the base table = %v, expected ErrNotFound", err)
-	}
-	publishIncrement()
-	if read, err := source.ReadShards(t.Context(), manifests[2]); err != nil || !reflect.DeepEqual(read, shards) {
-		t.Errorf("shards after the loss = %+v with error %v, expected %+v", read, err, shards)
 	}
 }
 

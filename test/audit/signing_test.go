@@ -72,7 +72,7 @@ func TestPublicKeyDetectsTampering(t *testing.T) {
 		"extended pack":           {map[string][]byte{packs[0]: append(bytes.Clone(files[packs[0]]), 0)}, "expected size", false},
 		"removed pack":            {map[string][]byte{packs[0]: nil}, packs[0], false},
 		"older shard table":       {map[string][]byte{tablePath: files["data/"+ids[2]+"/shards"]}, "checksum mismatch", false},
-		"older manifest":          {map[string][]byte{manifestPath: files["snapshots/"+ids[2]+".manifest"]}, "is for snapshot", false},
+		"older manifest":          {map[string][]byte{manifestPath: files["snapshots/"+ids[2]+".manifest"]}, "is a copy of", false},
 		"forged manifest":         {map[string][]byte{manifestPath: forged}, "forged", true},
 		"removed snapshot":        {map[string][]byte{"snapshots/" + ids[2] + ".manifest": nil}, ids[2] + ", the predecessor", true},
 		"removed deletion record": {map[string][]byte{"deletions/" + ids[1] + ".deleted": nil}, ids[1] + ", the predecessor", true},

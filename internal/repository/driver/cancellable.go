@@ -79,8 +79,12 @@ func (c cancellable) ReadAt(ctx context.Context, name string, buffer []byte, off
 	return runBlocking(ctx, func() (int, error) { return c.Driver.ReadAt(ctx, name, buffer, offset) }, nil)
 }
 
-func (c cancellable) Delete(ctx context.Context, name string) error {
-	return runBlockingAction(ctx, func() error { return c.Driver.Delete(ctx, name) })
+func (c cancellable) Delete(ctx context.Context, name string) (bool, error) {
+	return runBlocking(ctx, func() (bool, error) { return c.Driver.Delete(ctx, name) }, nil)
+}
+
+func (c cancellable) FindFirst(ctx context.Context, directory string, isAccepted func(string) bool) (string, error) {
+	return runBlocking(ctx, func() (string, error) { return c.Driver.FindFirst(ctx, directory, isAccepted) }, nil)
 }
 
 // List calls visit in the caller's goroutine, so visit never runs after List has returned.

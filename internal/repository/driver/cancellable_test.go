@@ -17,7 +17,7 @@ func (h hungStore) ReadAt(context.Context, string, []byte, int64) (int, error) {
 	<-h.resume
 	return 0, nil
 }
-func (h hungStore) Delete(context.Context, string) error           { <-h.resume; return nil }
+func (h hungStore) Delete(context.Context, string) (bool, error)   { <-h.resume; return true, nil }
 func (h hungStore) Create(context.Context, string) (Writer, error) { return h, nil }
 func (h hungStore) Write([]byte) (int, error)                      { <-h.resume; return 0, nil }
 func (h hungStore) Commit() error                                  { <-h.resume; return nil }
@@ -34,7 +34,7 @@ func TestHungFileSystemDoesNotBlockCallers(t *testing.T) {
 	for name, call := range map[string]func(context.Context) error{
 		"write":  func(ctx context.Context) error { return WriteObject(ctx, store, "a", nil) },
 		"read":   func(ctx context.Context) error { _, err := store.ReadAt(ctx, "a", nil, 0); return err },
-		"delete": func(ctx context.Context) error { return store.Delete(ctx, "a") },
+		"delete": func(ctx context.Context) error { _, err := store.Delete(ctx, "a"); return err },
 		"list": func(ctx context.Context) error {
 			return store.List(ctx, "", func(string, int64) error { t.Error("visit ran after List returned"); return nil })
 		},

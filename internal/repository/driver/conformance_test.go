@@ -24,6 +24,7 @@ func runConformanceSuite(t *testing.T, openStore func(t *testing.T) driver.Drive
 		"UncommittedIsInvisible":   testUncommittedIsInvisible,
 		"CancelledIsNotCommitted":  testCancelledIsNotCommitted,
 		"ListsByPrefixAcrossPages": testListsByPrefixAcrossPages,
+		"FindsFirstAcceptedName":   testFindsFirstAcceptedName,
 		"DeleteIsIdempotent":       testDeleteIsIdempotent,
 		"StoresLargeObject":        testStoresLargeObject,
 	} {
@@ -194,8 +195,8 @@ func testDeleteIsIdempotent(t *testing.T, store driver.Driver) {
 	for _, name := range []string{"a/b/first", "a/b/second"} {
 		mustSucceed(t, driver.WriteObject(t.Context(), store, name, []byte(name)))
 	}
-	mustSucceed(t, store.Delete(t.Context(), "a/b/first"))
-	mustSucceed(t, store.Delete(t.Context(), "a/b/first"))
+	mustSucceed(t, deleteObject(t, store, "a/b/first"))
+	mustSucceed(t, deleteObject(t, store, "a/b/first"))
 	expectAbsent(t, store, "a/b/first")
 	expectObject(t, store, "a/b/second", []byte("a/b/second"))
 }
@@ -207,5 +208,25 @@ func testStoresLargeObject(t *testing.T, store driver.Driver) {
 	buffer, offset := make([]byte, 1<<20), int64(8<<20-100)
 	if count, err := store.ReadAt(t.Context(), "a/large", buffer, offset); err != nil || !bytes.Equal(buffer[:count], data[offset:offset+1<<20]) {
 		t.Fatalf("read across a part boundary returned %d wrong bytes and error %v", count, err)
+	}
+}
+
+func deleteObject(t *testing.T, store driver.Driver, name string) error {
+	_, err := store.Delete(t.Context(), name)
+	return err
+}
+
+func testFindsFirstAcceptedName(t *testing.T, store driver.Driver) {
+	names := []string{"s/0/junk", "s/1/5", "s/1/7", "s/2/0", "r/0/0"}
+	for index := range 20 {
+		names = append(names, fmt.Sprintf("s/1/0.%d", index))
+	}
+	for _, name := range names {
+		mustSucceed(t, driver.WriteObject(t.Context(), store, name, nil))
+	}
+	for directory, expected := range map[string]string{"s/": "s/1/5", "s/2/": "s/2/0", "s/0/": "", "t/": ""} {
+		if first, err := store.FindFirst(t.Context(), directory, func(name string) bool { return len(name) == 5 }); first != expected || err != nil {
+			t.Errorf("first name in %s = %q with error %v, expected %q", directory, first, err, expected)
+		}
 	}
 }

@@ -10,12 +10,14 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 // writebackBytes is the amount of data after which a writer starts writeback. It keeps the final
@@ -113,8 +115,8 @@ func (d directory) List(ctx context.Context, prefix string, visit func(name stri
 	return listFiles(ctx, root, parent, namePrefix, visit)
 }
 
-// listBatchSize bounds the calls of lstat between two pauses. A snapshot lists many directories at once.
-const listBatchSize = 32
+// listBatchSize is the number of names that a listing holds in memory.
+const listBatchSize = 256
 
 // listFiles visits the files below the entries of parent whose names start with namePrefix. parent
 // is empty or ends in a slash. An unreadable directory is an error, never an empty result.
@@ -128,21 +130,28 @@ func listFiles(ctx context.Context, root *os.Root, parent, namePrefix string, vi
 	}
 	defer func() { _ = file.Close() }()
 	for ctx.Err() == nil {
-		entries, err := file.Readdir(listBatchSize)
+		names, err := file.Readdirnames(listBatchSize)
 		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		for index, entry := range entries {
-			pace.YieldProcessor(index)
-			switch name := entry.Name(); {
-			case !strings.HasPrefix(name, namePrefix):
-			case entry.IsDir():
+		for _, name := range names {
+			if !strings.HasPrefix(name, namePrefix) {
+				continue
+			}
+			var status unix.Stat_t
+			err := unix.Fstatat(int(file.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW)
+			switch {
+			case errors.Is(err, fs.ErrNotExist):
+				continue
+			case err != nil:
+				err = fmt.Errorf("list %s in %s: %w", parent+name, root.Name(), err)
+			case status.Mode&unix.S_IFMT == unix.S_IFDIR:
 				err = listFiles(ctx, root, parent+name+"/", "", visit)
 			default:
-				err = visit(parent+name, entry.Size())
+				err = visit(parent+name, status.Size)
 			}
 			if err != nil {
 				return err
@@ -150,6 +159,43 @@ func listFiles(ctx context.Context, root *os.Root, parent, namePrefix string, vi
 		}
 	}
 	return ctx.Err()
+}
+
+// ListHidden visits nothing, since a directory keeps no deleted object.
+func (d directory) ListHidden(context.Context, string, func(string)) error { return nil }
+
+func (d directory) FindFirst(ctx context.Context, parent string, isAccepted func(string) bool) (string, error) {
+	root, err := d.openRoot(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = root.Close() }()
+	return findFirstFile(root, path.Clean(parent), isAccepted)
+}
+
+func findFirstFile(root *os.Root, name string, isAccepted func(string) bool) (string, error) {
+	if isAccepted(name) {
+		return name, nil
+	}
+	file, err := root.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	var children []string
+	if err == nil {
+		children, err = file.Readdirnames(0)
+		_ = file.Close()
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return "", nil
+	}
+	if err != nil {
+		return "", fmt.Errorf("list %s: %w", root.Name(), err)
+	}
+	slices.Sort(children)
+	for _, child := range children {
+		if first, err := findFirstFile(root, name+"/"+child, isAccepted); first != "" || err != nil {
+			return first, err
+		}
+	}
+	return "", nil
 }
 
 // fileWriter writes a temporary file and hard-links it to its name, which fails if the name exists.
@@ -184,6 +230,12 @@ func (w *fileWriter) Commit() error {
 		return err
 	}
 	linkErr := w.root.Link(w.temporaryName, w.name)
+	if linkErr == nil {
+		linkErr = fault.Inject("repository.linked")
+	}
+	if linkErr != nil && w.isLinked() {
+		linkErr = nil
+	}
 	if errors.Is(linkErr, fs.ErrExist) {
 		// The directories are still synced: the first writer may have crashed after its link.
 		linkErr = fmt.Errorf("%s: %w", w.name, ErrExists)
@@ -200,6 +252,14 @@ func (w *fileWriter) Commit() error {
 		}
 	}
 	return linkErr
+}
+
+// isLinked reports whether the name refers to this writer's file. On NFS, link can report a failure
+// after it has succeeded, if the server's reply was lost.
+func (w *fileWriter) isLinked() bool {
+	temporary, temporaryErr := w.root.Lstat(w.temporaryName)
+	final, finalErr := w.root.Lstat(w.name)
+	return temporaryErr == nil && finalErr == nil && os.SameFile(temporary, final)
 }
 
 func (w *fileWriter) Abort() {

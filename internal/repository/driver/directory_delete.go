@@ -26,17 +26,18 @@ const (
 // truncationMutex keeps the steps of concurrent deletions apart.
 var truncationMutex sync.Mutex
 
-func (d directory) Delete(ctx context.Context, name string) error {
+func (d directory) Delete(ctx context.Context, name string) (bool, error) {
 	root, err := d.openRoot(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer func() { _ = root.Close() }()
-	if err := removeFile(ctx, root, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("delete from %s: %w", d.path, err)
+	err = removeFile(ctx, root, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("delete from %s: %w", d.path, err)
 	}
 	removeEmptyParent(root, name)
-	return nil
+	return err == nil, nil
 }
 
 // removeFile durably removes name before it truncates the file, so a crash leaves no partial object.
@@ -49,6 +50,9 @@ func removeFile(ctx context.Context, root *os.Root, name string) error {
 		return err
 	}
 	err := durable.SyncAndClose(root.Open(path.Dir(name)))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil // A concurrent Delete has removed the empty directory.
+	}
 	if err == nil && openErr == nil {
 		truncateInSteps(ctx, file)
 	}

@@ -21,7 +21,7 @@ func TestDeleteTruncatesOnlyAFileWithoutOtherLinks(t *testing.T) {
 			file, err := os.Open(path)
 			mustSucceed(t, err)
 			defer func() { mustSucceed(t, file.Close()) }()
-			mustSucceed(t, store.Delete(t.Context(), "object"))
+			mustSucceed(t, deleteObject(t, store, "object"))
 			info, err := file.Stat()
 			mustSucceed(t, err)
 			if isLinked && info.Size() != objectBytes || !isLinked && info.Size() > stepBytes {

@@ -20,7 +20,7 @@ func TestAbsentDirectoryIsNotLoss(t *testing.T) {
 	store := mustOpen(t, filepath.Join(t.TempDir(), "unmounted"))
 	_, readErr := store.ReadAt(t.Context(), "a/object", make([]byte, 1), 0)
 	listErr := store.List(t.Context(), "", func(string, int64) error { return nil })
-	for _, err := range []error{readErr, listErr, store.Delete(t.Context(), "a/object")} {
+	for _, err := range []error{readErr, listErr, deleteObject(t, store, "a/object")} {
 		if !errors.Is(err, driver.ErrNoDirectory) || errors.Is(err, driver.ErrNotFound) {
 			t.Errorf("error = %v, expected ErrNoDirectory and not ErrNotFound", err)
 		}
@@ -42,7 +42,7 @@ func TestDirectoryFilesArePrivateAndEmptyDirectoriesAreRemoved(t *testing.T) {
 	mustSucceed(t, err)
 	defer writer.Abort()
 	for name := range listSizes(t, store, "data/") {
-		mustSucceed(t, store.Delete(t.Context(), name))
+		mustSucceed(t, deleteObject(t, store, name))
 	}
 	if entries, err := os.ReadDir(filepath.Join(path, "data")); err != nil || len(entries) > 0 {
 		t.Fatalf("entries after deleting all objects = %v, %v, expected none", entries, err)
@@ -61,7 +61,7 @@ func TestDirectoryRefusesLinksOutsideAndSpecialFiles(t *testing.T) {
 			t.Errorf("read of %s returned %d bytes, expected an error", name, count)
 		}
 	}
-	if driver.WriteObject(t.Context(), store, "data/new", nil) == nil || store.Delete(t.Context(), "data/file") == nil {
+	if driver.WriteObject(t.Context(), store, "data/new", nil) == nil || deleteObject(t, store, "data/file") == nil {
 		t.Error("a write or a deletion followed a link out of the repository")
 	}
 	if entries, _ := os.ReadDir(outside); len(entries) != 1 {

@@ -4,11 +4,8 @@ package driver
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"net/url"
-	"path/filepath"
-	"strings"
+	"io/fs"
 )
 
 var (
@@ -19,6 +16,10 @@ var (
 	// ErrNoDirectory means that the root directory of a repository does not exist. It may be
 	// unmounted, so this error does not wrap ErrNotFound.
 	ErrNoDirectory = errors.New("repository directory does not exist")
+	// ErrArchived means that the object is in a storage class that cannot be read directly.
+	ErrArchived = errors.New("object is archived")
+	// ErrAccessDenied means that the store refuses the operation to these credentials.
+	ErrAccessDenied = fs.ErrPermission
 )
 
 // Driver is a store of immutable objects with slash-separated names. It is safe for concurrent use.
@@ -32,8 +33,14 @@ type Driver interface {
 	// also visits uncommitted objects, under names that end in ".tmp". An error from visit ends the
 	// listing and is returned.
 	List(ctx context.Context, prefix string, visit func(name string, size int64) error) error
-	// Delete removes an object durably. Deleting an absent object succeeds.
-	Delete(ctx context.Context, name string) error
+	// FindFirst returns the lowest name that starts with directory, which ends in a slash, and that
+	// isAccepted accepts. It returns "" if there is none. Accepted names must have equal lengths.
+	FindFirst(ctx context.Context, directory string, isAccepted func(name string) bool) (string, error)
+	// ListHidden visits the objects under prefix that a versioned bucket keeps behind a delete marker.
+	ListHidden(ctx context.Context, prefix string, visit func(name string)) error
+	// Delete removes an object durably. Deleting an absent object succeeds. isFreed is false if the
+	// store keeps the bytes, as a versioned bucket does, or knows that the object was absent.
+	Delete(ctx context.Context, name string) (isFreed bool, err error)
 	// AbortUploads discards the uncommitted objects that List does not visit, if their names start
 	// with prefix and isSelected accepts them. A process that dies while it writes leaves one.
 	AbortUploads(ctx context.Context, prefix string, isSelected func(name string) bool) error
@@ -49,41 +56,13 @@ type Writer interface {
 	Abort()
 }
 
-// Normalize validates location and returns either an absolute directory path or an s3:// URL.
-func Normalize(location string) (string, error) {
-	if location == "" {
-		return "", errors.New("repository location is empty; expected a directory, a file:// URL or an s3:// URL")
-	}
-	if !strings.Contains(location, "://") {
-		return filepath.Abs(location)
-	}
-	// The errors below omit location, because it could contain credentials.
-	parsed, err := url.Parse(location)
-	if err != nil {
-		return "", errors.New("repository location is not a valid URL")
-	}
-	if parsed.User != nil {
-		return "", errors.New("repository URL contains credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead")
-	}
-	switch parsed.Scheme {
-	case "file":
-		if (parsed.Host != "" && parsed.Host != "localhost") || parsed.Path == "" || parsed.RawQuery != "" || parsed.Fragment != "" {
-			return "", errors.New("repository URL is not of the form file:///absolute/path")
-		}
-		return filepath.Clean(parsed.Path), nil
-	case "s3":
-		return parsed.String(), validateS3URL(parsed)
-	}
-	return "", fmt.Errorf("repository URL has scheme %q, expected file or s3", parsed.Scheme)
-}
-
 // Open returns the driver for location. It does not contact the store.
 func Open(ctx context.Context, location string) (Driver, error) {
 	location, err := Normalize(location)
 	if err != nil {
 		return nil, err
 	}
-	if strings.HasPrefix(location, "s3://") {
+	if IsS3(location) {
 		return openS3(ctx, location)
 	}
 	return newCancellable(directory{path: location}), nil

@@ -6,33 +6,25 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"slices"
 	"strings"
-	"time"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/s3blob" // Registers the s3 scheme.
-	"gocloud.dev/gcerrors"
 )
 
 const (
-	// s3PartBytes and s3PartConcurrency bound the memory of one upload. S3 allows 10,000 parts, so
-	// an object can have 78 GiB.
-	s3PartBytes       = 8 << 20
-	s3PartConcurrency = 3
-	// s3RequestTimeout bounds one read, page or deletion, with the SDK's retries.
-	s3RequestTimeout = time.Minute
-	// s3CleanupTimeout bounds the removal of the parts of an aborted upload.
-	s3CleanupTimeout = 15 * time.Second
-	// s3BodyAttemptCount bounds the requests for one range whose response body is cut short. The SDK
-	// retries only failures that precede the body.
-	s3BodyAttemptCount = 3
 	// s3ConnectionCount bounds the connections of one client, all of which stay open between requests.
 	s3ConnectionCount = 256
+	s3PageSize        = 1000
+	// s3SearchPageSize is the page size of a listing that usually ends at its first object.
+	s3SearchPageSize = 8
 )
 
 // The SDK keeps 10 idle connections, so parallel readers would keep opening new ones and exhaust the
@@ -43,35 +35,12 @@ func init() {
 	awshttp.DefaultHTTPTransportMaxIdleConns = s3ConnectionCount
 }
 
-// s3Parameters lists the query parameters of an s3:// URL. None of them holds a secret, so the URL
-// can appear in logs and in status output.
-var s3Parameters = []string{
-	"accelerate", "anonymous", "disable_https", "dualstack", "endpoint", "fips", "hostname_immutable",
-	"kmskeyid", "prefix", "profile", "region", "request_checksum_calculation",
-	"response_checksum_validation", "s3ForcePathStyle", "ssetype", "use_path_style",
-}
-
-func validateS3URL(location *url.URL) error {
-	query, err := url.ParseQuery(location.RawQuery)
-	if err != nil || location.Host == "" {
-		return errors.New("repository URL is not of the form s3://BUCKET/PREFIX?region=REGION")
-	}
-	for name := range query {
-		if !slices.Contains(s3Parameters, name) {
-			return fmt.Errorf("repository URL has unknown parameter %q, expected one of %s", name, strings.Join(s3Parameters, ", "))
-		}
-	}
-	if strings.Contains(query.Get("endpoint"), "@") {
-		return errors.New("repository endpoint contains credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead")
-	}
-	return nil
-}
-
 type s3Bucket struct {
-	bucket *blob.Bucket
-	// client makes the requests that bucket lacks. It needs bucketName and keyPrefix.
 	client                *s3.Client
+	credentials           *reloadableCredentials
 	bucketName, keyPrefix string
+	encryption            types.ServerSideEncryption
+	kmsKeyID              *string
 }
 
 func openS3(ctx context.Context, location string) (Driver, error) {
@@ -79,10 +48,38 @@ func openS3(ctx context.Context, location string) (Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	query := parsed.Query()
-	if prefix := strings.Trim(strings.Trim(parsed.Path, "/")+"/"+query.Get("prefix"), "/"); prefix != "" {
-		query.Set("prefix", prefix+"/")
+	options, err := loadS3Options(ctx, *parsed)
+	if err != nil {
+		return nil, fmt.Errorf("open repository: %w", err)
 	}
+	s := &s3Bucket{bucketName: parsed.Host, keyPrefix: getKeyPrefix(parsed)}
+	for _, encryption := range s.encryption.Values() {
+		if strings.EqualFold(string(encryption), parsed.Query().Get("ssetype")) {
+			s.encryption = encryption
+		}
+	}
+	if keyID := parsed.Query().Get("kmskeyid"); keyID != "" {
+		s.kmsKeyID = &keyID
+	}
+	// Anonymous access has no provider.
+	if options.Credentials != nil {
+		s.credentials = &reloadableCredentials{location: *parsed, provider: options.Credentials}
+		options.Credentials = s.credentials
+	}
+	options.HTTPClient, options.Retryer, options.RetryMaxAttempts = observedClient{options.HTTPClient}, aws.NopRetryer{}, 0
+	options.APIOptions = append(options.APIOptions, func(stack *middleware.Stack) error {
+		// Google Cloud Storage rewrites Accept-Encoding and then rejects a signature that covers it.
+		// observedClient sets the header after signing.
+		_, _ = stack.Finalize.Remove("DisableAcceptEncodingGzip")
+		return nil
+	})
+	s.client = s3.New(options)
+	return s, nil
+}
+
+// loadS3Options reads the parameters of location, the environment and the SDK's shared files.
+func loadS3Options(ctx context.Context, location url.URL) (s3.Options, error) {
+	query := location.Query()
 	if query.Has("endpoint") && !query.Has("use_path_style") && !query.Has("s3ForcePathStyle") {
 		query.Set("use_path_style", "true")
 	}
@@ -90,22 +87,21 @@ func openS3(ctx context.Context, location string) (Driver, error) {
 		// Ranged responses carry no checksum, which the SDK would log. The format has its own.
 		query.Set("response_checksum_validation", "when_required")
 	}
-	parsed.Path, parsed.RawQuery = "", query.Encode()
-	bucket, err := blob.OpenBucket(ctx, parsed.String())
+	location.Path, location.RawQuery = "", query.Encode()
+	bucket, err := blob.OpenBucket(ctx, location.String())
 	if err != nil {
-		return nil, fmt.Errorf("open repository: %w", err)
+		return s3.Options{}, err
 	}
-	// s3blob has no option for the HTTP client, and documents changing the exposed client instead.
 	var client *s3.Client
 	bucket.As(&client)
-	*client = *s3.New(client.Options(), func(options *s3.Options) { options.HTTPClient = pacedClient{options.HTTPClient} })
-	return s3Bucket{bucket: bucket, client: client, bucketName: parsed.Host, keyPrefix: query.Get("prefix")}, nil
+	return client.Options(), bucket.Close()
 }
 
-func (s s3Bucket) Close() error { return s.bucket.Close() }
+func (s *s3Bucket) Close() error { return nil }
 
-// getS3ErrorCode returns the error code that the server sent. gcerrors.NotFound is not enough to
-// conclude that an object is lost: it also covers a missing bucket, a redirect and an archived object.
+func (s *s3Bucket) getKey(name string) *string { return new(s.keyPrefix + name) }
+
+// getS3ErrorCode returns the error code that the server sent, or "".
 func getS3ErrorCode(err error) string {
 	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
 		return apiError.ErrorCode()
@@ -113,164 +109,178 @@ func getS3ErrorCode(err error) string {
 	return ""
 }
 
-func (s s3Bucket) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (count int, err error) {
-	for range s3BodyAttemptCount {
-		var isBodyError bool
-		if count, isBodyError, err = s.readRange(ctx, name, buffer, offset); !isBodyError {
-			break
-		}
+// translateS3Error adds name to a non-nil err. Only NoSuchKey means that an object is lost: status 404
+// also stands for a missing bucket.
+func translateS3Error(name string, err error) error {
+	if err == nil {
+		return nil
 	}
 	switch getS3ErrorCode(err) {
 	case "NoSuchKey":
-		return 0, fmt.Errorf("%s: %w", name, ErrNotFound)
-	case "InvalidRange":
+		err = ErrNotFound
+	case "PreconditionFailed":
+		err = ErrExists
+	case "InvalidObjectState":
+		err = fmt.Errorf("%w (InvalidObjectState); restore it, and exempt the repository from the lifecycle rule", ErrArchived)
+	case "AccessDenied":
+		err = fmt.Errorf("%w: %w", ErrAccessDenied, err)
+	}
+	return fmt.Errorf("%s: %w", name, err)
+}
+
+func (s *s3Bucket) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(max(len(buffer), 1))-1)
+	var bufferMutex sync.Mutex
+	count, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (int, error) {
+		output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucketName, Key: s.getKey(name), Range: &byteRange})
+		if err != nil {
+			return 0, err
+		}
+		defer func() { _ = output.Body.Close() }()
+		length, err := getBodyLength(output, offset)
+		if err != nil {
+			return 0, err
+		}
+		// Parallel tries write the same bytes, so it does not matter how far the loser gets.
+		bufferMutex.Lock()
+		defer bufferMutex.Unlock()
+		count, err := io.ReadFull(output.Body, buffer[:min(int64(len(buffer)), length)])
+		if err != nil {
+			return 0, fmt.Errorf("%w at offset %d: %w", errIncompleteBody, offset, err)
+		}
+		// A chunked body ends after its last byte, and its connection is reused only if that end is read.
+		_, _ = output.Body.Read(make([]byte, 1))
+		return count, nil
+	})
+	if getS3ErrorCode(err) == "InvalidRange" {
 		return 0, nil
 	}
-	return count, err
+	return count, translateS3Error(name, err)
 }
 
-func (s s3Bucket) readRange(ctx context.Context, name string, buffer []byte, offset int64) (count int, isBodyError bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, s3RequestTimeout)
-	defer cancel()
-	reader, err := s.bucket.NewRangeReader(ctx, name, offset, int64(len(buffer)), nil)
-	if err != nil {
-		return 0, false, err
+// getBodyLength returns the length of the response to a request for the bytes from offset.
+func getBodyLength(output *s3.GetObjectOutput, offset int64) (int64, error) {
+	if output.ContentRange == nil && output.ContentLength != nil && (offset == 0 || *output.ContentLength == 0) {
+		return *output.ContentLength, nil
 	}
-	defer func() { _ = reader.Close() }()
-	count, err = io.ReadFull(reader, buffer[:max(0, min(int64(len(buffer)), reader.Size()-offset))])
-	if err != nil {
-		return 0, true, fmt.Errorf("read %s at offset %d: %w", name, offset, err)
+	var first, last int64
+	if _, err := fmt.Sscanf(aws.ToString(output.ContentRange), "bytes %d-%d/", &first, &last); err != nil || first != offset {
+		return 0, fmt.Errorf("response has the Content-Range %.100q, expected one from byte %d", aws.ToString(output.ContentRange), offset)
 	}
-	// A chunked body ends after its last byte, and its connection is reused only if that end is read.
-	_, _ = reader.Read(make([]byte, 1))
-	return count, false, nil
+	return max(0, last-first+1), nil
 }
 
-func (s s3Bucket) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
-	for token := blob.FirstPageToken; len(token) > 0; {
-		pageContext, cancel := context.WithTimeout(ctx, s3RequestTimeout)
-		page, nextToken, err := s.bucket.ListPage(pageContext, token, 1000, &blob.ListOptions{Prefix: prefix})
-		cancel()
+func (s *s3Bucket) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+	return s.listPages(ctx, prefix, s3PageSize, visit)
+}
+
+func (s *s3Bucket) listPages(ctx context.Context, prefix string, pageSize int32, visit func(name string, size int64) error) error {
+	var token *string
+	for {
+		page, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (*s3.ListObjectsV2Output, error) {
+			return s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucketName, Prefix: s.getKey(prefix), MaxKeys: &pageSize, ContinuationToken: token})
+		})
 		if err != nil {
-			return err
+			return translateS3Error("list "+prefix, err)
 		}
-		for _, object := range page {
-			if err := visit(object.Key, object.Size); err != nil {
+		for _, object := range page.Contents {
+			if err := visit(strings.TrimPrefix(aws.ToString(object.Key), s.keyPrefix), aws.ToInt64(object.Size)); err != nil {
 				return err
 			}
 		}
-		token = nextToken
+		// A page can be empty and still have a successor.
+		token = page.NextContinuationToken
+		if aws.ToString(token) == "" {
+			return nil
+		}
 	}
-	return nil
 }
 
-func (s s3Bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, s3RequestTimeout)
-	defer cancel()
-	if err := s.bucket.Delete(ctx, name); gcerrors.Code(err) != gcerrors.NotFound {
-		return err
+func (s *s3Bucket) FindFirst(ctx context.Context, directory string, isAccepted func(string) bool) (first string, err error) {
+	err = s.listPages(ctx, directory, s3SearchPageSize, func(name string, _ int64) error {
+		if !isAccepted(name) {
+			return nil
+		}
+		first = name
+		return io.EOF
+	})
+	if first != "" {
+		return first, nil
 	}
-	return nil
+	return "", err
+}
+
+func (s *s3Bucket) ListHidden(ctx context.Context, prefix string, visit func(name string)) error {
+	var keyMarker, versionMarker *string
+	for {
+		page, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (*s3.ListObjectVersionsOutput, error) {
+			return s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: &s.bucketName, Prefix: s.getKey(prefix), KeyMarker: keyMarker, VersionIdMarker: versionMarker})
+		})
+		if getS3ErrorCode(err) == "NotImplemented" {
+			return nil
+		}
+		if err != nil {
+			return translateS3Error("list the versions of "+prefix, err)
+		}
+		for _, marker := range page.DeleteMarkers {
+			if aws.ToBool(marker.IsLatest) {
+				visit(strings.TrimPrefix(aws.ToString(marker.Key), s.keyPrefix))
+			}
+		}
+		keyMarker, versionMarker = page.NextKeyMarker, page.NextVersionIdMarker
+		if !aws.ToBool(page.IsTruncated) || keyMarker == nil {
+			return nil
+		}
+	}
+}
+
+func (s *s3Bucket) Delete(ctx context.Context, name string) (bool, error) {
+	output, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (*s3.DeleteObjectOutput, error) {
+		return s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucketName, Key: s.getKey(name)})
+	})
+	// Google Cloud Storage reports an absent object.
+	if getS3ErrorCode(err) == "NoSuchKey" {
+		return false, nil
+	}
+	return err == nil && !aws.ToBool(output.DeleteMarker), translateS3Error("delete "+name, err)
 }
 
 // AbortUploads does nothing if the credentials or the server cannot list or abort multipart uploads.
 // Their parts are then left to a lifecycle rule, and do not keep objects from being deleted.
-func (s s3Bucket) AbortUploads(ctx context.Context, prefix string, isSelected func(name string) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, s3RequestTimeout)
-	defer cancel()
-	err := s.abortUploads(ctx, prefix, isSelected)
+func (s *s3Bucket) AbortUploads(ctx context.Context, prefix string, isSelected func(name string) bool) error {
+	err := s.abortUploads(ctx, prefix, func(name, _ string) bool { return isSelected(name) })
 	if code := getS3ErrorCode(err); code == "AccessDenied" || code == "NotImplemented" {
 		return nil
 	}
 	return err
 }
 
-func (s s3Bucket) abortUploads(ctx context.Context, prefix string, isSelected func(name string) bool) error {
-	pages := s3.NewListMultipartUploadsPaginator(s.client, &s3.ListMultipartUploadsInput{Bucket: &s.bucketName, Prefix: new(s.keyPrefix + prefix)})
+func (s *s3Bucket) abortUploads(ctx context.Context, prefix string, isSelected func(name, uploadID string) bool) error {
+	pages := s3.NewListMultipartUploadsPaginator(s.client, &s3.ListMultipartUploadsInput{Bucket: &s.bucketName, Prefix: s.getKey(prefix)})
 	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+		page, _, err := runRequest(ctx, s, sequential, func(ctx context.Context) (*s3.ListMultipartUploadsOutput, error) { return pages.NextPage(ctx) })
 		if err != nil {
 			return fmt.Errorf("list multipart uploads: %w", err)
 		}
 		for _, upload := range page.Uploads {
-			if name, isOwn := strings.CutPrefix(aws.ToString(upload.Key), s.keyPrefix); isOwn && strings.HasPrefix(name, prefix) && isSelected(name) {
-				_, err := s.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &s.bucketName, Key: upload.Key, UploadId: upload.UploadId})
-				if err != nil && getS3ErrorCode(err) != "NoSuchUpload" {
-					return fmt.Errorf("abort the upload of %s: %w", name, err)
-				}
+			name, isOwn := strings.CutPrefix(aws.ToString(upload.Key), s.keyPrefix)
+			if !isOwn || !strings.HasPrefix(name, prefix) || !isSelected(name, aws.ToString(upload.UploadId)) {
+				continue
+			}
+			if err := s.abortUpload(ctx, name, upload.UploadId); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-// Create streams the object through a pipe. An upload ends early through an error on that pipe, not
-// through its context: the SDK removes the parts of a failed multipart upload with the same context,
-// so cancelling it would leave the parts in the bucket, where no listing of objects shows them.
-func (s s3Bucket) Create(ctx context.Context, name string) (Writer, error) {
-	reader, pipe := io.Pipe()
-	ctx, cancel := context.WithCancel(ctx)
-	writer := &s3Writer{ctx: ctx, cancel: cancel, name: name, pipe: pipe, done: make(chan struct{})}
-	uploadContext, cancelUpload := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() {
-		defer cancelUpload()
-		_ = pipe.CloseWithError(ctx.Err())
-		select {
-		case <-writer.done:
-		case <-time.After(s3CleanupTimeout):
-		}
+func (s *s3Bucket) abortUpload(ctx context.Context, name string, uploadID *string) error {
+	_, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (*s3.AbortMultipartUploadOutput, error) {
+		return s.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &s.bucketName, Key: s.getKey(name), UploadId: uploadID})
 	})
-	go func() {
-		writer.err = s.bucket.Upload(uploadContext, name, reader, &blob.WriterOptions{
-			ContentType:    "application/octet-stream",
-			IfNotExist:     true,
-			BufferSize:     s3PartBytes,
-			MaxConcurrency: s3PartConcurrency,
-		})
-		if getS3ErrorCode(writer.err) == "PreconditionFailed" {
-			writer.err = fmt.Errorf("%s: %w", name, ErrExists)
-		}
-		_ = reader.CloseWithError(writer.err)
-		close(writer.done)
-	}()
-	return writer, nil
-}
-
-type s3Writer struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	name   string
-	pipe   *io.PipeWriter
-	// err is the result of the upload, once done is closed.
-	done chan struct{}
-	err  error
-}
-
-func (w *s3Writer) Write(data []byte) (int, error) {
-	count, err := w.pipe.Write(data)
-	if err != nil && w.ctx.Err() != nil {
-		err = fmt.Errorf("upload %s: %w", w.name, w.ctx.Err())
+	if err != nil && getS3ErrorCode(err) != "NoSuchUpload" {
+		return fmt.Errorf("abort the upload of %s: %w", name, err)
 	}
-	return count, err
-}
-
-func (w *s3Writer) Commit() error {
-	defer w.cancel()
-	if w.ctx.Err() == nil {
-		_ = w.pipe.Close()
-		select {
-		case <-w.done:
-			return w.err
-		case <-w.ctx.Done():
-		}
-	}
-	return fmt.Errorf("upload %s: %w", w.name, w.ctx.Err())
-}
-
-func (w *s3Writer) Abort() {
-	w.cancel()
-	select {
-	case <-w.done:
-	case <-time.After(abortTimeout):
-	}
+	return nil
 }

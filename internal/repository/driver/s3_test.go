@@ -73,7 +73,7 @@ func TestS3(t *testing.T) {
 		if sizes := listSizes(t, store, "a/"); len(sizes) != 2 {
 			t.Errorf("objects = %v, expected 2", sizes)
 		}
-		mustSucceed(t, store.Delete(t.Context(), "a/small"))
+		mustSucceed(t, deleteObject(t, store, "a/small"))
 		expectAbsent(t, store, "a/small")
 	})
 	t.Run("ReadOnlyCredentials", func(t *testing.T) {
@@ -81,7 +81,7 @@ func TestS3(t *testing.T) {
 		s3test.SetEnvironment(t, s3test.Auditor)
 		store := openStore(t)
 		expectObject(t, store, "a/object", []byte("data"))
-		if driver.WriteObject(t.Context(), store, "a/other", nil) == nil || store.Delete(t.Context(), "a/object") == nil {
+		if driver.WriteObject(t.Context(), store, "a/other", nil) == nil || deleteObject(t, store, "a/object") == nil {
 			t.Error("a write or a deletion with read-only credentials reported success")
 		}
 	})

@@ -1,0 +1,180 @@
+package repository
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// scrubReadBytes is the size of one read of a check. It is a whole number of age chunks.
+const scrubReadBytes = 16 * ageChunkBytes
+
+// FindMissingPacks returns those of packs that are absent or have the wrong size. It makes one
+// listing per attempt that wrote them. An unmounted directory makes all packs appear missing, so the
+// result is a reason not to build on them, but not proof of loss.
+func (r *Repository) FindMissingPacks(ctx context.Context, packs []Pack) ([]Pack, error) {
+	packsByAttempt := make(map[string][]Pack)
+	for _, pack := range packs {
+		packsByAttempt[pack.SnapshotID] = append(packsByAttempt[pack.SnapshotID], pack)
+	}
+	ids := slices.Sorted(maps.Keys(packsByAttempt))
+	missing := make([][]Pack, len(ids))
+	err := runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
+		sizes := make(map[string]int64)
+		err := r.ListObjects(ctx, ids[index]+"/", func(object Object) error {
+			sizes[object.Name] = object.Size
+			return nil
+		})
+		missing[index] = slices.DeleteFunc(packsByAttempt[ids[index]], func(pack Pack) bool {
+			size, isPresent := sizes[pack.Name]
+			return isPresent && size == pack.Size
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(missing...), nil
+}
+
+// CheckPack reads all of pack and checks its size and checksum. It needs no decryption key. wait, if
+// not nil, is called before each read with its size. IsDamage tells loss from an outage.
+func (r *Repository) CheckPack(ctx context.Context, pack Pack, wait Pacer) error {
+	path, err := formatDataName(pack.SnapshotID, pack.Name)
+	if err != nil {
+		return err
+	}
+	// The last read asks for more than remains, which detects appended data.
+	buffer := make([]byte, min(pack.Size+1, scrubReadBytes))
+	var checksum uint32
+	var size int64
+	for count := len(buffer); count == len(buffer) && size <= pack.Size; size += int64(count) {
+		if err := wait.waitForBytes(ctx, len(buffer)); err != nil {
+			return err
+		}
+		count, err = r.driver.ReadAt(ctx, path, buffer, size)
+		if err != nil {
+			return r.confirmNotFound(ctx, err)
+		}
+		checksum = crc32.Update(checksum, castagnoliTable, buffer[:count])
+	}
+	if size != pack.Size {
+		return fmt.Errorf("%s does not have the expected size of %d bytes: %w", path, pack.Size, base.ErrCorrupt)
+	}
+	if checksum != pack.Checksum {
+		return fmt.Errorf("checksum mismatch in %s: %w", path, base.ErrCorrupt)
+	}
+	return nil
+}
+
+// Pacer blocks until byteCount bytes of background work may be done. A nil Pacer never blocks.
+type Pacer func(ctx context.Context, byteCount int) error
+
+func (p Pacer) waitForBytes(ctx context.Context, byteCount int) error {
+	if p == nil {
+		return ctx.Err()
+	}
+	return p(ctx, byteCount)
+}
+
+// chunkRange is the chunks [start, end) of an encrypted pack, counting its header as chunk 0.
+type chunkRange struct{ start, end int64 }
+
+// listChunkRanges returns what decrypting piece reads: the header, the chunks of the piece, and the
+// last chunk, with which age authenticates the length of the pack.
+func listChunkRanges(piece Piece) []chunkRange {
+	own := chunkRange{1 + piece.Offset/agePlaintextBytes, 2 + (piece.Offset+piece.Length-1)/agePlaintextBytes}
+	ranges := []chunkRange{{0, 1}, own}
+	if last := 1 + (piece.Pack.Size-piece.Pack.HeaderBytes-1)/ageChunkBytes; last >= own.end {
+		ranges = append(ranges, chunkRange{last, last + 1})
+	}
+	return ranges
+}
+
+// getChunkOffset returns the position of a chunk in the stored bytes of an encrypted pack.
+func (p Pack) getChunkOffset(chunk int64) int64 {
+	if chunk == 0 {
+		return 0
+	}
+	return min(p.HeaderBytes+(chunk-1)*ageChunkBytes, p.Size)
+}
+
+func addChunkChecksum(pieceChecksum, chunkChecksum uint32) uint32 {
+	return crc32.Update(pieceChecksum, castagnoliTable, binary.BigEndian.AppendUint32(nil, chunkChecksum))
+}
+
+// CheckPiece reads and checks the stored bytes that piece needs, and no others. It needs no decryption
+// key. wait, if not nil, is called before each read. IsDamage tells loss from an outage.
+func (r *Repository) CheckPiece(ctx context.Context, piece Piece, wait Pacer) (err error) {
+	if piece.Checksum == 0 {
+		return r.checkFormat1Piece(ctx, piece, wait)
+	}
+	var checksum uint32
+	if piece.Pack.KeyID == "" {
+		err = r.readStoredRange(ctx, piece.Pack, piece.Offset, piece.Offset+piece.Length, wait, func(data []byte) {
+			checksum = crc32.Update(checksum, castagnoliTable, data)
+		})
+	} else {
+		checksum, err = r.computeEncryptedChecksum(ctx, piece, wait)
+	}
+	if err == nil && checksum != piece.Checksum {
+		return fmt.Errorf("checksum mismatch in the piece at offset %d of %s: %w", piece.Offset, piece.Pack.GetPath(), base.ErrCorrupt)
+	}
+	return err
+}
+
+func (r *Repository) computeEncryptedChecksum(ctx context.Context, piece Piece, wait Pacer) (checksum uint32, err error) {
+	for _, chunks := range listChunkRanges(piece) {
+		err := r.readStoredRange(ctx, piece.Pack, piece.Pack.getChunkOffset(chunks.start), piece.Pack.getChunkOffset(chunks.end), wait, func(data []byte) {
+			for chunk := range slices.Chunk(data, ageChunkBytes) {
+				checksum = addChunkChecksum(checksum, crc32.Checksum(chunk, castagnoliTable))
+			}
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return checksum, nil
+}
+
+// readStoredRange passes the bytes [start, end) of pack to visit, scrubReadBytes at a time.
+func (r *Repository) readStoredRange(ctx context.Context, pack Pack, start, end int64, wait Pacer, visit func([]byte)) error {
+	buffer := make([]byte, min(max(end-start, 0), scrubReadBytes))
+	for offset := start; offset < end; offset += scrubReadBytes {
+		data := buffer[:min(end-offset, scrubReadBytes)]
+		if err := wait.waitForBytes(ctx, len(data)); err != nil {
+			return err
+		}
+		if err := r.readExactly(ctx, pack.GetPath(), data, offset); err != nil {
+			return err
+		}
+		visit(data)
+	}
+	return nil
+}
+
+// checkFormat1Piece checks a piece without a checksum. Its hashes need the plaintext, so an encrypted
+// one is judged by its whole pack.
+func (r *Repository) checkFormat1Piece(ctx context.Context, piece Piece, wait Pacer) error {
+	if piece.Pack.KeyID != "" {
+		return r.CheckPack(ctx, piece.Pack, wait)
+	}
+	reader := r.NewIterator(ctx, []Piece{piece}).heap[0]
+	if err := reader.open(); err != nil {
+		return err
+	}
+	for index, block := range reader.root.blocks {
+		if err := wait.waitForBytes(ctx, int(block.end-block.start)); err != nil {
+			return err
+		}
+		if !reader.loadBlock(index) {
+			break
+		}
+	}
+	return reader.err
+}

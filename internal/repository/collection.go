@@ -1,0 +1,348 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Collection describes what Collect may delete.
+type Collection struct {
+	// Head is a statement for which PublishStatement has succeeded. Its recovery points stay, and so does
+	// its newest cut, on which the next one builds.
+	Head Statement
+	// Retained has every snapshot of the cluster that has no EventDeletion up to Head, those that are
+	// damaged or of format 1 included. It must not come from a listing, from which one can be absent.
+	Retained []Link
+	// Deleted has the snapshots with an EventDeletion for which Collect has not succeeded yet.
+	Deleted []Link
+	// IsDryRun only counts the bytes. Deleted then needs no published events.
+	IsDryRun bool
+	// Wait, if not nil, is called before each deletion with the size of the object.
+	Wait Pacer
+}
+
+// Collect deletes the objects that only expired recovery points and deleted snapshots refer to, and then
+// their statements and manifests. After an interruption, repeating it finishes the work. freedBytes
+// leaves out what a versioned bucket keeps.
+//
+// The cuts that refer to an object are consecutive, since each cut builds on the one before and a
+// dropped piece never returns. So an object of a discarded cut is garbage unless the nearest retained
+// cut before or after it refers to it. Nothing is garbage merely because it is unreferenced.
+func (r *Repository) Collect(ctx context.Context, collection Collection) (freedBytes int64, err error) {
+	c := &collector{Collection: collection, repository: r}
+	if err := c.collect(ctx); err != nil {
+		return c.freedBytes.Load(), fmt.Errorf("collect the garbage of cluster %s: %w", collection.Head.ClusterID, err)
+	}
+	return c.freedBytes.Load(), nil
+}
+
+type collector struct {
+	Collection
+	repository *Repository
+	freedBytes atomic.Int64
+}
+
+// retainedCut is a cut whose objects stay. Of a run of recovery points, only the ends are listed.
+type retainedCut struct {
+	id   string
+	load func(context.Context) (Manifest, error)
+}
+
+func newRetainedCut(manifest Manifest) retainedCut {
+	return retainedCut{manifest.ID, func(context.Context) (Manifest, error) { return manifest, nil }}
+}
+
+// discardedCut is an expired or deleted cut. Its manifest is nil if it is lost.
+type discardedCut struct {
+	id       string
+	manifest *Manifest
+	// previousID is the cut before it in the sequence, if that is known.
+	previousID string
+}
+
+func (c *collector) collect(ctx context.Context) error {
+	for _, link := range c.Deleted {
+		if err := checkOwnID(c.Head.ClusterID, link.ID); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(c.Retained, func(retained Link) bool { return retained.ID == link.ID }) {
+			return fmt.Errorf("snapshot %s is both retained and deleted", link.ID)
+		}
+	}
+	// Without this check, an unmounted directory would look like finished work.
+	if err := c.repository.checkHeadNumber(ctx, c.Head.ClusterID, c.Head.Number, maxSequenceNumber); err != nil {
+		return err
+	}
+	expired, err := c.repository.withoutSignatureChecks().readExpiredStatements(ctx, c.Head)
+	if err != nil {
+		return err
+	}
+	discarded, err := c.addDeletedSnapshots(ctx, expired.cuts)
+	if err != nil {
+		return err
+	}
+	if err := c.deleteGarbage(ctx, discarded); err != nil || c.IsDryRun {
+		return err
+	}
+	err = runParallel(ctx, len(c.Deleted), func(ctx context.Context, index int) error {
+		return c.repository.deleteManifest(ctx, c.Deleted[index].ID)
+	})
+	if err != nil {
+		return err
+	}
+	return runParallel(ctx, len(expired.names), func(ctx context.Context, index int) error {
+		return c.repository.deleteObject(ctx, expired.names[index])
+	})
+}
+
+// addDeletedSnapshots returns the expired and the deleted cuts, ordered by attempt number.
+func (c *collector) addDeletedSnapshots(ctx context.Context, expired []discardedCut) ([]discardedCut, error) {
+	deleted := make([]discardedCut, len(c.Deleted))
+	err := runParallel(ctx, len(deleted), func(ctx context.Context, index int) error {
+		deleted[index].id = c.Deleted[index].ID
+		manifest, err := c.repository.loadLinkedManifest(ctx, c.Deleted[index])
+		if IsDamage(err) || isUnverified(err) {
+			return nil
+		}
+		deleted[index].manifest = &manifest
+		return err
+	})
+	cuts := append(expired, deleted...)
+	slices.SortStableFunc(cuts, func(a, b discardedCut) int { return compareIDs(a.id, b.id) })
+	return slices.CompactFunc(cuts, func(a, b discardedCut) bool { return a.id == b.id }), err
+}
+
+// listRetainedCuts returns the retained cuts, ordered by attempt number.
+func (c *collector) listRetainedCuts() []retainedCut {
+	var cuts []retainedCut
+	if newest := c.Head.Manifest; newest != nil {
+		cuts = append(cuts, newRetainedCut(*newest))
+	}
+	for _, run := range c.Head.Runs {
+		for _, end := range []RunEnd{run.First, run.Last} {
+			cuts = append(cuts, retainedCut{end.ID, func(ctx context.Context) (Manifest, error) {
+				return c.repository.withoutSignatureChecks().readRunEnd(ctx, c.Head.ClusterID, end)
+			}})
+		}
+	}
+	for _, link := range c.Retained {
+		if getClusterID(link.ID) == c.Head.ClusterID {
+			cuts = append(cuts, retainedCut{link.ID, func(ctx context.Context) (Manifest, error) { return c.repository.loadLinkedManifest(ctx, link) }})
+		}
+	}
+	slices.SortStableFunc(cuts, func(a, b retainedCut) int { return compareIDs(a.id, b.id) })
+	return slices.CompactFunc(cuts, func(a, b retainedCut) bool { return a.id == b.id })
+}
+
+// deleteGarbage handles each group of discarded cuts that lie between the same two retained ones.
+func (c *collector) deleteGarbage(ctx context.Context, discarded []discardedCut) error {
+	retained := c.listRetainedCuts()
+	groups := make(map[int][]discardedCut)
+	for _, cut := range discarded {
+		next := sort.Search(len(retained), func(index int) bool { return compareIDs(retained[index].id, cut.id) >= 0 })
+		isPoint := slices.ContainsFunc(c.Head.Runs, func(run Run) bool {
+			return compareIDs(run.First.ID, cut.id) <= 0 && compareIDs(cut.id, run.Last.ID) <= 0
+		})
+		if !isPoint && (next == len(retained) || retained[next].id != cut.id) {
+			groups[next] = append(groups[next], cut)
+		}
+	}
+	var firstErr error
+	for _, next := range slices.Sorted(maps.Keys(groups)) {
+		group := groups[next]
+		garbage, err := c.listCandidates(ctx, group)
+		if err == nil && next > 0 {
+			err = c.keepEarlierReferences(ctx, garbage, retained[next-1])
+		}
+		if err == nil && next < len(retained) {
+			err = c.keepLaterReferences(ctx, garbage, retained[next], group[len(group)-1])
+		}
+		if err != nil {
+			return err
+		}
+		firstErr = cmp.Or(firstErr, c.deletePacksThenTables(ctx, garbage))
+	}
+	return firstErr
+}
+
+// listCandidates returns the objects that the cuts of group refer to, as far as they can still be read.
+func (c *collector) listCandidates(ctx context.Context, group []discardedCut) (objectSet, error) {
+	candidates := make(objectSet)
+	// A cut adds only its own entries to the references of the cut before it.
+	var completeID string
+	for _, cut := range group {
+		if cut.manifest == nil {
+			continue
+		}
+		var err error
+		if completeID == "" || cut.previousID != completeID {
+			err = c.repository.addReferences(ctx, *cut.manifest, candidates)
+		}
+		if err == nil {
+			completeID = cut.id
+		} else if !IsDamage(err) {
+			return nil, err
+		}
+	}
+	for batch := range slices.Chunk(group, requestParallelism) {
+		additions := make([]objectSet, len(batch))
+		err := runParallel(ctx, len(batch), func(ctx context.Context, index int) (err error) {
+			additions[index], err = c.listOwnObjects(ctx, batch[index])
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, objects := range additions {
+			maps.Copy(candidates, objects)
+		}
+	}
+	// A merged table is never adopted if the next cut starts every chain anew.
+	for _, cut := range group {
+		if cut.manifest == nil {
+			continue
+		}
+		if key := cut.manifest.getPendingMergeKey(); key != (objectKey{}) {
+			candidates.add(Object{key.snapshotID, key.name, candidates[key].Size})
+		}
+	}
+	return candidates, nil
+}
+
+// listOwnObjects returns the tables of cut and the packs that it adopted. If its own table is lost, the
+// packs that its attempt wrote take their place.
+func (c *collector) listOwnObjects(ctx context.Context, cut discardedCut) (objectSet, error) {
+	objects := make(objectSet)
+	if cut.manifest != nil && !cut.manifest.isFormat1() {
+		objects.addTables(cut.manifest.Tables)
+		if err := c.repository.visitOwnEntries(ctx, *cut.manifest, objects.addPacks); !IsDamage(err) {
+			return objects, err
+		}
+	}
+	return objects, c.repository.ListObjects(ctx, cut.id+"/", func(object Object) error {
+		// A merged table is stored with its newest input, and may still be waiting for its adoption.
+		if !strings.HasPrefix(object.Name, ShardTableName+"-") {
+			objects.add(object)
+		}
+		return nil
+	})
+}
+
+// keepEarlierReferences removes the objects of the retained cut before a group from garbage. If that cut
+// is too damaged to name them, it keeps every object that was written before it.
+func (c *collector) keepEarlierReferences(ctx context.Context, garbage objectSet, retained retainedCut) error {
+	err := c.keepReferences(ctx, garbage, retained, false)
+	if IsDamage(err) {
+		maps.DeleteFunc(garbage, func(_ objectKey, object Object) bool {
+			return getAttemptNumber(object.SnapshotID) <= getAttemptNumber(retained.id)
+		})
+		return nil
+	}
+	return err
+}
+
+// keepLaterReferences does the same for the retained cut after a group. If that one is damaged, it keeps
+// all objects of the group's last cut, which has every one that the two share.
+func (c *collector) keepLaterReferences(ctx context.Context, garbage objectSet, retained retainedCut, last discardedCut) error {
+	err := c.keepReferences(ctx, garbage, retained, true)
+	if IsDamage(err) && last.manifest != nil {
+		err = c.keepReferences(ctx, garbage, newRetainedCut(*last.manifest), true)
+	}
+	if IsDamage(err) {
+		clear(garbage)
+		return nil
+	}
+	return err
+}
+
+func (c *collector) keepReferences(ctx context.Context, garbage objectSet, retained retainedCut, isLater bool) error {
+	references := make(objectSet)
+	manifest, err := retained.load(ctx)
+	if err == nil {
+		err = c.repository.addReferences(ctx, manifest, references)
+	}
+	for key := range references {
+		delete(garbage, key)
+	}
+	if isLater {
+		delete(garbage, manifest.getPendingMergeKey())
+	}
+	return err
+}
+
+// deletePacksThenTables keeps the tables until all packs are gone, since a repetition needs them.
+func (c *collector) deletePacksThenTables(ctx context.Context, garbage objectSet) error {
+	var packs, tables []Object
+	for _, object := range garbage {
+		if strings.HasPrefix(object.Name, ShardTableName) {
+			tables = append(tables, object)
+		} else {
+			packs = append(packs, object)
+		}
+	}
+	if err := c.deleteObjects(ctx, packs); err != nil {
+		return err
+	}
+	return c.deleteObjects(ctx, tables)
+}
+
+// deleteObjects continues after a refusal, since an object lock may cover only some of objects.
+func (c *collector) deleteObjects(ctx context.Context, objects []Object) error {
+	var refusals errgroup.Group
+	err := runParallel(ctx, len(objects), func(ctx context.Context, index int) error {
+		object := objects[index]
+		if c.IsDryRun {
+			c.freedBytes.Add(object.Size)
+			return nil
+		}
+		if err := c.Wait.waitForBytes(ctx, int(object.Size)); err != nil {
+			return err
+		}
+		isFreed, err := c.repository.driver.Delete(ctx, object.getPath())
+		if isFreed {
+			c.freedBytes.Add(object.Size)
+		}
+		if errors.Is(err, ErrAccessDenied) {
+			refusals.Go(func() error { return err })
+			return nil
+		}
+		return err
+	})
+	return cmp.Or(err, refusals.Wait())
+}
+
+// DeleteUploads deletes everything that the attempts or upload jobs ids wrote or began to write. Each id
+// must be in the AbandonedUploads of a published statement: before that, a copy of the cluster could
+// still adopt its objects.
+func (r *Repository) DeleteUploads(ctx context.Context, ids []string) error {
+	return runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
+		clusterID, _, err := ParseID(ids[index])
+		if err == nil {
+			err = r.CheckCluster(ctx, clusterID)
+		}
+		if err == nil {
+			err = r.driver.AbortUploads(ctx, dataPrefix+ids[index]+"/", func(string) bool { return true })
+		}
+		if err != nil {
+			return err
+		}
+		var objects []Object
+		err = r.ListObjects(ctx, ids[index]+"/", func(object Object) error {
+			objects = append(objects, object)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return (&collector{repository: r}).deleteObjects(ctx, objects)
+	})
+}

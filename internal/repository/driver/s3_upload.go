@@ -1,0 +1,208 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// s3PartBytes and s3PartConcurrency bound the memory of one upload. S3 allows 10,000 parts, so
+	// an object can have 78 GiB.
+	s3PartBytes       = 8 << 20
+	s3PartConcurrency = 3
+	// s3CleanupTimeout bounds the removal of the parts of an aborted upload.
+	s3CleanupTimeout = 15 * time.Second
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// s3Writer sends an object of up to s3PartBytes in one request, and a larger one in parts.
+type s3Writer struct {
+	// ctx ends with the first error of the upload as its cause.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	bucket *s3Bucket
+	name   string
+
+	buffer   []byte
+	size     int64
+	checksum uint32
+
+	// uploadID is set while a multipart upload exists.
+	uploadID    *string
+	partUploads errgroup.Group
+	partsMutex  sync.Mutex
+	parts       []types.CompletedPart
+}
+
+func (s *s3Bucket) Create(ctx context.Context, name string) (Writer, error) {
+	writer := &s3Writer{bucket: s, name: name}
+	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
+	writer.partUploads.SetLimit(s3PartConcurrency)
+	return writer, nil
+}
+
+func (w *s3Writer) getError() error { return translateS3Error("upload "+w.name, context.Cause(w.ctx)) }
+
+func (w *s3Writer) Write(data []byte) (int, error) {
+	w.size, w.checksum = w.size+int64(len(data)), crc32.Update(w.checksum, castagnoliTable, data)
+	for rest := data; len(rest) > 0 && w.ctx.Err() == nil; {
+		if len(w.buffer) == s3PartBytes {
+			w.startPart()
+			w.buffer = make([]byte, 0, s3PartBytes)
+		}
+		length := min(len(rest), s3PartBytes-len(w.buffer))
+		w.buffer, rest = append(w.buffer, rest[:length]...), rest[length:]
+	}
+	if err := w.getError(); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// getChecksumAlgorithm returns the algorithm for a multipart upload, where the SDK chooses none. A bucket
+// with Object Lock refuses parts without a checksum.
+func (w *s3Writer) getChecksumAlgorithm() types.ChecksumAlgorithm {
+	if w.bucket.client.Options().RequestChecksumCalculation == aws.RequestChecksumCalculationWhenRequired {
+		return ""
+	}
+	return types.ChecksumAlgorithmCrc32
+}
+
+func (w *s3Writer) startUpload() error {
+	s := w.bucket
+	output, tryCount, err := runRequest(w.ctx, s, hedged, func(ctx context.Context) (*s3.CreateMultipartUploadOutput, error) {
+		return s.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+			Bucket: &s.bucketName, Key: s.getKey(w.name), ChecksumAlgorithm: w.getChecksumAlgorithm(), ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID,
+		})
+	})
+	if err != nil {
+		return err
+	}
+	w.uploadID = output.UploadId
+	if tryCount > 1 {
+		// A try whose response was lost has left an upload. It has no parts, so a failure here costs nothing.
+		_ = s.abortUploads(w.ctx, w.name, func(name, uploadID string) bool { return name == w.name && uploadID != aws.ToString(w.uploadID) })
+	}
+	return nil
+}
+
+// startPart sends the buffer in the background. It blocks while s3PartConcurrency parts are in flight.
+func (w *s3Writer) startPart() {
+	if w.uploadID == nil {
+		if err := w.startUpload(); err != nil {
+			w.cancel(err)
+			return
+		}
+	}
+	w.partsMutex.Lock()
+	w.parts = append(w.parts, types.CompletedPart{})
+	number := int32(len(w.parts))
+	w.partsMutex.Unlock()
+	s, data, uploadID := w.bucket, w.buffer, w.uploadID
+	w.partUploads.Go(func() error {
+		// With SSE-KMS each try gives the part another ETag, so a parallel one could invalidate the result.
+		output, _, err := runRequest(w.ctx, s, sequential, func(ctx context.Context) (*s3.UploadPartOutput, error) {
+			return s.client.UploadPart(ctx, &s3.UploadPartInput{
+				Bucket: &s.bucketName, Key: s.getKey(w.name), UploadId: uploadID, PartNumber: &number, ChecksumAlgorithm: w.getChecksumAlgorithm(), Body: bytes.NewReader(data),
+			})
+		})
+		if err != nil {
+			w.cancel(err)
+			return nil
+		}
+		w.partsMutex.Lock()
+		defer w.partsMutex.Unlock()
+		w.parts[number-1] = types.CompletedPart{PartNumber: &number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32}
+		return nil
+	})
+}
+
+func (w *s3Writer) Commit() error {
+	defer w.Abort()
+	if w.uploadID != nil && w.ctx.Err() == nil {
+		w.startPart()
+		_ = w.partUploads.Wait() // A failed part cancels w.ctx.
+	}
+	if err := w.getError(); err != nil {
+		return err
+	}
+	tryCount, err := w.createObject()
+	if err == nil {
+		w.uploadID = nil
+	}
+	// The object may be that of an earlier try, whose response was lost.
+	if code := getS3ErrorCode(err); tryCount > 1 && (code == "PreconditionFailed" || code == "NoSuchUpload") {
+		if isOwn, err := w.isStored(); isOwn || err != nil {
+			return err
+		}
+	}
+	return translateS3Error("upload "+w.name, err)
+}
+
+func (w *s3Writer) createObject() (tryCount int, err error) {
+	s := w.bucket
+	if w.uploadID == nil {
+		_, tryCount, err = runRequest(w.ctx, s, hedged, func(ctx context.Context) (*s3.PutObjectOutput, error) {
+			return s.client.PutObject(ctx, &s3.PutObjectInput{
+				Bucket: &s.bucketName, Key: s.getKey(w.name), IfNoneMatch: new("*"), ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID, Body: bytes.NewReader(w.buffer),
+			})
+		})
+		return tryCount, err
+	}
+	_, tryCount, err = runRequest(w.ctx, s, sequential, func(ctx context.Context) (*s3.CompleteMultipartUploadOutput, error) {
+		return s.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: &s.bucketName, Key: s.getKey(w.name), IfNoneMatch: new("*"), UploadId: w.uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: w.parts},
+		})
+	})
+	return tryCount, err
+}
+
+// isStored reports whether the object has the size and the checksum of what was written.
+func (w *s3Writer) isStored() (bool, error) {
+	buffer := make([]byte, min(w.size+1, s3PartBytes))
+	var size int64
+	var checksum uint32
+	for count := len(buffer); count == len(buffer) && size <= w.size; size += int64(count) {
+		var err error
+		count, err = w.bucket.ReadAt(w.ctx, w.name, buffer, size)
+		if err != nil {
+			// The error is not wrapped, because a failed upload is no loss of stored data.
+			return false, fmt.Errorf("upload %s has an unknown outcome: %s", w.name, err.Error())
+		}
+		checksum = crc32.Update(checksum, castagnoliTable, buffer[:count])
+	}
+	return size == w.size && checksum == w.checksum, nil
+}
+
+func (w *s3Writer) Abort() {
+	w.cancel(fs.ErrClosed)
+	uploadID := w.uploadID
+	w.buffer, w.uploadID = nil, nil
+	if uploadID == nil {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// A part that is still in flight would outlive the abort.
+		_ = w.partUploads.Wait()
+		ctx, cancel := context.WithTimeout(context.Background(), s3CleanupTimeout)
+		defer cancel()
+		_ = w.bucket.abortUpload(ctx, w.name, uploadID)
+	}()
+	select {
+	case <-done:
+	case <-time.After(abortTimeout):
+	}
+}

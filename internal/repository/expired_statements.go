@@ -1,0 +1,76 @@
+package repository
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// expiredStatements has the statements below the OldestNumber of a head that still exist.
+type expiredStatements struct {
+	// names includes temporary files, and statements that a copy of the cluster wrote at a freed number.
+	names []string
+	// cuts has the manifests of the statements that belong to the sequence, oldest first.
+	cuts []discardedCut
+}
+
+// readExpiredStatements follows the chain of hashes back from the oldest unexpired statement. An object at
+// an expired number proves nothing by itself, since any writer can take a freed name.
+func (r *Repository) readExpiredStatements(ctx context.Context, head Statement) (expired expiredStatements, err error) {
+	var numbers []uint64
+	err = r.driver.List(ctx, sequencePrefix+head.ClusterID+"/", func(name string, _ int64) error {
+		finalName, _, isTemporary := strings.Cut(name, ".")
+		if number := parseStatementName(head.ClusterID, finalName); number != 0 && number < head.OldestNumber {
+			expired.names = append(expired.names, name)
+			if !isTemporary {
+				numbers = append(numbers, number)
+			}
+		}
+		return nil
+	})
+	if err != nil || len(numbers) == 0 {
+		return expired, err
+	}
+	numbers = append(numbers, head.OldestNumber)
+	slices.Sort(numbers)
+	type link struct {
+		hash, previousHash Hash
+		manifest           *Manifest
+	}
+	links := make([]link, len(numbers))
+	err = runParallel(ctx, len(numbers), func(ctx context.Context, index int) error {
+		statement, err := r.readStatement(ctx, head.ClusterID, numbers[index])
+		links[index] = link{statement.GetHash(), statement.PreviousHash, statement.Manifest}
+		if IsDamage(err) {
+			return nil
+		}
+		return err
+	})
+	first := len(links) - 1
+	for first > 0 && links[first-1].hash != (Hash{}) && links[first-1].hash == links[first].previousHash {
+		first--
+	}
+	var previousID string
+	for _, link := range links[first : len(links)-1] {
+		if link.manifest != nil && link.manifest.ID != previousID {
+			expired.cuts = append(expired.cuts, discardedCut{link.manifest.ID, link.manifest, previousID})
+			previousID = link.manifest.ID
+		}
+	}
+	return expired, err
+}
+
+// readRunEnd returns the manifest at one end of a run.
+func (r *Repository) readRunEnd(ctx context.Context, clusterID string, end RunEnd) (Manifest, error) {
+	statement, err := r.readPointStatement(ctx, clusterID, end.Number)
+	if err != nil {
+		return Manifest{}, err
+	}
+	if statement.Manifest.ID != end.ID {
+		return Manifest{}, fmt.Errorf("statement %d has the cut %s, expected %s: %w", end.Number, statement.Manifest.ID, end.ID, base.ErrCorrupt)
+	}
+	return *statement.Manifest, nil
+}

@@ -1,0 +1,238 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// EventKind says what happened in an Event.
+type EventKind string
+
+// The kinds of event.
+const (
+	// EventSnapshot lists a cut as a snapshot. Stage adds it for a new one. With Point, it lists a
+	// recovery point that has not expired.
+	EventSnapshot EventKind = "snapshot"
+	// EventDeletion takes a snapshot off the list for good, and permits its collection.
+	EventDeletion EventKind = "deletion"
+	// EventHold and EventRelease add and remove the hold that Reason names.
+	EventHold    EventKind = "hold"
+	EventRelease EventKind = "release"
+	// EventDamage marks a snapshot FAILED, until an EventRepair.
+	EventDamage EventKind = "damage"
+	EventRepair EventKind = "repair"
+	// EventRestore records that Snapshot, from Repository, became the data of Generation.
+	EventRestore EventKind = "restore"
+	// EventPolicy records the whole Policy after a change.
+	EventPolicy EventKind = "policy"
+	// EventFork starts the sequence of a cluster that could not extend its previous one.
+	EventFork EventKind = "fork"
+)
+
+// Event is an entry of the permanent history of a cluster.
+type Event struct {
+	Kind EventKind `json:"kind"`
+	// Time defaults to that of the statement.
+	Time   time.Time `json:"time"`
+	User   string    `json:"user,omitempty"`
+	Reason string    `json:"reason,omitempty"`
+
+	Snapshot     Link            `json:"snapshot,omitzero"`
+	SnapshotKind Kind            `json:"snapshot_kind,omitempty"`
+	CutTime      time.Time       `json:"cut_time,omitzero"`
+	Generation   base.Generation `json:"generation,omitempty"`
+	Repository   string          `json:"repository,omitempty"`
+	// Policy has the schedule, the retention and the other settings, in the form that the cluster chooses.
+	Policy json.RawMessage `json:"policy,omitempty"`
+	// Point is not copied to the history.
+	Point *Manifest `json:"point,omitempty"`
+}
+
+func (e *Event) describeSnapshot(manifest Manifest) {
+	e.Snapshot, e.SnapshotKind, e.CutTime, e.Generation = manifest.GetLink(), manifest.GetSnapshotKind(), manifest.CutTime, manifest.Generation
+}
+
+func validateEvents(clusterID string, events []Event) error {
+	for _, event := range events {
+		switch event.Kind {
+		case EventSnapshot, EventDeletion, EventDamage, EventRepair:
+			if err := checkOwnID(clusterID, event.Snapshot.ID); err != nil {
+				return fmt.Errorf("%s event: %w", event.Kind, err)
+			}
+		case EventHold, EventRelease, EventRestore, EventPolicy, EventFork:
+		default:
+			return fmt.Errorf("an event has the unknown kind %.20q: %w", event.Kind, base.ErrUnknownVersion)
+		}
+		if event.Point != nil {
+			if err := cmp.Or(event.Point.validate(), event.Snapshot.checkManifest(*event.Point)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// HistoryLink names a history record and fixes its contents, and so those of all earlier records.
+type HistoryLink struct {
+	Number uint64 `json:"number"`
+	Hash   Hash   `json:"hash"`
+}
+
+// historyRecord is the permanent copy of the events of one statement. It permits no deletion.
+type historyRecord struct {
+	ClusterID      string  `json:"cluster_id"`
+	Number         uint64  `json:"number"`
+	PreviousHash   Hash    `json:"previous_hash,omitzero"`
+	SequenceNumber uint64  `json:"sequence_number"`
+	Events         []Event `json:"events"`
+}
+
+func formatHistoryName(clusterID string, number uint64) string {
+	return fmt.Sprintf("%s%s/%012d", historyPrefix, clusterID, number)
+}
+
+func (h historyRecord) getObjectName() string { return formatHistoryName(h.ClusterID, h.Number) }
+
+// getHistoryRecord returns the record of a statement that has events.
+func (s Statement) getHistoryRecord() historyRecord {
+	events := slices.Clone(s.Events)
+	for index := range events {
+		events[index].Point = nil
+	}
+	return historyRecord{s.ClusterID, s.History.Number, s.PreviousHistoryHash, s.Number, events}
+}
+
+// linkHistory completes the events of a new statement, and advances History to their record.
+func (s *Statement) linkHistory() error {
+	if len(s.Events) == 0 {
+		return nil
+	}
+	for index := range s.Events {
+		event := &s.Events[index]
+		if event.Point != nil {
+			event.describeSnapshot(*event.Point)
+		}
+		if event.Time.IsZero() {
+			event.Time = s.Time
+		}
+		// The record is encoded again from the decoded statement, so decoding must change nothing.
+		event.Time, event.CutTime = event.Time.UTC(), event.CutTime.UTC()
+		event.User, event.Reason, event.Repository = truncateReason(event.User), truncateReason(event.Reason), truncateReason(event.Repository)
+	}
+	s.PreviousHistoryHash = s.History.Hash
+	s.History.Number++
+	document, err := json.Marshal(s.getHistoryRecord())
+	s.History.Hash = envelope{kind: historyKind, version: formatVersion, document: document}.computeHash()
+	return err
+}
+
+// History is the permanent record of one cluster.
+type History struct {
+	// Head is the newest statement. It is zero for a cluster that wrote only format 1.
+	Head Statement
+	// Events is oldest first.
+	Events []Event
+	// Problems has an error for each record that is missing, altered or not validly signed. The events of
+	// such a record are left out.
+	Problems []error
+
+	// The last unpublishedCount events are those of a head that the cluster is still publishing.
+	unpublishedCount int
+}
+
+// ReadHistory reads the history of a cluster, and checks its chain of hashes from the head.
+func (r *Repository) ReadHistory(ctx context.Context, clusterID string) (History, error) {
+	head, err := r.ReadHead(ctx, clusterID)
+	if err != nil {
+		return History{}, err
+	}
+	history := History{Head: head}
+	expectedHash := head.History.Hash
+	// Reading in batches bounds the memory that a forged number can demand.
+	for end := head.History.Number; end > 0 && len(history.Problems) <= maxSeriesProblemCount; {
+		count := min(end, 8*requestParallelism)
+		records, hashes, errs := make([]historyRecord, count), make([]Hash, count), make([]error, count)
+		err := runParallel(ctx, int(count), func(ctx context.Context, index int) error {
+			records[index], hashes[index], errs[index] = r.readHistoryRecord(ctx, clusterID, end-uint64(index))
+			if IsDamage(errs[index]) || isUnverified(errs[index]) {
+				return nil
+			}
+			return errs[index]
+		})
+		if err != nil {
+			return History{}, err
+		}
+		if end == head.History.Number && len(head.Events) > 0 && errors.Is(errs[0], ErrNotFound) {
+			records[0], hashes[0], errs[0] = head.getHistoryRecord(), head.History.Hash, nil
+			history.unpublishedCount = len(head.Events)
+		}
+		for index, err := range errs {
+			if err == nil && expectedHash != (Hash{}) && hashes[index] != expectedHash {
+				err = fmt.Errorf("it has the hash %s, but its successor expects %s: %w", hashes[index], expectedHash, base.ErrCorrupt)
+			}
+			if err != nil {
+				history.Problems = append(history.Problems, fmt.Errorf("history record %d of cluster %s: %w", end-uint64(index), clusterID, err))
+				expectedHash = Hash{}
+				continue
+			}
+			slices.Reverse(records[index].Events)
+			history.Events, expectedHash = append(history.Events, records[index].Events...), records[index].PreviousHash
+		}
+		end -= count
+	}
+	slices.Reverse(history.Events)
+	return history, nil
+}
+
+func (r *Repository) readHistoryRecord(ctx context.Context, clusterID string, number uint64) (record historyRecord, hash Hash, err error) {
+	stored, err := r.readEnvelope(ctx, historyKind, clusterID, formatHistoryName(clusterID, number), &record)
+	if err != nil {
+		return historyRecord{}, Hash{}, err
+	}
+	return record, stored.computeHash(), validateEvents(clusterID, record.Events)
+}
+
+// ClusterState is what the history of a cluster says about its present.
+type ClusterState struct {
+	Head Statement
+	// Snapshots has the EventSnapshot of each snapshot that is not deleted. Those of format 1 have none.
+	Snapshots []Event
+	// Holds has each EventHold that is not released.
+	Holds []Event
+	// Policy is that of the last EventPolicy, or nil.
+	Policy json.RawMessage
+}
+
+// ReadClusterState replays the history of a cluster. It fails if any record is unusable.
+func (r *Repository) ReadClusterState(ctx context.Context, clusterID string) (ClusterState, error) {
+	history, err := r.ReadHistory(ctx, clusterID)
+	if err := errors.Join(append(history.Problems, err)...); err != nil {
+		return ClusterState{}, err
+	}
+	state := ClusterState{Head: history.Head}
+	isDeleted := make(map[string]bool)
+	for _, event := range history.Events {
+		switch event.Kind {
+		case EventSnapshot:
+			state.Snapshots = append(state.Snapshots, event)
+		case EventDeletion:
+			isDeleted[event.Snapshot.ID] = true
+		case EventHold, EventRelease:
+			state.Holds = slices.DeleteFunc(state.Holds, func(hold Event) bool { return hold.Snapshot.ID == event.Snapshot.ID && hold.Reason == event.Reason })
+			if event.Kind == EventHold {
+				state.Holds = append(state.Holds, event)
+			}
+		case EventPolicy:
+			state.Policy = event.Policy
+		}
+	}
+	state.Snapshots = slices.DeleteFunc(state.Snapshots, func(event Event) bool { return isDeleted[event.Snapshot.ID] })
+	return state, nil
+}

@@ -1,0 +1,247 @@
+package repository
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const (
+	// maxRunCount bounds the size of a statement. Beyond it, the oldest gap is no longer reported.
+	maxRunCount = 256
+	// maxSkippedStatementCount is how many damaged statements in a row a search steps over.
+	maxSkippedStatementCount = 8
+)
+
+// Run is a series of recovery points without a gap, whose cut times do not decrease. Its points are the
+// manifests of the statements First.Number to Last.Number.
+type Run struct {
+	First RunEnd `json:"first"`
+	Last  RunEnd `json:"last"`
+	// FollowsPoint is true if the cut before First was the Last of the previous run.
+	FollowsPoint bool `json:"follows_point,omitempty"`
+}
+
+// RunEnd is a statement, and the id and cut time of its manifest.
+type RunEnd struct {
+	Number  uint64    `json:"number"`
+	ID      string    `json:"id"`
+	CutTime time.Time `json:"cut_time"`
+}
+
+func (s Statement) getRunEnd() RunEnd { return RunEnd{s.Number, s.Manifest.ID, s.Manifest.CutTime} }
+
+// addPoint adds the cut that s decides to Runs. s.Manifest is still the previous cut.
+func (s *Statement) addPoint(manifest Manifest, followsGap bool) {
+	end := RunEnd{s.Number, manifest.ID, manifest.CutTime}
+	followsPoint := len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].Last.ID == s.Manifest.ID
+	if followsPoint && !followsGap && !end.CutTime.Before(s.Manifest.CutTime) {
+		s.Runs[len(s.Runs)-1].Last = end
+		return
+	}
+	s.Runs = append(s.Runs, Run{First: end, Last: end, FollowsPoint: followsPoint})
+	for index := 1; index < len(s.Runs) && len(s.Runs) > maxRunCount; index++ {
+		if run := s.Runs[index]; run.FollowsPoint && !run.First.CutTime.Before(s.Runs[index-1].Last.CutTime) {
+			s.Runs[index-1].Last = run.Last
+			s.Runs = slices.Delete(s.Runs, index, index+1)
+		}
+	}
+}
+
+// expireRuns removes the statements before next.OldestNumber from next.Runs.
+func (r *Repository) expireRuns(ctx context.Context, next *Statement) error {
+	next.Runs = slices.DeleteFunc(next.Runs, func(run Run) bool { return run.Last.Number < next.OldestNumber })
+	if len(next.Runs) == 0 || next.Runs[0].First.Number >= next.OldestNumber {
+		return nil
+	}
+	run := &next.Runs[0]
+	if run.Last.Number == next.OldestNumber {
+		run.First = run.Last
+		return nil
+	}
+	oldest, err := r.readPointStatement(ctx, next.ClusterID, next.OldestNumber)
+	if IsDamage(err) {
+		// A later expiry passes the damaged statement.
+		next.OldestNumber = run.First.Number
+		return nil
+	}
+	if err == nil {
+		run.First = oldest.getRunEnd()
+	}
+	return err
+}
+
+// readPointStatement reads a statement that lies in a run.
+func (r *Repository) readPointStatement(ctx context.Context, clusterID string, number uint64) (Statement, error) {
+	statement, err := r.readStatement(ctx, clusterID, number)
+	if err == nil && statement.Manifest == nil {
+		return Statement{}, fmt.Errorf("statement %d of cluster %s has no manifest: %w", number, clusterID, base.ErrCorrupt)
+	}
+	return statement, err
+}
+
+// searchRun returns the last statement of run that isAccepted accepts. It must accept run.First, and no
+// statement after one that it rejects.
+func (r *Repository) searchRun(ctx context.Context, clusterID string, run Run, isAccepted func(RunEnd) bool) (RunEnd, error) {
+	if isAccepted(run.Last) {
+		return run.Last, nil
+	}
+	for run.Last.Number-run.First.Number > 1 {
+		middle, err := r.readMiddleStatement(ctx, clusterID, run)
+		if err != nil {
+			return run.First, err
+		}
+		if isAccepted(middle.getRunEnd()) {
+			run.First = middle.getRunEnd()
+		} else {
+			run.Last = middle.getRunEnd()
+		}
+	}
+	return run.First, nil
+}
+
+// readMiddleStatement returns a statement between the ends of run. It steps over damaged ones, so that
+// they cost no other recovery point.
+func (r *Repository) readMiddleStatement(ctx context.Context, clusterID string, run Run) (statement Statement, err error) {
+	innerCount := run.Last.Number - run.First.Number - 1
+	for step := range min(innerCount, maxSkippedStatementCount) {
+		statement, err = r.readPointStatement(ctx, clusterID, run.First.Number+1+(innerCount/2+step)%innerCount)
+		if !IsDamage(err) && !isUnverified(err) {
+			break
+		}
+	}
+	return statement, err
+}
+
+// findPoint returns the newest recovery point that isAccepted accepts, or the zero RunEnd. After an error
+// it returns an earlier accepted point.
+func (r *Repository) findPoint(ctx context.Context, head Statement, isAccepted func(RunEnd) bool) (RunEnd, error) {
+	for _, run := range slices.Backward(head.Runs) {
+		if isAccepted(run.First) {
+			return r.searchRun(ctx, head.ClusterID, run, isAccepted)
+		}
+	}
+	return RunEnd{}, nil
+}
+
+// readPoint returns the manifest that findPoint finds, or nil.
+func (r *Repository) readPoint(ctx context.Context, head Statement, isAccepted func(RunEnd) bool) (*Manifest, error) {
+	point, err := r.findPoint(ctx, head, isAccepted)
+	if err != nil || point.Number == 0 {
+		return nil, err
+	}
+	if point.ID == head.Manifest.ID {
+		return head.Manifest, nil
+	}
+	statement, err := r.readPointStatement(ctx, head.ClusterID, point.Number)
+	return statement.Manifest, err
+}
+
+func acceptUntil(limit time.Time) func(RunEnd) bool {
+	return func(end RunEnd) bool { return !end.CutTime.After(limit) }
+}
+
+// FindOldestNumber returns the highest Change.OldestNumber that keeps every recovery point after before,
+// and the one that was the newest at that time.
+func (r *Repository) FindOldestNumber(ctx context.Context, head Statement, before time.Time) (uint64, error) {
+	index := slices.IndexFunc(head.Runs, func(run Run) bool { return run.Last.CutTime.After(before) })
+	switch {
+	case index < 0 && len(head.Runs) > 0 && head.Runs[len(head.Runs)-1].Last.ID == head.Manifest.ID:
+		// The next cut builds on this point, so it costs nothing to keep.
+		return head.Runs[len(head.Runs)-1].Last.Number, nil
+	case index < 0:
+		return head.Number, nil
+	case head.Runs[index].First.CutTime.After(before):
+		return head.Runs[index].First.Number, nil
+	}
+	point, err := r.withoutSignatureChecks().searchRun(ctx, head.ClusterID, head.Runs[index], acceptUntil(before))
+	if IsDamage(err) {
+		err = nil
+	}
+	return point.Number, err
+}
+
+// VisitPoints calls visit, oldest first, for each recovery point of a cluster whose cut time is from
+// from to to. A zero to means no limit. An error from visit is returned unchanged.
+func (r *Repository) VisitPoints(ctx context.Context, clusterID string, from, to time.Time, visit func(Manifest) error) error {
+	head, err := r.ReadHead(ctx, clusterID)
+	if err != nil {
+		return err
+	}
+	if to.IsZero() {
+		to = maxTime
+	}
+	for _, run := range head.Runs {
+		if run.First.CutTime.After(to) || run.Last.CutTime.Before(from) {
+			continue
+		}
+		run.Last, err = r.searchRun(ctx, clusterID, run, acceptUntil(to))
+		if err == nil && run.First.CutTime.Before(from) {
+			run.First, err = r.searchRun(ctx, clusterID, run, acceptUntil(from.Add(-1)))
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.visitRun(ctx, clusterID, run, from, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Repository) visitRun(ctx context.Context, clusterID string, run Run, from time.Time, visit func(Manifest) error) error {
+	var previousID string
+	for first := run.First.Number; first <= run.Last.Number; {
+		statements := make([]Statement, min(run.Last.Number-first+1, 4*requestParallelism))
+		err := runParallel(ctx, len(statements), func(ctx context.Context, index int) (err error) {
+			statements[index], err = r.readPointStatement(ctx, clusterID, first+uint64(index))
+			return err
+		})
+		for index := 0; index < len(statements) && err == nil; index++ {
+			manifest := statements[index].Manifest
+			if manifest.ID != previousID && !manifest.CutTime.Before(from) {
+				err = visit(*manifest)
+			}
+			previousID = manifest.ID
+		}
+		if err != nil {
+			return err
+		}
+		first += uint64(len(statements))
+	}
+	return nil
+}
+
+// RecoveryWindow is the period that the recovery points of a cluster cover.
+type RecoveryWindow struct {
+	ClusterID    string    `json:"cluster_id"`
+	EarliestTime time.Time `json:"earliest_time"`
+	LatestTime   time.Time `json:"latest_time"`
+	Gaps         []Gap     `json:"gaps"`
+}
+
+// Gap is the time between two recovery points in which others were due and were not taken.
+type Gap struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+// GetRecoveryWindow returns the window after s. Its times are zero if there is no recovery point.
+func (s Statement) GetRecoveryWindow() RecoveryWindow {
+	window := RecoveryWindow{ClusterID: s.ClusterID, Gaps: []Gap{}}
+	// Runs overlap in time if the coordinator's clock stepped back.
+	for index, run := range slices.SortedFunc(slices.Values(s.Runs), func(a, b Run) int { return a.First.CutTime.Compare(b.First.CutTime) }) {
+		if index == 0 {
+			window.EarliestTime = run.First.CutTime
+		} else if run.First.CutTime.After(window.LatestTime) {
+			window.Gaps = append(window.Gaps, Gap{window.LatestTime, run.First.CutTime})
+		}
+		if run.Last.CutTime.After(window.LatestTime) {
+			window.LatestTime = run.Last.CutTime
+		}
+	}
+	return window
+}

@@ -1,0 +1,73 @@
+package repository
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+// policyRecheckInterval is how long a writer of packs assumes that a policy is still not in force.
+// The coordinator checks again for each cut.
+const policyRecheckInterval = time.Minute
+
+var errUnsignedRefused = errors.New("the cluster signs its snapshots and this node has no signing key; start it with --signing-key-file")
+
+// policyCache remembers the last check of each policy, which would otherwise cost a listing per pack.
+type policyCache struct {
+	mutex  sync.Mutex
+	checks map[string]policyCheck
+}
+
+type policyCheck struct {
+	isInForce bool
+	time      time.Time
+}
+
+func (c *policyCache) getCheck(policyPrefix string) policyCheck {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.checks[policyPrefix]
+}
+
+func (c *policyCache) recordCheck(policyPrefix string, isInForce bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.checks == nil {
+		c.checks = make(map[string]policyCheck)
+	}
+	c.checks[policyPrefix] = policyCheck{isInForce || c.checks[policyPrefix].isInForce, time.Now()}
+}
+
+// enforcePolicy keeps a protection from being dropped once it has been used. A policy is in force if
+// any object has policyPrefix. If isProtected, it puts the policy in force; otherwise it returns
+// refusal if the policy is in force, or was within maxAge.
+func (r *Repository) enforcePolicy(ctx context.Context, policyPrefix string, isProtected bool, maxAge time.Duration, refusal error) error {
+	check := r.policies.getCheck(policyPrefix)
+	if !check.isInForce && (isProtected || time.Since(check.time) >= maxAge) {
+		err := r.driver.List(ctx, policyPrefix, func(string, int64) error { return refusal })
+		check.isInForce = errors.Is(err, refusal)
+		err = ignoreError(ignoreError(err, refusal), driver.ErrNoDirectory)
+		if err == nil && isProtected && !check.isInForce {
+			// All members arrive here at once. The name is random because conditional writes of one name
+			// are serialized with seconds of backoff (journal/repository-s3.md).
+			err = driver.WriteObject(ctx, r.driver, policyPrefix+rand.Text(), nil)
+		}
+		if err != nil {
+			return err
+		}
+		r.policies.recordCheck(policyPrefix, check.isInForce || isProtected)
+	}
+	if check.isInForce && !isProtected {
+		return refusal
+	}
+	return nil
+}
+
+// enforceSigning fails if the cluster has signed before and r has no signing key.
+func (r *Repository) enforceSigning(ctx context.Context, clusterID string) error {
+	return r.enforcePolicy(ctx, signedPrefix+clusterID+"/", r.options.SigningKey != nil, 0, errUnsignedRefused)
+}

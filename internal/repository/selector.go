@@ -1,0 +1,323 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// ErrAmbiguous means that several clusters in the repository have a cut that a selector could stand for.
+var ErrAmbiguous = errors.New("the repository is shared by several clusters")
+
+// maxTime is later than every cut.
+var maxTime = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+
+// ParseTime reads an RFC 3339 time, in either letter case and with a space for the T. "now" is later than
+// every cut.
+func ParseTime(text string) (time.Time, error) {
+	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
+	if normalized == "NOW" {
+		return maxTime, nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"} {
+		if parsed, err := time.Parse(layout, normalized); err == nil {
+			return parsed.UTC(), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf(`time %.100q is neither "now" nor an RFC 3339 time with a time zone, such as 2027-03-01T14:36:55Z`, text)
+}
+
+// ValidateSelector returns an error unless selector is an id, Latest or @TIME.
+func ValidateSelector(selector string) (err error) {
+	if text, isTime := strings.CutPrefix(selector, "@"); isTime {
+		_, err = ParseTime(text)
+	} else if selector != Latest {
+		_, _, err = ParseID(selector)
+	}
+	return err
+}
+
+// Resolve returns the manifest that selector stands for:
+//
+//   - an id: that COMPLETE snapshot or recovery point;
+//   - Latest: the newest COMPLETE snapshot;
+//   - @TIME: the newest recovery point or COMPLETE snapshot whose cut time is at or before TIME.
+//
+// The last two skip cuts of data that a restore was replacing. They return ErrAmbiguous if several
+// clusters have a candidate, unless sourceCluster selects one. If the cut that they would stand for is
+// unreadable they fail, because silently using an older one would lose data.
+func (r *Repository) Resolve(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
+	if err := ValidateSelector(selector); err != nil {
+		return Manifest{}, err
+	}
+	text, isTime := strings.CutPrefix(selector, "@")
+	if !isTime && selector != Latest {
+		if sourceCluster != "" && !isOfCluster(getClusterID(selector), sourceCluster) {
+			return Manifest{}, fmt.Errorf("snapshot %s is not of the source cluster %.100q", selector, sourceCluster)
+		}
+		return r.readManifestByID(ctx, selector)
+	}
+	search := cutSearch{repository: r, limit: maxTime, includesPoints: isTime}
+	if isTime {
+		search.limit, _ = ParseTime(text)
+	}
+	var err error
+	search.series, search.mayHaveFailed, err = r.listSeries(ctx)
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest, err := selectCluster(ctx, r, search.series, sourceCluster, search.findNewest, func(manifest *Manifest) string {
+		return fmt.Sprintf("%s, cut at %s", manifest.ID, manifest.CutTime.Format(time.RFC3339))
+	})
+	switch {
+	case err != nil:
+		return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)
+	case manifest != nil:
+		return *manifest, nil
+	}
+	owner := "repository"
+	if sourceCluster != "" {
+		owner = fmt.Sprintf("cluster %.100q", sourceCluster)
+	}
+	if isTime {
+		return Manifest{}, fmt.Errorf("%s has no recovery point or snapshot at or before %s; see `stillpoint snapshot window`: %w", owner, text, ErrNotFound)
+	}
+	return Manifest{}, fmt.Errorf("%s has no COMPLETE snapshot that can be the latest: %w", owner, ErrNotFound)
+}
+
+// isOfCluster reports whether id is clusterID, or the result of NewForkID for it.
+func isOfCluster(id, clusterID string) bool {
+	return id == clusterID || strings.HasPrefix(id, clusterID+"0") && len(id) == len(NewForkID(clusterID, 0))
+}
+
+// ListClusters returns the ids of the clusters that have written to the repository, sorted.
+func (r *Repository) ListClusters(ctx context.Context) ([]string, error) {
+	series, _, err := r.listSeries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.listClusters(ctx, series)
+}
+
+func (r *Repository) listClusters(ctx context.Context, series map[string][]string) ([]string, error) {
+	ids := slices.Collect(maps.Keys(series))
+	err := r.driver.List(ctx, clusterPrefix, func(name string, _ int64) error {
+		if id := name[len(clusterPrefix):]; isClusterID(id) {
+			ids = append(ids, id)
+		}
+		return nil
+	})
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// selectCluster returns the result of find for the only cluster that has one, or nil. A sourceCluster
+// that has none stands for the ids under which it continued.
+func selectCluster[Result any](ctx context.Context, r *Repository, series map[string][]string, sourceCluster string,
+	find func(ctx context.Context, clusterID string) (*Result, error), describe func(*Result) string) (selected *Result, selectedErr error) {
+	clusterIDs, err := r.listClusters(ctx, series)
+	if err != nil {
+		return nil, err
+	}
+	var choices []string
+	for _, clusterID := range clusterIDs {
+		if sourceCluster != "" && !isOfCluster(clusterID, sourceCluster) {
+			continue
+		}
+		result, err := find(ctx, clusterID)
+		switch {
+		case err != nil:
+			choices = append(choices, fmt.Sprintf("%s (%v)", clusterID, err))
+		case result != nil:
+			choices = append(choices, fmt.Sprintf("%s (%s)", clusterID, describe(result)))
+		default:
+			continue
+		}
+		selected, selectedErr = result, err
+		if clusterID == sourceCluster || err != nil && !IsDamage(err) && !isUnverified(err) {
+			return selected, selectedErr
+		}
+	}
+	if len(choices) > 1 {
+		return nil, fmt.Errorf("%w; choose one with --source-cluster: %s", ErrAmbiguous, strings.Join(choices, ", "))
+	}
+	return selected, selectedErr
+}
+
+// ReadRecoveryWindow returns the window of sourceCluster, or of the only cluster with recovery points.
+func (r *Repository) ReadRecoveryWindow(ctx context.Context, sourceCluster string) (RecoveryWindow, error) {
+	window, err := selectCluster(ctx, r, nil, sourceCluster, func(ctx context.Context, clusterID string) (*RecoveryWindow, error) {
+		head, err := r.ReadHead(ctx, clusterID)
+		if len(head.Runs) == 0 {
+			return nil, err
+		}
+		return new(head.GetRecoveryWindow()), nil
+	}, func(window *RecoveryWindow) string { return "until " + window.LatestTime.Format(time.RFC3339) })
+	if err == nil && window == nil {
+		err = fmt.Errorf("repository has no recovery point: %w", ErrNotFound)
+	}
+	if err != nil {
+		return RecoveryWindow{}, err
+	}
+	return *window, nil
+}
+
+// cutSearch finds the newest selectable cut at or before limit.
+type cutSearch struct {
+	repository     *Repository
+	series         map[string][]string
+	mayHaveFailed  map[string]bool
+	limit          time.Time
+	includesPoints bool
+}
+
+func (s cutSearch) isCandidate(manifest Manifest) bool {
+	return manifest.isSelectable() && !manifest.CutTime.After(s.limit)
+}
+
+func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Manifest, err error) {
+	head, err := s.readHead(ctx, clusterID)
+	if err == nil && s.includesPoints {
+		newest, err = s.repository.readPoint(ctx, head, acceptUntil(s.limit))
+	}
+	if err == nil {
+		newest, err = s.findNewerSnapshot(ctx, s.series[clusterID], newest)
+	}
+	if err == nil && s.limit.Equal(maxTime) {
+		newest, err = s.findUnlistedSnapshot(ctx, head, newest)
+	}
+	return newest, err
+}
+
+// readHead returns the head. If that is damaged, an earlier statement serves a search that ends before it.
+func (s cutSearch) readHead(ctx context.Context, clusterID string) (Statement, error) {
+	head, headErr := s.repository.ReadHead(ctx, clusterID)
+	if !isUnverified(headErr) {
+		return head, headErr
+	}
+	number, err := s.repository.findHeadNumber(ctx, clusterID)
+	for step := uint64(1); err == nil && step < min(number, maxSkippedStatementCount); step++ {
+		earlier, err := s.repository.readPointStatement(ctx, clusterID, number-step)
+		if err == nil && !earlier.Manifest.CutTime.Before(s.limit) {
+			return earlier, nil
+		}
+	}
+	return Statement{}, fmt.Errorf("the newest statement is unreadable; choose an earlier time, or an id from `stillpoint snapshot list`: %w", headErr)
+}
+
+// findNewerSnapshot returns the newest candidate among ids that is newer than found, or else found.
+func (s cutSearch) findNewerSnapshot(ctx context.Context, ids []string, found *Manifest) (*Manifest, error) {
+	if found != nil {
+		ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return compareIDs(id, found.ID) <= 0 })
+	}
+	for batchSize := 1; len(ids) > 0; batchSize = min(8*batchSize, 4*requestParallelism) {
+		start := max(0, len(ids)-batchSize)
+		manifests, errs, err := s.repository.readListedManifests(ctx, ids[start:], s.mayHaveFailed)
+		if err != nil {
+			return nil, err
+		}
+		for index, err := range slices.Backward(errs) {
+			if err == nil && s.isCandidate(manifests[index]) {
+				return &manifests[index], nil
+			}
+			if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrFailed) {
+				return nil, fmt.Errorf("the latest snapshot is unreadable; choose an id from `stillpoint snapshot list`: %w", err)
+			}
+		}
+		ids = ids[:start]
+	}
+	return found, nil
+}
+
+// findUnlistedSnapshot follows the series back from the head to found. It returns a candidate that was
+// published after the listing, or else found. It fails if a manifest was removed without a record.
+func (s cutSearch) findUnlistedSnapshot(ctx context.Context, head Statement, found *Manifest) (*Manifest, error) {
+	for id := head.NewestSnapshot.ID; id != "" && (found == nil || compareIDs(id, found.ID) > 0); {
+		manifest, err := s.repository.readSnapshotManifest(ctx, id)
+		if err == nil && s.isCandidate(manifest) {
+			return &manifest, nil
+		}
+		predecessor, err := s.findPredecessor(ctx, head, id)
+		if err != nil || compareIDs(predecessor.ID, id) >= 0 {
+			return found, err
+		}
+		id = predecessor.ID
+	}
+	return found, nil
+}
+
+func (s cutSearch) findPredecessor(ctx context.Context, head Statement, id string) (Link, error) {
+	if head.Manifest != nil && head.Manifest.ID == id && head.Manifest.SequenceNumber == head.Number {
+		// The history record follows the manifest, so without it the snapshot is not COMPLETE yet.
+		isPublished, err := s.repository.hasObject(ctx, formatHistoryName(head.ClusterID, head.History.Number))
+		if !isPublished {
+			return head.Manifest.Predecessor, err
+		}
+	}
+	manifest, manifestErr := s.repository.loadManifest(ctx, id)
+	if !IsDamage(manifestErr) {
+		return manifest.Predecessor, manifestErr
+	}
+	deletion, isDeleted, err := s.repository.readDeletion(ctx, id, false)
+	if isDeleted || err != nil {
+		return deletion.Predecessor, err
+	}
+	if err := s.repository.checkNotFailed(ctx, id, false); err != nil {
+		return Link{}, ignoreError(err, ErrFailed)
+	}
+	return Link{}, fmt.Errorf("the newer snapshot %s is missing and has no deletion record; choose an id from `stillpoint snapshot list`: %w", id, manifestErr)
+}
+
+func (r *Repository) readManifestByID(ctx context.Context, id string) (Manifest, error) {
+	manifest, err := r.readSnapshotManifest(ctx, id)
+	if !errors.Is(err, ErrNotFound) {
+		return manifest, err
+	}
+	point, pointErr := r.readPointByID(ctx, id)
+	switch {
+	case point != nil && point.Kind == KindPoint:
+		return *point, nil
+	case errors.Is(err, errDeleted):
+		return Manifest{}, err
+	case pointErr != nil:
+		return Manifest{}, pointErr
+	}
+	return Manifest{}, fmt.Errorf("no COMPLETE snapshot has id %s: %w", id, r.confirmNotFound(ctx, ErrNotFound))
+}
+
+// readPointByID returns nil if id is not a recovery point, or has expired.
+func (r *Repository) readPointByID(ctx context.Context, id string) (*Manifest, error) {
+	head, err := cutSearch{repository: r}.readHead(ctx, getClusterID(id))
+	if err != nil {
+		return nil, err
+	}
+	point, err := r.readPoint(ctx, head, func(end RunEnd) bool { return compareIDs(end.ID, id) <= 0 })
+	if point == nil || point.ID != id {
+		return nil, err
+	}
+	return point, nil
+}
+
+// ReadLinkedManifest returns the manifest that Resolve returned with that link, if the cut can still be
+// restored as a snapshot or as a recovery point.
+func (r *Repository) ReadLinkedManifest(ctx context.Context, link Link) (Manifest, error) {
+	manifest, err := r.readSnapshotManifest(ctx, link.ID)
+	if IsDamage(err) || errors.Is(err, ErrFailed) {
+		point, pointErr := r.readPointByID(ctx, link.ID)
+		switch {
+		case pointErr != nil:
+			return Manifest{}, pointErr
+		case point == nil:
+			return Manifest{}, fmt.Errorf("%s is neither a COMPLETE snapshot nor an unexpired recovery point: %w", link.ID, r.confirmNotFound(ctx, err))
+		}
+		manifest, err = *point, nil
+	}
+	if err != nil {
+		return Manifest{}, err
+	}
+	return manifest, link.checkManifest(manifest)
+}

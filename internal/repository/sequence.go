@@ -1,0 +1,154 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+var (
+	// ErrForked means that another writer has extended the sequence, such as a copy of the cluster. The
+	// caller must not delete anything of that sequence, and continues under a new id with new bases.
+	ErrForked = errors.New("another cluster with the same id has written to the repository")
+	// ErrSequenceMissing means that the repository lacks the statements that the cluster has published.
+	ErrSequenceMissing = errors.New("the repository is not mounted, or is not the one that the cluster has written to")
+)
+
+// findHeadNumber returns the highest number in the sequence of a cluster, or 0.
+func (r *Repository) findHeadNumber(ctx context.Context, clusterID string) (uint64, error) {
+	if !isClusterID(clusterID) {
+		return 0, fmt.Errorf("cluster id %.100q is not 1 to 64 digits and lowercase letters", clusterID)
+	}
+	name, err := r.driver.FindFirst(ctx, sequencePrefix+clusterID+"/", func(name string) bool { return parseStatementName(clusterID, name) != 0 })
+	return parseStatementName(clusterID, name), ignoreError(err, driver.ErrNoDirectory)
+}
+
+func (r *Repository) readStatement(ctx context.Context, clusterID string, number uint64) (Statement, error) {
+	var document statementDocument
+	stored, err := r.readEnvelope(ctx, statementKind, clusterID, formatStatementName(clusterID, number), &document)
+	if err != nil {
+		return Statement{}, err
+	}
+	return document.getStatement(stored.document)
+}
+
+// ReadHead returns the newest statement of a cluster, or the zero Statement if it has none.
+func (r *Repository) ReadHead(ctx context.Context, clusterID string) (Statement, error) {
+	for previousNumber := uint64(0); ; {
+		number, err := r.findHeadNumber(ctx, clusterID)
+		if err != nil || number == 0 {
+			return Statement{}, err
+		}
+		// A running cluster can replace the head and collect it between the two requests.
+		head, err := r.readStatement(ctx, clusterID, number)
+		if !errors.Is(err, ErrNotFound) || number == previousNumber {
+			return head, err
+		}
+		previousNumber = number
+	}
+}
+
+// CheckCluster returns ErrSequenceMissing unless the cluster has published a statement in this repository.
+func (r *Repository) CheckCluster(ctx context.Context, clusterID string) error {
+	isPresent, err := r.hasObject(ctx, clusterPrefix+clusterID)
+	if err == nil && !isPresent {
+		return fmt.Errorf("%w: it has no object %s", ErrSequenceMissing, clusterPrefix+clusterID)
+	}
+	return err
+}
+
+// checkHeadNumber returns an error unless the number of the head is from lowest to highest.
+func (r *Repository) checkHeadNumber(ctx context.Context, clusterID string, lowest, highest uint64) error {
+	switch number, err := r.findHeadNumber(ctx, clusterID); {
+	case err != nil:
+		return err
+	case number < lowest:
+		return fmt.Errorf("%w: the sequence of cluster %s ends at statement %d, expected %d", ErrSequenceMissing, clusterID, number, lowest)
+	case number > highest:
+		return fmt.Errorf("%w: the sequence of cluster %s ends at statement %d, expected %d", ErrForked, clusterID, number, highest)
+	}
+	return nil
+}
+
+// checkStatementHash returns ErrForked if the stored statement number has another hash.
+func (r *Repository) checkStatementHash(ctx context.Context, clusterID string, number uint64, expected Hash) error {
+	stored, err := r.withoutSignatureChecks().readStatement(ctx, clusterID, number)
+	if isUnverified(err) || err == nil && stored.GetHash() != expected {
+		return fmt.Errorf("%w: statement %d of cluster %s has other contents", ErrForked, number, clusterID)
+	}
+	return err
+}
+
+// PublishStatement appends a staged statement to its sequence, and stores the manifests and records
+// that follow from it. It is idempotent, so a successor of the coordinator can repeat it. Only after
+// it has succeeded is a cut COMPLETE, and only then does the statement permit a deletion.
+func (r *Repository) PublishStatement(ctx context.Context, statement Statement) error {
+	err := r.appendStatement(ctx, statement)
+	if err == nil {
+		err = r.applyEvents(ctx, statement)
+	}
+	if err != nil {
+		return fmt.Errorf("publish statement %d: %w", statement.Number, err)
+	}
+	return nil
+}
+
+func (r *Repository) appendStatement(ctx context.Context, statement Statement) error {
+	clusterID, number := statement.ClusterID, statement.Number
+	if err := r.checkHeadNumber(ctx, clusterID, number-1, number); err != nil {
+		return err
+	}
+	if err := r.enforceSigning(ctx, clusterID); err != nil {
+		return err
+	}
+	if number == 1 {
+		if err := ignoreError(driver.WriteObject(ctx, r.driver, clusterPrefix+clusterID, nil), driver.ErrExists); err != nil {
+			return err
+		}
+	}
+	err := r.writeEnvelope(ctx, clusterID, statement.getObjectName(), statement.getEnvelope())
+	if errors.Is(err, driver.ErrExists) {
+		err = r.checkStatementHash(ctx, clusterID, number, statement.GetHash())
+	}
+	if err != nil {
+		return err
+	}
+	// Expiry frees names, so the write can succeed although another cluster has long passed this number.
+	return r.checkHeadNumber(ctx, clusterID, number, number)
+}
+
+// applyEvents stores what outlives the statement. The history record comes last, so that each
+// snapshot in the history has a manifest or a deletion record.
+func (r *Repository) applyEvents(ctx context.Context, statement Statement) error {
+	if len(statement.Events) == 0 {
+		return nil
+	}
+	// A snapshot has one failure record per statement, so its last event of that kind decides.
+	lastFailureIndexes := make(map[string]int)
+	for index, event := range statement.Events {
+		if event.Kind == EventDamage || event.Kind == EventRepair {
+			lastFailureIndexes[event.Snapshot.ID] = index
+		}
+	}
+	err := runParallel(ctx, len(statement.Events), func(ctx context.Context, index int) error {
+		event := statement.Events[index]
+		id := event.Snapshot.ID
+		switch {
+		case event.Kind == EventSnapshot && event.Point != nil:
+			return r.writeManifest(ctx, *event.Point)
+		case event.Kind == EventSnapshot:
+			return r.writeManifest(ctx, *statement.Manifest)
+		case event.Kind == EventDeletion:
+			return r.writeDeletionRecord(ctx, Deletion{ID: id, Time: event.Time, Reason: event.Reason, ManifestHash: event.Snapshot.Hash})
+		case (event.Kind == EventDamage || event.Kind == EventRepair) && lastFailureIndexes[id] == index:
+			return r.writeFailureRecord(ctx, failureRecord{id, statement.Number, event.Time, event.Reason, event.Kind == EventRepair})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return ignoreError(r.writeDocument(ctx, historyKind, statement.ClusterID, statement.getHistoryRecord()), driver.ErrExists)
+}

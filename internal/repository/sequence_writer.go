@@ -1,0 +1,345 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// ErrChainDamaged means that a shard table of the previous cut is lost. The next cut must start every
+// chain anew.
+var ErrChainDamaged = errors.New("the previous cut cannot be extended")
+
+// MissingPacksError means that the caller of Stage does not see packs that the cut adds.
+type MissingPacksError struct{ Packs []Pack }
+
+func (e *MissingPacksError) Error() string {
+	return fmt.Sprintf("the coordinator does not see %d packs, such as %s; every node must reach the same repository", len(e.Packs), e.Packs[0].GetPath())
+}
+
+func (e *MissingPacksError) Unwrap() error { return ErrNotFound }
+
+// Cut is a new snapshot or recovery point.
+type Cut struct {
+	// Manifest needs the fields before Predecessor. The first snapshot of a sequence may also name a
+	// snapshot of format 1 as its Predecessor.
+	Manifest Manifest
+	// Shards has every shard in order, with the pieces that the cut adds to its chain. AfterIndex is at
+	// most the shard's index in the previous cut, or 0 to discard that chain. All pieces of one pack
+	// must be added by the same cut, whose number is at least the pack's.
+	Shards []Shard
+	// IsRecoveryPoint keeps the cut restorable until it expires, even if it is deleted as a snapshot. It
+	// has no effect on a cut whose data a restore is replacing.
+	IsRecoveryPoint bool
+	// FollowsGap is true if recovery points were due since the previous cut, and were not taken.
+	FollowsGap bool
+	// User requested the snapshot.
+	User string
+}
+
+// Change is what a statement decides. Every field but Time is optional.
+type Change struct {
+	Time   time.Time
+	Cut    *Cut
+	Events []Event
+	// OldestNumber expires the statements with lower numbers, and the recovery points that only they hold.
+	OldestNumber     uint64
+	AbandonedUploads []string
+}
+
+// countRequiredReserve returns the number of objects that the reserve must have before c is decided.
+// Only a deletion may use the last ones.
+func (c Change) countRequiredReserve() int {
+	switch {
+	case slices.ContainsFunc(c.Events, func(event Event) bool { return event.Kind == EventDeletion || event.Kind == EventRelease }):
+		return 0
+	case c.Cut == nil:
+		return reserveObjectCount / 2
+	}
+	return reserveObjectCount
+}
+
+// SequenceWriter stages the statements of one cluster. It holds only caches and background work, so a
+// new writer can continue any sequence. It is safe for concurrent use.
+type SequenceWriter struct {
+	repository *Repository
+	clusterID  string
+
+	mutex sync.Mutex
+	merge *tableMerge
+	// appliedIndexes has the index of each shard at the cut positionsID.
+	positionsID    string
+	appliedIndexes []uint64
+}
+
+// NewSequenceWriter returns a writer, which the caller must close.
+func (r *Repository) NewSequenceWriter(clusterID string) *SequenceWriter {
+	return &SequenceWriter{repository: r.withoutSignatureChecks(), clusterID: clusterID}
+}
+
+// Close stops the background work.
+func (w *SequenceWriter) Close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.stopMerge()
+}
+
+func (w *SequenceWriter) stopMerge() {
+	if w.merge != nil {
+		w.merge.cancel()
+		<-w.merge.done
+		w.merge = nil
+	}
+}
+
+// Stage returns the statement that follows previous, which must be published. It does every check that
+// could stop PublishStatement, and stores the shard table of a cut. Nothing takes effect before
+// PublishStatement. Its cost follows the change, not the chains or the repository.
+func (w *SequenceWriter) Stage(ctx context.Context, previous Statement, change Change) (Statement, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	statement, err := w.stage(ctx, previous, change)
+	if err != nil {
+		return Statement{}, fmt.Errorf("stage statement %d: %w", previous.Number+1, err)
+	}
+	return statement, nil
+}
+
+func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change Change) (Statement, error) {
+	if err := w.checkRepository(ctx, previous, change); err != nil {
+		return Statement{}, err
+	}
+	next := Statement{
+		ClusterID: w.clusterID, Number: previous.Number + 1, PreviousHash: previous.GetHash(), Time: change.Time.UTC(), Nonce: rand.Text(),
+		Events: slices.Clone(change.Events), AbandonedUploads: change.AbandonedUploads,
+		Manifest: previous.Manifest, NewestSnapshot: previous.NewestSnapshot, Runs: slices.Clone(previous.Runs), History: previous.History,
+	}
+	next.OldestNumber = min(max(1, previous.OldestNumber, change.OldestNumber), next.Number)
+	if change.Cut != nil {
+		manifest, err := w.stageCut(ctx, previous, *change.Cut)
+		if err != nil {
+			return Statement{}, fmt.Errorf("cut %s: %w", change.Cut.Manifest.ID, err)
+		}
+		next.addCut(manifest, *change.Cut)
+	}
+	if err := w.repository.expireRuns(ctx, &next); err != nil {
+		return Statement{}, err
+	}
+	if err := next.linkHistory(); err != nil {
+		return Statement{}, err
+	}
+	return next.encode()
+}
+
+func (w *SequenceWriter) checkRepository(ctx context.Context, previous Statement, change Change) error {
+	if previous.Number > 0 && previous.ClusterID != w.clusterID {
+		return fmt.Errorf("the previous statement is of cluster %s, expected %s", previous.ClusterID, w.clusterID)
+	}
+	if err := w.repository.checkHeadNumber(ctx, w.clusterID, previous.Number, previous.Number); err != nil {
+		return err
+	}
+	if previous.Number > 0 {
+		if err := w.repository.checkStatementHash(ctx, w.clusterID, previous.Number, previous.GetHash()); err != nil {
+			return err
+		}
+	}
+	if err := w.repository.enforceSigning(ctx, w.clusterID); err != nil {
+		return err
+	}
+	return w.repository.fillReserve(ctx, w.clusterID, change.countRequiredReserve())
+}
+
+// addCut makes manifest the newest cut of s.
+func (s *Statement) addCut(manifest Manifest, cut Cut) {
+	if cut.IsRecoveryPoint && manifest.isSelectable() {
+		s.addPoint(manifest, cut.FollowsGap)
+	}
+	s.Manifest = &manifest
+	if manifest.Kind != KindPoint {
+		s.NewestSnapshot = manifest.GetLink()
+		event := Event{Kind: EventSnapshot, User: cut.User}
+		event.describeSnapshot(manifest)
+		s.Events = slices.Insert(s.Events, 0, event)
+	}
+}
+
+// stageCut checks cut, stores its table and returns the finished manifest.
+func (w *SequenceWriter) stageCut(ctx context.Context, previous Statement, cut Cut) (Manifest, error) {
+	manifest := cut.Manifest
+	manifest.CutTime, manifest.CutStartTime, manifest.CutEndTime = manifest.CutTime.UTC(), manifest.CutStartTime.UTC(), manifest.CutEndTime.UTC()
+	manifest.SequenceNumber, manifest.stored = previous.Number+1, envelope{}
+	manifest.Predecessor = cmp.Or(previous.NewestSnapshot, manifest.Predecessor)
+	if manifest.Kind == KindPoint {
+		manifest.Predecessor = Link{}
+	}
+	if err := w.checkCut(ctx, previous.Manifest, cut); err != nil {
+		return Manifest{}, err
+	}
+	var earlierTables []TableReference
+	var err error
+	if slices.ContainsFunc(cut.Shards, func(shard Shard) bool { return shard.AfterIndex > 0 }) {
+		earlierTables, err = w.continueChains(ctx, previous.Manifest, cut)
+	}
+	if err != nil {
+		return Manifest{}, err
+	}
+	table, err := w.repository.writeTable(ctx, manifest.ID, ShardTableName, func(add func(Shard) error) error {
+		for _, shard := range cut.Shards {
+			if err := add(shard); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return Manifest{}, err
+	}
+	w.setPositions(manifest.ID, cut.Shards)
+	manifest.Tables = append(slices.Clip(earlierTables), table)
+	return manifest, nil
+}
+
+// checkCut checks the entries of cut and the packs that it adds.
+func (w *SequenceWriter) checkCut(ctx context.Context, previous *Manifest, cut Cut) error {
+	if err := checkOwnID(w.clusterID, cut.Manifest.ID); err != nil {
+		return err
+	}
+	if previous != nil && getAttemptNumber(cut.Manifest.ID) <= getAttemptNumber(previous.ID) {
+		return fmt.Errorf("its number is not higher than that of the previous cut %s", previous.ID)
+	}
+	if len(cut.Shards) != cut.Manifest.ShardCount {
+		return fmt.Errorf("%d shards were given, expected %d", len(cut.Shards), cut.Manifest.ShardCount)
+	}
+	for index, shard := range cut.Shards {
+		if int(shard.ID) != index+1 {
+			return fmt.Errorf("shard %d was given instead of shard %d", shard.ID, index+1)
+		}
+		if err := checkEntry(shard, w.clusterID); err != nil {
+			return err
+		}
+	}
+	packs, keyID := ListPacks(cut.Shards), ComputeKeyID(cut.Manifest.Recipients)
+	for _, pack := range packs {
+		if getAttemptNumber(pack.SnapshotID) > getAttemptNumber(cut.Manifest.ID) {
+			return fmt.Errorf("pack %s has a higher number than the cut", pack.GetPath())
+		}
+		if pack.KeyID != keyID {
+			return fmt.Errorf("pack %s is not encrypted for the recipients in the snapshot settings", pack.GetPath())
+		}
+	}
+	if keyID == "" && len(packs) > 0 {
+		if err := w.repository.enforcePolicy(ctx, encryptedPrefix, false, 0, errPlaintextRefused); err != nil {
+			return err
+		}
+	}
+	missing, err := w.repository.FindMissingPacks(ctx, packs)
+	if len(missing) > 0 {
+		return &MissingPacksError{missing}
+	}
+	return err
+}
+
+func (w *SequenceWriter) setPositions(id string, shards []Shard) {
+	w.positionsID, w.appliedIndexes = id, w.appliedIndexes[:0]
+	for _, shard := range shards {
+		w.appliedIndexes = append(w.appliedIndexes, shard.AppliedIndex)
+	}
+}
+
+// continueChains checks that cut continues previous without a gap, and returns the tables that it builds on.
+func (w *SequenceWriter) continueChains(ctx context.Context, previous *Manifest, cut Cut) ([]TableReference, error) {
+	if previous == nil || previous.Generation != cut.Manifest.Generation || previous.ShardCount != cut.Manifest.ShardCount ||
+		ComputeKeyID(previous.Recipients) != ComputeKeyID(cut.Manifest.Recipients) {
+		return nil, errors.New("it continues a chain, but no previous cut has the same generation, shard count and recipients")
+	}
+	if w.positionsID != previous.ID {
+		positions, err := w.repository.ReadPositions(ctx, *previous)
+		if err != nil {
+			return nil, wrapChainDamage(err)
+		}
+		w.setPositions(previous.ID, positions)
+	}
+	for index, shard := range cut.Shards {
+		if err := checkContinuity(w.appliedIndexes[index], shard); err != nil && shard.AfterIndex > 0 {
+			return nil, err
+		}
+	}
+	tables, err := w.adoptMerge(*previous)
+	if err == nil && cut.Manifest.Kind != KindPoint {
+		err = w.repository.visitEntries(ctx, tables, 1, 1, func(Shard) error { return nil })
+	}
+	return tables, wrapChainDamage(err)
+}
+
+func wrapChainDamage(err error) error {
+	if IsDamage(err) {
+		return fmt.Errorf("%w: %w", ErrChainDamaged, err)
+	}
+	return err
+}
+
+// adoptMerge returns the tables of previous, with the output of a finished merge in place of its
+// inputs. It keeps the merge until a published cut has adopted it, and then starts the next one.
+func (w *SequenceWriter) adoptMerge(previous Manifest) ([]TableReference, error) {
+	if w.merge != nil && w.merge.findInputs(previous.Tables) < 0 {
+		w.stopMerge()
+	}
+	if w.merge == nil {
+		w.merge = w.repository.startTableMerge(previous)
+	}
+	merge := w.merge
+	if merge == nil || !merge.isDone() {
+		return previous.Tables, nil
+	}
+	if merge.err != nil {
+		w.merge = nil
+		if IsDamage(merge.err) {
+			return nil, merge.err
+		}
+		return previous.Tables, nil
+	}
+	start := merge.findInputs(previous.Tables)
+	return slices.Replace(slices.Clone(previous.Tables), start, start+len(merge.inputs), merge.output), nil
+}
+
+// AppendChange stages and publishes the statement after previous, for a writer without a catalog. It
+// first finishes previous, whose writer may have died.
+func (r *Repository) AppendChange(ctx context.Context, clusterID string, previous Statement, change Change) (Statement, error) {
+	if previous.Number > 0 {
+		if err := r.PublishStatement(ctx, previous); err != nil {
+			return Statement{}, err
+		}
+	}
+	writer := r.NewSequenceWriter(clusterID)
+	defer writer.Close()
+	statement, err := writer.Stage(ctx, previous, change)
+	if err != nil {
+		return Statement{}, err
+	}
+	return statement, r.PublishStatement(ctx, statement)
+}
+
+// WriteSnapshot publishes a snapshot from whole chains, which may be in any order, and returns its
+// finished manifest. It is idempotent. An empty Kind means KindManual.
+func (r *Repository) WriteSnapshot(ctx context.Context, manifest Manifest, shards []Shard) (Manifest, error) {
+	clusterID := getClusterID(manifest.ID)
+	head, err := r.ReadHead(ctx, clusterID)
+	if err != nil {
+		return Manifest{}, err
+	}
+	if head.Manifest != nil && head.Manifest.ID == manifest.ID {
+		return *head.Manifest, r.PublishStatement(ctx, head)
+	}
+	manifest.Kind = cmp.Or(manifest.Kind, KindManual)
+	shards = slices.SortedFunc(slices.Values(shards), func(a, b Shard) int { return cmp.Compare(a.ID, b.ID) })
+	head, err = r.AppendChange(ctx, clusterID, head, Change{Time: time.Now(), Cut: &Cut{Manifest: manifest, Shards: shards}})
+	if err != nil {
+		return Manifest{}, err
+	}
+	return *head.Manifest, nil
+}

@@ -19,7 +19,11 @@ const reloadInterval = 2 * time.Second
 var (
 	certificateExpiry = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stillpoint_certificate_expiry_timestamp_seconds",
-		Help: "End of the node certificate's validity; 0 without TLS.",
+		Help: "When the node certificate or its CA expires, whichever is first; 0 without TLS.",
+	})
+	outdatedFiles = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stillpoint_security_reload_pending",
+		Help: "Number of security settings (certificates, users) whose files have changed and cannot be loaded.",
 	})
 	reloadFailures = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_security_reload_failures_total",
@@ -98,6 +102,13 @@ func watchFiles(ctx context.Context, paths []string, loadedVersion string, reloa
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	var failedVersion string
+	clearFailure := func() {
+		if failedVersion != "" {
+			outdatedFiles.Dec()
+		}
+		failedVersion = ""
+	}
+	defer clearFailure()
 	for {
 		select {
 		case <-ctx.Done():
@@ -106,12 +117,17 @@ func watchFiles(ctx context.Context, paths []string, loadedVersion string, reloa
 		}
 		version := describeFiles(paths)
 		if version == loadedVersion {
+			clearFailure()
 			continue
 		}
 		if err := reload(); err == nil {
 			loadedVersion = version
+			clearFailure()
 			slog.Info("reloaded security files", "files", paths)
 		} else if version != failedVersion {
+			if failedVersion == "" {
+				outdatedFiles.Inc()
+			}
 			failedVersion = version
 			reloadFailures.Inc()
 			slog.Error("reload failed; the previous settings remain in effect", "error", err)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 
 	"golang.org/x/crypto/bcrypt"
 	"golang.org/x/text/encoding/unicode"
@@ -133,8 +134,12 @@ func WriteAccounts(path string, accounts []Account) error {
 	return writePrivateFile(path, text)
 }
 
-// writePrivateFile atomically replaces path with a file of mode 0600.
+// writePrivateFile atomically replaces the file at path, and keeps its owner, group and mode, so
+// that a server can still read a file that root has edited. A new file has mode 0600.
 func writePrivateFile(path string, data []byte) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -143,7 +148,8 @@ func writePrivateFile(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, copyOwnerAndMode(file, path), file.Sync(), file.Close())
+	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -151,6 +157,21 @@ func writePrivateFile(path string, data []byte) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
+}
+
+func copyOwnerAndMode(file *os.File, originalPath string) error {
+	original, err := os.Stat(originalPath)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	owner := original.Sys().(*syscall.Stat_t)
+	if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+		return fmt.Errorf("keep the owner %d and the group %d: %w", owner.Uid, owner.Gid, err)
+	}
+	return file.Chmod(original.Mode().Perm())
 }
 
 // HasPassword reports whether password is the account's.

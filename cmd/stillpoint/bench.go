@@ -81,6 +81,7 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags.Int64Var(&config.OpeningBalance, "opening-balance", config.OpeningBalance, "ledger, payment: first balance of each account; transfers are 1 to 100")
 	flags.Float64Var(&config.MerchantFraction, "merchant-fraction", config.MerchantFraction, "ledger: share of transfers that involve one merchant account")
 	flags.BoolVar(&config.ShouldSplitTransfers, "split-transfers", false, "ledger, payment: send debit and credit as two writes, to show the check failing")
+	command.MarkFlagsMutuallyExclusive("address", "cluster")
 	payment := &config.Payment
 	flags.Float64Var(&payment.HotFraction, "hot-fraction", payment.HotFraction, "payment: share of transfers that involve the hot account")
 	flags.Float64Var(&payment.HotRate, "hot-rate", payment.HotRate, "payment: most transfers per second that involve the hot account, except with --peak")
@@ -134,7 +135,7 @@ func (o *benchOptions) complete(command *cobra.Command) error {
 
 // discoverCluster asks the cluster for the client addresses and the repository, unless they are given.
 func (o *benchOptions) discoverCluster(ctx context.Context, client *admin.Client) error {
-	if len(o.client.Addresses) > 0 && o.repository.location != "" {
+	if len(o.client.Addresses) > 0 && o.repository.location != "" && o.admin.clusterID == "" {
 		return nil
 	}
 	status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
@@ -142,7 +143,8 @@ func (o *benchOptions) discoverCluster(ctx context.Context, client *admin.Client
 		return err
 	}
 	o.repository.location = cmp.Or(o.repository.location, status.Repository)
-	if len(o.client.Addresses) == 0 {
+	if len(o.client.Addresses) == 0 || o.admin.clusterID != "" {
+		o.client.Addresses = nil
 		for _, node := range status.Nodes {
 			o.client.Addresses = append(o.client.Addresses, node.ClientAddress)
 		}
@@ -182,7 +184,7 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 	}
 	options.client.TLS, options.client.User, options.client.Password = loaded.tls, loaded.user, loaded.password
 	var adminClient *admin.Client
-	if options.config.SnapshotCount > 0 || len(options.client.Addresses) == 0 {
+	if options.config.SnapshotCount > 0 || len(options.client.Addresses) == 0 || options.admin.clusterID != "" {
 		if adminClient, err = options.admin.newClient(); err != nil {
 			return err
 		}

@@ -65,11 +65,13 @@ func loadPassword(passwordFile, variable string) (string, error) {
 type adminFlags struct {
 	*credentialFlags
 	addresses []string
+	clusterID string
 }
 
 func addAdminFlags(command *cobra.Command) *adminFlags {
 	f := &adminFlags{credentialFlags: addCredentialFlags(command)}
 	command.Flags().StringSliceVar(&f.addresses, "admin", nil, "comma-separated admin `addresses`; one that responds is enough")
+	command.Flags().StringVar(&f.clusterID, "cluster", "", "refuse every cluster but the one with this `id`")
 	return f
 }
 
@@ -82,7 +84,7 @@ func (f *adminFlags) newClient() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := admin.NewClient(admin.ClientOptions{Addresses: f.addresses, TLS: loaded.tls, User: loaded.user, Password: loaded.password})
+	client, err := admin.NewClient(admin.ClientOptions{Addresses: f.addresses, ClusterID: f.clusterID, TLS: loaded.tls, User: loaded.user, Password: loaded.password})
 	if err != nil {
 		return nil, usageError{err}
 	}

@@ -14,14 +14,21 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/base/logwriter"
 )
 
 const (
 	exitSuccess = 0
 	exitFailure = 1
 	exitUsage   = 2
+	// exitClosedPipe is what a shell reports for a process that SIGPIPE ended.
+	exitClosedPipe = 128 + int(syscall.SIGPIPE)
+
+	logFlushTimeout = 3 * time.Second
 )
 
 // usageError is a mistake on the command line or in the settings. Its exit status is 2.
@@ -39,6 +46,7 @@ var groupDescriptions = map[string]string{
 	"shard":    "List and move shards",
 	"node":     "Drain, remove and read nodes",
 	"user":     "Edit a users file",
+	"upgrade":  "Finish a rolling upgrade",
 	"key":      "Create the keys that sign and encrypt snapshots",
 }
 
@@ -59,8 +67,19 @@ func main() {
 	syscall.Umask(0o077) // Pebble creates its files with mode 0666
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	// A write to a closed pipe must not end a server, or a command that is cancelling its operation.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	stderr := standardError{logwriter.New(os.Stderr)}
+	status := runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, stderr)
+	stderr.Flush(logFlushTimeout)
+	os.Exit(status)
 }
+
+// standardError is os.Stderr with writes that do not block.
+type standardError struct{ *logwriter.Writer }
+
+// Fd lets getTerminal recognize a terminal.
+func (standardError) Fd() uintptr { return os.Stderr.Fd() }
 
 // runCommandLine runs one command and returns its exit status.
 func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
@@ -80,15 +99,21 @@ func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 			command.Args = cobra.NoArgs
 		}
 		if run := command.RunE; run != nil {
-			command.RunE = func(command *cobra.Command, arguments []string) error {
+			command.RunE = func(command *cobra.Command, positionalArguments []string) error {
 				hasStarted = true
-				return run(command, arguments)
+				if err := checkFlagValues(command, arguments); err != nil {
+					return err
+				}
+				return run(command, positionalArguments)
 			}
 		}
 	})
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
+	}
+	if failure, isPathError := errors.AsType[*os.PathError](err); isPathError && failure.Path == os.Stdout.Name() && errors.Is(failure, syscall.EPIPE) {
+		return exitClosedPipe
 	}
 	_, _ = fmt.Fprintln(stderr, "stillpoint:", err)
 	if _, isUsageError := errors.AsType[usageError](err); isUsageError || !hasStarted {
@@ -128,10 +153,14 @@ or from the TOML file named by --config.`,
 	groups := map[string]*cobra.Command{"": root}
 	for name, description := range groupDescriptions {
 		groups[name] = &cobra.Command{Use: name, Short: description}
-		root.AddCommand(groups[name])
 	}
 	for _, registration := range commandRegistrations {
 		groups[registration.group].AddCommand(registration.newCommand())
+	}
+	for name := range groupDescriptions {
+		if groups[name].HasSubCommands() {
+			root.AddCommand(groups[name])
+		}
 	}
 	return root
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -53,7 +52,7 @@ func formatBytes[Integer ~int | ~int64 | ~uint64](byteCount Integer) string {
 
 // getTerminal returns the file descriptor of stream, which is a reader or a writer, if it is a terminal.
 func getTerminal(stream any) (descriptor int, isTerminal bool) {
-	file, isFile := stream.(*os.File)
+	file, isFile := stream.(interface{ Fd() uintptr })
 	if !isFile {
 		return 0, false
 	}

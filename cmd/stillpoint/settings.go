@@ -76,7 +76,7 @@ func applyEnvironment(command *cobra.Command, environment, flagNames []string) e
 				return fmt.Errorf("unknown environment variable %s%s", variable, suggestion)
 			}
 			command.PrintErrf("stillpoint: warning: ignoring unknown environment variable %s\n", variable)
-		} else if value != "" {
+		} else if value != "" || protectionsByFlag[flagsByVariable[variable]] != "" {
 			if err := setDefault(command, flagsByVariable[variable], value); err != nil {
 				return fmt.Errorf("environment variable %s: %w", variable, err)
 			}
@@ -135,6 +135,9 @@ func setDefault(command *cobra.Command, name string, values ...string) error {
 	flag := command.Flags().Lookup(name)
 	if flag == nil || flag.Changed {
 		return nil
+	}
+	if err := checkProtectiveValue(name, strings.Join(values, ",")); err != nil {
+		return err
 	}
 	if _, isList := flag.Value.(pflag.SliceValue); !isList && len(values) != 1 {
 		return fmt.Errorf("found %d values, expected one", len(values))

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,8 +14,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/network/auth"
 )
-
-const maxAuditedBytes = 2048
 
 var refusedRequests = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "stillpoint_admin_refused_requests_total",
@@ -91,29 +88,4 @@ func (s *Server) requireRole(role auth.Role, next http.Handler) http.Handler {
 func logRefusal(request *http.Request, userName, reason string) {
 	refusedRequests.WithLabelValues(reason).Inc()
 	slog.Warn("audit", "event", "refused", "user", userName, "route", request.Pattern, "remote", request.RemoteAddr, "reason", reason)
-}
-
-// runAudited logs a POST before it runs, so that a crash cannot hide it, and again with its outcome.
-func (s *Server) runAudited(request *http.Request, route *registeredRoute, body []byte) ([]byte, error) {
-	ctx := request.Context()
-	if route.Method == http.MethodGet || route.IsPolled {
-		return s.dispatchRequest(ctx, route, body)
-	}
-	logger := slog.With("user", GetUserName(ctx), "route", route.getPattern(), "remote", request.RemoteAddr)
-	logger.Info("audit", "event", "requested", "request", removeURLSecrets(body))
-	response, err := s.dispatchRequest(ctx, route, body)
-	if err != nil {
-		logger.Info("audit", "event", "failed", "status", findStatus(err), "error", removeURLSecrets([]byte(err.Error())))
-	} else {
-		logger.Info("audit", "event", "succeeded")
-	}
-	return response, err
-}
-
-var urlCredentialsPattern = regexp.MustCompile(`://[^"@\s]*@`)
-
-// removeURLSecrets truncates text, and removes credentials that a user put into a repository URL.
-func removeURLSecrets(text []byte) string {
-	text = urlCredentialsPattern.ReplaceAll(text, []byte("://REDACTED@"))
-	return string(text[:min(len(text), maxAuditedBytes)])
 }

@@ -36,6 +36,8 @@ const (
 type ClientOptions struct {
 	// Addresses are HOST:PORT pairs, optionally after "http://" or "https://".
 	Addresses []string
+	// ClusterID, if set, excludes all other clusters. Otherwise the addresses must be in one cluster.
+	ClusterID string
 	// TLS turns on HTTPS if it is not nil.
 	TLS            *tls.Config
 	User, Password string
@@ -49,6 +51,7 @@ type Client struct {
 	baseURLs       []string
 	http           *http.Transport
 	preferredIndex atomic.Int64
+	clusterID      atomic.Pointer[string]
 	// isAddressPlausible is set once a probe has succeeded or timed out.
 	isAddressPlausible atomic.Bool
 }
@@ -62,6 +65,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 		TLSHandshakeTimeout: 2 * probeTimeout,
 		IdleConnTimeout:     idleTimeout / 2,
 	}}
+	client.bindToCluster(strings.TrimSpace(options.ClusterID))
 	for _, address := range options.Addresses {
 		address = strings.TrimSuffix(strings.TrimSpace(address), "/")
 		if address == "" {
@@ -105,10 +109,13 @@ func (c *Client) call(ctx context.Context, method, target string, body []byte, i
 	failingSince := time.Now()
 	for {
 		index, err := c.findResponsiveNode(ctx)
+		if findStatus(err) == http.StatusMisdirectedRequest {
+			return nil, err
+		}
 		if err == nil {
 			startTime := time.Now()
 			var response []byte
-			response, err = c.sendWhileResponsive(ctx, method, c.baseURLs[index], target, body)
+			response, err = c.sendWhileResponsive(ctx, method, index, target, body)
 			_, isAnswered := errors.AsType[*statusError](err)
 			switch {
 			case err == nil:
@@ -149,20 +156,19 @@ func (c *Client) preferNextNode(index int) {
 
 // findResponsiveNode probes the addresses in overlapping sequence, and returns the first to answer.
 func (c *Client) findResponsiveNode(ctx context.Context) (int, error) {
+	if c.GetClusterID() == "" {
+		return c.identifyCluster(ctx)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type result struct {
-		index int
-		err   error
-	}
-	results := make(chan result, len(c.baseURLs))
+	results := make(chan probeResult, len(c.baseURLs))
 	firstIndex := int(c.preferredIndex.Load())
 	var failures []error
 	for startedCount := 0; len(failures) < len(c.baseURLs); {
 		var stagger <-chan time.Time
 		if startedCount < len(c.baseURLs) {
 			index := (firstIndex + startedCount) % len(c.baseURLs)
-			go func() { results <- result{index, c.probeNode(ctx, c.baseURLs[index])} }()
+			go func() { results <- c.probeNode(ctx, index) }()
 			startedCount++
 			stagger = time.After(probeStagger)
 		}
@@ -176,13 +182,19 @@ func (c *Client) findResponsiveNode(ctx context.Context) (int, error) {
 			failures = append(failures, result.err)
 		}
 	}
-	return 0, fmt.Errorf("no admin address responds; check --admin and that the servers run: %w", errors.Join(failures[:min(len(failures), 3)]...))
+	return 0, describeProbeFailures(failures)
 }
 
-func (c *Client) probeNode(ctx context.Context, baseURL string) error {
+type probeResult struct {
+	index     int
+	clusterID string
+	err       error
+}
+
+func (c *Client) probeNode(ctx context.Context, index int) probeResult {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	body, err := c.send(ctx, http.MethodGet, baseURL, healthPath, nil)
+	body, header, err := c.send(ctx, http.MethodGet, c.baseURLs[index], healthPath, nil)
 	if err == nil && string(body) == healthyBody || errors.Is(err, context.DeadlineExceeded) {
 		c.isAddressPlausible.Store(true)
 	}
@@ -190,12 +202,12 @@ func (c *Client) probeNode(ctx context.Context, baseURL string) error {
 		err = errors.New("not a Stillpoint admin port")
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", baseURL, err)
+		err = fmt.Errorf("%s: %w", c.baseURLs[index], err)
 	}
-	return nil
+	return probeResult{index, header.Get(clusterHeader), err}
 }
 
-func (c *Client) sendWhileResponsive(ctx context.Context, method, baseURL, target string, body []byte) ([]byte, error) {
+func (c *Client) sendWhileResponsive(ctx context.Context, method string, index int, target string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -205,35 +217,40 @@ func (c *Client) sendWhileResponsive(ctx context.Context, method, baseURL, targe
 				return
 			case <-time.After(probeInterval):
 			}
-			if err := c.probeNode(ctx, baseURL); errors.Is(err, context.DeadlineExceeded) {
-				cancel(fmt.Errorf("%s stopped responding for %v", baseURL, probeTimeout))
+			if errors.Is(c.probeNode(ctx, index).err, context.DeadlineExceeded) {
+				cancel(fmt.Errorf("%s stopped responding for %v", c.baseURLs[index], probeTimeout))
 			}
 		}
 	}()
-	return c.send(ctx, method, baseURL, target, body)
+	response, _, err := c.send(ctx, method, c.baseURLs[index], target, body)
+	return response, err
 }
 
-func (c *Client) send(ctx context.Context, method, baseURL, target string, body []byte) ([]byte, error) {
+func (c *Client) send(ctx context.Context, method, baseURL, target string, body []byte) ([]byte, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, method, baseURL+target, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if method == http.MethodPost {
 		request.Header.Set("Content-Type", "application/json")
+	}
+	if id := c.GetClusterID(); id != "" {
+		request.Header.Set(clusterHeader, id)
 	}
 	if c.options.User != "" && target != healthPath {
 		request.SetBasicAuth(c.options.User, c.options.Password)
 	}
 	response, err := c.http.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseBytes)); err != nil {
-		return nil, err
+	body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseBytes))
+	if err != nil {
+		return nil, nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		return body, nil
+		return body, response.Header, nil
 	}
 	statusErr := &statusError{status: response.StatusCode}
 	if bytes.Contains(body, []byte("HTTP request to an HTTPS server")) {
@@ -241,5 +258,5 @@ func (c *Client) send(ctx context.Context, method, baseURL, target string, body 
 	} else if json.Unmarshal(body, statusErr) != nil || statusErr.Message == "" {
 		statusErr.Message = fmt.Sprintf("%s %s: %s", method, target, response.Status)
 	}
-	return nil, statusErr
+	return nil, nil, statusErr
 }

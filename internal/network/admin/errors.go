@@ -14,6 +14,8 @@ var (
 	ErrNotFound        = errors.New("not found")               // 404
 	ErrConflict        = errors.New("conflict")                // 409
 	ErrTooLarge        = errors.New("request too large")       // 413
+	// ErrWrongCluster means that an address belongs to another cluster than the intended one.
+	ErrWrongCluster = errors.New("wrong cluster") // 421
 	// ErrOutcomeUnknown means that the request may or may not have taken effect.
 	ErrOutcomeUnknown = errors.New("outcome unknown") // 502
 	// ErrUnavailable means that sending the request again is safe and may succeed. The client does so.
@@ -30,6 +32,7 @@ var errorStatuses = []struct {
 	{ErrNotFound, http.StatusNotFound},
 	{ErrConflict, http.StatusConflict},
 	{ErrTooLarge, http.StatusRequestEntityTooLarge},
+	{ErrWrongCluster, http.StatusMisdirectedRequest},
 	{ErrOutcomeUnknown, http.StatusBadGateway},
 	{ErrUnavailable, http.StatusServiceUnavailable},
 }

@@ -50,8 +50,10 @@ type Route[Request, Response any] struct {
 // (GetUserName). An error has status 500 unless it wraps one of this package's sentinel errors.
 func (r Route[Request, Response]) Handle(server *Server, handler func(ctx context.Context, request Request) (Response, error)) {
 	server.addRoute(&registeredRoute{
-		Route:       Route[Empty, Empty](r),
-		requestType: reflect.TypeFor[Request](),
+		Route:           Route[Empty, Empty](r),
+		requestType:     reflect.TypeFor[Request](),
+		describeRequest: describeRequest[Request],
+		findFailure:     findFailure[Response],
 		run: func(ctx context.Context, body []byte) ([]byte, error) {
 			var request Request
 			if err := decodeRequest(body, &request); err != nil {
@@ -128,7 +130,10 @@ func appendQuery(path string, body []byte) (string, error) {
 func convertQuery(query url.Values, requestType reflect.Type) ([]byte, error) {
 	literalKinds := []reflect.Kind{reflect.Bool, reflect.Float64}
 	fields := map[string]json.RawMessage{}
-	for name := range query {
+	for name, values := range query {
+		if len(values) > 1 {
+			return nil, Errorf(ErrInvalid, "invalid request: parameter %q has %d values, expected one", name, len(values))
+		}
 		fields[name], _ = json.Marshal(query.Get(name))
 	}
 	for _, field := range reflect.VisibleFields(requestType) {

@@ -14,6 +14,7 @@ import (
 	"reflect"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -42,6 +43,8 @@ type Options struct {
 	Transport *transport.Transport
 	// GetCoordinator returns the last known coordinator, which may be this node, or 0. It must be cheap.
 	GetCoordinator func() base.NodeID
+	// GetClusterID returns the id of the node's cluster, or "" before it has joined one.
+	GetClusterID func() string
 	// CheckReady returns why /readyz fails, or nil.
 	CheckReady func() error
 	// RetryableErrors are answered like ErrUnavailable on idempotent routes, and like
@@ -65,8 +68,10 @@ var ListRoutes = Route[Empty, map[string]string]{Method: http.MethodGet, Path: "
 
 type registeredRoute struct {
 	Route[Empty, Empty]
-	requestType reflect.Type
-	run         func(ctx context.Context, body []byte) ([]byte, error)
+	requestType     reflect.Type
+	describeRequest func(body []byte) string
+	findFailure     func(response []byte) error
+	run             func(ctx context.Context, body []byte) ([]byte, error)
 }
 
 func (r *registeredRoute) getPattern() string { return r.Method + " " + r.Path }
@@ -75,7 +80,7 @@ func (r *registeredRoute) getPattern() string { return r.Method + " " + r.Path }
 func NewServer(options Options) *Server {
 	s := &Server{options: options, mux: http.NewServeMux()}
 	s.http = &http.Server{
-		Handler:           s.refuseForeignPages(http.HandlerFunc(s.serveRequest)),
+		Handler:           s.refuseForeignPages(s.refuseOtherClusters(http.HandlerFunc(s.serveRequest))),
 		ReadHeaderTimeout: requestReadTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    64 << 10,
@@ -109,7 +114,12 @@ func (s *Server) SetStarting(isStarting bool) { s.isStarting.Store(isStarting) }
 
 // Serve serves on listener, with TLS if it is configured, and returns nil after Close.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = netutil.LimitListener(listener, maxConnections)
+	// Idle connections must not use up the descriptors that the log and the engine need.
+	var fileLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
+		return fmt.Errorf("read the limit of open files: %w", err)
+	}
+	listener = netutil.LimitListener(listener, int(min(maxConnections, fileLimit.Cur/16)))
 	if config := s.options.Security.Certificates.NewServerConfig(); config != nil {
 		listener = tls.NewListener(listener, config)
 	}
@@ -133,18 +143,27 @@ func (s *Server) HandleHTTP(pattern string, role auth.Role, handler http.Handler
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	if _, pattern := s.mux.Handler(request); s.isStarting.Load() && pattern == "" {
-		writeError(writer, Errorf(ErrUnavailable, "the node is starting"))
+		if err := s.checkReady(); err != nil {
+			writeError(writer, Errorf(ErrUnavailable, "the node is starting: %w", err))
+		} else {
+			writeError(writer, Errorf(ErrUnavailable, "the node is starting"))
+		}
 		return
 	}
 	s.mux.ServeHTTP(writer, request)
 }
 
+func (s *Server) checkReady() error {
+	if s.options.CheckReady == nil {
+		return nil
+	}
+	return s.options.CheckReady()
+}
+
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	if s.options.CheckReady != nil {
-		if err := s.options.CheckReady(); err != nil {
-			writeError(writer, Errorf(ErrUnavailable, "not ready: %w", err))
-			return
-		}
+	if err := s.checkReady(); err != nil {
+		writeError(writer, Errorf(ErrUnavailable, "not ready: %w", err))
+		return
 	}
 	_, _ = io.WriteString(writer, healthyBody)
 }

@@ -16,6 +16,7 @@ func (n *Node) serveAdmin() {
 		AllowedHosts:    []string{n.Config.AdvertiseHost, adminHost},
 		Transport:       n.Transport,
 		GetCoordinator:  n.getCoordinatorID,
+		GetClusterID:    n.getClusterID,
 		CheckReady:      n.checkReady,
 		RetryableErrors: []error{cluster.ErrNotCoordinator},
 	})
@@ -28,4 +29,11 @@ func (n *Node) serveAdmin() {
 func (n *Node) serveConsole() {
 	console.HandleFiles(n.Admin)
 	console.HandleLatency(n.Admin, n.Transport, n.Member.GetTopology)
+}
+
+func (n *Node) getClusterID() string {
+	if current := n.Member.GetTopology(); current != nil {
+		return current.ClusterID
+	}
+	return ""
 }

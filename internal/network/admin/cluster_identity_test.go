@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/network/auth"
+)
+
+var postClusterID = Route[Empty, string]{Method: http.MethodPost, Path: "/v1/cluster", Role: auth.RoleAny}
+
+func startClusterMember(t *testing.T, getClusterID func() string) (address string) {
+	server, listener := NewServer(Options{GetClusterID: getClusterID}), listenOnLoopback(t)
+	postClusterID.Handle(server, func(context.Context, Empty) (string, error) { return getClusterID(), nil })
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+	return listener.Addr().String()
+}
+
+func TestClientCallsOnlyTheIntendedCluster(t *testing.T) {
+	production, drill := startClusterMember(t, func() string { return "production" }), startClusterMember(t, func() string { return "drill" })
+	for _, test := range []struct {
+		clusterID string
+		addresses []string
+		expected  string
+	}{
+		{"", []string{production, drill}, ""},
+		{"drill", []string{production}, ""},
+		{"Drill", []string{production, drill}, "drill"},
+		{"", []string{drill, drill}, "drill"},
+	} {
+		response, err := postClusterID.Call(t.Context(), newTestClient(t, ClientOptions{ClusterID: test.clusterID}, test.addresses...), Empty{})
+		if response != test.expected || errors.Is(err, ErrWrongCluster) != (test.expected == "") {
+			t.Errorf("%+v: response = %q, %v", test, response, err)
+		}
+	}
+}
+
+func TestClientDoesNotFollowAnAddressIntoAnotherCluster(t *testing.T) {
+	var clusterID atomic.Pointer[string]
+	clusterID.Store(new("drill"))
+	client := newTestClient(t, ClientOptions{}, startClusterMember(t, func() string { return *clusterID.Load() }))
+	_, err := postClusterID.Call(t.Context(), client, Empty{})
+	requireNoError(t, err)
+	clusterID.Store(new("production"))
+	if response, err := postClusterID.Call(t.Context(), client, Empty{}); !errors.Is(err, ErrWrongCluster) {
+		t.Errorf("response = %q, %v; expected ErrWrongCluster", response, err)
+	}
+}
+
+func TestAddressOutsideTheClusterIsDetected(t *testing.T) {
+	production, fresh := startClusterMember(t, func() string { return "production" }), startClusterMember(t, func() string { return "" })
+	requireNoError(t, newTestClient(t, ClientOptions{ClusterID: "production"}, production).CheckAddressesHaveJoined(t.Context()))
+	if newTestClient(t, ClientOptions{ClusterID: "production"}, production, fresh).CheckAddressesHaveJoined(t.Context()) == nil {
+		t.Error("a server without a cluster counts as joined")
+	}
+}

@@ -144,10 +144,7 @@ func (o *benchOptions) discoverCluster(ctx context.Context, client *admin.Client
 	}
 	o.repository.location = cmp.Or(o.repository.location, status.Repository)
 	if len(o.client.Addresses) == 0 || o.admin.clusterID != "" {
-		o.client.Addresses = nil
-		for _, node := range status.Nodes {
-			o.client.Addresses = append(o.client.Addresses, node.ClientAddress)
-		}
+		o.client.Addresses = listLiveClientAddresses(status)
 	}
 	return nil
 }

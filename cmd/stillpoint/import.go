@@ -24,21 +24,31 @@ func init() { registerCommand("", newImportCommand) }
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import [FILE]",
-		Short: "Load keys from JSON Lines",
-		Long: `Load keys from JSON Lines in the format of "snapshot dump": {"key", "value"}, with key_base64
-or value_base64 for binary data, and optionally expires_at. Without FILE, or with "-", it reads stdin.
+		Short: "Load keys from JSON, CSV or an RDB file",
+		Long: `Load keys from JSON Lines, a JSON array, CSV with a header, or the strings of an RDB file of Redis
+or Valkey. The fields or columns are key and value, with key_base64 or value_base64 for binary data,
+and optionally expires_at or expires_at_ms. Without FILE, or with "-", it reads stdin.
 
 Existing keys are overwritten, and the last record of a key wins. The import is not atomic: it
 stops at the first bad record, names its line, and has then written the records before it.
 Running it again is safe. The user needs the write role.`,
 		Example: `  stillpoint import accounts.jsonl --dry-run
-  stillpoint import accounts.jsonl --admin 127.0.0.1:7002
-  stillpoint snapshot dump latest --repository /backups/payments --prefix acct: | stillpoint import --admin db1:7002`,
+  stillpoint import accounts.csv --admin 127.0.0.1:7002
+  stillpoint import dump.rdb --skip-unsupported --admin 127.0.0.1:7002`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addAdminFlags(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only check the input; needs no cluster")
+	skipsUnsupported := command.Flags().Bool("skip-unsupported", false, "succeed although an RDB file has keys that cannot be imported")
+	timeZoneName := command.Flags().String("time-zone", "", "`zone` of expiry times that name none, such as UTC or Europe/Paris")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		var timeZone *time.Location
+		if *timeZoneName != "" {
+			timeZone, err = time.LoadLocation(*timeZoneName)
+			if err != nil {
+				return newUsageError("--time-zone: %w", err)
+			}
+		}
 		input := command.InOrStdin()
 		if len(arguments) == 1 && arguments[0] != "-" {
 			file, err := os.Open(arguments[0])
@@ -51,7 +61,8 @@ Running it again is safe. The user needs the write role.`,
 		var client *redis.ClusterClient
 		verb := "Checked"
 		if !*isDryRun {
-			if client, err = connectForImport(command.Context(), flags); err != nil {
+			client, err = connectForImport(command.Context(), flags)
+			if err != nil {
 				return err
 			}
 			defer func() { _ = client.Close() }()
@@ -61,12 +72,18 @@ Running it again is safe. The user needs the write role.`,
 		describe := func(result importer.Result) string {
 			return fmt.Sprintf("%s %d records (%s; %d already expired)", verb, result.RecordCount, formatBytes(result.LogicalBytes), result.ExpiredCount)
 		}
-		result, err := importer.Import(command.Context(), client, input, func(result importer.Result) { display.Update("%s", describe(result)) })
+		result, err := importer.Import(command.Context(), client, importer.NewReader(input, timeZone),
+			func(result importer.Result) { display.Update("%s", describe(result)) },
+			func(err error) { display.Printf("%v", err) })
 		display.Finish()
 		if err != nil {
 			return fmt.Errorf("%w (stopped after %d records; running the import again is safe)", err, result.RecordCount)
 		}
-		return printResult(command, result, func(output io.Writer) { _, _ = fmt.Fprintln(output, describe(result)) })
+		err = printResult(command, result, func(output io.Writer) { _, _ = fmt.Fprintln(output, describe(result)) })
+		if err == nil && result.UnsupportedCount > 0 && !*skipsUnsupported {
+			return fmt.Errorf("the %d keys named above cannot be imported; convert them to strings, or give --skip-unsupported", result.UnsupportedCount)
+		}
+		return err
 	}
 	return command
 }
@@ -86,10 +103,17 @@ func connectForImport(ctx context.Context, flags *adminFlags) (*redis.ClusterCli
 	if err != nil {
 		return nil, err
 	}
-	options := &redis.ClusterOptions{TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
-	for _, node := range status.Nodes {
-		options.Addrs = append(options.Addrs, node.ClientAddress)
-	}
+	options := &redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
 	logging.Disable() // Import reports the errors that outlast its retries.
 	return redis.NewClusterClient(options), nil
+}
+
+// listLiveClientAddresses omits the nodes that are down, whose addresses may now be another cluster's.
+func listLiveClientAddresses(status cluster.Status) (addresses []string) {
+	for _, node := range status.Nodes {
+		if node.State == cluster.StateUp {
+			addresses = append(addresses, node.ClientAddress)
+		}
+	}
+	return addresses
 }

@@ -51,3 +51,21 @@ func TestImportReproducesDumpThroughFailover(t *testing.T) {
 		t.Fatalf("the dump has %d lines and starts with %.100q, expected the %d imported lines", len(actual), actual[:min(4, len(actual))], len(expected))
 	}
 }
+
+func TestImportLoadsRDBAndCSV(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	rdbPath, csvPath := filepath.Join(clustertest.FindModuleRoot(t), "internal/tooling/importer/testdata/valkey.rdb"), filepath.Join(t.TempDir(), "input.csv")
+	if _, err := cluster.RunAdmin(clustertest.NewContext(t), "import", rdbPath); err == nil || !strings.Contains(err.Error(), `key "stream" is a stream`) {
+		t.Errorf("error = %v, expected it to name the stream", err)
+	}
+	cluster.MustRunAdmin("import", rdbPath, "--skip-unsupported")
+	cluster.Must(os.WriteFile(csvPath, []byte("key,value,expires_at,expires_at_ms\nacct:1,500,,-1\nhold:1,5,2200-01-01 00:00:00,\n"), 0o600))
+	cluster.MustRunAdmin("import", csvPath, "--time-zone", "UTC")
+	client := cluster.NewClient()
+	for key, expected := range map[string]string{"int16": "-300 false", "expiring": "1 true", "acct:1": "500 false", "hold:1": "5 true"} {
+		if actual := fmt.Sprintf("%s %t", client.Get(t.Context(), key).Val(), client.TTL(t.Context(), key).Val() > 0); actual != expected {
+			t.Errorf("value and presence of an expiry of %s = %q, expected %q", key, actual, expected)
+		}
+	}
+}

@@ -26,6 +26,8 @@ type Result struct {
 	// ExpiredCount counts those of them whose expiry had passed. Their keys are absent afterwards.
 	ExpiredCount int64 `json:"expired_count"`
 	LogicalBytes int64 `json:"logical_bytes"`
+	// UnsupportedCount counts the keys of an RDB file that cannot be imported.
+	UnsupportedCount int64 `json:"unsupported_count"`
 }
 
 // batch holds the last record of each key, so that retries cannot reorder the writes of one key.
@@ -36,11 +38,17 @@ type batch struct {
 	err error
 }
 
-func readBatch(reader *Reader) batch {
+func readBatch(reader *Reader, reportUnsupported func(error)) batch {
 	result, nowMillis := batch{records: map[string]Record{}}, time.Now().UnixMilli()
 	for result.totals.RecordCount < maxBatchCount && result.totals.LogicalBytes < maxBatchBytes {
-		var record Record
-		if record, result.err = reader.ReadRecord(); result.err != nil {
+		record, err := reader.ReadRecord()
+		if errors.Is(err, ErrUnsupported) {
+			result.totals.UnsupportedCount++
+			reportUnsupported(err)
+			continue
+		}
+		if err != nil {
+			result.err = err
 			break
 		}
 		result.records[record.Key] = record
@@ -53,11 +61,12 @@ func readBatch(reader *Reader) batch {
 	return result
 }
 
-// Import writes the records of input with SET, up to the first bad one. A later record of a key
-// replaces an earlier one. With a nil client it only validates.
-func Import(ctx context.Context, client *redis.ClusterClient, input io.Reader, reportProgress func(Result)) (result Result, err error) {
-	reader, batches := NewReader(input), make(chan batch, 1)
-	readNext := func() { batches <- readBatch(reader) }
+// Import writes the records of reader with SET, up to the first bad one. A later record of a key
+// replaces an earlier one. With a nil client it only validates. It skips the keys that it passes
+// to reportUnsupported.
+func Import(ctx context.Context, client *redis.ClusterClient, reader *Reader, reportProgress func(Result), reportUnsupported func(error)) (result Result, err error) {
+	batches := make(chan batch, 1)
+	readNext := func() { batches <- readBatch(reader, reportUnsupported) }
 	go readNext()
 	for {
 		var current batch
@@ -75,6 +84,7 @@ func Import(ctx context.Context, client *redis.ClusterClient, input io.Reader, r
 			}
 		}
 		result.RecordCount += current.totals.RecordCount
+		result.UnsupportedCount += current.totals.UnsupportedCount
 		result.ExpiredCount += current.totals.ExpiredCount
 		result.LogicalBytes += current.totals.LogicalBytes
 		reportProgress(result)
@@ -106,7 +116,7 @@ func writeRecords(ctx context.Context, client *redis.ClusterClient, pending map[
 				continue
 			}
 			if err := cmp.Or(command.Err(), pipelineErr); !isRetryable(err) || time.Now().After(deadline) {
-				return fmt.Errorf("line %d: write the key: %w", pending[key].LineNumber, err)
+				return fmt.Errorf("%v: write the key: %w", pending[key].Position, err)
 			}
 		}
 		if len(pending) == 0 {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 // protectionsByFlag lists the flags that turn a protection on. None is empty by intention: not in
@@ -68,4 +70,28 @@ func checkFlagValues(command *cobra.Command, arguments []string) (err error) {
 		return nil
 	})
 	return err
+}
+
+// durationValue makes a duration flag accept days.
+type durationValue struct{ pflag.Value }
+
+// Set implements pflag.Value.
+func (v durationValue) Set(text string) error {
+	duration, err := base.ParseDuration(text)
+	if err != nil {
+		return err
+	}
+	return v.Value.Set(duration.String())
+}
+
+func extendDurationFlags(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Value.Type() != "duration" {
+			return
+		}
+		flag.Value = durationValue{flag.Value}
+		if flag.DefValue == "0s" {
+			flag.DefValue = "0" // the only zero that the help omits for a type that pflag does not know
+		}
+	})
 }

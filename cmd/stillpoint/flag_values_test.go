@@ -3,6 +3,7 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -39,4 +40,14 @@ func TestProtectiveFlagIsNeverEmpty(t *testing.T) {
 func TestRepeatedFlagDropsNoValue(t *testing.T) {
 	expectExitStatus(t, exitUsage, "--repository is given more than once", "snapshot", "list", "--repository", t.TempDir(), "--repository", t.TempDir())
 	expectExitStatus(t, exitSuccess, "go_version", "version", "--json", "--json")
+}
+
+func TestDurationFlagsAcceptDays(t *testing.T) {
+	command, _, _ := newRootCommand().Find([]string{"server"})
+	for text, expected := range map[string]time.Duration{"1d12h": 36 * time.Hour, "1.5s": 1500 * time.Millisecond} {
+		err := command.Flags().Set("transaction-retention", text)
+		if actual, _ := command.Flags().GetDuration("transaction-retention"); actual != expected {
+			t.Errorf("%s = %v, %v, expected %v", text, actual, err, expected)
+		}
+	}
 }

@@ -162,6 +162,7 @@ or from the TOML file named by --config.`,
 			root.AddCommand(groups[name])
 		}
 	}
+	visitCommands(root, extendDurationFlags)
 	return root
 }
 

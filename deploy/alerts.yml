@@ -49,7 +49,13 @@ groups:
         annotations:
           summary: "The last scheduled snapshot failed or was skipped. Read the causes in stillpoint snapshot history."
       - alert: StillpointSnapshotsAborting
-        expr: sum by (job, cause, member) (increase(stillpoint_snapshot_aborts_total[15m])) > 3
+        # A series appears with its first aborts already counted, which increase() does not see.
+        expr: |-
+          sum by (job, cause, member) (
+            (stillpoint_snapshot_aborts_total unless last_over_time(stillpoint_snapshot_aborts_total[5m] offset 15m))
+            or (stillpoint_snapshot_aborts_total and on (job, instance) time() - process_start_time_seconds < 900)
+            or increase(stillpoint_snapshot_aborts_total[15m])
+          ) > 3
         labels: {severity: warning}
         annotations:
           summary: "Snapshot attempts keep aborting (cause {{ $labels.cause }}, node {{ $labels.member }}). Open the timeline in the console."
@@ -97,4 +103,15 @@ groups:
         expr: (stillpoint_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace the files; the node reloads them."
+          summary: "The certificate of {{ $labels.instance }}, or its CA, expires within 14 days. Replace the files; the node reloads them."
+      - alert: StillpointSecurityReloadFailing
+        expr: stillpoint_security_reload_pending > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its changed users or certificate files, so the old ones still apply. Its log has the cause."
+      - alert: StillpointLogLinesDropped
+        expr: increase(stillpoint_log_dropped_lines_total[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost {{ $labels.kind }} log lines. Restart the program that reads its log."

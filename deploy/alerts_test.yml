@@ -189,4 +189,38 @@ tests:
         exp_alerts:
           - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
             exp_annotations:
-              summary: "The certificate of db1 expires within 14 days. Replace the files; the node reloads them."
+              summary: "The certificate of db1, or its CA, expires within 14 days. Replace the files; the node reloads them."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_snapshot_aborts_total{job="stillpoint",instance="db1",cause="slow_member",member="3"}', values: _x30 20x10}
+      - {series: 'stillpoint_snapshot_aborts_total{job="stillpoint",instance="db1",cause="repository",member="3"}', values: _x16 20x24}
+    alert_rule_test:
+      - {alertname: StillpointSnapshotsAborting, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointSnapshotsAborting
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "cause": "slow_member", "member": "3", "severity": "warning"}
+            exp_annotations:
+              summary: "Snapshot attempts keep aborting (cause slow_member, node 3). Open the timeline in the console."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_security_reload_pending{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointSecurityReloadFailing, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointSecurityReloadFailing
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "critical"}
+            exp_annotations:
+              summary: "db1 cannot load its changed users or certificate files, so the old ones still apply. Its log has the cause."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_log_dropped_lines_total{job="stillpoint",instance="db1",kind="audit"}', values: 0x19 2x20}
+    alert_rule_test:
+      - {alertname: StillpointLogLinesDropped, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointLogLinesDropped
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "kind": "audit", "severity": "warning"}
+            exp_annotations:
+              summary: "db1 has lost audit log lines. Restart the program that reads its log."

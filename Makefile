@@ -3,7 +3,7 @@ GO_TEST = go test -p 4 -timeout 20m
 SIMULATOR_SEEDS ?= 100000
 FUZZ_TIME ?= 10s
 SOAK_DURATION ?= 1h
-VERSION ?= 0.1.0
+VERSION ?= 0.2.0
 NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 .PHONY: build test test-race test-external lint simulate fuzz soak bench bench-peers plots release clean
@@ -42,9 +42,9 @@ soak:
 	go test ./test/faults -v -timeout 0 -seed 0 -duration $(SOAK_DURATION)
 
 bench:
-	go run ./benchmarks '^(windows|workloads|failures)/'
+	go run ./benchmarks '^(windows|payments|workloads|failures)/'
 
-# Needs valkey-server, valkey-cli and etcd on PATH.
+# Needs valkey-server, valkey-cli, etcd, and PostgreSQL's postgres, initdb and pg_basebackup on PATH.
 bench-peers:
 	go run ./benchmarks '^peers/'
 

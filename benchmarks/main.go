@@ -72,7 +72,7 @@ func main() {
 }
 
 func run(ctx context.Context) (err error) {
-	scenarios := slices.Concat(listSnapshotScenarios(), listPeerScenarios(), listWorkloadScenarios(), listFailureScenarios(),
+	scenarios := slices.Concat(listSnapshotScenarios(), listPeerScenarios(), listPaymentScenarios(), listWorkloadScenarios(), listFailureScenarios(),
 		listRestoreScenarios(), listLargeDataScenarios(), listMemoryScenarios(), listPlotScenarios())
 	if flag.NArg() != 1 {
 		for _, listed := range scenarios {

@@ -1,15 +1,16 @@
 package main
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
+	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/workload"
@@ -118,7 +119,11 @@ func timeSnapshot(take func() error) (workload.Snapshot, error) {
 }
 
 // processSet holds the servers of a peer.
-type processSet struct{ commands []*exec.Cmd }
+type processSet struct {
+	commands   []*exec.Cmd
+	user       *syscall.Credential // nil for the current user
+	stopSignal syscall.Signal      // 0 for SIGKILL
+}
 
 // start runs a program from PATH in a new directory, which also receives its log.
 func (s *processSet) start(directory, program string, arguments ...string) error {
@@ -132,6 +137,7 @@ func (s *processSet) start(directory, program string, arguments ...string) error
 	defer func() { _ = logFile.Close() }()
 	command := exec.Command(program, arguments...)
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: s.user}
 	if err := devcluster.StartProcess(command); err != nil {
 		return err
 	}
@@ -141,28 +147,22 @@ func (s *processSet) start(directory, program string, arguments ...string) error
 
 func (s *processSet) killAll() {
 	for _, command := range s.commands {
-		_ = command.Process.Kill()
+		_ = command.Process.Signal(cmp.Or(s.stopSignal, syscall.SIGKILL))
 		_ = command.Wait() // it reports the signal
 	}
 }
 
+// readCPU includes the children of each server, because PostgreSQL has one for each connection.
 func (s *processSet) readCPU(context.Context) (map[string]float64, error) {
-	const clockTicks = 100 // per second
+	processes, err := procfs.AllProcs()
 	seconds := make(map[string]float64)
-	for _, command := range s.commands {
-		path := fmt.Sprintf("/proc/%d/stat", command.Process.Pid)
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		// utime and stime are the 12th and 13th fields after the program's name.
-		for _, field := range strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))[11:13] {
-			ticks, err := strconv.ParseFloat(field, 64)
-			if err != nil {
-				return nil, err
+	for _, process := range processes {
+		usage, _ := process.Stat() // zero for a process that has exited
+		for _, command := range s.commands {
+			if usage.PID == command.Process.Pid || usage.PPID == command.Process.Pid {
+				seconds[command.Dir] += usage.CPUTime()
 			}
-			seconds[path] += ticks / clockTicks
 		}
 	}
-	return seconds, nil
+	return seconds, err
 }

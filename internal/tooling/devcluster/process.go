@@ -22,7 +22,11 @@ var getSpawnQueue = sync.OnceValue(func() chan<- func() {
 // StartProcess starts command in a process group of its own, so that a terminal's SIGINT reaches
 // only this process. On Linux the child is killed when this process ends for any reason.
 func StartProcess(command *exec.Cmd) error {
-	command.SysProcAttr = newProcessAttributes()
+	attributes := newProcessAttributes()
+	if command.SysProcAttr != nil {
+		attributes.Credential = command.SysProcAttr.Credential
+	}
+	command.SysProcAttr = attributes
 	result := make(chan error)
 	getSpawnQueue() <- func() { result <- command.Start() }
 	return <-result

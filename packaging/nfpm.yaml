@@ -6,7 +6,7 @@ maintainer: The Stillpoint maintainers
 description: Sharded, replicated key-value store with consistent cluster-wide snapshots
 homepage: https://github.com/lirawell/stillpoint
 license: Apache-2.0
-depends: [adduser]
+depends: [adduser, ca-certificates]
 contents:
   - src: dist/stillpoint-linux-${ARCHITECTURE}
     dst: /usr/bin/stillpoint

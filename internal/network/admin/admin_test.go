@@ -158,8 +158,8 @@ func TestClientNamesTheCauseWhenThereIsNoCoordinator(t *testing.T) {
 	cluster := startCluster(t, auth.Security{})
 	cluster.coordinator.Store(0)
 	client := newTestClient(t, ClientOptions{RetryTimeout: 300 * time.Millisecond}, cluster.nodes[0].address)
-	if _, err := postOnce.Call(t.Context(), client, echoRequest{}); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "stillpoint init") {
-		t.Fatalf("error = %v, expected ErrUnavailable that mentions init", err)
+	if _, err := postOnce.Call(t.Context(), client, echoRequest{}); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "stillpoint init") || !strings.HasSuffix(err.Error(), "; no topology") {
+		t.Fatalf("error = %v, expected ErrUnavailable that mentions init and the readiness", err)
 	}
 }
 

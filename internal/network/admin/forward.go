@@ -40,7 +40,7 @@ func (s *Server) dispatchRequest(ctx context.Context, route *registeredRoute, bo
 	}
 	coordinator := s.options.GetCoordinator()
 	if coordinator == 0 {
-		return nil, Errorf(ErrUnavailable, "this node knows no coordinator: the cluster is not initialized (run `stillpoint init`), or the system group has no leader")
+		return nil, s.appendReadiness(Errorf(ErrUnavailable, "this node knows no coordinator: the cluster is not initialized (run `stillpoint init`), or the system group has no leader"))
 	}
 	if coordinator == s.options.Transport.GetNodeID() {
 		return s.runLocally(ctx, route, body)
@@ -52,9 +52,9 @@ func (s *Server) dispatchRequest(ctx context.Context, route *registeredRoute, bo
 	response, err := forwardMethod.Call(ctx, s.options.Transport, coordinator, forwardedRequest{route.getPattern(), GetUserName(ctx), body})
 	switch {
 	case errors.Is(err, transport.ErrUnreachable):
-		return nil, Errorf(ErrUnavailable, "forward to the coordinator: %w", err)
+		return nil, s.appendReadiness(Errorf(ErrUnavailable, "forward to the coordinator: %w", err))
 	case err != nil:
-		return nil, route.describeInterruption(err)
+		return nil, s.appendReadiness(route.describeInterruption(err))
 	case response.ErrorStatus != 0:
 		return nil, &statusError{Message: response.ErrorMessage, status: response.ErrorStatus}
 	}

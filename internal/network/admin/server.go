@@ -143,11 +143,7 @@ func (s *Server) HandleHTTP(pattern string, role auth.Role, handler http.Handler
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	if _, pattern := s.mux.Handler(request); s.isStarting.Load() && pattern == "" {
-		if err := s.checkReady(); err != nil {
-			writeError(writer, Errorf(ErrUnavailable, "the node is starting: %w", err))
-		} else {
-			writeError(writer, Errorf(ErrUnavailable, "the node is starting"))
-		}
+		writeError(writer, s.appendReadiness(Errorf(ErrUnavailable, "the node is starting")))
 		return
 	}
 	s.mux.ServeHTTP(writer, request)
@@ -158,6 +154,14 @@ func (s *Server) checkReady() error {
 		return nil
 	}
 	return s.options.CheckReady()
+}
+
+// appendReadiness adds why this node is not ready, which is often why it cannot serve a request.
+func (s *Server) appendReadiness(err error) error {
+	if cause := s.checkReady(); cause != nil {
+		return fmt.Errorf("%w; %s", err, cause.Error())
+	}
+	return err
 }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {

@@ -76,6 +76,7 @@ func init() {
 		newKeyCommand("ttl", 2, oneKey, kv.CodeTTL, nil),
 		newKeyCommand("pttl", 2, oneKey, kv.CodeTTLMillis, nil),
 		{name: "scan", arity: -2, role: auth.RoleRead, handle: handleScan},
+		{name: "clusterscan", arity: -2, keys: oneKey, role: auth.RoleRead, handle: handleClusterScan},
 		{name: "dbsize", arity: 1, role: auth.RoleRead, handle: handleDatabaseSize},
 
 		newKeyCommand("set", -3, oneKey, kv.CodeSet, parseSet),

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,12 +93,13 @@ func (f *fakeCluster) setLeader(shard base.ShardID, leader, downPeer base.NodeID
 // fakeStore implements GET and SET. While isHeld is set, it keeps logged requests and transactions
 // unfinished, like a closed apply gate.
 type fakeStore struct {
-	mutex     sync.Mutex
-	values    map[string][]byte
-	err       error
-	isHeld    bool
-	held      []func()
-	readCount int
+	mutex      sync.Mutex
+	values     map[string][]byte
+	err        error
+	isHeld     bool
+	held       []func()
+	readCount  int
+	shardCount int
 }
 
 func (f *fakeStore) SubmitWithin(maxReadBytes int, requests ...*kv.Request) (count, readBytes int) {
@@ -159,8 +161,15 @@ func (f *fakeStore) countHeld() (count int) {
 func (f *fakeStore) Watch(base.GroupID, [][]byte) (kv.Watch, error)            { return kv.Watch{}, nil }
 func (f *fakeStore) Unwatch([]kv.Watch)                                        {}
 func (f *fakeStore) CountKeys(context.Context, base.Generation) (int64, error) { return 0, nil }
-func (f *fakeStore) Scan(base.Generation, uint64, []byte, int) (uint64, [][]byte, error) {
-	return 0, nil, nil
+func (f *fakeStore) IsEmpty(base.GroupID) bool                                 { return false }
+
+// ScanKeys returns the id of each shard as its only key.
+func (f *fakeStore) ScanKeys(scan kv.KeyScan) (page kv.KeyPage, err error) {
+	for _, group := range scan.Groups {
+		page.Keys = append(page.Keys, fmt.Append(nil, group.Shard()))
+		_, page.Next.Slot = base.GetSlotRange(group.Shard(), f.shardCount)
+	}
+	return page, nil
 }
 
 // fakeTransactions applies the SET steps of a transaction.
@@ -195,8 +204,10 @@ func newFixture(t testing.TB, cluster *fakeCluster, limits Limits, security auth
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fixture{t: t, cluster: cluster, store: &fakeStore{values: map[string][]byte{}}, address: listener.Addr().String()}
-	f.server = NewServer(Config{Membership: cluster, Limits: limits, Security: security, Logger: slog.New(slog.DiscardHandler)})
+	f := &fixture{t: t, cluster: cluster, store: &fakeStore{values: map[string][]byte{}, shardCount: cluster.GetTopology().GetShardCount()}, address: listener.Addr().String()}
+	f.server = NewServer(Config{
+		Membership: cluster, CoveragePath: filepath.Join(t.TempDir(), "coverage"), Limits: limits, Security: security, Logger: slog.New(slog.DiscardHandler),
+	})
 	f.server.Attach(cluster, f.store, fakeTransactions{f.store})
 	go f.server.Serve(listener)
 	t.Cleanup(func() {

@@ -25,6 +25,7 @@ type multiState struct {
 	queuedSlots  slotSet
 	queuedBytes  int
 	watches      []kv.Watch
+	watchedKeys  [][]byte
 	watchedSlots slotSet // the first slot of each watched shard
 	watchedBytes int
 }
@@ -52,7 +53,7 @@ func (c *connection) releaseWatches() {
 	if len(c.multi.watches) > 0 {
 		c.server.store.Unwatch(c.multi.watches)
 	}
-	c.multi.watches, c.multi.watchedSlots, c.multi.watchedBytes = nil, slotSet{}, 0
+	c.multi.watches, c.multi.watchedKeys, c.multi.watchedSlots, c.multi.watchedBytes = nil, nil, slotSet{}, 0
 }
 
 func (c *connection) resetMulti() {
@@ -95,6 +96,9 @@ func handleWatch(c *connection, call *call, arguments [][]byte) error {
 	}
 	c.multi.watches, c.multi.watchedBytes = append(c.multi.watches, watch), watchedBytes
 	c.multi.watchedSlots.add(c.selectShard(slot))
+	for _, key := range arguments[1:] {
+		c.multi.watchedKeys = append(c.multi.watchedKeys, bytes.Clone(key))
+	}
 	call.setOK()
 	return nil
 }

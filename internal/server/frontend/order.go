@@ -54,6 +54,11 @@ func (c *connection) orderRequest(call *call) {
 		for index := range request.Operations {
 			request.Operations[index].VisitKeys(visit)
 		}
+		if len(request.Watches) > 0 {
+			for _, key := range c.multi.watchedKeys {
+				visit(key)
+			}
+		}
 	}
 	request.IsOrdered = call.isWrite || len(request.Watches) > 0
 	if !request.IsOrdered && pipeline.finishedSequence.Load() < pipeline.lastSequence {

@@ -17,8 +17,11 @@ var errNoLeader = errors.New("no leader is known")
 // router decides which node serves a slot.
 type router struct {
 	membership Membership
-	leadership Leadership // may be used once isAttached is set
+	// self and leadership may be used once isAttached is set.
+	self       base.NodeID
+	leadership Leadership
 	isAttached atomic.Bool
+	coverage   scanCoverage
 
 	mutex   sync.Mutex
 	slotMap *slotMap
@@ -49,6 +52,19 @@ func (r *router) findLeader(current *topology.Topology, shard base.ShardID) base
 	return leader
 }
 
+// findServingLeader returns this node if it serves shard, another node that is known to lead it, or 0.
+func (r *router) findServingLeader(current *topology.Topology, shard base.ShardID) base.NodeID {
+	if _, isServing := r.leadership.GetServingTerm(current.GetGroupID(shard)); isServing {
+		return r.self
+	}
+	leader := current.GetNode(r.findLeader(current, shard))
+	// A replaced node can have the address of this one, and a redirect to it would loop.
+	if self := current.GetNode(r.self); leader == nil || self != nil && leader.ClientAddress == self.ClientAddress {
+		return 0
+	}
+	return leader.ID
+}
+
 // findRoute returns the group of slot if this node serves it, and otherwise the error reply or
 // errNoLeader.
 func (r *router) findRoute(slot base.Slot) (base.GroupID, error) {
@@ -57,16 +73,26 @@ func (r *router) findRoute(slot base.Slot) (base.GroupID, error) {
 		return 0, err
 	}
 	shard := base.FindShard(slot, current.GetShardCount())
-	group := current.GetGroupID(shard)
-	if _, isServing := r.leadership.GetServingTerm(group); isServing {
-		return group, nil
-	}
-	leader := current.GetNode(r.findLeader(current, shard))
-	// A replaced node can have the address of this one, and a redirect to it would loop.
-	if self := current.GetNode(r.membership.GetID()); leader == nil || self != nil && leader.ClientAddress == self.ClientAddress {
+	switch leader := r.findServingLeader(current, shard); leader {
+	case r.self:
+		return current.GetGroupID(shard), nil
+	case 0:
 		return 0, errNoLeader
+	default:
+		return 0, &redirectError{slot: slot, leader: current.GetNode(leader)}
 	}
-	return 0, newReplyError("MOVED %d %s", slot, newEndpoint(current, leader).address)
+}
+
+// redirectError is the reply MOVED.
+type redirectError struct {
+	slot   base.Slot
+	leader *topology.Node
+}
+
+func (e *redirectError) Error() string { return e.Unwrap().Error() }
+
+func (e *redirectError) Unwrap() error {
+	return newReplyError("MOVED %d %s", e.slot, formatClientAddress(e.leader))
 }
 
 // waitForRoute is findRoute, but waits for an election until ProposeTimeout after arrivalTime.

@@ -21,6 +21,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
@@ -80,7 +81,8 @@ type Store interface {
 	SubmitWithin(maxReadBytes int, requests ...*kv.Request) (count, readBytes int)
 	Watch(group base.GroupID, keys [][]byte) (kv.Watch, error)
 	Unwatch([]kv.Watch)
-	Scan(generation base.Generation, cursor uint64, pattern []byte, count int) (next uint64, keys [][]byte, err error)
+	ScanKeys(kv.KeyScan) (kv.KeyPage, error)
+	IsEmpty(base.GroupID) bool
 	CountKeys(context.Context, base.Generation) (int64, error)
 }
 
@@ -92,15 +94,19 @@ type Transactions interface {
 // Config holds what a Server needs to accept connections.
 type Config struct {
 	Membership Membership
-	Security   auth.Security
-	Limits     Limits
-	Logger     *slog.Logger
+	Transport  *transport.Transport
+	// CoveragePath names the file that keeps the slots that SCAN covers across a restart.
+	CoveragePath string
+	Security     auth.Security
+	Limits       Limits
+	Logger       *slog.Logger
 }
 
 // Server accepts and serves client connections.
 type Server struct {
 	Config
-	router router
+	router  router
+	cursors cursorCache
 	// store and transactions may be used once router.getTopology has succeeded.
 	store        Store
 	transactions Transactions
@@ -128,7 +134,7 @@ func NewServer(config Config) *Server {
 	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, DefaultLimits.WriteTimeout)
 	server := &Server{
 		Config:      config,
-		router:      router{membership: config.Membership},
+		router:      router{membership: config.Membership, coverage: scanCoverage{origin: time.Now()}},
 		startTime:   time.Now(),
 		refusals:    make(chan struct{}, maxRefusalCount),
 		connections: map[*connection]struct{}{},
@@ -139,8 +145,20 @@ func NewServer(config Config) *Server {
 
 // Attach supplies the services. Until then, commands that need them are answered with LOADING.
 func (s *Server) Attach(leadership Leadership, store Store, transactions Transactions) {
-	s.router.leadership, s.store, s.transactions = leadership, store, transactions
+	s.router.self, s.router.leadership, s.store, s.transactions = s.Membership.GetID(), leadership, store, transactions
+	s.loadCoverage()
 	s.router.isAttached.Store(true)
+	s.goroutines.Go(s.trackCoverage)
+}
+
+// ServePeers answers the calls of other nodes' front ends. Call it after Attach.
+func (s *Server) ServePeers() {
+	scanKeysMethod.Handle(s.Transport, func(_ context.Context, from base.NodeID, scan kv.KeyScan) (kv.KeyPage, error) {
+		if from == 0 {
+			return kv.KeyPage{}, errors.New("the caller is not a member of this cluster")
+		}
+		return s.store.ScanKeys(scan)
+	})
 }
 
 // Serve accepts connections from a plain listener until Close is called. It adds TLS if configured.

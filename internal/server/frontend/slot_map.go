@@ -27,10 +27,9 @@ type slotRange struct{ first, last base.Slot }
 
 // endpoint is a node as clients see it: a primary without replicas that owns the slots it leads.
 type endpoint struct {
-	name string // 40 hexadecimal digits, the last 8 of which are the node id
-	host string
-	port int64
-	// address has no brackets around an IPv6 host, because clients split it at the last colon.
+	name    string // 40 hexadecimal digits, the last 8 of which are the node id
+	host    string
+	port    int64
 	address string
 	ranges  []slotRange
 }
@@ -38,7 +37,13 @@ type endpoint struct {
 func newEndpoint(current *topology.Topology, node *topology.Node) *endpoint {
 	host, port, _ := net.SplitHostPort(node.ClientAddress) // The node validated it before joining.
 	portNumber, _ := strconv.ParseInt(port, 10, 64)
-	return &endpoint{name: formatNodeName(current, node.ID), host: host, port: portNumber, address: host + ":" + port}
+	return &endpoint{name: formatNodeName(current, node.ID), host: host, port: portNumber, address: formatClientAddress(node)}
+}
+
+// formatClientAddress puts no brackets around an IPv6 host, because clients split the address at the last colon.
+func formatClientAddress(node *topology.Node) string {
+	host, port, _ := net.SplitHostPort(node.ClientAddress)
+	return host + ":" + port
 }
 
 func formatNodeName(current *topology.Topology, node base.NodeID) string {
@@ -67,8 +72,11 @@ func (r *router) findOwner(current *topology.Topology, shard base.ShardID) base.
 		return leader
 	}
 	placement := current.GetShard(shard)
-	if self := r.membership.GetID(); placement.HasTarget(self) {
-		return self
+	if placement.HasTarget(r.self) {
+		if !r.leadership.IsPeerUp(current.GetLeader(shard)) {
+			r.coverage.setShard(current, shard, coverageDuration) // The client will not scan the previous leader.
+		}
+		return r.self
 	}
 	nodes := placement.ListNodes()
 	return nodes[max(0, slices.IndexFunc(nodes, current.IsUp))]

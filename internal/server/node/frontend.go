@@ -15,13 +15,17 @@ const redirectDuration = time.Second
 func (n *Node) listenForClients() {
 	limits := n.Config.ClientLimits
 	limits.MemoryBytes = n.Budget.ClientBytes
-	n.Frontend = frontend.NewServer(frontend.Config{Membership: n.Member, Security: n.Security, Limits: limits, Logger: n.Logger})
+	n.Frontend = frontend.NewServer(frontend.Config{
+		Membership: n.Member, Transport: n.Transport, CoveragePath: n.Directory.GetPath("scan-coverage"),
+		Security: n.Security, Limits: limits, Logger: n.Logger,
+	})
 	go n.Frontend.Serve(n.ClientListener)
 	n.OnStop(n.Frontend.Close)
 }
 
 func (n *Node) serveClients() {
 	n.Frontend.Attach(n.Host, n.Store, n.Transactions)
+	n.Frontend.ServePeers()
 	// Closing again at this position in the stop order answers the last requests while the services run.
 	n.OnStop(n.Frontend.Close)
 	n.AfterHandOver(func() {

@@ -1,5 +1,28 @@
 package kv
 
+import (
+	"bytes"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// FindPrefixSlot returns the slot of all keys that start with prefix, if prefix contains a complete hash tag.
+func FindPrefixSlot(prefix []byte) (slot base.Slot, isFound bool) {
+	_, afterBrace, _ := bytes.Cut(prefix, []byte("{"))
+	return base.ComputeSlot(prefix), bytes.IndexByte(afterBrace, '}') > 0
+}
+
+// FindLiteralPrefix returns the bytes with which every match of pattern starts.
+func FindLiteralPrefix(pattern []byte) (prefix []byte) {
+	for ; len(pattern) > 0 && pattern[0] != '*' && pattern[0] != '?' && pattern[0] != '['; pattern = pattern[1:] {
+		if pattern[0] == '\\' && len(pattern) > 1 {
+			pattern = pattern[1:]
+		}
+		prefix = append(prefix, pattern[0])
+	}
+	return prefix
+}
+
 // matchPattern reports whether text matches a glob pattern with Valkey's syntax: *, ?, [a-z],
 // [^a-z] and \x. It backtracks to the last star only, so it takes at most len(pattern)*len(text)
 // steps, which it adds to stepCount.

@@ -1,0 +1,57 @@
+package frontend
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+func TestScanFailsAtLocalReplicaWithoutLeader(t *testing.T) {
+	f := newFourNodeFixture(t)
+	client := f.connect()
+	client.send("SCAN 0").expect(`*["0" *["1"]]`)
+	f.cluster.setLeader(4, 0, 4)
+	reply, err := client.send("SCAN 0").replies.ReadReply()
+	if err != nil || string(reply.Elements[0].Text) == "0" {
+		t.Fatalf("reply = %s, %v, expected a cursor at the shard without a leader", reply, err)
+	}
+	nextCall := "SCAN " + string(reply.Elements[0].Text)
+	client.send(nextCall).expect("-TRYAGAIN")
+	f.cluster.setLeader(4, 1, 4)
+	client.send(nextCall).expect(`*["0" *["4"]]`)
+}
+
+func TestCoverageLastsTenMinutesAndSurvivesRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		coverage, restarted, truncated := &scanCoverage{origin: time.Now()}, &scanCoverage{origin: time.Now()}, &scanCoverage{origin: time.Now()}
+		coverage.setSlot(7, coverageDuration)
+		time.Sleep(10 * time.Minute)
+		restarted.decode(coverage.encode())
+		truncated.decode(nil)
+		if !restarted.overlaps(7, 8) || restarted.overlaps(0, 7) || restarted.overlaps(8, base.SlotCount) || !truncated.overlaps(0, 1) {
+			t.Fatal("after 10 minutes, expected the stored coverage to be slot 7, and that of a truncated file every slot")
+		}
+		time.Sleep(coverageDuration)
+		if coverage.overlaps(0, base.SlotCount) || restarted.overlaps(0, base.SlotCount) {
+			t.Fatal("a slot is still covered after coverageDuration")
+		}
+	})
+}
+
+func TestEvictedCursorResumesAtStartOfItsSlot(t *testing.T) {
+	var cursors cursorCache
+	position := kv.ScanPosition{Slot: base.SlotCount - 1, Key: make([]byte, kv.MaxKeyBytes)}
+	evicted, kept := cursors.add(position), uint64(0)
+	for range maxCursorBytes / kv.MaxKeyBytes {
+		kept = cursors.add(position)
+	}
+	if actual := cursors.take(evicted); actual.Slot != position.Slot || actual.Key != nil {
+		t.Errorf("evicted cursor resumes in slot %d at a key of %d bytes, expected the start of slot %d", actual.Slot, len(actual.Key), position.Slot)
+	}
+	if actual := cursors.take(kept); len(actual.Key) != len(position.Key) || kept >= 1<<53 {
+		t.Errorf("cursor %d resumes at a key of %d bytes, expected a cursor below 2^53 and %d bytes", kept, len(actual.Key), len(position.Key))
+	}
+}

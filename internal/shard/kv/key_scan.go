@@ -1,0 +1,168 @@
+package kv
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// The bounds of one call of ScanKeys, whatever its Count.
+const (
+	maxPageRecordCount = 10000
+	maxPageKeyBytes    = 512 << 10
+	// maxPageCost counts the bytes read and the steps of pattern matching.
+	maxPageCost = 16 << 20
+)
+
+// ScanPosition is a position in the order of keys, which is by slot and then by bytes.
+type ScanPosition struct {
+	Slot base.Slot
+	Key  []byte
+}
+
+// KeyScan selects one page of keys.
+type KeyScan struct {
+	// Groups lists the shards to visit, in slot order.
+	Groups []base.GroupID
+	// The scan covers the positions from Start up to, but excluding, EndSlot.
+	Start   ScanPosition
+	EndSlot base.Slot
+	// Pattern is a glob pattern. A nil pattern matches every key.
+	Pattern []byte
+	// Count is the number of keys to examine.
+	Count int
+}
+
+// KeyPage is the result of a KeyScan.
+type KeyPage struct {
+	Keys [][]byte
+	// Next is the first position that the scan did not examine.
+	Next ScanPosition
+}
+
+// keyCollector holds the state of one call of ScanKeys.
+type keyCollector struct {
+	pattern        []byte
+	remainingCount int
+	cost           int
+	keys           [][]byte
+	// keyBytes backs keys, to save an allocation for each.
+	keyBytes []byte
+}
+
+func (c *keyCollector) visit(key []byte, value record.Value, isExpired bool) bool {
+	if c.remainingCount <= 0 || c.cost >= maxPageCost || len(c.keyBytes) >= maxPageKeyBytes {
+		return false
+	}
+	c.remainingCount--
+	c.cost += len(key) + len(value.Data)
+	if !isExpired && (c.pattern == nil || matchPattern(c.pattern, key, &c.cost)) {
+		start := len(c.keyBytes)
+		c.keyBytes = append(c.keyBytes, key...)
+		c.keys = append(c.keys, c.keyBytes[start:len(c.keyBytes):len(c.keyBytes)])
+	}
+	return true
+}
+
+// ScanKeys returns one page of keys. It fails with multiraft.ErrNotLeader unless a quorum confirms
+// that this node leads each shard that it visited, since a deposed leader can lack keys.
+func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
+	collector := keyCollector{pattern: scan.Pattern, remainingCount: min(max(scan.Count, 1), maxPageRecordCount)}
+	next := scan.Start
+	var confirmations []*multiraft.Confirmation
+	for _, group := range scan.Groups {
+		local, term, err := s.getServingShard(group)
+		if err != nil {
+			return KeyPage{}, err
+		}
+		selection := local.selectValues(record.AppendKey(nil, scan.Start.Slot, record.KindValue, scan.Start.Key))
+		selection.StartSlot, selection.EndSlot = max(selection.StartSlot, scan.Start.Slot), min(selection.EndSlot, scan.EndSlot)
+		if selection.StartSlot+1 == selection.EndSlot {
+			selection.NamePrefix = FindLiteralPrefix(scan.Pattern)
+		}
+		resumeKey, err := s.scanValues(local, selection, collector.visit)
+		if err != nil {
+			return KeyPage{}, err
+		}
+		confirmations = append(confirmations, &multiraft.Confirmation{Group: group, Term: term})
+		if resumeKey != nil {
+			next = findScanPosition(resumeKey)
+			break
+		}
+		next = ScanPosition{Slot: selection.EndSlot}
+	}
+	if err := s.confirmTerms(confirmations); err != nil {
+		return KeyPage{}, err
+	}
+	return KeyPage{Keys: collector.keys, Next: next}, nil
+}
+
+// findScanPosition returns the position of the first value that can be at or after recordKey.
+func findScanPosition(recordKey []byte) ScanPosition {
+	slot := base.Slot(binary.BigEndian.Uint16(recordKey))
+	switch kind := record.Kind(recordKey[record.PrefixLength-1]); {
+	case kind < record.KindValue:
+		return ScanPosition{Slot: slot}
+	case kind > record.KindValue:
+		return ScanPosition{Slot: slot + 1}
+	default:
+		return ScanPosition{Slot: slot, Key: recordKey[record.PrefixLength:]}
+	}
+}
+
+// valueVisitor receives a key and its value, which are valid during the call only, and returns
+// false to end the scan before that key. isExpired is by the shard's replicated clock.
+type valueVisitor func(key []byte, value record.Value, isExpired bool) bool
+
+// scanValues visits the values of selection in one state of local. resumeKey is as in ScanRecords.
+func (s *Service) scanValues(local *shard, selection RecordRange, visit valueVisitor) (resumeKey []byte, err error) {
+	err = local.view(func(reader storage.Reader) error {
+		header, err := ReadHeader(reader, local.startSlot)
+		if err != nil {
+			return err
+		}
+		resumeKey, err = ScanRecords(reader, selection, func(key, data []byte) (bool, error) {
+			value, err := record.DecodeValue(data)
+			return err == nil && visit(key, value, value.IsExpired(header.ClockMillis)), err
+		})
+		return err
+	})
+	return resumeKey, err
+}
+
+// confirmTerms blocks until all confirmations have finished, and returns the first error.
+func (s *Service) confirmTerms(confirmations []*multiraft.Confirmation) error {
+	var pending sync.WaitGroup
+	pending.Add(len(confirmations))
+	for _, confirmation := range confirmations {
+		confirmation.Done = multiraft.CompleterFunc(pending.Done)
+	}
+	s.host.Confirm(confirmations...)
+	pending.Wait()
+	for _, confirmation := range confirmations {
+		if confirmation.Err != nil {
+			return confirmation.Err
+		}
+	}
+	return nil
+}
+
+// IsEmpty reports whether this node has a replica of group that stores nothing but its header.
+func (s *Service) IsEmpty(group base.GroupID) bool {
+	local := s.getShard(group)
+	if local == nil {
+		return false
+	}
+	hasRecord := false
+	err := local.view(func(reader storage.Reader) error {
+		return reader.Scan(record.AppendKey(nil, local.startSlot, record.KindHeader+1, nil), nil, func(_, _ []byte) bool {
+			hasRecord = true
+			return false
+		})
+	})
+	return err == nil && !hasRecord
+}

@@ -78,7 +78,7 @@ func (c *connection) dispatch(arguments [][]byte) {
 	call := c.newCall()
 	command, err := findCommand(arguments)
 	if err == nil {
-		err = c.authorize(command)
+		err = c.authorize(command, arguments)
 	}
 	switch {
 	case command == nil && isHTTPRequest(arguments[0]):
@@ -114,10 +114,12 @@ func isHTTPRequest(name []byte) bool {
 	return strings.EqualFold(string(truncate(name)), "post") || strings.EqualFold(string(truncate(name)), "host:")
 }
 
-func (c *connection) authorize(command *command) error {
+func (c *connection) authorize(command *command, arguments [][]byte) error {
 	switch {
 	case command.role == 0 || c.user.HasRole(command.role):
 		return nil
+	case command.name == "txn" && bytes.EqualFold(arguments[2], []byte("get")) && c.user.HasRole(auth.RoleRead):
+		return nil // A TXN that has a GET can have no write.
 	case !c.user.HasRole(auth.RoleAny):
 		return errNotAuthenticated
 	default:

@@ -170,7 +170,7 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 	}
 	for _, queued := range c.multi.queue {
 		// The user's roles can have changed since the command was queued.
-		if err := c.authorize(queued.command); err != nil {
+		if err := c.authorize(queued.command, queued.arguments); err != nil {
 			return err
 		}
 	}

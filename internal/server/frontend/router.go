@@ -9,6 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // errNoLeader makes waitForRoute wait. It never reaches a client.
@@ -73,6 +74,9 @@ func (r *router) findRoute(slot base.Slot) (base.GroupID, error) {
 		return 0, err
 	}
 	shard := base.FindShard(slot, current.GetShardCount())
+	if current.GetShard(shard).IsFenced {
+		return 0, kv.ErrLoading
+	}
 	switch leader := r.findServingLeader(current, shard); leader {
 	case r.self:
 		return current.GetGroupID(shard), nil

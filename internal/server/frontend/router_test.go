@@ -73,7 +73,7 @@ func TestServiceErrorsBecomeSpecifiedCodes(t *testing.T) {
 		multiraft.ErrNotLeader:   {"-TRYAGAIN ", "-TRYAGAIN "}, // Never a redirect to this node.
 		storage.ErrUnreadable:    {"-TRYAGAIN ", "-TRYAGAIN "},
 		base.ErrCorrupt:          {"-UNKNOWN ", "-TRYAGAIN "},
-		multiraft.ErrDiskFull:    {"-ERR ", "-ERR "},
+		multiraft.ErrDiskFull:    {"-TRYAGAIN ", "-TRYAGAIN "},
 		kv.ErrConflict:           {"-TRYAGAIN ", "-TRYAGAIN "},
 		kv.ErrLoading:            {"-LOADING ", "-LOADING "},
 	} {
@@ -111,4 +111,12 @@ func TestSlotMapsAreCompactAndCachedAt400Nodes(t *testing.T) {
 			t.Errorf("format %d: %d bytes, error %v, expected one shared encoding under 300 kB", format, len(first), err)
 		}
 	}
+}
+
+func TestShardFencedByTheTopologyAnswersLoading(t *testing.T) {
+	f := newFourNodeFixture(t)
+	editor := f.cluster.GetTopology().Edit()
+	editor.UpdateShard(1, func(shard *topology.Shard) { shard.IsFenced = true })
+	f.cluster.topology.Store(editor.Topology)
+	f.connect().send("GET b", "SET b 1", "TXN b SET b 1", "SCAN 0").expect("-LOADING", "-LOADING", "-LOADING", "-LOADING")
 }

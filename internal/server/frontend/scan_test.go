@@ -44,6 +44,13 @@ func TestCoverageLastsTenMinutesAndSurvivesRestart(t *testing.T) {
 func TestEvictedCursorResumesAtStartOfItsSlot(t *testing.T) {
 	var cursors cursorCache
 	position := kv.ScanPosition{Slot: base.SlotCount - 1, Key: make([]byte, kv.MaxKeyBytes)}
+	slow := cursors.add(position)
+	for range 100_000 {
+		cursors.take(cursors.add(position))
+	}
+	if cursors.take(slow).Key == nil {
+		t.Error("a fast scan evicted the cursor of a slow one")
+	}
 	evicted, kept := cursors.add(position), uint64(0)
 	for range maxCursorBytes / kv.MaxKeyBytes {
 		kept = cursors.add(position)

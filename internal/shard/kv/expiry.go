@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,12 +73,14 @@ func (b *ScanBudget) Pace(ctx context.Context, expiredCount int) error {
 // runExpiryTimer advances the clock of each served shard while one of its keys may have expired.
 // SCAN, DBSIZE and snapshots depend on that; a shard without due keys gets no command.
 func (s *Service) runExpiryTimer(ctx context.Context) {
+	sweepWakeups := make(chan struct{}, 1)
+	s.background.Go(func() { s.runSweeper(ctx, sweepWakeups) })
 	for {
 		changes, delay := s.host.Changes(), idleTimerInterval
 		for _, local := range s.listShards() {
 			if s.isServing(local.group) {
-				local.lastSeenTime = time.Now()
-				delay = min(delay, s.tickIfDue(local))
+				local.expiry.lastSeenTime = time.Now()
+				delay = min(delay, s.tickIfDue(local, sweepWakeups))
 			} else {
 				s.dropIfRemoved(local)
 			}
@@ -96,7 +99,7 @@ func (s *Service) runExpiryTimer(ctx context.Context) {
 }
 
 // tickIfDue returns the time until the shard needs another call.
-func (s *Service) tickIfDue(local *shard) time.Duration {
+func (s *Service) tickIfDue(local *shard, sweepWakeups chan<- struct{}) time.Duration {
 	earliestExpiry := local.getEarliestExpiry()
 	if earliestExpiry == math.MaxInt64 || local.isFenced.Load() {
 		return idleTimerInterval
@@ -105,21 +108,21 @@ func (s *Service) tickIfDue(local *shard) time.Duration {
 	if earliestExpiry > nowMillis {
 		return time.Duration(min(earliestExpiry-nowMillis, idleTimerInterval.Milliseconds())) * time.Millisecond
 	}
-	if remaining := tickInterval - time.Since(local.lastTickTime); remaining > 0 {
+	if remaining := tickInterval - time.Since(local.expiry.lastTickTime); remaining > 0 {
 		return remaining
 	}
-	local.lastTickTime = time.Now()
+	local.expiry.lastTickTime = time.Now()
 	s.proposeAndIgnore(local.group, encodeReclaimCommand(nowMillis, nil))
-	syncutil.Wake(s.sweepWakeups)
+	syncutil.Wake(sweepWakeups)
 	return tickInterval
 }
 
 func (s *Service) dropIfRemoved(local *shard) {
-	if time.Since(local.lastSeenTime) < removedShardRetention {
+	if time.Since(local.expiry.lastSeenTime) < removedShardRetention {
 		return
 	}
 	if _, exists := s.host.GetStatus(local.group); exists {
-		local.lastSeenTime = time.Now()
+		local.expiry.lastSeenTime = time.Now()
 		return
 	}
 	s.shardsMutex.Lock()
@@ -131,12 +134,12 @@ func (s *Service) dropIfRemoved(local *shard) {
 
 // runSweeper deletes expired records. There is no index of expiry times: it would double the cost
 // of writing an expiring key, and a restore would have to sort it.
-func (s *Service) runSweeper(ctx context.Context) {
+func (s *Service) runSweeper(ctx context.Context, sweepWakeups <-chan struct{}) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.sweepWakeups:
+		case <-sweepWakeups:
 		}
 		for _, local := range s.listShards() {
 			if !s.isServing(local.group) || local.isFenced.Load() || local.getEarliestExpiry() > local.estimateTimeMillis() {
@@ -153,16 +156,16 @@ func (s *Service) runSweeper(ctx context.Context) {
 }
 
 func (s *Service) sweepShard(ctx context.Context, local *shard) error {
-	local.mutex.Lock()
-	local.sweptExpiry, local.earliestExpiry = local.earliestExpiry, math.MaxInt64
-	local.mutex.Unlock()
+	local.expiry.mutex.Lock()
+	local.expiry.sweptExpiry, local.expiry.earliestExpiry = local.expiry.earliestExpiry, math.MaxInt64
+	local.expiry.mutex.Unlock()
 	earliestRemaining, err := s.reclaimShard(ctx, local)
-	local.mutex.Lock()
-	defer local.mutex.Unlock()
+	local.expiry.mutex.Lock()
+	defer local.expiry.mutex.Unlock()
 	if err != nil {
-		earliestRemaining = local.sweptExpiry
+		earliestRemaining = local.expiry.sweptExpiry
 	}
-	local.earliestExpiry, local.sweptExpiry = min(local.earliestExpiry, earliestRemaining), math.MaxInt64
+	local.expiry.earliestExpiry, local.expiry.sweptExpiry = min(local.expiry.earliestExpiry, earliestRemaining), math.MaxInt64
 	return err
 }
 
@@ -198,4 +201,37 @@ func (s *Service) reclaimShard(ctx context.Context, local *shard) (earliestRemai
 		}
 	}
 	return earliestRemaining, nil
+}
+
+// expiryState is what a replica knows about the expiry times of its keys.
+type expiryState struct {
+	mutex sync.Mutex
+	// earliestExpiry and sweptExpiry together are a lower bound of the stored expiry times.
+	// sweptExpiry covers the records that a running sweep has not visited yet.
+	earliestExpiry, sweptExpiry int64
+	// lastTickTime and lastSeenTime belong to the expiry timer.
+	lastTickTime, lastSeenTime time.Time
+}
+
+func (s *shard) initializeExpiry() {
+	s.expiry.earliestExpiry, s.expiry.sweptExpiry, s.expiry.lastSeenTime = math.MaxInt64, math.MaxInt64, time.Now()
+	if s.header.HasExpiries {
+		s.expiry.earliestExpiry = 0
+	}
+}
+
+func (s *shard) noteExpiry(expiresAtMillis int64) {
+	s.expiry.mutex.Lock()
+	defer s.expiry.mutex.Unlock()
+	if expiresAtMillis < s.expiry.earliestExpiry {
+		s.expiry.earliestExpiry = expiresAtMillis
+		syncutil.Wake(s.service.expiryWakeups)
+	}
+}
+
+// getEarliestExpiry returns math.MaxInt64 if no stored value expires.
+func (s *shard) getEarliestExpiry() int64 {
+	s.expiry.mutex.Lock()
+	defer s.expiry.mutex.Unlock()
+	return min(s.expiry.earliestExpiry, s.expiry.sweptExpiry)
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 func TestExpiredKeysAreReclaimedAndThenTheShardIsIdle(t *testing.T) {
@@ -43,39 +45,20 @@ func TestScanReturnsEveryStableKeyInBoundedCalls(t *testing.T) {
 		t.Errorf("key count = %d, %v, expected %d", total, err, keyCount)
 	}
 	seen := map[string]bool{}
-	for cursor, callCount := uint64(0), 0; cursor != 0 || callCount == 0; callCount++ {
-		if callCount%101 == 100 {
-			h.cursors.take(cursor) // As after an eviction.
+	scan := KeyScan{Groups: []base.GroupID{testGroup}, EndSlot: base.SlotCount, Pattern: []byte("*stable:*"), Count: count}
+	for callCount := 0; scan.Start.Slot < scan.EndSlot; callCount++ {
+		page, err := h.ScanKeys(scan)
+		if err != nil || len(page.Keys) > count || callCount > 2*keyCount {
+			t.Fatalf("call %d = %d keys, %v", callCount, len(page.Keys), err)
 		}
-		var keys [][]byte
-		var err error
-		if cursor, keys, err = h.Scan(1, cursor, []byte("*stable:*"), count); err != nil || len(keys) > count || cursor >= 1<<53 || callCount > 2*keyCount {
-			t.Fatalf("call %d = cursor %d, %d keys, %v", callCount, cursor, len(keys), err)
-		}
-		for _, key := range keys {
+		scan.Start = page.Next
+		for _, key := range page.Keys {
 			seen[string(key)] = true
 		}
 		h.start(newSet(fmt.Sprint("{t1}other:", callCount), "v", 0, 0), newMultiKey(CodeDelete, fmt.Sprint("{t1}other:", callCount-3)))()
 	}
 	if len(seen) != keyCount {
 		t.Errorf("distinct keys = %d, expected %d", len(seen), keyCount)
-	}
-}
-
-func TestCursorTableIsBoundedAndKeepsASlowScan(t *testing.T) {
-	var table cursorTable
-	slow := table.add([]byte("\x00\x05slow"))
-	for range 100_000 {
-		table.take(table.add([]byte("\x00\x01fast")))
-	}
-	if slot, key := table.take(slow); slot != 5 || string(key) != "\x00\x05slow" {
-		t.Errorf("slow cursor = slot %d and %q, expected its own position", slot, key)
-	}
-	for range 1000 {
-		table.add(make([]byte, MaxKeyBytes))
-	}
-	if table.byteCount > maxCursorBytes || len(table.elements) != table.order.Len() {
-		t.Errorf("table has %d bytes and %d cursors, expected at most %d bytes", table.byteCount, len(table.elements), maxCursorBytes)
 	}
 }
 
@@ -98,9 +81,11 @@ func TestPatterns(t *testing.T) {
 
 func TestDeposedLeaderAnswersNoScan(t *testing.T) {
 	h := newTestHost(t)
-	h.expect("OK", newSet("a", "1", 0, 0))
 	h.isDeposed.Store(true)
-	if _, keys, err := h.Scan(1, 0, nil, 10); err == nil {
-		t.Errorf("scan = %q, expected an error", keys)
+	if page, err := h.ScanKeys(KeyScan{Groups: []base.GroupID{testGroup}, EndSlot: base.SlotCount}); err == nil {
+		t.Errorf("scan = %q, expected an error", page.Keys)
+	}
+	if count, err := h.CountKeys(t.Context(), 1); err == nil {
+		t.Errorf("key count = %d, expected an error", count)
 	}
 }

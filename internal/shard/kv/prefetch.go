@@ -1,6 +1,9 @@
 package kv
 
 import (
+	"iter"
+	"sync/atomic"
+
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -32,3 +35,46 @@ func (s *Service) prefetchReads(requests []*Request, prefetch *storage.Prefetch)
 }
 
 func (r *Request) usesLog() bool { return r.IsOrdered || len(r.Watches) > 0 || hasWrite(r.Operations) }
+
+// entryPrefetcher bounds the goroutines that load the keys of log entries.
+type entryPrefetcher struct{ activeCount atomic.Int32 }
+
+// maxEntryPrefetchCount bounds the prefetches of log entries in progress. Each can block a thread.
+const maxEntryPrefetchCount = 64
+
+// Prefetch loads the keys that commands will read while their entries are being replicated, so that
+// apply does not wait for the disk once per key. It does not block, and does nothing if the disk is behind.
+func (s *shard) Prefetch(commands iter.Seq[[]byte]) {
+	activeCount := &s.service.prefetcher.activeCount
+	if activeCount.Add(1) > maxEntryPrefetchCount {
+		activeCount.Add(-1)
+		return
+	}
+	go func() {
+		defer activeCount.Add(-1)
+		var prefetch storage.Prefetch
+		var recordKey []byte
+		visitReadKeys(commands, func(key []byte) {
+			recordKey = record.AppendValueKey(recordKey[:0], key)
+			prefetch.Add(s.stored, recordKey)
+		})
+		prefetch.Run()
+	}()
+}
+
+// visitReadKeys visits up to maxPrefetchKeyCount keys that applying commands can read.
+func visitReadKeys(commands iter.Seq[[]byte], visit func(key []byte)) {
+	var decoded command
+	keyCount := 0
+	for data := range commands {
+		if decoded.decode(data) != nil || isPlainSet(decoded.operations, decoded.watches) {
+			continue
+		}
+		decoded.visitKeys(func(key []byte) {
+			keyCount++
+			if keyCount <= maxPrefetchKeyCount {
+				visit(key)
+			}
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -41,6 +42,8 @@ type Config struct {
 	Engine *storage.Engine
 	// GetShardCount must be valid whenever a state machine is opened.
 	GetShardCount func() int
+	// Pacer paces DBSIZE. It may be nil.
+	Pacer *pace.Pacer
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -60,10 +63,10 @@ type Service struct {
 	// handleResumedPrepare is guarded by waitingMutex.
 	handleResumedPrepare func(base.GroupID, Resumed)
 
-	cursors cursorTable
+	prefetcher entryPrefetcher
 	// countPermit lets one DBSIZE run at a time.
-	countPermit                 chan struct{}
-	expiryWakeups, sweepWakeups chan struct{}
+	countPermit   chan struct{}
+	expiryWakeups chan struct{}
 }
 
 // NewService returns a service that can open state machines. It executes requests after Start.
@@ -71,7 +74,7 @@ func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	return &Service{
 		config: config, stop: func() {}, shards: map[base.GroupID]*shard{}, waiting: map[waiterKey]*waitingRequest{},
-		countPermit: make(chan struct{}, 1), expiryWakeups: make(chan struct{}, 1), sweepWakeups: make(chan struct{}, 1),
+		countPermit: make(chan struct{}, 1), expiryWakeups: make(chan struct{}, 1),
 	}
 }
 
@@ -85,7 +88,7 @@ func (s *Service) OpenStateMachine(group base.GroupID, reader storage.Reader) (m
 	if err != nil {
 		return nil, err
 	}
-	opened := newShard(machine, stored, s.expiryWakeups)
+	opened := newShard(s, machine, stored)
 	s.shardsMutex.Lock()
 	defer s.shardsMutex.Unlock()
 	s.shards[group] = opened
@@ -98,7 +101,6 @@ func (s *Service) Start(host Host) {
 	ctx, s.stop = context.WithCancel(context.Background())
 	s.host = host
 	s.background.Go(func() { s.runExpiryTimer(ctx) })
-	s.background.Go(func() { s.runSweeper(ctx) })
 }
 
 // Close stops the background work. Call it before closing the engine.

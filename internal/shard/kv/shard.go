@@ -9,7 +9,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -18,8 +17,10 @@ import (
 // shard is a local replica: its machine, and the state that the service keeps outside the log.
 type shard struct {
 	*Machine
-	stored        *storage.Group
-	expiryWakeups chan<- struct{}
+	stored   *storage.Group
+	service  *Service
+	expiry   expiryState
+	keyCount cachedKeyCount
 	// publishedClockMillis is the replicated clock as of the last Publish.
 	publishedClockMillis atomic.Int64
 
@@ -27,28 +28,14 @@ type shard struct {
 	// The replicated clock was at anchorMillis at anchorTime.
 	anchorMillis int64
 	anchorTime   time.Time
-	// earliestExpiry and sweptExpiry together are a lower bound of the stored expiry times.
-	// sweptExpiry covers the records that a running sweep has not visited yet.
-	earliestExpiry, sweptExpiry int64
 	// retentionClock was first seen at retentionClockTime. Publish reads it without the mutex.
 	retentionClock     record.RetentionClock
 	retentionClockTime time.Time
-
-	// lastTickTime and lastSeenTime belong to the expiry timer.
-	lastTickTime, lastSeenTime time.Time
-	// keyCount is the number of keys at countedIndex. Both are guarded by Service.countPermit.
-	keyCount     int64
-	countedIndex uint64
 }
 
-func newShard(machine *Machine, stored *storage.Group, expiryWakeups chan<- struct{}) *shard {
-	local := &shard{
-		Machine: machine, stored: stored, expiryWakeups: expiryWakeups, lastSeenTime: time.Now(),
-		earliestExpiry: math.MaxInt64, sweptExpiry: math.MaxInt64, countedIndex: math.MaxUint64,
-	}
-	if machine.header.HasExpiries {
-		local.earliestExpiry = 0
-	}
+func newShard(service *Service, machine *Machine, stored *storage.Group) *shard {
+	local := &shard{Machine: machine, stored: stored, service: service}
+	local.initializeExpiry()
 	local.Publish()
 	return local
 }
@@ -87,22 +74,6 @@ func (s *shard) estimateTimeMillis() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return max(fault.Now().UnixMilli(), s.extrapolateClockLocked())
-}
-
-func (s *shard) noteExpiry(expiresAtMillis int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if expiresAtMillis < s.earliestExpiry {
-		s.earliestExpiry = expiresAtMillis
-		syncutil.Wake(s.expiryWakeups)
-	}
-}
-
-// getEarliestExpiry returns math.MaxInt64 if no stored value expires.
-func (s *shard) getEarliestExpiry() int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return min(s.earliestExpiry, s.sweptExpiry)
 }
 
 func (s *shard) view(read func(storage.Reader) error) error {

@@ -1,25 +1,22 @@
 package storage
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 const closeTimeout = 3 * time.Second
@@ -30,24 +27,27 @@ type Engine struct {
 	directory     string
 	pebbleOptions *pebble.Options
 	database      *pebble.DB
-	space         spaceMonitor
+	disk          diskMonitor
 	flusher       flusher
 	rows          rowCache
 
 	reads           readStatistics
 	prefetchHelpers *semaphore.Weighted
-	// readerOptions opens the files of fileSets, which share Pebble's block cache.
-	readerOptions              sstable.ReaderOptions
-	fileSetWakeups             chan struct{}
-	openFileCount, filterBytes atomic.Int64
+	files           *pebbleutil.FileCache
+	fileSetWakeups  chan struct{}
+
+	changeFiles     changeFiles
+	changeRetention atomic.Int64
+	damage          damageState
+	sizes           atomic.Pointer[storedSizes]
+	areSizesCurrent atomic.Bool
 
 	// ingestMutex serializes the changes of Pebble's contents, which are all ingestions.
 	ingestMutex       sync.Mutex
 	ingestWaiterCount atomic.Int32
-	failedFlushCount  int
 	// snapshot is nil while the database is not open.
 	snapshot atomic.Pointer[sharedSnapshot]
-	// snapshotCount includes the earlier snapshots that views still use, and the fileSets.
+	// snapshotCount includes the earlier snapshots that views still use.
 	snapshotCount atomic.Int64
 
 	hasBackgroundError atomic.Bool
@@ -56,8 +56,9 @@ type Engine struct {
 	lastKeyspace   atomic.Uint32
 	lastStagedFile atomic.Uint64
 
-	mutex  sync.RWMutex
-	groups map[base.GroupID]*Group
+	mutex      sync.RWMutex
+	groups     map[base.GroupID]*Group
+	groupCount atomic.Int64
 
 	// lifetime ends when the engine fails or starts to close.
 	lifetime   context.Context
@@ -80,7 +81,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		options: options, directory: directory, groups: map[base.GroupID]*Group{},
-		space:  spaceMonitor{fileSystem: options.FileSystem, directory: directory},
+		disk:   diskMonitor{fileSystem: options.FileSystem, directory: directory},
 		failed: make(chan struct{}), fileSetWakeups: make(chan struct{}, 1),
 		prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
 	}
@@ -89,67 +90,15 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.rows.budgetBytes, e.reads.origin = options.MemoryBytes/8, time.Now()
 	if err := e.openDatabase(); err != nil {
 		e.stop()
-		return nil, fmt.Errorf("open storage %s: %w", directory, e.classifyError(err))
+		return nil, fmt.Errorf("open storage %s: %w", directory, err)
 	}
-	e.space.refresh()
-	e.publishSnapshot(e.newSnapshot())
+	e.SetChangeRetention(defaultChangeRetention)
+	e.disk.refresh()
+	e.refreshSnapshot()
 	e.background.Go(e.flusher.run)
 	e.background.Go(e.refreshFileSets)
+	e.startMaintenance()
 	return e, nil
-}
-
-func (e *Engine) openDatabase() (err error) {
-	fileSystem := e.options.FileSystem
-	if err := fileSystem.MkdirAll(e.directory, 0o700); err != nil {
-		return err
-	}
-	names, err := fileSystem.List(e.directory)
-	if err != nil {
-		return err
-	}
-	e.pebbleOptions = e.newPebbleOptions()
-	defer e.pebbleOptions.Cache.Unref()
-	// Without its manifest marker, Pebble would create an empty database and delete the tables.
-	e.pebbleOptions.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
-	if e.database, err = pebble.Open(e.directory, e.pebbleOptions); err != nil {
-		return e.classifyOpenError(err)
-	}
-	if err = errors.Join(fileSystem.RemoveAll(e.getStagingPath()), fileSystem.MkdirAll(e.getStagingPath(), 0o700)); err == nil {
-		err = e.loadGroups()
-	}
-	if err != nil {
-		return errors.Join(err, e.database.Close())
-	}
-	e.readerOptions = e.pebbleOptions.MakeReaderOptions()
-	e.readerOptions.CacheOpts.CacheHandle = e.pebbleOptions.Cache.NewHandle()
-	return nil
-}
-
-// loadGroups reads the descriptor of every keyspace.
-func (e *Engine) loadGroups() (err error) {
-	iterator, err := e.database.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if len(iterator.Key()) < prefixBytes {
-			return fmt.Errorf("key of %d bytes has no keyspace: %w", len(iterator.Key()), base.ErrCorrupt)
-		}
-		space := keyspace(binary.BigEndian.Uint32(iterator.Key()))
-		if key := space.encodeKey(sectionDescriptor, nil); !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
-			return cmp.Or(iterator.Error(), fmt.Errorf("keyspace %d has no descriptor: %w", space, base.ErrCorrupt))
-		}
-		stored, err := decodeDescriptor(iterator.Value())
-		if err != nil {
-			return err
-		}
-		group := &Group{engine: e, id: stored.group}
-		group.resetLocked(space, stored)
-		e.groups[group.id] = group
-		e.lastKeyspace.Store(uint32(space))
-	}
-	return nil
 }
 
 // OpenGroup returns the group id, which is empty if it is new. Every call returns the same handle
@@ -169,9 +118,18 @@ func (e *Engine) OpenGroup(id base.GroupID) (*Group, error) {
 func (e *Engine) openGroupLocked(id base.GroupID) *Group {
 	group := e.groups[id]
 	if group == nil {
-		group = &Group{engine: e, id: id, space: keyspace(e.lastKeyspace.Add(1)), descriptor: descriptor{group: id}}
+		group = e.newGroup(id)
+		group.space = keyspace(e.lastKeyspace.Add(1))
 		e.groups[id] = group
+		e.groupCount.Add(1)
 	}
+	return group
+}
+
+func (e *Engine) newGroup(id base.GroupID) *Group {
+	group := &Group{engine: e, id: id, descriptor: descriptor{group: id}}
+	group.changeFloor.Store(noChangeFloor)
+	group.expiry.nextStoredMillis, group.expiry.rewindMillis = math.MaxInt64, math.MaxInt64
 	return group
 }
 
@@ -197,11 +155,7 @@ func (e *Engine) DropGroup(id base.GroupID) error {
 	return nil
 }
 
-// IsNearlyFull reports whether the disk has so little free space that new writes should be refused.
-// It does no I/O in the caller's goroutine, and its answer may be a second old.
-func (e *Engine) IsNearlyFull() bool { return e.space.isNearlyFull() }
-
-// Failed is closed when the engine has found corruption or cannot continue. Err returns the cause.
+// Failed is closed when the engine cannot continue. Err returns the cause.
 func (e *Engine) Failed() <-chan struct{} { return e.failed }
 
 // Err returns nil until Failed is closed.
@@ -234,14 +188,15 @@ func (e *Engine) Close() (err error) {
 		e.lockIngestion()
 		defer e.ingestMutex.Unlock()
 		e.publishSnapshot(nil).release()
-		for deadline := time.Now().Add(closeTimeout); e.snapshotCount.Load() > 0; time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(closeTimeout); e.snapshotCount.Load() > 0 || e.files.IsInUse(); time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
 				// Pebble would panic in a later read.
 				err = errors.Join(err, fmt.Errorf("close storage: a view or pin is still open after %v", closeTimeout))
 				return
 			}
 		}
-		e.readerOptions.CacheOpts.CacheHandle.Close()
+		e.files.Close()
+		e.changeFiles.deleteGarbage()
 		err = errors.Join(err, e.database.Close())
 	})
 	return err

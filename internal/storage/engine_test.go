@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -155,11 +154,11 @@ func TestHotKeysCoalesceAlsoUnderPin(t *testing.T) {
 		requireNoError(t, group.View(func(Reader) error { return nil }))
 	}
 	if usedBytes := engine.flusher.usedBytes.Load(); usedBytes > 16<<10 {
-		t.Fatalf("tables use %d bytes for 10 keys, expected at most 16 KiB", usedBytes)
+		t.Fatalf("memtables use %d bytes for 10 keys, expected at most 16 KiB", usedBytes)
 	}
 }
 
-// TestFullDiskBlocksWritersUntilSpaceReturns also shows that the tables stay within their budget.
+// TestFullDiskBlocksWritersUntilSpaceReturns also shows that the memtables stay within their budget.
 func TestFullDiskBlocksWritersUntilSpaceReturns(t *testing.T) {
 	const memoryBytes, keyCount = 2 << 20, 10_000
 	memory := newCrashableFileSystem()
@@ -181,12 +180,12 @@ func TestFullDiskBlocksWritersUntilSpaceReturns(t *testing.T) {
 		}
 		result <- err
 	}()
-	testkit.WaitUntil(t, "the tables are full", func() bool { return engine.flusher.usedBytes.Load() >= memoryBytes/2 })
+	testkit.WaitUntil(t, "the memtables are full", func() bool { return engine.flusher.usedBytes.Load() >= memoryBytes/2 })
 	if err := engine.Flush(); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Flush: error = %v, expected ENOSPC", err)
 	}
 	if usedBytes := engine.flusher.usedBytes.Load(); usedBytes > memoryBytes*6/10 || len(result) > 0 {
-		t.Fatalf("tables use %d bytes, expected the writer to block at %d", usedBytes, memoryBytes/2)
+		t.Fatalf("memtables use %d bytes, expected the writer to block at %d", usedBytes, memoryBytes/2)
 	}
 	requireRecordCount(t, group, 10*int(group.GetApplied().Index))
 
@@ -241,7 +240,7 @@ func TestDamagedFilesAreReportedAsCorruption(t *testing.T) {
 		damage        func(path string, contents []byte) error
 	}{
 		{"data block", "*.sst", overwrite(0.3)}, {"footer", "*.sst", overwrite(1)},
-		{"truncated table", "*.sst", truncate}, {"missing table", "*.sst", remove},
+		{"truncated sstable", "*.sst", truncate}, {"missing sstable", "*.sst", remove},
 		{"manifest", "MANIFEST-*", overwrite(0)}, {"missing manifest", "MANIFEST-*", remove},
 		{"options", "OPTIONS-*", overwrite(0)},
 		{"missing format marker", "marker.format-version.*", remove}, {"missing manifest marker", "marker.manifest.*", remove},
@@ -263,8 +262,8 @@ func TestDamagedFilesAreReportedAsCorruption(t *testing.T) {
 			if err == nil {
 				defer engine.Close()
 				err = mustOpenGroup(t, engine, 1).View(func(reader Reader) error { _, err := countRecords(reader); return err })
-				if !errors.Is(engine.Err(), base.ErrCorrupt) {
-					t.Errorf("engine error = %v, expected ErrCorrupt", engine.Err())
+				if damage := mustOpenGroup(t, engine, 1).GetDamage(); !errors.Is(damage, base.ErrCorrupt) {
+					t.Errorf("damage = %v, expected ErrCorrupt", damage)
 				}
 			}
 			if !errors.Is(err, base.ErrCorrupt) {
@@ -296,39 +295,6 @@ func TestDroppedGroupFreesItsDiskSpaceAfterLastPin(t *testing.T) {
 	testkit.WaitUntil(t, "the files are deleted", func() bool { return engine.database.Metrics().Total().TablesSize < 10_000 })
 }
 
-func TestChangeLogIsBoundedAndReportsGap(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: fileSystem})
-	group := mustOpenGroup(t, engine, 1)
-	// Index n changes 4,000 keys from 2n, so that each run has several parts.
-	for index := 1; index <= 40; index++ {
-		requireNoError(t, errors.Join(writeRange(group, 2*index, 4000+2*index, nil), engine.Flush()))
-	}
-	requireNoError(t, engine.Close())
-	engine = mustOpenEngine(t, testDirectory, Options{FileSystem: fileSystem})
-	pin, err := engine.Pin([]base.GroupID{1})
-	requireNoError(t, err)
-	defer pin.Close()
-	start, err := pin.GetChangeLogStart(1)
-	if requireNoError(t, err); start == 0 || start > 38 {
-		t.Fatalf("change log starts after index %d, expected 1 to 38", start)
-	}
-	if err := pin.ScanChanges(1, start-1, nil); !errors.Is(err, ErrChangeLogGap) {
-		t.Fatalf("error = %v, expected ErrChangeLogGap", err)
-	}
-	next := 2 * int(start+1)
-	requireNoError(t, pin.ScanChanges(1, start, func(key []byte) bool {
-		if !bytes.Equal(key, formatKey(next)) {
-			t.Fatalf("key = %q, expected %q", key, formatKey(next))
-		}
-		next++
-		return true
-	}))
-	if next != 4080 {
-		t.Fatalf("changes end at key %d, expected 4080", next)
-	}
-}
-
 func TestWritesAtRepeatedIndexLeaveGap(t *testing.T) {
 	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
 	group := mustOpenGroup(t, engine, 1)
@@ -339,7 +305,7 @@ func TestWritesAtRepeatedIndexLeaveGap(t *testing.T) {
 	pin, err := engine.Pin([]base.GroupID{1})
 	requireNoError(t, err)
 	defer pin.Close()
-	if err := pin.ScanChanges(1, 1, nil); !errors.Is(err, ErrChangeLogGap) {
+	if _, err := pin.OpenChanges(1, 1); !errors.Is(err, ErrChangeLogGap) {
 		t.Fatalf("error = %v, expected ErrChangeLogGap", err)
 	}
 }
@@ -358,33 +324,15 @@ func TestSlowPacerDoesNotBlockWriters(t *testing.T) {
 }
 
 func FuzzDecodeDescriptor(f *testing.F) {
-	f.Add(descriptor{group: 7, applied: Applied{Index: 9, Term: 2, Configuration: []byte("voters")}, changeLogStart: 3}.encode())
+	f.Add(descriptor{group: 7, applied: Applied{Index: 9, Term: 2, Configuration: []byte("voters")}, changeLogStart: 3}.encode([]changeRun{{lastIndex: 8, fileNumbers: []uint64{4}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := decodeDescriptor(data)
+		decoded, runs, err := decodeDescriptor(data)
 		if err != nil {
 			return
 		}
-		if again, err := decodeDescriptor(decoded.encode()); err != nil || !reflect.DeepEqual(again, decoded) {
+		decoded.hasKeyLists = false
+		if again, runsAgain, err := decodeDescriptor(decoded.encode(runs)); err != nil || !reflect.DeepEqual(runsAgain, runs) || !reflect.DeepEqual(again, decoded) {
 			t.Fatalf("round trip of %+v gave %+v, error %v", decoded, again, err)
-		}
-	})
-}
-
-func FuzzDecodeChangePart(f *testing.F) {
-	builder := changeRunBuilder{lastIndex: 9}
-	builder.add([]byte("account:1"), 5)
-	builder.add([]byte("account:2"), 9)
-	f.Add(builder.data)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		cursor := &changeCursor{lastIndex: 9, partCount: 1, readPart: func(uint64, uint32) ([]byte, error) { return data, nil }}
-		err := mergeChanges([]*changeCursor{cursor}, func(key []byte) bool {
-			if len(key) > len(data) {
-				t.Fatalf("key of %d bytes from a part of %d", len(key), len(data))
-			}
-			return true
-		})
-		if err != nil && !errors.Is(err, base.ErrCorrupt) {
-			t.Fatalf("error = %v, expected ErrCorrupt", err)
 		}
 	})
 }

@@ -14,13 +14,14 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 // acquireFileSet returns the latest snapshot with its fileSet. The caller releases both.
-func acquireFileSet(e *Engine) (*sharedSnapshot, *fileSet) {
+func acquireFileSet(e *Engine) (*sharedSnapshot, *pebbleutil.FileSet) {
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
-	return e.acquireSnapshot(), e.listFiles(e.snapshot.Load().files.Load())
+	return e.acquireSnapshot(), e.files.ListFiles(e.database, e.snapshot.Load().files.Load())
 }
 
 // TestFileSetAgreesWithPebble has overlapping flushes, deletions, compactions that keep old versions for
@@ -32,7 +33,7 @@ func TestFileSetAgreesWithPebble(t *testing.T) {
 	options := Options{FileSystem: vfs.NewMem()}
 	engine := mustOpenEngine(t, testDirectory, options)
 	var pin *Pin
-	resultCounts := map[lookupResult]int{}
+	resultCounts := map[pebbleutil.LookupResult]int{}
 	for round := range 150 {
 		id := base.GroupID(1 + random.IntN(groupCount))
 		group := mustOpenGroup(t, engine, id)
@@ -43,6 +44,9 @@ func TestFileSetAgreesWithPebble(t *testing.T) {
 			} else {
 				batch.Set(key, bytes.Repeat(fmt.Append(nil, round), random.IntN(100)))
 			}
+		}
+		if random.IntN(10) == 0 {
+			batch.DiscardRange(formatKey(first), formatKey(first+random.IntN(30)))
 		}
 		requireNoError(t, errors.Join(batch.Commit(Applied{Index: uint64(round + 1)}), engine.Flush()))
 		switch action := random.IntN(20); {
@@ -63,25 +67,26 @@ func TestFileSetAgreesWithPebble(t *testing.T) {
 		snapshot, files := acquireFileSet(engine)
 		for range 300 {
 			key := keyspace(1+random.Uint32N(engine.lastKeyspace.Load()+1)).encodeKey(sectionRecords, formatKey(random.IntN(keyCount)))
-			expected, isStored, err := snapshot.getFromPebble(key)
+			expected, expectedResult, err := snapshot.getFromPebble(key)
+			isStored := expectedResult == pebbleutil.LookupFound
 			requireNoError(t, err)
-			value, result := files.get(key)
-			if resultCounts[result]++; result != lookupUnknown && (isStored != (result == lookupFound) || !bytes.Equal(value, expected)) {
+			value, result := files.Get(key)
+			if resultCounts[result]++; result != pebbleutil.LookupUnknown && (isStored != (result == pebbleutil.LookupFound) || !bytes.Equal(value, expected)) {
 				t.Fatalf("seed %d, round %d: key %q has result %d and value %.20q, expected %v and %.20q", seed, round, key, result, value, isStored, expected)
 			}
 		}
-		files.release()
+		files.Release()
 		snapshot.release()
 	}
 	if pin != nil {
 		pin.Close()
 	}
-	if min(resultCounts[lookupFound], resultCounts[lookupDeleted], resultCounts[lookupAbsent]) < 100 {
+	if min(resultCounts[pebbleutil.LookupFound], resultCounts[pebbleutil.LookupDeleted], resultCounts[pebbleutil.LookupAbsent], resultCounts[pebbleutil.LookupExcluded]) < 100 {
 		t.Fatalf("seed %d: counts by result = %v, expected at least 100 of each answer", seed, resultCounts)
 	}
 	requireNoError(t, engine.Close())
-	if fileCount, filterBytes := engine.openFileCount.Load(), engine.filterBytes.Load(); fileCount != 0 || filterBytes != 0 {
-		t.Fatalf("seed %d: %d files and %d bytes of filters are open after Close, expected none", seed, fileCount, filterBytes)
+	if engine.files.IsInUse() {
+		t.Fatalf("seed %d: files or filters are open after Close, expected none", seed)
 	}
 }
 

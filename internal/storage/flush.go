@@ -1,16 +1,22 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
-	"math"
+	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
-// flushFileBytes is the size of the files that a flush adds to level 0.
-const flushFileBytes = 16 << 20
+const (
+	// flushFileBytes is the size of the files that a flush adds to level 0.
+	flushFileBytes = 16 << 20
+	// minGroupCostBytes counts the file of a small group toward the size of a step.
+	minGroupCostBytes = 32 << 10
+)
 
 // RequestFlush starts a paced flush of all groups, and returns at once. It does nothing while an
 // earlier request is in progress, so a caller repeats it until Group.GetDurableIndex is high enough.
@@ -24,17 +30,25 @@ func (e *Engine) RequestFlush() {
 func (e *Engine) Flush() error {
 	e.lockIngestion()
 	defer e.ingestMutex.Unlock()
+	return e.flushGroups(e.listByKeyspace())
+}
+
+// flushGroups makes the committed state of groups durable, except where damage prevents it. The caller holds ingestMutex.
+func (e *Engine) flushGroups(groups []listedGroup) error {
 	if e.snapshot.Load() == nil {
 		return ErrClosed
 	}
-	groups := e.listByKeyspace()
-	// The first pass finishes only the frozen table of a group whose last flush failed.
-	for passCount := 1 + min(e.failedFlushCount, 1); passCount > 0 && len(groups) > 0; passCount-- {
-		if _, err := e.flushStep(groups, math.MaxInt64, 1, nil); err != nil {
-			return err
+	// The first pass finishes the frozen memtables that failed flushes have left. Only holders of ingestMutex change those.
+	unfinished := slices.DeleteFunc(slices.Clone(groups), func(listed listedGroup) bool { return listed.group.frozen == nil })
+	for _, remaining := range [][]listedGroup{unfinished, groups} {
+		for len(remaining) > 0 {
+			count, err := e.flushStep(remaining, e.flusher.stepBytes, maxFlushWriterCount, nil)
+			if err != nil {
+				return err
+			}
+			remaining = remaining[count:]
 		}
 	}
-	e.failedFlushCount = 0
 	return nil
 }
 
@@ -45,16 +59,9 @@ func (e *Engine) lockIngestion() {
 	e.ingestWaiterCount.Add(-1)
 }
 
-// groupFlush is the flush of one frozen table.
-type groupFlush struct {
-	listedGroup
-	frozen tableView
-	// next is the descriptor to store.
-	next descriptor
-}
-
-// flushStep atomically flushes a prefix of groups, and returns the length of that prefix. It has up to
-// writerCount goroutines, each of which writes tables of about maxBytes. The caller holds ingestMutex.
+// flushStep atomically flushes a prefix of groups, and returns the length of that prefix, which is 0 if the step
+// must be repeated without a damaged group. It has up to
+// writerCount goroutines, each of which writes memtables of about maxBytes. The caller holds ingestMutex.
 // A nil getUrgency means unpaced.
 func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int, getUrgency func() float64) (count int, err error) {
 	var flushes []*groupFlush
@@ -65,7 +72,7 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int
 		for byteCount := int64(0); count < len(groups) && byteCount < maxBytes; count++ {
 			if flush := groups[count].freeze(); flush != nil {
 				flushes = append(flushes, flush)
-				byteCount += flush.frozen.table.byteCount
+				byteCount += max(flush.frozen.memtable.byteCount, minGroupCostBytes)
 			}
 		}
 		assigned, files := flushes[start:], &stagedFiles{engine: e, fileBytes: flushFileBytes, getUrgency: getUrgency}
@@ -73,95 +80,56 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int
 		defer files.discard()
 		writers.Go(func() error {
 			for _, flush := range assigned {
-				if err := e.writeGroup(files, flush); err != nil {
+				if err := flush.write(files); err != nil {
 					return err
 				}
 			}
 			return files.finishFile()
 		})
 	}
-	if err = writers.Wait(); len(flushes) == 0 {
+	err = writers.Wait()
+	if len(flushes) == 0 {
 		return count, nil
 	}
 	if err == nil {
-		err = e.ingest(outputs...)
+		var runs []changeRun
+		for _, flush := range flushes {
+			runs = append(runs, flush.run)
+		}
+		err = e.ingest(outputs, runs, func() { e.finishFlushes(flushes) })
 	}
-	if err != nil {
-		e.failedFlushCount++
-		return 0, fmt.Errorf("flush storage: %w", e.classifyError(err))
+	if err == nil {
+		return count, nil
 	}
-	e.publishSnapshot(e.newSnapshot()).release()
+	if (isCorruption(err) || errors.Is(err, syscall.EIO)) && blockDamagedGroups(flushes) {
+		return 0, nil
+	}
+	return 0, fmt.Errorf("flush storage: %w", err)
+}
+
+// blockDamagedGroups excludes the damaged groups of flushes from later flushes, and reports whether there is one. An
+// ingestion reads some of the files that it overlaps.
+func blockDamagedGroups(flushes []*groupFlush) (hasDamagedGroup bool) {
+	for _, flush := range flushes {
+		g := flush.group
+		g.mutex.Lock()
+		g.isFlushBlocked = g.damage != nil
+		hasDamagedGroup = hasDamagedGroup || g.isFlushBlocked
+		g.mutex.Unlock()
+	}
+	return hasDamagedGroup
+}
+
+func (e *Engine) finishFlushes(flushes []*groupFlush) {
+	e.refreshSnapshot()
 	var freedBytes int64
 	for _, flush := range flushes {
+		if !flush.group.isStored {
+			e.createKeyspaceLabel(flush.space, flush.group.id)
+		}
 		freedBytes += flush.finish()
 	}
 	flushedBytesCounter.Add(float64(freedBytes))
 	e.flusher.release(freedBytes)
 	e.rows.evict(nil)
-	return count, nil
-}
-
-// freeze makes the active table the frozen one, unless a failed flush has left one. It returns nil
-// if there is nothing to flush.
-func (l listedGroup) freeze() *groupFlush {
-	g := l.group
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.space != l.space || g.frozen == nil && !g.isDirty {
-		return nil
-	}
-	if g.frozen == nil {
-		if g.active == nil {
-			g.active = &table{}
-		}
-		g.frozen, g.frozenApplied, g.active, g.isDirty = g.active, g.descriptor.applied, nil, false
-	}
-	flush := &groupFlush{listedGroup: l, frozen: g.frozen.peek(), next: g.descriptor}
-	flush.next.applied = g.frozenApplied
-	return flush
-}
-
-// writeGroup stages the group's records, its change log run and its descriptor.
-func (e *Engine) writeGroup(files *stagedFiles, flush *groupFlush) (err error) {
-	changes := changeRunBuilder{lastIndex: flush.next.applied.Index}
-	versions := newTableIterator([]tableView{flush.frozen}, nil, nil)
-	var key []byte
-	for version := versions.next(); version != nil; version = versions.next() {
-		if key = flush.space.appendKey(key[:0], sectionRecords, version.getKey()); version.isTombstone() {
-			err = files.delete(key)
-		} else {
-			err = files.set(key, version.getValue())
-		}
-		if err != nil {
-			return err
-		}
-		changes.add(version.getKey(), version.getIndex())
-	}
-	if err := e.trimChangeLog(files, flush.space, &flush.next); err != nil {
-		return err
-	}
-	// Views must learn of the trimming before they can get a snapshot that includes it.
-	g := flush.group
-	g.mutex.Lock()
-	g.descriptor.changeLogStart = max(g.descriptor.changeLogStart, flush.next.changeLogStart)
-	g.mutex.Unlock()
-
-	runBytes, err := changes.write(files, flush.space)
-	if err != nil {
-		return err
-	}
-	flush.next.changeLogBytes += runBytes
-	return files.set(flush.space.encodeKey(sectionDescriptor, nil), flush.next.encode())
-}
-
-// finish retires the frozen table, which the published snapshot now includes.
-func (f *groupFlush) finish() (freedBytes int64) {
-	g := f.group
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	freedBytes = g.frozen.retire(&g.engine.rows)
-	g.frozen, g.descriptor.changeLogBytes = nil, f.next.changeLogBytes
-	g.advanceStoredVersionLocked()
-	g.durableIndex.Store(f.next.applied.Index)
-	return freedBytes
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxTableBudgetBytes = 4 << 30
+	maxMemtableBudgetBytes = 4 << 30
 	// A flush step writes a sixteenth of the budget, within these bounds. It always takes whole groups.
 	minStepBytes        = 256 << 10
 	maxStepBytes        = 16 << 20
@@ -25,7 +25,7 @@ const (
 	compactionPollInterval = 20 * time.Millisecond
 )
 
-// flusher keeps the tables within their budget. It sweeps over the groups in keyspace order and
+// flusher keeps the memtables within their budget. It sweeps over the groups in keyspace order and
 // flushes a few at a time. Memory is thus freed in small steps, the disk sees steady traffic instead
 // of a burst, and one sweep adds one sublevel to Pebble's level 0.
 type flusher struct {
@@ -45,34 +45,34 @@ type flusher struct {
 }
 
 func (f *flusher) initialize(engine *Engine, budgetBytes int64) {
-	f.engine, f.budgetBytes = engine, min(budgetBytes, maxTableBudgetBytes)
+	f.engine, f.budgetBytes = engine, min(budgetBytes, maxMemtableBudgetBytes)
 	f.startBytes = int64(float64(f.budgetBytes) * (0.6 + 0.15*rand.Float64()))
 	f.stepBytes = min(max(f.budgetBytes/16, minStepBytes), maxStepBytes)
 	f.wakeups = make(chan struct{}, 1)
 	f.memoryFreed.L = &f.memoryMutex
 }
 
-// reserve accounts for byteCount more bytes of tables.
+// reserve accounts for byteCount more bytes of memtables.
 func (f *flusher) reserve(byteCount int64) {
 	if byteCount == 0 {
 		return
 	}
-	tableBytesGauge.Add(float64(byteCount))
+	memtableBytesGauge.Add(float64(byteCount))
 	if f.usedBytes.Add(byteCount) >= f.startBytes {
 		syncutil.Wake(f.wakeups)
 	}
 }
 
-// release accounts for byteCount fewer bytes of tables, and wakes waitForMemory.
+// release accounts for byteCount fewer bytes of memtables, and wakes waitForMemory.
 func (f *flusher) release(byteCount int64) {
-	tableBytesGauge.Sub(float64(byteCount))
+	memtableBytesGauge.Sub(float64(byteCount))
 	f.usedBytes.Add(-byteCount)
 	f.memoryMutex.Lock()
 	defer f.memoryMutex.Unlock()
 	f.memoryFreed.Broadcast()
 }
 
-// waitForMemory blocks until the tables are within the budget, or the engine has stopped.
+// waitForMemory blocks until the memtables are within the budget, or the engine has stopped.
 func (f *flusher) waitForMemory() {
 	if f.usedBytes.Load() < f.budgetBytes {
 		return
@@ -112,12 +112,16 @@ func (f *flusher) run() {
 			}
 			continue
 		}
+		usedBytes := f.usedBytes.Load()
 		switch err := f.sweep(isRequested); {
+		case err == nil && isRequested:
+			f.isSweepRequested.Store(false)
 		case err == nil:
-			if isRequested {
-				f.isSweepRequested.Store(false)
+			if f.usedBytes.Load() == usedBytes {
+				_ = syncutil.Sleep(lifetime, compactionPollInterval) // Damaged groups hold the memory.
 			}
 		case base.IsDiskFull(err):
+			f.engine.disk.recordWriteError(err)
 			slog.Warn("storage flush will be retried", "error", err)
 			_ = syncutil.Sleep(lifetime, retryDelay)
 		default:
@@ -126,7 +130,7 @@ func (f *flusher) run() {
 	}
 }
 
-// sweep visits the groups once, from the cursor. Unless isComplete, it ends as soon as the tables
+// sweep visits the groups once, from the cursor. Unless isComplete, it ends as soon as the memtables
 // are below startBytes.
 func (f *flusher) sweep(isComplete bool) error {
 	e := f.engine
@@ -134,7 +138,7 @@ func (f *flusher) sweep(isComplete bool) error {
 	start, _ := slices.BinarySearchFunc(groups, f.cursor, func(group listedGroup, cursor keyspace) int { return cmp.Compare(group.space, cursor) })
 	for _, remaining := range [][]listedGroup{groups[start:], groups[:start]} {
 		for len(remaining) > 0 && e.lifetime.Err() == nil && (isComplete || f.usedBytes.Load() >= f.startBytes) {
-			for e.getSublevelCount() >= stopSublevelCount && e.lifetime.Err() == nil {
+			for e.isWaitingForCompactions() && e.lifetime.Err() == nil {
 				_ = syncutil.Sleep(e.lifetime, compactionPollInterval)
 			}
 			e.ingestMutex.Lock()
@@ -143,16 +147,19 @@ func (f *flusher) sweep(isComplete bool) error {
 			if err != nil {
 				return err
 			}
-			f.cursor, remaining = remaining[count-1].space+1, remaining[count:]
+			if count > 0 {
+				f.cursor, remaining = remaining[count-1].space+1, remaining[count:]
+			}
 		}
 	}
 	return nil
 }
 
-// listedGroup is a group with the keyspace that it had when it was listed.
+// listedGroup is a group with the keyspace and the runs that it had when it was listed.
 type listedGroup struct {
 	group *Group
 	space keyspace
+	runs  []changeRun
 }
 
 func (e *Engine) listByKeyspace() []listedGroup {
@@ -164,7 +171,7 @@ func (e *Engine) listByKeyspace() []listedGroup {
 	e.mutex.RUnlock()
 	for index, listed := range groups {
 		listed.group.mutex.Lock()
-		groups[index].space = listed.group.space
+		groups[index].space, groups[index].runs = listed.group.space, listed.group.runs.getRuns()
 		listed.group.mutex.Unlock()
 	}
 	slices.SortFunc(groups, func(first, second listedGroup) int { return cmp.Compare(first.space, second.space) })

@@ -7,48 +7,65 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
-// Group is the state of one Raft group: its active table over its frozen table over its keyspace in
+// Group is the state of one Raft group: its active memtable over its frozen memtable over its keyspace in
 // Pebble. Its methods are safe for concurrent use.
 type Group struct {
 	engine       *Engine
 	id           base.GroupID
 	durableIndex atomic.Uint64
+	changeFloor  atomic.Uint64
 	batch        Batch
+	expiry       expiryIndex
+	// indexSizes has the size of the keyspace when buildExpiryIndexes last checked it, and that of the
+	// expiry index that it last built. Nothing else uses them.
+	indexSizes struct{ checkedTotalBytes, builtBytes int64 }
 
 	// mutex is never held during I/O, a sort or a caller's callback.
 	mutex      sync.Mutex
 	space      keyspace
 	descriptor descriptor
-	isDropped  bool
+	runs       *runList
+	// lastWriteIndex is the index of the last Commit with writes, or 0.
+	lastWriteIndex uint64
+	isDropped      bool
+	// damage is the cause of the first failed read of space. isFlushBlocked means that it also prevents
+	// ingestion, and isDescriptorLost that the applied index is unknown.
+	damage                           error
+	isFlushBlocked, isDescriptorLost bool
 	// isDirty means that a Commit followed the last freeze.
 	isDirty bool
 	// isStored means that Pebble has keys in space.
 	isStored bool
 	// active receives commits. It is nil until a commit has writes.
-	active *table
-	// frozen is being flushed, with frozenApplied. It is nil between flushes.
-	frozen        *table
-	frozenApplied Applied
-	// cachedRows has results of Pebble reads. It is valid until storedVersion changes.
-	cachedRows          *table
-	storedVersion       uint64
+	active *memtable
+	// frozen is being flushed, with frozenApplied and frozenWriteIndex. It is nil between flushes.
+	frozen           *memtable
+	frozenApplied    Applied
+	frozenWriteIndex uint64
+	// cachedRows has results of Pebble reads. A view may use it only while cacheVersion is unchanged.
+	cachedRows          *memtable
+	cacheVersion        uint64
 	isQueuedForEviction bool
 }
 
-// resetLocked discards the tables and refers to space, whose stored state is described by stored.
-func (g *Group) resetLocked(space keyspace, stored descriptor) {
+// resetLocked discards the memtables and refers to space, whose stored state is described by stored.
+func (g *Group) resetLocked(space keyspace, stored descriptor, runs []changeRun) {
 	g.engine.flusher.release(g.active.retire(&g.engine.rows) + g.frozen.retire(&g.engine.rows))
 	g.space, g.descriptor, g.active, g.frozen, g.isDirty = space, stored, nil, nil, false
-	g.advanceStoredVersionLocked()
+	g.isStored, g.lastWriteIndex = true, 0
+	g.setRunsLocked(runs)
+	g.invalidateCachedRowsLocked()
+	g.expiry.rewindLocked(0)
 	g.durableIndex.Store(stored.applied.Index)
 }
 
 // View calls read with the state of the latest Commit. It neither waits for nor delays writers. The
 // reader returns ErrClosed after View has returned.
 func (g *Group) View(read func(Reader) error) error {
-	state := view{fillsCache: true}
+	state := view{kind: viewOfState}
 	if err := state.open(g); err != nil {
 		return err
 	}
@@ -73,13 +90,13 @@ type Batch struct {
 
 	group *Group
 	// writes is nil until the first write.
-	writes *table
+	writes *memtable
 	// space identifies the state on which the batch is based.
 	space keyspace
 }
 
 // NewBatch returns an empty batch. A group has one batch at a time: the call invalidates the
-// previous one, committed or not. It blocks while the engine's tables exceed their budget.
+// previous one, committed or not. It blocks while the engine's memtables exceed their budget.
 func (g *Group) NewBatch() *Batch {
 	g.batch.reset()
 	g.engine.flusher.waitForMemory()
@@ -92,7 +109,7 @@ func (g *Group) NewBatch() *Batch {
 func (b *Batch) reset() {
 	if b.writes != nil {
 		b.writes.reset()
-		batchTablePool.Put(b.writes)
+		batchMemtablePool.Put(b.writes)
 		b.writes = nil
 	}
 }
@@ -107,11 +124,25 @@ func (b *Batch) put(key, value []byte, isTombstone bool) {
 	if len(key) > maxKeyBytes {
 		panic(fmt.Sprintf("key of %d bytes exceeds the limit of %d", len(key), maxKeyBytes))
 	}
-	if b.writes == nil {
-		b.writes = batchTablePool.Get().(*table)
-	}
-	b.writes.put(computeTag(key), key, value, isTombstone, 0)
+	b.prepareWrites().put(computeTag(key), key, value, isTombstone, 0)
 }
+
+// DiscardRange implements Writer.
+func (b *Batch) DiscardRange(lower, upper []byte) {
+	if bytes.Compare(lower, upper) < 0 {
+		b.prepareWrites().addDiscardedRanges(keyRange{append([]byte{}, lower...), bytes.Clone(upper)})
+	}
+}
+
+func (b *Batch) prepareWrites() *memtable {
+	if b.writes == nil {
+		b.writes = batchMemtablePool.Get().(*memtable)
+	}
+	return b.writes
+}
+
+// GetByteCount returns the memory of the uncommitted writes.
+func (b *Batch) GetByteCount() int64 { return b.writes.getByteCount() }
 
 // Get implements Reader.
 func (b *Batch) Get(key []byte) ([]byte, bool, error) {
@@ -142,7 +173,11 @@ func (g *Group) getLatest(tag uint64, key []byte, observer ReadObserver) ([]byte
 		defer g.mutex.Unlock()
 		return version.copyValue()
 	}
-	space, storedVersion, snapshot := g.space, g.storedVersion, g.engine.acquireSnapshot()
+	if g.isDescriptorLost {
+		defer g.mutex.Unlock()
+		return nil, false, g.damage
+	}
+	space, cacheVersion, snapshot := g.space, g.cacheVersion, g.engine.acquireSnapshot()
 	g.mutex.Unlock()
 	if snapshot == nil {
 		return nil, false, ErrClosed
@@ -152,21 +187,37 @@ func (g *Group) getLatest(tag uint64, key []byte, observer ReadObserver) ([]byte
 		observer.BeginRead()
 		defer observer.EndRead()
 	}
-	value, found, err := snapshot.getRecord(space, key)
+	value, result, err := snapshot.getRecord(space, key)
 	if err == nil {
-		g.cacheRow(storedVersion, tag, key, value, found)
+		g.cacheRow(cacheVersion, tag, key, value, result)
 	}
-	return value, found, err
+	return value, result == pebbleutil.LookupFound, err
 }
 
 // Scan implements Reader.
 func (b *Batch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	var committed view
+	_, err := b.scanRange(scanRequest{lower: lower, upper: upper, visit: visit})
+	return err
+}
+
+// ScanReverse implements Reader.
+func (b *Batch) ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error {
+	_, err := b.scanRange(scanRequest{lower: lower, upper: upper, isReverse: true, visit: visit})
+	return err
+}
+
+// ScanBounded implements Reader.
+func (b *Batch) ScanBounded(lower, upper []byte, maxTombstoneCount int, visit func(key, value []byte) bool) ([]byte, error) {
+	return b.scanRange(scanRequest{lower: lower, upper: upper, maxTombstoneCount: max(maxTombstoneCount, 1), visit: visit})
+}
+
+func (b *Batch) scanRange(request scanRequest) ([]byte, error) {
+	committed := view{kind: viewOfState}
 	if err := committed.open(b.group); err != nil {
-		return err
+		return nil, err
 	}
 	defer committed.close()
-	return committed.scanBelow(b.writes.peek(), lower, upper, visit)
+	return committed.scanBelow(b.writes.peek(), request)
 }
 
 // Commit atomically makes the writes and applied visible. It changes only memory.
@@ -185,10 +236,11 @@ func (b *Batch) Commit(applied Applied) error {
 			g.descriptor.changeLogStart = max(g.descriptor.changeLogStart, previous.Index+1)
 		}
 		if g.active == nil {
-			g.active = &table{}
+			g.active = &memtable{}
 		}
 		previousBytes := g.active.byteCount
-		g.active.putAll(b.writes, applied.Index)
+		g.active.putAll(b.writes, applied.Index, g.getExpiry)
+		g.lastWriteIndex = applied.Index
 		g.engine.flusher.reserve(g.active.byteCount - previousBytes)
 	}
 	if !bytes.Equal(applied.Configuration, previous.Configuration) {

@@ -11,21 +11,35 @@ import (
 // keyspace and deletes the old one with a range tombstone. Unlike an excise, that leaves Pebble
 // snapshots intact. All integers in keys are big-endian.
 //
-//	keyspace(4) | sectionRecords | record key                    -> value
-//	keyspace(4) | sectionChanges | last index(8) | part number(4) -> part of a change log run
-//	keyspace(4) | sectionDescriptor                              -> descriptor
+//	keyspace(4) | sectionRecords | record key                 -> value
+//	keyspace(4) | sectionAges | part number(4)                -> part of the age list of the last flush
+//	keyspace(4) | sectionDescriptor                           -> descriptor
+//	keyspace(4) | sectionExpiry | expiry time(8) | record key -> nothing
 type keyspace uint32
 
 const (
 	sectionRecords byte = iota
-	sectionChanges
+	sectionAges
 	sectionDescriptor
+	sectionExpiry
 	sectionEnd
 
-	prefixBytes = 5
-	// descriptorVersion covers the format of the whole keyspace.
-	descriptorVersion = 2
+	keyspaceBytes = 4
+	prefixBytes   = keyspaceBytes + 1
+	// descriptorVersion covers the format of the whole keyspace. In keyListVersion, sectionAges holds
+	// lists of changed keys, and there is no expiry index.
+	descriptorVersion = 3
+	keyListVersion    = 2
+
+	flagIncompleteExpiryIndex = 1
 )
+
+// decodeKeyspace returns the keyspace of a Pebble key or bound.
+func decodeKeyspace(key []byte) keyspace {
+	var padded [keyspaceBytes]byte
+	copy(padded[:], key)
+	return keyspace(binary.BigEndian.Uint32(padded[:]))
+}
 
 func (k keyspace) appendKey(buffer []byte, section byte, key []byte) []byte {
 	return append(append(binary.BigEndian.AppendUint32(buffer, uint32(k)), section), key...)
@@ -44,35 +58,72 @@ func (k keyspace) encodeBounds(section byte, lower, upper []byte) (encodedLower,
 	return k.encodeKey(section, lower), k.encodeKey(section, upper)
 }
 
-// descriptor is the metadata of a keyspace.
+// keyspaceRange includes both first and last.
+type keyspaceRange struct{ first, last keyspace }
+
+func (r keyspaceRange) contains(space keyspace) bool { return r.first <= space && space <= r.last }
+
+func (r keyspaceRange) encodeBounds() (lower, upper []byte) {
+	return r.first.encodeKey(sectionRecords, nil), r.last.encodeKey(sectionEnd, nil)
+}
+
+// descriptor is the metadata of a keyspace. It is stored together with the runs of the change log.
 type descriptor struct {
 	group   base.GroupID
 	applied Applied
 	// changeLogStart is the lowest index after which the change log has every change.
 	changeLogStart uint64
-	// changeLogBytes is the size of the stored change log.
-	changeLogBytes uint64
+	// isExpiryIndexIncomplete means that some stored records may have no entry in the expiry index.
+	isExpiryIndexIncomplete bool
+	// hasKeyLists means that the keyspace has keyListVersion. Its next flush converts it.
+	hasKeyLists bool
 }
 
-func (d descriptor) encode() []byte {
-	buffer := []byte{descriptorVersion}
-	for _, field := range []uint64{uint64(d.group), d.applied.Index, d.applied.Term, d.changeLogStart, d.changeLogBytes} {
-		buffer = binary.AppendUvarint(buffer, field)
+func (d descriptor) encode(runs []changeRun) []byte {
+	var flags uint64
+	if d.isExpiryIndexIncomplete {
+		flags = flagIncompleteExpiryIndex
 	}
-	return base.AppendBytes(buffer, d.applied.Configuration)
+	buffer := base.AppendUvarints([]byte{descriptorVersion}, uint64(d.group), d.applied.Index, d.applied.Term, d.changeLogStart, flags)
+	buffer = base.AppendUvarints(base.AppendBytes(buffer, d.applied.Configuration), uint64(len(runs)))
+	for _, run := range runs {
+		buffer = base.AppendUvarints(buffer, run.lastIndex, run.ageCount, uint64(run.byteCount), uint64(len(run.fileNumbers)))
+		buffer = base.AppendUvarints(buffer, run.fileNumbers...)
+	}
+	return buffer
 }
 
-func decodeDescriptor(data []byte) (descriptor, error) {
+func decodeDescriptor(data []byte) (result descriptor, runs []changeRun, err error) {
 	decoder := base.NewDecoder(data)
-	if version := decoder.ReadUint8(); decoder.Err() == nil && version != descriptorVersion {
-		return descriptor{}, fmt.Errorf("group descriptor has version %d, expected %d", version, descriptorVersion)
+	result.hasKeyLists = len(data) > 0 && data[0] == keyListVersion
+	if result.hasKeyLists {
+		decoder.ReadUint8()
+	} else {
+		decoder.ReadVersion("group descriptor", descriptorVersion)
 	}
-	var result descriptor
 	result.group = base.GroupID(decoder.ReadUvarint())
 	result.applied.Index = decoder.ReadUvarint()
 	result.applied.Term = decoder.ReadUvarint()
 	result.changeLogStart = decoder.ReadUvarint()
-	result.changeLogBytes = decoder.ReadUvarint()
+	flags := decoder.ReadUvarint() // In keyListVersion, this is the size of the lists.
 	result.applied.Configuration = append([]byte(nil), decoder.ReadBytes()...)
-	return result, decoder.Err()
+	if result.hasKeyLists {
+		result.changeLogStart, result.isExpiryIndexIncomplete = max(result.changeLogStart, result.applied.Index), true
+		return result, nil, decoder.Err()
+	}
+	if flags&^flagIncompleteExpiryIndex != 0 {
+		decoder.FailWith(fmt.Errorf("group descriptor has the unknown flags %#x: %w", flags, base.ErrUnknownVersion))
+	}
+	result.isExpiryIndexIncomplete = flags != 0
+	for range decoder.ReadCount() {
+		run := changeRun{lastIndex: decoder.ReadUvarint(), ageCount: decoder.ReadUvarint(), byteCount: int64(decoder.ReadUvarint())}
+		for range decoder.ReadCount() {
+			run.fileNumbers = append(run.fileNumbers, decoder.ReadUvarint())
+		}
+		if len(run.fileNumbers) == 0 {
+			decoder.Fail("file count")
+		}
+		runs = append(runs, run)
+	}
+	return result, runs, decoder.Err()
 }

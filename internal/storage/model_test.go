@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -62,16 +63,28 @@ func TestEngineMatchesModel(t *testing.T) {
 
 func (m *modelTest) openEngine() {
 	memoryBytes := []int64{256 << 10, 16 << 20}[m.random.IntN(2)]
-	m.engine = mustOpenEngine(m, testDirectory, Options{FileSystem: m.fileSystem, MemoryBytes: memoryBytes})
+	m.engine = mustOpenEngine(m, testDirectory, Options{FileSystem: m.fileSystem, MemoryBytes: memoryBytes, GetExpiry: getModelExpiry})
+}
+
+// getModelExpiry makes about half of the values expire, at a time that their first two bytes give.
+func getModelExpiry(_, value []byte) int64 {
+	if len(value) < 2 || value[0] < '8' {
+		return 0
+	}
+	return int64(value[1])<<8 | int64(value[0])
 }
 
 func (m *modelTest) runStep() {
-	id := base.GroupID(m.random.IntN(4))
+	id := base.GroupID(1 + m.random.IntN(4))
 	group := mustOpenGroup(m, m.engine, id)
 	if m.histories[id] == nil {
 		m.histories[id] = []modelState{{records: map[string]string{}}}
 	}
 	switch choice := m.random.IntN(1000); {
+	case choice < 10:
+		m.loadChanges(id)
+	case choice < 60:
+		m.checkDueKeys(id, group)
 	case choice < 600:
 		m.writeBatch(id, group)
 	case choice < 750:
@@ -192,6 +205,7 @@ func (m *modelTest) checkScan(reader Reader, records map[string]string, lower, u
 		}
 	}
 	slices.Sort(expected)
+	m.checkOtherScans(reader, records, lower, upper, expected)
 	expected = expected[:min(limit, len(expected))]
 	requireNoError(m, reader.Scan(lower, upper, func(key, value []byte) bool {
 		if len(actual) == 1 {
@@ -208,6 +222,77 @@ func (m *modelTest) checkScan(reader Reader, records map[string]string, lower, u
 	if !slices.Equal(actual, expected) {
 		m.Fatalf("Scan(%q, %q) = %q, expected %q", lower, upper, actual, expected)
 	}
+}
+
+func (m *modelTest) checkOtherScans(reader Reader, records map[string]string, lower, upper []byte, expected []string) {
+	var actual []string
+	visit := func(key, value []byte) bool {
+		if string(value) != records[string(key)] {
+			m.Fatalf("scan has %q = %.40q, expected %.40q", key, value, records[string(key)])
+		}
+		actual = append(actual, string(key))
+		return true
+	}
+	requireNoError(m, reader.ScanReverse(lower, upper, visit))
+	slices.Reverse(actual)
+	if !slices.Equal(actual, expected) {
+		m.Fatalf("reversed ScanReverse(%q, %q) = %q, expected %q", lower, upper, actual, expected)
+	}
+	actual = nil
+	for start := append([]byte{}, lower...); start != nil; {
+		resumeKey, err := reader.ScanBounded(start, upper, 1+m.random.IntN(20), visit)
+		if err != nil || resumeKey != nil && bytes.Compare(resumeKey, start) <= 0 {
+			m.Fatalf("ScanBounded(%q) = %q, %v; expected progress", start, resumeKey, err)
+		}
+		start = resumeKey
+	}
+	if !slices.Equal(actual, expected) {
+		m.Fatalf("ScanBounded(%q, %q) = %q, expected %q", lower, upper, actual, expected)
+	}
+}
+
+// checkDueKeys expects only due keys, and a bound that no other key precedes.
+func (m *modelTest) checkDueKeys(id base.GroupID, group *Group) {
+	clockMillis, limit := m.random.Int64N('g'<<8), []int{1, 20, math.MaxInt}[m.random.IntN(3)]
+	keys, nextMillis, err := group.ListDueKeys(clockMillis, limit)
+	if err != nil || len(keys) > limit {
+		m.Fatalf("ListDueKeys(%d, %d) = %d keys, %d, %v", clockMillis, limit, len(keys), nextMillis, err)
+	}
+	records := maps.Clone(m.getLatest(id).records)
+	for _, key := range keys {
+		if expiryMillis := getModelExpiry(nil, []byte(records[string(key)])); expiryMillis == 0 || expiryMillis > clockMillis {
+			m.Fatalf("key %q with expiry %d is listed at %d", key, expiryMillis, clockMillis)
+		}
+		delete(records, string(key))
+	}
+	for key, value := range records {
+		if expiryMillis := getModelExpiry(nil, []byte(value)); expiryMillis != 0 && expiryMillis < nextMillis {
+			m.Fatalf("key %q with expiry %d is not listed, and the next expiry is %d", key, expiryMillis, nextMillis)
+		}
+	}
+}
+
+// loadChanges installs what another replica, which is one batch ahead, would send.
+func (m *modelTest) loadChanges(id base.GroupID) {
+	latest := m.getLatest(id)
+	records, isChanged := maps.Clone(latest.records), map[string]bool{}
+	for range m.random.IntN(40) {
+		isChanged[m.generateKey()] = true
+	}
+	loader, err := m.engine.NewChangeLoader(id, latest.applied.Index)
+	requireNoError(m, err)
+	applied, changedKeys := m.generateApplied(), slices.Sorted(maps.Keys(isChanged))
+	sink := loader.OpenSink(applied)
+	for _, key := range changedKeys {
+		records[key] = m.generateValue()
+		record := base.Record{Key: []byte(key), Value: []byte(records[key]), IsTombstone: m.random.IntN(4) == 0}
+		if record.IsTombstone {
+			delete(records, key)
+		}
+		requireNoError(m, sink.Add(record))
+	}
+	requireNoError(m, sink.Commit())
+	m.histories[id] = append(m.histories[id], modelState{records, applied, changedKeys})
 }
 
 func (m *modelTest) addPin() {
@@ -246,7 +331,7 @@ func (m *modelTest) checkPin() {
 	}
 }
 
-// checkChanges expects the exact keys. The test's logs are too short to be trimmed.
+// checkChanges expects the exact records. The test's logs are too short to be trimmed.
 func (m *modelTest) checkChanges(pin *Pin, id base.GroupID, history []modelState) {
 	start := m.random.IntN(len(history))
 	var expected, actual []string
@@ -254,15 +339,21 @@ func (m *modelTest) checkChanges(pin *Pin, id base.GroupID, history []modelState
 		expected = append(expected, state.changedKeys...)
 	}
 	slices.Sort(expected)
-	requireNoError(m, pin.ScanChanges(id, history[start].applied.Index, func(key []byte) bool {
-		actual = append(actual, string(key))
-		return true
+	changes, err := pin.OpenChanges(id, history[start].applied.Index)
+	requireNoError(m, err)
+	requireNoError(m, changes(m.Context(), func(record base.Record) error {
+		if value, exists := history[len(history)-1].records[string(record.Key)]; exists == record.IsTombstone || value != string(record.Value) {
+			return fmt.Errorf("change of %q = %.40q, tombstone %t; expected %.40q, %t", record.Key, record.Value, record.IsTombstone, value, !exists)
+		}
+		actual = append(actual, string(record.Key))
+		return nil
 	}))
-	if expected = slices.Compact(expected); !slices.Equal(actual, expected) {
+	expected = slices.Compact(expected)
+	if !slices.Equal(actual, expected) || pin.HasChanges(id, history[start].applied.Index) != (len(expected) > 0) {
 		m.Fatalf("changes after index %d = %q, expected %q", history[start].applied.Index, actual, expected)
 	}
 	if installedIndex := history[0].applied.Index; installedIndex > 0 {
-		if err := pin.ScanChanges(id, installedIndex-1, nil); !errors.Is(err, ErrChangeLogGap) {
+		if _, err := pin.OpenChanges(id, installedIndex-1); !errors.Is(err, ErrChangeLogGap) {
 			m.Fatalf("changes before an Install: error = %v, expected ErrChangeLogGap", err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
@@ -59,7 +60,7 @@ func (w stepWriter) Write(data []byte) (int, error) {
 	w.writtenBytes += int64(count)
 	writtenBytesCounter.Add(float64(count))
 	if err == nil {
-		_, err = w.File.SyncTo(w.writtenBytes)
+		err = durable.StartWriteback(w.File, w.writtenBytes)
 	}
 	return count, err
 }

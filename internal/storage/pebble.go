@@ -1,23 +1,20 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 // Each flush sweep adds a sublevel to level 0. Compactions start at 3 to 5 sublevels, and are paced
@@ -37,8 +34,6 @@ const (
 	// Larger blocks speed up scans and compactions and slow down uncached point reads.
 	blockBytes      = 8 << 10
 	indexBlockBytes = 32 << 10
-	// filterPolicy has 10 bits per key, and 1% false positives.
-	filterPolicy = bloom.FilterPolicy(10)
 	// maxFileBytes also bounds a filter block, which is read as a whole.
 	maxFileBytes = 64 << 20
 )
@@ -51,7 +46,7 @@ func ComputeBlockCacheBytes(memoryBytes int64) int64 { return memoryBytes / 8 * 
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	compactionConcurrency := min(max(runtime.GOMAXPROCS(0)/2, minCompactionConcurrency), maxCompactionConcurrency)
 	options := &pebble.Options{
-		FS:                 compactionFileSystem{e.options.FileSystem, e},
+		FS:                 compactionFileSystem{pebbleutil.ManifestFileSystem{FS: e.options.FileSystem}, e},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Cache:              pebble.NewCache(ComputeBlockCacheBytes(e.options.MemoryBytes)),
 		MaxOpenFiles:       getMaxOpenFiles(),
@@ -62,16 +57,21 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		// compact at different times.
 		L0CompactionThreshold:      6 + rand.IntN(5),
 		L0StopWritesThreshold:      1000,
+		L0CompactionFileThreshold:  maxSeparateGroupCount * unpacedSublevelCount,
 		LBaseMaxBytes:              max(2*e.flusher.budgetBytes, 64<<20),
 		CompactionConcurrencyRange: func() (int, int) { return minCompactionConcurrency, compactionConcurrency },
 		TargetByteDeletionRate:     deletionBytesPerSecond,
 		Logger:                     pebbleLogger{},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				e.fail(fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
+				spaces := keyspaceRange{decodeKeyspace(info.Bounds.Start), decodeKeyspace(info.Bounds.End.Key)}
+				e.reportDamage(spaces, fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
 			},
 			CompactionEnd: e.noteCompactionEnd,
 			BackgroundError: func(err error) {
+				if !isCorruption(err) {
+					e.disk.recordWriteError(fmt.Errorf("compact storage: %w", err))
+				}
 				if !e.hasBackgroundError.Swap(true) {
 					slog.Warn("storage compaction will be retried", "error", err.Error())
 				}
@@ -81,9 +81,10 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(8<<20)<<level, maxFileBytes)
 	}
-	// This is the default scheduler without its 100 ms ticker, which costs an idle node 0.4% of a core
-	// and only serves to notice a change of the concurrency limit.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = &pebbleutil.CompactionScheduler{}
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, e.findFileBoundary(decodeKeyspace(startKey)).encodeKey(sectionRecords, nil), nil
+	}
 	// With readaheadFile, readahead is at most 512 KiB. The kernel's can be megabytes, which would turn a
 	// paced scan into bursts.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
@@ -91,73 +92,55 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Experimental.L0CompactionConcurrency = sublevelsPerCompaction
 	// The scans of an export must not start compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.Levels[0].FilterPolicy = filterPolicy
+	options.Levels[0].FilterPolicy = pebbleutil.FilterPolicy
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()
 	return options
 }
 
-// getMaxOpenFiles gives a third of the process's file descriptors to Pebble, and as many to the fileSets.
+// getMaxOpenFiles gives a sixth of the process's file descriptors to Pebble, and as many to the FileSets.
 // Pebble's default of 1,000 covers 64 GB, beyond which most reads would first open a file and read its metadata.
 func getMaxOpenFiles() int {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0
 	}
-	return int(min(limit.Cur/3, 1<<20))
+	return int(min(limit.Cur/6, 1<<20))
 }
 
 // sublevelCache limits the rate of Pebble's Metrics, which takes its locks.
 type sublevelCache struct {
-	mutex  sync.Mutex
-	count  int
-	expiry time.Time
+	mutex        sync.Mutex
+	count        int
+	isCompacting bool
+	expiry       time.Time
 }
 
-func (e *Engine) getSublevelCount() int {
+func (e *Engine) getSublevelCount() (count int, isCompacting bool) {
 	cache := &e.sublevels
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if now := time.Now(); now.After(cache.expiry) && e.snapshot.Load() != nil {
-		cache.count, cache.expiry = int(e.database.Metrics().Levels[0].Sublevels), now.Add(compactionPollInterval)
+		metrics := e.database.Metrics()
+		cache.count, cache.isCompacting, cache.expiry = int(metrics.Levels[0].Sublevels), metrics.Compact.NumInProgress > 0, now.Add(compactionPollInterval)
 		sublevelsGauge.Set(float64(cache.count))
 	}
-	return cache.count
+	return cache.count, cache.isCompacting
+}
+
+// isWaitingForCompactions reports whether flushes should pause. After a compaction has failed, Pebble
+// avoids its keys for a while and sets no timer, so only an ingestion starts the next one.
+func (e *Engine) isWaitingForCompactions() bool {
+	count, isCompacting := e.getSublevelCount()
+	return count >= stopSublevelCount && isCompacting
 }
 
 func (e *Engine) getCompactionUrgency() float64 {
-	return float64(e.getSublevelCount()-urgentSublevelCount) / (unpacedSublevelCount - urgentSublevelCount)
-}
-
-// classifyError makes an error for damaged Pebble files wrap base.ErrCorrupt, and fails the engine.
-func (e *Engine) classifyError(err error) error {
-	if err != nil && !errors.Is(err, base.ErrCorrupt) && pebble.IsCorruptionError(err) {
-		err = fmt.Errorf("%w: %w", base.ErrCorrupt, err)
-		e.fail(err)
+	if e.isSpaceShort() {
+		return 1
 	}
-	return err
-}
-
-// classifyReadError makes err wrap ErrUnreadable. A failed system call fails the engine, so that
-// another replica takes over, unless the process only lacks descriptors or memory.
-func (e *Engine) classifyReadError(err error) error {
-	if err == nil {
-		return nil
-	}
-	err = fmt.Errorf("%w: %w", ErrUnreadable, e.classifyError(err))
-	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && errno != syscall.EMFILE && errno != syscall.ENFILE && errno != syscall.ENOMEM {
-		e.fail(err)
-	}
-	return err
-}
-
-// classifyOpenError also recognizes missing and truncated files, which pebble.Open does not mark.
-func (e *Engine) classifyOpenError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, pebble.ErrDBDoesNotExist) ||
-		strings.Contains(err.Error(), "object size mismatch") {
-		return fmt.Errorf("%w: %w", base.ErrCorrupt, err)
-	}
-	return e.classifyError(err)
+	count, _ := e.getSublevelCount()
+	return float64(count-urgentSublevelCount) / (unpacedSublevelCount - urgentSublevelCount)
 }
 
 // pebbleLogger sends Pebble's messages to log/slog.

@@ -1,14 +1,19 @@
 package storage
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
+var errChangesOnly = errors.New("the pin holds only changes")
+
 // Pin keeps the state of some groups readable while they change, are replaced or are dropped. It
-// retains their current tables and the disk space of later overwritten values. Its methods are safe
+// retains their current memtables and the disk space of later overwritten values. Its methods are safe
 // for concurrent use.
 type Pin struct {
 	views    []view
@@ -19,11 +24,22 @@ type Pin struct {
 // Pin pins the latest committed state of groups, in constant time per group and without I/O. The
 // groups are pinned at one instant only if the caller prevents commits during the call.
 func (e *Engine) Pin(groups []base.GroupID) (*Pin, error) {
+	return e.openPin(groups, viewOfState|viewOfChanges)
+}
+
+// PinChanges is Pin for a caller that reads only changes. It retains the memtables and the change logs, but no
+// overwritten values in Pebble. The reads of GetReader and OpenState fail.
+func (e *Engine) PinChanges(groups []base.GroupID) (*Pin, error) {
+	return e.openPin(groups, viewOfChanges)
+}
+
+func (e *Engine) openPin(groups []base.GroupID, kind viewKind) (*Pin, error) {
 	pin := &Pin{views: make([]view, len(groups)), indexes: make(map[base.GroupID]int, len(groups))}
 	pinsGauge.Inc()
 	for index, id := range groups {
 		err := ErrNoGroup
 		if group := e.findGroup(id); group != nil {
+			pin.views[index].kind = kind
 			err = pin.views[index].open(group)
 		}
 		if err != nil {
@@ -50,7 +66,64 @@ func (p *Pin) GetReader(id base.GroupID) Reader {
 	if err != nil {
 		return failedReader{err}
 	}
+	if state.kind&viewOfState == 0 {
+		return failedReader{errChangesOnly}
+	}
 	return state
+}
+
+// OpenState returns all records of the group id.
+func (p *Pin) OpenState(id base.GroupID) base.Source {
+	return func(ctx context.Context, visit func(base.Record) error) error {
+		var visitErr error
+		err := p.GetReader(id).Scan(nil, nil, func(key, value []byte) bool {
+			visitErr = cmp.Or(visit(base.Record{Key: key, Value: value}), ctx.Err())
+			return visitErr == nil
+		})
+		return cmp.Or(visitErr, err)
+	}
+}
+
+// OpenChanges returns the pinned value, or a tombstone, of each key of the group id that was set or deleted
+// after afterIndex. It may include keys that were last changed in the batch that contained afterIndex, or that
+// a Loader received together with later ones. If the change log does not reach back that far, it returns
+// ErrChangeLogGap. So does the source if it finds a damaged file.
+func (p *Pin) OpenChanges(id base.GroupID, afterIndex uint64) (base.Source, error) {
+	state, err := p.findView(id)
+	if err == nil {
+		err = state.checkChangeLogStart(afterIndex)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context, visit func(base.Record) error) error {
+		return state.readChanges(ctx, afterIndex, visit)
+	}, nil
+}
+
+// HasChanges returns false only if OpenChanges would succeed and yield no record. It does no I/O.
+func (p *Pin) HasChanges(id base.GroupID, afterIndex uint64) bool {
+	state, err := p.findView(id)
+	return err != nil || afterIndex < state.descriptor.changeLogStart || state.estimateChangeBytes(afterIndex) > 0
+}
+
+// EstimateChangeBytes returns roughly the stored size of the retained changes after afterIndex. It does no I/O.
+func (p *Pin) EstimateChangeBytes(id base.GroupID, afterIndex uint64) int64 {
+	state, err := p.findView(id)
+	if err != nil {
+		return 0
+	}
+	return state.estimateChangeBytes(afterIndex)
+}
+
+// GetChangeFloor returns the afterIndex of the changes that a new replica of the group id needs in order to
+// continue its backup. OpenChanges accepts it.
+func (p *Pin) GetChangeFloor(id base.GroupID) uint64 {
+	state, err := p.findView(id)
+	if err != nil {
+		return 0
+	}
+	return max(min(state.group.changeFloor.Load(), state.descriptor.applied.Index), state.descriptor.changeLogStart)
 }
 
 // GetApplied returns the pinned Applied of the group id, also after Release or Close. It does no I/O.
@@ -62,19 +135,25 @@ func (p *Pin) GetApplied(id base.GroupID) (Applied, error) {
 	return state.descriptor.applied, nil
 }
 
-// ScanChanges calls visit, in ascending order, once for each key of the group id that was set or
-// deleted after afterIndex and up to the pinned index, until visit returns false. It may include
-// keys that were last changed in the batch that contained afterIndex. If the change log does not
-// reach back that far, it returns ErrChangeLogGap without calling visit.
+// ScanChanges calls visit for the keys of OpenChanges, until visit returns false.
 func (p *Pin) ScanChanges(id base.GroupID, afterIndex uint64, visit func(key []byte) bool) error {
-	state, err := p.findView(id)
+	changes, err := p.OpenChanges(id, afterIndex)
 	if err != nil {
 		return err
 	}
-	return state.scanChanges(afterIndex, visit)
+	err = changes(context.Background(), func(record base.Record) error {
+		if !visit(record.Key) {
+			return context.Canceled
+		}
+		return nil
+	})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
 }
 
-// GetChangeLogStart returns the lowest afterIndex that ScanChanges accepts for the group id.
+// GetChangeLogStart returns the lowest afterIndex that OpenChanges accepts for the group id.
 func (p *Pin) GetChangeLogStart(id base.GroupID) (uint64, error) {
 	state, err := p.findView(id)
 	if err != nil {
@@ -107,3 +186,9 @@ type failedReader struct{ err error }
 func (r failedReader) Get([]byte) ([]byte, bool, error) { return nil, false, r.err }
 
 func (r failedReader) Scan(_, _ []byte, _ func(key, value []byte) bool) error { return r.err }
+
+func (r failedReader) ScanReverse(_, _ []byte, _ func(key, value []byte) bool) error { return r.err }
+
+func (r failedReader) ScanBounded(_, _ []byte, _ int, _ func(key, value []byte) bool) ([]byte, error) {
+	return nil, r.err
+}

@@ -44,7 +44,7 @@ func (s *readStatistics) hasReadWithin(interval time.Duration) bool {
 // values would also take unbounded memory.
 func (s *readStatistics) hasLargeValues() bool { return s.meanValueBytes.Load() > maxCachedRowBytes }
 
-// IsPrefetchUseful reports whether reads have recently missed the tables and the row cache. If not,
+// IsPrefetchUseful reports whether reads have recently missed the memtables and the row cache. If not,
 // a Prefetch would only repeat their lookups.
 func (e *Engine) IsPrefetchUseful() bool {
 	return e.reads.hasReadWithin(recentReadInterval) && !e.reads.hasLargeValues()

@@ -65,7 +65,7 @@ func TestPrefetchReadsConcurrentlyAndChangesNoResult(t *testing.T) {
 	}
 }
 
-func TestPinnedTablesAreChargedToTheRowCache(t *testing.T) {
+func TestPinnedMemtablesAreChargedToTheRowCache(t *testing.T) {
 	const memoryBytes, keyCount = 16 << 20, 5000
 	engine := mustOpenEngine(t, testDirectory, Options{MemoryBytes: memoryBytes, FileSystem: vfs.NewMem()})
 	cached, pinned, value := mustOpenGroup(t, engine, 1), mustOpenGroup(t, engine, 2), make([]byte, 200)
@@ -80,12 +80,12 @@ func TestPinnedTablesAreChargedToTheRowCache(t *testing.T) {
 	}
 	unpinnedBytes := readAll()
 	requireNoError(t, writeRange(pinned, 0, keyCount, value))
-	tableBytes := engine.flusher.usedBytes.Load()
+	memtableBytes := engine.flusher.usedBytes.Load()
 	pin, err := engine.Pin([]base.GroupID{2})
 	requireNoError(t, err)
 	requireNoError(t, engine.Flush())
-	if usedBytes := readAll(); usedBytes+tableBytes > memoryBytes/8 {
-		t.Errorf("rows use %d bytes and the pinned table %d, expected at most %d together", usedBytes, tableBytes, memoryBytes/8)
+	if usedBytes := readAll(); usedBytes+memtableBytes > memoryBytes/8 {
+		t.Errorf("rows use %d bytes and the pinned memtable %d, expected at most %d together", usedBytes, memtableBytes, memoryBytes/8)
 	}
 	pin.Close()
 	if usedBytes := readAll(); usedBytes < unpinnedBytes*9/10 || engine.rows.retainedBytes.Load() != 0 {

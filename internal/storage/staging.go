@@ -1,83 +1,108 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"math/bits"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// maxSeparateGroupCount is the number of groups up to which each has sstables of its own, so that a
+// damaged file costs one replica and a dropped group frees whole files.
+const maxSeparateGroupCount = 256
+
+// findFileBoundary returns the first keyspace after space that starts a new sstable.
+func (e *Engine) findFileBoundary(space keyspace) keyspace {
+	stride := keyspace(1) << bits.Len64(uint64(e.groupCount.Load())/(maxSeparateGroupCount+1))
+	return (space/stride + 1) * stride
+}
+
 func (e *Engine) getStagingPath() string {
 	return e.options.FileSystem.PathJoin(e.directory, "staging")
+}
+
+func (e *Engine) getStagedPath(number uint64) string {
+	return e.options.FileSystem.PathJoin(e.getStagingPath(), fmt.Sprintf("%d.sst", number))
 }
 
 // stagedFiles writes ascending Pebble keys to sstables in the staging directory.
 type stagedFiles struct {
 	engine *Engine
-	// isBulkLoad is for files that will be in the bottom level. They get no filter, which would not be
-	// read, and leave the page cache, where they would displace the live data.
+	// isBulkLoad makes the files leave the page cache, where they would displace the live data.
 	isBulkLoad bool
 	// fileBytes is the uncompressed size at which a new file starts.
-	fileBytes int
+	fileBytes int64
 	// getUrgency is that of pacedFile.
-	getUrgency   func() float64
-	paths        []string
-	writer       *sstable.Writer
-	writtenBytes int
+	getUrgency func() float64
+	numbers    []uint64
+	// addedBytes is the uncompressed size of all files, and finishedBytes the stored size of the finished ones.
+	addedBytes, finishedBytes int64
+
+	writer *sstable.Writer
+	// The current file ends before the keyspace boundary, or once addedBytes reaches endBytes. But it
+	// cannot end before deletionEnd, because ingested files must not overlap.
+	boundary    keyspace
+	endBytes    int64
+	deletionEnd []byte
 }
 
 func (s *stagedFiles) set(key, value []byte) error {
-	if err := s.prepareWriter(len(key) + len(value)); err != nil {
+	if err := s.prepareWriter(key, len(value)); err != nil {
 		return err
 	}
 	return s.writer.Set(key, value)
 }
 
 func (s *stagedFiles) delete(key []byte) error {
-	if err := s.prepareWriter(len(key)); err != nil {
+	if err := s.prepareWriter(key, 0); err != nil {
 		return err
 	}
 	return s.writer.Delete(key)
 }
 
-// deleteKeyspace stages, in a file of its own, the deletion of all keys of space.
-func (s *stagedFiles) deleteKeyspace(space keyspace) error {
-	if err := s.finishFile(); err != nil {
+// deleteRange stages the deletion of the keys in [lower, upper) that earlier ingestions added.
+func (s *stagedFiles) deleteRange(lower, upper []byte) error {
+	if err := s.prepareWriter(lower, len(upper)); err != nil {
 		return err
 	}
-	if err := s.prepareWriter(s.fileBytes); err != nil {
-		return err
-	}
-	return s.writer.DeleteRange(space.encodeKey(sectionRecords, nil), space.encodeKey(sectionEnd, nil))
+	s.deletionEnd = upper
+	return s.writer.DeleteRange(lower, upper)
 }
 
-// prepareWriter opens the file that receives the next byteCount bytes.
-func (s *stagedFiles) prepareWriter(byteCount int) error {
-	if s.writtenBytes >= s.fileBytes {
+// prepareWriter opens the file that receives key.
+func (s *stagedFiles) prepareWriter(key []byte, valueBytes int) error {
+	space := decodeKeyspace(key)
+	if (s.addedBytes >= s.endBytes || space >= s.boundary) && bytes.Compare(key, s.deletionEnd) >= 0 {
 		if err := s.finishFile(); err != nil {
 			return err
 		}
 	}
-	s.writtenBytes += byteCount
-	if s.writer != nil {
-		return nil
+	if s.writer == nil {
+		if err := s.createFile(space); err != nil {
+			return err
+		}
 	}
+	s.addedBytes += int64(len(key) + valueBytes)
+	return nil
+}
+
+func (s *stagedFiles) createFile(space keyspace) error {
 	e := s.engine
-	path := e.options.FileSystem.PathJoin(e.getStagingPath(), fmt.Sprintf("%d.sst", e.lastStagedFile.Add(1)))
-	file, err := e.options.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	number := e.lastStagedFile.Add(1)
+	file, err := e.options.FileSystem.Create(e.getStagedPath(number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	s.paths = append(s.paths, path)
+	s.numbers = append(s.numbers, number)
 	paced := e.newPacedFile(file, s.getUrgency)
 	paced.evictsOnClose = s.isBulkLoad
-	options := e.pebbleOptions.MakeWriterOptions(0, e.database.TableFormat())
-	if s.isBulkLoad {
-		options.FilterPolicy = nil
-	}
-	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), options)
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), e.pebbleOptions.MakeWriterOptions(0, e.database.TableFormat()))
+	s.boundary, s.endBytes = e.findFileBoundary(space), s.addedBytes+s.fileBytes
 	return nil
 }
 
@@ -87,33 +112,62 @@ func (s *stagedFiles) finishFile() error {
 	if writer == nil {
 		return nil
 	}
-	s.writer, s.writtenBytes = nil, 0
-	return writer.Close()
+	s.writer, s.deletionEnd = nil, nil
+	if err := writer.Close(); err != nil {
+		return err
+	}
+	metadata, err := writer.Metadata()
+	if err == nil {
+		s.finishedBytes += int64(metadata.Size)
+	}
+	return err
 }
 
-// ingest atomically and durably adds the files of all outputs to the database.
-func (e *Engine) ingest(outputs ...*stagedFiles) error {
+// estimateStoredBytes returns the stored size of all files, the current one included.
+func (s *stagedFiles) estimateStoredBytes() int64 {
+	if s.writer == nil {
+		return s.finishedBytes
+	}
+	return s.finishedBytes + int64(s.writer.Raw().EstimatedSize())
+}
+
+func (s *stagedFiles) listPaths() (paths []string) {
+	for _, number := range s.numbers {
+		paths = append(paths, s.engine.getStagedPath(number))
+	}
+	return paths
+}
+
+// ingest atomically and durably adds the files of all outputs to the database. The files of runs, which
+// are among them, stay in the change log. After a success, it calls publish to make groups refer to runs.
+func (e *Engine) ingest(outputs []*stagedFiles, runs []changeRun, publish func()) error {
 	var paths []string
 	for _, files := range outputs {
 		if err := files.finishFile(); err != nil {
 			return err
 		}
-		paths = append(paths, files.paths...)
+		paths = slices.Concat(paths, files.listPaths())
 	}
-	if err := e.database.Ingest(context.Background(), paths); err != nil {
-		return e.classifyError(err)
+	linked, err := e.linkRuns(runs)
+	defer linked.release()
+	if err == nil && len(paths) > 0 {
+		err = e.database.Ingest(context.Background(), paths)
+	}
+	if err != nil {
+		return markCorruption(err)
 	}
 	for _, files := range outputs {
-		files.paths = nil
+		files.numbers = nil
 	}
+	publish()
 	return nil
 }
 
 // discard deletes the files that were not ingested. Open deletes any that remain.
 func (s *stagedFiles) discard() {
 	_ = s.finishFile()
-	for _, path := range s.paths {
+	for _, path := range s.listPaths() {
 		_ = s.engine.options.FileSystem.Remove(path)
 	}
-	s.paths = nil
+	s.numbers = nil
 }

@@ -5,6 +5,7 @@ package storage
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,13 +35,22 @@ type Reader interface {
 	// A nil upper means no bound. key and value are valid only during the call. visit may read, but
 	// must not write.
 	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
+	// ScanReverse is Scan in descending order.
+	ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error
+	// ScanBounded is Scan, but it may stop once it has skipped about maxTombstoneCount deleted keys. It then
+	// returns a key above lower from which to continue, and otherwise nil.
+	ScanBounded(lower, upper []byte, maxTombstoneCount int, visit func(key, value []byte) bool) (resumeKey []byte, err error)
 }
 
-// Writer is a Reader that also reads its own writes. Set and Delete copy their arguments.
+// Writer is a Reader that also reads its own writes. Its methods copy their arguments.
 type Writer interface {
 	Reader
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DiscardRange frees the keys in [lower, upper), at a cost that does not depend on their number. It is for keys
+	// that no longer matter: they may stay readable until the group's next flush, the change log does not record
+	// their removal, and they must not be written again. upper must not be nil.
+	DiscardRange(lower, upper []byte)
 }
 
 // ReadObserver is called around each Get of a Batch that may wait for the disk.
@@ -64,6 +74,11 @@ type Options struct {
 	MemoryBytes int64
 	// Pacer paces flushes, compactions and deletions. Nil means unpaced.
 	Pacer *pace.Pacer
+	// GetExpiry returns the Unix time in milliseconds at which a shard's record expires, or 0 if it does not.
+	// If it is nil, no record expires, and a later engine must not rely on Group.ListDueKeys for what this one wrote.
+	GetExpiry func(key, value []byte) int64
+	// ScrubInterval is the time in which all sstables are read and verified once. Zero means never.
+	ScrubInterval time.Duration
 	// FileSystem defaults to that of the operating system.
 	FileSystem vfs.FS
 }

@@ -69,33 +69,24 @@ type Admission struct {
 	group     *groupAdmission
 	startTime time.Duration
 	holdCount uint32
-	// isExempt means that the write arrived during a hold or its backlog, and does not count toward the limit.
-	isExempt bool
 }
 
 // AdmitWrite admits one transaction, or one batch of writes, before its first log entry. If group has
 // its limit of writes in progress, it waits up to maxWait and then returns ErrOverloaded. The caller
 // calls Finish once, when it has the reply.
 func (p *Pacer) AdmitWrite(group base.GroupID, maxWait time.Duration) (Admission, error) {
-	if p == nil {
-		return Admission{}, nil
-	}
-	g := p.getGroupAdmission(group)
-	now, isHolding := p.gate.read()
-	admission := Admission{group: g, startTime: now, holdCount: p.gate.holdCount.Load()}
-	g.mutex.Lock()
-	admission.isExempt = isHolding && !g.limit.isOverloaded(now)
-	if admission.isExempt || g.waiters.Len() == 0 && g.limit.tryStart(now) {
-		g.mutex.Unlock()
+	admission, isAdmitted := p.TryAdmitWrite(group)
+	if isAdmitted {
 		return admission, nil
 	}
 	if maxWait <= 0 {
-		g.mutex.Unlock()
 		refusedWritesCounter.Inc()
 		return Admission{}, ErrOverloaded
 	}
-	granted := make(chan Admission, 1)
+	g, granted := p.getGroupAdmission(group), make(chan Admission, 1)
+	g.mutex.Lock()
 	element := g.waiters.PushBack(granted)
+	g.admitWaitersLocked() // A write may have finished since TryAdmitWrite.
 	g.mutex.Unlock()
 	select {
 	case admission = <-granted:
@@ -112,6 +103,34 @@ func (p *Pacer) AdmitWrite(group base.GroupID, maxWait time.Duration) (Admission
 	return Admission{}, ErrOverloaded
 }
 
+// TryAdmitWrite is AdmitWrite without waiting. A failure does not count as a refusal.
+func (p *Pacer) TryAdmitWrite(group base.GroupID) (Admission, bool) {
+	if p == nil {
+		return Admission{}, true
+	}
+	g := p.getGroupAdmission(group)
+	now, isHolding := p.gate.read()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if isHolding && !g.limit.isOverloaded(now) {
+		return Admission{}, true // It does not count toward the limit.
+	}
+	if g.waiters.Len() > 0 || !g.limit.tryStart(now) {
+		return Admission{}, false
+	}
+	return Admission{group: g, startTime: now, holdCount: p.gate.holdCount.Load()}, true
+}
+
+func (g *groupAdmission) admitWaitersLocked() {
+	for gate := &g.pacer.gate; g.waiters.Len() > 0; {
+		now, _ := gate.read()
+		if !g.limit.tryStart(now) {
+			return
+		}
+		g.waiters.Remove(g.waiters.Front()).(chan Admission) <- Admission{group: g, startTime: now, holdCount: gate.holdCount.Load()}
+	}
+}
+
 func (p *Pacer) getGroupAdmission(group base.GroupID) *groupAdmission {
 	// The generations of a shard share its limit, so the table does not grow with restores.
 	slot := &p.shards[group.Shard()%base.SlotCount]
@@ -123,24 +142,29 @@ func (p *Pacer) getGroupAdmission(group base.GroupID) *groupAdmission {
 
 // Finish ends the write, whatever its outcome. It does not block.
 func (a Admission) Finish() {
-	if a.group == nil || a.isExempt {
+	if a.group == nil {
 		return
 	}
 	g, gate := a.group, &a.group.pacer.gate
+	if gate.holdCount.Load() != a.holdCount {
+		a.Cancel() // Replication continues behind the gate, so the measured delay would be too low.
+		return
+	}
 	now, _ := gate.read()
-	holdCount := gate.holdCount.Load()
-	// Replication continues behind the gate, so the delay of a write that met a hold is too low.
-	isMeasured := holdCount == a.holdCount
 	g.mutex.Lock()
 	g.limit.finish()
-	if isMeasured {
-		g.limit.observeDelay(a.startTime, now)
-	}
-	for g.waiters.Len() > 0 && g.limit.tryStart(now) {
-		g.waiters.Remove(g.waiters.Front()).(chan Admission) <- Admission{group: g, startTime: now, holdCount: holdCount}
-	}
+	g.limit.observeDelay(a.startTime, now)
+	g.admitWaitersLocked()
 	g.mutex.Unlock()
-	if isMeasured {
-		g.pacer.sampleWrite(now, now-a.startTime)
+	g.pacer.sampleWrite(now, now-a.startTime)
+}
+
+// Cancel replaces Finish for a write that was not started, and whose delay therefore means nothing.
+func (a Admission) Cancel() {
+	if g := a.group; g != nil {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.limit.finish()
+		g.admitWaitersLocked()
 	}
 }

@@ -2,6 +2,7 @@ package testkit
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 )
 
@@ -24,6 +25,21 @@ func (s MapStore) Scan(lower, upper []byte, visit func(key, value []byte) bool) 
 	return nil
 }
 
+// ScanReverse is Scan in descending order.
+func (s MapStore) ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error {
+	for _, key := range slices.Backward(s.listKeys(lower, upper)) {
+		if !visit([]byte(key), s[key]) {
+			break
+		}
+	}
+	return nil
+}
+
+// ScanBounded is Scan, because a map has no tombstones.
+func (s MapStore) ScanBounded(lower, upper []byte, _ int, visit func(key, value []byte) bool) ([]byte, error) {
+	return nil, s.Scan(lower, upper, visit)
+}
+
 func (s MapStore) listKeys(lower, upper []byte) (keys []string) {
 	for key := range s {
 		if key >= string(lower) && (upper == nil || key < string(upper)) {
@@ -39,3 +55,8 @@ func (s MapStore) Set(key, value []byte) { s[string(key)] = bytes.Clone(value) }
 
 // Delete removes key.
 func (s MapStore) Delete(key []byte) { delete(s, string(key)) }
+
+// DiscardRange removes the keys in [lower, upper).
+func (s MapStore) DiscardRange(lower, upper []byte) {
+	maps.DeleteFunc(s, func(key string, _ []byte) bool { return key >= string(lower) && key < string(upper) })
+}

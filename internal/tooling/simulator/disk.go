@@ -1,12 +1,12 @@
 package simulator
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
@@ -15,29 +15,7 @@ import (
 const segmentBytes = 1024
 
 // records is the state of one group. A committed map is never modified, so a reference is a pin.
-type records map[string][]byte
-
-// Get implements storage.Reader.
-func (r records) Get(key []byte) ([]byte, bool, error) {
-	value, found := r[string(key)]
-	return value, found, nil
-}
-
-// Scan implements storage.Reader.
-func (r records) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	for _, key := range slices.Sorted(maps.Keys(r)) {
-		if key >= string(lower) && (upper == nil || key < string(upper)) && !visit([]byte(key), r[key]) {
-			break
-		}
-	}
-	return nil
-}
-
-// Set implements storage.Writer.
-func (r records) Set(key, value []byte) { r[string(key)] = bytes.Clone(value) }
-
-// Delete implements storage.Writer.
-func (r records) Delete(key []byte) { delete(r, string(key)) }
+type records = testkit.MapStore
 
 type groupState struct {
 	records records

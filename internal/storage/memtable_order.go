@@ -21,9 +21,9 @@ type orderItem struct {
 	location     address
 }
 
-// tableOrder sorts a table's entries by key, newest version first. It is extended only by scans and
+// memtableOrder sorts a memtable's entries by key, newest version first. It is extended only by scans and
 // flushes, without the group's mutex, so a write never pays for it or waits for it.
-type tableOrder struct {
+type memtableOrder struct {
 	mutex sync.Mutex
 	// runs covers the entries up to end, oldest run first. The list and its runs are immutable.
 	runs [][]orderItem
@@ -51,8 +51,21 @@ func (a arena) compareItems(first, second orderItem) int {
 	return cmp.Compare(second.location, first.location)
 }
 
+func (a arena) haveEqualKeys(first, second orderItem) bool {
+	return first.abbreviation == second.abbreviation && bytes.Equal(a.getEntry(first.location).getKey(), a.getEntry(second.location).getKey())
+}
+
+// searchRun returns the index of the first item of run whose key is not less than key.
+func (a arena) searchRun(run []orderItem, key []byte) int {
+	target := abbreviateKey(key)
+	return sort.Search(len(run), func(index int) bool {
+		item := run[index]
+		return item.abbreviation > target || item.abbreviation == target && bytes.Compare(a.getEntry(item.location).getKey(), key) >= 0
+	})
+}
+
 // extend returns runs that include all entries of view, and maybe later ones.
-func (o *tableOrder) extend(view tableView) ([][]orderItem, arena) {
+func (o *memtableOrder) extend(view memtableView) ([][]orderItem, arena) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.end >= view.end {
@@ -87,14 +100,19 @@ func (a arena) mergeRuns(first, second []orderItem) []orderItem {
 
 // runCursor iterates over the entries of one run that a view can see.
 type runCursor struct {
-	chunks arena
-	items  []orderItem
-	end    address
+	chunks    arena
+	items     []orderItem
+	end       address
+	isReverse bool
 	// current is nil at the end of the run.
 	current entry
 }
 
 func (c *runCursor) advance() {
+	if c.isReverse {
+		c.retreat()
+		return
+	}
 	for index, item := range c.items {
 		if item.location <= c.end {
 			c.current, c.items = c.chunks.getEntry(item.location), c.items[index+1:]
@@ -104,29 +122,48 @@ func (c *runCursor) advance() {
 	c.current, c.items = nil, nil
 }
 
-// tableIterator yields the newest version of each key of several table views, in ascending order.
-type tableIterator struct {
-	// cursors is ordered from newest to oldest.
-	cursors []runCursor
-	upper   []byte
+// retreat moves to the newest visible version of the previous key, which is the first such item.
+func (c *runCursor) retreat() {
+	index := len(c.items) - 1
+	for index >= 0 && c.items[index].location > c.end {
+		index--
+	}
+	if index < 0 {
+		c.current, c.items = nil, nil
+		return
+	}
+	for index > 0 && c.items[index-1].location <= c.end && c.chunks.haveEqualKeys(c.items[index-1], c.items[index]) {
+		index--
+	}
+	c.current, c.items = c.chunks.getEntry(c.items[index].location), c.items[:index]
 }
 
-// newTableIterator iterates over the keys in [lower, upper) of views, which are ordered newest first.
-func newTableIterator(views []tableView, lower, upper []byte) tableIterator {
-	iterator := tableIterator{upper: upper}
+// memtableIterator yields the newest version of each key of several memtable views.
+type memtableIterator struct {
+	// cursors is ordered from newest to oldest.
+	cursors []runCursor
+	// direction is 1 for ascending order, and -1 for descending order.
+	direction int
+}
+
+// newMemtableIterator iterates over the keys in [lower, upper) of views, which are ordered newest first.
+func newMemtableIterator(views []memtableView, lower, upper []byte, isReverse bool) memtableIterator {
+	iterator := memtableIterator{direction: 1}
+	if isReverse {
+		iterator.direction = -1
+	}
 	for _, view := range views {
 		if view.end == 0 {
 			continue
 		}
-		runs, chunks := view.table.order.extend(view)
+		runs, chunks := view.memtable.order.extend(view)
 		for _, run := range slices.Backward(runs) {
-			target := abbreviateKey(lower)
-			start := sort.Search(len(run), func(index int) bool {
-				item := run[index]
-				return item.abbreviation > target || item.abbreviation == target && bytes.Compare(chunks.getEntry(item.location).getKey(), lower) >= 0
-			})
-			cursor := runCursor{chunks: chunks, items: run[start:], end: view.end}
-			if cursor.advance(); cursor.current != nil {
+			if upper != nil {
+				run = run[:chunks.searchRun(run, upper)]
+			}
+			cursor := runCursor{chunks: chunks, items: run[chunks.searchRun(run, lower):], end: view.end, isReverse: isReverse}
+			cursor.advance()
+			if cursor.current != nil {
 				iterator.cursors = append(iterator.cursors, cursor)
 			}
 		}
@@ -135,15 +172,15 @@ func newTableIterator(views []tableView, lower, upper []byte) tableIterator {
 }
 
 // next returns the next entry, which may be a tombstone, or nil at the end.
-func (i *tableIterator) next() entry {
+func (i *memtableIterator) next() entry {
 	var first entry
 	var firstKey []byte
 	for index := range i.cursors {
-		if current := i.cursors[index].current; current != nil && (first == nil || bytes.Compare(current.getKey(), firstKey) < 0) {
+		if current := i.cursors[index].current; current != nil && (first == nil || i.direction*bytes.Compare(current.getKey(), firstKey) < 0) {
 			first, firstKey = current, current.getKey()
 		}
 	}
-	if first == nil || i.upper != nil && bytes.Compare(firstKey, i.upper) >= 0 {
+	if first == nil {
 		return nil
 	}
 	for index := range i.cursors {

@@ -13,7 +13,7 @@ const (
 	offsetBits  = 16
 	addressBits = 36
 	addressMask = 1<<addressBits - 1
-	// chunkBytes is the size of a pooled chunk. A table's first chunks are smaller, and an entry of
+	// chunkBytes is the size of a pooled chunk. A memtable's first chunks are smaller, and an entry of
 	// more than maxSharedEntryBytes has a chunk of its own.
 	chunkBytes          = 1 << offsetBits
 	minChunkBytes       = 256
@@ -28,8 +28,8 @@ var (
 	chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 )
 
-// address locates an entry in a table: chunk number<<offsetBits | offset, with chunks numbered from
-// 1. A later entry has a higher address, so an address also identifies a state of the table.
+// address locates an entry in a memtable: chunk number<<offsetBits | offset, with chunks numbered from
+// 1. A later entry has a higher address, so an address also identifies a state of the memtable.
 type address uint64
 
 const latestAddress address = math.MaxUint64
@@ -91,10 +91,10 @@ func (a arena) findNext(location address) address {
 	return (location>>offsetBits + 1) << offsetBits
 }
 
-// table holds unflushed writes: entries in an arena, found through an open-addressing hash index.
+// memtable holds unflushed writes: entries in an arena, found through an open-addressing hash index.
 // It has no pointer per entry, so the garbage collector does not scan it. The owning group's mutex
 // guards all fields except order.
-type table struct {
+type memtable struct {
 	chunks arena
 	// slots has hash tag<<addressBits | address of the newest version, or 0 for an empty slot. The
 	// tag's low bits select the first slot to probe, so that growing reads no entry.
@@ -106,23 +106,26 @@ type table struct {
 	freeAddress  address
 	pooledChunks []*[chunkBytes]byte
 	byteCount    int64
+	// expiries has the entries of the expiry index that ListDueKeys has not taken.
+	expiries        minHeap[expiringVersion]
+	discardedRanges []keyRange
 	// prefetchSum keeps the compiler from removing the loads of prefetch.
 	prefetchSum uint64
 
 	// viewEnds has the lastAddress seen by each open view, in ascending order. Entries up to the
 	// last of them are immutable.
 	viewEnds []address
-	// isRetired means that the group no longer refers to the table, so its last view frees it.
+	// isRetired means that the group no longer refers to the memtable, so its last view frees it.
 	isRetired bool
-	// chargedCache is set if the table had views when it was retired.
+	// chargedCache is set if the memtable had views when it was retired.
 	chargedCache *rowCache
-	order        tableOrder
+	order        memtableOrder
 }
 
 func computeTag(key []byte) uint64 { return maphash.Bytes(hashSeed, key) >> addressBits }
 
 // findSlot returns the slot of key, or the empty slot that would receive it.
-func (t *table) findSlot(tag uint64, key []byte) *uint64 {
+func (t *memtable) findSlot(tag uint64, key []byte) *uint64 {
 	mask := uint64(len(t.slots) - 1)
 	for index := tag; ; index++ {
 		slot := &t.slots[index&mask]
@@ -133,7 +136,7 @@ func (t *table) findSlot(tag uint64, key []byte) *uint64 {
 }
 
 // find returns the newest version of key whose address is at most end, or nil. t may be nil.
-func (t *table) find(tag uint64, key []byte, end address) entry {
+func (t *memtable) find(tag uint64, key []byte, end address) entry {
 	if t == nil || t.keyCount == 0 {
 		return nil
 	}
@@ -147,8 +150,8 @@ func (t *table) find(tag uint64, key []byte, end address) entry {
 	return nil
 }
 
-// put stores value, or a tombstone, as the newest version of key.
-func (t *table) put(tag uint64, key, value []byte, isTombstone bool, index uint64) {
+// put stores value, or a tombstone, as the newest version of key, and returns its address.
+func (t *memtable) put(tag uint64, key, value []byte, isTombstone bool, index uint64) address {
 	if 4*t.keyCount >= 3*len(t.slots) {
 		t.growSlots()
 	}
@@ -174,22 +177,44 @@ func (t *table) put(tag uint64, key, value []byte, isTombstone bool, index uint6
 	binary.LittleEndian.PutUint32(version[4:], valueLength)
 	binary.LittleEndian.PutUint64(version[8:], index)
 	copy(version[entryHeaderBytes+len(key):], value)
+	return address(*slot & addressMask)
 }
 
-// putAll stores the newest version of every key of source.
-func (t *table) putAll(source *table, index uint64) {
+// putAll stores the newest version of every key of source, and its discarded ranges.
+func (t *memtable) putAll(source *memtable, index uint64, getExpiry func(entry) int64) {
 	t.prefetch(source.slots)
 	for _, slot := range source.slots {
-		if slot != 0 {
-			version := source.chunks.getEntry(address(slot & addressMask))
-			t.put(slot>>addressBits, version.getKey(), version.getValue(), version.isTombstone(), index)
+		if slot == 0 {
+			continue
+		}
+		version := source.chunks.getEntry(address(slot & addressMask))
+		location := t.put(slot>>addressBits, version.getKey(), version.getValue(), version.isTombstone(), index)
+		if expiryMillis := getExpiry(version); expiryMillis != 0 {
+			t.expiries.insert(expiringVersion{expiryMillis, location})
+			t.byteCount += expiringVersionBytes
 		}
 	}
+	t.addDiscardedRanges(source.discardedRanges...)
+}
+
+func (t *memtable) addDiscardedRanges(ranges ...keyRange) {
+	for _, discarded := range ranges {
+		t.discardedRanges = append(t.discardedRanges, discarded)
+		t.byteCount += int64(len(discarded.lower) + len(discarded.upper) + 2*sliceHeaderBytes)
+	}
+}
+
+// getByteCount returns the memory of t, which may be nil.
+func (t *memtable) getByteCount() int64 {
+	if t == nil {
+		return 0
+	}
+	return t.byteCount
 }
 
 // prefetch loads the slots, and then the entries, that have the tags of sourceSlots. Go has no
 // prefetch instruction, but no branch depends on these loads, so their cache misses overlap.
-func (t *table) prefetch(sourceSlots []uint64) {
+func (t *memtable) prefetch(sourceSlots []uint64) {
 	if t.keyCount == 0 {
 		return
 	}
@@ -209,7 +234,7 @@ func (t *table) prefetch(sourceSlots []uint64) {
 	t.prefetchSum = sum
 }
 
-func (t *table) growSlots() {
+func (t *memtable) growSlots() {
 	slots := make([]uint64, max(minSlotCount, 2*len(t.slots)))
 	mask := uint64(len(slots) - 1)
 	for _, slot := range t.slots {
@@ -226,7 +251,7 @@ func (t *table) growSlots() {
 }
 
 // allocateEntry returns an entry of at least size bytes, which becomes lastAddress.
-func (t *table) allocateEntry(size int) (allocated entry) {
+func (t *memtable) allocateEntry(size int) (allocated entry) {
 	size = (size + entryAlignment - 1) &^ (entryAlignment - 1)
 	if size > maxSharedEntryBytes {
 		t.endChunk()
@@ -250,7 +275,7 @@ func (t *table) allocateEntry(size int) (allocated entry) {
 }
 
 // endChunk terminates the last chunk with a zero size. The space after that remains free.
-func (t *table) endChunk() {
+func (t *memtable) endChunk() {
 	if t.freeAddress != 0 && len(t.free) >= entryAlignment {
 		clear(t.free[:entryAlignment])
 		t.free = t.free[entryAlignment:]
@@ -258,7 +283,7 @@ func (t *table) endChunk() {
 	t.freeAddress = 0
 }
 
-func (t *table) allocateChunk(minBytes int) {
+func (t *memtable) allocateChunk(minBytes int) {
 	if size := max(minBytes, minChunkBytes, int(t.byteCount/2)); size < chunkBytes/2 {
 		t.free = make([]byte, size&^(entryAlignment-1))
 	} else {
@@ -268,28 +293,28 @@ func (t *table) allocateChunk(minBytes int) {
 	t.byteCount += int64(len(t.free))
 }
 
-func (t *table) addChunk(chunk []byte) address {
+func (t *memtable) addChunk(chunk []byte) address {
 	t.chunks = append(t.chunks, chunk)
 	return address(len(t.chunks)) << offsetBits
 }
 
-// tableView is the state of a table at one time. The zero value is empty.
-type tableView struct {
-	table  *table
-	chunks arena
-	end    address
+// memtableView is the state of a memtable at one time. The zero value is empty.
+type memtableView struct {
+	memtable *memtable
+	chunks   arena
+	end      address
 }
 
 // peek returns the current state, which stays valid until the next put. t may be nil.
-func (t *table) peek() tableView {
+func (t *memtable) peek() memtableView {
 	if t == nil {
-		return tableView{}
+		return memtableView{}
 	}
-	return tableView{t, t.chunks, t.lastAddress}
+	return memtableView{t, t.chunks, t.lastAddress}
 }
 
 // openView returns the current state, which stays valid until it is closed. t may be nil.
-func (t *table) openView() tableView {
+func (t *memtable) openView() memtableView {
 	if t != nil {
 		t.viewEnds = append(t.viewEnds, t.lastAddress)
 	}
@@ -297,17 +322,17 @@ func (t *table) openView() tableView {
 }
 
 // close ends a view returned by openView. The caller holds the group's mutex.
-func (v tableView) close() {
-	if t := v.table; t != nil {
+func (v memtableView) close() {
+	if t := v.memtable; t != nil {
 		index, _ := slices.BinarySearch(t.viewEnds, v.end)
 		t.viewEnds = slices.Delete(t.viewEnds, index, index+1)
 		t.freeIfUnused()
 	}
 }
 
-// retire frees the table once its views have ended, and returns its size. Until then its memory is
+// retire frees the memtable once its views have ended, and returns its size. Until then its memory is
 // charged to cache. t may be nil.
-func (t *table) retire(cache *rowCache) (byteCount int64) {
+func (t *memtable) retire(cache *rowCache) (byteCount int64) {
 	if t == nil {
 		return 0
 	}
@@ -319,13 +344,13 @@ func (t *table) retire(cache *rowCache) (byteCount int64) {
 	return t.byteCount
 }
 
-func (t *table) freeIfUnused() {
+func (t *memtable) freeIfUnused() {
 	if t.isRetired && len(t.viewEnds) == 0 {
 		if t.chargedCache != nil {
 			t.chargedCache.addRetainedBytes(-t.byteCount)
 		}
 		releaseChunks(t.pooledChunks)
-		t.pooledChunks, t.chunks, t.slots, t.free, t.order.runs = nil, nil, nil, nil, nil
+		t.pooledChunks, t.chunks, t.slots, t.free, t.order.runs, t.expiries = nil, nil, nil, nil, nil, nil
 	}
 }
 
@@ -335,15 +360,15 @@ func releaseChunks(chunks []*[chunkBytes]byte) {
 	}
 }
 
-// batchTablePool holds empty tables that have one pooled chunk.
-var batchTablePool = sync.Pool{New: func() any {
-	t := &table{pooledChunks: []*[chunkBytes]byte{new([chunkBytes]byte)}}
+// batchMemtablePool holds empty memtables that have one pooled chunk.
+var batchMemtablePool = sync.Pool{New: func() any {
+	t := &memtable{pooledChunks: []*[chunkBytes]byte{new([chunkBytes]byte)}}
 	t.reset()
 	return t
 }}
 
-// reset empties a table of batchTablePool.
-func (t *table) reset() {
+// reset empties a memtable of batchMemtablePool.
+func (t *memtable) reset() {
 	// putAll reads every slot, so the index must not stay much larger than the batches.
 	if len(t.slots) > max(128, 16*t.keyCount) {
 		t.slots = nil
@@ -352,5 +377,5 @@ func (t *table) reset() {
 	clear(t.chunks)
 	releaseChunks(t.pooledChunks[1:])
 	clear(t.pooledChunks[1:])
-	*t = table{chunks: t.chunks[:0], slots: t.slots, pooledChunks: t.pooledChunks[:1], free: t.pooledChunks[0][:], byteCount: chunkBytes}
+	*t = memtable{chunks: t.chunks[:0], slots: t.slots, pooledChunks: t.pooledChunks[:1], free: t.pooledChunks[0][:], byteCount: chunkBytes}
 }

@@ -1,0 +1,157 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// damageState tracks the sstables that cannot be read. Nothing is removed while a group may need it, because it
+// may be the last copy. Once all groups of a damaged file are replaced or dropped, the file is excised: a
+// compaction could not remove it.
+type damageState struct {
+	mutex   sync.Mutex
+	handler func(base.GroupID, error)
+	// ranges has the keyspaces of each damaged file.
+	ranges    []keyspaceRange
+	excisions atomic.Pointer[[]excision]
+}
+
+// excision makes reads fail in the snapshots up to lastSnapshot, from which Pebble silently removes the keys.
+type excision struct {
+	spaces       keyspaceRange
+	lastSnapshot uint64
+}
+
+// HandleDamage makes the engine call handler, in a new goroutine, when a read, a compaction or the scrub first
+// finds that a group is damaged. It also calls it for the groups that are damaged already. Installing a complete
+// state, or dropping the group, ends the damage. Without a handler, damage fails the engine.
+func (e *Engine) HandleDamage(handler func(group base.GroupID, cause error)) {
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	e.damage.handler = handler
+	for _, listed := range e.listByKeyspace() {
+		if cause := listed.group.GetDamage(); cause != nil {
+			go handler(listed.group.id, cause)
+		}
+	}
+}
+
+// GetDamage returns nil unless a file of the group could not be read.
+func (g *Group) GetDamage() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.damage
+}
+
+// reportDamage does no I/O, so Pebble's callbacks may call it.
+func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	if !slices.Contains(e.damage.ranges, spaces) {
+		e.damage.ranges = append(e.damage.ranges, spaces)
+	}
+	for _, listed := range e.listByKeyspace() {
+		g := listed.group
+		g.mutex.Lock()
+		isNew := spaces.contains(g.space) && g.damage == nil
+		if isNew {
+			g.damage = cause
+		}
+		g.mutex.Unlock()
+		if !isNew {
+			continue
+		}
+		damagedGroupsCounter.Inc()
+		slog.Error("a replica's files are damaged", "group", g.id, "error", cause.Error())
+		if e.damage.handler != nil {
+			go e.damage.handler(g.id, cause)
+		}
+	}
+	if isOpen := e.snapshot.Load() != nil; isOpen && e.damage.handler == nil {
+		e.fail(cause)
+	}
+}
+
+// exciseDamagedFiles removes the damaged files that no group uses any more.
+func (e *Engine) exciseDamagedFiles() error {
+	e.damage.mutex.Lock()
+	ranges := slices.Clone(e.damage.ranges)
+	e.damage.mutex.Unlock()
+	// A read reports its own keyspace beside those of the file. Excising only that could read the damaged block.
+	slices.SortFunc(ranges, func(first, second keyspaceRange) int {
+		return int(second.last-second.first) - int(first.last-first.first)
+	})
+	var errs []error
+	for _, spaces := range ranges {
+		errs = append(errs, e.exciseIfUnused(spaces))
+	}
+	return errors.Join(errs...)
+}
+
+func (e *Engine) exciseIfUnused(spaces keyspaceRange) error {
+	e.ingestMutex.Lock()
+	defer e.ingestMutex.Unlock()
+	if slices.ContainsFunc(e.listByKeyspace(), func(listed listedGroup) bool { return spaces.contains(listed.space) }) {
+		return nil
+	}
+	excisions := []excision{{spaces, e.snapshot.Load().number}}
+	if earlier := e.damage.excisions.Load(); earlier != nil {
+		excisions = append(excisions, slices.DeleteFunc(slices.Clone(*earlier), func(other excision) bool { return other.spaces == spaces })...)
+	}
+	e.damage.excisions.Store(&excisions)
+	lower, upper := spaces.encodeBounds()
+	if err := e.database.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper}); err != nil {
+		return fmt.Errorf("excise keyspaces %d to %d: %w", spaces.first, spaces.last, err)
+	}
+	e.refreshSnapshot()
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	e.damage.ranges = slices.DeleteFunc(e.damage.ranges, func(other keyspaceRange) bool { return other == spaces })
+	return nil
+}
+
+func isCorruption(err error) bool {
+	return errors.Is(err, base.ErrCorrupt) || pebble.IsCorruptionError(err)
+}
+
+// markCorruption makes an error for damaged Pebble files wrap base.ErrCorrupt.
+func markCorruption(err error) error {
+	if isCorruption(err) && !errors.Is(err, base.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", base.ErrCorrupt, err)
+	}
+	return err
+}
+
+// checkRead returns the error, wrapping ErrUnreadable, of a read of space that has ended with err. A failed system
+// call fails the engine, so that other replicas take over, unless it concerns one block or a passing shortage.
+func (s *sharedSnapshot) checkRead(space keyspace, err error) error {
+	e := s.engine
+	if excisions := e.damage.excisions.Load(); excisions != nil {
+		for _, excised := range *excisions {
+			if excised.spaces.contains(space) && s.number <= excised.lastSnapshot {
+				return fmt.Errorf("%w: the damaged files of a replaced or dropped group were deleted", ErrUnreadable)
+			}
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("%w: %w", ErrUnreadable, markCorruption(err))
+	switch errno, isSystemError := errors.AsType[syscall.Errno](err); {
+	case isCorruption(err) || errno == syscall.EIO:
+		e.reportDamage(keyspaceRange{space, space}, err)
+	case isSystemError && errno != syscall.EMFILE && errno != syscall.ENFILE && errno != syscall.ENOMEM:
+		e.fail(err)
+	}
+	return err
+}

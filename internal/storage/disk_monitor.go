@@ -1,0 +1,139 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// The reserve is a tenth of the disk, up to maxReserveBytes. It lets flushes, compactions and
+	// essential Raft entries continue while client writes are refused. Inodes have a reserve too.
+	maxReserveBytes      = 2 << 30
+	maxReserveInodeCount = 256
+	spaceCheckInterval   = 250 * time.Millisecond
+	// The disk is tested every probeInterval, and is hung if that takes hangTimeout.
+	probeInterval = 5 * time.Second
+	hangTimeout   = 10 * time.Second
+	// errorTimeout is how long a failed write makes the disk unhealthy.
+	errorTimeout = 2 * probeInterval
+)
+
+// DiskSpace describes the file system of the engine. It is zero if that cannot be measured.
+type DiskSpace struct {
+	TotalBytes, FreeBytes int64
+	// ReserveBytes is the free space below which the disk is nearly full.
+	ReserveBytes int64
+}
+
+// diskMonitor caches the state of the disk, so that a hung disk blocks none of its callers.
+type diskMonitor struct {
+	fileSystem         vfs.FS
+	directory          string
+	space              atomic.Pointer[DiskSpace]
+	isLow, lacksInodes atomic.Bool
+	// isFresh is true from the start of a refresh until spaceCheckInterval after its end.
+	isFresh atomic.Bool
+
+	mutex sync.Mutex
+	// probeStart is zero between probes.
+	probeStart     time.Time
+	writeError     error
+	writeErrorTime time.Time
+}
+
+// IsNearlyFull reports whether the disk has so little free space that new writes should be refused.
+// It does no I/O in the caller's goroutine, and its answer may be a second old.
+func (e *Engine) IsNearlyFull() bool {
+	e.disk.requestRefresh()
+	return e.disk.isLow.Load() || e.disk.lacksInodes.Load()
+}
+
+// GetDiskSpace does no I/O in the caller's goroutine, and its answer may be a second old.
+func (e *Engine) GetDiskSpace() DiskSpace {
+	e.disk.requestRefresh()
+	if space := e.disk.space.Load(); space != nil {
+		return *space
+	}
+	return DiskSpace{}
+}
+
+// CheckDiskHealth returns an error while the disk hangs or lacks inodes, and shortly after a write to it has
+// failed. It does no I/O.
+func (e *Engine) CheckDiskHealth() error {
+	m := &e.disk
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case !m.probeStart.IsZero() && time.Since(m.probeStart) > hangTimeout:
+		return fmt.Errorf("a write to the disk has not finished within %v", hangTimeout)
+	case m.lacksInodes.Load():
+		return errors.New("the disk has almost no free inodes")
+	case time.Since(m.writeErrorTime) < errorTimeout:
+		return m.writeError
+	}
+	return nil
+}
+
+func (m *diskMonitor) requestRefresh() {
+	if !m.isFresh.Load() && m.isFresh.CompareAndSwap(false, true) {
+		go func() {
+			m.refresh()
+			time.AfterFunc(spaceCheckInterval, func() { m.isFresh.Store(false) })
+		}()
+	}
+}
+
+func (m *diskMonitor) refresh() {
+	var statistics syscall.Statfs_t
+	if syscall.Statfs(m.directory, &statistics) == nil {
+		m.lacksInodes.Store(statistics.Ffree < min((statistics.Files+9)/10, maxReserveInodeCount))
+	}
+	usage, err := m.fileSystem.GetDiskUsage(m.directory)
+	if err != nil {
+		return // The previous answer stands. A failing disk is reported by the next write.
+	}
+	space := DiskSpace{TotalBytes: int64(usage.TotalBytes), FreeBytes: int64(usage.AvailBytes), ReserveBytes: int64(min(usage.TotalBytes/10, maxReserveBytes))}
+	m.space.Store(&space)
+	thresholdBytes := space.ReserveBytes
+	if m.isLow.Load() {
+		thresholdBytes += thresholdBytes / 8 // Hysteresis.
+	}
+	isLow := space.FreeBytes < thresholdBytes
+	if m.isLow.Swap(isLow) != isLow {
+		slog.Warn("free disk space crossed the reserve", "nearly_full", isLow, "available_bytes", space.FreeBytes, "reserve_bytes", thresholdBytes)
+	}
+}
+
+func (m *diskMonitor) recordWriteError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.writeError, m.writeErrorTime = err, time.Now()
+}
+
+func (m *diskMonitor) setProbeStart(start time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.probeStart = start
+}
+
+// probeDisk writes and syncs one byte, so that an idle node notices a failed disk too.
+func (m *diskMonitor) probeDisk() error {
+	m.setProbeStart(time.Now())
+	defer m.setProbeStart(time.Time{})
+	file, err := m.fileSystem.OpenReadWrite(m.fileSystem.PathJoin(m.directory, "probe"), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.WriteAt([]byte{0}, 0)
+		err = errors.Join(err, file.SyncData(), file.Close())
+	}
+	if err != nil {
+		m.recordWriteError(err)
+	}
+	return err
+}

@@ -1,0 +1,182 @@
+// Package pebbleutil holds the code that depends on Pebble's internals: the order and encoding of its
+// sstables, its manifest, and the way in which it calls its scheduler and its iterator hooks. Check
+// this package against Pebble's source when upgrading Pebble.
+package pebbleutil
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+)
+
+// LookupResult is the outcome of FileSet.Get.
+type LookupResult uint8
+
+const (
+	// LookupUnknown means that Pebble must be asked.
+	LookupUnknown LookupResult = iota
+	// LookupExcluded means that bounds and filters show the key to be absent, so no block was read.
+	LookupExcluded
+	LookupAbsent
+	LookupDeleted
+	LookupFound
+)
+
+// FileCache opens the sstables of one database for its FileSets, which share Pebble's block cache.
+type FileCache struct {
+	fileSystem    vfs.FS
+	directory     string
+	options       *pebble.Options
+	readerOptions sstable.ReaderOptions
+
+	setCount, openFileCount, filterBytes atomic.Int64
+}
+
+// NewFileCache returns the cache of the database that was opened in directory with options.
+func NewFileCache(fileSystem vfs.FS, directory string, options *pebble.Options) *FileCache {
+	cache := &FileCache{fileSystem: fileSystem, directory: directory, options: options, readerOptions: options.MakeReaderOptions()}
+	cache.readerOptions.CacheOpts.CacheHandle = options.Cache.NewHandle()
+	return cache
+}
+
+// IsInUse reports whether a FileSet, a file or a filter is still open.
+func (c *FileCache) IsInUse() bool {
+	return c.setCount.Load() != 0 || c.openFileCount.Load() != 0 || c.filterBytes.Load() != 0
+}
+
+// GetFilterBytes returns the memory of the loaded Bloom filters.
+func (c *FileCache) GetFilterBytes() int64 { return c.filterBytes.Load() }
+
+// Close is called once the cache is not in use.
+func (c *FileCache) Close() { c.readerOptions.CacheOpts.CacheHandle.Close() }
+
+// GetPath returns the path of the file that stores info.
+func (c *FileCache) GetPath(info *pebble.SSTableInfo) string {
+	return c.fileSystem.PathJoin(c.directory, info.BackingSSTNum.String()+".sst")
+}
+
+// FileSet answers the point reads of one Pebble snapshot from its sstables. Pebble's own Get opens an
+// iterator in every level and sublevel, which costs several microseconds each. A FileSet keeps the Bloom
+// filters in memory, and opens one only in the file that has the key.
+//
+// It is listed while no ingestion can run, so the newest version of each key is that of its snapshot.
+// Whatever it cannot answer, errors included, is left to Pebble.
+type FileSet struct {
+	cache *FileCache
+	// runs is ordered from newest to oldest. The files of a run are disjoint and in ascending order.
+	runs       [][]*sstableFile
+	byNumber   map[uint64]*sstableFile
+	references syncutil.ReferenceCount
+}
+
+// ListFiles returns the current files of database, or nil. It does no I/O, and shares the open files of
+// previous, which may be nil. The caller releases the result.
+func (c *FileCache) ListFiles(database *pebble.DB, previous *FileSet) *FileSet {
+	levels, err := database.SSTables()
+	if err != nil {
+		return nil
+	}
+	set := &FileSet{cache: c, byNumber: map[uint64]*sstableFile{}}
+	set.references.Acquire()
+	c.setCount.Add(1)
+	for level, infos := range levels {
+		if level == 0 {
+			slices.Reverse(infos) // Pebble lists level 0 from oldest to newest.
+		}
+		var run []*sstableFile
+		for _, info := range infos {
+			var file *sstableFile
+			if previous != nil {
+				file = previous.byNumber[uint64(info.FileNum)]
+			}
+			if file == nil {
+				file = &sstableFile{cache: c, info: info}
+			}
+			file.level.Store(int32(level))
+			file.references.Acquire()
+			set.byNumber[uint64(info.FileNum)] = file
+			if level == 0 {
+				set.addBelowOverlaps(file)
+			} else {
+				run = append(run, file)
+			}
+		}
+		if len(run) > 0 {
+			set.runs = append(set.runs, run)
+		}
+	}
+	return set
+}
+
+// addBelowOverlaps adds file to the first run after all those that overlap it.
+func (s *FileSet) addBelowOverlaps(file *sstableFile) {
+	runIndex := len(s.runs)
+	for ; runIndex > 0; runIndex-- {
+		run := s.runs[runIndex-1]
+		index := findFile(run, file.info.Smallest.UserKey)
+		if index < len(run) && bytes.Compare(run[index].info.Smallest.UserKey, file.info.Largest.UserKey) <= 0 {
+			break
+		}
+	}
+	if runIndex == len(s.runs) {
+		s.runs = append(s.runs, nil)
+	}
+	s.runs[runIndex] = slices.Insert(s.runs[runIndex], findFile(s.runs[runIndex], file.info.Smallest.UserKey), file)
+}
+
+// findFile returns the index of the first file of run that does not end before key.
+func findFile(run []*sstableFile, key []byte) int {
+	index, _ := slices.BinarySearchFunc(run, key, func(file *sstableFile, key []byte) int {
+		order := bytes.Compare(file.info.Largest.UserKey, key)
+		if order == 0 && file.info.Largest.IsExclusiveSentinel() {
+			return -1 // A range tombstone ends at key, which the next file may have.
+		}
+		return order
+	})
+	return index
+}
+
+// Get looks up key. The value is a copy. A set that is nil or released returns LookupUnknown.
+func (s *FileSet) Get(key []byte) ([]byte, LookupResult) {
+	if s == nil || !s.references.TryAcquire() {
+		return nil, LookupUnknown
+	}
+	defer s.Release()
+	absence := LookupExcluded
+	for _, run := range s.runs {
+		index := findFile(run, key)
+		if index == len(run) || bytes.Compare(run[index].info.Smallest.UserKey, key) > 0 {
+			continue
+		}
+		switch value, result := run[index].get(key); result {
+		case LookupExcluded:
+		case LookupAbsent:
+			absence = LookupAbsent
+		default:
+			return value, result
+		}
+	}
+	return nil, absence
+}
+
+// Release ends one reference. Files are closed in the background, because closing a deleted one frees
+// its blocks. s may be nil.
+func (s *FileSet) Release() {
+	if s == nil || !s.references.Release() {
+		return
+	}
+	go func() {
+		defer s.cache.setCount.Add(-1)
+		for _, file := range s.byNumber {
+			if file.references.Release() {
+				file.close()
+			}
+		}
+	}()
+}

@@ -1,0 +1,230 @@
+package pebbleutil
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+)
+
+const (
+	// One read in cacheFillInterval adds its blocks to the block cache, and the others use a pooled buffer.
+	// Index blocks and hot data blocks still get in, but a block that is read once rarely displaces them.
+	cacheFillInterval = 16
+	// maxPooledValueBytes bounds the buffers that are kept between reads.
+	maxPooledValueBytes = 64 << 10
+
+	// FilterPolicy has 10 bits per key, and 1% false positives.
+	FilterPolicy = bloom.FilterPolicy(10)
+	// A file without a loaded filter tries to load it after every filterMissInterval reads of absent keys.
+	filterMissInterval = 16
+	bottomLevel        = 6
+)
+
+var errUnsupportedFile = errors.New("only Pebble can read the file")
+
+var blockBufferPool = sync.Pool{New: func() any {
+	const bufferCount = 4 // two index levels, and a data block before and after decompression
+	buffers := new(block.BufferPool)
+	buffers.Init(bufferCount)
+	runtime.SetFinalizer(buffers, (*block.BufferPool).Release) // With cgo, the buffers are C memory.
+	return buffers
+}}
+
+// sstableFile is one file of a FileSet. It is opened by its first read.
+type sstableFile struct {
+	cache *FileCache
+	info  pebble.SSTableInfo
+	// level changes when a compaction moves the file.
+	level atomic.Int32
+	// references counts the FileSets.
+	references syncutil.ReferenceCount
+
+	openOnce sync.Once
+	// reader is nil if the file could not be opened or is unsupported.
+	reader *sstable.Reader
+	// deletedRanges has the file's range tombstones, in ascending order.
+	deletedRanges []pebble.KeyRange
+
+	// The memory of filter is taken from the block cache until releaseFilter is called.
+	filter        atomic.Pointer[[]byte]
+	releaseFilter func()
+	// isFilterClaimed is set by the goroutine that loads the filter.
+	isFilterClaimed atomic.Bool
+	missCount       atomic.Uint32
+}
+
+// openReader opens the sstable in file, and closes file if that fails.
+func openReader(file sstable.ReadableFile, options sstable.ReaderOptions) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, options)
+	if err != nil {
+		_ = readable.Close() // The file was only read, and errors.Join would hide Pebble's corruption mark.
+	}
+	return reader, err
+}
+
+func (f *sstableFile) open() error {
+	cache := f.cache
+	if cache.openFileCount.Add(1) > int64(cache.options.MaxOpenFiles) || f.info.Virtual {
+		return errUnsupportedFile
+	}
+	file, err := cache.fileSystem.Open(cache.GetPath(&f.info), vfs.RandomReadsOption)
+	if err != nil {
+		return err
+	}
+	options := cache.readerOptions
+	options.CacheOpts.FileNum = f.info.BackingSSTNum
+	reader, err := openReader(file, options)
+	if err != nil {
+		return err
+	}
+	if err := f.loadDeletedRanges(reader); err != nil {
+		return errors.Join(err, reader.Close())
+	}
+	f.reader = reader
+	// The filters of the bottom level take ten times the memory of all others, and help only with absent keys.
+	if f.level.Load() != bottomLevel {
+		f.loadFilter()
+	}
+	return nil
+}
+
+func (f *sstableFile) loadDeletedRanges(reader *sstable.Reader) error {
+	spans, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if spans == nil || err != nil {
+		return err
+	}
+	defer spans.Close()
+	span, err := spans.First()
+	for ; span != nil; span, err = spans.Next() {
+		f.deletedRanges = append(f.deletedRanges, pebble.KeyRange{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	}
+	return err
+}
+
+func (f *sstableFile) isInDeletedRange(key []byte) bool {
+	index, isStart := slices.BinarySearchFunc(f.deletedRanges, key, func(span pebble.KeyRange, key []byte) int { return bytes.Compare(span.Start, key) })
+	return isStart || index > 0 && bytes.Compare(key, f.deletedRanges[index-1].End) < 0
+}
+
+// getFilterLimitBytes returns the total size of filters up to which the file may load its own. A higher
+// level has a higher limit, because its filters save more reads per byte.
+func (f *sstableFile) getFilterLimitBytes() int64 {
+	const denominator = 4 * bottomLevel // The limits range from 3/4 to 1/2 of the block cache.
+	return f.cache.options.Cache.MaxSize() / denominator * int64(3*bottomLevel-f.level.Load())
+}
+
+// loadFilter loads the filter if there is memory for it. Without one, a read costs a data block.
+func (f *sstableFile) loadFilter() {
+	if f.cache.filterBytes.Load() >= f.getFilterLimitBytes() || f.isFilterClaimed.Swap(true) {
+		return
+	}
+	filter, err := readFilter(f.reader)
+	if err != nil || filter == nil {
+		return // The scrub reports a damaged filter.
+	}
+	f.releaseFilter = f.cache.options.Cache.Reserve(len(filter))
+	f.cache.filterBytes.Add(int64(len(filter)))
+	f.filter.Store(&filter)
+}
+
+// readFilter returns nil if the file has no filter.
+func readFilter(reader *sstable.Reader) ([]byte, error) {
+	layout, err := reader.Layout()
+	if err != nil || len(layout.Filter) == 0 {
+		return nil, err
+	}
+	var buffers block.BufferPool
+	buffers.Init(1)
+	defer buffers.Release()
+	contents, err := reader.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: &buffers}, nil, layout.Filter[0].Handle, blockkind.Filter,
+		func(*block.Metadata, []byte) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	defer contents.Release()
+	return bytes.Clone(contents.BlockData()), nil
+}
+
+// close is called once no FileSet has f.
+func (f *sstableFile) close() {
+	if f.reader == nil {
+		return
+	}
+	_ = f.reader.Close() // The file was only read.
+	f.cache.readerOptions.CacheOpts.CacheHandle.EvictFile(f.info.BackingSSTNum)
+	f.cache.openFileCount.Add(-1)
+	if filter := f.filter.Load(); filter != nil {
+		f.releaseFilter()
+		f.cache.filterBytes.Add(-int64(len(*filter)))
+	}
+}
+
+// get looks up the newest version of key in the file. The value is a copy.
+func (f *sstableFile) get(key []byte) ([]byte, LookupResult) {
+	f.openOnce.Do(func() {
+		if f.open() != nil {
+			f.cache.openFileCount.Add(-1)
+		}
+	})
+	if f.reader == nil || f.isInDeletedRange(key) {
+		return nil, LookupUnknown
+	}
+	filter := f.filter.Load()
+	if filter != nil && !FilterPolicy.MayContain(pebble.TableFilter, *filter, key) {
+		return nil, LookupExcluded
+	}
+	value, result := f.seekKey(key)
+	if result == LookupAbsent && filter == nil && f.missCount.Add(1)%filterMissInterval == 0 {
+		f.loadFilter()
+	}
+	return value, result
+}
+
+func (f *sstableFile) seekKey(key []byte) (value []byte, result LookupResult) {
+	options := sstable.IterOptions{FilterBlockSizeLimit: sstable.NeverUseFilterBlock, ReaderProvider: sstable.MakeTrivialReaderProvider(f.reader)}
+	if rand.Uint32N(cacheFillInterval) != 0 {
+		buffers := blockBufferPool.Get().(*block.BufferPool)
+		options.Env.Block.BufferPool = buffers
+		defer func() {
+			if len(value) > maxPooledValueBytes {
+				buffers.Release()
+			}
+			blockBufferPool.Put(buffers)
+		}()
+	}
+	iterator, err := f.reader.NewPointIter(context.Background(), options)
+	if err != nil {
+		return nil, LookupUnknown
+	}
+	switch version := iterator.SeekGE(key, 0); {
+	case version == nil || !bytes.Equal(version.K.UserKey, key):
+		result = LookupAbsent
+	case version.Kind() == pebble.InternalKeyKindDelete:
+		result = LookupDeleted
+	case version.Kind() == pebble.InternalKeyKindSet || version.Kind() == pebble.InternalKeyKindSetWithDelete:
+		value, _, err = version.Value(nil)
+		value, result = append([]byte{}, value...), LookupFound
+	}
+	if errors.Join(err, iterator.Error(), iterator.Close()) != nil {
+		return nil, LookupUnknown
+	}
+	return value, result
+}

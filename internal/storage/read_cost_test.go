@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
+)
+
+func TestFlushKeepsCachedRowsCurrent(t *testing.T) {
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
+	group := mustOpenGroup(t, engine, 1)
+	requireNoError(t, errors.Join(writeRange(group, 0, 2, []byte("old")), engine.Flush()))
+	requireValue(t, group, 0, []byte("old"))
+	requireValue(t, group, 1, []byte("old"))
+	lastReadEnd := engine.reads.lastEnd.Load()
+	requireNoError(t, errors.Join(writeRange(group, 1, 2, []byte("a longer value")), engine.Flush()))
+	requireValue(t, group, 0, []byte("old"))
+	requireValue(t, group, 1, []byte("a longer value"))
+	if engine.reads.lastEnd.Load() != lastReadEnd {
+		t.Fatal("a cached row was read from Pebble after a flush, expected the row cache to answer")
+	}
+}
+
+func TestBottomLevelLoadsItsFilterForAbsentKeys(t *testing.T) {
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
+	requireNoError(t, loadRanges(t, engine, [2]int{0, 5000}))
+	snapshot, files := acquireFileSet(engine)
+	defer snapshot.release()
+	defer files.Release()
+	countResults := func(suffix string, expected pebbleutil.LookupResult) (count int) {
+		for number := range 1000 {
+			if _, result := files.Get(mustOpenGroup(t, engine, 1).space.encodeKey(sectionRecords, append(formatKey(number), suffix...))); result == expected {
+				count++
+			}
+		}
+		return count
+	}
+	if count := countResults("", pebbleutil.LookupFound); count != 1000 || engine.files.GetFilterBytes() != 0 {
+		t.Fatalf("%d keys were found with %d bytes of filters, expected 1000 and 0", count, engine.files.GetFilterBytes())
+	}
+	if count := countResults("absent", pebbleutil.LookupExcluded); count < 950 {
+		t.Fatalf("%d of 1000 absent keys read no block, expected at least 950", count)
+	}
+}
+
+func TestBoundedScanStopsAmongTombstones(t *testing.T) {
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
+	group := mustOpenGroup(t, engine, 1)
+	requireNoError(t, errors.Join(writeRange(group, 0, 1000, nil), engine.Flush()))
+	mustPin(t, engine, 1) // It keeps compactions from dropping the tombstones.
+	batch := group.NewBatch()
+	for number := 300; number < 1000; number++ {
+		batch.Delete(formatKey(number))
+	}
+	requireNoError(t, batch.Commit(Applied{Index: 2}))
+	for _, location := range []string{"memtable", "sstable"} {
+		requireNoError(t, errors.Join(group.View(func(reader Reader) error {
+			resumeKey, err := reader.ScanBounded(nil, nil, 100, func(_, _ []byte) bool { return true })
+			if string(resumeKey) < string(formatKey(399)) || string(resumeKey) > string(formatKey(402)) {
+				t.Errorf("%s: resume key = %q, expected about %q", location, resumeKey, formatKey(400))
+			}
+			return err
+		}), engine.Flush()))
+	}
+}

@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// A group is compacted when 1/tombstoneDivisor of its entries are tombstones, if there are at least
+	// minTombstoneCount, and if that rewrites at most maxBytesPerTombstone for each.
+	tombstoneDivisor     = 4
+	minTombstoneCount    = 4096
+	maxBytesPerTombstone = 16 << 10
+	// When space is short, a group is compacted if that may free 1/garbageDivisor of it.
+	garbageDivisor = 20
+	// reclaimInterval is the least time between two compactions of a group, which a pin can make useless.
+	reclaimInterval, urgentReclaimInterval = 5 * time.Minute, 5 * time.Second
+)
+
+// spaceReclaimer compacts the groups in which much data was deleted. Pebble compacts only when levels grow, so a
+// disk that is too full for writes would stay full, and scans would keep skipping the tombstones.
+type spaceReclaimer struct {
+	engine          *Engine
+	compactionTimes map[keyspace]time.Time
+}
+
+// isSpaceShort reports whether the disk is nearly full, or close to it.
+func (e *Engine) isSpaceShort() bool {
+	space := e.GetDiskSpace()
+	return space.FreeBytes < space.ReserveBytes*3/2
+}
+
+// estimateGarbageBytes assumes that each tombstone deletes an entry of average size. If isOptimistic, it also assumes
+// that the levels above the bottom only overwrite.
+func (s keyspaceSize) estimateGarbageBytes(isOptimistic bool) int64 {
+	deletedBytes := int64(float64(s.byteCount) * min(float64(s.tombstoneCount)/float64(max(s.entryCount-s.tombstoneCount, 1)), 1))
+	if !isOptimistic {
+		return deletedBytes
+	}
+	return max(deletedBytes, s.byteCount-s.bottomLevelBytes)
+}
+
+func (s keyspaceSize) estimateLiveBytes() int64 { return s.byteCount - s.estimateGarbageBytes(false) }
+
+func (s keyspaceSize) hasManyTombstones() bool {
+	return s.tombstoneCount >= max(minTombstoneCount, s.entryCount/tombstoneDivisor, s.byteCount/maxBytesPerTombstone)
+}
+
+func (r *spaceReclaimer) reclaimSpace() error {
+	e := r.engine
+	if r.compactionTimes == nil {
+		r.compactionTimes = map[keyspace]time.Time{}
+	}
+	maps.DeleteFunc(r.compactionTimes, func(_ keyspace, end time.Time) bool { return time.Since(end) > reclaimInterval })
+	if e.IsNearlyFull() {
+		e.RequestFlush() // The memtables may hold the tombstones, and no write will fill them.
+	}
+	sizes, isShort := e.sizes.Load().byKeyspace, e.isSpaceShort()
+	var spaces []keyspace
+	for space, size := range sizes {
+		end, isRecent := r.compactionTimes[space]
+		isUrgent := isShort && time.Since(end) > urgentReclaimInterval && size.estimateGarbageBytes(!isRecent) > size.byteCount/garbageDivisor
+		if isUrgent || !isRecent && size.hasManyTombstones() {
+			spaces = append(spaces, space)
+		}
+	}
+	// A compaction needs space for its output, so those that write least go first.
+	slices.SortFunc(spaces, func(first, second keyspace) int {
+		return cmp.Compare(sizes[first].estimateLiveBytes(), sizes[second].estimateLiveBytes())
+	})
+	var firstErr error
+	for _, space := range spaces {
+		disk := e.GetDiskSpace()
+		if e.lifetime.Err() != nil || disk.TotalBytes > 0 && sizes[space].estimateLiveBytes() > disk.FreeBytes*3/4 {
+			break
+		}
+		lower, upper := keyspaceRange{space, space}.encodeBounds()
+		if err := e.database.Compact(e.lifetime, lower, upper, false); err != nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("compact keyspace %d: %w", space, err))
+		}
+		r.compactionTimes[space] = time.Now()
+	}
+	return firstErr
+}

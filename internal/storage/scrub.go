@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/bits"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/base/pace"
+)
+
+// DefaultScrubInterval is the value of Options.ScrubInterval that a server uses by default.
+const DefaultScrubInterval = 7 * 24 * time.Hour
+
+// scrubber verifies each sstable once in every Options.ScrubInterval, at an offset that follows from the file's
+// number. The work is thus even, and a restart needs no stored position.
+type scrubber struct {
+	engine   *Engine
+	lastTime time.Time
+}
+
+// isScrubDue reports whether the file's turn comes after start and no later than end.
+func isScrubDue(fileNumber uint64, interval time.Duration, start, end time.Time) bool {
+	const goldenRatio = 0x9e3779b97f4a7c15 // It spreads consecutive numbers evenly.
+	offset, _ := bits.Mul64(fileNumber*goldenRatio, uint64(interval))
+	return end.Add(time.Duration(offset)).Truncate(interval).After(start.Add(time.Duration(offset)).Round(0))
+}
+
+func (s *scrubber) scrubDueFiles() error {
+	e, start := s.engine, s.lastTime
+	s.lastTime = time.Now()
+	levels, err := e.database.SSTables()
+	for _, files := range levels {
+		for _, file := range files {
+			if e.lifetime.Err() == nil && isScrubDue(uint64(file.BackingSSTNum), e.options.ScrubInterval, start, s.lastTime) {
+				err = cmp.Or(e.scrubFile(&file), err)
+			}
+		}
+	}
+	return err
+}
+
+func (e *Engine) scrubFile(info *pebble.SSTableInfo) error {
+	path := e.files.GetPath(info)
+	file, err := e.options.FileSystem.Open(path, vfs.RandomReadsOption)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A compaction has read and replaced it.
+	} else if err != nil {
+		return err
+	}
+	evictFromPageCache(file) // Otherwise the scrub could verify memory instead of the disk.
+	err = e.files.VerifyFile(&scrubbedFile{File: file, engine: e})
+	if e.lifetime.Err() == nil && (isCorruption(err) || errors.Is(err, syscall.EIO)) {
+		e.reportDamage(getKeyspaces(info), fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
+		return nil
+	}
+	return err
+}
+
+// scrubbedFile paces its reads, and leaves the page cache when it is closed.
+type scrubbedFile struct {
+	vfs.File
+	engine *Engine
+	// creditBytes may be read before the pacer is called again.
+	creditBytes int
+}
+
+func (f *scrubbedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.creditBytes < len(buffer) {
+		stepBytes := max(len(buffer), writeStepBytes)
+		if err := f.engine.options.Pacer.WaitForBytes(f.engine.lifetime, pace.PriorityScrub, stepBytes); err != nil {
+			return 0, err
+		}
+		f.creditBytes += stepBytes
+		_ = f.Prefetch(offset, int64(f.creditBytes)) // It is only a hint.
+	}
+	f.creditBytes -= len(buffer)
+	scrubbedBytesCounter.Add(float64(len(buffer)))
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f *scrubbedFile) Close() error {
+	evictFromPageCache(f.File)
+	return f.File.Close()
+}

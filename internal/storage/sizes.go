@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// keyspaceSize describes the sstables of one keyspace.
+type keyspaceSize struct {
+	byteCount, bottomLevelBytes int64
+	// entryCount includes tombstoneCount.
+	entryCount, tombstoneCount int64
+}
+
+// storedSizes is an immutable summary of the sstables.
+type storedSizes struct {
+	byKeyspace map[keyspace]keyspaceSize
+	totalBytes int64
+}
+
+func getKeyspaces(file *pebble.SSTableInfo) keyspaceRange {
+	return keyspaceRange{decodeKeyspace(file.Smallest.UserKey), decodeKeyspace(file.Largest.UserKey)}
+}
+
+// refreshSizes summarizes the sstables if they have changed. It does no I/O. The keyspaces that share a file
+// get equal parts of it.
+func (e *Engine) refreshSizes() error {
+	if e.areSizesCurrent.Swap(true) {
+		return nil
+	}
+	levels, err := e.database.SSTables()
+	if err != nil {
+		return err
+	}
+	sizes := &storedSizes{byKeyspace: map[keyspace]keyspaceSize{}}
+	for level, files := range levels {
+		for _, file := range files {
+			sizes.totalBytes += int64(file.Size)
+			if file.TableStats.NumEntries == 0 {
+				e.areSizesCurrent.Store(false) // Pebble is still loading the statistics.
+			}
+			spaces := getKeyspaces(&file)
+			shareCount := int64(spaces.last-spaces.first) + 1
+			for space := spaces.first; space <= spaces.last; space++ {
+				size := sizes.byKeyspace[space]
+				size.byteCount += int64(file.Size) / shareCount
+				if level == len(levels)-1 {
+					size.bottomLevelBytes += int64(file.Size) / shareCount
+				}
+				size.entryCount += int64(file.TableStats.NumEntries) / shareCount
+				size.tombstoneCount += int64(file.TableStats.NumDeletions) / shareCount
+				sizes.byKeyspace[space] = size
+			}
+		}
+	}
+	e.sizes.Store(sizes)
+	storedBytesGauge.Set(float64(sizes.totalBytes))
+	return nil
+}
+
+// EstimateGroupBytes returns the size of the sstables and memtables of the group id, or 0 if it does not exist.
+// It does no I/O, and its answer may be a second old.
+func (e *Engine) EstimateGroupBytes(id base.GroupID) int64 {
+	group := e.findGroup(id)
+	if group == nil {
+		return 0
+	}
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	return e.sizes.Load().byKeyspace[group.space].byteCount + group.active.getByteCount() + group.frozen.getByteCount()
+}

@@ -48,7 +48,8 @@ func runEtcd(t *trial, config workload.Config) (*workload.Report, error) {
 	var servers processSet
 	defer servers.killAll()
 	client := &etcdClient{ctx: t.ctx}
-	if client.url, err = startEtcd(t, &servers, ports.FirstPort); err != nil {
+	client.url, err = startEtcd(t, &servers, ports.FirstPort)
+	if err != nil {
 		return nil, err
 	}
 	for index := range client.connections {

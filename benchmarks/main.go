@@ -84,7 +84,8 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !pattern.MatchString(s.name) }); len(scenarios) == 0 {
+	scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !pattern.MatchString(s.name) })
+	if len(scenarios) == 0 {
 		return fmt.Errorf("no scenario matches %q; run without arguments to list them", pattern)
 	}
 	directory, err := os.MkdirTemp("", "stillpoint-benchmarks-")
@@ -143,7 +144,8 @@ func printResults(results []result) {
 		for _, name := range current.names {
 			values := slices.Sorted(slices.Values(current.values[name]))
 			median := formatNumber(values[len(values)/2])
-			if figures = append(figures, name+"="+median); !*isBrief {
+			figures = append(figures, name+"="+median)
+			if !*isBrief {
 				fmt.Printf("| %s | %s | %s | %s to %s |\n", current.title, name, median, formatNumber(values[0]), formatNumber(values[len(values)-1]))
 			}
 		}

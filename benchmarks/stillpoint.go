@@ -28,7 +28,8 @@ type system struct {
 
 // withStillpoint calls run with a new cluster. All clusters of a trial share one repository.
 func (t *trial) withStillpoint(options devcluster.Options, clientOptions clusterclient.Options, run func(system) error) (err error) {
-	if options.Directory, err = os.MkdirTemp(t.directory, "cluster-"); err != nil {
+	options.Directory, err = os.MkdirTemp(t.directory, "cluster-")
+	if err != nil {
 		return err
 	}
 	options.Binary, options.Repository = t.binary, cmp.Or(options.Repository, filepath.Join(t.directory, "repository"))

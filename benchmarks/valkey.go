@@ -30,7 +30,8 @@ func newValkeyPeer(primaryCount int, clientOptions clusterclient.Options) peer {
 		var servers processSet
 		defer servers.killAll()
 		options := clientOptions
-		if options.Addresses, err = startValkey(t, &servers, ports.FirstPort, 3*primaryCount); err != nil {
+		options.Addresses, err = startValkey(t, &servers, ports.FirstPort, 3*primaryCount)
+		if err != nil {
 			return nil, err
 		}
 		options.ConfirmCommand = resp.AppendCommand(nil, "WAITAOF", "1", "1", "0")

@@ -64,6 +64,8 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags.IntVar(&config.SnapshotCount, "snapshots", 0, "number of snapshots")
 	flags.DurationVar(&config.SnapshotInterval, "snapshot-interval", config.SnapshotInterval, "time from the outcome of a snapshot to the next request")
 	flags.BoolVar(&options.skipsCheck, "no-check", false, "do not read and check the snapshots")
+	flags.IntVar(&config.RecoveryPointLimit, "check-points", 0, "check at most this `number` of the run's recovery points, evenly spaced (default: all, if snapshots are checked)")
+	flags.DurationVar(&config.ClockTolerance, "clock-tolerance", config.ClockTolerance, "how far the cut time of a recovery point may differ from this machine's clock")
 	flags.DurationVar(&config.SeriesInterval, "series-interval", 0, "add write latency over time to the JSON report, at this resolution")
 	flags.StringVar(&options.reportPath, "report-file", "", "also write the JSON report to this `file`")
 	flags.IntVar(&config.KeyCount, "keys", config.KeyCount, "number of keys, over all instances")
@@ -82,6 +84,7 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags.Float64Var(&config.MerchantFraction, "merchant-fraction", config.MerchantFraction, "ledger: share of transfers that involve one merchant account")
 	flags.BoolVar(&config.ShouldSplitTransfers, "split-transfers", false, "ledger, payment: send debit and credit as two writes, to show the check failing")
 	command.MarkFlagsMutuallyExclusive("address", "cluster")
+	command.MarkFlagsMutuallyExclusive("no-check", "check-points")
 	payment := &config.Payment
 	flags.Float64Var(&payment.HotFraction, "hot-fraction", payment.HotFraction, "payment: share of transfers that involve the hot account")
 	flags.Float64Var(&payment.HotRate, "hot-rate", payment.HotRate, "payment: most transfers per second that involve the hot account, except with --peak")
@@ -123,6 +126,9 @@ func (o *benchOptions) complete(command *cobra.Command) error {
 		if !command.Flags().Changed("accounts") {
 			o.config.AccountCount = defaults.AccountCount
 		}
+	}
+	if !command.Flags().Changed("check-points") && o.config.SnapshotCount > 0 {
+		o.config.RecoveryPointLimit = workload.AllRecoveryPoints
 	}
 	if o.client.ConnectionsPerNode < 0 {
 		return newUsageError("--connections is %d, expected a positive number", o.client.ConnectionsPerNode)
@@ -181,8 +187,10 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 	}
 	options.client.TLS, options.client.User, options.client.Password = loaded.tls, loaded.user, loaded.password
 	var adminClient *admin.Client
-	if options.config.SnapshotCount > 0 || len(options.client.Addresses) == 0 || options.admin.clusterID != "" {
-		if adminClient, err = options.admin.newClient(); err != nil {
+	usesBackup := options.config.SnapshotCount > 0 || options.config.RecoveryPointLimit > 0
+	if usesBackup || len(options.client.Addresses) == 0 || options.admin.clusterID != "" {
+		adminClient, err = options.admin.newClient()
+		if err != nil {
 			return err
 		}
 		defer adminClient.Close()
@@ -209,7 +217,7 @@ func runBench(command *cobra.Command, options *benchOptions) error {
 		}
 		return errors.Join(printResult(command, report, report.Print), options.writeReport(report), report.Err())
 	}
-	if options.config.SnapshotCount == 0 || options.skipsCheck {
+	if !usesBackup || options.skipsCheck {
 		return run(nil)
 	}
 	return options.repository.withRepository(command, run)

@@ -19,16 +19,18 @@ import (
 )
 
 const (
-	demoNodeCount          = 5
-	demoShardCount         = 30
-	demoRestoreNodeCount   = 3
-	demoRestoreShardCount  = 8
-	demoSnapshotCount      = 5
-	demoKillAfterSnapshot  = 3
-	demoKillDelay          = 200 * time.Millisecond
-	demoTransfersPerSecond = 2000
-	demoAccountCount       = 1000
-	demoTimeout            = 3 * time.Minute
+	demoNodeCount         = 5
+	demoShardCount        = 30
+	demoRestoreNodeCount  = 3
+	demoRestoreShardCount = 8
+	demoSnapshotCount     = 5
+	demoKillAfterSnapshot = 3
+	demoMaxAttemptCount   = 100
+	demoKillDelay         = 200 * time.Millisecond
+	demoMaxTransferRate   = 2000
+	demoMinTransferRate   = 20
+	demoAccountCount      = 1000
+	demoTimeout           = 10 * time.Minute
 )
 
 func init() { registerCommand("", newDemoCommand) }
@@ -63,10 +65,12 @@ size, and audit that. All processes and files are removed at the end.`,
 		Example: "  stillpoint demo",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			d := demo{display: newProgress(command)}
-			if d.binary, err = os.Executable(); err != nil {
+			d.binary, err = os.Executable()
+			if err != nil {
 				return err
 			}
-			if d.directory, err = os.MkdirTemp("", "stillpoint-demo-"); err != nil {
+			d.directory, err = os.MkdirTemp("", "stillpoint-demo-")
+			if err != nil {
 				return err
 			}
 			defer func() { err = errors.Join(err, os.RemoveAll(d.directory)) }()
@@ -107,20 +111,32 @@ func (d *demo) withCluster(ctx context.Context, name string, nodeCount, shardCou
 func (d *demo) runPayments(ctx context.Context) error {
 	return d.withCluster(ctx, "first", demoNodeCount, demoShardCount, func(cluster *devcluster.Cluster, clients devcluster.Clients) (err error) {
 		config := workload.NewConfig()
-		config.Workload, config.Rate, config.AccountCount, config.ChainCount = workload.WorkloadLedger, demoTransfersPerSecond, demoAccountCount, 0
+		config.Workload, config.RecoveryPointLimit, config.AccountCount, config.ChainCount = workload.WorkloadLedger, workload.AllRecoveryPoints, demoAccountCount, 0
 		config.Warmup, config.QuietDuration, config.SnapshotCount, config.Timeout = time.Second, 3*time.Second, demoSnapshotCount, 30*time.Second
 		d.result.ExpectedTotal = demoAccountCount * config.OpeningBalance
 
 		target := workload.NewTarget(clients.Data, clients.Admin, clients.Repository)
 		target.ReadServerCPU = nil // a node is killed
+		config.Rate, err = measureDemoRate(ctx, config, target)
+		if err != nil {
+			return err
+		}
 		takeSnapshot, snapshotCount := target.TakeSnapshot, 0
 		target.TakeSnapshot = func(ctx context.Context) (workload.Snapshot, error) {
 			snapshot, err := takeSnapshot(ctx)
+			// On a busy machine, a server can be off the processor during every attempt of one request.
+			for err == nil && !snapshot.IsComplete && len(snapshot.Attempts) < demoMaxAttemptCount {
+				aborted := snapshot.Attempts
+				d.display.Printf("%d attempts were aborted; requesting the snapshot again", len(aborted))
+				snapshot, err = takeSnapshot(ctx)
+				snapshot.Attempts = append(aborted, snapshot.Attempts...)
+			}
 			if err != nil || !snapshot.IsComplete {
 				return snapshot, err
 			}
 			d.display.Printf("Snapshot %s is COMPLETE; writes were held for at most %.1f ms", snapshot.ID, snapshot.MaxHoldMillis)
-			if snapshotCount++; snapshotCount == demoKillAfterSnapshot {
+			snapshotCount++
+			if snapshotCount == demoKillAfterSnapshot {
 				d.result.KilledNode = snapshot.Attempts[len(snapshot.Attempts)-1].Coordinator
 				coordinator := cluster.FindNode(d.result.KilledNode)
 				time.AfterFunc(demoKillDelay, func() {
@@ -130,12 +146,27 @@ func (d *demo) runPayments(ctx context.Context) error {
 			}
 			return snapshot, nil
 		}
-		d.display.Printf("Sending %d transfers/s between %d accounts that hold %d in total", demoTransfersPerSecond, demoAccountCount, d.result.ExpectedTotal)
-		if d.result.Load, err = workload.Run(ctx, config, workload.Instance{}, target, d.display.Update); err != nil {
+		d.display.Printf("Sending %.0f transfers/s between %d accounts that hold %d in total", config.Rate, demoAccountCount, d.result.ExpectedTotal)
+		d.result.Load, err = workload.Run(ctx, config, workload.Instance{}, target, d.display.Update)
+		if err != nil {
 			return err
 		}
 		return d.result.Load.Err()
 	})
+}
+
+// measureDemoRate returns a third of the rate that this machine sustains now, within the demo's limits.
+func measureDemoRate(ctx context.Context, config workload.Config, target workload.Target) (float64, error) {
+	config.Rate, config.Concurrency, config.AccountCount = 0, 32, 100
+	config.Warmup, config.QuietDuration, config.SnapshotCount, config.RecoveryPointLimit = 0, time.Second, 0, 0
+	report, err := workload.Run(ctx, config, workload.Instance{}, target, func(string, ...any) {})
+	if err != nil {
+		return 0, err
+	}
+	if report.ViolationCount > 0 {
+		return 0, report.Err()
+	}
+	return min(max(report.WritesPerSecond/3, demoMinTransferRate), demoMaxTransferRate), nil
 }
 
 func (d *demo) restoreAndAudit(ctx context.Context) error {
@@ -153,6 +184,9 @@ func (d *demo) restoreAndAudit(ctx context.Context) error {
 			return err
 		}
 		result.RestoredKeyCount, err = workload.CompareWithCluster(ctx, clients.Data, scan, func(key, value []byte) {
+			if !strings.Contains(string(key), result.Load.RunID) {
+				return
+			}
 			if strings.HasPrefix(string(key), workload.JournalPrefix) {
 				result.TransferCount++
 			} else if balance, isInteger := base.ParseInteger(value); isInteger {
@@ -173,7 +207,7 @@ func (r demoResult) print(output io.Writer) {
 	printLine("Transfer p99\t%v ms without snapshots, %v ms around the barriers", load.Writes.Quiet.P99, load.Writes.Barrier.P99)
 	printLine("Slowest transfer\t%v ms, in a run that killed node %d", load.Writes.All.Max, r.KilledNode)
 	printLine("Snapshots\t%d COMPLETE in %d attempts; longest hold %.1f ms", load.CompleteCount, load.AttemptCount, load.MaxHoldMillis)
-	printLine("Checks\t%d snapshots and the live cluster, %d violations", load.CheckedCount, load.ViolationCount)
+	printLine("Checks\t%d snapshots, %d recovery points and the live cluster, %d violations", load.CheckedCount, load.CheckedPointCount, load.ViolationCount)
 	printLine("Restore\t%d keys into %d nodes and %d shards in %.1f s, all equal to the snapshot", r.RestoredKeyCount, demoRestoreNodeCount, demoRestoreShardCount, r.RestoreSeconds)
 	printLine("Audited total\t%d after %d transfers, expected %d", r.AuditedTotal, r.TransferCount, r.ExpectedTotal)
 }

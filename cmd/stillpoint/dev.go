@@ -57,7 +57,8 @@ command line. A node that dies is not restarted. An existing DIR is reopened wit
 }
 
 func runDev(command *cobra.Command, options devcluster.Options) (err error) {
-	if options.Binary, err = os.Executable(); err != nil {
+	options.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	ctx := command.Context()
@@ -81,7 +82,8 @@ func runDev(command *cobra.Command, options devcluster.Options) (err error) {
 	}
 	for _, node := range cluster.Nodes() {
 		go func() {
-			if <-node.Exited(); node.HasCrashed() {
+			<-node.Exited()
+			if node.HasCrashed() {
 				slog.Warn("a node exited and is not restarted", "node", node.ID(), "log", node.LogPath)
 			}
 		}()

@@ -37,7 +37,8 @@ func (f *credentialFlags) loadCredentials() (credentials, error) {
 	result := credentials{user: f.user}
 	var err error
 	if f.caFile != "" {
-		if result.tls, err = auth.NewClientConfig(f.caFile); err != nil {
+		result.tls, err = auth.NewClientConfig(f.caFile)
+		if err != nil {
 			return credentials{}, err
 		}
 	}
@@ -47,7 +48,8 @@ func (f *credentialFlags) loadCredentials() (credentials, error) {
 		}
 		return result, nil
 	}
-	if result.password, err = loadPassword(f.passwordFile, passwordVariable); err == nil && result.password == "" {
+	result.password, err = loadPassword(f.passwordFile, passwordVariable)
+	if err == nil && result.password == "" {
 		err = newUsageError("--user needs --password-file or %s", passwordVariable)
 	}
 	return result, err

@@ -66,7 +66,8 @@ func (s *Server) requireRole(role auth.Role, next http.Handler) http.Handler {
 		user := s.options.Security.Users.GetInitialUser()
 		if name, password, hasCredentials := request.BasicAuth(); user == nil && hasCredentials {
 			var err error
-			if user, err = s.options.Security.Users.Authenticate(request.Context(), name, password); err != nil {
+			user, err = s.options.Security.Users.Authenticate(request.Context(), name, password)
+			if err != nil {
 				// The name is not logged, because it may be a password typed into the wrong field.
 				logRefusal(request, "", "credentials")
 			}

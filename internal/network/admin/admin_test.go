@@ -250,7 +250,8 @@ func TestRolesAreEnforcedAndAudited(t *testing.T) {
 				request.SetBasicAuth(user, testPassword)
 			}
 			recorder := httptest.NewRecorder()
-			if node.http.Handler.ServeHTTP(recorder, request); recorder.Code != expectedStatuses[index] {
+			node.http.Handler.ServeHTTP(recorder, request)
+			if recorder.Code != expectedStatuses[index] {
 				t.Errorf("%s as %q: status = %d, expected %d", path, user, recorder.Code, expectedStatuses[index])
 			}
 		}

@@ -78,12 +78,14 @@ func (r Route[Request, Response]) Call(ctx context.Context, client *Client, requ
 	}
 	target := r.Path
 	if r.Method == http.MethodGet {
-		if target, err = appendQuery(target, body); err != nil {
+		target, err = appendQuery(target, body)
+		if err != nil {
 			return response, err
 		}
 		body = nil
 	}
-	if body, err = client.call(ctx, r.Method, target, body, r.isRepeatable()); err != nil {
+	body, err = client.call(ctx, r.Method, target, body, r.isRepeatable())
+	if err != nil {
 		return response, err
 	}
 	if err := json.Unmarshal(body, &response); err != nil {

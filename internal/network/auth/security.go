@@ -71,7 +71,8 @@ func Open(ctx context.Context, options Options, listenAddresses ...string) (Secu
 	if hasTLS {
 		paths := []string{options.CAFile, options.CertificateFile, options.KeyFile}
 		version := describeFiles(paths)
-		if security.Certificates, err = LoadCertificates(options.CAFile, options.CertificateFile, options.KeyFile); err != nil {
+		security.Certificates, err = LoadCertificates(options.CAFile, options.CertificateFile, options.KeyFile)
+		if err != nil {
 			return Security{}, err
 		}
 		publishExpiry := func() { certificateExpiry.Set(float64(security.Certificates.GetExpiryTime().Unix())) }
@@ -84,7 +85,8 @@ func Open(ctx context.Context, options Options, listenAddresses ...string) (Secu
 	if options.UsersFile != "" {
 		paths := []string{options.UsersFile}
 		version := describeFiles(paths)
-		if security.Users, err = LoadUsers(options.UsersFile); err != nil {
+		security.Users, err = LoadUsers(options.UsersFile)
+		if err != nil {
 			return Security{}, err
 		}
 		go watchFiles(ctx, paths, version, security.Users.Reload)

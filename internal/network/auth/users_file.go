@@ -116,7 +116,8 @@ func parseAccount(line string) (Account, error) {
 		return Account{}, errors.New("the user name must be 1 to 64 letters, digits or characters of _.@-")
 	}
 	var err error
-	if account.Roles, err = ParseRoles(strings.Split(fields[1], ",")); err != nil {
+	account.Roles, err = ParseRoles(strings.Split(fields[1], ","))
+	if err != nil {
 		return Account{}, errors.New("the second field must list roles out of read, write, snapshot and admin")
 	}
 	if _, err := bcrypt.Cost([]byte(account.PasswordHash)); err != nil || len(account.PasswordHash) != 60 {

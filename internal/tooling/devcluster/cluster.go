@@ -86,10 +86,12 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
-	if c.options.Binary, err = filepath.Abs(c.options.Binary); err != nil {
+	c.options.Binary, err = filepath.Abs(c.options.Binary)
+	if err != nil {
 		return err
 	}
-	if c.Directory, err = filepath.Abs(c.options.Directory); err != nil {
+	c.Directory, err = filepath.Abs(c.options.Directory)
+	if err != nil {
 		return err
 	}
 	stored, err := c.prepareLayout()

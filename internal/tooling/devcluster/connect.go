@@ -21,10 +21,12 @@ func (c *Cluster) Connect(ctx context.Context, options clusterclient.Options) (c
 	if err != nil {
 		return clients, err
 	}
-	if clients.Repository, err = repository.Open(ctx, c.Repository, repositoryOptions); err != nil {
+	clients.Repository, err = repository.Open(ctx, c.Repository, repositoryOptions)
+	if err != nil {
 		return clients, err
 	}
-	if clients.Admin, err = c.NewAdminClient(); err == nil {
+	clients.Admin, err = c.NewAdminClient()
+	if err == nil {
 		options.Addresses, options.TLS, options.User, options.Password = c.ListClientAddresses(), c.Credentials.TLS, c.Credentials.User, c.Credentials.Password
 		clients.Data, err = clusterclient.Connect(ctx, options)
 	}

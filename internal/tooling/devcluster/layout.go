@@ -59,7 +59,8 @@ func (c *Cluster) prepareLayout() (result layout, err error) {
 	options := &c.options
 	path := filepath.Join(c.Directory, layoutFileName)
 	if options.Repository != "" && !strings.Contains(options.Repository, "://") {
-		if options.Repository, err = filepath.Abs(options.Repository); err != nil {
+		options.Repository, err = filepath.Abs(options.Repository)
+		if err != nil {
 			return result, err
 		}
 	}
@@ -89,7 +90,8 @@ func (c *Cluster) prepareLayout() (result layout, err error) {
 			options.ReplicaCount = 1
 		}
 	}
-	if options.BasePort, err = c.reservePorts(options.BasePort, options.NodeCount*portsPerNode); err != nil {
+	options.BasePort, err = c.reservePorts(options.BasePort, options.NodeCount*portsPerNode)
+	if err != nil {
 		return result, err
 	}
 	c.Repository = cmp.Or(options.Repository, defaultRepository)

@@ -42,7 +42,8 @@ func (c *Cluster) createSecrets() error {
 		return err
 	}
 	var err error
-	if credentials.TLS, err = auth.NewClientConfig(files.CAFile); err != nil {
+	credentials.TLS, err = auth.NewClientConfig(files.CAFile)
+	if err != nil {
 		return err
 	}
 	c.Credentials = credentials

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,8 @@ type Check struct {
 	ExpiredCount int `json:"expired_count,omitempty"`
 	// IntervalMillis is how narrowly the history bounds the instant of a snapshot.
 	IntervalMillis float64 `json:"interval_ms,omitempty"`
+	// earliestInstant is the start of that interval, in one instance's check.
+	earliestInstant time.Duration
 }
 
 func (c *Check) merge(other Check) {
@@ -62,6 +65,7 @@ func (r *runner) checkObservation(observation Observation, snapshot history.Snap
 	snapshot.IsExpiring = func(sequence history.Sequence) bool { return r.isTransfer(sequence) && r.ledger.isExpiring(sequence) }
 	interval, checkResult := history.CheckSnapshot(r.log, snapshot)
 	check := Check{CheckResult: observation.CheckResult, WriteCount: len(observation.Writes), IntervalMillis: toMillis(max(interval.End-interval.Start, 0))}
+	check.earliestInstant = interval.Start
 	check.Merge(checkResult)
 	var ledgerResult history.CheckResult
 	switch r.config.Workload {

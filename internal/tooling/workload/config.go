@@ -60,6 +60,10 @@ type Config struct {
 	SnapshotCount int           `json:"snapshot_count"`
 	// SnapshotInterval is the time from one snapshot's outcome to the next request.
 	SnapshotInterval time.Duration `json:"snapshot_interval_ns"`
+	// RecoveryPointLimit is the most recovery points that are checked. Their cut times must be right
+	// to within ClockTolerance, by the clock of instance 0.
+	RecoveryPointLimit int           `json:"recovery_point_limit"`
+	ClockTolerance     time.Duration `json:"clock_tolerance_ns"`
 	// SeriesInterval is the resolution of Report.Series. Zero omits the series.
 	SeriesInterval time.Duration `json:"series_interval_ns"`
 
@@ -92,7 +96,7 @@ type Config struct {
 // NewConfig returns the default configuration.
 func NewConfig() Config {
 	return Config{
-		Workload: WorkloadSet, Rate: 10_000, Concurrency: 4096, Timeout: 10 * time.Second,
+		Workload: WorkloadSet, Rate: 10_000, Concurrency: 4096, Timeout: 10 * time.Second, ClockTolerance: 250 * time.Millisecond,
 		Warmup: 2 * time.Second, QuietDuration: 10 * time.Second, SnapshotInterval: 1200 * time.Millisecond,
 		KeyPrefix: "bench:", KeyCount: 1_000_000, Distribution: DistributionZipfian, ZipfExponent: 0.99,
 		ValueSizes: ValueSizes{{Bytes: 200, Weight: 1}}, ReadCommand: ReadGet, ChainCount: 1,
@@ -119,6 +123,7 @@ func (c Config) Validate() error {
 	require(c.Rate >= 0 && c.Concurrency > 0, "rate %v and concurrency %d must be positive", c.Rate, c.Concurrency)
 	require(c.QuietDuration > 0 && c.Timeout > 0, "duration %v and timeout %v must be positive", c.QuietDuration, c.Timeout)
 	require(min(c.Warmup, c.SnapshotInterval, c.BatchInterval) >= 0 && c.SnapshotCount >= 0, "warm-up, intervals and snapshot count must not be negative")
+	require(c.RecoveryPointLimit >= 0 && c.ClockTolerance >= 0, "recovery point limit %d and clock tolerance %v must not be negative", c.RecoveryPointLimit, c.ClockTolerance)
 	require(c.SeriesInterval == 0 || c.SeriesInterval >= time.Millisecond, "series interval %v is less than 1 ms", c.SeriesInterval)
 	require(c.KeyCount >= c.InstanceCount && c.KeyCount <= maxKeyCount, "key count %d is not between the instance count and %d", c.KeyCount, maxKeyCount)
 	require(c.KeyPrefix != "" && !strings.ContainsAny(c.KeyPrefix, "{}"), "key prefix %q must not be empty or contain braces", c.KeyPrefix)
@@ -207,6 +212,10 @@ type Target struct {
 	TakeSnapshot func(context.Context) (Snapshot, error)
 	// OpenSnapshot returns a reader of a COMPLETE snapshot. If it is nil, snapshots are not checked.
 	OpenSnapshot func(ctx context.Context, id string) (ScanFunc, error)
+	// ListRecoveryPoints returns the points in a period, oldest first, for OpenSnapshot. It may be nil.
+	ListRecoveryPoints func(ctx context.Context, from, to time.Time) ([]RecoveryPoint, error)
+	// ReadCoveredTime returns the time up to which the repository has all writes, or zero. It may be nil.
+	ReadCoveredTime func(context.Context) (time.Time, error)
 }
 
 // ScanFunc visits the keys in the slots [start, end) of a snapshot. It is safe for concurrent use.

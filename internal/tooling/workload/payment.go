@@ -45,6 +45,7 @@ func NewPaymentConfig(transferRate float64) Config {
 	config := NewConfig()
 	config.Workload, config.Rate, config.ReadFraction = WorkloadPayment, transferRate, 0.5
 	config.AccountCount = max(100_000, int(4*transferRate))
+	config.RecoveryPointLimit = AllRecoveryPoints
 	return config
 }
 

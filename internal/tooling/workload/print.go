@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Print writes the report as text. The columns of its table are separated by tabs.
@@ -29,6 +30,7 @@ func (r *Report) Print(output io.Writer) {
 		printRow(name+", barrier window", windows.Barrier)
 		printRow(name+", export window", windows.Export)
 		printRow(name+", between snapshots", windows.Between)
+		printRow(name+", recovery point window", windows.RecoveryPoint)
 	}
 	printWindows("writes", r.Writes)
 	printWindows("reads", r.Reads)
@@ -39,6 +41,15 @@ func (r *Report) Print(output io.Writer) {
 	if len(r.Snapshots) > 0 {
 		printLine("snapshots: %d of %d COMPLETE, %d at the first attempt, %d attempts, %d checked", r.CompleteCount, len(r.Snapshots), r.FirstAttemptCount, r.AttemptCount, r.CheckedCount)
 		printLine("longest hold of each snapshot: median %.2f ms, maximum %.2f ms", r.MedianHoldMillis, r.MaxHoldMillis)
+		var durations []float64
+		for _, snapshot := range r.Snapshots {
+			durations = append(durations, snapshot.DurationSeconds)
+		}
+		slices.Sort(durations)
+		printLine("request to outcome: median %.2f s, maximum %.2f s", durations[len(durations)/2], slices.Max(durations))
+	}
+	if len(r.RecoveryPoints) > 0 {
+		printLine("recovery points: %d, %d checked; the repository lagged by %.1f s at p99", len(r.RecoveryPoints), r.CheckedPointCount, r.BackupLag.P99/1000)
 	}
 	for _, snapshot := range r.Snapshots {
 		for _, reason := range snapshot.FailureReasons {

@@ -13,7 +13,9 @@ import (
 // Report is the result of a run, merged over all instances. Times in seconds count from the end
 // of the warm-up.
 type Report struct {
-	Config  Config  `json:"config"`
+	Config Config `json:"config"`
+	// RunID is part of the names of the run's accounts and journal entries.
+	RunID   string  `json:"run_id"`
 	Seconds float64 `json:"seconds"`
 	Counts
 	// ServerCPUSeconds and WritesPerServerCPUSecond are 0 if a server restarted or did not answer.
@@ -33,6 +35,11 @@ type Report struct {
 	MaxHoldMillis     float64          `json:"max_hold_ms"`
 	Snapshots         []SnapshotReport `json:"snapshots"`
 	LiveLedger        *Check           `json:"live_ledger,omitempty"`
+
+	RecoveryPoints    []RecoveryPointReport `json:"recovery_points,omitempty"`
+	CheckedPointCount int                   `json:"checked_recovery_point_count"`
+	// BackupLag is the age of the newest writes that the repository had, sampled over the run.
+	BackupLag Latency `json:"backup_lag"`
 	// CheckSeconds is the time that the checks took after the load.
 	CheckSeconds float64 `json:"check_seconds"`
 	// CheckResult holds all violations: of reads, of snapshots and of the live ledger.
@@ -83,12 +90,14 @@ func (c *Counts) add(other Counts) {
 
 // SnapshotReport describes one snapshot request.
 type SnapshotReport struct {
-	ID                string    `json:"id"`
-	IsComplete        bool      `json:"is_complete"`
-	AttemptCount      int       `json:"attempt_count"`
-	FailureReasons    []string  `json:"failure_reasons,omitempty"`
-	MaxHoldMillis     float64   `json:"max_hold_ms"`
-	UploadedBytes     int64     `json:"uploaded_bytes"`
+	ID             string   `json:"id"`
+	IsComplete     bool     `json:"is_complete"`
+	AttemptCount   int      `json:"attempt_count"`
+	FailureReasons []string `json:"failure_reasons,omitempty"`
+	MaxHoldMillis  float64  `json:"max_hold_ms"`
+	UploadedBytes  int64    `json:"uploaded_bytes"`
+	// DurationSeconds is the time from the request to its outcome.
+	DurationSeconds   float64   `json:"duration_seconds"`
 	BarrierSeconds    []float64 `json:"barrier_seconds"`
 	CutSeconds        float64   `json:"cut_seconds,omitempty"`
 	CompletionSeconds float64   `json:"completion_seconds,omitempty"`
@@ -119,6 +128,7 @@ type instanceReport struct {
 	Counts      Counts
 	Histograms  [][]byte // by window index
 	Checks      []Check  // by snapshot
+	PointChecks []Check  // by recovery point
 	LiveLedger  Check
 	CheckResult history.CheckResult
 }
@@ -129,23 +139,34 @@ func (r *runner) buildReport(measured timeline) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	measured.points, err = r.listRecoveryPoints(measured)
+	if err != nil {
+		return nil, err
+	}
 	local := instanceReport{Counts: r.countOperations(measured), Checks: make([]Check, len(measured.snapshots)), CheckResult: r.checkResult}
-	if local.Histograms, err = r.encodeHistograms(measured, times); err != nil {
+	local.Histograms, err = r.encodeHistograms(measured, times)
+	if err != nil {
 		return nil, err
 	}
 	checkStart := r.getTime()
 	if r.ledger != nil {
-		if local.LiveLedger, err = r.checkLiveLedger(); err != nil {
+		local.LiveLedger, err = r.checkLiveLedger()
+		if err != nil {
 			return nil, err
 		}
 	}
 	for index, record := range measured.snapshots {
 		if record.IsComplete && r.target.OpenSnapshot != nil {
 			r.reportProgress("checking snapshot %d of %d", index+1, len(measured.snapshots))
-			if local.Checks[index], err = r.checkSnapshot(record); err != nil {
+			local.Checks[index], err = r.checkSnapshot(record)
+			if err != nil {
 				return nil, err
 			}
 		}
+	}
+	local.PointChecks, err = r.checkRecoveryPoints(measured.points)
+	if err != nil {
+		return nil, err
 	}
 	r.group.isFinishing.Store(true)
 	instances, err := gather(r.group, local)
@@ -155,12 +176,15 @@ func (r *runner) buildReport(measured timeline) (*Report, error) {
 	report := Report{Config: r.config, Seconds: (measured.end - measured.start).Seconds(), ServerCPUSeconds: measured.serverCPUSeconds}
 	report.CheckSeconds = toMillis(r.getTime()-checkStart) / 1000
 	if r.group.isHub() {
+		report.RunID, report.BackupLag = fmt.Sprintf("%08x", r.runID), measured.backupLag
+		report.mergeRecoveryPoints(measured.points, measured.start, instances)
 		r.mergeSnapshots(&report, measured, times, instances)
 		if err := report.mergeInstances(instances); err != nil {
 			return nil, err
 		}
 	}
-	if report, err = broadcast(r.group, report); err != nil {
+	report, err = broadcast(r.group, report)
+	if err != nil {
 		return nil, err
 	}
 	report.local = &LocalRecord{r.log, r.keyspace, r.group.start, measured.start}
@@ -195,6 +219,10 @@ func (r *runner) countOperations(measured timeline) Counts {
 func (r *runner) encodeHistograms(measured timeline, times []snapshotTimes) (encoded [][]byte, err error) {
 	histograms := make([]Histogram, firstSeriesIndex)
 	barriers, exports := listWindowSpans(times)
+	var points spans
+	for _, point := range measured.points {
+		points.add(point.Cut-barrierWindowRadius, point.Cut+barrierWindowRadius)
+	}
 	for _, operation := range r.log.All() {
 		instant := operation.IntendedTime
 		if operation.Class > ClassRead || instant < measured.start || instant >= measured.end {
@@ -207,11 +235,12 @@ func (r *runner) encodeHistograms(measured timeline, times []snapshotTimes) (enc
 		}
 		isInBarrier, isInExport := barriers.contains(instant), exports.contains(instant)
 		for window, isInWindow := range [windowCount]bool{
-			windowQuiet:   instant < measured.quietEnd,
-			windowBarrier: isInBarrier,
-			windowExport:  isInExport,
-			windowBetween: instant >= measured.quietEnd && !isInBarrier && !isInExport,
-			windowAll:     true,
+			windowQuiet:         instant < measured.quietEnd,
+			windowBarrier:       isInBarrier,
+			windowExport:        isInExport,
+			windowBetween:       instant >= measured.quietEnd && !isInBarrier && !isInExport,
+			windowRecoveryPoint: points.contains(instant),
+			windowAll:           true,
 		} {
 			if isInWindow {
 				windows[window].Record(operation)
@@ -227,7 +256,8 @@ func (r *runner) encodeHistograms(measured timeline, times []snapshotTimes) (enc
 	}
 	encoded = make([][]byte, len(histograms))
 	for index := range histograms {
-		if encoded[index], err = histograms[index].encode(); err != nil {
+		encoded[index], err = histograms[index].encode()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -261,7 +291,7 @@ func (r *Report) mergeInstances(instances []instanceReport) error {
 		latencies[index] = merged.Summarize()
 	}
 	newWindows := func(latencies []Latency) Windows {
-		return Windows{latencies[windowQuiet], latencies[windowBarrier], latencies[windowExport], latencies[windowBetween], latencies[windowAll]}
+		return Windows{latencies[windowQuiet], latencies[windowBarrier], latencies[windowExport], latencies[windowBetween], latencies[windowRecoveryPoint], latencies[windowAll]}
 	}
 	r.Writes, r.Reads, r.SendLag = newWindows(latencies), newWindows(latencies[windowCount:]), latencies[sendLagIndex]
 	for index, latency := range latencies[firstSeriesIndex:] {
@@ -276,7 +306,7 @@ func (r *runner) mergeSnapshots(report *Report, measured timeline, times []snaps
 	for index, record := range measured.snapshots {
 		snapshot := SnapshotReport{
 			ID: record.ID, IsComplete: record.IsComplete, AttemptCount: len(record.Attempts),
-			MaxHoldMillis: record.MaxHoldMillis, UploadedBytes: record.UploadedBytes,
+			MaxHoldMillis: record.MaxHoldMillis, UploadedBytes: record.UploadedBytes, DurationSeconds: toMillis(record.responseTime-record.requestTime) / 1000,
 		}
 		for _, attempt := range record.Attempts {
 			if attempt.FailureReason != "" {
@@ -301,7 +331,8 @@ func (r *runner) mergeSnapshots(report *Report, measured timeline, times []snaps
 		}
 		report.Snapshots = append(report.Snapshots, snapshot)
 	}
-	if report.CompleteCount = len(holds); len(holds) > 0 {
+	report.CompleteCount = len(holds)
+	if len(holds) > 0 {
 		slices.Sort(holds)
 		report.MedianHoldMillis, report.MaxHoldMillis = holds[len(holds)/2], holds[len(holds)-1]
 	}

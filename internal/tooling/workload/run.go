@@ -52,6 +52,8 @@ type runner struct {
 type timeline struct {
 	start, quietEnd, end time.Duration
 	snapshots            []snapshotRecord
+	points               []pointRecord
+	backupLag            Latency // on the hub
 	readKeyCount         int64
 	serverCPUSeconds     float64 // on the hub
 }
@@ -80,7 +82,8 @@ func Run(ctx context.Context, config Config, instance Instance, target Target, r
 }
 
 func (r *runner) run(instance Instance) (report *Report, err error) {
-	if r.group, err = joinGroup(r.ctx, r.cancel, instance, r.config.InstanceCount); err != nil {
+	r.group, err = joinGroup(r.ctx, r.cancel, instance, r.config.InstanceCount)
+	if err != nil {
 		return nil, err
 	}
 	if err := r.agreeOnRun(); err != nil {
@@ -159,15 +162,20 @@ func (r *runner) measure() (measured timeline, err error) {
 	measured.quietEnd = measured.start + r.config.QuietDuration
 	r.sleepUntil(loadStart, "starting")
 	waitForLoad := r.startLoad(loadStart)
+	var sampler sync.WaitGroup
+	var backupLag Latency
 	defer func() {
 		if err != nil || r.ctx.Err() != nil {
 			r.stopTime.Store(0)
 		}
 		waitForLoad()
+		sampler.Wait()
+		measured.backupLag = backupLag
 	}()
 	context.AfterFunc(r.ctx, func() { r.stopTime.Store(0) })
 
 	r.sleepUntil(measured.start, "warm-up")
+	sampler.Go(func() { backupLag = r.sampleBackupLag() })
 	initialReadKeyCount, initialCPU := r.readKeyCount.Load(), r.readServerCPU()
 	r.sleepUntil(measured.quietEnd, "load without snapshots")
 	measured.end = measured.quietEnd
@@ -200,7 +208,8 @@ func (r *runner) takeSnapshot() (record snapshotRecord, err error) {
 	}
 	if r.group.isHub() {
 		record.requestTime = r.getTime()
-		if record.Snapshot, err = r.target.TakeSnapshot(r.ctx); err != nil {
+		record.Snapshot, err = r.target.TakeSnapshot(r.ctx)
+		if err != nil {
 			return record, fmt.Errorf("take a snapshot: %w", err)
 		}
 	}

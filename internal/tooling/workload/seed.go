@@ -64,7 +64,8 @@ func (s *Seed) listItemsBySlot() [][]uint32 {
 		items[slot] = append(items[slot], uint32(item))
 	}
 	for key := range s.config.KeyCount {
-		if add(2 * key); key%counterSpacing == 0 && key/counterSpacing < s.CountCounters() {
+		add(2 * key)
+		if key%counterSpacing == 0 && key/counterSpacing < s.CountCounters() {
 			add(2*key + 1)
 		}
 	}
@@ -73,14 +74,14 @@ func (s *Seed) listItemsBySlot() [][]uint32 {
 
 // WriteSnapshot publishes the data set as a snapshot in target.
 func (s *Seed) WriteSnapshot(ctx context.Context, target *repository.Repository) error {
-	id, items := repository.FormatID("seed", 1), s.listItemsBySlot()
+	id, items := repository.NewID("seed", 1, 0), s.listItemsBySlot()
 	shards := make([]repository.Shard, seedShardCount)
 	var writers errgroup.Group
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range shards {
 		writers.Go(func() error {
 			shards[index] = repository.Shard{ID: base.ShardID(index + 1), AppliedIndex: 1, Term: 1, Node: 1}
-			writer, err := target.NewPackWriter(ctx, id, "n1-"+strconv.Itoa(index), nil)
+			writer, err := target.NewPackWriter(ctx, id, repository.NewPackName(1), nil)
 			if err != nil {
 				return err
 			}
@@ -95,19 +96,17 @@ func (s *Seed) WriteSnapshot(ctx context.Context, target *repository.Repository)
 		return err
 	}
 	now := time.Now()
-	manifest, err := target.StageManifest(ctx,
-		repository.Manifest{ID: id, Generation: 1, ShardCount: seedShardCount, CutTime: now, CutStartTime: now, CutEndTime: now}, shards)
-	if err != nil {
-		return err
-	}
-	return target.Publish(ctx, manifest)
+	manifest := repository.Manifest{ID: id, Generation: 1, ShardCount: seedShardCount, CutTime: now, CutStartTime: now, CutEndTime: now}
+	_, err := target.WriteSnapshot(ctx, manifest, shards)
+	return err
 }
 
 func (s *Seed) addRecords(writer *repository.PackWriter, itemsBySlot [][]uint32) {
 	var name, data, key, value []byte
 	for _, items := range itemsBySlot {
 		for _, item := range items {
-			if name = s.appendName(name[:0], item); item%2 == 1 {
+			name = s.appendName(name[:0], item)
+			if item%2 == 1 {
 				data = strconv.AppendInt(data[:0], SeedCounterValue, 10)
 			} else {
 				data = appendValue(data[:0], name, writeID{}, s.config.ValueSizes.selectSize())

@@ -51,7 +51,8 @@ func newTask(runner *runner, onEnd func(*clusterclient.Batch, *task)) *task {
 // begin records a new operation. It returns false, and stops the run, if the history is full.
 func (t *task) begin(intendedTime time.Duration, class uint8) bool {
 	r := t.runner
-	if t.sequence, t.operation = r.log.Append(); t.operation == nil {
+	t.sequence, t.operation = r.log.Append()
+	if t.operation == nil {
 		r.cancel(errHistoryFull)
 		return false
 	}

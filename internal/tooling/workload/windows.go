@@ -21,7 +21,9 @@ type Windows struct {
 	Export Latency `json:"export"`
 	// Between is the rest of the period with snapshots.
 	Between Latency `json:"between"`
-	All     Latency `json:"all"`
+	// RecoveryPoint is the 250 ms centred on the cut of each recovery point. It overlaps all others.
+	RecoveryPoint Latency `json:"recovery_point"`
+	All           Latency `json:"all"`
 }
 
 // The indexes of an instance's histograms. Those of reads follow those of writes.
@@ -30,6 +32,7 @@ const (
 	windowBarrier
 	windowExport
 	windowBetween
+	windowRecoveryPoint
 	windowAll
 	windowCount
 

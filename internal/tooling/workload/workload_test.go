@@ -12,6 +12,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/tooling/history"
 	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
@@ -116,7 +117,8 @@ func TestOpenLoopChargesAStallToEveryDelayedWrite(t *testing.T) {
 	config.Rate, config.Warmup, config.QuietDuration, config.ChainCount = 1000, 0, 400*time.Millisecond, 0
 	sendCount := 0
 	target := Target{Send: func(batch *clusterclient.Batch, request *clusterclient.Request) {
-		if sendCount++; sendCount == 1 {
+		sendCount++
+		if sendCount == 1 {
 			time.Sleep(stallTime)
 		}
 		request.OnDone(batch, resp.Reply{Kind: resp.KindSimpleString}, nil)
@@ -156,5 +158,26 @@ func TestRunEndsAtOnceWhenAnotherInstanceLeaves(t *testing.T) {
 	_, err := Run(clustertest.NewContext(t), config, Instance{0, address}, target, func(string, ...any) {})
 	if err == nil || !strings.Contains(err.Error(), "instance 1 left the run") {
 		t.Fatalf("error = %v, expected it to name instance 1", err)
+	}
+}
+
+func TestSeedSnapshotHoldsEveryKey(t *testing.T) {
+	config := NewConfig()
+	config.KeyCount = 5000
+	target, err := repository.Open(t.Context(), t.TempDir(), repository.Options{})
+	if err == nil {
+		defer target.Close()
+		err = NewSeed(config).WriteSnapshot(t.Context(), target)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	keyCount := 0
+	scan, err := OpenSnapshot(t.Context(), target, repository.Latest)
+	if err == nil {
+		err = scan(t.Context(), 0, base.SlotCount, func(_, _ []byte) { keyCount++ })
+	}
+	if expected := config.KeyCount + NewSeed(config).CountCounters(); err != nil || keyCount != expected {
+		t.Errorf("key count = %d, %v, expected %d", keyCount, err, expected)
 	}
 }

@@ -98,7 +98,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	var ranges []slotRange
 	err := errors.New("no address is given")
 	for _, address := range options.Addresses {
-		if ranges, err = client.fetchSlots(ctx, address, replyTimeout); err == nil {
+		ranges, err = client.fetchSlots(ctx, address, replyTimeout)
+		if err == nil {
 			break
 		}
 	}

@@ -35,7 +35,8 @@ func (n *node) getConnection(request *Request) *connection {
 		defer n.mutex.Unlock()
 		for len(n.idle) > 0 {
 			last := n.idle[len(n.idle)-1]
-			if n.idle = n.idle[:len(n.idle)-1]; !last.isClosed.Load() {
+			n.idle = n.idle[:len(n.idle)-1]
+			if !last.isClosed.Load() {
 				return last
 			}
 		}
@@ -50,7 +51,8 @@ func (n *node) getConnection(request *Request) *connection {
 	if current == nil || current.isClosed.Load() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		if current = n.pipelined[index].Load(); current == nil || current.isClosed.Load() {
+		current = n.pipelined[index].Load()
+		if current == nil || current.isClosed.Load() {
 			current = n.openConnection(confirmCommand)
 			n.pipelined[index].Store(current)
 		}

@@ -218,7 +218,8 @@ func (c *Client) CountKeys(ctx context.Context) (int64, error) {
 		if err != nil || len(counts) > 0 && keyCount == counts[len(counts)-1] {
 			return keyCount, err
 		}
-		if counts = append(counts, keyCount); len(counts) > 1 {
+		counts = append(counts, keyCount)
+		if len(counts) > 1 {
 			slog.Warn("the number of keys changed between two counts", "counts", counts)
 		}
 		if err := syncutil.Sleep(ctx, interval); err != nil {

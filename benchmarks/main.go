@@ -28,6 +28,7 @@ var (
 	repeatCount    = flag.Int("repeats", 3, "runs of each scenario")
 	binaryList     = flag.String("binaries", "", "comma-separated stillpoint executables to compare (default: build ./cmd/stillpoint)")
 	imageDirectory = flag.String("images", "docs/images", "output directory of the plots/ scenarios")
+	trialTimeout   = flag.Duration("trial-timeout", 15*time.Minute, "time limit of one run of a scenario")
 	isBrief        = flag.Bool("brief", false, "print one line per scenario instead of a table")
 )
 
@@ -127,7 +128,7 @@ func runTrial(t *trial, selected scenario) error {
 	if err := os.Mkdir(t.directory, 0o700); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, 15*time.Minute)
+	ctx, cancel := context.WithTimeout(t.ctx, *trialTimeout)
 	defer cancel()
 	t.ctx = ctx
 	err := errors.Join(selected.run(t), os.RemoveAll(t.directory))

@@ -115,3 +115,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has lost {{ $labels.kind }} log lines. Restart the program that reads its log."
+      - alert: StillpointReplicaDamaged
+        expr: increase(stillpoint_storage_damaged_replicas_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt data, and rebuilds that replica from its peers. Check its disk."
+      - alert: StillpointChangeLogOverflow
+        expr: increase(stillpoint_storage_change_log_overflows_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} dropped changes that were not yet uploaded, so its shards need a new full copy. Check the repository and the disk space."

@@ -224,3 +224,25 @@ tests:
           - exp_labels: {"job": "stillpoint", "instance": "db1", "kind": "audit", "severity": "warning"}
             exp_annotations:
               summary: "db1 has lost audit log lines. Restart the program that reads its log."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_storage_damaged_replicas_total{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointReplicaDamaged, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointReplicaDamaged
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
+            exp_annotations:
+              summary: "db1 found corrupt data, and rebuilds that replica from its peers. Check its disk."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_storage_change_log_overflows_total{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointChangeLogOverflow, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointChangeLogOverflow
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
+            exp_annotations:
+              summary: "db1 dropped changes that were not yet uploaded, so its shards need a new full copy. Check the repository and the disk space."

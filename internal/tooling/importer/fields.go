@@ -89,7 +89,8 @@ func selectBytes(name string, text, encoded *scalar, maxBytes int) (string, erro
 		return "", fmt.Errorf("expected exactly one of the fields %s and %s_base64", name, name)
 	}
 	if encoded != nil {
-		decoded, err := base64.StdEncoding.DecodeString(string(*encoded))
+		// A CSV dump puts an apostrophe before a leading plus sign, which would start a formula.
+		decoded, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(string(*encoded), "'"))
 		if err != nil {
 			return "", fmt.Errorf("%s_base64: %w", name, err)
 		}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reads a Stillpoint snapshot without Stillpoint, following docs/snapshot-format.md.
+"""Reads a snapshot or recovery point without Stillpoint, following docs/snapshot-format.md.
 
 Prints the key count, logical bytes and content digest that `stillpoint snapshot verify --json`
 prints. It checks every hash, but not the signature. It holds the snapshot in memory, and needs the
@@ -9,6 +9,7 @@ zstandard package and, for an encrypted repository, the age program.
 import argparse
 import binascii
 import collections
+import datetime
 import functools
 import hashlib
 import json
@@ -21,12 +22,17 @@ import zstandard
 
 SLOT_COUNT = 16384
 MAX_FRAME_BYTES = 256 << 20
-ID_PATTERN = r"[0-9a-z]{1,64}-[0-9]{6,}"
+ID_PATTERN = r"[0-9a-z]{1,64}-[0-9]{6,}(-[0-9a-z]{8})?"
 NAME_PATTERN = r"[0-9A-Za-z][0-9A-Za-z._-]{0,99}"
-RECORD_HEADER, RECORD_INTENT, RECORD_VALUE, RECORD_TRANSACTION = 0x00, 0x01, 0x10, 0x11
-IGNORED_RECORDS = (0x02, 0x03)
+RECORD_HEADER, RECORD_INTENT, RECORD_VALUE, RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION = 0x00, 0x01, 0x10, 0x11, 0x12
+IGNORED_RECORDS = (0x02, 0x03, 0x04, 0x0F)
 EFFECT_READ, EFFECT_SET, EFFECT_DELETE, EFFECT_INCREMENT, EFFECT_BOUND = range(1, 6)
-OUTCOME_COMMITTED = 2
+OUTCOME_COMMITTED, OUTCOME_STAGED = 2, 4
+VOTE_PENDING, VOTE_COMMITTED = 0, 1
+
+Piece = collections.namedtuple("Piece", "pack offset length root_length root_hash after_index applied_index")
+Intent = collections.namedtuple("Intent", "id attempt participant state clock effects")
+Transaction = collections.namedtuple("Transaction", "version outcome attempt participants")
 
 
 def require(condition, message):
@@ -76,7 +82,8 @@ class Decoder:
 
     def read_version(self):
         version = self.read_u8()
-        require(version == 1, f"format version is {version}, expected 1")
+        require(version in (1, 2), f"format version is {version}, expected 1 or 2")
+        return version
 
 
 def encode_bytes(data):
@@ -98,22 +105,49 @@ def open_frame(frame, expected_hash):
     return Decoder(zstandard.ZstdDecompressor().decompress(frame))
 
 
+def read_envelope(path, kind):
+    signed, checksum, _ = path.read_bytes().rsplit(b"\n", 2)
+    require(hashlib.sha256(signed + b"\n").hexdigest().encode() == checksum, f"{path} has a wrong checksum")
+    title, document, _ = signed.decode().split("\n")
+    require(title in (f"stillpoint {kind} 1", f"stillpoint {kind} 2"), f"{path} has the unsupported title {title!r}")
+    return json.loads(document)
+
+
 def read_manifest(repository, snapshot_id):
     require(re.fullmatch(ID_PATTERN, snapshot_id), f"invalid snapshot id {snapshot_id!r}")
-    for name in (f"snapshots/{snapshot_id}.failed", f"deletions/{snapshot_id}.deleted"):
-        require(not (repository / name).exists(), f"the snapshot is not COMPLETE: {name} exists")
-    signed, checksum, _ = (repository / f"snapshots/{snapshot_id}.manifest").read_bytes().rsplit(b"\n", 2)
-    require(hashlib.sha256(signed + b"\n").hexdigest().encode() == checksum, "the manifest has a wrong checksum")
-    title, document, _ = signed.split(b"\n")
-    require(title == b"stillpoint manifest 1", f"unsupported manifest {title!r}")
-    manifest = json.loads(document)
+    require(not (repository / f"deletions/{snapshot_id}.deleted").exists(), "the snapshot has a deletion record")
+    failures = [*repository.glob(f"snapshots/{snapshot_id}.failed"), *sorted(repository.glob(f"failures/{snapshot_id}/" + "[0-9]" * 12))]
+    require(not failures or read_envelope(failures[-1], "failure").get("is_repaired"), "the snapshot has a failure record")
+    manifest = read_envelope(repository / f"snapshots/{snapshot_id}.manifest", "manifest")
     require(manifest["id"] == snapshot_id, f"the manifest is that of {manifest['id']!r}")
     return manifest
 
 
-def read_piece(pack, offset, length, root_length, root_hash):
+def parse_time(text):
+    """Returns (whole seconds, nanoseconds), because datetime keeps only microseconds."""
+    match = re.fullmatch(r"(.{19})(?:\.([0-9]{1,9}))?(Z|[+-][0-9:]{5})", text)
+    require(match, f"{text!r} is not an RFC 3339 time")
+    return datetime.datetime.fromisoformat(match[1] + match[3].replace("Z", "+00:00")), int((match[2] or "").ljust(9, "0"))
+
+
+def find_recovery_point(repository, time, cluster_id):
+    """Returns the manifest of the newest recovery point at or before time."""
+    directories = [path for path in repository.glob("sequence/*") if cluster_id in (None, path.name)]
+    require(len(directories) == 1, f"{len(directories)} clusters match, expected 1; give --source-cluster")
+    head = read_envelope(min(directories[0].glob("[0-9]" * 9 + "/" + "[0-9]" * 3)), "statement")
+    for run in reversed(head.get("runs", [])):
+        for number in range(run["last"]["number"], run["first"]["number"] - 1, -1):
+            name = f"{999_999_999_999 - number:012}"
+            manifest = read_envelope(directories[0] / name[:9] / name[9:], "statement")["manifest"]
+            if time == "now" or parse_time(manifest["cut_time"]) <= parse_time(time):
+                return manifest
+    raise LookupError("no recovery point is that old")
+
+
+def read_piece(pack, piece):
     """Yields (record key, record value), with None as the value of a tombstone."""
-    root = open_frame(pack[offset + length - root_length : offset + length], root_hash)
+    offset, end = piece.offset, piece.offset + piece.length
+    root = open_frame(pack[end - piece.root_length : end], piece.root_hash)
     root.read_bytes()  # salt
     index = root.read_list(lambda: (root.read_bytes(), root.read_uvarint(), root.read_bytes()))
     blocks = [root]
@@ -128,99 +162,193 @@ def read_piece(pack, offset, length, root_length, root_hash):
             yield key, block.read_exactly(tag - 1) if tag else None
 
 
-def read_table(repository, snapshot_id, expected_hash):
+def read_object(repository, snapshot_id, name):
+    require(re.fullmatch(ID_PATTERN, snapshot_id) and re.fullmatch(NAME_PATTERN, name), f"invalid object {snapshot_id!r} {name!r}")
+    return (repository / "data" / snapshot_id / name).read_bytes()
+
+
+def read_pack_fields(decoder):
+    pack = decoder.read_bytes().decode(), decoder.read_bytes().decode(), decoder.read_bytes()
+    decoder.read_uvarints(2)  # size and checksum
+    return pack
+
+
+def read_piece_fields(decoder, pack):
+    offset, length, root_length, applied_index, *_ = decoder.read_uvarints(8)
+    return Piece(pack, offset, length, root_length, decoder.read_bytes(), 0, applied_index)
+
+
+def read_format_1_table(repository, snapshot_id, expected_hash):
     """Returns the base tables, and (inherited count, pieces) for each shard."""
-    require(re.fullmatch(ID_PATTERN, snapshot_id), f"invalid snapshot id {snapshot_id!r}")
-    table = open_frame((repository / "data" / snapshot_id / "shards").read_bytes(), expected_hash)
-    table.read_version()
+    table = open_frame(read_object(repository, snapshot_id, "shards"), expected_hash)
+    require(table.read_version() == 1, "the shard table does not have version 1")
     bases = table.read_list(lambda: (table.read_bytes().decode(), table.read_uvarint(), table.read_bytes()))
-    packs = table.read_list(lambda: (table.read_bytes().decode(), table.read_bytes().decode(), table.read_bytes(), table.read_uvarints(2)))
-
-    def read_piece_entry():
-        pack_index, offset, length, root_length, *_ = table.read_uvarints(9)
-        return packs[pack_index][:3], offset, length, root_length, table.read_bytes()
-
+    packs = table.read_list(lambda: read_pack_fields(table))
     shards = []
     for shard_id in range(1, table.read_uvarint() + 1):
         require(table.read_uvarints(4)[0] == shard_id, f"the shard table of {snapshot_id} lacks shard {shard_id}")
-        shards.append((table.read_uvarint(), table.read_list(read_piece_entry)))
+        shards.append((table.read_uvarint(), table.read_list(lambda: read_piece_fields(table, packs[table.read_uvarint()]))))
     return bases, shards
 
 
-def build_chain(tables, shard_index):
+def build_format_1_chain(tables, shard_index):
     inherited_count, pieces = tables[0][shard_index]
-    inherited = build_chain(tables[1:], shard_index)[:inherited_count] if inherited_count else []
+    inherited = build_format_1_chain(tables[1:], shard_index)[:inherited_count] if inherited_count else []
     require(len(inherited) == inherited_count, f"the base tables lack pieces of shard {shard_index + 1}")
     return inherited + pieces
 
 
+def read_format_1_chains(repository, manifest):
+    bases, shards = read_format_1_table(repository, manifest["id"], bytes.fromhex(manifest["shard_table_hash"]))
+    require(len(shards) == manifest["shard_count"], "the shard table and the manifest differ in shard count")
+    tables = [shards] + [read_format_1_table(repository, base_id, base_hash)[1] for base_id, _, base_hash in bases]
+    return [build_format_1_chain(tables, shard_index) for shard_index in range(len(shards))]
+
+
+def reduce_chain(pieces):
+    """Drops each piece whose range lies within another's, and orders the rest."""
+    chain = []
+    for piece in sorted(pieces, key=lambda piece: (piece.applied_index, -piece.after_index)):
+        chain = [kept for kept in chain if kept.after_index < piece.after_index] + [piece]
+    return chain
+
+
+def read_chains(repository, manifest):
+    chains, applied_indexes = [[] for _ in range(manifest["shard_count"])], [0] * manifest["shard_count"]
+    for table in manifest["tables"]:
+        location = Piece(None, 0, table["size"], table["root_length"], bytes.fromhex(table["root_hash"]), 0, 0)
+        entries = [Decoder(value) for _, value in read_piece(read_object(repository, table["id"], table["name"]), location)]
+        require(len(entries) == len(chains), "a shard table and the manifest differ in shard count")
+        for index, entry in enumerate(entries):
+            shard_id, after_index, applied_index, _, _ = entry.read_uvarints(5)
+            require(shard_id == index + 1 and after_index <= applied_indexes[index], f"the chain of shard {index + 1} has a gap")
+            applied_indexes[index] = applied_index
+            if after_index == 0:
+                chains[index].clear()
+            for _ in range(entry.read_uvarint()):
+                pack = read_pack_fields(entry)
+                entry.read_uvarint()  # header bytes
+                chains[index].append(read_piece_fields(entry, pack)._replace(after_index=entry.read_uvarints(3)[0]))
+    return [reduce_chain(pieces) for pieces in chains]
+
+
 def read_shards(repository, manifest, identity_path):
     """Yields the merged records of each shard, in order."""
-    bases, shards = read_table(repository, manifest["id"], bytes.fromhex(manifest["shard_table_hash"]))
-    require(len(shards) == manifest["shard_count"], "the shard table and the manifest differ in shard count")
-    tables = [shards] + [read_table(repository, base_id, base_hash)[1] for base_id, _, base_hash in bases]
 
     @functools.cache
     def load_pack(snapshot_id, name, key_id):
-        require(re.fullmatch(ID_PATTERN, snapshot_id) and re.fullmatch(NAME_PATTERN, name), f"invalid pack {snapshot_id!r} {name!r}")
-        data = (repository / "data" / snapshot_id / name).read_bytes()
+        data = read_object(repository, snapshot_id, name)
         if not key_id:
             return data
         require(identity_path, f"pack {snapshot_id}/{name} is encrypted; give --identity")
         return subprocess.run(["age", "--decrypt", "--identity", identity_path], input=data, stdout=subprocess.PIPE, check=True).stdout
 
-    for shard_index in range(len(shards)):
+    for chain in read_chains(repository, manifest) if "tables" in manifest else read_format_1_chains(repository, manifest):
         records = {}
-        for pack, *location in build_chain(tables, shard_index):
-            records.update(read_piece(load_pack(*pack), *location))
+        for piece in chain:
+            records.update(read_piece(load_pack(*piece.pack), piece))
         yield {key: value for key, value in records.items() if value is not None}
 
 
-def apply_effects(intent, values):
-    for _ in range(intent.read_uvarint()):
-        kind, key = intent.read_u8(), intent.read_bytes()
-        if kind == EFFECT_SET:
-            values[key] = (intent.read_varint(), intent.read_bytes())
-        elif kind == EFFECT_DELETE:
-            values.pop(key, None)
-        elif kind in (EFFECT_INCREMENT, EFFECT_BOUND):
-            credit, debit, _ = intent.read_varint(), intent.read_varint(), intent.read_varint()
-            if kind == EFFECT_INCREMENT:
-                expiry_time, data = values.get(key, (0, b"0"))
-                values[key] = (expiry_time, b"%d" % (int(data) + credit + debit))
+def read_header(decoder):
+    """Returns the clock and the oldest live bucket."""
+    version, _, clock = decoder.read_version(), decoder.read_u8(), decoder.read_varint()
+    if version == 1:
+        return clock, 0
+    open_bucket = decoder.read_uvarints(10)[8]
+    return clock, min(decoder.read_list(lambda: decoder.read_uvarints(2)[0]), default=open_bucket)
+
+
+def read_effect(decoder, version):
+    """Returns the kind, the key, and the new value or the delta."""
+    kind, key, argument = decoder.read_u8(), decoder.read_bytes(), None
+    require(EFFECT_READ <= kind <= EFFECT_BOUND, f"unknown effect kind {kind}")
+    if kind == EFFECT_SET:
+        argument = decoder.read_varint(), decoder.read_bytes()
+    elif kind in (EFFECT_INCREMENT, EFFECT_BOUND):
+        argument = decoder.read_varint() + decoder.read_varint()
+        if version == 1:
+            decoder.read_varint()
         else:
-            require(kind == EFFECT_READ, f"unknown effect kind {kind}")
+            decoder.read_list(decoder.read_varint)
+            decoder.read_list(decoder.read_varint)
+    return kind, key, argument
+
+
+def read_intent(decoder):
+    version, identity = decoder.read_version(), (decoder.read_bytes(), decoder.read_uvarints(3), decoder.read_uvarints(2))
+    state, _, clock = (VOTE_PENDING, 0, 2**63) if version == 1 else (decoder.read_u8(), decoder.read_uvarint(), decoder.read_varint())
+    return Intent(*identity, state, clock, decoder.read_list(lambda: read_effect(decoder, version)) if state == VOTE_PENDING else [])
+
+
+def read_transaction(decoder):
+    version, outcome, attempt = decoder.read_version(), decoder.read_u8(), decoder.read_uvarints(3)
+    if version == 2 and outcome != OUTCOME_STAGED:
+        return Transaction(version, outcome, attempt, [])
+    if version == 1:
+        decoder.read_varint()  # retention start
+    decoder.read_bytes()  # digest
+    if version == 2:
+        decoder.read_uvarint()  # coordinator
+    return Transaction(version, outcome, attempt, decoder.read_list(lambda: decoder.read_uvarints(2)))
+
+
+def is_committed(intent, transaction, grants):
+    if transaction is None or transaction.attempt != intent.attempt:
+        return False
+    if transaction.outcome == OUTCOME_STAGED:
+        return all((slot, compute_slot(intent.id), intent.attempt) in grants for slot, _ in transaction.participants)
+    return transaction.outcome == OUTCOME_COMMITTED and (transaction.version == 2 or intent.participant in transaction.participants)
+
+
+def apply_effect(values, kind, key, argument):
+    if kind == EFFECT_SET:
+        values[key] = argument
+    elif kind == EFFECT_DELETE:
+        values.pop(key, None)
+    elif kind == EFFECT_INCREMENT:
+        expiry_time, data = values.get(key, (0, b"0"))
+        values[key] = (expiry_time, b"%d" % (int(data) + argument))
 
 
 def resolve_contents(shards, statistics):
     """Returns a dictionary from key to (expiry time, data)."""
-    values, intents, committed, clocks = {}, [], set(), []
+    values, transactions, intents, grants, shard_clocks, key_clocks = {}, {}, [], set(), [], {}
     for records in shards:
-        clocks.append(0)
-        for record_key, record_value in records.items():
+        clock, oldest_bucket = 0, 0
+        for record_key, record_value in sorted(records.items()):
             kind, name, decoder = record_key[2], record_key[3:], Decoder(record_value)
             if kind == RECORD_VALUE:
                 layout = decoder.read_u8()
                 require(layout in (0, 1), f"unknown value layout {layout}")
                 values[name] = (int.from_bytes(decoder.read_exactly(8 * layout), "big"), decoder.read_rest())
             elif kind == RECORD_HEADER:
-                decoder.read_version()
-                _, clocks[-1] = decoder.read_u8(), decoder.read_varint()
+                clock, oldest_bucket = read_header(decoder)
             elif kind == RECORD_INTENT:
-                decoder.read_version()
-                intents.append(((decoder.read_bytes(), decoder.read_uvarints(3), decoder.read_uvarints(2)), decoder))
-            elif kind == RECORD_TRANSACTION:
-                decoder.read_version()
-                outcome, attempt, _, _ = decoder.read_u8(), decoder.read_uvarints(3), decoder.read_varint(), decoder.read_bytes()
-                if outcome == OUTCOME_COMMITTED:
-                    committed.update((name, attempt, decoder.read_uvarints(2)) for _ in range(decoder.read_uvarint()))
+                intent = read_intent(decoder)
+                if intent.state in (VOTE_PENDING, VOTE_COMMITTED):
+                    grants.add((int.from_bytes(record_key[:2], "big"), compute_slot(intent.id), intent.attempt))
+                if intent.state == VOTE_PENDING:
+                    intents.append(intent)
+            elif kind in (RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION):
+                bucket_length = 4 if kind == RECORD_BUCKETED_TRANSACTION else 0
+                if int.from_bytes(name[:bucket_length], "big") >= oldest_bucket:
+                    transactions[name[bucket_length:]] = read_transaction(decoder)
             else:
                 require(kind in IGNORED_RECORDS, f"unknown record kind {kind:#x}")
-    for identity, intent in intents:
-        statistics["committed_intent_count" if identity in committed else "ignored_intent_count"] += 1
-        if identity in committed:
-            apply_effects(intent, values)
-    return {key: value for key, value in values.items() if not 0 < value[0] <= clocks[compute_slot(key) * len(clocks) // SLOT_COUNT]}
+        shard_clocks.append(clock)
+    for intent in intents:
+        applies = is_committed(intent, transactions.get(intent.id), grants)
+        statistics["committed_intent_count" if applies else "ignored_intent_count"] += 1
+        for kind, key, argument in intent.effects:
+            key_clocks[key] = min(intent.clock, key_clocks.get(key, intent.clock))
+            if applies:
+                apply_effect(values, kind, key, argument)
+
+    def get_clock(key):
+        return min(shard_clocks[compute_slot(key) * len(shard_clocks) // SLOT_COUNT], key_clocks.get(key, 2**63))
+
+    return {key: value for key, value in values.items() if not 0 < value[0] <= get_clock(key)}
 
 
 def compute_digest(contents):
@@ -233,17 +361,21 @@ def compute_digest(contents):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("repository", type=pathlib.Path, help="directory of the repository")
-    parser.add_argument("id", help="snapshot id, as in snapshots/ID.manifest")
+    parser.add_argument("id", help="snapshot id, as in snapshots/ID.manifest, or @TIME for a recovery point")
+    parser.add_argument("--source-cluster", help="id of the cluster that @TIME refers to")
     parser.add_argument("--identity", help="age identity file for encrypted packs")
     arguments = parser.parse_args()
     statistics = collections.Counter()
     try:
-        manifest = read_manifest(arguments.repository, arguments.id)
+        if arguments.id.startswith("@"):
+            manifest = find_recovery_point(arguments.repository, arguments.id[1:], arguments.source_cluster)
+        else:
+            manifest = read_manifest(arguments.repository, arguments.id)
         contents = resolve_contents(read_shards(arguments.repository, manifest, arguments.identity), statistics)
     except (OSError, ValueError, LookupError, subprocess.CalledProcessError, zstandard.ZstdError) as error:
         sys.exit(f"cannot read snapshot {arguments.id}: {error}")
     logical_bytes = sum(len(key) + len(data) for key, (_, data) in contents.items())
-    summary = {"id": arguments.id, "key_count": len(contents), "logical_bytes": logical_bytes, "content_digest": compute_digest(contents)}
+    summary = {"id": manifest["id"], "key_count": len(contents), "logical_bytes": logical_bytes, "content_digest": compute_digest(contents)}
     print(json.dumps(summary | statistics))
 
 

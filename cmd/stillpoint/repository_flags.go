@@ -1,7 +1,10 @@
 package main
 
 import (
+	"encoding/base64"
 	"io"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,15 +13,22 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
+// selectorHelp ends the help of each command that takes a snapshot id.
+const selectorHelp = `
+
+ID may be "latest", or @TIME for the newest recovery point or snapshot at or before an RFC 3339 time,
+such as @2027-03-01T14:36:55Z or @now.`
+
 // repositoryFlags are the settings with which a command reads a repository.
 type repositoryFlags struct {
-	location string
-	keyFiles repository.KeyFiles
+	location, sourceCluster string
+	keyFiles                repository.KeyFiles
 }
 
 func addRepositoryFlags(command *cobra.Command) *repositoryFlags {
 	var f repositoryFlags
 	command.Flags().StringVar(&f.location, "repository", "", "`location` of the repository: a directory, or a file:// or s3:// URL")
+	command.Flags().StringVar(&f.sourceCluster, "source-cluster", "", "`id` of the cluster to read, if several share the repository")
 	command.Flags().StringSliceVar(&f.keyFiles.IdentityFiles, "identity-file", nil, "`file` with age secret keys that decrypt the snapshot (repeatable)")
 	command.Flags().StringSliceVar(&f.keyFiles.PublicKeyFiles, "public-key", nil, "require a signature by an Ed25519 public key in this `file` (repeatable)")
 	return &f
@@ -44,10 +54,10 @@ func (f *repositoryFlags) withRepository(command *cobra.Command, run func(*repos
 	return run(source)
 }
 
-// withSnapshot calls run with the open snapshot id.
-func (f *repositoryFlags) withSnapshot(command *cobra.Command, id string, run func(*contents.Snapshot) error) error {
+// withSnapshot calls run with the open cut that selector stands for.
+func (f *repositoryFlags) withSnapshot(command *cobra.Command, selector string, run func(*contents.Snapshot) error) error {
 	return f.withRepository(command, func(source *repository.Repository) error {
-		opened, err := contents.Open(command.Context(), source, id)
+		opened, err := f.openSnapshot(command, source, selector)
 		if err != nil {
 			return err
 		}
@@ -55,22 +65,72 @@ func (f *repositoryFlags) withSnapshot(command *cobra.Command, id string, run fu
 	})
 }
 
-// prefixFlags select the keys that a command reads.
-type prefixFlags struct {
-	text    string
-	encoded []byte
+// openSnapshot opens the cut that selector stands for, and names it on stderr if selector is a time.
+func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repository.Repository, selector string) (*contents.Snapshot, error) {
+	isTime := strings.HasPrefix(selector, "@")
+	if err := repository.ValidateSelector(selector); err != nil && isTime {
+		return nil, usageError{err}
+	}
+	manifest, err := source.Resolve(command.Context(), selector, f.sourceCluster)
+	if err != nil {
+		return nil, err
+	}
+	if isTime {
+		command.PrintErrf("reading %s, with cut_time %s\n", manifest.ID, manifest.CutTime.Format(time.RFC3339Nano))
+	}
+	return contents.OpenManifest(command.Context(), source, manifest)
 }
+
+// prefixFlags select the keys that a command reads.
+type prefixFlags struct{ prefixes [][]byte }
 
 func addPrefixFlags(command *cobra.Command) *prefixFlags {
 	var f prefixFlags
-	command.Flags().StringVar(&f.text, "prefix", "", "read only the keys that start with this `text`")
-	command.Flags().BytesBase64Var(&f.encoded, "prefix-base64", nil, "like --prefix, for any `bytes`")
-	command.MarkFlagsMutuallyExclusive("prefix", "prefix-base64")
+	texts := command.Flags().StringArray("prefix", nil, "read only the keys that start with this `text` (repeatable)")
+	encodedTexts := command.Flags().StringArray("prefix-base64", nil, "like --prefix, for any `bytes` (repeatable)")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		for _, text := range *texts {
+			f.prefixes = append(f.prefixes, []byte(text))
+		}
+		for _, text := range *encodedTexts {
+			prefix, err := base64.StdEncoding.DecodeString(strings.TrimSpace(text))
+			if err != nil {
+				return newUsageError("--prefix-base64 %q is not base64: %v", text, err)
+			}
+			f.prefixes = append(f.prefixes, prefix)
+		}
+		return nil
+	}
 	return &f
 }
 
 func (f *prefixFlags) getScanOptions(display *progress) contents.ScanOptions {
-	return contents.ScanOptions{Prefix: append([]byte(f.text), f.encoded...), Progress: reportSlots(display)}
+	return contents.ScanOptions{Prefixes: f.prefixes, Progress: reportSlots(display)}
+}
+
+// periodFlags are --from and --to.
+type periodFlags struct{ from, to string }
+
+func addPeriodFlags(command *cobra.Command) *periodFlags {
+	var f periodFlags
+	command.Flags().StringVar(&f.from, "from", "", "start of the period, as an RFC 3339 `time`")
+	command.Flags().StringVar(&f.to, "to", "now", "end of the period, as an RFC 3339 `time`")
+	return &f
+}
+
+func (f *periodFlags) parsePeriod() (from, to time.Time, err error) {
+	from, err = repository.ParseTime(strings.TrimPrefix(f.from, "@"))
+	if err != nil {
+		return from, to, newUsageError("--from: %v", err)
+	}
+	to, err = repository.ParseTime(strings.TrimPrefix(f.to, "@"))
+	if err != nil {
+		return from, to, newUsageError("--to: %v", err)
+	}
+	if from.After(to) {
+		return from, to, newUsageError("--from %s is after --to %s", f.from, f.to)
+	}
+	return from, to, nil
 }
 
 // reportSlots returns a callback that shows the progress of a pass over a snapshot.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,46 +23,70 @@ func newSnapshotDiffCommand() *cobra.Command {
   {"change": "added" | "removed" | "changed", "key", "before": {"value"}, "after": {"value"}}
 
 Bytes and expiry times are encoded as in "snapshot dump". With --json, the objects are streamed as the
-array "changes" of one document. The exit status is 0 whether or not the snapshots differ.`,
-		Example: `  stillpoint snapshot diff 5f3a9c01-000041 latest --repository /backups/payments --prefix acct:`,
-		Args:    cobra.ExactArgs(2),
+array "changes" of one document. Without --exit-code, the exit status is 0 whether or not they differ.` + selectorHelp,
+		Example: `  stillpoint snapshot diff @2027-03-01T14:00:00Z @now --repository /backups/payments --prefix acct:
+  stillpoint snapshot diff ID latest --repository /backups/payments --after-repository /backups/drill --ignore-expired --exit-code`,
+		Args: cobra.ExactArgs(2),
 	}
-	flags, prefix := addRepositoryFlags(command), addPrefixFlags(command)
+	flags := &diffFlags{before: addRepositoryFlags(command), prefix: addPrefixFlags(command)}
+	command.Flags().StringVar(&flags.afterLocation, "after-repository", "", "`location` of the repository with AFTER_ID, if it is another one")
+	command.Flags().BoolVar(&flags.ignoresExpired, "ignore-expired", false, "leave out the removed keys whose expiry time had passed at AFTER_ID")
+	command.Flags().BoolVar(&flags.failsOnDifference, "exit-code", false, "exit with 1 if any key differs")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.withRepository(command, func(source *repository.Repository) error {
-			before, err := contents.Open(command.Context(), source, arguments[0])
+		return flags.before.withRepository(command, func(source *repository.Repository) error {
+			before, err := flags.before.openSnapshot(command, source, arguments[0])
 			if err != nil {
 				return err
 			}
-			after, err := contents.Open(command.Context(), source, arguments[1])
+			compareWith := func(after *contents.Snapshot) error { return runSnapshotDiff(command, before, after, flags) }
+			if flags.afterLocation != "" {
+				afterFlags := repositoryFlags{location: flags.afterLocation, keyFiles: flags.before.keyFiles}
+				return afterFlags.withSnapshot(command, arguments[1], compareWith)
+			}
+			after, err := flags.before.openSnapshot(command, source, arguments[1])
 			if err != nil {
 				return err
 			}
-			return runSnapshotDiff(command, before, after, prefix)
+			return compareWith(after)
 		})
 	}
 	return command
 }
 
-func runSnapshotDiff(command *cobra.Command, before, after *contents.Snapshot, prefix *prefixFlags) error {
+type diffFlags struct {
+	before                            *repositoryFlags
+	prefix                            *prefixFlags
+	afterLocation                     string
+	ignoresExpired, failsOnDifference bool
+}
+
+func runSnapshotDiff(command *cobra.Command, before, after *contents.Snapshot, flags *diffFlags) error {
 	output := command.OutOrStdout()
 	lines := output
 	if isJSON(command) {
-		// Snapshot ids need no escaping.
-		if _, err := fmt.Fprintf(output, `{"before":"%s","after":"%s","changes":[`, before.Manifest.ID, after.Manifest.ID); err != nil {
+		// Snapshot ids and times need no escaping.
+		_, err := fmt.Fprintf(output, `{"before":"%s","after":"%s","before_cut_time":"%s","after_cut_time":"%s","changes":[`,
+			before.Manifest.ID, after.Manifest.ID, before.Manifest.CutTime.Format(time.RFC3339Nano), after.Manifest.CutTime.Format(time.RFC3339Nano))
+		if err != nil {
 			return err
 		}
 		lines = &arrayElementWriter{output: output}
 	}
 	display := newStreamProgress(command)
-	counts, err := contents.Diff(command.Context(), before, after, prefix.getScanOptions(display), lines)
+	counts, err := contents.Diff(command.Context(), before, after, contents.DiffOptions{ScanOptions: flags.prefix.getScanOptions(display), IgnoresExpired: flags.ignoresExpired}, lines)
 	display.Finish()
 	switch {
 	case err != nil:
 	case isJSON(command):
-		_, err = fmt.Fprintf(output, "\n"+`],"added_count":%d,"removed_count":%d,"changed_count":%d}`+"\n", counts.AddedCount, counts.RemovedCount, counts.ChangedCount)
+		_, err = fmt.Fprintf(output, "\n"+`],"added_count":%d,"removed_count":%d,"changed_count":%d,"expired_count":%d}`+"\n",
+			counts.AddedCount, counts.RemovedCount, counts.ChangedCount, counts.ExpiredCount)
+	case flags.ignoresExpired:
+		command.PrintErrf("%d added, %d removed, %d changed, %d expired\n", counts.AddedCount, counts.RemovedCount, counts.ChangedCount, counts.ExpiredCount)
 	default:
 		command.PrintErrf("%d added, %d removed, %d changed\n", counts.AddedCount, counts.RemovedCount, counts.ChangedCount)
+	}
+	if count := counts.AddedCount + counts.RemovedCount + counts.ChangedCount; err == nil && flags.failsOnDifference && count > 0 {
+		return fmt.Errorf("%d keys differ between %s and %s", count, before.Manifest.ID, after.Manifest.ID)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -44,24 +45,27 @@ func newSnapshotShowCommand() *cobra.Command {
 		Use:   "show ID",
 		Short: "Show when a snapshot was cut, and what it has for each shard",
 		Long: `Show the interval in which the cut fell, by the coordinator's clock, and the slots, leader, Raft index
-and size of each shard. It reads no piece and needs no decryption key. ID may be "latest".`,
+and size of each shard. It reads no piece and needs no decryption key.` + selectorHelp,
 		Example: `  stillpoint snapshot show latest --repository /backups/payments`,
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := addRepositoryFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.withSnapshot(command, arguments[0], func(opened *contents.Snapshot) error {
-			shown := describeSnapshot(opened)
+			shown, err := describeSnapshot(command.Context(), opened)
+			if err != nil {
+				return err
+			}
 			return printResult(command, shown, shown.printText)
 		})
 	}
 	return command
 }
 
-func describeSnapshot(opened *contents.Snapshot) shownSnapshot {
+func describeSnapshot(ctx context.Context, opened *contents.Snapshot) (shownSnapshot, error) {
 	shown := shownSnapshot{Manifest: opened.Manifest, ManifestHash: opened.Manifest.GetLink().Hash, KeyIDs: []string{}}
-	for _, shard := range opened.Shards {
-		start, end := base.GetSlotRange(shard.ID, len(opened.Shards))
+	err := opened.VisitShards(ctx, func(shard repository.Shard) error {
+		start, end := base.GetSlotRange(shard.ID, shown.ShardCount)
 		row := shownShard{shard.ID, start, end - 1, shard.Node, shard.Term, shard.AppliedIndex, len(shard.Pieces), 0}
 		for _, piece := range shard.Pieces {
 			row.StoredBytes += piece.Length
@@ -74,8 +78,9 @@ func describeSnapshot(opened *contents.Snapshot) shownSnapshot {
 		}
 		shown.StoredBytes += row.StoredBytes
 		shown.Shards = append(shown.Shards, row)
-	}
-	return shown
+		return nil
+	})
+	return shown, err
 }
 
 func (s shownSnapshot) printText(output io.Writer) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,7 @@ import (
 
 type verifyResult struct {
 	contents.Verification
+	CutTime      time.Time       `json:"cut_time"`
 	ManifestHash repository.Hash `json:"manifest_hash"`
 	// Series is set if signatures were checked.
 	Series *repository.SeriesReport `json:"series,omitempty"`
@@ -25,10 +27,10 @@ func newSnapshotVerifyCommand() *cobra.Command {
 		Use:   "verify ID",
 		Short: "Read and check every byte of a snapshot",
 		Long: `Read and check every byte of a snapshot, and print a digest of its keys, values and expiry times.
-The digest does not depend on the shard count or the file layout. ID may be "latest".
+The digest does not depend on the shard count or the file layout.
 
 With --public-key, also check the signatures of all snapshots of the same cluster, and that none is
-missing from the series without a signed record of its deletion.`,
+missing from the series without a signed record of its deletion.` + selectorHelp,
 		Example: `  stillpoint snapshot verify latest --repository /backups/payments
   stillpoint snapshot verify latest --repository /backups/payments --public-key keys/signing.pub --json`,
 		Args: cobra.ExactArgs(1),
@@ -36,19 +38,19 @@ missing from the series without a signed record of its deletion.`,
 	flags := addRepositoryFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.withRepository(command, func(source *repository.Repository) error {
-			return runSnapshotVerify(command, source, arguments[0], len(flags.keyFiles.PublicKeyFiles) > 0)
+			return runSnapshotVerify(command, source, arguments[0], flags)
 		})
 	}
 	return command
 }
 
-func runSnapshotVerify(command *cobra.Command, source *repository.Repository, id string, checksSeries bool) error {
-	opened, err := contents.Open(command.Context(), source, id)
+func runSnapshotVerify(command *cobra.Command, source *repository.Repository, selector string, flags *repositoryFlags) error {
+	opened, err := flags.openSnapshot(command, source, selector)
 	if err != nil {
 		return err
 	}
-	result := verifyResult{ManifestHash: opened.Manifest.GetLink().Hash}
-	if checksSeries {
+	result := verifyResult{CutTime: opened.Manifest.CutTime, ManifestHash: opened.Manifest.GetLink().Hash}
+	if len(flags.keyFiles.PublicKeyFiles) > 0 {
 		report, err := source.VerifySeries(command.Context(), opened.Manifest.ID)
 		if err != nil {
 			return err

@@ -1,18 +1,14 @@
 package repository
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
 	"filippo.io/age"
-
-	"github.com/lirawell/stillpoint/internal/base"
 )
 
 const (
@@ -62,79 +58,4 @@ func ComputeKeyID(recipients []string) string {
 func CanExtend(pieces []Piece, recipients []string) bool {
 	keyID := ComputeKeyID(recipients)
 	return !slices.ContainsFunc(pieces, func(piece Piece) bool { return piece.Pack.KeyID != keyID })
-}
-
-// packReader reads the plaintext of a pack. It is not safe for concurrent use.
-type packReader struct {
-	ctx        context.Context
-	repository *Repository
-	pack       Pack
-
-	// The remaining fields are used only if the pack is encrypted.
-	decrypter io.ReaderAt
-	// window caches the ciphertext at windowOffset, because age reads one chunk at a time.
-	window       []byte
-	windowOffset int64
-	readahead    int64
-	// allowance is the number of ciphertext bytes that age may still read in the current call.
-	allowance int64
-	// readErr is the last driver error. It distinguishes an I/O failure from a decryption failure.
-	readErr error
-}
-
-func (p *packReader) readPlaintext(buffer []byte, offset int64) error {
-	if p.pack.KeyID == "" {
-		return p.repository.readExactly(p.ctx, p.pack.GetPath(), buffer, offset)
-	}
-	if p.decrypter == nil {
-		if err := p.openDecrypter(); err != nil {
-			return err
-		}
-	}
-	p.readahead = int64(len(buffer)) + int64(len(buffer))/4096 + 2*ageChunkBytes
-	p.allowance = p.readahead
-	if count, err := p.decrypter.ReadAt(buffer, offset); count < len(buffer) {
-		return p.classifyError(err)
-	}
-	return nil
-}
-
-func (p *packReader) openDecrypter() (err error) {
-	identities := p.repository.options.Identities
-	if len(identities) == 0 {
-		return fmt.Errorf("%w: the pack is encrypted for key id %s; pass --identity-file", ErrWrongKey, p.pack.KeyID)
-	}
-	p.readahead, p.allowance = 0, maxAgeOpenBytes
-	p.decrypter, _, err = age.DecryptReaderAt(p, p.pack.Size, identities...)
-	if _, isMismatch := errors.AsType[*age.NoIdentityMatchError](err); isMismatch {
-		return fmt.Errorf("%w: the pack is encrypted for key id %s, and none of the %d keys from --identity-file matches", ErrWrongKey, p.pack.KeyID, len(identities))
-	}
-	if err != nil {
-		return p.classifyError(err)
-	}
-	return nil
-}
-
-func (p *packReader) classifyError(ageErr error) error {
-	if p.readErr != nil {
-		return p.readErr
-	}
-	return fmt.Errorf("decrypt: %w: %w", ageErr, base.ErrCorrupt)
-}
-
-// ReadAt gives age the ciphertext. age reads only below the size of the pack.
-func (p *packReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	length := int64(len(buffer))
-	if p.allowance -= length; p.allowance < 0 {
-		return 0, fmt.Errorf("age header exceeds %d bytes", maxAgeOpenBytes)
-	}
-	if offset < p.windowOffset || offset+length > p.windowOffset+int64(len(p.window)) {
-		windowLength := int(max(length, min(p.readahead, p.pack.Size-offset)))
-		p.window, p.windowOffset = slices.Grow(p.window[:0], windowLength)[:windowLength], offset
-		if p.readErr = p.repository.readExactly(p.ctx, p.pack.GetPath(), p.window, offset); p.readErr != nil {
-			p.window = nil
-			return 0, p.readErr
-		}
-	}
-	return copy(buffer, p.window[offset-p.windowOffset:]), nil
 }

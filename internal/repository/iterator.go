@@ -8,11 +8,12 @@ import (
 )
 
 const (
-	// The first piece of a chain is usually by far the largest, so it gets the largest reads.
-	baseWindowBytes      = 2 << 20
-	incrementWindowBytes = 256 << 10
+	// The pieces of a chain share the buffer of an iterator in proportion to their lengths, within these limits.
+	minWindowBytes     = 256 << 10
+	maxWindowBytes     = 8 << 20
+	defaultBufferBytes = 2 << 20
 	// openParallelism is the number of pieces of one chain that are opened concurrently.
-	openParallelism = 8
+	openParallelism = 16
 )
 
 // Iterator merges the pieces of a chain. For each key it yields the record of the newest piece that
@@ -30,21 +31,82 @@ type Iterator struct {
 }
 
 // NewIterator returns an iterator that is positioned before the first record of pieces, which are
-// ordered oldest first. It reads nothing until the first call of Next or SeekGE.
+// ordered oldest first. It reads nothing until the first call of Next or SeekGE. Its reads start at one
+// block and grow while it skips none.
 func (r *Repository) NewIterator(ctx context.Context, pieces []Piece) *Iterator {
 	iterator := &Iterator{ctx: ctx, heap: make([]*pieceIterator, len(pieces))}
-	for index, piece := range pieces {
+	for index, windowBytes := range divideBuffer(pieces, defaultBufferBytes) {
 		iterator.heap[index] = &pieceIterator{
-			piece:          piece,
-			reader:         packReader{ctx: ctx, repository: r, pack: piece.Pack},
-			chainIndex:     index,
-			maxWindowBytes: incrementWindowBytes,
+			piece:      pieces[index],
+			reader:     packReader{ctx: ctx, repository: r, pack: pieces[index].Pack},
+			chainIndex: index,
+			frames:     frameReader{maxWindowBytes: windowBytes},
 		}
 	}
-	if len(pieces) > 0 {
-		iterator.heap[0].maxWindowBytes = baseWindowBytes
+	return iterator
+}
+
+// NewScanIterator is NewIterator for a caller that reads every record from its first position to
+// upperBound, which may be nil. It reads ahead in the background, but not beyond upperBound, and its
+// buffers take about bufferBytes.
+func (r *Repository) NewScanIterator(ctx context.Context, pieces []Piece, upperBound []byte, bufferBytes int64) *Iterator {
+	iterator := r.NewIterator(ctx, pieces)
+	for index, windowBytes := range divideBuffer(pieces, bufferBytes/2) {
+		iterator.heap[index].frames = frameReader{maxWindowBytes: windowBytes, isScan: true, upperBound: upperBound}
 	}
 	return iterator
+}
+
+// NewLookupIterator is NewIterator for a caller that reads a few records, and keeps their blocks in the
+// caches of r.
+func (r *Repository) NewLookupIterator(ctx context.Context, pieces []Piece) *Iterator {
+	iterator := r.NewIterator(ctx, pieces)
+	for _, piece := range iterator.heap {
+		piece.blockCache = r.caches.blocks
+	}
+	return iterator
+}
+
+// LookUpRecord returns the value of key in a chain. It reads the newest pieces first, and stops at the
+// first that have the key.
+func (r *Repository) LookUpRecord(ctx context.Context, pieces []Piece, key []byte) (value []byte, found bool, err error) {
+	for count := 1; len(pieces) > 0; count = min(2*count, 4*openParallelism) {
+		start := max(0, len(pieces)-count)
+		iterator := r.NewLookupIterator(ctx, pieces[start:])
+		if iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key) {
+			return iterator.Value(), !iterator.IsTombstone(), nil
+		}
+		if err := iterator.Err(); err != nil {
+			return nil, false, err
+		}
+		pieces = pieces[:start]
+	}
+	return nil, false, nil
+}
+
+// divideBuffer returns the size of the largest read of each piece.
+func divideBuffer(pieces []Piece, bufferBytes int64) []int64 {
+	totalBytes := 1.0
+	for _, piece := range pieces {
+		totalBytes += float64(piece.Length)
+	}
+	sizes := make([]int64, len(pieces))
+	for index, piece := range pieces {
+		share := int64(float64(bufferBytes) * float64(piece.Length) / totalBytes)
+		sizes[index] = min(max(share, minWindowBytes), maxWindowBytes, piece.Length)
+	}
+	return sizes
+}
+
+// EstimateScanBytes returns the memory of a scan iterator over pieces.
+func EstimateScanBytes(pieces []Piece, bufferBytes int64) (total int64) {
+	for index, windowBytes := range divideBuffer(pieces, bufferBytes/2) {
+		total += 2*windowBytes + 2*pieces[index].MemoryBytes
+		if pieces[index].Pack.KeyID != "" {
+			total += windowBytes + min(pieces[index].Pack.Size, 2*ageChunkBytes)
+		}
+	}
+	return total
 }
 
 // Key returns the current key, which is valid until the iterator moves.

@@ -21,6 +21,17 @@ type Listing struct {
 	Unreadable []UnreadableManifest
 }
 
+// SelectCluster returns the part of l that belongs to a cluster and to the ids under which it continued.
+// It returns all of l for an empty clusterID.
+func (l Listing) SelectCluster(clusterID string) Listing {
+	isOther := func(id string) bool { return clusterID != "" && !isOfCluster(getClusterID(id), clusterID) }
+	return Listing{
+		Manifests:  slices.DeleteFunc(slices.Clone(l.Manifests), func(manifest Manifest) bool { return isOther(manifest.ID) }),
+		FailedIDs:  slices.DeleteFunc(slices.Clone(l.FailedIDs), isOther),
+		Unreadable: slices.DeleteFunc(slices.Clone(l.Unreadable), func(manifest UnreadableManifest) bool { return isOther(manifest.ID) }),
+	}
+}
+
 // UnreadableManifest names a manifest that ListSnapshots could not use.
 type UnreadableManifest struct {
 	ID  string

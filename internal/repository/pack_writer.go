@@ -22,6 +22,8 @@ const (
 	// targetBlockBytes is the highest decompressed size of a block with more than one record. Up to
 	// this size the zstd encoder emits one zstd block and keeps no history, which is faster.
 	targetBlockBytes = 64 << 10
+	// firstBlockBytes is the same for the block in the root, which every lookup in the piece reads.
+	firstBlockBytes = 8 << 10
 	// recordOverheadBytes bounds the three lengths of a record.
 	recordOverheadBytes = 10
 	maxKeyBytes         = 64 << 10
@@ -189,6 +191,9 @@ func (w *PackWriter) addRecord(key, value []byte, valueTag int) error {
 // getBlockLimit returns the size at which the current block ends. Long keys with a common prefix have
 // long separators, so a piece with a large index uses larger blocks to keep its root within the limit.
 func (w *PackWriter) getBlockLimit() int {
+	if len(w.firstBlock) == 0 {
+		return firstBlockBytes
+	}
 	if len(w.index) < largeIndexBytes {
 		return targetBlockBytes
 	}

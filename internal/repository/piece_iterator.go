@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -30,19 +29,19 @@ type pieceIterator struct {
 	isTombstone bool
 	err         error
 
-	// window holds the frames of consecutive blocks from windowStart. It doubles with each
-	// sequential read, up to maxWindowBytes, so a lookup reads one block and a scan makes few requests.
-	window         []byte
-	windowStart    int64
-	maxWindowBytes int64
+	frames frameReader
+	// blockCache is set for lookups. block then belongs to it.
+	blockCache *Cache[Hash, []byte]
 }
 
 func (p *pieceIterator) open() (err error) {
-	if p.root, err = loadRoot(&p.reader, p.piece); err != nil {
+	p.root, err = p.reader.repository.caches.roots.LoadValue(p.piece, func() (*root, error) { return loadRoot(&p.reader, p.piece) })
+	if err != nil {
 		p.fail(err)
 		return p.err
 	}
 	p.blockIndex, p.unread, p.isAtStart = -1, p.root.firstBlock, true
+	p.frames.start(&p.reader, p.piece.Offset, p.root.blocks)
 	return nil
 }
 
@@ -119,33 +118,23 @@ func (p *pieceIterator) seek(target []byte) bool {
 }
 
 func (p *pieceIterator) loadBlock(index int) bool {
-	entry := p.root.blocks[index]
-	if entry.end > p.windowStart+int64(len(p.window)) {
-		if err := p.fillWindow(index); err != nil {
-			return p.fail(err)
+	hash, buffer := *p.root.blocks[index].hash, p.block
+	if p.blockCache != nil {
+		buffer = nil
+	}
+	block, err := p.blockCache.LoadValue(hash, func() ([]byte, error) {
+		frame, err := p.frames.readFrame(index)
+		if err != nil {
+			return nil, err
 		}
-	}
-	frame := p.window[entry.start-p.windowStart : entry.end-p.windowStart]
-	if sha256.Sum256(frame) != *entry.hash {
-		return p.fail(fmt.Errorf("checksum mismatch in block %d: %w", index+1, base.ErrCorrupt))
-	}
-	var err error
-	if p.block, err = decompress(p.block, frame, p.root.getBlockLimit(p.piece)); err != nil {
+		if sha256.Sum256(frame) != hash {
+			return nil, fmt.Errorf("checksum mismatch in block %d: %w", index+1, base.ErrCorrupt)
+		}
+		return decompress(buffer, frame, p.root.getBlockLimit(p.piece))
+	})
+	if err != nil {
 		return p.fail(err)
 	}
-	p.blockIndex, p.unread, p.isAtStart = index, p.block, true
+	p.blockIndex, p.block, p.unread, p.isAtStart = index, block, block, true
 	return true
-}
-
-// fillWindow reads the block at index and, if it follows the previous window, some blocks after it.
-func (p *pieceIterator) fillWindow(index int) error {
-	start, end := p.root.blocks[index].start, p.root.blocks[index].end
-	if windowLength := int64(len(p.window)); start == p.windowStart+windowLength {
-		limit := start + min(2*windowLength+windowLength/2, p.maxWindowBytes)
-		for index++; index < len(p.root.blocks) && p.root.blocks[index].end <= limit; index++ {
-			end = p.root.blocks[index].end
-		}
-	}
-	p.window, p.windowStart = slices.Grow(p.window[:0], int(end-start))[:end-start], start
-	return p.reader.readPlaintext(p.window, p.piece.Offset+start)
 }

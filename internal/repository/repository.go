@@ -88,7 +88,7 @@ func (o Options) GetSigningPublicKey() ed25519.PublicKey {
 type Repository struct {
 	driver   driver.Driver
 	options  Options
-	roots    *rootCache
+	caches   readerCaches
 	policies *policyCache
 	// hasReserve is true for a directory, which can fill up.
 	hasReserve bool

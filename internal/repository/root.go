@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// rootCacheBytes bounds the decompressed bytes in a rootCache.
-const rootCacheBytes = 64 << 20
+// blockEntryBytes is the memory of a blockEntry.
+const blockEntryBytes = 48
 
 // root is the decoded, immutable root of a piece.
 type root struct {
@@ -29,10 +28,6 @@ type blockEntry struct {
 
 // loadRoot reads and checks the root of piece.
 func loadRoot(reader *packReader, piece Piece) (*root, error) {
-	cache := reader.repository.roots
-	if cached := cache.get(piece); cached != nil {
-		return cached, nil
-	}
 	limit := min(piece.MemoryBytes, maxRootBytes)
 	if piece.RootLength > computeFrameLimit(limit) {
 		return nil, fmt.Errorf("root has length %d for at most %d bytes of content: %w", piece.RootLength, limit, base.ErrCorrupt)
@@ -48,11 +43,7 @@ func loadRoot(reader *packReader, piece Piece) (*root, error) {
 	if err != nil {
 		return nil, err
 	}
-	decoded, err := decodeRoot(data, piece)
-	if err == nil {
-		cache.add(piece, decoded)
-	}
-	return decoded, err
+	return decodeRoot(data, piece)
 }
 
 func decodeRoot(data []byte, piece Piece) (*root, error) {
@@ -81,50 +72,3 @@ func decodeRoot(data []byte, piece Piece) (*root, error) {
 
 // getBlockLimit returns the highest decompressed size that a block of piece may have.
 func (r *root) getBlockLimit(piece Piece) int64 { return min(piece.MemoryBytes-r.size, maxBlockBytes) }
-
-// WithRootCache returns a client that shares the connections of r and caches the roots of pieces. It
-// suits one pass over a snapshot, which opens a piece once per slot range or lookup.
-func (r *Repository) WithRootCache() *Repository {
-	cached := *r
-	cached.roots = &rootCache{entries: make(map[Piece]*root)}
-	return &cached
-}
-
-// rootCache is a bounded cache with random eviction. A nil cache stores nothing.
-type rootCache struct {
-	mutex   sync.Mutex
-	entries map[Piece]*root
-	size    int64
-}
-
-// rootEntryBytes approximates the memory of a cache entry apart from the root's data.
-const rootEntryBytes = 512
-
-func (c *rootCache) get(piece Piece) *root {
-	if c == nil {
-		return nil
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.entries[piece]
-}
-
-func (c *rootCache) add(piece Piece, added *root) {
-	if c == nil {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.entries[piece] != nil {
-		return
-	}
-	c.size += added.size + rootEntryBytes
-	for key, evicted := range c.entries {
-		if c.size <= rootCacheBytes {
-			break
-		}
-		c.size -= evicted.size + rootEntryBytes
-		delete(c.entries, key)
-	}
-	c.entries[piece] = added
-}

@@ -13,6 +13,9 @@ import (
 // ErrAmbiguous means that several clusters in the repository have a cut that a selector could stand for.
 var ErrAmbiguous = errors.New("the repository is shared by several clusters")
 
+// ErrNoCandidate means that no cut matches Latest or a time.
+var ErrNoCandidate = fmt.Errorf("%w", ErrNotFound)
+
 // maxTime is later than every cut.
 var maxTime = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 
@@ -84,9 +87,9 @@ func (r *Repository) Resolve(ctx context.Context, selector, sourceCluster string
 		owner = fmt.Sprintf("cluster %.100q", sourceCluster)
 	}
 	if isTime {
-		return Manifest{}, fmt.Errorf("%s has no recovery point or snapshot at or before %s; see `stillpoint snapshot window`: %w", owner, text, ErrNotFound)
+		return Manifest{}, fmt.Errorf("%s has no recovery point or snapshot at or before %s; see `stillpoint snapshot window`: %w", owner, text, ErrNoCandidate)
 	}
-	return Manifest{}, fmt.Errorf("%s has no COMPLETE snapshot that can be the latest: %w", owner, ErrNotFound)
+	return Manifest{}, fmt.Errorf("%s has no COMPLETE snapshot that can be the latest: %w", owner, ErrNoCandidate)
 }
 
 // isOfCluster reports whether id is clusterID, or the result of NewForkID for it.

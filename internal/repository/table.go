@@ -79,9 +79,13 @@ func (r *Repository) writeTable(ctx context.Context, id, name string, produce fu
 // visitEntries combines the entries of the shards first to last in tables, which are oldest first.
 func (r *Repository) visitEntries(ctx context.Context, tables []TableReference, first, last base.ShardID, visit func(Shard) error) error {
 	iterators := make([]*Iterator, len(tables))
+	newIterator := r.NewIterator
+	if first == last {
+		newIterator = r.NewLookupIterator
+	}
 	// The iterators outlive this call, so they use ctx.
 	err := runParallel(ctx, len(tables), func(_ context.Context, index int) error {
-		iterators[index] = r.NewIterator(ctx, []Piece{tables[index].getPiece()})
+		iterators[index] = newIterator(ctx, []Piece{tables[index].getPiece()})
 		iterators[index].SeekGE(formatEntryKey(first))
 		return iterators[index].Err()
 	})

@@ -4,6 +4,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,10 +13,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/contents/contentstest"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -61,10 +64,7 @@ func TestPythonReaderComputesSameDigest(t *testing.T) {
 		workers.Go(func() { writeMixedLoad(ctx, client, worker) })
 	}
 
-	runReader := func(id string) ([]byte, error) {
-		script := filepath.Join(clustertest.FindModuleRoot(t), "tools", "read_snapshot.py")
-		return devcluster.RunCommand(clustertest.NewContext(t), findPython(), nil, script, cluster.Repository, id)
-	}
+	runReader := func(id string) ([]byte, error) { return runPythonReader(t, cluster.Repository, id) }
 	type summary struct {
 		devcluster.Verification
 		CommittedIntentCount int `json:"committed_intent_count"`
@@ -93,7 +93,7 @@ func TestPythonReaderComputesSameDigest(t *testing.T) {
 
 	paths, _ := filepath.Glob(filepath.Join(cluster.Repository, "data", snapshot.ID, "*"))
 	for _, path := range paths {
-		if filepath.Base(path) != "shards" {
+		if !strings.HasPrefix(filepath.Base(path), "shards") {
 			data, err := os.ReadFile(path)
 			cluster.Must(err)
 			data[len(data)/2] ^= 1
@@ -107,6 +107,44 @@ func TestPythonReaderComputesSameDigest(t *testing.T) {
 }
 
 func hasBase(t *testing.T, cluster *clustertest.Cluster, id string) bool {
-	history := clustertest.DecodeJSON[[]catalog.Attempt](t, cluster.MustRunAdmin("snapshot", "history", "--json"))
-	return slices.ContainsFunc(history, func(attempt catalog.Attempt) bool { return attempt.ID == id && attempt.BaseID != "" })
+	source, err := repository.Open(t.Context(), cluster.Repository, repository.Options{})
+	cluster.Must(err)
+	manifest, err := source.Resolve(t.Context(), id, "")
+	cluster.Must(err)
+	shards, err := source.ReadShards(t.Context(), manifest)
+	cluster.Must(err)
+	return slices.ContainsFunc(shards, func(shard repository.Shard) bool { return len(shard.Pieces) > 1 })
+}
+
+func runPythonReader(t *testing.T, directory, selector string) ([]byte, error) {
+	script := filepath.Join(clustertest.FindModuleRoot(t), "tools", "read_snapshot.py")
+	return devcluster.RunCommand(clustertest.NewContext(t), findPython(), nil, script, directory, selector)
+}
+
+func TestPythonReaderAgreesOnFormat1AndOnEachCaseOfTheRecoveryRule(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	target, err := repository.Open(t.Context(), directory, repository.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	builder := contentstest.NewBuilder(t, target, "c", 64)
+	builder.Kind = repository.KindPoint
+	builder.AddStagedTransactions()
+	for index := range 20 {
+		builder.CutTime = time.Date(2027, 1, 1, 0, 0, 0, index, time.UTC)
+		builder.Set("counter", fmt.Sprint(index), 0)
+		builder.Publish()
+	}
+	fixture := filepath.Join(clustertest.FindModuleRoot(t), "test/formats/testdata/0.1.0/repository")
+	for selector, directory := range map[string]string{"@2027-01-01T01:00:00.000000017+01:00": directory, "@now": directory, "jrl3cisb2qun-000004": fixture} {
+		actual, readerErr := runPythonReader(t, directory, selector)
+		expected, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "snapshot", "verify", selector, "--repository", directory, "--json")
+		if err := errors.Join(readerErr, err); err != nil {
+			t.Fatal(err)
+		}
+		if clustertest.DecodeJSON[devcluster.Verification](t, actual) != clustertest.DecodeJSON[devcluster.Verification](t, expected) {
+			t.Errorf("%s: the Python reader computed %s, expected %s", selector, actual, expected)
+		}
+	}
 }

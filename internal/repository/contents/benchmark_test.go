@@ -103,20 +103,20 @@ func writeSeries(b *testing.B, target *repository.Repository, workload string, r
 				for index := packIndex; index < len(shards); index += packCount {
 					shards[index].ID = base.ShardID(index + 1)
 					start, end := base.GetSlotRange(shards[index].ID, len(shards))
-					_ = errors.Join(generateRecords(workload, slotRange{start, end}, keysPerSlot, share, attempt, writer.Add), writer.FinishPiece(0))
+					_ = errors.Join(generateRecords(workload, slotRange{start, end}, keysPerSlot, share, attempt, writer.Add), writer.FinishPiece(attempt+1))
 				}
 				pieces, err := writer.Commit()
 				for index, piece := range pieces {
 					shard := &shards[packIndex+index*packCount]
+					piece.AfterIndex, shard.AppliedIndex = attempt, attempt+1
 					shard.Pieces = append(shard.Pieces, piece)
 				}
 				return err
 			})
 		}
 		mustSucceed(b, group.Wait())
-		manifest, err := target.StageManifest(b.Context(), repository.Manifest{ID: id, ShardCount: len(shards), CutTime: time.Now()}, shards)
+		_, err := target.WriteSnapshot(b.Context(), repository.Manifest{ID: id, ShardCount: len(shards), CutTime: time.Now(), Recipients: recipients}, shards)
 		mustSucceed(b, err)
-		mustSucceed(b, target.Publish(b.Context(), manifest))
 	}
 }
 
@@ -181,10 +181,12 @@ func BenchmarkRead(b *testing.B) {
 			return s.ScanRecords(ctx, 0, base.SlotCount, func(_, _ []byte) error { return nil })
 		})
 		run("Verify", verification.LogicalBytes, func(s *Snapshot) error { _, err := s.Verify(ctx, nil); return err })
-		run("Dump", verification.LogicalBytes, func(s *Snapshot) error { return s.Dump(ctx, ScanOptions{}, io.Discard) })
+		run("Dump", verification.LogicalBytes, func(s *Snapshot) error { _, err := s.Dump(ctx, ScanOptions{}, io.Discard); return err })
+		run("DumpCSV", verification.LogicalBytes, func(s *Snapshot) error { _, err := s.DumpCSV(ctx, ScanOptions{}, io.Discard); return err })
+		run("DumpParquet", verification.LogicalBytes, func(s *Snapshot) error { _, err := s.DumpParquet(ctx, ScanOptions{}, io.Discard); return err })
 		previousID := repository.FormatID("bench", uint64(max(0, getIntegerSetting(b, "CHAIN_LENGTH", "8")-2)))
 		run("Diff", verification.LogicalBytes, func(s *Snapshot) error {
-			_, err := Diff(ctx, mustOpen(b, source, previousID), s, ScanOptions{}, io.Discard)
+			_, err := Diff(ctx, mustOpen(b, source, previousID), s, DiffOptions{}, io.Discard)
 			return err
 		})
 		run("Get", 0, func(s *Snapshot) error {

@@ -85,10 +85,17 @@ func parseLines(t testing.TB, output []byte) map[string]outputLine {
 	return lines
 }
 
-func dumpModel(t *testing.T, snapshot *Snapshot, prefix string) model {
+func dumpModel(t *testing.T, snapshot *Snapshot, prefixes ...string) model {
 	t.Helper()
 	var output bytes.Buffer
-	mustSucceed(t, snapshot.Dump(t.Context(), ScanOptions{Prefix: []byte(prefix)}, &output))
+	var options ScanOptions
+	for _, prefix := range prefixes {
+		options.Prefixes = append(options.Prefixes, []byte(prefix))
+	}
+	rowCount, err := snapshot.Dump(t.Context(), options, &output)
+	if lineCount := bytes.Count(output.Bytes(), []byte("\n")); err != nil || rowCount != int64(lineCount) {
+		t.Fatalf("row count = %d with error %v, expected %d", rowCount, err, lineCount)
+	}
 	dumped := model{}
 	for key, line := range parseLines(t, output.Bytes()) {
 		dumped[key] = line.getValue()
@@ -142,7 +149,7 @@ func expectContents(t *testing.T, snapshot *Snapshot, expected model, lookupKeys
 func expectDiff(t *testing.T, before, after *Snapshot, beforeModel, afterModel model) {
 	t.Helper()
 	var output bytes.Buffer
-	counts, err := Diff(t.Context(), before, after, ScanOptions{}, &output)
+	counts, err := Diff(t.Context(), before, after, DiffOptions{}, &output)
 	mustSucceed(t, err)
 	patched, changeCounts := maps.Clone(beforeModel), map[string]int64{}
 	for key, line := range parseLines(t, output.Bytes()) {
@@ -156,7 +163,7 @@ func expectDiff(t *testing.T, before, after *Snapshot, beforeModel, afterModel m
 			patched[key] = line.After.getValue()
 		}
 	}
-	if !maps.Equal(patched, afterModel) || counts != (DiffCounts{changeCounts["added"], changeCounts["removed"], changeCounts["changed"]}) {
+	if !maps.Equal(patched, afterModel) || counts != (DiffCounts{changeCounts["added"], changeCounts["removed"], changeCounts["changed"], 0}) {
 		t.Fatalf("applying the diff with counts %+v does not give the later snapshot", counts)
 	}
 }
@@ -200,11 +207,13 @@ func TestReadersAgreeWithModelForAnyLayout(t *testing.T) {
 			previous, previousModel = current, maps.Clone(expected)
 		}
 		verification := expectContents(t, previous, expected, keys[:200])
-		for _, prefix := range []string{"acct:", "{tag}1", "z\xff", "absent"} {
+		for _, prefixes := range [][]string{{"acct:"}, {"{tag}1"}, {"z\xff"}, {"absent"}, {"{tag}3", "acct:1", "{tag}1", "acct", "{tag}11", "{tag}3"}} {
 			matching := maps.Clone(expected)
-			maps.DeleteFunc(matching, func(key string, _ modelValue) bool { return !strings.HasPrefix(key, prefix) })
-			if dumped := dumpModel(t, previous, prefix); !maps.Equal(dumped, matching) {
-				t.Fatalf("%d shards, prefix %q: dumped %d keys that differ from the expected %d", shardCount, prefix, len(dumped), len(matching))
+			maps.DeleteFunc(matching, func(key string, _ modelValue) bool {
+				return !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+			})
+			if dumped := dumpModel(t, previous, prefixes...); !maps.Equal(dumped, matching) {
+				t.Fatalf("%d shards, prefix %q: dumped %d keys that differ from the expected %d", shardCount, prefixes, len(dumped), len(matching))
 			}
 		}
 		full := contentstest.NewBuilder(t, source, "full"+strconv.Itoa(shardCount), 3)
@@ -320,7 +329,7 @@ func TestSumIsExactAndNamesNonIntegers(t *testing.T) {
 	}
 	builder.Set("other", "1", 0)
 	var reported []string
-	total, err := mustOpen(t, source, builder.Publish()).Sum(t.Context(), ScanOptions{Prefix: []byte("acct:")}, func(entry Entry) {
+	total, err := mustOpen(t, source, builder.Publish()).Sum(t.Context(), ScanOptions{Prefixes: [][]byte{[]byte("acct:")}}, func(entry Entry) {
 		reported = append(reported, string(entry.Value))
 	})
 	slices.Sort(reported)
@@ -427,7 +436,8 @@ func FuzzRecords(f *testing.F) {
 			return
 		}
 		var output bytes.Buffer
-		mustSucceed(t, snapshot.Dump(t.Context(), ScanOptions{}, &output))
+		_, err = snapshot.Dump(t.Context(), ScanOptions{}, &output)
+		mustSucceed(t, err)
 		if lineCount := bytes.Count(output.Bytes(), []byte("\n")); int64(lineCount) != verification.KeyCount {
 			t.Fatalf("dump has %d lines, expected %d", lineCount, verification.KeyCount)
 		}

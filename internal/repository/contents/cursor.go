@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -16,12 +17,13 @@ type slotRange struct{ start, end base.Slot }
 // cursor reads the resolved records of a slot range that lies within one shard.
 type cursor struct {
 	snapshot *Snapshot
-	shard    *repository.Shard
+	shard    repository.Shard
 	slots    slotRange
 	// upperBound is the record key at which the cursor ends. If it is nil, the range ends with the
 	// shard, and the cursor reads on so that a record beyond the shard is an error.
 	upperBound []byte
-	header     record.Header
+	state      *record.ShardState
+	cut        record.Cut
 
 	iterator *repository.Iterator
 	// hasStored is true if iterator is at a record, and isConsumed if that record has been used.
@@ -37,19 +39,33 @@ type cursor struct {
 	err                    error
 }
 
+// readPattern says whether a cursor may read ahead.
+type readPattern bool
+
+const (
+	skipsRecords     readPattern = false
+	readsEveryRecord readPattern = true
+)
+
 // newCursor returns a cursor before the first record of slots. It reads nothing but the state of the
 // shard until the first call of seek or nextRecord.
-func (s *Snapshot) newCursor(ctx context.Context, slots slotRange) *cursor {
-	c := &cursor{snapshot: s, shard: s.findShard(slots.start), slots: slots, slot: slots.start}
-	state, err := s.getState(ctx, c.shard)
-	if err != nil {
-		c.err = err
-		return c
+func (s *Snapshot) newCursor(ctx context.Context, slots slotRange, pattern readPattern) *cursor {
+	id := s.findShard(slots.start)
+	c := &cursor{snapshot: s, slots: slots, slot: slots.start, cut: cutReader{ctx, s}}
+	c.state, c.err = s.getState(ctx, id)
+	if c.err == nil {
+		c.effects, c.err = s.getEffects(ctx, id, c.state)
 	}
-	c.header, c.effects = state.header, state.effects
-	c.iterator = s.repository.NewIterator(ctx, c.shard.Pieces)
-	if slots.end < s.getSlotRange(c.shard).end {
+	if c.err == nil {
+		c.shard, c.err = s.ReadShard(ctx, id)
+	}
+	if slots.end < s.getSlotRange(id).end {
 		c.upperBound = record.AppendKey(nil, slots.end, record.KindHeader, nil)
+	}
+	if pattern == readsEveryRecord {
+		c.iterator = s.repository.NewScanIterator(ctx, c.shard.Pieces, c.upperBound, scanBufferBytes)
+	} else {
+		c.iterator = s.repository.NewIterator(ctx, c.shard.Pieces)
 	}
 	return c
 }
@@ -57,7 +73,7 @@ func (s *Snapshot) newCursor(ctx context.Context, slots slotRange) *cursor {
 func (c *cursor) isStarted() bool { return c.recordKey != nil }
 
 func (c *cursor) fail(err error) bool {
-	c.err = c.snapshot.wrapError(c.shard, err)
+	c.err = c.snapshot.wrapError(c.shard.ID, err)
 	return false
 }
 
@@ -118,7 +134,8 @@ func (c *cursor) nextRecord() bool {
 // record exists afterwards.
 func (c *cursor) resolve(isStored bool) (exists bool, err error) {
 	var name []byte
-	if c.slot, c.kind, name, err = record.ParseKey(c.recordKey); err != nil {
+	c.slot, c.kind, name, err = record.ParseKey(c.recordKey)
+	if err != nil {
 		return false, err
 	}
 	var value record.Value
@@ -127,17 +144,19 @@ func (c *cursor) resolve(isStored bool) (exists bool, err error) {
 			return false, fmt.Errorf("a record of kind %d does not belong in slot %d of this shard: %w", c.kind, c.slot, base.ErrCorrupt)
 		}
 		c.recordValue = c.iterator.Value()
-		if c.kind == record.KindTransaction {
-			return true, nil
+		if c.kind.IsTransaction() {
+			return c.resolveTransaction()
 		}
-		if value, err = record.DecodeValue(c.recordValue); err != nil {
+		value, err = record.DecodeValue(c.recordValue)
+		if err != nil {
 			return false, err
 		}
 	}
 	exists = isStored
 	isChanged := false
 	for ; len(c.effects) > 0 && bytes.Equal(c.effects[0].recordKey, c.recordKey); c.effects = c.effects[1:] {
-		if value, exists, err = c.effects[0].effect.Apply(value, exists); err != nil {
+		value, exists, err = c.effects[0].effect.Apply(value, exists)
+		if err != nil {
 			return false, err
 		}
 		isChanged = true
@@ -147,24 +166,65 @@ func (c *cursor) resolve(isStored bool) (exists bool, err error) {
 		c.recordValue = c.buffer
 	}
 	c.entry = Entry{Key: name, Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis}
-	return exists && !value.IsExpired(c.header.ClockMillis), nil
+	return exists && !isExpired(c.state, name, value), nil
 }
 
-// nextEntry moves to the next key that starts with prefix. It skips the blocks that have none.
-func (c *cursor) nextEntry(prefix []byte) bool {
+// resolveTransaction decides the current record if it is staged, and reports whether it exists afterwards.
+func (c *cursor) resolveTransaction() (exists bool, err error) {
+	if c.state.Header.IsOmitted(c.recordKey) {
+		return false, nil
+	}
+	c.recordValue, err = record.ResolveTransaction(c.cut, c.slot, c.recordValue)
+	return c.recordValue != nil, err
+}
+
+// nextEntry moves to the next key that starts with one of prefixes. It skips the blocks that have none.
+func (c *cursor) nextEntry(prefixes prefixSet) bool {
 	if !c.isStarted() {
-		c.seek(record.AppendKey(nil, c.slots.start, record.KindValue, prefix))
+		c.seek(record.AppendKey(nil, c.slots.start, record.KindValue, prefixes[0]))
 	}
 	for c.nextRecord() {
-		if c.kind == record.KindValue && bytes.HasPrefix(c.entry.Key, prefix) {
-			return true
+		slot, prefix := c.slot+1, prefixes[0]
+		if c.kind == record.KindValue {
+			index, isMatch := prefixes.findPrefix(c.entry.Key)
+			if isMatch {
+				return true
+			}
+			if index < len(prefixes) {
+				slot, prefix = c.slot, prefixes[index]
+			}
 		}
-		slot := c.slot + 1
-		if c.kind == record.KindValue && bytes.Compare(c.entry.Key, prefix) < 0 {
-			slot = c.slot
+		if slot == c.slots.end && c.upperBound != nil {
+			break
 		}
 		c.buffer = record.AppendKey(c.buffer[:0], slot, record.KindValue, prefix)
 		c.seek(c.buffer)
 	}
 	return false
 }
+
+// prefixSet is sorted and not empty, and none of its elements starts with another.
+type prefixSet [][]byte
+
+// newPrefixSet returns a set that matches every key if prefixes is empty.
+func newPrefixSet(prefixes [][]byte) (set prefixSet) {
+	if len(prefixes) == 0 {
+		return prefixSet{nil}
+	}
+	for _, prefix := range slices.SortedFunc(slices.Values(prefixes), bytes.Compare) {
+		if len(set) == 0 || !bytes.HasPrefix(prefix, set[len(set)-1]) {
+			set = append(set, prefix)
+		}
+	}
+	return set
+}
+
+// findPrefix returns the index of the prefix of key, or else of the first prefix after key.
+func (p prefixSet) findPrefix(key []byte) (index int, isMatch bool) {
+	if bytes.HasPrefix(key, p[0]) {
+		return 0, true
+	}
+	return slices.BinarySearchFunc(p, key, func(prefix, key []byte) int { return bytes.Compare(prefix, key[:min(len(key), len(prefix))]) })
+}
+
+func (p prefixSet) getReadPattern() readPattern { return len(p[0]) == 0 }

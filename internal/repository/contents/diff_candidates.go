@@ -21,8 +21,10 @@ type candidateKeys struct {
 func newCandidateKeys(ctx context.Context, before, after *cursor) *candidateKeys {
 	beforePieces, afterPieces := before.shard.Pieces, after.shard.Pieces
 	sharedCount := repository.CountSharedPieces(beforePieces, afterPieces)
-	canExpire := (before.header.HasExpiries || after.header.HasExpiries) && before.header.ClockMillis != after.header.ClockMillis
-	if sharedCount == 0 || canExpire {
+	// A pending intent stops the clock of its keys.
+	mayClocksDiffer := before.state.Header.ClockMillis != after.state.Header.ClockMillis || len(before.state.Intents)+len(after.state.Intents) > 0
+	canExpire := (before.state.Header.HasExpiries || after.state.Header.HasExpiries) && mayClocksDiffer
+	if sharedCount == 0 || canExpire || before.snapshot.source != after.snapshot.source {
 		return nil
 	}
 	unshared := slices.Concat(beforePieces[sharedCount:], afterPieces[sharedCount:])
@@ -55,5 +57,5 @@ func (c *candidateKeys) skipUnchanged(recordKey []byte) bool {
 }
 
 func (c *candidateKeys) getError() error {
-	return c.after.snapshot.wrapError(c.after.shard, c.unshared.Err())
+	return c.after.snapshot.wrapError(c.after.shard.ID, c.unshared.Err())
 }

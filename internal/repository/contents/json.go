@@ -31,11 +31,15 @@ func appendValueFields(buffer []byte, entry Entry) []byte {
 		return buffer
 	}
 	buffer = append(buffer, `,"expires_at":"`...)
-	buffer = append(time.UnixMilli(min(entry.ExpiresAtMillis, maxTimeMillis)).UTC().AppendFormat(buffer, timeLayout), '"')
+	buffer = append(appendExpiryTime(buffer, entry), '"')
 	if entry.ExpiresAtMillis > maxTimeMillis {
 		buffer = strconv.AppendInt(append(buffer, `,"expires_at_ms":`...), entry.ExpiresAtMillis, 10)
 	}
 	return buffer
+}
+
+func appendExpiryTime(buffer []byte, entry Entry) []byte {
+	return time.UnixMilli(min(entry.ExpiresAtMillis, maxTimeMillis)).UTC().AppendFormat(buffer, timeLayout)
 }
 
 // appendBytesField appends the field name if data is UTF-8, and otherwise the field name_base64.

@@ -3,12 +3,14 @@ package contents
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -19,9 +21,8 @@ const (
 	scanMemoryBytes = 512 << 20
 	// minWorkerCount hides the latency of S3 on a machine with few cores.
 	minWorkerCount = 8
-	// workerBytes and pieceBytes approximate the read buffers of a worker and of an open piece.
-	workerBytes = 4 << 20
-	pieceBytes  = 256 << 10
+	// workerBytes approximates the buffers of a worker apart from its iterators.
+	workerBytes = 1 << 20
 )
 
 // Progress receives the number of finished slots, out of base.SlotCount. Calls do not overlap.
@@ -29,15 +30,15 @@ type Progress func(slotCount int)
 
 // ScanOptions selects the keys of a pass over a snapshot.
 type ScanOptions struct {
-	// Prefix restricts the pass to the keys that start with it.
-	Prefix []byte
+	// Prefixes, if not empty, restricts the pass to the keys that start with any of them.
+	Prefixes [][]byte
 	// Progress may be nil.
 	Progress Progress
 }
 
-func (s *Snapshot) scanRange(ctx context.Context, slots slotRange, prefix []byte, visit func(Entry) error) error {
-	entries := s.newCursor(ctx, slots)
-	for entries.nextEntry(prefix) {
+func (s *Snapshot) scanRange(ctx context.Context, slots slotRange, prefixes prefixSet, visit func(Entry) error) error {
+	entries := s.newCursor(ctx, slots, prefixes.getReadPattern())
+	for entries.nextEntry(prefixes) {
 		if err := visit(entries.entry); err != nil {
 			return err
 		}
@@ -48,10 +49,9 @@ func (s *Snapshot) scanRange(ctx context.Context, slots slotRange, prefix []byte
 // runPass calls task concurrently for ranges that cover all slots. Each range lies within one shard
 // of each of snapshots.
 func runPass(ctx context.Context, progress Progress, snapshots []*Snapshot, task func(context.Context, slotRange) error) error {
-	workerCount := countWorkers(snapshots)
-	ranges := []slotRange{{0, base.SlotCount}}
-	for _, snapshot := range snapshots {
-		ranges = snapshot.splitBySize(ranges, workerCount)
+	ranges, workerCount, err := planPass(ctx, snapshots)
+	if err != nil {
+		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
@@ -75,33 +75,38 @@ func runPass(ctx context.Context, progress Progress, snapshots []*Snapshot, task
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// countWorkers returns the parallelism of a pass that opens one chain of each of snapshots at a time.
-func countWorkers(snapshots []*Snapshot) int {
-	var memoryBytes int64
-	for _, snapshot := range snapshots {
-		var largestChain int64
-		for _, shard := range snapshot.Shards {
-			var chain int64
+// planPass returns the ranges and the parallelism of a pass that opens one chain of each of snapshots at a time.
+func planPass(ctx context.Context, snapshots []*Snapshot) (ranges []slotRange, workerCount int, err error) {
+	memoryBytes := int64(workerBytes)
+	shardBytes := make([][]float64, len(snapshots))
+	for index, snapshot := range snapshots {
+		shardBytes[index] = make([]float64, snapshot.Manifest.ShardCount)
+		var largestScanBytes int64
+		err := snapshot.VisitShards(ctx, func(shard repository.Shard) error {
+			largestScanBytes = max(largestScanBytes, EstimateScanBytes(shard))
 			for _, piece := range shard.Pieces {
-				// A frame and its contents are in memory together.
-				chain += 2*piece.MemoryBytes + min(piece.Length, pieceBytes)
+				shardBytes[index][shard.ID-1] += float64(piece.LogicalBytes)
 			}
-			largestChain = max(largestChain, chain)
+			return nil
+		})
+		if err != nil {
+			return nil, 0, fmt.Errorf("snapshot %s: %w", snapshot.Manifest.ID, err)
 		}
-		memoryBytes += workerBytes + largestChain
+		memoryBytes += largestScanBytes
 	}
-	return max(1, min(int(scanMemoryBytes/memoryBytes), max(minWorkerCount, runtime.GOMAXPROCS(0))))
+	workerCount = max(1, min(int(scanMemoryBytes/memoryBytes), max(minWorkerCount, runtime.GOMAXPROCS(0))))
+	ranges = []slotRange{{0, base.SlotCount}}
+	for index, snapshot := range snapshots {
+		ranges = snapshot.splitBySize(ranges, shardBytes[index], workerCount)
+	}
+	return ranges, workerCount, nil
 }
 
 // splitBySize divides ranges at the shard boundaries, and further so that the workers stay busy.
-func (s *Snapshot) splitBySize(ranges []slotRange, workerCount int) []slotRange {
-	shardBytes := make([]float64, len(s.Shards))
+func (s *Snapshot) splitBySize(ranges []slotRange, shardBytes []float64, workerCount int) []slotRange {
 	var totalBytes float64
-	for index, shard := range s.Shards {
-		for _, piece := range shard.Pieces {
-			shardBytes[index] += float64(piece.LogicalBytes)
-		}
-		totalBytes += shardBytes[index]
+	for _, byteCount := range shardBytes {
+		totalBytes += byteCount
 	}
 	rangeBytes := min(max(totalBytes/float64(4*workerCount), minRangeBytes), maxRangeBytes)
 	var split []slotRange
@@ -109,7 +114,7 @@ func (s *Snapshot) splitBySize(ranges []slotRange, workerCount int) []slotRange 
 		for _, part := range s.splitByShard(slots) {
 			shard := s.findShard(part.start)
 			whole := s.getSlotRange(shard)
-			step := base.Slot(max(1, float64(whole.end-whole.start)*min(1, rangeBytes/(shardBytes[shard.ID-1]+1))))
+			step := base.Slot(max(1, float64(whole.end-whole.start)*min(1, rangeBytes/(shardBytes[shard-1]+1))))
 			for start := part.start; start < part.end; start += step {
 				split = append(split, slotRange{start, min(start+step, part.end)})
 			}

@@ -4,9 +4,10 @@
 package contents
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -14,17 +15,30 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// Snapshot is an open COMPLETE snapshot. It needs no closing and is safe for concurrent use.
+const (
+	// readerCacheBytes is the default for repository.WithReaderCaches.
+	readerCacheBytes = 128 << 20
+	chainCacheBytes  = 16 << 20
+	// pieceBytes approximates the memory of a repository.Piece.
+	pieceBytes = 256
+	// scanBufferBytes is the buffer of one scan of a chain.
+	scanBufferBytes = 8 << 20
+	// lookupParallelism bounds the concurrent lookups of transaction records, and so their memory.
+	lookupParallelism = 8
+)
+
+// Snapshot is an open snapshot or recovery point. It needs no closing and is safe for concurrent use.
 type Snapshot struct {
 	Manifest repository.Manifest
-	// Shards is ordered by id.
+	// Shards is set only in format 1, whose tables can only be read whole. Use ReadShard or VisitShards.
 	Shards []repository.Shard
 
-	repository *repository.Repository
-	states     []lazyState
-	// intentBytes is the size of the committed intents in states.
-	intentBytes atomic.Int64
-	// lookupTokens bounds the concurrent lookups of transaction records, and so their memory.
+	// repository is source with caches.
+	source, repository *repository.Repository
+	chains             *repository.Cache[base.ShardID, repository.Shard]
+	lazyShards         []lazyShard
+	// intentBytes is the size of the pending intents in lazyShards.
+	intentBytes  atomic.Int64
 	lookupTokens chan struct{}
 }
 
@@ -35,27 +49,122 @@ type Entry struct {
 	ExpiresAtMillis int64
 }
 
-// Open reads the manifest and the shard table of the snapshot id, which may be repository.Latest.
-func Open(ctx context.Context, source *repository.Repository, id string) (*Snapshot, error) {
-	manifest, err := source.ReadManifest(ctx, id)
+// Open opens the cut that selector stands for: an id, repository.Latest or @TIME.
+func Open(ctx context.Context, source *repository.Repository, selector string) (*Snapshot, error) {
+	manifest, err := source.ReadManifest(ctx, selector)
 	if err != nil {
 		return nil, err
+	}
+	return OpenManifest(ctx, source, manifest)
+}
+
+// OpenLink opens the cut whose manifest has link, unless it has expired or been deleted.
+func OpenLink(ctx context.Context, source *repository.Repository, link repository.Link) (*Snapshot, error) {
+	manifest, err := source.ReadLinkedManifest(ctx, link)
+	if err != nil {
+		return nil, err
+	}
+	return OpenManifest(ctx, source, manifest)
+}
+
+// OpenManifest opens a cut whose manifest was read from source. Snapshots share the reader caches of
+// source, if it has any.
+func OpenManifest(ctx context.Context, source *repository.Repository, manifest repository.Manifest) (*Snapshot, error) {
+	snapshot := &Snapshot{
+		Manifest: manifest, source: source, repository: source.WithReaderCaches(readerCacheBytes),
+		chains:     repository.NewCache[base.ShardID](chainCacheBytes, func(shard repository.Shard) int64 { return pieceBytes * int64(len(shard.Pieces)) }),
+		lazyShards: make([]lazyShard, manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),
+	}
+	if len(manifest.Tables) > 0 {
+		return snapshot, nil
 	}
 	shards, err := source.ReadShards(ctx, manifest)
 	if err != nil {
 		return nil, fmt.Errorf("snapshot %s: %w", manifest.ID, err)
 	}
-	snapshot := &Snapshot{Manifest: manifest, Shards: shards, repository: source.WithRootCache(), states: make([]lazyState, len(shards))}
-	snapshot.lookupTokens = make(chan struct{}, countWorkers([]*Snapshot{snapshot}))
+	snapshot.Shards = shards
 	return snapshot, nil
 }
 
-func (s *Snapshot) findShard(slot base.Slot) *repository.Shard {
-	return &s.Shards[base.FindShard(slot, len(s.Shards))-1]
+// ReadShard returns a shard with its whole chain, which is read-only.
+func (s *Snapshot) ReadShard(ctx context.Context, id base.ShardID) (repository.Shard, error) {
+	if id >= 1 && int(id) <= len(s.Shards) {
+		return s.Shards[id-1], nil
+	}
+	return s.chains.LoadValue(id, func() (repository.Shard, error) {
+		shard, err := s.repository.ReadShard(ctx, s.Manifest, id)
+		shard.Pieces = slices.Clone(shard.Pieces) // The array also holds the dropped pieces.
+		return shard, err
+	})
 }
 
-func (s *Snapshot) getSlotRange(shard *repository.Shard) slotRange {
-	start, end := base.GetSlotRange(shard.ID, len(s.Shards))
+// VisitShards calls visit for each shard in order, with its whole chain.
+func (s *Snapshot) VisitShards(ctx context.Context, visit func(repository.Shard) error) (err error) {
+	if s.Shards == nil {
+		return s.repository.VisitShards(ctx, s.Manifest, visit)
+	}
+	for index := 0; index < len(s.Shards) && err == nil; index++ {
+		err = visit(s.Shards[index])
+	}
+	return err
+}
+
+// EstimateScanBytes returns the memory of one call of ScanRecords while it reads shard.
+func EstimateScanBytes(shard repository.Shard) int64 {
+	return repository.EstimateScanBytes(shard.Pieces, scanBufferBytes)
+}
+
+// CheckPacks returns an error unless every pack exists with its expected size. It reads none of them.
+func (s *Snapshot) CheckPacks(ctx context.Context) error {
+	packs := make(map[repository.Pack]struct{})
+	err := s.VisitShards(ctx, func(shard repository.Shard) error {
+		for _, piece := range shard.Pieces {
+			packs[piece.Pack] = struct{}{}
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("snapshot %s: %w", s.Manifest.ID, err)
+	}
+	missing, err := s.repository.FindMissingPacks(ctx, slices.Collect(maps.Keys(packs)))
+	if len(missing) > 0 {
+		return fmt.Errorf("snapshot %s is damaged: %s is missing or does not have the expected size of %d bytes: %w",
+			s.Manifest.ID, missing[0].GetPath(), missing[0].Size, base.ErrCorrupt)
+	}
+	return err
+}
+
+// OpenShardState returns the stored records of a shard as they were at the cut: with its header and its
+// unresolved intents, and with the values that had expired.
+func (s *Snapshot) OpenShardState(id base.ShardID) base.Source {
+	return func(ctx context.Context, visit func(base.Record) error) error {
+		shard, err := s.ReadShard(ctx, id)
+		if err != nil {
+			return s.wrapError(id, err)
+		}
+		state, err := s.getState(ctx, id)
+		if err != nil {
+			return err
+		}
+		iterator := s.repository.NewScanIterator(ctx, shard.Pieces, nil, scanBufferBytes)
+		for iterator.Next() {
+			if iterator.IsTombstone() || state.Header.IsOmitted(iterator.Key()) {
+				continue
+			}
+			if err := visit(base.Record{Key: iterator.Key(), Value: iterator.Value()}); err != nil {
+				return err
+			}
+		}
+		return s.wrapError(id, iterator.Err())
+	}
+}
+
+func (s *Snapshot) findShard(slot base.Slot) base.ShardID {
+	return base.FindShard(slot, s.Manifest.ShardCount)
+}
+
+func (s *Snapshot) getSlotRange(id base.ShardID) slotRange {
+	start, end := base.GetSlotRange(id, s.Manifest.ShardCount)
 	return slotRange{start, end}
 }
 
@@ -71,15 +180,15 @@ func (s *Snapshot) splitByShard(slots slotRange) []slotRange {
 }
 
 // wrapError adds the snapshot and the shard to a non-nil err.
-func (s *Snapshot) wrapError(shard *repository.Shard, err error) error {
+func (s *Snapshot) wrapError(id base.ShardID, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("snapshot %s, shard %d: %w", s.Manifest.ID, shard.ID, err)
+	return fmt.Errorf("snapshot %s, shard %d: %w", s.Manifest.ID, id, err)
 }
 
 // GetHeader combines the headers of the shards that overlap the slots [start, end): the earliest
-// ClockMillis, at which no key of ScanRecords has expired, and HasExpiries if any shard has it.
+// ClockMillis, at which no key of ScanRecords has expired, and what Header.AddRestoreSource adds.
 func (s *Snapshot) GetHeader(ctx context.Context, start, end base.Slot) (record.Header, error) {
 	var combined record.Header
 	for index, slots := range s.splitByShard(slotRange{start, end}) {
@@ -87,10 +196,10 @@ func (s *Snapshot) GetHeader(ctx context.Context, start, end base.Slot) (record.
 		if err != nil {
 			return record.Header{}, err
 		}
-		if index == 0 || state.header.ClockMillis < combined.ClockMillis {
-			combined.ClockMillis = state.header.ClockMillis
+		if index == 0 || state.Header.ClockMillis < combined.ClockMillis {
+			combined.ClockMillis = state.Header.ClockMillis
 		}
-		combined.HasExpiries = combined.HasExpiries || state.header.HasExpiries
+		combined.AddRestoreSource(state.Header)
 	}
 	return combined, nil
 }
@@ -100,7 +209,7 @@ func (s *Snapshot) GetHeader(ctx context.Context, start, end base.Slot) (record.
 // arguments of visit are valid during the call only. An error from visit is returned unchanged.
 func (s *Snapshot) ScanRecords(ctx context.Context, start, end base.Slot, visit func(recordKey, value []byte) error) error {
 	for _, slots := range s.splitByShard(slotRange{start, end}) {
-		records := s.newCursor(ctx, slots)
+		records := s.newCursor(ctx, slots, readsEveryRecord)
 		for records.nextRecord() {
 			if err := visit(records.recordKey, records.recordValue); err != nil {
 				return err
@@ -111,19 +220,4 @@ func (s *Snapshot) ScanRecords(ctx context.Context, start, end base.Slot, visit 
 		}
 	}
 	return nil
-}
-
-// Get returns the entry of key. It reads the root and at most two blocks of each piece of the key's
-// shard, apart from the intents of that shard and their transaction records.
-func (s *Snapshot) Get(ctx context.Context, key []byte) (entry Entry, found bool, err error) {
-	slot := base.ComputeSlot(key)
-	records := s.newCursor(ctx, slotRange{slot, slot + 1})
-	records.seek(record.AppendValueKey(nil, key))
-	records.upperBound = append(record.AppendValueKey(nil, key), 0)
-	if !records.nextRecord() {
-		return Entry{}, false, records.err
-	}
-	entry = records.entry
-	entry.Key, entry.Value = bytes.Clone(entry.Key), bytes.Clone(entry.Value)
-	return entry, true, nil
 }

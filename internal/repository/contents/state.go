@@ -2,7 +2,6 @@ package contents
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,78 +10,84 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 const (
-	// maxIntentBytes bounds the memory of the committed intents of a snapshot. They exist only for
-	// the few milliseconds between a decision and its resolution.
+	// maxIntentBytes bounds the memory of the pending intents of a snapshot. They exist only for the few
+	// milliseconds between a grant and its outcome.
 	maxIntentBytes = 1 << 30
-	// effectBytes approximates the memory of a pendingEffect apart from its key and value.
+	// effectBytes approximates the memory of an effect apart from its key and value.
 	effectBytes = 256
 )
-
-// shardState is what the shard-level records of one shard say about its keys.
-type shardState struct {
-	header record.Header
-	// effects has the writes of the committed intents, ordered by record key.
-	effects []pendingEffect
-}
 
 type pendingEffect struct {
 	recordKey []byte
 	effect    *record.Effect
 }
 
-type lazyState struct {
-	mutex sync.Mutex
-	state *shardState
+// lazyValue is loaded on first use, and again after an error.
+type lazyValue[Value any] struct {
+	mutex    sync.Mutex
+	value    Value
+	isLoaded bool
 }
 
-// getState returns the state of shard, which it loads on first use.
-func (s *Snapshot) getState(ctx context.Context, shard *repository.Shard) (*shardState, error) {
-	lazy := &s.states[shard.ID-1]
-	lazy.mutex.Lock()
-	defer lazy.mutex.Unlock()
-	var err error
-	if lazy.state == nil {
-		lazy.state, err = s.loadState(ctx, shard)
+func (l *lazyValue[Value]) loadValue(load func() (Value, error)) (value Value, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isLoaded {
+		l.value, err = load()
+		l.isLoaded = err == nil
 	}
-	return lazy.state, s.wrapError(shard, err)
+	return l.value, err
 }
 
-func (s *Snapshot) loadState(ctx context.Context, shard *repository.Shard) (*shardState, error) {
-	state := new(shardState)
-	var mutex sync.Mutex
-	// A hot key can have hundreds of intents, and on S3 each lookup takes a round trip.
-	lookups, lookupContext := errgroup.WithContext(ctx)
-	err := s.readShardRecords(lookupContext, shard, &state.header, func(intent []byte) {
-		s.lookupTokens <- struct{}{}
-		lookups.Go(func() error {
-			defer func() { <-s.lookupTokens }()
-			effects, err := s.resolveIntent(lookupContext, s.getSlotRange(shard), intent)
-			mutex.Lock()
-			defer mutex.Unlock()
-			state.effects = append(state.effects, effects...)
-			return err
-		})
+// lazyShard is what the shard-level records of one shard say. Loading effects needs the states of other
+// shards, but loading a state needs nothing else, so the two locks cannot deadlock.
+type lazyShard struct {
+	state   lazyValue[*record.ShardState]
+	effects lazyValue[[]pendingEffect]
+}
+
+// cutReader implements record.Cut.
+type cutReader struct {
+	ctx      context.Context
+	snapshot *Snapshot
+}
+
+func (c cutReader) Get(recordKey []byte) ([]byte, bool, error) {
+	slot, _, _, err := record.ParseKey(recordKey)
+	if err != nil {
+		return nil, false, err
+	}
+	shard, err := c.snapshot.ReadShard(c.ctx, c.snapshot.findShard(slot))
+	if err != nil {
+		return nil, false, err
+	}
+	return c.snapshot.repository.LookUpRecord(c.ctx, shard.Pieces, recordKey)
+}
+
+func (c cutReader) GetShardState(slot base.Slot) (*record.ShardState, error) {
+	return c.snapshot.getState(c.ctx, c.snapshot.findShard(slot))
+}
+
+// getState returns the header and the votes of a shard, which it loads on first use.
+func (s *Snapshot) getState(ctx context.Context, id base.ShardID) (*record.ShardState, error) {
+	return s.lazyShards[id-1].state.loadValue(func() (*record.ShardState, error) {
+		state, err := s.loadState(ctx, id)
+		return state, s.wrapError(id, err)
 	})
-	if err := cmp.Or(lookups.Wait(), err); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(state.effects, func(a, b pendingEffect) int { return bytes.Compare(a.recordKey, b.recordKey) })
-	if err := checkEffectsCommute(state.effects); err != nil {
-		return nil, err
-	}
-	return state, nil
 }
 
-// readShardRecords decodes the header of shard, and passes a copy of each intent to visitIntent.
-func (s *Snapshot) readShardRecords(ctx context.Context, shard *repository.Shard, header *record.Header, visitIntent func([]byte)) error {
-	firstSlot := s.getSlotRange(shard).start
+func (s *Snapshot) loadState(ctx context.Context, id base.ShardID) (*record.ShardState, error) {
+	shard, err := s.ReadShard(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	state, firstSlot := new(record.ShardState), s.getSlotRange(id).start
 	upperBound := record.AppendKey(nil, firstSlot, record.KindValue, nil)
-	iterator := s.repository.NewIterator(ctx, shard.Pieces)
+	iterator := s.repository.NewLookupIterator(ctx, shard.Pieces)
 	for iterator.Next() && bytes.Compare(iterator.Key(), upperBound) < 0 {
 		slot, kind, name, err := record.ParseKey(iterator.Key())
 		switch {
@@ -91,16 +96,49 @@ func (s *Snapshot) readShardRecords(ctx context.Context, shard *repository.Shard
 			err = fmt.Errorf("a record of slot %d precedes the first slot %d: %w", slot, firstSlot, base.ErrCorrupt)
 		case kind == record.KindHeader && len(name) > 0:
 			err = fmt.Errorf("the header has a name of %d bytes: %w", len(name), base.ErrCorrupt)
-		case kind == record.KindHeader:
-			*header, err = record.DecodeHeader(iterator.Value())
-		case kind == record.KindIntent:
-			visitIntent(bytes.Clone(iterator.Value()))
+		default:
+			err = s.addShardRecord(state, kind, iterator.Value())
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return iterator.Err()
+	return state, iterator.Err()
+}
+
+func (s *Snapshot) addShardRecord(state *record.ShardState, kind record.Kind, data []byte) error {
+	intentCount := len(state.Intents)
+	err := state.AddRecord(kind, data)
+	if len(state.Intents) > intentCount && s.intentBytes.Add(int64(2*len(data)+effectBytes*len(state.Intents[intentCount].Effects))) > maxIntentBytes {
+		return fmt.Errorf("pending intents exceed the limit of %d bytes", maxIntentBytes)
+	}
+	return err
+}
+
+// getEffects returns the writes of the committed intents of a shard, which it resolves on first use.
+func (s *Snapshot) getEffects(ctx context.Context, id base.ShardID, state *record.ShardState) ([]pendingEffect, error) {
+	return s.lazyShards[id-1].effects.loadValue(func() ([]pendingEffect, error) { return s.resolveIntents(ctx, id, state.Intents) })
+}
+
+// resolveIntents returns the writes of those intents that the recovery rule commits, ordered by record key.
+func (s *Snapshot) resolveIntents(ctx context.Context, id base.ShardID, intents []record.Intent) ([]pendingEffect, error) {
+	// A hot key can have hundreds of intents, and on S3 each lookup takes a round trip.
+	resolved := make([][]pendingEffect, len(intents))
+	lookups, lookupContext := errgroup.WithContext(ctx)
+	for index := range intents {
+		s.lookupTokens <- struct{}{}
+		lookups.Go(func() (err error) {
+			defer func() { <-s.lookupTokens }()
+			resolved[index], err = s.resolveIntent(lookupContext, s.getSlotRange(id), &intents[index])
+			return err
+		})
+	}
+	if err := lookups.Wait(); err != nil {
+		return nil, s.wrapError(id, err)
+	}
+	effects := slices.Concat(resolved...)
+	slices.SortFunc(effects, func(a, b pendingEffect) int { return bytes.Compare(a.recordKey, b.recordKey) })
+	return effects, s.wrapError(id, checkEffectsCommute(effects))
 }
 
 // checkEffectsCommute returns an error if the order of the sorted effects could matter. Only
@@ -115,18 +153,10 @@ func checkEffectsCommute(effects []pendingEffect) error {
 	return nil
 }
 
-// resolveIntent returns the writes of an encoded intent if the recovery rule commits it.
-func (s *Snapshot) resolveIntent(ctx context.Context, slots slotRange, encoded []byte) ([]pendingEffect, error) {
-	intent, err := record.DecodeIntent(encoded)
-	if err != nil {
+func (s *Snapshot) resolveIntent(ctx context.Context, slots slotRange, intent *record.Intent) ([]pendingEffect, error) {
+	isCommitted, err := record.IsIntentCommitted(cutReader{ctx, s}, intent)
+	if !isCommitted {
 		return nil, err
-	}
-	transaction, err := s.findTransaction(ctx, intent.ID)
-	if err != nil || !record.IsCommitted(&intent, transaction) {
-		return nil, err
-	}
-	if s.intentBytes.Add(int64(2*len(encoded)+effectBytes*len(intent.Effects))) > maxIntentBytes {
-		return nil, fmt.Errorf("committed intents exceed the limit of %d bytes", maxIntentBytes)
 	}
 	var effects []pendingEffect
 	for index := range intent.Effects {
@@ -139,15 +169,4 @@ func (s *Snapshot) resolveIntent(ctx context.Context, slots slotRange, encoded [
 		}
 	}
 	return effects, nil
-}
-
-// findTransaction returns the record of a transaction id, or nil if the snapshot has none.
-func (s *Snapshot) findTransaction(ctx context.Context, id []byte) (*record.Transaction, error) {
-	recordKey := record.AppendTransactionKey(nil, id)
-	iterator := s.repository.NewIterator(ctx, s.findShard(base.ComputeSlot(id)).Pieces)
-	if !iterator.SeekGE(recordKey) || !bytes.Equal(iterator.Key(), recordKey) || iterator.IsTombstone() {
-		return nil, iterator.Err()
-	}
-	transaction, err := record.DecodeTransaction(iterator.Value())
-	return &transaction, err
 }

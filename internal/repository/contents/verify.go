@@ -4,13 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"hash"
 	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
-	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // digestBufferBytes is the amount of encoded entries that is hashed in one call.
@@ -35,7 +33,7 @@ func (s *Snapshot) Verify(ctx context.Context, progress Progress) (Verification,
 	slotHashes := make([]byte, base.SlotCount*sha256.Size)
 	err := runPass(ctx, progress, []*Snapshot{s}, func(ctx context.Context, slots slotRange) error {
 		digester := slotDigester{hash: sha256.New(), slot: slots.start, slotHashes: slotHashes}
-		err := digester.addRange(s.newCursor(ctx, slots))
+		err := digester.addRange(s.newCursor(ctx, slots, readsEveryRecord))
 		mutex.Lock()
 		defer mutex.Unlock()
 		result.KeyCount += digester.keyCount
@@ -45,13 +43,8 @@ func (s *Snapshot) Verify(ctx context.Context, progress Progress) (Verification,
 	if err != nil {
 		return Verification{}, err
 	}
-	wrongSize, err := s.repository.FindMissingPacks(ctx, repository.ListPacks(s.Shards))
-	if err != nil {
+	if err := s.CheckPacks(ctx); err != nil {
 		return Verification{}, err
-	}
-	if len(wrongSize) > 0 {
-		return Verification{}, fmt.Errorf("snapshot %s: %s does not have the expected size of %d bytes: %w",
-			s.Manifest.ID, wrongSize[0].GetPath(), wrongSize[0].Size, base.ErrCorrupt)
 	}
 	result.ContentDigest = sha256.Sum256(slotHashes)
 	return result, nil
@@ -68,10 +61,7 @@ type slotDigester struct {
 
 func (d *slotDigester) addRange(records *cursor) error {
 	for records.nextRecord() {
-		if records.kind == record.KindTransaction {
-			if _, err := record.DecodeTransaction(records.recordValue); err != nil {
-				records.fail(err)
-			}
+		if records.kind.IsTransaction() {
 			continue
 		}
 		d.finishSlotsBefore(records.slot)

@@ -2,6 +2,7 @@
 package contentstest
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -17,12 +18,17 @@ import (
 type Builder struct {
 	// Recipients encrypts the following snapshots.
 	Recipients []string
+	// Kind is that of the following cuts.
+	Kind repository.Kind
+	// CutTime, if not zero, is that of the following cuts.
+	CutTime time.Time
 
 	t             testing.TB
 	target        *repository.Repository
 	clusterID     string
 	attemptNumber uint64
-	predecessor   *repository.Summary
+	head          repository.Statement
+	writer        *repository.SequenceWriter
 	shards        []repository.Shard
 	// changes maps a record key to its value, or to nil for a tombstone.
 	changes     map[string][]byte
@@ -32,6 +38,8 @@ type Builder struct {
 // NewBuilder returns a builder for an empty cluster with shardCount shards.
 func NewBuilder(t testing.TB, target *repository.Repository, clusterID string, shardCount int) *Builder {
 	builder := &Builder{t: t, target: target, clusterID: clusterID, shards: make([]repository.Shard, shardCount), changes: map[string][]byte{}}
+	builder.Kind, builder.writer = repository.KindManual, target.NewSequenceWriter(clusterID)
+	t.Cleanup(builder.writer.Close)
 	for index := range builder.shards {
 		builder.shards[index] = repository.Shard{ID: base.ShardID(index + 1), Term: 1, Node: 1}
 	}
@@ -87,21 +95,24 @@ func (b *Builder) Publish() string {
 	b.attemptNumber++
 	id := repository.FormatID(b.clusterID, b.attemptNumber)
 	b.writePieces(id)
-	now := time.Now()
-	var descriptors [][]byte
-	for _, shard := range b.shards {
-		descriptors = append(descriptors, repository.EncodeDescriptor(shard))
+	now := cmp.Or(b.CutTime, time.Now())
+	manifest := repository.Manifest{
+		ID: id, Kind: b.Kind, Generation: 1, ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now, Recipients: b.Recipients,
 	}
-	manifest := repository.Manifest{ID: id, Generation: 1, ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now}
-	if b.predecessor != nil {
-		manifest.Predecessor = b.predecessor.Manifest.GetLink()
+	b.PublishChange(repository.Change{Time: now, Cut: &repository.Cut{Manifest: manifest, Shards: b.shards, IsRecoveryPoint: true}})
+	for index := range b.shards {
+		b.shards[index].AfterIndex, b.shards[index].Pieces = b.shards[index].AppliedIndex, nil
 	}
-	draft, err := repository.NewDraft(manifest, descriptors, b.predecessor)
-	b.must(err)
-	b.must(b.target.Stage(b.t.Context(), draft))
-	b.must(b.target.Publish(b.t.Context(), draft.Manifest))
-	b.predecessor = draft.Summary
 	return id
+}
+
+// PublishChange appends a statement to the sequence.
+func (b *Builder) PublishChange(change repository.Change) {
+	b.t.Helper()
+	head, err := b.writer.Stage(b.t.Context(), b.head, change)
+	b.must(err)
+	b.must(b.target.PublishStatement(b.t.Context(), head))
+	b.head = head
 }
 
 func (b *Builder) writePieces(id string) {
@@ -131,6 +142,7 @@ func (b *Builder) writePieces(id string) {
 	pieces, err := writer.Commit()
 	b.must(err)
 	for index, shard := range changed {
+		pieces[index].AfterIndex = shard.AfterIndex
 		shard.Pieces = append(shard.Pieces, pieces[index])
 	}
 	clear(b.changes)

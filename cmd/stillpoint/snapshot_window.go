@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+func init() { registerCommand("snapshot", newSnapshotWindowCommand) }
+
+func newSnapshotWindowCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "window",
+		Short: "Show the period that the recovery points cover",
+		Long: `Show the cut times of the oldest and the newest restorable recovery point, and the gaps between
+them. A time inside a gap selects the start of that gap. The exit status is 1 if there is no recovery point.`,
+		Example: `  stillpoint snapshot window --repository /backups/payments`,
+	}
+	flags := addRepositoryFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.withRepository(command, func(source *repository.Repository) error {
+			window, err := source.ReadRecoveryWindow(command.Context(), flags.sourceCluster)
+			if err != nil {
+				return err
+			}
+			return printResult(command, window, func(output io.Writer) {
+				fmt.Fprintf(output, "Cluster:\t%s\nEarliest:\t%s\nLatest:\t%s\n", window.ClusterID, window.EarliestTime.Format(time.RFC3339Nano), window.LatestTime.Format(time.RFC3339Nano))
+				for _, gap := range window.Gaps {
+					fmt.Fprintf(output, "Gap:\t%s to %s (%s)\n", gap.From.Format(time.RFC3339Nano), gap.To.Format(time.RFC3339Nano), gap.To.Sub(gap.From).Round(time.Second))
+				}
+			})
+		})
+	}
+	return command
+}

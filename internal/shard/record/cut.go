@@ -20,8 +20,12 @@ type ShardState struct {
 	Header Header
 	// Intents lists the votes with VotePending.
 	Intents []Intent
+	// IsSalvaged is set by the reader of a salvage copy, which is not one instant. A shard that is not
+	// fenced there had lost its majority, and may lack its last entries.
+	IsSalvaged bool
 
-	grants map[grantKey]struct{}
+	// grants has false for a refusal.
+	grants map[grantKey]bool
 	// clocks has the lowest Intent.ClockMillis of each key with a pending intent.
 	clocks map[string]int64
 }
@@ -40,13 +44,13 @@ func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
 		return err
 	}
 	intent, err := DecodeIntent(bytes.Clone(data))
-	if err != nil || !intent.State.IsGrant() {
+	if err != nil {
 		return err
 	}
 	if s.grants == nil {
-		s.grants, s.clocks = map[grantKey]struct{}{}, map[string]int64{}
+		s.grants, s.clocks = map[grantKey]bool{}, map[string]int64{}
 	}
-	s.grants[grantKey{base.ComputeSlot(intent.ID), intent.Attempt}] = struct{}{}
+	s.grants[grantKey{base.ComputeSlot(intent.ID), intent.Attempt}] = intent.State.IsGrant()
 	if intent.State == VotePending {
 		s.Intents = append(s.Intents, intent)
 		for index := range intent.Effects {
@@ -59,6 +63,8 @@ func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
 	return nil
 }
 
+func (s *ShardState) isIncomplete() bool { return s.IsSalvaged && !s.Header.IsFenced }
+
 // GetClockMillis returns the time that decides whether the user's key has expired. It stands still
 // while the key has a pending intent, committed or not.
 func (s *ShardState) GetClockMillis(key []byte) int64 {
@@ -69,7 +75,8 @@ func (s *ShardState) GetClockMillis(key []byte) int64 {
 }
 
 // IsIntentCommitted is the recovery rule: an attempt is committed if and only if the record of its
-// id says so, or that record is staged for it and every participant has granted it.
+// id says so, or that record is staged for it and every participant has granted it. What an incomplete
+// shard lacks counts as present, because the attempt may have been acknowledged.
 func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	homeSlot := base.ComputeSlot(intent.ID)
 	home, err := cut.GetShardState(homeSlot)
@@ -78,7 +85,7 @@ func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	}
 	data, _, err := home.Header.FindTransaction(cut, nil, intent.ID)
 	if err != nil || data == nil {
-		return false, err
+		return err == nil && home.isIncomplete() && !intent.IsLegacy(), err
 	}
 	transaction, err := DecodeTransaction(data)
 	if err != nil {
@@ -87,7 +94,8 @@ func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	if transaction.IsStaged(intent.Attempt) {
 		return hasAllGrants(cut, homeSlot, &transaction)
 	}
-	return IsCommitted(intent, &transaction), nil
+	isOutdated := home.isIncomplete() && transaction.Outcome == OutcomeStaged && transaction.Attempt.Compare(intent.Attempt) < 0
+	return isOutdated || IsCommitted(intent, &transaction), nil
 }
 
 func hasAllGrants(cut Cut, homeSlot base.Slot, staged *Transaction) (bool, error) {
@@ -99,7 +107,7 @@ func hasAllGrants(cut Cut, homeSlot base.Slot, staged *Transaction) (bool, error
 		if err != nil {
 			return false, err
 		}
-		if _, isGranted := state.grants[grantKey{homeSlot, staged.Attempt}]; !isGranted {
+		if isGranted, hasVoted := state.grants[grantKey{homeSlot, staged.Attempt}]; !isGranted && (hasVoted || !state.isIncomplete()) {
 			return false, nil
 		}
 	}

@@ -102,6 +102,9 @@ type Intent struct {
 	ClockMillis int64
 	// Effects has one element for each distinct key.
 	Effects []Effect
+	// Failure is the error reply of VoteFailed. Among several, the one with the lowest FailureRank is sent.
+	FailureRank uint64
+	Failure     []byte
 }
 
 // IsLegacy reports whether the intent has version 1, which stores no Coordinator, State, ClockMillis
@@ -128,6 +131,9 @@ func AppendIntent(buffer []byte, intent *Intent) []byte {
 			buffer = binary.AppendVarint(binary.AppendVarint(buffer, effect.Credit), effect.Debit)
 			buffer = appendBound(appendBound(buffer, effect.Minimum, math.MinInt64), effect.Maximum, math.MaxInt64)
 		}
+	}
+	if intent.State == VoteFailed {
+		buffer = base.AppendBytes(binary.AppendUvarint(buffer, intent.FailureRank), intent.Failure)
 	}
 	return buffer
 }
@@ -183,6 +189,9 @@ func (i *Intent) Decode(data []byte) error {
 			effect.Minimum, effect.Maximum = readBound(&decoder, math.MinInt64), readBound(&decoder, math.MaxInt64)
 		}
 		i.Effects = append(i.Effects, effect)
+	}
+	if i.State == VoteFailed {
+		i.FailureRank, i.Failure = decoder.ReadUvarint(), decoder.ReadBytes()
 	}
 	return decoder.Err()
 }

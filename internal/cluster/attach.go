@@ -6,15 +6,16 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 // diskState is what a Member knows about the origin of its data directory.
 type diskState struct {
-	// isCopy is set if the data directory was a copy at Open.
-	isCopy bool
+	diskChecker *rollback.Checker
 }
 
 // inspectDirectory runs in Open, once the identity is loaded.
@@ -22,38 +23,52 @@ func (m *Member) inspectDirectory() (err error) {
 	if m.identity.Divergence != "" {
 		return describeDivergence(m.identity.Divergence)
 	}
-	m.isCopy, err = m.config.Directory.IsCopy()
-	if err == nil && !m.isCopy {
-		err = m.config.Directory.MarkAsOriginal()
-	}
+	m.diskChecker = &rollback.Checker{Cluster: checkedMember{m}, Directory: m.config.Directory, Logger: m.logger}
+	m.diskChecker.IsCopy, err = rollback.CheckOrigin(m.config.Directory)
 	if err != nil {
 		return fmt.Errorf("check the origin of the data directory: %w", err)
 	}
 	m.isChecking.Store(m.identity.ClusterID != "")
-	return nil
+	return m.config.Directory.Bind(m.identity)
 }
 
-func (m *Member) serveDiskChecks() { diskCheckMethod.Handle(m.transport, m.handleDiskCheck) }
+func (m *Member) serveDiskChecks() { m.diskChecker.Listen(m.transport) }
 
 // Attach connects the opened storage, before host starts. It returns multiraft.ErrOutdatedDisk if
 // another node has seen log writes that the disk lacks, multiraft.ErrDiverged if one has committed
-// other entries, and ErrRemoved or ErrNotMember if one no longer lists the node. If the data
-// directory is a copy, it blocks until all nodes that could object have answered.
+// other entries, and ErrRemoved or ErrNotMember if one no longer lists the node. It blocks until
+// enough of the nodes that could object have answered.
 func (m *Member) Attach(ctx context.Context, host *multiraft.Host, engine *storage.Engine) error {
 	m.host = host
 	m.engine.Store(engine)
+	if m.identity.HasLog && host.GetLogSequence() == 0 {
+		return fmt.Errorf("the Raft log in %s is empty: %w", m.config.Directory.GetLogPath(), base.ErrCorrupt)
+	}
+	m.diskChecker.SetLog(host)
 	if m.identity.ClusterID == "" {
-		if err := m.updateIdentity(func(identity *datadir.Identity) { identity.ClusterID = m.GetTopology().ClusterID }); err != nil {
+		joined := m.identity
+		joined.ClusterID = m.GetTopology().ClusterID
+		if err := m.updateIdentity(func(identity *datadir.Identity) { identity.ClusterID = joined.ClusterID }); err != nil {
 			return err
 		}
-		// Before the first coordinator nothing is recorded, and all nodes would ask at once.
-		if _, term := m.GetTopology().GetCoordinator(); term == 0 && !m.isCopy {
-			return nil
+		if err := m.config.Directory.Bind(joined); err != nil {
+			return err
 		}
 	}
-	err := m.checkDisk(ctx)
-	m.isChecking.Store(err != nil)
-	return err
+	// Before the first coordinator nothing is recorded, and all nodes would ask at once.
+	if _, term := m.GetTopology().GetCoordinator(); term != 0 || m.identity.ClusterID != "" || m.diskChecker.IsCopy {
+		if err := m.diskChecker.CheckDisk(ctx); err != nil {
+			return err
+		}
+	}
+	m.isChecking.Store(false)
+	m.routines.Go(func() { m.diskChecker.DiscardAcceptances(m.ctx) })
+	m.routines.Go(func() {
+		if err := m.config.Directory.WatchPresence(m.ctx); err != nil {
+			m.fail(err)
+		}
+	})
+	return nil
 }
 
 // RecordDivergence makes every later Open fail, so that the state is neither used nor erased. cause

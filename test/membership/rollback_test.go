@@ -2,11 +2,16 @@ package membership
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
@@ -45,8 +50,8 @@ func prepareRollback(t *testing.T, stopHolder func(*devcluster.Node)) rollback {
 	return r
 }
 
-// acceptCopy has the effect of a rollback below the file system, which keeps the files' identities.
-func (r rollback) acceptCopy() {
+// hideCopy has the effect of a rollback below the file system, which keeps the files' identities.
+func (r rollback) hideCopy() {
 	r.Must(os.RemoveAll(filepath.Join(r.rolledBack.DataDirectory, "current", "origin")))
 }
 
@@ -107,10 +112,118 @@ func TestCopiedDiskWaitsForThePeerThatSawMore(t *testing.T) {
 	r.expectKeys("new")
 }
 
+// The volume snapshot is taken after rolledBack has lost contact with lagging, which so cannot vouch for it.
+func TestRolledBackVolumeWaitsForThePeerThatSawMore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	r := rollback{c, t, c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]}
+	r.writeKeys("old")
+	r.lagging.Kill()
+	for start := time.Now(); time.Since(start) < 3*time.Second; {
+		r.writeKeys("old")
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Must(r.rolledBack.SaveDisk(backup))
+	c.Must(r.rolledBack.Start())
+	r.writeKeys("new")
+	r.holder.Kill()
+	c.Must(r.rolledBack.RollBackDisk(backup))
+	r.hideCopy()
+	r.expectWaitForHolder()
+}
+
+// expectWaitForHolder requires that rolledBack waits for holder although lagging has answered.
+func (r rollback) expectWaitForHolder() {
+	r.t.Helper()
+	r.Must(r.lagging.Start())
+	r.Must(r.rolledBack.Start())
+	clustertest.WaitUntil(r.t, func() error {
+		_, err := r.Run(r.t.Context(), "status", "--admin", r.rolledBack.AdminAddress)
+		if expected := fmt.Sprintf("[%d]", r.holder.ID()); err == nil || !strings.Contains(err.Error(), expected) {
+			return errors.Join(err, fmt.Errorf("expected status to name %s as awaited", expected))
+		}
+		return nil
+	})
+	r.Must(r.holder.Start())
+	waitUntilReplaced(r.t, r.Cluster, 2, 3)
+	r.expectKeys("new")
+}
+
+// The copy is from the same run as the lost writes, and lagging was in contact to the end of its log.
+func TestFilesCopiedBackInPlaceWaitForThePeerThatSawMore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	r := rollback{c, t, c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]}
+	r.writeKeys("old")
+	backup := filepath.Join(t.TempDir(), "backup")
+	r.rolledBack.Pause()
+	r.lagging.Kill()
+	c.Must(exec.Command("cp", "-a", r.rolledBack.DataDirectory, backup).Run())
+	r.rolledBack.Resume()
+	r.writeKeys("new")
+	c.KillNodes()
+	c.Must(exec.Command("cp", "-a", backup+"/.", r.rolledBack.DataDirectory).Run())
+	r.expectWaitForHolder()
+}
+
+func TestOperatorEndsTheWaitOfAnIntactDisk(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
+	c.Must(c.NewClient().Set(t.Context(), "key", "value", 0).Err())
+	node := c.FindLeader("key")
+	c.KillNodes()
+	c.Must(node.Start())
+	waitForLog(t, node, "no node that saw this one stop has answered")
+	c.MustRun("node", "accept-disk", "--data-dir", node.DataDirectory)
+	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress})
+	defer func() { _ = client.Close() }()
+	clustertest.WaitUntil(t, func() error { return client.Get(t.Context(), "key").Err() })
+}
+
+func TestNodeWhoseFilesAreDeletedAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	node, client := c.Nodes()[0], c.NewClient()
+	c.Must(client.Set(t.Context(), "key", "value", 0).Err())
+	node.ExpectExit()
+	c.Must(os.RemoveAll(filepath.Join(node.DataDirectory, "current", "log")))
+	if client.Set(t.Context(), "key", "lost", 0).Err() == nil {
+		t.Fatal("a write to a deleted log was acknowledged")
+	}
+	waitForLog(t, node, "the files of the running node are gone")
+}
+
+func TestRootLeavesTheDataDirectoryToItsOwner(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("the test needs root")
+	}
+	const ownerID = 65534
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	node := c.Nodes()[0]
+	c.Must(c.NewClient().Set(t.Context(), "key", "value", 0).Err())
+	node.Kill()
+	directory, err := os.MkdirTemp("/tmp", "stillpoint-owner")
+	c.Must(err)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	c.Must(os.CopyFS(directory, os.DirFS(node.DataDirectory)))
+	c.Must(exec.Command("chown", "-R", fmt.Sprintf("%d:%[1]d", ownerID), directory).Run())
+	if output := c.MustRun("node", "dump", "--data-dir", directory); !bytes.Contains(output, []byte(`"value":"value"`)) {
+		t.Errorf("dump = %s, expected the key", output)
+	}
+	setFlag(node, "--data-dir", directory)
+	_, err = c.Run(clustertest.NewContext(t), node.Command[1:]...)
+	requireFailure(t, err, 1, "run the server as that user")
+	if paths, err := exec.Command("find", directory, "!", "-uid", fmt.Sprint(ownerID)).Output(); err != nil || len(paths) > 0 {
+		t.Errorf("files of other users = %q with error %v, expected none", paths, err)
+	}
+}
+
 func TestHolderOfLostWritesRefusesToRejoin(t *testing.T) {
 	t.Parallel()
 	r := prepareRollback(t, (*devcluster.Node).Kill)
-	r.acceptCopy()
+	r.hideCopy()
+	r.MustRun("node", "accept-disk", "--data-dir", r.rolledBack.DataDirectory)
 	r.startOutdatedMajority()
 	r.expectKeys("old")
 	r.writeKeys("later")
@@ -140,7 +253,8 @@ func TestHolderOfLostWritesRefusesToRejoin(t *testing.T) {
 func TestRunningHolderOfLostWritesStops(t *testing.T) {
 	t.Parallel()
 	r := prepareRollback(t, (*devcluster.Node).Pause)
-	r.acceptCopy()
+	r.hideCopy()
+	r.MustRun("node", "accept-disk", "--data-dir", r.rolledBack.DataDirectory)
 	r.startOutdatedMajority()
 	for _, node := range []*devcluster.Node{r.rolledBack, r.lagging} {
 		waitUntilReady(t, node)

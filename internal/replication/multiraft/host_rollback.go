@@ -42,14 +42,6 @@ func (h *Host) SetContacts(nodes []base.NodeID) {
 	h.core.initialContacts = nodes
 }
 
-// CheckCommitted is CheckCommittedEntries for a peer that does not name the term.
-func (h *Host) CheckCommitted(entries []EntryID, isPeerRolledBack bool) error {
-	if isPeerRolledBack {
-		return h.CheckCommittedEntries(entries, 1)
-	}
-	return h.CheckCommittedEntries(entries, 0)
-}
-
 // ListLastCommitted returns the last committed entry of each local replica.
 func (h *Host) ListLastCommitted() (entries []EntryID) {
 	h.coreMutex.Lock()
@@ -75,10 +67,10 @@ func (h *Host) FindNearestCommitted(entries []EntryID) (nearest []EntryID) {
 	return nearest
 }
 
-// CheckCommittedEntries returns ErrDiverged if one of a peer's committed entries has replaced a local one.
+// CheckCommitted returns ErrDiverged if one of a peer's committed entries has replaced a local one.
 // A peer that has compacted its log beyond the local one offers nothing to compare. Its entry then counts as
 // a replacement only if it was made after a rollback of that peer, in firstTermAfterLoss or later.
-func (h *Host) CheckCommittedEntries(entries []EntryID, firstTermAfterLoss uint64) error {
+func (h *Host) CheckCommitted(entries []EntryID, firstTermAfterLoss uint64) error {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
 	for _, entry := range entries {

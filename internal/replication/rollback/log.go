@@ -34,5 +34,5 @@ type Log interface {
 	SetContacts(nodes []base.NodeID)
 	ListLastCommitted() []EntryID
 	FindNearestCommitted(entries []EntryID) []EntryID
-	CheckCommittedEntries(entries []EntryID, firstTermAfterLoss uint64) error
+	CheckCommitted(entries []EntryID, firstTermAfterLoss uint64) error
 }

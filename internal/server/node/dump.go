@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -19,13 +20,21 @@ import (
 )
 
 // Dump writes the keys of the stopped node in dataDirectory to output, in the format of
-// contents.Snapshot.Dump. It opens no socket, and leaves the directory usable.
+// contents.Snapshot.Dump. It opens no socket, and leaves the directory usable. A process of root
+// continues as the directory's owner.
 func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err error) {
+	if err := datadir.SwitchToOwner(dataDirectory); err != nil {
+		return err
+	}
 	directory, identity, err := datadir.LockExisting(dataDirectory)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = directory.Close() }()
+	// Opening the log would erase the evidence of a copy.
+	if _, err := rollback.CheckOrigin(directory); err != nil {
+		return err
+	}
 	cached, self, err := cluster.ReadCachedTopology(directory, identity)
 	if cached == nil {
 		return cmp.Or(err, cluster.ErrNotInitialized)

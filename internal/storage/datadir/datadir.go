@@ -3,9 +3,9 @@
 //
 //	LOCK                  held by the running server
 //	current/identity      format version, join token and cluster id
-//	current/origin        tells the original files from a copy
+//	current/origin*       tells the original files from a copy
 //	current/topology      cached topology; present once the node has joined
-//	current/log, engine   Raft log and storage engine
+//	current/log, engine   Raft log and storage engine, each with a file that names its owner
 //	quarantine/TIME/      a former current/, kept until its shards are rebuilt
 package datadir
 
@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	formatVersion  = 1
+	// Version 2 has the fields of version 1. It keeps release 0.1 from opening the directory.
+	formatVersion  = 2
 	currentName    = "current"
 	quarantineName = "quarantine"
 	identityName   = "identity"
@@ -56,6 +57,9 @@ type Directory struct {
 
 // Lock creates the directory at path if necessary and locks it against other processes.
 func Lock(path string) (*Directory, error) {
+	if owner := findOwningAccount(path); owner != nil && os.Geteuid() == 0 && owner.Uid != 0 {
+		return nil, fmt.Errorf("the data directory %s belongs to user %d, who could not use files that root creates; run the server as that user", path, owner.Uid)
+	}
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
@@ -90,7 +94,10 @@ func LockExisting(path string) (*Directory, Identity, error) {
 func (d *Directory) Close() error { return d.lockFile.Close() }
 
 // GetPath returns the path of name inside the node's current state, which Quarantine moves as a whole.
-func (d *Directory) GetPath(name string) string { return filepath.Join(d.path, currentName, name) }
+func (d *Directory) GetPath(name string) string { return GetStatePath(d.path, name) }
+
+// GetStatePath is GetPath for a data directory that another process may have locked.
+func GetStatePath(path, name string) string { return filepath.Join(path, currentName, name) }
 
 // GetLogPath returns the directory of the Raft log.
 func (d *Directory) GetLogPath() string { return d.GetPath(logName) }
@@ -116,7 +123,7 @@ func (d *Directory) LoadIdentity() (Identity, error) {
 		}
 	}
 	if !isNew {
-		return identity, nil
+		return identity, d.checkOwnerFiles(identity)
 	}
 	identity = Identity{FormatVersion: formatVersion, Token: rand.Text()}
 	if err := os.MkdirAll(d.GetPath(""), 0o700); err != nil {
@@ -134,9 +141,9 @@ func readIdentity(path string) (Identity, error) {
 	if err := json.Unmarshal(payload, &identity); err != nil {
 		return Identity{}, fmt.Errorf("decode %s: %w", path, err)
 	}
-	if identity.FormatVersion != formatVersion {
-		return Identity{}, fmt.Errorf("%s has format version %d and this program supports version %d; run the release that wrote it",
-			path, identity.FormatVersion, formatVersion)
+	if identity.FormatVersion < 1 || identity.FormatVersion > formatVersion {
+		return Identity{}, fmt.Errorf("%s has format version %d and this program supports version %d: %w",
+			path, identity.FormatVersion, formatVersion, base.ErrUnknownVersion)
 	}
 	return identity, nil
 }

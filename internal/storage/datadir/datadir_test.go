@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -63,7 +64,7 @@ func TestNewerFormatIsRefusedWithoutQuarantine(t *testing.T) {
 	directory, identity := openJoinedDirectory(t)
 	identity.FormatVersion++
 	require(t, directory.SaveIdentity(identity))
-	if _, err := directory.LoadIdentity(); err == nil || errors.Is(err, base.ErrCorrupt) || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := directory.LoadIdentity(); err == nil || errors.Is(err, base.ErrCorrupt) || !strings.Contains(err.Error(), "format version 3") {
 		t.Errorf("error = %v, expected a version error that is not corruption", err)
 	}
 }
@@ -85,30 +86,30 @@ func TestQuarantineKeepsTheStateAndYieldsANewIdentity(t *testing.T) {
 	}
 }
 
-func TestCopyIsRecognizedAndRenameIsNot(t *testing.T) {
-	directory, _ := openJoinedDirectory(t)
-	expectCopy := func(description string, directory *Directory, expected bool) {
-		t.Helper()
-		if isCopy, err := directory.IsCopy(); err != nil || isCopy != expected {
-			t.Errorf("%s: IsCopy = %t, %v; expected %t", description, isCopy, err, expected)
-		}
+func TestLogOfAnotherNodeIsRefusedWithoutQuarantine(t *testing.T) {
+	directory, identity := openJoinedDirectory(t)
+	other, otherIdentity := openJoinedDirectory(t)
+	require(t, errors.Join(directory.Bind(identity), other.Bind(otherIdentity)))
+	require(t, errors.Join(os.RemoveAll(directory.GetLogPath()), os.Symlink(other.GetLogPath(), directory.GetLogPath())))
+	if _, err := directory.LoadIdentity(); err == nil || errors.Is(err, base.ErrCorrupt) || !strings.Contains(err.Error(), otherIdentity.Token) {
+		t.Errorf("error = %v, expected one that names the other node and is not corruption", err)
 	}
-	expectCopy("without an origin file", directory, false)
-	require(t, directory.MarkAsOriginal())
-	expectCopy("original", directory, false)
-	time.Sleep(20 * time.Millisecond) // Birth times have the resolution of the kernel's tick.
-	copied := &Directory{path: filepath.Join(t.TempDir(), "copy")}
-	require(t, os.CopyFS(copied.path, os.DirFS(directory.path)))
-	expectCopy("copy", copied, true)
+}
 
-	require(t, directory.MarkAsOriginal())
-	require(t, os.Chmod(directory.GetOriginPath(), 0o640))
-	renamed := &Directory{path: filepath.Join(t.TempDir(), "renamed")}
-	require(t, os.Rename(directory.path, renamed.path))
-	expectCopy("renamed", renamed, false)
-
-	oldContents, err := os.ReadFile(copied.GetOriginPath())
-	require(t, err)
-	require(t, os.WriteFile(renamed.GetOriginPath(), oldContents, 0o600))
-	expectCopy("overwritten in place", renamed, true)
+func TestReplacedStateIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, identity := openJoinedDirectory(t)
+		require(t, directory.Bind(identity))
+		failures := make(chan error, 1)
+		go func() { failures <- directory.WatchPresence(t.Context()) }()
+		time.Sleep(5 * presenceCheckInterval / 2)
+		if len(failures) > 0 {
+			t.Fatalf("error = %v for an untouched directory, expected none", <-failures)
+		}
+		hidden := filepath.Join(t.TempDir(), "hidden")
+		require(t, errors.Join(os.Rename(directory.path, hidden), os.CopyFS(directory.path, os.DirFS(hidden))))
+		if err := <-failures; err == nil {
+			t.Fatal("error = nil, expected one for the replaced directory")
+		}
+	})
 }

@@ -34,18 +34,9 @@ func readChecksummedFile(path string) ([]byte, error) {
 
 // writeChecksummedFile atomically and durably replaces the file at path.
 func writeChecksummedFile(path string, payload []byte) error {
-	return replaceChecksummedFile(path, func(string) ([]byte, error) { return payload, nil })
-}
-
-// replaceChecksummedFile calls buildPayload with the temporary path of the new file.
-func replaceChecksummedFile(path string, buildPayload func(temporaryPath string) ([]byte, error)) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
-	}
-	payload, err := buildPayload(file.Name())
-	if err != nil {
-		return errors.Join(err, file.Close())
 	}
 	_, payloadErr := file.Write(payload)
 	_, trailerErr := file.Write(formatTrailer(payload))
@@ -59,3 +50,13 @@ func replaceChecksummedFile(path string, buildPayload func(temporaryPath string)
 }
 
 func syncDirectory(path string) error { return durable.SyncAndClose(os.Open(path)) }
+
+// ReadFile returns the payload of a file of WriteFile. Damage causes an error that wraps base.ErrCorrupt.
+func (d *Directory) ReadFile(name string) ([]byte, error) {
+	return readChecksummedFile(d.GetPath(name))
+}
+
+// WriteFile atomically and durably replaces a checksummed file in the node's current state.
+func (d *Directory) WriteFile(name string, payload []byte) error {
+	return writeChecksummedFile(d.GetPath(name), payload)
+}

@@ -130,7 +130,7 @@ func (l *Log) Append(payload []byte) (Position, error) {
 	}
 	if err == nil {
 		// This also confirms the engine's syncs, on which a frame may rely.
-		err = durable.CheckJournal(l.current.file)
+		err = errors.Join(durable.CheckJournal(l.current.file), l.current.checkIsLinked())
 	}
 	if err != nil {
 		l.err = fmt.Errorf("append %d bytes to log segment %d: %w", len(payload), l.current.number, err)

@@ -1,8 +1,11 @@
 package raftlog
 
 import (
+	"fmt"
+	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,6 +41,24 @@ func (s *segmentFile) writeBlocks(blocks []byte, offset int64) (err error) {
 		_, err = s.file.WriteAt(blocks, offset)
 	}
 	return err
+}
+
+func (s *segmentFile) writeHeader() error {
+	block := allocateBlocks(blockBytes)
+	copy(block, encodeSegmentHeader(s.number, s.salt))
+	if err := s.writeBlocks(block, 0); err != nil {
+		return err
+	}
+	return s.file.Sync()
+}
+
+// checkIsLinked fails for a deleted file, whose writes and syncs succeed but do not outlast the process.
+func (s *segmentFile) checkIsLinked() error {
+	var status syscall.Stat_t
+	if descriptor := s.file.Fd(); descriptor != vfs.InvalidFd && syscall.Fstat(int(descriptor), &status) == nil && status.Nlink == 0 {
+		return fmt.Errorf("the files of the running node are gone: %w", fs.ErrNotExist)
+	}
+	return nil
 }
 
 // endDirectWrites makes later writes use the page cache. It precedes every read, because readahead

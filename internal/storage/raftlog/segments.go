@@ -132,12 +132,7 @@ func (d *segmentDirectory) prepareSegment(number uint32, fill zeroFill) (*segmen
 		err = fill.apply(segment)
 	}
 	if err == nil {
-		block := allocateBlocks(blockBytes)
-		copy(block, encodeSegmentHeader(number, segment.salt))
-		err = segment.writeBlocks(block, 0)
-	}
-	if err == nil {
-		err = segment.file.Sync()
+		err = segment.writeHeader()
 	}
 	if err == nil {
 		err = d.fileSystem.Rename(sparePath, d.getPath(number, segmentSuffix))
@@ -145,7 +140,9 @@ func (d *segmentDirectory) prepareSegment(number uint32, fill zeroFill) (*segmen
 	if err != nil {
 		return nil, errors.Join(err, segment.close(), d.fileSystem.Remove(sparePath))
 	}
-	if err := d.syncEntries(); err != nil {
+	// The same bytes are written again, so that the file's last change is a write and not the rename.
+	// Package rollback takes any other change for a sign of a copy.
+	if err := errors.Join(segment.writeHeader(), d.syncEntries()); err != nil {
 		return nil, errors.Join(err, segment.close())
 	}
 	return segment, nil
@@ -160,8 +157,11 @@ func (f zeroFill) apply(segment *segmentFile) error {
 		if err := segment.writeBlocks(zeros[:roundUpToBlock(int(min(segment.size-offset, zeroFillStepBytes)))], offset); err != nil {
 			return err
 		}
-		if _, err := segment.file.SyncTo(offset + zeroFillStepBytes); err != nil {
-			return err
+		// A direct write has reached the device already. On XFS, SyncTo would be a full fdatasync.
+		if segment.direct == nil {
+			if _, err := segment.file.SyncTo(offset + zeroFillStepBytes); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-f.isNeeded:

@@ -1,5 +1,5 @@
 //go:build !linux
 
-package datadir
+package rollback
 
 func readBirthTime(string) (nanoseconds int64, isKnown bool) { return 0, false }

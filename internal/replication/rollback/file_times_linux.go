@@ -1,4 +1,4 @@
-package datadir
+package rollback
 
 import "golang.org/x/sys/unix"
 

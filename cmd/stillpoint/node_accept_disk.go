@@ -1,0 +1,32 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
+)
+
+func init() { registerCommand("node", newNodeAcceptDiskCommand) }
+
+func newNodeAcceptDiskCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept-disk",
+		Short: "Let a node start without the nodes that it awaits",
+		Long: `A restarted node waits until other nodes confirm that its disk was not rolled back. If those
+nodes are gone for good, run this command on the waiting node's machine. It applies once: to the
+server that is waiting now, or else to the next start of a stopped one.
+
+If the disk was rolled back, the cluster loses the writes that only the awaited nodes have.`,
+		Example: "  stillpoint node accept-disk --data-dir /var/lib/stillpoint",
+	}
+	dataDirectory := command.Flags().String("data-dir", "", "`directory` with the node's state")
+	_ = command.MarkFlagRequired("data-dir")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := rollback.AcceptDisk(*dataDirectory); err != nil {
+			return err
+		}
+		command.PrintErrf("accepted %s; its server starts without the nodes that it awaits\n", *dataDirectory)
+		return nil
+	}
+	return command
+}

@@ -1,0 +1,242 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
+)
+
+const (
+	// firstRoundTimeout bounds the delay that a silent witness adds to the start of a confirmed disk.
+	firstRoundTimeout = 500 * time.Millisecond
+	laterRoundTimeout = time.Second
+	roundInterval     = 100 * time.Millisecond
+	// warningInterval is the period of the log message of a node that waits.
+	warningInterval = 10 * time.Second
+)
+
+var checkMethod = transport.Method[checkRequest, checkResponse]{Name: "rollback.check"}
+
+type checkRequest struct {
+	KnownVersion uint64
+	// SeenSequence is the callee's highest log sequence that the caller has seen.
+	SeenSequence  uint64
+	LastCommitted []EntryID
+}
+
+type checkResponse struct {
+	Delta []byte
+	// IsOpen is set once the callee has replayed its log. The fields below are zero until then.
+	IsOpen bool
+	// SeenSequence and RecordedSequence are the caller's highest log sequence in the callee's Raft
+	// log, and in its replica of the system group.
+	SeenSequence, RecordedSequence uint64
+	// IsRolledBack is set if the callee's disk lacks the request's SeenSequence.
+	IsRolledBack       bool
+	FirstTermAfterLoss uint64
+	NearestCommitted   []EntryID
+}
+
+// Cluster is what a Checker needs from the node's membership.
+type Cluster interface {
+	GetID() base.NodeID
+	// GetTopology returns nil before the node has joined.
+	GetTopology() *topology.Topology
+	MergeTopology(delta []byte) error
+	// ReadRecordedSequence returns the sequence of node in the local replica of the system group.
+	ReadRecordedSequence(node base.NodeID) (uint64, error)
+	// CheckMembership returns an error if the topology, or the error of a call, shows that this node
+	// is no member any more.
+	CheckMembership(callErr error) error
+	// HasEmptyDisk reports whether a server without a cluster answers at the address of node.
+	HasEmptyDisk(ctx context.Context, node *topology.Node) bool
+	// ReportAwaited is called before each repetition of the check.
+	ReportAwaited(ctx context.Context, nodes []base.NodeID)
+}
+
+// Checker compares a starting node's disk with its witnesses, and answers for this node as one. They
+// answer from their own disks, even while they are starting too, so the check needs no leader.
+type Checker struct {
+	Cluster   Cluster
+	Directory *datadir.Directory
+	Logger    *slog.Logger
+	// IsCopy is the result of CheckOrigin.
+	IsCopy bool
+
+	transport *transport.Transport
+	log       atomic.Pointer[Log]
+}
+
+// Listen starts to answer other nodes.
+func (c *Checker) Listen(peers *transport.Transport) {
+	c.transport = peers
+	checkMethod.Handle(peers, c.handleCheck)
+}
+
+// SetLog makes the node's answers count. It must precede CheckDisk.
+func (c *Checker) SetLog(log Log) { c.log.Store(&log) }
+
+func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request checkRequest) (response checkResponse, err error) {
+	current := c.Cluster.GetTopology()
+	if current == nil {
+		return response, nil
+	}
+	response.Delta, response.IsOpen = current.EncodeDelta(request.KnownVersion), c.log.Load() != nil
+	if !response.IsOpen {
+		return response, nil
+	}
+	log := *c.log.Load()
+	history := log.GetHistory()
+	response.IsRolledBack, response.FirstTermAfterLoss = history.Check(request.SeenSequence) != nil, history.FindFirstTermAfterLoss(request.SeenSequence)
+	response.SeenSequence, response.NearestCommitted = log.GetSeenSequence(from), log.FindNearestCommitted(request.LastCommitted)
+	if current.GetShard(topology.SystemShard).FindReplica(c.Cluster.GetID()) != 0 {
+		// The record only adds to the log's evidence, so a damaged replica does not silence the witness.
+		response.RecordedSequence, _ = c.Cluster.ReadRecordedSequence(from)
+	}
+	return response, nil
+}
+
+// CheckDisk blocks until enough witnesses have confirmed the disk, or an operator has accepted it.
+// It returns ErrOutdatedDisk if one has seen log writes that the disk lacks, and ErrDiverged if one
+// has committed other entries.
+func (c *Checker) CheckDisk(ctx context.Context) error {
+	log, testimonies := *c.log.Load(), map[base.NodeID]testimony{}
+	warning := rate.Sometimes{Interval: warningInterval}
+	for timeout := firstRoundTimeout; ; timeout = laterRoundTimeout {
+		if err := c.askWitnesses(ctx, timeout, testimonies); err != nil {
+			return err
+		}
+		awaited := listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).listAwaited(c.IsCopy, log.GetContacts(), testimonies)
+		isAccepted := os.Remove(c.Directory.GetPath(acceptanceName)) == nil
+		if len(awaited) == 0 || isAccepted {
+			return c.finishCheck(awaited, testimonies)
+		}
+		warning.Do(func() { c.logWait(awaited) })
+		c.Cluster.ReportAwaited(ctx, awaited)
+		if err := syncutil.Sleep(ctx, max(roundInterval, 2*time.Millisecond*time.Duration(len(c.Cluster.GetTopology().Nodes)))); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Checker) logWait(awaited []base.NodeID) {
+	reason := "no node that saw this one stop has answered"
+	if c.IsCopy {
+		reason = "the data directory is a copy, or the owner or mode of its files was changed"
+	}
+	c.Logger.Warn(reason+", so the node waits for others to confirm that its disk is current; start them, or, if the disk "+
+		"is certain to have every write of this node, run `stillpoint node accept-disk`", "nodes", awaited)
+}
+
+func (c *Checker) finishCheck(awaited []base.NodeID, testimonies map[base.NodeID]testimony) error {
+	if len(awaited) > 0 {
+		c.Logger.Warn("an operator has accepted the disk without the confirmation of some nodes", "nodes", awaited)
+	}
+	peers := listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).Peers
+	(*c.log.Load()).SetContacts(slices.DeleteFunc(peers, func(node base.NodeID) bool { return testimonies[node] != testimonyConfirmed }))
+	if c.IsCopy {
+		return markAsOriginal(c.Directory)
+	}
+	return nil
+}
+
+// DiscardAcceptances keeps an AcceptDisk during the node's run from applying to a later start. It
+// returns when ctx ends.
+func (c *Checker) DiscardAcceptances(ctx context.Context) {
+	for syncutil.Sleep(ctx, time.Second) == nil {
+		_ = syscall.Unlink(c.Directory.GetPath(acceptanceName)) // The file is normally absent.
+	}
+}
+
+func listWitnesses(current *topology.Topology, self base.NodeID) (witnesses Witnesses) {
+	for _, shard := range current.Groups {
+		if shard.FindReplica(self) != 0 {
+			for _, replica := range slices.Concat(shard.Replicas, shard.Departing) {
+				witnesses.Peers = append(witnesses.Peers, replica.Node())
+			}
+		}
+	}
+	slices.Sort(witnesses.Peers)
+	isExcluded := func(node base.NodeID) bool { return node == self || slices.Contains(current.LostNodes, node) }
+	voters := current.GetShard(topology.SystemShard).ListNodes()
+	witnesses.VoterQuorum = len(voters)/2 + 1
+	if slices.Contains(voters, self) {
+		witnesses.VoterQuorum--
+	}
+	witnesses.Peers, witnesses.Voters = slices.DeleteFunc(slices.Compact(witnesses.Peers), isExcluded), slices.DeleteFunc(voters, isExcluded)
+	return witnesses
+}
+
+// askWitnesses adds to testimonies. It merges the witnesses' topologies, so that a node that missed a
+// restore does not serve the replaced generation.
+func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testimonies map[base.NodeID]testimony) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	log, cached := *c.log.Load(), c.Cluster.GetTopology()
+	witnesses, lastCommitted := listWitnesses(cached, c.Cluster.GetID()), log.ListLastCommitted()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	var checkErr, callErrs error
+	for _, witness := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(witnesses.Peers, witnesses.Voters)))) {
+		request := checkRequest{KnownVersion: cached.Version, SeenSequence: log.GetSeenSequence(witness)}
+		for _, entry := range lastCommitted {
+			if cached.HasGroup(entry.Group) && cached.GetShard(entry.Group.Shard()).FindReplica(witness) != 0 {
+				request.LastCommitted = append(request.LastCommitted, entry)
+			}
+		}
+		calls.Go(func() {
+			// An error leaves the response zero, which passes and confirms nothing.
+			response, callErr := checkMethod.Call(ctx, c.transport, witness, request)
+			result := c.classifyResponse(ctx, cached.GetNode(witness), response, callErr)
+			mutex.Lock()
+			defer mutex.Unlock()
+			testimonies[witness], callErrs = max(testimonies[witness], result), errors.Join(callErrs, callErr)
+			// A divergence takes precedence, because it forbids the quarantine that other errors cause.
+			if err := c.checkResponse(response); checkErr == nil || errors.Is(err, ErrDiverged) {
+				checkErr = err
+			}
+		})
+	}
+	calls.Wait()
+	if errors.Is(checkErr, ErrDiverged) {
+		return checkErr
+	}
+	return cmp.Or(c.Cluster.CheckMembership(callErrs), checkErr)
+}
+
+func (c *Checker) classifyResponse(ctx context.Context, witness *topology.Node, response checkResponse, callErr error) testimony {
+	switch {
+	case response.IsRolledBack:
+		return testimonyRolledBack
+	case response.IsOpen:
+		return testimonyConfirmed
+	case callErr != nil && (witness == nil || witness.IsDown && witness.Mode.IsLeaving() || c.Cluster.HasEmptyDisk(ctx, witness)):
+		return testimonyDiskGone
+	}
+	return testimonyNone
+}
+
+func (c *Checker) checkResponse(response checkResponse) error {
+	log := *c.log.Load()
+	// The topology of the other history does not continue this one.
+	if err := log.CheckCommitted(response.NearestCommitted, response.FirstTermAfterLoss); err != nil {
+		return err
+	}
+	history := log.GetHistory()
+	return errors.Join(history.Check(response.SeenSequence), history.Check(response.RecordedSequence), c.Cluster.MergeTopology(response.Delta))
+}

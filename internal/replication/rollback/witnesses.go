@@ -1,0 +1,51 @@
+package rollback
+
+import (
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// Witnesses are the nodes that may know of writes which a node's disk lacks. No list has the node itself.
+type Witnesses struct {
+	// Peers share a group with the node.
+	Peers []base.NodeID
+	// Voters are those of the system group, of which VoterQuorum make a majority together with the node.
+	Voters      []base.NodeID
+	VoterQuorum int
+}
+
+// testimony is what a node has learned about one witness.
+type testimony uint8
+
+const (
+	testimonyNone testimony = iota
+	// testimonyDiskGone means that the witness has lost its disk, and will never answer.
+	testimonyDiskGone
+	// testimonyRolledBack means that the witness has no objection, but has lost writes itself.
+	testimonyRolledBack
+	testimonyConfirmed
+)
+
+// listAwaited returns the witnesses for which a disk still waits, or nothing if it may be used.
+//
+// An original needs one peer that was in contact to the end of its log, or else all of them. A copy
+// is likely to be outdated, so it needs each peer, which may alone hold a write that it acknowledged,
+// and a majority of the system group, which knows whether those are still its peers.
+func (w Witnesses) listAwaited(isCopy bool, contacts Contacts, testimonies map[base.NodeID]testimony) []base.NodeID {
+	listBelow := func(nodes []base.NodeID, least testimony) []base.NodeID {
+		return slices.DeleteFunc(slices.Clone(nodes), func(node base.NodeID) bool { return testimonies[node] >= least })
+	}
+	if isCopy {
+		awaited, silentVoters := listBelow(w.Peers, testimonyRolledBack), listBelow(w.Voters, testimonyRolledBack)
+		if len(w.Voters)-len(silentVoters) < w.VoterQuorum {
+			awaited = append(awaited, silentVoters...)
+		}
+		slices.Sort(awaited)
+		return slices.Compact(awaited)
+	}
+	if !contacts.IsRecorded || len(listBelow(contacts.Nodes, testimonyConfirmed)) < len(contacts.Nodes) {
+		return nil
+	}
+	return listBelow(w.Peers, testimonyDiskGone)
+}

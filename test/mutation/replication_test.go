@@ -2,16 +2,27 @@ package mutation
 
 var unsyncedFrameTests = []string{"./internal/replication/multiraft", "-run", "TestPeersHearNothing"}
 
+func selectCoreTests(pattern string) []string {
+	return []string{"./internal/replication/multiraft", "-run", pattern}
+}
+
 func init() {
 	mutants = append(mutants, []mutant{
 		{"gate hold timer", "internal/replication/multiraft/gate.go", "time.AfterFunc(timeout,", "time.AfterFunc(time.Hour,", []string{"./internal/replication/multiraft", "-run", "TestGateOpens"}},
 		{"log fsync", "internal/storage/raftlog/log.go", "err = l.current.file.SyncData()", "err = nil", []string{"./internal/storage/raftlog"}},
-		{"sync before a response", "internal/replication/multiraft/log_writer.go", "case r.lastWrite <= c.finishedWriteCount:", "case len(entries) == 0 || r.lastWrite <= c.finishedWriteCount:", simulatorTests},
-		{"sync before a sequence report", "internal/replication/multiraft/peers.go", "header.sequence = c.sequences.durable", "header.sequence = max(c.sequences.durable, c.current.sequence)", unsyncedFrameTests},
+		{"sync before a response", "internal/replication/multiraft/log_writer.go", "case r.lastWrite <= w.finishedWriteCount:", "case len(entries) == 0 || r.lastWrite <= w.finishedWriteCount:", simulatorTests},
+		{"sync before a sequence report", "internal/replication/multiraft/peers.go", "header.sequence = t.core.sequences.Durable", "header.sequence = max(t.core.sequences.Durable, t.core.current.sequence)", unsyncedFrameTests},
 		{"stop after a failed sync", "internal/replication/multiraft/host.go", "h.log.Append(frame); err != nil {", "h.log.Append(frame); false {", unsyncedFrameTests},
 		{"durable term and vote", "internal/replication/multiraft/log_writer.go", "if mustSync {", "if len(entries) > 0 {", simulatorTests},
 		{"quorum check of reads", "internal/replication/multiraft/confirmations.go", "return id == r.id || slices", "return true || slices", simulatorTests},
-		{"outdated disk check", "internal/replication/multiraft/log_sequence.go", "if isLost {", "if isLost && false {", simulatorTests},
-		{"durable index before truncation", "internal/replication/multiraft/log_truncation.go", "c.Environment.GetDurableIndex(r.group)", "r.log.appliedIndex", simulatorTests},
+		{"outdated disk check", "internal/replication/rollback/history.go", "if seen > h.Durable || h.findGap(seen) >= 0 {", "if false {", simulatorTests},
+		{"durable index before truncation", "internal/replication/multiraft/log_truncation.go", "w.core.Environment.GetDurableIndex(r.group)", "r.log.appliedIndex", simulatorTests},
+		{"commit notice in elections", "internal/replication/multiraft/election.go", "if e.membership.targetVersion != 0 &&", "if false &&", selectCoreTests("AnyStepOfAMove")},
+		{"clock quorum", "internal/replication/multiraft/clock.go", "candidate != 0 && members.hasQuorum(isDemanded)", "candidate > offset && isDemanded(voter)", selectCoreTests("MinorityOfClocks")},
+		{"fetch of a moved entry", "internal/replication/multiraft/fetch.go", "case location != f.log.getLocation(index):", "case false:", selectCoreTests("MovedEntry")},
+		{"bound of catch-up", "internal/replication/multiraft/fetch.go", "c.fetchedBytes < c.QueueBytes/2", "true", selectCoreTests("ReturningNodeLags")},
+		{"share of the apply queue", "internal/replication/multiraft/apply_backlog.go", "if totalBytes < limitBytes {", "if groupBytes = totalBytes; true {", selectCoreTests("ApplyBacklog")},
+		{"leader under overload", "internal/replication/multiraft/leader.go", "!progress.RecentActive && progress.Match > 0", "false", selectCoreTests("SlowResponses")},
+		{"lag of a returning replica", "internal/replication/multiraft/catch_up.go", "lastIndex < t.query.round ||", "", selectCoreTests("ReturningNodeLags")},
 	}...)
 }

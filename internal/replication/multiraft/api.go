@@ -7,6 +7,7 @@ package multiraft
 
 import (
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -58,6 +59,13 @@ type StateMachine interface {
 	// Publish is called after the writes of the preceding Apply calls became visible, and before
 	// their proposals complete.
 	Publish()
+}
+
+// Prefetcher is a StateMachine that can load the keys of commands before they commit.
+type Prefetcher interface {
+	// Prefetch must not block. It is called concurrently with Apply, while reads often miss memory.
+	// commands stays valid after the call.
+	Prefetch(commands iter.Seq[[]byte])
 }
 
 // OpenStateMachineFunc builds the state machine of group from its stored state. It is called at

@@ -15,6 +15,7 @@ const replayTaskBytes = 256 << 10
 // other, while they are applied too slowly. A leader then stops proposing. A follower withholds its
 // acknowledgements, and drops entries if that is not enough.
 type applyBacklog struct {
+	*replica
 	// backlogBytes is the replica's part of applyBytes. Tasks lower both counters as they finish.
 	backlogBytes, replayTaskCount atomic.Int64
 	// withheld is the latest acknowledgement that was not sent, or nil.
@@ -32,82 +33,82 @@ func (c *Core) hasShare(groupBytes, totalBytes, limitBytes int64) bool {
 
 // hasApplySpace reports whether the replica may take more entries. If not, the next task that
 // finishes asks for a Flush.
-func (c *Core) hasApplySpace(r *replica) bool {
-	hasSpace := r.group == base.SystemGroup || c.hasShare(r.backlogBytes.Load(), c.applyBytes.Load(), c.QueueBytes)
+func (b *applyBacklog) hasApplySpace() bool {
+	hasSpace := b.group == base.SystemGroup || b.core.hasShare(b.backlogBytes.Load(), b.core.applyBytes.Load(), b.core.QueueBytes)
 	if !hasSpace {
-		c.isWaitingForApply.Store(true)
+		b.core.isWaitingForApply.Store(true)
 	}
 	return hasSpace
 }
 
 // mustDropEntries reports whether a follower has no memory for more entries.
-func (c *Core) mustDropEntries(r *replica) bool {
-	return r.group != base.SystemGroup && (c.IsFrameFull() || !c.hasShare(r.backlogBytes.Load(), c.applyBytes.Load(), 3*c.QueueBytes/2))
+func (b *applyBacklog) mustDropEntries() bool {
+	return b.group != base.SystemGroup && (b.core.IsFrameFull() || !b.core.hasShare(b.backlogBytes.Load(), b.core.applyBytes.Load(), 3*b.core.QueueBytes/2))
 }
 
 // withholdAcknowledgement reports whether message has to wait for sendWithheld.
-func (c *Core) withholdAcknowledgement(r *replica, message *raftpb.Message) bool {
-	if r.withheld == nil {
-		if c.hasApplySpace(r) {
+func (b *applyBacklog) withholdAcknowledgement(message *raftpb.Message) bool {
+	if b.withheld == nil {
+		if b.hasApplySpace() {
 			return false
 		}
-		c.withholding = append(c.withholding, r)
+		b.core.withholding = append(b.core.withholding, b.replica)
 	}
-	r.withheld = new(*message)
+	b.withheld = new(*message)
 	return true
 }
 
 // sendWithheld reports whether the replica withholds nothing any more.
-func (c *Core) sendWithheld(r *replica) bool {
-	if !r.isRemoved && !c.hasApplySpace(r) {
+func (b *applyBacklog) sendWithheld() bool {
+	if !b.isRemoved && !b.hasApplySpace() {
 		return false
 	}
-	c.sendRaftMessage(r.group, r.withheld)
-	r.withheld = nil
+	b.core.sendRaftMessage(b.group, b.withheld)
+	b.withheld = nil
 	return true
 }
 
 // queueApply starts a task at each membership change, so that a task can be committed after any entry.
-func (c *Core) queueApply(r *replica, entries []raftpb.Entry) {
+func (b *applyBacklog) queueApply(entries []raftpb.Entry) {
 	task := &ApplyTask{entries: make([]committedEntry, 0, len(entries))}
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Type == raftpb.EntryConfChangeV2 {
 			if index > 0 {
-				c.submitTask(r, task)
+				b.submitTask(task)
 				task = &ApplyTask{}
 			}
-			c.applyMembershipChange(r, decodeMembershipChange(entry))
+			b.applyMembershipChange(decodeMembershipChange(entry))
 		}
-		task.addEntry(entry, c.matchCommitted(r, entry))
+		task.addEntry(entry, b.proposals.matchCommitted(entry))
 		task.byteCount += int64(len(entry.Data)) + entryOverheadBytes
 		task.Applied.Index, task.Applied.Term = entry.Index, entry.Term
 	}
-	r.log.appliedIndex = task.Applied.Index
-	c.submitTask(r, task)
+	b.log.appliedIndex = task.Applied.Index
+	b.submitTask(task)
 }
 
 // queueReplay applies the entries in (afterIndex, lastIndex] from the log, under the present membership.
-func (c *Core) queueReplay(r *replica, afterIndex, lastIndex uint64) {
+func (b *applyBacklog) queueReplay(afterIndex, lastIndex uint64) {
 	for afterIndex < lastIndex {
 		task := &ApplyTask{}
-		task.locations, task.byteCount = r.log.sliceLocations(afterIndex+1, lastIndex, min(replayTaskBytes, c.QueueBytes))
+		task.locations, task.byteCount = b.log.sliceLocations(afterIndex+1, lastIndex, min(replayTaskBytes, b.core.QueueBytes))
 		afterIndex += uint64(len(task.locations))
-		task.Applied.Index, task.Applied.Term = afterIndex, r.log.getLocation(afterIndex).term
-		c.submitTask(r, task)
+		task.Applied.Index, task.Applied.Term = afterIndex, b.log.getLocation(afterIndex).term
+		b.submitTask(task)
 	}
 }
 
-func (c *Core) submitTask(r *replica, task *ApplyTask) {
-	if r.isHalted {
+func (b *applyBacklog) submitTask(task *ApplyTask) {
+	if b.isHalted {
 		return
 	}
-	task.Group, task.replica, task.Applied.Configuration = r.group, r, r.membership.encoded
+	task.Group, task.replica, task.Applied.Configuration = b.group, b.replica, b.membership.encoded
 	if task.locations != nil {
-		r.replayTaskCount.Add(1)
+		b.replayTaskCount.Add(1)
 	} else {
-		r.backlogBytes.Add(task.byteCount)
-		c.applyBytes.Add(task.byteCount)
+		b.backlogBytes.Add(task.byteCount)
+		b.core.applyBytes.Add(task.byteCount)
 	}
-	c.Environment.Apply(task)
+	b.core.Environment.Apply(task)
 }

@@ -54,6 +54,19 @@ func (t *ApplyTask) Load(readLog ReadLogFunc) error {
 	return nil
 }
 
+// yieldCommands is an iter.Seq that may run concurrently with Execute.
+func (t *ApplyTask) yieldCommands(yield func([]byte) bool) {
+	for index := range t.entries {
+		decoder := base.NewDecoder(t.entries[index].data)
+		decoder.ReadVarint()
+		for decoder.Len() > 0 {
+			if command := decoder.ReadBytes(); decoder.Err() != nil || !yield(command) {
+				return
+			}
+		}
+	}
+}
+
 // Execute applies the task's commands to machine.
 func (t *ApplyTask) Execute(machine StateMachine, writer storage.Writer) error {
 	for t.executedCount < len(t.entries) {
@@ -132,9 +145,9 @@ func (t *ApplyTask) Complete() (needsFlush bool) {
 func (t *ApplyTask) release() (needsFlush bool) {
 	r := t.replica
 	if t.locations != nil {
-		r.replayTaskCount.Add(-1)
+		r.backlog.replayTaskCount.Add(-1)
 	} else {
-		r.backlogBytes.Add(-t.byteCount)
+		r.backlog.backlogBytes.Add(-t.byteCount)
 		r.core.applyBytes.Add(-t.byteCount)
 	}
 	return r.core.isWaitingForApply.Load() && r.core.isWaitingForApply.Swap(false)

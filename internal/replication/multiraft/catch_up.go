@@ -13,6 +13,7 @@ const maxLag = time.Second
 // lagTracker finds out which replicas of a group are current. A leader queries each follower that it
 // does not know to be current, so a healthy group exchanges these signals only after an election.
 type lagTracker struct {
+	*replica
 	// On a leader, currentVoters have answered a query in this term, and have not fallen behind since.
 	currentVoters []base.ReplicaID
 	// requiredIndex was committed at least maxLag ago. nextRequiredIndex was the commit index at sampleTime.
@@ -31,32 +32,32 @@ type lagTracker struct {
 }
 
 // appliesPromptly reports whether the replica could serve soon after it won an election.
-func (c *Core) appliesPromptly(r *replica) bool {
-	return !r.isDamaged && r.replayTaskCount.Load() == 0 && r.withheld == nil
+func (t *lagTracker) appliesPromptly() bool {
+	return !t.isDamaged && t.backlog.replayTaskCount.Load() == 0 && t.backlog.withheld == nil
 }
 
-func (c *Core) setCatchingUp(r *replica, isCatchingUp bool) {
-	if r.isCatchingUp != isCatchingUp {
-		r.isCatchingUp = isCatchingUp
-		c.publishStatus(r)
+func (t *lagTracker) setCatchingUp(isCatchingUp bool) {
+	if t.isCatchingUp != isCatchingUp {
+		t.isCatchingUp = isCatchingUp
+		t.publishStatus()
 	}
 }
 
-func (c *Core) setCurrent(r *replica, voter base.ReplicaID, isCurrent bool) {
-	switch index := slices.Index(r.currentVoters, voter); {
-	case isCurrent && index < 0 && slices.Contains(r.membership.voters, voter):
-		r.currentVoters = append(r.currentVoters, voter)
+func (t *lagTracker) setCurrent(voter base.ReplicaID, isCurrent bool) {
+	switch index := slices.Index(t.currentVoters, voter); {
+	case isCurrent && index < 0 && slices.Contains(t.membership.voters, voter):
+		t.currentVoters = append(t.currentVoters, voter)
 	case !isCurrent && index >= 0:
-		r.currentVoters = slices.Delete(r.currentVoters, index, index+1)
+		t.currentVoters = slices.Delete(t.currentVoters, index, index+1)
 	default:
 		return
 	}
-	c.publishStatus(r)
+	t.publishStatus()
 }
 
-func (c *Core) listLaggingVoters(r *replica) (lagging []base.ReplicaID) {
-	for _, id := range r.membership.voters {
-		if r.isLeader() && !slices.Contains(r.currentVoters, id) {
+func (t *lagTracker) listLaggingVoters() (lagging []base.ReplicaID) {
+	for _, id := range t.membership.voters {
+		if t.isLeader() && !slices.Contains(t.currentVoters, id) {
 			lagging = append(lagging, id)
 		}
 	}
@@ -64,56 +65,56 @@ func (c *Core) listLaggingVoters(r *replica) (lagging []base.ReplicaID) {
 }
 
 // checkVoters runs on a leader at each tick, and when it is elected or its voters change.
-func (c *Core) checkVoters(r *replica) {
-	if c.isExpired(r.sampleTime, maxLag) {
-		r.requiredIndex, r.nextRequiredIndex, r.sampleTime = r.nextRequiredIndex, r.hardState.Commit, c.now
+func (t *lagTracker) checkVoters() {
+	if t.core.isExpired(t.sampleTime, maxLag) {
+		t.requiredIndex, t.nextRequiredIndex, t.sampleTime = t.nextRequiredIndex, t.hardState.Commit, t.core.now
 	}
-	c.setCatchingUp(r, !c.appliesPromptly(r))
-	for _, id := range r.membership.voters {
+	t.setCatchingUp(!t.appliesPromptly())
+	for _, id := range t.membership.voters {
 		switch {
-		case !c.isWritable(id):
-			c.setCurrent(r, id, false)
-		case id == r.id:
-			c.setCurrent(r, id, !r.isCatchingUp)
-		case !slices.Contains(r.currentVoters, id):
-			c.sendSignal(id, signal{kind: itemCatchUpQuery, group: r.group, term: r.hardState.Term, round: r.hardState.Commit})
+		case !t.core.isWritable(id):
+			t.setCurrent(id, false)
+		case id == t.id:
+			t.setCurrent(id, !t.isCatchingUp)
+		case !slices.Contains(t.currentVoters, id):
+			t.core.sendSignal(id, signal{kind: itemCatchUpQuery, group: t.group, term: t.hardState.Term, round: t.hardState.Commit})
 		}
 	}
-	if 2*len(r.currentVoters) > len(r.membership.voters) {
-		r.currentTime = c.now
+	if 2*len(t.currentVoters) > len(t.membership.voters) {
+		t.currentTime = t.core.now
 	}
 }
 
-func (c *Core) handleCatchUpQuery(r *replica, from base.ReplicaID, query signal) {
-	if r.query.term == query.term {
-		if !c.isExpired(r.queryTime, maxLag) {
+func (t *lagTracker) handleCatchUpQuery(from base.ReplicaID, query signal) {
+	if t.query.term == query.term {
+		if !t.core.isExpired(t.queryTime, maxLag) {
 			return
 		}
-		c.setCatchingUp(r, true)
+		t.setCatchingUp(true)
 	}
-	r.query, r.querySender, r.queryTime, r.currentTerm = query, from, c.now, 0
-	c.answerCatchUpQuery(r)
+	t.query, t.querySender, t.queryTime, t.currentTerm = query, from, t.core.now, 0
+	t.answerCatchUpQuery()
 }
 
 // answerCatchUpQuery replies once the durable log has the queried index and ends in the leader's term.
-func (c *Core) answerCatchUpQuery(r *replica) {
-	lastIndex := r.log.getLastIndex()
-	if r.query.term == 0 || lastIndex < r.query.round || r.getTermBound(lastIndex) != r.query.term || !c.appliesPromptly(r) {
+func (t *lagTracker) answerCatchUpQuery() {
+	lastIndex := t.log.getLastIndex()
+	if t.query.term == 0 || lastIndex < t.query.round || t.getTermBound(lastIndex) != t.query.term || !t.appliesPromptly() {
 		return
 	}
-	r.query.kind = itemCatchUpReply
-	c.sendSignal(r.querySender, r.query)
-	r.currentTerm, r.query = r.query.term, signal{}
-	c.setCatchingUp(r, false)
+	t.query.kind = itemCatchUpReply
+	t.core.sendSignal(t.querySender, t.query)
+	t.currentTerm, t.query = t.query.term, signal{}
+	t.setCatchingUp(false)
 }
 
 // checkSelf runs on a follower with a live leader at each tick.
-func (c *Core) checkSelf(r *replica) {
-	c.answerCatchUpQuery(r)
+func (t *lagTracker) checkSelf() {
+	t.answerCatchUpQuery()
 	switch {
-	case r.currentTerm == r.hardState.Term && !r.isCatchingUp:
-		r.currentTime = c.now
-	case r.query.term != r.hardState.Term:
-		c.sendSignal(r.leader, signal{kind: itemCatchUpReply, group: r.group, term: r.hardState.Term})
+	case t.currentTerm == t.hardState.Term && !t.isCatchingUp:
+		t.currentTime = t.core.now
+	case t.query.term != t.hardState.Term:
+		t.core.sendSignal(t.leader, signal{kind: itemCatchUpReply, group: t.group, term: t.hardState.Term})
 	}
 }

@@ -77,21 +77,21 @@ func (g *groupClock) update(members *membership, getOffset func(base.ReplicaID) 
 	g.offset.Store(offset)
 }
 
-func (c *Core) getClockOffset(id base.ReplicaID) int64 {
-	if id.Node() == c.Node {
-		return c.localClock.offset
+func (t *peerTable) getClockOffset(id base.ReplicaID) int64 {
+	if id.Node() == t.core.Node {
+		return t.localClock.offset
 	}
-	if p := c.peers[id.Node()]; p != nil && p.isHeard {
+	if p := t.peers[id.Node()]; p != nil && p.isHeard {
 		return p.clock.offset
 	}
 	return 0
 }
 
 // updateClockEstimates reports whether the offset of any node changed.
-func (c *Core) updateClockEstimates() bool {
-	c.localClock.addSample(c.Environment.GetWallTime().UnixMilli(), c.Environment.GetElapsed())
-	hasChanged := c.localClock.update()
-	for _, p := range c.orderedPeers {
+func (t *peerTable) updateClockEstimates() bool {
+	t.localClock.addSample(t.core.Environment.GetWallTime().UnixMilli(), t.core.Environment.GetElapsed())
+	hasChanged := t.localClock.update()
+	for _, p := range t.orderedPeers {
 		hasChanged = p.clock.update() || hasChanged
 	}
 	return hasChanged

@@ -12,7 +12,9 @@ import (
 // a reply counts only for confirmations that were submitted before its round was sent. The term is
 // part of the reply, and a node leads a term in one process only, so no round is ever reused.
 
+// confirmationQueue holds the quorum checks of one leader.
 type confirmationQueue struct {
+	*replica
 	// confirmations is ordered by round.
 	confirmations   []pendingConfirmation
 	confirmedRounds []confirmedRound
@@ -41,80 +43,80 @@ func (c *Core) Confirm(confirmations ...*Confirmation) {
 			c.completed = append(c.completed, confirmation.Done)
 			continue
 		}
-		r.confirmations = append(r.confirmations, pendingConfirmation{confirmation, c.confirmationRound, c.now})
-		r.needsRequest = true
-		c.markDirty(r)
+		r.quorumChecks.confirmations = append(r.quorumChecks.confirmations, pendingConfirmation{confirmation, c.confirmationRound, c.now})
+		r.quorumChecks.needsRequest = true
+		r.markDirty()
 	}
 }
 
 // sendConfirmationRequests runs after Raft's output is processed, so the role and term are current.
-func (c *Core) sendConfirmationRequests(r *replica) {
-	if len(r.confirmations) == 0 {
+func (q *confirmationQueue) sendConfirmationRequests() {
+	if len(q.confirmations) == 0 {
 		return
 	}
-	if r.needsRequest {
-		r.needsRequest = false
-		for _, id := range r.membership.voters {
-			c.sendSignal(id, signal{kind: itemTermQuery, group: r.group, term: r.hardState.Term, round: c.confirmationRound})
+	if q.needsRequest {
+		q.needsRequest = false
+		for _, id := range q.membership.voters {
+			q.core.sendSignal(id, signal{kind: itemTermQuery, group: q.group, term: q.hardState.Term, round: q.core.confirmationRound})
 		}
 	}
 	confirmedCount, confirmedRound := 0, uint64(0)
-	for _, confirmation := range r.confirmations {
-		if confirmation.round > confirmedRound && !r.isRoundConfirmed(confirmation.round) {
+	for _, confirmation := range q.confirmations {
+		if confirmation.round > confirmedRound && !q.isRoundConfirmed(confirmation.round) {
 			break
 		}
 		confirmedCount, confirmedRound = confirmedCount+1, confirmation.round
 	}
-	c.finishConfirmations(r, confirmedCount, nil)
+	q.finishConfirmations(confirmedCount, nil)
 }
 
 func (r *replica) isRoundConfirmed(round uint64) bool {
 	return r.membership.hasQuorum(func(id base.ReplicaID) bool {
-		return id == r.id || slices.ContainsFunc(r.confirmedRounds, func(confirmed confirmedRound) bool {
+		return id == r.id || slices.ContainsFunc(r.quorumChecks.confirmedRounds, func(confirmed confirmedRound) bool {
 			return confirmed.voter == id && confirmed.round >= round
 		})
 	})
 }
 
-func (c *Core) handleTermQuery(r *replica, from base.ReplicaID, query signal) {
-	// Raft's own term is read, because r.hardState lags until the next Flush.
-	if r.node.BasicStatus().Term <= query.term {
+func (q *confirmationQueue) handleTermQuery(from base.ReplicaID, query signal) {
+	// Raft's own term is read, because q.hardState lags until the next Flush.
+	if q.node.BasicStatus().Term <= query.term {
 		query.kind = itemTermReply
-		c.sendSignal(from, query)
+		q.core.sendSignal(from, query)
 	}
 }
 
-func (c *Core) handleTermReply(r *replica, from base.ReplicaID, reply signal) {
-	if !r.isLeader() || reply.term != r.hardState.Term {
+func (q *confirmationQueue) handleTermReply(from base.ReplicaID, reply signal) {
+	if !q.isLeader() || reply.term != q.hardState.Term {
 		return
 	}
-	index := slices.IndexFunc(r.confirmedRounds, func(confirmed confirmedRound) bool { return confirmed.voter == from })
+	index := slices.IndexFunc(q.confirmedRounds, func(confirmed confirmedRound) bool { return confirmed.voter == from })
 	if index < 0 {
-		index = len(r.confirmedRounds)
-		r.confirmedRounds = append(r.confirmedRounds, confirmedRound{voter: from})
+		index = len(q.confirmedRounds)
+		q.confirmedRounds = append(q.confirmedRounds, confirmedRound{voter: from})
 	}
-	r.confirmedRounds[index].round = max(r.confirmedRounds[index].round, reply.round)
-	c.markDirty(r)
+	q.confirmedRounds[index].round = max(q.confirmedRounds[index].round, reply.round)
+	q.markDirty()
 }
 
 // tickConfirmations fails overdue checks and repeats the requests of the others.
-func (c *Core) tickConfirmations(r *replica) {
+func (q *confirmationQueue) tickConfirmations() {
 	expiredCount := 0
-	for expiredCount < len(r.confirmations) && c.isExpired(r.confirmations[expiredCount].submitTime, DecisionTimeout) {
+	for expiredCount < len(q.confirmations) && q.core.isExpired(q.confirmations[expiredCount].submitTime, DecisionTimeout) {
 		expiredCount++
 	}
-	c.finishConfirmations(r, expiredCount, ErrNotProposed)
-	if len(r.confirmations) > 0 {
-		r.needsRequest, r.isQuiescent = true, false
-		c.markDirty(r)
+	q.finishConfirmations(expiredCount, ErrNotProposed)
+	if len(q.confirmations) > 0 {
+		q.needsRequest, q.leadership.isQuiescent = true, false
+		q.markDirty()
 	}
 }
 
 // finishConfirmations ends the oldest count confirmations with err.
-func (c *Core) finishConfirmations(r *replica, count int, err error) {
-	for _, confirmation := range r.confirmations[:count] {
+func (q *confirmationQueue) finishConfirmations(count int, err error) {
+	for _, confirmation := range q.confirmations[:count] {
 		confirmation.Err = err
-		c.completed = append(c.completed, confirmation.Done)
+		q.core.completed = append(q.core.completed, confirmation.Done)
 	}
-	r.confirmations = slices.Delete(r.confirmations, 0, count)
+	q.confirmations = slices.Delete(q.confirmations, 0, count)
 }

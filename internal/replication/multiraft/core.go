@@ -9,6 +9,8 @@ import (
 	"time"
 	"unsafe"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
@@ -33,6 +35,8 @@ type Environment interface {
 	// FetchEntries runs fetch.Read in the background and then calls Core.FinishFetch.
 	FetchEntries(fetch *Fetch)
 	RemoveLogBefore(segment uint32)
+	// PrefetchEntries announces entries that are being logged. It must not retain the slice.
+	PrefetchEntries(group base.GroupID, entries []raftpb.Entry)
 	// Apply queues task. The tasks of one group run in order.
 	Apply(task *ApplyTask)
 	// GetDurableIndex returns the applied index of group that survives a power loss.
@@ -79,7 +83,7 @@ type Core struct {
 	withholding, fetchQueue, transferQueue []*replica
 	completed                              []Completer
 
-	peerSet
+	peerTable
 	logWriter
 
 	nextTickTime time.Duration
@@ -144,13 +148,13 @@ func (c *Core) Flush() {
 		c.nextWaitTime = 0
 		c.updateAvailability()
 		for _, r := range c.ordered {
-			c.runElectionTimer(r)
+			r.election.runElectionTimer()
 		}
 	}
 	c.processDirty()
 	c.proposeQueued()
 	c.processDirty()
-	c.withholding = slices.DeleteFunc(c.withholding, func(r *replica) bool { return c.sendWithheld(r) })
+	c.withholding = slices.DeleteFunc(c.withholding, func(r *replica) bool { return r.backlog.sendWithheld() })
 	c.startFetches()
 	c.startTransfers()
 	c.sendBatches()
@@ -186,7 +190,7 @@ func (c *Core) SetDiskFull(isFull bool) { c.isDiskFull = isFull }
 // Stop fails all outstanding requests. The Core must not be flushed afterwards.
 func (c *Core) Stop() {
 	for _, r := range c.ordered {
-		c.abandonRequests(r, ErrNotProposed)
+		r.proposals.abandonRequests(ErrNotProposed)
 	}
 }
 
@@ -198,17 +202,17 @@ func (c *Core) runTick() {
 		if haveClocksChanged {
 			r.clock.update(&r.membership, c.getClockOffset)
 		}
-		c.expireProposals(r)
-		c.dropUnusedWindow(r)
+		r.proposals.expireProposals()
+		r.fetcher.dropUnusedWindow()
 		if r.install != nil {
 			continue
 		}
-		c.tickConfirmations(r)
+		r.quorumChecks.tickConfirmations()
 		if r.isLeader() {
-			c.tickLeader(r, &handOverBudget)
-			isIdle = isIdle && r.isQuiescent
+			r.leadership.tickLeader(&handOverBudget)
+			isIdle = isIdle && r.leadership.isQuiescent
 		} else {
-			c.tickFollower(r)
+			r.election.tickFollower()
 		}
 	}
 	c.tickLog(c.listContacts())
@@ -226,17 +230,17 @@ func (c *Core) scheduleWait(delay time.Duration) {
 	}
 }
 
-func (c *Core) markDirty(r *replica) {
+func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		c.dirty = append(c.dirty, r)
+		r.core.dirty = append(r.core.dirty, r)
 	}
 }
 
 func (c *Core) processDirty() {
 	for index := 0; index < len(c.dirty); index++ {
 		r := c.dirty[index]
-		c.processReplica(r)
+		r.processOutput()
 		r.isDirty = false
 	}
 	clear(c.dirty)

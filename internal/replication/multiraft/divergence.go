@@ -17,27 +17,27 @@ import (
 type EntryID = rollback.EntryID
 
 // screenMessage runs before Raft sees message, and reports whether Raft may see it.
-func (c *Core) screenMessage(r *replica, message *raftpb.Message) bool {
+func (r *replica) screenMessage(message *raftpb.Message) bool {
 	switch {
 	case message.Type == raftpb.MsgApp && message.Index <= r.log.appliedIndex && message.Term >= r.hardState.Term:
 		// Raft ignores the part of an append that precedes its commit index.
-		c.checkLeaderEntry(r, message.Index, message.LogTerm)
+		r.checkLeaderEntry(message.Index, message.LogTerm)
 		for _, entry := range message.Entries {
-			c.checkLeaderEntry(r, entry.Index, entry.Term)
+			r.checkLeaderEntry(entry.Index, entry.Term)
 		}
 	case message.Type == raftpb.MsgPreVote, message.Type == raftpb.MsgVote, message.Type == raftpb.MsgPreVoteResp && !message.Reject:
-		c.skipUntrustedTerms(r, message.From)
+		r.skipUntrustedTerms(message.From)
 	}
-	return c.divergence == nil
+	return r.core.divergence == nil
 }
 
 // checkLeaderEntry takes an entry of a current leader, whose log must hold every applied entry.
-func (c *Core) checkLeaderEntry(r *replica, index, term uint64) {
-	if index > r.log.appliedIndex || c.divergence != nil {
+func (r *replica) checkLeaderEntry(index, term uint64) {
+	if index > r.log.appliedIndex || r.core.divergence != nil {
 		return
 	}
 	if localTerm := r.getTermBound(index); term > localTerm || term < localTerm && index >= r.log.compactedIndex {
-		c.divergence = newDivergenceError(EntryID{Group: r.group, Index: index, Term: term}, localTerm)
+		r.core.divergence = newDivergenceError(EntryID{Group: r.group, Index: index, Term: term}, localTerm)
 	}
 }
 
@@ -55,21 +55,21 @@ func newDivergenceError(entry EntryID, localTerm uint64) error {
 // majority with it, they may have used terms that it has forgotten, and entries of a reused term
 // would be indistinguishable. The replica then moves to the time of this run's start, in Unix
 // milliseconds, which is above those terms.
-func (c *Core) skipUntrustedTerms(r *replica, from uint64) {
-	firstTerm := c.sequences.GetFirstTerm()
+func (r *replica) skipUntrustedTerms(from uint64) {
+	firstTerm := r.core.sequences.GetFirstTerm()
 	isUnchecked := func(id base.ReplicaID) bool {
-		p := c.peers[id.Node()]
+		p := r.core.peers[id.Node()]
 		return p == nil || !p.hasChecked
 	}
 	if r.leader == 0 && r.hardState.Term < firstTerm && r.membership.hasQuorum(isUnchecked) {
 		// Any message with a higher term makes Raft a follower in that term.
-		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgAppResp, From: from, To: uint64(r.id), Term: firstTerm})
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: from, To: uint64(r.id), Term: firstTerm})
 	}
 }
 
 // getCommittedIndex returns the highest index at which the durable log is known to be committed.
-func (c *Core) getCommittedIndex(r *replica) uint64 {
-	if r.lastWrite > c.finishedWriteCount && c.hasStarted {
+func (r *replica) getCommittedIndex() uint64 {
+	if r.lastWrite > r.core.finishedWriteCount && r.core.hasStarted {
 		return r.log.appliedIndex // A write in progress may replace entries below the commit index.
 	}
 	return min(r.hardState.Commit, r.log.getLastIndex())

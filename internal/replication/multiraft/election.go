@@ -27,7 +27,9 @@ const (
 	leaderQueryInterval = 5 * time.Second
 )
 
-type electionState struct {
+// electionTimer watches a replica's leader, and campaigns when there is none.
+type electionTimer struct {
+	*replica
 	// leaderLossTime is when the replica began to wait for its first campaign.
 	leaderLossTime time.Duration
 	stagger        time.Duration
@@ -36,102 +38,102 @@ type electionState struct {
 	leaderQueryTime       time.Duration
 }
 
-func (c *Core) handleRoleChange(r *replica, state *raft.SoftState, previousTerm uint64) {
-	wasLeader, previousLeader := r.isLeader(), r.leader
+func (e *electionTimer) handleRoleChange(state *raft.SoftState, previousTerm uint64) {
+	wasLeader, previousLeader := e.isLeader(), e.leader
 	if state != nil {
-		r.role, r.leader = state.RaftState, base.ReplicaID(state.Lead)
-		r.lastLeader = cmp.Or(r.leader, r.lastLeader)
+		e.role, e.leader = state.RaftState, base.ReplicaID(state.Lead)
+		e.lastLeader = cmp.Or(e.leader, e.lastLeader)
 	}
-	if r.leader != previousLeader {
-		r.currentTerm = 0
+	if e.leader != previousLeader {
+		e.lag.currentTerm = 0
 	}
-	hasNewTerm := r.hardState.Term != previousTerm
-	if wasLeader && (!r.isLeader() || hasNewTerm) {
-		c.finishConfirmations(r, len(r.confirmations), ErrNotLeader)
-		for _, id := range r.membership.voters {
-			c.sendSignal(id, signal{kind: itemResignation, group: r.group, term: previousTerm})
+	hasNewTerm := e.hardState.Term != previousTerm
+	if wasLeader && (!e.isLeader() || hasNewTerm) {
+		e.quorumChecks.finishConfirmations(len(e.quorumChecks.confirmations), ErrNotLeader)
+		for _, id := range e.membership.voters {
+			e.core.sendSignal(id, signal{kind: itemResignation, group: e.group, term: previousTerm})
 		}
 	}
 	switch {
-	case r.isLeader():
-		c.startLeading(r)
-	case r.leader != 0:
-		r.leaderQueryTime = c.now + leaderQueryInterval
-		if !c.getPeer(r.leader.Node()).isNeeded {
-			c.arePeersStale = true
+	case e.isLeader():
+		e.leadership.startLeading()
+	case e.leader != 0:
+		e.leaderQueryTime = e.core.now + leaderQueryInterval
+		if !e.core.getPeer(e.leader.Node()).isNeeded {
+			e.core.arePeersStale = true
 		}
 	case hasNewTerm:
 		// A candidate is collecting votes. Another campaign now would only disturb it.
 		if previousLeader != 0 {
-			r.leaderLossTime, r.retryDelay = c.now, 0
+			e.leaderLossTime, e.retryDelay = e.core.now, 0
 		}
-		c.delayCampaign(r)
+		e.delayCampaign()
 	case previousLeader != 0:
-		c.armElectionTimer(r, electionStagger)
+		e.armElectionTimer(electionStagger)
 	}
-	if r.leader != previousLeader || hasNewTerm {
-		c.publishStatus(r)
+	if e.leader != previousLeader || hasNewTerm {
+		e.publishStatus()
 	}
 }
 
-func (c *Core) armElectionTimer(r *replica, stagger time.Duration) {
-	r.electionState = electionState{leaderLossTime: c.now, stagger: stagger}
-	c.scheduleWait(0)
+func (e *electionTimer) armElectionTimer(stagger time.Duration) {
+	*e = electionTimer{replica: e.replica, leaderLossTime: e.core.now, stagger: stagger}
+	e.core.scheduleWait(0)
 }
 
-func (c *Core) delayCampaign(r *replica) {
-	r.retryDelay = max(r.retryDelay, minElectionRetry)
-	r.retryTime = c.now + r.retryDelay + time.Duration(c.Random.Int64N(int64(r.retryDelay)))
-	c.scheduleWait(r.retryTime - c.now)
+func (e *electionTimer) delayCampaign() {
+	e.retryDelay = max(e.retryDelay, minElectionRetry)
+	e.retryTime = e.core.now + e.retryDelay + time.Duration(e.core.Random.Int64N(int64(e.retryDelay)))
+	e.core.scheduleWait(e.retryTime - e.core.now)
 }
 
-func (c *Core) runElectionTimer(r *replica) {
-	if r.leader != 0 || r.install != nil || !c.isAvailable || !slices.Contains(r.membership.voters, r.id) {
+func (e *electionTimer) runElectionTimer() {
+	if e.leader != 0 || e.install != nil || !e.core.isAvailable || !slices.Contains(e.membership.voters, e.id) {
 		return
 	}
-	if !r.membership.hasQuorum(c.isUp) {
+	if !e.membership.hasQuorum(e.core.isUp) {
 		return // A peer that comes up restarts the timer.
 	}
-	campaignTime := r.retryTime
-	if r.retryDelay == 0 {
-		campaignTime = r.leaderLossTime + time.Duration(c.getElectionRank(r))*r.stagger
+	campaignTime := e.retryTime
+	if e.retryDelay == 0 {
+		campaignTime = e.leaderLossTime + time.Duration(e.getElectionRank())*e.stagger
 	}
-	if r.isDamaged {
-		campaignTime = max(campaignTime, r.leaderLossTime+maxElectionRetry)
+	if e.isDamaged {
+		campaignTime = max(campaignTime, e.leaderLossTime+maxElectionRetry)
 	}
-	if c.now < campaignTime {
-		c.scheduleWait(max(campaignTime-c.now, waitInterval))
+	if e.core.now < campaignTime {
+		e.core.scheduleWait(max(campaignTime-e.core.now, waitInterval))
 		return
 	}
-	if r.lastWrite <= c.finishedWriteCount {
+	if e.lastWrite <= e.core.finishedWriteCount {
 		// Otherwise the previous vote is still being synced, and a new campaign would discard it.
-		for _, id := range r.membership.voters {
-			c.sendCommitNotice(r, id, r.log.appliedIndex)
+		for _, id := range e.membership.voters {
+			e.sendCommitNotice(id, e.log.appliedIndex)
 		}
-		_ = r.node.Campaign()
-		c.markDirty(r)
-		r.retryDelay = min(2*r.retryDelay, maxElectionRetry)
+		_ = e.node.Campaign()
+		e.markDirty()
+		e.retryDelay = min(2*e.retryDelay, maxElectionRetry)
 	}
-	c.delayCampaign(r)
+	e.delayCampaign()
 }
 
-// getElectionRank returns how many voters should campaign before r: first the preferred or last leader,
+// getElectionRank returns how many voters should campaign before this one: first the preferred or last leader,
 // then the others in an order that splits a dead node's shards between the survivors in runs.
-func (c *Core) getElectionRank(r *replica) int {
+func (e *electionTimer) getElectionRank() int {
 	var candidates []base.ReplicaID
-	for _, id := range r.membership.voters {
-		if c.canLead(id) {
+	for _, id := range e.membership.voters {
+		if e.core.canLead(id) {
 			candidates = append(candidates, id)
 		}
 	}
-	index := slices.Index(candidates, r.id)
+	index := slices.Index(candidates, e.id)
 	if index < 0 {
-		return len(r.membership.voters)
+		return len(e.membership.voters)
 	}
-	preferred := cmp.Or(r.target.Leader, r.lastLeader.Node())
+	preferred := cmp.Or(e.target.Leader, e.lastLeader.Node())
 	first := slices.IndexFunc(candidates, func(id base.ReplicaID) bool { return id.Node() == preferred })
 	if first < 0 {
-		first = r.getSuccessorOffset() % len(candidates)
+		first = e.getSuccessorOffset() % len(candidates)
 	}
 	return (index - first + len(candidates)) % len(candidates)
 }
@@ -139,63 +141,63 @@ func (c *Core) getElectionRank(r *replica) int {
 // getSuccessorOffset is the same for eight adjacent shards, which keeps the slot map small.
 func (r *replica) getSuccessorOffset() int { return int(r.group.Shard() / 8) }
 
-func (c *Core) forgetLeader(r *replica) {
-	if r.install == nil {
-		_ = r.node.ForgetLeader()
-		c.markDirty(r)
+func (e *electionTimer) forgetLeader() {
+	if e.install == nil {
+		_ = e.node.ForgetLeader()
+		e.markDirty()
 	}
 }
 
 // handlePreVote runs before Raft sees the request, which it ignores while it has a leader.
-func (c *Core) handlePreVote(r *replica, from base.ReplicaID, lastIndex uint64) {
-	c.sendCommitNotice(r, from, min(r.log.appliedIndex, lastIndex))
+func (e *electionTimer) handlePreVote(from base.ReplicaID, lastIndex uint64) {
+	e.sendCommitNotice(from, min(e.log.appliedIndex, lastIndex))
 	switch {
-	case r.isLeader():
-		r.isQuiescent = false
-	case from == r.leader:
-		c.forgetLeader(r)
+	case e.isLeader():
+		e.leadership.isQuiescent = false
+	case from == e.leader:
+		e.forgetLeader()
 	default:
-		r.leaderQueryTime = c.now
+		e.leaderQueryTime = e.core.now
 	}
 }
 
 // A membership change takes effect on a replica when it learns of the commit. If the leader dies
 // after telling only some, the replica with the longest log may be no voter in its own view, while
 // the others need its vote in theirs. So candidates and voters tell each other what is committed.
-func (c *Core) sendCommitNotice(r *replica, to base.ReplicaID, index uint64) {
-	if r.membership.targetVersion != 0 && index >= r.log.compactedIndex {
-		c.sendSignal(to, signal{kind: itemCommitNotice, group: r.group, term: r.getTermBound(index), round: index})
+func (e *electionTimer) sendCommitNotice(to base.ReplicaID, index uint64) {
+	if e.membership.targetVersion != 0 && index >= e.log.compactedIndex {
+		e.core.sendSignal(to, signal{kind: itemCommitNotice, group: e.group, term: e.getTermBound(index), round: index})
 	}
 }
 
-func (c *Core) handleCommitNotice(r *replica, from base.ReplicaID, notice signal) {
-	c.processReplica(r)
-	term, err := r.log.Term(notice.round)
-	hasChange := slices.ContainsFunc(r.log.unapplied, func(entry raftpb.Entry) bool {
-		return entry.Type == raftpb.EntryConfChangeV2 && entry.Index > r.hardState.Commit && entry.Index <= notice.round
+func (e *electionTimer) handleCommitNotice(from base.ReplicaID, notice signal) {
+	e.processOutput()
+	term, err := e.log.Term(notice.round)
+	hasChange := slices.ContainsFunc(e.log.unapplied, func(entry raftpb.Entry) bool {
+		return entry.Type == raftpb.EntryConfChangeV2 && entry.Index > e.hardState.Commit && entry.Index <= notice.round
 	})
 	// Without a write in progress, Raft's log is the durable one.
-	if r.leader == 0 && hasChange && err == nil && term == notice.term && r.lastWrite <= c.finishedWriteCount {
+	if e.leader == 0 && hasChange && err == nil && term == notice.term && e.lastWrite <= e.core.finishedWriteCount {
 		// Only a heartbeat sets Raft's commit index and nothing else, apart from the leader.
-		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(from), To: uint64(r.id), Term: r.hardState.Term, Commit: notice.round})
-		c.forgetLeader(r)
+		e.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(from), To: uint64(e.id), Term: e.hardState.Term, Commit: notice.round})
+		e.forgetLeader()
 	}
 }
 
-func (c *Core) tickFollower(r *replica) {
-	if r.isDamaged {
-		c.requestRepair(r)
+func (e *electionTimer) tickFollower() {
+	if e.isDamaged {
+		e.receiver.requestRepair()
 	}
-	if r.leader != 0 && c.isUp(r.leader) {
-		c.checkSelf(r)
+	if e.leader != 0 && e.core.isUp(e.leader) {
+		e.lag.checkSelf()
 	}
 	switch {
-	case r.leader == 0:
-	case !c.isUp(r.leader):
-		c.forgetLeader(r)
-	case c.now >= r.leaderQueryTime:
-		r.leaderQueryTime = c.now + leaderQueryInterval
-		c.sendSignal(r.leader, signal{kind: itemLeaderQuery, group: r.group, term: r.hardState.Term, round: r.hardState.Commit})
+	case e.leader == 0:
+	case !e.core.isUp(e.leader):
+		e.forgetLeader()
+	case e.core.now >= e.leaderQueryTime:
+		e.leaderQueryTime = e.core.now + leaderQueryInterval
+		e.core.sendSignal(e.leader, signal{kind: itemLeaderQuery, group: e.group, term: e.hardState.Term, round: e.hardState.Commit})
 	}
 }
 
@@ -208,15 +210,15 @@ func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
 		}
 		switch {
 		case r.isLeader() && id != 0:
-			r.isQuiescent = false
+			r.leadership.isQuiescent = false
 			if !isUp {
 				r.node.ReportUnreachable(uint64(id))
-				c.setCurrent(r, id, false)
+				r.lag.setCurrent(id, false)
 			}
 		case !isUp && r.leader.Node() == node:
-			c.forgetLeader(r)
+			r.election.forgetLeader()
 		case isUp && r.leader == 0 && id != 0:
-			c.armElectionTimer(r, max(r.stagger, electionStagger))
+			r.election.armElectionTimer(max(r.election.stagger, electionStagger))
 		}
 	}
 }

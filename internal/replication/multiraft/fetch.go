@@ -17,6 +17,7 @@ import (
 
 // fetcher loads the window of one replica's log.
 type fetcher struct {
+	*replica
 	isFetching, isFetchQueued bool
 	// windowBytes is the replica's part of fetchedBytes.
 	windowBytes int64
@@ -48,95 +49,94 @@ func (f *Fetch) Read(readLog ReadLogFunc) {
 
 // queueFetch runs after Raft has missed an entry. It waits for the follower to acknowledge part of
 // the previous window, which bounds the bytes in flight. Each acknowledgement repeats the miss.
-func (c *Core) queueFetch(r *replica) {
-	if r.log.missedIndex == 0 || r.isFetchQueued {
+func (f *fetcher) queueFetch() {
+	if f.log.missedIndex == 0 || f.isFetchQueued {
 		return
 	}
-	isBusy := r.isFetching
-	r.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if window := r.log.window; len(window) > 0 && progress.State == tracker.StateReplicate && progress.Next == r.log.missedIndex {
+	isBusy := f.isFetching
+	f.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if window := f.log.window; len(window) > 0 && progress.State == tracker.StateReplicate && progress.Next == f.log.missedIndex {
 			isBusy = isBusy || progress.Match < window[0].Index && progress.Next == window[len(window)-1].Index+1
 		}
 	})
 	if isBusy {
-		r.log.missedIndex = 0
+		f.log.missedIndex = 0
 		return
 	}
-	c.dropWindow(r)
-	r.isFetchQueued, c.fetchQueue = true, append(c.fetchQueue, r)
+	f.dropWindow()
+	f.isFetchQueued, f.core.fetchQueue = true, append(f.core.fetchQueue, f.replica)
 }
 
-func (c *Core) dropWindow(r *replica) {
-	c.fetchedBytes -= r.windowBytes
-	r.log.window, r.windowBytes = nil, 0
+func (f *fetcher) dropWindow() {
+	f.core.fetchedBytes -= f.windowBytes
+	f.log.window, f.windowBytes = nil, 0
 }
 
-func (c *Core) dropUnusedWindow(r *replica) {
-	if !r.log.isWindowUsed && !r.isFetching {
-		c.dropWindow(r)
+func (f *fetcher) dropUnusedWindow() {
+	if !f.log.isWindowUsed && !f.isFetching {
+		f.dropWindow()
 	}
-	r.log.isWindowUsed = false
+	f.log.isWindowUsed = false
 }
 
 func (c *Core) startFetches() {
 	for len(c.fetchQueue) > 0 && c.fetchedBytes < c.QueueBytes/2 {
 		r := c.fetchQueue[0]
 		c.fetchQueue = c.fetchQueue[1:]
-		c.startFetch(r)
+		r.fetcher.startFetch()
 	}
 }
 
-func (c *Core) startFetch(r *replica) {
-	firstIndex := r.log.missedIndex
-	r.log.missedIndex, r.isFetchQueued = 0, false
-	if r.isRemoved || firstIndex <= max(r.log.compactedIndex, r.damagedIndex) || firstIndex > r.log.appliedIndex {
+func (f *fetcher) startFetch() {
+	firstIndex := f.log.missedIndex
+	f.log.missedIndex, f.isFetchQueued = 0, false
+	if f.isRemoved || firstIndex <= max(f.log.compactedIndex, f.damagedIndex) || firstIndex > f.log.appliedIndex {
 		return
 	}
-	locations, byteCount := r.log.sliceLocations(firstIndex, r.log.appliedIndex, min(c.QueueBytes/8, 2*maxEntryBytes))
-	r.isFetching, r.windowBytes = true, byteCount
-	c.fetchedBytes += byteCount
-	c.Environment.FetchEntries(&Fetch{replica: r, firstIndex: firstIndex, locations: slices.Clone(locations)})
+	locations, byteCount := f.log.sliceLocations(firstIndex, f.log.appliedIndex, min(f.core.QueueBytes/8, 2*maxEntryBytes))
+	f.isFetching, f.windowBytes = true, byteCount
+	f.core.fetchedBytes += byteCount
+	f.core.Environment.FetchEntries(&Fetch{replica: f.replica, firstIndex: firstIndex, locations: slices.Clone(locations)})
 }
 
 // FinishFetch resumes replication to the followers that wait for the entries of fetch. An error
 // means that the log cannot be read and that the node must stop.
 func (c *Core) FinishFetch(fetch *Fetch) error {
-	r := fetch.replica
-	return c.finishFetch(r, fetch)
+	return fetch.replica.fetcher.finishFetch(fetch)
 }
 
-func (c *Core) finishFetch(r *replica, fetch *Fetch) error {
-	r.isFetching = false
-	if r.isRemoved || !r.isLeader() || fetch.firstIndex <= r.log.compactedIndex {
+func (f *fetcher) finishFetch(fetch *Fetch) error {
+	f.isFetching = false
+	if f.isRemoved || !f.isLeader() || fetch.firstIndex <= f.log.compactedIndex {
 		return nil // The segment may have been removed during the read.
 	}
 	if fetch.err != nil {
-		return c.handleFetchError(r, fetch)
+		return f.handleFetchError(fetch)
 	}
-	r.log.window, r.log.isWindowUsed = fetch.entries, true
+	f.log.window, f.log.isWindowUsed = fetch.entries, true
 	var waiting []uint64
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.Next == fetch.firstIndex && c.isUp(base.ReplicaID(id)) {
+	f.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.Next == fetch.firstIndex && f.core.isUp(base.ReplicaID(id)) {
 			waiting = append(waiting, id)
 		}
 	})
 	for _, id := range waiting {
 		// A heartbeat response is what makes Raft try a stalled follower again.
-		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: id, To: uint64(r.id), Term: r.hardState.Term})
+		f.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: id, To: uint64(f.id), Term: f.hardState.Term})
 	}
 	return nil
 }
 
-func (c *Core) handleFetchError(r *replica, fetch *Fetch) error {
+func (f *fetcher) handleFetchError(fetch *Fetch) error {
 	index, location := fetch.firstIndex+uint64(len(fetch.entries)), fetch.locations[len(fetch.entries)]
 	switch {
-	case location != r.log.getLocation(index):
+	case location != f.log.getLocation(index):
 		// A truncation has moved the entry, and removed its old segment. The next miss reads it again.
 	case errors.Is(fetch.err, base.ErrCorrupt):
-		c.Logger.Error("an applied log entry is damaged; its segment will be removed", "group", r.group, "index", index, "error", fetch.err)
-		r.damagedIndex, c.firstIntactSegment = index, max(c.firstIntactSegment, location.position.Segment()+1)
+		f.core.Logger.Error("an applied log entry is damaged; its segment will be removed", "group", f.group, "index", index, "error", fetch.err)
+		f.damagedIndex, f.core.firstIntactSegment = index, max(f.core.firstIntactSegment, location.position.Segment()+1)
 	default:
-		return fmt.Errorf("read index %d of %s: %w", index, r.group, fetch.err)
+		return fmt.Errorf("read index %d of %s: %w", index, f.group, fetch.err)
 	}
 	return nil
 }

@@ -29,11 +29,11 @@ func (c *Core) DescribeLog(group base.GroupID) (description LogDescription, exis
 	}
 	lastIndex := r.log.getLastIndex()
 	description = LogDescription{
-		Term: r.hardState.Term, LastIndex: lastIndex, LastTerm: r.getTermBound(lastIndex), CommitIndex: c.getCommittedIndex(r), IsDamaged: r.isDamaged,
+		Term: r.hardState.Term, LastIndex: lastIndex, LastTerm: r.getTermBound(lastIndex), CommitIndex: r.getCommittedIndex(), IsDamaged: r.isDamaged,
 	}
-	if r.currentTime != 0 {
+	if r.lag.currentTime != 0 {
 		// A lag is noticed after up to twice maxLag, and a silent leader after peerTimeout.
-		description.LastContactTime = time.UnixMilli(r.clock.offset.Load()).Add(r.currentTime - 2*maxLag - peerTimeout).UTC()
+		description.LastContactTime = time.UnixMilli(r.clock.offset.Load()).Add(r.lag.currentTime - 2*maxLag - peerTimeout).UTC()
 	}
 	return description, true
 }
@@ -57,14 +57,15 @@ func (c *Core) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uin
 	if err != nil {
 		return fmt.Errorf("recover %s: %w", group, err)
 	}
-	c.processReplica(r)
-	c.abandonRequests(r, ErrNotLeader)
+	r.processOutput()
 	change := raftpb.ConfChangeV2{Context: base.AppendUvarints(nil, r.membership.targetVersion, uint64(id))}
 	entry := raftpb.Entry{Type: raftpb.EntryConfChangeV2, Index: r.lastIndex + 1, Term: max(r.hardState.Term+1, minTerm)}
 	entry.Data, _ = change.Marshal() // It cannot fail.
 	// Until the frame is durable, r only keeps the group in the log's checkpoints.
 	r.isRemoved, r.install, r.role, r.leader = true, &Offer{isAccepted: true}, raft.StateFollower, 0
-	c.publishStatus(r)
+	r.proposals.abandonRequests(ErrNotLeader)
+	r.fetcher.dropWindow()
+	r.publishStatus()
 	r.id, r.hardState = id, raftpb.HardState{Term: entry.Term, Commit: entry.Index}
 	c.writeEntries(r, []raftpb.Entry{entry}, true, nil)
 	c.writeReplicaState(recordCheckpoint, r)

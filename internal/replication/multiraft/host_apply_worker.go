@@ -106,6 +106,9 @@ func (w *applyWorker) executeTasks(tasks []*ApplyTask) error {
 		if err := task.Load(w.pool.host.log.ReadAt); err != nil {
 			return err
 		}
+		if task.locations != nil && w.pool.host.config.Engine.IsPrefetchUseful() {
+			w.hosted.prefetchCommands(task)
+		}
 		for task.executedCount < len(task.entries) {
 			if w.writtenBytes+w.replyBytes >= 2*maxApplyBatchBytes {
 				if err := w.commit(tasks[:index+min(task.executedCount, 1)]); err != nil {

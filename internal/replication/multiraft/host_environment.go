@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 )
@@ -40,6 +42,17 @@ func (e hostEnvironment) RemoveLogBefore(segment uint32) {
 			h.fail(fmt.Errorf("truncate the Raft log: %w", err))
 		}
 	})
+}
+
+func (e hostEnvironment) PrefetchEntries(group base.GroupID, entries []raftpb.Entry) {
+	if !e.host.config.Engine.IsPrefetchUseful() {
+		return
+	}
+	var task ApplyTask
+	for index := range entries {
+		task.addEntry(&entries[index], nil)
+	}
+	e.host.replicas.get(group).prefetchCommands(&task)
 }
 
 func (e hostEnvironment) Apply(task *ApplyTask) {

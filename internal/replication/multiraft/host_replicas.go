@@ -25,6 +25,7 @@ type hostedReplica struct {
 	status  atomic.Pointer[ReplicaStatus]
 	// appliedTerm is the term of the last entry applied by this process.
 	appliedTerm atomic.Uint64
+	prefetcher  atomic.Pointer[Prefetcher]
 
 	// Every request reads the fields above, and every apply writes those below.
 	_ cpu.CacheLinePad
@@ -35,6 +36,12 @@ type hostedReplica struct {
 	isHalted   bool
 	replayCost replayCost
 	applyQueue
+}
+
+func (r *hostedReplica) prefetchCommands(task *ApplyTask) {
+	if prefetcher := r.prefetcher.Load(); prefetcher != nil {
+		(*prefetcher).Prefetch(task.yieldCommands)
+	}
 }
 
 // replicaTable is the registry of hosted replicas. Lookups take no lock.
@@ -128,6 +135,9 @@ func (h *Host) openStateMachine(hosted *hostedReplica) error {
 		hosted.machine, err = h.config.OpenStateMachine(hosted.group, reader)
 		if err != nil {
 			return fmt.Errorf("open the state machine of %s: %w", hosted.group, err)
+		}
+		if prefetcher, canPrefetch := hosted.machine.(Prefetcher); canPrefetch {
+			hosted.prefetcher.Store(&prefetcher)
 		}
 		return nil
 	})

@@ -47,7 +47,7 @@ func (h *Host) ListLastCommitted() (entries []EntryID) {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
 	for _, r := range h.core.ordered {
-		index := h.core.getCommittedIndex(r)
+		index := r.getCommittedIndex()
 		entries = append(entries, EntryID{Group: r.group, Index: index, Term: r.getTermBound(index)})
 	}
 	return entries
@@ -60,7 +60,7 @@ func (h *Host) FindNearestCommitted(entries []EntryID) (nearest []EntryID) {
 	defer h.coreMutex.Unlock()
 	for _, entry := range entries {
 		if r := h.core.replicas[entry.Group]; r != nil && r.install == nil {
-			index := max(min(entry.Index, h.core.getCommittedIndex(r)), r.log.compactedIndex)
+			index := max(min(entry.Index, r.getCommittedIndex()), r.log.compactedIndex)
 			nearest = append(nearest, EntryID{Group: r.group, Index: index, Term: r.getTermBound(index)})
 		}
 	}
@@ -78,7 +78,7 @@ func (h *Host) CheckCommitted(entries []EntryID, firstTermAfterLoss uint64) erro
 		if r == nil || r.log.getLastIndex() == 0 {
 			continue
 		}
-		index := min(entry.Index, h.core.getCommittedIndex(r))
+		index := min(entry.Index, r.getCommittedIndex())
 		if localTerm := r.getTermBound(index); entry.Term > localTerm && (index == entry.Index || firstTermAfterLoss != 0 && entry.Term >= firstTermAfterLoss) {
 			return newDivergenceError(entry, localTerm)
 		}

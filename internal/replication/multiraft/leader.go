@@ -22,8 +22,9 @@ const (
 	leaderSettleTime = 500 * time.Millisecond
 )
 
-// leaderState is meaningful only while the replica leads.
-type leaderState struct {
+// leadership moves a group towards its target, and serves lagging followers, while the replica leads.
+type leadership struct {
+	*replica
 	electionTime time.Duration
 	// isQuiescent is set while every live follower knows that the whole log is committed.
 	isQuiescent bool
@@ -67,94 +68,94 @@ func (c *Core) BeginHandOver() {
 func (c *Core) IsHandOverDone() bool {
 	return !slices.ContainsFunc(c.ordered, func(r *replica) bool {
 		hasSuccessor := slices.ContainsFunc(r.membership.voters, c.canLead) && r.membership.hasQuorum(c.isUp)
-		return hasSuccessor && (r.isLeader() || r.leader == 0 || r.hasUndecidedProposal())
+		return hasSuccessor && (r.isLeader() || r.leader == 0 || r.proposals.hasUndecidedProposal())
 	})
 }
 
-func (c *Core) startLeading(r *replica) {
-	r.leaderState = leaderState{electionTime: c.now, changeIndex: r.lastIndex + 1}
-	r.confirmedRounds = r.confirmedRounds[:0]
-	r.currentVoters, r.requiredIndex, r.nextRequiredIndex = nil, 0, 0
-	r.clock.update(&r.membership, c.getClockOffset)
-	c.checkVoters(r)
-	if r.group != base.SystemGroup {
-		c.Environment.BreakHold()
+func (l *leadership) startLeading() {
+	*l = leadership{replica: l.replica, electionTime: l.core.now, changeIndex: l.lastIndex + 1}
+	l.quorumChecks.confirmedRounds = l.quorumChecks.confirmedRounds[:0]
+	l.lag.currentVoters, l.lag.requiredIndex, l.lag.nextRequiredIndex = nil, 0, 0
+	l.clock.update(&l.membership, l.core.getClockOffset)
+	l.lag.checkVoters()
+	if l.group != base.SystemGroup {
+		l.core.Environment.BreakHold()
 	}
 }
 
-func (c *Core) tickLeader(r *replica, handOverBudget *int) {
-	c.checkVoters(r)
-	isTransferring := r.node.BasicStatus().LeadTransferee != raft.None
-	isSuspended := c.now < c.suspendedUntil && r.group != base.SystemGroup
-	if !isTransferring && !isSuspended && r.log.appliedIndex >= r.changeIndex {
-		if !c.changeMembership(r) {
-			isTransferring = c.transferLeadership(r, handOverBudget)
+func (l *leadership) tickLeader(handOverBudget *int) {
+	l.lag.checkVoters()
+	isTransferring := l.node.BasicStatus().LeadTransferee != raft.None
+	isSuspended := l.core.now < l.core.suspendedUntil && l.group != base.SystemGroup
+	if !isTransferring && !isSuspended && l.log.appliedIndex >= l.changeIndex {
+		if !l.changeMembership() {
+			isTransferring = l.transferLeadership(handOverBudget)
 		}
 	}
-	c.settleMembership(r)
-	r.previousCommit = r.hardState.Commit
-	if r.isQuiescent && !isTransferring {
+	l.settleMembership()
+	l.previousCommit = l.hardState.Commit
+	if l.isQuiescent && !isTransferring {
 		return
 	}
-	r.isQuiescent = !isTransferring && r.hardState.Commit == r.lastIndex && r.membership.hasQuorum(c.isUp)
-	c.examineFollowers(r)
-	r.node.Tick()
-	c.markDirty(r)
+	l.isQuiescent = !isTransferring && l.hardState.Commit == l.lastIndex && l.membership.hasQuorum(l.core.isUp)
+	l.examineFollowers()
+	l.node.Tick()
+	l.markDirty()
 }
 
 // examineFollowers finds the live followers that lag, and what they need.
-func (c *Core) examineFollowers(r *replica) {
-	r.retainedIndex = 0
+func (l *leadership) examineFollowers() {
+	l.retainedIndex = 0
 	var silent []uint64
-	r.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+	l.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := base.ReplicaID(raftID)
-		if id == r.id || !c.isUp(id) {
+		if id == l.id || !l.core.isUp(id) {
 			return
 		}
 		if !progress.RecentActive && progress.Match > 0 {
 			silent = append(silent, raftID)
 		}
-		if progress.Match == r.lastIndex {
+		if progress.Match == l.lastIndex {
 			return
 		}
-		r.isQuiescent = false
-		if progress.Match < r.requiredIndex {
-			c.setCurrent(r, id, false)
+		l.isQuiescent = false
+		if progress.Match < l.lag.requiredIndex {
+			l.lag.setCurrent(id, false)
 		}
-		r.retainedIndex = min(cmp.Or(r.retainedIndex, math.MaxUint64), max(progress.Match, r.log.compactedIndex)+1)
-		if lastMissing := max(r.log.compactedIndex, r.damagedIndex); progress.Next <= lastMissing {
-			c.sendSignal(id, signal{kind: itemStateNeeded, group: r.group, term: r.hardState.Term, round: lastMissing})
+		l.retainedIndex = min(cmp.Or(l.retainedIndex, math.MaxUint64), max(progress.Match, l.log.compactedIndex)+1)
+		if lastMissing := max(l.log.compactedIndex, l.fetcher.damagedIndex); progress.Next <= lastMissing {
+			l.core.sendSignal(id, signal{kind: itemStateNeeded, group: l.group, term: l.hardState.Term, round: lastMissing})
 		}
 	})
 	for _, raftID := range silent {
 		// The follower's node is up, so its responses are only queued behind other traffic. Raft takes a
 		// stale rejection as a sign of life and otherwise ignores it, so overload deposes no leader.
-		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgAppResp, From: raftID, To: uint64(r.id), Term: r.hardState.Term, Reject: true})
+		l.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: raftID, To: uint64(l.id), Term: l.hardState.Term, Reject: true})
 	}
 }
 
-func (c *Core) settleMembership(r *replica) {
+func (l *leadership) settleMembership() {
 	switch {
-	case r.isSettled || r.membership.targetVersion == 0:
-	case r.settleIndex == 0:
+	case l.isSettled || l.membership.targetVersion == 0:
+	case l.settleIndex == 0:
 		entries := []raftpb.Entry{{}}
-		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgProp, From: uint64(r.id), Entries: entries})
-		r.settleIndex = entries[0].Index
-	case r.log.appliedIndex >= r.settleIndex:
-		r.isSettled = true
-		c.publishStatus(r)
+		l.stepRaft(&raftpb.Message{Type: raftpb.MsgProp, From: uint64(l.id), Entries: entries})
+		l.settleIndex = entries[0].Index
+	case l.log.appliedIndex >= l.settleIndex:
+		l.isSettled = true
+		l.publishStatus()
 	}
 }
 
 // isCurrent reports whether follower is live and lags by no more than one tick.
-func (c *Core) isCurrent(r *replica, follower base.ReplicaID) bool {
+func (l *leadership) isCurrent(follower base.ReplicaID) bool {
 	isCurrent := false
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+	l.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == uint64(follower) {
-			isCurrent = progress.Match >= max(r.previousCommit, 1)
+			isCurrent = progress.Match >= max(l.previousCommit, 1)
 		}
 	})
-	return isCurrent && c.isUp(follower)
+	return isCurrent && l.core.isUp(follower)
 }
 
 // hasUsableTarget reports whether r.target is set and not older than the membership.
@@ -162,26 +163,26 @@ func (r *replica) hasUsableTarget() bool {
 	return len(r.target.Voters) > 0 && r.target.Version >= r.membership.targetVersion
 }
 
-// changeMembership proposes the next step towards r.target, and reports whether there was one.
-func (c *Core) changeMembership(r *replica) bool {
-	current := &r.membership
+// changeMembership proposes the next step towards the target, and reports whether there was one.
+func (l *leadership) changeMembership() bool {
+	current := &l.membership
 	if current.isJoint() {
 		// Raft proposes to leave by itself, but drops that proposal during a leadership transfer.
-		c.proposeChange(r, nil)
+		l.proposeChange(nil)
 		return true
 	}
-	if !r.hasUsableTarget() || slices.Equal(current.voters, r.target.Voters) && len(current.learners) == 0 {
+	if !l.hasUsableTarget() || slices.Equal(current.voters, l.target.Voters) && len(current.learners) == 0 {
 		return false
 	}
-	changes := c.planChanges(r)
+	changes := l.planChanges()
 	if len(changes) > 0 {
-		c.proposeChange(r, changes)
+		l.proposeChange(changes)
 	}
 	return len(changes) > 0
 }
 
-func (c *Core) planChanges(r *replica) (changes []raftpb.ConfChangeSingle) {
-	current, voters := &r.membership, r.target.Voters
+func (l *leadership) planChanges() (changes []raftpb.ConfChangeSingle) {
+	current, voters := &l.membership, l.target.Voters
 	add := func(changeType raftpb.ConfChangeType, id base.ReplicaID) {
 		changes = append(changes, raftpb.ConfChangeSingle{Type: changeType, NodeID: uint64(id)})
 	}
@@ -194,7 +195,7 @@ func (c *Core) planChanges(r *replica) (changes []raftpb.ConfChangeSingle) {
 	for _, id := range voters {
 		if existing := current.findReplica(id.Node()); existing != id {
 			// A replica on the same node is one that the target replaces; it has to leave first.
-			if existing != 0 && existing != r.id && id > current.highestID {
+			if existing != 0 && existing != l.id && id > current.highestID {
 				add(raftpb.ConfChangeRemoveNode, existing)
 			} else if existing == 0 && id > current.highestID {
 				add(raftpb.ConfChangeAddLearnerNode, id)
@@ -203,13 +204,13 @@ func (c *Core) planChanges(r *replica) (changes []raftpb.ConfChangeSingle) {
 		}
 	}
 	for _, id := range current.learners {
-		if !c.isCurrent(r, id) {
+		if !l.isCurrent(id) {
 			return nil
 		}
 		add(raftpb.ConfChangeAddNode, id)
 	}
 	// A leader never removes itself: it passes leadership on, and its successor does.
-	if slices.Contains(voters, r.id) && hasMajority(voters, c.isUp) {
+	if slices.Contains(voters, l.id) && hasMajority(voters, l.core.isUp) {
 		for _, id := range current.voters {
 			if !slices.Contains(voters, id) {
 				add(raftpb.ConfChangeRemoveNode, id)
@@ -219,36 +220,36 @@ func (c *Core) planChanges(r *replica) (changes []raftpb.ConfChangeSingle) {
 	return changes
 }
 
-func (c *Core) proposeChange(r *replica, changes []raftpb.ConfChangeSingle) {
+func (l *leadership) proposeChange(changes []raftpb.ConfChangeSingle) {
 	change := raftpb.ConfChangeV2{Changes: changes}
 	if len(changes) > 0 {
-		change.Context = binary.AppendUvarint(nil, r.target.Version)
+		change.Context = binary.AppendUvarint(nil, l.target.Version)
 	}
-	if r.node.ProposeConfChange(change) == nil {
-		c.markDirty(r)
-		c.processReplica(r)
-		r.changeIndex = r.lastIndex
+	if l.node.ProposeConfChange(change) == nil {
+		l.markDirty()
+		l.processOutput()
+		l.changeIndex = l.lastIndex
 	}
 }
 
 // transferLeadership starts a transfer if another voter should lead, and reports whether it did.
-func (c *Core) transferLeadership(r *replica, budget *int) bool {
-	isTargeted := func(id base.ReplicaID) bool { return !r.hasUsableTarget() || slices.Contains(r.target.Voters, id) }
+func (l *leadership) transferLeadership(budget *int) bool {
+	isTargeted := func(id base.ReplicaID) bool { return !l.hasUsableTarget() || slices.Contains(l.target.Voters, id) }
 	// A slow disk does not move the system group, which would abort the running snapshot.
-	isIneligible := r.isDamaged || !c.canLead(r.id) && (r.group != base.SystemGroup || c.isHandingOver || c.isDiskFull)
-	isReplaced := !isTargeted(r.id) && len(r.membership.learners) == 0
-	isPreferred := r.target.Leader == 0 || r.target.Leader == c.Node || !r.hasUsableTarget()
-	if !isIneligible && (*budget == 0 || !isReplaced && isPreferred || !c.isExpired(r.electionTime, leaderSettleTime)) {
+	isIneligible := l.isDamaged || !l.core.canLead(l.id) && (l.group != base.SystemGroup || l.core.isHandingOver || l.core.isDiskFull)
+	isReplaced := !isTargeted(l.id) && len(l.membership.learners) == 0
+	isPreferred := l.target.Leader == 0 || l.target.Leader == l.core.Node || !l.hasUsableTarget()
+	if !isIneligible && (*budget == 0 || !isReplaced && isPreferred || !l.core.isExpired(l.electionTime, leaderSettleTime)) {
 		return false
 	}
 	var successor base.ReplicaID
-	voters := r.membership.voters
+	voters := l.membership.voters
 	for offset := range voters {
-		id := voters[(offset+r.getSuccessorOffset())%len(voters)]
-		if id == r.id || !c.canLead(id) || !isIneligible && !isTargeted(id) || !c.isCurrent(r, id) || !r.isHalted && !slices.Contains(r.currentVoters, id) {
+		id := voters[(offset+l.getSuccessorOffset())%len(voters)]
+		if id == l.id || !l.core.canLead(id) || !isIneligible && !isTargeted(id) || !l.isCurrent(id) || !slices.Contains(l.lag.currentVoters, id) {
 			continue
 		}
-		if id.Node() == r.target.Leader && c.isExpired(c.getPeer(id.Node()).upTime, leaderSettleTime) {
+		if id.Node() == l.target.Leader && l.core.isExpired(l.core.getPeer(id.Node()).upTime, leaderSettleTime) {
 			successor = id
 			break
 		}
@@ -260,6 +261,6 @@ func (c *Core) transferLeadership(r *replica, budget *int) bool {
 		return false
 	}
 	*budget = max(*budget-1, 0)
-	r.node.TransferLeader(uint64(successor))
+	l.node.TransferLeader(uint64(successor))
 	return true
 }

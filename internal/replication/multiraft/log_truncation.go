@@ -26,8 +26,8 @@ func recordFrame(segments []segmentSize, position raftlog.Position, byteCount, e
 }
 
 // GetLogBytes returns the size of the retained log.
-func (c *Core) GetLogBytes() (byteCount int64) {
-	for _, segment := range c.segments {
+func (w *logWriter) GetLogBytes() (byteCount int64) {
+	for _, segment := range w.segments {
 		byteCount += segment.byteCount
 	}
 	return byteCount
@@ -35,39 +35,41 @@ func (c *Core) GetLogBytes() (byteCount int64) {
 
 // truncateLog removes the oldest segments once the log exceeds RetainedLogBytes. An entry is
 // removed only when the engine has made its effect durable.
-func (c *Core) truncateLog() {
-	weigh := func(segment segmentSize) int64 { return max(segment.byteCount, segment.entryCount*c.MinEntryBytes) }
+func (w *logWriter) truncateLog() {
+	weigh := func(segment segmentSize) int64 {
+		return max(segment.byteCount, segment.entryCount*w.core.MinEntryBytes)
+	}
 	totalBytes := int64(0)
-	for _, segment := range c.segments {
+	for _, segment := range w.segments {
 		totalBytes += weigh(segment)
 	}
 	count := 0
-	for remaining := totalBytes; count < len(c.segments)-1; count++ {
-		if c.segments[count].number >= c.firstIntactSegment && (totalBytes <= c.RetainedLogBytes || remaining <= c.RetainedLogBytes*3/4) {
+	for remaining := totalBytes; count < len(w.segments)-1; count++ {
+		if w.segments[count].number >= w.firstIntactSegment && (totalBytes <= w.core.RetainedLogBytes || remaining <= w.core.RetainedLogBytes*3/4) {
 			break
 		}
-		remaining -= weigh(c.segments[count])
+		remaining -= weigh(w.segments[count])
 	}
-	if count == 0 || slices.ContainsFunc(c.ordered, func(r *replica) bool { return r.install != nil }) {
+	if count == 0 || slices.ContainsFunc(w.core.ordered, func(r *replica) bool { return r.install != nil }) {
 		return
 	}
-	goal := c.segments[count].number
+	goal := w.segments[count].number
 	firstKept, needsFlush := goal, false
-	for _, r := range c.ordered {
+	for _, r := range w.core.ordered {
 		lastOldIndex := r.log.findLastIndexBefore(goal)
 		if lastOldIndex == r.log.compactedIndex {
 			continue
 		}
-		removableIndex := max(c.Environment.GetDurableIndex(r.group), r.log.compactedIndex)
+		removableIndex := max(w.core.Environment.GetDurableIndex(r.group), r.log.compactedIndex)
 		if r.isHalted {
 			removableIndex = r.log.appliedIndex // The repair brings the effect of these entries.
 		}
 		needsFlush = needsFlush || removableIndex < min(lastOldIndex, r.log.appliedIndex)
-		if lastOldIndex > r.log.appliedIndex && r.lastWrite <= c.finishedWriteCount {
+		if lastOldIndex > r.log.appliedIndex && r.lastWrite <= w.finishedWriteCount {
 			// Uncommitted entries of a group without a quorum would keep the segment forever.
-			c.writeEntries(r, slices.Clone(r.log.unapplied), true, nil)
+			w.writeEntries(r, slices.Clone(r.log.unapplied), true, nil)
 		}
-		if retainedIndex := r.getRetainedIndex(); retainedIndex > r.log.compactedIndex && totalBytes < laggingRetentionFactor*c.RetainedLogBytes {
+		if retainedIndex := r.getRetainedIndex(); retainedIndex > r.log.compactedIndex && totalBytes < laggingRetentionFactor*w.core.RetainedLogBytes {
 			removableIndex = min(removableIndex, retainedIndex-1)
 		}
 		if removableIndex < lastOldIndex {
@@ -75,17 +77,17 @@ func (c *Core) truncateLog() {
 		}
 	}
 	if needsFlush {
-		c.Environment.RequestFlush()
+		w.core.Environment.RequestFlush()
 	}
-	if firstKept <= c.segments[0].number {
+	if firstKept <= w.segments[0].number {
 		return
 	}
-	for _, r := range c.ordered {
+	for _, r := range w.core.ordered {
 		r.log.compact(r.log.findLastIndexBefore(firstKept))
 	}
-	c.segments = slices.DeleteFunc(c.segments, func(segment segmentSize) bool { return segment.number < firstKept })
-	c.writeCheckpoint()
-	c.next.removedBefore = firstKept
+	w.segments = slices.DeleteFunc(w.segments, func(segment segmentSize) bool { return segment.number < firstKept })
+	w.writeCheckpoint()
+	w.next.removedBefore = firstKept
 }
 
 // findLastIndexBefore returns the last index stored before segment, or the compacted index.
@@ -99,8 +101,8 @@ func (l *replicaLog) findLastIndexBefore(segment uint32) uint64 {
 func (r *replica) getRetainedIndex() uint64 {
 	switch {
 	case r.isLeader():
-		return r.retainedIndex
-	case r.isDamaged && r.isReceiving:
+		return r.leadership.retainedIndex
+	case r.isDamaged && r.receiver.isReceiving:
 		return r.log.compactedIndex + 1
 	}
 	return 0

@@ -45,6 +45,7 @@ type pendingAppend struct {
 
 // logWriter collects the records of all groups while the previous frame is being synced.
 type logWriter struct {
+	core          *Core
 	next, current *logWrite
 	isWriting     bool
 	// finishedWriteCount numbers the frames: current is the one after it while isWriting.
@@ -66,164 +67,164 @@ type logWriter struct {
 }
 
 func (c *Core) startLog(recovery *Recovery) {
-	c.logWriter = logWriter{next: &logWrite{}, current: &logWrite{}, sequences: recovery.sequences, progressTime: c.now}
+	c.logWriter = logWriter{core: c, next: &logWrite{}, current: &logWrite{}, sequences: recovery.sequences, progressTime: c.now}
 	c.segments, c.contacts, c.initialContacts = recovery.segments, recovery.contacts, recovery.contacts.Nodes
 	c.sequences.StartRun(c.Environment.GetWallTime())
 }
 
 // beginRecord starts a record in the next frame, and returns the payload for the caller to extend.
-func (c *Core) beginRecord(kind recordKind) []byte {
-	if len(c.next.payload) == 0 {
-		c.next.payload = append(c.next.payload, make([]byte, frameHeaderBytes)...)
-		if !c.isWriting {
-			c.progressTime = c.now
+func (w *logWriter) beginRecord(kind recordKind) []byte {
+	if len(w.next.payload) == 0 {
+		w.next.payload = append(w.next.payload, make([]byte, frameHeaderBytes)...)
+		if !w.isWriting {
+			w.progressTime = w.core.now
 		}
 	}
-	c.next.isSignificant = c.next.isSignificant || kind != recordSeenSequence
-	return append(c.next.payload, byte(kind))
+	w.next.isSignificant = w.next.isSignificant || kind != recordSeenSequence
+	return append(w.next.payload, byte(kind))
 }
 
-func (c *Core) beginReplicaRecord(kind recordKind, r *replica) []byte {
-	r.lastWrite = c.finishedWriteCount + 1
-	if c.isWriting {
+func (w *logWriter) beginReplicaRecord(kind recordKind, r *replica) []byte {
+	r.lastWrite = w.finishedWriteCount + 1
+	if w.isWriting {
 		r.lastWrite++
 	}
-	return base.AppendUvarints(c.beginRecord(kind), uint64(r.group), r.hardState.Term, r.hardState.Vote, r.hardState.Commit)
+	return base.AppendUvarints(w.beginRecord(kind), uint64(r.group), r.hardState.Term, r.hardState.Vote, r.hardState.Commit)
 }
 
 // writeEntries logs entries and the hard state if mustSync is set, and delivers responses once all
 // of the replica's records are durable. A change of the commit index alone is not logged.
-func (c *Core) writeEntries(r *replica, entries []raftpb.Entry, mustSync bool, responses []raftpb.Message) {
+func (w *logWriter) writeEntries(r *replica, entries []raftpb.Entry, mustSync bool, responses []raftpb.Message) {
 	if mustSync {
-		payload, firstIndex := c.beginReplicaRecord(recordEntries, r), uint64(0)
+		payload, firstIndex := w.beginReplicaRecord(recordEntries, r), uint64(0)
 		if len(entries) > 0 {
-			firstIndex, r.lastIndex, r.isQuiescent = entries[0].Index, entries[len(entries)-1].Index, false
+			firstIndex, r.lastIndex, r.leadership.isQuiescent = entries[0].Index, entries[len(entries)-1].Index, false
 		}
 		payload = base.AppendUvarints(payload, firstIndex, uint64(len(entries)))
 		for index := range entries {
 			start := len(payload)
 			payload = appendEntry(payload, &entries[index])
-			c.next.locations = append(c.next.locations, locateEntry(payload[start:], raftlog.Position(start), entries[index].Term))
+			w.next.locations = append(w.next.locations, locateEntry(payload[start:], raftlog.Position(start), entries[index].Term))
 		}
-		c.next.payload = payload
+		w.next.payload = payload
 	}
 	pending := pendingAppend{r, entries, responses}
 	switch {
-	case r.lastWrite <= c.finishedWriteCount:
-		c.deliverResponses(r, responses)
-	case c.isWriting && r.lastWrite == c.finishedWriteCount+1:
-		c.current.appends = append(c.current.appends, pending)
+	case r.lastWrite <= w.finishedWriteCount:
+		r.deliverResponses(responses)
+	case w.isWriting && r.lastWrite == w.finishedWriteCount+1:
+		w.current.appends = append(w.current.appends, pending)
 	default:
-		c.next.appends = append(c.next.appends, pending)
+		w.next.appends = append(w.next.appends, pending)
 	}
 }
 
-func (c *Core) writeReplicaState(kind recordKind, r *replica) {
-	payload := base.AppendUvarints(c.beginReplicaRecord(kind, r), uint64(r.id), r.log.compactedIndex, r.log.compactedTerm)
-	c.next.payload = appendReplicaIDs(payload, r.initialVoters)
-	c.writeApplyState(r)
+func (w *logWriter) writeReplicaState(kind recordKind, r *replica) {
+	payload := base.AppendUvarints(w.beginReplicaRecord(kind, r), uint64(r.id), r.log.compactedIndex, r.log.compactedTerm)
+	w.next.payload = appendReplicaIDs(payload, r.initialVoters)
+	w.writeApplyState(r)
 }
 
-func (c *Core) writeApplyState(r *replica) {
+func (w *logWriter) writeApplyState(r *replica) {
 	flags := uint8(0)
 	if r.isDamaged {
 		flags = applyFlagDamaged
 	}
-	payload := binary.AppendUvarint(append(c.beginReplicaRecord(recordApplyState, r), flags), r.log.appliedIndex)
-	c.next.payload = base.AppendBytes(payload, r.membership.encoded)
+	payload := binary.AppendUvarint(append(w.beginReplicaRecord(recordApplyState, r), flags), r.log.appliedIndex)
+	w.next.payload = base.AppendBytes(payload, r.membership.encoded)
 }
 
-func (c *Core) writeContacts() {
-	payload := binary.AppendUvarint(c.beginRecord(recordContacts), uint64(len(c.contacts.Nodes)))
-	for _, node := range c.contacts.Nodes {
+func (w *logWriter) writeContacts() {
+	payload := binary.AppendUvarint(w.beginRecord(recordContacts), uint64(len(w.contacts.Nodes)))
+	for _, node := range w.contacts.Nodes {
 		payload = binary.AppendUvarint(payload, uint64(node))
 	}
-	c.next.payload = payload
+	w.next.payload = payload
 }
 
 // writeReset logs that the replica has no entries after its compacted index.
-func (c *Core) writeReset(r *replica) { c.writeReplicaState(recordReset, r) }
+func (w *logWriter) writeReset(r *replica) { w.writeReplicaState(recordReset, r) }
 
-func (c *Core) writeRemoval(group base.GroupID) {
-	c.next.payload = base.AppendUvarints(c.beginRecord(recordRemoval), uint64(group), uint64(c.removed[group]))
+func (w *logWriter) writeRemoval(group base.GroupID) {
+	w.next.payload = base.AppendUvarints(w.beginRecord(recordRemoval), uint64(group), uint64(w.core.removed[group]))
 }
 
-func (c *Core) writeSeenSequence(node base.NodeID) {
-	c.next.payload = base.AppendUvarints(c.beginRecord(recordSeenSequence), uint64(node), c.seenSequences[node])
+func (w *logWriter) writeSeenSequence(node base.NodeID) {
+	w.next.payload = base.AppendUvarints(w.beginRecord(recordSeenSequence), uint64(node), w.core.seenSequences[node])
 }
 
 // writeCheckpoint logs everything but the entries, so that no earlier segment is needed for it.
-func (c *Core) writeCheckpoint() {
-	c.next.payload = c.sequences.AppendGaps(c.beginRecord(recordSequenceGaps))
-	if c.contacts.IsRecorded {
-		c.writeContacts()
+func (w *logWriter) writeCheckpoint() {
+	w.next.payload = w.sequences.AppendGaps(w.beginRecord(recordSequenceGaps))
+	if w.contacts.IsRecorded {
+		w.writeContacts()
 	}
-	for _, group := range slices.Sorted(maps.Keys(c.removed)) {
-		c.writeRemoval(group)
+	for _, group := range slices.Sorted(maps.Keys(w.core.removed)) {
+		w.writeRemoval(group)
 	}
-	for _, node := range slices.Sorted(maps.Keys(c.seenSequences)) {
-		c.writeSeenSequence(node)
+	for _, node := range slices.Sorted(maps.Keys(w.core.seenSequences)) {
+		w.writeSeenSequence(node)
 	}
-	for _, r := range c.ordered {
-		c.writeReplicaState(recordCheckpoint, r)
+	for _, r := range w.core.ordered {
+		w.writeReplicaState(recordCheckpoint, r)
 	}
 }
 
-func (c *Core) recordSeenSequence(node base.NodeID, sequence uint64) {
-	if sequence <= c.seenSequences[node] {
+func (w *logWriter) recordSeenSequence(node base.NodeID, sequence uint64) {
+	if sequence <= w.core.seenSequences[node] {
 		return
 	}
-	c.seenSequences[node] = sequence
-	if !slices.Contains(c.unsavedSeen, node) {
-		c.unsavedSeen = append(c.unsavedSeen, node)
+	w.core.seenSequences[node] = sequence
+	if !slices.Contains(w.unsavedSeen, node) {
+		w.unsavedSeen = append(w.unsavedSeen, node)
 	}
 }
 
-func (c *Core) saveSeenSequences() {
-	for _, node := range c.unsavedSeen {
-		c.writeSeenSequence(node)
+func (w *logWriter) saveSeenSequences() {
+	for _, node := range w.unsavedSeen {
+		w.writeSeenSequence(node)
 	}
-	c.unsavedSeen = c.unsavedSeen[:0]
+	w.unsavedSeen = w.unsavedSeen[:0]
 }
 
 // IsFrameFull reports whether the next frame takes no more entries from leaders. This node's own
 // proposals fill at most three quarters of it.
-func (c *Core) IsFrameFull() bool { return int64(len(c.next.payload)) >= 2*c.QueueBytes }
+func (w *logWriter) IsFrameFull() bool { return int64(len(w.next.payload)) >= 2*w.core.QueueBytes }
 
 // HasLogWrite reports whether TakeLogWrite would return a frame.
-func (c *Core) HasLogWrite() bool { return !c.isWriting && len(c.next.payload) > 0 }
+func (w *logWriter) HasLogWrite() bool { return !w.isWriting && len(w.next.payload) > 0 }
 
 // GetLogSequence returns the sequence of the last durable frame.
-func (c *Core) GetLogSequence() uint64 { return c.sequences.Durable }
+func (w *logWriter) GetLogSequence() uint64 { return w.sequences.Durable }
 
 // TakeLogWrite returns the next frame, or nil. The caller appends it to the log, syncs it and calls
 // FinishLogWrite. The frame is valid until then.
-func (c *Core) TakeLogWrite() []byte {
-	if !c.HasLogWrite() {
+func (w *logWriter) TakeLogWrite() []byte {
+	if !w.HasLogWrite() {
 		return nil
 	}
-	c.saveSeenSequences()
-	c.current, c.next, c.isWriting = c.next, c.current, true
-	c.current.sequence = c.sequences.Durable
-	if c.current.isSignificant {
-		c.current.sequence, c.sequenceSecond = c.sequences.TakeNext(), c.getWallSecond()
+	w.saveSeenSequences()
+	w.current, w.next, w.isWriting = w.next, w.current, true
+	w.current.sequence = w.sequences.Durable
+	if w.current.isSignificant {
+		w.current.sequence, w.sequenceSecond = w.sequences.TakeNext(), w.getWallSecond()
 	}
-	putFrameHeader(c.current.payload, c.current.sequence)
-	return c.current.payload
+	putFrameHeader(w.current.payload, w.current.sequence)
+	return w.current.payload
 }
 
 // FinishLogWrite reports that the frame from TakeLogWrite is durable at position.
-func (c *Core) FinishLogWrite(position raftlog.Position) {
-	c.now = c.Environment.GetElapsed()
-	write := c.current
-	if !c.isExpired(c.progressTime, slowWriteDuration) {
-		c.slowWriteCount = 0
-	} else if c.slowWriteCount++; c.slowWriteCount >= slowWriteLimit {
-		c.slowDiskUntil = c.now + slowDiskPenalty
+func (w *logWriter) FinishLogWrite(position raftlog.Position) {
+	w.core.now = w.core.Environment.GetElapsed()
+	write := w.current
+	if !w.core.isExpired(w.progressTime, slowWriteDuration) {
+		w.slowWriteCount = 0
+	} else if w.slowWriteCount++; w.slowWriteCount >= slowWriteLimit {
+		w.slowDiskUntil = w.core.now + slowDiskPenalty
 	}
-	c.isWriting, c.progressTime, c.sequences.Durable = false, c.now, write.sequence
-	c.finishedWriteCount++
-	c.segments = recordFrame(c.segments, position, len(write.payload), len(write.locations))
+	w.isWriting, w.progressTime, w.sequences.Durable = false, w.core.now, write.sequence
+	w.finishedWriteCount++
+	w.segments = recordFrame(w.segments, position, len(write.payload), len(write.locations))
 	locations := write.locations
 	for _, pending := range write.appends {
 		for index, entry := range pending.entries {
@@ -232,40 +233,42 @@ func (c *Core) FinishLogWrite(position raftlog.Position) {
 		}
 		locations = locations[len(pending.entries):]
 		if !pending.replica.isRemoved {
-			c.deliverResponses(pending.replica, pending.responses)
+			pending.replica.deliverResponses(pending.responses)
 		}
 	}
-	c.completed = append(c.completed, write.waiters...)
+	w.core.completed = append(w.core.completed, write.waiters...)
 	for _, run := range write.afterSync {
 		run()
 	}
 	if write.removedBefore != 0 {
-		c.Environment.RemoveLogBefore(write.removedBefore)
+		w.core.Environment.RemoveLogBefore(write.removedBefore)
 	}
 	clear(write.appends)
 	*write = logWrite{payload: write.payload[:0], appends: write.appends[:0], locations: write.locations[:0]}
-	if int64(cap(write.payload)) > c.QueueBytes {
+	if int64(cap(write.payload)) > w.core.QueueBytes {
 		write.payload = nil
 	}
-	if !c.isAvailable {
-		c.scheduleWait(0)
+	if !w.core.isAvailable {
+		w.core.scheduleWait(0)
 	}
 }
 
-func (c *Core) isLogStalled() bool {
-	return (c.isWriting || len(c.next.payload) > 0) && c.isExpired(c.progressTime, stallTimeout)
+func (w *logWriter) isLogStalled() bool {
+	return (w.isWriting || len(w.next.payload) > 0) && w.core.isExpired(w.progressTime, stallTimeout)
 }
 
-func (c *Core) getWallSecond() int64 { return (c.now.Milliseconds() + c.localClock.offset) / 1000 }
+func (w *logWriter) getWallSecond() int64 {
+	return (w.core.now.Milliseconds() + w.core.localClock.offset) / 1000
+}
 
 // tickLog advances the sequence every second even on an idle node, so that peers can date a copy of
 // its disk. All nodes do so at the turn of the second, which lets each save what it saw in one frame.
-func (c *Core) tickLog(contacts []base.NodeID) {
-	if c.getWallSecond() != c.sequenceSecond && !c.next.isSignificant || !c.contacts.IsRecorded || !slices.Equal(contacts, c.contacts.Nodes) {
-		c.contacts = rollback.Contacts{Nodes: contacts, IsRecorded: true}
-		c.writeContacts()
+func (w *logWriter) tickLog(contacts []base.NodeID) {
+	if w.getWallSecond() != w.sequenceSecond && !w.next.isSignificant || !w.contacts.IsRecorded || !slices.Equal(contacts, w.contacts.Nodes) {
+		w.contacts = rollback.Contacts{Nodes: contacts, IsRecorded: true}
+		w.writeContacts()
 	}
-	if c.isExpired(c.progressTime, tickInterval) {
-		c.saveSeenSequences()
+	if w.core.isExpired(w.progressTime, tickInterval) {
+		w.saveSeenSequences()
 	}
 }

@@ -118,21 +118,21 @@ func decodeMembershipChange(entry *raftpb.Entry) (change raftpb.ConfChangeV2) {
 }
 
 // applyMembershipChange makes a committed change take effect in Raft.
-func (c *Core) applyMembershipChange(r *replica, change raftpb.ConfChangeV2) {
+func (r *replica) applyMembershipChange(change raftpb.ConfChangeV2) {
 	targetVersion, _ := binary.Uvarint(change.Context)
 	confState := r.node.ApplyConfChange(change)
 	r.membership = buildMembership(*confState, max(targetVersion, r.membership.targetVersion), r.membership.highestID)
-	r.isQuiescent, r.isSettled, r.settleIndex = false, false, 0
-	c.handleMembershipChange(r)
+	r.leadership.isQuiescent, r.leadership.isSettled, r.leadership.settleIndex = false, false, 0
+	r.handleMembershipChange()
 }
 
-func (c *Core) handleMembershipChange(r *replica) {
-	c.arePeersStale = true
-	r.clock.update(&r.membership, c.getClockOffset)
+func (r *replica) handleMembershipChange() {
+	r.core.arePeersStale = true
+	r.clock.update(&r.membership, r.core.getClockOffset)
 	if r.isLeader() {
-		r.currentVoters = slices.DeleteFunc(r.currentVoters, func(id base.ReplicaID) bool { return !slices.Contains(r.membership.voters, id) })
-		c.checkVoters(r)
+		r.lag.currentVoters = slices.DeleteFunc(r.lag.currentVoters, func(id base.ReplicaID) bool { return !slices.Contains(r.membership.voters, id) })
+		r.lag.checkVoters()
 	}
-	c.publishStatus(r)
-	c.scheduleWait(0)
+	r.publishStatus()
+	r.core.scheduleWait(0)
 }

@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -63,7 +61,9 @@ type peer struct {
 
 func (p *peer) isDiskFull() bool { return p.flags&flagDiskFull != 0 }
 
-type peerSet struct {
+// peerTable knows which peers are up, and collects the messages for each into batches.
+type peerTable struct {
+	core         *Core
 	peers        map[base.NodeID]*peer
 	orderedPeers []*peer
 	// batching lists the peers with an open batch.
@@ -80,56 +80,56 @@ type peerSet struct {
 }
 
 func (c *Core) startPeers(seenSequences map[base.NodeID]uint64) {
-	c.peerSet = peerSet{peers: map[base.NodeID]*peer{}, seenSequences: seenSequences, startTime: -1}
+	c.peerTable = peerTable{core: c, peers: map[base.NodeID]*peer{}, seenSequences: seenSequences, startTime: -1}
 }
 
-func (c *Core) getPeer(node base.NodeID) *peer {
-	p := c.peers[node]
+func (t *peerTable) getPeer(node base.NodeID) *peer {
+	p := t.peers[node]
 	if p == nil {
-		p = &peer{id: node, sentTime: c.now - tickInterval}
-		c.peers[node] = p
-		c.orderedPeers = append(c.orderedPeers, p)
+		p = &peer{id: node, sentTime: t.core.now - tickInterval}
+		t.peers[node] = p
+		t.orderedPeers = append(t.orderedPeers, p)
 	}
 	return p
 }
 
 // IsPeerUp reports whether node is this node, or a peer with which messages flow both ways.
-func (c *Core) IsPeerUp(node base.NodeID) bool {
-	p := c.peers[node]
-	return node == c.Node || p != nil && p.isUp
+func (t *peerTable) IsPeerUp(node base.NodeID) bool {
+	p := t.peers[node]
+	return node == t.core.Node || p != nil && p.isUp
 }
 
-func (c *Core) isUp(id base.ReplicaID) bool { return c.IsPeerUp(id.Node()) }
+func (t *peerTable) isUp(id base.ReplicaID) bool { return t.IsPeerUp(id.Node()) }
 
-func (c *Core) isUpWithout(id base.ReplicaID, excluded peerFlags) bool {
-	if id.Node() == c.Node {
-		return c.getLocalFlags()&excluded == 0
+func (t *peerTable) isUpWithout(id base.ReplicaID, excluded peerFlags) bool {
+	if id.Node() == t.core.Node {
+		return t.getLocalFlags()&excluded == 0
 	}
-	p := c.peers[id.Node()]
+	p := t.peers[id.Node()]
 	return p != nil && p.isUp && p.flags&excluded == 0
 }
 
-func (c *Core) isWritable(id base.ReplicaID) bool { return c.isUpWithout(id, flagDiskFull) }
+func (t *peerTable) isWritable(id base.ReplicaID) bool { return t.isUpWithout(id, flagDiskFull) }
 
-func (c *Core) canLead(id base.ReplicaID) bool {
-	return c.isUpWithout(id, flagDiskFull|flagHandingOver)
+func (t *peerTable) canLead(id base.ReplicaID) bool {
+	return t.isUpWithout(id, flagDiskFull|flagHandingOver)
 }
 
-func (c *Core) getLocalFlags() (flags peerFlags) {
-	if !c.isAvailable {
+func (t *peerTable) getLocalFlags() (flags peerFlags) {
+	if !t.isAvailable {
 		flags |= flagUnavailable
 	}
-	if c.isDiskFull {
+	if t.core.isDiskFull {
 		flags |= flagDiskFull
 	}
-	if c.isHandingOver || c.now < c.slowDiskUntil {
+	if t.core.isHandingOver || t.core.now < t.core.slowDiskUntil {
 		flags |= flagHandingOver
 	}
 	return flags
 }
 
-func (c *Core) getFlagsFor(p *peer) peerFlags {
-	flags := c.getLocalFlags()
+func (t *peerTable) getFlagsFor(p *peer) peerFlags {
+	flags := t.getLocalFlags()
 	if !p.isHeard {
 		flags |= flagNotHearing
 	}
@@ -139,61 +139,34 @@ func (c *Core) getFlagsFor(p *peer) peerFlags {
 	return flags
 }
 
-// Receive handles a batch from a peer. It returns ErrOutdatedDisk or ErrDiverged if this node must
-// stop, and any other error if the rest of an unreadable batch was dropped.
-func (c *Core) Receive(from base.NodeID, payload []byte) error {
-	c.now = c.Environment.GetElapsed()
-	decoder := base.NewDecoder(payload)
-	header := readBatchHeader(&decoder)
-	if decoder.Err() != nil || from == c.Node {
-		return fmt.Errorf("batch header from node %d: %w", from, cmp.Or(decoder.Err(), base.ErrCorrupt))
-	}
-	if err := c.sequences.Check(header.seenSequence); err != nil {
-		return fmt.Errorf("node %d reports: %w", from, err)
-	}
-	p := c.recordHeader(from, header)
-	if !c.hasStarted {
-		c.updateAvailability()
-	}
-	c.updatePeer(p)
-	var message raftpb.Message
-	for p.isUp && decoder.Len() > 0 {
-		item := readItem(&decoder, from, c.Node, &message)
-		if decoder.Err() == nil {
-			c.receiveItem(from, item, &message)
-		}
-	}
-	return cmp.Or(c.divergence, decoder.Err())
-}
-
-func (c *Core) recordHeader(from base.NodeID, header batchHeader) *peer {
-	c.recordSeenSequence(from, header.sequence)
-	p := c.getPeer(from)
+func (t *peerTable) recordHeader(from base.NodeID, header batchHeader) *peer {
+	t.core.recordSeenSequence(from, header.sequence)
+	p := t.getPeer(from)
 	if !p.isHeard {
-		p.clock = clockEstimate{offset: header.wallMillis - c.now.Milliseconds()}
+		p.clock = clockEstimate{offset: header.wallMillis - t.core.now.Milliseconds()}
 	}
-	p.clock.addSample(header.wallMillis, c.now)
-	p.hasChecked, p.isHeard, p.heardTime, p.flags = true, true, c.now, header.flags
+	p.clock.addSample(header.wallMillis, t.core.now)
+	p.hasChecked, p.isHeard, p.heardTime, p.flags = true, true, t.core.now, header.flags
 	if header.flags&flagNeedsPeer != 0 {
-		p.requestUntil = c.now + peerIdleTimeout
+		p.requestUntil = t.core.now + peerIdleTimeout
 	}
 	if header.flags&(flagNotHearing|flagUnavailable) == 0 {
-		p.contactUntil = c.now + peerTimeout
+		p.contactUntil = t.core.now + peerTimeout
 	}
 	if header.flags&flagNotHearing != 0 {
-		c.openBatch(p)
+		t.openBatch(p)
 	}
 	return p
 }
 
 // listContacts returns the nodes for rollback.Contacts, in ascending order.
-func (c *Core) listContacts() (nodes []base.NodeID) {
-	for _, node := range c.initialContacts {
-		c.getPeer(node).contactUntil = c.now + startupTimeout + peerTimeout
+func (t *peerTable) listContacts() (nodes []base.NodeID) {
+	for _, node := range t.initialContacts {
+		t.getPeer(node).contactUntil = t.core.now + startupTimeout + peerTimeout
 	}
-	c.initialContacts = nil
-	for _, p := range c.orderedPeers {
-		if c.now < p.contactUntil {
+	t.initialContacts = nil
+	for _, p := range t.orderedPeers {
+		if t.core.now < p.contactUntil {
 			nodes = append(nodes, p.id)
 		}
 	}
@@ -201,179 +174,141 @@ func (c *Core) listContacts() (nodes []base.NodeID) {
 	return nodes
 }
 
-func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Message) {
-	r := c.replicas[item.group]
-	from := base.NewReplicaID(item.fromSerial, fromNode)
-	if item.kind == itemLeaderQuery && (r == nil || !r.isLeader() || r.hardState.Term != item.term) {
-		item.kind = itemResignation
-		c.sendSignal(from, item)
-		return
-	}
-	if r == nil || r.id.Serial() != item.toSerial || r.install != nil {
-		return
-	}
-	switch item.kind {
-	case itemRaft:
-		c.receiveMessage(r, message)
-	case itemTermQuery:
-		c.handleTermQuery(r, from, item)
-	case itemTermReply:
-		c.handleTermReply(r, from, item)
-	case itemResignation:
-		if status := r.node.BasicStatus(); base.ReplicaID(status.Lead).Node() == fromNode && status.Term == item.term {
-			c.forgetLeader(r)
-		}
-	case itemLeaderQuery:
-		r.isQuiescent = r.isQuiescent && item.round >= r.hardState.Commit
-	case itemCatchUpQuery:
-		c.handleCatchUpQuery(r, from, item)
-	case itemCatchUpReply:
-		if r.isLeader() && item.term == r.hardState.Term {
-			c.setCurrent(r, from, item.round != 0)
-		}
-	case itemStateNeeded:
-		c.handleStateNeeded(r, from, item)
-	case itemCommitNotice:
-		c.handleCommitNotice(r, from, item)
-	case itemKindEnd:
-	}
-}
-
 // ReportPeerDown tells the Core that the process of node is gone, without waiting for peerTimeout.
-func (c *Core) ReportPeerDown(node base.NodeID) {
-	if p := c.peers[node]; p != nil {
-		c.now = c.Environment.GetElapsed()
+func (t *peerTable) ReportPeerDown(node base.NodeID) {
+	if p := t.peers[node]; p != nil {
+		t.core.now = t.core.Environment.GetElapsed()
 		p.isHeard = false
-		c.updatePeer(p)
+		t.updatePeer(p)
 	}
 }
 
-func (c *Core) updatePeer(p *peer) {
-	if isUp := c.isAvailable && p.isHeard && p.flags&(flagNotHearing|flagUnavailable) == 0; isUp != p.isUp {
-		p.isUp, p.upTime = isUp, c.now
-		c.Logger.Debug("peer state changed", "peer", p.id, "is_up", isUp)
-		c.handlePeerChange(p.id, isUp)
+func (t *peerTable) updatePeer(p *peer) {
+	if isUp := t.isAvailable && p.isHeard && p.flags&(flagNotHearing|flagUnavailable) == 0; isUp != p.isUp {
+		p.isUp, p.upTime = isUp, t.core.now
+		t.core.Logger.Debug("peer state changed", "peer", p.id, "is_up", isUp)
+		t.core.handlePeerChange(p.id, isUp)
 	}
-	if c.getFlagsFor(p) != p.sentFlags && (p.isNeeded || c.now < p.requestUntil) {
-		c.openBatch(p)
+	if t.getFlagsFor(p) != p.sentFlags && (p.isNeeded || t.core.now < p.requestUntil) {
+		t.openBatch(p)
 	}
 }
 
 // updateAvailability decides whether this node takes part in its groups. A restarted node does not
 // until each peer has checked its disk or startupTimeout has passed.
-func (c *Core) updateAvailability() {
-	c.refreshPeers()
-	if !c.hasStarted {
-		if c.startTime < 0 {
-			c.startTime = c.now
+func (t *peerTable) updateAvailability() {
+	t.refreshPeers()
+	if !t.hasStarted {
+		if t.startTime < 0 {
+			t.startTime = t.core.now
 		}
 		isChecked := true
-		for _, p := range c.orderedPeers {
+		for _, p := range t.orderedPeers {
 			isChecked = isChecked && (p.hasChecked || !p.isNeeded)
 		}
-		c.hasStarted = (isChecked || c.isExpired(c.startTime, startupTimeout)) && c.finishedWriteCount > 0
+		t.hasStarted = (isChecked || t.core.isExpired(t.startTime, startupTimeout)) && t.core.finishedWriteCount > 0
 	}
-	if isAvailable := c.hasStarted && !c.isLogStalled(); isAvailable != c.isAvailable {
-		c.isAvailable = isAvailable
-		c.scheduleWait(0)
-		for _, p := range c.orderedPeers {
-			c.updatePeer(p)
+	if isAvailable := t.hasStarted && !t.core.isLogStalled(); isAvailable != t.isAvailable {
+		t.isAvailable = isAvailable
+		t.core.scheduleWait(0)
+		for _, p := range t.orderedPeers {
+			t.updatePeer(p)
 		}
 	}
 }
 
-func (c *Core) refreshPeers() {
-	if !c.arePeersStale {
+func (t *peerTable) refreshPeers() {
+	if !t.arePeersStale {
 		return
 	}
-	c.arePeersStale = false
-	for _, p := range c.orderedPeers {
+	t.arePeersStale = false
+	for _, p := range t.orderedPeers {
 		p.isNeeded = false
 	}
-	for _, r := range c.ordered {
+	for _, r := range t.core.ordered {
 		for _, ids := range [3][]base.ReplicaID{r.membership.voters, r.membership.learners, {r.leader}} {
 			for _, id := range ids {
-				if id != 0 && id.Node() != c.Node {
-					c.getPeer(id.Node()).isNeeded = true
+				if id != 0 && id.Node() != t.core.Node {
+					t.getPeer(id.Node()).isNeeded = true
 				}
 			}
 		}
 	}
-	for _, p := range c.orderedPeers {
-		c.updatePeer(p)
+	for _, p := range t.orderedPeers {
+		t.updatePeer(p)
 	}
 }
 
-func (c *Core) tickPeers() {
+func (t *peerTable) tickPeers() {
 	// If this process was paused, its peers were not silent: their batches are still unread.
-	if pause := c.now - c.nextTickTime; pause > tickInterval {
-		for _, p := range c.orderedPeers {
-			p.heardTime = min(p.heardTime+pause, c.now)
+	if pause := t.core.now - t.core.nextTickTime; pause > tickInterval {
+		for _, p := range t.orderedPeers {
+			p.heardTime = min(p.heardTime+pause, t.core.now)
 		}
-		c.progressTime = min(c.progressTime+pause, c.now)
+		t.core.progressTime = min(t.core.progressTime+pause, t.core.now)
 	}
-	c.updateAvailability()
-	for _, p := range c.orderedPeers {
-		p.isHeard = p.isHeard && !c.isExpired(p.heardTime, peerTimeout)
-		c.updatePeer(p)
-		if (p.isNeeded || c.now < p.requestUntil) && c.isExpired(p.sentTime, heartbeatInterval-tickInterval/2) {
-			c.openBatch(p)
+	t.updateAvailability()
+	for _, p := range t.orderedPeers {
+		p.isHeard = p.isHeard && !t.core.isExpired(p.heardTime, peerTimeout)
+		t.updatePeer(p)
+		if (p.isNeeded || t.core.now < p.requestUntil) && t.core.isExpired(p.sentTime, heartbeatInterval-tickInterval/2) {
+			t.openBatch(p)
 		}
 	}
 }
 
 // openBatch makes the current Flush send a batch to p, and returns the batch.
-func (c *Core) openBatch(p *peer) []byte {
+func (t *peerTable) openBatch(p *peer) []byte {
 	if len(p.batch) == 0 {
 		p.batch = append(p.batch, make([]byte, batchHeaderBytes)...)
-		c.batching = append(c.batching, p)
+		t.batching = append(t.batching, p)
 	}
 	return p.batch
 }
 
 // queueItem stores batch, which is the result of openBatch with one more item.
-func (c *Core) queueItem(p *peer, batch []byte) {
+func (t *peerTable) queueItem(p *peer, batch []byte) {
 	if p.batch = batch; len(batch) >= maxBatchBytes {
-		c.sendBatch(p)
+		t.sendBatch(p)
 	}
 }
 
-func (c *Core) sendSignal(to base.ReplicaID, item signal) {
-	if to.Node() == c.Node || !c.isUp(to) {
+func (t *peerTable) sendSignal(to base.ReplicaID, item signal) {
+	if to.Node() == t.core.Node || !t.isUp(to) {
 		return
 	}
 	item.fromSerial, item.toSerial = 0, to.Serial()
-	if r := c.replicas[item.group]; r != nil {
+	if r := t.core.replicas[item.group]; r != nil {
 		item.fromSerial = r.id.Serial()
 	}
-	p := c.getPeer(to.Node())
-	c.queueItem(p, appendSignal(c.openBatch(p), item))
+	p := t.getPeer(to.Node())
+	t.queueItem(p, appendSignal(t.openBatch(p), item))
 }
 
-func (c *Core) sendRaftMessage(group base.GroupID, message *raftpb.Message) {
-	if p := c.getPeer(base.ReplicaID(message.To).Node()); p.isUp {
-		c.queueItem(p, appendRaftItem(c.openBatch(p), group, message))
+func (t *peerTable) sendRaftMessage(group base.GroupID, message *raftpb.Message) {
+	if p := t.getPeer(base.ReplicaID(message.To).Node()); p.isUp {
+		t.queueItem(p, appendRaftItem(t.openBatch(p), group, message))
 	}
 }
 
-func (c *Core) sendBatches() {
-	for _, p := range c.batching {
+func (t *peerTable) sendBatches() {
+	for _, p := range t.batching {
 		if len(p.batch) > 0 {
-			c.sendBatch(p)
+			t.sendBatch(p)
 		}
 	}
-	c.batching = c.batching[:0]
+	t.batching = t.batching[:0]
 }
 
-func (c *Core) sendBatch(p *peer) {
-	header := batchHeader{flags: c.getFlagsFor(p), seenSequence: c.seenSequences[p.id], wallMillis: c.now.Milliseconds() + c.localClock.offset}
+func (t *peerTable) sendBatch(p *peer) {
+	header := batchHeader{flags: t.getFlagsFor(p), seenSequence: t.seenSequences[p.id], wallMillis: t.core.now.Milliseconds() + t.localClock.offset}
 	if p.hasChecked {
 		// Any earlier, the peer would overwrite the record that reveals an outdated disk.
-		header.sequence = c.sequences.Durable
+		header.sequence = t.core.sequences.Durable
 	}
 	header.put(p.batch)
-	if p.batch = c.Environment.Send(p.id, p.batch); cap(p.batch) > 2*maxEntryBytes || c.isExpired(p.sentTime, tickInterval) {
+	if p.batch = t.core.Environment.Send(p.id, p.batch); cap(p.batch) > 2*maxEntryBytes || t.core.isExpired(p.sentTime, tickInterval) {
 		p.batch = nil
 	}
-	p.sentFlags, p.sentTime = header.flags, c.now
+	p.sentFlags, p.sentTime = header.flags, t.core.now
 }

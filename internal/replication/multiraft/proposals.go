@@ -13,6 +13,7 @@ import (
 
 // proposalQueue holds the proposals of one replica from submission to their outcome.
 type proposalQueue struct {
+	*replica
 	queued      []*proposalBatch
 	isProposing bool
 	// proposed is in log order. Its first committedCount entries have been passed to an apply task.
@@ -50,9 +51,9 @@ func (c *Core) proposeBatches(batches []*proposalBatch) {
 			continue
 		}
 		batch.submitTime = c.now
-		r.queued = append(r.queued, batch)
-		if !r.isProposing {
-			r.isProposing = true
+		r.proposals.queued = append(r.proposals.queued, batch)
+		if !r.proposals.isProposing {
+			r.proposals.isProposing = true
 			c.proposing = append(c.proposing, r)
 		}
 	}
@@ -72,14 +73,14 @@ func (c *Core) proposeQueued() {
 	// Replicas that made progress move to the back, so that overload starves no group.
 	var served []*replica
 	c.proposing = slices.DeleteFunc(c.proposing, func(r *replica) bool {
-		queuedCount := len(r.queued)
-		c.proposeReplica(r)
-		r.isProposing = len(r.queued) > 0
-		if r.isProposing && len(r.queued) < queuedCount {
+		queuedCount := len(r.proposals.queued)
+		r.proposals.proposeWaiting()
+		r.proposals.isProposing = len(r.proposals.queued) > 0
+		if r.proposals.isProposing && len(r.proposals.queued) < queuedCount {
 			served = append(served, r)
 			return true
 		}
-		return !r.isProposing
+		return !r.proposals.isProposing
 	})
 	c.proposing = append(c.proposing, served...)
 	if len(c.proposing) > 0 {
@@ -87,44 +88,44 @@ func (c *Core) proposeQueued() {
 	}
 }
 
-func (c *Core) proposeReplica(r *replica) {
-	if r.leader != 0 && !r.isLeader() {
-		c.failQueued(r, len(r.queued), ErrNotLeader)
+func (q *proposalQueue) proposeWaiting() {
+	if q.leader != 0 && !q.isLeader() {
+		q.failQueued(len(q.queued), ErrNotLeader)
 		return
 	}
-	if !r.isRemoved && !r.isHalted && r.isLeader() && r.membership.hasQuorum(c.isUp) && r.node.BasicStatus().LeadTransferee == raft.None {
-		c.refuseIfDiskFull(r)
-		for len(r.queued) > 0 && (r.group == base.SystemGroup || c.hasQueueSpace(r)) {
-			if !c.proposeEntry(r) {
+	if !q.isRemoved && !q.isHalted && q.isLeader() && q.membership.hasQuorum(q.core.isUp) && q.node.BasicStatus().LeadTransferee == raft.None {
+		q.refuseIfDiskFull()
+		for len(q.queued) > 0 && (q.group == base.SystemGroup || q.hasQueueSpace()) {
+			if !q.proposeEntry() {
 				break
 			}
 		}
 	}
 	expiredCount := 0
-	for expiredCount < len(r.queued) && c.isExpired(r.queued[expiredCount].submitTime, ProposeTimeout-waitInterval) {
+	for expiredCount < len(q.queued) && q.core.isExpired(q.queued[expiredCount].submitTime, ProposeTimeout-waitInterval) {
 		expiredCount++
 	}
-	c.failQueued(r, expiredCount, ErrNotProposed)
+	q.failQueued(expiredCount, ErrNotProposed)
 }
 
-func (c *Core) hasQueueSpace(r *replica) bool {
-	return c.hasShare(r.proposedBytes, c.uncommittedBytes, c.QueueBytes*3/4) && c.hasApplySpace(r)
+func (q *proposalQueue) hasQueueSpace() bool {
+	return q.core.hasShare(q.proposedBytes, q.core.uncommittedBytes, q.core.QueueBytes*3/4) && q.backlog.hasApplySpace()
 }
 
-func (c *Core) addUncommitted(r *replica, byteCount int64) {
-	r.proposedBytes += byteCount
-	c.uncommittedBytes += byteCount
+func (q *proposalQueue) addUncommitted(byteCount int64) {
+	q.proposedBytes += byteCount
+	q.core.uncommittedBytes += byteCount
 }
 
-func (c *Core) refuseIfDiskFull(r *replica) {
-	if r.group == base.SystemGroup || !c.isDiskFull && r.membership.hasQuorum(c.isWritable) {
+func (q *proposalQueue) refuseIfDiskFull() {
+	if q.group == base.SystemGroup || !q.core.isDiskFull && q.membership.hasQuorum(q.core.isWritable) {
 		return
 	}
-	r.queued = slices.DeleteFunc(r.queued, func(batch *proposalBatch) bool {
+	q.queued = slices.DeleteFunc(q.queued, func(batch *proposalBatch) bool {
 		count := len(batch.proposals)
 		batch.proposals = slices.DeleteFunc(batch.proposals, func(proposal *Proposal) bool {
 			if !proposal.IsEssential {
-				c.failProposals([]*Proposal{proposal}, ErrDiskFull)
+				q.core.failProposals([]*Proposal{proposal}, ErrDiskFull)
 			}
 			return !proposal.IsEssential
 		})
@@ -136,33 +137,33 @@ func (c *Core) refuseIfDiskFull(r *replica) {
 }
 
 // proposeEntry proposes the first queued batch as one entry, with as many later ones as fit.
-func (c *Core) proposeEntry(r *replica) bool {
-	count, data, proposals := 1, r.queued[0].data, r.queued[0].proposals
-	for ; count < len(r.queued) && len(data)+len(r.queued[count].data) <= maxEntryBytes; count++ {
-		batch := r.queued[count]
+func (q *proposalQueue) proposeEntry() bool {
+	count, data, proposals := 1, q.queued[0].data, q.queued[0].proposals
+	for ; count < len(q.queued) && len(data)+len(q.queued[count].data) <= maxEntryBytes; count++ {
+		batch := q.queued[count]
 		data, proposals = append(data, batch.data[len(entryPrefix):]...), append(proposals, batch.proposals...)
 	}
 	// Raft assigns the term and the index in place.
 	entries := []raftpb.Entry{{Data: data}}
-	if r.node.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(r.id), Entries: entries}) != nil {
+	if q.node.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(q.id), Entries: entries}) != nil {
 		return false
 	}
-	c.markDirty(r)
-	c.pruneDecided(r)
-	r.proposed = append(r.proposed, &proposedEntry{
+	q.markDirty()
+	q.pruneDecided()
+	q.proposed = append(q.proposed, &proposedEntry{
 		index: entries[0].Index, term: entries[0].Term, byteCount: int64(len(data)),
-		proposeTime: c.now, proposals: proposals,
+		proposeTime: q.core.now, proposals: proposals,
 	})
-	r.queued = slices.Delete(r.queued, 0, count)
-	c.addUncommitted(r, int64(len(data)))
+	q.queued = slices.Delete(q.queued, 0, count)
+	q.addUncommitted(int64(len(data)))
 	return true
 }
 
-func (c *Core) failQueued(r *replica, count int, err error) {
-	for _, batch := range r.queued[:count] {
-		c.failProposals(batch.proposals, err)
+func (q *proposalQueue) failQueued(count int, err error) {
+	for _, batch := range q.queued[:count] {
+		q.core.failProposals(batch.proposals, err)
 	}
-	r.queued = slices.Delete(r.queued, 0, count)
+	q.queued = slices.Delete(q.queued, 0, count)
 }
 
 func (c *Core) failEntry(entry *proposedEntry, err error) {
@@ -173,52 +174,55 @@ func (c *Core) failEntry(entry *proposedEntry, err error) {
 
 // matchCommitted returns the local proposal of a committed entry, or nil. It fails the proposals
 // of earlier terms, which can never commit after an entry of a later term.
-func (c *Core) matchCommitted(r *replica, committed *raftpb.Entry) *proposedEntry {
-	for r.committedCount < len(r.proposed) {
-		entry := r.proposed[r.committedCount]
+func (q *proposalQueue) matchCommitted(committed *raftpb.Entry) *proposedEntry {
+	for q.committedCount < len(q.proposed) {
+		entry := q.proposed[q.committedCount]
 		isMatch := entry.term == committed.Term && entry.index == committed.Index
 		if !isMatch && entry.term >= committed.Term {
 			break
 		}
-		r.committedCount++
-		c.addUncommitted(r, -entry.byteCount)
+		q.committedCount++
+		q.addUncommitted(-entry.byteCount)
 		if isMatch {
 			return entry
 		}
-		c.failEntry(entry, ErrNotLeader)
+		q.core.failEntry(entry, ErrNotLeader)
 	}
 	return nil
 }
 
-func (c *Core) pruneDecided(r *replica) {
+func (q *proposalQueue) pruneDecided() {
 	count := 0
-	for count < len(r.proposed) && r.proposed[count].isDecided.Load() {
-		if count >= r.committedCount {
-			c.addUncommitted(r, -r.proposed[count].byteCount)
+	for count < len(q.proposed) && q.proposed[count].isDecided.Load() {
+		if count >= q.committedCount {
+			if q.isLeader() && !q.isRemoved {
+				break // The entry has timed out, but its memory is held until it commits.
+			}
+			q.addUncommitted(-q.proposed[count].byteCount)
 		}
 		count++
 	}
-	r.proposed = slices.Delete(r.proposed, 0, count)
-	r.committedCount = max(r.committedCount-count, 0)
+	q.proposed = slices.Delete(q.proposed, 0, count)
+	q.committedCount = max(q.committedCount-count, 0)
 }
 
-func (c *Core) expireProposals(r *replica) {
-	for _, entry := range r.proposed {
+func (q *proposalQueue) expireProposals() {
+	for _, entry := range q.proposed {
 		// The coordinator waits for the outcome, because an unknown one would end its term.
-		if r.group == base.SystemGroup || !c.isExpired(entry.proposeTime, DecisionTimeout) {
+		if q.group == base.SystemGroup || !q.core.isExpired(entry.proposeTime, DecisionTimeout) {
 			break
 		}
-		c.failEntry(entry, ErrUnknown)
+		q.core.failEntry(entry, ErrUnknown)
 	}
-	c.pruneDecided(r)
+	q.pruneDecided()
 }
 
 // abandonRequests ends all requests of a replica that will not see their entries commit.
-func (c *Core) abandonRequests(r *replica, queuedErr error) {
-	c.failQueued(r, len(r.queued), queuedErr)
-	for _, entry := range r.proposed {
-		c.failEntry(entry, ErrUnknown)
+func (q *proposalQueue) abandonRequests(queuedErr error) {
+	q.failQueued(len(q.queued), queuedErr)
+	for _, entry := range q.proposed {
+		q.core.failEntry(entry, ErrUnknown)
 	}
-	c.pruneDecided(r)
-	c.finishConfirmations(r, len(r.confirmations), queuedErr)
+	q.pruneDecided()
+	q.quorumChecks.finishConfirmations(len(q.quorumChecks.confirmations), queuedErr)
 }

@@ -44,15 +44,16 @@ type replica struct {
 	membership    membership
 	target        Target
 
-	proposalQueue
-	confirmationQueue
-	electionState
-	leaderState
-	lagTracker
-	applyBacklog
-	fetcher
-	stateReceiver
-	clock groupClock
+	// Each part does one job for the replica, and refers back to it.
+	proposals    proposalQueue
+	quorumChecks confirmationQueue
+	election     electionTimer
+	leadership   leadership
+	lag          lagTracker
+	backlog      applyBacklog
+	fetcher      fetcher
+	receiver     stateReceiver
+	clock        groupClock
 	// install is set while a received state replaces the replica, which then ignores messages.
 	install *Offer
 
@@ -104,11 +105,12 @@ func (c *Core) checkNewReplica(group base.GroupID, id base.ReplicaID) error {
 // may the applied state be erased.
 func (c *Core) RemoveReplica(group base.GroupID, id base.ReplicaID, done Completer) {
 	if r := c.replicas[group]; r != nil && r.id <= id {
-		c.abandonRequests(r, ErrNotLeader)
 		if r.install != nil && !r.install.isAccepted {
 			c.completed = append(c.completed, r.install.Done)
 		}
 		c.deleteReplica(r)
+		r.proposals.abandonRequests(ErrNotLeader)
+		r.fetcher.dropWindow()
 	}
 	c.removed[group] = max(c.removed[group], id)
 	c.writeRemoval(group)
@@ -128,41 +130,43 @@ func (c *Core) addReplica(group base.GroupID, stored *storedReplica, members mem
 		core: c, group: group, id: stored.id, log: &stored.log, hardState: stored.hardState, membership: members,
 		initialVoters: stored.initialVoters, lastIndex: stored.log.getLastIndex(), isDamaged: stored.isDamaged, isHalted: stored.isHalted,
 	}
-	r.isCatchingUp = true
+	r.proposals.replica, r.quorumChecks.replica, r.election.replica, r.leadership.replica = r, r, r, r
+	r.lag.replica, r.backlog.replica, r.fetcher.replica, r.receiver.replica = r, r, r, r
+	r.lag.isCatchingUp = true
 	c.replicas[group] = r
 	c.ordered = slices.Insert(c.ordered, c.findOrderedIndex(group), r)
-	c.replayCommitted(r, max(stored.applied.Index, r.log.compactedIndex), stored.changes)
-	c.handleMembershipChange(r)
-	c.armElectionTimer(r, initialElectionStagger)
-	c.markDirty(r)
+	r.replayCommitted(max(stored.applied.Index, r.log.compactedIndex), stored.changes)
+	r.handleMembershipChange()
+	r.election.armElectionTimer(initialElectionStagger)
+	r.markDirty()
 	return r
 }
 
 // replayCommitted starts Raft at the commit index, and queues the entries from appliedIndex up to it
 // without loading them. changes must include their membership changes.
-func (c *Core) replayCommitted(r *replica, appliedIndex uint64, changes []raftpb.Entry) {
+func (r *replica) replayCommitted(appliedIndex uint64, changes []raftpb.Entry) {
 	r.hardState.Commit = max(r.hardState.Commit, appliedIndex)
 	r.log.appliedIndex = r.hardState.Commit
 	r.log.evictApplied()
-	c.startRaft(r)
+	r.startRaft()
 	for _, entry := range changes {
 		if entry.Index <= appliedIndex || entry.Index > r.hardState.Commit {
 			continue
 		}
-		c.queueReplay(r, appliedIndex, entry.Index-1)
+		r.backlog.queueReplay(appliedIndex, entry.Index-1)
 		appliedIndex = entry.Index - 1
 		change := decodeMembershipChange(&entry)
 		if voter := findForcedVoter(change); voter != 0 {
 			r.membership = buildMembership(raftpb.ConfState{Voters: []uint64{uint64(voter)}}, r.membership.targetVersion, voter)
-			c.startRaft(r)
+			r.startRaft()
 		} else {
-			c.applyMembershipChange(r, change)
+			r.applyMembershipChange(change)
 		}
 	}
-	c.queueReplay(r, appliedIndex, r.hardState.Commit)
+	r.backlog.queueReplay(appliedIndex, r.hardState.Commit)
 }
 
-func (c *Core) startRaft(r *replica) {
+func (r *replica) startRaft() {
 	r.log.initialHardState, r.log.initialConfState = r.hardState, r.membership.confState
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.id), Storage: r.log, Applied: r.log.appliedIndex,
@@ -171,7 +175,7 @@ func (c *Core) startRaft(r *replica) {
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxEntryBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 8 * maxEntryBytes,
 		MaxCommittedSizePerReady: 4 * maxEntryBytes,
-		Logger:                   newRaftLogger(c.Logger, r.group),
+		Logger:                   newRaftLogger(r.core.Logger, r.group),
 	})
 	if err != nil {
 		panic(fmt.Sprintf("start %s: %v", r.group, err))
@@ -190,108 +194,111 @@ func loadMembership(group base.GroupID, applied storage.Applied, initialVoters [
 	return members, nil
 }
 
-func (c *Core) publishStatus(r *replica) {
-	c.Environment.UpdateStatus(ReplicaStatus{
+func (r *replica) publishStatus() {
+	r.core.Environment.UpdateStatus(ReplicaStatus{
 		Group: r.group, Replica: r.id, Term: r.hardState.Term, Leader: r.leader.Node(),
 		Voters: r.membership.voters, Learners: r.membership.learners, TargetVersion: r.membership.targetVersion,
-		IsSettled:     r.isLeader() && (r.isSettled || r.membership.targetVersion == 0),
-		LaggingVoters: c.listLaggingVoters(r), IsCatchingUp: r.isCatchingUp, IsDamaged: r.isDamaged, clock: &r.clock,
+		IsSettled:     r.isLeader() && (r.leadership.isSettled || r.membership.targetVersion == 0),
+		LaggingVoters: r.lag.listLaggingVoters(), IsCatchingUp: r.lag.isCatchingUp, IsDamaged: r.isDamaged, clock: &r.clock,
 	})
 }
 
-// stepReplica passes message to Raft. Raft returns an error only for a message that it ignores.
-func (c *Core) stepReplica(r *replica, message *raftpb.Message) {
+// stepRaft passes message to Raft. Raft returns an error only for a message that it ignores.
+func (r *replica) stepRaft(message *raftpb.Message) {
 	_ = r.node.Step(*message)
-	c.markDirty(r)
+	r.markDirty()
 }
 
-// processReplica carries out everything that Raft has ready.
-func (c *Core) processReplica(r *replica) {
+// processOutput carries out everything that Raft has ready.
+func (r *replica) processOutput() {
 	for !r.isRemoved && r.install == nil && r.node.HasReady() {
-		c.processReady(r, nil)
+		r.processReady(nil)
 	}
 	if r.isRemoved {
 		return
 	}
-	r.allowsEmptyAppend = false
-	c.queueFetch(r)
-	c.answerCatchUpQuery(r)
-	c.sendConfirmationRequests(r)
+	r.leadership.allowsEmptyAppend = false
+	r.fetcher.queueFetch()
+	r.lag.answerCatchUpQuery()
+	r.quorumChecks.sendConfirmationRequests()
 }
 
 // processReady carries out one Ready. offer is the state that Raft was just offered, if any.
-func (c *Core) processReady(r *replica, offer *Offer) {
+func (r *replica) processReady(offer *Offer) {
 	ready := r.node.Ready()
 	previous := r.hardState
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.hardState = ready.HardState
-		r.isQuiescent = false
+		r.leadership.isQuiescent = false
 	}
 	if ready.SoftState != nil || r.hardState.Term != previous.Term {
-		c.handleRoleChange(r, ready.SoftState, previous.Term)
+		r.election.handleRoleChange(ready.SoftState, previous.Term)
 	}
 	for index := range ready.Messages {
 		switch message := &ready.Messages[index]; {
 		case message.Type == raftpb.MsgStorageAppend && message.Snapshot != nil:
 			r.hardState.Commit = previous.Commit
-			c.beginInstall(r, offer, message.Responses)
+			r.receiver.beginInstall(offer, message.Responses)
 		case message.Type == raftpb.MsgStorageAppend:
-			c.writeEntries(r, message.Entries, raft.MustSync(r.hardState, previous, len(message.Entries)), message.Responses)
+			if len(message.Entries) > 0 {
+				r.core.Environment.PrefetchEntries(r.group, message.Entries)
+			}
+			r.core.writeEntries(r, message.Entries, raft.MustSync(r.hardState, previous, len(message.Entries)), message.Responses)
 		case message.Type == raftpb.MsgStorageApply:
-			c.queueApply(r, message.Entries)
+			r.backlog.queueApply(message.Entries)
 			// The Core does its own flow control, so Raft need not wait for the state machine.
-			c.deliverResponses(r, message.Responses)
+			r.deliverResponses(message.Responses)
 		default:
-			c.sendMessage(r, message)
+			r.sendMessage(message)
 		}
 	}
 	r.log.evictApplied()
 }
 
-func (c *Core) deliverResponses(r *replica, responses []raftpb.Message) {
+func (r *replica) deliverResponses(responses []raftpb.Message) {
 	for index := range responses {
 		if message := &responses[index]; message.To == uint64(r.id) {
-			c.stepReplica(r, message)
+			r.stepRaft(message)
 		} else {
-			c.sendMessage(r, message)
+			r.sendMessage(message)
 		}
 	}
 }
 
-func (c *Core) sendMessage(r *replica, message *raftpb.Message) {
+func (r *replica) sendMessage(message *raftpb.Message) {
 	switch isAppend := message.Type == raftpb.MsgApp; {
-	case isAppend && len(message.Entries) == 0 && !r.allowsEmptyAppend:
+	case isAppend && len(message.Entries) == 0 && !r.leadership.allowsEmptyAppend:
 		// Raft announces each commit with an empty append, which doubles the message count. The next
 		// append or heartbeat carries the commit index instead; only leaders answer clients.
-	case isAppend && !c.isWritable(base.ReplicaID(message.To)) && r.group != base.SystemGroup && r.membership.hasQuorum(c.isWritable):
+	case isAppend && !r.core.isWritable(base.ReplicaID(message.To)) && r.group != base.SystemGroup && r.membership.hasQuorum(r.core.isWritable):
 		// A full disk gets no entries while the others form a quorum.
-	case message.Type == raftpb.MsgAppResp && !message.Reject && c.withholdAcknowledgement(r, message):
+	case message.Type == raftpb.MsgAppResp && !message.Reject && r.backlog.withholdAcknowledgement(message):
 	default:
-		c.sendRaftMessage(r.group, message)
+		r.core.sendRaftMessage(r.group, message)
 	}
 }
 
 // receiveMessage handles a Raft message from a peer.
-func (c *Core) receiveMessage(r *replica, message *raftpb.Message) {
+func (r *replica) receiveMessage(message *raftpb.Message) {
 	from := base.ReplicaID(message.From)
 	switch {
-	case !c.screenMessage(r, message):
+	case !r.screenMessage(message):
 		return
 	case message.Type == raftpb.MsgPreVote:
-		c.handlePreVote(r, from, message.Index)
+		r.election.handlePreVote(from, message.Index)
 	case message.Type == raftpb.MsgVoteResp && !message.Reject:
 		// Raft lets the other voters elect a candidate whose own term is not durable yet. After a crash,
 		// it could win that term again and give an index other contents, so votes wait for its log.
-		c.writeEntries(r, nil, false, []raftpb.Message{*message})
+		r.core.writeEntries(r, nil, false, []raftpb.Message{*message})
 		return
-	case len(message.Entries) > 0 && c.mustDropEntries(r):
+	case len(message.Entries) > 0 && r.backlog.mustDropEntries():
 		return // The leader sends the entries again after its next heartbeat or rejected append.
 	case message.Type == raftpb.MsgHeartbeatResp, message.Type == raftpb.MsgAppResp && message.Reject:
-		r.allowsEmptyAppend = true
+		r.leadership.allowsEmptyAppend = true
 	case from == r.leader:
-		r.leaderQueryTime = c.now + leaderQueryInterval
+		r.election.leaderQueryTime = r.core.now + leaderQueryInterval
 	}
-	c.stepReplica(r, message)
+	r.stepRaft(message)
 }
 
 // isExpired reports whether timeout has passed since start.

@@ -42,6 +42,7 @@ func (t Transfer) CanUse(applied storage.Applied) bool {
 
 // stateReceiver replaces the state of one replica with that of a peer.
 type stateReceiver struct {
+	*replica
 	// requested is the transfer to start, if it is still recent by requestTime when its turn comes.
 	requested                       Transfer
 	requestTime                     time.Duration
@@ -51,41 +52,41 @@ type stateReceiver struct {
 	repairCount int
 }
 
-func (c *Core) handleStateNeeded(r *replica, from base.ReplicaID, item signal) {
+func (s *stateReceiver) handleStateNeeded(from base.ReplicaID, item signal) {
 	switch {
-	case from != r.leader || item.term != r.hardState.Term:
-	case item.round <= r.log.appliedIndex:
+	case from != s.leader || item.term != s.hardState.Term:
+	case item.round <= s.log.appliedIndex:
 		// The acknowledgement of an installed state was lost. Raft answers an old append with its commit index.
-		c.stepReplica(r, &raftpb.Message{Type: raftpb.MsgApp, From: uint64(from), To: uint64(r.id), Term: item.term})
+		s.stepRaft(&raftpb.Message{Type: raftpb.MsgApp, From: uint64(from), To: uint64(s.id), Term: item.term})
 	default:
-		c.setCatchingUp(r, true)
-		c.requestTransfer(r, Transfer{From: from, Term: item.term, MinIndex: item.round})
+		s.lag.setCatchingUp(true)
+		s.requestTransfer(Transfer{From: from, Term: item.term, MinIndex: item.round})
 	}
 }
 
 // requestRepair runs at each tick of a damaged follower. It tries the leader and the other voters in turn.
-func (c *Core) requestRepair(r *replica) {
-	sources := slices.DeleteFunc(slices.Clone(r.membership.voters), func(id base.ReplicaID) bool { return id == r.id || !c.isUp(id) })
+func (s *stateReceiver) requestRepair() {
+	sources := slices.DeleteFunc(slices.Clone(s.membership.voters), func(id base.ReplicaID) bool { return id == s.id || !s.core.isUp(id) })
 	if len(sources) == 0 {
 		return
 	}
-	transfer := Transfer{From: sources[(max(slices.Index(sources, r.leader), 0)+r.repairCount)%len(sources)], MinIndex: r.log.compactedIndex}
-	if transfer.From == r.leader {
-		transfer.Term = r.hardState.Term
+	transfer := Transfer{From: sources[(max(slices.Index(sources, s.leader), 0)+s.repairCount)%len(sources)], MinIndex: s.log.compactedIndex}
+	if transfer.From == s.leader {
+		transfer.Term = s.hardState.Term
 	}
-	c.requestTransfer(r, transfer)
+	s.requestTransfer(transfer)
 }
 
-func (c *Core) requestTransfer(r *replica, transfer Transfer) {
-	if r.isReceiving || c.now < r.nextTransferTime {
+func (s *stateReceiver) requestTransfer(transfer Transfer) {
+	if s.isReceiving || s.core.now < s.nextTransferTime {
 		return
 	}
-	transfer.Group, transfer.To = r.group, r.id
-	r.requested, r.requestTime = transfer, c.now
-	if r.group == base.SystemGroup {
-		c.startTransfer(r)
-	} else if !r.isTransferQueued {
-		r.isTransferQueued, c.transferQueue = true, append(c.transferQueue, r)
+	transfer.Group, transfer.To = s.group, s.id
+	s.requested, s.requestTime = transfer, s.core.now
+	if s.group == base.SystemGroup {
+		s.startTransfer()
+	} else if !s.isTransferQueued {
+		s.isTransferQueued, s.core.transferQueue = true, append(s.core.transferQueue, s.replica)
 	}
 }
 
@@ -93,16 +94,16 @@ func (c *Core) startTransfers() {
 	for len(c.transferQueue) > 0 && c.transferCount < maxTransferCount && !c.isDiskFull {
 		r := c.transferQueue[0]
 		c.transferQueue = c.transferQueue[1:]
-		c.startTransfer(r)
+		r.receiver.startTransfer()
 	}
 }
 
-func (c *Core) startTransfer(r *replica) {
-	r.isTransferQueued = false
-	if !r.isRemoved && !c.isExpired(r.requestTime, peerTimeout) {
-		r.isReceiving, r.requested.IsRepair = true, r.isDamaged
-		c.transferCount++
-		c.Environment.ReceiveState(r.requested)
+func (s *stateReceiver) startTransfer() {
+	s.isTransferQueued = false
+	if !s.isRemoved && !s.core.isExpired(s.requestTime, peerTimeout) {
+		s.isReceiving, s.requested.IsRepair = true, s.isDamaged
+		s.core.transferCount++
+		s.core.Environment.ReceiveState(s.requested)
 	}
 }
 
@@ -110,14 +111,14 @@ func (c *Core) startTransfer(r *replica) {
 func (c *Core) FinishTransfer(transfer Transfer) {
 	c.transferCount--
 	if r := c.replicas[transfer.Group]; r != nil && r.id == transfer.To {
-		c.delayTransfer(r)
+		r.receiver.delayTransfer()
 	}
 }
 
-func (c *Core) delayTransfer(r *replica) {
-	r.transferDelay = min(max(2*r.transferDelay, minTransferDelay), maxTransferDelay)
-	r.isReceiving, r.nextTransferTime = false, c.Environment.GetElapsed()+r.transferDelay
-	r.repairCount++
+func (s *stateReceiver) delayTransfer() {
+	s.transferDelay = min(max(2*s.transferDelay, minTransferDelay), maxTransferDelay)
+	s.isReceiving, s.nextTransferTime = false, s.core.Environment.GetElapsed()+s.transferDelay
+	s.repairCount++
 }
 
 // ReportDamage starts the repair of a replica whose stored state is corrupt. The replica keeps its
@@ -126,19 +127,19 @@ func (c *Core) delayTransfer(r *replica) {
 func (c *Core) ReportDamage(group base.GroupID, isHalted bool) {
 	c.now = c.Environment.GetElapsed()
 	if r := c.replicas[group]; r != nil {
-		c.markDamaged(r, isHalted)
+		r.receiver.markDamaged(isHalted)
 	}
 }
 
-func (c *Core) markDamaged(r *replica, isHalted bool) {
+func (s *stateReceiver) markDamaged(isHalted bool) {
 	if isHalted {
-		r.isHalted = true
-		c.abandonRequests(r, ErrNotProposed)
+		s.isHalted = true
+		s.proposals.abandonRequests(ErrNotProposed)
 	}
-	if !r.isDamaged {
-		r.isDamaged, r.isCatchingUp, r.repairCount = true, true, 0
-		c.writeApplyState(r)
-		c.publishStatus(r)
+	if !s.isDamaged {
+		s.isDamaged, s.lag.isCatchingUp, s.repairCount = true, true, 0
+		s.core.writeApplyState(s.replica)
+		s.publishStatus()
 	}
 }
 
@@ -166,7 +167,7 @@ func (c *Core) OfferState(offer *Offer) {
 	c.now = c.Environment.GetElapsed()
 	r := c.replicas[offer.Group]
 	if r != nil && r.id == offer.To && c.isAvailable && r.install == nil && (!offer.IsPartial || !r.isDamaged) {
-		c.considerOffer(r, offer)
+		r.receiver.considerOffer(offer)
 	}
 	if r == nil || r.install != offer {
 		c.completed = append(c.completed, offer.Done)
@@ -175,47 +176,47 @@ func (c *Core) OfferState(offer *Offer) {
 
 // considerOffer lets Raft decide on a leader's state. Raft declines one that the log already covers,
 // which is what a repair needs.
-func (c *Core) considerOffer(r *replica, offer *Offer) {
+func (s *stateReceiver) considerOffer(offer *Offer) {
 	stored, err := decodeMembership(offer.Applied.Configuration)
-	if offer.Term >= r.hardState.Term {
-		c.checkLeaderEntry(r, offer.Applied.Index, offer.Applied.Term) // The next Receive reports a conflict.
+	if offer.Term >= s.hardState.Term {
+		s.checkLeaderEntry(offer.Applied.Index, offer.Applied.Term) // The next Receive reports a conflict.
 	}
-	if err != nil || c.divergence != nil {
+	if err != nil || s.core.divergence != nil {
 		return
 	}
-	c.processReplica(r)
+	s.processOutput()
 	if offer.Term != 0 {
-		c.stepReplica(r, &raftpb.Message{
+		s.stepRaft(&raftpb.Message{
 			Type: raftpb.MsgSnap, From: uint64(offer.From), To: uint64(offer.To), Term: offer.Term,
 			Snapshot: &raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{
 				Index: offer.Applied.Index, Term: offer.Applied.Term, ConfState: stored.confState,
 			}},
 		})
-		c.processReady(r, offer)
+		s.processReady(offer)
 	}
-	term, err := r.log.Term(offer.Applied.Index)
-	isCovered := err == nil && term == offer.Applied.Term && offer.Applied.Index <= r.log.appliedIndex
-	if r.install == nil && r.isDamaged && !r.isLeader() && isCovered && bytes.Equal(offer.Applied.Configuration, r.membership.encoded) {
-		r.install, offer.keepsLog = offer, true
-		c.writeApplyState(r)
-		c.acceptAfterSync(r, offer)
+	term, err := s.log.Term(offer.Applied.Index)
+	isCovered := err == nil && term == offer.Applied.Term && offer.Applied.Index <= s.log.appliedIndex
+	if s.install == nil && s.isDamaged && !s.isLeader() && isCovered && bytes.Equal(offer.Applied.Configuration, s.membership.encoded) {
+		s.install, offer.keepsLog = offer, true
+		s.core.writeApplyState(s.replica)
+		s.acceptAfterSync(offer)
 	}
 }
 
 // beginInstall logs the intent first. A crash during the installation then leaves either the old
 // state and log, or the new state with a record that explains why the log does not match it.
-func (c *Core) beginInstall(r *replica, offer *Offer, responses []raftpb.Message) {
-	r.install, offer.responses = offer, responses
-	c.abandonRequests(r, ErrNotLeader)
-	c.next.payload = base.AppendUvarints(c.beginReplicaRecord(recordInstall, r), offer.Applied.Index, offer.Applied.Term)
-	c.acceptAfterSync(r, offer)
+func (s *stateReceiver) beginInstall(offer *Offer, responses []raftpb.Message) {
+	s.install, offer.responses = offer, responses
+	s.proposals.abandonRequests(ErrNotLeader)
+	s.core.next.payload = base.AppendUvarints(s.core.beginReplicaRecord(recordInstall, s.replica), offer.Applied.Index, offer.Applied.Term)
+	s.acceptAfterSync(offer)
 }
 
-func (c *Core) acceptAfterSync(r *replica, offer *Offer) {
-	c.next.afterSync = append(c.next.afterSync, func() {
-		if !r.isRemoved {
+func (s *stateReceiver) acceptAfterSync(offer *Offer) {
+	s.core.next.afterSync = append(s.core.next.afterSync, func() {
+		if !s.isRemoved {
 			offer.isAccepted = true
-			c.completed = append(c.completed, offer.Done)
+			s.core.completed = append(s.core.completed, offer.Done)
 		}
 	})
 }
@@ -227,36 +228,36 @@ func (c *Core) FinishInstall(offer *Offer) error {
 	if r == nil || r.install != offer {
 		return nil
 	}
-	return c.finishInstall(r, offer)
+	return r.receiver.finishInstall(offer)
 }
 
-func (c *Core) finishInstall(r *replica, offer *Offer) error {
-	r.transferDelay = 0
+func (s *stateReceiver) finishInstall(offer *Offer) error {
+	s.transferDelay = 0
 	if !offer.IsPartial {
-		r.isDamaged, r.isHalted = false, false
+		s.isDamaged, s.isHalted = false, false
 	}
 	if offer.keepsLog {
-		r.install = nil
-		c.queueReplay(r, offer.Applied.Index, r.log.appliedIndex)
-		c.writeApplyState(r)
-		c.markDirty(r)
-		c.handleMembershipChange(r)
+		s.install = nil
+		s.backlog.queueReplay(offer.Applied.Index, s.log.appliedIndex)
+		s.core.writeApplyState(s.replica)
+		s.markDirty()
+		s.handleMembershipChange()
 		return nil
 	}
-	members, err := loadMembership(r.group, offer.Applied, nil)
+	members, err := loadMembership(s.group, offer.Applied, nil)
 	if err != nil {
 		return err
 	}
 	index := offer.Applied.Index
-	r.membership = members
-	r.log.reset(index, offer.Applied.Term)
-	r.log.appliedIndex, r.lastIndex, r.hardState.Commit = index, index, index
-	c.writeReset(r)
-	c.next.afterSync = append(c.next.afterSync, func() {
-		r.install = nil
-		if !r.isRemoved {
-			c.deliverResponses(r, offer.responses)
-			c.handleMembershipChange(r)
+	s.membership = members
+	s.log.reset(index, offer.Applied.Term)
+	s.log.appliedIndex, s.lastIndex, s.hardState.Commit = index, index, index
+	s.core.writeReset(s.replica)
+	s.core.next.afterSync = append(s.core.next.afterSync, func() {
+		s.install = nil
+		if !s.isRemoved {
+			s.deliverResponses(offer.responses)
+			s.handleMembershipChange()
 		}
 	})
 	return nil

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -228,6 +230,9 @@ func (p *process) Send(to base.NodeID, payload []byte) (spare []byte) {
 	})
 	return nil
 }
+
+// PrefetchEntries implements multiraft.Environment. The simulated engine has no cache.
+func (p *process) PrefetchEntries(base.GroupID, []raftpb.Entry) {}
 
 // FetchEntries implements multiraft.Environment.
 func (p *process) FetchEntries(fetch *multiraft.Fetch) {

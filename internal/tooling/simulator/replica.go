@@ -13,6 +13,9 @@ import (
 // maxWriteDelay is the bound of P4.
 const maxWriteDelay = 100 * time.Millisecond
 
+// corruptionMarker is a key that stands for a damaged block: applying to its state fails, and so does sending it.
+const corruptionMarker = "\xff corrupt"
+
 // replica is the part of a replica that multiraft.Host keeps outside the Core.
 type replica struct {
 	status      multiraft.ReplicaStatus
@@ -22,6 +25,8 @@ type replica struct {
 	steps []func(finish func())
 	// isChanging is set during an installation or a removal, which exclude each other.
 	isChanging bool
+	// isHalted is set from a failed apply to the repair.
+	isHalted bool
 }
 
 func (p *process) openReplica(group base.GroupID) {
@@ -101,6 +106,13 @@ func (p *process) startStep(r *replica) {
 func (p *process) Apply(task *multiraft.ApplyTask) {
 	r, groups := p.replicas[task.Group], p.node.disk.groups
 	p.queueStep(r, func(finish func()) {
+		if r.isHalted || groups[task.Group].current.records[corruptionMarker] != nil {
+			r.isHalted, r.appliedTerm = true, 0
+			p.core.ReportDamage(task.Group, true)
+			task.Complete()
+			finish()
+			return
+		}
 		batch := maps.Clone(p.getRecords(task.Group))
 		if batch == nil {
 			batch = records{}
@@ -131,7 +143,7 @@ func (p *process) ReceiveState(transfer multiraft.Transfer) {
 	duration := s.drawDuration(time.Millisecond, 200*time.Millisecond)
 	p.schedule(duration+s.drawDuration(0, 20*time.Millisecond), func() { p.core.FinishTransfer(transfer) })
 	p.send(transfer.From.Node(), false, func(sender *process) {
-		if state := sender.node.disk.groups[transfer.Group].current; transfer.CanUse(state.applied) {
+		if state := sender.node.disk.groups[transfer.Group].current; transfer.CanUse(state.applied) && state.records[corruptionMarker] == nil {
 			sender.send(p.node.id, false, func(*process) { p.schedule(duration, func() { p.installState(transfer, state) }) })
 		}
 	})
@@ -153,7 +165,7 @@ func (p *process) installState(transfer multiraft.Transfer, state groupState) {
 			})
 			s.TransferCount++
 			p.node.disk.groups[transfer.Group] = storedGroup{state, state}
-			r.machine = p.openStateMachine(transfer.Group)
+			r.machine, r.isHalted = p.openStateMachine(transfer.Group), false
 			s.reachPoint(pointInstall, p)
 			p.schedule(s.drawDuration(0, 10*time.Millisecond), func() {
 				s.fail(p.core.FinishInstall(offer))

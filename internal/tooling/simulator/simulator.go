@@ -134,6 +134,7 @@ func runWorkload(seed uint64, trace io.Writer, createWorkload func(*simulation) 
 	s.runUntil(10*time.Second, "the new cluster to serve", s.isWhole)
 	s.workload.start()
 	s.runScenario()
+	s.checkElections()
 	s.checkRecovery()
 	return s.Statistics, s.err
 }

@@ -1,0 +1,75 @@
+package multiraft
+
+import (
+	"cmp"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// Receive handles a batch from a peer. It returns ErrOutdatedDisk or ErrDiverged if this node must
+// stop, and any other error if the rest of an unreadable batch was dropped.
+func (c *Core) Receive(from base.NodeID, payload []byte) error {
+	c.now = c.Environment.GetElapsed()
+	decoder := base.NewDecoder(payload)
+	header := readBatchHeader(&decoder)
+	if decoder.Err() != nil || from == c.Node {
+		return fmt.Errorf("batch header from node %d: %w", from, cmp.Or(decoder.Err(), base.ErrCorrupt))
+	}
+	if err := c.sequences.Check(header.seenSequence); err != nil {
+		return fmt.Errorf("node %d reports: %w", from, err)
+	}
+	p := c.recordHeader(from, header)
+	if !c.hasStarted {
+		c.updateAvailability()
+	}
+	c.updatePeer(p)
+	var message raftpb.Message
+	for p.isUp && decoder.Len() > 0 {
+		item := readItem(&decoder, from, c.Node, &message)
+		if decoder.Err() == nil {
+			c.receiveItem(from, item, &message)
+		}
+	}
+	return cmp.Or(c.divergence, decoder.Err())
+}
+
+func (c *Core) receiveItem(fromNode base.NodeID, item signal, message *raftpb.Message) {
+	r := c.replicas[item.group]
+	from := base.NewReplicaID(item.fromSerial, fromNode)
+	if item.kind == itemLeaderQuery && (r == nil || !r.isLeader() || r.hardState.Term != item.term) {
+		item.kind = itemResignation
+		c.sendSignal(from, item)
+		return
+	}
+	if r == nil || r.id.Serial() != item.toSerial || r.install != nil {
+		return
+	}
+	switch item.kind {
+	case itemRaft:
+		r.receiveMessage(message)
+	case itemTermQuery:
+		r.quorumChecks.handleTermQuery(from, item)
+	case itemTermReply:
+		r.quorumChecks.handleTermReply(from, item)
+	case itemResignation:
+		if status := r.node.BasicStatus(); base.ReplicaID(status.Lead).Node() == fromNode && status.Term == item.term {
+			r.election.forgetLeader()
+		}
+	case itemLeaderQuery:
+		r.leadership.isQuiescent = r.leadership.isQuiescent && item.round >= r.hardState.Commit
+	case itemCatchUpQuery:
+		r.lag.handleCatchUpQuery(from, item)
+	case itemCatchUpReply:
+		if r.isLeader() && item.term == r.hardState.Term {
+			r.lag.setCurrent(from, item.round != 0)
+		}
+	case itemStateNeeded:
+		r.receiver.handleStateNeeded(from, item)
+	case itemCommitNotice:
+		r.election.handleCommitNotice(from, item)
+	case itemKindEnd:
+	}
+}

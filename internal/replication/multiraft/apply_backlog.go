@@ -20,6 +20,8 @@ type applyBacklog struct {
 	backlogBytes, replayTaskCount atomic.Int64
 	// withheld is the latest acknowledgement that was not sent, or nil.
 	withheld *raftpb.Message
+	// lastCommandIndex is the last entry with commands that committed in this process.
+	lastCommandIndex uint64
 }
 
 // hasShare reports whether a group that holds groupBytes of totalBytes may take more. One group gets
@@ -100,6 +102,9 @@ func (b *applyBacklog) queueReplay(afterIndex, lastIndex uint64) {
 }
 
 func (b *applyBacklog) submitTask(task *ApplyTask) {
+	if count := len(task.entries); count > 0 {
+		b.lastCommandIndex = task.entries[count-1].index
+	}
 	if b.isHalted {
 		return
 	}

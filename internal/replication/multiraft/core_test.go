@@ -94,6 +94,29 @@ func TestDamagedAppliedEntryCostsATransferAndLeavesTheLog(t *testing.T) {
 	})
 }
 
+// Only the two damaged replicas have the write, and other groups fill their logs several times over.
+func TestHaltedReplicasKeepTheLastCopyOfAnEntryWithoutBlockingTruncation(t *testing.T) {
+	c := newScriptedCluster(t, 2)
+	c.nodes[2].isDead = true
+	c.mustWrite(c.nodes[0], testGroup, 1)
+	for _, n := range c.nodes[:2] {
+		delete(n.states, testGroup)
+		n.ReportDamage(testGroup, true)
+	}
+	for range 5 * scriptedLogBytes / 5000 {
+		c.mustWrite(c.nodes[0], testGroup+1, 5000)
+	}
+	for _, n := range c.nodes {
+		if byteCount := n.GetLogBytes(); byteCount > 2*scriptedLogBytes {
+			t.Fatalf("the log of node %d has %d bytes, expected at most %d", n.id, byteCount, 2*scriptedLogBytes)
+		}
+		n.startCore()
+	}
+	c.runUntil(20*time.Second, "every replica to have the write", func() bool {
+		return !slices.ContainsFunc(c.nodes[:3], func(n *scriptedNode) bool { return n.getCount(testGroup) != 1 })
+	})
+}
+
 func TestApplyBacklogSlowsOnlyItsGroup(t *testing.T) {
 	for _, blockedIndexes := range [][]int{{0}, {1}, {1, 2}} {
 		c := newScriptedCluster(t, 2)

@@ -32,6 +32,8 @@ type Fetch struct {
 	locations  []entryLocation
 	entries    []raftpb.Entry
 	err        error
+	// isMove means that the entries are to be logged again.
+	isMove bool
 }
 
 // Read loads and verifies the entries. It is safe to call concurrently with the Core.
@@ -94,9 +96,31 @@ func (f *fetcher) startFetch() {
 		return
 	}
 	locations, byteCount := f.log.sliceLocations(firstIndex, f.log.appliedIndex, min(f.core.QueueBytes/8, 2*maxEntryBytes))
+	f.submitFetch(&Fetch{firstIndex: firstIndex, locations: locations}, byteCount)
+}
+
+// startMove reads all committed entries, unless they exceed a frame. They then keep their segments.
+func (f *fetcher) startMove() {
+	firstIndex := f.log.compactedIndex + 1
+	locations, byteCount := f.log.sliceLocations(firstIndex, f.log.appliedIndex, f.core.QueueBytes)
+	if f.isFetching || f.isFetchQueued || len(locations) == 0 || byteCount >= f.core.QueueBytes || f.core.fetchedBytes >= f.core.QueueBytes/2 {
+		return
+	}
+	f.dropWindow()
+	f.submitFetch(&Fetch{firstIndex: firstIndex, locations: locations, isMove: true}, byteCount)
+}
+
+func (f *fetcher) finishMove(entries []raftpb.Entry) {
+	if f.isHalted && f.install == nil && entries[len(entries)-1].Index == f.log.appliedIndex && f.lastWrite <= f.core.finishedWriteCount {
+		f.core.writeEntries(f.replica, append(entries, f.log.unapplied...), true, nil)
+	}
+}
+
+func (f *fetcher) submitFetch(fetch *Fetch, byteCount int64) {
+	fetch.replica, fetch.locations = f.replica, slices.Clone(fetch.locations)
 	f.isFetching, f.windowBytes = true, byteCount
 	f.core.fetchedBytes += byteCount
-	f.core.Environment.FetchEntries(&Fetch{replica: f.replica, firstIndex: firstIndex, locations: slices.Clone(locations)})
+	f.core.Environment.FetchEntries(fetch)
 }
 
 // FinishFetch resumes replication to the followers that wait for the entries of fetch. An error
@@ -107,11 +131,15 @@ func (c *Core) FinishFetch(fetch *Fetch) error {
 
 func (f *fetcher) finishFetch(fetch *Fetch) error {
 	f.isFetching = false
-	if f.isRemoved || !f.isLeader() || fetch.firstIndex <= f.log.compactedIndex {
+	if f.isRemoved || !f.isLeader() && !fetch.isMove || fetch.firstIndex <= f.log.compactedIndex {
 		return nil // The segment may have been removed during the read.
 	}
 	if fetch.err != nil {
 		return f.handleFetchError(fetch)
+	}
+	if fetch.isMove {
+		f.finishMove(fetch.entries)
+		return nil
 	}
 	f.log.window, f.log.isWindowUsed = fetch.entries, true
 	var waiting []uint64

@@ -62,9 +62,10 @@ func (w *logWriter) truncateLog() {
 		}
 		removableIndex := max(w.core.Environment.GetDurableIndex(r.group), r.log.compactedIndex)
 		if r.isHalted {
-			removableIndex = r.log.appliedIndex // The repair brings the effect of these entries.
+			removableIndex = r.releaseHaltedEntries(lastOldIndex)
+		} else {
+			needsFlush = needsFlush || removableIndex < min(lastOldIndex, r.log.appliedIndex)
 		}
-		needsFlush = needsFlush || removableIndex < min(lastOldIndex, r.log.appliedIndex)
 		if lastOldIndex > r.log.appliedIndex && r.lastWrite <= w.finishedWriteCount {
 			// Uncommitted entries of a group without a quorum would keep the segment forever.
 			w.writeEntries(r, slices.Clone(r.log.unapplied), true, nil)
@@ -100,10 +101,21 @@ func (l *replicaLog) findLastIndexBefore(segment uint32) uint64 {
 // getRetainedIndex returns the lowest index that a follower or a running repair needs, or 0.
 func (r *replica) getRetainedIndex() uint64 {
 	switch {
-	case r.isLeader():
+	case r.isLeader() && !r.isHalted:
 		return r.leadership.retainedIndex
-	case r.isDamaged && r.receiver.isReceiving:
+	case r.isHalted, r.isDamaged && r.receiver.isReceiving:
 		return r.log.compactedIndex + 1
 	}
 	return 0
+}
+
+// releaseHaltedEntries returns the last index that a halted replica may remove, although it has not
+// applied it. If the group has taken commands after lastOldIndex, another replica has the effect of
+// the old ones. If not, this log may be their only copy, so they are moved to a new segment.
+func (r *replica) releaseHaltedEntries(lastOldIndex uint64) uint64 {
+	if r.backlog.lastCommandIndex > lastOldIndex {
+		return lastOldIndex
+	}
+	r.fetcher.startMove()
+	return r.log.compactedIndex
 }

@@ -111,7 +111,7 @@ func (f *fetcher) startMove() {
 }
 
 func (f *fetcher) finishMove(entries []raftpb.Entry) {
-	if f.isHalted && f.install == nil && entries[len(entries)-1].Index == f.log.appliedIndex && f.lastWrite <= f.core.finishedWriteCount {
+	if f.isDamaged && f.install == nil && entries[len(entries)-1].Index == f.log.appliedIndex && f.lastWrite <= f.core.finishedWriteCount {
 		f.core.writeEntries(f.replica, append(entries, f.log.unapplied...), true, nil)
 	}
 }

@@ -92,6 +92,15 @@ func Open(config Config) (*Host, error) {
 	h.lifetime, h.cancel = context.WithCancel(context.Background())
 	h.proposals.signal, h.confirmations.signal = make(chan struct{}, 1), make(chan struct{}, 1)
 	h.shardPool, h.systemPool = newApplyPool(h, h.gate, getApplyWorkerCount()), newApplyPool(h, newGate(), 1)
+	// Damage that is found meanwhile is reported once the Core exists.
+	opened := make(chan struct{})
+	defer close(opened)
+	config.Engine.HandleDamage(func(group base.GroupID, cause error) {
+		<-opened
+		if h.core != nil {
+			h.ReportDamage(group, cause)
+		}
+	})
 	retainedLogBytes := min(max(config.MemoryBytes/2, 16<<20), 2<<30)
 	recovery, err := h.replayLog(min(retainedLogBytes/8, 64<<20))
 	if err != nil {
@@ -168,7 +177,7 @@ func (h *Host) reconcileEngine(recovery *Recovery, appliedByGroup map[base.Group
 
 // Start begins replication.
 func (h *Host) Start() {
-	h.transfers = transfer.NewService(transfer.Config{Engine: h.config.Engine, Transport: h.config.Transport, Pacer: h.config.Pacer, Memory: h.config.TransferMemory}, h.serveState)
+	h.startTransfers()
 	h.coreMutex.Lock()
 	h.isRunning = h.lifetime.Err() == nil
 	h.coreMutex.Unlock()

@@ -79,5 +79,8 @@ func (e hostEnvironment) UpdateStatus(status ReplicaStatus) {
 	if status.Leader == e.host.config.Node && previous.Leader != status.Leader {
 		electionsWon.Inc()
 	}
+	if status.IsDamaged && !previous.IsDamaged {
+		damagedReplicas.Inc()
+	}
 	e.host.replicas.changes.Notify()
 }

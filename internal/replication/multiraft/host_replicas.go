@@ -197,13 +197,15 @@ func (h *Host) openStoredReplica(group base.GroupID, stored *storedReplica) erro
 		stored.isDamaged, stored.isHalted = true, true
 	} else if err != nil {
 		return err
+	} else if cause := hosted.storage.GetDamage(); cause != nil {
+		h.logDamage(group, cause)
+		stored.isDamaged = true
 	}
 	h.replicas.byGroup.Store(group, hosted)
 	return nil
 }
 
 func (h *Host) logDamage(group base.GroupID, cause error) {
-	damagedReplicas.Inc()
 	h.config.Logger.Error("a replica is damaged, and will be repaired from a peer", "group", group, "error", cause)
 }
 

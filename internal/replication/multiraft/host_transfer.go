@@ -11,8 +11,25 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// maxRepairOfferCount bounds the offers of one state, a tick apart, to a log that has yet to reach it.
-const maxRepairOfferCount = 10
+// maxOfferCount bounds the offers of one state, a tick apart, to a replica that lacks a leader, or
+// whose log has yet to reach the state of a repair.
+const maxOfferCount = 10
+
+func (h *Host) startTransfers() {
+	h.transfers = transfer.NewService(transfer.Config{
+		Engine: h.config.Engine, Transport: h.config.Transport, Pacer: h.config.Pacer, Memory: h.config.TransferMemory,
+		FindGroup: func(group base.GroupID) *storage.Group {
+			if hosted := h.replicas.get(group); hosted != nil {
+				return hosted.storage
+			}
+			return nil
+		},
+		GetTerm: func(group base.GroupID) uint64 {
+			status, _ := h.GetStatus(group)
+			return status.Term
+		},
+	}, h.serveState)
+}
 
 // watchPeer returns a context that ends when the host stops or peer is down. A silent peer would
 // otherwise hold a transfer's resources until a chunk times out.
@@ -51,12 +68,12 @@ func (h *Host) receiveState(requested Transfer) error {
 	defer cancel()
 	request := transfer.Request{Group: requested.Group, From: requested.From.Node(), CanUse: requested.CanUse}
 	if !requested.IsRepair {
-		request.LocalIndex = hosted.storage.GetDurableIndex()
+		request.LocalIndex = hosted.storage.GetApplied().Index
 	}
 	err := h.transfers.Receive(ctx, request, func(state transfer.StagedState) error {
-		for range maxRepairOfferCount {
-			isAccepted, err := h.offerState(&Offer{Transfer: requested, Applied: state.Applied, IsPartial: state.IsPartial}, state.Loader)
-			if isAccepted || err != nil || !requested.IsRepair || syncutil.Sleep(h.lifetime, tickInterval) != nil {
+		for range maxOfferCount {
+			isAccepted, err := h.offerState(&Offer{Transfer: requested, Applied: state.Applied, Term: state.SenderTerm, IsPartial: state.IsPartial}, state.Loader)
+			if isAccepted || err != nil || syncutil.Sleep(h.lifetime, tickInterval) != nil {
 				return err
 			}
 		}
@@ -110,5 +127,9 @@ func (h *Host) installState(offer *Offer, loader *storage.Loader) (err error) {
 			h.config.Logger.Info("repaired a damaged replica", "group", offer.Group, "peer", offer.From.Node())
 		}
 	})
+	// A report that arrived during the installation may have been taken for the old damage.
+	if cause := hosted.storage.GetDamage(); cause != nil {
+		h.ReportDamage(offer.Group, cause)
+	}
 	return err
 }

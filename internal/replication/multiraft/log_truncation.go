@@ -61,10 +61,11 @@ func (w *logWriter) truncateLog() {
 			continue
 		}
 		removableIndex := max(w.core.Environment.GetDurableIndex(r.group), r.log.compactedIndex)
-		if r.isHalted {
+		needsFlush = needsFlush || !r.isHalted && removableIndex < min(lastOldIndex, r.log.appliedIndex)
+		// Damage can also keep the engine from flushing a replica that still applies.
+		isFlushBlocked := r.isDamaged && !r.isLeader() && totalBytes >= laggingRetentionFactor*w.core.RetainedLogBytes
+		if r.isHalted || isFlushBlocked && removableIndex < lastOldIndex {
 			removableIndex = r.releaseHaltedEntries(lastOldIndex)
-		} else {
-			needsFlush = needsFlush || removableIndex < min(lastOldIndex, r.log.appliedIndex)
 		}
 		if lastOldIndex > r.log.appliedIndex && r.lastWrite <= w.finishedWriteCount {
 			// Uncommitted entries of a group without a quorum would keep the segment forever.

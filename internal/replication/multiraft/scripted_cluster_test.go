@@ -119,8 +119,9 @@ func (n *scriptedNode) Send(to base.NodeID, payload []byte) []byte {
 }
 
 func (n *scriptedNode) ReceiveState(transfer Transfer) {
-	state := n.cluster.nodes[transfer.From.Node()-1].states[transfer.Group]
-	offer := &Offer{Transfer: transfer, Applied: state.applied}
+	sender := n.cluster.nodes[transfer.From.Node()-1]
+	state := sender.states[transfer.Group]
+	offer := &Offer{Transfer: transfer, Applied: state.applied, Term: sender.statuses[transfer.Group].Term}
 	offer.Done = CompleterFunc(func() {
 		if offer.IsAccepted() {
 			n.states[transfer.Group] = state

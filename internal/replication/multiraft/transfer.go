@@ -26,8 +26,6 @@ const (
 type Transfer struct {
 	Group    base.GroupID
 	From, To base.ReplicaID
-	// Term is the term in which From leads, or 0 if it is a follower.
-	Term uint64
 	// MinIndex is the lowest applied index from which a log continues.
 	MinIndex uint64
 	// IsRepair means that the local state is no base for changes.
@@ -37,7 +35,7 @@ type Transfer struct {
 // CanUse reports whether the state described by applied is of use to the receiver.
 func (t Transfer) CanUse(applied storage.Applied) bool {
 	stored, err := decodeMembership(applied.Configuration)
-	return err == nil && applied.Index >= t.MinIndex && (t.Term == 0 || applied.Term <= t.Term) && stored.findReplica(t.To.Node()) == t.To
+	return err == nil && applied.Index >= t.MinIndex && stored.findReplica(t.To.Node()) == t.To
 }
 
 // stateReceiver replaces the state of one replica with that of a peer.
@@ -60,7 +58,7 @@ func (s *stateReceiver) handleStateNeeded(from base.ReplicaID, item signal) {
 		s.stepRaft(&raftpb.Message{Type: raftpb.MsgApp, From: uint64(from), To: uint64(s.id), Term: item.term})
 	default:
 		s.lag.setCatchingUp(true)
-		s.requestTransfer(Transfer{From: from, Term: item.term, MinIndex: item.round})
+		s.requestTransfer(Transfer{From: from, MinIndex: item.round})
 	}
 }
 
@@ -70,11 +68,8 @@ func (s *stateReceiver) requestRepair() {
 	if len(sources) == 0 {
 		return
 	}
-	transfer := Transfer{From: sources[(max(slices.Index(sources, s.leader), 0)+s.repairCount)%len(sources)], MinIndex: s.log.compactedIndex}
-	if transfer.From == s.leader {
-		transfer.Term = s.hardState.Term
-	}
-	s.requestTransfer(transfer)
+	source := sources[(max(slices.Index(sources, s.leader), 0)+s.repairCount)%len(sources)]
+	s.requestTransfer(Transfer{From: source, MinIndex: s.log.compactedIndex})
 }
 
 func (s *stateReceiver) requestTransfer(transfer Transfer) {
@@ -147,6 +142,8 @@ func (s *stateReceiver) markDamaged(isHalted bool) {
 type Offer struct {
 	Transfer
 	Applied storage.Applied
+	// Term is the sender's term after it applied the state.
+	Term uint64
 	// IsPartial means that only the changes since the local state were received.
 	IsPartial bool
 	// Done is completed once the Core has decided. If IsAccepted, the environment then finishes the
@@ -174,7 +171,8 @@ func (c *Core) OfferState(offer *Offer) {
 	}
 }
 
-// considerOffer lets Raft decide on a leader's state. Raft declines one that the log already covers,
+// considerOffer lets Raft decide, as if its leader had sent the state.
+// Raft declines one that the log already covers,
 // which is what a repair needs.
 func (s *stateReceiver) considerOffer(offer *Offer) {
 	stored, err := decodeMembership(offer.Applied.Configuration)
@@ -185,9 +183,10 @@ func (s *stateReceiver) considerOffer(offer *Offer) {
 		return
 	}
 	s.processOutput()
-	if offer.Term != 0 {
+	// A leader of an earlier term than the sender's may lack the state's entries, and must not be told of them.
+	if s.leader != 0 && !s.isLeader() && offer.Term <= s.hardState.Term {
 		s.stepRaft(&raftpb.Message{
-			Type: raftpb.MsgSnap, From: uint64(offer.From), To: uint64(offer.To), Term: offer.Term,
+			Type: raftpb.MsgSnap, From: uint64(s.leader), To: uint64(s.id), Term: s.hardState.Term,
 			Snapshot: &raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{
 				Index: offer.Applied.Index, Term: offer.Applied.Term, ConfState: stored.confState,
 			}},

@@ -157,11 +157,8 @@ func (f zeroFill) apply(segment *segmentFile) error {
 		if err := segment.writeBlocks(zeros[:roundUpToBlock(int(min(segment.size-offset, zeroFillStepBytes)))], offset); err != nil {
 			return err
 		}
-		// A direct write has reached the device already. On XFS, SyncTo would be a full fdatasync.
-		if segment.direct == nil {
-			if _, err := segment.file.SyncTo(offset + zeroFillStepBytes); err != nil {
-				return err
-			}
+		if err := durable.StartWriteback(segment.file, offset+zeroFillStepBytes); err != nil {
+			return err
 		}
 		select {
 		case <-f.isNeeded:

@@ -143,18 +143,19 @@ func (p *process) ReceiveState(transfer multiraft.Transfer) {
 	duration := s.drawDuration(time.Millisecond, 200*time.Millisecond)
 	p.schedule(duration+s.drawDuration(0, 20*time.Millisecond), func() { p.core.FinishTransfer(transfer) })
 	p.send(transfer.From.Node(), false, func(sender *process) {
-		if state := sender.node.disk.groups[transfer.Group].current; transfer.CanUse(state.applied) && state.records[corruptionMarker] == nil {
-			sender.send(p.node.id, false, func(*process) { p.schedule(duration, func() { p.installState(transfer, state) }) })
+		r, state := sender.replicas[transfer.Group], sender.node.disk.groups[transfer.Group].current
+		if r != nil && transfer.CanUse(state.applied) && state.records[corruptionMarker] == nil {
+			offer := &multiraft.Offer{Transfer: transfer, Applied: state.applied, Term: r.status.Term}
+			sender.send(p.node.id, false, func(*process) { p.schedule(duration, func() { p.installState(offer, state) }) })
 		}
 	})
 }
 
-func (p *process) installState(transfer multiraft.Transfer, state groupState) {
-	s, r := p.simulation, p.replicas[transfer.Group]
+func (p *process) installState(offer *multiraft.Offer, state groupState) {
+	s, r, transfer := p.simulation, p.replicas[offer.Group], offer.Transfer
 	if r == nil || r.isChanging {
 		return
 	}
-	offer := &multiraft.Offer{Transfer: transfer, Applied: state.applied}
 	offer.Done = multiraft.CompleterFunc(func() {
 		if r.isChanging = offer.IsAccepted(); !r.isChanging {
 			return

@@ -1,0 +1,114 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// ErrUnusable means that Request.CanUse refused the sender's state.
+var ErrUnusable = errors.New("the sender has not applied enough yet")
+
+var receivedStates = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "stillpoint_raft_state_transfers_received_total", Help: "States received from peers: complete ones, or only the changes.",
+}, []string{"kind"})
+
+var receivedComplete, receivedChanges = receivedStates.WithLabelValues("complete"), receivedStates.WithLabelValues("changes")
+
+// Request names the state to receive.
+type Request struct {
+	Group base.GroupID
+	From  base.NodeID
+	// LocalIndex is the applied index of an intact local state, or 0 if there is none.
+	LocalIndex uint64
+	// CanUse reports whether the sender's state is worth receiving.
+	CanUse func(storage.Applied) bool
+}
+
+// StagedState is a received state that is synced but not installed.
+type StagedState struct {
+	Loader  *storage.Loader
+	Applied storage.Applied
+	// SenderTerm is at least the term of the leader that committed Applied.
+	SenderTerm uint64
+	// IsPartial means that Loader holds only the changes since the local state.
+	IsPartial bool
+}
+
+// Receive stages the state of a group from a peer, and passes it to install. It then discards what
+// was not installed. It receives only changes if the peer has retained enough of them.
+func (s *Service) Receive(ctx context.Context, request Request, install func(StagedState) error) error {
+	callContext, cancelCall := context.WithTimeout(ctx, chunkTimeout)
+	defer cancelCall()
+	size, err := estimateMethod.Call(callContext, s.Transport, request.From, selection{request.Group, request.LocalIndex})
+	if err != nil {
+		return err
+	}
+	release, err := s.admit(ctx, s.receiving, size.ByteCount)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := s.space.reserve(ctx, size.ByteCount); err != nil {
+		return err
+	}
+	defer s.space.release(size.ByteCount)
+	connection, err := s.Transport.OpenStream(ctx, request.From, stateMethod)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	stream := NewStream(connection, s.Pacer)
+	description, err := requestSelection(stream, size.Selection)
+	if err != nil {
+		return err
+	}
+	if !request.CanUse(description.applied) {
+		return ErrUnusable
+	}
+	return s.stageState(ctx, stream, size.Selection, description, install)
+}
+
+func requestSelection(stream *Stream, selected selection) (header, error) {
+	if err := stream.WriteChunk(base.AppendUvarints(nil, uint64(selected.Group), selected.AfterIndex)); err != nil {
+		return header{}, err
+	}
+	data, err := stream.ReadChunk()
+	if err != nil {
+		return header{}, err
+	}
+	return decodeHeader(data)
+}
+
+func (s *Service) stageState(ctx context.Context, stream *Stream, selected selection, description header, install func(StagedState) error) (err error) {
+	state, counter := StagedState{Applied: description.applied, SenderTerm: description.senderTerm, IsPartial: selected.AfterIndex != 0}, receivedChanges
+	if state.IsPartial {
+		state.Loader, err = s.Engine.NewChangeLoader(selected.Group, selected.AfterIndex)
+	} else {
+		counter = receivedComplete
+		state.Loader, err = s.Engine.NewLoader(selected.Group)
+	}
+	if err != nil {
+		return err
+	}
+	defer state.Loader.Discard()
+	err = stream.ReceiveRecords(ctx, state.Loader.AddRecord)
+	if err == nil && !state.IsPartial {
+		err = stream.ReceiveRecords(ctx, state.Loader.NewChangePart(description.changeFloor).AddRecord)
+	}
+	if err == nil {
+		err = state.Loader.Finish(state.Applied)
+	}
+	if err != nil {
+		return err
+	}
+	counter.Inc()
+	return install(state)
+}

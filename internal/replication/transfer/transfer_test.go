@@ -1,0 +1,71 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// flippingConnection inverts the byte at offset of what it reads, unless offset is negative.
+type flippingConnection struct {
+	net.Conn
+	offset int
+}
+
+func (c *flippingConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if c.offset >= 0 && c.offset < count {
+		buffer[c.offset] ^= 0xff
+	}
+	c.offset -= count
+	return count, err
+}
+
+func TestRecordsArriveIntactOrTheRunFails(t *testing.T) {
+	records := []base.Record{{Key: []byte("a"), Value: []byte{}}, {Key: []byte("b"), Value: make([]byte, 2*chunkBytes)}, {Key: []byte("c"), IsTombstone: true}}
+	for name, test := range map[string]struct {
+		flipOffset int
+		sourceErr  error
+	}{"intact": {-1, nil}, "flipped byte": {1000, nil}, "failed source": {-1, base.ErrCorrupt}} {
+		sending, receiving := net.Pipe()
+		go func() {
+			_ = NewStream(sending, nil).SendRecords(t.Context(), func(_ context.Context, visit func(base.Record) error) error {
+				return errors.Join(visit(records[0]), visit(records[1]), visit(records[2]), test.sourceErr)
+			})
+			_ = sending.Close()
+		}()
+		var received []base.Record
+		err := NewStream(&flippingConnection{receiving, test.flipOffset}, nil).ReceiveRecords(t.Context(), func(record base.Record) error {
+			received = append(received, base.Record{Key: bytes.Clone(record.Key), Value: bytes.Clone(record.Value), IsTombstone: record.IsTombstone})
+			return nil
+		})
+		_ = receiving.Close()
+		if (err == nil) != (name == "intact") || err == nil && !reflect.DeepEqual(received, records) {
+			t.Errorf("%s: %d records with error %v, expected all records, or an error after a fault", name, len(received), err)
+		}
+	}
+}
+
+func TestStagedStatesStayOutOfTheDiskReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := spaceLedger{getDiskSpace: func() storage.DiskSpace {
+			return storage.DiskSpace{TotalBytes: 1000, FreeBytes: 400, ReserveBytes: 100}
+		}}
+		if err := ledger.reserve(t.Context(), 301); err == nil {
+			t.Fatal("a state that needs the reserve was admitted")
+		}
+		start := time.Now()
+		time.AfterFunc(time.Hour, func() { ledger.release(200) })
+		if err := errors.Join(ledger.reserve(t.Context(), 200), ledger.reserve(t.Context(), 200)); err != nil || time.Since(start) < time.Hour+spaceReportDelay {
+			t.Fatalf("the second state was admitted after %v with error %v, expected it to wait for the first", time.Since(start), err)
+		}
+	})
+}

@@ -55,6 +55,12 @@ func TestWholeClusterAndBareMajorityRestartUnaided(t *testing.T) {
 	c := clustertest.Start(t, devcluster.Options{})
 	writes := startLoad(t, c)
 	for _, nodes := range [][]*devcluster.Node{c.Nodes(), c.Nodes()[1:], c.Nodes()[:2], c.Nodes()} {
+		// Each power loss is of the whole cluster. A node that was already down could not vouch for the others.
+		c.Must(c.StartNodes())
+		waitForStatus(t, c, isSettled)
+		for _, node := range c.Nodes() {
+			waitUntilReady(t, node)
+		}
 		c.KillNodes()
 		for _, node := range nodes {
 			c.Must(node.Start())

@@ -27,10 +27,10 @@ const (
 var phaseDuration = flag.Duration("phase", 10*time.Second, "duration of each load of the large-data/ scenarios")
 
 func listLargeDataScenarios() []scenario {
-	return []scenario{
+	return append([]scenario{
 		{"large-data/cold", withSeed((*trial).measureColdData)},
 		{"large-data/node", withSeed((*trial).measureLargeNode)},
-	}
+	}, listGrowthScenarios()...)
 }
 
 // withSeed calls measure with one node that holds dataPerMemory times its memory budget. It has a disk
@@ -148,7 +148,7 @@ func (t *trial) measureLargeNode(s system) error {
 		return err
 	}
 	s.KillNodes()
-	return s.withoutPageCache(t.ctx, func() error { return t.measureRestart(s) })
+	return s.withoutPageCache(t.ctx, func() error { return t.measureRestart(s, counters.newIncrement) })
 }
 
 // measureSustainedWrites overwrites uniform keys in a closed loop for six phases, and reports the last.
@@ -189,7 +189,7 @@ func (t *trial) measureSustainedWrites(s system) error {
 }
 
 // measureRestart starts the killed nodes, and records the time until every shard serves.
-func (t *trial) measureRestart(s system) error {
+func (t *trial) measureRestart(s system, newWrite func() []string) error {
 	startTime := time.Now()
 	if err := s.StartNodes(); err != nil {
 		return err
@@ -198,7 +198,7 @@ func (t *trial) measureRestart(s system) error {
 		return err
 	}
 	// A write is acknowledged only after its shard has applied the replayed log.
-	_, err := t.runCommands(s, 100_000, 10*time.Millisecond, counterLoad{workload.NewSeed(newSeedConfig(0))}.newIncrement)
+	_, err := t.runCommands(s, 100_000, 10*time.Millisecond, newWrite)
 	t.record("restart_s", time.Since(startTime).Seconds())
 	return err
 }

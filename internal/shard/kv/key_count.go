@@ -66,6 +66,7 @@ func (s *Service) CountKeys(ctx context.Context, generation base.Generation) (to
 
 func (s *Service) countShardKeys(ctx context.Context, local *shard) error {
 	result, selection := cachedKeyCount{startIndex: local.stored.GetApplied().Index}, local.selectValues(nil)
+	selection.IsBounded = true
 	for {
 		chunkBytes := 0
 		resumeKey, err := s.scanValues(local, selection, func(key []byte, value record.Value, isExpired bool) bool {

@@ -81,6 +81,7 @@ func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
 		}
 		selection := local.selectValues(record.AppendKey(nil, scan.Start.Slot, record.KindValue, scan.Start.Key))
 		selection.StartSlot, selection.EndSlot = max(selection.StartSlot, scan.Start.Slot), min(selection.EndSlot, scan.EndSlot)
+		selection.IsBounded = true
 		if selection.StartSlot+1 == selection.EndSlot {
 			selection.NamePrefix = FindLiteralPrefix(scan.Pattern)
 		}
@@ -159,10 +160,12 @@ func (s *Service) IsEmpty(group base.GroupID) bool {
 	}
 	hasRecord := false
 	err := local.view(func(reader storage.Reader) error {
-		return reader.Scan(record.AppendKey(nil, local.startSlot, record.KindHeader+1, nil), nil, func(_, _ []byte) bool {
+		resumeKey, err := reader.ScanBounded(record.AppendKey(nil, local.startSlot, record.KindHeader+1, nil), nil, maxTombstoneCount, func(_, _ []byte) bool {
 			hasRecord = true
 			return false
 		})
+		hasRecord = hasRecord || resumeKey != nil
+		return err
 	})
 	return err == nil && !hasRecord
 }

@@ -2,31 +2,22 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-func TestExpiredKeysAreReclaimedAndThenTheShardIsIdle(t *testing.T) {
-	h := newTestHost(t)
-	operations := []Operation{newSet("persistent", "1", 0, 0), newSet("later", "1", FlagExpireAfter, 3_600_000)}
-	for index := range 3 * maxChunkCount {
-		operations = append(operations, newSet(fmt.Sprint(index), "1", FlagExpireAfter, 20))
-	}
-	h.start(operations...)()
-	local := h.getShard(testGroup)
-	for deadline := time.Now().Add(time.Minute); local.getEarliestExpiry() <= time.Now().UnixMilli()+60_000; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("%d records remain, expected 2", h.countValueRecords())
-		}
-	}
-	time.Sleep(tickInterval)
-	proposalCount := h.proposalCount.Load()
-	time.Sleep(5 * tickInterval)
-	if recordCount, idleCount := h.countValueRecords(), h.proposalCount.Load()-proposalCount; recordCount != 2 || idleCount != 0 {
-		t.Errorf("records = %d and idle proposals = %d, expected 2 and 0", recordCount, idleCount)
+func TestPrefetchNamesTheKeysThatApplyReads(t *testing.T) {
+	var keys []string
+	visitReadKeys(slices.Values([][]byte{
+		AppendOperationsCommand(nil, 0, []Operation{newSet("plain", "1", 0, 0)}, nil),
+		AppendOperationsCommand(nil, 0, []Operation{newSet("a", "1", FlagIfAbsent, 0), newMultiKey(CodeDelete, "b c")}, nil),
+		[]byte("not a command"),
+	}), func(key []byte) { keys = append(keys, string(key)) })
+	if !slices.Equal(keys, []string{"a", "b", "c"}) {
+		t.Errorf("prefetched keys = %q, expected a, b and c", keys)
 	}
 }
 

@@ -44,6 +44,10 @@ const (
 	CodeIncrement        Code = 24 // Key, Integer (delta)
 	CodeExpire           Code = 25 // Key, Flags, Integer (expiry)
 	CodePersist          Code = 26 // Key
+	CodeGetExpire        Code = 27 // Key, Flags, Integer (expiry) (GETEX)
+	CodeMultiSetExpire   Code = 28 // Keys (keys and values alternate), Flags, Integer (expiry) (MSETEX)
+	CodeCopy             Code = 29 // Keys (source and destination), Flags
+	CodeRename           Code = 30 // Keys (source and destination), Flags
 )
 
 // IsWrite reports whether the code can change a key.
@@ -74,6 +78,10 @@ const (
 	FlagExpireAfter
 	// FlagExpireAt means that Integer is a Unix time in milliseconds.
 	FlagExpireAt
+	// FlagPersist makes CodeGetExpire remove the expiry.
+	FlagPersist
+
+	knownFlags = FlagPersist<<1 - 1
 )
 
 // Operation is one parsed and validated command. All of its keys are in one slot.
@@ -92,16 +100,26 @@ type Operation struct {
 // VisitKeys calls visit for each key that the operation names.
 func (o *Operation) VisitKeys(visit func(key []byte)) {
 	switch o.Code {
-	case CodeMultiGet, CodeExists, CodeDelete:
+	case CodeMultiGet, CodeExists, CodeDelete, CodeCopy, CodeRename:
 		for _, key := range o.Keys {
 			visit(key)
 		}
-	case CodeMultiSet, CodeMultiSetIfAbsent:
+	case CodeMultiSet, CodeMultiSetIfAbsent, CodeMultiSetExpire:
 		for index := 0; index < len(o.Keys); index += 2 {
 			visit(o.Keys[index])
 		}
 	default:
 		visit(o.Key)
+	}
+}
+
+// ReturnsValues reports whether the reply contains the values of the operation's keys.
+func (o *Operation) ReturnsValues() bool {
+	switch o.Code {
+	case CodeGet, CodeMultiGet, CodeGetRange, CodeGetDelete, CodeGetExpire:
+		return true
+	default:
+		return o.Flags&FlagGet != 0
 	}
 }
 
@@ -122,17 +140,23 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 }
 
 func readOperation(decoder *base.Decoder) Operation {
+	code, flags := Code(decoder.ReadUint8()), decoder.ReadUvarint()
 	operation := Operation{
-		Code: Code(decoder.ReadUint8()), Flags: Flags(decoder.ReadUvarint()),
+		Code: code, Flags: Flags(flags),
 		Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Comparison: decoder.ReadBytes(),
 		Keys: readList(decoder), Integer: decoder.ReadVarint(), End: decoder.ReadVarint(),
 	}
-	code := operation.Code
-	if (code < CodeGet || code > CodeTTLMillis) && (code < CodeSet || code > CodePersist) {
+	if flags&^uint64(knownFlags) != 0 {
+		decoder.FailUnknown("operation flags", flags)
+	}
+	if (code < CodeGet || code > CodeTTLMillis) && (code < CodeSet || code > CodeRename) {
 		decoder.FailUnknown("operation code", uint64(code))
 	}
-	if (code == CodeMultiSet || code == CodeMultiSetIfAbsent) && len(operation.Keys)%2 != 0 {
+	if (code == CodeMultiSet || code == CodeMultiSetIfAbsent || code == CodeMultiSetExpire) && len(operation.Keys)%2 != 0 {
 		decoder.Fail("list of keys and values")
+	}
+	if (code == CodeCopy || code == CodeRename) && len(operation.Keys) != 2 {
+		decoder.Fail("source and destination")
 	}
 	return operation
 }

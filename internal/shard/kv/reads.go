@@ -1,6 +1,12 @@
 package kv
 
-import "github.com/lirawell/stillpoint/internal/shard/record"
+import (
+	"bytes"
+	"unsafe"
+
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
 
 // valueSource is the state that a read sees: the machine's, or a view of the engine.
 type valueSource interface {
@@ -8,6 +14,9 @@ type valueSource interface {
 	getValue(key []byte) (record.Value, bool)
 	getTimeMillis() int64
 }
+
+// replyOverheadBytes is the size of a Reply.
+const replyOverheadBytes = int(unsafe.Sizeof(Reply{}))
 
 // replyBudget is the number of value bytes that a request may still return.
 type replyBudget int
@@ -87,5 +96,31 @@ func sliceRange(data []byte, start, end int64) []byte {
 	if end = min(end, length-1); start > end {
 		return nil
 	}
-	return data[start : end+1]
+	return bytes.Clone(data[start : end+1]) // A short reply must not keep a large value in memory.
+}
+
+// MeasureValues returns about the size that the values in the reply to request would have now. It
+// stops counting at MaxReplyBytes, and leaves an error for the request to report.
+func (s *Service) MeasureValues(request *Request) (byteCount int) {
+	local := s.getShard(request.Group)
+	if local == nil {
+		return 0
+	}
+	_ = local.view(func(reader storage.Reader) error {
+		var recordKey []byte
+		measureValue := func(key []byte) {
+			if byteCount < MaxReplyBytes {
+				recordKey = record.AppendValueKey(recordKey[:0], key)
+				data, _, _ := reader.Get(recordKey)
+				byteCount += replyOverheadBytes + len(data)
+			}
+		}
+		for index := range request.Operations {
+			if operation := &request.Operations[index]; operation.ReturnsValues() {
+				operation.VisitKeys(measureValue)
+			}
+		}
+		return nil
+	})
+	return byteCount
 }

@@ -9,8 +9,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// maxSkippedCount is about the number of iterator steps that cost as much as one seek.
-const maxSkippedCount = 32
+const (
+	// maxSkippedCount is about the number of iterator steps that cost as much as one seek.
+	maxSkippedCount = 32
+	// A scan with IsBounded stops after about this many consecutive deleted records, or this many seeks.
+	maxTombstoneCount = 4096
+	maxSeekCount      = 64
+)
 
 // RecordRange selects the records of one kind in the slots [StartSlot, EndSlot).
 type RecordRange struct {
@@ -20,6 +25,8 @@ type RecordRange struct {
 	NamePrefix []byte
 	// IsReverse selects descending order. It requires NamePrefix.
 	IsReverse bool
+	// IsBounded lets an ascending scan stop early, so that deleted records cannot make it slow.
+	IsBounded bool
 	// ResumeKey, if not nil, is the lowest record key to visit. With IsReverse, only lower keys are visited.
 	ResumeKey []byte
 }
@@ -46,39 +53,61 @@ func (r RecordRange) getBounds() (lower, upper []byte) {
 
 // ScanRecords visits the records of selection in order, and seeks past long runs of other kinds.
 // The arguments of visit are valid during the call only. If visit returns false, resumeKey is the
-// key of that record; it is nil once the range is exhausted.
+// key of that record, and if a bounded scan stops, any key at which to resume. It is nil once the
+// range is exhausted.
 func ScanRecords(reader storage.Reader, selection RecordRange, visit func(name, data []byte) (bool, error)) (resumeKey []byte, err error) {
 	lower, upper := selection.getBounds()
-	for lower != nil && bytes.Compare(lower, upper) < 0 {
-		var seekKey []byte
-		var visitErr error
-		skippedCount := 0
-		err = reader.Scan(lower, upper, func(key, data []byte) bool {
-			slot, kind, name, err := record.ParseKey(key)
-			if visitErr = err; err != nil {
-				return false
-			}
-			if kind != selection.Kind {
-				if skippedCount++; skippedCount < maxSkippedCount {
-					return true
-				}
-				if kind > selection.Kind {
-					slot++
-				}
-				seekKey = record.AppendKey(nil, slot, selection.Kind, nil)
-				return false
-			}
-			skippedCount = 0
-			var continues bool
-			if continues, visitErr = visit(name, data); !continues {
-				resumeKey = bytes.Clone(key)
-			}
-			return continues && visitErr == nil
-		})
-		if err = cmp.Or(err, visitErr); err != nil {
+	for seekCount := 0; lower != nil && bytes.Compare(lower, upper) < 0; seekCount++ {
+		scanner := recordScanner{kind: selection.Kind, visit: visit}
+		switch {
+		case selection.IsReverse:
+			err = reader.ScanReverse(lower, upper, scanner.visitRecord)
+		case !selection.IsBounded:
+			err = reader.Scan(lower, upper, scanner.visitRecord)
+		case seekCount == maxSeekCount:
+			return lower, nil
+		default:
+			resumeKey, err = reader.ScanBounded(lower, upper, maxTombstoneCount, scanner.visitRecord)
+		}
+		if err := cmp.Or(err, scanner.err); err != nil {
 			return nil, err
 		}
-		lower = seekKey
+		if scanner.stopKey != nil {
+			return scanner.stopKey, nil
+		}
+		lower = scanner.seekKey
 	}
 	return resumeKey, nil
+}
+
+// recordScanner is the state of ScanRecords between two seeks.
+type recordScanner struct {
+	kind         record.Kind
+	visit        func(name, data []byte) (bool, error)
+	skippedCount int
+	// One of these fields is set when visitRecord returns false.
+	seekKey, stopKey []byte
+	err              error
+}
+
+func (s *recordScanner) visitRecord(key, data []byte) (continues bool) {
+	slot, kind, name, err := record.ParseKey(key)
+	switch {
+	case err != nil:
+		s.err = err
+	case kind == s.kind:
+		s.skippedCount = 0
+		continues, s.err = s.visit(name, data)
+		if !continues {
+			s.stopKey = bytes.Clone(key)
+		}
+	case s.skippedCount < maxSkippedCount:
+		s.skippedCount++
+		return true
+	case kind < s.kind:
+		s.seekKey = record.AppendKey(nil, slot, s.kind, nil)
+	default:
+		s.seekKey = record.AppendKey(nil, slot+1, s.kind, nil)
+	}
+	return continues && s.err == nil
 }

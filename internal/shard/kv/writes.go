@@ -20,13 +20,13 @@ func (m *Machine) executeWrite(operation *Operation) Reply {
 		m.setPairs(operation.Keys)
 		return ReplyOK
 	case CodeMultiSetIfAbsent:
-		for index := 0; index < len(operation.Keys); index += 2 {
-			if _, found := m.getValue(operation.Keys[index]); found {
-				return newBooleanReply(false)
-			}
-		}
-		m.setPairs(operation.Keys)
-		return newBooleanReply(true)
+		return m.executeMultiSet(Operation{Keys: operation.Keys, Flags: FlagIfAbsent})
+	case CodeMultiSetExpire:
+		return m.executeMultiSet(*operation)
+	case CodeCopy:
+		return m.executeCopy(operation)
+	case CodeRename:
+		return m.executeRename(operation)
 	case CodeDelete:
 		var count int64
 		for _, key := range operation.Keys {
@@ -55,6 +55,16 @@ func (m *Machine) updateValue(operation *Operation, value record.Value, found bo
 		reply := m.budget.newValueReply(value.Data, found)
 		if reply.Kind == ReplyBulk {
 			m.deleteValue(key)
+		}
+		return reply
+	case CodeGetExpire:
+		reply := m.budget.newValueReply(value.Data, found)
+		switch {
+		case reply.Kind != ReplyBulk:
+		case operation.Flags&(FlagExpireAfter|FlagExpireAt) != 0:
+			m.setExpiringValue(key, value.Data, m.computeExpiry(operation))
+		case operation.Flags&FlagPersist != 0 && value.ExpiresAtMillis != 0:
+			m.setValue(key, record.Value{Data: value.Data})
 		}
 		return reply
 	case CodeAppend:
@@ -113,6 +123,56 @@ func (m *Machine) executeSet(operation *Operation) Reply {
 		m.setValue(operation.Key, record.Value{Data: operation.Value})
 	}
 	return reply
+}
+
+// executeMultiSet sets all pairs of operation if its condition is true for each key, and otherwise none.
+func (m *Machine) executeMultiSet(operation Operation) Reply {
+	for index := 0; index < len(operation.Keys) && operation.Flags&conditionFlags != 0; index += 2 {
+		if value, found := m.getValue(operation.Keys[index]); !isConditionTrue(&operation, value, found) {
+			return newBooleanReply(false)
+		}
+	}
+	operation.Flags &^= conditionFlags
+	for pair := range slices.Chunk(operation.Keys, 2) {
+		operation.Key, operation.Value = pair[0], pair[1]
+		m.executeSet(&operation)
+	}
+	return newBooleanReply(true)
+}
+
+// isDestinationWritable evaluates the FlagIfAbsent of CodeCopy or CodeRename.
+func (m *Machine) isDestinationWritable(operation *Operation) bool {
+	if operation.Flags&FlagIfAbsent == 0 {
+		return true
+	}
+	_, found := m.getValue(operation.Keys[1])
+	return !found
+}
+
+func (m *Machine) executeCopy(operation *Operation) Reply {
+	value, found := m.getValue(operation.Keys[0])
+	isCopied := found && m.isDestinationWritable(operation)
+	if isCopied {
+		m.setValue(operation.Keys[1], value)
+	}
+	return newBooleanReply(isCopied)
+}
+
+func (m *Machine) executeRename(operation *Operation) Reply {
+	source, destination := operation.Keys[0], operation.Keys[1]
+	value, found := m.getValue(source)
+	if !found {
+		return NewErrorReply("ERR no such key")
+	}
+	isRenamed := !bytes.Equal(source, destination) && m.isDestinationWritable(operation)
+	if isRenamed {
+		m.setValue(destination, value)
+		m.deleteValue(source)
+	}
+	if operation.Flags&FlagIfAbsent != 0 {
+		return newBooleanReply(isRenamed)
+	}
+	return ReplyOK
 }
 
 func (m *Machine) setPairs(pairs [][]byte) {

@@ -1,0 +1,109 @@
+package kv
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// PrefixScan selects keys and values of one slot.
+type PrefixScan struct {
+	// Prefix contains a complete hash tag.
+	Prefix []byte
+	// After, if not nil, excludes itself and the keys that precede it in the direction of the scan.
+	After     []byte
+	IsReverse bool
+	// Count is the largest number of keys to return.
+	Count int64
+}
+
+func (p PrefixScan) selectRecords() RecordRange {
+	slot := base.ComputeSlot(p.Prefix)
+	selection := RecordRange{Kind: record.KindValue, StartSlot: slot, EndSlot: slot + 1, NamePrefix: p.Prefix, IsReverse: p.IsReverse}
+	if p.After != nil {
+		selection.ResumeKey = record.AppendKey(nil, slot, record.KindValue, p.After)
+		if !p.IsReverse {
+			selection.ResumeKey = append(selection.ResumeKey, 0)
+		}
+	}
+	return selection
+}
+
+// prefixResult is the result of a PrefixScan in one state.
+type prefixResult struct {
+	// elements alternates keys and values. It is incomplete if byteCount exceeds the limit of the scan.
+	elements  []Reply
+	byteCount int
+	// hasDueKey is set if a key has expired by the leader's time, but not by the replicated clock.
+	hasDueKey bool
+}
+
+// SubmitPrefixScan is like SubmitWithin for one request, which executes scan instead of its operations.
+func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan PrefixScan) (count, readBytes int) {
+	maxReadBytes = min(maxReadBytes, MaxReplyBytes)
+	var result prefixResult
+	local, term, err := s.getServingShard(request.Group)
+	if err == nil {
+		result, err = s.scanPrefix(local, scan, maxReadBytes)
+	}
+	if err == nil && result.hasDueKey {
+		s.tryAdvanceClock(local)
+		result, err = s.scanPrefix(local, scan, maxReadBytes)
+	}
+	reply := Reply{Kind: ReplyArray, Elements: result.elements}
+	switch {
+	case err != nil:
+		request.Err = err
+		request.Done.Complete()
+		return 1, 0
+	case result.byteCount <= maxReadBytes:
+		readBytes = result.byteCount
+	case maxReadBytes < MaxReplyBytes:
+		return 0, 0
+	default:
+		reply = replyTooLarge
+	}
+	confirmation := &multiraft.Confirmation{Group: request.Group, Term: term}
+	confirmation.Done = multiraft.CompleterFunc(func() {
+		request.Replies, request.Err = append(request.Replies[:0], reply), confirmation.Err
+		request.Done.Complete()
+	})
+	s.host.Confirm(confirmation)
+	return 1, readBytes
+}
+
+func (s *Service) scanPrefix(local *shard, scan PrefixScan, maxBytes int) (result prefixResult, err error) {
+	nowMillis := s.EstimateTimeMillis(local.group)
+	_, err = s.scanValues(local, scan.selectRecords(), func(key []byte, value record.Value, isExpired bool) bool {
+		if isExpired {
+			return true
+		}
+		result.byteCount += 2*replyOverheadBytes + len(key) + len(value.Data)
+		if result.byteCount > maxBytes {
+			return false
+		}
+		pair := slices.Concat(key, value.Data)
+		result.elements = append(result.elements, Reply{Kind: ReplyBulk, Bytes: pair[:len(key)]}, Reply{Kind: ReplyBulk, Bytes: pair[len(key):]})
+		result.hasDueKey = result.hasDueKey || value.IsExpired(nowMillis)
+		return int64(len(result.elements)/2) < scan.Count
+	})
+	return result, err
+}
+
+// tryAdvanceClock sets the replicated clock of local to the leader's time. A read must not wait for
+// the apply gate, so it gives up during a hold, and the due keys expire late.
+func (s *Service) tryAdvanceClock(local *shard) {
+	const holdPollInterval = 2 * time.Millisecond
+	startTime, done := time.Now(), make(chan struct{})
+	s.Propose(local.group, encodeReclaimCommand(s.EstimateTimeMillis(local.group), nil), true, func(Result, error) { close(done) })
+	for !s.hasHeldSince(startTime) {
+		select {
+		case <-done:
+			return
+		case <-time.After(holdPollInterval):
+		}
+	}
+}

@@ -28,6 +28,7 @@ var commandTemplates = []string{
 	"PSETEX key millis value", "GETSET key value", "GETDEL key", "MSET key value pair*", "MSETNX key value pair*", "APPEND key value",
 	"DEL key key*", "UNLINK key", "DELIFEQ key value", "INCR key", "DECR key", "INCRBY key integer", "DECRBY key integer",
 	"EXPIRE key duration condition*", "PEXPIRE key millis", "EXPIREAT key time condition*", "PEXPIREAT key timemillis", "PERSIST key",
+	"GETEX key", "GETEX key option*", "GETEX key PERSIST", "COPY key key copyoption*", "RENAME key key", "RENAMENX key key",
 	"MULTI", "MULTI", "EXEC", "EXEC", "EXEC", "EXEC", "DISCARD", "WATCH key key*", "WATCH key", "UNWATCH",
 	"PING", "PING value", "ECHO value", "SELECT integer", "NOSUCHCOMMAND value*",
 }
@@ -35,6 +36,10 @@ var commandTemplates = []string{
 // topLevelTemplates holds the commands that only Valkey allows inside MULTI.
 var topLevelTemplates = []string{
 	"DBSIZE", "SCAN 0 COUNT 10000", "SCAN 0 COUNT 10000 MATCH pattern", "SCAN 0 COUNT 10000 TYPE type", "SCAN x", "SCAN 0 COUNT 0", "SCAN 0 MATCH",
+	"CLUSTERSCAN name", "CLUSTERSCAN 0-{a}-0 COUNT 10000 SLOT 15495 MATCH pattern", "CLUSTERSCAN 0-{a}-0 SLOT integer", "CLUSTERSCAN 0-{b}-0 COUNT 10000 TYPE type",
+	"CLIENT KILL ID 99999", "CLIENT KILL value", "CLIENT LIST TYPE type", "SLOWLOG GET -2", "COMMAND GETKEYS MSETEX integer key value pair*",
+	// Valkey 9.1.0 does not check the slots of MSETEX.
+	"MSETEX 1 key value option*", "MSETEX 2 {a}1 value {a}2 value option*", "MSETEX 2 {a}3 value {a}3 value option*", "MSETEX integer key value",
 	"CLUSTER KEYSLOT value", "CLIENT SETNAME name", "CLIENT GETNAME", "CLIENT SETINFO LIB-NAME name", "CLIENT SETINFO X value",
 	"READONLY", "READWRITE", "ASKING", "AUTH value", "HELLO 4", "HELLO X", "HELLO 2 X", "COMMAND GETKEYS MSET key value pair*",
 }
@@ -52,6 +57,7 @@ var vocabularies = map[string][]string{
 	"millis":     {"1000000000", "0", "-1", "x", "9223372036854775807", "-9223372036854775808"},
 	"time":       {"7000000000", "8000000000", "1", "0", "-1", "x", "9223372036854775807"},
 	"timemillis": {"7000000000000", "1", "0", "x", "9223372036854775807"},
+	"copyoption": {"REPLACE", "REPLACE", "replace", "DB|0", "DB|1", "BAD"},
 	"condition":  {"NX", "XX", "GT", "LT", "xx", "BAD"},
 	"option": {"NX", "XX", "nx", "GET", "GET", "KEEPTTL", "IFEQ|a", "IFEQ|7", "IFEQ|", "EX|2000000", "PX|3000000000", "EXAT|7000000000",
 		"PXAT|8000000000000", "EXAT|1", "PXAT|1", "EX|0", "PX|-1", "EX|x", "EX|9223372036854775807", "EX", "BAD"},
@@ -100,6 +106,10 @@ func (g *commandGenerator) generateCommand(templates []string) (arguments []stri
 // generatePipeline ends with EXEC, so every pipeline starts outside MULTI.
 func (g *commandGenerator) generatePipeline() [][]string {
 	commands := [][]string{g.generateCommand(topLevelTemplates)}
+	for index := 2; commands[0][0] == "MSETEX" && index < len(commands[0]); index += 2 {
+		// Valkey's DBSIZE counts a key that MSETEX set with a past expiry until it is read.
+		commands = append(commands, []string{"GET", commands[0][index]})
+	}
 	for range g.IntN(30) {
 		commands = append(commands, g.generateCommand(commandTemplates))
 	}
@@ -155,7 +165,7 @@ func (c serverConnection) runPipeline(t *testing.T, commands ...[]string) (repli
 // normalizeReply removes what legitimately differs: the order of SCAN, and the clock in a TTL.
 func normalizeReply(commandName string, reply *resp.Reply) {
 	switch {
-	case commandName == "SCAN" && len(reply.Elements) == 2:
+	case strings.HasSuffix(commandName, "SCAN") && len(reply.Elements) == 2:
 		slices.SortFunc(reply.Elements[1].Elements, func(a, b resp.Reply) int { return cmp.Compare(string(a.Text), string(b.Text)) })
 	case strings.HasSuffix(commandName, "TTL") && reply.Integer > 0:
 		seconds := reply.Integer

@@ -58,6 +58,11 @@ func AppendBulkString[T Text](buffer []byte, value T) []byte {
 	return append(append(buffer, value...), '\r', '\n')
 }
 
+// AppendBulkHeader starts a bulk string. The caller appends byteCount bytes and CRLF.
+func AppendBulkHeader(buffer []byte, byteCount int) []byte {
+	return appendHeader(buffer, KindBulkString, int64(byteCount))
+}
+
 // AppendVerbatimString appends text that a client should display without quoting.
 func AppendVerbatimString[T Text](buffer []byte, version Version, text T) []byte {
 	if version == Version2 {

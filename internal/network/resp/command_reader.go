@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -22,8 +23,7 @@ const (
 
 	initialBufferBytes = 4 << 10
 	// retainedBufferBytes is the size to which the buffer grows for pipelined small requests.
-	retainedBufferBytes   = 128 << 10
-	retainedArgumentCount = 1 << 10
+	retainedBufferBytes = 128 << 10
 	// argumentOverheadBytes is the size of one span and one slice header.
 	argumentOverheadBytes = 32
 )
@@ -51,6 +51,7 @@ type CommandReader struct {
 	remainingArgumentCount int // 0 between requests
 	remainingBulkBytes     int // including the CRLF; 0 if a header comes next
 	isDiscarding           bool
+	isMemoryLow            bool
 	spans                  []span
 	arguments              [][]byte
 }
@@ -60,24 +61,49 @@ func NewCommandReader() *CommandReader {
 	return &CommandReader{MaxRequestBytes: MaxRequestBytes, buffer: make([]byte, 0, initialBufferBytes)}
 }
 
-// GetMemoryBytes returns the size of the reader's buffers.
+// GetMemoryBytes returns the size of the reader's buffers beyond their initial size.
 func (r *CommandReader) GetMemoryBytes() int {
-	return cap(r.buffer) + cap(r.spans)*argumentOverheadBytes
+	return cap(r.buffer) - initialBufferBytes + cap(r.spans)*argumentOverheadBytes
 }
 
-// GetAnnouncedBytes returns the size of an incomplete request, as far as its headers have told it.
+// GetAnnouncedBytes returns the memory that an incomplete request will take, as far as its headers have told it.
 func (r *CommandReader) GetAnnouncedBytes() int {
 	if r.isDiscarding {
 		return 0
 	}
-	return r.position - r.requestStart + r.remainingBulkBytes
+	return max(r.position+r.remainingBulkBytes, len(r.buffer)) - r.requestStart + (len(r.spans)+r.remainingArgumentCount)*argumentOverheadBytes
 }
 
-// ReleaseBuffers returns the reader to its initial size, unless it holds part of a request.
-func (r *CommandReader) ReleaseBuffers() {
-	if r.remainingArgumentCount == 0 && r.position == len(r.buffer) && r.GetMemoryBytes() > 2*initialBufferBytes {
-		*r = CommandReader{MaxRequestBytes: r.MaxRequestBytes, buffer: make([]byte, 0, initialBufferBytes)}
+// DiscardRequest makes the reader skip the rest of an incomplete request. It returns false if there
+// is none, or if it is an inline request.
+func (r *CommandReader) DiscardRequest() bool {
+	if r.remainingArgumentCount == 0 || r.isDiscarding {
+		return false
 	}
+	r.isDiscarding, r.spans, r.arguments = true, nil, nil
+	return true
+}
+
+// ShrinkBuffers releases the memory that earlier large requests took, and invalidates the arguments
+// that Next returned. While isMemoryLow, the buffer holds little more than the incomplete request.
+func (r *CommandReader) ShrinkBuffers(isMemoryLow bool) {
+	r.isMemoryLow = isMemoryLow
+	if r.isDiscarding {
+		r.requestStart = r.position
+	}
+	if capacity := max(2*(len(r.buffer)-r.requestStart), r.getRetainedBytes()); cap(r.buffer) > capacity {
+		r.moveRequest(capacity)
+	}
+	if cap(r.spans) > max(4*len(r.spans), r.getRetainedBytes()/4/argumentOverheadBytes) {
+		r.spans, r.arguments = slices.Clone(r.spans), nil
+	}
+}
+
+func (r *CommandReader) getRetainedBytes() int {
+	if r.isMemoryLow {
+		return initialBufferBytes
+	}
+	return retainedBufferBytes
 }
 
 // Fill reads from source once. It invalidates the arguments that Next returned.
@@ -93,21 +119,22 @@ func (r *CommandReader) Fill(source io.Reader) error {
 
 // prepareBuffer moves the current request to the start of a buffer that has free capacity.
 func (r *CommandReader) prepareBuffer() {
-	if r.isDiscarding {
-		r.requestStart = r.position
-	}
-	unread := r.buffer[r.requestStart:]
-	capacity := cap(r.buffer)
+	r.ShrinkBuffers(r.isMemoryLow)
+	capacity, retainedBytes := cap(r.buffer), r.getRetainedBytes()
 	switch {
-	case len(unread) == capacity:
+	case len(r.buffer)-r.requestStart == capacity:
 		// Double, but not far beyond the end of a long argument.
-		argumentEnd := r.position + r.remainingBulkBytes + retainedBufferBytes
+		argumentEnd := r.position + r.remainingBulkBytes + retainedBytes
 		capacity = min(2*capacity, max(argumentEnd, capacity+capacity/4), MaxRequestBytes+retainedBufferBytes)
-	case len(r.buffer) == capacity && capacity < retainedBufferBytes:
-		capacity *= 2
-	case capacity > retainedBufferBytes && len(unread) < retainedBufferBytes/2:
-		capacity = retainedBufferBytes
+	case len(r.buffer) == capacity && capacity < retainedBytes:
+		capacity = min(2*capacity, retainedBytes)
 	}
+	r.moveRequest(capacity)
+}
+
+// moveRequest moves the current request to the start of a buffer with capacity.
+func (r *CommandReader) moveRequest(capacity int) {
+	unread := r.buffer[r.requestStart:]
 	if capacity != cap(r.buffer) {
 		r.buffer = append(make([]byte, 0, capacity), unread...)
 		clear(r.arguments[:cap(r.arguments)])
@@ -116,9 +143,6 @@ func (r *CommandReader) prepareBuffer() {
 	}
 	r.position -= r.requestStart
 	r.requestStart = 0
-	if r.remainingArgumentCount == 0 && cap(r.spans) > retainedArgumentCount {
-		r.spans, r.arguments = nil, nil
-	}
 }
 
 // Next returns the arguments of the next complete request, or nil if Fill must be called first.

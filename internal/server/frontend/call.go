@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
@@ -36,8 +38,14 @@ type call struct {
 	isWrite     bool
 	slot        base.Slot
 	arrivalTime time.Time
-	// valueCount is the number of stored values that the reply can contain, if the call goes through the log.
+	summary     requestSummary
+	// user is set if the call is deferred.
+	user      *auth.User
+	admission pace.Admission
+	// valueCount is the number of stored values that the reply can contain.
 	valueCount int
+	// pendingValueBytes bounds the values that this call and the unfinished ones before it write.
+	pendingValueBytes int
 	// byteCount is the memory charged for the call: its arguments, and later also its reply.
 	byteCount int
 
@@ -46,12 +54,22 @@ type call struct {
 	next       *call
 	sequence   uint64
 	isFinished bool
+	deferral
+	// reservedBytes are held until this call and all earlier ones have finished.
+	reservedBytes int
+	// started is the running transaction of a TXN.
+	started *txn.Transaction
 
 	reply []byte
 	// isReplyShared is set if reply is a cached encoding, which must not be reused as a buffer.
 	isReplyShared bool
 	// execReplies has one element per queued command: its encoded reply, or nil for an operation.
 	execReplies [][]byte
+	// watchedKeys are those of request.Watches.
+	watchedKeys [][]byte
+	// prefixScan, if not nil, replaces the operation of request.
+	prefixScan   *kv.PrefixScan
+	predecessors []predecessor
 	// firstReply and firstOperation back the lists of request, in adjacent cache lines.
 	firstReply     [1]kv.Reply
 	request        kv.Request
@@ -100,12 +118,15 @@ func (c *call) reset() {
 	clear(c.request.Operations)
 	clear(c.request.Replies)
 	c.request.Operations, c.request.Replies, c.request.IsOrdered, c.request.Err = c.request.Operations[:0], c.request.Replies[:0], false, nil
-	if len(c.transaction.Steps) > 0 || c.transaction.ID != nil {
-		clear(c.transaction.Steps)
-		c.transaction.Steps, c.transaction.ID, c.transaction.Pipeline, c.transaction.Err = c.transaction.Steps[:0], nil, nil, nil
+	if transaction := &c.transaction; len(transaction.Steps) > 0 || transaction.ID != nil || transaction.Err != nil || transaction.IsReadOnly {
+		clear(transaction.Steps)
+		clear(transaction.Predecessors)
+		*transaction = txn.Request{Steps: transaction.Steps[:0], Predecessors: transaction.Predecessors[:0], Done: c}
+		c.predecessors = c.predecessors[:0]
 	}
-	c.kind, c.isWrite, c.valueCount, c.reply = callLocal, false, 0, c.reply[:0]
-	c.pipeline, c.isFinished = nil, false
+	c.kind, c.isWrite, c.valueCount, c.pendingValueBytes, c.reply = callLocal, false, 0, 0, c.reply[:0]
+	c.summary.command, c.admission, c.prefixScan = nil, pace.Admission{}, nil
+	c.pipeline, c.isFinished, c.deferral, c.reservedBytes = nil, false, deferral{}, 0
 }
 
 // recycledCalls collects the calls whose replies are encoded into lists for callPool.
@@ -115,7 +136,7 @@ type recycledCalls struct {
 }
 
 func (r *recycledCalls) add(finished *call) {
-	if finished.byteCount > maxRecycledBytes || finished.isReplyShared || finished.kind == callExec {
+	if finished.byteCount > maxRecycledBytes || finished.isReplyShared || finished.execReplies != nil || finished.request.Watches != nil {
 		r.flush()
 		return
 	}
@@ -136,8 +157,25 @@ func (r *recycledCalls) flush() {
 	}
 }
 
+// isPlainRead reports whether the call takes its values when it is submitted.
+func (c *call) isPlainRead() bool { return c.kind != callTransaction && !c.request.IsOrdered }
+
 // Complete implements multiraft.Completer.
-func (c *call) Complete() { c.pipeline.finish(c, measureReplies(c.request.Replies)) }
+func (c *call) Complete() {
+	c.admission.Finish()
+	c.pipeline.finish(c, measureReplies(c.request.Replies)+measureReplies(c.transaction.Reply.Elements))
+}
+
+// discardReply replaces a reply for which there is no memory with an error.
+func (c *call) discardReply() {
+	err := errNoMemory
+	if c.isWrite {
+		err = "UNKNOWN The write was executed, but its reply exceeded the free memory of this node"
+	}
+	clear(c.request.Replies)
+	c.request.Replies, c.request.Err = c.request.Replies[:0], err
+	c.transaction.Reply, c.transaction.Err = kv.Reply{}, err
+}
 
 // setError makes the call a local one that replies with err.
 func (c *call) setError(err error) {

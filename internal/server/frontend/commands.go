@@ -22,6 +22,9 @@ var (
 	oneKey        = keyLayout{1, 1, 1}
 	allKeys       = keyLayout{1, -1, 1}
 	keysAndValues = keyLayout{1, -1, 2}
+	twoKeys       = keyLayout{1, 2, 1}
+	// countedKeysAndValues has the number of keys in its first argument. Clients need only the first key to route it.
+	countedKeysAndValues = keyLayout{2, 2, 2}
 )
 
 // parseFunc validates arguments, the first of which is the command name, and completes operation.
@@ -59,6 +62,10 @@ func newLocalCommand(name string, arity int, handle handleFunc) *command {
 	return &command{name: name, arity: arity, role: auth.RoleAny, handle: handle}
 }
 
+func newAdminCommand(name string, arity int, handle handleFunc) *command {
+	return &command{name: name, arity: arity, role: auth.RoleAdmin, handle: handle}
+}
+
 var (
 	commands       []*command
 	commandsByName = map[string]*command{}
@@ -77,6 +84,7 @@ func init() {
 		newKeyCommand("pttl", 2, oneKey, kv.CodeTTLMillis, nil),
 		{name: "scan", arity: -2, role: auth.RoleRead, handle: handleScan},
 		{name: "clusterscan", arity: -2, keys: oneKey, role: auth.RoleRead, handle: handleClusterScan},
+		{name: "prefixscan", arity: -2, keys: oneKey, role: auth.RoleRead, handle: handlePrefixScan},
 		{name: "dbsize", arity: 1, role: auth.RoleRead, handle: handleDatabaseSize},
 
 		newKeyCommand("set", -3, oneKey, kv.CodeSet, parseSet),
@@ -87,6 +95,11 @@ func init() {
 		newKeyCommand("getdel", 2, oneKey, kv.CodeGetDelete, nil),
 		newKeyCommand("mset", -3, keysAndValues, kv.CodeMultiSet, parsePairs),
 		newKeyCommand("msetnx", -3, keysAndValues, kv.CodeMultiSetIfAbsent, parsePairs),
+		newKeyCommand("msetex", -4, countedKeysAndValues, kv.CodeMultiSetExpire, parseMultiSetExpire),
+		newKeyCommand("getex", -2, oneKey, kv.CodeGetExpire, parseGetExpire),
+		newKeyCommand("copy", -3, twoKeys, kv.CodeCopy, parseCopy),
+		newKeyCommand("rename", 3, twoKeys, kv.CodeRename, nil),
+		newKeyCommand("renamenx", 3, twoKeys, kv.CodeRename, parseIfAbsent),
 		newKeyCommand("append", 3, oneKey, kv.CodeAppend, parseValue),
 		newKeyCommand("del", -2, allKeys, kv.CodeDelete, nil),
 		newKeyCommand("unlink", -2, allKeys, kv.CodeDelete, nil),
@@ -127,6 +140,13 @@ func init() {
 			newLocalCommand("client|setname", 3, handleClientSetName),
 			newLocalCommand("client|setinfo", 4, handleClientSetInfo),
 			newLocalCommand("client|info", 2, handleClientInfo),
+			newAdminCommand("client|list", -2, handleClientList),
+			newAdminCommand("client|kill", -3, handleClientKill),
+		}},
+		{name: "slowlog", arity: -2, role: auth.RoleAdmin, subcommands: []*command{
+			newAdminCommand("slowlog|get", -2, handleSlowLogGet),
+			newAdminCommand("slowlog|len", 2, handleSlowLogLength),
+			newAdminCommand("slowlog|reset", 2, handleSlowLogReset),
 		}},
 		{name: "command", arity: -1, role: auth.RoleAny, handle: handleCommand, subcommands: []*command{
 			newLocalCommand("command|count", 2, handleCommandCount),

@@ -1,22 +1,21 @@
 package frontend
 
 import (
-	"crypto/tls"
+	"context"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/resp"
-	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 const (
-	// maxAnonymousRequestBytes limits a request that precedes authentication.
-	maxAnonymousRequestBytes = 16 << 10
 	// maxBatchCount bounds how long the first command of a socket read waits for the parsing of the rest.
 	maxBatchCount = 256
 	// lingerTimeout is how long a client gets to read a final error.
@@ -27,57 +26,59 @@ const (
 
 // connection is one client. Its fields belong to the reader goroutine, except for the first group.
 type connection struct {
-	server      *Server
-	socket      net.Conn
-	pipeline    pipeline
-	memoryBytes atomic.Int64
-	isAborted   atomic.Bool
-	// progressUptime is the server's uptime at the last reply or admission of a large request.
-	progressUptime atomic.Int64
+	server *Server
+	// socket is tcpSocket, or a TLS connection over it.
+	socket, tcpSocket net.Conn
+	// ctx ends when the connection is aborted or the server closes.
+	ctx                   context.Context
+	cancel                context.CancelFunc
+	pipeline              pipeline
+	memoryBytes           atomic.Int64
+	isAborted             atomic.Bool
+	readStall, writeStall stallTimer
+	// publishedSession is a recent copy of session, guarded by sessionMutex.
+	publishedSession session
+	sessionMutex     sync.Mutex
 
-	id             int64
-	startTime      time.Time
-	version        resp.Version
-	user           *auth.User // nil until authenticated
-	name           string
-	libraryName    string
-	libraryVersion string
-	isClosing      bool // set once no further request may be read
+	session
+	isClosing bool // set once no further request may be read
 
 	reader       *resp.CommandReader
-	arrivalTime  time.Time // of the latest socket read
+	input        inputMemory
+	resumeTime   time.Time // arrivalTime, or the end of a later wait for the connection's own calls
 	deadlineTime time.Time // when the read deadline was last set
-	chargedBytes int       // of reader and multi, as last reported to the server
-	isAdmitted   bool      // whether the current request has passed the wait for memory
-	readBytes    int       // of the values that reads have taken since the last waitForMemory
-	batch        []*kv.Request
-	spareCalls   *call
-	order        orderTracker
-	multi        multiState
+	// receivedBytes have arrived in receiveDuration, since the last request or multiple of progressBytes.
+	receivedBytes   int
+	receiveDuration time.Duration
+
+	submitter submitter
+	// admittedGroups have admitted the plain writes of the submitter's batch.
+	admittedGroups []base.GroupID
+	// pendingValueBytes is the size of the largest write since all calls were last finished.
+	pendingValueBytes int
+	spareCalls        *call
+	order             orderTracker
+	multi             multiState
 }
 
-func newConnection(server *Server, socket net.Conn, id int64) *connection {
-	c := &connection{
-		server: server, socket: socket, id: id, startTime: time.Now(),
-		version: resp.Version2, reader: resp.NewCommandReader(),
-	}
+func newConnection(server *Server, tcpSocket net.Conn, id int64) *connection {
+	c := &connection{server: server, tcpSocket: tcpSocket, reader: resp.NewCommandReader()}
+	c.ctx, c.cancel = context.WithCancel(server.ctx)
+	c.socket, c.submitter.connection = server.addTLS(c.ctx, tcpSocket), c
+	c.session = session{id: id, startTime: time.Now(), arrivalTime: time.Now(), version: resp.Version2}
 	c.pipeline.initialize(c)
 	c.setUser(server.Security.Users.GetInitialUser())
+	c.publishSession()
 	return c
-}
-
-func (c *connection) setUser(user *auth.User) {
-	c.user, c.deadlineTime = user, time.Time{}
-	c.reader.MaxRequestBytes = resp.MaxRequestBytes
-	if user == nil {
-		c.reader.MaxRequestBytes = maxAnonymousRequestBytes
-	}
 }
 
 // serve returns when the connection is closed and all of its calls have finished.
 func (c *connection) serve() {
-	// This deadline also covers the writes of the TLS handshake, which the first read performs.
-	_ = c.socket.SetDeadline(c.startTime.Add(authenticationTimeout))
+	defer c.cancel()
+	if err := performHandshake(c.socket); err != nil {
+		_ = c.tcpSocket.Close()
+		return
+	}
 	writerDone := make(chan struct{})
 	go func() {
 		defer close(writerDone)
@@ -85,10 +86,12 @@ func (c *connection) serve() {
 	}()
 	c.readRequests()
 	c.submitBatch()
+	c.resetMulti()
+	c.returnOverdraft()
+	c.reader = nil
+	c.addMemory(-c.input.reservedBytes)
 	c.pipeline.close()
 	<-writerDone
-	c.resetMulti()
-	c.server.addMemory(c, -c.chargedBytes)
 	if c.isClosing {
 		closeAfterReplies(c.socket)
 	} else {
@@ -109,11 +112,8 @@ func closeAfterReplies(socket net.Conn) {
 // abort closes the socket without blocking, so that both goroutines end. Any goroutine may call it.
 func (c *connection) abort() {
 	c.isAborted.Store(true)
-	socket := c.socket
-	if secureSocket, ok := socket.(*tls.Conn); ok {
-		socket = secureSocket.NetConn()
-	}
-	_ = socket.Close()
+	c.cancel()
+	_ = c.tcpSocket.Close()
 }
 
 func (c *connection) readRequests() {
@@ -121,7 +121,7 @@ func (c *connection) readRequests() {
 		arguments, err := c.reader.Next()
 		switch {
 		case arguments != nil:
-			c.isAdmitted = false
+			c.input.hasNewRequest, c.receivedBytes, c.receiveDuration = true, 0, 0
 			c.dispatch(arguments)
 		case errors.Is(err, resp.ErrRequestTooLarge):
 			c.enqueue(c.reject(c.newCall(), replyError("ERR "+err.Error())))
@@ -130,12 +130,7 @@ func (c *connection) readRequests() {
 			c.isClosing = true
 			c.enqueue(c.reject(c.newCall(), replyError("ERR "+err.Error())))
 		default:
-			c.submitBatch()
-			c.releaseSpareCalls()
-			if c.server.hasMemoryPressure() {
-				c.reader.ReleaseBuffers()
-			}
-			if err := c.reader.Fill(c); err != nil {
+			if err := c.fillReader(); err != nil {
 				if errors.Is(err, os.ErrDeadlineExceeded) && c.server.ctx.Err() == nil {
 					countDisconnect(reasonIdleTimeout)
 				}
@@ -145,9 +140,22 @@ func (c *connection) readRequests() {
 	}
 }
 
-// Read implements io.Reader for c.reader, which calls it after resizing its buffer.
+// fillReader reads from the socket once, or refuses the incomplete request for lack of memory.
+func (c *connection) fillReader() error {
+	c.submitBatch()
+	c.publishSession()
+	if err := c.reserveInput(); err != nil {
+		c.multi.discardQueue(err)
+		if c.reader.DiscardRequest() {
+			c.enqueue(c.reject(c.newCall(), err))
+			return nil
+		}
+	}
+	return c.reader.Fill(c)
+}
+
+// Read implements io.Reader for c.reader.
 func (c *connection) Read(buffer []byte) (int, error) {
-	c.chargeReader()
 	if c.user != nil && (c.deadlineTime.IsZero() || c.arrivalTime.Sub(c.deadlineTime) > deadlineGranularity) {
 		c.deadlineTime = time.Now()
 		_ = c.socket.SetReadDeadline(c.deadlineTime.Add(c.server.Limits.IdleTimeout + deadlineGranularity))
@@ -156,59 +164,79 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if err := c.server.ctx.Err(); err != nil {
 		return 0, err
 	}
-	count, err := c.socket.Read(buffer)
+	count, err := c.readSocket(buffer)
 	c.arrivalTime = time.Now()
+	c.resumeTime = c.arrivalTime
+	return count, err
+}
+
+// readSocket runs readStall if the client has yet to complete a request or a MULTI.
+func (c *connection) readSocket(buffer []byte) (int, error) {
+	if c.reader.GetAnnouncedBytes()+c.multi.getMemoryBytes() <= minShareBytes/2 {
+		return c.socket.Read(buffer)
+	}
+	stallStart := c.server.getUptime() - c.receiveDuration
+	c.readStall.start(stallStart)
+	count, err := c.socket.Read(buffer)
+	c.readStall.stop()
+	c.receivedBytes, c.receiveDuration = c.receivedBytes+count, c.server.getUptime()-stallStart
+	if c.receivedBytes >= progressBytes {
+		c.receivedBytes, c.receiveDuration = 0, 0
+	}
 	return count, err
 }
 
 // enqueue appends call to the pipeline, and then blocks while the pipeline is full. A call that is
-// not finished is submitted to its service, at the latest before the reader next blocks.
+// neither finished nor deferred is submitted at the latest before the reader next blocks.
 func (c *connection) enqueue(call *call) {
-	// The writer may recycle a finished call as soon as it is added.
-	kind := call.kind
-	isFull := c.pipeline.add(call)
-	switch kind {
-	case callLocal:
-	case callTransaction:
-		c.server.transactions.Submit(&call.transaction)
-	default:
-		c.batch = append(c.batch, &call.request)
+	if call.kind != callLocal && call.isWrite {
+		var err error
+		call.admission, err = c.admitWrite(call)
+		if err != nil {
+			c.server.store.Unwatch(call.request.Watches)
+			call.setError(err)
+		}
 	}
-	if isFull || len(c.batch) >= maxBatchCount {
+	var isFull bool
+	if call.kind == callLocal {
+		isFull = c.pipeline.add(call)
+	} else {
+		isFull = c.startCall(call)
+	}
+	if isFull || len(c.submitter.batch) >= maxBatchCount {
 		c.submitBatch()
 	}
 	if isFull {
 		c.pipeline.waitForCapacity()
+		c.resumeTime = time.Now()
 	}
+}
+
+func (c *connection) startCall(call *call) (isFull bool) {
+	if c.order.lastSequence <= c.pipeline.finishedSequence.Load() {
+		c.pendingValueBytes = 0
+	}
+	c.pendingValueBytes = max(c.pendingValueBytes, call.pendingValueBytes)
+	call.pendingValueBytes = c.pendingValueBytes
+	c.server.load.sampleCall(call)
+	dependencies := c.order.orderCall(call, &c.pipeline)
+	isFull = c.pipeline.add(call)
+	if len(dependencies) == 0 {
+		c.submitter.add(call)
+		return isFull
+	}
+	// The wait for an earlier call says nothing about the load of the shard.
+	call.admission.Cancel()
+	call.admission, call.user = pace.Admission{}, c.user
+	c.submitBatch()
+	c.pipeline.deferCall(call, dependencies)
+	return isFull
 }
 
 // submitBatch must precede every blocking step of the reader, and the reuse of its buffer.
 func (c *connection) submitBatch() {
-	for pending := c.batch; len(pending) > 0; {
-		if c.readBytes >= valueWindowBytes {
-			c.pipeline.flush()
-			c.pipeline.waitForMemory(pending[0].Done.(*call).sequence - 1)
-			if c.readBytes = 0; c.isAborted.Load() {
-				c.failRequests(pending)
-				break
-			}
-		}
-		count, readBytes := c.server.store.SubmitWithin(valueWindowBytes-c.readBytes, pending...)
-		clear(pending[:count]) // The batch must not keep their replies alive.
-		pending, c.readBytes = pending[count:], c.readBytes+readBytes
-	}
-	clear(c.batch)
-	c.batch = c.batch[:0]
-	c.pipeline.flush()
-}
-
-// failRequests finishes requests that were not submitted, because nobody can receive their replies.
-func (c *connection) failRequests(requests []*kv.Request) {
-	for _, request := range requests {
-		c.server.store.Unwatch(request.Watches)
-		request.Err = net.ErrClosed
-		request.Done.Complete()
-	}
+	c.submitter.flush()
+	c.admittedGroups = c.admittedGroups[:0]
 }
 
 // waitForCalls blocks until all calls up to sequence have finished.
@@ -216,6 +244,7 @@ func (c *connection) waitForCalls(sequence uint64) {
 	if c.pipeline.finishedSequence.Load() < sequence {
 		c.submitBatch()
 		c.pipeline.waitUntilFinished(sequence)
+		c.resumeTime = time.Now()
 	}
 }
 

@@ -78,6 +78,8 @@ func (c *connection) dispatch(arguments [][]byte) {
 	call := c.newCall()
 	command, err := findCommand(arguments)
 	if err == nil {
+		c.lastCommand, c.commandCount = command, c.commandCount+1
+		call.summary.set(command, arguments)
 		err = c.authorize(command, arguments)
 	}
 	switch {
@@ -141,21 +143,28 @@ func (c *connection) execute(call *call, command *command, arguments [][]byte) (
 		return err
 	}
 	call.kind = callOperation
-	c.orderRequest(call)
 	return nil
 }
 
-// getLastKeyIndex returns the position of the last key among argumentCount arguments.
-func (l keyLayout) getLastKeyIndex(argumentCount int) int {
-	if l.last < 0 {
-		return argumentCount - 1
+// getLastKeyIndex returns the position of the last key among arguments, or 0 if their key count is invalid.
+func (l keyLayout) getLastKeyIndex(arguments [][]byte) int {
+	switch {
+	case l == countedKeysAndValues:
+		count, ok := base.ParseInteger(arguments[1])
+		if !ok || count < 1 || count > int64(len(arguments)-2)/2 {
+			return 0
+		}
+		return 2 * int(count)
+	case l.last < 0:
+		return len(arguments) - 1
+	default:
+		return l.last
 	}
-	return l.last
 }
 
 // findSlot checks the keys among arguments and returns their common slot.
 func (c *command) findSlot(arguments [][]byte) (slot base.Slot, err error) {
-	for index := c.keys.first; index <= c.keys.getLastKeyIndex(len(arguments)); index += c.keys.step {
+	for index, lastIndex := c.keys.first, c.keys.getLastKeyIndex(arguments); index <= lastIndex; index += c.keys.step {
 		if err := checkKey(arguments[index]); err != nil {
 			return 0, err
 		}
@@ -195,13 +204,13 @@ func (c *call) addOperation(command *command, arguments [][]byte) error {
 		}
 	}
 	c.request.Operations = operations
-	c.isWrite = c.isWrite || operation.Code.IsWrite()
-	c.byteCount += measureArguments(arguments)
-	switch code := operation.Code; {
-	case code == kv.CodeMultiGet:
-		c.valueCount += min(len(operation.Keys), kv.MaxReplyBytes/kv.MaxValueBytes)
-	case code == kv.CodeGet || code == kv.CodeGetRange || code == kv.CodeGetDelete || operation.Flags&kv.FlagGet != 0:
-		c.valueCount++
+	argumentBytes := measureArguments(arguments)
+	c.byteCount += argumentBytes
+	if operation.Code.IsWrite() {
+		c.isWrite, c.pendingValueBytes = true, max(c.pendingValueBytes, min(argumentBytes, kv.MaxValueBytes))
+	}
+	if operation.ReturnsValues() {
+		c.valueCount += max(len(operation.Keys), 1)
 	}
 	return nil
 }

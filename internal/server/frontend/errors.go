@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -57,7 +58,7 @@ func translateError(err error, isWrite bool) error {
 	case errors.Is(err, kv.ErrLoading):
 		return replyError("LOADING A restore is replacing the contents of the cluster")
 	case errors.Is(err, multiraft.ErrUnknown), errors.Is(err, multiraft.ErrNotLeader),
-		errors.Is(err, multiraft.ErrNotProposed), errors.Is(err, multiraft.ErrDiskFull), errors.Is(err, kv.ErrConflict):
+		errors.Is(err, multiraft.ErrNotProposed), errors.Is(err, multiraft.ErrDiskFull), errors.Is(err, kv.ErrConflict), errors.Is(err, pace.ErrOverloaded):
 		return replyError("TRYAGAIN Not applied: " + err.Error())
 	default:
 		return replyError("ERR " + err.Error())

@@ -5,16 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/test/bufconn"
+
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -22,7 +29,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
-const testTimeout = 30 * time.Second
+const (
+	testTimeout       = 30 * time.Second
+	testMemoryBytes   = 64 << 20
+	socketBufferBytes = 128 << 10
+)
 
 // fakeCluster implements Membership and Leadership for node 1.
 type fakeCluster struct {
@@ -93,26 +104,38 @@ func (f *fakeCluster) setLeader(shard base.ShardID, leader, downPeer base.NodeID
 // fakeStore implements GET and SET. While isHeld is set, it keeps logged requests and transactions
 // unfinished, like a closed apply gate.
 type fakeStore struct {
-	mutex      sync.Mutex
-	values     map[string][]byte
-	err        error
-	isHeld     bool
-	held       []func()
-	readCount  int
-	shardCount int
+	mutex     sync.Mutex
+	values    map[string][]byte
+	err       error
+	isHeld    bool
+	held      []heldCall
+	readCount int
+	// transactionIDs and predecessorIDs describe the transactions that have begun.
+	transactionIDs map[*txn.Transaction]string
+	predecessorIDs map[string][]string
+	shardCount     int
+}
+
+type heldCall struct {
+	kind  callKind
+	apply func()
 }
 
 func (f *fakeStore) SubmitWithin(maxReadBytes int, requests ...*kv.Request) (count, readBytes int) {
 	for ; count < len(requests) && readBytes < maxReadBytes; count++ {
 		request := requests[count]
 		if !request.IsOrdered {
-			f.update(func() { readBytes += len(f.values[string(request.Operations[0].Key)]) })
+			valueBytes := f.MeasureValues(request)
+			if readBytes+valueBytes > maxReadBytes {
+				break
+			}
+			readBytes += valueBytes
 		}
 		var operations []kv.Operation
 		for _, operation := range request.Operations {
 			operations = append(operations, kv.Operation{Code: operation.Code, Key: []byte(string(operation.Key)), Value: []byte(string(operation.Value))})
 		}
-		f.schedule(request.IsOrdered, func() {
+		f.schedule(callOperation, request.IsOrdered, func() {
 			request.Replies, request.Err = request.Replies[:0], f.err
 			for _, operation := range operations {
 				reply := kv.ReplyOK
@@ -130,26 +153,49 @@ func (f *fakeStore) SubmitWithin(maxReadBytes int, requests ...*kv.Request) (cou
 	return count, readBytes
 }
 
-func (f *fakeStore) schedule(isLogged bool, apply func()) {
+func (f *fakeStore) MeasureValues(request *kv.Request) (byteCount int) {
+	f.update(func() { byteCount = len(f.values[string(request.Operations[0].Key)]) })
+	return byteCount
+}
+
+func (f *fakeStore) SubmitPrefixScan(_ int, request *kv.Request, _ kv.PrefixScan) (count, readBytes int) {
+	request.Replies = append(request.Replies, kv.Reply{Kind: kv.ReplyArray})
+	request.Done.Complete()
+	return 1, 0
+}
+
+func (f *fakeStore) schedule(kind callKind, isLogged bool, apply func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isHeld && isLogged {
-		f.held = append(f.held, apply)
+		f.held = append(f.held, heldCall{kind, apply})
 	} else {
 		apply()
 	}
 }
 
-func (f *fakeStore) update(change func()) { f.schedule(false, change) }
+func (f *fakeStore) update(change func()) { f.schedule(callLocal, false, change) }
 
 func (f *fakeStore) hold() { f.update(func() { f.isHeld = true }) }
 
 func (f *fakeStore) release() {
 	f.update(func() {
-		for _, apply := range f.held {
-			apply()
+		for _, held := range f.held {
+			held.apply()
 		}
 		f.isHeld, f.held = false, nil
+	})
+}
+
+// releaseOne finishes a random held transaction, or the oldest held request.
+func (f *fakeStore) releaseOne(random *rand.Rand) {
+	f.update(func() {
+		index := random.IntN(len(f.held))
+		if f.held[index].kind == callOperation {
+			index = slices.IndexFunc(f.held, func(held heldCall) bool { return held.kind == callOperation })
+		}
+		f.held[index].apply()
+		f.held = slices.Delete(f.held, index, index+1)
 	})
 }
 
@@ -175,45 +221,57 @@ func (f *fakeStore) ScanKeys(scan kv.KeyScan) (page kv.KeyPage, err error) {
 // fakeTransactions applies the SET steps of a transaction.
 type fakeTransactions struct{ *fakeStore }
 
-func (f fakeTransactions) Submit(request *txn.Request) {
+func (f fakeTransactions) Begin(request *txn.Request) *txn.Transaction {
+	started := &txn.Transaction{}
+	f.update(func() {
+		if f.transactionIDs == nil {
+			f.transactionIDs, f.predecessorIDs = map[*txn.Transaction]string{}, map[string][]string{}
+		}
+		id := string(request.ID)
+		f.transactionIDs[started] = id
+		for _, predecessor := range request.Predecessors {
+			f.predecessorIDs[id] = append(f.predecessorIDs[id], f.transactionIDs[predecessor.Transaction])
+		}
+	})
 	writes := map[string]string{}
 	for _, step := range request.Steps {
-		if step.Code == kv.StepSet {
+		if step.Code == kv.CodeSet {
 			writes[string(step.Key)] = string(step.Value)
 		}
 	}
-	f.schedule(true, func() {
+	f.schedule(callTransaction, true, func() {
 		for key, value := range writes {
 			f.values[key] = []byte(value)
 		}
 		request.Reply, request.Err = kv.ReplyOK, f.err
 		request.Done.Complete()
 	})
+	return started
 }
 
 type fixture struct {
-	t       testing.TB
-	server  *Server
-	cluster *fakeCluster
-	store   *fakeStore
-	address string
+	t        testing.TB
+	server   *Server
+	cluster  *fakeCluster
+	store    *fakeStore
+	listener *bufconn.Listener
+	pacer    *pace.Pacer
 }
 
+// newFixture serves in-memory connections, so it also works in a synctest bubble.
 func newFixture(t testing.TB, cluster *fakeCluster, limits Limits, security auth.Security) *fixture {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	f := &fixture{t: t, cluster: cluster, store: &fakeStore{values: map[string][]byte{}, shardCount: cluster.GetTopology().GetShardCount()}, address: listener.Addr().String()}
+	f := &fixture{t: t, cluster: cluster, store: &fakeStore{values: map[string][]byte{}, shardCount: cluster.GetTopology().GetShardCount()}}
+	f.listener, f.pacer = bufconn.Listen(socketBufferBytes), pace.New(pace.Options{})
 	f.server = NewServer(Config{
-		Membership: cluster, CoveragePath: filepath.Join(t.TempDir(), "coverage"), Limits: limits, Security: security, Logger: slog.New(slog.DiscardHandler),
+		Membership: cluster, CoveragePath: filepath.Join(t.TempDir(), "coverage"), Limits: limits,
+		Memory: memory.NewAccount(testMemoryBytes), Security: security, Logger: slog.New(slog.DiscardHandler),
 	})
-	f.server.Attach(cluster, f.store, fakeTransactions{f.store})
-	go f.server.Serve(listener)
+	f.server.Attach(cluster, f.store, fakeTransactions{f.store}, f.pacer)
+	go f.server.Serve(f.listener)
 	t.Cleanup(func() {
 		f.store.release()
 		f.server.Close()
-		if memoryBytes := f.server.memoryBytes.Load(); memoryBytes != 0 {
+		if memoryBytes := f.server.Memory.GetUsedBytes(); memoryBytes != 0 {
 			t.Errorf("memory after Close = %d bytes, expected 0", memoryBytes)
 		}
 	})
@@ -224,20 +282,18 @@ func newSingleNodeFixture(t testing.TB, limits Limits) *fixture {
 	return newFixture(t, newFakeCluster(1, 4), limits, auth.Security{})
 }
 
-func (f *fixture) waitUntil(description string, isSatisfied func() bool) {
-	f.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isSatisfied(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+// runSimulated runs test against a single node, on the simulated clock of synctest.
+func runSimulated(t *testing.T, limits Limits, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the timers of closed connections end.
+		test(t, newSingleNodeFixture(t, limits))
+	})
 }
 
-// expectHeld waits until count calls are held, and checks that no further one follows.
+// expectHeld checks the number of held calls once the server is idle. It needs runSimulated.
 func (f *fixture) expectHeld(count int) {
 	f.t.Helper()
-	f.waitUntil(fmt.Sprintf("%d calls are held", count), func() bool { return f.store.countHeld() >= count })
-	time.Sleep(20 * time.Millisecond)
+	synctest.Wait()
 	if actual := f.store.countHeld(); actual != count {
 		f.t.Fatalf("held call count = %d, expected %d", actual, count)
 	}
@@ -250,7 +306,21 @@ type testClient struct {
 }
 
 func (f *fixture) connect() *testClient {
-	socket, err := net.Dial("tcp", f.address)
+	socket, err := f.listener.Dial()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return newTestClient(f.t, socket)
+}
+
+// connectTCP is connect with a real socket.
+func (f *fixture) connectTCP() *testClient {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	go f.server.Serve(listener)
+	socket, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -26,7 +26,7 @@ func handleInfo(c *connection, call *call, arguments [][]byte) error {
 		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:stillpoint\nredis_mode:cluster\nprocess_id:%d\nuptime_in_seconds:%d\nnode_id:%d\n",
 			protocolLevel, os.Getpid(), int(time.Since(server.startTime).Seconds()), server.Membership.GetID())},
 		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", server.CountConnections(), server.Limits.MaxConnectionCount)},
-		{"Memory", fmt.Sprintf("mem_clients_normal:%d\n", server.memoryBytes.Load())},
+		{"Memory", fmt.Sprintf("mem_clients_normal:%d\n", server.Memory.GetUsedBytes())},
 		{"Persistence", fmt.Sprintf("loading:%d\n", loading)},
 		{"Replication", "role:master\n"},
 		{"CPU", fmt.Sprintf("used_cpu_sys:%.6f\nused_cpu_user:%.6f\n",
@@ -78,6 +78,8 @@ func appendCommandDescriptions(buffer []byte, version resp.Version, selected []*
 			flag, category = "readonly", "@read"
 		case auth.RoleWrite:
 			flag, category = "write", "@write"
+		case auth.RoleAdmin:
+			flag, category = "admin", "@admin"
 		}
 		buffer = resp.AppendBulkString(resp.AppendArrayHeader(buffer, 10), command.name)
 		buffer = resp.AppendInteger(buffer, int64(command.arity))
@@ -117,8 +119,11 @@ func handleCommandGetKeys(_ *connection, call *call, arguments [][]byte) error {
 		return replyError("ERR Invalid number of arguments specified for command")
 	}
 	var keys [][]byte
-	for index := command.keys.first; index <= command.keys.getLastKeyIndex(len(arguments)); index += command.keys.step {
+	for index, lastIndex := command.keys.first, command.keys.getLastKeyIndex(arguments); index <= lastIndex; index += command.keys.step {
 		keys = append(keys, arguments[index])
+	}
+	if len(keys) == 0 {
+		return replyError("ERR Invalid arguments specified for command")
 	}
 	call.reply = resp.AppendCommand(call.reply, keys...)
 	return nil

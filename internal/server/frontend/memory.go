@@ -2,105 +2,217 @@ package frontend
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
-// The memory of all connections is bounded in three steps:
-//
-//   - Above half of Limits.MemoryBytes, the server applies backpressure: queues are kept short, a
-//     large request waits before it is read, and idle buffers are released.
-//   - Above the limit, it closes the largest connections that have made no progress for stallTimeout.
-//   - Above twice the limit, it closes the largest connections at once.
+// Each connection has a share of Config.Memory within which it never waits, so that small requests
+// pass large ones. Beyond its share it reserves memory, in order of arrival, before it reads a
+// request or takes the values of a reply. While a connection waits for memory, the server closes
+// those that hold more than their share and whose clients have stalled.
 const (
-	largeRequestBytes     = 256 << 10
-	stallTimeout          = time.Second
-	admissionTimeout      = 2 * time.Second
-	admissionPollInterval = 5 * time.Millisecond
+	minShareBytes, maxShareBytes = 4 << 10, 1 << 20
+	// memoryTimeout is how long a request waits for memory before it is refused.
+	memoryTimeout = 5 * time.Second
+	// A client has stalled if it has neither sent nor received progressBytes within stallTimeout.
+	stallTimeout  = time.Second
+	progressBytes = 1 << 20
+
+	errNoMemory = replyError("TRYAGAIN Not applied: other requests are using the clients' share of --memory")
 )
 
-func (s *Server) hasMemoryPressure() bool { return s.memoryBytes.Load() > s.Limits.MemoryBytes/2 }
+// getShareBytes divides a quarter of the memory among the connections.
+func (s *Server) getShareBytes() int {
+	return int(min(max(s.Memory.GetLimitBytes()/4/max(s.connectionCount.Load(), 1), minShareBytes), maxShareBytes))
+}
 
-// addMemory changes the memory charged to connection.
-func (s *Server) addMemory(connection *connection, byteCount int) {
+// usesMemoryFraction reports whether more than 1/divisor of the memory is in use.
+func (s *Server) usesMemoryFraction(divisor int64) bool {
+	return s.Memory.GetUsedBytes() > s.Memory.GetLimitBytes()/divisor
+}
+
+func (c *connection) getFreeShare() int { return c.server.getShareBytes() - int(c.memoryBytes.Load()) }
+
+// addMemory charges byteCount bytes without waiting, or releases them if byteCount is negative.
+func (c *connection) addMemory(byteCount int) {
 	if byteCount == 0 {
 		return
 	}
-	connection.memoryBytes.Add(int64(byteCount))
-	memoryGauge.Add(float64(byteCount))
-	if totalBytes := s.memoryBytes.Add(int64(byteCount)); totalBytes > s.Limits.MemoryBytes && byteCount > 0 {
-		if totalBytes > 2*s.Limits.MemoryBytes {
-			s.evictConnections(2*s.Limits.MemoryBytes, 0)
-		}
-		s.scheduleEviction()
+	c.memoryBytes.Add(int64(byteCount))
+	if byteCount > 0 {
+		c.server.Memory.ChargeBytes(int64(byteCount))
+	} else {
+		c.server.Memory.ReleaseBytes(int64(-byteCount))
 	}
+}
+
+func (c *connection) tryReserveMemory(byteCount int) bool {
+	switch {
+	case byteCount <= max(c.getFreeShare(), 0):
+		c.addMemory(byteCount)
+	case c.server.Memory.TryReserveBytes(int64(byteCount)):
+		c.memoryBytes.Add(int64(byteCount))
+	default:
+		return false
+	}
+	return true
+}
+
+// reserveMemory returns errNoMemory after memoryTimeout.
+func (c *connection) reserveMemory(byteCount int) error {
+	if c.isAborted.Load() {
+		return errNoMemory
+	}
+	if c.tryReserveMemory(byteCount) {
+		return nil
+	}
+	err := c.waitForMemory(func(ctx context.Context) error { return c.server.Memory.ReserveBytes(ctx, int64(byteCount)) })
+	if err == nil {
+		c.memoryBytes.Add(int64(byteCount))
+	}
+	return err
+}
+
+// waitForMemory calls wait, and has stalled connections closed until it returns.
+func (c *connection) waitForMemory(wait func(context.Context) error) error {
+	c.pipeline.flush()
+	ctx, cancel := context.WithTimeout(c.ctx, memoryTimeout)
+	defer cancel()
+	c.server.memoryWaiterCount.Add(1)
+	defer c.server.memoryWaiterCount.Add(-1)
+	c.server.scheduleEviction()
+	if wait(ctx) != nil {
+		return errNoMemory
+	}
+	return nil
+}
+
+// inputMemory is the memory of a connection's reader: its buffer, an open MULTI, and its orderTracker.
+type inputMemory struct {
+	reservedBytes int
+	// hasNewRequest is set if a request was completed since the last reservation.
+	hasNewRequest bool
+	// hasOverdraft is set while the connection holds Server.overdraft.
+	hasOverdraft bool
+}
+
+// reserveInput precedes each socket read. It reserves what the incomplete request or MULTI will
+// take, including its copy in a log command.
+func (c *connection) reserveInput() error {
+	input := &c.input
+	c.releaseIdleMemory()
+	multiBytes, trackedBytes := c.multi.getMemoryBytes(), c.order.getMemoryBytes()
+	heldBytes := c.reader.GetMemoryBytes() + multiBytes + trackedBytes
+	neededBytes := max(c.reader.GetMemoryBytes(), 2*c.reader.GetAnnouncedBytes()) + 2*multiBytes + trackedBytes
+	keptBytes := min(max(input.reservedBytes, heldBytes), neededBytes)
+	if input.hasNewRequest && !c.multi.isOpen { // The next request queues behind those of other connections.
+		keptBytes = heldBytes
+		c.returnOverdraft()
+	}
+	c.addMemory(keptBytes - input.reservedBytes)
+	input.reservedBytes, input.hasNewRequest = keptBytes, false
+	err := c.growInput(neededBytes - keptBytes)
+	if err == nil {
+		input.reservedBytes = neededBytes
+	}
+	return err
+}
+
+// growInput reserves byteCount more bytes. Connections that each hold a part of a large request
+// would wait for each other, so they exceed the limit instead, one at a time.
+func (c *connection) growInput(byteCount int) error {
+	switch {
+	case c.input.hasOverdraft:
+	case c.tryReserveMemory(byteCount):
+		return nil
+	case c.input.reservedBytes <= c.server.getShareBytes():
+		return c.reserveMemory(byteCount)
+	default:
+		if err := c.waitForMemory(func(ctx context.Context) error { return c.server.overdraft.Acquire(ctx, 1) }); err != nil {
+			return err
+		}
+		c.input.hasOverdraft = true
+	}
+	c.addMemory(byteCount)
+	return nil
+}
+
+func (c *connection) returnOverdraft() {
+	if c.input.hasOverdraft {
+		c.waitForAllCalls()
+		c.server.overdraft.Release(1)
+		c.input.hasOverdraft = false
+	}
+}
+
+// releaseIdleMemory keeps the buffers of all idle connections within a quarter of the memory.
+func (c *connection) releaseIdleMemory() {
+	c.releaseSpareCalls()
+	isMemoryLow := c.server.usesMemoryFraction(4)
+	c.reader.ShrinkBuffers(isMemoryLow)
+	if trackedBytes := c.order.getMemoryBytes(); isMemoryLow && trackedBytes > c.server.getShareBytes() {
+		c.waitForAllCalls()
+		c.order = orderTracker{}
+	}
+}
+
+// stallTimer records since when a goroutine has been blocked by its client.
+type stallTimer struct {
+	// startNanos is a reading of Server.getUptime, or 0 while the timer is stopped.
+	startNanos atomic.Int64
+}
+
+func (t *stallTimer) start(uptime time.Duration) { t.startNanos.Store(max(int64(uptime), 1)) }
+func (t *stallTimer) stop()                      { t.startNanos.Store(0) }
+
+func (t *stallTimer) hasExpired(uptime time.Duration) bool {
+	start := time.Duration(t.startNanos.Load())
+	return start != 0 && uptime-start >= stallTimeout
 }
 
 func (s *Server) scheduleEviction() {
 	if s.isEvictionScheduled.CompareAndSwap(false, true) {
 		time.AfterFunc(stallTimeout/4, func() {
-			s.evictConnections(s.Limits.MemoryBytes, stallTimeout)
+			s.evictStalledConnections()
 			s.isEvictionScheduled.Store(false)
-			if s.memoryBytes.Load() > s.Limits.MemoryBytes {
+			if s.memoryWaiterCount.Load() > 0 {
 				s.scheduleEviction()
 			}
 		})
 	}
 }
 
-// evictConnections closes connections, largest first, until the others use at most limitBytes. It
-// spares those that are small, or have made progress within minStallDuration.
-func (s *Server) evictConnections(limitBytes int64, minStallDuration time.Duration) {
+// evictStalledConnections closes stalled connections, largest first, until half of the memory is
+// free, which admits any reservation.
+func (s *Server) evictStalledConnections() {
 	type candidate struct {
 		connection *connection
 		byteCount  int64
 	}
 	var candidates []candidate
 	var totalBytes int64
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	uptime := time.Since(s.startTime)
-	for connection := range s.connections {
+	uptime, shareBytes := s.getUptime(), int64(s.getShareBytes())
+	for _, connection := range s.listConnections() {
 		if connection.isAborted.Load() {
 			continue
 		}
 		byteCount := connection.memoryBytes.Load()
 		totalBytes += byteCount
-		// Only a connection above the average share can be a cause of the excess.
-		isLarge := byteCount*int64(len(s.connections)) > limitBytes
-		if isLarge && max(0, uptime-time.Duration(connection.progressUptime.Load())) >= minStallDuration {
+		if byteCount > shareBytes && (connection.readStall.hasExpired(uptime) || connection.writeStall.hasExpired(uptime)) {
 			candidates = append(candidates, candidate{connection, byteCount})
 		}
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.byteCount, left.byteCount) })
 	for _, largest := range candidates {
-		if totalBytes <= limitBytes {
+		if totalBytes <= s.Memory.GetLimitBytes()/2 || s.memoryWaiterCount.Load() == 0 {
 			return
 		}
-		s.Logger.Warn("closing a client connection because all connections exceed their share of --memory",
-			"client", largest.connection.socket.RemoteAddr(), "connection_bytes", largest.byteCount, "limit_bytes", limitBytes)
+		s.Logger.Warn("closing a stalled client connection, because others are waiting for its memory",
+			"client", largest.connection.socket.RemoteAddr(), "connection_bytes", largest.byteCount, "limit_bytes", s.Memory.GetLimitBytes())
 		countDisconnect(reasonMemoryLimit)
 		largest.connection.abort()
 		totalBytes -= largest.byteCount
 	}
-}
-
-func (c *connection) recordProgress(now time.Time) {
-	c.progressUptime.Store(int64(now.Sub(c.server.startTime)))
-}
-
-// chargeReader charges what the reader holds. A large request is charged in full when it is
-// admitted, so that concurrent ones take turns instead of all stopping halfway.
-func (c *connection) chargeReader() {
-	announcedBytes := c.reader.GetAnnouncedBytes()
-	if announcedBytes > largeRequestBytes && !c.isAdmitted {
-		for deadline := time.Now().Add(admissionTimeout); c.server.hasMemoryPressure() && time.Now().Before(deadline); {
-			time.Sleep(admissionPollInterval)
-		}
-		c.isAdmitted = true
-		c.recordProgress(time.Now())
-	}
-	heldBytes := max(c.reader.GetMemoryBytes(), announcedBytes) + c.multi.queuedBytes + c.multi.watchedBytes
-	c.server.addMemory(c, heldBytes-c.chargedBytes)
-	c.chargedBytes = heldBytes
 }

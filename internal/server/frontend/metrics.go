@@ -21,14 +21,12 @@ const (
 	reasonIdleTimeout     = "idle_timeout"
 	reasonWriteTimeout    = "write_timeout"
 	reasonProtocolError   = "protocol_error"
+	reasonKilled          = "killed"
 )
 
 var (
 	connectionGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stillpoint_client_connections", Help: "Open client connections.",
-	})
-	memoryGauge = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "stillpoint_client_memory_bytes", Help: "Memory held by the requests and replies of all client connections.",
 	})
 	readLatencyHistogram = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "stillpoint_read_latency_seconds", Help: "Time from reading a read request to its reply. Reads that are answered together count once.",
@@ -38,7 +36,7 @@ var (
 	errorCounter   = newCounterVector("stillpoint_client_errors_total", "Error replies by error code.",
 		"code", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "WRONGPASS")
 	disconnectCounter = newCounterVector("stillpoint_client_disconnects_total", "Connections that the server refused or closed.",
-		"reason", reasonConnectionLimit, reasonMemoryLimit, reasonIdleTimeout, reasonWriteTimeout, reasonProtocolError)
+		"reason", reasonConnectionLimit, reasonMemoryLimit, reasonIdleTimeout, reasonWriteTimeout, reasonProtocolError, reasonKilled)
 
 	commandCounters = [commandTypeCount]prometheus.Counter{
 		typeRead:        commandCounter.WithLabelValues("read"),

@@ -2,14 +2,19 @@ package frontend
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-// maxWatchCount limits the WATCH commands before one EXEC.
-const maxWatchCount = 1000
+const (
+	// maxWatchCount limits the WATCH commands before one EXEC.
+	maxWatchCount = 1000
+	// queuedCommandOverheadBytes covers the operation and the reply that EXEC creates for a command.
+	queuedCommandOverheadBytes = 160
+)
 
 type queuedCommand struct {
 	command   *command
@@ -20,7 +25,9 @@ type queuedCommand struct {
 type multiState struct {
 	isOpen bool
 	// hasError is set once a command was rejected instead of queued.
-	hasError     bool
+	hasError bool
+	// refusal is the reply to EXEC if the queue was discarded for lack of memory.
+	refusal      error
 	queue        []queuedCommand
 	queuedSlots  slotSet
 	queuedBytes  int
@@ -28,6 +35,17 @@ type multiState struct {
 	watchedKeys  [][]byte
 	watchedSlots slotSet // the first slot of each watched shard
 	watchedBytes int
+}
+
+func (m *multiState) getMemoryBytes() int {
+	return m.queuedBytes + len(m.queue)*queuedCommandOverheadBytes + m.watchedBytes
+}
+
+// discardQueue makes an open MULTI fail with refusal.
+func (m *multiState) discardQueue(refusal error) {
+	if m.isOpen {
+		m.queue, m.queuedBytes, m.refusal = nil, 0, refusal
+	}
 }
 
 // slotSet tells apart no slot, one slot and several slots.
@@ -86,6 +104,9 @@ func handleWatch(c *connection, call *call, arguments [][]byte) error {
 		return newReplyError("ERR watches exceed the limit of %d WATCH commands or %s", maxWatchCount, resp.FormatSize(resp.MaxRequestBytes))
 	}
 	c.waitForAllCalls()
+	if watchedBytes > c.server.getShareBytes() && c.server.Memory.IsFull() {
+		return errNoMemory
+	}
 	group, err := c.route(slot)
 	if err != nil {
 		return err
@@ -113,6 +134,9 @@ func handleUnwatch(c *connection, call *call, _ [][]byte) error {
 }
 
 func (c *connection) queueCommand(call *call, command *command, arguments [][]byte) error {
+	if c.multi.refusal != nil {
+		return c.multi.refusal
+	}
 	if command.inMulti == multiForbidden {
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", command.name)
 	}
@@ -152,6 +176,8 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 		slots = shards
 	}
 	switch {
+	case c.multi.refusal != nil:
+		return c.multi.refusal
 	case c.multi.hasError:
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
 	case slots.isMany && c.multi.watchedSlots.hasSlot && !c.multi.watchedSlots.isMany:
@@ -178,12 +204,11 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 		call.execReplies = append(call.execReplies, c.prepareQueuedCommand(call, queued))
 	}
 	if len(call.request.Operations) == 0 && len(c.multi.watches) == 0 {
-		call.reply, call.execReplies = appendExecReply(call.reply, call), nil
+		call.reply, call.execReplies = append(resp.AppendArrayHeader(call.reply, len(call.execReplies)), slices.Concat(call.execReplies...)...), nil
 		return nil
 	}
-	call.kind, call.byteCount = callExec, callOverheadBytes+c.multi.queuedBytes
-	call.request.Watches, c.multi.watches = c.multi.watches, nil
-	c.orderRequest(call)
+	call.kind, call.byteCount = callExec, callOverheadBytes+c.multi.getMemoryBytes()
+	call.request.Watches, call.watchedKeys, c.multi.watches = c.multi.watches, c.multi.watchedKeys, nil
 	return nil
 }
 
@@ -201,17 +226,4 @@ func (c *connection) prepareQueuedCommand(exec *call, queued queuedCommand) (rep
 		local.setError(err)
 	}
 	return local.reply
-}
-
-func appendExecReply(buffer []byte, call *call) []byte {
-	buffer = resp.AppendArrayHeader(buffer, len(call.execReplies))
-	replies := call.request.Replies
-	for _, encoded := range call.execReplies {
-		if encoded != nil {
-			buffer = append(buffer, encoded...)
-		} else {
-			buffer, replies = appendReply(buffer, call.version, &replies[0]), replies[1:]
-		}
-	}
-	return buffer
 }

@@ -1,114 +1,208 @@
 package frontend
 
 import (
+	"cmp"
 	"hash/maphash"
 	"maps"
+	"slices"
 
-	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
-// minPruneCount is the number of keys that an orderTracker holds before it removes finished ones.
-const minPruneCount = 48
+const (
+	// minPruneCount is the number of keys that an orderTracker holds before it removes finished ones.
+	minPruneCount = 48
+	// trackedKeyBytes is about the memory of one key in an orderTracker.
+	trackedKeyBytes = 96
+)
 
 // Transaction ids and keys are separate namespaces, so they are hashed with different seeds.
 var keySeed, transactionIDSeed = maphash.MakeSeed(), maphash.MakeSeed()
 
-// keyUse holds the sequence numbers of the last calls that used a key, by how they are executed.
-type keyUse struct {
-	logged    uint64 // through the log of the key's shard, which keeps their order
-	commuting uint64 // by INCRBY or IFGE in a TXN, which a txn.Pipeline keeps in order
-	exclusive uint64 // by any other TXN step
+// keyAccess says how a call uses a key. Of several uses in one TXN, the highest counts.
+type keyAccess uint8
+
+const (
+	accessRead      keyAccess = iota // a read that takes its values when it is submitted
+	accessLog                        // a request that goes through the log of the key's shard
+	accessIncrement                  // INCRBY in a TXN
+	accessBound                      // IFGE or IFLE in a TXN
+	accessExclusive                  // any other operation of a TXN, or its id
+)
+
+// canOverlap reports whether the services keep two calls in the order of their submission.
+func (a keyAccess) canOverlap(other keyAccess) bool {
+	return max(a, other) <= accessLog || min(a, other) >= accessIncrement && max(a, other) <= accessBound
 }
 
-func (u *keyUse) getLastTransaction() uint64 { return max(u.commuting, u.exclusive) }
+// keyUse is one key of the call that is being ordered.
+type keyUse struct {
+	hash   uint64
+	access keyAccess
+	// operationIndex is the position of the key among the operations of a TXN.
+	operationIndex int32
+}
+
+// keyRun holds the sequence numbers of the latest calls on one key, all of which can overlap. Each
+// is submitted after the one before it, and the first after the previous run has finished.
+type keyRun struct {
+	earlier []uint64
+	last    uint64
+	// lastOrdered is the last call with accessLog or accessBound.
+	lastOrdered    uint64
+	access         keyAccess
+	isLastDeferred bool
+}
+
+// predecessor is an earlier TXN that a TXN must follow because of a key in slot.
+type predecessor struct {
+	sequence uint64
+	slot     base.Slot
+}
 
 // orderTracker makes the pipelined commands of one connection take effect on each key in request
 // order, while commands on different keys run concurrently. A hash collision only adds ordering.
+// It belongs to the reader, and a finished call costs it no work.
 type orderTracker struct {
-	uses         map[uint64]keyUse
-	pruneCount   int
-	transactions txn.Pipeline
+	runs       map[uint64]keyRun
+	pruneCount int
+	// lastSequence is the highest sequence number in runs.
+	lastSequence uint64
+	// uses and dependencies describe the call that is being ordered.
+	uses         []keyUse
+	dependencies []dependency
+	transactions *txn.Pipeline
 }
 
-func (t *orderTracker) recordUse(hash uint64, use keyUse, finishedSequence uint64) {
-	if len(t.uses) >= t.pruneCount {
-		isFinished := func(_ uint64, use keyUse) bool {
-			return max(use.logged, use.getLastTransaction()) <= finishedSequence
-		}
-		maps.DeleteFunc(t.uses, isFinished)
-		if t.uses == nil || len(t.uses) == 0 && t.pruneCount > 64*minPruneCount {
-			t.uses, t.pruneCount = map[uint64]keyUse{}, 0
-		}
-		// The threshold never falls, because the cost of pruning follows the capacity of the map.
-		t.pruneCount = max(t.pruneCount, minPruneCount, 2*len(t.uses))
+func (t *orderTracker) getMemoryBytes() int {
+	return max(t.pruneCount-minPruneCount, cap(t.uses)/4) * trackedKeyBytes
+}
+
+// orderCall returns what call, which is added to pipeline next, must wait for before its
+// submission. It sends a read through the log if a write of its key is still in there, and lists
+// the predecessors of a TXN. The result is valid until the next call of orderCall.
+func (t *orderTracker) orderCall(call *call, pipeline *pipeline) []dependency {
+	finishedSequence := pipeline.finishedSequence.Load()
+	call.request.IsOrdered = call.isWrite || len(call.request.Watches) > 0
+	if call.isPlainRead() && t.lastSequence <= finishedSequence {
+		return nil
 	}
-	t.uses[hash] = use
-}
-
-// orderRequest prepares call, which is enqueued next, to follow the earlier calls on its keys. It
-// waits for transactions, and sends a read through the log if a write is still in there.
-func (c *connection) orderRequest(call *call) {
-	request, pipeline := &call.request, &c.pipeline
-	visitKeys := func(visit func(key []byte)) {
-		for index := range request.Operations {
-			request.Operations[index].VisitKeys(visit)
+	t.uses, t.dependencies = call.appendKeyUses(t.uses[:0]), t.dependencies[:0]
+	for _, use := range t.uses {
+		if run := t.runs[use.hash]; run.last > finishedSequence {
+			t.followRun(call, use, run, finishedSequence)
 		}
-		if len(request.Watches) > 0 {
-			for _, key := range c.multi.watchedKeys {
-				visit(key)
+	}
+	if len(t.dependencies) > 0 {
+		t.dependencies = pipeline.removeSatisfied(t.dependencies)
+	}
+	if !call.isPlainRead() || len(t.dependencies) > 0 {
+		t.lastSequence = pipeline.lastSequence + 1
+		for _, use := range t.uses {
+			if call.request.IsOrdered {
+				use.access = max(use.access, accessLog)
 			}
+			t.recordUse(use, finishedSequence)
 		}
 	}
-	request.IsOrdered = call.isWrite || len(request.Watches) > 0
-	if !request.IsOrdered && pipeline.finishedSequence.Load() < pipeline.lastSequence {
-		visitKeys(func(key []byte) {
-			use := c.order.uses[maphash.Bytes(keySeed, key)]
-			c.waitForCalls(use.getLastTransaction())
-			request.IsOrdered = request.IsOrdered || use.logged > pipeline.finishedSequence.Load()
-		})
+	return t.dependencies
+}
+
+// followRun orders call after the unfinished calls of run.
+func (t *orderTracker) followRun(call *call, use keyUse, run keyRun, finishedSequence uint64) {
+	visitCalls := func(firstSequence uint64, visit func(sequence uint64)) {
+		start, _ := slices.BinarySearch(run.earlier, firstSequence)
+		for _, sequence := range run.earlier[start:] {
+			visit(sequence)
+		}
+		visit(run.last)
 	}
-	if request.IsOrdered {
-		visitKeys(func(key []byte) {
-			hash := maphash.Bytes(keySeed, key)
-			use := c.order.uses[hash]
-			c.waitForCalls(use.getLastTransaction())
-			c.order.recordUse(hash, keyUse{logged: pipeline.lastSequence + 1}, pipeline.finishedSequence.Load())
-		})
-	} else {
-		call.valueCount = 0 // submitBatch measures the values.
+	if !run.access.canOverlap(use.access) {
+		visitCalls(finishedSequence+1, func(sequence uint64) { t.dependencies = append(t.dependencies, dependency{sequence, eventFinished}) })
+		return
+	}
+	if run.isLastDeferred {
+		t.dependencies = append(t.dependencies, dependency{run.last, eventSubmitted})
+	}
+	if call.kind != callTransaction {
+		call.request.IsOrdered = call.request.IsOrdered || run.lastOrdered > finishedSequence
+		return
+	}
+	slot := base.ComputeSlot(call.transaction.Steps[use.operationIndex].Key)
+	addPredecessor := func(sequence uint64) { call.predecessors = append(call.predecessors, predecessor{sequence, slot}) }
+	if use.access == accessBound {
+		visitCalls(max(run.lastOrdered, finishedSequence+1), addPredecessor)
+	} else if run.lastOrdered > finishedSequence {
+		addPredecessor(run.lastOrdered)
 	}
 }
 
-// orderTransaction waits for the earlier calls that transaction, which is enqueued next, must follow.
-// It leaves the order among the increments and IFGE guards of a key to the coordinator.
+// recordUse adds the call with lastSequence to the run of its key, or starts a new run.
+func (t *orderTracker) recordUse(use keyUse, finishedSequence uint64) {
+	if len(t.runs) >= t.pruneCount {
+		t.removeFinishedRuns(finishedSequence)
+	}
+	run := t.runs[use.hash]
+	switch {
+	case run.last == t.lastSequence:
+		return
+	case run.last > finishedSequence && run.access.canOverlap(use.access):
+		start, _ := slices.BinarySearch(run.earlier, finishedSequence+1)
+		run.earlier = append(run.earlier[start:], run.last)
+	default:
+		run = keyRun{}
+	}
+	run.last, run.access, run.isLastDeferred = t.lastSequence, use.access, len(t.dependencies) > 0
+	if use.access == accessLog || use.access == accessBound {
+		run.lastOrdered = run.last
+	}
+	t.runs[use.hash] = run
+}
+
+func (t *orderTracker) removeFinishedRuns(finishedSequence uint64) {
+	if t.runs == nil {
+		t.runs = map[uint64]keyRun{}
+	}
+	maps.DeleteFunc(t.runs, func(_ uint64, run keyRun) bool { return run.last <= finishedSequence })
+	// The threshold never falls, because the cost of pruning follows the capacity of the map.
+	t.pruneCount = max(t.pruneCount, minPruneCount, 2*len(t.runs))
+}
+
+// appendKeyUses appends the keys of the call. Those of a TXN are distinct.
+func (c *call) appendKeyUses(uses []keyUse) []keyUse {
+	if c.kind != callTransaction {
+		addKey := func(key []byte) { uses = append(uses, keyUse{hash: maphash.Bytes(keySeed, key)}) }
+		for index := range c.request.Operations {
+			c.request.Operations[index].VisitKeys(addKey)
+		}
+		for _, key := range c.watchedKeys {
+			addKey(key)
+		}
+		return uses
+	}
+	if !c.transaction.IsReadOnly {
+		uses = append(uses, keyUse{hash: maphash.Bytes(transactionIDSeed, c.transaction.ID), access: accessExclusive})
+	}
+	for index := range c.transaction.Steps {
+		operation, access := &c.transaction.Steps[index], accessExclusive
+		if operation.Code.Commutes() && operation.Code.IsGuard() {
+			access = accessBound
+		} else if operation.Code.Commutes() {
+			access = accessIncrement
+		}
+		uses = append(uses, keyUse{maphash.Bytes(keySeed, operation.Key), access, int32(index)})
+	}
+	slices.SortFunc(uses, func(left, right keyUse) int {
+		return cmp.Or(cmp.Compare(left.hash, right.hash), cmp.Compare(right.access, left.access))
+	})
+	return slices.CompactFunc(uses, func(left, right keyUse) bool { return left.hash == right.hash })
+}
+
+// orderTransaction gives transaction the connection's txn.Pipeline.
 func (c *connection) orderTransaction(transaction *txn.Request) {
-	transaction.Pipeline = &c.order.transactions
-	// Earlier reads take their values when they are submitted.
-	if len(c.batch) > 0 {
-		c.submitBatch()
+	if c.order.transactions == nil {
+		c.order.transactions = &txn.Pipeline{}
 	}
-	visitKeys := func(visit func(hash uint64, code kv.StepCode)) {
-		visit(maphash.Bytes(transactionIDSeed, transaction.ID), kv.StepSet)
-		for index := range transaction.Steps {
-			step := &transaction.Steps[index]
-			visit(maphash.Bytes(keySeed, step.Key), step.Code)
-		}
-	}
-	visitKeys(func(hash uint64, code kv.StepCode) {
-		use := c.order.uses[hash]
-		if code.Commutes() {
-			use.commuting = 0
-		}
-		c.waitForCalls(max(use.logged, use.getLastTransaction()))
-	})
-	visitKeys(func(hash uint64, code kv.StepCode) {
-		use := c.order.uses[hash]
-		if code.Commutes() {
-			use.commuting = c.pipeline.lastSequence + 1
-		} else {
-			use.exclusive = c.pipeline.lastSequence + 1
-		}
-		c.order.recordUse(hash, use, c.pipeline.finishedSequence.Load())
-	})
+	transaction.Pipeline = c.order.transactions
 }

@@ -4,27 +4,30 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 func TestReadBehindHeldWriteSeesItAndOtherConnectionsDoNotWait(t *testing.T) {
-	f := newSingleNodeFixture(t, Limits{})
-	writer := f.connect()
-	writer.send("SET a 1", "SET b 1").expect("+OK", "+OK")
-	f.store.hold()
-	writer.send("GET a", "SET a 2", "GET a", "GET b", "SET a 3", "PING", "GET a", "SET b 2").expect(`"1"`)
-	f.expectHeld(5) // Three writes and the two reads of a.
-	f.connect().send("GET a").expect(`"1"`)
-	f.store.release()
-	writer.expect("+OK", `"2"`, `"1"`, "+OK", "+PONG", `"3"`, "+OK")
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		writer := f.connect()
+		writer.send("SET a 1", "SET b 1").expect("+OK", "+OK")
+		f.store.hold()
+		writer.send("GET a", "SET a 2", "GET a", "GET b", "SET a 3", "PING", "GET a", "SET b 2").expect(`"1"`)
+		f.expectHeld(5) // Three writes and the two reads of a.
+		f.connect().send("GET a").expect(`"1"`)
+		f.store.release()
+		writer.expect("+OK", `"2"`, `"1"`, "+OK", "+PONG", `"3"`, "+OK")
+	})
 }
 
 func TestPipelinedCallsOverlapUnlessTheyConflict(t *testing.T) {
@@ -46,12 +49,68 @@ func TestPipelinedCallsOverlapUnlessTheyConflict(t *testing.T) {
 		{"SET a x", "TXN 1 INCRBY b 1", 2},
 	} {
 		t.Run(test.first+" then "+test.second, func(t *testing.T) {
-			f := newSingleNodeFixture(t, Limits{})
+			runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+				f.store.hold()
+				client := f.connect().send(test.first, test.second)
+				f.expectHeld(test.heldCount)
+				f.store.release()
+				client.expect("+OK", "+OK")
+			})
+		})
+	}
+}
+
+func TestConflictDelaysOnlyTheCallsOnItsKeys(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		client := f.connect().send("TXN 1 SET a 1", "GET a", "TXN 2 SET b 1", "SET b 2", "GET b", "SET c 1", "SET a 2")
+		f.expectHeld(3)
+		// The next request overwrites the reader's buffer, from which the deferred calls were parsed.
+		client.send("SET d " + strings.Repeat("x", 1000))
+		f.expectHeld(4)
+		f.store.release()
+		client.expect("+OK", `"1"`, "+OK", "+OK", `"2"`, "+OK", "+OK", "+OK")
+		client.send("GET a").expect(`"2"`)
+	})
+}
+
+func TestBoundsAndIncrementsListTheirPredecessors(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		f.connect().send("TXN 1 INCRBY a 1", "TXN 2 INCRBY a 1", "TXN 3 IFGE a 2 INCRBY a -2", "TXN 4 INCRBY a 1", "TXN 5 INCRBY a 1", "TXN 6 IFGE a 1", "TXN 7 IFGE b 1")
+		f.expectHeld(7)
+		if actual, expected := fmt.Sprint(f.store.predecessorIDs), "map[3:[1 2] 4:[3] 5:[3] 6:[3 4 5]]"; actual != expected {
+			t.Fatalf("predecessors = %s, expected %s", actual, expected)
+		}
+	})
+}
+
+// TestRandomPipelineHasTheRepliesOfRequestOrder finishes transactions in random order, and logged
+// requests in the order of their submission, as the services do.
+func TestRandomPipelineHasTheRepliesOfRequestOrder(t *testing.T) {
+	for seed := range uint64(20) {
+		runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+			t.Logf("seed %d", seed)
+			random, values := rand.New(rand.NewPCG(seed, 0)), map[int]string{}
+			var commands, expected []string
+			for index := range 400 {
+				key, otherKey, value := random.IntN(6), random.IntN(6), fmt.Sprint(index)
+				switch random.IntN(3) {
+				case 0:
+					commands, expected = append(commands, fmt.Sprint("GET ", key)), append(expected, `"`+values[key]+`"`)
+				case 1:
+					commands, expected, values[key] = append(commands, fmt.Sprintf("SET %d %s", key, value)), append(expected, "+OK"), value
+				default:
+					commands = append(commands, fmt.Sprintf("TXN %s SET %d %s SET %d %s", value, key, value, otherKey, value))
+					expected, values[key], values[otherKey] = append(expected, "+OK"), value, value
+				}
+			}
 			f.store.hold()
-			client := f.connect().send(test.first, test.second)
-			f.expectHeld(test.heldCount)
-			f.store.release()
-			client.expect("+OK", "+OK")
+			client := f.connect().send(commands...)
+			for synctest.Wait(); f.store.countHeld() > 0; synctest.Wait() {
+				f.store.releaseOne(random)
+			}
+			client.expect(expected...)
 		})
 	}
 }
@@ -65,14 +124,15 @@ func TestWatchedKeysMustBeInTheShardOfExec(t *testing.T) {
 }
 
 func TestReadsKeepTheirPositionAroundTransaction(t *testing.T) {
-	f := newSingleNodeFixture(t, Limits{})
-	client := f.connect()
-	client.send("GET a", "TXN 1 SET a 1").expect(`""`, "+OK")
-	f.store.hold()
-	client.send("TXN 2 SET a 2", "GET a")
-	f.expectHeld(1)
-	f.store.release()
-	client.expect("+OK", `"2"`)
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		client := f.connect()
+		client.send("GET a", "TXN 1 SET a 1").expect(`""`, "+OK")
+		f.store.hold()
+		client.send("TXN 2 SET a 2", "GET a")
+		f.expectHeld(1)
+		f.store.release()
+		client.expect("+OK", `"2"`)
+	})
 }
 
 func TestDeepPipelineIsSentBeforeAnyReplyIsRead(t *testing.T) {
@@ -82,7 +142,7 @@ func TestDeepPipelineIsSentBeforeAnyReplyIsRead(t *testing.T) {
 		commands = append(commands, fmt.Sprintf("SET key%d %d", index%1000, index), fmt.Sprintf("GET key%d", index%1000))
 		expected = append(expected, "+OK", fmt.Sprintf(`"%d"`, index))
 	}
-	client := f.connect().send(commands...)
+	client := f.connectTCP().send(commands...)
 	if err := client.socket.(*net.TCPConn).CloseWrite(); err != nil {
 		t.Fatal(err)
 	}
@@ -91,15 +151,16 @@ func TestDeepPipelineIsSentBeforeAnyReplyIsRead(t *testing.T) {
 }
 
 func TestCloseAnswersSubmittedWrites(t *testing.T) {
-	f := newSingleNodeFixture(t, Limits{})
-	f.store.hold()
-	client := f.connect().send("SET a 1")
-	f.expectHeld(1)
-	go f.server.Close()
-	<-f.server.ctx.Done()
-	f.store.release()
-	client.expect("+OK")
-	client.expectClosed()
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		client := f.connect().send("SET a 1")
+		f.expectHeld(1)
+		go f.server.Close()
+		<-f.server.ctx.Done()
+		f.store.release()
+		client.expect("+OK")
+		client.expectClosed()
+	})
 }
 
 // FuzzCommands checks that every request gets exactly one well-formed reply.
@@ -140,7 +201,7 @@ func BenchmarkSet(b *testing.B) {
 			for index := range depth {
 				request = resp.AppendCommand(request, []byte("SET"), fmt.Append(nil, "account:", index), bytes.Repeat([]byte("x"), 100))
 			}
-			client, replies := f.connect(), make([]byte, depth*len("+OK\r\n"))
+			client, replies := f.connectTCP(), make([]byte, depth*len("+OK\r\n"))
 			b.ReportAllocs()
 			for count := 0; count < b.N; count += depth {
 				if _, err := io.ReadFull(client.sendBytes(request).socket, replies); err != nil {

@@ -92,11 +92,69 @@ func parseDecrement(operation *kv.Operation, arguments [][]byte) error {
 }
 
 func parseSet(operation *kv.Operation, arguments [][]byte) error {
+	if err := parseSetOptions(operation, arguments[0], arguments[3:], ^kv.FlagPersist); err != nil {
+		return err
+	}
+	if err := checkValue(operation.Comparison); err != nil {
+		return err
+	}
+	return parseValue(operation, arguments)
+}
+
+func parseGetExpire(operation *kv.Operation, arguments [][]byte) error {
+	return parseSetOptions(operation, arguments[0], arguments[2:], kv.FlagPersist)
+}
+
+func parseMultiSetExpire(operation *kv.Operation, arguments [][]byte) error {
+	count, ok := base.ParseInteger(arguments[1])
+	if !ok || count < 1 || count > math.MaxInt32 {
+		return replyError("ERR invalid numkeys value or out of range")
+	}
+	end := 2 + 2*int(count)
+	if end > len(arguments) {
+		return errSyntax
+	}
+	if err := parseSetOptions(operation, arguments[0], arguments[end:], kv.FlagIfAbsent|kv.FlagIfPresent|kv.FlagKeepExpiry); err != nil {
+		return err
+	}
+	operation.Keys = operation.Keys[1 : end-1]
+	return parsePairs(operation, arguments[1:end])
+}
+
+func parseCopy(operation *kv.Operation, arguments [][]byte) error {
+	operation.Keys, operation.Flags = operation.Keys[:2], kv.FlagIfAbsent
+	var buffer nameBuffer
+	for options := arguments[3:]; len(options) > 0; options = options[1:] {
+		switch option := string(buffer.toLower(options[0])); {
+		case option == "replace":
+			operation.Flags = 0
+		case option == "db" && len(options) > 1:
+			options = options[1:]
+			if err := checkDatabase(options[0]); err != nil {
+				return err
+			}
+		default:
+			return errSyntax
+		}
+	}
+	if bytes.Equal(arguments[1], arguments[2]) {
+		return replyError("ERR source and destination objects are the same")
+	}
+	return nil
+}
+
+func parseIfAbsent(operation *kv.Operation, _ [][]byte) error {
+	operation.Flags = kv.FlagIfAbsent
+	return nil
+}
+
+// parseSetOptions parses the options of SET, GETEX or MSETEX: an expiry, and those in allowedFlags.
+func parseSetOptions(operation *kv.Operation, commandName []byte, options [][]byte, allowedFlags kv.Flags) error {
 	const conditions = kv.FlagIfAbsent | kv.FlagIfPresent | kv.FlagIfEqual
 	var buffer nameBuffer
 	var format expiryFormat
 	var expiry []byte
-	for options := arguments[3:]; len(options) > 0; options = options[1:] {
+	for ; len(options) > 0; options = options[1:] {
 		option, flags := buffer.toLower(options[0]), operation.Flags
 		optionFormat, isExpiry := expiryFormats[string(option)]
 		switch {
@@ -111,22 +169,22 @@ func parseSet(operation *kv.Operation, arguments [][]byte) error {
 			operation.Flags |= kv.FlagGet
 		case string(option) == "keepttl" && format.flag == 0:
 			operation.Flags |= kv.FlagKeepExpiry
-		case isExpiry && flags&kv.FlagKeepExpiry == 0 && (format.flag == 0 || format == optionFormat) && len(options) > 1:
+		case string(option) == "persist" && format.flag == 0:
+			operation.Flags |= kv.FlagPersist
+		case isExpiry && flags&(kv.FlagKeepExpiry|kv.FlagPersist) == 0 && (format.flag == 0 || format == optionFormat) && len(options) > 1:
 			options = options[1:]
 			format, expiry = optionFormat, options[0]
 		default:
 			return errSyntax
 		}
 	}
-	if format.flag != 0 {
-		if err := format.setExpiry(operation, arguments[0], expiry, 1); err != nil {
-			return err
-		}
+	if operation.Flags&^allowedFlags != 0 {
+		return errSyntax
 	}
-	if err := checkValue(operation.Comparison); err != nil {
-		return err
+	if format.flag == 0 {
+		return nil
 	}
-	return parseValue(operation, arguments)
+	return format.setExpiry(operation, commandName, expiry, 1)
 }
 
 // expiryFormat is one way to state an expiry: a duration or a Unix time, in some unit.

@@ -3,25 +3,14 @@ package frontend
 import (
 	"sync"
 	"sync/atomic"
-
-	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 const (
 	// maxQueuedBytes bounds the calls of one connection, including replies that wait for the socket.
 	// It is large because some clients send a whole pipeline before they read any reply.
 	maxQueuedBytes = 64 << 20
-	// pressureQueuedBytes replaces maxQueuedBytes while over half of Limits.MemoryBytes is in use.
-	pressureQueuedBytes = 256 << 10
-
-	// The size of a value is unknown until it is read, so a pipeline of small requests can produce
-	// huge replies. Plain reads take their values when they are submitted, and pause after every
-	// valueWindowBytes. The values of calls that go through the log are limited by a window, which
-	// starts at minValueWindow, grows with each small reply, shrinks to fit valueWindowBytes, and
-	// never exceeds the number of largest values that fit in Limits.MemoryBytes.
-	minValueWindow   = 4
-	maxValueWindow   = 256
-	valueWindowBytes = 16 << 20
+	// maxUnchargedBytes is the amount that a pipeline accumulates before it updates the shared account.
+	maxUnchargedBytes = 16 << 10
 )
 
 // pipeline is the queue of a connection's calls, in request order:
@@ -35,109 +24,146 @@ type pipeline struct {
 	mutex                       sync.Mutex
 	readerWakeup, writerWakeup  sync.Cond
 	head, firstUnfinished, tail *call
-	lastSequence                uint64 // written only by the reader
-	releasedSequence            uint64 // of the last call whose reply was written
-	queuedBytes                 int
-	unchargedBytes              int // part of queuedBytes that the server has not been told about
-	valueCount, valueWindow     int
-	isClosed                    bool
+	// ring holds the calls after finishedSequence, by sequence number modulo its length, which is a power of two.
+	ring         []*call
+	lastSequence uint64 // written only by the reader
+	queuedBytes  int
+	// unchargedBytes is the change of the calls' memory that the account does not reflect yet.
+	unchargedBytes int
+	// readyCalls are deferred calls whose dependencies are satisfied.
+	readyCalls           []*call
+	isSubmittingDeferred bool
+	isClosed             bool
 }
 
 func (p *pipeline) initialize(connection *connection) {
-	p.connection, p.valueWindow = connection, minValueWindow
+	p.connection, p.ring = connection, make([]*call, 4)
 	p.readerWakeup.L, p.writerWakeup.L = &p.mutex, &p.mutex
 }
 
-// add appends call and reports whether the reader must call waitForCapacity. It does not wake the
+func (p *pipeline) getRingElement(sequence uint64) **call {
+	return &p.ring[sequence&uint64(len(p.ring)-1)]
+}
+
+// findUnfinished returns the call with sequence, or nil if it has finished.
+func (p *pipeline) findUnfinished(sequence uint64) *call {
+	if call := *p.getRingElement(sequence); sequence > p.finishedSequence.Load() && !call.isFinished {
+		return call
+	}
+	return nil
+}
+
+func (p *pipeline) countUnfinished() int { return int(p.lastSequence - p.finishedSequence.Load()) }
+
+// add appends added and reports whether the reader must call waitForCapacity. It does not wake the
 // writer; flush does.
-func (p *pipeline) add(call *call) (isFull bool) {
-	if !call.isReplyShared {
-		call.byteCount += len(call.reply)
+func (p *pipeline) add(added *call) (isFull bool) {
+	if !added.isReplyShared {
+		added.byteCount += len(added.reply)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastSequence++
-	call.pipeline, call.sequence, call.isFinished = p, p.lastSequence, call.kind == callLocal
-	if p.head == nil {
-		p.head = call
-	} else {
-		p.tail.next = call
+	if p.countUnfinished() == len(p.ring) {
+		p.ring = make([]*call, 2*len(p.ring))
+		for call := p.firstUnfinished; call != nil; call = call.next {
+			*p.getRingElement(call.sequence) = call
+		}
 	}
-	p.tail = call
+	p.lastSequence++
+	added.pipeline, added.sequence, added.isFinished = p, p.lastSequence, added.kind == callLocal
+	*p.getRingElement(added.sequence) = added
+	if p.head == nil {
+		p.head = added
+	} else {
+		p.tail.next = added
+	}
+	p.tail = added
 	if p.firstUnfinished == nil {
-		p.firstUnfinished = call
+		p.firstUnfinished = added
 		p.skipFinishedCalls()
 	}
-	p.valueCount += call.valueCount
-	p.addBytes(call.byteCount)
+	p.addBytes(added.byteCount)
 	return !p.hasCapacity(100)
 }
 
 func (p *pipeline) addBytes(byteCount int) {
 	p.queuedBytes += byteCount
 	p.unchargedBytes += byteCount
-}
-
-// hasCapacity reports whether the pipeline uses less than percent of each of its limits.
-func (p *pipeline) hasCapacity(percent int) bool {
-	unfinishedCount := int(p.lastSequence - p.finishedSequence.Load())
-	return 100*unfinishedCount < percent*p.connection.server.Limits.MaxPipelineDepth &&
-		100*p.valueCount < percent*p.valueWindow && p.queuedBytes/percent < p.getByteLimit()/100
-}
-
-func (p *pipeline) getByteLimit() int {
-	server := p.connection.server
-	if p.queuedBytes > pressureQueuedBytes/2 && server.memoryBytes.Load()+int64(p.unchargedBytes) > server.Limits.MemoryBytes/2 {
-		return pressureQueuedBytes
+	if p.unchargedBytes > maxUnchargedBytes || p.unchargedBytes < -maxUnchargedBytes {
+		p.updateAccount()
 	}
-	return maxQueuedBytes
+}
+
+func (p *pipeline) updateAccount() {
+	p.connection.addMemory(p.unchargedBytes)
+	p.unchargedBytes = 0
+}
+
+// hasCapacity reports whether the pipeline uses less than percent of each of its limits. While over
+// half of the memory is in use, its calls get half of the connection's share.
+func (p *pipeline) hasCapacity(percent int) bool {
+	server, byteLimit := p.connection.server, maxQueuedBytes
+	if p.queuedBytes > minShareBytes/4 && server.usesMemoryFraction(2) {
+		byteLimit = server.getShareBytes() / 2
+	}
+	return 100*p.countUnfinished() < percent*server.Limits.MaxPipelineDepth && p.queuedBytes/percent < byteLimit/100
 }
 
 func (p *pipeline) skipFinishedCalls() {
 	var last *call
 	for p.firstUnfinished != nil && p.firstUnfinished.isFinished {
 		last, p.firstUnfinished = p.firstUnfinished, p.firstUnfinished.next
+		*p.getRingElement(last.sequence) = nil
+		p.unchargedBytes -= last.reservedBytes
 	}
 	if last != nil {
 		p.finishedSequence.Store(last.sequence)
 	}
 }
 
-// unlockAndCharge reports the change of queuedBytes to the server.
-func (p *pipeline) unlockAndCharge() {
-	byteCount := p.unchargedBytes
-	p.unchargedBytes = 0
-	p.mutex.Unlock()
-	p.connection.server.addMemory(p.connection, byteCount)
+// replaceReservation releases releasedBytes, and holds heldBytes until the calls up to sequence have finished.
+func (p *pipeline) replaceReservation(releasedBytes, heldBytes int, sequence uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	sequence = min(sequence, p.lastSequence)
+	if sequence > p.finishedSequence.Load() {
+		(*p.getRingElement(sequence)).reservedBytes += heldBytes
+		p.unchargedBytes += heldBytes
+	}
+	p.unchargedBytes -= releasedBytes
+	p.updateAccount()
 }
 
 // flush wakes the writer if a reply is ready.
 func (p *pipeline) flush() {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if p.head != p.firstUnfinished {
 		p.writerWakeup.Signal()
 	}
-	p.unlockAndCharge()
+	p.updateAccount()
 }
 
 // finish records that call has a reply of replyBytes. It runs on a goroutine of the service.
 func (p *pipeline) finish(call *call, replyBytes int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	call.isFinished = true
-	call.byteCount += replyBytes
-	p.addBytes(replyBytes)
-	if call.valueCount > 0 {
-		p.valueCount -= call.valueCount
-		fittingCount := valueWindowBytes / (replyBytes/call.valueCount + 1)
-		worstCaseCount := int(p.connection.server.Limits.MemoryBytes / kv.MaxValueBytes)
-		p.valueWindow = max(minValueWindow, min(p.valueWindow+call.valueCount, fittingCount, worstCaseCount, maxValueWindow))
+	// A value that another client has just enlarged, or one from another node, was not reserved.
+	if (call.valueCount > 0 && call.request.IsOrdered || call.transaction.IsReadOnly) &&
+		replyBytes > 2*call.reservedBytes+minReadReservation && p.connection.server.Memory.IsFull() {
+		call.discardReply()
+		replyBytes = 0
 	}
+	call.isFinished, call.started = true, nil
+	call.byteCount += replyBytes
+	p.signalEvent(call, eventSubmitted)
+	p.signalEvent(call, eventFinished)
 	if call == p.firstUnfinished {
 		p.skipFinishedCalls()
 		p.writerWakeup.Signal()
 		p.readerWakeup.Signal()
 	}
+	p.addBytes(replyBytes)
 }
 
 // waitForCapacity waits until a quarter of each limit is free, so that the next batch is not tiny.
@@ -145,16 +171,6 @@ func (p *pipeline) waitForCapacity() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for !p.hasCapacity(75) {
-		p.readerWakeup.Wait()
-	}
-}
-
-// waitForMemory waits until the calls up to sequence have finished, which charges their replies,
-// and until those replies have been written or are within the byte limit.
-func (p *pipeline) waitForMemory(sequence uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for p.finishedSequence.Load() < sequence || p.releasedSequence < sequence && p.queuedBytes >= p.getByteLimit() {
 		p.readerWakeup.Wait()
 	}
 }
@@ -172,24 +188,25 @@ func (p *pipeline) waitUntilFinished(sequence uint64) {
 // is closed and empty.
 func (p *pipeline) takeFinished() (first, end *call) {
 	p.mutex.Lock()
-	for p.head == p.firstUnfinished && (p.head != nil || !p.isClosed) {
+	defer p.mutex.Unlock()
+	for p.head == p.firstUnfinished && (p.head != nil || !p.isClosed || p.isSubmittingDeferred) {
 		p.writerWakeup.Wait()
 	}
 	first, end = p.head, p.firstUnfinished
-	if p.head = end; end == nil {
+	p.head = end
+	if end == nil {
 		p.tail = nil
 	}
-	p.unlockAndCharge()
 	return first, end
 }
 
-// release frees the memory of the calls up to sequence, whose replies were written.
-func (p *pipeline) release(sequence uint64, byteCount int) {
+// release frees the memory of calls whose replies were written.
+func (p *pipeline) release(byteCount int) {
 	p.mutex.Lock()
-	p.releasedSequence = sequence
+	defer p.mutex.Unlock()
 	p.addBytes(-byteCount)
+	p.updateAccount()
 	p.readerWakeup.Signal()
-	p.unlockAndCharge()
 }
 
 // close tells the writer that no further call will be added.

@@ -13,12 +13,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-const (
-	// flushBytes is the amount of encoded replies at which the writer stops coalescing.
-	flushBytes = 64 << 10
-	// maxWriteBytes is what a client must read within Limits.WriteTimeout.
-	maxWriteBytes = 1 << 20
-)
+// flushBytes is the amount of encoded replies at which the writer stops coalescing.
+const flushBytes = 64 << 10
 
 // bufferPool keeps idle connections from holding reply buffers.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -28,7 +24,6 @@ type replyWriter struct {
 	connection   *connection
 	buffer       []byte
 	encodedBytes int       // sum of byteCount of the calls in buffer
-	lastSequence uint64    // of the last call in buffer
 	deadlineTime time.Time // when the write deadline was last set
 
 	// Calls of one socket read share an arrival time, so metrics are updated once per run of them.
@@ -43,6 +38,7 @@ func (w *replyWriter) run() {
 		if first == nil {
 			return
 		}
+		w.checkDuration(first)
 		pooled := bufferPool.Get().(*[]byte)
 		w.buffer = *pooled
 		var recycled recycledCalls
@@ -51,7 +47,7 @@ func (w *replyWriter) run() {
 			next = call.next
 			w.encodeReply(call)
 			w.countCall(call)
-			w.encodedBytes, w.lastSequence = w.encodedBytes+call.byteCount, call.sequence
+			w.encodedBytes += call.byteCount
 			recycled.add(call)
 			if len(w.buffer) >= flushBytes || next == end {
 				w.flush()
@@ -64,48 +60,91 @@ func (w *replyWriter) run() {
 	}
 }
 
+// checkDuration adds call to the slow log if it was slow. The calls that only waited behind it are not added.
+func (w *replyWriter) checkDuration(call *call) {
+	server := w.connection.server
+	if duration := time.Since(call.arrivalTime); duration >= server.Limits.SlowLogThreshold && call.summary.command != nil {
+		server.slowLog.add(w.connection, call, duration)
+	}
+}
+
+// flush writes the buffer, and releases the memory of the calls that were encoded completely.
 func (w *replyWriter) flush() {
+	w.writeBuffer()
+	w.connection.pipeline.release(w.encodedBytes)
+	w.encodedBytes = 0
+}
+
+func (w *replyWriter) writeBuffer() {
+	w.writeBytes(w.buffer)
+	w.buffer = w.buffer[:0]
+}
+
+// writeBytes gives the client Limits.WriteTimeout for each progressBytes.
+func (w *replyWriter) writeBytes(data []byte) {
 	c := w.connection
-	for chunk := range slices.Chunk(w.buffer, maxWriteBytes) {
+	for chunk := range slices.Chunk(data, progressBytes) {
 		if c.isAborted.Load() {
 			break
 		}
 		now := time.Now()
-		if c.recordProgress(now); now.Sub(w.deadlineTime) > deadlineGranularity {
+		if now.Sub(w.deadlineTime) > deadlineGranularity {
 			w.deadlineTime = now
 			_ = c.socket.SetWriteDeadline(now.Add(c.server.Limits.WriteTimeout + deadlineGranularity))
 		}
+		c.writeStall.start(now.Sub(c.server.startTime))
 		if _, err := c.socket.Write(chunk); err != nil {
 			if errors.Is(err, os.ErrDeadlineExceeded) {
 				countDisconnect(reasonWriteTimeout)
 			}
 			c.abort()
 		}
+		c.writeStall.stop()
 	}
-	if w.buffer = w.buffer[:0]; cap(w.buffer) > 2*flushBytes {
-		w.buffer = nil
+}
+
+// appendEncoded adds data to the output. It does not copy large data, so a reply takes its memory only once.
+func (w *replyWriter) appendEncoded(data []byte) {
+	if len(w.buffer)+len(data) > flushBytes {
+		w.writeBuffer()
 	}
-	c.pipeline.release(w.lastSequence, w.encodedBytes)
-	w.encodedBytes = 0
+	if len(data) > flushBytes {
+		w.writeBytes(data)
+	} else {
+		w.buffer = append(w.buffer, data...)
+	}
 }
 
 func (w *replyWriter) encodeReply(call *call) {
 	switch {
 	case w.connection.isAborted.Load():
 	case call.kind == callLocal:
-		w.buffer = append(w.buffer, call.reply...)
+		w.appendEncoded(call.reply)
 	case call.kind == callTransaction && call.transaction.Err != nil:
 		w.encodeFailure(call, call.transaction.Err)
 	case call.kind == callTransaction:
-		w.buffer = appendReply(w.buffer, call.version, &call.transaction.Reply)
+		w.appendReply(call.version, &call.transaction.Reply)
 	case call.request.Err != nil:
 		w.encodeFailure(call, call.request.Err)
 	case call.kind == callOperation:
-		w.buffer = appendReply(w.buffer, call.version, &call.request.Replies[0])
+		w.appendReply(call.version, &call.request.Replies[0])
 	case len(call.reply) > 0:
-		w.buffer = append(w.buffer, call.reply...)
+		w.appendEncoded(call.reply)
 	default:
-		w.buffer = appendExecReply(w.buffer, call)
+		w.appendExecReply(call)
+	}
+}
+
+func (w *replyWriter) appendExecReply(call *call) {
+	w.buffer = resp.AppendArrayHeader(w.buffer, len(call.execReplies))
+	replies := call.request.Replies
+	for _, encoded := range call.execReplies {
+		if encoded != nil {
+			w.appendEncoded(encoded)
+		} else {
+			w.appendReply(call.version, &replies[0])
+			replies = replies[1:]
+		}
 	}
 }
 
@@ -156,23 +195,27 @@ func (w *replyWriter) updateMetrics() {
 	clear(w.callCounts[:])
 }
 
-func appendReply(buffer []byte, version resp.Version, reply *kv.Reply) []byte {
+func (w *replyWriter) appendReply(version resp.Version, reply *kv.Reply) {
+	if len(w.buffer) >= flushBytes {
+		w.writeBuffer()
+	}
 	switch reply.Kind {
 	case kv.ReplyStatus:
-		return resp.AppendSimpleString(buffer, reply.Bytes)
+		w.buffer = resp.AppendSimpleString(w.buffer, reply.Bytes)
 	case kv.ReplyError:
-		return appendErrorReply(buffer, replyError(reply.Bytes))
+		w.buffer = appendErrorReply(w.buffer, replyError(reply.Bytes))
 	case kv.ReplyInteger:
-		return resp.AppendInteger(buffer, reply.Integer)
+		w.buffer = resp.AppendInteger(w.buffer, reply.Integer)
 	case kv.ReplyBulk:
-		return resp.AppendBulkString(buffer, reply.Bytes)
+		w.buffer = resp.AppendBulkHeader(w.buffer, len(reply.Bytes))
+		w.appendEncoded(reply.Bytes)
+		w.buffer = append(w.buffer, '\r', '\n')
 	case kv.ReplyArray:
-		buffer = resp.AppendArrayHeader(buffer, len(reply.Elements))
+		w.buffer = resp.AppendArrayHeader(w.buffer, len(reply.Elements))
 		for index := range reply.Elements {
-			buffer = appendReply(buffer, version, &reply.Elements[index])
+			w.appendReply(version, &reply.Elements[index])
 		}
-		return buffer
 	default:
-		return resp.AppendNull(buffer, version)
+		w.buffer = resp.AppendNull(w.buffer, version)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -54,14 +55,16 @@ func TestRouteWaitsForElection(t *testing.T) {
 }
 
 func TestLeadershipLostAfterSubmissionRedirects(t *testing.T) {
-	f := newFourNodeFixture(t)
-	f.store.hold()
-	client := f.connect().send("SET b 1")
-	f.expectHeld(1)
-	f.cluster.setLeader(1, 3, 0)
-	f.store.update(func() { f.store.err = multiraft.ErrNotLeader })
-	f.store.release()
-	client.expect("-MOVED 3300 node3.invalid:7000")
+	synctest.Test(t, func(t *testing.T) {
+		f := newFourNodeFixture(t)
+		f.store.hold()
+		client := f.connect().send("SET b 1")
+		f.expectHeld(1)
+		f.cluster.setLeader(1, 3, 0)
+		f.store.update(func() { f.store.err = multiraft.ErrNotLeader })
+		f.store.release()
+		client.expect("-MOVED 3300 node3.invalid:7000")
+	})
 }
 
 func TestServiceErrorsBecomeSpecifiedCodes(t *testing.T) {

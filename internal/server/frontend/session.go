@@ -3,7 +3,6 @@ package frontend
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"strconv"
 	"time"
 
@@ -18,7 +17,51 @@ const (
 	protocolLevel      = "7.2.4"
 	defaultUserName    = "default"
 	maxClientNameBytes = 1 << 10
+	// maxAnonymousRequestBytes limits a request that precedes authentication.
+	maxAnonymousRequestBytes = 16 << 10
 )
+
+// session holds the settings and statistics of a connection.
+type session struct {
+	id             int64
+	startTime      time.Time
+	arrivalTime    time.Time // of the latest socket read
+	version        resp.Version
+	user           *auth.User // nil until authenticated
+	name           string
+	libraryName    string
+	libraryVersion string
+	lastCommand    *command
+	commandCount   int64
+}
+
+func (s *session) getUserName() string {
+	if s.user == nil {
+		return ""
+	}
+	return s.user.Name
+}
+
+func (c *connection) setUser(user *auth.User) {
+	c.user, c.deadlineTime = user, time.Time{}
+	c.reader.MaxRequestBytes = resp.MaxRequestBytes
+	if user == nil {
+		c.reader.MaxRequestBytes = maxAnonymousRequestBytes
+	}
+}
+
+// publishSession makes the session visible to other goroutines.
+func (c *connection) publishSession() {
+	c.sessionMutex.Lock()
+	defer c.sessionMutex.Unlock()
+	c.publishedSession = c.session
+}
+
+func (c *connection) getPublishedSession() session {
+	c.sessionMutex.Lock()
+	defer c.sessionMutex.Unlock()
+	return c.publishedSession
+}
 
 func handleNoEffect(_ *connection, call *call, _ [][]byte) error {
 	call.setOK()
@@ -49,14 +92,19 @@ func handleEcho(_ *connection, call *call, arguments [][]byte) error {
 }
 
 func handleSelect(_ *connection, call *call, arguments [][]byte) error {
-	database, err := parseInteger(arguments[1])
+	call.setOK()
+	return checkDatabase(arguments[1])
+}
+
+// checkDatabase accepts only database 0.
+func checkDatabase(argument []byte) error {
+	database, err := parseInteger(argument)
 	if database != int64(int32(database)) {
 		return replyError("ERR value is out of range, value must between -2147483648 and 2147483647")
 	}
 	if database != 0 {
 		return replyError("ERR DB index is out of range")
 	}
-	call.setOK()
 	return err
 }
 
@@ -188,12 +236,4 @@ func handleClientSetInfo(c *connection, call *call, arguments [][]byte) error {
 	default:
 		return newReplyError("ERR Unrecognized option '%s'", truncate(arguments[2]))
 	}
-}
-
-func handleClientInfo(c *connection, call *call, _ [][]byte) error {
-	call.reply = resp.AppendVerbatimString(call.reply, c.version, fmt.Sprintf(
-		"id=%d addr=%s laddr=%s name=%s age=%d db=0 tot-mem=%d user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, int(time.Since(c.startTime).Seconds()),
-		c.memoryBytes.Load(), c.user.Name, c.version, c.libraryName, c.libraryVersion))
-	return nil
 }

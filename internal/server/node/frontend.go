@@ -1,8 +1,14 @@
 package node
 
 import (
+	"context"
+	"encoding/json"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
 )
 
@@ -13,19 +19,31 @@ const redirectDuration = time.Second
 // listenForClients answers on the client port at once, so that a client of a starting node gets an
 // error instead of a timeout.
 func (n *Node) listenForClients() {
-	limits := n.Config.ClientLimits
-	limits.MemoryBytes = n.Budget.ClientBytes
 	n.Frontend = frontend.NewServer(frontend.Config{
 		Membership: n.Member, Transport: n.Transport, CoveragePath: n.Directory.GetPath("scan-coverage"),
-		Security: n.Security, Limits: limits, Logger: n.Logger,
+		Security: n.Security, Limits: n.Config.ClientLimits, Memory: n.Budget.Clients, Logger: n.Logger,
+	})
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stillpoint_client_memory_bytes", Help: "Memory held by the requests and replies of all client connections.",
+	}, func() float64 { return float64(n.Budget.Clients.GetUsedBytes()) })
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stillpoint_writes_paused", Help: "1 while an operator has paused writes.",
+	}, func() float64 {
+		if n.Frontend.GetWritePause().IsPaused {
+			return 1
+		}
+		return 0
 	})
 	go n.Frontend.Serve(n.ClientListener)
 	n.OnStop(n.Frontend.Close)
 }
 
 func (n *Node) serveClients() {
-	n.Frontend.Attach(n.Host, n.Store, n.Transactions)
-	n.Frontend.ServePeers()
+	n.Frontend.Attach(n.Host, n.Store, n.Transactions, n.Pacer)
+	n.Frontend.HandleRoutes(n.Admin, n.Member.GetCoordinator)
+	n.AddStatusSection("writes", func(context.Context, *cluster.Coordinator) (json.RawMessage, error) {
+		return json.Marshal(n.Frontend.GetWritePause())
+	})
 	// Closing again at this position in the stop order answers the last requests while the services run.
 	n.OnStop(n.Frontend.Close)
 	n.AfterHandOver(func() {

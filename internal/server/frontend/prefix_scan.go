@@ -1,0 +1,50 @@
+package frontend
+
+import (
+	"cmp"
+
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+const defaultPrefixScanCount = 100
+
+func parsePrefixScan(arguments [][]byte) (scan *kv.PrefixScan, err error) {
+	scan = &kv.PrefixScan{Prefix: arguments[1]}
+	err = checkKey(scan.Prefix)
+	var buffer nameBuffer
+	for options := arguments[2:]; len(options) > 0 && err == nil; {
+		switch name := string(buffer.toLower(options[0])); {
+		case name == "rev":
+			scan.IsReverse, options = true, options[1:]
+		case name == "after" && len(options) > 1 && scan.After == nil:
+			scan.After, options = options[1], options[2:]
+			err = checkKey(scan.After)
+		case name == "count" && len(options) > 1 && scan.Count == 0:
+			scan.Count, err = parseCount(options[1])
+			options = options[2:]
+		default:
+			err = errSyntax
+		}
+	}
+	scan.Count = cmp.Or(scan.Count, defaultPrefixScanCount)
+	return scan, err
+}
+
+func handlePrefixScan(c *connection, call *call, arguments [][]byte) error {
+	scan, err := parsePrefixScan(arguments)
+	if err != nil {
+		return err
+	}
+	slot, hasTag := kv.FindPrefixSlot(scan.Prefix)
+	if !hasTag {
+		return newReplyError("ERR the prefix '%s' has no complete hash tag, such as {acct:1}", truncate(scan.Prefix))
+	}
+	// Its keys are unknown, so it follows all earlier writes of the connection.
+	c.waitForCalls(c.order.lastSequence)
+	call.request.Group, err = c.route(slot)
+	if err != nil {
+		return err
+	}
+	call.kind, call.slot, call.prefixScan = callOperation, slot, scan
+	return nil
+}

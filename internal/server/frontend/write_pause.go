@@ -1,0 +1,110 @@
+package frontend
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+const (
+	// writePauseKey names the document, in every node's topology, that exists while writes are paused.
+	writePauseKey = cluster.SharedPrefix + "write-pause"
+	// maxWritePauseBytes bounds that document.
+	maxWritePauseBytes = 2 << 10
+)
+
+// WritePause says whether all nodes refuse the writes of clients.
+type WritePause struct {
+	IsPaused bool   `json:"paused"`
+	Reason   string `json:"reason,omitempty"`
+	// ExemptUsers may still write, for example to repair data.
+	ExemptUsers []string `json:"exempt_users,omitempty"`
+	// User and Time are set by the coordinator.
+	User string    `json:"user,omitempty"`
+	Time time.Time `json:"time,omitzero"`
+}
+
+// WritePauseResult is the response of SetWritePauseRoute.
+type WritePauseResult struct {
+	WritePause
+	// UnconfirmedNodes did not confirm the change. They apply it when they next reach the coordinator.
+	UnconfirmedNodes []base.NodeID `json:"unconfirmed_nodes"`
+}
+
+// SetWritePauseRoute pauses or resumes writes, and waits until the nodes have applied that.
+var SetWritePauseRoute = admin.Route[WritePause, WritePauseResult]{
+	Method: http.MethodPost, Path: "/v1/write-pause", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+}
+
+// waitForTopologyMethod returns once the node has the given version of the topology.
+var waitForTopologyMethod = transport.Method[uint64, struct{}]{Name: "frontend.wait_for_topology"}
+
+// cachedWritePause is the decoded pause of one topology.
+type cachedWritePause struct {
+	topology *topology.Topology
+	WritePause
+}
+
+// GetWritePause returns the pause that this node applies. The result is read-only.
+func (s *Server) GetWritePause() *WritePause {
+	current, cached := s.Membership.GetTopology(), s.writePause.Load()
+	if cached == nil || cached.topology != current {
+		cached = &cachedWritePause{topology: current}
+		if current != nil && current.Documents[writePauseKey] != nil {
+			// A document that cannot be decoded pauses every user.
+			_ = json.Unmarshal(current.Documents[writePauseKey], &cached.WritePause)
+			cached.IsPaused = true
+		}
+		s.writePause.Store(cached)
+	}
+	return &cached.WritePause
+}
+
+// checkWritePause returns the error reply if writes are paused for user.
+func (s *Server) checkWritePause(user *auth.User) error {
+	if pause := s.GetWritePause(); pause.IsPaused && !slices.Contains(pause.ExemptUsers, user.Name) {
+		return replyError("TRYAGAIN Not applied: an operator has paused writes")
+	}
+	return nil
+}
+
+// setWritePause implements SetWritePauseRoute.
+func (s *Server) setWritePause(ctx context.Context, coordinator *cluster.Coordinator, pause WritePause) (WritePauseResult, error) {
+	if coordinator == nil {
+		return WritePauseResult{}, cluster.ErrNotCoordinator
+	}
+	pause.User, pause.Time = admin.GetUserName(ctx), time.Now().UTC()
+	document, err := json.Marshal(pause)
+	if err != nil || len(document) > maxWritePauseBytes {
+		return WritePauseResult{}, admin.Errorf(admin.ErrInvalid, "the reason and the exempt users exceed the limit of %d bytes", maxWritePauseBytes)
+	}
+	update := cluster.Update{Deletes: []string{writePauseKey}}
+	if pause.IsPaused {
+		update = cluster.Update{Puts: []cluster.Put{{Key: writePauseKey, Value: document}}}
+	}
+	if err := coordinator.Update(update); err != nil {
+		return WritePauseResult{}, err
+	}
+	_, failedNodes := callAllNodes(ctx, s, waitForTopologyMethod, coordinator.GetTopology().Version)
+	return WritePauseResult{WritePause: pause, UnconfirmedNodes: failedNodes}, nil
+}
+
+func (s *Server) waitForTopology(ctx context.Context, version uint64) (struct{}, error) {
+	for changes := s.Membership.Changes(); s.Membership.GetTopology().Version < version; changes = s.Membership.Changes() {
+		select {
+		case <-changes:
+		case <-ctx.Done():
+			return struct{}{}, ctx.Err()
+		}
+	}
+	return struct{}{}, nil
+}

@@ -42,7 +42,7 @@ func TestMinorityOfClocksDoesNotMoveAGroupsTime(t *testing.T) {
 // At each step of a move, the leader's last messages reach only one replica, and then it dies.
 func TestLeaderDeathAtAnyStepOfAMoveLeavesALeader(t *testing.T) {
 	for informed := base.NodeID(2); informed <= 4; informed++ {
-		for delay := range 12 * time.Duration(1) {
+		for delay := range time.Duration(12) {
 			c := newScriptedCluster(t, 1)
 			leader, added := c.nodes[0], base.NewReplicaID(2, 4)
 			must(t, c.nodes[3].CreateReplica(testGroup, added, nil, CompleterFunc(func() {})))
@@ -50,6 +50,9 @@ func TestLeaderDeathAtAnyStepOfAMoveLeavesALeader(t *testing.T) {
 			r := leader.replicas[testGroup]
 			c.runUntil(5*time.Second, "the promotion", func() bool { return len(r.membership.learners) > 0 && r.leadership.changeIndex > r.log.appliedIndex })
 			c.runFor(delay * time.Millisecond)
+			// With a slow disk, the leader goes on sending to a replica whose removal is committed.
+			leader.isLogBlocked = true
+			c.runFor(time.Millisecond)
 			c.isCut = func(from, to base.NodeID) bool { return from == 1 && to != informed }
 			for range 3 {
 				leader.propose(testGroup, 1)

@@ -49,9 +49,9 @@ type scriptedNode struct {
 	inputs       []func()
 	tasks        []*ApplyTask
 	fetches      []*Fetch
-	// The tasks of blockedGroup, and fetches if areFetchesBlocked, wait for the test.
-	blockedGroup      base.GroupID
-	areFetchesBlocked bool
+	// The tasks of blockedGroup, and blocked fetches and log writes, wait for the test.
+	blockedGroup                    base.GroupID
+	areFetchesBlocked, isLogBlocked bool
 }
 
 const scriptedQueueBytes, scriptedLogBytes = 16 << 10, 1 << 20
@@ -169,8 +169,8 @@ func (n *scriptedNode) runStep() {
 		must(n.cluster.t, n.FinishFetch(n.fetches[0]))
 	}
 	n.Flush()
-	if frame := n.TakeLogWrite(); frame != nil {
-		n.frames = append(n.frames, slices.Clone(frame))
+	if n.HasLogWrite() && !n.isLogBlocked {
+		n.frames = append(n.frames, slices.Clone(n.TakeLogWrite()))
 		n.FinishLogWrite(raftlog.Position(len(n.frames)-1) << 32)
 	}
 	n.tasks = slices.DeleteFunc(n.tasks, n.applyTask)

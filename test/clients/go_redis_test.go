@@ -16,27 +16,51 @@ import (
 )
 
 func connectGoRedis(addresses []string) *redis.ClusterClient {
+	var seeds []*redis.Client
+	for _, address := range addresses {
+		seeds = append(seeds, redis.NewClient(&redis.Options{Addr: address, ContextTimeoutEnabled: true}))
+	}
 	return redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: addresses,
-		// go-redis does not reload the slot map after a connection error. The default is 60 s.
+		ContextTimeoutEnabled:      true,
 		ClusterStateReloadInterval: 5 * time.Second,
+		ClusterSlots:               func(ctx context.Context) ([]redis.ClusterSlot, error) { return loadSlots(ctx, seeds) },
 	})
+}
+
+// loadSlots takes the first answer. go-redis would ask one node at a time, and wait for a frozen one.
+func loadSlots(ctx context.Context, seeds []*redis.Client) ([]redis.ClusterSlot, error) {
+	replies := make(chan *redis.ClusterSlotsCmd, len(seeds))
+	for _, seed := range seeds {
+		go func() {
+			seedContext, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			replies <- seed.ClusterSlots(seedContext)
+		}()
+	}
+	for range len(seeds) - 1 {
+		if reply := <-replies; reply.Err() == nil {
+			return reply.Result()
+		}
+	}
+	return (<-replies).Result()
 }
 
 func transferWithGoRedis(ctx context.Context, client *redis.ClusterClient, id, payer, payee string, amount int64) error {
 	for {
-		err := client.Do(ctx, "TXN", id, "IFGE", payer, amount, "INCRBY", payer, -amount, "INCRBY", payee, amount).Err()
+		attempt, cancel := context.WithTimeout(ctx, 2*time.Second)
+		err := client.Do(attempt, "TXN", id, "IFGE", payer, amount, "INCRBY", payer, -amount, "INCRBY", payee, amount).Err()
+		cancel()
 		if err == nil || ctx.Err() != nil || isFinal(err) {
 			return err
 		}
-		client.ReloadState(ctx)
+		client.ReloadState(ctx) // go-redis does not do this after a timeout or a connection error.
 		time.Sleep(100 * time.Millisecond)
 	}
 }
 
 func isFinal(err error) bool {
 	code, _, _ := strings.Cut(err.Error(), " ")
-	return slices.Contains([]string{"GUARDFAILED", "ERR", "NOAUTH", "NOPERM", "WRONGPASS"}, code)
+	return slices.Contains([]string{"GUARDFAILED", "IDCONFLICT", "ERR", "NOAUTH", "NOPERM", "WRONGPASS"}, code)
 }
 
 func TestGoRedis(t *testing.T) {

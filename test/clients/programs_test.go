@@ -20,30 +20,32 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-// checkDriver tests a program that reads round numbers and answers each with "ok" or an error.
 func checkDriver(t *testing.T, program string, arguments ...string) {
-	checkClient(t, func(cluster *clustertest.Cluster) roundFunc {
-		command := exec.Command(program, append(arguments, cluster.ListClientAddresses()...)...)
-		command.Stderr = os.Stderr
-		input, err := command.StdinPipe()
-		cluster.Must(err)
-		output, err := command.StdoutPipe()
-		cluster.Must(err)
-		cluster.Must(devcluster.StartProcess(command))
-		kill := func() { _ = command.Process.Kill() }
-		t.Cleanup(func() { kill(); _ = command.Wait() })
-		lines := bufio.NewScanner(output)
-		return func(ctx context.Context, round int) error {
-			defer context.AfterFunc(ctx, kill)()
-			if _, err := fmt.Fprintln(input, round); err != nil || !lines.Scan() {
-				return fmt.Errorf("%s exited; see its stderr", program)
-			}
-			if lines.Text() != "ok" {
-				return errors.New(lines.Text())
-			}
-			return nil
+	checkClient(t, func(cluster *clustertest.Cluster) roundFunc { return startDriver(t, cluster, program, arguments...) })
+}
+
+// startDriver starts a program that reads round numbers and answers each with "ok" or an error.
+func startDriver(t *testing.T, cluster *clustertest.Cluster, program string, arguments ...string) roundFunc {
+	command := exec.Command(program, append(arguments, cluster.ListClientAddresses()...)...)
+	command.Stderr = os.Stderr
+	input, err := command.StdinPipe()
+	cluster.Must(err)
+	output, err := command.StdoutPipe()
+	cluster.Must(err)
+	cluster.Must(devcluster.StartProcess(command))
+	kill := func() { _ = command.Process.Kill() }
+	t.Cleanup(func() { kill(); _ = command.Wait() })
+	lines := bufio.NewScanner(output)
+	return func(ctx context.Context, round int) error {
+		defer context.AfterFunc(ctx, kill)()
+		if _, err := fmt.Fprintln(input, round); err != nil || !lines.Scan() {
+			return fmt.Errorf("%s exited; see its stderr", program)
 		}
-	})
+		if lines.Text() != "ok" {
+			return errors.New(lines.Text())
+		}
+		return nil
+	}
 }
 
 func TestRedisPy(t *testing.T) {
@@ -52,11 +54,40 @@ func TestRedisPy(t *testing.T) {
 
 func findPython() string { return cmp.Or(os.Getenv("STILLPOINT_TEST_PYTHON"), "python3") }
 
-func TestIORedis(t *testing.T) {
-	if _, err := os.Stat("node/node_modules/ioredis"); err != nil {
+func checkNodeDriver(t *testing.T, example string) {
+	if _, err := os.Stat("node/node_modules/@valkey/valkey-glide"); err != nil {
 		t.Fatalf("run npm ci --prefix test/clients/node: %v", err)
 	}
-	checkDriver(t, "node", "node/rounds.js")
+	checkDriver(t, "node", "node/rounds.js", example)
+}
+
+func TestIORedis(t *testing.T)     { checkNodeDriver(t, "ioredis") }
+func TestNodeRedis(t *testing.T)   { checkNodeDriver(t, "node_redis") }
+func TestValkeyGlide(t *testing.T) { checkNodeDriver(t, "glide") }
+
+func TestIORedisRoutesTransactionsDirectly(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	runRound, round := startDriver(t, cluster, "node", "node/rounds.js", "ioredis"), 0
+	clustertest.WaitUntil(t, func() error { return cluster.NewClient().Set(t.Context(), "acct:payer", initialBalance, 0).Err() })
+	countRedirects := func() (count float64) {
+		for _, node := range cluster.Nodes() {
+			count += cluster.MustReadMetric(node, `stillpoint_client_errors_total{code="MOVED"}`)
+		}
+		return count
+	}
+	// A change of leader also causes redirects, so one series without any is enough.
+	clustertest.WaitUntil(t, func() error {
+		initialCount := countRedirects()
+		for range 20 {
+			round++
+			cluster.Must(runRound(t.Context(), round))
+		}
+		if count := countRedirects() - initialCount; count > 0 {
+			return fmt.Errorf("20 rounds caused %v redirects", count)
+		}
+		return nil
+	})
 }
 
 // runTool runs valkey-cli or valkey-benchmark against address.
@@ -81,7 +112,7 @@ func findRunningAddress(cluster *clustertest.Cluster) (address string) {
 }
 
 func TestValkeyCLI(t *testing.T) {
-	checkClient(t, func(cluster *clustertest.Cluster) roundFunc {
+	checkScenario(t, killLeader, func(cluster *clustertest.Cluster) roundFunc {
 		return func(ctx context.Context, round int) error {
 			address, key, value := findRunningAddress(cluster), fmt.Sprint("key:", round), fmt.Sprint(round)
 			for _, step := range [][2]string{
@@ -113,7 +144,7 @@ func TestValkeyCLI(t *testing.T) {
 
 func TestValkeyBenchmark(t *testing.T) {
 	// A round takes seconds, because the tool checks for its end only four times a second.
-	balance, roundCount := runScenario(t, func(cluster *clustertest.Cluster) roundFunc {
+	balance, roundCount := runScenario(t, killLeader, func(cluster *clustertest.Cluster) roundFunc {
 		return func(ctx context.Context, round int) error {
 			// If a server dies during a run, the tool waits for its replies forever.
 			ctx, cancel := context.WithTimeout(ctx, 15*time.Second)

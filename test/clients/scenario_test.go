@@ -3,12 +3,14 @@ package clients
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,35 +23,61 @@ import (
 
 const initialBalance, roundsPerStep = 1_000_000_000, 4
 
+var maxRecoveryTime = flag.Duration("max-recovery-time", 0, "fail if a client takes longer to complete a round after a leader has stopped; needs idle cores")
+
 // roundFunc writes and reads key:ROUND, does the same in a pipeline, and transfers 1 from
 // acct:payer to acct:payee with the transaction id pay:ROUND. It checks every reply.
 type roundFunc func(ctx context.Context, round int) error
 
-// runScenario runs rounds through snapshots, during which none may fail, and through the kill of
-// a leader, after which a failed round is repeated. It returns the final balance of acct:payee and
-// the number of rounds.
-func runScenario(t *testing.T, connect func(*clustertest.Cluster) roundFunc) (balance, roundCount int64) {
+// faultFunc stops a leader, and returns when it did so. No round runs while betweenRounds is locked.
+type faultFunc func(cluster *clustertest.Cluster, betweenRounds sync.Locker, getNextRound func() int64) time.Time
+
+func killLeader(cluster *clustertest.Cluster, _ sync.Locker, _ func() int64) time.Time {
+	cluster.FindLeader("acct:payee").Kill()
+	return time.Now()
+}
+
+// freezeLeader freezes the node that receives the next transfer, for the rest of the test.
+func freezeLeader(cluster *clustertest.Cluster, betweenRounds sync.Locker, getNextRound func() int64) time.Time {
+	betweenRounds.Lock()
+	defer betweenRounds.Unlock()
+	cluster.FindLeader(fmt.Sprint("pay:", getNextRound())).Pause()
+	return time.Now()
+}
+
+// runScenario runs rounds through snapshots, during which none may fail, and through stopLeader,
+// after which a failed round is repeated. It returns the final balance of acct:payee and the number
+// of rounds.
+func runScenario(t *testing.T, stopLeader faultFunc, connect func(*clustertest.Cluster) roundFunc) (balance, roundCount int64) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 16})
 	cluster.Must(cluster.NewClient().Set(t.Context(), "acct:payer", initialBalance, 0).Err())
 	runRound := connect(cluster)
 
 	var completedCount, failedCount atomic.Int64
-	var isKilled, isStopping atomic.Bool
+	var isLeaderStopped, isStopping atomic.Bool
+	var betweenRounds sync.Mutex
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	defer func() { cancel(); <-done }()
 	go func() {
 		defer close(done)
 		for ctx.Err() == nil {
-			if err := runRound(ctx, int(completedCount.Load())); err == nil {
-				if completedCount.Add(1); isStopping.Load() {
-					return
-				}
-			} else if failedCount.Add(1); !isKilled.Load() || strings.Contains(err.Error(), "wrong reply") {
+			betweenRounds.Lock()
+			err := runRound(ctx, int(completedCount.Load()))
+			if err == nil {
+				completedCount.Add(1)
+			}
+			betweenRounds.Unlock()
+			switch {
+			case err == nil && isStopping.Load():
+				return
+			case err == nil:
+			case !isLeaderStopped.Load() || strings.Contains(err.Error(), "wrong reply"):
 				t.Errorf("round %d: %v", completedCount.Load(), err)
 				return
-			} else {
+			default:
+				failedCount.Add(1)
 				t.Logf("round %d is repeated: %.200v", completedCount.Load(), err)
 				time.Sleep(50 * time.Millisecond)
 			}
@@ -72,12 +100,16 @@ func runScenario(t *testing.T, connect func(*clustertest.Cluster) roundFunc) (ba
 		cluster.MustCreateSnapshot()
 	}
 	waitForRounds(roundsPerStep)
-	leader := cluster.FindLeader("acct:payee")
-	isKilled.Store(true)
-	killTime := time.Now()
-	leader.Kill()
+	isLeaderStopped.Store(true)
+	stopTime := stopLeader(cluster, &betweenRounds, completedCount.Load)
+	waitForRounds(1)
+	recoveryTime := time.Since(stopTime)
 	waitForRounds(5 * roundsPerStep)
-	t.Logf("%d rounds completed within %v of the kill; %d failed", 5*roundsPerStep, time.Since(killTime).Round(time.Millisecond), failedCount.Load())
+	t.Logf("after the fault, one round took %v and %d more %v; %d failed", recoveryTime.Round(time.Millisecond),
+		5*roundsPerStep, (time.Since(stopTime) - recoveryTime).Round(time.Millisecond), failedCount.Load())
+	if *maxRecoveryTime > 0 && recoveryTime > *maxRecoveryTime {
+		t.Errorf("recovery time = %v, expected at most %v", recoveryTime, *maxRecoveryTime)
+	}
 	isStopping.Store(true)
 	select {
 	case <-done:
@@ -99,9 +131,16 @@ func runScenario(t *testing.T, connect func(*clustertest.Cluster) roundFunc) (ba
 	return balance, completedCount.Load()
 }
 
-// checkClient runs the scenario and checks that each round transferred exactly once.
+// checkClient runs the scenario with each fault.
 func checkClient(t *testing.T, connect func(*clustertest.Cluster) roundFunc) {
-	if balance, roundCount := runScenario(t, connect); balance != roundCount {
+	t.Parallel()
+	t.Run("kill", func(t *testing.T) { checkScenario(t, killLeader, connect) })
+	t.Run("freeze", func(t *testing.T) { checkScenario(t, freezeLeader, connect) })
+}
+
+// checkScenario checks that each round transferred exactly once.
+func checkScenario(t *testing.T, stopLeader faultFunc, connect func(*clustertest.Cluster) roundFunc) {
+	if balance, roundCount := runScenario(t, stopLeader, connect); balance != roundCount {
 		t.Fatalf("balance of acct:payee = %d, expected one transfer in each of %d rounds", balance, roundCount)
 	}
 }
@@ -116,7 +155,7 @@ func compareReply(actual string, err error, expected string) error {
 func TestDocumentedExamplesAreTheTestedOnes(t *testing.T) {
 	var sources strings.Builder
 	paths, _ := filepath.Glob("*_test.go")
-	for _, path := range append(paths, "python/example.py", "node/example.js") {
+	for _, path := range append(paths, "python/example.py", "node/retry.js", "node/ioredis.js", "node/node_redis.js", "node/glide.js", "node/replaceable_client.js") {
 		source, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
@@ -128,8 +167,8 @@ func TestDocumentedExamplesAreTheTestedOnes(t *testing.T) {
 		t.Fatal(err)
 	}
 	examples := regexp.MustCompile("(?s)```(?:go|python|js)\n(.*?)```").FindAllStringSubmatch(string(page), -1)
-	if len(examples) != 4 {
-		t.Errorf("docs/clients.md has %d examples, expected 4", len(examples))
+	if len(examples) != 8 {
+		t.Errorf("docs/clients.md has %d examples, expected 8", len(examples))
 	}
 	for _, example := range examples {
 		if !strings.Contains(sources.String(), example[1]) {

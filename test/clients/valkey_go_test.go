@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 func connectValkeyGo(addresses []string) (valkey.Client, error) {
 	return valkey.NewClient(valkey.ClientOption{
 		InitAddress:   addresses,
-		DisableCache:  true, // Required: Stillpoint has no client tracking.
-		ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: 5 * time.Second},
+		DisableCache:  true,                                                                // Required: Stillpoint has no client tracking.
+		ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: 500 * time.Millisecond}, // A timeout does not reload the slot map.
 	})
 }
 
@@ -27,7 +28,13 @@ func transferWithValkeyGo(ctx context.Context, client valkey.Client, id, payer, 
 		// Only the id is declared as a key, because only it selects the node.
 		command := client.B().Arbitrary("TXN").Keys(id).
 			Args("IFGE", payer, credit, "INCRBY", payer, debit, "INCRBY", payee, credit).Build()
-		if err := client.Do(ctx, command).Error(); err == nil || ctx.Err() != nil || isFinal(err) {
+		attempt, cancel := context.WithTimeout(ctx, 2500*time.Millisecond)
+		err := client.Do(attempt, command).Error()
+		cancel()
+		// valkey-go removes the code ERR from a reply, so this lists the codes that are not final.
+		reply, isReply := valkey.IsValkeyErr(err)
+		isFinal := isReply && !reply.IsTryAgain() && !reply.IsClusterDown() && !reply.IsLoading() && !strings.HasPrefix(reply.Error(), "UNKNOWN")
+		if err == nil || ctx.Err() != nil || isFinal {
 			return err
 		}
 		time.Sleep(100 * time.Millisecond)

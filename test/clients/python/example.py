@@ -1,13 +1,15 @@
 import time
 
 import redis
+from redis.backoff import NoBackoff
 from redis.cluster import ClusterNode, RedisCluster
+from redis.retry import Retry
 
 
 def connect(addresses):
     nodes = [ClusterNode(*address.rsplit(":", 1)) for address in addresses]
-    # The timeout exceeds the 1.5 s after which the server answers UNKNOWN.
-    return RedisCluster(startup_nodes=nodes, socket_timeout=3, decode_responses=True)
+    # The default backoff sleeps for seconds between retries.
+    return RedisCluster(startup_nodes=nodes, socket_timeout=2, retry=Retry(NoBackoff(), 3), decode_responses=True)
 
 
 def transfer(client, transaction_id, payer, payee, amount, timeout=30):

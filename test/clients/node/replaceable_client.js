@@ -1,0 +1,31 @@
+// Connects through whichever address answers first, and does so again after a timeout.
+export async function connectReplaceable(addresses, { connect, send, close }) {
+  async function connectToAny() {
+    const attempts = addresses.map(connect);
+    const first = await Promise.any(attempts);
+    for (const attempt of attempts) attempt.then((other) => other === first || close(other), () => {});
+    return first;
+  }
+  let current = await connectToAny();
+  let replacement;
+  async function replaceClient() {
+    const previous = current;
+    current = await connectToAny().finally(() => (replacement = undefined));
+    close(previous);
+  }
+  async function sendWithTimeout(...args) {
+    await replacement;
+    const client = current;
+    const timeout = new Error("timeout");
+    let timer;
+    try {
+      return await Promise.race([send(client, args), new Promise((_, reject) => (timer = setTimeout(reject, 2000, timeout)))]);
+    } catch (error) {
+      if (error === timeout && client === current) await (replacement ??= replaceClient());
+      throw error;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+  return { send: sendWithTimeout, close: () => close(current) };
+}

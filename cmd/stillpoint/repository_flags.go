@@ -46,6 +46,10 @@ func (f *repositoryFlags) withRepository(command *cobra.Command, run func(*repos
 	if err != nil {
 		return err
 	}
+	if options.SigningKey != nil {
+		// A command that signs must not act on records that anyone could have written.
+		options.PublicKeys = append(options.PublicKeys, options.GetSigningPublicKey())
+	}
 	source, err := repository.Open(command.Context(), f.location, options)
 	if err != nil {
 		return err

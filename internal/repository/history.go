@@ -32,6 +32,8 @@ const (
 	EventRestore EventKind = "restore"
 	// EventPolicy records the whole Policy after a change.
 	EventPolicy EventKind = "policy"
+	// EventExpiry records that an operator deleted all recovery points.
+	EventExpiry EventKind = "expiry"
 	// EventFork starts the sequence of a cluster that could not extend its previous one.
 	EventFork EventKind = "fork"
 )
@@ -66,7 +68,7 @@ func validateEvents(clusterID string, events []Event) error {
 			if err := checkOwnID(clusterID, event.Snapshot.ID); err != nil {
 				return fmt.Errorf("%s event: %w", event.Kind, err)
 			}
-		case EventHold, EventRelease, EventRestore, EventPolicy, EventFork:
+		case EventHold, EventRelease, EventRestore, EventPolicy, EventExpiry, EventFork:
 		default:
 			return fmt.Errorf("an event has the unknown kind %.20q: %w", event.Kind, base.ErrUnknownVersion)
 		}
@@ -217,22 +219,57 @@ func (r *Repository) ReadClusterState(ctx context.Context, clusterID string) (Cl
 		return ClusterState{}, err
 	}
 	state := ClusterState{Head: history.Head}
+	state.applyEvents(history.Events)
+	return state, nil
+}
+
+func (s *ClusterState) applyEvents(events []Event) {
 	isDeleted := make(map[string]bool)
-	for _, event := range history.Events {
+	for _, event := range events {
 		switch event.Kind {
 		case EventSnapshot:
-			state.Snapshots = append(state.Snapshots, event)
+			s.Snapshots = append(s.Snapshots, event)
 		case EventDeletion:
 			isDeleted[event.Snapshot.ID] = true
 		case EventHold, EventRelease:
-			state.Holds = slices.DeleteFunc(state.Holds, func(hold Event) bool { return hold.Snapshot.ID == event.Snapshot.ID && hold.Reason == event.Reason })
+			s.Holds = slices.DeleteFunc(s.Holds, func(hold Event) bool { return hold.Snapshot.ID == event.Snapshot.ID && hold.Reason == event.Reason })
 			if event.Kind == EventHold {
-				state.Holds = append(state.Holds, event)
+				s.Holds = append(s.Holds, event)
 			}
 		case EventPolicy:
-			state.Policy = event.Policy
+			s.Policy = event.Policy
 		}
 	}
-	state.Snapshots = slices.DeleteFunc(state.Snapshots, func(event Event) bool { return isDeleted[event.Snapshot.ID] })
-	return state, nil
+	s.Snapshots = slices.DeleteFunc(s.Snapshots, func(event Event) bool { return isDeleted[event.Snapshot.ID] })
+}
+
+// ReadFullHistory is ReadHistory, preceded by the snapshots and deletions that the cluster recorded in
+// format 1, which has no history.
+func (r *Repository) ReadFullHistory(ctx context.Context, clusterID string) (History, error) {
+	history, err := r.ReadHistory(ctx, clusterID)
+	if err != nil {
+		return History{}, err
+	}
+	entries, err := r.readAllSeriesEntries(ctx, clusterID)
+	if err != nil {
+		return History{}, err
+	}
+	type eventKey struct {
+		kind EventKind
+		id   string
+	}
+	isRecorded := make(map[eventKey]bool)
+	for _, event := range history.Events {
+		isRecorded[eventKey{event.Kind, event.Snapshot.ID}] = true
+	}
+	var earlier []Event
+	for _, entry := range entries {
+		if entry.err == nil && entry.event.Kind != "" && !isRecorded[eventKey{entry.event.Kind, entry.link.ID}] {
+			earlier = append(earlier, entry.event)
+		}
+	}
+	slices.SortStableFunc(earlier, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	_, problems := checkSeries(entries, history)
+	history.Events, history.Problems = append(earlier, history.Events...), append(history.Problems, problems...)
+	return history, nil
 }

@@ -117,7 +117,7 @@ func (m *mapDriver) Delete(_ context.Context, name string) (bool, error) {
 
 func (m *mapDriver) AbortUploads(context.Context, string, func(string) bool) error { return nil }
 
-func (m *mapDriver) ListHidden(context.Context, string, func(string)) error { return nil }
+func (m *mapDriver) ListHidden(context.Context, string, string) ([]string, error) { return nil, nil }
 
 // modelCluster writes a sequence as a cluster does, and knows what each cut must contain.
 type modelCluster struct {

@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 )
-
-// ErrAmbiguous means that several clusters in the repository have a cut that a selector could stand for.
-var ErrAmbiguous = errors.New("the repository is shared by several clusters")
 
 // ErrNoCandidate means that no cut matches Latest or a time.
 var ErrNoCandidate = fmt.Errorf("%w", ErrNotFound)
@@ -92,83 +88,6 @@ func (r *Repository) Resolve(ctx context.Context, selector, sourceCluster string
 	return Manifest{}, fmt.Errorf("%s has no COMPLETE snapshot that can be the latest: %w", owner, ErrNoCandidate)
 }
 
-// isOfCluster reports whether id is clusterID, or the result of NewForkID for it.
-func isOfCluster(id, clusterID string) bool {
-	return id == clusterID || strings.HasPrefix(id, clusterID+"0") && len(id) == len(NewForkID(clusterID, 0))
-}
-
-// ListClusters returns the ids of the clusters that have written to the repository, sorted.
-func (r *Repository) ListClusters(ctx context.Context) ([]string, error) {
-	series, _, err := r.listSeries(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return r.listClusters(ctx, series)
-}
-
-func (r *Repository) listClusters(ctx context.Context, series map[string][]string) ([]string, error) {
-	ids := slices.Collect(maps.Keys(series))
-	err := r.driver.List(ctx, clusterPrefix, func(name string, _ int64) error {
-		if id := name[len(clusterPrefix):]; isClusterID(id) {
-			ids = append(ids, id)
-		}
-		return nil
-	})
-	slices.Sort(ids)
-	return slices.Compact(ids), err
-}
-
-// selectCluster returns the result of find for the only cluster that has one, or nil. A sourceCluster
-// that has none stands for the ids under which it continued.
-func selectCluster[Result any](ctx context.Context, r *Repository, series map[string][]string, sourceCluster string,
-	find func(ctx context.Context, clusterID string) (*Result, error), describe func(*Result) string) (selected *Result, selectedErr error) {
-	clusterIDs, err := r.listClusters(ctx, series)
-	if err != nil {
-		return nil, err
-	}
-	var choices []string
-	for _, clusterID := range clusterIDs {
-		if sourceCluster != "" && !isOfCluster(clusterID, sourceCluster) {
-			continue
-		}
-		result, err := find(ctx, clusterID)
-		switch {
-		case err != nil:
-			choices = append(choices, fmt.Sprintf("%s (%v)", clusterID, err))
-		case result != nil:
-			choices = append(choices, fmt.Sprintf("%s (%s)", clusterID, describe(result)))
-		default:
-			continue
-		}
-		selected, selectedErr = result, err
-		if clusterID == sourceCluster || err != nil && !IsDamage(err) && !isUnverified(err) {
-			return selected, selectedErr
-		}
-	}
-	if len(choices) > 1 {
-		return nil, fmt.Errorf("%w; choose one with --source-cluster: %s", ErrAmbiguous, strings.Join(choices, ", "))
-	}
-	return selected, selectedErr
-}
-
-// ReadRecoveryWindow returns the window of sourceCluster, or of the only cluster with recovery points.
-func (r *Repository) ReadRecoveryWindow(ctx context.Context, sourceCluster string) (RecoveryWindow, error) {
-	window, err := selectCluster(ctx, r, nil, sourceCluster, func(ctx context.Context, clusterID string) (*RecoveryWindow, error) {
-		head, err := r.ReadHead(ctx, clusterID)
-		if len(head.Runs) == 0 {
-			return nil, err
-		}
-		return new(head.GetRecoveryWindow()), nil
-	}, func(window *RecoveryWindow) string { return "until " + window.LatestTime.Format(time.RFC3339) })
-	if err == nil && window == nil {
-		err = fmt.Errorf("repository has no recovery point: %w", ErrNotFound)
-	}
-	if err != nil {
-		return RecoveryWindow{}, err
-	}
-	return *window, nil
-}
-
 // cutSearch finds the newest selectable cut at or before limit.
 type cutSearch struct {
 	repository     *Repository
@@ -184,6 +103,9 @@ func (s cutSearch) isCandidate(manifest Manifest) bool {
 
 func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Manifest, err error) {
 	head, err := s.readHead(ctx, clusterID)
+	if err == nil && (head.Manifest == nil || head.Manifest.CutTime.Before(s.limit)) {
+		err = ignoreError(s.repository.checkEndNotHidden(ctx, clusterID, head.Number), ErrAccessDenied)
+	}
 	if err == nil && s.includesPoints {
 		newest, err = s.repository.readPoint(ctx, head, acceptUntil(s.limit))
 	}

@@ -50,13 +50,17 @@ type Change struct {
 	// OldestNumber expires the statements with lower numbers, and the recovery points that only they hold.
 	OldestNumber     uint64
 	AbandonedUploads []string
+
+	isRetired bool
+	// dropsCuts expires all recovery points, and the newest cut, on which nothing will build.
+	dropsCuts bool
 }
 
 // countRequiredReserve returns the number of objects that the reserve must have before c is decided.
 // Only a deletion may use the last ones.
 func (c Change) countRequiredReserve() int {
 	switch {
-	case slices.ContainsFunc(c.Events, func(event Event) bool { return event.Kind == EventDeletion || event.Kind == EventRelease }):
+	case c.dropsCuts || slices.ContainsFunc(c.Events, func(event Event) bool { return event.Kind == EventDeletion || event.Kind == EventRelease }):
 		return 0
 	case c.Cut == nil:
 		return reserveObjectCount / 2
@@ -116,10 +120,13 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 	}
 	next := Statement{
 		ClusterID: w.clusterID, Number: previous.Number + 1, PreviousHash: previous.GetHash(), Time: change.Time.UTC(), Nonce: rand.Text(),
-		Events: slices.Clone(change.Events), AbandonedUploads: change.AbandonedUploads,
+		IsRetired: change.isRetired, Events: slices.Clone(change.Events), AbandonedUploads: change.AbandonedUploads,
 		Manifest: previous.Manifest, NewestSnapshot: previous.NewestSnapshot, Runs: slices.Clone(previous.Runs), History: previous.History,
 	}
 	next.OldestNumber = min(max(1, previous.OldestNumber, change.OldestNumber), next.Number)
+	if change.dropsCuts {
+		next.Manifest, next.OldestNumber = nil, next.Number
+	}
 	if change.Cut != nil {
 		manifest, err := w.stageCut(ctx, previous, *change.Cut)
 		if err != nil {

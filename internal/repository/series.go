@@ -30,10 +30,12 @@ type SeriesReport struct {
 
 // seriesEntry is what one envelope states about a snapshot.
 type seriesEntry struct {
-	kind              string
-	link, predecessor Link
-	isRepaired        bool
-	err               error
+	kind                 string
+	link, predecessor    Link
+	isSigned, isRepaired bool
+	// event is what the envelope would have added to a history.
+	event Event
+	err   error
 }
 
 // VerifySeries checks all manifests, deletion records and failure records of the cluster that took
@@ -48,33 +50,44 @@ func (r *Repository) VerifySeries(ctx context.Context, id string) (SeriesReport,
 	if len(r.options.PublicKeys) == 0 {
 		return SeriesReport{}, errors.New("verifying a series requires a public key")
 	}
-	history, err := r.ReadHistory(ctx, clusterID)
-	if err != nil {
-		return SeriesReport{}, err
-	}
-	// A deletion stores its record before it removes the manifest, so reading in the opposite order
-	// finds at least one of the two.
-	entries, err := r.readSeriesEntries(ctx, snapshotPrefix, clusterID)
-	if err != nil {
-		return SeriesReport{}, err
-	}
-	deletions, err := r.readSeriesEntries(ctx, deletionPrefix, clusterID)
-	if err != nil {
-		return SeriesReport{}, err
-	}
-	failures, err := r.readFailureEntries(ctx, clusterID)
-	if err != nil {
-		return SeriesReport{}, err
-	}
-	entries = slices.Concat(entries, deletions, failures)
-	slices.SortStableFunc(entries, func(a, b seriesEntry) int { return compareIDs(a.link.ID, b.link.ID) })
-	report, problems := checkSeries(entries, history)
-	problems = append(problems, history.Problems...)
+	report, _, problems, err := r.inspectSeries(ctx, clusterID)
 	if len(problems) > 0 {
 		return report, fmt.Errorf("the series of cluster %s has %d problems:\n%w", clusterID, len(problems),
 			errors.Join(problems[:min(len(problems), maxSeriesProblemCount)]...))
 	}
-	return report, nil
+	return report, err
+}
+
+// inspectSeries does the checks of VerifySeries. Without public keys it checks only the hashes.
+func (r *Repository) inspectSeries(ctx context.Context, clusterID string) (SeriesReport, History, []error, error) {
+	history, err := r.ReadHistory(ctx, clusterID)
+	if err != nil {
+		return SeriesReport{}, History{}, nil, err
+	}
+	entries, err := r.readAllSeriesEntries(ctx, clusterID)
+	if err != nil {
+		return SeriesReport{}, History{}, nil, err
+	}
+	report, problems := checkSeries(entries, history)
+	return report, history, append(problems, history.Problems...), nil
+}
+
+// readAllSeriesEntries returns the manifests and records of a cluster, ordered by attempt number.
+func (r *Repository) readAllSeriesEntries(ctx context.Context, clusterID string) ([]seriesEntry, error) {
+	// A deletion stores its record before it removes the manifest, so reading in the opposite order
+	// finds at least one of the two.
+	manifests, err := r.readSeriesEntries(ctx, snapshotPrefix, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	deletions, err := r.readSeriesEntries(ctx, deletionPrefix, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	failures, err := r.readFailureEntries(ctx, clusterID)
+	entries := slices.Concat(manifests, deletions, failures)
+	slices.SortStableFunc(entries, func(a, b seriesEntry) int { return compareIDs(a.link.ID, b.link.ID) })
+	return entries, err
 }
 
 func (r *Repository) readSeriesEntries(ctx context.Context, directory, clusterID string) ([]seriesEntry, error) {
@@ -102,11 +115,16 @@ func (r *Repository) readSeriesEntry(ctx context.Context, entry *seriesEntry) {
 	switch entry.kind {
 	case manifestKind:
 		manifest, err := r.loadManifest(ctx, id)
-		entry.link.Hash, entry.predecessor, entry.err = manifest.GetLink().Hash, manifest.Predecessor, err
+		entry.predecessor, entry.isSigned, entry.err = manifest.Predecessor, manifest.stored.isSigned, err
+		if err == nil {
+			entry.link, entry.event = manifest.GetLink(), Event{Kind: EventSnapshot, Time: manifest.CutEndTime}
+			entry.event.describeSnapshot(manifest)
+		}
 	case deletionKind:
 		var deletion Deletion
-		_, entry.err = r.readEnvelope(ctx, deletionKind, getClusterID(id), Deletion{ID: id}.getObjectName(), &deletion)
-		entry.link.Hash, entry.predecessor = deletion.ManifestHash, deletion.Predecessor
+		stored, err := r.readEnvelope(ctx, deletionKind, getClusterID(id), Deletion{ID: id}.getObjectName(), &deletion)
+		entry.link.Hash, entry.predecessor, entry.isSigned, entry.err = deletion.ManifestHash, deletion.Predecessor, stored.isSigned, err
+		entry.event = Event{Kind: EventDeletion, Time: deletion.Time, Reason: deletion.Reason, Snapshot: entry.link}
 	default:
 		_, entry.err = r.readEnvelope(ctx, failureKind, getClusterID(id), failureRecord{ID: id}.getObjectName(), new(failureRecord))
 	}

@@ -24,7 +24,9 @@ type Statement struct {
 	// Nonce makes the statements of a cluster and of its copy differ.
 	Nonce string `json:"nonce"`
 
-	Events []Event `json:"events,omitempty"`
+	// IsRetired is true if an operator made the decision in place of a cluster that no longer exists.
+	IsRetired bool    `json:"is_retired,omitempty"`
+	Events    []Event `json:"events,omitempty"`
 	// AbandonedUploads has ids whose objects no later statement adopts.
 	AbandonedUploads []string `json:"abandoned_uploads,omitempty"`
 

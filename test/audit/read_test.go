@@ -2,7 +2,9 @@ package audit
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -68,6 +70,19 @@ func TestAuditorReadsCopiedRepositoryWithoutCluster(t *testing.T) {
 	}](t, audit.mustRun("sum", "latest", "--prefix", "acct:", "--json"))
 	if total.KeyCount != 1000 || total.Sum != "499500" {
 		t.Errorf("total = %+v, expected 1000 keys with sum 499500", total)
+	}
+	if output := audit.mustRun("sum", "latest", "--prefix", "acct:998", "--prefix", "acct:997", "--prefix", "acct:998", "--json"); !bytes.Contains(output, []byte(`"1995"`)) {
+		t.Errorf("total of repeated prefixes = %s, expected 1995", output)
+	}
+	for _, format := range []string{"jsonl", "csv", "parquet"} {
+		path := filepath.Join(t.TempDir(), "accounts")
+		summary := clustertest.DecodeJSON[struct {
+			ID, SHA256 string
+			RowCount   int `json:"row_count"`
+		}](t, audit.mustRun("dump", "latest", "--prefix", "acct:", "--format", format, "--output", path, "--json"))
+		if data, err := os.ReadFile(path); err != nil || summary.ID != second.ID || summary.RowCount != 1000 || summary.SHA256 != fmt.Sprintf("%x", sha256.Sum256(data)) {
+			t.Errorf("%s: summary = %+v with error %v, expected 1000 rows of %s and the hash of the file", format, summary, err, second.ID)
+		}
 	}
 	audit.expectFailure(`key "session"`, "sum", "latest")
 

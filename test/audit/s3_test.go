@@ -85,11 +85,15 @@ func TestSnapshotsWorkInObjectLockedBucket(t *testing.T) {
 	audit := auditor{t: t, repository: s3test.FormatURL(server.Endpoint, bucket, ""), environment: s3test.GetEnvironment(s3test.Administrator)}
 	cluster := clustertest.Start(t, devcluster.Options{Repository: audit.repository, Environment: audit.environment})
 	expected := map[string]string{}
+	var firstNames map[string]bool
 	for round := range 3 {
 		change := generateAccounts(strconv.Itoa(round)+":", 200)
 		writeKeys(t, cluster, change)
 		maps.Copy(expected, change)
 		audit.expectDump(expected, cluster.MustCreateSnapshot().ID)
+		if round == 0 {
+			firstNames = listObjects(t, server, bucket)
+		}
 	}
 	versions, err := server.Client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: new(bucket)})
 	mustSucceed(t, err)
@@ -104,4 +108,30 @@ func TestSnapshotsWorkInObjectLockedBucket(t *testing.T) {
 	if err != nil || !retention.Retention.RetainUntilDate.After(time.Now()) {
 		t.Fatalf("retention = %+v with error %v, expected the objects to be locked", retention, err)
 	}
+
+	// The lock permits delete markers. These hide every object that was written after the first snapshot.
+	cluster.Kill()
+	audit.mustRun("verify", "latest")
+	for name := range listObjects(t, server, bucket) {
+		if !firstNames[name] {
+			_, err := server.Client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: &name})
+			mustSucceed(t, err)
+		}
+	}
+	for _, selector := range []string{"latest", "@now", audit.listIDs()[0]} {
+		audit.expectFailure("delete marker", "verify", selector)
+	}
+	_, err = devcluster.RunCommand(ctx, clustertest.BuildBinary(t), audit.environment,
+		"repository", "delete", audit.listIDs()[0], "--recovery-points", "--force", "--repository", audit.repository)
+	expectCommandError(t, err, "delete marker")
+}
+
+func listObjects(t *testing.T, server *s3test.Server, bucket string) map[string]bool {
+	page, err := server.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket})
+	mustSucceed(t, err)
+	names := map[string]bool{}
+	for _, object := range page.Contents {
+		names[*object.Key] = true
+	}
+	return names
 }

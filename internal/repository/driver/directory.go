@@ -161,8 +161,8 @@ func listFiles(ctx context.Context, root *os.Root, parent, namePrefix string, vi
 	return ctx.Err()
 }
 
-// ListHidden visits nothing, since a directory keeps no deleted object.
-func (d directory) ListHidden(context.Context, string, func(string)) error { return nil }
+// ListHidden returns nothing, since a directory keeps no deleted object.
+func (d directory) ListHidden(context.Context, string, string) ([]string, error) { return nil, nil }
 
 func (d directory) FindFirst(ctx context.Context, parent string, isAccepted func(string) bool) (string, error) {
 	root, err := d.openRoot(ctx)

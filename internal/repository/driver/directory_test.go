@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -81,6 +82,28 @@ func TestNormalizeRefusesBadLocationsWithoutQuotingSecrets(t *testing.T) {
 	for location, expected := range map[string]string{"/a/b/": "/a/b", "file:///a%20b/": "/a b", "s3://bucket/a?region=x": "s3://bucket/a?region=x"} {
 		if normalized, err := driver.Normalize(location); err != nil || normalized != expected {
 			t.Errorf("Normalize(%q) = %q, %v, expected %q", location, normalized, err, expected)
+		}
+	}
+}
+
+func TestEquivalentSpellingsAreOneLocation(t *testing.T) {
+	directory := t.TempDir()
+	link := filepath.Join(t.TempDir(), "link")
+	mustSucceed(t, os.Symlink(directory, link))
+	groups := [][]string{
+		{directory, directory + "/", "file://" + directory + "/x/..", link},
+		{directory + "/other"},
+		{"s3://b/p", "s3://b/p/?region=eu-west-1", "S3://b?prefix=p/&profile=audit", "s3://b/p?endpoint=https://s3.eu-west-1.amazonaws.com"},
+		{"s3://b/p?endpoint=https://store.example", "s3://b/p/?use_path_style=true&endpoint=https%3A%2F%2FStore.example%3A443%2F"},
+		{"s3://b/p?endpoint=https://store.example:9000"}, {"s3://b/P"}, {"s3://c/p"},
+	}
+	for _, group := range groups {
+		for _, first := range group {
+			for _, second := range slices.Concat(groups...) {
+				if actual, expected := driver.IsSameLocation(first, second), slices.Contains(group, second); actual != expected {
+					t.Errorf("IsSameLocation(%q, %q) = %t, expected %t", first, second, actual, expected)
+				}
+			}
 		}
 	}
 }

@@ -36,8 +36,9 @@ type Driver interface {
 	// FindFirst returns the lowest name that starts with directory, which ends in a slash, and that
 	// isAccepted accepts. It returns "" if there is none. Accepted names must have equal lengths.
 	FindFirst(ctx context.Context, directory string, isAccepted func(name string) bool) (string, error)
-	// ListHidden visits the objects under prefix that a versioned bucket keeps behind a delete marker.
-	ListHidden(ctx context.Context, prefix string, visit func(name string)) error
+	// ListHidden returns the names under prefix, and below limit unless that is empty, whose objects a
+	// versioned bucket keeps behind a delete marker.
+	ListHidden(ctx context.Context, prefix, limit string) ([]string, error)
 	// Delete removes an object durably. Deleting an absent object succeeds. isFreed is false if the
 	// store keeps the bytes, as a versioned bucket does, or knows that the object was absent.
 	Delete(ctx context.Context, name string) (isFreed bool, err error)

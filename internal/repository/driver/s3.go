@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -210,26 +211,28 @@ func (s *s3Bucket) FindFirst(ctx context.Context, directory string, isAccepted f
 	return "", err
 }
 
-func (s *s3Bucket) ListHidden(ctx context.Context, prefix string, visit func(name string)) error {
+func (s *s3Bucket) ListHidden(ctx context.Context, prefix, limit string) (names []string, err error) {
+	isBelowLimit := func(key *string) bool { return limit == "" || aws.ToString(key) < s.keyPrefix+limit }
 	var keyMarker, versionMarker *string
 	for {
 		page, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (*s3.ListObjectVersionsOutput, error) {
 			return s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: &s.bucketName, Prefix: s.getKey(prefix), KeyMarker: keyMarker, VersionIdMarker: versionMarker})
 		})
-		if getS3ErrorCode(err) == "NotImplemented" {
-			return nil
+		// Servers without versioning answer in several ways.
+		if slices.Contains([]string{"NotImplemented", "MethodNotAllowed", "InvalidArgument", "InvalidRequest"}, getS3ErrorCode(err)) {
+			return nil, nil
 		}
 		if err != nil {
-			return translateS3Error("list the versions of "+prefix, err)
+			return nil, translateS3Error("list the versions of "+prefix, err)
 		}
 		for _, marker := range page.DeleteMarkers {
-			if aws.ToBool(marker.IsLatest) {
-				visit(strings.TrimPrefix(aws.ToString(marker.Key), s.keyPrefix))
+			if aws.ToBool(marker.IsLatest) && isBelowLimit(marker.Key) {
+				names = append(names, strings.TrimPrefix(aws.ToString(marker.Key), s.keyPrefix))
 			}
 		}
 		keyMarker, versionMarker = page.NextKeyMarker, page.NextVersionIdMarker
-		if !aws.ToBool(page.IsTruncated) || keyMarker == nil {
-			return nil
+		if !aws.ToBool(page.IsTruncated) || keyMarker == nil || !isBelowLimit(keyMarker) {
+			return names, nil
 		}
 	}
 }

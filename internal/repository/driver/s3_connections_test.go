@@ -6,11 +6,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 func setStaticCredentials(t *testing.T) {
@@ -60,4 +63,16 @@ func TestConcurrentS3ReadsReuseTheirConnections(t *testing.T) {
 	if count := connectionCount.Load(); count > 2*readerCount {
 		t.Fatalf("%d reads opened %d connections, expected about %d", readerCount*roundCount, count, readerCount)
 	}
+}
+
+func TestAcceptEncodingIsSentButNotSigned(t *testing.T) {
+	setStaticCredentials(t)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		encoding, authorization := request.Header.Get("Accept-Encoding"), request.Header.Get("Authorization")
+		if encoding != "identity" || !strings.Contains(authorization, "SignedHeaders") || strings.Contains(authorization, "accept-encoding") {
+			t.Errorf("Accept-Encoding = %q with the authorization %q, expected identity and no signature of it", encoding, authorization)
+		}
+	}))
+	defer server.Close()
+	mustSucceed(t, driver.WriteObject(t.Context(), mustOpen(t, "s3://bucket?region=us-east-1&endpoint="+server.URL), "object", nil))
 }

@@ -76,6 +76,24 @@ func TestS3(t *testing.T) {
 		mustSucceed(t, deleteObject(t, store, "a/small"))
 		expectAbsent(t, store, "a/small")
 	})
+	t.Run("Faults", func(t *testing.T) { runFaultSuite(t, server) })
+	t.Run("ReloadsRenewedCredentials", func(t *testing.T) { testReloadsRenewedCredentials(t, server) })
+	t.Run("DeleteMarkerFreesNothing", func(t *testing.T) {
+		_, err := server.Client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("locked"), ObjectLockEnabledForBucket: new(true)})
+		mustSucceed(t, err)
+		for bucket, expectedHidden := range map[string][]string{s3test.Bucket: nil, "locked": {"a/1"}} {
+			store := mustOpen(t, s3test.FormatURL(server.Endpoint, bucket, t.Name()))
+			for _, name := range []string{"a/1", "a/3"} {
+				mustSucceed(t, driver.WriteObject(t.Context(), store, name, []byte("data")))
+				if isFreed, err := store.Delete(t.Context(), name); err != nil || isFreed != (expectedHidden == nil) {
+					t.Errorf("bucket %s: freed = %t with error %v", bucket, isFreed, err)
+				}
+			}
+			if hidden, err := store.ListHidden(t.Context(), "a/", "a/2"); err != nil || !slices.Equal(hidden, expectedHidden) {
+				t.Errorf("bucket %s: hidden names = %v with error %v, expected %v", bucket, hidden, err, expectedHidden)
+			}
+		}
+	})
 	t.Run("ReadOnlyCredentials", func(t *testing.T) {
 		mustSucceed(t, driver.WriteObject(t.Context(), openStore(t), "a/object", []byte("data")))
 		s3test.SetEnvironment(t, s3test.Auditor)

@@ -1,0 +1,118 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// ErrAmbiguous means that several clusters in the repository have a cut that a selector could stand for.
+var ErrAmbiguous = errors.New("the repository is shared by several clusters")
+
+// isOfCluster reports whether id is clusterID, or the result of NewForkID for it.
+func isOfCluster(id, clusterID string) bool {
+	return id == clusterID || strings.HasPrefix(id, clusterID+"0") && len(id) == len(NewForkID(clusterID, 0))
+}
+
+// ListClusters returns the sorted ids of the clusters that have written to the repository. If sourceCluster
+// is not empty, it returns that one and the ids under which it continued, and fails if there is none.
+func (r *Repository) ListClusters(ctx context.Context, sourceCluster string) ([]string, error) {
+	series, _, err := r.listSeries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ids, err := r.listClusters(ctx, series, sourceCluster)
+	if err == nil && len(ids) == 0 && sourceCluster != "" {
+		return nil, fmt.Errorf("cluster %.100q has not written to the repository: %w", sourceCluster, ErrNotFound)
+	}
+	return ids, err
+}
+
+func (r *Repository) listClusters(ctx context.Context, series map[string][]string, sourceCluster string) ([]string, error) {
+	ids := slices.Collect(maps.Keys(series))
+	err := r.driver.List(ctx, clusterPrefix, func(name string, _ int64) error {
+		if id := name[len(clusterPrefix):]; isClusterID(id) {
+			ids = append(ids, id)
+		}
+		return nil
+	})
+	ids = slices.DeleteFunc(ids, func(id string) bool { return sourceCluster != "" && !isOfCluster(id, sourceCluster) })
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// selectCluster returns the result of find for the only cluster that has one, or nil. A sourceCluster
+// that has none stands for the ids under which it continued.
+func selectCluster[Result any](ctx context.Context, r *Repository, series map[string][]string, sourceCluster string,
+	find func(ctx context.Context, clusterID string) (*Result, error), describe func(*Result) string) (selected *Result, selectedErr error) {
+	clusterIDs, err := r.listClusters(ctx, series, sourceCluster)
+	if err != nil {
+		return nil, err
+	}
+	var choices []string
+	for _, clusterID := range clusterIDs {
+		result, err := find(ctx, clusterID)
+		switch {
+		case err != nil:
+			choices = append(choices, fmt.Sprintf("%s (%v)", clusterID, err))
+		case result != nil:
+			choices = append(choices, fmt.Sprintf("%s (%s)", clusterID, describe(result)))
+		default:
+			continue
+		}
+		selected, selectedErr = result, err
+		if clusterID == sourceCluster || err != nil && !IsDamage(err) && !isUnverified(err) {
+			return selected, selectedErr
+		}
+	}
+	if len(choices) > 1 {
+		return nil, fmt.Errorf("%w; choose one with --source-cluster: %s", ErrAmbiguous, strings.Join(choices, ", "))
+	}
+	return selected, selectedErr
+}
+
+// ResolveCluster returns sourceCluster, or the id of the only cluster that has published a cut.
+func (r *Repository) ResolveCluster(ctx context.Context, sourceCluster string) (string, error) {
+	series, _, err := r.listSeries(ctx)
+	if err != nil {
+		return "", err
+	}
+	id, err := selectCluster(ctx, r, series, sourceCluster, func(ctx context.Context, clusterID string) (*string, error) {
+		if len(series[clusterID]) > 0 {
+			return &clusterID, nil
+		}
+		if head, err := r.ReadHead(ctx, clusterID); head.Manifest == nil && !head.IsRetired {
+			return nil, err
+		}
+		return &clusterID, nil
+	}, func(id *string) string { return fmt.Sprintf("%d snapshots", len(series[*id])) })
+	if err == nil && id == nil {
+		err = fmt.Errorf("repository has no snapshot or recovery point of the cluster: %w", ErrNotFound)
+	}
+	if err != nil {
+		return "", err
+	}
+	return *id, nil
+}
+
+// ReadRecoveryWindow returns the window of sourceCluster, or of the only cluster with recovery points.
+func (r *Repository) ReadRecoveryWindow(ctx context.Context, sourceCluster string) (RecoveryWindow, error) {
+	window, err := selectCluster(ctx, r, nil, sourceCluster, func(ctx context.Context, clusterID string) (*RecoveryWindow, error) {
+		head, err := r.ReadHead(ctx, clusterID)
+		if len(head.Runs) == 0 {
+			return nil, err
+		}
+		return new(head.GetRecoveryWindow()), nil
+	}, func(window *RecoveryWindow) string { return "until " + window.LatestTime.Format(time.RFC3339) })
+	if err == nil && window == nil {
+		err = fmt.Errorf("repository has no recovery point: %w", ErrNotFound)
+	}
+	if err != nil {
+		return RecoveryWindow{}, err
+	}
+	return *window, nil
+}

@@ -1,0 +1,48 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestStalledRequestIsRepeatedInTime(t *testing.T) {
+	for _, test := range []struct {
+		order            tryOrder
+		stallCount       int32
+		expectedDuration time.Duration
+		expectedErr      error
+	}{{hedged, 1, time.Second, nil}, {hedged, 2, 2 * time.Second, nil}, {sequential, 1, 4 * time.Second, nil}, {hedged, 100, time.Minute, errStalled}} {
+		synctest.Test(t, func(t *testing.T) {
+			var tryCount atomic.Int32
+			startTime := time.Now()
+			_, _, err := runRequest(t.Context(), &s3Bucket{}, test.order, func(ctx context.Context) (bool, error) {
+				if tryCount.Add(1) <= test.stallCount {
+					<-ctx.Done()
+				}
+				return true, ctx.Err()
+			})
+			if duration := time.Since(startTime).Round(time.Second); !errors.Is(err, test.expectedErr) || duration != test.expectedDuration {
+				t.Errorf("%+v: the request ended after %s with error %v", test, duration, err)
+			}
+		})
+	}
+}
+
+func TestSlowRequestThatMovesBytesIsNotRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, tryCount, err := runRequest(t.Context(), &s3Bucket{}, hedged, func(ctx context.Context) (bool, error) {
+			for range 1000 {
+				time.Sleep(hedgeDelay / 2)
+				ctx.Value(transferProgressKey{}).(*transferProgress).hasMoved.Store(true)
+			}
+			return true, ctx.Err()
+		})
+		if err != nil || tryCount != 1 {
+			t.Errorf("try count = %d with error %v, expected 1", tryCount, err)
+		}
+	})
+}

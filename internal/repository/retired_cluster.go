@@ -1,0 +1,165 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// RetiredCluster makes the decisions of a cluster that no longer exists, by appending to its sequence. If
+// the cluster runs after all, it sees a fork and continues under a new id, so neither deletes what the
+// other needs. It is not safe for concurrent use.
+type RetiredCluster struct {
+	ClusterState
+	ID string
+	// LastActivityTime is when the cluster itself last published. It is zero after a decision in its place.
+	LastActivityTime time.Time
+
+	repository *Repository
+	user       string
+}
+
+// OpenRetiredCluster reads the history of a cluster. user is recorded with each decision.
+func (r *Repository) OpenRetiredCluster(ctx context.Context, clusterID, user string) (*RetiredCluster, error) {
+	state, err := r.ReadClusterState(ctx, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	// A hidden record could be a hold, or a snapshot that needs what a deletion would free.
+	if _, err := r.CheckDeleteMarkers(ctx, clusterID); err != nil {
+		return nil, err
+	}
+	cluster := &RetiredCluster{ClusterState: state, ID: clusterID, repository: r, user: user}
+	switch {
+	case state.Head.Number == 0:
+		// An unreadable newest snapshot must not keep it from being deleted.
+		newest, _ := r.Resolve(ctx, Latest, clusterID)
+		cluster.LastActivityTime = newest.CutTime
+	case !state.Head.IsRetired:
+		cluster.LastActivityTime = state.Head.Time
+	}
+	return cluster, nil
+}
+
+// ResolveID returns the id that selector stands for. An id stands for itself, even that of a damaged snapshot.
+func (c *RetiredCluster) ResolveID(ctx context.Context, selector string) (string, error) {
+	if _, _, err := ParseID(selector); err == nil {
+		return selector, nil
+	}
+	manifest, err := c.repository.Resolve(ctx, selector, c.ID)
+	return manifest.ID, err
+}
+
+func (c *RetiredCluster) publish(ctx context.Context, change Change) error {
+	change.Time, change.isRetired = time.Now(), true
+	for index := range change.Events {
+		change.Events[index].User = c.user
+	}
+	head, err := c.repository.AppendChange(ctx, c.ID, c.Head, change)
+	if err != nil {
+		return err
+	}
+	c.Head = head
+	c.applyEvents(head.Events)
+	return nil
+}
+
+// AddHold exempts a cut from deletion. A recovery point becomes a snapshot.
+func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) error {
+	manifest, err := c.repository.Resolve(ctx, selector, c.ID)
+	if err == nil {
+		err = checkOwnID(c.ID, manifest.ID)
+	}
+	if err != nil {
+		return err
+	}
+	events := []Event{{Kind: EventHold, Snapshot: manifest.GetLink(), CutTime: manifest.CutTime, Reason: reason}}
+	_, err = c.repository.ReadFailedManifest(ctx, manifest.ID)
+	if errors.Is(err, ErrNotFound) && !errors.Is(err, errDeleted) {
+		events, err = slices.Insert(events, 0, Event{Kind: EventSnapshot, Point: &manifest}), nil
+	}
+	if err != nil {
+		return err
+	}
+	return c.publish(ctx, Change{Events: events})
+}
+
+// RemoveHold releases the hold with reason.
+func (c *RetiredCluster) RemoveHold(ctx context.Context, id, reason string) error {
+	index := slices.IndexFunc(c.Holds, func(hold Event) bool { return hold.Snapshot.ID == id && hold.Reason == reason })
+	if index < 0 {
+		return fmt.Errorf("snapshot %s has no hold with the reason %q", id, reason)
+	}
+	return c.publish(ctx, Change{Events: []Event{{Kind: EventRelease, Snapshot: c.Holds[index].Snapshot, Reason: reason}}})
+}
+
+// DeleteCuts deletes the snapshots ids, and all recovery points if deletesPoints. It refuses a held
+// snapshot. Repeating it finishes an interrupted deletion.
+func (c *RetiredCluster) DeleteCuts(ctx context.Context, ids []string, deletesPoints bool, reason string) (freedBytes int64, err error) {
+	retained, err := c.listRetained(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var change Change
+	var deleted []Link
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		if index := slices.IndexFunc(c.Holds, func(hold Event) bool { return hold.Snapshot.ID == id }); index >= 0 {
+			return 0, fmt.Errorf("snapshot %s has a hold with the reason %q", id, c.Holds[index].Reason)
+		}
+		link, isRetained := retained[id]
+		if isRetained {
+			change.Events = append(change.Events, Event{Kind: EventDeletion, Snapshot: link, Reason: reason})
+		} else if err := c.checkDeleted(ctx, id); err != nil {
+			return 0, err
+		}
+		deleted = append(deleted, Link{id, link.Hash})
+		delete(retained, id)
+	}
+	if deletesPoints && len(c.Head.Runs) > 0 {
+		change.Events = append(change.Events, Event{Kind: EventExpiry, Reason: reason})
+	}
+	change.dropsCuts = deletesPoints || len(c.Head.Runs) == 0
+	if err := c.publish(ctx, change); err != nil {
+		return 0, err
+	}
+	return c.repository.Collect(ctx, Collection{Head: c.Head, Retained: slices.Collect(maps.Values(retained)), Deleted: deleted})
+}
+
+func (c *RetiredCluster) checkDeleted(ctx context.Context, id string) error {
+	if checkOwnID(c.ID, id) == nil {
+		if _, isDeleted, err := c.repository.readDeletion(ctx, id, false); isDeleted || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("cluster %s has no snapshot %.100q: %w", c.ID, id, ErrNotFound)
+}
+
+// listRetained returns the snapshots that are not deleted, by id. Those of format 1 are not in the history,
+// so it adds each snapshot that a manifest or a record names, even if its own manifest is absent.
+func (c *RetiredCluster) listRetained(ctx context.Context) (map[string]Link, error) {
+	entries, err := c.repository.readAllSeriesEntries(ctx, c.ID)
+	if err != nil {
+		return nil, err
+	}
+	retained := make(map[string]Link)
+	for _, entry := range entries {
+		if _, isKnown := retained[entry.link.ID]; !isKnown {
+			retained[entry.link.ID] = entry.link
+		}
+		retained[entry.predecessor.ID] = entry.predecessor
+	}
+	delete(retained, "")
+	needsSignature := slices.ContainsFunc(entries, func(entry seriesEntry) bool { return entry.isSigned })
+	for _, entry := range entries {
+		if entry.kind == deletionKind && entry.err == nil && (entry.isSigned || !needsSignature) {
+			delete(retained, entry.link.ID)
+		}
+	}
+	for _, event := range c.Snapshots {
+		retained[event.Snapshot.ID] = event.Snapshot
+	}
+	return retained, nil
+}

@@ -31,7 +31,7 @@ OUTCOME_COMMITTED, OUTCOME_STAGED = 2, 4
 VOTE_PENDING, VOTE_COMMITTED = 0, 1
 
 Piece = collections.namedtuple("Piece", "pack offset length root_length root_hash after_index applied_index")
-Intent = collections.namedtuple("Intent", "id attempt participant state clock effects")
+Intent = collections.namedtuple("Intent", "version id attempt participant state clock effects")
 Transaction = collections.namedtuple("Transaction", "version outcome attempt participants")
 
 
@@ -251,12 +251,12 @@ def read_shards(repository, manifest, identity_path):
 
 
 def read_header(decoder):
-    """Returns the clock and the oldest live bucket."""
-    version, _, clock = decoder.read_version(), decoder.read_u8(), decoder.read_varint()
+    """Returns whether the shard is fenced, its clock and its oldest live bucket."""
+    version, is_fenced, clock = decoder.read_version(), bool(decoder.read_u8() & 2), decoder.read_varint()
     if version == 1:
-        return clock, 0
+        return is_fenced, clock, 0
     open_bucket = decoder.read_uvarints(10)[8]
-    return clock, min(decoder.read_list(lambda: decoder.read_uvarints(2)[0]), default=open_bucket)
+    return is_fenced, clock, min(decoder.read_list(lambda: decoder.read_uvarints(2)[0]), default=open_bucket)
 
 
 def read_effect(decoder, version):
@@ -278,7 +278,7 @@ def read_effect(decoder, version):
 def read_intent(decoder):
     version, identity = decoder.read_version(), (decoder.read_bytes(), decoder.read_uvarints(3), decoder.read_uvarints(2))
     state, _, clock = (VOTE_PENDING, 0, 2**63) if version == 1 else (decoder.read_u8(), decoder.read_uvarint(), decoder.read_varint())
-    return Intent(*identity, state, clock, decoder.read_list(lambda: read_effect(decoder, version)) if state == VOTE_PENDING else [])
+    return Intent(version, *identity, state, clock, decoder.read_list(lambda: read_effect(decoder, version)) if state == VOTE_PENDING else [])
 
 
 def read_transaction(decoder):
@@ -293,11 +293,15 @@ def read_transaction(decoder):
     return Transaction(version, outcome, attempt, decoder.read_list(lambda: decoder.read_uvarints(2)))
 
 
-def is_committed(intent, transaction, grants):
-    if transaction is None or transaction.attempt != intent.attempt:
-        return False
+def is_committed(intent, transaction, grants, is_incomplete):
+    """is_incomplete(slot) is true only in a salvage copy, for a shard that may lack its last entries."""
+    home_slot = compute_slot(intent.id)
+    if transaction is None:
+        return is_incomplete(home_slot) and intent.version == 2
+    if transaction.attempt != intent.attempt:
+        return is_incomplete(home_slot) and transaction.outcome == OUTCOME_STAGED and transaction.attempt < intent.attempt
     if transaction.outcome == OUTCOME_STAGED:
-        return all((slot, compute_slot(intent.id), intent.attempt) in grants for slot, _ in transaction.participants)
+        return all(grants.get((slot, home_slot, intent.attempt), is_incomplete(slot)) for slot, _ in transaction.participants)
     return transaction.outcome == OUTCOME_COMMITTED and (transaction.version == 2 or intent.participant in transaction.participants)
 
 
@@ -311,11 +315,11 @@ def apply_effect(values, kind, key, argument):
         values[key] = (expiry_time, b"%d" % (int(data) + argument))
 
 
-def resolve_contents(shards, statistics):
+def resolve_contents(shards, is_salvage_copy, statistics):
     """Returns a dictionary from key to (expiry time, data)."""
-    values, transactions, intents, grants, shard_clocks, key_clocks = {}, {}, [], set(), [], {}
+    values, transactions, intents, grants, shard_clocks, key_clocks, incomplete_shards = {}, {}, [], {}, [], {}, []
     for records in shards:
-        clock, oldest_bucket = 0, 0
+        is_fenced, clock, oldest_bucket = False, 0, 0
         for record_key, record_value in sorted(records.items()):
             kind, name, decoder = record_key[2], record_key[3:], Decoder(record_value)
             if kind == RECORD_VALUE:
@@ -323,11 +327,10 @@ def resolve_contents(shards, statistics):
                 require(layout in (0, 1), f"unknown value layout {layout}")
                 values[name] = (int.from_bytes(decoder.read_exactly(8 * layout), "big"), decoder.read_rest())
             elif kind == RECORD_HEADER:
-                clock, oldest_bucket = read_header(decoder)
+                is_fenced, clock, oldest_bucket = read_header(decoder)
             elif kind == RECORD_INTENT:
                 intent = read_intent(decoder)
-                if intent.state in (VOTE_PENDING, VOTE_COMMITTED):
-                    grants.add((int.from_bytes(record_key[:2], "big"), compute_slot(intent.id), intent.attempt))
+                grants[int.from_bytes(record_key[:2], "big"), compute_slot(intent.id), intent.attempt] = intent.state in (VOTE_PENDING, VOTE_COMMITTED)
                 if intent.state == VOTE_PENDING:
                     intents.append(intent)
             elif kind in (RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION):
@@ -337,8 +340,13 @@ def resolve_contents(shards, statistics):
             else:
                 require(kind in IGNORED_RECORDS, f"unknown record kind {kind:#x}")
         shard_clocks.append(clock)
+        incomplete_shards.append(is_salvage_copy and not is_fenced)
+
+    def get_shard_index(slot):
+        return slot * len(shard_clocks) // SLOT_COUNT
+
     for intent in intents:
-        applies = is_committed(intent, transactions.get(intent.id), grants)
+        applies = is_committed(intent, transactions.get(intent.id), grants, lambda slot: incomplete_shards[get_shard_index(slot)])
         statistics["committed_intent_count" if applies else "ignored_intent_count"] += 1
         for kind, key, argument in intent.effects:
             key_clocks[key] = min(intent.clock, key_clocks.get(key, intent.clock))
@@ -346,7 +354,7 @@ def resolve_contents(shards, statistics):
                 apply_effect(values, kind, key, argument)
 
     def get_clock(key):
-        return min(shard_clocks[compute_slot(key) * len(shard_clocks) // SLOT_COUNT], key_clocks.get(key, 2**63))
+        return min(shard_clocks[get_shard_index(compute_slot(key))], key_clocks.get(key, 2**63))
 
     return {key: value for key, value in values.items() if not 0 < value[0] <= get_clock(key)}
 
@@ -371,7 +379,7 @@ def main():
             manifest = find_recovery_point(arguments.repository, arguments.id[1:], arguments.source_cluster)
         else:
             manifest = read_manifest(arguments.repository, arguments.id)
-        contents = resolve_contents(read_shards(arguments.repository, manifest, arguments.identity), statistics)
+        contents = resolve_contents(read_shards(arguments.repository, manifest, arguments.identity), "salvage-" in manifest["id"], statistics)
     except (OSError, ValueError, LookupError, subprocess.CalledProcessError, zstandard.ZstdError) as error:
         sys.exit(f"cannot read snapshot {arguments.id}: {error}")
     logical_bytes = sum(len(key) + len(data) for key, (_, data) in contents.items())

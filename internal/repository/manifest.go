@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -83,6 +84,9 @@ func (m Manifest) GetSnapshotKind() Kind {
 	}
 	return m.Kind
 }
+
+// IsSalvageCopy reports whether the manifest is that of a salvage copy, which is not one instant.
+func (m Manifest) IsSalvageCopy() bool { return strings.HasSuffix(getClusterID(m.ID), SalvageSuffix) }
 
 // isSelectable reports whether Latest or a time may stand for the cut.
 func (m Manifest) isSelectable() bool { return m.Kind != KindSafety && !m.IsReplaced }

@@ -14,6 +14,8 @@ import (
 const (
 	// Latest stands for the id of the newest COMPLETE snapshot.
 	Latest = "latest"
+	// SalvageSuffix ends the cluster id in the id of a salvage copy.
+	SalvageSuffix = "salvage"
 	// ShardTableName is the name of the shard table among the objects of a snapshot.
 	ShardTableName = "shards"
 

@@ -136,8 +136,17 @@ func TestPythonReaderAgreesOnFormat1AndOnEachCaseOfTheRecoveryRule(t *testing.T)
 		builder.Set("counter", fmt.Sprint(index), 0)
 		builder.Publish()
 	}
+	salvageDirectory := t.TempDir()
+	target, err = repository.Open(t.Context(), salvageDirectory, repository.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	salvage := contentstest.NewBuilder(t, target, "c"+repository.SalvageSuffix, 64)
+	salvage.AddStagedTransactions()
 	fixture := filepath.Join(clustertest.FindModuleRoot(t), "test/formats/testdata/0.1.0/repository")
-	for selector, directory := range map[string]string{"@2027-01-01T01:00:00.000000017+01:00": directory, "@now": directory, "jrl3cisb2qun-000004": fixture} {
+	for selector, directory := range map[string]string{
+		"@2027-01-01T01:00:00.000000017+01:00": directory, "@now": directory, salvage.Publish(): salvageDirectory, "jrl3cisb2qun-000004": fixture,
+	} {
 		actual, readerErr := runPythonReader(t, directory, selector)
 		expected, err := devcluster.RunCommand(clustertest.NewContext(t), clustertest.BuildBinary(t), nil, "snapshot", "verify", selector, "--repository", directory, "--json")
 		if err := errors.Join(readerErr, err); err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents/contentstest"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -46,5 +47,17 @@ func TestStagedTransactionIsCommittedIfAndOnlyIfAllGrantsAreInTheCut(t *testing.
 	}
 	if kindCounts[record.KindHeader] != 64 || kindCounts[record.KindIntent] != 16 || kindCounts[record.KindBucketedTransaction] != 6 {
 		t.Errorf("stored records by kind = %v, expected 64 headers, 16 votes and 6 ids", kindCounts)
+	}
+}
+
+func TestSalvageCopyCommitsWhatAnUnfencedShardMayHaveGranted(t *testing.T) {
+	source := createRepository(t)
+	builder := contentstest.NewBuilder(t, source, "c"+repository.SalvageSuffix, 64)
+	builder.AddStagedTransactions()
+	values := dumpModel(t, mustOpen(t, source, builder.Publish()), "{payer}")
+	for id, expected := range map[string]string{"missing-vote": "101", "not-staged": "101", "refused": "100"} {
+		if actual := values["{payer}"+id].data; actual != expected {
+			t.Errorf("%s: the payer has %s, expected %s", id, actual, expected)
+		}
 	}
 }

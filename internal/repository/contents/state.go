@@ -85,7 +85,7 @@ func (s *Snapshot) loadState(ctx context.Context, id base.ShardID) (*record.Shar
 	if err != nil {
 		return nil, err
 	}
-	state, firstSlot := new(record.ShardState), s.getSlotRange(id).start
+	state, firstSlot := &record.ShardState{IsSalvaged: s.Manifest.IsSalvageCopy()}, s.getSlotRange(id).start
 	upperBound := record.AppendKey(nil, firstSlot, record.KindValue, nil)
 	iterator := s.repository.NewLookupIterator(ctx, shard.Pieces)
 	for iterator.Next() && bytes.Compare(iterator.Key(), upperBound) < 0 {

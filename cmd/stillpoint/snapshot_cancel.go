@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
-	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
 func init() { registerCommand("snapshot", newSnapshotCancelCommand) }
@@ -21,7 +20,7 @@ func newSnapshotCancelCommand() *cobra.Command {
 	}
 	flags := addAdminFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		response, err := callAdminRoute(command, flags, snapshot.CancelRoute, admin.Empty{})
+		response, err := callAdminRoute(command, flags, snapshot.CancelRoute, snapshot.CancelRequest{Identified: snapshot.NewIdentified()})
 		if err != nil {
 			return err
 		}

@@ -62,14 +62,28 @@ func newSnapshotReporter(progress *progress) func(catalog.Outcome) {
 			attempt := &outcome.Attempts[reportedCount]
 			progress.Printf("attempt %s failed in %s: %s", attempt.ID, attempt.Phase, attempt.Reason)
 		}
-		if reportedCount >= len(outcome.Attempts) {
+		if outcome.CatchUp != nil {
+			progress.Update("%s", describeCatchUp(outcome.CatchUp))
+		} else if reportedCount >= len(outcome.Attempts) {
 			progress.Update("waiting for the next attempt")
 		} else if attempt := &outcome.Attempts[reportedCount]; attempt.Phase == barrier.PhaseExport {
-			progress.Update("%s: exported %d of %d shards, %s processed", attempt.ID, attempt.ExportedShardCount, attempt.ShardCount, formatBytes(attempt.ProcessedBytes))
+			progress.Update("%s: exported %s", attempt.ID, describeUpload(attempt.ProcessedBytes, attempt.TotalBytes, attempt.RemainingSeconds))
 		} else if outcome.State == catalog.StateRunning {
 			progress.Update("%s: %s", attempt.ID, attempt.Phase)
 		}
 	}
+}
+
+func describeCatchUp(catchUp *catalog.CatchUp) string {
+	return fmt.Sprintf("uploading %d shards before the next cut: %s", catchUp.ShardCount, describeUpload(catchUp.ProcessedBytes, catchUp.TotalBytes, catchUp.RemainingSeconds))
+}
+
+func describeUpload(processedBytes, totalBytes int64, remainingSeconds float64) string {
+	text := formatBytes(processedBytes) + " of about " + formatBytes(totalBytes)
+	if remainingSeconds >= 1 {
+		text += fmt.Sprintf(", about %v left", time.Duration(remainingSeconds)*time.Second)
+	}
+	return text
 }
 
 func printSnapshotOutcome(output io.Writer, outcome *catalog.Outcome) {

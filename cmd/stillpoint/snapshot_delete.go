@@ -16,7 +16,7 @@ func newSnapshotDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "delete ID...",
 		Short: "Delete snapshots of this cluster",
-		Long: `Delete snapshots, and the objects that no other snapshot refers to.
+		Long: `Delete snapshots, and the objects that no other snapshot and no recovery point refers to.
 
 The coordinator records the deletion first and finishes it even if this command is interrupted.
 A snapshot that has a hold, or that a restore is reading, is refused.`,
@@ -29,7 +29,7 @@ A snapshot that has a hold, or that a restore is reading, is refused.`,
 		if err != nil {
 			return err
 		}
-		response, err := callAdminRoute(command, flags.adminFlags, snapshot.DeleteRoute, snapshot.DeleteRequest{IDs: ids, IsDryRun: flags.isDryRun, Repository: location})
+		response, err := callAdminRoute(command, flags.adminFlags, snapshot.DeleteRoute, snapshot.DeleteRequest{Identified: snapshot.NewIdentified(), IDs: ids, IsDryRun: flags.isDryRun, Repository: location})
 		if err != nil {
 			return err
 		}

@@ -61,6 +61,8 @@ func printAttempts(output io.Writer, attempts []catalog.Attempt) {
 		}
 		if attempt.State == catalog.StateComplete {
 			uploaded = formatBytes(attempt.UploadedBytes)
+		} else if attempt.State == catalog.StateRunning && attempt.TotalBytes > 0 {
+			uploaded = describeUpload(attempt.ProcessedBytes, attempt.TotalBytes, attempt.RemainingSeconds)
 		}
 		_, _ = fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			attempt.ID, attempt.State, attempt.StartTime.Format(time.RFC3339), duration, hold, uploaded, attempt.Phase, attempt.Reason)

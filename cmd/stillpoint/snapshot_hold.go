@@ -19,8 +19,12 @@ func newSnapshotHoldCommand() *cobra.Command {
 		Use:   "hold [ID]",
 		Short: "Exempt a snapshot from deletion, release it, or list the holds",
 		Long: `Exempt a snapshot from delete, prune and retention. A snapshot has one hold for each reason,
-and can be deleted again when all are released. Without ID, list the holds.`,
+and can be deleted again when all are released. A hold on @TIME makes that recovery point a
+snapshot. Without ID, list the holds.
+
+Adding a hold needs the snapshot role, and releasing one the admin role.`,
 		Example: `  stillpoint snapshot hold latest --reason "2026 audit" --admin 127.0.0.1:7002
+  stillpoint snapshot hold @2027-03-01T14:36:55Z --reason "incident" --admin 127.0.0.1:7002
   stillpoint snapshot hold ID --reason "2026 audit" --release --admin 127.0.0.1:7002`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -33,10 +37,11 @@ and can be deleted again when all are released. Without ID, list the holds.`,
 		}
 		holds, err := callAdminRoute(command, flags, snapshot.ListHoldsRoute, admin.Empty{})
 		if err == nil && len(ids) == 1 {
-			switch hold := (catalog.Hold{ID: ids[0], Reason: *reason}); {
+			hold := snapshot.HoldRequest{Identified: snapshot.NewIdentified(), Hold: catalog.Hold{ID: ids[0], Reason: *reason}}
+			switch {
 			case !*isRelease:
 				holds, err = callAdminRoute(command, flags, snapshot.AddHoldRoute, hold)
-			case slices.Contains(holds, hold):
+			case slices.Contains(holds, hold.Hold):
 				holds, err = callAdminRoute(command, flags, snapshot.RemoveHoldRoute, hold)
 			default:
 				err = fmt.Errorf("snapshot %s has no hold with the reason %q; run this command without ID to list the holds", hold.ID, hold.Reason)

@@ -11,9 +11,9 @@ func init() { registerCommand("snapshot", newSnapshotPruneCommand) }
 func newSnapshotPruneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prune",
-		Short: "Apply retention now, and remove objects that no snapshot refers to",
-		Long: `Delete the snapshots of this cluster that the retention policy does not keep, and remove the
-objects that no snapshot refers to. The --keep flags replace the stored policy for this run.
+		Short: "Apply retention now, and expire old recovery points",
+		Long: `Delete the snapshots of this cluster that the retention policy does not keep, and the
+recovery points before the window. The --keep flags replace the stored policy for this run.
 Without a policy, no snapshot is deleted.`,
 		Example: "  stillpoint snapshot prune --admin 127.0.0.1:7002 --keep-last 24 --dry-run",
 	}
@@ -26,7 +26,7 @@ Without a policy, no snapshot is deleted.`,
 		if err := retention.Validate(); err != nil {
 			return usageError{err}
 		}
-		request := snapshot.PruneRequest{IsDryRun: flags.isDryRun, Repository: location}
+		request := snapshot.PruneRequest{Identified: snapshot.NewIdentified(), IsDryRun: flags.isDryRun, Repository: location}
 		if retention.IsEnabled() {
 			request.Retention = retention
 		}

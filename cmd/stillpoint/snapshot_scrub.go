@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,9 +18,10 @@ func newSnapshotScrubCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scrub",
 		Short: "Check all stored snapshots of this cluster now",
-		Long: `Make the coordinator read and check every object of this cluster's snapshots, at the rate in the
-snapshot settings. A snapshot with a lost or corrupt object becomes FAILED and leaves the list, and
-the exit status is 1. The coordinator also does this on its own, once a day by default.`,
+		Long: `Make the nodes read and check every byte that this cluster's snapshots and recovery points need.
+A snapshot with a lost, corrupt or archived object becomes FAILED and leaves the list, and the exit
+status is 1. It is listed again when a later scrub finds it intact. The cluster also does this on its
+own, once a day by default.`,
 		Example: "  stillpoint snapshot scrub --admin 127.0.0.1:7002",
 	}
 	flags := addAdminFlags(command)
@@ -29,11 +31,20 @@ the exit status is 1. The coordinator also does this on its own, once a day by d
 			return err
 		}
 		if err := printResult(command, report, func(output io.Writer) {
-			_, _ = fmt.Fprintf(output, "checked %d snapshots, %d packs, %s\n", report.SnapshotCount, report.PackCount, formatBytes(report.CheckedBytes))
-		}); err != nil || len(report.FailedIDs) == 0 {
+			_, _ = fmt.Fprintf(output, "checked %d snapshots, %d recovery points, %s\n", report.SnapshotCount, report.PointCount, formatBytes(report.CheckedBytes))
+			for _, id := range report.RepairedIDs {
+				_, _ = fmt.Fprintln(output, id, "is intact and COMPLETE again")
+			}
+		}); err != nil {
 			return err
 		}
-		return fmt.Errorf("%d damaged snapshots are now FAILED: %s", len(report.FailedIDs), strings.Join(report.FailedIDs, ", "))
+		switch {
+		case len(report.FailedIDs) > 0:
+			return fmt.Errorf("%d damaged snapshots are now FAILED: %s; %s", len(report.FailedIDs), strings.Join(report.FailedIDs, ", "), report.Damage)
+		case len(report.DamagedPointTimes) > 0:
+			return fmt.Errorf("%d recovery points are damaged, the first at %s: %s", len(report.DamagedPointTimes), report.DamagedPointTimes[0].Format(time.RFC3339), report.Damage)
+		}
+		return nil
 	}
 	return command
 }

@@ -18,9 +18,12 @@ func init() { registerCommand("snapshot", newSnapshotSettingsCommand) }
 func newSnapshotSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "settings",
-		Short: "Show or change encryption, signing, timeouts and the scrub",
+		Short: "Show or change the repository, encryption, signing, timeouts and the scrub",
 		Long: `Show or change the snapshot settings, which are stored in the system group and apply at once.
-A setting that is not given keeps its value. Encryption and signing cannot be turned off again.`,
+A setting that is not given keeps its value. Encryption and signing cannot be turned off again.
+
+--repository first tests the location from every node. If it holds this cluster's latest state, the
+cluster continues there. Otherwise it starts a new series with a full copy, and leaves the old one as it is.`,
 		Example: `  stillpoint snapshot settings --admin 127.0.0.1:7002
   stillpoint snapshot settings --admin 127.0.0.1:7002 --recipient encryption.pub`,
 	}
@@ -29,15 +32,30 @@ A setting that is not given keeps its value. Encryption and signing cannot be tu
 	exportTimeout := command.Flags().Duration("export-timeout", 0, "time after which an unfinished export fails")
 	maxFlatFanOut := command.Flags().Int("max-flat-fan-out", 0, "largest number of members that the coordinator addresses without relays")
 	scrubInterval := command.Flags().Duration("scrub-interval", 0, "time between passes of the scrub; 0 turns it off")
-	scrubRate := command.Flags().Int64("scrub-bytes-per-second", 0, "read rate of the scrub")
+	scrubRate := command.Flags().Int64("scrub-bytes-per-second", 0, "read rate of the scrub on each node")
 	recipients := command.Flags().StringSlice("recipient", nil, "encrypt for these age public `keys`, or files of them, in place of the current ones")
 	publicKeyFiles := command.Flags().StringSlice("allowed-signer", nil, "`files` with the Ed25519 public keys of which the coordinator must sign with one")
+	location := command.Flags().String("repository", "", "store further snapshots and recovery points at this `location`")
+	// Other commands take --repository from the environment or the config file, which must not move the
+	// cluster. The arguments are checked before those apply.
+	var newLocation *string
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		newLocation = getIfChanged(command, "repository", *location)
+		return cobra.NoArgs(command, arguments)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		recipientKeys, signingKeys, err := readSnapshotKeys(*recipients, *publicKeyFiles)
 		if err != nil {
 			return usageError{err}
 		}
+		if newLocation != nil {
+			*newLocation, err = repository.NormalizeLocation(*newLocation)
+			if err != nil {
+				return usageError{err}
+			}
+		}
 		settings, err := changeSnapshotSettings(command, flags, snapshot.SettingsChange{
+			Repository:          newLocation,
 			HoldTimeout:         getIfChanged(command, "hold-timeout", catalog.Duration(*holdTimeout)),
 			ExportTimeout:       getIfChanged(command, "export-timeout", catalog.Duration(*exportTimeout)),
 			MaxFlatFanOut:       getIfChanged(command, "max-flat-fan-out", *maxFlatFanOut),

@@ -1,6 +1,9 @@
 package mutation
 
-var barrierTests = []string{"./internal/backup/barrier"}
+var (
+	barrierTests = []string{"./internal/backup/barrier"}
+	catalogTests = []string{"./internal/backup/catalog"}
+)
 
 func init() {
 	mutants = append(mutants, []mutant{
@@ -10,7 +13,13 @@ func init() {
 		{"member hold timer", "internal/backup/barrier/member.go", "n.deadline = now + n.holdTimeout", "n.deadline = now + time.Hour", barrierTests},
 		{"hold window", "internal/backup/barrier/node.go", "n.windowStartTime+window-now)", "window)", barrierTests},
 		{"coverage check", "internal/backup/barrier/coordinator_export.go", "if pieceCount != 1 {", "if pieceCount < 0 {", barrierTests},
-		{"recurring sweeps", "internal/backup/catalog/cleanup.go", "if m.resweepInterval == 0 {", "if true {", simulatorTests},
+		{"recurring reclaims", "internal/backup/catalog/cleanup.go", "if m.repeatInterval == 0 {", "if true {", simulatorTests},
+		{"hold check of the executor", "internal/backup/barrier/executor.go", "e.hold.IsUnbroken(), err)", "true, err)", simulatorTests},
+		{"reclaim after publication", "internal/backup/catalog/sequence.go", "m.catalog.AbandonedUploads = appendBounded(m.catalog.AbandonedUploads,", "m.catalog.Garbage = appendBounded(m.catalog.Garbage,", simulatorTests},
+		{"collection after publication", "internal/backup/catalog/cleanup.go", "add(deletion.Link, deletion.IsPublished)", "add(deletion.Link, true)", catalogTests},
+		{"adoption closes an upload", "internal/backup/catalog/merge.go", "\tm.closeUpload(job.ID)\n", "", simulatorTests},
+		{"hold on an expired point", "internal/backup/catalog/commands.go", " || point.SequenceNumber < c.Window.OldestNumber", "", simulatorTests},
+		{"new chain after a recovery", "internal/backup/catalog/chain.go", ".Epoch != m.cluster.getEpoch(index) })", ".Epoch > m.cluster.getEpoch(index) })", catalogTests},
 		{"apply gate", "internal/backup/barrier/member.go", "n.step = stepHolding\n", "n.step = stepHolding\n\tn.actions = append(n.actions, OpenGate{})\n", simulatorTests},
 	}...)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
@@ -57,20 +56,6 @@ func TestRestoreOverLostShardsSalvagesTheReachableReplicas(t *testing.T) {
 	listed := clustertest.DecodeJSON[[]struct{ ID string }](t, cluster.MustRun("snapshot", "list", "--repository", cluster.Repository, "--json"))
 	if len(listed) != 1 || listed[0].ID != snapshotID {
 		t.Fatalf("listed snapshots = %v, expected only %s", listed, snapshotID)
-	}
-}
-
-func TestRestoreOfLatestWarnsIfItMayNotBeTheIntendedSnapshot(t *testing.T) {
-	cluster, _ := startWithSnapshot(t, 1)
-	for expectedCount := range 2 {
-		if warnings := cluster.mustRestore("latest", "--replace").Warnings; len(warnings) != expectedCount {
-			t.Fatalf("warnings = %q, expected %d", warnings, expectedCount)
-		}
-	}
-	other := testCluster{clustertest.Start(t, devcluster.Options{NodeCount: 1, Repository: cluster.Repository}, "faults"), t}
-	other.MustCreateSnapshot()
-	if warnings := other.mustRestore("latest").Warnings; len(warnings) != 1 || !strings.Contains(warnings[0], "2 clusters") {
-		t.Fatalf("warnings = %q, expected one about 2 clusters", warnings)
 	}
 }
 

@@ -27,8 +27,18 @@ type testCluster struct {
 	t *testing.T
 }
 
+// startCluster turns the schedule off, because a test can run on the hour.
 func startCluster(t *testing.T, options devcluster.Options) testCluster {
-	return testCluster{clustertest.Start(t, options, "faults"), t}
+	c := testCluster{clustertest.Start(t, options, "faults"), t}
+	c.MustRunAdmin("snapshot", "schedule", "--interval", "0")
+	return c
+}
+
+// startClusterWithoutPoints is for tests that need each snapshot to upload its own changes.
+func startClusterWithoutPoints(t *testing.T, options devcluster.Options) testCluster {
+	c := startCluster(t, options)
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
+	return c
 }
 
 func (c testCluster) newAdminClient(nodes ...*devcluster.Node) *admin.Client {

@@ -13,18 +13,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-func (c testCluster) waitUntilAllObjectsAreReferenced() {
-	c.t.Helper()
-	clustertest.WaitUntil(c.t, func() error { return c.CheckReferences(c.t.Context()) })
-}
-
-// The member does not hear of the abort, and keeps its lease until after the retry and its sweep.
+// The member does not hear of the abort, and keeps its lease until after the retry and its cleanup.
 func TestUploadOfAPartitionedMemberIsReclaimedAfterTheRetry(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{})
-	// The other members export enough for the retry to build on their packs.
+	c := startClusterWithoutPoints(t, devcluster.Options{})
 	const valueBytes = 64 << 10
-	for index := 0; index < 2*catalog.DefaultMinReusedBytes/valueBytes; index += 64 {
+	for index := 0; index < 128<<20/valueBytes; index += 64 {
 		c.writeKeys(index, 64, strings.Repeat("v", valueBytes))
 	}
 	member := c.listMembers()[0]
@@ -36,21 +30,21 @@ func TestUploadOfAPartitionedMemberIsReclaimedAfterTheRetry(t *testing.T) {
 	if outcome := wait(); outcome.State != catalog.StateComplete {
 		t.Fatalf("request is %s (%s), expected COMPLETE", outcome.State, outcome.Reason)
 	}
-	c.MustRunAdmin("snapshot", "prune") // It returns when the sweep has ended.
+	c.MustRunAdmin("snapshot", "prune")
 	c.SetFaultPlan(member, fault.Plan{Links: partition})
 	clustertest.WaitUntil(t, c.checkNoPins)
 	t.Logf("after the member's export: %v", c.CheckReferences(t.Context()))
 	c.SetFaultPlan(member, fault.Plan{})
-	c.waitUntilAllObjectsAreReferenced()
+	c.waitUntilNoGarbage()
 	c.MustVerifySnapshot("latest")
 }
 
 // The files stand for what a frozen member and a killed coordinator leave, at any time after their attempt.
 func TestNewCoordinatorReclaimsLateObjectsAndTemporaryFiles(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{NodeCount: 1})
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
 	c.writeKeys(0, 100, "value")
-	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: snapshot.PointMemberAcquire, Action: fault.ActionFail, TriggerLimit: 1})
+	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionFail, TriggerLimit: 1})
 	outcome := c.startSnapshot(0)()
 	failedID := outcome.Attempts[0].ID
 	for _, name := range []string{
@@ -66,6 +60,6 @@ func TestNewCoordinatorReclaimsLateObjectsAndTemporaryFiles(t *testing.T) {
 	}
 	c.KillNodes()
 	c.Must(c.StartNodes())
-	c.waitUntilAllObjectsAreReferenced()
+	c.waitUntilNoGarbage()
 	c.MustVerifySnapshot(outcome.ID)
 }

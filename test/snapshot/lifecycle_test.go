@@ -53,14 +53,10 @@ func (c testCluster) listReferencedFiles() []string {
 	return slices.Sorted(maps.Keys(isReferenced))
 }
 
+// waitUntilNoGarbage waits until every data file is referenced. expectIntact checks the converse.
 func (c testCluster) waitUntilNoGarbage() {
 	c.t.Helper()
-	clustertest.WaitUntil(c.t, func() error {
-		if actual, expected := slices.Sorted(maps.Keys(listFiles(filepath.Join(c.Repository, "data")))), c.listReferencedFiles(); !slices.Equal(actual, expected) {
-			return fmt.Errorf("data files = %v, expected %v", actual, expected)
-		}
-		return nil
-	})
+	clustertest.WaitUntil(c.t, func() error { return c.CheckReferences(c.t.Context()) })
 }
 
 // findPack returns the path of a pack that the snapshot id wrote.
@@ -83,15 +79,16 @@ func (c testCluster) getSnapshotStatus() snapshot.Status {
 
 func TestDeleteAndPruneKeepWhatOthersNeed(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{})
+	c := startClusterWithoutPoints(t, devcluster.Options{})
 	ids, digests := c.takeSeries(5)
 	filesBefore := listFiles(c.Repository)
 	dryRun := c.runDeletion("prune", "--keep-last", "2", "--dry-run")
 	c.runDeletion("delete", ids[0], "--dry-run")
-	c.runDeletion("prune")
 	if !slices.Equal(dryRun.DeletedIDs, ids[:3]) || !maps.Equal(filesBefore, listFiles(c.Repository)) {
 		t.Fatalf("the dry run selected %v, expected %v and no change to the repository", dryRun.DeletedIDs, ids[:3])
 	}
+	c.runDeletion("prune")
+	c.expectIntact(digests, ids...)
 
 	c.MustRunAdmin("snapshot", "hold", ids[1], "--reason", "audit")
 	c.expectCommandError(1, "has a hold", "snapshot", "delete", ids[1])
@@ -117,7 +114,7 @@ func TestDeleteAndPruneKeepWhatOthersNeed(t *testing.T) {
 
 func TestInterruptedDeletionIsFinishedByTheSuccessor(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{})
+	c := startClusterWithoutPoints(t, devcluster.Options{})
 	// The second series rewrites every key, so the objects of the first become garbage. Its own
 	// deleted snapshots leave packs and shard tables that the last one needs.
 	c.takeSeries(2)
@@ -134,7 +131,7 @@ func TestInterruptedDeletionIsFinishedByTheSuccessor(t *testing.T) {
 
 func TestDeletionDuringASnapshot(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{})
+	c := startClusterWithoutPoints(t, devcluster.Options{})
 	ids, _ := c.takeSeries(2)
 	for _, pointName := range []string{snapshot.PointCoordinatorStage, snapshot.PointCoordinatorPublish} {
 		c.writeKeys(0, 50, rand.Text())
@@ -160,8 +157,8 @@ func TestDeletionDuringASnapshot(t *testing.T) {
 
 func TestClustersThatShareARepositoryDeleteOnlyTheirOwn(t *testing.T) {
 	t.Parallel()
-	first := startCluster(t, devcluster.Options{NodeCount: 1})
-	second := startCluster(t, devcluster.Options{NodeCount: 1, Repository: first.Repository})
+	first := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
+	second := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, Repository: first.Repository})
 	firstIDs, firstDigests := first.takeSeries(2)
 	secondIDs, secondDigests := second.takeSeries(2)
 	second.expectCommandError(1, "belongs to another cluster", "snapshot", "delete", firstIDs[0])
@@ -174,14 +171,16 @@ func TestClustersThatShareARepositoryDeleteOnlyTheirOwn(t *testing.T) {
 
 func TestDamagedManifestBlocksNoOtherWork(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{NodeCount: 1})
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
 	ids, digests := c.takeSeries(4)
 	manifestPath := filepath.Join(c.Repository, "snapshots", ids[1]+".manifest")
 	c.flipByte(manifestPath)
+	c.expectCommandError(1, ids[1], "snapshot", "scrub")
 	if pruned := c.runDeletion("prune", "--keep-last", "1"); !slices.Equal(pruned.DeletedIDs, []string{ids[0], ids[2]}) || !slices.Equal(pruned.DamagedIDs, ids[1:2]) {
 		t.Fatalf("prune = %+v, expected it to delete %s and %s and to report %s", pruned, ids[0], ids[2], ids[1])
 	}
 	c.flipByte(manifestPath)
+	c.MustRunAdmin("snapshot", "scrub")
 	c.expectIntact(digests, ids[1], ids[3]) // The repaired snapshot still has its base.
 	c.flipByte(manifestPath)
 	c.runDeletion("delete", ids[1])
@@ -191,7 +190,7 @@ func TestDamagedManifestBlocksNoOtherWork(t *testing.T) {
 
 func TestScrubFailsDamagedSnapshots(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{})
+	c := startClusterWithoutPoints(t, devcluster.Options{})
 	ids, digests := c.takeSeries(3)
 	c.MustRunAdmin("snapshot", "scrub")
 
@@ -265,8 +264,11 @@ func TestEncryptionAndSigningSurviveFailoverAndSettings(t *testing.T) {
 	c.writeKeys(0, 100, "value")
 	plaintext := c.MustCreateSnapshot().ID
 	c.MustRunAdmin("snapshot", "settings", "--recipient", filepath.Join(keys, "encryption.pub"))
-	c.expectCommandError(1, "cannot be turned off", "snapshot", "settings", "--recipient", "")
-	c.expectCommandError(1, "cannot be turned off", "snapshot", "settings", "--allowed-signer", "")
+	for _, change := range []snapshot.SettingsChange{{Recipients: &[]string{}}, {SigningKeys: &[]string{}}} {
+		if _, err := snapshot.UpdateSettingsRoute.Call(t.Context(), c.newAdminClient(), change); err == nil || !strings.Contains(err.Error(), "cannot be turned off") {
+			t.Fatalf("error of an empty list of keys = %v, expected a refusal", err)
+		}
+	}
 	c.Must(c.FindCoordinator().Restart())
 	encrypted := c.MustCreateSnapshot().ID
 	c.runDeletion("delete", plaintext)
@@ -289,7 +291,7 @@ func TestEncryptionAndSigningSurviveFailoverAndSettings(t *testing.T) {
 func TestDeletionDuringARestoreSparesItsSnapshot(t *testing.T) {
 	t.Parallel()
 	const pointName = "restore.member.install"
-	c := startCluster(t, devcluster.Options{NodeCount: 1})
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
 	ids, digests := c.takeSeries(3)
 	node, restored := c.Nodes()[0], make(chan error)
 	c.SetFaultPoints(node, fault.Point{Name: pointName, Action: fault.ActionSleep})
@@ -307,6 +309,11 @@ func TestDeletionDuringARestoreSparesItsSnapshot(t *testing.T) {
 	next := c.MustCreateSnapshot().ID
 	digests[next] = digests[ids[1]]
 	c.runDeletion("prune", "--keep-last", "1")
+	remaining := c.listSnapshots()
+	if len(remaining) < 2 || slices.ContainsFunc(ids, func(id string) bool { return slices.Contains(remaining, id) }) {
+		t.Fatalf("listed snapshots = %v, expected the safety snapshot and %s", remaining, next)
+	}
+	c.runDeletion(append([]string{"delete"}, remaining[:len(remaining)-1]...)...)
 	c.expectListed(next)
 	c.expectIntact(digests, next)
 	c.waitUntilNoGarbage()

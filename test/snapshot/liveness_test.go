@@ -180,29 +180,33 @@ func TestRequestDuringASnapshotGetsANewCut(t *testing.T) {
 	}
 }
 
-func TestRetryReusesFinishedPacksAndIncrementsSurviveLeaderChanges(t *testing.T) {
+func TestFirstCopyResumesAndIncrementsSurviveLeaderChanges(t *testing.T) {
 	t.Parallel()
 	const keyCount, valueBytes = 1200, 100 << 10
-	c := startCluster(t, devcluster.Options{ShardCount: 12})
+	c := startClusterWithoutPoints(t, devcluster.Options{ShardCount: 12})
 	for index := 0; index < keyCount; index += 50 {
 		c.writeKeys(index, 50, strings.Repeat("v", valueBytes))
 	}
+	deferral := fault.Point{Name: snapshot.PointMemberDefer, Action: fault.ActionFail}
+	for _, node := range c.Nodes() {
+		c.SetFaultPoints(node, deferral)
+	}
 	faultedNode := c.listMembers()[0]
-	c.SetFaultPoints(faultedNode, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
+	c.SetFaultPoints(faultedNode, deferral, fault.Point{Name: snapshot.PointMemberMerge, Action: fault.ActionSleep})
 	wait := c.startSnapshot(0)
-	var failedID string
 	clustertest.WaitUntil(t, func() error {
-		for _, attempt := range c.getHistory() {
-			if failedID = attempt.ID; attempt.ProcessedBytes >= catalog.DefaultMinReusedBytes && attempt.ExportedShardCount > 0 {
-				return nil
-			}
+		if catchUp := c.getSnapshotStatus().CatchUp; catchUp == nil || catchUp.ShardCount > 6 || catchUp.ProcessedBytes < keyCount*valueBytes/2 {
+			return fmt.Errorf("catch-up = %+v, expected the other nodes to have finished", catchUp)
 		}
-		return errors.New("the other members have not finished their exports")
+		return nil
 	})
 	c.Must(faultedNode.Restart())
 	outcome := wait()
-	if !slices.ContainsFunc(c.listReferencedFiles(), func(path string) bool { return strings.HasPrefix(path, failedID) }) || outcome.ID == failedID {
-		t.Errorf("snapshot %s refers to %v, expected packs of the failed attempt %s", outcome.ID, c.listReferencedFiles(), failedID)
+	if last := outcome.Attempts[len(outcome.Attempts)-1]; last.State != catalog.StateComplete || last.ProcessedBytes > keyCount*valueBytes/10 {
+		t.Errorf("last attempt = %+v, expected it to complete on the uploaded bases", last)
+	}
+	for _, node := range c.Nodes() {
+		c.SetFaultPlan(node, fault.Plan{})
 	}
 	c.waitUntilNoGarbage()
 

@@ -9,9 +9,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 )
 
-func TestSweepKeepsTheObjectsOfMissingManifests(t *testing.T) {
+func TestPruneKeepsTheObjectsOfMissingManifests(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
 	// Each snapshot replaces every value, so no later one needs its packs.
 	var ids []string
 	digests := map[string]string{}
@@ -27,11 +27,13 @@ func TestSweepKeepsTheObjectsOfMissingManifests(t *testing.T) {
 	}
 	manifestDirectory, backupDirectory := filepath.Join(c.Repository, "snapshots"), filepath.Join(c.Repository, "..")
 	moveManifests(manifestDirectory, backupDirectory, ids[1:3])
+	c.expectCommandError(1, ids[2], "snapshot", "scrub")
 	pruned := c.runDeletion("prune")
 	moveManifests(backupDirectory, manifestDirectory, ids[1:3])
+	c.MustRunAdmin("snapshot", "scrub")
 	c.expectIntact(digests, ids...)
-	if !slices.Equal(pruned.DamagedIDs, ids[2:3]) {
-		t.Errorf("prune = %+v, expected it to report %s", pruned, ids[2])
+	if !slices.Equal(pruned.DamagedIDs, ids[1:3]) {
+		t.Errorf("prune = %+v, expected it to report %s", pruned, ids[1:3])
 	}
 
 	moveManifests(manifestDirectory, backupDirectory, ids[2:3])

@@ -59,7 +59,7 @@ func TestRepositoryFaultFailsTheAttempt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, devcluster.Options{})
+			c := startClusterWithoutPoints(t, devcluster.Options{})
 			c.writeKeys(0, 100, "value")
 			c.MustRunAdmin("snapshot", "settings", "--export-timeout", test.exportTimeout)
 			for _, node := range c.Nodes() {
@@ -94,7 +94,7 @@ func TestUnwritableRepositoryIsNamed(t *testing.T) {
 
 func TestSnapshotDoesNotBuildOnLostFiles(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{})
+	c := startClusterWithoutPoints(t, devcluster.Options{})
 	c.writeKeys(0, 1000, strings.Repeat("v", 100))
 	id := c.MustCreateSnapshot().ID
 	for index, findPath := range []func() string{
@@ -106,6 +106,11 @@ func TestSnapshotDoesNotBuildOnLostFiles(t *testing.T) {
 		path := findPath()
 		c.Must(os.RemoveAll(path))
 		c.writeKeys(1000+index, 1, "value")
+		if path == c.Repository {
+			// An unmounted repository looks the same, so only the operator can accept an empty one.
+			c.expectCommandError(1, "not mounted", "snapshot", "create")
+			c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository)
+		}
 		id = c.MustCreateSnapshot().ID
 		if keyCount := c.MustVerifySnapshot(id).KeyCount; keyCount != int64(1001+index) {
 			t.Fatalf("key count after the loss of %s = %d, expected %d", path, keyCount, 1001+index)
@@ -132,7 +137,7 @@ func TestDifferentDirectoryOnEachNodeIsRefused(t *testing.T) {
 
 func TestFailedAttemptsLeakNothing(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{})
+	c := startClusterWithoutPoints(t, devcluster.Options{})
 	c.writeKeys(0, 2000, strings.Repeat("v", 200))
 	c.MustCreateSnapshot()
 	c.writeKeys(0, 2000, strings.Repeat("w", 200))
@@ -143,7 +148,7 @@ func TestFailedAttemptsLeakNothing(t *testing.T) {
 		}
 		return total
 	}
-	filesBefore, diskBytesBefore := listFiles(c.Repository), measureDisks()
+	filesBefore, diskBytesBefore := listFiles(filepath.Join(c.Repository, "data")), measureDisks()
 	points := []string{snapshot.PointMemberAcquire, snapshot.PointMemberCut, snapshot.PointMemberValidate, snapshot.PointMemberPack, snapshot.PointCoordinatorStage}
 	for index := range *failedAttemptCount {
 		for _, node := range c.Nodes() {
@@ -154,7 +159,7 @@ func TestFailedAttemptsLeakNothing(t *testing.T) {
 		}
 	}
 	c.expectAllOrNothing()
-	filesAfter, diskBytesAfter := listFiles(c.Repository), measureDisks()
+	filesAfter, diskBytesAfter := listFiles(filepath.Join(c.Repository, "data")), measureDisks()
 	t.Logf("engine files: %d bytes before and %d after %d failed attempts", diskBytesBefore, diskBytesAfter, *failedAttemptCount)
 	if !maps.Equal(filesBefore, filesAfter) {
 		t.Errorf("repository files = %v, expected %v", filesAfter, filesBefore)
@@ -167,7 +172,7 @@ func TestFailedAttemptsLeakNothing(t *testing.T) {
 
 func TestCancelEndsAnExport(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{NodeCount: 1})
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
 	c.writeKeys(0, 100, "value")
 	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: "repository.write", Action: fault.ActionSleep})
 	wait := c.startSnapshot(0)

@@ -59,6 +59,8 @@ type Validate struct {
 // Export uploads the shards from the pin. The answers are any number of Node.OnExportProgress
 // calls and one Node.OnExportFinished.
 type Export struct {
+	// Plan is Plan.ExportPlan.
+	Plan        []byte
 	Attempt     AttemptID
 	Generation  base.Generation
 	Leaderships []Leadership

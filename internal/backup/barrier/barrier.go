@@ -57,6 +57,8 @@ type AttemptID struct {
 	Term        uint64
 	Number      uint64
 	Coordinator base.NodeID
+	// IsRecoveryPoint is set if the attempt serves no snapshot request. The protocol is the same.
+	IsRecoveryPoint bool
 }
 
 func (a AttemptID) isAfter(other AttemptID) bool {
@@ -67,6 +69,9 @@ func (a AttemptID) isAfter(other AttemptID) bool {
 type Leadership struct {
 	Shard base.ShardID
 	Term  uint64
+	// AfterIndex, once the shard is assigned, is the Raft index after which its changes are exported.
+	// With 0, its whole state is.
+	AfterIndex uint64
 }
 
 // Piece reports that one shard is durable in the repository.
@@ -76,7 +81,12 @@ type Piece struct {
 	Term uint64
 	// Descriptor locates the data. It is opaque to this package.
 	Descriptor []byte
+	// DeferredBytes is positive, and Descriptor empty, if the shard had too much to export within an attempt.
+	DeferredBytes int64
 }
+
+// Progress is the work of an export. TotalBytes is an estimate.
+type Progress struct{ ProcessedBytes, TotalBytes int64 }
 
 // Phase names a step of an attempt.
 type Phase string

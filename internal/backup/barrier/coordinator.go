@@ -19,7 +19,11 @@ type Plan struct {
 	Candidates []base.NodeID
 	// KnownLeaders holds the last known leader of shard i+1 at index i. It only serves to name the
 	// node at fault, and may be nil.
-	KnownLeaders  []base.NodeID
+	KnownLeaders []base.NodeID
+	// AfterIndexes holds Leadership.AfterIndex of shard i+1 at index i. It may be nil.
+	AfterIndexes []uint64
+	// ExportPlan is passed to each member's export. It is opaque to this package.
+	ExportPlan    []byte
 	HoldTimeout   time.Duration
 	ExportTimeout time.Duration
 	MaxFlatFanOut int
@@ -43,8 +47,8 @@ type Status struct {
 	MemberCount int
 	LongestHold Measurement
 	PieceCount  int
-	// ProcessedBytes is the sum of the members' export progress.
-	ProcessedBytes int64
+	// Progress is the sum over the members.
+	Progress
 }
 
 // GetPhase returns the current phase, or the one in which the attempt failed.
@@ -59,11 +63,11 @@ type memberState struct {
 	// relay is the root of the branch through which the first report came. It may be node.
 	relay base.NodeID
 	// leaderships holds the reported shards until the probe, and then the assigned ones.
-	leaderships    []Leadership
-	pieces         []Piece
-	processedBytes int64
-	responseTime   time.Duration
-	isFinished     bool
+	leaderships  []Leadership
+	pieces       []Piece
+	progress     Progress
+	responseTime time.Duration
+	isFinished   bool
 }
 
 // Coordinator drives one attempt from PREPARE to the coverage check.

@@ -9,7 +9,7 @@ import (
 )
 
 // ListPieces returns the pieces received so far, ordered by shard. In PhaseCommit there is exactly
-// one for each shard. Those of a failed attempt are still durable, and can serve as bases.
+// one for each shard.
 func (c *Coordinator) ListPieces() []Piece {
 	pieces := make([]Piece, 0, c.status.PieceCount)
 	for _, member := range c.members {
@@ -17,6 +17,17 @@ func (c *Coordinator) ListPieces() []Piece {
 	}
 	slices.SortStableFunc(pieces, func(a, b Piece) int { return cmp.Compare(a.Shard, b.Shard) })
 	return pieces
+}
+
+// ListPendingMembers returns the first few members that the export still waits for.
+func (c *Coordinator) ListPendingMembers() (nodes []base.NodeID) {
+	const maxPendingCount = 8
+	for _, member := range c.members {
+		if c.status.GetPhase() == PhaseExport && !member.isFinished && len(nodes) < maxPendingCount {
+			nodes = append(nodes, member.node)
+		}
+	}
+	return nodes
 }
 
 func (c *Coordinator) startExport(now time.Duration) {
@@ -30,7 +41,7 @@ func (c *Coordinator) startExport(now time.Duration) {
 
 func (c *Coordinator) sendPoll(now time.Duration) {
 	c.deadline = now + pollInterval
-	c.sendToTree(Message{Kind: KindExport}, func(member *memberState) Assignment { return Assignment{PieceCount: len(member.pieces)} })
+	c.sendToTree(Message{Kind: KindExport, ExportPlan: c.plan.ExportPlan}, func(member *memberState) Assignment { return Assignment{PieceCount: len(member.pieces)} })
 }
 
 func (c *Coordinator) pollExport(now time.Duration) {
@@ -70,9 +81,10 @@ func (c *Coordinator) receiveProgress(now time.Duration, member *memberState, pr
 	}
 	member.pieces = append(member.pieces, progress.Pieces[knownCount:]...)
 	c.status.PieceCount += len(progress.Pieces) - knownCount
-	if progress.ProcessedBytes > member.processedBytes {
-		c.status.ProcessedBytes += progress.ProcessedBytes - member.processedBytes
-		member.processedBytes = progress.ProcessedBytes
+	if progress.ProcessedBytes >= member.progress.ProcessedBytes {
+		c.status.ProcessedBytes += progress.ProcessedBytes - member.progress.ProcessedBytes
+		c.status.TotalBytes += progress.TotalBytes - member.progress.TotalBytes
+		member.progress = progress.Progress
 	}
 	if !progress.IsFinished {
 		return

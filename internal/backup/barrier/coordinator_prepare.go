@@ -113,7 +113,11 @@ func (c *Coordinator) selectMembers() {
 		member.leaderships = nil
 	}
 	for index, current := range c.claims {
-		current.member.leaderships = append(current.member.leaderships, Leadership{Shard: base.ShardID(index + 1), Term: current.term})
+		leadership := Leadership{Shard: base.ShardID(index + 1), Term: current.term}
+		if c.plan.AfterIndexes != nil {
+			leadership.AfterIndex = c.plan.AfterIndexes[index]
+		}
+		current.member.leaderships = append(current.member.leaderships, leadership)
 	}
 	isRelay := map[base.NodeID]bool{}
 	for _, member := range c.members {

@@ -31,7 +31,7 @@ type Server interface {
 	GetServingTerm(group base.GroupID) (term uint64, isServing bool)
 	// CloseGate closes the apply gate, which opens by itself after timeout or an election.
 	CloseGate(timeout time.Duration) (Hold, error)
-	PinGroups(groups []base.GroupID) error
+	PinShards(Pin) error
 	// ReleasePin cancels the export, if one runs, and releases the pin, if there is one.
 	ReleasePin()
 	// StartValidation confirms each leadership with a quorum. The answer is Node.OnValidated.
@@ -133,7 +133,7 @@ func (e *Executor) openGate() {
 }
 
 func (e *Executor) pinShards(action Pin) []Action {
-	err := e.server.PinGroups(ListGroups(action.Generation, action.Leaderships))
+	err := e.server.PinShards(action)
 	return e.node.OnPinned(e.server.GetMonotonicTime(), action.Attempt, e.hold.IsUnbroken(), err)
 }
 

@@ -214,7 +214,7 @@ func (c *testCluster) executeAction(server *testServer, action Action) {
 
 func (c *testCluster) finishExport(server *testServer, attempt AttemptID, leaderships []Leadership) {
 	for _, leadership := range leaderships {
-		server.node.OnExportProgress(c.now, attempt, 100, []Piece{{Shard: leadership.Shard, Term: leadership.Term, Descriptor: []byte{byte(server.id)}}})
+		server.node.OnExportProgress(c.now, attempt, Progress{100, 100}, []Piece{{Shard: leadership.Shard, Term: leadership.Term, Descriptor: []byte{byte(server.id)}}})
 	}
 	c.execute(server, server.node.OnExportFinished(c.now, attempt, "", nil))
 }

@@ -135,25 +135,25 @@ func (n *Node) OnValidated(now time.Duration, attempt AttemptID, err error) []Ac
 	return n.takeActions()
 }
 
-func (n *Node) acceptPoll(now time.Duration, receivedPieceCount int) {
+func (n *Node) acceptPoll(now time.Duration, poll *Message) {
 	if n.step < stepValidated {
 		return
 	}
 	n.deadline = now + ExportLease
 	if n.step == stepValidated {
 		n.step, n.progressTime = stepExporting, now
-		n.actions = append(n.actions, Export{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
+		n.actions = append(n.actions, Export{Plan: poll.ExportPlan, Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
 		return
 	}
-	n.sentPieceCount = min(receivedPieceCount, len(n.pieces))
+	n.sentPieceCount = min(poll.Assignments[0].PieceCount, len(n.pieces))
 	n.sendProgress()
 }
 
-// OnExportProgress reports that the export is alive: it has processed processedBytes in all, and
-// pieces, which may be empty, have become durable since the last call.
-func (n *Node) OnExportProgress(now time.Duration, attempt AttemptID, processedBytes int64, pieces []Piece) []Action {
+// OnExportProgress reports that the export is alive. pieces, which may be empty, have become
+// durable since the last call.
+func (n *Node) OnExportProgress(now time.Duration, attempt AttemptID, progress Progress, pieces []Piece) []Action {
 	if n.isAt(attempt, stepExporting) {
-		n.progressTime, n.processedBytes, n.pieces = now, processedBytes, append(n.pieces, pieces...)
+		n.progressTime, n.progress, n.pieces = now, progress, append(n.pieces, pieces...)
 	}
 	return nil
 }
@@ -164,7 +164,6 @@ func (n *Node) OnExportFinished(_ time.Duration, attempt AttemptID, cause Cause,
 		return nil
 	}
 	if err != nil {
-		n.sendProgress() // A retry can build on the pieces that were finished.
 		n.fail(cause, "%v", err)
 		return n.takeActions()
 	}
@@ -179,7 +178,7 @@ func (n *Node) sendProgress() {
 		start, end := n.sentPieceCount, min(n.sentPieceCount+maxPiecesPerMessage, len(n.pieces))
 		n.sentPieceCount, isLast = end, end == len(n.pieces)
 		n.send(n.parent, Message{Kind: KindProgress, FirstPieceIndex: start, Pieces: n.pieces[start:end:end],
-			ProcessedBytes: n.processedBytes, IsFinished: isLast && n.step == stepExported})
+			Progress: n.progress, IsFinished: isLast && n.step == stepExported})
 	}
 }
 

@@ -66,6 +66,8 @@ type Message struct {
 	// Assignments lists the receiver and then the nodes that it relays the request to. It is empty
 	// in KindAcquire and KindCut, which follow the tree of KindProbe.
 	Assignments []Assignment
+	// ExportPlan is set in KindExport.
+	ExportPlan []byte
 
 	// Origin is the node that a response comes from, before any relay.
 	Origin      base.NodeID
@@ -79,8 +81,8 @@ type Message struct {
 	// Pieces continues the member's list of pieces at FirstPieceIndex.
 	Pieces          []Piece
 	FirstPieceIndex int
-	ProcessedBytes  int64
-	IsFinished      bool
+	Progress
+	IsFinished bool
 }
 
 // IsForCoordinator reports whether receiver passes the message to its coordinator, not its Node.
@@ -91,11 +93,12 @@ func (m *Message) IsForCoordinator(receiver base.NodeID) bool {
 // Encode returns the wire form of the message.
 func (m *Message) Encode() []byte {
 	buffer := appendIntegers(append(make([]byte, 0, 64), messageVersion, byte(m.Kind)),
-		m.Attempt.Term, m.Attempt.Number, uint64(m.Attempt.Coordinator), uint64(m.Round), uint64(m.Generation),
+		m.Attempt.Term, m.Attempt.Number, uint64(m.Attempt.Coordinator), encodeFlag(m.Attempt.IsRecoveryPoint), uint64(m.Round), uint64(m.Generation),
 		uint64(m.HoldTimeout), uint64(m.Time), uint64(m.Origin), m.Incarnation, uint64(m.Slowest.Node), uint64(m.Slowest.Duration),
 		uint64(m.LongestHold.Node), uint64(m.LongestHold.Duration), uint64(m.FirstPieceIndex),
-		uint64(m.ProcessedBytes), encodeFlag(m.IsFinished), uint64(m.Failure.Node))
+		uint64(m.ProcessedBytes), uint64(m.TotalBytes), encodeFlag(m.IsFinished), uint64(m.Failure.Node))
 	buffer = base.AppendBytes(base.AppendBytes(buffer, []byte(m.Failure.Cause)), []byte(m.Failure.Detail))
+	buffer = base.AppendBytes(buffer, m.ExportPlan)
 	buffer = appendIntegers(appendLeaderships(buffer, m.Leaderships), uint64(len(m.Assignments)))
 	for _, assignment := range m.Assignments {
 		buffer = appendIntegers(buffer, uint64(assignment.Node), assignment.Incarnation, uint64(assignment.PieceCount))
@@ -103,7 +106,7 @@ func (m *Message) Encode() []byte {
 	}
 	buffer = appendIntegers(buffer, uint64(len(m.Pieces)))
 	for _, piece := range m.Pieces {
-		buffer = base.AppendBytes(appendIntegers(buffer, uint64(piece.Shard), piece.Term), piece.Descriptor)
+		buffer = base.AppendBytes(appendIntegers(buffer, uint64(piece.Shard), piece.Term, uint64(piece.DeferredBytes)), piece.Descriptor)
 	}
 	return buffer
 }
@@ -125,7 +128,7 @@ func appendIntegers(buffer []byte, values ...uint64) []byte {
 func appendLeaderships(buffer []byte, leaderships []Leadership) []byte {
 	buffer = appendIntegers(buffer, uint64(len(leaderships)))
 	for _, leadership := range leaderships {
-		buffer = appendIntegers(buffer, uint64(leadership.Shard), leadership.Term)
+		buffer = appendIntegers(buffer, uint64(leadership.Shard), leadership.Term, leadership.AfterIndex)
 	}
 	return buffer
 }
@@ -140,7 +143,7 @@ func DecodeMessage(data []byte) (Message, error) {
 	readDuration := func() time.Duration { return time.Duration(decoder.ReadUvarint()) }
 	message := Message{
 		Kind:            Kind(decoder.ReadUint8()),
-		Attempt:         AttemptID{Term: decoder.ReadUvarint(), Number: decoder.ReadUvarint(), Coordinator: readNode()},
+		Attempt:         AttemptID{Term: decoder.ReadUvarint(), Number: decoder.ReadUvarint(), Coordinator: readNode(), IsRecoveryPoint: decoder.ReadUvarint() != 0},
 		Round:           uint32(decoder.ReadUvarint()),
 		Generation:      base.Generation(decoder.ReadUvarint()),
 		HoldTimeout:     readDuration(),
@@ -150,9 +153,10 @@ func DecodeMessage(data []byte) (Message, error) {
 		Slowest:         Measurement{Node: readNode(), Duration: readDuration()},
 		LongestHold:     Measurement{Node: readNode(), Duration: readDuration()},
 		FirstPieceIndex: readLength(&decoder),
-		ProcessedBytes:  int64(decoder.ReadUvarint()),
+		Progress:        Progress{ProcessedBytes: int64(decoder.ReadUvarint()), TotalBytes: int64(decoder.ReadUvarint())},
 		IsFinished:      decoder.ReadUvarint() != 0,
 		Failure:         Failure{Node: readNode(), Cause: Cause(decoder.ReadBytes()), Detail: string(decoder.ReadBytes())},
+		ExportPlan:      append([]byte(nil), decoder.ReadBytes()...),
 		Leaderships:     readLeaderships(&decoder),
 	}
 	for count := readLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
@@ -162,7 +166,7 @@ func DecodeMessage(data []byte) (Message, error) {
 	}
 	for count := readLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
 		message.Pieces = append(message.Pieces, Piece{
-			Shard: base.ShardID(decoder.ReadUvarint()), Term: decoder.ReadUvarint(), Descriptor: decoder.ReadBytes(),
+			Shard: base.ShardID(decoder.ReadUvarint()), Term: decoder.ReadUvarint(), DeferredBytes: int64(decoder.ReadUvarint()), Descriptor: decoder.ReadBytes(),
 		})
 	}
 	if message.Kind < KindPrepare || message.Kind > KindRefusal || decoder.Len() != 0 {
@@ -183,7 +187,7 @@ func readLength(decoder *base.Decoder) int {
 
 func readLeaderships(decoder *base.Decoder) (leaderships []Leadership) {
 	for count := readLength(decoder); count > 0 && decoder.Err() == nil; count-- {
-		leaderships = append(leaderships, Leadership{Shard: base.ShardID(decoder.ReadUvarint()), Term: decoder.ReadUvarint()})
+		leaderships = append(leaderships, Leadership{Shard: base.ShardID(decoder.ReadUvarint()), Term: decoder.ReadUvarint(), AfterIndex: decoder.ReadUvarint()})
 	}
 	return leaderships
 }

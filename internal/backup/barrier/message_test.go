@@ -12,7 +12,7 @@ var fullMessage = Message{
 	Origin:      12, Incarnation: 13, Leaderships: []Leadership{{Shard: 14, Term: 15}},
 	Slowest: Measurement{Node: 16, Duration: 17}, LongestHold: Measurement{Node: 18, Duration: 19},
 	Failure: Failure{Node: 20, Cause: CauseStorage, Detail: "detail"},
-	Pieces:  []Piece{{Shard: 21, Term: 22, Descriptor: []byte("descriptor")}}, FirstPieceIndex: 23, ProcessedBytes: 24, IsFinished: true,
+	Pieces:  []Piece{{Shard: 21, Term: 22, Descriptor: []byte("descriptor")}}, FirstPieceIndex: 23, Progress: Progress{24, 99}, ExportPlan: []byte("plan"), IsFinished: true,
 }
 
 func TestMessageRoundTrip(t *testing.T) {

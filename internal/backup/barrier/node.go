@@ -42,7 +42,7 @@ type attemptState struct {
 
 	pieces         []Piece
 	sentPieceCount int
-	processedBytes int64
+	progress       Progress
 	progressTime   time.Duration
 }
 
@@ -51,6 +51,9 @@ type attemptState struct {
 func NewNode(id base.NodeID, incarnation uint64) *Node {
 	return &Node{id: id, incarnation: incarnation}
 }
+
+// GetAttempt returns the newest attempt that the node has seen.
+func (n *Node) GetAttempt() AttemptID { return n.attempt }
 
 // GetDeadline returns when Tick must next be called, or Never.
 func (n *Node) GetDeadline() time.Duration {
@@ -133,7 +136,7 @@ func (n *Node) receiveAssignments(now time.Duration, from base.NodeID, message *
 	case message.Kind == KindProbe:
 		n.acceptProbe(now, from, message)
 	case message.Kind == KindExport:
-		n.acceptPoll(now, message.Assignments[0].PieceCount)
+		n.acceptPoll(now, message)
 	}
 }
 

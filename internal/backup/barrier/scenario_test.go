@@ -254,7 +254,7 @@ func TestExportFailuresNameTheMember(t *testing.T) {
 		"stall": {CauseRepository, func(*testCluster, *testServer, Export) {}},
 		"timeout": {CauseRepository, func(c *testCluster, server *testServer, action Export) {
 			for second := range 100 {
-				c.schedule(time.Duration(second)*time.Second, func() { server.node.OnExportProgress(c.now, action.Attempt, int64(second), nil) })
+				c.schedule(time.Duration(second)*time.Second, func() { server.node.OnExportProgress(c.now, action.Attempt, Progress{int64(second), 100}, nil) })
 			}
 		}},
 		"freeze": {CauseMemberLost, func(c *testCluster, server *testServer, _ Export) { server.frozenUntil = c.now + time.Minute }},

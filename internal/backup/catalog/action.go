@@ -4,11 +4,28 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // Action is an effect that a Manager asks for. Actions may run concurrently and take any time.
 type Action interface{ isAction() }
+
+// Target names the sequence that an action reads or writes.
+type Target struct{ Repository, Series string }
+
+// GetTarget returns the current sequence.
+func (h *Header) GetTarget() Target { return Target{h.Repository, h.Series} }
+
+// UploadPlan tells a node where to write pieces. An attempt's members get it in JSON.
+type UploadPlan struct {
+	Target
+	ID         string
+	Recipients []string
+	// MaxBytes, unless 0, limits what one member exports in an attempt. It defers further shards.
+	MaxBytes int64
+}
 
 // Send transmits a barrier message, possibly to the coordinator's own node.
 type Send barrier.Send
@@ -17,37 +34,61 @@ type Send barrier.Send
 // answer is Manager.OnStored. If the write fails or its outcome is unknown, discard the manager.
 type Store struct{ Catalog Catalog }
 
-// Stage checks that the pieces are in the repository and makes everything durable there except
-// the manifest. It makes nothing visible. The answer is Manager.OnStaged.
+// Stage prepares the statement that follows Previous, and makes nothing visible. The answer is Manager.OnStaged.
 type Stage struct {
-	Attempt Attempt
-	Pieces  []barrier.Piece
-	// Predecessor is the manifest that was published last, or nil.
-	Predecessor []byte
-	Settings    Settings
+	Target
+	// Ticket identifies the action in its answer.
+	Ticket   uint64
+	Previous Statement
+	Change   repository.Change
+	Settings Settings
 }
 
-// Publish writes the decided manifest. It is idempotent. The answer is Manager.OnPublished.
+// Publish writes a decided statement. It is idempotent. The answer is Manager.OnPublished.
 type Publish struct {
-	ID       string
-	Decision []byte
+	Target
+	Statement Statement
 }
 
-// Reclaim deletes all objects of failed attempts. The answer is Manager.OnReclaimed.
-type Reclaim struct{ IDs []string }
-
-// Sweep deletes snapshots, and then those of the cluster's objects that no remaining snapshot
-// refers to. It is idempotent. The answer is Manager.OnSwept.
-type Sweep struct {
-	Deletions []Deletion
-	// FirstProtectedNumber is the oldest attempt whose objects must stay, referenced or not.
-	FirstProtectedNumber uint64
-	// BaseID, unless empty, must be among the remaining snapshots. A running attempt builds on it.
-	BaseID string
+// Merge makes Node upload pieces from its replicas. The answers are any number of
+// Manager.OnMergeProgress calls and one Manager.OnMerged.
+type Merge struct {
+	UploadPlan
+	Node       base.NodeID
+	Generation base.Generation
+	Ranges     []export.Range
+	// IsUrgent is set if no attempt starts before the merge has ended.
+	IsUrgent bool
 }
 
-// ApplyRetention asks the caller to pass the expired snapshots to Manager.Delete.
-type ApplyRetention struct{}
+// Reclaim deletes all objects of abandoned uploads. The answer is Manager.OnReclaimed.
+type Reclaim struct {
+	Target
+	IDs []string
+}
+
+// FindExpired checks that the repository permits deletion, and finds the first statement that is
+// needed to restore the time Before. The answer is Manager.OnExpiredFound.
+type FindExpired struct {
+	Target
+	Head   Statement
+	Before time.Time
+}
+
+// Collect deletes the objects that only Deleted snapshots and the expired points of Head refer to.
+// It is idempotent. The answer is Manager.OnCollected.
+type Collect struct {
+	Target
+	Head              Statement
+	Retained, Deleted []repository.Link
+}
+
+// ListLegacySnapshots lists the snapshots that version 0.1 took. The answer is Manager.OnLegacySnapshotsListed.
+type ListLegacySnapshots struct {
+	Target
+	// LatestID is the snapshot that it published last, even if that is deleted.
+	LatestID string
+}
 
 // MarkSlow moves all leaderships away from Node for Duration. A zero Duration ends an earlier mark.
 type MarkSlow struct {
@@ -56,14 +97,30 @@ type MarkSlow struct {
 }
 
 // ReportAttempt announces that the final state of an attempt is durable, for logs and metrics.
-type ReportAttempt struct{ Attempt Attempt }
+type ReportAttempt struct {
+	Attempt         Attempt
+	IsRecoveryPoint bool
+}
 
-func (Send) isAction()           {}
-func (Store) isAction()          {}
-func (Stage) isAction()          {}
-func (Publish) isAction()        {}
-func (Reclaim) isAction()        {}
-func (Sweep) isAction()          {}
-func (ApplyRetention) isAction() {}
-func (MarkSlow) isAction()       {}
-func (ReportAttempt) isAction()  {}
+// ReportRequest announces that the answer to a request is durable, for the audit log.
+type ReportRequest struct {
+	Request Request
+	Outcome Outcome
+}
+
+// ReportFork announces that the cluster has left OldSeries to a copy of itself.
+type ReportFork struct{ OldSeries, NewSeries string }
+
+func (Send) isAction()                {}
+func (Store) isAction()               {}
+func (Stage) isAction()               {}
+func (Publish) isAction()             {}
+func (Merge) isAction()               {}
+func (Reclaim) isAction()             {}
+func (FindExpired) isAction()         {}
+func (Collect) isAction()             {}
+func (ListLegacySnapshots) isAction() {}
+func (MarkSlow) isAction()            {}
+func (ReportAttempt) isAction()       {}
+func (ReportRequest) isAction()       {}
+func (ReportFork) isAction()          {}

@@ -1,29 +1,26 @@
 package catalog
 
 import (
-	"errors"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
-	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
+// The causes that this package adds to those of package barrier.
 const (
-	// CommitTimeout bounds staging, and how long requests wait for a manifest to be published.
-	CommitTimeout        = 20 * time.Second
-	publishRetryInterval = time.Second
+	// CauseDamaged is recorded for a COMPLETE snapshot whose data was later found lost or corrupt.
+	CauseDamaged barrier.Cause = "damaged"
+	// CauseCatchingUp means that shards had too much to upload, so merges precede the next attempt.
+	CauseCatchingUp barrier.Cause = "catching_up"
 )
 
-// Errors with which the caller classifies the failure of a repository action.
-var (
-	// ErrBaseLost means that an object of an earlier attempt is missing.
-	ErrBaseLost = errors.New("the base of the snapshot is damaged")
-	// ErrStagedDataLost means that the repository answers, and lacks what Stage wrote.
-	ErrStagedDataLost = errors.New("the repository has lost the staged snapshot")
-)
+// maxPointDelay is how long a running recovery point may delay a request.
+const maxPointDelay = 3 * time.Second
 
 type step uint8
 
@@ -32,136 +29,126 @@ const (
 	// stepRecording waits until the attempt is durable, so that a successor can reclaim its objects.
 	stepRecording
 	stepBarrier
-	stepStaging
-	// stepDeciding waits until the decision is durable. From here on the attempt is not aborted.
-	stepDeciding
-	stepPublishing
+	// stepExported waits for the previous statement.
+	stepExported
+	// stepCommitting lasts while the cut is staged, decided and published.
+	stepCommitting
 )
 
 // run is the in-memory state of the unfinished attempt.
 type run struct {
 	step step
-	// requiredVersion must be durable before stepRecording or stepDeciding ends.
+	// point is the attempt if it serves no request. Otherwise the catalog holds it.
+	point *Attempt
+	// requiredVersion must be durable before stepRecording ends.
 	requiredVersion uint64
-	cluster         Cluster
+	plan            UploadPlan
 	coordinator     *barrier.Coordinator
 	start           Clock
-	// commitDeadline ends stepStaging. In stepPublishing, it ends the waiting requests.
-	commitDeadline time.Duration
-	publishTime    time.Duration
-	publishError   error
-	// isBaseDamaged keeps the next snapshot from building on this one.
-	isBaseDamaged bool
+	// adopted holds the merges that ended before the barrier, so that none ends after its shard's mark.
+	adopted []*mergeJob
+	// afterIndexes and exported hold the start and the result of the export of shard i+1 at index i.
+	afterIndexes []uint64
+	exported     []repository.Shard
+	cut          *repository.Cut
 }
 
-// ExportPlan tells a member what to write and what to build on.
-type ExportPlan struct {
-	SnapshotID string
-	Generation base.Generation
-	BaseID     string
-	// Reused holds the pieces of failed attempts, which are newer than the base. It is read-only.
-	Reused     map[base.ShardID][]byte
-	Recipients []string
-}
-
-// GetExportPlan returns the plan of the given attempt, if that is still running.
-func (m *Manager) GetExportPlan(id barrier.AttemptID) (ExportPlan, bool) {
-	if m.step != stepBarrier || id != m.getAttemptID() {
-		return ExportPlan{}, false
+func (m *Manager) getAttempt() *Attempt {
+	if m.point != nil {
+		return m.point
 	}
-	attempt := m.catalog.findUnfinished()
-	return ExportPlan{SnapshotID: attempt.ID, Generation: attempt.Generation, BaseID: attempt.BaseID,
-		Reused: m.reused, Recipients: m.catalog.Settings.Recipients}, true
+	return m.catalog.findUnfinished()
 }
 
-func (m *Manager) getAttemptID() barrier.AttemptID {
-	return barrier.AttemptID{Term: m.config.Term, Number: m.catalog.LastNumber, Coordinator: m.config.Node}
-}
+// isDecided reports whether the attempt can no longer be aborted.
+func (m *Manager) isDecided() bool { return m.step == stepCommitting && m.catalog.Decision != nil }
 
 func (m *Manager) recoverAttempt() {
 	switch attempt := m.catalog.findUnfinished(); {
 	case attempt == nil:
-		m.endReuse()
 	case attempt.State == StateCommitting:
-		m.step = stepDeciding
+		m.step = stepCommitting
 	default:
 		m.failAttempt(barrier.Failure{Node: attempt.Coordinator, Cause: barrier.CauseCoordinatorLost,
 			Detail: "the coordinator lost its leadership before it recorded a decision"})
-		m.endReuse()
 	}
+	for _, id := range m.catalog.OpenUploads {
+		m.abandonUpload(id)
+	}
+	m.catalog.OpenUploads = nil
 }
 
 func (m *Manager) getRunDeadline() time.Duration {
+	hasRequest := m.catalog.countPendingRequests() > 0
 	switch {
-	case m.step == stepIdle && m.catalog.countPendingRequests() > 0:
+	case m.step == stepIdle && m.deferredCount > 0:
+		return barrier.Never
+	case m.step == stepIdle && hasRequest:
 		return m.nextStartTime
+	case m.step == stepIdle:
+		return max(m.nextStartTime, m.getPointDeadline())
+	case m.step == stepBarrier && m.point != nil && hasRequest:
+		return min(m.coordinator.GetDeadline(), m.start.Monotonic+maxPointDelay)
 	case m.step == stepBarrier:
 		return m.coordinator.GetDeadline()
-	case m.step == stepStaging:
-		return m.commitDeadline
-	case m.step == stepPublishing:
-		return min(m.commitDeadline, m.publishTime)
 	default:
 		return barrier.Never
 	}
 }
 
-func (m *Manager) tickRun() {
-	switch {
-	case m.step == stepBarrier:
-		m.handleBarrierResult(m.coordinator.Tick(m.now.Monotonic))
-	case m.now.Monotonic < m.commitDeadline:
-	case m.step == stepStaging:
-		m.failAttempt(barrier.Failure{Node: m.config.Node, Cause: barrier.CauseRepository,
-			Detail: fmt.Sprintf("the repository did not answer within %v", CommitTimeout)})
-	case m.step == stepPublishing:
-		m.handlePublishTimeout()
-	}
-}
-
 func (m *Manager) advanceRun() {
-	isRecorded := m.storedVersion >= m.requiredVersion
-	switch {
-	case m.step == stepIdle && m.now.Monotonic >= m.nextStartTime && m.catalog.countPendingRequests() > 0:
-		m.recordAttempt()
-	case m.step == stepRecording && isRecorded:
-		m.startBarrier()
-	case m.step == stepDeciding && isRecorded:
-		m.step, m.commitDeadline = stepPublishing, m.now.Monotonic+CommitTimeout
+	if m.step == stepBarrier && m.point != nil && m.now.Monotonic >= m.start.Monotonic+maxPointDelay && m.catalog.countPendingRequests() > 0 {
+		m.cancelAttempt("a snapshot replaces the recovery point")
 	}
-	if m.step == stepPublishing && m.now.Monotonic >= m.publishTime {
-		m.publishTime = m.now.Monotonic + CommitTimeout
-		m.actions = append(m.actions, Publish{ID: m.catalog.findUnfinished().ID, Decision: m.catalog.Decision})
+	if m.step == stepIdle && m.now.Monotonic >= m.getRunDeadline() {
+		m.recordAttempt()
+	}
+	// The first statement identifies the repository to the members.
+	if m.step == stepRecording && m.storedVersion >= m.requiredVersion && m.catalog.Head.Number > 0 {
+		m.startBarrier()
 	}
 }
 
 func (m *Manager) recordAttempt() {
-	cluster := m.config.GetCluster()
-	if cluster.Generation != m.reusedGeneration {
-		m.endReuse()
+	c := &m.catalog
+	m.refreshCluster()
+	plan := m.openUpload()
+	if !m.hasDeferred {
+		plan.MaxBytes = m.config.MaxAttemptBytes
 	}
-	m.catalog.LastNumber++
-	number := m.catalog.LastNumber
-	m.catalog.Attempts = append(m.catalog.Attempts, Attempt{
-		ID: m.config.FormatID(number), Number: number, State: StateRunning, Phase: barrier.PhasePrepare, StartTime: m.now.Wall,
-		Coordinator: m.config.Node, Generation: cluster.Generation, ShardCount: cluster.ShardCount, BaseID: m.catalog.BaseID,
-	})
-	for index := range m.catalog.Requests {
-		if request := &m.catalog.Requests[index]; request.State == StateRunning {
-			request.LastNumber = number
+	attempt := Attempt{ID: plan.ID, Number: c.LastNumber, State: StateRunning, Phase: barrier.PhasePrepare, StartTime: m.now.Wall,
+		Coordinator: m.config.Node, Generation: m.cluster.Generation, ShardCount: m.cluster.ShardCount}
+	if c.hasChain() {
+		attempt.BaseID = c.Head.Cut.ID
+	}
+	m.run = run{step: stepRecording, requiredVersion: m.version, plan: plan, start: m.now}
+	m.pointAttemptCount++ // A snapshot is also a point.
+	if c.countPendingRequests() == 0 {
+		m.point = &attempt
+		return
+	}
+	c.Attempts = append(c.Attempts, attempt)
+	for index := range c.Requests {
+		if request := &c.Requests[index]; request.State == StateRunning {
+			request.LastNumber = attempt.Number
 			if request.FirstNumber == 0 {
-				request.FirstNumber = number
+				request.FirstNumber = attempt.Number
+			}
+			if m.isExhausted(request) {
+				m.plan.MaxBytes = 0 // No further attempt could follow the merges.
 			}
 		}
 	}
-	m.markChanged()
-	m.run = run{step: stepRecording, requiredVersion: m.version, cluster: cluster, start: m.now}
 }
 
 func (m *Manager) startBarrier() {
 	settings := &m.catalog.Settings
+	m.adopted = m.listFinishedMerges()
+	m.afterIndexes = m.listAfterIndexes()
+	exportPlan, _ := json.Marshal(m.plan) // It has only strings and integers.
 	coordinator, sends := barrier.NewCoordinator(m.now.Monotonic, barrier.Plan{
-		Attempt: m.getAttemptID(), Generation: m.cluster.Generation, ShardCount: m.cluster.ShardCount,
+		Attempt:    barrier.AttemptID{Term: m.config.Term, Number: m.getAttempt().Number, Coordinator: m.config.Node, IsRecoveryPoint: m.point != nil},
+		Generation: m.cluster.Generation, ShardCount: m.cluster.ShardCount, AfterIndexes: m.afterIndexes, ExportPlan: exportPlan,
 		Candidates: m.orderCandidates(m.cluster.Candidates), KnownLeaders: m.cluster.KnownLeaders,
 		HoldTimeout: time.Duration(settings.HoldTimeout), ExportTimeout: time.Duration(settings.ExportTimeout), MaxFlatFanOut: settings.MaxFlatFanOut,
 	})
@@ -174,103 +161,113 @@ func (m *Manager) handleBarrierResult(sends []barrier.Send) {
 	for _, send := range sends {
 		m.actions = append(m.actions, Send(send))
 	}
-	status, attempt := m.coordinator.GetStatus(), m.catalog.findUnfinished()
+	status, attempt := m.coordinator.GetStatus(), m.getAttempt()
 	switch {
 	case status.Failure != nil:
 		m.failAttempt(*status.Failure)
 	case status.GetPhase() == barrier.PhaseCommit:
 		m.describeProgress(m.now, attempt)
-		m.step, m.commitDeadline = stepStaging, m.now.Monotonic+CommitTimeout
-		m.actions = append(m.actions, Stage{Attempt: *attempt, Pieces: m.coordinator.ListPieces(),
-			Predecessor: m.catalog.Latest.Manifest, Settings: m.catalog.Settings})
+		m.step = stepExported
+		m.finishExport()
 	case status.GetPhase() == barrier.PhaseExport && attempt.Phase != barrier.PhaseExport:
-		// A successor can then report the barrier time. The export does not wait for this write.
 		m.describeProgress(m.now, attempt)
-		m.markChanged()
 		m.blames = nil
-	}
-}
-
-// StageResult is the outcome of a successful Stage.
-type StageResult struct {
-	// Decision is the manifest, in JSON.
-	Decision      []byte
-	UploadedBytes int64
-	// SigningKey is the public key that signed the manifest, if any. The first one becomes mandatory.
-	SigningKey string
-}
-
-// OnStaged answers Stage for the snapshot id.
-func (m *Manager) OnStaged(now Clock, id string, result StageResult, err error) []Action {
-	attempt := m.catalog.findUnfinished()
-	if m.step != stepStaging || attempt.ID != id {
-		return nil
-	}
-	m.now = now
-	if err != nil {
-		if errors.Is(err, ErrBaseLost) {
-			m.catalog.BaseID = ""
+		if m.point == nil {
+			m.markChanged() // A successor can then report the barrier time. The export does not wait for this write.
 		}
-		m.failAttempt(barrier.Failure{Cause: barrier.CauseRepository, Detail: err.Error()})
-		return m.advance()
 	}
-	if result.SigningKey != "" && len(m.catalog.Settings.SigningKeys) == 0 {
-		m.catalog.Settings.SigningKeys = []string{result.SigningKey}
-	}
-	attempt.State, attempt.UploadedBytes, m.catalog.Decision = StateCommitting, result.UploadedBytes, result.Decision
-	m.markChanged()
-	m.step, m.requiredVersion = stepDeciding, m.version
-	return m.advance()
 }
 
-// OnPublished answers Publish for the snapshot id.
-func (m *Manager) OnPublished(now Clock, id string, err error) []Action {
-	attempt := m.catalog.findUnfinished()
-	if m.step != stepPublishing || attempt.ID != id {
-		return nil
-	}
-	m.now = now
-	if err != nil {
-		m.publishError, m.publishTime = err, now.Monotonic+publishRetryInterval
-		return m.advance()
-	}
-	m.catalog.Latest = Published{ID: id, CutTime: attempt.CutTime, Manifest: m.catalog.Decision}
-	m.catalog.BaseID, m.catalog.Schedule.IsMissed = id, false
-	if m.isBaseDamaged || m.catalog.IsBeingDeleted(id) {
-		m.catalog.BaseID = ""
-	}
-	m.finishAttempt(attempt, StateComplete)
-	if m.catalog.Settings.Retention.IsEnabled() {
-		m.actions = append(m.actions, ApplyRetention{})
-	}
-	return m.advance()
-}
-
-// handlePublishTimeout answers the waiting requests. The attempt itself cannot be failed while a
-// write of its manifest may still land, unless the data that the manifest refers to is gone.
-func (m *Manager) handlePublishTimeout() {
-	attempt := m.catalog.findUnfinished()
-	if errors.Is(m.publishError, ErrStagedDataLost) {
-		// The deletion record hides the manifest, should an earlier coordinator still write it.
-		m.catalog.Deletions = append(m.catalog.Deletions, Deletion{ID: attempt.ID, Reason: "never completed"})
-		m.catalog.BaseID = ""
-		m.failAttempt(barrier.Failure{Node: m.config.Node, Cause: barrier.CauseRepository, Detail: m.publishError.Error()})
+// finishExport turns the members' pieces into a cut, unless it ends the attempt.
+func (m *Manager) finishExport() {
+	isReplaced := m.cluster.IsReplacing
+	m.refreshCluster()
+	if m.step == stepIdle {
 		return
 	}
-	cause := "no answer"
-	if m.publishError != nil {
-		cause = m.publishError.Error()
+	pieces := m.coordinator.ListPieces()
+	if slices.ContainsFunc(pieces, func(piece barrier.Piece) bool { return piece.DeferredBytes > 0 }) {
+		m.deferShards(pieces)
+		m.hasDeferred = true
+		m.failAttempt(barrier.Failure{Cause: CauseCatchingUp,
+			Detail: fmt.Sprintf("%d shards first upload about %d MiB without holding a cut open", m.deferredCount, m.catchUp.TotalBytes>>20)})
+		return
 	}
-	m.commitDeadline = m.now.Monotonic + CommitTimeout
-	reason := truncateText(fmt.Sprintf("snapshot %s is decided, and becomes COMPLETE when the repository accepts its manifest: %s", attempt.ID, cause))
-	for index := range m.catalog.Requests {
-		switch request := &m.catalog.Requests[index]; {
-		case request.State != StateRunning:
-		case request.LastNumber == attempt.Number:
-			m.answerRequest(request, StateCommitting, reason)
-		default:
-			m.answerRequest(request, StateFailed, reason)
+	shards, err := m.decodeExports(pieces)
+	if err != nil {
+		m.failAttempt(barrier.Failure{Cause: barrier.CauseCoverage, Detail: err.Error()})
+		return
+	}
+	hasChanges := slices.ContainsFunc(shards, func(shard repository.Shard) bool { return len(shard.Pieces) > 0 })
+	if m.point != nil && !hasChanges && len(m.adopted) == 0 && !m.isIdlePointDue() {
+		m.coverWindow(m.point.CutTime)
+		m.endRun(m.point)
+		return
+	}
+	m.cut = m.describeCut(shards, isReplaced || m.cluster.IsReplacing, hasChanges)
+}
+
+func (m *Manager) decodeExports(pieces []barrier.Piece) ([]repository.Shard, error) {
+	m.exported = make([]repository.Shard, len(pieces))
+	for index, piece := range pieces {
+		shard, err := repository.DecodeDescriptor(piece.Descriptor)
+		if err != nil {
+			return nil, err
 		}
+		m.exported[index] = shard
+	}
+	return m.listCutShards()
+}
+
+func (m *Manager) describeCut(shards []repository.Shard, isReplaced, hasChanges bool) *repository.Cut {
+	c, attempt := &m.catalog, m.getAttempt()
+	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && (hasChanges || c.hasChain()), FollowsGap: m.isAfterGap(attempt.CutTime),
+		Manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount, Kind: repository.KindPoint,
+			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: m.plan.Recipients}}
+	for _, request := range c.Requests {
+		switch {
+		case request.LastNumber != attempt.Number || cut.Manifest.Kind == repository.KindSafety:
+		case strings.HasPrefix(request.ID, SafetyRequestPrefix):
+			cut.Manifest.Kind, cut.Manifest.IsReplaced = repository.KindSafety, true
+		case request.IsScheduled:
+			cut.Manifest.Kind = repository.KindScheduled
+		case cut.Manifest.Kind == repository.KindPoint:
+			cut.Manifest.Kind, cut.User = repository.KindManual, request.User
+		}
+	}
+	return cut
+}
+
+func (m *Manager) decideCut(decision *Decision) {
+	c, attempt, manifest := &m.catalog, m.getAttempt(), &m.cut.Manifest
+	attempt.State, attempt.UploadedBytes = StateCommitting, m.extendChains()
+	c.UploadedBytes += attempt.UploadedBytes
+	m.closeUpload(attempt.ID)
+	if m.cut.IsRecoveryPoint {
+		decision.PointTime = attempt.CutTime
+	}
+	if m.point == nil {
+		attempt.UploadedBytes, c.UploadedBytes = c.UploadedBytes, 0
+		decision.Snapshot = &Snapshot{Link: decision.Cut, Number: attempt.Number, CutTime: attempt.CutTime,
+			Kind: manifest.Kind, UploadedBytes: attempt.UploadedBytes, IsReplaced: manifest.IsReplaced}
+	}
+}
+
+// completeCut follows the publication of decision, which need not have a cut.
+func (m *Manager) completeCut(decision *Decision) {
+	if window := &m.catalog.Window; !decision.PointTime.IsZero() {
+		window.LatestTime, window.CoveredTime = decision.PointTime, decision.PointTime
+	}
+	if decision.Snapshot != nil {
+		m.insertSnapshot(*decision.Snapshot)
+		m.catalog.Schedule.IsMissed = false
+		if m.catalog.Settings.Retention.IsEnabled() {
+			m.expiryTime = 0
+		}
+	}
+	if m.step == stepCommitting {
+		m.hasDeferred = false
+		m.finishAttempt(m.getAttempt(), StateComplete)
 	}
 }
 
@@ -280,57 +277,68 @@ func (m *Manager) Cancel(now Clock, reason string) (actions []Action, requestCou
 	m.now, reason = now, truncateText(reason)
 	for index := range m.catalog.Requests {
 		request := &m.catalog.Requests[index]
-		if request.State == StateRunning && (m.step < stepDeciding || request.LastNumber != m.catalog.LastNumber) {
+		if request.State == StateRunning && (!m.isDecided() || request.LastNumber != m.getAttempt().Number) {
 			m.answerRequest(request, StateFailed, reason)
 			requestCount++
 		}
 	}
-	m.cancelAttempt(reason)
+	if m.point == nil {
+		m.cancelAttempt(reason)
+	}
 	return m.advance(), requestCount
 }
 
-// cancelAttempt fails the attempt, unless it is decided, and forgets the pieces kept for a retry.
+// cancelAttempt fails the attempt, if there is one that is not decided.
 func (m *Manager) cancelAttempt(detail string) {
-	failure := barrier.Failure{Cause: barrier.CauseCanceled, Detail: detail}
-	switch m.step {
-	case stepBarrier:
+	if m.step != stepIdle && !m.isDecided() {
+		m.abortAttempt(barrier.Failure{Cause: barrier.CauseCanceled, Detail: detail})
+	}
+}
+
+func (m *Manager) abortAttempt(failure barrier.Failure) {
+	if m.step == stepBarrier {
 		m.handleBarrierResult(m.coordinator.Abort(failure))
-	case stepRecording, stepStaging:
-		m.failAttempt(failure)
+		return
 	}
-	if m.step == stepIdle {
-		m.endReuse()
+	if m.step == stepCommitting {
+		m.staging = nil
 	}
+	m.failAttempt(failure)
 }
 
 func (m *Manager) failAttempt(failure barrier.Failure) {
-	attempt := m.catalog.findUnfinished()
+	attempt := m.getAttempt()
 	attempt.Reason, attempt.Cause, attempt.Member = truncateText(failure.String()), failure.Cause, failure.Node
-	m.blameMember(failure)
+	// Retries of a point do not count, or any brief stall would move a node's leaderships.
+	if m.point == nil || m.pointAttemptCount <= 1 {
+		m.blameMember(failure)
+	}
 	m.finishAttempt(attempt, StateFailed)
 }
 
-// finishAttempt records the final state, answers the requests that it ends, and plans the next start.
+// finishAttempt records the final state, and answers the requests that it ends.
 func (m *Manager) finishAttempt(attempt *Attempt, state State) {
-	isDecided := attempt.State == StateCommitting
-	attempt.State, attempt.CompletionTime, m.catalog.Decision = state, m.now.Wall, nil
+	attempt.State, attempt.CompletionTime = state, m.now.Wall
 	if m.coordinator != nil {
 		m.describeProgress(m.now, attempt)
 	}
-	m.markChanged()
+	attempt.RemainingSeconds = 0
 	m.answerRequests(attempt)
-	m.planNextStart(attempt)
 	isExportPossible := attempt.Cause == barrier.CauseCoordinatorLost || attempt.Phase == barrier.PhaseExport || attempt.Phase == barrier.PhaseCommit
-	if state == StateFailed && !isDecided && isExportPossible {
-		m.restartResweeps()
-		if !m.keepPiecesForRetry(attempt) {
-			m.addGarbage(attempt.ID)
-		}
+	if state == StateFailed && isExportPossible {
+		m.abandonUpload(attempt.ID)
 	}
-	if attempt.Phase == barrier.PhaseCommit || m.catalog.countPendingRequests() == 0 {
-		m.endReuse()
+	m.reports = append(m.reports, ReportAttempt{Attempt: *attempt, IsRecoveryPoint: m.point != nil})
+	m.endRun(attempt)
+}
+
+func (m *Manager) endRun(attempt *Attempt) {
+	m.closeUpload(attempt.ID)
+	m.planNextStart(attempt)
+	m.finishPointAttempt(attempt)
+	if attempt.State != StateFailed {
+		m.planTime = 0
 	}
-	m.reports = append(m.reports, ReportAttempt{Attempt: *attempt})
 	m.run = run{}
 }
 
@@ -339,8 +347,8 @@ func (m *Manager) finishAttempt(attempt *Attempt, state State) {
 func (m *Manager) describeProgress(now Clock, attempt *Attempt) {
 	status := m.coordinator.GetStatus()
 	attempt.Phase, attempt.MemberCount, attempt.MaxHoldMillis = status.GetPhase(), status.MemberCount, convertToMillis(status.LongestHold.Duration)
-	attempt.ExportedShardCount, attempt.ProcessedBytes = status.PieceCount, status.ProcessedBytes
-	attempt.Phases = make([]PhaseTiming, len(status.Phases))
+	attempt.ExportedShardCount, attempt.ProcessedBytes, attempt.TotalBytes = status.PieceCount, status.ProcessedBytes, max(status.TotalBytes, status.ProcessedBytes)
+	attempt.Phases, attempt.PendingMembers = make([]PhaseTiming, len(status.Phases)), m.coordinator.ListPendingMembers()
 	endTime := now.Monotonic
 	for index, phase := range slices.Backward(status.Phases) {
 		offset := phase.StartTime - m.start.Monotonic
@@ -356,6 +364,7 @@ func (m *Manager) describeProgress(now Clock, attempt *Attempt) {
 			attempt.CutTime = m.start.Wall.Add(offset)
 		case barrier.PhaseExport:
 			attempt.ValidationTime = m.start.Wall.Add(offset)
+			attempt.RemainingSeconds = estimateRemainingSeconds(status.Progress, now.Monotonic-phase.StartTime)
 		}
 	}
 }

@@ -1,18 +1,19 @@
-// Package catalog decides which snapshots exist. Catalog is the state kept in the system group,
-// and Manager is the coordinator's deterministic state machine over it: requests, retries, the
-// commit, recovery after a change of coordinator, the schedule and the deletion of objects.
+// Package catalog decides which snapshots and recovery points exist. Catalog is the state kept in
+// the system group, and Manager is the coordinator's deterministic state machine over it.
 //
-// The catalog is bounded. It holds recent attempts and unfinished work; the repository holds the
-// list of COMPLETE snapshots.
+// Each shard has a chain of pieces in the repository. An attempt runs the barrier and extends every
+// chain to one instant (attempt.go). Merges shorten the chains in the background (merge.go). Every
+// change becomes one statement of the repository's sequence (sequence.go), and only a published
+// statement permits a deletion (cleanup.go).
 package catalog
 
 import (
-	"encoding/json"
 	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // Bounds of the catalog's lists.
@@ -22,7 +23,9 @@ const (
 	MaxDeletionCount       = 500
 	maxPendingRequestCount = 256
 	maxRequestCount        = 2 * maxPendingRequestCount
-	maxGarbageCount        = 256
+	maxGarbageCount        = 4096
+	maxReclaimedCount      = 64
+	maxCommandCount        = 32
 	maxHoldCount           = 1000
 	maxTextLength          = 1000
 )
@@ -30,8 +33,8 @@ const (
 // State is the state of an attempt or a request.
 type State string
 
-// An attempt goes from RUNNING to FAILED, or through COMMITTING to COMPLETE. A COMMITTING or
-// COMPLETE one becomes FAILED only if the repository loses its data.
+// An attempt goes from RUNNING to FAILED, or through COMMITTING to COMPLETE. A COMMITTING one fails
+// only if its sequence ends, and a COMPLETE one only while the repository lacks its data.
 const (
 	StateRunning State = "RUNNING"
 	// StateCommitting means that the decision is recorded and the manifest may not be published yet.
@@ -43,46 +46,94 @@ const (
 // Catalog is the replicated state. Its zero value is that of a new cluster.
 type Catalog struct {
 	Header
-	// Attempts holds the most recent attempts, oldest first. Only the last can be unfinished.
+	// Attempts holds the most recent attempts that served requests, oldest first. Only the last can be unfinished.
 	Attempts []Attempt
 	Requests []Request
+
+	// The remaining lists can be long, so they are replaced and never modified.
+
+	// Snapshots holds the series' snapshots that are not deleted, in the order of their cuts.
+	Snapshots []Snapshot
+	// DecidedIndexes holds, for shard i+1 at index i, the Raft index at which its chain ends. It is 0
+	// if the shard needs a new chain.
+	DecidedIndexes []uint64
+	Chains         []Chain
 }
 
 // Header is the part of the catalog that is stored as one document.
 type Header struct {
-	// LastNumber is the number of the newest attempt.
+	// LastNumber is the number of the newest attempt or merge.
 	LastNumber uint64 `json:"last_number"`
-	// Decision is the manifest of the COMMITTING attempt.
-	Decision json.RawMessage `json:"decision,omitempty"`
-	// Latest is the snapshot that was published last, even if it has since been deleted.
-	Latest Published `json:"latest,omitzero"`
-	// BaseID is the snapshot that the next one builds on. It is empty if the next one is full.
-	BaseID string `json:"base_id,omitempty"`
-	// FirstReusedNumber is the oldest failed attempt whose pieces a retry builds on, or 0.
-	FirstReusedNumber uint64 `json:"first_reused_number,omitempty"`
-	// Garbage lists the failed attempts whose objects may still exist.
-	Garbage []string `json:"garbage,omitempty"`
+	// Series starts the ids of the cluster's uploads. It is the cluster id, until a fork or a new
+	// repository makes the cluster start another sequence.
+	Series string `json:"series"`
+	// Repository is the location of the repository.
+	Repository string `json:"repository"`
+	// Generation is that of the chains.
+	Generation base.Generation `json:"generation"`
+	// ForkTime is when the cluster last found that a copy of itself had continued its sequence.
+	ForkTime time.Time `json:"fork_time,omitzero"`
+	// Head is the statement that was published last, and Decision the next one, once it is decided.
+	Head     Statement `json:"head,omitzero"`
+	Decision *Decision `json:"decided_statement,omitempty"`
+	// Events and AbandonedUploads wait for the next statement.
+	Events           []repository.Event `json:"events,omitempty"`
+	AbandonedUploads []string           `json:"abandoned_uploads,omitempty"`
+	// OpenUploads lists the attempts and merges that a statement may still adopt.
+	OpenUploads []string `json:"open_uploads,omitempty"`
+	// Garbage lists the uploads that a published statement has abandoned, until their objects are
+	// gone. Reclaimed lists the most recent ones after that.
+	Garbage   []string `json:"garbage_uploads,omitempty"`
+	Reclaimed []string `json:"reclaimed_uploads,omitempty"`
 	// Deletions lists the snapshots whose deletion is decided and not finished.
-	Deletions []Deletion `json:"deletions,omitempty"`
-	// NeedsSweep is set while the repository may hold objects that no snapshot refers to.
-	NeedsSweep bool          `json:"needs_sweep,omitempty"`
-	Holds      []Hold        `json:"holds,omitempty"`
-	Settings   Settings      `json:"settings"`
-	Schedule   ScheduleState `json:"schedule"`
-	Scrub      ScrubState    `json:"scrub"`
+	Deletions []Deletion `json:"deleted_snapshots,omitempty"`
+	// NeedsCollection is set while the repository may hold objects that nothing refers to.
+	NeedsCollection bool `json:"needs_collection,omitempty"`
+	// IsDeletionDenied is set while the coordinator lacks the permission to delete objects.
+	IsDeletionDenied bool `json:"is_deletion_denied,omitempty"`
+	// UploadedBytes counts the changes that were uploaded since the last snapshot.
+	UploadedBytes int64         `json:"uploaded_bytes,omitempty"`
+	Commands      []Command     `json:"commands,omitempty"`
+	Holds         []Hold        `json:"holds,omitempty"`
+	Settings      Settings      `json:"settings"`
+	Schedule      ScheduleState `json:"schedule"`
+	Window        WindowState   `json:"window"`
+	Scrub         ScrubState    `json:"scrub"`
+	// Upgrade is set until the snapshots that version 0.1 took are in Snapshots.
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 }
 
-// Published describes a snapshot whose manifest is in the repository.
-type Published struct {
-	ID       string          `json:"id"`
-	CutTime  time.Time       `json:"cut_time"`
-	Manifest json.RawMessage `json:"manifest"`
+// Snapshot describes a published snapshot.
+type Snapshot struct {
+	repository.Link
+	// Number is that of its attempt.
+	Number        uint64          `json:"number"`
+	CutTime       time.Time       `json:"cut_time"`
+	Kind          repository.Kind `json:"kind"`
+	UploadedBytes int64           `json:"uploaded_bytes,omitempty"`
+	// IsReplaced marks a safety snapshot, or another cut of data that a restore was replacing.
+	IsReplaced bool `json:"is_replaced,omitempty"`
+	// IsLegacy marks a snapshot that version 0.1 took.
+	IsLegacy  bool `json:"is_legacy,omitempty"`
+	IsDamaged bool `json:"is_damaged,omitempty"`
 }
 
 // Deletion is the decision to delete a snapshot.
 type Deletion struct {
-	ID     string `json:"id"`
-	Reason string `json:"reason"`
+	repository.Link
+	// IsPublished is set once a published statement records the deletion.
+	IsPublished bool `json:"is_published,omitempty"`
+}
+
+// WindowState describes the recovery points.
+type WindowState struct {
+	// OldestNumber is the first statement whose point has not expired.
+	OldestNumber uint64 `json:"oldest_number,omitempty"`
+	// LatestTime is the cut of the newest point.
+	LatestTime time.Time `json:"latest_time,omitzero"`
+	// CoveredTime is the last time at which the cluster had the contents of its newest point.
+	// Before the first one, it is the start of the series.
+	CoveredTime time.Time `json:"covered_time,omitzero"`
 }
 
 // Hold exempts a snapshot from deletion. A snapshot can have one hold for each reason.
@@ -104,8 +155,8 @@ type ScheduleState struct {
 type ScrubState struct {
 	// FinishTime is when the last whole pass ended.
 	FinishTime time.Time `json:"finish_time,omitzero"`
-	// Cursor is the last pack that the current pass has checked. It is empty between passes.
-	Cursor string `json:"cursor,omitempty"`
+	// CheckedNumber is the last snapshot that the current pass has checked. It is 0 between passes.
+	CheckedNumber uint64 `json:"checked_number,omitempty"`
 }
 
 // Attempt records one run of the barrier and its export. Times are by the coordinator's clock.
@@ -117,7 +168,7 @@ type Attempt struct {
 	Generation  base.Generation `json:"generation"`
 	ShardCount  int             `json:"shard_count"`
 	MemberCount int             `json:"member_count"`
-	// BaseID is the snapshot that this attempt builds on.
+	// BaseID is the snapshot or recovery point whose chains this attempt extends.
 	BaseID string `json:"base_id,omitempty"`
 	// Phase is the last phase that the attempt is known to have reached.
 	Phase barrier.Phase `json:"phase"`
@@ -138,11 +189,17 @@ type Attempt struct {
 	CompletionTime time.Time `json:"completion_time,omitzero"`
 
 	// MaxHoldMillis is the longest hold of any member. It is 0 unless VALIDATE succeeded.
-	MaxHoldMillis      float64       `json:"max_hold_ms"`
-	ExportedShardCount int           `json:"exported_shard_count"`
-	ProcessedBytes     int64         `json:"processed_bytes"`
-	UploadedBytes      int64         `json:"uploaded_bytes"`
-	Phases             []PhaseTiming `json:"phases,omitempty"`
+	MaxHoldMillis      float64 `json:"max_hold_ms"`
+	ExportedShardCount int     `json:"exported_shard_count"`
+	ProcessedBytes     int64   `json:"processed_bytes"`
+	// TotalBytes is an estimate of the final ProcessedBytes, and RemainingSeconds of the time until then.
+	TotalBytes       int64   `json:"total_bytes"`
+	RemainingSeconds float64 `json:"remaining_seconds,omitempty"`
+	// UploadedBytes counts the changes that were uploaded since the previous snapshot.
+	UploadedBytes int64         `json:"uploaded_bytes"`
+	Phases        []PhaseTiming `json:"phases,omitempty"`
+	// PendingMembers lists the first few members that have not finished their exports.
+	PendingMembers []base.NodeID `json:"pending_members,omitempty"`
 }
 
 // PhaseTiming is one bar of an attempt's timeline.
@@ -174,6 +231,7 @@ type Request struct {
 	ID string `json:"id"`
 	// MaxAttempts is 0 for the default limits.
 	MaxAttempts int    `json:"max_attempts,omitempty"`
+	User        string `json:"user,omitempty"`
 	IsScheduled bool   `json:"is_scheduled,omitempty"`
 	FirstNumber uint64 `json:"first_number,omitempty"`
 	LastNumber  uint64 `json:"last_number,omitempty"`
@@ -194,6 +252,8 @@ type Outcome struct {
 	MaxHoldMillis  float64   `json:"max_hold_ms"`
 	UploadedBytes  int64     `json:"uploaded_bytes"`
 	Attempts       []Attempt `json:"attempts"`
+	// CatchUp is set while the request waits for uploads that are too large for an attempt.
+	CatchUp *CatchUp `json:"catch_up,omitempty"`
 }
 
 // NewOutcome summarizes attempts, which are in order, for a request in the given state.
@@ -213,6 +273,8 @@ func (c *Catalog) Clone() Catalog {
 	clone := *c
 	clone.Attempts, clone.Requests = slices.Clone(c.Attempts), slices.Clone(c.Requests)
 	clone.Garbage, clone.Deletions, clone.Holds = slices.Clone(c.Garbage), slices.Clone(c.Deletions), slices.Clone(c.Holds)
+	clone.Events, clone.Commands, clone.Reclaimed = slices.Clone(c.Events), slices.Clone(c.Commands), slices.Clone(c.Reclaimed)
+	clone.OpenUploads, clone.AbandonedUploads = slices.Clone(c.OpenUploads), slices.Clone(c.AbandonedUploads)
 	return clone
 }
 
@@ -224,6 +286,28 @@ func (h *Header) IsHeld(id string) bool {
 // IsBeingDeleted reports whether the snapshot's deletion is decided and not finished.
 func (h *Header) IsBeingDeleted(id string) bool {
 	return slices.ContainsFunc(h.Deletions, func(deletion Deletion) bool { return deletion.ID == id })
+}
+
+// FindSnapshot returns the snapshot id, unless it is unknown or deleted.
+func (c *Catalog) FindSnapshot(id string) (Snapshot, bool) {
+	if index := c.findSnapshotIndex(id); index >= 0 {
+		return c.Snapshots[index], true
+	}
+	return Snapshot{}, false
+}
+
+func (c *Catalog) findSnapshotIndex(id string) int {
+	return slices.IndexFunc(c.Snapshots, func(snapshot Snapshot) bool { return snapshot.ID == id })
+}
+
+// FindLatest returns the snapshot that "latest" stands for.
+func (c *Catalog) FindLatest() (Snapshot, bool) {
+	for _, snapshot := range slices.Backward(c.Snapshots) {
+		if !snapshot.IsDamaged && !snapshot.IsReplaced {
+			return snapshot, true
+		}
+	}
+	return Snapshot{}, false
 }
 
 // findUnfinished returns the RUNNING or COMMITTING attempt, or nil.
@@ -248,7 +332,11 @@ func (c *Catalog) listAttemptsOf(request *Request) []Attempt {
 	if start < 0 {
 		return nil
 	}
-	return c.Attempts[start : start+int(request.LastNumber-request.FirstNumber)+1]
+	end := start
+	for end < len(c.Attempts) && c.Attempts[end].Number <= request.LastNumber {
+		end++
+	}
+	return c.Attempts[start:end]
 }
 
 func (c *Catalog) countPendingRequests() (count int) {

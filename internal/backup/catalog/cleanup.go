@@ -1,132 +1,183 @@
 package catalog
 
 import (
-	"fmt"
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-// CauseDamaged is the cause recorded for a COMPLETE snapshot whose data was later found lost or corrupt.
-const CauseDamaged barrier.Cause = "damaged"
-
 const (
-	// A failed attempt's objects are deleted at once, and then every reclaimInterval until
-	// reclaimDuration has passed, by when members that missed the abort have lost their leases.
+	// An abandoned upload's objects are deleted at once, and then every reclaimInterval until
+	// reclaimDuration has passed, by when nodes that missed the abort have lost their leases.
 	reclaimInterval = 3 * time.Second
 	reclaimDuration = barrier.ExportLease + 2*time.Second
-	// cleanupTimeout is how long a Reclaim may go unanswered before another one starts.
+	// cleanupTimeout is how long an action may go unanswered before another one starts.
 	cleanupTimeout  = time.Minute
 	maxCleanupDelay = 5 * time.Minute
-	// No lease stops an upload that is under way, so an object can arrive at any later time. Sweeps
-	// therefore follow a failed export or a takeover, at intervals that double from reclaimDuration
-	// to maxResweepInterval (journal/late-uploads.md).
-	maxResweepInterval = time.Hour
+	// No lease stops an upload that is under way, so an object can arrive at any later time. Recent
+	// uploads are therefore reclaimed again, at intervals that double from reclaimDuration to
+	// maxRepeatInterval (journal/late-uploads.md).
+	maxRepeatInterval = time.Hour
+	// Points expire in expiryBatchCount batches per recovery window, because a collection reads all chains.
+	expiryBatchCount  = 24
+	minExpiryInterval = 2 * time.Second
+	maxExpiryInterval = time.Hour
 )
 
 // cleanup is the in-memory state of the deletion of objects. Objects are deleted only on the
-// strength of the stored catalog: a deposed coordinator's working copy may never take effect.
+// strength of the stored catalog, and of a statement that it knows to be published.
 type cleanup struct {
-	// finalReclaimTimes holds, by attempt id, the time after which one more pass is the last.
+	// finalReclaimTimes holds, by upload id, the time after which one more pass is the last.
 	finalReclaimTimes   map[string]time.Duration
 	reclaimTime         time.Duration
 	reclaimStartTime    time.Duration
 	reclaimFailureCount int
 	isReclaiming        bool
+	// repeatInterval precedes repeatTime. It is 0 while no late object is possible.
+	repeatTime, repeatInterval time.Duration
 
-	sweep             *Sweep
-	sweepTime         time.Duration
-	sweepFailureCount int
-	// sweepRequestVersion is the version at which a sweep was last requested, and sweepStartVersion
-	// the stored version at the start of the running one.
-	sweepRequestVersion, sweepStartVersion uint64
-	// resweepInterval precedes resweepTime. It is 0 while no late object is possible.
-	resweepTime, resweepInterval time.Duration
+	expiryTime time.Duration
+
+	isCollecting        bool
+	collectTime         time.Duration
+	collectFailureCount int
+	// collectRequestVersion is the version at which a collection was last requested, and
+	// collectStartVersion the stored version at the start of the running one.
+	collectRequestVersion, collectStartVersion uint64
 }
 
-func (m *Manager) addGarbage(id string) {
-	if len(m.catalog.Garbage) == maxGarbageCount {
-		delete(m.finalReclaimTimes, m.catalog.Garbage[0])
-		m.catalog.Garbage = m.catalog.Garbage[1:]
-		m.requestSweep()
+// permitDeletions follows the publication of decision.
+func (m *Manager) permitDeletions(decision *Decision) {
+	c := &m.catalog
+	c.Garbage = appendBounded(c.Garbage, maxGarbageCount, decision.AbandonedUploads...)
+	if len(decision.AbandonedUploads) > 0 {
+		m.scheduleReclaim()
 	}
-	m.catalog.Garbage = append(m.catalog.Garbage, id)
-	m.scheduleReclaim(id)
+	for index := range c.Deletions {
+		c.Deletions[index].IsPublished = c.Deletions[index].IsPublished || slices.Contains(decision.DeletedIDs, c.Deletions[index].ID)
+	}
+	if len(decision.DeletedIDs) > 0 || decision.OldestNumber > m.stored.Head.OldestNumber {
+		m.requestCollection()
+	}
 }
 
-func (m *Manager) scheduleReclaim(id string) {
-	if m.finalReclaimTimes == nil {
-		m.finalReclaimTimes = map[string]time.Duration{}
+// scheduleReclaim starts the timers of the garbage that has none.
+func (m *Manager) scheduleReclaim() {
+	finalTimes := make(map[string]time.Duration, len(m.catalog.Garbage))
+	for _, id := range m.catalog.Garbage {
+		finalTimes[id] = cmp.Or(m.finalReclaimTimes[id], m.now.Monotonic+reclaimDuration)
 	}
-	m.finalReclaimTimes[id] = m.now.Monotonic + reclaimDuration
-	if !m.isReclaiming {
+	m.finalReclaimTimes = finalTimes
+	if !m.isReclaiming && !m.catalog.IsDeletionDenied {
 		m.reclaimTime = min(m.reclaimTime, m.now.Monotonic+reclaimInterval)
 	}
+	m.repeatTime, m.repeatInterval = min(m.getRepeatDeadline(), m.now.Monotonic+reclaimDuration), reclaimDuration
 }
 
-func (m *Manager) requestSweep() {
-	m.catalog.NeedsSweep = true
+func (m *Manager) requestCollection() {
+	m.catalog.NeedsCollection = true
 	m.markChanged()
-	m.sweepRequestVersion, m.sweepTime = m.version, 0
+	m.collectRequestVersion, m.collectTime = m.version, 0
 }
 
-// restartResweeps returns to the shortest interval, and never postpones the next sweep.
-func (m *Manager) restartResweeps() {
-	m.resweepTime, m.resweepInterval = min(m.getResweepDeadline(), m.now.Monotonic+reclaimDuration), reclaimDuration
-}
-
-func (m *Manager) getResweepDeadline() time.Duration {
-	if m.resweepInterval == 0 {
+func (m *Manager) getRepeatDeadline() time.Duration {
+	if m.repeatInterval == 0 {
 		return barrier.Never
 	}
-	return m.resweepTime
+	return m.repeatTime
 }
 
 func (m *Manager) getCleanupDeadline() time.Duration {
-	deadline := m.getResweepDeadline()
+	deadline := m.getRepeatDeadline()
 	if m.canReclaim() {
 		deadline = min(deadline, m.reclaimTime)
 	}
-	if m.canSweep() {
-		deadline = min(deadline, m.sweepTime)
+	if m.canExpire() {
+		deadline = min(deadline, m.expiryTime)
+	}
+	if m.canCollect() {
+		deadline = min(deadline, m.collectTime)
 	}
 	return deadline
 }
 
-func (m *Manager) canReclaim() bool { return len(m.stored.Garbage) > 0 && len(m.catalog.Garbage) > 0 }
+func (m *Manager) isTargetStored() bool { return m.stored.GetTarget() == m.catalog.GetTarget() }
 
-// canSweep requires a catalog without unstored changes. The deletion of the snapshot that the
-// unfinished attempt builds on, or of that attempt itself, waits for the attempt to end.
-func (m *Manager) canSweep() bool {
-	if m.sweep != nil || !m.catalog.NeedsSweep && len(m.catalog.Deletions) == 0 || m.version != m.storedVersion {
-		return false
-	}
-	attempt := m.catalog.findUnfinished()
-	return attempt == nil || !m.catalog.IsBeingDeleted(attempt.BaseID) && !m.catalog.IsBeingDeleted(attempt.ID)
+func (m *Manager) canReclaim() bool {
+	return len(m.stored.Garbage) > 0 && len(m.catalog.Garbage) > 0 && m.isTargetStored()
+}
+
+func (m *Manager) canExpire() bool { return m.stored.Head.Cut.ID != "" && m.isTargetStored() }
+
+func (m *Manager) canCollect() bool {
+	return !m.isCollecting && m.catalog.NeedsCollection && m.storedVersion >= m.collectRequestVersion && m.stored.Head.Number > 0 && m.isTargetStored()
 }
 
 func (m *Manager) advanceCleanup() {
-	if m.now.Monotonic >= m.getResweepDeadline() {
-		m.resweepInterval = min(2*m.resweepInterval, maxResweepInterval)
-		m.resweepTime = m.now.Monotonic + m.resweepInterval
-		m.requestSweep()
-	}
-	if m.canReclaim() && m.now.Monotonic >= m.reclaimTime {
-		m.isReclaiming, m.reclaimStartTime, m.reclaimTime = true, m.now.Monotonic, m.now.Monotonic+cleanupTimeout
-		m.actions = append(m.actions, Reclaim{IDs: m.stored.Garbage})
-	}
-	if m.canSweep() && m.now.Monotonic >= m.sweepTime {
-		sweep := Sweep{Deletions: m.stored.Deletions, FirstProtectedNumber: m.catalog.LastNumber + 1, BaseID: m.catalog.BaseID}
-		if attempt := m.catalog.findUnfinished(); attempt != nil {
-			sweep.FirstProtectedNumber = attempt.Number
+	now, stored := m.now.Monotonic, &m.stored
+	if now >= m.getRepeatDeadline() {
+		m.repeatInterval = min(2*m.repeatInterval, maxRepeatInterval)
+		m.repeatTime = now + m.repeatInterval
+		if len(m.catalog.Reclaimed) > 0 {
+			m.catalog.Garbage, m.catalog.Reclaimed = slices.Concat(m.catalog.Reclaimed, m.catalog.Garbage), nil
+			m.markChanged()
 		}
-		if m.catalog.FirstReusedNumber != 0 {
-			sweep.FirstProtectedNumber = m.catalog.FirstReusedNumber
-		}
-		m.sweep, m.sweepStartVersion = &sweep, m.storedVersion
-		m.actions = append(m.actions, sweep)
 	}
+	if m.canReclaim() && now >= m.reclaimTime {
+		m.isReclaiming, m.reclaimStartTime, m.reclaimTime = true, now, now+cleanupTimeout
+		m.actions = append(m.actions, Reclaim{Target: stored.GetTarget(), IDs: stored.Garbage})
+	}
+	if m.canExpire() && now >= m.expiryTime {
+		window := time.Duration(m.catalog.Settings.RecoveryWindow)
+		m.expiryTime = now + min(max(window/expiryBatchCount, minExpiryInterval), maxExpiryInterval)
+		m.actions = append(m.actions, m.PlanExpiry(m.now))
+	}
+	if m.canCollect() && now >= m.collectTime {
+		m.isCollecting, m.collectStartVersion = true, m.storedVersion
+		m.actions = append(m.actions, stored.PlanCollection(nil))
+	}
+}
+
+// PlanExpiry returns the search for the points before the recovery window. While points are on and
+// lag, the window stands still, so that an outage expires nothing.
+func (m *Manager) PlanExpiry(now Clock) FindExpired {
+	c, endTime := &m.catalog, now.Wall
+	if c.Settings.RecoveryInterval != 0 && c.Window.CoveredTime.Before(endTime) {
+		endTime = c.Window.CoveredTime
+	}
+	return FindExpired{Target: m.stored.GetTarget(), Head: m.stored.Head, Before: endTime.Add(-time.Duration(c.Settings.RecoveryWindow))}
+}
+
+// PlanCollection returns the collection that would be due if the snapshots extraIDs were deleted too.
+func (c *Catalog) PlanCollection(extraIDs []string) Collect {
+	collect := Collect{Target: c.GetTarget(), Head: c.Head}
+	add := func(link repository.Link, isDeleted bool) {
+		if isDeleted {
+			collect.Deleted = append(collect.Deleted, link)
+		} else {
+			collect.Retained = append(collect.Retained, link)
+		}
+	}
+	isExtra := convertToSet(extraIDs)
+	for _, snapshot := range c.Snapshots {
+		add(snapshot.Link, isExtra[snapshot.ID])
+	}
+	for _, deletion := range c.Deletions {
+		add(deletion.Link, deletion.IsPublished)
+	}
+	return collect
+}
+
+func convertToSet(ids []string) map[string]bool {
+	set := make(map[string]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
 }
 
 // computeCleanupDelay grows slowly, so that a repository that forbids deletion is rarely asked
@@ -135,17 +186,22 @@ func computeCleanupDelay(failureCount int) time.Duration {
 	return min(reclaimInterval<<min(failureCount/20, 10), maxCleanupDelay)
 }
 
-// OnReclaimed answers a Reclaim of ids.
-func (m *Manager) OnReclaimed(now Clock, ids []string, err error) []Action {
+// OnReclaimed answers reclaim.
+func (m *Manager) OnReclaimed(now Clock, reclaim Reclaim, err error) []Action {
+	c := &m.catalog
+	if reclaim.Target != c.GetTarget() {
+		return nil
+	}
 	m.now, m.isReclaiming = now, false
 	m.reclaimFailureCount++
 	if err == nil {
 		m.reclaimFailureCount = 0
-		m.catalog.Garbage = slices.DeleteFunc(m.catalog.Garbage, func(id string) bool {
-			if !slices.Contains(ids, id) || m.reclaimStartTime < m.finalReclaimTimes[id] {
+		isReclaimed := convertToSet(reclaim.IDs)
+		c.Garbage = slices.DeleteFunc(c.Garbage, func(id string) bool {
+			if !isReclaimed[id] || m.reclaimStartTime < m.finalReclaimTimes[id] {
 				return false
 			}
-			delete(m.finalReclaimTimes, id)
+			c.Reclaimed = appendBounded(c.Reclaimed, maxReclaimedCount, id)
 			m.markChanged()
 			return true
 		})
@@ -154,90 +210,69 @@ func (m *Manager) OnReclaimed(now Clock, ids []string, err error) []Action {
 	return m.advance()
 }
 
-// OnSwept answers Sweep.
-func (m *Manager) OnSwept(now Clock, err error) []Action {
-	sweep := m.sweep
-	m.now, m.sweep = now, nil
+// OnExpiredFound answers find. It expires the points before oldestNumber and applies the retention
+// policy, unless err is set. repository.ErrAccessDenied means that deletion is not permitted.
+func (m *Manager) OnExpiredFound(now Clock, find FindExpired, oldestNumber uint64, err error) []Action {
+	c := &m.catalog
+	if find.Target != c.GetTarget() {
+		return nil
+	}
+	m.now = now
+	m.recordDeletionPermission(err)
 	if err != nil {
-		m.sweepFailureCount++
-		m.sweepTime = now.Monotonic + computeCleanupDelay(m.sweepFailureCount)
+		if !c.IsDeletionDenied {
+			m.expiryTime = min(m.expiryTime, now.Monotonic+maxStatementRetryInterval)
+		}
 		return m.advance()
 	}
-	m.catalog.Deletions = slices.DeleteFunc(m.catalog.Deletions, func(deletion Deletion) bool { return slices.Contains(sweep.Deletions, deletion) })
-	m.catalog.NeedsSweep, m.sweepFailureCount = m.sweepRequestVersion > m.sweepStartVersion, 0
-	m.markChanged()
+	m.raiseOldestNumber(find, oldestNumber)
+	expiredIDs := c.SelectExpired(c.Settings.Retention)
+	m.deleteSnapshots(expiredIDs[:min(len(expiredIDs), max(MaxDeletionCount/2-len(c.Deletions), 0))], "", RetentionReason)
 	return m.advance()
 }
 
-// Delete decides to delete the snapshots, none of which may have a hold, and requests a sweep even
-// if there are none. The work is finished when the header lists none of them and needs no sweep.
-func (m *Manager) Delete(now Clock, ids []string, reason string) ([]Action, error) {
-	if count := len(m.catalog.Deletions) + len(ids); count > MaxDeletionCount {
-		return nil, fmt.Errorf("%d snapshots would wait for deletion, the limit is %d: %w", count, MaxDeletionCount, ErrConflict)
-	}
-	if index := slices.IndexFunc(ids, m.catalog.IsHeld); index >= 0 {
-		return nil, fmt.Errorf("snapshot %s has a hold: %w", ids[index], ErrConflict)
-	}
+// ExpirePoints is a successful OnExpiredFound that deletes no snapshot.
+func (m *Manager) ExpirePoints(now Clock, find FindExpired, oldestNumber uint64) []Action {
 	m.now = now
-	for _, id := range ids {
-		if !m.catalog.IsBeingDeleted(id) {
-			m.catalog.Deletions = append(m.catalog.Deletions, Deletion{ID: id, Reason: truncateText(reason)})
-		}
-		if id == m.catalog.BaseID {
-			m.catalog.BaseID = ""
-			if m.step == stepIdle {
-				m.endReuse()
-			} else if m.step < stepDeciding {
-				m.cancelAttempt("its base snapshot was deleted")
-			}
-		}
-	}
-	m.requestSweep()
-	return m.advance(), nil
-}
-
-// DeleteUnheld is Delete for those of ids that have no hold. One may have been added since
-// Header.SelectExpired, which must not keep the others.
-func (m *Manager) DeleteUnheld(now Clock, ids []string, reason string) ([]Action, error) {
-	return m.Delete(now, slices.DeleteFunc(slices.Clone(ids), m.catalog.IsHeld), reason)
-}
-
-// AddHold exempts a snapshot from deletion until RemoveHold.
-func (m *Manager) AddHold(now Clock, hold Hold) ([]Action, error) {
-	switch {
-	case len(hold.Reason) > 200:
-		return nil, fmt.Errorf("the reason has %d bytes, the limit is 200: %w", len(hold.Reason), ErrInvalid)
-	case m.catalog.IsBeingDeleted(hold.ID):
-		return nil, fmt.Errorf("snapshot %s is being deleted: %w", hold.ID, ErrConflict)
-	case slices.Contains(m.catalog.Holds, hold):
-		return nil, nil
-	case len(m.catalog.Holds) >= maxHoldCount:
-		return nil, fmt.Errorf("there are already %d holds: %w", maxHoldCount, ErrConflict)
-	}
-	m.now, m.catalog.Holds = now, append(m.catalog.Holds, hold)
-	m.markChanged()
-	return m.advance(), nil
-}
-
-// RemoveHold removes the hold if it exists.
-func (m *Manager) RemoveHold(now Clock, hold Hold) []Action {
-	m.now, m.catalog.Holds = now, slices.DeleteFunc(m.catalog.Holds, func(other Hold) bool { return other == hold })
-	m.markChanged()
+	m.raiseOldestNumber(find, oldestNumber)
 	return m.advance()
 }
 
-// MarkDamaged records that a COMPLETE snapshot has lost data. No later attempt builds on it.
-func (m *Manager) MarkDamaged(now Clock, id, reason string) []Action {
-	m.now = now
-	for index := range m.catalog.Attempts {
-		if attempt := &m.catalog.Attempts[index]; attempt.ID == id && attempt.State == StateComplete {
-			attempt.State, attempt.Cause, attempt.Reason = StateFailed, CauseDamaged, truncateText(reason)
-		}
+// raiseOldestNumber checks the holds and the window again, because either may have changed since find.
+func (m *Manager) raiseOldestNumber(find FindExpired, oldestNumber uint64) {
+	c := &m.catalog
+	isPointHeld := slices.ContainsFunc(c.Holds, func(hold Hold) bool { return c.findSnapshotIndex(hold.ID) < 0 })
+	if find.Target == c.GetTarget() && oldestNumber > max(c.Window.OldestNumber, 1) && !isPointHeld && !find.Before.After(m.PlanExpiry(m.now).Before) {
+		c.Window.OldestNumber = oldestNumber
+		m.markChanged()
 	}
-	if id == m.catalog.BaseID {
-		m.catalog.BaseID, m.isBaseDamaged = "", m.step >= stepDeciding
-		m.cancelAttempt("its base snapshot is damaged")
+}
+
+func (m *Manager) recordDeletionPermission(err error) {
+	if isDenied := errors.Is(err, repository.ErrAccessDenied); (isDenied || err == nil) && isDenied != m.catalog.IsDeletionDenied {
+		m.catalog.IsDeletionDenied = isDenied
+		m.markChanged()
 	}
+}
+
+// OnCollected answers collect.
+func (m *Manager) OnCollected(now Clock, collect Collect, err error) []Action {
+	c := &m.catalog
+	if collect.Target != c.GetTarget() {
+		return nil
+	}
+	m.now, m.isCollecting = now, false
+	if err != nil {
+		m.recordDeletionPermission(err)
+		m.collectFailureCount++
+		m.collectTime = now.Monotonic + computeCleanupDelay(m.collectFailureCount)
+		return m.advance()
+	}
+	c.Deletions = slices.DeleteFunc(c.Deletions, func(deletion Deletion) bool { return slices.Contains(collect.Deleted, deletion.Link) })
+	c.NeedsCollection, m.collectFailureCount = m.collectRequestVersion > m.collectStartVersion, 0
 	m.markChanged()
+	if c.NeedsCollection {
+		m.collectRequestVersion = m.version
+	}
 	return m.advance()
 }

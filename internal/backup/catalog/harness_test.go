@@ -3,12 +3,14 @@ package catalog
 import (
 	"container/list"
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const testNodeCount = 6
@@ -30,10 +32,31 @@ type testCluster struct {
 	// exportError, if set, decides how the export of a node ends.
 	exportError func(base.NodeID) error
 	holdTimes   []time.Duration
+
+	generation base.Generation
+	epochs     []uint64
+	workload   workloadModel
+	// staged holds the changes that Statement.Encoded indexes, and published those of the sequence.
+	staged, published []repository.Change
+	// chains holds the published chain of shard i+1 at index i.
+	chains        [testNodeCount][]repository.Piece
+	uploadedBytes int64
 }
 
+// newTestCluster returns a cluster without recovery points, whose shards do not change.
 func newTestCluster(t *testing.T) *testCluster {
-	c := &testCluster{t: t, now: Clock{Wall: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}}
+	c := newDefaultCluster(t, workloadModel{initialBytes: 1000})
+	c.updateSettings(func(settings *Settings) { settings.RecoveryInterval = 0 })
+	c.actions = nil
+	return c
+}
+
+func (c *testCluster) updateSettings(change func(*Settings)) {
+	c.run(c.manager.UpdateSettings(c.now, "user", change))
+}
+
+func newDefaultCluster(t *testing.T, workload workloadModel) *testCluster {
+	c := &testCluster{t: t, generation: 1, epochs: make([]uint64, testNodeCount), workload: workload, now: Clock{Wall: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}}
 	for index := range testNodeCount {
 		c.nodes = append(c.nodes, barrier.NewNode(base.NodeID(index+1), 1))
 	}
@@ -42,15 +65,20 @@ func newTestCluster(t *testing.T) *testCluster {
 }
 
 // replaceManager starts a new term from the stored catalog.
-func (c *testCluster) replaceManager() {
+func (c *testCluster) replaceManager() { c.replaceManagerWith(nil) }
+
+func (c *testCluster) replaceManagerWith(intercept func(Action) bool) {
 	c.term++
-	c.intercept = nil
+	c.intercept = intercept
 	c.queue.Init()
 	c.manager = NewManager(Config{
-		Node: 1, Term: c.term, MinReusedBytes: 1000,
-		FormatID: func(number uint64) string { return strconv.FormatUint(number, 10) },
+		Node: 1, Term: c.term, Target: Target{Repository: "/repository", Series: "test"},
+		MaxAttemptBytes: DefaultMaxAttemptBytes, MergeInterval: DefaultMergeInterval,
+		NewUploadID: repository.FormatID, NewSeries: func() string { return "fork" },
 		GetCluster: func() Cluster {
-			return Cluster{Generation: 1, ShardCount: testNodeCount, Candidates: []base.NodeID{1, 2, 3, 4, 5, 6}}
+			nodes := []base.NodeID{1, 2, 3, 4, 5, 6}
+			return Cluster{Generation: c.generation, ShardCount: testNodeCount, Candidates: nodes, KnownLeaders: nodes, Epochs: slices.Clone(c.epochs),
+				ListReplicas: func(base.ShardID) []base.NodeID { return nodes }}
 		},
 	}, c.stored, c.now)
 	c.run(c.manager.Tick(c.now), nil)
@@ -106,17 +134,55 @@ func (c *testCluster) execute(action Action) {
 		c.stored = action.Catalog
 		c.enqueue(c.manager.OnStored(c.now))
 	case Stage:
-		c.enqueue(c.manager.OnStaged(c.now, action.Attempt.ID, StageResult{Decision: []byte(action.Attempt.ID)}, nil))
+		c.enqueue(c.answerStage(action))
 	case Publish:
-		if c.stored.findUnfinished() == nil || string(c.stored.Decision) != action.ID {
-			c.t.Fatalf("snapshot %s is published while the stored decision is %q", action.ID, c.stored.Decision)
+		if c.stored.Decision == nil || c.stored.Decision.Number != action.Statement.Number {
+			c.t.Fatalf("statement %d is published while the stored decision is %+v", action.Statement.Number, c.stored.Decision)
 		}
-		c.enqueue(c.manager.OnPublished(c.now, action.ID, nil))
+		index, _ := strconv.Atoi(string(action.Statement.Encoded))
+		c.publishChange(c.staged[index])
+		c.enqueue(c.manager.OnPublished(c.now, action, nil))
+	case Merge:
+		c.enqueue(c.manager.OnMerged(c.now, action.ID, c.mergeShards(action), nil))
 	case Reclaim:
-		c.enqueue(c.manager.OnReclaimed(c.now, action.IDs, nil))
-	case Sweep:
-		c.enqueue(c.manager.OnSwept(c.now, nil))
+		c.enqueue(c.manager.OnReclaimed(c.now, action, nil))
+	case FindExpired:
+		c.enqueue(c.manager.OnExpiredFound(c.now, action, c.findOldestNumber(action.Before), nil))
+	case Collect:
+		c.enqueue(c.manager.OnCollected(c.now, action, nil))
 	}
+}
+
+func (c *testCluster) answerStage(stage Stage) []Action {
+	result := StageResult{Encoded: []byte(strconv.Itoa(len(c.staged))), Cut: stage.Previous.Cut, SigningKey: "signer"}
+	if stage.Change.Cut != nil {
+		result.Cut.ID = stage.Change.Cut.Manifest.ID
+	}
+	c.staged = append(c.staged, stage.Change)
+	return c.manager.OnStaged(c.now, stage.Ticket, result, nil)
+}
+
+func (c *testCluster) findOldestNumber(before time.Time) uint64 {
+	number, _ := slices.BinarySearchFunc(c.published, before.Add(1), func(change repository.Change, limit time.Time) int { return change.Time.Compare(limit) })
+	return uint64(number)
+}
+
+func formatID(number uint64) string { return repository.FormatID("test", number) }
+
+func (c *testCluster) listCuts() (cuts []*repository.Cut) {
+	for _, change := range c.published {
+		if change.Cut != nil {
+			cuts = append(cuts, change.Cut)
+		}
+	}
+	return cuts
+}
+
+func (c *testCluster) listEvents(kind repository.EventKind) (events []repository.Event) {
+	for _, change := range c.published {
+		events = append(events, change.Events...)
+	}
+	return slices.DeleteFunc(events, func(event repository.Event) bool { return event.Kind != kind })
 }
 
 func (c *testCluster) deliver(from base.NodeID, send barrier.Send) {
@@ -137,7 +203,7 @@ func (c *testCluster) executeOnNode(id base.NodeID, actions []barrier.Action) {
 		case barrier.ListLeaderships:
 			next = node.OnLeadershipsListed(now, action.Attempt, []barrier.Leadership{{Shard: shard, Term: 1}})
 		case barrier.CloseGate:
-			if id == 1 {
+			if id == 1 && !action.Attempt.IsRecoveryPoint {
 				c.holdTimes = append(c.holdTimes, now)
 			}
 			next = node.OnGateClosed(now, action.Attempt, []uint64{1}, nil)
@@ -151,7 +217,7 @@ func (c *testCluster) executeOnNode(id base.NodeID, actions []barrier.Action) {
 				err = c.exportError(id)
 			}
 			if err == nil {
-				node.OnExportProgress(now, action.Attempt, 250, []barrier.Piece{{Shard: shard, Term: 1, Descriptor: fmt.Append(nil, action.Attempt.Number)}})
+				node.OnExportProgress(now, action.Attempt, barrier.Progress{}, []barrier.Piece{c.exportShard(action)})
 			}
 			next = node.OnExportFinished(now, action.Attempt, barrier.CauseRepository, err)
 		}
@@ -182,7 +248,7 @@ func listActions[Type Action](c *testCluster) (matching []Type) {
 	return matching
 }
 
-// expectOutcome checks a request's state and the ids and states of its attempts, as in "1:FAILED 2:COMPLETE".
+// expectOutcome checks a request's state and the numbers and states of its attempts, as in "1:FAILED 2:COMPLETE".
 func (c *testCluster) expectOutcome(requestID string, state State, attempts string) Outcome {
 	c.t.Helper()
 	outcome, actual := c.manager.GetOutcome(c.now, requestID), ""
@@ -190,7 +256,7 @@ func (c *testCluster) expectOutcome(requestID string, state State, attempts stri
 		if index > 0 {
 			actual += " "
 		}
-		actual += attempt.ID + ":" + string(attempt.State)
+		actual += fmt.Sprint(attempt.Number, ":", attempt.State)
 	}
 	if outcome.State != state || actual != attempts {
 		c.t.Fatalf("request %s is %s (%s) after %q, expected %s after %q", requestID, outcome.State, outcome.Reason, actual, state, attempts)

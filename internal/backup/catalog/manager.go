@@ -18,8 +18,8 @@ const (
 	MaxAttemptsLimit = 100
 	// defaultMaxRepositoryFailures ends such a request sooner if the repository is at fault.
 	defaultMaxRepositoryFailures = 3
-	// DefaultMinReusedBytes is the default of Config.MinReusedBytes.
-	DefaultMinReusedBytes = 64 << 20
+	// DefaultMaxAttemptBytes is the default of Config.MaxAttemptBytes. It takes a member a few seconds.
+	DefaultMaxAttemptBytes = 256 << 20
 )
 
 // Errors for commands that the manager refuses.
@@ -28,20 +28,39 @@ var (
 	ErrConflict = errors.New("conflict")
 )
 
-// Clock is one reading of the coordinator's clocks. Wall may jump; it labels times and drives the
-// schedule, and nothing else depends on it.
+// Clock is one reading of the coordinator's clocks. Wall may jump; it labels times, and drives the
+// schedule, merges and expiry.
 type Clock struct {
 	Monotonic time.Duration
 	Wall      time.Time
 }
 
-// Cluster is the coordinator's view of the cluster at the start of an attempt. Its fields are
-// those of barrier.Plan.
+// Cluster is the coordinator's view of the cluster at one time. Its first four fields are those of
+// barrier.Plan.
 type Cluster struct {
 	Generation   base.Generation
 	ShardCount   int
 	Candidates   []base.NodeID
 	KnownLeaders []base.NodeID
+	// Epochs, unless nil, holds for shard i+1 at index i the first Raft term since its log last went back, or 0.
+	Epochs []uint64
+	// IsReplacing is set while a restore is replacing the data.
+	IsReplacing bool
+	// ListReplicas returns the nodes that store a shard.
+	ListReplicas func(base.ShardID) []base.NodeID
+}
+
+func (c *Cluster) getEpoch(index int) uint64 {
+	if index >= len(c.Epochs) {
+		return 0
+	}
+	return c.Epochs[index]
+}
+
+// selectReplica returns the leader of the shard at index, and another replica after each failure.
+func (c *Cluster) selectReplica(index, failureCount int) base.NodeID {
+	nodes := c.ListReplicas(base.ShardID(index + 1))
+	return nodes[(max(slices.Index(nodes, c.KnownLeaders[index]), 0)+failureCount)%len(nodes)]
 }
 
 // Config holds what is constant during one coordinator term.
@@ -51,12 +70,17 @@ type Config struct {
 	Term uint64
 	// Seed determines the jitter of retries.
 	Seed uint64
-	// FormatID returns the snapshot id of an attempt number.
-	FormatID   func(number uint64) string
-	GetCluster func() Cluster
-	// MinReusedBytes is the export progress from which a retry builds on a failed attempt's pieces.
-	// Below it, repeating the export is cheap and the attempt's objects are reclaimed at once.
-	MinReusedBytes int64
+	// Target is that of a catalog that has none yet.
+	Target Target
+	// NewUploadID and NewSeries return ids that no copy of this cluster uses.
+	NewUploadID func(series string, number uint64) string
+	NewSeries   func() string
+	GetCluster  func() Cluster
+	// MaxAttemptBytes is what one member exports in an attempt. Merges upload anything more beforehand,
+	// so that no pin lasts long and a failure repeats little.
+	MaxAttemptBytes int64
+	// MergeInterval is how long the pieces of attempts stay in a chain.
+	MergeInterval time.Duration
 }
 
 // Manager runs snapshots for one coordinator term. It is not safe for concurrent use.
@@ -74,8 +98,15 @@ type Manager struct {
 	// coordinator may fail an attempt that its successor has already completed.
 	reports, storingReports []Action
 
+	// isInCommand postpones advance to the end of RunOnce.
+	isInCommand bool
+	cluster     Cluster
+
 	run
 	retry
+	points
+	merging
+	sequence
 	cleanup
 }
 
@@ -84,16 +115,27 @@ type Manager struct {
 func NewManager(config Config, stored Catalog, now Clock) *Manager {
 	m := &Manager{config: config, random: rand.New(rand.NewPCG(config.Seed, config.Term)), now: now}
 	m.catalog, m.stored = stored.Clone(), stored.Clone()
-	if m.catalog.Settings.HoldTimeout == 0 {
-		m.catalog.Settings, m.stored.Settings = NewDefaultSettings(), NewDefaultSettings()
-		m.markChanged()
+	c := &m.catalog
+	if c.Settings.HoldTimeout == 0 {
+		c.Settings, m.stored.Settings = NewDefaultSettings(), NewDefaultSettings()
 	}
-	for _, id := range m.catalog.Garbage {
-		m.scheduleReclaim(id)
+	if c.Series == "" {
+		c.Repository, c.Series = config.Target.Repository, config.Target.Series
+		m.stored.Repository, m.stored.Series = c.Repository, c.Series
+		c.Window.CoveredTime = now.Wall
+		m.recordPolicy("")
 	}
-	if m.catalog.LastNumber > 0 {
+	m.planTime, m.commitDeadline, m.lastAttemptTime, m.pointAttemptCount = barrier.Never, now.Monotonic+CommitTimeout, now.Monotonic, maxPointAttemptCount
+	m.shards = make([]shardState, len(c.Chains))
+	for index, chain := range c.Chains {
+		if c.DecidedIndexes[index] > chain.MergeIndex {
+			m.shards[index].unmerged.pieceCount = 1 // The exact totals only bring a merge forward.
+		}
+	}
+	if c.LastNumber > 0 {
 		m.nextStartTime = now.Monotonic + barrier.MinHoldInterval // The predecessor may just have held writes.
-		m.restartResweeps()
+		m.pointAttemptCount = 0
+		m.scheduleReclaim()
 	}
 	m.recoverAttempt()
 	return m
@@ -101,13 +143,15 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 
 // GetDeadline returns the monotonic time at which Tick must next be called.
 func (m *Manager) GetDeadline() time.Duration {
-	return min(m.getRunDeadline(), m.getCleanupDeadline(), m.getScheduleDeadline())
+	return min(m.getRunDeadline(), m.getSequenceDeadline(), m.planTime, m.getCleanupDeadline(), m.getScheduleDeadline())
 }
 
 // Tick handles the timers that have expired.
 func (m *Manager) Tick(now Clock) []Action {
 	m.now = now
-	m.tickRun()
+	if m.step == stepBarrier {
+		m.handleBarrierResult(m.coordinator.Tick(now.Monotonic))
+	}
 	return m.advance()
 }
 
@@ -131,6 +175,11 @@ func (m *Manager) OnStored(now Clock) []Action {
 // Submit asks for a snapshot whose cut is after this call. Submitting a known id does nothing, so
 // clients repeat the call until GetOutcome is final, whichever node is the coordinator.
 func (m *Manager) Submit(now Clock, requestID string, maxAttempts int) ([]Action, error) {
+	return m.SubmitForUser(now, requestID, maxAttempts, "")
+}
+
+// SubmitForUser is Submit, and records who asked.
+func (m *Manager) SubmitForUser(now Clock, requestID string, maxAttempts int, user string) ([]Action, error) {
 	switch {
 	case requestID == "" || len(requestID) > 128:
 		return nil, fmt.Errorf("request_id has %d bytes, expected 1 to 128: %w", len(requestID), ErrInvalid)
@@ -142,9 +191,13 @@ func (m *Manager) Submit(now Clock, requestID string, maxAttempts int) ([]Action
 		return nil, fmt.Errorf("%d snapshot requests are already waiting: %w", maxPendingRequestCount, ErrConflict)
 	}
 	m.now = now
-	m.catalog.Requests = append(m.catalog.Requests, Request{ID: requestID, MaxAttempts: maxAttempts, State: StateRunning})
+	m.catalog.Requests = append(m.catalog.Requests, Request{ID: requestID, MaxAttempts: maxAttempts, User: user, State: StateRunning})
+	m.markChanged()
 	return m.advance(), nil
 }
+
+// HasRequest reports whether a request has been submitted.
+func (m *Manager) HasRequest(requestID string) bool { return m.catalog.findRequest(requestID) != nil }
 
 // GetOutcome returns the state of a request. A state other than StateRunning is final and durable.
 func (m *Manager) GetOutcome(now Clock, requestID string) Outcome {
@@ -152,7 +205,11 @@ func (m *Manager) GetOutcome(now Clock, requestID string) Outcome {
 	if request == nil {
 		return NewOutcome(StateRunning, "", nil)
 	}
-	return NewOutcome(request.State, request.Reason, m.addProgress(now, m.stored.listAttemptsOf(request)))
+	outcome := NewOutcome(request.State, request.Reason, m.addProgress(now, m.stored.listAttemptsOf(request)))
+	if request.State == StateRunning {
+		outcome.CatchUp = m.GetCatchUp(now)
+	}
+	return outcome
 }
 
 // ListAttempts returns the recent attempts, oldest first.
@@ -162,7 +219,7 @@ func (m *Manager) ListAttempts(now Clock) []Attempt { return m.addProgress(now, 
 func (m *Manager) addProgress(now Clock, stored []Attempt) []Attempt {
 	attempts := slices.Clone(stored)
 	if len(attempts) > 0 && m.coordinator != nil {
-		if last := &attempts[len(attempts)-1]; last.Number == m.catalog.LastNumber && last.State == StateRunning {
+		if last := &attempts[len(attempts)-1]; last.ID == m.plan.ID && last.State == StateRunning {
 			m.describeProgress(now, last)
 		}
 	}
@@ -172,40 +229,24 @@ func (m *Manager) addProgress(now Clock, stored []Attempt) []Attempt {
 // GetHeader returns the durable header. The caller must not modify its slices.
 func (m *Manager) GetHeader() Header { return m.stored.Header }
 
+// GetCatalog returns the durable catalog. The caller must not modify its slices.
+func (m *Manager) GetCatalog() Catalog { return m.stored }
+
 // GetVersions returns the number of changes made by this manager, and how many of them are
 // durable. A command has taken effect once stored reaches the value that current had after it.
 func (m *Manager) GetVersions() (current, stored uint64) { return m.version, m.storedVersion }
-
-// UpdateSettings applies change, which must replace the settings' slices and not modify them.
-func (m *Manager) UpdateSettings(now Clock, change func(*Settings)) ([]Action, error) {
-	previous, settings := m.catalog.Settings, m.catalog.Settings
-	change(&settings)
-	if err := settings.validateChange(&previous); err != nil {
-		return nil, fmt.Errorf("%w: %w", err, ErrInvalid)
-	}
-	m.now, m.catalog.Settings = now, settings
-	m.markChanged()
-	if settings.Interval != previous.Interval {
-		m.catalog.Schedule.NextTime, m.catalog.Schedule.IsMissed = time.Time{}, false
-	}
-	if !slices.Equal(settings.Recipients, previous.Recipients) {
-		m.cancelAttempt("the encryption keys were changed during the attempt")
-	}
-	return m.advance(), nil
-}
-
-// RecordScrub stores the progress of the scrub.
-func (m *Manager) RecordScrub(now Clock, state ScrubState) []Action {
-	m.now, m.catalog.Scrub = now, state
-	m.markChanged()
-	return m.advance()
-}
 
 func (m *Manager) markChanged() { m.version++ }
 
 // advance starts whatever the state now permits, and returns the pending actions.
 func (m *Manager) advance() []Action {
+	if m.isInCommand {
+		return nil
+	}
 	m.advanceSchedule()
+	m.advancePoints()
+	m.advanceSequence()
+	m.advanceMerges()
 	m.advanceRun()
 	m.advanceCleanup()
 	if m.version > m.storingVersion && m.storingVersion == m.storedVersion {

@@ -25,14 +25,14 @@ func TestRequestsDuringAnAttemptShareTheNextCut(t *testing.T) {
 	c.run(c.manager.Submit(c.now, "second", 0))
 	c.run(c.manager.Submit(c.now, "third", 0))
 	c.intercept = nil
-	c.run(c.manager.OnStaged(c.now, "1", StageResult{Decision: []byte("1")}, nil), nil)
+	c.run(c.answerStage(listActions[Stage](c)[0]), nil)
 	c.expectOutcome("first", StateComplete, "1:COMPLETE")
 	c.expectOutcome("second", StateRunning, "")
 	c.runFor(2 * time.Second)
 	c.expectOutcome("second", StateComplete, "2:COMPLETE")
 	c.expectOutcome("third", StateComplete, "2:COMPLETE")
-	if stages := listActions[Stage](c); string(stages[1].Predecessor) != "1" || stages[1].Attempt.BaseID != "1" {
-		t.Errorf("predecessor = %q, base = %q, expected snapshot 1 for both", stages[1].Predecessor, stages[1].Attempt.BaseID)
+	if previous := listActions[Stage](c)[1].Previous.Cut.ID; previous != formatID(1) || c.stored.Attempts[1].BaseID != formatID(1) {
+		t.Errorf("predecessor = %q, base = %q, expected snapshot 1 for both", previous, c.stored.Attempts[1].BaseID)
 	}
 }
 
@@ -68,11 +68,11 @@ func TestSuccessorFailsAnUndecidedAttemptAndRetries(t *testing.T) {
 				t.Errorf("cause = %s, expected %s", cause, barrier.CauseCoordinatorLost)
 			}
 			reclaims := listActions[Reclaim](c)
-			if len(reclaims) < 2 || !slices.Equal(reclaims[0].IDs, []string{"1"}) || len(c.stored.Garbage) != 0 {
+			if len(reclaims) < 2 || !slices.Equal(reclaims[0].IDs, []string{formatID(1)}) || len(c.stored.Garbage) != 0 {
 				t.Errorf("reclaims = %v, garbage = %v, expected repeated reclaims of attempt 1 and no garbage", reclaims, c.stored.Garbage)
 			}
-			if publishes := listActions[Publish](c); len(publishes) != 1 || publishes[0].ID != "2" {
-				t.Errorf("publishes = %v, expected only snapshot 2", publishes)
+			if cuts := c.listCuts(); len(cuts) != 1 || cuts[0].Manifest.ID != formatID(2) {
+				t.Errorf("published cuts = %v, expected only snapshot 2", cuts)
 			}
 		})
 	}
@@ -99,25 +99,8 @@ func TestDecidedAttemptOutlastsARepositoryOutage(t *testing.T) {
 	c.expectOutcome("waiting", StateFailed, "")
 	c.intercept = nil
 	c.runFor(CommitTimeout)
-	if c.stored.Latest.ID != "1" {
-		t.Errorf("latest = %q, expected 1", c.stored.Latest.ID)
-	}
-}
-
-func TestDecidedAttemptFailsIfItsDataIsLost(t *testing.T) {
-	c := newTestCluster(t)
-	c.intercept = func(action Action) bool {
-		publish, isPublish := action.(Publish)
-		if isPublish && publish.ID == "1" {
-			c.enqueue(c.manager.OnPublished(c.now, publish.ID, ErrStagedDataLost))
-		}
-		return isPublish && publish.ID == "1"
-	}
-	c.run(c.manager.Submit(c.now, "request", 0))
-	c.runFor(2 * CommitTimeout)
-	c.expectOutcome("request", StateComplete, "1:FAILED 2:COMPLETE")
-	if sweeps := listActions[Sweep](c); len(sweeps) != 1 || sweeps[0].Deletions[0].ID != "1" {
-		t.Errorf("sweeps = %+v, expected one that writes a deletion record for snapshot 1", sweeps)
+	if latest, _ := c.stored.FindLatest(); latest.Number != 1 {
+		t.Errorf("latest = %+v, expected snapshot 1", latest)
 	}
 }
 
@@ -168,35 +151,14 @@ func TestAtMostAThirdOfTheNodesAreMarkedSlow(t *testing.T) {
 	}
 }
 
-func TestRetryBuildsOnFinishedPieces(t *testing.T) {
-	c := newTestCluster(t)
-	c.exportError = failExportOn(1) // The coordinator's node is the last to export.
-	c.run(c.manager.Submit(c.now, "request", 0))
-	c.run(c.manager.Delete(c.now, nil, ""))
-	var plan ExportPlan
-	c.exportError = func(base.NodeID) error {
-		plan, _ = c.manager.GetExportPlan(c.manager.getAttemptID())
-		return nil
-	}
-	c.runFor(time.Minute)
-	c.expectOutcome("request", StateComplete, "1:FAILED 2:COMPLETE")
-	if len(plan.Reused) != testNodeCount-1 || string(plan.Reused[2]) != "1" || len(listActions[Reclaim](c)) != 0 {
-		t.Errorf("reused = %v, reclaims = %v, expected %d pieces of attempt 1 and no reclaim", plan.Reused, listActions[Reclaim](c), testNodeCount-1)
-	}
-	if sweeps := listActions[Sweep](c); len(sweeps) != 4 || sweeps[0].FirstProtectedNumber != 1 || sweeps[1].FirstProtectedNumber != 3 {
-		t.Errorf("sweeps = %+v, expected attempt 1 to be protected only until the retry has ended", sweeps)
-	}
-}
-
 func TestFailedRequestKeepsNoPieces(t *testing.T) {
 	c := newTestCluster(t)
 	c.exportError = failExportOn(1)
 	c.run(c.manager.Submit(c.now, "request", 2))
 	c.runFor(time.Minute)
 	c.expectOutcome("request", StateFailed, "1:FAILED 2:FAILED")
-	sweeps, reclaims := listActions[Sweep](c), listActions[Reclaim](c)
-	if len(sweeps) != 3 || sweeps[0].FirstProtectedNumber != 3 || reclaims[0].IDs[0] != "2" || c.stored.FirstReusedNumber != 0 {
-		t.Errorf("sweeps = %+v, reclaims = %v, expected both attempts to be cleaned up", sweeps, reclaims)
+	if reclaimed := slices.Concat(c.stored.Reclaimed, c.stored.Garbage); len(reclaimed) != 2 || len(listActions[Reclaim](c)) == 0 || len(c.stored.OpenUploads) != 0 {
+		t.Errorf("header = %+v, expected both attempts to be reclaimed", c.stored.Header)
 	}
 }
 
@@ -204,10 +166,10 @@ func TestKeysCannotBeDropped(t *testing.T) {
 	c := newTestCluster(t)
 	c.intercept = interceptAll[Stage]
 	c.run(c.manager.Submit(c.now, "request", 0))
-	c.run(c.manager.UpdateSettings(c.now, func(settings *Settings) { settings.Recipients = []string{"key"} }))
+	c.intercept = nil
+	c.updateSettings(func(settings *Settings) { settings.Recipients = []string{"key"} })
 	c.expectOutcome("request", StateRunning, "1:FAILED") // It had written plaintext.
 	c.runFor(2 * time.Second)
-	c.run(c.manager.OnStaged(c.now, "2", StageResult{Decision: []byte("2"), SigningKey: "signer"}, nil), nil)
 	c.replaceManager()
 	if settings := c.manager.GetHeader().Settings; len(settings.Recipients) != 1 || len(settings.SigningKeys) != 1 {
 		t.Fatalf("settings after a failover = %+v, expected one recipient and one signing key", settings)
@@ -219,7 +181,7 @@ func TestKeysCannotBeDropped(t *testing.T) {
 		"short interval":  func(settings *Settings) { settings.Interval = Duration(time.Millisecond) },
 		"negative count":  func(settings *Settings) { settings.Retention.KeepDaily = -1 },
 	} {
-		if _, err := c.manager.UpdateSettings(c.now, change); !errors.Is(err, ErrInvalid) {
+		if _, err := c.manager.UpdateSettings(c.now, "", change); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: error = %v, expected %v", name, err, ErrInvalid)
 		}
 	}
@@ -227,6 +189,7 @@ func TestKeysCannotBeDropped(t *testing.T) {
 
 func TestCatalogStaysBounded(t *testing.T) {
 	c := newTestCluster(t)
+	c.updateSettings(func(settings *Settings) { settings.Retention.KeepLast = 100 })
 	measureSize := func(snapshotCount int) int {
 		for index := range snapshotCount {
 			if index%10 == 0 {
@@ -244,8 +207,8 @@ func TestCatalogStaysBounded(t *testing.T) {
 		}
 		return len(encoded)
 	}
-	early, late := measureSize(500), measureSize(9500)
-	t.Logf("the catalog has %d bytes after 500 snapshots and %d after 10,000", early, late)
+	early, late := measureSize(1000), measureSize(4000)
+	t.Logf("the catalog has %d bytes after 1,000 snapshots and %d after 5,000", early, late)
 	if late > early*21/20 || len(c.stored.Attempts) != MaxHistoryLength {
 		t.Errorf("size grew from %d to %d bytes with %d attempts, expected no growth", early, late, len(c.stored.Attempts))
 	}

@@ -4,13 +4,18 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/repository"
 )
+
+// RetentionReason is recorded for the snapshots that a retention policy deletes.
+const RetentionReason = "expired by the retention policy"
 
 // Retention says which COMPLETE snapshots to keep. A snapshot is kept if any rule selects it. The
 // zero value keeps all.
 type Retention struct {
 	KeepLast int `json:"keep_last"`
-	// KeepHourly keeps the newest snapshot of each of the last so many UTC hours that have one.
+	// KeepHourly keeps the first snapshot of each of the last so many UTC hours that have one.
 	// KeepDaily and KeepMonthly do the same for days and months.
 	KeepHourly  int `json:"keep_hourly"`
 	KeepDaily   int `json:"keep_daily"`
@@ -28,51 +33,49 @@ func (r Retention) Validate() error {
 	return nil
 }
 
-// SelectExpired takes the cut times of snapshots in the order in which they were taken, and
-// returns the indexes of those that no rule keeps, ascending. It does not read the current time,
+// SelectExpired returns the ids of the snapshots that retention deletes, oldest first. It spares the
+// newest, and those that are held, damaged or safety snapshots. It does not read the current time,
 // so a stopped schedule or a stepped clock never expires the newest snapshots.
-func (r Retention) SelectExpired(cutTimes []time.Time) (expired []int) {
-	if !r.IsEnabled() {
-		return nil
-	}
-	rules := []struct {
-		count   int
-		layout  string
-		periods map[string]bool
-	}{
-		{r.KeepHourly, "2006-01-02T15", map[string]bool{}},
-		{r.KeepDaily, time.DateOnly, map[string]bool{}},
-		{r.KeepMonthly, "2006-01", map[string]bool{}},
-	}
-	for index, cutTime := range slices.Backward(cutTimes) {
-		isKept := len(cutTimes)-index <= r.KeepLast
-		for _, rule := range rules {
-			if period := cutTime.UTC().Format(rule.layout); len(rule.periods) < rule.count && !rule.periods[period] {
-				rule.periods[period], isKept = true, true
-			}
-		}
-		if !isKept {
-			expired = append(expired, index)
-		}
-	}
-	slices.Reverse(expired)
-	return expired
-}
-
-// SelectExpired takes the COMPLETE snapshots in the order in which they were taken, and returns the
-// ids of those that neither the retention policy nor a hold keeps.
-func (h *Header) SelectExpired(snapshots []Published) []string {
-	// A snapshot that is being deleted must not count as one of those that are kept.
-	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(snapshot Published) bool { return h.IsBeingDeleted(snapshot.ID) })
-	cutTimes := make([]time.Time, len(snapshots))
-	for index, snapshot := range snapshots {
-		cutTimes[index] = snapshot.CutTime
-	}
+func (c *Catalog) SelectExpired(retention Retention) []string {
 	ids := []string{}
-	for _, index := range h.Settings.Retention.SelectExpired(cutTimes) {
-		if id := snapshots[index].ID; !h.IsHeld(id) {
-			ids = append(ids, id)
+	if !retention.IsEnabled() {
+		return ids
+	}
+	candidates := slices.DeleteFunc(slices.Clone(c.Snapshots), func(snapshot Snapshot) bool { return snapshot.IsDamaged || snapshot.Kind == repository.KindSafety })
+	isKept := map[string]bool{}
+	for _, hold := range c.Holds {
+		isKept[hold.ID] = true
+	}
+	retention.markKept(candidates, isKept)
+	// A cut of data that a restore was replacing must not displace the snapshot that it restores.
+	retention.markKept(slices.DeleteFunc(slices.Clone(candidates), func(snapshot Snapshot) bool { return snapshot.IsReplaced }), isKept)
+	for _, snapshot := range candidates {
+		if !isKept[snapshot.ID] {
+			ids = append(ids, snapshot.ID)
 		}
 	}
 	return ids
+}
+
+func (r Retention) markKept(snapshots []Snapshot, isKept map[string]bool) {
+	for _, snapshot := range snapshots[max(len(snapshots)-max(r.KeepLast, 1), 0):] {
+		isKept[snapshot.ID] = true
+	}
+	for layout, count := range map[string]int{"2006-01-02T15": r.KeepHourly, time.DateOnly: r.KeepDaily, "2006-01": r.KeepMonthly} {
+		firstIDs := map[string]string{}
+		for _, snapshot := range slices.Backward(snapshots) {
+			period := snapshot.CutTime.UTC().Format(layout)
+			_, isKnown := firstIDs[period]
+			if !isKnown && len(firstIDs) == count {
+				continue
+			}
+			firstIDs[period] = snapshot.ID
+			if !isKnown && snapshot.IsLegacy {
+				isKept[snapshot.ID] = true // Version 0.1 kept the last snapshot of each period.
+			}
+		}
+		for _, id := range firstIDs {
+			isKept[id] = true
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -27,9 +26,8 @@ type retry struct {
 	blames []base.NodeID
 	// slowNodes holds the members that were marked slow, oldest first.
 	slowNodes []base.NodeID
-	// reused holds the newest piece of each shard from failed attempts. It is replaced, never modified.
-	reused           map[base.ShardID][]byte
-	reusedGeneration base.Generation
+	// hasDeferred lifts Config.MaxAttemptBytes until the next cut, or a heavy load could defer every attempt.
+	hasDeferred bool
 }
 
 // answerRequests ends the requests that attempt satisfies, or for which it was the last chance.
@@ -47,6 +45,7 @@ func (m *Manager) answerRequest(request *Request, state State, reason string) {
 	if request.IsScheduled && state != StateComplete {
 		m.recordMisses(1)
 	}
+	m.reports = append(m.reports, ReportRequest{Request: *request, Outcome: NewOutcome(state, reason, m.catalog.listAttemptsOf(request))})
 	m.markChanged()
 }
 
@@ -114,31 +113,4 @@ func (m *Manager) orderCandidates(candidates []base.NodeID) []base.NodeID {
 		}
 	}
 	return append(trusted, suspected...)
-}
-
-// keepPiecesForRetry reports whether the next attempt builds on the pieces of the failed one. A
-// piece is a committed state of its shard whether or not its attempt completes.
-func (m *Manager) keepPiecesForRetry(attempt *Attempt) bool {
-	if m.coordinator == nil || attempt.Phase != barrier.PhaseExport || attempt.Cause == barrier.CauseCoverage || attempt.Cause == barrier.CauseCanceled ||
-		attempt.ExportedShardCount == 0 || attempt.ProcessedBytes < m.config.MinReusedBytes || m.catalog.countPendingRequests() == 0 {
-		return false
-	}
-	reused := map[base.ShardID][]byte{}
-	maps.Copy(reused, m.reused)
-	for _, piece := range m.coordinator.ListPieces() {
-		reused[piece.Shard] = piece.Descriptor
-	}
-	m.reused, m.reusedGeneration = reused, attempt.Generation
-	if m.catalog.FirstReusedNumber == 0 {
-		m.catalog.FirstReusedNumber = attempt.Number
-	}
-	return true
-}
-
-// endReuse hands the objects of reused attempts to the sweep, which keeps those that a manifest refers to.
-func (m *Manager) endReuse() {
-	if m.catalog.FirstReusedNumber != 0 {
-		m.reused, m.catalog.FirstReusedNumber = nil, 0
-		m.requestSweep()
-	}
 }

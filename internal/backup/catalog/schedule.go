@@ -26,7 +26,7 @@ func (m *Manager) advanceSchedule() {
 	switch {
 	case interval == 0:
 	case schedule.NextTime.IsZero() || delay < -2*interval:
-		schedule.NextTime = m.now.Wall.Add(interval)
+		schedule.NextTime = findNextMultiple(m.now.Wall, interval)
 		m.markChanged()
 	case delay >= 0:
 		skippedCount := delay / interval
@@ -34,10 +34,10 @@ func (m *Manager) advanceSchedule() {
 		if slices.ContainsFunc(m.catalog.Requests, func(request Request) bool { return request.IsScheduled && request.State == StateRunning }) {
 			m.recordMisses(1)
 		} else {
-			id := fmt.Sprintf("scheduled-%d-%d", m.config.Term, m.version)
+			id := fmt.Sprintf("%sscheduled-%d-%d", InternalRequestPrefix, m.config.Term, m.version)
 			m.catalog.Requests = append(m.catalog.Requests, Request{ID: id, IsScheduled: true, State: StateRunning})
 		}
-		schedule.NextTime = schedule.NextTime.Add((skippedCount + 1) * interval)
+		schedule.NextTime = findNextMultiple(m.now.Wall, interval)
 		m.markChanged()
 	}
 }
@@ -47,4 +47,9 @@ func (m *Manager) recordMisses(count int) {
 		m.catalog.Schedule.MissedCount += count
 		m.catalog.Schedule.IsMissed = true
 	}
+}
+
+// findNextMultiple returns the first time after now that is a multiple of interval since the Unix epoch.
+func findNextMultiple(now time.Time, interval time.Duration) time.Time {
+	return time.Unix(0, (now.UnixNano()/int64(interval)+1)*int64(interval)).UTC()
 }

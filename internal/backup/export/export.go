@@ -1,17 +1,18 @@
-// Package export writes the pinned state of shards to a repository, as pieces in a few packs. A
-// shard with a base gets an increment of the keys in its change log.
+// Package export writes the changes or the whole state of shards to a repository, as pieces in a few packs.
 package export
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
-	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/repository"
-	"github.com/lirawell/stillpoint/internal/repository/driver"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -19,15 +20,42 @@ const (
 	defaultPackBytes = 256 << 20
 	// stepBytes is the work between two calls of the pacer. It takes about 0.1 ms of CPU.
 	stepBytes = 32 << 10
-	// maxStepDuration ends a step early on a slow disk, so that progress is still reported.
-	maxStepDuration = 500 * time.Millisecond
 )
 
-// Request describes one member's part of one snapshot attempt.
+var (
+	exportedShards = promauto.NewCounterVec(prometheus.CounterOpts{Name: "stillpoint_export_shards_total",
+		Help: "Exported shards, by kind: unchanged, increment, rebase, full or gap."}, []string{"kind"})
+	uploadedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "stillpoint_export_uploaded_bytes_total",
+		Help: "Bytes of the packs that this node stored in a repository."})
+)
+
+// Range selects what to export of one shard.
+type Range struct {
+	Shard base.ShardID
+	// AfterIndex is the Raft index after which changes are exported. If it is 0, or the change log
+	// does not reach back to it, the whole state is exported as a base.
+	AfterIndex uint64
+	// The replica must have applied MinIndex, and an entry of MinTerm or a later term.
+	MinIndex, MinTerm uint64
+	// MaxBaseBytes, unless 0, makes the export measure the shard, and write a base if it is no larger.
+	MaxBaseBytes int64
+}
+
+// Result describes the export of a Range. It has no piece if nothing changed, or if the shard is
+// empty and both indexes of the range are 0. Otherwise it has one.
+type Result struct {
+	repository.Shard
+	// LiveBytes and LiveRecordCount are set if the shard was measured.
+	LiveBytes       int64 `json:"live_bytes,omitempty"`
+	LiveRecordCount int64 `json:"live_record_count,omitempty"`
+}
+
+// Request describes one node's part of an upload.
 type Request struct {
-	// Pin includes the groups of all Shards. Run releases each exported group, and the caller
-	// closes the pin.
+	// Pin includes the groups of all Ranges. Each is released once it is read, and the caller closes
+	// the pin. If Pin is nil, each group of Engine is pinned only while it is read.
 	Pin        *storage.Pin
+	Engine     *storage.Engine
 	Repository *repository.Repository
 	SnapshotID string
 	Node       base.NodeID
@@ -35,149 +63,207 @@ type Request struct {
 	// Recipients are the age public keys for which packs are encrypted.
 	Recipients []string
 	Pacer      *pace.Pacer
-	// Shards has the ID of each shard to export and, unless AppliedIndex is 0, its base: the result
-	// of an earlier export of the same cluster and generation, by any node.
-	Shards []repository.Shard
+	Priority   pace.Priority
+	Ranges     []Range
 	// PackBytes is the size from which a pack takes no further piece. The default is 256 MiB.
 	PackBytes int64
-	// OnShards receives each shard once, as soon as all of its pieces are durable.
-	OnShards func([]repository.Shard)
-	// OnProgress, unless nil, receives the bytes of work done since its previous call. Calls are
-	// less than a second apart unless the disk or the repository stalls.
+	// MaxBytes, unless 0, is the work after which no further range is started.
+	MaxBytes int64
+	// CheckRepository, unless nil, is called before the first pack.
+	CheckRepository func(context.Context) error
+	// OnProgress, unless nil, receives the bytes of work done since its previous call.
 	OnProgress func(byteCount int)
+
+	// Shards and OnShards are used only by Run.
+	Shards   []repository.Shard
+	OnShards func([]repository.Shard)
 }
 
-// exporter is the state of one Run.
+// Run exports the whole state of request.Shards, and passes the result to request.OnShards.
+func Run(ctx context.Context, request Request) error {
+	for _, shard := range request.Shards {
+		request.Ranges = append(request.Ranges, Range{Shard: shard.ID})
+	}
+	results, err := WriteRanges(ctx, request)
+	for _, result := range results {
+		request.OnShards([]repository.Shard{result.Shard})
+	}
+	return err
+}
+
+// exporter is the state of one WriteRanges.
 type exporter struct {
 	Request
-	ctx       context.Context
-	pacer     *pace.ExportPacer
-	writer    *repository.PackWriter
-	packCount int
-	// rewriteCount is the number of shards that were re-based or merged.
-	rewriteCount int
-	// pending has the shards whose newest piece is in writer, in the order of those pieces.
-	pending []pendingShard
-	// unchanged has the shards that need no new piece and are not yet reported.
-	unchanged []repository.Shard
-
-	stepStart time.Time
-	stepBytes int
+	results []Result
+	writer  *repository.PackWriter
+	// pendingIndexes has the indexes of the results whose pieces are in writer, in order.
+	pendingIndexes          []int
+	doneBytes, unpacedBytes int64
 }
 
-// pendingShard is a shard without its newest piece.
-type pendingShard struct {
-	shard     repository.Shard
-	liveBytes int64
-}
-
-// Run exports request.Shards in the calling goroutine, which also runs the callbacks.
-func Run(ctx context.Context, request Request) error {
+// WriteRanges exports in the calling goroutine, which also runs the callbacks. It returns one result
+// for each range that it started, once all their pieces are durable.
+func WriteRanges(ctx context.Context, request Request) ([]Result, error) {
 	if request.PackBytes <= 0 {
 		request.PackBytes = defaultPackBytes
 	}
-	pacer := request.Pacer.NewExportPacer()
-	e := &exporter{Request: request, ctx: driver.WithUploadPacer(ctx, pacer.WaitForUpload), pacer: pacer, stepStart: time.Now()}
+	e := &exporter{Request: request}
 	defer func() {
 		if e.writer != nil {
 			e.writer.Abort()
 		}
 	}()
-	for _, previous := range request.Shards {
-		if err := ctx.Err(); err != nil {
-			return err
+	for _, planned := range request.Ranges {
+		if e.MaxBytes > 0 && e.doneBytes >= e.MaxBytes {
+			break
 		}
-		if err := e.exportShard(previous); err != nil {
-			return fmt.Errorf("export shard %d: %w", previous.ID, err)
+		if err := e.exportShard(ctx, planned); err != nil {
+			return nil, fmt.Errorf("export shard %d: %w", planned.Shard, err)
 		}
 		if e.writer != nil && e.writer.Size() >= e.PackBytes {
 			if err := e.commitPack(); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return e.commitPack()
+	if err := e.commitPack(); err != nil {
+		return nil, err
+	}
+	return e.results, nil
 }
 
-func (e *exporter) exportShard(previous repository.Shard) error {
-	group := base.NewGroupID(e.Generation, previous.ID)
-	applied, err := e.Pin.GetApplied(group)
+func (e *exporter) exportShard(ctx context.Context, planned Range) (err error) {
+	group, pin := base.NewGroupID(e.Generation, planned.Shard), e.Pin
+	if pin == nil {
+		pin, err = e.Engine.Pin([]base.GroupID{group})
+		if err != nil {
+			return err
+		}
+		defer pin.Close()
+	}
+	defer pin.Release(group)
+	applied, err := pin.GetApplied(group)
+	if err := errors.Join(err, ctx.Err()); err != nil {
+		return err
+	}
+	if minIndex := max(planned.MinIndex, planned.AfterIndex); applied.Index < minIndex || applied.Term < planned.MinTerm {
+		return fmt.Errorf("the replica is at index %d of term %d, expected at least index %d and term %d", applied.Index, applied.Term, minIndex, planned.MinTerm)
+	}
+	result := Result{Shard: repository.Shard{ID: planned.Shard, AfterIndex: planned.AfterIndex, AppliedIndex: applied.Index, Term: applied.Term, Node: e.Node}}
+	source, kind, err := e.selectSource(ctx, pin, planned, &result)
 	if err != nil {
 		return err
 	}
-	defer e.Pin.Release(group)
-	plan, err := e.planShard(group, applied.Index, previous)
-	if err != nil {
-		return err
-	}
-	shardsCounter.WithLabelValues(plan.kind).Inc()
-	if plan.kind == kindRebase || plan.kind == kindMerge {
-		e.rewriteCount++
-	}
-	shard := repository.Shard{ID: previous.ID, AppliedIndex: applied.Index, Term: applied.Term, Node: e.Node, Pieces: slices.Clone(plan.kept)}
-	if plan.kind == kindUnchanged {
-		e.unchanged = append(e.unchanged, shard)
-		return nil
-	}
-	if err := e.openPack(); err != nil {
-		return err
-	}
-	if len(plan.kept) == 0 {
-		err = e.scanRecords(group, e.writer.Add)
+	hasPiece, err := e.writePiece(ctx, source, &result, result.AfterIndex == 0 && max(planned.AfterIndex, planned.MinIndex) > 0)
+	if hasPiece {
+		e.pendingIndexes = append(e.pendingIndexes, len(e.results))
 	} else {
-		err = e.writeChanges(group, plan.afterIndex)
+		kind = "unchanged"
 	}
-	if err != nil {
-		return err
-	}
-	e.pending = append(e.pending, pendingShard{shard, plan.liveBytes})
-	return e.writer.FinishPiece(applied.Index)
+	e.results = append(e.results, result)
+	exportedShards.WithLabelValues(kind).Inc()
+	return err
 }
 
-func (e *exporter) openPack() (err error) {
-	if e.writer == nil {
-		e.writer, err = e.Repository.NewPackWriter(e.ctx, e.SnapshotID, fmt.Sprintf("n%d-%d", e.Node, e.packCount), e.Recipients)
-		e.packCount++
+// selectSource returns the changes of a shard, or its state, in which case it clears result.AfterIndex.
+func (e *exporter) selectSource(ctx context.Context, pin *storage.Pin, planned Range, result *Result) (source base.Source, kind string, err error) {
+	group, kind := base.NewGroupID(e.Generation, planned.Shard), "full"
+	if planned.MaxBaseBytes > 0 {
+		err = e.wrapSource(pin.OpenState(group))(ctx, func(stored base.Record) error {
+			result.LiveBytes += int64(len(stored.Key) + len(stored.Value))
+			result.LiveRecordCount++
+			return nil
+		})
+		if err != nil {
+			return nil, "", err
+		}
+		if result.LiveBytes <= planned.MaxBaseBytes {
+			result.AfterIndex, kind = 0, "rebase"
+		}
+	}
+	if result.AfterIndex > 0 {
+		source, err = pin.OpenChanges(group, result.AfterIndex)
+		if !errors.Is(err, storage.ErrChangeLogGap) {
+			return e.wrapSource(source), "increment", err
+		}
+		result.AfterIndex, kind = 0, "gap"
+	}
+	return e.wrapSource(pin.OpenState(group)), kind, nil
+}
+
+// wrapSource paces source, and leaves out the records that no backup holds. A shard's header sorts first.
+func (e *exporter) wrapSource(source base.Source) base.Source {
+	return func(ctx context.Context, visit func(base.Record) error) error {
+		var header record.Header
+		return source(ctx, func(stored base.Record) (err error) {
+			if len(stored.Key) == record.PrefixLength && record.Kind(stored.Key[2]) == record.KindHeader && !stored.IsTombstone {
+				header, err = record.DecodeHeader(stored.Value)
+			}
+			if err == nil && !header.IsOmitted(stored.Key) {
+				err = visit(stored)
+			}
+			if err != nil {
+				return err
+			}
+			return e.recordWork(ctx, len(stored.Key)+len(stored.Value))
+		})
+	}
+}
+
+var errHasRecord = errors.New("the source has a record")
+
+// writePiece writes nothing for an empty source, unless isRequired. It then opens no pack either, so
+// that an idle node sends no request.
+func (e *exporter) writePiece(ctx context.Context, source base.Source, result *Result, isRequired bool) (hasPiece bool, err error) {
+	if !isRequired && (e.writer == nil || result.AfterIndex == 0) {
+		if err := source(ctx, func(base.Record) error { return errHasRecord }); !errors.Is(err, errHasRecord) {
+			return false, err
+		}
+	}
+	if err := e.openPack(ctx); err != nil {
+		return false, err
+	}
+	recordCount, err := e.writer.WritePiece(ctx, source, result.AfterIndex, result.AppliedIndex)
+	return recordCount > 0 || result.AfterIndex == 0, err
+}
+
+func (e *exporter) openPack(ctx context.Context) (err error) {
+	if e.CheckRepository != nil {
+		err, e.CheckRepository = e.CheckRepository(ctx), nil
+	}
+	if err == nil && e.writer == nil {
+		e.writer, err = e.Repository.NewPackWriter(ctx, e.SnapshotID, repository.NewPackName(e.Node), e.Recipients)
 	}
 	return err
 }
 
-// commitPack makes the open pack durable, if there is one, and reports all finished shards.
+// commitPack makes the open pack durable, if there is one.
 func (e *exporter) commitPack() error {
-	shards := e.unchanged
-	if e.writer != nil {
-		pieces, err := e.writer.Commit()
-		if err != nil {
-			return err
-		}
-		for index, pending := range e.pending {
-			piece := pieces[index]
-			if piece.LiveBytes = pending.liveBytes; len(pending.shard.Pieces) == 0 {
-				piece.LiveBytes = piece.LogicalBytes
-			}
-			pending.shard.Pieces = append(pending.shard.Pieces, piece)
-			shards = append(shards, pending.shard)
-		}
+	if e.writer == nil {
+		return nil
 	}
-	e.writer, e.pending, e.unchanged = nil, nil, nil
-	if len(shards) > 0 {
-		e.OnShards(shards)
+	pieces, err := e.writer.Commit()
+	if err != nil {
+		return err
 	}
+	for position, index := range e.pendingIndexes {
+		e.results[index].Pieces = pieces[position : position+1 : position+1]
+	}
+	uploadedBytes.Add(float64(pieces[0].Pack.Size))
+	e.writer, e.pendingIndexes = nil, nil
 	return nil
 }
 
 // recordWork accounts for byteCount bytes of work, and waits for the pacer at the end of a step.
-func (e *exporter) recordWork(byteCount int) error {
-	const clockInterval = 4 << 10 // Bytes between two readings of the clock.
-	previousBytes := e.stepBytes
-	e.stepBytes += byteCount
-	if e.stepBytes < stepBytes && (e.stepBytes/clockInterval == previousBytes/clockInterval || time.Since(e.stepStart) < maxStepDuration) {
+func (e *exporter) recordWork(ctx context.Context, byteCount int) error {
+	e.doneBytes += int64(byteCount)
+	e.unpacedBytes += int64(byteCount)
+	if e.unpacedBytes < stepBytes {
 		return nil
 	}
+	byteCount, e.unpacedBytes = int(e.unpacedBytes), 0
 	if e.OnProgress != nil {
-		e.OnProgress(e.stepBytes)
+		e.OnProgress(byteCount)
 	}
-	err := e.pacer.Wait(e.ctx, e.stepBytes)
-	e.stepStart, e.stepBytes = time.Now(), 0
-	return err
+	return e.Pacer.WaitForBytes(ctx, e.Priority, byteCount)
 }

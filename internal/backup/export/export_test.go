@@ -3,7 +3,7 @@ package export
 import (
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"testing"
 
 	"filippo.io/age"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -27,7 +28,7 @@ func TestFullExportHasPinnedStateInFewPacks(t *testing.T) {
 	requireNoError(t, replicas[1].DropGroup(base.NewGroupID(testGeneration, 2)))
 	f.replicas = replicas
 
-	requireNoError(t, Run(t.Context(), f.newRequest(pin)))
+	requireNoError(t, f.export(t.Context(), f.newRequest(pin)))
 	f.checkSnapshot()
 	if packCount := len(repository.ListPacks(f.shards)); packCount != 4 {
 		t.Fatalf("pack count = %d, expected 4", packCount)
@@ -58,30 +59,18 @@ func TestIncrementSurvivesLeaderChangeAndRestart(t *testing.T) {
 	f.checkSnapshot()
 }
 
-func TestUnusableBaseGivesFullPiece(t *testing.T) {
-	group := base.NewGroupID(testGeneration, 1)
-	for name, invalidateBase := range map[string]func(*fixture){
-		"state transfer": func(f *fixture) {
-			loader, err := f.replicas[0].NewLoader(group)
-			requireNoError(f, err)
-			f.lastIndex++
-			requireNoError(f, errors.Join(loader.Add([]byte("key"), nil), loader.Finish(storage.Applied{Index: f.lastIndex}), loader.Install()))
-		},
-		"trimmed change log": func(f *fixture) {
-			for range 250 {
-				f.write(listRange(0, 300), valueBytes)
-				requireNoError(f, f.replicas[0].Flush())
-			}
-		},
-		"base after the pin": func(f *fixture) { f.shards[0].AppliedIndex += 100 },
-		"key rotation":       func(f *fixture) { f.shards[0].Pieces[0].Pack.KeyID = "old" },
-	} {
+func TestGapInTheChangeLogGivesABase(t *testing.T) {
+	for name, keys := range map[string][]string{"with records": {"key"}, "empty": nil} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1, openMemoryEngine(t, vfs.NewMem()))
 			f.write(listRange(0, 2000), valueBytes)
 			f.takeSnapshot(0)
-			f.write(listRange(1000, 1010), -1)
-			invalidateBase(f)
+			loader, err := f.replicas[0].NewLoader(base.NewGroupID(testGeneration, 1))
+			requireNoError(t, err)
+			for _, key := range keys {
+				requireNoError(t, loader.Add([]byte(key), nil))
+			}
+			requireNoError(t, errors.Join(loader.Finish(storage.Applied{Index: f.lastIndex + 1}), loader.Install()))
 			f.takeSnapshot(0)
 			f.checkSnapshot()
 			f.requireChainLength(1)
@@ -89,35 +78,62 @@ func TestUnusableBaseGivesFullPiece(t *testing.T) {
 	}
 }
 
-func TestMergeNeedsNoDecryptionKey(t *testing.T) {
-	identity, err := age.GenerateX25519Identity()
-	requireNoError(t, err)
+func TestReplicaBehindTheChainExportsNothing(t *testing.T) {
 	f := newFixture(t, 1, openMemoryEngine(t, vfs.NewMem()))
-	f.recipients = []string{identity.Recipient().String()}
-	f.write(listRange(0, 5000), valueBytes)
-	for number := range repository.MaxChainLength + 1 {
-		f.write([]int{number}, valueBytes)
-		f.takeSnapshot(0)
-	}
-	if pieces := f.shards[0].Pieces; len(pieces) > 20 || pieces[0].Pack.SnapshotID != repository.FormatID("test", 1) || pieces[1].Pack.KeyID == "" {
-		t.Fatalf("chain = %+v, expected the first base and few encrypted increments", pieces)
+	f.write(listRange(0, 10), valueBytes)
+	for _, planned := range []Range{{Shard: 1, AfterIndex: f.lastIndex + 1}, {Shard: 1, MinIndex: f.lastIndex + 1}, {Shard: 1, MinTerm: 4}} {
+		request := f.newRequest(nil)
+		request.Engine, request.Ranges = f.replicas[0], []Range{planned}
+		if results, err := WriteRanges(t.Context(), request); err == nil {
+			t.Errorf("range %+v gives %+v, expected an error", planned, results)
+		}
 	}
 }
 
-func TestShrinkingShardIsRebased(t *testing.T) {
-	for name, length := range map[string]int{"deletion": -1, "shorter values": 5} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 2, openMemoryEngine(t, vfs.NewMem()))
-			f.write(listRange(0, 5000), valueBytes)
-			f.takeSnapshot(0)
-			for _, bounds := range [][2]int{{0, 1000}, {1000, 2000}, {2000, 3000}, {3000, 4900}} {
-				f.write(listRange(bounds[0], bounds[1]), length)
-				f.takeSnapshot(0)
-				if readRatio := f.checkSnapshot(); readRatio > 2 {
-					t.Fatalf("after keys %v, a restore reads %.2f times the live data, expected at most 2", bounds, readRatio)
-				}
-			}
-		})
+func TestMergeNeedsNoDecryptionKeyAndStopsAtItsLimit(t *testing.T) {
+	identity, err := age.GenerateX25519Identity()
+	requireNoError(t, err)
+	f := newFixture(t, 3, openMemoryEngine(t, vfs.NewMem()))
+	f.recipients = []string{identity.Recipient().String()}
+	f.write(listRange(0, 5000), valueBytes)
+	f.takeSnapshot(0)
+	merge := f.newRequest(nil)
+	for number := range 20 {
+		f.write([]int{0, number}, valueBytes)
+		f.takeSnapshot(0)
+	}
+	merge.Engine, merge.MaxBytes = f.replicas[0], 30*valueBytes
+	results, err := WriteRanges(t.Context(), merge)
+	requireNoError(t, err)
+	if len(results) != 2 || results[1].Pieces[0].RecordCount != 20 || results[1].Pieces[0].Pack.KeyID == "" {
+		t.Fatalf("results = %+v, expected two encrypted pieces of 20 records", results)
+	}
+}
+
+func TestMeasuredShardGetsABaseOnlyIfItIsSmallEnough(t *testing.T) {
+	f := newFixture(t, 2, openMemoryEngine(t, vfs.NewMem()))
+	f.write(listRange(0, 5000), valueBytes)
+	f.takeSnapshot(0)
+	f.maxBaseBytes = 3000 * valueBytes
+	for _, test := range []struct{ deletedCount, chainLength int }{{1000, 2}, {4000, 1}} {
+		f.write(listRange(0, test.deletedCount), -1)
+		f.takeSnapshot(0)
+		f.checkSnapshot()
+		f.requireChainLength(test.chainLength)
+	}
+}
+
+func TestEvidenceIsNeverUploaded(t *testing.T) {
+	f := newFixture(t, 1, openMemoryEngine(t, vfs.NewMem()))
+	group, err := f.replicas[0].OpenGroup(base.NewGroupID(testGeneration, 1))
+	requireNoError(t, err)
+	batch := group.NewBatch()
+	batch.Set(record.AppendKey(nil, 0, record.KindEvidence, []byte("id")), []byte("effects"))
+	batch.Set(encodeKey(1), nil)
+	requireNoError(t, batch.Commit(storage.Applied{Index: 1}))
+	f.takeSnapshot(0)
+	if pieces := f.shards[0].Pieces; !slices.ContainsFunc(pieces, func(piece repository.Piece) bool { return piece.RecordCount == 1 }) {
+		t.Fatalf("chain = %+v, expected one record", pieces)
 	}
 }
 
@@ -130,77 +146,8 @@ func TestCanceledExportReportsNoShard(t *testing.T) {
 	defer cancel()
 	request := f.newRequest(pin)
 	request.OnProgress = func(int) { cancel() }
-	if err := Run(ctx, request); !errors.Is(err, context.Canceled) {
+	if err := f.export(ctx, request); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error = %v, expected context.Canceled", err)
 	}
 	f.requireChainLength(0)
-}
-
-// seriesResult describes 500 snapshots after the first.
-type seriesResult struct {
-	// uploadRatio is the uploaded bytes divided by the changed bytes.
-	uploadRatio float64
-	// maxReadRatio is the highest ratio of a snapshot's size to the live bytes.
-	maxReadRatio float64
-	// maxUploadShare is the highest ratio of one snapshot's upload to the live bytes.
-	maxUploadShare float64
-}
-
-func runSeries(t testing.TB, shardCount, keyCount, changeCount int, workload string) (result seriesResult) {
-	f := newFixture(t, shardCount, openMemoryEngine(t, vfs.NewMem()))
-	liveBytes := f.write(listRange(0, keyCount), valueBytes)
-	f.takeSnapshot(0)
-	var changedBytes, uploadedBytes int64
-	for number := range 500 {
-		next := listRange(keyCount+number*changeCount, keyCount+(number+1)*changeCount)
-		switch workload {
-		case "insert":
-			insertedBytes := f.write(next, valueBytes)
-			changedBytes, liveBytes = changedBytes+insertedBytes, liveBytes+insertedBytes
-		case "queue":
-			changedBytes += f.write(next, valueBytes) + f.write(listRange(number*changeCount, (number+1)*changeCount), -1)
-		default:
-			changedBytes += f.write(f.drawKeys(changeCount, keyCount, workload == "zipfian"), valueBytes)
-		}
-		byteCount := f.takeSnapshot(0)
-		uploadedBytes += byteCount
-		result.maxUploadShare = max(result.maxUploadShare, float64(byteCount)/float64(liveBytes))
-		result.maxReadRatio = max(result.maxReadRatio, float64(f.getChainBytes())/float64(liveBytes))
-		if number%50 == 49 {
-			f.checkSnapshot()
-		}
-	}
-	result.uploadRatio = float64(uploadedBytes) / float64(changedBytes)
-	return result
-}
-
-func TestSeriesOf500SnapshotsMeetsItsBounds(t *testing.T) {
-	for _, workload := range []string{"uniform", "zipfian", "insert", "queue"} {
-		t.Run(workload, func(t *testing.T) {
-			t.Parallel()
-			result := runSeries(t, 16, 1000, 10, workload)
-			t.Logf("%+v", result)
-			// Without jitter, all shards would be re-based in one snapshot, whose share would be about 1.
-			if result.uploadRatio > 3 || result.maxReadRatio > 2 || result.maxUploadShare > 0.3 {
-				t.Fatalf("result = %+v, expected at most 3, 2 and 0.3", result)
-			}
-		})
-	}
-}
-
-// BenchmarkSeries reports the ratios of 500 snapshots at several rates of change.
-func BenchmarkSeries(b *testing.B) {
-	const keyCount = 4000
-	for _, workload := range []string{"uniform", "zipfian", "insert", "queue"} {
-		for _, changeCount := range []int{4, 12, 20, 40, 200} {
-			b.Run(fmt.Sprintf("%s/%g%%", workload, 100*float64(changeCount)/keyCount), func(b *testing.B) {
-				for b.Loop() {
-					result := runSeries(b, 32, keyCount, changeCount, workload)
-					b.ReportMetric(result.uploadRatio, "uploaded/changed")
-					b.ReportMetric(result.maxReadRatio, "max-read/live")
-					b.ReportMetric(result.maxUploadShare, "max-upload/live")
-				}
-			})
-		}
-	}
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -36,6 +37,8 @@ type fixture struct {
 	repository *repository.Repository
 	recipients []string
 	packBytes  int64
+	// maxBaseBytes is that of each range.
+	maxBaseBytes int64
 	// hasDocuments selects JSON values, which compress to about a quarter.
 	hasDocuments bool
 	// shards is the last snapshot.
@@ -148,18 +151,24 @@ func (f *fixture) pinReplica(replica int) *storage.Pin {
 
 func (f *fixture) newRequest(pin *storage.Pin) Request {
 	f.snapshotCount++
-	return Request{
-		Pin: pin, Repository: f.repository, SnapshotID: repository.FormatID("test", f.snapshotCount), Node: 1,
-		Generation: testGeneration, Recipients: f.recipients, Shards: slices.Clone(f.shards), PackBytes: f.packBytes,
-		OnShards: func(shards []repository.Shard) {
-			// The round trip checks that the shard table stores all that the next export needs.
-			decoded, err := repository.DecodeShards(repository.EncodeShards(shards))
-			requireNoError(f, err)
-			for _, shard := range decoded {
-				f.shards[shard.ID-1] = shard
-			}
-		},
+	request := Request{Pin: pin, Repository: f.repository, SnapshotID: repository.FormatID("test", f.snapshotCount), Node: 1,
+		Generation: testGeneration, Recipients: f.recipients, PackBytes: f.packBytes}
+	for _, shard := range f.shards {
+		request.Ranges = append(request.Ranges, Range{Shard: shard.ID, AfterIndex: shard.AppliedIndex, MaxBaseBytes: f.maxBaseBytes})
 	}
+	return request
+}
+
+// export adds the result of request to the chains.
+func (f *fixture) export(ctx context.Context, request Request) error {
+	results, err := WriteRanges(ctx, request)
+	for _, result := range results {
+		if result.AfterIndex != 0 {
+			result.Pieces = slices.Concat(f.shards[result.ID-1].Pieces, result.Pieces)
+		}
+		f.shards[result.ID-1] = result.Shard
+	}
+	return err
 }
 
 // takeSnapshot exports replica, and returns the size of the new packs.
@@ -167,7 +176,7 @@ func (f *fixture) takeSnapshot(replica int) (uploadedBytes int64) {
 	pin := f.pinReplica(replica)
 	defer pin.Close()
 	request := f.newRequest(pin)
-	requireNoError(f, Run(f.Context(), request))
+	requireNoError(f, f.export(f.Context(), request))
 	for _, pack := range repository.ListPacks(f.shards) {
 		if pack.SnapshotID == request.SnapshotID {
 			uploadedBytes += pack.Size

@@ -4,20 +4,39 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
-	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
+// maxPresenceCheckDuration bounds the check, before a snapshot is decided, that the packs that it
+// builds on exist. In a repository too large for that, only the scrub checks them.
+const maxPresenceCheckDuration = time.Second
+
 // FormatSigningKey returns the form in which the settings hold a public key.
 func FormatSigningKey(key ed25519.PublicKey) string { return base64.StdEncoding.EncodeToString(key) }
+
+// ListTrustedKeys returns the keys whose signatures the cluster accepts on its own records: those
+// that may sign, and those that have.
+func ListTrustedKeys(settings *catalog.Settings) (keys []ed25519.PublicKey) {
+	for _, text := range slices.Concat(settings.SigningKeys, settings.UsedSigningKeys) {
+		key, _ := base64.StdEncoding.DecodeString(text) // The settings hold only valid keys.
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// openVerifiedRepository returns a client that checks signatures, for records whose hashes the catalog
+// does not know. The caller closes it.
+func (c *coordinator) openVerifiedRepository(ctx context.Context, location string) (*repository.Repository, error) {
+	options := c.config.Keys
+	options.PublicKeys = slices.Concat(options.PublicKeys, ListTrustedKeys(new(c.getHeader().Settings)))
+	return repository.Open(ctx, location, options)
+}
 
 // checkSigningKey returns this node's public key, or an error if settings require another.
 func (c *coordinator) checkSigningKey(settings *catalog.Settings) (string, error) {
@@ -28,144 +47,102 @@ func (c *coordinator) checkSigningKey(settings *catalog.Settings) (string, error
 	return key, nil
 }
 
+// openStatement returns the repository of target and the decoded statement.
+func (c *coordinator) openStatement(ctx context.Context, target catalog.Target, statement catalog.Statement) (*repository.Repository, repository.Statement, error) {
+	store, openErr := c.openRepository(ctx, target.Repository)
+	decoded, err := repository.DecodeStatement(statement.Encoded)
+	return store, decoded, errors.Join(openErr, err)
+}
+
+// getWriter returns the writer of target's sequence, and closes that of any other.
+func (c *coordinator) getWriter(store *repository.Repository, target catalog.Target) *repository.SequenceWriter {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writer == nil || c.writerTarget != target {
+		if c.writer != nil {
+			go c.writer.Close()
+		}
+		c.writer, c.writerTarget = store.NewSequenceWriter(target.Series), target
+		context.AfterFunc(c.ctx, c.writer.Close)
+	}
+	return c.writer
+}
+
 func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, catalog.CommitTimeout)
 	defer cancel()
-	if err := fault.Inject(PointCoordinatorStage); err != nil {
-		return result, err
-	}
-	if result.SigningKey, err = c.checkSigningKey(&action.Settings); err != nil {
-		return result, err
-	}
-	store, err := c.openRepository(ctx)
+	result.SigningKey, err = c.checkSigningKey(&action.Settings)
 	if err != nil {
 		return result, err
 	}
-	draft, err := buildDraft(&action, c.findPredecessor(ctx, store, action.Attempt.BaseID))
+	store, previous, err := c.openStatement(ctx, action.Target, action.Previous)
 	if err != nil {
 		return result, err
 	}
-	if err := store.Stage(ctx, draft); isAbsent(err) {
-		return result, c.handleMissingPacks(ctx, store, draft, err)
-	} else if err != nil {
-		return result, err
-	}
-	c.base.summary.Store(draft.Summary)
-	result.UploadedBytes = draft.Manifest.ShardTableSize
-	baseNumber := getAttemptNumber(action.Attempt.BaseID)
-	for index, pack := range draft.Packs {
-		pace.YieldProcessor(index)
-		// Packs that are newer than the base come from this attempt or from failed ones that it reuses.
-		if getAttemptNumber(pack.SnapshotID) > baseNumber {
-			result.UploadedBytes += pack.Size
+	cut := action.Change.Cut
+	if cut != nil {
+		if err := injectFault(cut.Manifest.Kind == repository.KindPoint, PointCoordinatorStage); err != nil {
+			return result, err
 		}
 	}
-	result.Decision, err = json.Marshal(draft.Manifest)
-	return result, err
+	statement, err := c.getWriter(store, action.Target).Stage(ctx, previous, action.Change)
+	if err == nil && cut != nil && cut.Manifest.Kind != repository.KindPoint {
+		err = c.checkPacksExist(ctx, store, *statement.Manifest)
+	}
+	if err != nil {
+		return result, err
+	}
+	result.Encoded = statement.Encoded
+	if statement.Manifest != nil {
+		result.Cut = statement.Manifest.GetLink()
+	}
+	return result, nil
 }
 
-// findPredecessor returns the base snapshot if the next shard table can refer to its tables, and
-// otherwise nil. The catalog protects the base until the attempt ends.
-func (c *coordinator) findPredecessor(ctx context.Context, store *repository.Repository, baseID string) *repository.Summary {
-	if baseID == "" {
+// checkPacksExist returns an error if the repository lacks a pack of manifest, and starts new chains
+// for the shards that need one.
+func (c *coordinator) checkPacksExist(ctx context.Context, store *repository.Repository, manifest repository.Manifest) error {
+	if c.isPresenceCheckSlow.Load() {
 		return nil
 	}
-	if summary, err := c.loadBase(baseID); err == nil && store.CanBuildOn(ctx, summary) {
-		return summary
+	ctx, cancel := context.WithTimeout(ctx, maxPresenceCheckDuration)
+	defer cancel()
+	missing, err := findMissingPacks(ctx, store, manifest)
+	switch {
+	case ctx.Err() != nil:
+		c.isPresenceCheckSlow.Store(true)
+		return nil
+	case repository.IsDamage(err):
+		return fmt.Errorf("%w: %w", repository.ErrChainDamaged, err)
+	case len(missing.packs) == 0:
+		return err
 	}
-	return nil
-}
-
-func buildDraft(action *catalog.Stage, predecessor *repository.Summary) (repository.Draft, error) {
-	attempt := &action.Attempt
-	manifest := repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount,
-		CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime}
-	if action.Predecessor != nil {
-		var previous repository.Manifest
-		if err := json.Unmarshal(action.Predecessor, &previous); err != nil {
-			return repository.Draft{}, fmt.Errorf("decode the previous manifest in the catalog: %w", err)
-		}
-		manifest.Predecessor = previous.GetLink()
-	}
-	descriptors := make([][]byte, len(action.Pieces))
-	for index, piece := range action.Pieces {
-		descriptors[index] = piece.Descriptor
-	}
-	draft, err := repository.NewDraft(manifest, descriptors, predecessor)
-	if err != nil {
-		return repository.Draft{}, err
-	}
-	keyID := repository.ComputeKeyID(action.Settings.Recipients)
-	for _, pack := range draft.Packs {
-		if pack.KeyID != keyID {
-			return repository.Draft{}, fmt.Errorf("pack %s is not encrypted for the recipients in the snapshot settings", pack.GetPath())
-		}
-	}
-	return draft, nil
-}
-
-// handleMissingPacks explains stageError. Missing packs of an earlier attempt make the next
-// snapshot full. Missing packs of this one are in a directory that only their writer sees.
-func (c *coordinator) handleMissingPacks(ctx context.Context, store *repository.Repository, draft repository.Draft, stageError error) error {
-	id := draft.Manifest.ID
-	missing, err := store.FindMissingPacks(ctx, draft.Packs)
-	if err != nil {
-		return stageError
-	}
-	var lost []repository.Pack
-	isUnseen := map[string]bool{}
-	for _, pack := range missing {
-		if pack.SnapshotID == id {
-			isUnseen[pack.Name] = true
-		} else {
-			lost = append(lost, pack)
-		}
-	}
-	writers := map[base.NodeID]bool{}
-	for index, descriptor := range draft.Descriptors {
-		pace.YieldProcessor(index)
-		shard, _ := repository.DecodeDescriptor(descriptor) // NewDraft has decoded it.
-		if !writers[shard.Node] && slices.ContainsFunc(shard.Pieces, func(piece repository.Piece) bool { return piece.Pack.SnapshotID == id && isUnseen[piece.Pack.Name] }) {
-			writers[shard.Node] = true
-			go func() {
-				ctx, cancel := context.WithTimeout(c.ctx, reclaimTimeout)
-				defer cancel()
-				_, err := discardMethod.Call(ctx, c.config.Transport, shard.Node, id)
-				c.logFailure("cannot make a member delete its objects of a failed attempt", err)
-			}()
-		}
-	}
-	if len(lost) == 0 || len(writers) > 0 {
-		return stageError
-	}
-	go func() { c.logFailure("cannot scrub missing packs", c.scrubPacks(c.ctx, store, lost)) }()
-	return fmt.Errorf("%w: the repository lacks %d packs of earlier snapshots, such as %s", catalog.ErrBaseLost, len(lost), lost[0].GetPath())
+	c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.ResetDamagedChains(now, missing.hasShard) })
+	go func() { c.logFailure("cannot scrub missing packs", c.scrubPacks(missing.packs)) }()
+	return fmt.Errorf("the repository lacks %d packs of earlier cuts, such as %s", len(missing.packs), missing.packs[0].GetPath())
 }
 
 func (c *coordinator) publish(action catalog.Publish) error {
 	ctx, cancel := context.WithTimeout(c.ctx, catalog.CommitTimeout)
 	defer cancel()
-	var manifest repository.Manifest
-	if err := json.Unmarshal(action.Decision, &manifest); err != nil {
-		return fmt.Errorf("decode the decision of snapshot %s: %w", action.ID, err)
-	}
 	if _, err := c.checkSigningKey(new(c.getHeader().Settings)); err != nil {
 		return err
 	}
-	store, err := c.openRepository(ctx)
-	if err = errors.Join(err, fault.Inject(PointCoordinatorPublish)); err != nil {
+	store, statement, err := c.openStatement(ctx, action.Target, action.Statement)
+	if err != nil {
 		return err
 	}
-	if err := store.Publish(ctx, manifest); repository.IsDamage(err) {
-		return fmt.Errorf("%w: %w", catalog.ErrStagedDataLost, err)
-	} else if err != nil {
+	injectCutFault := func(point string) error {
+		if manifest := statement.Manifest; manifest != nil && manifest.SequenceNumber == statement.Number {
+			return injectFault(manifest.Kind == repository.KindPoint, point)
+		}
+		return nil
+	}
+	if err := injectCutFault(PointCoordinatorPublish); err != nil {
 		return err
 	}
-	return fault.Inject(PointCoordinatorPublished)
-}
-
-// getAttemptNumber returns 0 for an invalid or empty id.
-func getAttemptNumber(id string) uint64 {
-	_, number, _ := repository.ParseID(id)
-	return number
+	if err := store.PublishStatement(ctx, statement); err != nil {
+		return err
+	}
+	return injectCutFault(PointCoordinatorPublished)
 }

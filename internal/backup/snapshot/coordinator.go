@@ -4,20 +4,24 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-// catalogRetryInterval is the pause before the catalog is read again after an error.
-const catalogRetryInterval = time.Second
+const (
+	// catalogRetryInterval is the pause before the catalog is read again after an error.
+	catalogRetryInterval    = time.Second
+	maxClockError           = time.Second
+	publicationWaitDuration = 3 * time.Second
+)
 
 var requestPoints = map[barrier.Kind]string{
 	barrier.KindPrepare: PointCoordinatorPrepare,
@@ -29,8 +33,7 @@ var requestPoints = map[barrier.Kind]string{
 // coordinator carries out the actions of a catalog.Manager during one term.
 type coordinator struct {
 	*Service
-	system    *cluster.Coordinator
-	clusterID string
+	system *cluster.Coordinator
 	// ctx ends with the term, or when a write to the catalog fails.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -38,15 +41,18 @@ type coordinator struct {
 	mutex   sync.Mutex
 	manager *catalog.Manager
 	timer   *time.Timer
-	// changes is notified when a catalog write or a sweep has ended.
-	changes    syncutil.Notifier
-	sweepError error
+	// changes is notified when an action has been answered.
+	changes syncutil.Notifier
+	// collectionError is that of the last collection, and freedBytes the total of all.
+	collectionError error
+	freedBytes      int64
+	writer          *repository.SequenceWriter
+	writerTarget    catalog.Target
 
 	// stored is the last catalog written. The manager starts one write at a time.
 	stored catalog.Catalog
-	base   baseCache
-	// pruneMutex admits one prune at a time.
-	pruneMutex sync.Mutex
+	// isPresenceCheckSlow is set if listing the packs of a cut exceeds maxPresenceCheckDuration.
+	isPresenceCheckSlow atomic.Bool
 }
 
 func (s *Service) runCoordinator(ctx context.Context, system *cluster.Coordinator) {
@@ -61,13 +67,16 @@ func (s *Service) runCoordinator(ctx context.Context, system *cluster.Coordinato
 }
 
 func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, stored catalog.Catalog) {
-	c := &coordinator{Service: s, system: system, clusterID: system.GetTopology().ClusterID, stored: stored}
+	c := &coordinator{Service: s, system: system, stored: stored}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	defer c.cancel()
-	defer pace.ShareProcessors()() // The coordinator processes whole shard tables while it serves its own shards.
+	topology := system.GetTopology()
 	c.manager = catalog.NewManager(catalog.Config{
-		Node: s.member.id, Term: system.GetTerm(), Seed: rand.Uint64(), MinReusedBytes: catalog.DefaultMinReusedBytes,
-		FormatID: func(number uint64) string { return repository.FormatID(c.clusterID, number) }, GetCluster: c.describeCluster,
+		Node: s.member.id, Term: system.GetTerm(), Seed: rand.Uint64(), GetCluster: c.describeCluster,
+		Target:          catalog.Target{Repository: topology.RepositoryURL, Series: topology.ClusterID},
+		NewUploadID:     func(series string, number uint64) string { return repository.NewID(series, number, rand.Uint32()) },
+		NewSeries:       func() string { return repository.NewForkID(topology.ClusterID, rand.Uint32()) },
+		MaxAttemptBytes: catalog.DefaultMaxAttemptBytes, MergeInterval: catalog.DefaultMergeInterval,
 	}, stored, c.readClock())
 	c.timer = time.AfterFunc(barrier.Never, func() { c.handle(c.manager.Tick) })
 	defer c.timer.Stop()
@@ -76,17 +85,30 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	reportedCoordinator.Store(c)
 	defer reportedCoordinator.CompareAndSwap(c, nil)
 	c.handle(c.manager.Tick)
+	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
 	c.runScrubSchedule()
 }
 
+// readClock uses the time of the system group's majority if this node's is far from it. Otherwise one
+// wrong clock could misdate cuts, and expire every recovery point.
 func (c *coordinator) readClock() catalog.Clock {
-	return catalog.Clock{Monotonic: c.getMonotonicTime(), Wall: fault.Now().UTC()}
+	wallTime := fault.Now()
+	if millis, isKnown := c.config.Host.GetTimeMillis(base.SystemGroup); isKnown && wallTime.Sub(time.UnixMilli(millis)).Abs() > maxClockError {
+		wallTime = time.UnixMilli(millis)
+	}
+	return catalog.Clock{Monotonic: c.getMonotonicTime(), Wall: wallTime.UTC()}
 }
 
 // describeCluster includes the nodes that are marked down, last: one of them may still lead shards.
 func (c *coordinator) describeCluster() catalog.Cluster {
 	topology := c.system.GetTopology()
-	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount()}
+	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing}
+	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
+		for _, replica := range topology.GetShard(shard).Replicas {
+			nodes = append(nodes, replica.Node())
+		}
+		return nodes
+	}
 	var down []base.NodeID
 	for _, node := range topology.Nodes {
 		if node.IsDown || node.IsSlow {
@@ -96,9 +118,10 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 		}
 	}
 	description.Candidates = append(description.Candidates, down...)
-	description.KnownLeaders = make([]base.NodeID, description.ShardCount)
+	description.KnownLeaders, description.Epochs = make([]base.NodeID, description.ShardCount), make([]uint64, description.ShardCount)
 	for index := range description.KnownLeaders {
 		description.KnownLeaders[index] = topology.GetLeader(base.ShardID(index + 1))
+		description.Epochs[index] = topology.GetShard(base.ShardID(index + 1)).RecoveryTerm
 	}
 	return description
 }
@@ -113,7 +136,7 @@ func (c *coordinator) handle(event func(now catalog.Clock) []catalog.Action) {
 	for _, action := range event(c.readClock()) {
 		if send, isSend := action.(catalog.Send); !isSend {
 			go c.execute(action)
-		} else if !fault.IsEnabled || fault.Inject(requestPoints[send.Message.Kind]) == nil {
+		} else if !fault.IsEnabled || injectFault(send.Message.Attempt.IsRecoveryPoint, requestPoints[send.Message.Kind]) == nil {
 			c.send(barrier.Send(send))
 		}
 	}
@@ -130,38 +153,65 @@ func (c *coordinator) execute(action catalog.Action) {
 			return
 		}
 		c.stored = action.Catalog
-		c.handle(func(now catalog.Clock) []catalog.Action { c.changes.Notify(); return c.manager.OnStored(now) })
+		c.answer(c.manager.OnStored)
 	case catalog.Stage:
 		result, err := c.stage(action)
-		c.handle(func(now catalog.Clock) []catalog.Action {
-			return c.manager.OnStaged(now, action.Attempt.ID, result, err)
+		c.answer(func(now catalog.Clock) []catalog.Action {
+			if c.manager.GetRepositoryError() == nil {
+				c.logFailure("cannot stage a statement in the repository", err)
+			}
+			return c.manager.OnStaged(now, action.Ticket, result, err)
 		})
 	case catalog.Publish:
 		err := c.publish(action)
-		c.logFailure("cannot publish the manifest of a decided snapshot", err)
-		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.OnPublished(now, action.ID, err) })
+		c.logFailure("cannot publish a decided statement", err)
+		c.answer(func(now catalog.Clock) []catalog.Action { return c.manager.OnPublished(now, action, err) })
+	case catalog.Merge:
+		results, err := c.runMerge(action)
+		c.logFailure("a merge of uploaded changes failed", err)
+		c.answer(func(now catalog.Clock) []catalog.Action { return c.manager.OnMerged(now, action.ID, results, err) })
 	case catalog.Reclaim:
-		ctx, cancel := context.WithTimeout(c.ctx, reclaimTimeout)
-		defer cancel()
-		err := c.deleteAttemptObjects(ctx, action.IDs)
-		c.logFailure("cannot delete the objects of failed snapshot attempts", err)
-		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.OnReclaimed(now, action.IDs, err) })
-	case catalog.Sweep:
-		err := c.sweep(action)
-		c.logFailure("cannot delete snapshots or their objects", err)
-		c.handle(func(now catalog.Clock) []catalog.Action {
-			c.sweepError = err
-			c.changes.Notify()
-			return c.manager.OnSwept(now, err)
+		err := c.reclaimUploads(action)
+		c.logFailure("cannot delete the objects of abandoned uploads", err)
+		c.answer(func(now catalog.Clock) []catalog.Action { return c.manager.OnReclaimed(now, action, err) })
+	case catalog.FindExpired:
+		oldestNumber, err := c.findOldestNumber(action)
+		c.logFailure("cannot expire recovery points or snapshots", err)
+		c.answer(func(now catalog.Clock) []catalog.Action {
+			return c.manager.OnExpiredFound(now, action, oldestNumber, err)
 		})
-	case catalog.ApplyRetention:
-		c.logFailure("cannot apply the retention policy", c.applyRetention())
+	case catalog.Collect:
+		freedBytes, err := c.collect(c.ctx, action, false)
+		c.logFailure("cannot delete snapshots or their objects", err)
+		c.answer(func(now catalog.Clock) []catalog.Action {
+			c.collectionError, c.freedBytes = err, c.freedBytes+freedBytes
+			return c.manager.OnCollected(now, action, err)
+		})
+	case catalog.ListLegacySnapshots:
+		snapshots, err := c.listLegacySnapshots(action)
+		c.logFailure("cannot list the snapshots from before the upgrade", err)
+		c.answer(func(now catalog.Clock) []catalog.Action {
+			return c.manager.OnLegacySnapshotsListed(now, snapshots, err)
+		})
 	case catalog.MarkSlow:
 		c.config.Logger.Warn("changing the slow mark of a node that delays snapshots", "slow_node", action.Node, "duration", action.Duration)
 		c.logFailure("cannot mark a node as slow", c.system.SetSlow(action.Node, action.Duration))
 	case catalog.ReportAttempt:
-		reportAttempt(c.config.Logger, &action.Attempt)
+		reportAttempt(c.config.Logger, &action)
+	case catalog.ReportRequest:
+		auditRequest(c.config.Logger, &action)
+	case catalog.ReportFork:
+		c.config.Logger.Error("another cluster with this id has written to the repository, so this one continues in a new series; one of them was started from copied disks",
+			"old_series", action.OldSeries, "new_series", action.NewSeries)
 	}
+}
+
+// answer is handle for the result of an action, which a command may be waiting for.
+func (c *coordinator) answer(event func(now catalog.Clock) []catalog.Action) {
+	c.handle(func(now catalog.Clock) []catalog.Action {
+		c.changes.Notify()
+		return event(now)
+	})
 }
 
 func (c *coordinator) logFailure(message string, err error) {
@@ -220,19 +270,44 @@ func (c *coordinator) listAttempts() []catalog.Attempt {
 	return c.manager.ListAttempts(c.readClock())
 }
 
-// createSnapshot returns the newest state of the request, even with an error.
-func (c *coordinator) createSnapshot(ctx context.Context, request CreateRequest) (outcome catalog.Outcome, err error) {
-	outcome = catalog.NewOutcome(catalog.StateRunning, "", nil)
-	if _, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-		return c.manager.Submit(now, request.RequestID, request.MaxAttempts)
-	}); err != nil {
-		return outcome, err
-	}
+func (c *coordinator) getCatalog() catalog.Catalog {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.manager.GetCatalog()
+}
+
+// runOnce is update for Manager.RunOnce. prepare, unless nil, runs first with the mutex held, also for a known requestID.
+func (c *coordinator) runOnce(ctx context.Context, requestID string, change func(catalog.Clock, *catalog.Command) error, prepare func()) (command catalog.Command, err error) {
+	_, err = c.update(ctx, func(now catalog.Clock) (actions []catalog.Action, err error) {
+		if prepare != nil {
+			prepare()
+		}
+		command, actions, err = c.manager.RunOnce(requestID, func(result *catalog.Command) error { return change(now, result) })
+		return actions, err
+	})
+	return command, err
+}
+
+// waitForPublication returns the header once the repository records what the catalog has decided.
+// It gives up if the repository is slow or fails: the decisions stand, and are published later.
+func (c *coordinator) waitForPublication(ctx context.Context) (header catalog.Header) {
+	ctx, cancel := context.WithTimeout(ctx, publicationWaitDuration)
+	defer cancel()
+	_ = c.waitUntil(ctx, func() bool {
+		header = c.manager.GetHeader()
+		return header.IsPublished() || c.manager.GetRepositoryError() != nil
+	})
+	return header
+}
+
+// waitForOutcome returns the newest state of the request, even with an error.
+func (c *coordinator) waitForOutcome(ctx context.Context, requestID string) (outcome catalog.Outcome, err error) {
 	readOutcome := func() bool {
-		outcome = c.manager.GetOutcome(c.readClock(), request.RequestID)
+		outcome = c.manager.GetOutcome(c.readClock(), requestID)
 		return outcome.State != catalog.StateRunning
 	}
-	if err = c.waitUntil(ctx, readOutcome); err != nil {
+	err = c.waitUntil(ctx, readOutcome)
+	if err != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		readOutcome() // The export's progress changes without a notification.
@@ -240,18 +315,20 @@ func (c *coordinator) createSnapshot(ctx context.Context, request CreateRequest)
 	return outcome, err
 }
 
-func (c *coordinator) addHold(ctx context.Context, hold catalog.Hold) (catalog.Header, error) {
-	return c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) { return c.manager.AddHold(now, hold) })
-}
-
-func (c *coordinator) removeHold(ctx context.Context, hold catalog.Hold) (catalog.Header, error) {
-	return c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) { return c.manager.RemoveHold(now, hold), nil })
-}
-
 func (c *coordinator) getStatus() Status {
-	header, attempts := c.getHeader(), c.listAttempts()
-	status := Status{LatestID: header.Latest.ID, LatestCutTime: header.Latest.CutTime, Interval: header.Settings.Interval,
-		ScheduleState: header.Schedule, HoldCount: len(header.Holds), PendingDeletionCount: len(header.Deletions), LastScrubTime: header.Scrub.FinishTime}
+	c.mutex.Lock()
+	now := c.readClock()
+	stored, attempts, catchUp, pointFailure := c.manager.GetCatalog(), c.manager.ListAttempts(now), c.manager.GetCatchUp(now), c.manager.GetPointFailure()
+	c.mutex.Unlock()
+	latest, _ := stored.FindLatest()
+	head, _ := repository.DecodeStatement(stored.Head.Encoded) // It was decoded when it was staged.
+	window, settings := head.GetRecoveryWindow(), &stored.Settings
+	status := Status{LatestID: latest.ID, LatestCutTime: latest.CutTime, Interval: settings.Interval, ScheduleState: stored.Schedule,
+		HoldCount: len(stored.Holds), PendingDeletionCount: len(stored.Deletions), LastScrubTime: stored.Scrub.FinishTime,
+		DamagedCount: len(listDamagedIDs(&stored, nil)), RecoveryInterval: settings.RecoveryInterval, RecoveryWindow: settings.RecoveryWindow,
+		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: stored.Window.CoveredTime, PointError: pointFailure,
+		CatchUp: catchUp, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
+	status.SnapshotCount = len(stored.Snapshots) - status.DamagedCount
 	if len(attempts) > 0 && attempts[len(attempts)-1].CompletionTime.IsZero() {
 		status.RunningID, status.RunningPhase = attempts[len(attempts)-1].ID, attempts[len(attempts)-1].Phase
 	}

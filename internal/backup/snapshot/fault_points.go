@@ -1,5 +1,11 @@
 package snapshot
 
+import (
+	"strings"
+
+	"github.com/lirawell/stillpoint/internal/base/fault"
+)
+
 // The names of this package's fault injection points. See package fault.
 const (
 	PointMemberPrepare = "snapshot.member.prepare"
@@ -8,9 +14,13 @@ const (
 	// PointMemberCut is reached with the gate closed, before the pin.
 	PointMemberCut      = "snapshot.member.cut"
 	PointMemberValidate = "snapshot.member.validate"
-	// PointMemberExport is reached before the first upload, and PointMemberPack after each pack.
+	// PointMemberExport is reached before the first upload, and PointMemberPack after the last pack.
 	PointMemberExport = "snapshot.member.export"
 	PointMemberPack   = "snapshot.member.pack"
+	// A failure at PointMemberDefer makes a member act as if it had too much to export in an attempt.
+	PointMemberDefer = "snapshot.member.defer"
+	// PointMemberMerge is reached after the last pack of a merge.
+	PointMemberMerge = "snapshot.member.merge"
 
 	// The coordinator reaches these before it sends each request of the phase.
 	PointCoordinatorPrepare = "snapshot.coordinator.prepare"
@@ -25,3 +35,15 @@ const (
 	// PointCoordinatorDelete is reached before each object is deleted.
 	PointCoordinatorDelete = "snapshot.coordinator.delete"
 )
+
+// ConvertToRecoveryPoint returns the point that an attempt reaches instead of point if it serves no request.
+func ConvertToRecoveryPoint(point string) string {
+	return strings.Replace(point, "snapshot.", "recovery_point.", 1)
+}
+
+func injectFault(isRecoveryPoint bool, point string) error {
+	if fault.IsEnabled && isRecoveryPoint {
+		point = ConvertToRecoveryPoint(point)
+	}
+	return fault.Inject(point)
+}

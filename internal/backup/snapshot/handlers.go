@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
@@ -14,10 +15,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
+const maxRequestIDLength = 128
+
 // RegisterRoutes adds this package's routes to server.
 func (s *Service) RegisterRoutes(server *admin.Server) {
 	handleRoute(s, server, CreateRoute, (*coordinator).handleCreate)
-	handleRoute(s, server, WaitRoute, (*coordinator).handleCreate)
+	handleRoute(s, server, WaitRoute, (*coordinator).handleWait)
 	handleRoute(s, server, CancelRoute, (*coordinator).handleCancel)
 	handleRoute(s, server, UpdateSettingsRoute, (*coordinator).updateSettings)
 	handleRoute(s, server, AddHoldRoute, (*coordinator).handleAddHold)
@@ -25,6 +28,8 @@ func (s *Service) RegisterRoutes(server *admin.Server) {
 	handleRoute(s, server, DeleteRoute, (*coordinator).deleteSnapshots)
 	handleRoute(s, server, PruneRoute, (*coordinator).prune)
 	handleRoute(s, server, ScrubRoute, (*coordinator).handleScrub)
+	handleRoute(s, server, CheckRepositoryRoute, (*coordinator).handleCheckRepository)
+	handleQuery(s, server, ListRoute, (*coordinator).listSnapshots)
 	handleQuery(s, server, HistoryRoute, func(c *coordinator) []catalog.Attempt { return append([]catalog.Attempt{}, c.listAttempts()...) })
 	handleQuery(s, server, StatusRoute, (*coordinator).getStatus)
 	handleQuery(s, server, GetSettingsRoute, func(c *coordinator) catalog.Settings { return c.getHeader().Settings })
@@ -33,8 +38,13 @@ func (s *Service) RegisterRoutes(server *admin.Server) {
 
 func handleRoute[Request, Response any](s *Service, server *admin.Server, route admin.Route[Request, Response],
 	handler func(*coordinator, context.Context, Request) (Response, error)) {
-	route.Handle(server, func(ctx context.Context, request Request) (Response, error) {
-		response, err := runOnCoordinator(ctx, s, func(c *coordinator) (Response, error) { return handler(c, ctx, request) })
+	route.Handle(server, func(ctx context.Context, request Request) (response Response, err error) {
+		if identified, hasID := any(request).(interface{ getRequestID() string }); hasID {
+			if err := checkRequestID(identified.getRequestID()); err != nil {
+				return response, err
+			}
+		}
+		response, err = runOnCoordinator(ctx, s, func(c *coordinator) (Response, error) { return handler(c, ctx, request) })
 		switch {
 		case errors.Is(err, catalog.ErrInvalid):
 			err = admin.Errorf(admin.ErrInvalid, "%v", err)
@@ -56,26 +66,60 @@ func handleQuery[Response any](s *Service, server *admin.Server, route admin.Rou
 	})
 }
 
-func (c *coordinator) handleCreate(ctx context.Context, request CreateRequest) (CreateResponse, error) {
-	if strings.HasPrefix(request.RequestID, catalog.InternalRequestPrefix) {
-		return CreateResponse{}, admin.Errorf(admin.ErrInvalid, "request_id must not start with %q", catalog.InternalRequestPrefix)
+// checkRequestID refuses the ids of the cluster's own requests.
+func checkRequestID(id string) error {
+	if strings.HasPrefix(id, catalog.InternalRequestPrefix) || len(id) > maxRequestIDLength {
+		return admin.Errorf(admin.ErrInvalid, "request_id must have at most %d bytes, and must not start with %q", maxRequestIDLength, catalog.InternalRequestPrefix)
 	}
+	return nil
+}
+
+// handleCreate answers only once the request is stored.
+func (c *coordinator) handleCreate(ctx context.Context, request CreateRequest) (CreateResponse, error) {
 	requestTime := c.readClock().Wall
+	_, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		return c.manager.SubmitForUser(now, request.RequestID, request.MaxAttempts, getUserName(ctx))
+	})
+	if err != nil {
+		return CreateResponse{}, err
+	}
+	response, err := c.handleWait(ctx, request)
+	response.RequestTime = requestTime
+	return response, err
+}
+
+func (c *coordinator) handleWait(ctx context.Context, request CreateRequest) (CreateResponse, error) {
+	c.mutex.Lock()
+	requestTime, isKnown := c.readClock().Wall, c.manager.HasRequest(request.RequestID)
+	c.mutex.Unlock()
+	if !isKnown {
+		return CreateResponse{}, cmp.Or(c.system.Confirm(), admin.Errorf(admin.ErrNotFound, "no snapshot request has the id %q; submit it to %s", request.RequestID, CreateRoute.Path))
+	}
 	ctx, cancel := context.WithTimeout(ctx, createWaitDuration)
 	defer cancel()
-	outcome, err := c.createSnapshot(ctx, request)
+	outcome, err := c.waitForOutcome(ctx, request.RequestID)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = nil
 	}
 	return CreateResponse{Outcome: outcome, RequestTime: requestTime, ResponseTime: c.readClock().Wall}, err
 }
 
-func (c *coordinator) handleCancel(ctx context.Context, _ admin.Empty) (response CancelResponse, err error) {
-	_, err = c.update(ctx, func(now catalog.Clock) (actions []catalog.Action, _ error) {
-		actions, response.RequestCount = c.manager.Cancel(now, "canceled by "+admin.GetUserName(ctx))
-		return actions, nil
-	})
-	return response, err
+func (c *coordinator) listSnapshots() []ListedSnapshot {
+	stored, listed := c.getCatalog(), []ListedSnapshot{}
+	for _, snapshot := range stored.Snapshots {
+		if !snapshot.IsDamaged {
+			listed = append(listed, ListedSnapshot{snapshot.ID, snapshot.CutTime, snapshot.Kind, snapshot.UploadedBytes, stored.IsHeld(snapshot.ID)})
+		}
+	}
+	return listed
+}
+
+func (c *coordinator) handleCancel(ctx context.Context, request CancelRequest) (CancelResponse, error) {
+	command, err := c.runOnce(ctx, request.RequestID, func(now catalog.Clock, result *catalog.Command) error {
+		_, result.Count = c.manager.Cancel(now, "canceled by "+admin.GetUserName(ctx))
+		return nil
+	}, nil)
+	return CancelResponse{RequestCount: command.Count}, err
 }
 
 func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange) (catalog.Settings, error) {
@@ -90,8 +134,23 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 	}) {
 		return catalog.Settings{}, admin.Errorf(admin.ErrInvalid, "signing_keys must be Ed25519 public keys of %d bytes in base64", ed25519.PublicKeySize)
 	}
-	header, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) { return c.manager.UpdateSettings(now, change.apply) })
-	return header.Settings, err
+	if change.Repository != nil {
+		previous := c.getHeader().Settings
+		settings := previous
+		change.apply(&settings)
+		if err := settings.ValidateChange(&previous); err != nil {
+			return catalog.Settings{}, admin.Errorf(admin.ErrInvalid, "%v", err)
+		}
+		if err := c.changeRepository(ctx, *change.Repository); err != nil {
+			return catalog.Settings{}, err
+		}
+	}
+	if _, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		return c.manager.UpdateSettings(now, getUserName(ctx), change.apply)
+	}); err != nil {
+		return catalog.Settings{}, err
+	}
+	return c.waitForPublication(ctx).Settings, nil
 }
 
 func (c *SettingsChange) apply(settings *catalog.Settings) {
@@ -100,6 +159,8 @@ func (c *SettingsChange) apply(settings *catalog.Settings) {
 	assignIfSet(&settings.Retention.KeepHourly, c.KeepHourly)
 	assignIfSet(&settings.Retention.KeepDaily, c.KeepDaily)
 	assignIfSet(&settings.Retention.KeepMonthly, c.KeepMonthly)
+	assignIfSet(&settings.RecoveryInterval, c.RecoveryInterval)
+	assignIfSet(&settings.RecoveryWindow, c.RecoveryWindow)
 	assignIfSet(&settings.HoldTimeout, c.HoldTimeout)
 	assignIfSet(&settings.ExportTimeout, c.ExportTimeout)
 	assignIfSet(&settings.MaxFlatFanOut, c.MaxFlatFanOut)
@@ -115,35 +176,13 @@ func assignIfSet[Value any](target, value *Value) {
 	}
 }
 
-// handleAddHold checks again after recording the hold, because a deletion may finish in between.
-func (c *coordinator) handleAddHold(ctx context.Context, hold catalog.Hold) ([]catalog.Hold, error) {
-	store, own, err := c.openListing(ctx, "")
-	if err != nil {
-		return nil, err
-	}
-	if hold.ID, err = c.resolveID(&own, hold.ID); err != nil {
-		return nil, err
-	}
-	header, err := c.addHold(ctx, hold)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := store.ReadFailedManifest(ctx, hold.ID); errors.Is(err, repository.ErrNotFound) {
-		_, err = c.removeHold(ctx, hold)
-		return nil, errors.Join(admin.Errorf(admin.ErrNotFound, "snapshot %s has just been deleted", hold.ID), err)
-	}
-	return header.Holds, nil
-}
-
-func (c *coordinator) handleRemoveHold(ctx context.Context, hold catalog.Hold) ([]catalog.Hold, error) {
-	header, err := c.removeHold(ctx, hold)
-	return append([]catalog.Hold{}, header.Holds...), err
-}
-
 func (c *coordinator) handleScrub(ctx context.Context, _ admin.Empty) (ScrubReport, error) {
-	store, err := c.openRepository(ctx)
-	if err != nil || c.getHeader().Latest.ID == "" {
-		return ScrubReport{FailedIDs: []string{}}, err
+	if _, err := c.waitForSnapshotList(ctx, ""); err != nil {
+		return ScrubReport{}, err
 	}
-	return c.scrubAll(ctx, store, "")
+	return c.scrub(ctx, scrubScope{isFull: true})
+}
+
+func (c *coordinator) handleCheckRepository(ctx context.Context, _ admin.Empty) (admin.Empty, error) {
+	return admin.Empty{}, c.checkRepository(ctx, c.getHeader().Repository)
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/window"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -30,7 +30,6 @@ type member struct {
 	// pin passes to the export goroutine when that starts.
 	pin          *storage.Pin
 	cancelExport context.CancelFunc
-	exports      sync.WaitGroup
 }
 
 func newMember(service *Service) *member {
@@ -47,7 +46,6 @@ func (m *member) close() {
 	m.timer.Stop()
 	m.executor.Close()
 	m.mutex.Unlock()
-	m.exports.Wait()
 }
 
 // handle passes one event to the state machine and carries out the resulting actions.
@@ -70,7 +68,7 @@ func (m *member) GetServingTerm(group base.GroupID) (uint64, bool) {
 }
 
 func (m *member) ListGroups() (groups []base.GroupID, err error) {
-	if err := fault.Inject(PointMemberPrepare); err != nil {
+	if err := m.injectFault(PointMemberPrepare); err != nil {
 		return nil, err
 	}
 	for _, replica := range m.config.Host.ListReplicas() {
@@ -103,18 +101,29 @@ func (m *member) CloseGate(timeout time.Duration) (barrier.Hold, error) {
 	if !isBarrierEnabled {
 		hold.Release()
 	}
-	if err := fault.Inject(PointMemberAcquire); err != nil {
+	if err := m.injectFault(PointMemberAcquire); err != nil {
 		hold.Release()
 		return nil, err
 	}
 	return timedHold{hold, startTime, timeout}, nil
 }
 
-func (m *member) PinGroups(groups []base.GroupID) (err error) {
-	if err := fault.Inject(PointMemberCut); err != nil {
+// injectFault needs the mutex.
+func (m *member) injectFault(point string) error {
+	return injectFault(m.node.GetAttempt().IsRecoveryPoint, point)
+}
+
+// PinShards pins only the changes, which keeps no old version on disk, unless a shard needs a base.
+func (m *member) PinShards(action barrier.Pin) (err error) {
+	if err := m.injectFault(PointMemberCut); err != nil {
 		return err
 	}
-	m.pin, err = m.config.Engine.Pin(groups)
+	groups := barrier.ListGroups(action.Generation, action.Leaderships)
+	m.pin, err = m.config.Engine.PinChanges(groups)
+	if err == nil && slices.ContainsFunc(action.Leaderships, func(leadership barrier.Leadership) bool { return needsState(m.pin, action.Generation, leadership) }) {
+		m.pin.Close()
+		m.pin, err = m.config.Engine.Pin(groups)
+	}
 	return err
 }
 
@@ -130,13 +139,13 @@ func (m *member) ReleasePin() {
 
 func (m *member) StartValidation(attempt barrier.AttemptID, leaderships []barrier.GroupTerm) {
 	go func() {
-		err := m.confirmLeaderships(leaderships)
+		err := m.confirmLeaderships(attempt, leaderships)
 		m.handle(func(now time.Duration) []barrier.Action { return m.node.OnValidated(now, attempt, err) })
 	}()
 }
 
-func (m *member) confirmLeaderships(leaderships []barrier.GroupTerm) error {
-	if err := fault.Inject(PointMemberValidate); err != nil {
+func (m *member) confirmLeaderships(attempt barrier.AttemptID, leaderships []barrier.GroupTerm) error {
+	if err := injectFault(attempt.IsRecoveryPoint, PointMemberValidate); err != nil {
 		return err
 	}
 	var pending sync.WaitGroup

@@ -2,19 +2,19 @@ package snapshot
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/base/window"
-	"github.com/lirawell/stillpoint/internal/network/admin"
-	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -27,119 +27,140 @@ const (
 	maxStagger     = time.Second
 	// maxUncoordinatedDelay spreads the pins of the nobarrier build.
 	maxUncoordinatedDelay = 300 * time.Millisecond
-	// diskFullGracePeriod lets a short export finish on a nearly full disk.
+	// diskFullGracePeriod lets a short export finish on a disk that was nearly full when it began.
 	diskFullGracePeriod = 10 * time.Second
+	diskCheckInterval   = 250 * time.Millisecond
 )
 
-var errDiskFull = errors.New("the disk is nearly full, and the pin keeps space from being freed")
-
-// discardMethod makes a node delete the objects of a failed attempt as it sees them.
-var discardMethod = transport.Method[string, admin.Empty]{Name: "snapshot.discard"}
+var errDiskFull = errors.New("the disk is filling up, and the export keeps space from being freed")
 
 func (m *member) StartExport(action barrier.Export) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(m.ctx)
 	pin := m.pin
 	m.pin, m.cancelExport = nil, cancel
-	m.exports.Go(func() {
-		cause, err := m.runExport(ctx, action, pin)
+	m.routines.Go(func() {
+		err := m.runExport(ctx, action, pin)
 		pin.Close()
+		cause := barrier.CauseRepository
+		if errors.Is(err, errDiskFull) || errors.Is(err, storage.ErrUnreadable) || m.config.Engine.Err() != nil {
+			cause = barrier.CauseStorage
+		} else if err != nil {
+			err = fmt.Errorf("export to the repository: %w", err)
+		}
 		m.handle(func(now time.Duration) []barrier.Action {
 			return m.node.OnExportFinished(now, action.Attempt, cause, err)
 		})
 	})
 }
 
-// runExport returns the cause under which its error is reported.
-func (m *member) runExport(ctx context.Context, action barrier.Export, pin *storage.Pin) (barrier.Cause, error) {
+func (m *member) runExport(ctx context.Context, action barrier.Export, pin *storage.Pin) (err error) {
 	defer window.BeginExport()()
+	var plan catalog.UploadPlan
+	if err := json.Unmarshal(action.Plan, &plan); err != nil {
+		return fmt.Errorf("decode the export plan: %w", err)
+	}
 	stagger := min(staggerPerNode*time.Duration(len(m.config.Member.GetTopology().Nodes)), maxStagger)
 	if err := syncutil.Sleep(ctx, rand.N(stagger+1)); err != nil {
-		return barrier.CauseCanceled, err
+		return err
 	}
 	if !isBarrierEnabled {
 		time.Sleep(rand.N(maxUncoordinatedDelay))
-		var err error
-		if pin, err = m.config.Engine.Pin(barrier.ListGroups(action.Generation, action.Leaderships)); err != nil {
-			return barrier.CauseStorage, err
+		pin, err = m.config.Engine.Pin(barrier.ListGroups(action.Generation, action.Leaderships))
+		if err != nil {
+			return err
 		}
 		defer pin.Close()
 	}
-	request, err := m.fetchPlan(ctx, action)
-	if errors.Is(err, errBaseUnreadable) {
-		return barrier.CauseRepository, err
-	} else if err != nil {
-		return barrier.CauseCoordinatorLost, fmt.Errorf("get the export plan from the coordinator: %w", err)
-	}
-	if request.Repository, err = m.openRepository(ctx); err != nil {
-		return barrier.CauseRepository, err
-	}
-	request.Pin = pin
-	switch err := m.upload(ctx, action.Attempt, request); {
-	case err == nil:
-		return "", nil
-	case errors.Is(err, errDiskFull) || m.config.Engine.Err() != nil:
-		return barrier.CauseStorage, err
-	default:
-		return barrier.CauseRepository, fmt.Errorf("export to the repository: %w", err)
-	}
-}
-
-func (m *member) fetchPlan(ctx context.Context, action barrier.Export) (export.Request, error) {
-	request := planRequest{Attempt: action.Attempt}
-	for _, leadership := range action.Leaderships {
-		request.Shards = append(request.Shards, leadership.Shard)
-	}
-	response, err := planMethod.Call(ctx, m.config.Transport, action.Attempt.Coordinator, request)
-	if err != nil {
-		return export.Request{}, err
-	}
-	bases, err := decodeBases(request.Shards, response.Bases)
-	return export.Request{SnapshotID: response.SnapshotID, Node: m.id, Generation: action.Generation,
-		Recipients: response.Recipients, Pacer: m.config.Pacer, Shards: bases}, err
-}
-
-// upload runs the export and passes its progress to the state machine.
-func (m *member) upload(ctx context.Context, attempt barrier.AttemptID, request export.Request) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var processedBytes int64
+	ranges, pieces, totalBytes := m.selectRanges(action, pin, plan.MaxBytes)
+	progress := barrier.Progress{TotalBytes: totalBytes}
 	report := func(pieces []barrier.Piece) {
 		m.handle(func(now time.Duration) []barrier.Action {
-			return m.node.OnExportProgress(now, attempt, processedBytes, pieces)
+			return m.node.OnExportProgress(now, action.Attempt, progress, pieces)
 		})
 	}
-	startTime := time.Now()
-	request.OnProgress = func(byteCount int) {
-		if m.config.Engine.IsNearlyFull() && time.Since(startTime) > diskFullGracePeriod {
-			cancel(errDiskFull)
-		}
-		processedBytes += int64(byteCount)
-		report(nil)
-	}
-	request.OnShards = func(shards []repository.Shard) {
-		pieces := make([]barrier.Piece, len(shards))
-		for index, shard := range shards {
-			pieces[index] = barrier.Piece{Shard: shard.ID, Term: shard.Term, Descriptor: repository.EncodeDescriptor(shard)}
-		}
-		report(pieces)
-		if err := fault.Inject(PointMemberPack); err != nil {
-			cancel(err)
-		}
-	}
-	if err := fault.Inject(PointMemberExport); err != nil {
+	if err := injectFault(action.Attempt.IsRecoveryPoint, PointMemberExport); err != nil {
 		return err
 	}
-	err := export.Run(ctx, request)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+	results, err := m.upload(ctx, plan, export.Request{Pin: pin, Generation: action.Generation, Priority: pace.PriorityChanges, Ranges: ranges, OnProgress: func(byteCount int) {
+		progress.ProcessedBytes += int64(byteCount)
+		report(nil)
+	}})
+	if err != nil {
+		return err
 	}
-	return err
+	for _, result := range results {
+		pieces = append(pieces, barrier.Piece{Shard: result.ID, Term: result.Term, Descriptor: repository.EncodeDescriptor(result.Shard)})
+	}
+	report(pieces)
+	return injectFault(action.Attempt.IsRecoveryPoint, PointMemberPack)
 }
 
-func (s *Service) handleDiscard(ctx context.Context, from base.NodeID, id string) (admin.Empty, error) {
-	clusterID, _, err := repository.ParseID(id)
-	if err != nil || from == 0 || clusterID != s.config.Member.GetTopology().ClusterID {
-		return admin.Empty{}, fmt.Errorf("node %d may not discard snapshot %.100q", from, id)
+// needsState reports whether the changes in pin cannot extend the shard's chain.
+func needsState(pin *storage.Pin, generation base.Generation, leadership barrier.Leadership) bool {
+	startIndex, err := pin.GetChangeLogStart(base.NewGroupID(generation, leadership.Shard))
+	return leadership.AfterIndex == 0 || err != nil || leadership.AfterIndex < startIndex
+}
+
+// selectRanges returns the shards that fit in maxBytes, unless that is 0, and defers the others.
+func (m *member) selectRanges(action barrier.Export, pin *storage.Pin, maxBytes int64) (ranges []export.Range, deferred []barrier.Piece, totalBytes int64) {
+	sizes := make([]int64, len(action.Leaderships))
+	for index, leadership := range action.Leaderships {
+		if group := base.NewGroupID(action.Generation, leadership.Shard); needsState(pin, action.Generation, leadership) {
+			sizes[index] = m.config.Engine.EstimateGroupBytes(group)
+		} else {
+			sizes[index] = pin.EstimateChangeBytes(group, leadership.AfterIndex)
+		}
+		totalBytes += sizes[index]
 	}
-	return admin.Empty{}, s.deleteAttemptObjects(ctx, []string{id})
+	// One deferred shard fails the attempt, so anything that this member uploaded would be wasted.
+	isDeferred := maxBytes > 0 && (totalBytes > maxBytes || injectFault(action.Attempt.IsRecoveryPoint, PointMemberDefer) != nil)
+	for index, leadership := range action.Leaderships {
+		if isDeferred && sizes[index] > 0 {
+			deferred = append(deferred, barrier.Piece{Shard: leadership.Shard, Term: leadership.Term, DeferredBytes: sizes[index]})
+		} else {
+			ranges = append(ranges, export.Range{Shard: leadership.Shard, AfterIndex: leadership.AfterIndex})
+		}
+	}
+	return ranges, deferred, totalBytes
+}
+
+// upload completes request from plan and this node's configuration, and runs it.
+func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request export.Request) (results []export.Result, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	request.Repository, err = s.openRepository(ctx, plan.Repository)
+	if err != nil {
+		return nil, err
+	}
+	request.SnapshotID, request.Recipients = plan.ID, plan.Recipients
+	request.Node, request.Engine, request.Pacer = s.member.id, s.config.Engine, s.config.Pacer
+	request.CheckRepository = func(ctx context.Context) error {
+		err := request.Repository.CheckCluster(ctx, plan.Series)
+		if errors.Is(err, repository.ErrSequenceMissing) {
+			return fmt.Errorf("every node must reach the same repository: %w", err)
+		}
+		return err
+	}
+	go s.watchDiskSpace(ctx, cancel)
+	results, err = export.WriteRanges(ctx, request)
+	if err != nil && ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return results, err
+}
+
+// watchDiskSpace cancels an upload during which half of the spare disk space has been used, so that
+// a slow repository never stops writes.
+func (s *Service) watchDiskSpace(ctx context.Context, cancel context.CancelCauseFunc) {
+	getSpareBytes := func() int64 {
+		space := s.config.Engine.GetDiskSpace()
+		return space.FreeBytes - space.ReserveBytes
+	}
+	startTime, initialBytes := time.Now(), getSpareBytes()
+	for syncutil.Sleep(ctx, diskCheckInterval) == nil {
+		spareBytes := getSpareBytes()
+		if initialBytes > 0 && spareBytes < initialBytes/2 || spareBytes < min(initialBytes, 0) && time.Since(startTime) > diskFullGracePeriod {
+			cancel(errDiskFull)
+		}
+	}
 }

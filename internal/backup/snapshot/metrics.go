@@ -22,15 +22,13 @@ var (
 	durationSeconds = promauto.NewHistogram(prometheus.HistogramOpts{Name: "stillpoint_snapshot_duration_seconds",
 		Help: "Time from the start of a successful attempt to COMPLETE.", Buckets: prometheus.ExponentialBuckets(0.05, 4, 10)})
 	uploadedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "stillpoint_snapshot_uploaded_bytes_total",
-		Help: "Bytes that COMPLETE snapshots added to the repository."})
+		Help: "Bytes of changes that were uploaded for COMPLETE snapshots and the recovery points before them."})
 	damagedSnapshots = promauto.NewCounter(prometheus.CounterOpts{Name: "stillpoint_snapshot_damaged_total",
 		Help: "COMPLETE snapshots that the scrub marked FAILED."})
-
-	newestAgeDescription   = prometheus.NewDesc("stillpoint_snapshot_newest_age_seconds", "Age of the cut of the snapshot that was completed last.", nil, nil)
-	intervalDescription    = prometheus.NewDesc("stillpoint_snapshot_interval_seconds", "Time between scheduled snapshots, or 0 without a schedule.", nil, nil)
-	missedCountDescription = prometheus.NewDesc("stillpoint_snapshot_missed_total", "Scheduled snapshots that failed or were skipped.", nil, nil)
-	isMissedDescription    = prometheus.NewDesc("stillpoint_snapshot_missed", "1 from a missed scheduled snapshot until the next COMPLETE one.", nil, nil)
-	deletionsDescription   = prometheus.NewDesc("stillpoint_snapshot_pending_deletions", "Snapshots whose deletion is decided and not finished.", nil, nil)
+	finishedPoints = promauto.NewCounterVec(prometheus.CounterOpts{Name: "stillpoint_recovery_points_total",
+		Help: "Attempts without a snapshot request that this node finished as coordinator, by final state."}, []string{"state"})
+	scrubbedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "stillpoint_snapshot_scrubbed_bytes_total",
+		Help: "Bytes that this node read from the repository for the scrub."})
 
 	// reportedCoordinator is the source of catalogCollector. A process runs one node.
 	reportedCoordinator atomic.Pointer[coordinator]
@@ -38,39 +36,72 @@ var (
 
 func init() {
 	prometheus.MustRegister(catalogCollector{})
-	finishedAttempts.WithLabelValues(string(catalog.StateComplete))
-	finishedAttempts.WithLabelValues(string(catalog.StateFailed))
+	for _, state := range []catalog.State{catalog.StateComplete, catalog.StateFailed} {
+		finishedAttempts.WithLabelValues(string(state))
+		finishedPoints.WithLabelValues(string(state))
+	}
 }
 
 // catalogCollector reports the state of the catalog on the coordinator, and nothing on other nodes.
 type catalogCollector struct{}
 
-func (catalogCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{newestAgeDescription, intervalDescription, missedCountDescription, isMissedDescription, deletionsDescription} {
-		descriptions <- description
-	}
-}
+// Describe declares nothing, because most of the metrics exist only in some states.
+func (catalogCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (catalogCollector) Collect(metrics chan<- prometheus.Metric) {
 	c := reportedCoordinator.Load()
 	if c == nil {
 		return
 	}
-	header := c.getHeader()
-	if header.Latest.ID != "" {
-		metrics <- prometheus.MustNewConstMetric(newestAgeDescription, prometheus.GaugeValue, c.readClock().Wall.Sub(header.Latest.CutTime).Seconds())
+	stored, now := c.getCatalog(), c.readClock().Wall
+	addGauge := func(name, help string, value float64) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, value)
 	}
-	var isMissed float64
-	if header.Schedule.IsMissed {
-		isMissed = 1
+	addAge := func(name, help string, startTime time.Time) {
+		if !startTime.IsZero() {
+			addGauge(name, help, now.Sub(startTime).Seconds())
+		}
 	}
-	metrics <- prometheus.MustNewConstMetric(intervalDescription, prometheus.GaugeValue, time.Duration(header.Settings.Interval).Seconds())
-	metrics <- prometheus.MustNewConstMetric(missedCountDescription, prometheus.CounterValue, float64(header.Schedule.MissedCount))
-	metrics <- prometheus.MustNewConstMetric(isMissedDescription, prometheus.GaugeValue, isMissed)
-	metrics <- prometheus.MustNewConstMetric(deletionsDescription, prometheus.GaugeValue, float64(len(header.Deletions)))
+	addFlag := func(name, help string, isSet bool) { addGauge(name, help, map[bool]float64{true: 1}[isSet]) }
+	latest, _ := stored.FindLatest()
+	addAge("stillpoint_snapshot_newest_age_seconds", "Age of the newest snapshot that can be restored, safety snapshots aside.", latest.CutTime)
+	addGauge("stillpoint_snapshot_interval_seconds", "Time between scheduled snapshots, or 0 without a schedule.", time.Duration(stored.Settings.Interval).Seconds())
+	missedCount := prometheus.NewDesc("stillpoint_snapshot_missed_total", "Scheduled snapshots that failed or were skipped.", nil, nil)
+	metrics <- prometheus.MustNewConstMetric(missedCount, prometheus.CounterValue, float64(stored.Schedule.MissedCount))
+	addFlag("stillpoint_snapshot_missed", "1 from a missed scheduled snapshot until the next COMPLETE one.", stored.Schedule.IsMissed)
+	addGauge("stillpoint_snapshot_pending_deletions", "Snapshots whose deletion is decided and not finished.", float64(len(stored.Deletions)))
+	addGauge("stillpoint_snapshot_damaged_count", "Snapshots that the scrub has failed, and that are not deleted.", float64(len(listDamagedIDs(&stored, nil))))
+	addFlag("stillpoint_snapshot_deletion_denied", "1 while nothing expires because the repository permits no deletion.", stored.IsDeletionDenied)
+	addAge("stillpoint_snapshot_fork_age_seconds", "Time since the cluster found that a copy of itself writes to its repository.", stored.ForkTime)
+	addAge("stillpoint_snapshot_scrub_age_seconds", "Time since the last full pass of the scrub ended, or before one, since about the first cut.", stored.Scrub.FinishTime)
+	addGauge("stillpoint_snapshot_scrub_interval_seconds", "Time between passes of the scrub, or 0 if it is off.", time.Duration(stored.Settings.ScrubInterval).Seconds())
+	addGauge("stillpoint_recovery_point_interval_seconds", "Time between recovery points, or 0 if they are off.", time.Duration(stored.Settings.RecoveryInterval).Seconds())
+	if stored.Settings.RecoveryInterval != 0 {
+		addAge("stillpoint_recovery_point_age_seconds", "Age of the oldest write that the newest recovery point may lack.", stored.Window.CoveredTime)
+	}
 }
 
-func reportAttempt(logger *slog.Logger, attempt *catalog.Attempt) {
+// auditRequest completes the audit records of a request, whose route answers before the outcome is known.
+func auditRequest(logger *slog.Logger, report *catalog.ReportRequest) {
+	if report.Request.User == "" {
+		return
+	}
+	event := "snapshot_failed"
+	if report.Outcome.State == catalog.StateComplete {
+		event = "snapshot_complete"
+	}
+	logger.Info("audit", "user", report.Request.User, "event", event, "request_id", report.Request.ID, "snapshot", report.Outcome.ID, "state", report.Outcome.State, "reason", report.Outcome.Reason)
+}
+
+func reportAttempt(logger *slog.Logger, report *catalog.ReportAttempt) {
+	attempt := &report.Attempt
+	if report.IsRecoveryPoint {
+		finishedPoints.WithLabelValues(string(attempt.State)).Inc()
+		if attempt.State == catalog.StateFailed {
+			logger.Info("recovery point attempt failed", "phase", attempt.Phase, "cause", attempt.Cause, "reason", attempt.Reason)
+		}
+		return
+	}
 	finishedAttempts.WithLabelValues(string(attempt.State)).Inc()
 	if attempt.State == catalog.StateFailed {
 		abortedAttempts.WithLabelValues(string(attempt.Cause), strconv.Itoa(int(attempt.Member))).Inc()

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,154 +11,153 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-const (
-	retentionReason = "expired by the retention policy"
-	// deletionBatchSize leaves room in the catalog for deletions that others request meanwhile.
-	deletionBatchSize = catalog.MaxDeletionCount / 2
-)
+// deletionBatchSize leaves room in the catalog for deletions that others request meanwhile.
+const deletionBatchSize = catalog.MaxDeletionCount / 2
 
-// openListing checks that location, unless it is empty, is the cluster's repository, and lists it.
-func (c *coordinator) openListing(ctx context.Context, location string) (*repository.Repository, ownSnapshots, error) {
-	if actual := c.system.GetTopology().RepositoryURL; location != "" && location != actual {
-		return nil, ownSnapshots{}, admin.Errorf(admin.ErrInvalid, "the cluster's repository is %s, not %s", actual, location)
+// waitForSnapshotList returns the catalog once it lists the snapshots, which after an upgrade takes a
+// moment. location, unless it is empty, must be the cluster's repository.
+func (c *coordinator) waitForSnapshotList(ctx context.Context, location string) (stored catalog.Catalog, err error) {
+	var repositoryErr error
+	err = c.waitUntil(ctx, func() bool {
+		stored, repositoryErr = c.manager.GetCatalog(), c.manager.GetRepositoryError()
+		return stored.Head.Number > 0 || repositoryErr != nil
+	})
+	switch {
+	case err != nil:
+		return stored, err
+	case location != "" && !repository.IsSameLocation(location, stored.Repository):
+		return stored, admin.Errorf(admin.ErrInvalid, "the cluster's repository is %s, not %s", stored.Repository, location)
+	case stored.Head.Number == 0:
+		return stored, repositoryErr
 	}
-	store, err := c.openRepository(ctx)
-	if err != nil {
-		return nil, ownSnapshots{}, err
-	}
-	own, err := c.listOwnSnapshots(ctx, store)
-	return store, own, err
+	return stored, nil
 }
 
-// resolveID returns the id that "latest" stands for, and refuses an id that is not among own.
-func (c *coordinator) resolveID(own *ownSnapshots, id string) (string, error) {
-	switch {
-	case id == repository.Latest && len(own.complete) > 0:
-		return own.complete[len(own.complete)-1].ID, nil
-	case slices.Contains(own.listIDs(), id):
+// resolveID returns the id that "latest" stands for, and refuses an id that is not a snapshot of stored.
+func resolveID(stored *catalog.Catalog, id string) (string, error) {
+	snapshot, isFound := stored.FindSnapshot(id)
+	if id == repository.Latest {
+		snapshot, isFound = stored.FindLatest()
+	}
+	switch series, _, err := repository.ParseID(id); {
+	case isFound:
+		return snapshot.ID, nil
+	case stored.IsBeingDeleted(id):
 		return id, nil
-	case getAttemptNumber(id) != 0 && !c.isOwnID(id):
-		return "", admin.Errorf(admin.ErrInvalid, "snapshot %s belongs to another cluster, and only that cluster can delete or hold it", id)
+	case err == nil && series != stored.Series:
+		return "", admin.Errorf(admin.ErrInvalid, "snapshot %s belongs to another cluster, or to a series that this one has left; use --source-cluster %s if no cluster writes to that any more", id, series)
 	default:
 		return "", admin.Errorf(admin.ErrNotFound, "this cluster has no snapshot %.100q; see `stillpoint snapshot list`", id)
 	}
 }
 
 func (c *coordinator) deleteSnapshots(ctx context.Context, request DeleteRequest) (DeleteResponse, error) {
-	store, own, err := c.openListing(ctx, request.Repository)
+	stored, err := c.waitForSnapshotList(ctx, request.Repository)
 	if err != nil {
 		return DeleteResponse{}, err
 	}
-	header := c.getHeader()
+	if command, isKnown := stored.FindCommand(request.RequestID); isKnown {
+		return c.deleteAndWait(ctx, request.RequestID, command.IDs, "")
+	}
 	ids := make([]string, 0, len(request.IDs))
-	for _, id := range request.IDs {
-		if !header.IsBeingDeleted(id) {
-			if id, err = c.resolveID(&own, id); err != nil {
-				return DeleteResponse{}, err
-			}
-		}
-		if header.IsHeld(id) {
+	for _, selector := range request.IDs {
+		id, err := resolveID(&stored, selector)
+		switch {
+		case err != nil:
+			return DeleteResponse{}, err
+		case stored.IsHeld(id):
 			return DeleteResponse{}, admin.Errorf(admin.ErrConflict, "snapshot %s has a hold; see `stillpoint snapshot hold`", id)
-		}
-		if !slices.Contains(ids, id) {
+		case !slices.Contains(ids, id):
 			ids = append(ids, id)
 		}
 	}
-	return c.deleteAndReport(ctx, store, &own, ids, "deleted by "+admin.GetUserName(ctx), request.IsDryRun)
+	if request.IsDryRun {
+		return c.planDeletion(ctx, &stored, ids)
+	}
+	return c.deleteAndWait(ctx, request.RequestID, ids, "deleted by "+admin.GetUserName(ctx))
 }
 
 func (c *coordinator) prune(ctx context.Context, request PruneRequest) (DeleteResponse, error) {
-	c.pruneMutex.Lock()
-	defer c.pruneMutex.Unlock()
-	store, own, err := c.openListing(ctx, request.Repository)
+	stored, err := c.waitForSnapshotList(ctx, request.Repository)
 	if err != nil {
 		return DeleteResponse{}, err
 	}
-	header := c.getHeader()
-	if request.Retention != nil {
-		if err := request.Retention.Validate(); err != nil {
-			return DeleteResponse{}, admin.Errorf(admin.ErrInvalid, "%v", err)
-		}
-		header.Settings.Retention = *request.Retention
+	retention := stored.Settings.Retention
+	assignIfSet(&retention, request.Retention)
+	if err := retention.Validate(); err != nil {
+		return DeleteResponse{}, admin.Errorf(admin.ErrInvalid, "%v", err)
 	}
-	return c.deleteAndReport(ctx, store, &own, selectExpired(&own, &header), retentionReason, request.IsDryRun)
+	if request.IsDryRun {
+		return c.planDeletion(ctx, &stored, stored.SelectExpired(retention))
+	}
+	if err := c.expirePoints(ctx); err != nil {
+		return DeleteResponse{}, err
+	}
+	total := DeleteResponse{DeletedIDs: []string{}}
+	for batchIndex := 0; ; batchIndex++ {
+		ids, requestID := new(c.getCatalog()).SelectExpired(retention), request.RequestID
+		if requestID != "" {
+			requestID = fmt.Sprint(requestID, "/", batchIndex)
+		}
+		batch, err := c.deleteAndWait(ctx, requestID, ids[:min(len(ids), deletionBatchSize)], catalog.RetentionReason)
+		total = DeleteResponse{DeletedIDs: append(total.DeletedIDs, batch.DeletedIDs...), FreedBytes: total.FreedBytes + batch.FreedBytes, DamagedIDs: batch.DamagedIDs}
+		if err != nil || len(batch.DeletedIDs) < deletionBatchSize {
+			return total, err
+		}
+	}
 }
 
-// applyRetention runs after each snapshot. It does nothing while another prune is running.
-func (c *coordinator) applyRetention() error {
-	if !c.pruneMutex.TryLock() {
-		return nil
-	}
-	defer c.pruneMutex.Unlock()
-	ctx, cancel := context.WithTimeout(c.ctx, sweepTimeout)
-	defer cancel()
-	_, own, err := c.openListing(ctx, "")
+// expirePoints expires the recovery points before the window now, and not in the next batch.
+func (c *coordinator) expirePoints(ctx context.Context) error {
+	c.mutex.Lock()
+	find := c.manager.PlanExpiry(c.readClock())
+	c.mutex.Unlock()
+	oldestNumber, err := c.findOldestNumber(find)
 	if err != nil {
+		return fmt.Errorf("check that objects can be deleted: %w", err)
+	}
+	_, err = c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		return c.manager.ExpirePoints(now, find, oldestNumber), nil
+	})
+	return err
+}
+
+func (c *coordinator) planDeletion(ctx context.Context, stored *catalog.Catalog, ids []string) (DeleteResponse, error) {
+	freedBytes, err := c.collect(ctx, stored.PlanCollection(ids), true)
+	return DeleteResponse{IsDryRun: true, DeletedIDs: ids, FreedBytes: freedBytes, DamagedIDs: listDamagedIDs(stored, ids)}, err
+}
+
+func listDamagedIDs(stored *catalog.Catalog, deletedIDs []string) (ids []string) {
+	for _, snapshot := range stored.Snapshots {
+		if snapshot.IsDamaged && !slices.Contains(deletedIDs, snapshot.ID) {
+			ids = append(ids, snapshot.ID)
+		}
+	}
+	return ids
+}
+
+// deleteAndWait records the deletion of ids, unless requestID has recorded one, and waits for the
+// collection. This coordinator or a successor finishes it, whatever happens to the caller.
+func (c *coordinator) deleteAndWait(ctx context.Context, requestID string, ids []string, reason string) (DeleteResponse, error) {
+	var initialFreedBytes int64
+	command, err := c.runOnce(ctx, requestID, func(now catalog.Clock, result *catalog.Command) (err error) {
+		result.IDs = ids
+		_, err = c.manager.Delete(now, ids, admin.GetUserName(ctx), reason)
 		return err
+	}, func() { initialFreedBytes, c.collectionError = c.freedBytes, nil })
+	if err != nil {
+		return DeleteResponse{}, err
 	}
-	if ids := selectExpired(&own, new(c.getHeader())); len(ids) > 0 {
-		c.config.Logger.Info("deleting expired snapshots", "count", len(ids), "oldest", ids[0], "newest", ids[len(ids)-1])
-		return c.deleteAndWait(ctx, c.manager.DeleteUnheld, ids, retentionReason)
+	response := DeleteResponse{DeletedIDs: append([]string{}, command.IDs...)}
+	var failure error
+	err = c.waitUntil(ctx, func() bool {
+		stored := c.manager.GetCatalog()
+		response.FreedBytes, response.DamagedIDs = c.freedBytes-initialFreedBytes, listDamagedIDs(&stored, nil)
+		failure = cmp.Or(c.collectionError, c.manager.GetRepositoryError())
+		return failure != nil || !stored.NeedsCollection && stored.Head.OldestNumber >= stored.Window.OldestNumber && !slices.ContainsFunc(command.IDs, stored.IsBeingDeleted)
+	})
+	if failure != nil {
+		return response, fmt.Errorf("the deletion is recorded, and the coordinator keeps retrying it: %w", failure)
 	}
-	return nil
-}
-
-func selectExpired(own *ownSnapshots, header *catalog.Header) []string {
-	snapshots := make([]catalog.Published, len(own.complete))
-	for index, manifest := range own.complete {
-		snapshots[index] = catalog.Published{ID: manifest.ID, CutTime: manifest.CutTime}
-	}
-	return header.SelectExpired(snapshots)
-}
-
-func (c *coordinator) deleteAndReport(ctx context.Context, store *repository.Repository, own *ownSnapshots, ids []string, reason string, isDryRun bool) (DeleteResponse, error) {
-	isDeleted := make(map[string]bool, len(ids))
-	for _, id := range ids {
-		isDeleted[id] = true
-	}
-	removeDeleted := func(ids []string) []string {
-		return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return isDeleted[id] })
-	}
-	response := DeleteResponse{IsDryRun: isDryRun, DeletedIDs: ids, DamagedIDs: removeDeleted(own.damagedIDs)}
-	allIDs := own.listIDs()
-	if len(allIDs) > 0 {
-		garbage, err := findGarbage(ctx, store, c.clusterID, removeDeleted(allIDs), getAttemptNumber(allIDs[len(allIDs)-1])+1)
-		if err != nil {
-			return DeleteResponse{}, err
-		}
-		for _, object := range garbage {
-			response.FreedBytes += object.Size
-		}
-	}
-	if isDryRun {
-		return response, nil
-	}
-	return response, c.deleteAndWait(ctx, c.manager.Delete, ids, reason)
-}
-
-// deleteAndWait records the deletions in the catalog and waits for the sweep. Once a batch is
-// recorded, this coordinator or a successor finishes it, whatever happens to the caller.
-func (c *coordinator) deleteAndWait(ctx context.Context, record func(catalog.Clock, []string, string) ([]catalog.Action, error), ids []string, reason string) error {
-	for isFirst := true; isFirst || len(ids) > 0; isFirst = false {
-		batch := ids[:min(len(ids), deletionBatchSize)]
-		ids = ids[len(batch):]
-		if _, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-			c.sweepError = nil
-			return record(now, batch, reason)
-		}); err != nil {
-			return err
-		}
-		var sweepError error
-		if err := c.waitUntil(ctx, func() bool {
-			header := c.manager.GetHeader()
-			sweepError = c.sweepError
-			return sweepError != nil || !header.NeedsSweep && !slices.ContainsFunc(batch, header.IsBeingDeleted)
-		}); err != nil {
-			return err
-		}
-		if sweepError != nil {
-			return fmt.Errorf("the deletion is recorded, and the coordinator keeps retrying it: %w", sweepError)
-		}
-	}
-	return nil
+	return response, err
 }

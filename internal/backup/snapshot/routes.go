@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"crypto/rand"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -8,27 +10,32 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // The admin routes of this package. All of them run on the coordinator.
 var (
-	// CreateRoute submits a request and waits up to a second for its outcome. WaitRoute does the
-	// same without an audit record. Repeat it with the same request while the state is RUNNING.
+	// CreateRoute submits a request and waits up to a second for its outcome. WaitRoute only
+	// waits, and has no audit record. Repeat it with the same request while the state is RUNNING.
 	CreateRoute = newPostRoute[CreateRequest, CreateResponse]("/v1/snapshots/create", auth.RoleSnapshot)
 	WaitRoute   = admin.Route[CreateRequest, CreateResponse]{Method: http.MethodPost, Path: "/v1/snapshots/wait",
 		Role: auth.RoleSnapshot, RunsOnCoordinator: true, IsIdempotent: true, IsPolled: true}
-	CancelRoute = newPostRoute[admin.Empty, CancelResponse]("/v1/snapshots/cancel", auth.RoleAdmin)
+	CancelRoute = newPostRoute[CancelRequest, CancelResponse]("/v1/snapshots/cancel", auth.RoleAdmin)
 
 	// HistoryRoute returns the recent attempts, oldest first.
 	HistoryRoute = newGetRoute[[]catalog.Attempt]("/v1/snapshots/history")
-	StatusRoute  = newGetRoute[Status]("/v1/snapshots/status")
+	// ListRoute returns the snapshots that can be restored, oldest first.
+	ListRoute   = newGetRoute[[]ListedSnapshot]("/v1/snapshots/list")
+	StatusRoute = newGetRoute[Status]("/v1/snapshots/status")
 
 	GetSettingsRoute    = newGetRoute[catalog.Settings]("/v1/snapshots/settings")
 	UpdateSettingsRoute = newPostRoute[SettingsChange, catalog.Settings]("/v1/snapshots/settings", auth.RoleAdmin)
+	// CheckRepositoryRoute tests the repository from every node that is up.
+	CheckRepositoryRoute = newPostRoute[admin.Empty, admin.Empty]("/v1/snapshots/check-repository", auth.RoleAdmin)
 
 	ListHoldsRoute  = newGetRoute[[]catalog.Hold]("/v1/snapshots/holds")
-	AddHoldRoute    = newPostRoute[catalog.Hold, []catalog.Hold]("/v1/snapshots/holds/add", auth.RoleAdmin)
-	RemoveHoldRoute = newPostRoute[catalog.Hold, []catalog.Hold]("/v1/snapshots/holds/remove", auth.RoleAdmin)
+	AddHoldRoute    = newPostRoute[HoldRequest, []catalog.Hold]("/v1/snapshots/holds/add", auth.RoleSnapshot)
+	RemoveHoldRoute = newPostRoute[HoldRequest, []catalog.Hold]("/v1/snapshots/holds/remove", auth.RoleAdmin)
 
 	DeleteRoute = newPostRoute[DeleteRequest, DeleteResponse]("/v1/snapshots/delete", auth.RoleAdmin)
 	PruneRoute  = newPostRoute[PruneRequest, DeleteResponse]("/v1/snapshots/prune", auth.RoleAdmin)
@@ -60,6 +67,45 @@ type CreateResponse struct {
 	ResponseTime time.Time `json:"response_time"`
 }
 
+// GetFailure implements admin.FailureReporter.
+func (r CreateResponse) GetFailure() error {
+	if r.State == catalog.StateRunning || r.State == catalog.StateComplete {
+		return nil
+	}
+	return fmt.Errorf("the snapshot is %s: %s", r.State, r.Reason)
+}
+
+func (r CreateRequest) getRequestID() string { return r.RequestID }
+
+// Identified makes a command act once, however often it is sent.
+type Identified struct {
+	// RequestID is chosen by the client. Without one, each request acts.
+	RequestID string `json:"request_id,omitempty"`
+}
+
+// NewIdentified returns a random request id.
+func NewIdentified() Identified { return Identified{rand.Text()} }
+
+func (i Identified) getRequestID() string { return i.RequestID }
+
+// HoldRequest adds or removes a hold. The id of a new one may be "latest" or @TIME.
+type HoldRequest struct {
+	Identified
+	catalog.Hold
+}
+
+// ListedSnapshot describes a COMPLETE snapshot.
+type ListedSnapshot struct {
+	ID            string          `json:"id"`
+	CutTime       time.Time       `json:"cut_time"`
+	Kind          repository.Kind `json:"kind"`
+	UploadedBytes int64           `json:"uploaded_bytes"`
+	IsHeld        bool            `json:"is_held"`
+}
+
+// CancelRequest ends the waiting snapshot requests.
+type CancelRequest struct{ Identified }
+
 // CancelResponse says how many requests were ended.
 type CancelResponse struct {
 	RequestCount int `json:"request_count"`
@@ -67,7 +113,7 @@ type CancelResponse struct {
 
 // Status summarizes the snapshots of a cluster.
 type Status struct {
-	// LatestID and LatestCutTime describe the snapshot that was completed last.
+	// LatestID and LatestCutTime describe the snapshot that "latest" stands for.
 	LatestID      string    `json:"latest_id,omitempty"`
 	LatestCutTime time.Time `json:"latest_cut_time,omitzero"`
 	// RunningID and RunningPhase describe the unfinished attempt, if there is one.
@@ -78,11 +124,33 @@ type Status struct {
 	HoldCount            int       `json:"hold_count"`
 	PendingDeletionCount int       `json:"pending_deletion_count"`
 	LastScrubTime        time.Time `json:"last_scrub_time,omitzero"`
+	// SnapshotCount counts the snapshots that can be restored, and DamagedCount those that the scrub has failed.
+	SnapshotCount int `json:"snapshot_count"`
+	DamagedCount  int `json:"damaged_count"`
+
+	RecoveryInterval  catalog.Duration `json:"recovery_interval"`
+	RecoveryWindow    catalog.Duration `json:"recovery_window"`
+	EarliestPointTime time.Time        `json:"earliest_point_time,omitzero"`
+	LatestPointTime   time.Time        `json:"latest_point_time,omitzero"`
+	// CoveredTime is the last time at which the cluster had the contents of its newest recovery point.
+	CoveredTime time.Time `json:"covered_time,omitzero"`
+	// PointError says why the last attempt failed, or why the repository cannot be written.
+	PointError string           `json:"point_error,omitempty"`
+	CatchUp    *catalog.CatchUp `json:"catch_up,omitempty"`
+	// IsDeletionDenied means that nothing expires, because the repository permits no deletion.
+	IsDeletionDenied bool `json:"is_deletion_denied"`
+	// Series starts the ids of new snapshots. ForkTime is when the cluster left another to a copy of itself.
+	Series   string    `json:"series"`
+	ForkTime time.Time `json:"fork_time,omitzero"`
 }
 
 // SettingsChange holds new values for catalog.Settings. A nil field leaves its setting unchanged.
 type SettingsChange struct {
-	Interval *catalog.Duration `json:"interval,omitempty"`
+	Interval         *catalog.Duration `json:"interval,omitempty"`
+	RecoveryInterval *catalog.Duration `json:"recovery_interval,omitempty"`
+	RecoveryWindow   *catalog.Duration `json:"recovery_window,omitempty"`
+	// Repository is tested from every node before it is used.
+	Repository *string `json:"repository,omitempty"`
 	RetentionChange
 	HoldTimeout         *catalog.Duration `json:"hold_timeout,omitempty"`
 	ExportTimeout       *catalog.Duration `json:"export_timeout,omitempty"`
@@ -104,14 +172,16 @@ type RetentionChange struct {
 
 // DeleteRequest names snapshots of this cluster that are COMPLETE or were found damaged.
 type DeleteRequest struct {
+	Identified
 	IDs      []string `json:"ids"`
 	IsDryRun bool     `json:"dry_run,omitempty"`
 	// Repository, unless empty, must be the cluster's repository.
 	Repository string `json:"repository,omitempty"`
 }
 
-// PruneRequest applies a retention policy once, and removes the objects that nothing refers to.
+// PruneRequest applies a retention policy once, and expires the recovery points before the window.
 type PruneRequest struct {
+	Identified
 	// Retention replaces the stored policy for this request.
 	Retention  *catalog.Retention `json:"retention,omitempty"`
 	IsDryRun   bool               `json:"dry_run,omitempty"`
@@ -124,7 +194,7 @@ type DeleteResponse struct {
 	DeletedIDs []string `json:"deleted_ids"`
 	// FreedBytes excludes the packs that remaining snapshots share with the deleted ones.
 	FreedBytes int64 `json:"freed_bytes"`
-	// DamagedIDs lists snapshots that are unreadable, missing or FAILED. They stay until they are deleted by id.
+	// DamagedIDs lists snapshots that the scrub has failed. They stay until they are deleted by id.
 	DamagedIDs []string `json:"damaged_ids,omitempty"`
 }
 
@@ -135,4 +205,11 @@ type ScrubReport struct {
 	CheckedBytes  int64 `json:"checked_bytes"`
 	// FailedIDs lists the snapshots that this pass marked FAILED.
 	FailedIDs []string `json:"failed_ids"`
+	// RepairedIDs lists those that were damaged, and that this pass found intact.
+	RepairedIDs []string `json:"repaired_ids,omitempty"`
+	PointCount  int      `json:"point_count"`
+	// DamagedPointTimes lists the recovery points whose own objects are damaged. Later ones can build on them.
+	DamagedPointTimes []time.Time `json:"damaged_point_times,omitempty"`
+	// Damage describes the first damaged object.
+	Damage string `json:"damage,omitempty"`
 }

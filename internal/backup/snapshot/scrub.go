@@ -1,266 +1,364 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
-	// scrubCheckInterval is how often the coordinator checks that the packs of the newest snapshot
-	// exist, whether a pass is due, and records the progress of a pass.
-	scrubCheckInterval = time.Minute
-	// scrubConfirmationDelay separates the two failed reads that count as damage.
-	scrubConfirmationDelay = time.Second
-	// packReadTimeout is the time allowed for one read of a pack, or for a listing.
-	packReadTimeout = 5 * time.Minute
+	// scrubCheckInterval is how often the coordinator checks whether a pass is due, and between passes,
+	// that the packs of the newest cut exist. That check takes at most one part in presenceCheckDivisor of the time.
+	scrubCheckInterval   = time.Minute
+	presenceCheckDivisor = 100
+	// maxRecheckInterval is how soon a snapshot whose objects have returned is listed again.
+	maxRecheckInterval = time.Hour
 )
-
-// scrubber is one pass over snapshots or packs.
-type scrubber struct {
-	*coordinator
-	store   *repository.Repository
-	limiter *rate.Limiter
-	report  ScrubReport
-}
-
-func (c *coordinator) newScrubber(store *repository.Repository) *scrubber {
-	bytesPerSecond := c.getHeader().Settings.ScrubBytesPerSecond
-	return &scrubber{coordinator: c, store: store, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), 1<<20), report: ScrubReport{FailedIDs: []string{}}}
-}
 
 // runScrubSchedule returns when the term ends.
 func (c *coordinator) runScrubSchedule() {
-	for {
-		c.mutex.Lock()
-		header, changed := c.manager.GetHeader(), c.changes.Changes()
-		c.mutex.Unlock()
-		interval := time.Duration(header.Settings.ScrubInterval)
-		if interval == 0 {
-			select {
-			case <-changed:
-				continue
-			case <-c.ctx.Done():
-				return
-			}
+	presenceCheckTime, recheckTime := time.Now(), time.Now()
+	for c.ctx.Err() == nil {
+		interval := c.getHeader().Settings.ScrubInterval
+		if !c.waitForScrubCheck(interval) || interval == 0 {
+			continue
 		}
-		if err := c.waitForScrubCheck(header.Settings.ScrubInterval); errors.Is(err, context.DeadlineExceeded) {
-			c.logFailure("the snapshot scrub was interrupted", c.scrubIfDue())
-		} else if err != nil {
-			return
+		var err error
+		switch stored, startTime := c.getCatalog(), time.Now(); {
+		case stored.Head.Cut.ID == "" && len(stored.Snapshots) == 0:
+		case stored.Scrub.FinishTime.IsZero():
+			c.recordScrub(catalog.ScrubState{FinishTime: c.readClock().Wall}) // The first pass is one interval after the first cut.
+		case stored.Scrub.CheckedNumber != 0 || c.readClock().Wall.Sub(stored.Scrub.FinishTime).Abs() >= time.Duration(interval):
+			_, err = c.scrub(c.ctx, scrubScope{isFull: true, checkedNumber: stored.Scrub.CheckedNumber})
+		case startTime.After(recheckTime) && len(listDamagedIDs(&stored, nil)) > 0:
+			_, err = c.scrub(c.ctx, scrubScope{isRecheck: true})
+			recheckTime = time.Now().Add(min(presenceCheckDivisor*time.Since(startTime), maxRecheckInterval))
+		case startTime.After(presenceCheckTime):
+			err = c.scrubMissingPacks(&stored)
+			presenceCheckTime = startTime.Add(presenceCheckDivisor * time.Since(startTime))
+			c.isPresenceCheckSlow.Store(time.Since(startTime) > maxPresenceCheckDuration)
 		}
+		c.logFailure("the snapshot scrub was interrupted", err)
 	}
 }
 
-// waitForScrubCheck returns context.DeadlineExceeded when it is time, or nil if the interval changes.
-func (c *coordinator) waitForScrubCheck(interval catalog.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), min(time.Duration(interval), scrubCheckInterval))
+// waitForScrubCheck returns true when it is time, and false if the interval changes or the term ends.
+func (c *coordinator) waitForScrubCheck(interval catalog.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), min(cmp.Or(time.Duration(interval), scrubCheckInterval), scrubCheckInterval))
 	defer cancel()
-	return c.waitUntil(ctx, func() bool { return c.manager.GetHeader().Settings.ScrubInterval != interval })
-}
-
-func (c *coordinator) scrubIfDue() error {
-	header := c.getHeader()
-	if header.Latest.ID == "" {
-		return nil
-	}
-	if header.Scrub.FinishTime.IsZero() {
-		c.recordScrub(catalog.ScrubState{FinishTime: header.Latest.CutTime}) // The first pass is one interval after the first snapshot.
-		return nil
-	}
-	store, err := c.openRepository(c.ctx)
-	if err != nil {
-		return err
-	}
-	if header.Scrub.Cursor == "" && c.readClock().Wall.Sub(header.Scrub.FinishTime).Abs() < time.Duration(header.Settings.ScrubInterval) {
-		return c.scrubMissingPacks(store, header.BaseID)
-	}
-	_, err = c.scrubAll(c.ctx, store, header.Scrub.Cursor)
-	return err
+	err := c.waitUntil(ctx, func() bool { return c.manager.GetHeader().Settings.ScrubInterval != interval })
+	return errors.Is(err, context.DeadlineExceeded)
 }
 
 func (c *coordinator) recordScrub(state catalog.ScrubState) {
 	c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.RecordScrub(now, state) })
 }
 
-// scrubMissingPacks finds lost packs of the newest snapshot from listings alone.
-func (c *coordinator) scrubMissingPacks(store *repository.Repository, id string) error {
-	if id == "" {
-		return nil
-	}
-	summary, err := c.loadBase(id)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, packReadTimeout)
+func (c *coordinator) scrubMissingPacks(stored *catalog.Catalog) error {
+	ctx, cancel := context.WithTimeout(c.ctx, maxRecheckInterval)
 	defer cancel()
-	missing, err := store.FindMissingPacks(ctx, summary.Packs)
-	if err != nil {
+	store, head, err := c.openStatement(ctx, stored.GetTarget(), stored.Head)
+	if err != nil || head.Manifest == nil {
 		return err
 	}
-	return c.scrubPacks(ctx, store, missing)
+	missing, err := findMissingPacks(ctx, store, *head.Manifest)
+	if len(missing.packs) == 0 && !repository.IsDamage(err) {
+		return err
+	}
+	return c.scrubPacks(missing.packs)
 }
 
-func (c *coordinator) scrubPacks(ctx context.Context, store *repository.Repository, packs []repository.Pack) error {
-	s := c.newScrubber(store)
+// scrubPacks checks all manifests and tables, and the pieces in packs.
+func (c *coordinator) scrubPacks(packs []repository.Pack) error {
+	scope := scrubScope{packs: map[repository.Pack]bool{}}
 	for _, pack := range packs {
-		if err := s.checkPack(ctx, pack); err != nil {
+		scope.packs[pack] = true
+	}
+	_, err := c.scrub(c.ctx, scope)
+	return err
+}
+
+// scrubScope selects what a pass reads.
+type scrubScope struct {
+	// isFull includes the recovery points, and records the progress. It skips the snapshots up to checkedNumber.
+	isFull        bool
+	checkedNumber uint64
+	// isRecheck selects only the damaged snapshots.
+	isRecheck bool
+	// packs, unless nil, selects the pieces to read.
+	packs map[repository.Pack]bool
+}
+
+// scrubber is one pass. A piece that has left a chain never returns, so the pass goes through the cuts
+// in order, and reads only the pieces that the previous cut lacks.
+type scrubber struct {
+	*coordinator
+	scrubScope
+	target  catalog.Target
+	store   *repository.Repository
+	checker *pieceChecker
+	// previousKeys holds the sorted keys of each shard's pieces in the previous cut.
+	previousKeys map[base.ShardID][]pieceKey
+	report       ScrubReport
+}
+
+func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
+	header := c.getHeader()
+	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header),
+		previousKeys: map[base.ShardID][]pieceKey{}, report: ScrubReport{FailedIDs: []string{}}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	err := s.runPass(ctx)
+	return s.report, err
+}
+
+func (s *scrubber) runPass(ctx context.Context) (err error) {
+	s.store, err = s.openRepository(ctx, s.target.Repository)
+	if err != nil {
+		return err
+	}
+	// A snapshot that was decided before the newest cut was checked can share its damage.
+	steps := []func(context.Context) error{s.checkMounted, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
 			return err
+		}
+	}
+	if s.isFull {
+		s.recordScrub(catalog.ScrubState{FinishTime: s.readClock().Wall})
+	}
+	s.waitForPublication(ctx)
+	return nil
+}
+
+func (s *scrubber) checkMounted(ctx context.Context) error {
+	return s.store.CheckCluster(ctx, s.target.Series)
+}
+
+func (s *scrubber) checkSnapshots(ctx context.Context) error {
+	recordTime := time.Now()
+	for _, snapshot := range s.getCatalog().Snapshots {
+		if snapshot.Number <= s.checkedNumber || s.isRecheck && !snapshot.IsDamaged {
+			continue
+		}
+		if err := s.checkSnapshot(ctx, snapshot); err != nil {
+			return err
+		}
+		s.checkedNumber = snapshot.Number
+		s.report.SnapshotCount++
+		if s.isFull && time.Since(recordTime) > scrubCheckInterval {
+			recordTime = time.Now()
+			s.recordScrub(catalog.ScrubState{FinishTime: s.getHeader().Scrub.FinishTime, CheckedNumber: s.checkedNumber})
 		}
 	}
 	return nil
 }
 
-// scrubAll checks every manifest and shard table of the cluster, and each pack whose path sorts after cursor.
-func (c *coordinator) scrubAll(ctx context.Context, store *repository.Repository, cursor string) (ScrubReport, error) {
-	s := c.newScrubber(store)
-	packsByPath, err := s.checkManifests(ctx)
-	if err != nil {
-		return s.report, err
-	}
-	recordTime := time.Now()
-	for _, path := range slices.Sorted(maps.Keys(packsByPath)) {
-		if path <= cursor {
-			continue
+// checkSnapshot takes a damaged snapshot off the list, and lists one again whose objects have returned.
+func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot) error {
+	knownDamageCount := len(s.checker.damages)
+	damage, err := s.checkCut(ctx, func() (repository.Manifest, error) {
+		manifest, err := s.store.ReadFailedManifest(ctx, snapshot.ID)
+		if err == nil && snapshot.Hash != (repository.Hash{}) && manifest.GetLink() != snapshot.Link {
+			err = fmt.Errorf("the manifest of snapshot %s has been replaced: %w", snapshot.ID, base.ErrCorrupt)
 		}
-		if err := s.checkPack(ctx, packsByPath[path]); err != nil {
-			return s.report, err
-		}
-		if time.Since(recordTime) > scrubCheckInterval {
-			recordTime = time.Now()
-			c.recordScrub(catalog.ScrubState{FinishTime: c.getHeader().Scrub.FinishTime, Cursor: path})
-		}
-	}
-	c.recordScrub(catalog.ScrubState{FinishTime: c.readClock().Wall})
-	return s.report, nil
-}
-
-// checkManifests returns the packs of the snapshots whose manifests and shard tables are intact.
-func (s *scrubber) checkManifests(ctx context.Context) (map[string]repository.Pack, error) {
-	own, err := s.listOwnSnapshots(ctx, s.store)
-	if err != nil {
-		return nil, err
-	}
-	if baseID := s.getHeader().BaseID; len(own.listIDs()) == 0 && baseID != "" {
-		return nil, fmt.Errorf("the repository lists no snapshot of this cluster, expected %s: %w", baseID, repository.ErrEmpty)
-	}
-	var ids []string
-	for _, manifest := range own.unreadable {
-		ids = append(ids, manifest.ID)
-	}
-	for _, manifest := range own.complete {
-		ids = append(ids, manifest.ID)
-	}
-	packsByPath := map[string]repository.Pack{}
-	for _, id := range ids {
-		s.report.SnapshotCount++
-		damage, err := confirmDamage(ctx, func() error {
-			packs, err := readPacks(ctx, s.store, id)
-			for _, pack := range packs {
-				packsByPath[pack.GetPath()] = pack
-			}
-			return err
-		})
-		if damage != nil {
-			err = s.failSnapshot(ctx, id, damage)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return packsByPath, nil
-}
-
-// confirmDamage returns the error of check as damage if it proves loss twice, and otherwise as err.
-func confirmDamage(ctx context.Context, check func() error) (damage, err error) {
-	if err = check(); repository.IsDamage(err) {
-		if err = syncutil.Sleep(ctx, scrubConfirmationDelay); err == nil {
-			err = check()
-		}
-	}
-	if repository.IsDamage(err) {
-		return err, nil
-	}
-	return nil, err
-}
-
-func (s *scrubber) checkPack(ctx context.Context, pack repository.Pack) error {
-	damage, err := confirmDamage(ctx, func() error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		stallTimer := time.AfterFunc(packReadTimeout, cancel)
-		defer stallTimer.Stop()
-		return s.store.CheckPack(ctx, pack, func(ctx context.Context, byteCount int) error {
-			stallTimer.Reset(packReadTimeout)
-			return errors.Join(s.limiter.WaitN(ctx, min(byteCount, s.limiter.Burst())), s.config.Pacer.Wait(ctx, byteCount))
-		})
+		return manifest, err
 	})
-	s.report.PackCount++
-	s.report.CheckedBytes += pack.Size
-	if damage == nil {
+	if err == nil && len(s.checker.damages) > knownDamageCount {
+		err = s.resetDamagedChains(ctx)
+	}
+	if err != nil || (damage != "") == snapshot.IsDamaged || damage == "" && s.packs != nil {
 		return err
 	}
-	return catalog.FailDependentSnapshots(getAttemptNumber(pack.SnapshotID), &damagedPack{scrubber: s, passContext: ctx, pack: pack, damage: damage})
-}
-
-// damagedPack implements catalog.DamageHandler.
-type damagedPack struct {
-	*scrubber
-	passContext context.Context
-	pack        repository.Pack
-	damage      error
-}
-
-func (d *damagedPack) ListComplete() (numbers []uint64, err error) {
-	own, err := d.listOwnSnapshots(d.passContext, d.store)
-	for _, manifest := range own.complete {
-		numbers = append(numbers, getAttemptNumber(manifest.ID))
+	if damage != "" {
+		damage = "the scrub found damage: " + damage
 	}
-	return numbers, err
-}
-
-func (d *damagedPack) RefersToObject(number uint64) (bool, error) {
-	packs, err := readPacks(d.passContext, d.store, repository.FormatID(d.clusterID, number))
-	if repository.IsDamage(err) {
-		return false, catalog.ErrUnknownReferences
+	if _, err := s.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		return s.manager.SetDamage(now, snapshot.ID, damage), nil
+	}); err != nil {
+		return err
 	}
-	return slices.Contains(packs, d.pack), err
-}
-
-func (d *damagedPack) FailSnapshot(number uint64) error {
-	return d.failSnapshot(d.passContext, repository.FormatID(d.clusterID, number), d.damage)
-}
-
-func (d *damagedPack) WaitForPublication() error {
-	return d.waitUntil(d.passContext, func() bool { return d.manager.GetHeader().Decision == nil })
-}
-
-// failSnapshot takes a snapshot off the list. Its objects stay, since most may still be readable.
-func (s *scrubber) failSnapshot(ctx context.Context, id string, damage error) error {
-	if _, err := s.store.ReadManifest(ctx, id); errors.Is(err, repository.ErrNotFound) || errors.Is(err, repository.ErrFailed) {
-		return nil // It has been deleted or marked meanwhile.
-	}
-	reason := "the scrub found damage: " + damage.Error()
-	header, err := s.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) { return s.manager.MarkDamaged(now, id, reason), nil })
-	if err == nil {
-		_, err = s.checkSigningKey(&header.Settings)
-	}
-	if err == nil {
-		err = s.store.MarkFailed(ctx, id, reason)
-	}
-	if err == nil {
-		s.config.Logger.Error("a COMPLETE snapshot is damaged and is now FAILED", "snapshot", id, "error", damage)
+	switch _, isListed := new(s.getCatalog()).FindSnapshot(snapshot.ID); {
+	case !isListed: // It was deleted during the pass.
+	case damage == "":
+		s.config.Logger.Info("a damaged snapshot is intact and COMPLETE again", "snapshot", snapshot.ID)
+		s.report.RepairedIDs = append(s.report.RepairedIDs, snapshot.ID)
+	default:
+		s.config.Logger.Error("a COMPLETE snapshot is damaged and is now FAILED", "snapshot", snapshot.ID, "error", damage)
 		damagedSnapshots.Inc()
-		s.report.FailedIDs = append(s.report.FailedIDs, id)
+		s.report.FailedIDs, s.report.Damage = append(s.report.FailedIDs, snapshot.ID), cmp.Or(s.report.Damage, damage)
 	}
-	return err
+	return nil
+}
+
+// visitShards visits the chains of a cut. It returns the error as damage if it proves loss twice.
+func (s *scrubber) visitShards(ctx context.Context, readManifest func() (repository.Manifest, error), visit func(repository.Shard) error) (damage string, err error) {
+	read := func() error {
+		manifest, err := readManifest()
+		if err != nil || manifest.ID == "" {
+			return err
+		}
+		return s.store.VisitShards(ctx, manifest, visit)
+	}
+	if err := read(); !repository.IsDamage(err) {
+		return "", err
+	}
+	if err := syncutil.Sleep(ctx, scrubConfirmationDelay); err != nil {
+		return "", err
+	}
+	err = read()
+	if !repository.IsDamage(err) {
+		return "", err
+	}
+	return err.Error(), s.checkMounted(ctx)
+}
+
+// checkCut describes a damaged object that the cut needs, or returns "".
+func (s *scrubber) checkCut(ctx context.Context, readManifest func() (repository.Manifest, error)) (damage string, err error) {
+	var shardCount base.ShardID
+	isCounted := map[repository.Pack]bool{}
+	damage, err = s.visitShards(ctx, readManifest, func(shard repository.Shard) error {
+		keys := make([]pieceKey, len(shard.Pieces))
+		for index, piece := range shard.Pieces {
+			keys[index] = computePieceKey(&piece)
+			if _, isChecked := slices.BinarySearch(s.previousKeys[shard.ID], keys[index]); isChecked || s.packs != nil && !s.packs[piece.Pack] {
+				continue
+			}
+			isCounted[piece.Pack] = true
+			s.report.CheckedBytes += piece.Length
+			if err := s.checker.addPiece(ctx, piece); err != nil {
+				return err
+			}
+		}
+		slices.Sort(keys)
+		s.previousKeys[shard.ID], shardCount = keys, shard.ID
+		return nil
+	})
+	s.report.PackCount += len(isCounted)
+	if err := errors.Join(err, s.checker.waitForBatches(ctx)); err != nil {
+		return "", err
+	}
+	for shard := base.ShardID(1); shard <= shardCount && damage == "" && len(s.checker.damages) > 0; shard++ {
+		for _, key := range s.previousKeys[shard] {
+			damage = cmp.Or(damage, s.checker.damages[key])
+		}
+	}
+	return damage, nil
+}
+
+// readNewestCut returns the zero Manifest if the series has no cut, or has ended.
+func (s *scrubber) readNewestCut() (repository.Manifest, error) {
+	header := s.getHeader()
+	head, err := repository.DecodeStatement(header.Head.Encoded)
+	if err != nil || head.Manifest == nil || header.GetTarget() != s.target {
+		return repository.Manifest{}, err
+	}
+	return *head.Manifest, nil
+}
+
+func (s *scrubber) checkNewestCut(ctx context.Context) error {
+	if s.isRecheck {
+		return nil
+	}
+	damage, err := s.checkCut(ctx, s.readNewestCut)
+	if damage == "" || err != nil {
+		return err
+	}
+	return s.resetDamagedChains(ctx)
+}
+
+// resetDamagedChains gives new bases to the shards whose current chains have known damage. When it
+// returns, every cut that has the old chains is published.
+func (s *scrubber) resetDamagedChains(ctx context.Context) error {
+	isDamaged := map[base.ShardID]bool{}
+	tableDamage, err := s.visitShards(ctx, s.readNewestCut, func(shard repository.Shard) error {
+		if slices.ContainsFunc(shard.Pieces, func(piece repository.Piece) bool { return s.checker.damages[computePieceKey(&piece)] != "" }) {
+			isDamaged[shard.ID] = true
+		}
+		return nil
+	})
+	if err != nil || tableDamage == "" && len(isDamaged) == 0 {
+		return err
+	}
+	header, err := s.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		return s.manager.ResetDamagedChains(now, func(shard base.ShardID) bool { return tableDamage != "" || isDamaged[shard] }), nil
+	})
+	if err != nil || header.Decision == nil {
+		return err
+	}
+	return s.waitUntil(ctx, func() bool { return s.manager.GetHeader().Decision != header.Decision })
+}
+
+// checkPoints reads the pieces that each recovery point added. A point is not taken off any list:
+// reading a damaged one fails.
+func (s *scrubber) checkPoints(ctx context.Context) error {
+	if !s.isFull {
+		return nil
+	}
+	// Points are checked in groups, so that only the keys of one group are in memory.
+	const maxGroupLength = 1 << 18
+	var group []pointPiece
+	checkGroup := func() error {
+		err := s.checker.waitForBatches(ctx)
+		s.reportDamagedPoints(group)
+		group = group[:0]
+		return err
+	}
+	err := s.store.VisitPoints(ctx, s.target.Series, time.Time{}, time.Time{}, func(manifest repository.Manifest) error {
+		shards, err := s.store.ReadPositions(ctx, manifest)
+		if repository.IsDamage(err) {
+			s.reportDamagedPoint(&manifest, err.Error())
+			return nil
+		}
+		if _, isSnapshot := new(s.getCatalog()).FindSnapshot(manifest.ID); isSnapshot || err != nil {
+			return err
+		}
+		for _, shard := range shards {
+			for _, piece := range shard.Pieces {
+				group, s.report.CheckedBytes = append(group, pointPiece{computePieceKey(&piece), &manifest}), s.report.CheckedBytes+piece.Length
+				err = cmp.Or(err, s.checker.addPiece(ctx, piece))
+			}
+		}
+		s.report.PointCount++
+		if err == nil && len(group) >= maxGroupLength {
+			return checkGroup()
+		}
+		return err
+	})
+	if errors.Is(err, repository.ErrNotFound) {
+		err = nil // The remaining statements of the run have expired during the pass.
+	}
+	return errors.Join(err, checkGroup())
+}
+
+type pointPiece struct {
+	key   pieceKey
+	point *repository.Manifest
+}
+
+func (s *scrubber) reportDamagedPoints(pieces []pointPiece) {
+	var previous *repository.Manifest
+	for _, piece := range pieces {
+		if damage := s.checker.damages[piece.key]; damage != "" && piece.point != previous {
+			previous = piece.point
+			s.reportDamagedPoint(piece.point, damage)
+		}
+	}
+}
+
+func (s *scrubber) reportDamagedPoint(point *repository.Manifest, damage string) {
+	if point.SequenceNumber < s.getHeader().Window.OldestNumber {
+		return
+	}
+	s.config.Logger.Error("a recovery point is damaged, and so are later ones that build on it", "cut_time", point.CutTime, "error", damage)
+	s.report.DamagedPointTimes, s.report.Damage = append(s.report.DamagedPointTimes, point.CutTime), cmp.Or(s.report.Damage, damage)
 }

@@ -1,9 +1,10 @@
 // Package snapshot runs the state machines of packages barrier and catalog on a real node. It
-// carries out their actions, serves the admin routes, and scrubs and sweeps the repository.
+// carries out their actions, serves the admin routes, and scrubs and cleans the repository.
 package snapshot
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -43,77 +44,55 @@ type Service struct {
 	coordinator atomic.Pointer[coordinator]
 
 	repositoryMutex sync.Mutex
-	repository      *repository.Repository
+	repositories    map[string]*repository.Repository
+	mergeMutex      sync.Mutex
+	merges          map[string]*runningMerge
+
+	// ctx ends with Close, which waits for routines.
+	ctx      context.Context
+	stop     context.CancelFunc
+	routines sync.WaitGroup
 }
 
 // NewService registers the node's snapshot handlers. Call it after the node has its id and before
 // config.Member starts to run coordinator functions.
 func NewService(config Config) *Service {
-	s := &Service{config: config, startTime: time.Now()}
+	s := &Service{config: config, startTime: time.Now(), repositories: map[string]*repository.Repository{}, merges: map[string]*runningMerge{}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.member = newMember(s)
 	config.Transport.Receive(transport.LaneBarrier, s.receive)
-	planMethod.Handle(config.Transport, s.handlePlan)
-	discardMethod.Handle(config.Transport, s.handleDiscard)
+	handleMethod(s, startMergeMethod, s.startMerge)
+	handleMethod(s, pollMergeMethod, s.pollMerge)
+	handleMethod(s, floorsMethod, s.listChangeFloors)
+	handleMethod(s, scrubMethod, s.scrubPieces)
+	handleMethod(s, probeMethod, s.answerProbe)
+	s.routines.Go(s.followChangeFloors)
 	config.Member.RunAsCoordinator(s.runCoordinator)
 	return s
 }
 
-// Close ends this node's part in any attempt and releases its pin.
-func (s *Service) Close() { s.member.close() }
-
-// CreateSnapshot takes a snapshot and waits for the outcome. It works only on the coordinator. If
-// it returns cluster.ErrNotCoordinator, the successor can continue with the same requestID.
-func (s *Service) CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
-	return runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Outcome, error) {
-		return c.createSnapshot(ctx, CreateRequest{RequestID: requestID, MaxAttempts: maxAttempts})
+// handleMethod registers a handler that only members of the cluster may call.
+func handleMethod[Request, Response any](s *Service, method transport.Method[Request, Response], handler func(context.Context, Request) (Response, error)) {
+	method.Handle(s.config.Transport, func(ctx context.Context, from base.NodeID, request Request) (response Response, err error) {
+		if from == 0 {
+			return response, errors.New("the caller is not a member of the cluster")
+		}
+		return handler(ctx, request)
 	})
 }
 
-// CreateSafetySnapshot is CreateSnapshot for the data that a restore replaces. No client can submit
-// or wait for its request.
-func (s *Service) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
-	return s.CreateSnapshot(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)
-}
-
-// AdoptRecipients turns encryption on, unless the cluster already has recipients.
-func (s *Service) AdoptRecipients(ctx context.Context, recipients []string) error {
-	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
-		return c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-			return c.manager.UpdateSettings(now, func(settings *catalog.Settings) {
-				if len(settings.Recipients) == 0 {
-					settings.Recipients = recipients
-				}
-			})
-		})
-	})
-	return err
-}
-
-// Hold durably exempts the snapshot id from deletion until ReleaseHold is called with the same
-// reason. Check that the snapshot exists afterwards. It works only on the coordinator.
-func (s *Service) Hold(ctx context.Context, id, reason string) error {
-	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
-		return c.addHold(ctx, catalog.Hold{ID: id, Reason: reason})
-	})
-	return err
-}
-
-// ReleaseHold undoes Hold. It is idempotent.
-func (s *Service) ReleaseHold(ctx context.Context, id, reason string) error {
-	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
-		return c.removeHold(ctx, catalog.Hold{ID: id, Reason: reason})
-	})
-	return err
+// Close ends this node's uploads and releases their pins.
+func (s *Service) Close() {
+	s.member.close()
+	s.mergeMutex.Lock()
+	s.stop()
+	s.mergeMutex.Unlock()
+	s.routines.Wait()
 }
 
 // GetStatus returns the summary that the status command shows. It works only on the coordinator.
 func (s *Service) GetStatus(ctx context.Context) (Status, error) {
 	return runOnCoordinator(ctx, s, func(c *coordinator) (Status, error) { return c.getStatus(), nil })
-}
-
-// GetSettings returns the snapshot settings. It works only on the coordinator.
-func (s *Service) GetSettings(ctx context.Context) (catalog.Settings, error) {
-	return runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Settings, error) { return c.getHeader().Settings, nil })
 }
 
 // runOnCoordinator calls run if this node is the coordinator. At the start of a term it waits
@@ -167,18 +146,4 @@ func (s *Service) receive(from base.NodeID, payload []byte) {
 	} else if c := s.coordinator.Load(); c != nil {
 		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.Receive(now, message) })
 	}
-}
-
-// openRepository returns the node's client of the cluster's repository.
-func (s *Service) openRepository(ctx context.Context) (*repository.Repository, error) {
-	s.repositoryMutex.Lock()
-	defer s.repositoryMutex.Unlock()
-	if s.repository == nil {
-		opened, err := repository.Open(context.WithoutCancel(ctx), s.config.Member.GetTopology().RepositoryURL, s.config.Keys)
-		if err != nil {
-			return nil, err
-		}
-		s.repository = opened
-	}
-	return s.repository, nil
 }

@@ -37,7 +37,6 @@ func (n *Node) start(ctx context.Context) error {
 	n.createRepositoryDirectory()
 	n.startSnapshots()
 	n.startRestores()
-	n.reserveCoordinatorMemory()
 	n.startHost()
 
 	n.serveClients()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 )
@@ -76,8 +77,9 @@ func (c *coordinator) endTerm() {
 func (c *coordinator) takeOver() {
 	p, s := c.process, c.process.simulation
 	c.manager = catalog.NewManager(catalog.Config{
-		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: c.describeCluster, FormatID: formatSnapshotID,
-		MinReusedBytes: s.random.Int64N(3),
+		Node: p.node.id, Term: c.term, Seed: s.random.Uint64(), GetCluster: c.describeCluster, Target: catalog.Target{Series: clusterID},
+		NewUploadID: s.newUploadID, NewSeries: func() string { return "forked" },
+		MaxAttemptBytes: s.random.Int64N(3), MergeInterval: s.drawDuration(time.Second, 10*time.Second),
 	}, s.catalogs[p.readSystemRecord(catalogKey)].Clone(), p.readClock())
 	c.runActions(c.manager.Tick(p.readClock()))
 	c.applySettings()
@@ -111,7 +113,16 @@ func (s *simulation) getCatalog() *catalog.Catalog {
 
 func (c *coordinator) describeCluster() catalog.Cluster {
 	s := c.process.simulation
-	description := catalog.Cluster{Generation: c.GetTopology().Generation, ShardCount: s.shardCount}
+	description := catalog.Cluster{Generation: c.GetTopology().Generation, ShardCount: s.shardCount, IsReplacing: c.GetTopology().IsReplacing}
+	description.KnownLeaders = make([]base.NodeID, s.shardCount)
+	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
+		for _, n := range s.nodes {
+			if _, hasReplica := n.disk.groups[base.NewGroupID(description.Generation, shard)]; hasReplica && !n.isRetired {
+				nodes = append(nodes, n.id)
+			}
+		}
+		return append(nodes, c.process.node.id) // The last may have no replica, as during a move.
+	}
 	for _, n := range s.nodes {
 		if !n.isRetired {
 			description.Candidates = append(description.Candidates, n.id)
@@ -141,30 +152,33 @@ func (c *coordinator) runActions(actions []catalog.Action) {
 			s.catalogs = append(s.catalogs, action.Catalog)
 			c.store(catalogKey, uint64(len(s.catalogs)-1), func() { c.runActions(c.manager.OnStored(p.readClock())) })
 		case catalog.Stage:
-			s.reachPoint(pointStage, p)
+			if action.Change.Cut != nil {
+				s.reachPoint(pointStage, p)
+			}
 			var result catalog.StageResult
-			useRepository(func() (err error) { result, err = s.stageSnapshot(action); return err },
-				func(err error) []catalog.Action {
-					return c.manager.OnStaged(p.readClock(), action.Attempt.ID, result, err)
-				})
+			useRepository(func() (err error) { result, err = s.stageStatement(action); return err },
+				func(err error) []catalog.Action { return c.manager.OnStaged(p.readClock(), action.Ticket, result, err) })
 		case catalog.Publish:
-			s.reachPoint(pointPublish, p)
-			useRepository(func() error { s.publishSnapshot(action); return nil },
-				func(err error) []catalog.Action { return c.manager.OnPublished(p.readClock(), action.ID, err) })
+			if action.Statement.Cut != c.manager.GetHeader().Head.Cut {
+				s.reachPoint(pointPublish, p)
+			}
+			useRepository(func() error { return s.publishStatement(action) },
+				func(err error) []catalog.Action { return c.manager.OnPublished(p.readClock(), action, err) })
+		case catalog.Merge:
+			c.runMerge(action)
 		case catalog.Reclaim:
-			isFailed := func(object catalog.Object) bool { return slices.Contains(action.IDs, formatSnapshotID(object.Number)) }
-			useRepository(func() error { s.deleteObjects(isFailed); return nil },
-				func(err error) []catalog.Action { return c.manager.OnReclaimed(p.readClock(), action.IDs, err) })
-		case catalog.Sweep:
-			s.sweepRepository(p, action, func(err error) {
-				if c.isCurrent() {
-					c.runActions(c.manager.OnSwept(p.readClock(), err))
-				}
+			useRepository(func() error { s.reclaimUploads(action); return nil },
+				func(err error) []catalog.Action { return c.manager.OnReclaimed(p.readClock(), action, err) })
+		case catalog.FindExpired:
+			useRepository(func() error { return nil }, func(err error) []catalog.Action {
+				return c.manager.OnExpiredFound(p.readClock(), action, s.repository.findOldestNumber(action), err)
 			})
+		case catalog.Collect:
+			useRepository(func() error { s.collectGarbage(action); return nil },
+				func(err error) []catalog.Action { return c.manager.OnCollected(p.readClock(), action, err) })
 		case catalog.ReportAttempt:
 			s.observeAttempt(action.Attempt)
-		case catalog.ApplyRetention:
-			useRepository(func() error { return nil }, func(error) []catalog.Action { return c.applyRetention() })
+		case catalog.ReportRequest:
 		case catalog.MarkSlow:
 			if action.Duration > 0 {
 				s.moveLeadershipsFrom(action.Node)
@@ -198,13 +212,25 @@ func (s *simulation) runSlowMember() {
 	s.faults.slowNode = nil
 }
 
-// getExportPlan is a member's request for the export plan.
-func (s *simulation) getExportPlan(attempt barrier.AttemptID) (catalog.ExportPlan, bool) {
-	p := s.getNode(attempt.Coordinator).process
-	if p == nil || p.coordinator == nil || p.coordinator.manager == nil {
-		return catalog.ExportPlan{}, false
+// runMerge stands in for the calls that start and poll a merge.
+func (c *coordinator) runMerge(action catalog.Merge) {
+	p := c.process
+	p.simulation.log(func() string { return fmt.Sprintf("node %d merges %+v as %s", action.Node, action.Ranges, action.ID) })
+	finish := func(results []export.Result, err error) {
+		if c.isCurrent() {
+			c.runActions(c.manager.OnMerged(p.readClock(), action.ID, results, err))
+		}
 	}
-	return p.coordinator.manager.GetExportPlan(attempt)
+	p.schedule(3*time.Second, func() { finish(nil, context.DeadlineExceeded) })
+	p.send(action.Node, false, func(worker *process) {
+		worker.mergeShards(action, nil, func(results []export.Result, err error) {
+			worker.send(p.node.id, false, func(receiver *process) {
+				if receiver == p {
+					finish(results, err)
+				}
+			})
+		})
+	})
 }
 
 // snapshotRequest is one `snapshot create`.

@@ -2,10 +2,7 @@ package simulator
 
 import (
 	"slices"
-	"strconv"
 	"time"
-
-	"github.com/lirawell/stillpoint/internal/backup/catalog"
 )
 
 const (
@@ -18,8 +15,7 @@ const (
 // under way, so a frozen member or a slow network can store one more object at any later time.
 func (s *simulation) scheduleLateUpload(id string) {
 	r := &s.repository
-	number := parseSnapshotID(id)
-	if !slices.ContainsFunc(r.pieces, func(stored *piece) bool { return stored.object.Number == number }) || !s.drawChance(75) {
+	if !slices.ContainsFunc(r.pieces, func(stored *piece) bool { return stored.uploadID == id }) || !s.drawChance(75) {
 		return
 	}
 	delay := s.drawDuration(0, maxUploadDelay)
@@ -27,7 +23,7 @@ func (s *simulation) scheduleLateUpload(id string) {
 	s.schedule(delay, func() {
 		s.LateUploadCount++
 		s.log(func() string { return "a late upload of attempt " + id + " arrives" })
-		r.pieces = append(r.pieces, &piece{object: catalog.Object{Number: number, Name: strconv.Itoa(len(r.pieces))}, isLate: true})
+		r.pieces = append(r.pieces, &piece{uploadID: id, isLate: true})
 	})
 }
 

@@ -7,18 +7,17 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	productionrepository "github.com/lirawell/stillpoint/internal/repository"
 )
 
-const (
-	operatorReason  = "operator"
-	retentionReason = "retention"
-)
+const operatorReason = "operator"
 
 // lifecycle is the operator's side of the schedule, retention and holds.
 type lifecycle struct {
-	interval           time.Duration
-	firstScheduledTime time.Time
-	keepCount          int
+	interval                         time.Duration
+	firstScheduledTime               time.Time
+	keepCount                        int
+	recoveryInterval, recoveryWindow time.Duration
 	// heldIDs lists the snapshots that were still listed when their hold was acknowledged.
 	heldIDs []string
 	// wasClockStepped is set once wall time has stopped being a measure of the schedule's periods.
@@ -31,7 +30,8 @@ func (c *coordinator) applySettings() {
 	s := c.process.simulation
 	// A low limit makes even these small clusters use relays.
 	maxFlatFanOut := 1 + s.random.IntN(4)
-	actions, err := c.manager.UpdateSettings(c.process.readClock(), func(settings *catalog.Settings) {
+	actions, err := c.manager.UpdateSettings(c.process.readClock(), "", func(settings *catalog.Settings) {
+		settings.RecoveryInterval, settings.RecoveryWindow = catalog.Duration(s.lifecycle.recoveryInterval), catalog.Duration(max(s.lifecycle.recoveryWindow, time.Second))
 		settings.MaxFlatFanOut, settings.Interval, settings.Retention.KeepLast = maxFlatFanOut, catalog.Duration(s.lifecycle.interval), s.lifecycle.keepCount
 	})
 	s.fail(err)
@@ -46,11 +46,19 @@ func (s *simulation) setInterval(interval time.Duration) {
 	})
 }
 
-// startLifecycle turns on the schedule and the scrub, each in some of the runs.
+// startLifecycle turns on recovery points, the schedule and the scrub, each in some of the runs.
 func (s *simulation) startLifecycle() {
+	if s.drawChance(50) {
+		s.lifecycle.recoveryInterval, s.lifecycle.recoveryWindow = s.drawDuration(time.Second, 5*time.Second), s.drawDuration(time.Second, 10*time.Second)
+		s.runOnCoordinator((*coordinator).applySettings)
+	}
 	if s.drawChance(20) {
 		s.setInterval(s.drawDuration(time.Second, 4*time.Second))
 		s.lifecycle.firstScheduledTime = s.getCatalog().Schedule.NextTime
+		// The first multiple of the interval may already have passed.
+		if slices.ContainsFunc(s.getCatalog().Requests, func(request catalog.Request) bool { return request.IsScheduled }) {
+			s.lifecycle.firstScheduledTime = s.lifecycle.firstScheduledTime.Add(-s.lifecycle.interval)
+		}
 	}
 	if s.lifecycle.isScrubbed = s.drawChance(40); s.lifecycle.isScrubbed {
 		s.runOnCoordinator(func(c *coordinator) { c.process.Go(c.runScrubs) })
@@ -85,21 +93,24 @@ func (s *simulation) holdSnapshot(id string) {
 	})
 }
 
-func (c *coordinator) applyRetention() []catalog.Action {
-	header := c.manager.GetHeader()
-	var snapshots []catalog.Published
-	for _, number := range c.process.simulation.repository.listComplete() {
-		snapshots = append(snapshots, catalog.Published{ID: formatSnapshotID(number)})
-	}
-	actions, err := c.manager.DeleteUnheld(c.process.readClock(), header.SelectExpired(snapshots), retentionReason)
-	c.process.simulation.fail(err)
-	return actions
+// holdPoint is `snapshot hold @TIME`, for a point that may have expired since it was found.
+func (s *simulation) holdPoint(point *cut) {
+	s.runOnCoordinator(func(c *coordinator) {
+		if slices.ContainsFunc(point.listPieces(), func(stored *piece) bool { return stored.isCorrupt }) {
+			return
+		}
+		actions, err := c.manager.KeepPoint(c.process.readClock(), point.manifest, catalog.Hold{ID: point.manifest.ID, Reason: operatorReason}, operatorReason)
+		c.runActions(actions)
+		if !errors.Is(err, catalog.ErrConflict) {
+			s.fail(err)
+		}
+	})
 }
 
 // deleteSnapshot is `snapshot delete`, which a hold refuses.
 func (s *simulation) deleteSnapshot(id string) {
 	s.runOnCoordinator(func(c *coordinator) {
-		actions, err := c.manager.Delete(c.process.readClock(), []string{id}, operatorReason)
+		actions, err := c.manager.Delete(c.process.readClock(), []string{id}, operatorReason, operatorReason)
 		if c.runActions(actions); !errors.Is(err, catalog.ErrConflict) {
 			s.fail(err)
 		}
@@ -114,9 +125,10 @@ func (s *simulation) deleteRandomSnapshot() {
 }
 
 // checkDeletion checks a deletion as the repository records it.
-func (s *simulation) checkDeletion(deletion catalog.Deletion) {
+func (s *simulation) checkDeletion(event productionrepository.Event) {
+	deletion := event.Snapshot
 	newerCount := 0
-	for id := range s.repository.published {
+	for _, id := range s.repository.snapshotIDs {
 		if parseSnapshotID(id) > parseSnapshotID(deletion.ID) {
 			newerCount++
 		}
@@ -124,7 +136,7 @@ func (s *simulation) checkDeletion(deletion catalog.Deletion) {
 	switch keepCount := s.lifecycle.keepCount; {
 	case slices.Contains(s.lifecycle.heldIDs, deletion.ID):
 		s.fail(fmt.Errorf("snapshot %s is deleted although it has a hold", deletion.ID))
-	case deletion.Reason == retentionReason && (keepCount == 0 || newerCount < keepCount):
+	case event.Reason == catalog.RetentionReason && (keepCount == 0 || newerCount < keepCount):
 		s.fail(fmt.Errorf("snapshot %s expires with %d newer ones, although the policy keeps the last %d", deletion.ID, newerCount, keepCount))
 	case s.restores != nil:
 		s.restores.checkSourceDeletion(deletion.ID)
@@ -159,9 +171,11 @@ func (s *simulation) checkSchedule() {
 	s.setInterval(0)
 }
 
-// isRetentionApplied reports whether the policy would expire no snapshot that is listed.
+// isRetentionApplied reports whether the policy would expire no snapshot that is listed. Cuts of data
+// that a restore was replacing do not count.
 func (s *simulation) isRetentionApplied() bool {
-	header, numbers := s.getCatalog().Header, s.repository.listComplete()
+	stored := s.getCatalog()
+	numbers := slices.DeleteFunc(s.repository.listComplete(), func(number uint64) bool { return s.repository.cuts[formatSnapshotID(number)].manifest.IsReplaced })
 	return s.lifecycle.keepCount == 0 ||
-		!slices.ContainsFunc(numbers[:max(len(numbers)-s.lifecycle.keepCount, 0)], func(number uint64) bool { return !header.IsHeld(formatSnapshotID(number)) })
+		!slices.ContainsFunc(numbers[:max(len(numbers)-s.lifecycle.keepCount, 0)], func(number uint64) bool { return !stored.IsHeld(formatSnapshotID(number)) })
 }

@@ -1,14 +1,19 @@
 package simulator
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	productionrepository "github.com/lirawell/stillpoint/internal/repository"
 )
 
 // member runs the production barrier.Node and barrier.Executor.
@@ -109,7 +114,7 @@ func (b barrierServer) CloseGate(timeout time.Duration) (barrier.Hold, error) {
 	return gateHold{b.process, b.gate.holdCount}, nil
 }
 
-func (b barrierServer) PinGroups(groups []base.GroupID) error {
+func (b barrierServer) PinShards(action barrier.Pin) error {
 	s := b.simulation
 	s.reachPoint(pointPin, b.process)
 	if s.faults.isChaotic && s.drawChance(3) {
@@ -121,7 +126,7 @@ func (b barrierServer) PinGroups(groups []base.GroupID) error {
 		}
 	}
 	b.member.pin = map[base.ShardID]groupState{}
-	for _, group := range groups {
+	for _, group := range barrier.ListGroups(action.Generation, action.Leaderships) {
 		b.member.pin[group.Shard()] = b.node.disk.groups[group].current
 	}
 	return nil
@@ -158,20 +163,44 @@ func (p *process) exportShard(action barrier.Export, index, pinCount int) {
 		if m.pinCount != pinCount {
 			return
 		}
-		plan, isRunning := s.getExportPlan(action.Attempt)
-		if err == nil && !isRunning {
-			err = errors.New("the attempt has ended")
-		}
 		if err != nil || index == len(action.Leaderships) {
 			m.executor.Handle(func(now time.Duration) []barrier.Action {
 				return m.machine.OnExportFinished(now, action.Attempt, barrier.CauseRepository, err)
 			})
 			return
 		}
-		shard := action.Leaderships[index].Shard
-		state := m.pin[shard]
-		pieces := []barrier.Piece{{Shard: shard, Term: state.applied.Term, Descriptor: s.uploadPiece(plan, shard, state)}}
-		m.machine.OnExportProgress(p.GetElapsed(), action.Attempt, int64(index+1), pieces)
+		var plan catalog.UploadPlan
+		s.fail(json.Unmarshal(action.Plan, &plan))
+		leadership := action.Leaderships[index]
+		state := m.pin[leadership.Shard]
+		exported := barrier.Piece{Shard: leadership.Shard, Term: state.applied.Term, DeferredBytes: 1}
+		if plan.MaxBytes == 0 || s.drawChance(95) {
+			result, err := s.uploadPiece(plan.ID, base.NewGroupID(action.Generation, leadership.Shard), export.Range{Shard: leadership.Shard, AfterIndex: leadership.AfterIndex}, state)
+			if err != nil {
+				s.fail(fmt.Errorf("P2: %w", err))
+			}
+			exported.Descriptor, exported.DeferredBytes = productionrepository.EncodeDescriptor(result.Shard), 0
+		}
+		m.machine.OnExportProgress(p.GetElapsed(), action.Attempt, barrier.Progress{ProcessedBytes: int64(index + 1)}, []barrier.Piece{exported})
 		p.exportShard(action, index+1, pinCount)
+	})
+}
+
+// mergeShards uploads the shards of action one by one, each from its state at that time, and may stop early.
+func (p *process) mergeShards(action catalog.Merge, results []export.Result, onDone func([]export.Result, error)) {
+	s := p.simulation
+	s.useRepository(p, func(err error) {
+		planned := action.Ranges[len(results)]
+		group := base.NewGroupID(action.Generation, planned.Shard)
+		var result export.Result
+		if err == nil {
+			result, err = s.uploadPiece(action.ID, group, planned, p.node.disk.groups[group].current)
+		}
+		results = append(results, result)
+		if err != nil || len(results) == len(action.Ranges) || s.drawChance(20) {
+			p.schedule(s.drawDuration(0, 1500*time.Millisecond), func() { onDone(results, err) })
+		} else {
+			p.mergeShards(action, results, onDone)
+		}
 	})
 }

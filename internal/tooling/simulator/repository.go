@@ -1,45 +1,62 @@
 package simulator
 
 import (
-	"encoding/binary"
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
+	productionrepository "github.com/lirawell/stillpoint/internal/repository"
 )
 
-// piece holds the whole state of its shard, and is readable only while its chain is intact.
+// piece stands for the changes of its shard after afterIndex. It holds the whole state at its end, and
+// checkChain checks that a chain could rebuild that (models/backup/chain.pml).
 type piece struct {
-	object catalog.Object
-	// parent is the piece that this one is an increment on, or nil.
-	parent    *piece
-	group     base.GroupID
-	state     groupState
-	isDeleted bool
+	uploadID   string
+	group      base.GroupID
+	afterIndex uint64
+	state      groupState
+	isDeleted  bool
 	// isScrubbed is set once a scrub has finished with a corrupt piece.
 	isCorrupt, isScrubbed bool
 	// isLate is set if the piece arrived after its attempt had failed.
 	isLate bool
 }
 
-func (p *piece) isReadable() bool { return p == nil || !p.isDeleted && p.parent.isReadable() }
+// cut is a snapshot, a recovery point, or a cut that only uploads changes.
+type cut struct {
+	manifest productionrepository.Manifest
+	// chains[i] is that of shard i+1. added also has the new pieces that others already cover.
+	chains  [][]*piece
+	added   []*piece
+	isPoint bool
+}
 
-// manifest lists indexes into repository.pieces, one for each shard.
-type manifest []uint64
+// statement is one of the sequence. cut is the newest up to it.
+type statement struct {
+	change productionrepository.Change
+	cut    *cut
+}
 
 type repository struct {
 	pieces []*piece
-	// published keeps the manifests of deleted snapshots too. deletedIDs are their deletion records.
-	published             map[string]manifest
+	// catalog.Statement.Encoded is an index in staged.
+	staged, sequence []*statement
+	oldestNumber     uint64
+	// cuts holds every published cut, and snapshotIDs those that are or were snapshots.
+	cuts                  map[string]*cut
+	snapshotIDs           []string
 	deletedIDs, failedIDs []string
 	// damagedIDs lists the snapshots that a scrub has failed. Their objects stay.
-	damagedIDs []string
+	damagedIDs   []string
+	abandonedIDs []string
+	// startTimes holds the time at which each upload got its id.
+	startTimes map[string]time.Duration
 	// checkedGeneration is that of the snapshot that workload.checkSnapshot is given.
 	checkedGeneration base.Generation
 	// Until these times, calls fail, or do not return.
@@ -48,16 +65,26 @@ type repository struct {
 	lastUploadTime time.Duration
 }
 
-func formatSnapshotID(number uint64) string { return clusterID + "-" + strconv.FormatUint(number, 10) }
+func formatSnapshotID(number uint64) string { return productionrepository.FormatID(clusterID, number) }
 
 func parseSnapshotID(id string) uint64 {
-	number, _ := strconv.ParseUint(strings.TrimPrefix(id, clusterID+"-"), 10, 64)
+	_, number, _ := productionrepository.ParseID(id)
 	return number
+}
+
+func (s *simulation) newUploadID(_ string, number uint64) string {
+	r, id := &s.repository, formatSnapshotID(number)
+	if r.startTimes == nil {
+		r.startTimes, r.cuts = map[string]time.Duration{}, map[string]*cut{}
+	}
+	// A deposed coordinator may draw the same number later, and never records it.
+	r.startTimes[id] = cmp.Or(r.startTimes[id], s.now)
+	return id
 }
 
 // listSnapshots returns the numbers of the COMPLETE and the damaged snapshots, ascending.
 func (r *repository) listSnapshots() (numbers []uint64) {
-	for id := range r.published {
+	for _, id := range r.snapshotIDs {
 		if !slices.Contains(r.deletedIDs, id) {
 			numbers = append(numbers, parseSnapshotID(id))
 		}
@@ -70,65 +97,69 @@ func (r *repository) listComplete() []uint64 {
 	return slices.DeleteFunc(r.listSnapshots(), func(number uint64) bool { return slices.Contains(r.damagedIDs, formatSnapshotID(number)) })
 }
 
-// listPieces returns the chains of all shards of the snapshot id.
-func (r *repository) listPieces(id string) (pieces []*piece) {
-	for _, index := range r.published[id] {
-		for stored := r.pieces[index]; stored != nil; stored = stored.parent {
-			pieces = append(pieces, stored)
+// listPoints returns the recovery points that the first statementCount statements leave unexpired.
+func (r *repository) listPoints(statementCount int, oldestNumber uint64) (points []*cut) {
+	for _, published := range r.sequence[min(int(max(oldestNumber, 1))-1, statementCount):statementCount] {
+		if published.cut != nil && published.cut.isPoint {
+			points = append(points, published.cut)
 		}
 	}
-	return pieces
+	return slices.Compact(points)
 }
 
-// isIntact reports whether the snapshot id is listed and has all of its pieces, uncorrupted.
+// listRestorable returns the listed snapshots and the unexpired recovery points.
+func (r *repository) listRestorable() []*cut {
+	cuts := r.listPoints(len(r.sequence), r.oldestNumber)
+	for _, number := range r.listSnapshots() {
+		cuts = append(cuts, r.cuts[formatSnapshotID(number)])
+	}
+	return cuts
+}
+
+func (c *cut) listPieces() []*piece {
+	if c == nil {
+		return nil
+	}
+	return slices.Concat(c.chains...)
+}
+
+// isIntact reports whether the cut id can be restored: it has all of its pieces, uncorrupted.
 func (r *repository) isIntact(id string) bool {
-	return r.published[id] != nil && !slices.Contains(r.deletedIDs, id) &&
-		!slices.ContainsFunc(r.listPieces(id), func(stored *piece) bool { return stored.isDeleted || stored.isCorrupt })
+	return slices.Contains(r.listRestorable(), r.cuts[id]) && !slices.Contains(r.deletedIDs, id) &&
+		!slices.ContainsFunc(r.cuts[id].listPieces(), func(stored *piece) bool { return stored.isDeleted || stored.isCorrupt })
 }
 
-// readSnapshot returns what the snapshot id held when it was published.
+// readSnapshot returns what the cut id held when it was published.
 func (r *repository) readSnapshot(id string) (generation base.Generation, shards []records) {
-	for _, index := range r.published[id] {
-		generation, shards = r.pieces[index].group.Generation(), append(shards, r.pieces[index].state.records)
+	published := r.cuts[id]
+	if published == nil {
+		return 0, nil
 	}
-	return generation, shards
-}
-
-func (r *repository) listReferences(number uint64) (objects []catalog.Object, err error) {
-	if slices.Contains(r.deletedIDs, formatSnapshotID(number)) {
-		return nil, catalog.ErrUnknownReferences
-	}
-	for _, stored := range r.listPieces(formatSnapshotID(number)) {
-		objects = append(objects, stored.object)
-	}
-	return objects, nil
-}
-
-// uploadPiece returns the descriptor of state. It builds on the base that plan names, except when
-// it draws a gap in the change log, and uploads nothing for an unchanged shard.
-func (s *simulation) uploadPiece(plan catalog.ExportPlan, shard base.ShardID, state groupState) []byte {
-	r := &s.repository
-	index, length := binary.Uvarint(plan.Reused[shard])
-	hasBase := length > 0
-	if previous := r.published[plan.BaseID]; !hasBase && previous != nil && r.pieces[previous[0]].group.Generation() == plan.Generation {
-		index, hasBase = previous[shard-1], true
-	}
-	uploaded := &piece{object: catalog.Object{Number: parseSnapshotID(plan.SnapshotID), Name: strconv.Itoa(len(r.pieces))}, group: base.NewGroupID(plan.Generation, shard), state: state}
-	if hasBase && s.drawChance(80) {
-		uploaded.parent = r.pieces[index]
-		switch baseIndex := uploaded.parent.state.applied.Index; {
-		case uploaded.parent.group != uploaded.group:
-			s.fail(fmt.Errorf("P5: a piece of %s builds on one of %s", uploaded.group, uploaded.parent.group))
-		case baseIndex > state.applied.Index:
-			s.fail(fmt.Errorf("P2: shard %d is pinned at index %d, before its base at index %d", shard, state.applied.Index, baseIndex))
-		case baseIndex == state.applied.Index:
-			return binary.AppendUvarint(nil, index)
-		case length > 0:
-			s.ReusedPieceCount++
+	shards = make([]records, len(published.chains))
+	for index, chain := range published.chains {
+		if len(chain) > 0 {
+			shards[index] = chain[len(chain)-1].state.records
 		}
 	}
-	r.pieces = append(r.pieces, uploaded)
-	return binary.AppendUvarint(nil, uint64(len(r.pieces)-1))
+	return published.manifest.Generation, shards
+}
+
+// uploadPiece stands in for export.WriteRanges. It sometimes draws a gap in the change log.
+func (s *simulation) uploadPiece(uploadID string, group base.GroupID, planned export.Range, state groupState) (export.Result, error) {
+	r := &s.repository
+	shard := productionrepository.Shard{ID: planned.Shard, AfterIndex: planned.AfterIndex, AppliedIndex: state.applied.Index, Term: state.applied.Term}
+	switch minIndex := max(planned.AfterIndex, planned.MinIndex); {
+	case shard.AppliedIndex < minIndex:
+		return export.Result{}, fmt.Errorf("%s is at index %d, before the end of its chain at index %d", group, shard.AppliedIndex, minIndex)
+	case shard.AppliedIndex == shard.AfterIndex, minIndex == 0 && len(state.records) == 0:
+		return export.Result{Shard: shard}, nil
+	case s.drawChance(10), planned.MaxBaseBytes > 0 && s.drawChance(50):
+		shard.AfterIndex = 0
+	}
+	shard.Pieces = []productionrepository.Piece{{Pack: productionrepository.Pack{SnapshotID: uploadID, Name: strconv.Itoa(len(r.pieces)), Size: 1},
+		Length: 1, RootLength: 1, MemoryBytes: 1, AfterIndex: shard.AfterIndex, AppliedIndex: shard.AppliedIndex, RecordCount: 1, LogicalBytes: s.random.Int64N(100_000)}}
+	r.pieces = append(r.pieces, &piece{uploadID: uploadID, group: group, afterIndex: shard.AfterIndex, state: state})
+	return export.Result{Shard: shard}, nil
 }
 
 func (s *simulation) useRepository(p *process, onDone func(err error)) {
@@ -142,50 +173,132 @@ func (s *simulation) useRepository(p *process, onDone func(err error)) {
 	})
 }
 
-func (s *simulation) stageSnapshot(stage catalog.Stage) (result catalog.StageResult, err error) {
-	var staged manifest
-	for _, described := range stage.Pieces {
-		index, _ := binary.Uvarint(described.Descriptor)
-		if !s.repository.pieces[index].isReadable() {
-			return result, fmt.Errorf("a piece of shard %d is missing", described.Shard)
-		}
-		staged = append(staged, index)
+func (s *simulation) stageStatement(stage catalog.Stage) (result catalog.StageResult, err error) {
+	r, staged := &s.repository, &statement{change: stage.Change}
+	if int(stage.Previous.Number) != len(r.sequence) {
+		return result, productionrepository.ErrForked // Only a deposed coordinator gets here.
 	}
-	result.Decision, err = json.Marshal(staged)
-	return result, err
+	if len(r.sequence) > 0 {
+		staged.cut = r.sequence[len(r.sequence)-1].cut
+	}
+	if stage.Change.Cut != nil {
+		staged.cut = s.extendCut(staged.cut, stage.Change.Cut)
+		staged.cut.manifest.SequenceNumber = stage.Previous.Number + 1
+	}
+	if staged.cut != nil {
+		result.Cut.ID = staged.cut.manifest.ID
+	}
+	result.Encoded, r.staged = []byte(strconv.Itoa(len(r.staged))), append(r.staged, staged)
+	return result, nil
 }
 
-func (s *simulation) publishSnapshot(publish catalog.Publish) {
-	var published manifest
-	s.fail(json.Unmarshal(publish.Decision, &published))
-	if s.repository.published == nil {
-		s.repository.published = map[string]manifest{}
+func (s *simulation) extendCut(previous *cut, described *productionrepository.Cut) *cut {
+	next := &cut{manifest: described.Manifest, isPoint: described.IsRecoveryPoint && !described.Manifest.IsReplaced}
+	for index, shard := range described.Shards {
+		var chain []*piece
+		if shard.AfterIndex != 0 {
+			chain = slices.Clone(previous.chains[index])
+		}
+		for _, reference := range shard.Pieces {
+			pieceIndex, _ := strconv.Atoi(reference.Pack.Name)
+			added := s.repository.pieces[pieceIndex]
+			next.added = append(next.added, added)
+			if !slices.ContainsFunc(chain, func(other *piece) bool { return other.contains(added) }) {
+				chain = append(slices.DeleteFunc(chain, added.contains), added)
+			}
+		}
+		slices.SortFunc(chain, func(a, b *piece) int { return cmp.Compare(a.state.applied.Index, b.state.applied.Index) })
+		s.checkChain(chain, base.NewGroupID(described.Manifest.Generation, base.ShardID(index+1)), shard.AppliedIndex)
+		next.chains = append(next.chains, chain)
 	}
-	if previous, exists := s.repository.published[publish.ID]; !exists {
+	return next
+}
+
+func (p *piece) contains(other *piece) bool {
+	return p.afterIndex <= other.afterIndex && other.state.applied.Index <= p.state.applied.Index
+}
+
+// checkChain checks that the pieces cover the log of group from its start to markIndex, and no further.
+func (s *simulation) checkChain(chain []*piece, group base.GroupID, markIndex uint64) {
+	var coveredIndex uint64
+	for _, stored := range chain {
+		if stored.group != group || stored.afterIndex > coveredIndex {
+			s.fail(fmt.Errorf("P5: the chain of %s reaches index %d, and continues with a piece of %s after index %d", group, coveredIndex, stored.group, stored.afterIndex))
+		}
+		coveredIndex = stored.state.applied.Index
+	}
+	if len(chain) > 0 && coveredIndex != markIndex {
+		s.fail(fmt.Errorf("P6: the chain of %s ends at index %d, expected the mark %d", group, coveredIndex, markIndex))
+	}
+}
+
+func (s *simulation) publishStatement(publish catalog.Publish) error {
+	index, _ := strconv.Atoi(string(publish.Statement.Encoded))
+	r, number := &s.repository, int(publish.Statement.Number)
+	staged := r.staged[index]
+	switch {
+	case publish.Series != clusterID || number > len(r.sequence)+1 || number <= len(r.sequence) && r.sequence[number-1] != staged:
+		s.fail(fmt.Errorf("P5: statement %d of series %s does not continue a sequence of %d", number, publish.Series, len(r.sequence)))
+	case number < len(r.sequence):
+		return productionrepository.ErrForked
+	case number > len(r.sequence):
+		r.sequence, r.oldestNumber = append(r.sequence, staged), staged.change.OldestNumber
+		s.log(func() string {
+			return fmt.Sprintf("statement %d expires those before %d and abandons %v", number, r.oldestNumber, staged.change.AbandonedUploads)
+		})
+		r.abandonedIDs = append(r.abandonedIDs, staged.change.AbandonedUploads...)
+		if staged.change.Cut != nil {
+			s.publishCut(staged.cut)
+		}
+		for _, event := range staged.change.Events {
+			s.publishEvent(event)
+		}
+		s.checkRestorable()
+	}
+	return nil
+}
+
+func (s *simulation) publishCut(published *cut) {
+	r, id := &s.repository, published.manifest.ID
+	r.cuts[id] = published
+	if slices.ContainsFunc(published.added, func(added *piece) bool { return added.uploadID != id }) {
+		s.MergeCount++
+	}
+	s.checkScrubbedPieces(id)
+	s.checkCompleteSnapshot(id, r.startTimes[id])
+	if published.manifest.Kind != productionrepository.KindPoint {
 		s.CompleteCount++
-		s.repository.published[publish.ID] = published
-		s.checkScrubbedPieces(publish.ID)
-		s.scheduleOperatorCommands(publish.ID)
-	} else if !slices.Equal(previous, published) {
-		s.fail(fmt.Errorf("P5: snapshot %s was published twice with different pieces", publish.ID))
+		r.snapshotIDs = append(r.snapshotIDs, id)
+		s.scheduleOperatorCommands(id)
+	} else if published.isPoint && s.drawChance(10) {
+		s.schedule(s.drawDuration(0, 5*time.Second), func() { s.holdPoint(published) })
 	}
-	s.checkCompleteSnapshot(publish.ID, 0)
 }
 
-// checkCompleteSnapshot checks a snapshot that is listed, or that a request made at requestTime got.
-func (s *simulation) checkCompleteSnapshot(id string, requestTime time.Duration) {
-	published := s.repository.published[id]
-	if len(published) != s.shardCount || slices.Contains(s.repository.failedIDs, id) {
-		s.fail(fmt.Errorf("P3: snapshot %s is COMPLETE with %d of %d pieces; FAILED are %v", id, len(published), s.shardCount, s.repository.failedIDs))
-		return
-	}
-	generation, shards := s.repository.readSnapshot(id)
-	for position, index := range published {
-		stored := s.repository.pieces[index]
-		if !stored.isReadable() && !slices.Contains(s.repository.deletedIDs, id) || stored.group != base.NewGroupID(generation, base.ShardID(position+1)) {
-			s.fail(fmt.Errorf("P9: snapshot %s has the wrong or unreadable piece %v for shard %d", id, stored.object, position+1))
-			return
+func (s *simulation) publishEvent(event productionrepository.Event) {
+	switch r, id := &s.repository, event.Snapshot.ID; event.Kind {
+	case productionrepository.EventSnapshot:
+		r.snapshotIDs = append(r.snapshotIDs, id)
+	case productionrepository.EventDeletion:
+		s.DeletionCount++
+		s.checkDeletion(event)
+		r.deletedIDs = append(r.deletedIDs, id)
+	case productionrepository.EventDamage:
+		if r.isIntact(id) {
+			s.fail(fmt.Errorf("P9: the scrub fails snapshot %s, which is intact", id))
 		}
+		s.DamagedCount++
+		r.damagedIDs = append(r.damagedIDs, id)
+	default:
+	}
+}
+
+// checkCompleteSnapshot checks a published cut that was asked for at requestTime.
+func (s *simulation) checkCompleteSnapshot(id string, requestTime time.Duration) {
+	generation, shards := s.repository.readSnapshot(id)
+	if len(shards) != s.shardCount || slices.Contains(s.repository.failedIDs, id) {
+		s.fail(fmt.Errorf("P3: cut %s is COMPLETE with %d of %d shards; FAILED are %v", id, len(shards), s.shardCount, s.repository.failedIDs))
+		return
 	}
 	s.repository.checkedGeneration = generation
 	s.workload.checkSnapshot(requestTime, shards)
@@ -201,82 +314,7 @@ func (s *simulation) observeAttempt(attempt catalog.Attempt) {
 	s.FailedAttemptCount++
 	s.scheduleLateUpload(attempt.ID)
 	s.repository.failedIDs = append(s.repository.failedIDs, attempt.ID)
-	if _, isPublished := s.repository.published[attempt.ID]; isPublished {
-		s.fail(fmt.Errorf("P3: snapshot %s is published and FAILED", attempt.ID))
+	if s.repository.cuts[attempt.ID] != nil {
+		s.fail(fmt.Errorf("P3: cut %s is published and FAILED", attempt.ID))
 	}
-}
-
-// deleteObjects deletes the selected pieces, and checks that no COMPLETE snapshot needed one.
-func (s *simulation) deleteObjects(isSelected func(catalog.Object) bool) {
-	r := &s.repository
-	for _, stored := range r.pieces {
-		stored.isDeleted = stored.isDeleted || isSelected(stored.object)
-	}
-	for _, number := range r.listSnapshots() {
-		if slices.ContainsFunc(r.listPieces(formatSnapshotID(number)), func(stored *piece) bool { return stored.isDeleted }) {
-			s.fail(fmt.Errorf("P9: a piece of COMPLETE snapshot %d was deleted", number))
-		}
-	}
-}
-
-// sweepRepository takes the steps of a real sweep one by one. Between them, other snapshots and
-// sweeps can run, since it continues after its coordinator is deposed.
-func (s *simulation) sweepRepository(p *process, sweep catalog.Sweep, onDone func(error)) {
-	r := &s.repository
-	var remainingNumbers []uint64
-	var garbage []catalog.Object
-	steps := []func() error{
-		func() error {
-			for _, deletion := range sweep.Deletions {
-				s.DeletionCount++
-				s.checkDeletion(deletion)
-				r.deletedIDs = append(r.deletedIDs, deletion.ID)
-			}
-			return nil
-		},
-		func() error {
-			if remainingNumbers = r.listSnapshots(); sweep.BaseID != "" && !slices.Contains(remainingNumbers, parseSnapshotID(sweep.BaseID)) {
-				return errors.New("the base is not listed")
-			}
-			return nil
-		},
-		func() (err error) {
-			objects := make([]catalog.Object, len(r.pieces))
-			for index, stored := range r.pieces {
-				objects[index] = stored.object
-			}
-			garbage, err = catalog.FindGarbage(objects, remainingNumbers, sweep.FirstProtectedNumber, r.listReferences)
-			return err
-		},
-		func() error {
-			s.deleteObjects(func(object catalog.Object) bool { return slices.Contains(garbage, object) })
-			return nil
-		},
-	}
-	var runStep func(err error)
-	runStep = func(err error) {
-		if err == nil {
-			err, steps = steps[0](), steps[1:]
-		}
-		if err != nil || len(steps) == 0 {
-			onDone(err)
-		} else {
-			s.useRepository(p, runStep)
-		}
-	}
-	s.useRepository(p, runStep)
-}
-
-// isReclaimed reports whether no pin is left, and no object that no snapshot refers to.
-// checkLateUploads covers the late ones.
-func (s *simulation) isReclaimed() bool {
-	var live []catalog.Object
-	for _, number := range s.repository.listSnapshots() {
-		references, _ := s.repository.listReferences(number)
-		live = append(live, references...)
-	}
-	hasGarbage := slices.ContainsFunc(s.repository.pieces, func(stored *piece) bool {
-		return !stored.isDeleted && !stored.isLate && !slices.Contains(live, stored.object)
-	})
-	return !hasGarbage && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && n.process.member.pin != nil })
 }

@@ -6,20 +6,26 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 // damageSnapshot corrupts one of the pieces that the snapshot id needs. Only reading it shows that.
 func (s *simulation) damageSnapshot(id string) {
-	pieces := s.repository.listPieces(id)
+	pieces := s.repository.cuts[id].listPieces()
+	if len(pieces) == 0 {
+		return
+	}
 	damaged := pieces[s.random.IntN(len(pieces))]
-	s.log(func() string { return fmt.Sprintf("piece %v is corrupt", damaged.object) })
+	s.log(func() string {
+		return fmt.Sprintf("the piece of %s in upload %s is corrupt", damaged.group, damaged.uploadID)
+	})
 	damaged.isCorrupt = true
 }
 
 // findDamage returns a corrupt piece of a COMPLETE snapshot, or nil.
 func (r *repository) findDamage() *piece {
 	for _, number := range r.listComplete() {
-		for _, stored := range r.listPieces(formatSnapshotID(number)) {
+		for _, stored := range r.cuts[formatSnapshotID(number)].listPieces() {
 			if stored.isCorrupt {
 				return stored
 			}
@@ -33,10 +39,11 @@ func (c *coordinator) runScrubs() {
 	p, s := c.process, c.process.simulation
 	for p.sleep(c.ctx, s.drawDuration(0, 4*time.Second)) == nil {
 		damaged := s.repository.findDamage()
-		if damaged == nil {
+		// A real scrub reads only the cuts that the catalog knows to be published.
+		if damaged == nil || int(c.manager.GetHeader().Head.Number) != len(s.repository.sequence) {
 			continue
 		}
-		if catalog.FailDependentSnapshots(damaged.object.Number, damageHandler{c, damaged}) == nil {
+		if c.handleDamage(damaged) == nil {
 			damaged.isScrubbed = true
 			for _, number := range s.repository.listComplete() {
 				s.checkScrubbedPieces(formatSnapshotID(number))
@@ -47,65 +54,47 @@ func (c *coordinator) runScrubs() {
 
 // checkScrubbedPieces checks that a COMPLETE snapshot needs no piece that a scrub has dealt with.
 func (s *simulation) checkScrubbedPieces(id string) {
-	for _, stored := range s.repository.listPieces(id) {
+	for _, stored := range s.repository.cuts[id].listPieces() {
 		if stored.isScrubbed {
-			s.fail(fmt.Errorf("P9: snapshot %s is COMPLETE and needs piece %v, which the scrub found corrupt", id, stored.object))
+			s.fail(fmt.Errorf("P9: snapshot %s is COMPLETE and needs a piece of upload %s, which the scrub found corrupt", id, stored.uploadID))
 		}
 	}
 }
 
-// damageHandler implements catalog.DamageHandler.
-type damageHandler struct {
-	*coordinator
-	damaged *piece
-}
-
-// useRepository is slow at times, as with a long listing, so that snapshots complete in between.
-func (h damageHandler) useRepository() (*repository, error) {
-	p, s := h.process, h.process.simulation
-	if s.drawChance(25) {
-		_ = p.sleep(h.ctx, s.drawDuration(0, 2*time.Second))
+// handleDamage takes the steps of a real scrub that has found a damaged piece. Cuts complete between them.
+func (c *coordinator) handleDamage(damaged *piece) error {
+	p, s, r := c.process, c.process.simulation, &c.process.simulation.repository
+	readRepository := func() error {
+		if s.drawChance(25) {
+			_ = p.sleep(c.ctx, s.drawDuration(0, 2*time.Second))
+		}
+		return p.waitForRepository(c.ctx)
 	}
-	return &s.repository, p.waitForRepository(h.ctx)
-}
-
-func (h damageHandler) ListComplete() ([]uint64, error) {
-	r, err := h.useRepository()
-	return r.listComplete(), err
-}
-
-func (h damageHandler) RefersToObject(number uint64) (bool, error) {
-	r, err := h.useRepository()
-	if err != nil {
-		return false, err
-	}
-	references, err := r.listReferences(number)
-	return slices.Contains(references, h.damaged.object), err
-}
-
-func (h damageHandler) FailSnapshot(number uint64) error {
-	p, s, id := h.process, h.process.simulation, formatSnapshotID(number)
-	r, err := h.useRepository()
-	if err != nil || !slices.Contains(r.listComplete(), number) {
+	isInChain := slices.Contains(r.cuts[c.manager.GetHeader().Head.Cut.ID].listPieces(), damaged)
+	if err := readRepository(); err != nil {
 		return err
 	}
-	if _, err := p.updateCatalog(h.ctx, func(m *catalog.Manager) ([]catalog.Action, error) {
-		return m.MarkDamaged(p.readClock(), id, "a piece is corrupt"), nil
+	if _, err := p.updateCatalog(c.ctx, func(m *catalog.Manager) ([]catalog.Action, error) {
+		return m.ResetDamagedChains(p.readClock(), func(shard base.ShardID) bool { return isInChain && shard == damaged.group.Shard() }), nil
 	}); err != nil {
 		return err
 	}
-	if err := p.waitForRepository(h.ctx); err != nil {
+	decision := c.manager.GetHeader().Decision
+	if err := c.waitUntil(c.ctx, func() bool { return decision == nil || c.manager.GetHeader().Decision != decision }); err != nil {
 		return err
 	}
-	if r.isIntact(id) {
-		s.fail(fmt.Errorf("P9: the scrub fails snapshot %s, which is intact", id))
+	for _, snapshot := range c.manager.GetCatalog().Snapshots {
+		if !slices.Contains(r.cuts[snapshot.ID].listPieces(), damaged) {
+			continue
+		}
+		if err := readRepository(); err != nil {
+			return err
+		}
+		if _, err := p.updateCatalog(c.ctx, func(m *catalog.Manager) ([]catalog.Action, error) {
+			return m.SetDamage(p.readClock(), snapshot.ID, "a piece is corrupt"), nil
+		}); err != nil {
+			return err
+		}
 	}
-	s.log(func() string { return fmt.Sprintf("the scrub fails snapshot %s", id) })
-	s.DamagedCount++
-	r.damagedIDs = append(r.damagedIDs, id)
-	return nil
-}
-
-func (h damageHandler) WaitForPublication() error {
-	return h.waitUntil(h.ctx, func() bool { return h.manager.GetHeader().Decision == nil })
+	return c.waitUntil(c.ctx, func() bool { return new(c.manager.GetHeader()).IsPublished() })
 }

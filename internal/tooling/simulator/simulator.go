@@ -43,7 +43,7 @@ type workload interface {
 type Statistics struct {
 	EventCount, AcknowledgedCount, ReadCount, FaultCount        int
 	CompleteCount, FailedAttemptCount, MoveCount, TransferCount int
-	ReusedPieceCount, DeletionCount, SlowMarkCount              int
+	MergeCount, DeletionCount, SlowMarkCount                    int
 	ScheduledCount, MissedCount, HoldCount, DamagedCount        int
 	// RestoreCount counts COMPLETE restores, and UnfenceCount those that failed after fencing began.
 	RestoreCount, UnfenceCount, LoadingCount int
@@ -65,7 +65,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.FailedAttemptCount += other.FailedAttemptCount
 	s.MoveCount += other.MoveCount
 	s.TransferCount += other.TransferCount
-	s.ReusedPieceCount += other.ReusedPieceCount
+	s.MergeCount += other.MergeCount
 	s.DeletionCount += other.DeletionCount
 	s.SlowMarkCount += other.SlowMarkCount
 	s.ScheduledCount += other.ScheduledCount

@@ -1,0 +1,259 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/export"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// The policy of merges and bases (journal/continuous-backup.md).
+const (
+	// DefaultMergeInterval is the default of Config.MergeInterval.
+	DefaultMergeInterval = 15 * time.Minute
+	maxUnmergedCount     = 200
+	// A shard gets a new base at a point between half and all of each of these limits. The age bounds
+	// how long new cuts depend on a pack that holds a deleted value.
+	maxBaseAge    = 7 * 24 * time.Hour
+	maxMergeCount = 700
+	// A shard is measured when its chain may exceed a multiple of its live bytes, drawn from
+	// minChainRatio to maxChainRatio. It gets a new base if the measured multiple exceeds rebaseRatio.
+	rebaseRatio, minChainRatio, maxChainRatio = 1.6, 1.7, 1.95
+	// Up to maxShortChainBytes, the next attempt writes that base, which saves the requests of a merge.
+	maxShortChainBytes = 128 << 10
+)
+
+// Chain summarizes the pieces of one shard, except those that attempts added since its last merge.
+// Sizes are the lengths of keys and values, and times are Unix seconds.
+type Chain struct {
+	// Epoch is Cluster.Epochs of the shard when its chain began.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// MergeIndex is where the next merge starts. Replicas retain the changes after it.
+	MergeIndex uint64 `json:"merge_index,omitempty"`
+	MergeTime  int64  `json:"merge_time,omitempty"`
+	MergeCount int    `json:"merge_count,omitempty"`
+	BaseTime   int64  `json:"base_time,omitempty"`
+	Bytes      int64  `json:"bytes,omitempty"`
+	// LiveBytes is a low estimate of the shard's size, and RecordBytes the mean size of its records.
+	LiveBytes   int64 `json:"live_bytes,omitempty"`
+	RecordBytes int64 `json:"record_bytes,omitempty"`
+}
+
+// pieceTotals sums pieces. Its record count includes tombstones.
+type pieceTotals struct {
+	pieceCount         int
+	recordCount, bytes int64
+}
+
+func (t *pieceTotals) addPieces(pieces []repository.Piece) {
+	for _, piece := range pieces {
+		t.pieceCount, t.recordCount, t.bytes = t.pieceCount+1, t.recordCount+piece.RecordCount, t.bytes+piece.LogicalBytes
+	}
+}
+
+// estimateLiveBytes assumes that each changed record replaces one of the mean size, and that the
+// shard never grows. The extra quarter allows for the keys of tombstones, which are not live.
+func (c *Chain) estimateLiveBytes(changes pieceTotals) int64 {
+	return max(0, c.LiveBytes-max(0, changes.recordCount*c.RecordBytes-changes.bytes)*5/4)
+}
+
+// addMerge accounts for a merged piece or a base, after which the next merge starts at mergeIndex.
+func (c *Chain) addMerge(result *export.Result, mergeIndex uint64, now time.Time) {
+	var totals pieceTotals
+	totals.addPieces(result.Pieces)
+	if result.AfterIndex == 0 {
+		*c = Chain{Epoch: c.Epoch, BaseTime: now.Unix(), LiveBytes: totals.bytes, RecordBytes: totals.bytes / max(totals.recordCount, 1)}
+	} else {
+		c.LiveBytes, c.MergeCount = c.estimateLiveBytes(totals), c.MergeCount+totals.pieceCount
+	}
+	if result.LiveRecordCount > 0 {
+		c.LiveBytes, c.RecordBytes = result.LiveBytes, result.LiveBytes/result.LiveRecordCount
+	}
+	c.MergeIndex, c.MergeTime, c.Bytes = mergeIndex, now.Unix(), c.Bytes+totals.bytes
+}
+
+// computeJitter returns a number in [0, 1) that differs between shards and between their bases.
+func (c *Chain) computeJitter(shard base.ShardID) float64 {
+	hash := (uint64(shard)<<48 ^ uint64(c.BaseTime)) * 0x9e3779b97f4a7c15
+	hash = (hash ^ hash>>32) * 0xbf58476d1ce4e5b9
+	return float64(hash>>11) / (1 << 53)
+}
+
+func (c *Chain) mayBeTooLarge(shard base.ShardID, unmerged pieceTotals) bool {
+	ratio := minChainRatio + c.computeJitter(shard)*(maxChainRatio-minChainRatio)
+	return float64(c.Bytes+unmerged.bytes) > ratio*float64(c.estimateLiveBytes(unmerged))
+}
+
+// planMerge returns what a merge of the shard at index would upload. The merge is due when urgency reaches 1.
+func (m *Manager) planMerge(index int) (planned export.Range, urgency float64) {
+	chain, unmerged, decidedIndex := &m.catalog.Chains[index], m.shards[index].unmerged, m.catalog.DecidedIndexes[index]
+	planned = export.Range{Shard: base.ShardID(index + 1), AfterIndex: chain.MergeIndex, MinIndex: max(decidedIndex, 1), MinTerm: chain.Epoch}
+	if decidedIndex == 0 || unmerged.pieceCount+chain.MergeCount == 0 {
+		return planned, 0
+	}
+	jitter, chainBytes := chain.computeJitter(planned.Shard), chain.Bytes+unmerged.bytes
+	baseAge := m.now.Wall.Sub(time.Unix(chain.BaseTime, 0))
+	switch {
+	case max(float64(baseAge)/float64(maxBaseAge), float64(chain.MergeCount)/maxMergeCount) >= (1+jitter)/2:
+		planned.AfterIndex = 0
+		return planned, 1
+	case chainBytes > maxShortChainBytes && chain.mayBeTooLarge(planned.Shard, unmerged):
+		planned.MaxBaseBytes = int64(float64(chainBytes) / rebaseRatio)
+		return planned, 1
+	case unmerged.pieceCount == 0:
+		return planned, 0
+	}
+	mergeAge := m.now.Wall.Sub(time.Unix(chain.MergeTime, 0)).Abs()
+	return planned, max(float64(mergeAge)/float64(m.config.MergeInterval), float64(unmerged.pieceCount)/maxUnmergedCount)
+}
+
+// refreshCluster reads the cluster, and ends the chains whose Raft indexes have lost their meaning:
+// all of them after a restore, and a shard's after its recovery.
+func (m *Manager) refreshCluster() {
+	m.cluster = m.config.GetCluster()
+	if len(m.catalog.Chains) != m.cluster.ShardCount || m.catalog.Generation != m.cluster.Generation {
+		m.resetAllChains("a restore has replaced the data")
+		m.catalog.Generation, m.shards, m.deferredCount = m.cluster.Generation, make([]shardState, m.cluster.ShardCount), 0
+		m.catalog.Chains, m.catalog.DecidedIndexes = make([]Chain, m.cluster.ShardCount), make([]uint64, m.cluster.ShardCount)
+		m.markChanged()
+	}
+	m.resetChains("a shard has been recovered", func(index int) bool { return m.catalog.Chains[index].Epoch != m.cluster.getEpoch(index) })
+}
+
+func (m *Manager) resetAllChains(reason string) {
+	m.resetChains(reason, func(int) bool { return true })
+}
+
+// resetChains makes the selected shards start new chains, and ends the uploads that extend their old ones.
+func (m *Manager) resetChains(reason string, isSelected func(index int) bool) {
+	isReset := map[base.ShardID]bool{}
+	for index := range m.catalog.Chains {
+		if !isSelected(index) {
+			continue
+		}
+		if len(isReset) == 0 {
+			m.catalog.Chains, m.catalog.DecidedIndexes = slices.Clone(m.catalog.Chains), slices.Clone(m.catalog.DecidedIndexes)
+		}
+		isReset[base.ShardID(index+1)] = true
+		m.catalog.Chains[index], m.catalog.DecidedIndexes[index] = Chain{Epoch: m.cluster.getEpoch(index)}, 0
+		m.shards[index].unmerged = pieceTotals{}
+	}
+	if len(isReset) == 0 {
+		return
+	}
+	m.markChanged()
+	m.cancelAttempt(reason)
+	for _, job := range slices.Clone(m.merges) {
+		if slices.ContainsFunc(job.Ranges, func(planned export.Range) bool { return isReset[planned.Shard] }) {
+			m.abandonMerge(job)
+		}
+	}
+}
+
+// ResetDamagedChains keeps later cuts from building on the chains of shards. Of the cuts that are
+// not published yet, only the one in Header.Decision can still do so.
+func (m *Manager) ResetDamagedChains(now Clock, isDamaged func(base.ShardID) bool) []Action {
+	m.now = now
+	m.resetChains("the chain of a shard is damaged", func(index int) bool {
+		return m.catalog.DecidedIndexes[index] != 0 && isDamaged(base.ShardID(index+1))
+	})
+	return m.advance()
+}
+
+// listAfterIndexes returns where each shard's export starts, if the attempt adopts m.adopted.
+func (m *Manager) listAfterIndexes() []uint64 {
+	indexes := slices.Clone(m.catalog.DecidedIndexes)
+	for index := range indexes {
+		chain, shard := &m.catalog.Chains[index], &m.shards[index]
+		if !shard.isMerging && chain.Bytes+shard.unmerged.bytes <= maxShortChainBytes && chain.mayBeTooLarge(base.ShardID(index+1), shard.unmerged) {
+			indexes[index] = 0
+		}
+	}
+	for _, job := range m.adopted {
+		for _, result := range job.results {
+			indexes[result.ID-1] = max(indexes[result.ID-1], result.AppliedIndex)
+		}
+	}
+	return indexes
+}
+
+// listCutShards combines the attempt's exports with the merges that it adopts. It returns an error
+// unless every chain reaches its mark without a gap, and ends there.
+func (m *Manager) listCutShards() ([]repository.Shard, error) {
+	shards := slices.Clone(m.exported)
+	for index := range shards {
+		shard, expectedIndex := &shards[index], m.afterIndexes[index]
+		if int(shard.ID) != index+1 || shard.AppliedIndex < expectedIndex || shard.AfterIndex != expectedIndex && shard.AfterIndex != 0 {
+			return nil, fmt.Errorf("shard %d was exported from index %d to %d, expected shard %d from index %d", shard.ID, shard.AfterIndex, shard.AppliedIndex, index+1, expectedIndex)
+		}
+		shard.AfterIndex = min(m.catalog.DecidedIndexes[index], expectedIndex)
+	}
+	for _, job := range m.adopted {
+		for _, result := range job.results {
+			shards[result.ID-1].Pieces = slices.Concat(result.Pieces, shards[result.ID-1].Pieces)
+		}
+	}
+	return shards, nil
+}
+
+// extendChains records the decided attempt's pieces, and returns the stored bytes of its changes.
+func (m *Manager) extendChains() (uploadedBytes int64) {
+	c := &m.catalog
+	isBase := func(shard repository.Shard) bool {
+		return shard.AfterIndex == 0 && (len(shard.Pieces) > 0 || c.DecidedIndexes[shard.ID-1] != 0)
+	}
+	if len(m.adopted) > 0 || slices.ContainsFunc(m.exported, isBase) {
+		c.Chains = slices.Clone(c.Chains)
+	}
+	changes := slices.Clone(m.exported)
+	for _, job := range m.adopted {
+		for position, result := range job.results {
+			index, mergeIndex := result.ID-1, result.AppliedIndex
+			if c.DecidedIndexes[index] > mergeIndex {
+				mergeIndex = job.Ranges[position].MinIndex // The next merge must contain the piece that overlaps this one.
+			}
+			c.Chains[index].addMerge(&result, mergeIndex, m.now.Wall)
+			unmerged, merged := &m.shards[index].unmerged, job.merged[position]
+			*unmerged = pieceTotals{max(unmerged.pieceCount-merged.pieceCount, 0), max(unmerged.recordCount-merged.recordCount, 0), max(unmerged.bytes-merged.bytes, 0)}
+			if job.IsUrgent {
+				changes = append(changes, result.Shard)
+			}
+		}
+		m.closeMerge(job)
+	}
+	c.DecidedIndexes = slices.Clone(c.DecidedIndexes)
+	for index, shard := range m.exported {
+		if isBase(shard) {
+			c.Chains[index].addMerge(&export.Result{Shard: shard}, shard.AppliedIndex, m.now.Wall)
+			m.shards[index].unmerged = pieceTotals{}
+		} else {
+			m.shards[index].unmerged.addPieces(shard.Pieces)
+		}
+		c.DecidedIndexes[index] = shard.AppliedIndex
+		if shard.AfterIndex == 0 && len(shard.Pieces) == 0 {
+			c.DecidedIndexes[index] = 0 // A shard without records needs no chain.
+		}
+	}
+	for _, pack := range repository.ListPacks(changes) {
+		uploadedBytes += pack.Size
+	}
+	return uploadedBytes
+}
+
+// GetChangeFloor returns the index after which the replicas of group must retain its changes, or 0 if they need not.
+func (m *Manager) GetChangeFloor(group base.GroupID) uint64 {
+	index := int(group.Shard()) - 1
+	if group.Generation() != m.stored.Generation || index < 0 || index >= min(len(m.stored.Chains), len(m.shards)) {
+		return 0
+	}
+	return cmp.Or(m.stored.Chains[index].MergeIndex, m.shards[index].uploadedIndex)
+}
+
+// hasChain reports whether any shard has a piece to build on.
+func (c *Catalog) hasChain() bool {
+	return slices.ContainsFunc(c.DecidedIndexes, func(index uint64) bool { return index != 0 })
+}

@@ -1,0 +1,224 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// Command records that an admin command has taken effect, so that resending it changes nothing.
+type Command struct {
+	RequestID string `json:"request_id"`
+	// IDs and Count are the command's result.
+	IDs   []string `json:"ids,omitempty"`
+	Count int      `json:"count,omitempty"`
+}
+
+// FindCommand returns a recent command.
+func (h *Header) FindCommand(requestID string) (Command, bool) {
+	if index := slices.IndexFunc(h.Commands, func(command Command) bool { return command.RequestID == requestID }); index >= 0 {
+		return h.Commands[index], true
+	}
+	return Command{}, false
+}
+
+// RunOnce calls change, unless a recent command had the same requestID. change calls other commands
+// of the manager, which then return no actions, and may set the result. All of it is stored atomically.
+func (m *Manager) RunOnce(requestID string, change func(result *Command) error) (Command, []Action, error) {
+	if command, isKnown := m.catalog.FindCommand(requestID); isKnown {
+		return command, nil, nil
+	}
+	command := Command{RequestID: requestID}
+	m.isInCommand = true
+	err := change(&command)
+	m.isInCommand = false
+	if err == nil && requestID != "" {
+		m.catalog.Commands = appendBounded(m.catalog.Commands, maxCommandCount, command)
+		m.markChanged()
+	}
+	return command, m.advance(), err
+}
+
+// UpdateSettings applies change, which must replace the settings' slices and not modify them.
+func (m *Manager) UpdateSettings(now Clock, user string, change func(*Settings)) ([]Action, error) {
+	previous, settings := m.catalog.Settings, m.catalog.Settings
+	change(&settings)
+	if err := settings.ValidateChange(&previous); err != nil {
+		return nil, fmt.Errorf("%w: %w", err, ErrInvalid)
+	}
+	m.now, m.catalog.Settings = now, settings
+	m.markChanged()
+	if settings.Interval != previous.Interval {
+		m.catalog.Schedule.NextTime, m.catalog.Schedule.IsMissed = time.Time{}, false
+	}
+	if settings.RecoveryWindow != previous.RecoveryWindow {
+		m.expiryTime = 0
+	}
+	if settings.Policy != previous.Policy {
+		m.recordPolicy(user)
+	}
+	if !slices.Equal(settings.Recipients, previous.Recipients) {
+		m.resetAllChains("the encryption keys were changed during the attempt")
+	}
+	return m.advance(), nil
+}
+
+func (m *Manager) recordPolicy(user string) {
+	policy, _ := json.Marshal(m.catalog.Settings.Policy) // It has only durations and counts.
+	m.addEvent(repository.Event{Kind: repository.EventPolicy, User: user, Policy: policy})
+}
+
+// AddEvent adds event to the history in the repository.
+func (m *Manager) AddEvent(now Clock, event repository.Event) []Action {
+	m.now = now
+	m.addEvent(event)
+	return m.advance()
+}
+
+func (m *Manager) insertSnapshot(snapshot Snapshot) {
+	snapshots := m.catalog.Snapshots
+	index, _ := slices.BinarySearchFunc(snapshots, snapshot.Number, func(other Snapshot, number uint64) int { return cmp.Compare(other.Number, number) })
+	m.catalog.Snapshots = slices.Concat(snapshots[:index], []Snapshot{snapshot}, snapshots[index:])
+	m.markChanged()
+}
+
+// Delete decides to delete those of ids that are snapshots, none of which may have a hold. It requests a
+// collection even if there are none. The work is finished when the header lists none of them and needs no collection.
+func (m *Manager) Delete(now Clock, ids []string, user, reason string) ([]Action, error) {
+	if count := len(m.catalog.Deletions) + len(ids); count > MaxDeletionCount {
+		return nil, fmt.Errorf("%d snapshots would wait for deletion, the limit is %d: %w", count, MaxDeletionCount, ErrConflict)
+	}
+	if index := slices.IndexFunc(ids, m.catalog.IsHeld); index >= 0 {
+		return nil, fmt.Errorf("snapshot %s has a hold: %w", ids[index], ErrConflict)
+	}
+	// A deletion may succeed where other statements fail, as in a full repository.
+	m.now, m.statementError = now, nil
+	if m.catalog.Decision == nil {
+		m.statementTime = 0
+	}
+	m.deleteSnapshots(ids, user, reason)
+	if len(ids) == 0 {
+		m.requestCollection()
+	}
+	return m.advance(), nil
+}
+
+func (m *Manager) deleteSnapshots(ids []string, user, reason string) {
+	if len(ids) == 0 {
+		return
+	}
+	isDeleted := convertToSet(ids)
+	m.catalog.Snapshots = slices.DeleteFunc(slices.Clone(m.catalog.Snapshots), func(snapshot Snapshot) bool {
+		if isDeleted[snapshot.ID] {
+			m.catalog.Deletions = append(m.catalog.Deletions, Deletion{Link: snapshot.Link})
+			m.addEvent(repository.Event{Kind: repository.EventDeletion, Snapshot: snapshot.Link, CutTime: snapshot.CutTime, User: user, Reason: reason})
+		}
+		return isDeleted[snapshot.ID]
+	})
+}
+
+// KeepPoint makes a recovery point a snapshot, unless it already is one, and adds hold to it.
+func (m *Manager) KeepPoint(now Clock, point repository.Manifest, hold Hold, user string) ([]Action, error) {
+	c := &m.catalog
+	series, number, _ := repository.ParseID(point.ID)
+	switch {
+	case c.findSnapshotIndex(point.ID) >= 0:
+		return m.AddUserHold(now, hold, user)
+	case series != c.Series || point.SequenceNumber < c.Window.OldestNumber:
+		return nil, fmt.Errorf("the recovery point of %s has expired: %w", point.CutTime.Format(time.RFC3339Nano), ErrConflict)
+	case point.Kind != repository.KindPoint || c.IsBeingDeleted(point.ID):
+		return nil, fmt.Errorf("the cut of %s is snapshot %s, which is deleted or not yet COMPLETE; choose another time: %w", point.CutTime.Format(time.RFC3339Nano), point.ID, ErrConflict)
+	}
+	if err := c.checkNewHold(hold); err != nil {
+		return nil, err
+	}
+	m.now = now
+	m.insertSnapshot(Snapshot{Link: point.GetLink(), Number: number, CutTime: point.CutTime, Kind: point.GetSnapshotKind(), IsReplaced: point.IsReplaced})
+	m.addEvent(repository.Event{Kind: repository.EventSnapshot, Snapshot: point.GetLink(), CutTime: point.CutTime, Point: &point, User: user})
+	return m.AddUserHold(now, hold, user)
+}
+
+// AddHold exempts a snapshot from deletion until RemoveHold. A hold on any other id keeps all recovery points.
+func (m *Manager) AddHold(now Clock, hold Hold) ([]Action, error) {
+	return m.AddUserHold(now, hold, "")
+}
+
+// AddUserHold is AddHold. Unless user is empty, the repository records the hold too.
+func (m *Manager) AddUserHold(now Clock, hold Hold, user string) ([]Action, error) {
+	switch {
+	case m.catalog.IsBeingDeleted(hold.ID) || user != "" && m.catalog.findSnapshotIndex(hold.ID) < 0:
+		return nil, fmt.Errorf("snapshot %s is being deleted: %w", hold.ID, ErrConflict)
+	case slices.Contains(m.catalog.Holds, hold):
+		return nil, nil
+	}
+	if err := m.catalog.checkNewHold(hold); err != nil {
+		return nil, err
+	}
+	m.now, m.catalog.Holds = now, append(m.catalog.Holds, hold)
+	m.recordHold(repository.Event{Kind: repository.EventHold, User: user}, hold)
+	return m.advance(), nil
+}
+
+func (h *Header) checkNewHold(hold Hold) error {
+	switch {
+	case len(hold.Reason) > 200:
+		return fmt.Errorf("the reason has %d bytes, the limit is 200: %w", len(hold.Reason), ErrInvalid)
+	case len(h.Holds) >= maxHoldCount:
+		return fmt.Errorf("there are already %d holds: %w", maxHoldCount, ErrConflict)
+	}
+	return nil
+}
+
+// RemoveHold removes the hold if it exists.
+func (m *Manager) RemoveHold(now Clock, hold Hold) []Action { return m.RemoveUserHold(now, hold, "") }
+
+// RemoveUserHold undoes AddUserHold.
+func (m *Manager) RemoveUserHold(now Clock, hold Hold, user string) []Action {
+	if !slices.Contains(m.catalog.Holds, hold) {
+		return nil
+	}
+	m.now, m.catalog.Holds = now, slices.DeleteFunc(m.catalog.Holds, func(other Hold) bool { return other == hold })
+	m.recordHold(repository.Event{Kind: repository.EventRelease, User: user}, hold)
+	return m.advance()
+}
+
+func (m *Manager) recordHold(event repository.Event, hold Hold) {
+	if snapshot, isKnown := m.catalog.FindSnapshot(hold.ID); isKnown && event.User != "" {
+		event.Snapshot, event.CutTime, event.Reason = snapshot.Link, snapshot.CutTime, hold.Reason
+		m.addEvent(event)
+	}
+	m.markChanged()
+}
+
+// SetDamage records why a snapshot cannot be read, or with an empty reason, that it can be again.
+func (m *Manager) SetDamage(now Clock, id, reason string) []Action {
+	c, index, isDamaged := &m.catalog, m.catalog.findSnapshotIndex(id), reason != ""
+	if index < 0 || c.Snapshots[index].IsDamaged == isDamaged {
+		return nil
+	}
+	m.now, c.Snapshots = now, slices.Clone(c.Snapshots)
+	c.Snapshots[index].IsDamaged = isDamaged
+	event := repository.Event{Kind: repository.EventRepair, Snapshot: c.Snapshots[index].Link, CutTime: c.Snapshots[index].CutTime, Reason: reason}
+	outcome := Attempt{State: StateComplete}
+	if isDamaged {
+		event.Kind, outcome = repository.EventDamage, Attempt{State: StateFailed, Cause: CauseDamaged}
+	}
+	m.addEvent(event)
+	for index := range c.Attempts {
+		if attempt := &c.Attempts[index]; attempt.ID == id {
+			attempt.State, attempt.Cause, attempt.Reason = outcome.State, outcome.Cause, truncateText(reason)
+		}
+	}
+	return m.advance()
+}
+
+// RecordScrub stores the progress of the scrub.
+func (m *Manager) RecordScrub(now Clock, state ScrubState) []Action {
+	m.now, m.catalog.Scrub = now, state
+	m.markChanged()
+	return m.advance()
+}

@@ -1,0 +1,243 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/export"
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const (
+	// At most one in mergingNodeDivisor nodes runs a merge that is not urgent.
+	mergingNodeDivisor = 4
+	// After maxCatchUpFailures, attempts no longer wait for a shard's urgent merge.
+	maxCatchUpFailures   = 3
+	catchUpRetryInterval = 500 * time.Millisecond
+	mergeRetryInterval   = 10 * time.Second
+)
+
+// merging is the in-memory state of the merges. A successor abandons them.
+type merging struct {
+	merges []*mergeJob
+	// shards holds the state of shard i+1 at index i.
+	shards []shardState
+	// deferredCount is the number of shards with deferredBytes.
+	deferredCount int
+	// planTime is when the shards are next checked for due merges.
+	planTime time.Duration
+
+	catchUpStartTime time.Duration
+	catchUp          barrier.Progress
+}
+
+type shardState struct {
+	// unmerged sums the pieces that attempts have added since the last merge.
+	unmerged pieceTotals
+	// isMerging lasts until the merge is adopted or abandoned.
+	isMerging bool
+	// uploadedIndex is where that merge ends, once it is uploaded.
+	uploadedIndex uint64
+	// deferredBytes is positive while attempts wait for a merge of this shard.
+	deferredBytes int64
+	failureCount  int
+	retryTime     time.Duration
+}
+
+type mergeJob struct {
+	Merge
+	// merged[i] is the unmerged total of Ranges[i] when the job was planned.
+	merged []pieceTotals
+	// requiredVersion must be durable before the upload starts, so that a successor can reclaim it.
+	requiredVersion uint64
+	isStarted       bool
+	processedBytes  int64
+	// results is set when the job has ended. It has one element for each of Ranges.
+	results []export.Result
+}
+
+// CatchUp is the progress of the uploads that were too large for an attempt: the first copy of the
+// data, or the changes of an outage or a bulk load. Its total and its time are estimates.
+type CatchUp struct {
+	ShardCount       int     `json:"shard_count"`
+	ProcessedBytes   int64   `json:"processed_bytes"`
+	TotalBytes       int64   `json:"total_bytes"`
+	RemainingSeconds float64 `json:"remaining_seconds"`
+}
+
+// GetCatchUp returns nil unless attempts are waiting for uploads.
+func (m *Manager) GetCatchUp(now Clock) *CatchUp {
+	if m.deferredCount == 0 {
+		return nil
+	}
+	return &CatchUp{m.deferredCount, m.catchUp.ProcessedBytes, max(m.catchUp.TotalBytes, m.catchUp.ProcessedBytes),
+		estimateRemainingSeconds(m.catchUp, now.Monotonic-m.catchUpStartTime)}
+}
+
+func estimateRemainingSeconds(progress barrier.Progress, elapsed time.Duration) float64 {
+	if progress.ProcessedBytes == 0 {
+		return 0
+	}
+	return elapsed.Seconds() * float64(max(progress.TotalBytes-progress.ProcessedBytes, 0)) / float64(progress.ProcessedBytes)
+}
+
+// deferShards makes attempts wait for merges of the shards that members deferred. A shard whose
+// merge is already uploaded cannot have another before a cut, so the next attempt exports it.
+func (m *Manager) deferShards(pieces []barrier.Piece) {
+	m.catchUp, m.catchUpStartTime, m.planTime = barrier.Progress{}, m.now.Monotonic, 0
+	for _, piece := range pieces {
+		if shard := &m.shards[piece.Shard-1]; piece.DeferredBytes > 0 && shard.uploadedIndex == 0 {
+			shard.deferredBytes, shard.failureCount, shard.retryTime = piece.DeferredBytes, 0, 0
+			m.catchUp.TotalBytes += piece.DeferredBytes
+			m.deferredCount++
+		}
+	}
+}
+
+func (m *Manager) endDeferral(shard *shardState) {
+	if shard.deferredBytes > 0 {
+		shard.deferredBytes = 0
+		m.deferredCount--
+	}
+}
+
+func (m *Manager) advanceMerges() {
+	if m.now.Monotonic >= m.planTime {
+		m.planTime = barrier.Never
+		m.planMerges()
+		if m.deferredCount > 0 {
+			m.planTime = m.now.Monotonic + catchUpRetryInterval
+		}
+	}
+	for _, job := range m.merges {
+		if !job.isStarted && m.storedVersion >= job.requiredVersion {
+			job.isStarted = true
+			m.actions = append(m.actions, job.Merge)
+		}
+	}
+}
+
+// planMerges gives each node at most one job, with the shards that it leads. A node that has one
+// shard due also takes those that are half due, so that they share a pack.
+func (m *Manager) planMerges() {
+	m.refreshCluster()
+	isUrgent := m.deferredCount > 0
+	isBusy := map[base.NodeID]bool{}
+	for _, job := range m.merges {
+		if job.results == nil && (job.IsUrgent || !isUrgent) {
+			isBusy[job.Node] = true
+		}
+	}
+	jobs, urgencies := map[base.NodeID]*mergeJob{}, map[base.NodeID]float64{}
+	var nodes []base.NodeID
+	for index := range m.shards {
+		shard := &m.shards[index]
+		planned, urgency := m.planMerge(index)
+		if isUrgent {
+			planned.MaxBaseBytes, urgency = 0, float64(min(shard.deferredBytes, 1))
+		}
+		if urgency < 0.5 || shard.isMerging || m.now.Monotonic < shard.retryTime {
+			continue
+		}
+		node := m.cluster.selectReplica(index, shard.failureCount)
+		if jobs[node] == nil {
+			jobs[node], nodes = &mergeJob{Merge: Merge{Node: node, Generation: m.cluster.Generation, IsUrgent: isUrgent}}, append(nodes, node)
+		}
+		job := jobs[node]
+		job.Ranges, job.merged, urgencies[node] = append(job.Ranges, planned), append(job.merged, shard.unmerged), max(urgencies[node], urgency)
+	}
+	slices.SortStableFunc(nodes, func(a, b base.NodeID) int { return cmp.Compare(urgencies[b], urgencies[a]) })
+	for _, node := range nodes {
+		if urgencies[node] >= 1 && !isBusy[node] && (isUrgent || len(isBusy)*mergingNodeDivisor < len(m.cluster.Candidates)) {
+			job := jobs[node]
+			for _, planned := range job.Ranges {
+				m.shards[planned.Shard-1].isMerging = true
+			}
+			job.UploadPlan = m.openUpload()
+			job.requiredVersion, isBusy[node], m.merges = m.version, true, append(m.merges, job)
+		}
+	}
+}
+
+func (m *Manager) findRunningMerge(id string) *mergeJob {
+	for _, job := range m.merges {
+		if job.ID == id && job.results == nil {
+			return job
+		}
+	}
+	return nil
+}
+
+// OnMergeProgress takes the bytes that the merge id has processed, and reports whether it is still needed.
+func (m *Manager) OnMergeProgress(id string, processedBytes int64) bool {
+	job := m.findRunningMerge(id)
+	if job != nil && job.IsUrgent {
+		m.catchUp.ProcessedBytes += processedBytes - job.processedBytes
+		job.processedBytes = processedBytes
+	}
+	return job != nil
+}
+
+// OnMerged answers Merge. Unless err is set, results has one element for each of the first ranges,
+// and the other ranges are planned again.
+func (m *Manager) OnMerged(now Clock, id string, results []export.Result, err error) []Action {
+	job := m.findRunningMerge(id)
+	if job == nil {
+		return nil
+	}
+	m.now, m.planTime = now, 0
+	if err == nil && job.isAnsweredBy(results) {
+		for _, planned := range job.Ranges[len(results):] {
+			m.shards[planned.Shard-1].isMerging = false
+		}
+		job.Ranges, job.results = job.Ranges[:len(results)], results
+		for _, result := range results {
+			shard := &m.shards[result.ID-1]
+			shard.failureCount, shard.uploadedIndex = 0, result.AppliedIndex
+			m.endDeferral(shard)
+		}
+		return m.advance()
+	}
+	m.OnMergeProgress(id, 0)
+	m.abandonMerge(job)
+	for _, planned := range job.Ranges {
+		shard := &m.shards[planned.Shard-1]
+		shard.failureCount++
+		shard.retryTime = now.Monotonic + min(mergeRetryInterval*time.Duration(shard.failureCount), m.config.MergeInterval)
+		if shard.failureCount >= maxCatchUpFailures {
+			m.endDeferral(shard)
+		} else if shard.deferredBytes > 0 {
+			shard.retryTime = now.Monotonic + catchUpRetryInterval
+		}
+	}
+	return m.advance()
+}
+
+func (j *mergeJob) isAnsweredBy(results []export.Result) bool {
+	return len(results) > 0 && len(results) <= len(j.Ranges) && slices.EqualFunc(results, j.Ranges[:len(results)], func(result export.Result, planned export.Range) bool {
+		return result.ID == planned.Shard && result.AppliedIndex >= planned.MinIndex &&
+			(result.AfterIndex == 0 && len(result.Pieces) > 0 || result.AfterIndex != 0 && result.AfterIndex == planned.AfterIndex)
+	})
+}
+
+func (m *Manager) listFinishedMerges() []*mergeJob {
+	return slices.DeleteFunc(slices.Clone(m.merges), func(job *mergeJob) bool { return job.results == nil })
+}
+
+func (m *Manager) abandonMerge(job *mergeJob) {
+	if slices.Contains(m.merges, job) {
+		m.closeMerge(job)
+		m.abandonUpload(job.ID)
+	}
+}
+
+func (m *Manager) closeMerge(job *mergeJob) {
+	for _, planned := range job.Ranges {
+		shard := &m.shards[planned.Shard-1]
+		shard.isMerging, shard.uploadedIndex = false, 0
+	}
+	m.merges = slices.DeleteFunc(m.merges, func(other *mergeJob) bool { return other == job })
+	m.closeUpload(job.ID)
+}

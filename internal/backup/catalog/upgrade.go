@@ -1,0 +1,37 @@
+package catalog
+
+import "slices"
+
+// Upgrade is the unfinished work in the catalog of version 0.1, which did not list its snapshots. It is read-only.
+type Upgrade struct {
+	// LatestID is the snapshot that was published last.
+	LatestID   string   `json:"latest_id,omitempty"`
+	FailedIDs  []string `json:"failed_ids,omitempty"`
+	DeletedIDs []string `json:"deleted_ids,omitempty"`
+}
+
+// OnLegacySnapshotsListed answers ListLegacySnapshots. snapshots are in the order of their numbers.
+func (m *Manager) OnLegacySnapshotsListed(now Clock, snapshots []Snapshot, err error) []Action {
+	c, upgrade := &m.catalog, m.catalog.Upgrade
+	if upgrade == nil {
+		return nil
+	}
+	m.now = now
+	if err != nil {
+		m.failStaging(err)
+		return m.advance()
+	}
+	c.Snapshots, c.Upgrade, m.statementTime = snapshots, nil, 0
+	c.Holds = slices.DeleteFunc(c.Holds, func(hold Hold) bool { return c.findSnapshotIndex(hold.ID) < 0 })
+	// The last attempt may have published its manifest just before the nodes were stopped.
+	for index := range c.Attempts {
+		attempt := &c.Attempts[index]
+		if snapshot, isListed := c.FindSnapshot(attempt.ID); isListed && !snapshot.IsDamaged {
+			attempt.State, attempt.Cause, attempt.Reason, attempt.Member = StateComplete, "", "", 0
+		}
+	}
+	c.AbandonedUploads = slices.DeleteFunc(append(c.AbandonedUploads, upgrade.FailedIDs...), func(id string) bool { return c.findSnapshotIndex(id) >= 0 })
+	m.deleteSnapshots(upgrade.DeletedIDs, "", "deleted before the upgrade")
+	m.markChanged()
+	return m.advance()
+}

@@ -1,0 +1,72 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+func (c *coordinator) handleAddHold(ctx context.Context, request HoldRequest) ([]catalog.Hold, error) {
+	stored, err := c.waitForSnapshotList(ctx, "")
+	if _, isKnown := stored.FindCommand(request.RequestID); isKnown || err != nil {
+		return stored.Holds, err
+	}
+	id, point, err := c.resolveHeldCut(ctx, &stored, request.ID)
+	if err != nil {
+		return nil, err
+	}
+	user := getUserName(ctx)
+	_, err = c.runOnce(ctx, request.RequestID, func(now catalog.Clock, _ *catalog.Command) (err error) {
+		hold := catalog.Hold{ID: id, Reason: request.Reason}
+		if point != nil {
+			_, err = c.manager.KeepPoint(now, *point, hold, user)
+		} else {
+			_, err = c.manager.AddUserHold(now, hold, user)
+		}
+		return err
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return c.waitForPublication(ctx).Holds, nil
+}
+
+// resolveHeldCut returns the id that selector stands for, and its manifest if it is not a snapshot yet.
+func (c *coordinator) resolveHeldCut(ctx context.Context, stored *catalog.Catalog, selector string) (string, *repository.Manifest, error) {
+	id, snapshotErr := resolveID(stored, selector)
+	if series, _, _ := repository.ParseID(selector); snapshotErr == nil || series != stored.Series && !strings.HasPrefix(selector, "@") {
+		return id, nil, snapshotErr
+	}
+	if err := repository.ValidateSelector(selector); err != nil {
+		return "", nil, admin.Errorf(admin.ErrInvalid, "%v", err)
+	}
+	store, err := c.openVerifiedRepository(ctx, stored.Repository)
+	if err != nil {
+		return "", nil, err
+	}
+	defer func() { _ = store.Close() }()
+	manifest, err := store.Resolve(ctx, selector, stored.Series)
+	if errors.Is(err, repository.ErrNotFound) {
+		err = admin.Errorf(admin.ErrNotFound, "this cluster has no snapshot or recovery point %.100q: %v", selector, err)
+	}
+	return manifest.ID, &manifest, err
+}
+
+func (c *coordinator) handleRemoveHold(ctx context.Context, request HoldRequest) ([]catalog.Hold, error) {
+	_, err := c.runOnce(ctx, request.RequestID, func(now catalog.Clock, _ *catalog.Command) error {
+		c.manager.RemoveUserHold(now, request.Hold, getUserName(ctx))
+		return nil
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return append([]catalog.Hold{}, c.waitForPublication(ctx).Holds...), nil
+}
+
+// getUserName is never empty.
+func getUserName(ctx context.Context) string { return cmp.Or(admin.GetUserName(ctx), "anonymous") }

@@ -1,0 +1,128 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+const (
+	probeTimeout     = 20 * time.Second
+	probeParallelism = 64
+)
+
+var probeMethod = transport.Method[probeRequest, admin.Empty]{Name: "snapshot.probe"}
+
+// probeRequest names an object that the coordinator has stored.
+type probeRequest struct{ Repository, Name string }
+
+// openRepository returns the node's client of the cluster's repository. It checks no signatures,
+// because the catalog has the hash of everything that is read through it.
+func (s *Service) openRepository(ctx context.Context, location string) (*repository.Repository, error) {
+	s.repositoryMutex.Lock()
+	defer s.repositoryMutex.Unlock()
+	if s.repositories[location] == nil {
+		options := s.config.Keys
+		options.PublicKeys, options.GetClusterKeys = nil, nil
+		opened, err := repository.Open(context.WithoutCancel(ctx), location, options)
+		if err != nil {
+			return nil, err
+		}
+		s.repositories[location] = opened
+	}
+	return s.repositories[location], nil
+}
+
+// runWithProbe stores a test object at location for the duration of run.
+func (s *Service) runWithProbe(ctx context.Context, location string, run func(store *repository.Repository, name string) error) error {
+	store, err := s.openRepository(ctx, location)
+	if err != nil {
+		return err
+	}
+	name, err := store.WriteProbe(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = store.DeleteProbe(ctx, name) }() // A repository need not permit deletion.
+	return run(store, name)
+}
+
+func (s *Service) answerProbe(ctx context.Context, request probeRequest) (admin.Empty, error) {
+	store, err := s.openRepository(ctx, request.Repository)
+	if err != nil {
+		return admin.Empty{}, err
+	}
+	if err := store.ReadProbe(ctx, request.Name); err != nil {
+		return admin.Empty{}, err
+	}
+	return admin.Empty{}, s.runWithProbe(ctx, request.Repository, func(*repository.Repository, string) error { return nil })
+}
+
+// checkRepository tests that every node that is up can write to location, and sees what the coordinator writes.
+func (c *coordinator) checkRepository(ctx context.Context, location string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	err := c.runWithProbe(ctx, location, func(_ *repository.Repository, name string) error {
+		var calls errgroup.Group
+		calls.SetLimit(probeParallelism)
+		for _, node := range c.system.GetTopology().Nodes {
+			if node.IsDown || node.ID == c.member.id {
+				continue
+			}
+			calls.Go(func() error {
+				if _, err := probeMethod.Call(ctx, c.config.Transport, node.ID, probeRequest{location, name}); err != nil {
+					return fmt.Errorf("node %d: %w", node.ID, err)
+				}
+				return nil
+			})
+		}
+		return calls.Wait()
+	})
+	if err != nil {
+		return admin.Errorf(admin.ErrInvalid, "the repository %s does not work: %v", location, err)
+	}
+	return nil
+}
+
+// changeRepository continues the cluster's sequence at location if that has all of it, and otherwise starts another.
+func (c *coordinator) changeRepository(ctx context.Context, location string) error {
+	location, err := repository.NormalizeLocation(location)
+	if err != nil {
+		return admin.Errorf(admin.ErrInvalid, "%v", err)
+	}
+	if err := c.checkRepository(ctx, location); err != nil {
+		return err
+	}
+	header := c.getHeader()
+	store, err := c.openRepository(ctx, location)
+	if err != nil {
+		return err
+	}
+	head, err := store.ReadHead(ctx, header.Series)
+	if err != nil && !repository.IsDamage(err) {
+		return err
+	}
+	hasSequence := err == nil && head.Number >= header.Head.Number && header.Upgrade == nil && (head.Number > 0 || header.Decision == nil)
+	if hasSequence && head.Manifest != nil {
+		// A copy that is still being made can have the statements without the packs.
+		missing, err := findMissingPacks(ctx, store, *head.Manifest)
+		if len(missing.packs) > 0 {
+			err = errors.Join(err, &repository.MissingPacksError{Packs: missing.packs})
+		}
+		if err != nil && location != header.Repository {
+			return admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
+		}
+	}
+	_, err = c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		return c.manager.SetRepository(now, location, hasSequence), nil
+	})
+	return err
+}

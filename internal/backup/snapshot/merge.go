@@ -1,0 +1,174 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/export"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/base/window"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+const (
+	// maxMergeBytes bounds the work that the failure of one merge wastes.
+	maxMergeBytes = 1 << 30
+	// A node answers a poll when its merge ends, or after mergePollDuration.
+	mergePollDuration = time.Second
+	mergeCallTimeout  = 3 * time.Second
+	// floorInterval is how often a node asks which of its changes the next merges need.
+	floorInterval = 30 * time.Second
+)
+
+var (
+	startMergeMethod = transport.Method[catalog.Merge, admin.Empty]{Name: "snapshot.merge.start"}
+	pollMergeMethod  = transport.Method[string, mergeStatus]{Name: "snapshot.merge.poll"}
+	floorsMethod     = transport.Method[[]base.GroupID, []uint64]{Name: "snapshot.floors"}
+
+	errUnknownMerge = base.NewError("snapshot.unknown_merge", "the node has restarted, or the lease of the merge has ended")
+)
+
+type mergeStatus struct {
+	ProcessedBytes int64
+	IsFinished     bool
+	Results        []export.Result
+	Failure        string
+}
+
+// runningMerge is a catalog.Merge on its node. It ends unless the coordinator keeps polling it.
+type runningMerge struct {
+	lease          *time.Timer
+	processedBytes atomic.Int64
+	// done is closed when results and err are set.
+	done    chan struct{}
+	results []export.Result
+	err     error
+}
+
+func (s *Service) startMerge(_ context.Context, action catalog.Merge) (admin.Empty, error) {
+	s.mergeMutex.Lock()
+	defer s.mergeMutex.Unlock()
+	if s.ctx.Err() != nil || s.merges[action.ID] != nil {
+		return admin.Empty{}, s.ctx.Err()
+	}
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	merge := &runningMerge{done: make(chan struct{}), lease: time.AfterFunc(barrier.ExportLease, func() {
+		cancel(errUnknownMerge)
+		s.mergeMutex.Lock()
+		defer s.mergeMutex.Unlock()
+		delete(s.merges, action.ID)
+	})}
+	s.merges[action.ID] = merge
+	s.routines.Go(func() {
+		defer close(merge.done)
+		defer window.BeginExport()()
+		stallTimer := time.AfterFunc(barrier.StallTimeout, func() { cancel(fmt.Errorf("the merge made no progress for %v", barrier.StallTimeout)) })
+		defer stallTimer.Stop()
+		request := export.Request{Generation: action.Generation, Ranges: action.Ranges, MaxBytes: maxMergeBytes, Priority: pace.PriorityBulk, OnProgress: func(byteCount int) {
+			stallTimer.Reset(barrier.StallTimeout)
+			merge.processedBytes.Add(int64(byteCount))
+		}}
+		merge.results, merge.err = s.upload(ctx, action.UploadPlan, request)
+		merge.err = errors.Join(merge.err, fault.Inject(PointMemberMerge))
+	})
+	return admin.Empty{}, nil
+}
+
+func (s *Service) pollMerge(_ context.Context, id string) (mergeStatus, error) {
+	s.mergeMutex.Lock()
+	merge := s.merges[id]
+	s.mergeMutex.Unlock()
+	if merge == nil {
+		return mergeStatus{}, errUnknownMerge
+	}
+	merge.lease.Reset(barrier.ExportLease)
+	var status mergeStatus
+	select {
+	case <-merge.done:
+		status.IsFinished, status.Results = true, merge.results
+		if merge.err != nil {
+			status.Failure = merge.err.Error()
+		}
+	case <-time.After(mergePollDuration):
+	}
+	status.ProcessedBytes = merge.processedBytes.Load()
+	return status, nil
+}
+
+// runMerge starts a merge on its node, and polls it for as long as the manager needs it.
+func (c *coordinator) runMerge(action catalog.Merge) ([]export.Result, error) {
+	if _, err := callNode(c.ctx, c.Service, startMergeMethod, action.Node, action); err != nil {
+		return nil, err
+	}
+	for responseTime := time.Now(); ; {
+		status, err := callNode(c.ctx, c.Service, pollMergeMethod, action.Node, action.ID)
+		if err != nil {
+			if errors.Is(err, errUnknownMerge) || time.Since(responseTime) > mergeCallTimeout+mergePollDuration || syncutil.Sleep(c.ctx, createRetryInterval) != nil {
+				return nil, err
+			}
+			continue
+		}
+		responseTime = time.Now()
+		c.mutex.Lock()
+		isNeeded := c.manager.OnMergeProgress(action.ID, status.ProcessedBytes)
+		c.mutex.Unlock()
+		switch {
+		case status.Failure != "":
+			return nil, fmt.Errorf("node %d: %s", action.Node, status.Failure)
+		case status.IsFinished || !isNeeded:
+			return status.Results, nil
+		}
+	}
+}
+
+// callNode calls method with mergeCallTimeout.
+func callNode[Request, Response any](ctx context.Context, s *Service, method transport.Method[Request, Response], node base.NodeID, request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, mergeCallTimeout)
+	defer cancel()
+	return method.Call(ctx, s.config.Transport, node, request)
+}
+
+// followChangeFloors makes every replica of this node retain the changes that are not merged yet, so
+// that any of them can take over. The engine's own retention covers a missed update.
+func (s *Service) followChangeFloors() {
+	for syncutil.Sleep(s.ctx, floorInterval/2+rand.N(floorInterval)) == nil {
+		var groups []base.GroupID
+		for _, replica := range s.config.Host.ListReplicas() {
+			groups = append(groups, replica.Group)
+		}
+		coordinatorID, _ := s.config.Member.GetTopology().GetCoordinator()
+		floors, err := callNode(s.ctx, s, floorsMethod, coordinatorID, groups)
+		if err != nil || len(floors) != len(groups) {
+			continue
+		}
+		for index, group := range groups {
+			if floors[index] == 0 {
+				s.config.Engine.ClearChangeFloor(group)
+			} else {
+				s.config.Engine.SetChangeFloor(group, floors[index])
+			}
+		}
+	}
+}
+
+func (s *Service) listChangeFloors(ctx context.Context, groups []base.GroupID) ([]uint64, error) {
+	return runOnCoordinator(ctx, s, func(c *coordinator) ([]uint64, error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		floors := make([]uint64, len(groups))
+		for index, group := range groups {
+			floors[index] = c.manager.GetChangeFloor(group)
+		}
+		return floors, nil
+	})
+}

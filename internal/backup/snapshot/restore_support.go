@@ -1,0 +1,133 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// The methods in this file are those that a restore uses. They work only on the coordinator, and a
+// successor can repeat any that returned cluster.ErrNotCoordinator.
+
+// CreateSnapshot takes a snapshot and waits for the outcome. No client can submit or wait for its request.
+func (s *Service) CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
+	return s.createInternalSnapshot(ctx, catalog.InternalRequestPrefix+requestID, maxAttempts)
+}
+
+// CreateSafetySnapshot is CreateSnapshot for the data that a restore replaces. Retention never deletes it.
+func (s *Service) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
+	return s.createInternalSnapshot(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)
+}
+
+func (s *Service) createInternalSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
+	return runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Outcome, error) {
+		if _, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+			return c.manager.Submit(now, requestID, maxAttempts)
+		}); err != nil {
+			return catalog.Outcome{}, err
+		}
+		return c.waitForOutcome(ctx, requestID)
+	})
+}
+
+// updateCatalog runs command on the manager, and waits until its effect is durable.
+func (s *Service) updateCatalog(ctx context.Context, command func(*catalog.Manager, catalog.Clock) ([]catalog.Action, error)) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
+		return c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) { return command(c.manager, now) })
+	})
+	return err
+}
+
+// AdoptRecipients turns encryption on, unless the cluster already has recipients.
+func (s *Service) AdoptRecipients(ctx context.Context, recipients []string) error {
+	return s.updateCatalog(ctx, func(manager *catalog.Manager, now catalog.Clock) ([]catalog.Action, error) {
+		return manager.UpdateSettings(now, "", func(settings *catalog.Settings) {
+			if len(settings.Recipients) == 0 {
+				settings.Recipients = recipients
+			}
+		})
+	})
+}
+
+// Hold durably exempts the snapshot or recovery point id from deletion until ReleaseHold is called with
+// the same reason. Check that it exists afterwards.
+func (s *Service) Hold(ctx context.Context, id, reason string) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
+		header, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+			return c.manager.AddHold(now, catalog.Hold{ID: id, Reason: reason})
+		})
+		if err == nil && header.Window.OldestNumber > header.Head.OldestNumber {
+			header = c.waitForPublication(ctx) // The caller's check must see an expiry that is already decided.
+		}
+		return header, err
+	})
+	return err
+}
+
+// ReleaseHold undoes Hold. It is idempotent.
+func (s *Service) ReleaseHold(ctx context.Context, id, reason string) error {
+	return s.updateCatalog(ctx, func(manager *catalog.Manager, now catalog.Clock) ([]catalog.Action, error) {
+		return manager.RemoveHold(now, catalog.Hold{ID: id, Reason: reason}), nil
+	})
+}
+
+// GetSettings returns the snapshot settings.
+func (s *Service) GetSettings(ctx context.Context) (catalog.Settings, error) {
+	return runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Settings, error) { return c.getHeader().Settings, nil })
+}
+
+// RestoreRecord says that Source, from Repository, has become the data of Generation.
+type RestoreRecord struct {
+	Source     repository.Link
+	CutTime    time.Time
+	Repository string
+	Generation base.Generation
+	User       string
+}
+
+// RecordRestore adds a restore to the history in the repository, once for each generation. If the
+// source is of another cluster and this one still has the default policy, it takes over the source's.
+func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) error {
+	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Command, error) {
+		policy, err := c.readSourcePolicy(ctx, &restore)
+		c.logFailure("cannot take over the schedule and the retention of the restored cluster", err)
+		return c.runOnce(ctx, fmt.Sprint(catalog.InternalRequestPrefix, "restore-", restore.Generation), func(now catalog.Clock, _ *catalog.Command) error {
+			c.manager.AddEvent(now, repository.Event{Kind: repository.EventRestore, User: restore.User,
+				Snapshot: restore.Source, CutTime: restore.CutTime, Repository: restore.Repository, Generation: restore.Generation})
+			_, err := c.manager.UpdateSettings(now, restore.User, func(settings *catalog.Settings) { assignIfSet(&settings.Policy, policy) })
+			c.logFailure("cannot take over the schedule and the retention of the restored cluster", err)
+			return nil
+		}, nil)
+	})
+	return err
+}
+
+// readSourcePolicy returns the policy that this cluster should take over, or nil.
+func (c *coordinator) readSourcePolicy(ctx context.Context, restore *RestoreRecord) (*catalog.Policy, error) {
+	header, policy := c.getHeader(), catalog.NewDefaultSettings().Policy
+	series, _, _ := repository.ParseID(restore.Source.ID)
+	if strings.HasPrefix(series, c.system.GetTopology().ClusterID) || header.Settings.Policy != policy {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reclaimTimeout)
+	defer cancel()
+	source, err := repository.Open(ctx, restore.Repository, c.config.Keys)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = source.Close() }()
+	state, err := source.ReadClusterState(ctx, series)
+	if err != nil || state.Policy == nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(state.Policy, &policy); err != nil {
+		return nil, err
+	}
+	return &policy, nil
+}

@@ -1,0 +1,213 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+const (
+	// A batch of pieces goes to one node, and ends at either limit.
+	scrubBatchBytes  = 256 << 20
+	scrubBatchLength = 1024
+	// scrubParallelism is the number of pieces that one node reads at a time.
+	scrubParallelism = 8
+	// scrubConfirmationDelay separates the two failed reads that count as damage.
+	scrubConfirmationDelay = time.Second
+	// A node has scrubBatchTimeout for a batch, plus a second for each minScrubBytesPerSecond.
+	scrubBatchTimeout      = time.Minute
+	minScrubBytesPerSecond = 512 << 10
+)
+
+var scrubMethod = transport.Method[scrubRequest, []string]{Name: "snapshot.scrub"}
+
+// scrubRequest asks a node to read pieces. The response describes the damage of each, or has "" for none.
+type scrubRequest struct {
+	catalog.Target
+	Pieces         []repository.Piece
+	BytesPerSecond int64
+}
+
+func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]string, error) {
+	store, err := s.openRepository(ctx, request.Repository)
+	if err != nil {
+		return nil, err
+	}
+	limiter := rate.NewLimiter(rate.Limit(request.BytesPerSecond), 2<<20)
+	wait := func(ctx context.Context, byteCount int) error {
+		scrubbedBytes.Add(float64(byteCount))
+		return errors.Join(limiter.WaitN(ctx, min(byteCount, limiter.Burst())), s.config.Pacer.WaitForBytes(ctx, pace.PriorityScrub, byteCount))
+	}
+	damages := make([]string, len(request.Pieces))
+	readPieces := func(isConfirmation bool) error {
+		var readers errgroup.Group
+		readers.SetLimit(scrubParallelism)
+		for index, piece := range request.Pieces {
+			if isConfirmation && damages[index] == "" {
+				continue
+			}
+			damages[index] = ""
+			readers.Go(func() error {
+				err := store.CheckPiece(ctx, piece, wait)
+				if repository.IsDamage(err) {
+					damages[index], err = err.Error(), nil
+				}
+				return err
+			})
+		}
+		return readers.Wait()
+	}
+	if err := readPieces(false); err != nil || slices.Max(append(damages, "")) == "" {
+		return damages, err
+	}
+	// The last check tells lost objects from a node that sees another directory.
+	return damages, errors.Join(syncutil.Sleep(ctx, scrubConfirmationDelay), readPieces(true), store.CheckCluster(ctx, request.Series))
+}
+
+// pieceKey identifies a piece among the millions of a large cut.
+type pieceKey uint64
+
+var pieceKeySeed = maphash.MakeSeed()
+
+func computePieceKey(piece *repository.Piece) pieceKey {
+	type location struct {
+		id, name string
+		offset   int64
+	}
+	return pieceKey(maphash.Comparable(pieceKeySeed, location{piece.Pack.SnapshotID, piece.Pack.Name, piece.Offset}))
+}
+
+// pieceChecker spreads batches of pieces over the nodes, one batch for each at a time.
+type pieceChecker struct {
+	coordinator *coordinator
+	batch       scrubRequest
+	batchBytes  int64
+	idleNodes   chan base.NodeID
+	calls       sync.WaitGroup
+
+	mutex   sync.Mutex
+	damages map[pieceKey]string
+	err     error
+}
+
+func (c *coordinator) newPieceChecker(header *catalog.Header) *pieceChecker {
+	nodes := c.system.GetTopology().Nodes
+	checker := &pieceChecker{coordinator: c, idleNodes: make(chan base.NodeID, len(nodes)+1), damages: map[pieceKey]string{},
+		batch: scrubRequest{Target: header.GetTarget(), BytesPerSecond: header.Settings.ScrubBytesPerSecond}}
+	checker.idleNodes <- c.member.id
+	for _, node := range nodes {
+		if !node.IsDown && node.ID != c.member.id {
+			checker.idleNodes <- node.ID
+		}
+	}
+	return checker
+}
+
+// addPiece may block until a node is idle.
+func (p *pieceChecker) addPiece(ctx context.Context, piece repository.Piece) error {
+	p.batch.Pieces, p.batchBytes = append(p.batch.Pieces, piece), p.batchBytes+piece.Length
+	if len(p.batch.Pieces) < scrubBatchLength && p.batchBytes < scrubBatchBytes {
+		return nil
+	}
+	p.sendBatch(ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.err
+}
+
+// waitForBatches returns when all added pieces are checked. Until the next addPiece, damages needs no lock.
+func (p *pieceChecker) waitForBatches(ctx context.Context) error {
+	if len(p.batch.Pieces) > 0 {
+		p.sendBatch(ctx)
+	}
+	p.calls.Wait()
+	return p.err
+}
+
+func (p *pieceChecker) sendBatch(ctx context.Context) {
+	request, timeout, node := p.batch, scrubBatchTimeout+time.Duration(p.batchBytes/minScrubBytesPerSecond)*time.Second, <-p.idleNodes
+	p.batch.Pieces, p.batchBytes = nil, 0
+	p.calls.Go(func() {
+		c := p.coordinator
+		damages, err := c.callScrubbingNode(ctx, node, request, timeout)
+		if err == nil || node == c.member.id {
+			p.idleNodes <- node
+		} else {
+			damages, err = c.callScrubbingNode(ctx, c.member.id, request, timeout) // The node gets no further batch in this pass.
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if err != nil {
+			p.err = err
+			return
+		}
+		for index, damage := range damages {
+			if damage != "" {
+				p.damages[computePieceKey(&request.Pieces[index])] = damage
+			}
+		}
+	})
+}
+
+// callScrubbingNode ends early if the node falls silent.
+func (c *coordinator) callScrubbingNode(ctx context.Context, node base.NodeID, request scrubRequest, timeout time.Duration) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	go func() {
+		for syncutil.Sleep(ctx, time.Second) == nil {
+			if entry := c.system.GetTopology().GetNode(node); entry == nil || entry.IsDown {
+				cancel()
+			}
+		}
+	}()
+	damages, err := scrubMethod.Call(ctx, c.config.Transport, node, request)
+	if err == nil && len(damages) != len(request.Pieces) {
+		err = fmt.Errorf("node %d checked %d pieces, expected %d", node, len(damages), len(request.Pieces))
+	}
+	return damages, err
+}
+
+// missingPacks lists absent packs, and the shards whose chains need them.
+type missingPacks struct {
+	packs  []repository.Pack
+	shards map[base.ShardID]bool
+}
+
+func (m missingPacks) hasShard(shard base.ShardID) bool { return m.shards[shard] }
+
+// findMissingPacks uses listings alone.
+func findMissingPacks(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (missing missingPacks, err error) {
+	shardsByPack := map[repository.Pack][]base.ShardID{}
+	err = store.VisitShards(ctx, manifest, func(shard repository.Shard) error {
+		for _, piece := range shard.Pieces {
+			shardsByPack[piece.Pack] = append(shardsByPack[piece.Pack], shard.ID)
+		}
+		return nil
+	})
+	if err != nil {
+		return missing, err
+	}
+	missing.shards = map[base.ShardID]bool{}
+	missing.packs, err = store.FindMissingPacks(ctx, slices.Collect(maps.Keys(shardsByPack)))
+	for _, pack := range missing.packs {
+		for _, shard := range shardsByPack[pack] {
+			missing.shards[shard] = true
+		}
+	}
+	return missing, err
+}

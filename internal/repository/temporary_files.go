@@ -1,0 +1,34 @@
+package repository
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+)
+
+// DeleteTemporaryFiles removes what a killed coordinator of the cluster began to write outside its
+// uploads, if it is still there after gracePeriod. A write that loses its file fails, and is repeated.
+func (r *Repository) DeleteTemporaryFiles(ctx context.Context, clusterID string, gracePeriod time.Duration) error {
+	var names []string
+	prefixes := []string{probePrefix}
+	for _, directory := range []string{snapshotPrefix, deletionPrefix, failurePrefix, sequencePrefix, historyPrefix, clusterPrefix, reservePrefix, signedPrefix} {
+		prefixes = append(prefixes, directory+clusterID)
+	}
+	for _, prefix := range prefixes {
+		err := r.driver.List(ctx, prefix, func(name string, _ int64) error {
+			if strings.HasSuffix(name, ".tmp") {
+				names = append(names, name)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := syncutil.Sleep(ctx, gracePeriod); err != nil {
+		return err
+	}
+	return runParallel(ctx, len(names), func(ctx context.Context, index int) error { return r.deleteObject(ctx, names[index]) })
+}

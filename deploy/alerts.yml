@@ -116,7 +116,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has lost {{ $labels.kind }} log lines. Restart the program that reads its log."
       - alert: StillpointReplicaDamaged
-        expr: increase(stillpoint_storage_damaged_replicas_total[1h]) > 0
+        expr: increase(stillpoint_storage_damaged_replicas_total[1h]) > 0 or increase(stillpoint_raft_damaged_replicas_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt data, and rebuilds that replica from its peers. Check its disk."
@@ -125,3 +125,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} dropped changes that were not yet uploaded, so its shards need a new full copy. Check the repository and the disk space."
+      - alert: StillpointWritesPaused
+        expr: max by (job) (stillpoint_writes_paused) == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes have been paused for 15 minutes. stillpoint status shows why; stillpoint resume-writes ends the pause."

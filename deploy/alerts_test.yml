@@ -246,3 +246,14 @@ tests:
           - exp_labels: {"job": "stillpoint", "instance": "db1", "severity": "warning"}
             exp_annotations:
               summary: "db1 dropped changes that were not yet uploaded, so its shards need a new full copy. Check the repository and the disk space."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_writes_paused{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointWritesPaused, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointWritesPaused
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "Writes have been paused for 15 minutes. stillpoint status shows why; stillpoint resume-writes ends the pause."

@@ -18,6 +18,7 @@ func TestImportReproducesDumpThroughFailover(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Options{})
 	expected := []string{
 		`{"key":"","value":""}`,
+		`{"key":"=formula","value_base64":"+w=="}`,
 		`{"key_base64":"/wA=","value_base64":"gA=="}`,
 		`{"key":"session","value":"é\n","expires_at":"2100-01-01T00:00:00.123000000Z"}`,
 		`{"key":"large","value":"` + strings.Repeat("x", 4<<20) + `"}`,
@@ -49,6 +50,14 @@ func TestImportReproducesDumpThroughFailover(t *testing.T) {
 	slices.Sort(expected)
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("the dump has %d lines and starts with %.100q, expected the %d imported lines", len(actual), actual[:min(4, len(actual))], len(expected))
+	}
+
+	copied := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	cluster.Must(os.WriteFile(path, cluster.MustRun("snapshot", "dump", "latest", "--format", "csv", "--repository", cluster.Repository), 0o600))
+	copied.MustRunAdmin("import", path)
+	digest, expectedDigest := copied.MustVerifySnapshot(copied.MustCreateSnapshot().ID).ContentDigest, cluster.MustVerifySnapshot("latest").ContentDigest
+	if digest != expectedDigest {
+		t.Errorf("digest after importing a CSV dump = %s, expected %s", digest, expectedDigest)
 	}
 }
 

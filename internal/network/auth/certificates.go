@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -18,6 +19,7 @@ type Certificates struct {
 type loadedCertificates struct {
 	authorities *x509.CertPool
 	keyPair     tls.Certificate
+	expiryTime  time.Time
 }
 
 // LoadCertificates reads three PEM files.
@@ -48,19 +50,32 @@ func (c *Certificates) Reload() error {
 		}
 		intermediates.AddCert(certificate)
 	}
+	var chains [][]*x509.Certificate
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options := x509.VerifyOptions{Roots: authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
-		if _, err := keyPair.Leaf.Verify(options); err != nil {
+		chains, err = keyPair.Leaf.Verify(options)
+		if err != nil {
 			return fmt.Errorf("certificate %s is not valid for server and client authentication under CA %s: %w",
 				c.certificateFile, c.caFile, err)
 		}
 	}
-	c.current.Store(&loadedCertificates{authorities, keyPair})
+	c.current.Store(&loadedCertificates{authorities, keyPair, findExpiryTime(chains)})
 	return nil
 }
 
-// GetExpiryTime returns the end of the node certificate's validity.
-func (c *Certificates) GetExpiryTime() time.Time { return c.current.Load().keyPair.Leaf.NotAfter }
+// GetExpiryTime returns when the node certificate, or a certificate that it depends on, expires.
+func (c *Certificates) GetExpiryTime() time.Time { return c.current.Load().expiryTime }
+
+// findExpiryTime returns the end of the longest-lived chain, which ends with its first certificate to expire.
+func findExpiryTime(chains [][]*x509.Certificate) (latest time.Time) {
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(latest) {
+			latest = first.NotAfter
+		}
+	}
+	return latest
+}
 
 // NewServerConfig returns the configuration of the client and admin listeners.
 func (c *Certificates) NewServerConfig() *tls.Config {

@@ -89,7 +89,7 @@ func TestEveryAdminRouteIsDocumentedAndEnforcesItsRole(t *testing.T) {
 	page, err := os.ReadFile(filepath.Join(clustertest.FindModuleRoot(t), "docs", "admin-api.md"))
 	cluster.Must(err)
 	documentedRoles := map[string]string{}
-	for _, row := range regexp.MustCompile("(?m)^\\| `((?:GET|POST) [^`]+)` \\| (any|snapshot|admin) \\|").FindAllStringSubmatch(string(page), -1) {
+	for _, row := range regexp.MustCompile("(?m)^\\| `((?:GET|POST) [^`]+)` \\| (any|read|snapshot|admin) \\|").FindAllStringSubmatch(string(page), -1) {
 		documentedRoles[row[1]] = row[2]
 	}
 	for _, pattern := range slices.Concat(slices.Collect(maps.Keys(roles)), slices.Collect(maps.Keys(documentedRoles))) {
@@ -107,7 +107,7 @@ func TestEveryAdminRouteIsDocumentedAndEnforcesItsRole(t *testing.T) {
 			t.Errorf("%s without credentials has status %d, expected 401", pattern, status)
 		}
 		for _, user := range []string{"read", "write", "snapshot", "admin"} {
-			isAllowed := role == "any" || user == role || user == "admin"
+			isAllowed := role == "any" || user == role || user == "admin" || role == "read" && user == "write"
 			if status := cluster.sendRequest(pattern, user); status == http.StatusUnauthorized || (status != http.StatusForbidden) != isAllowed {
 				t.Errorf("%s needs role %s, and has status %d for a user with role %s", pattern, role, status, user)
 			}

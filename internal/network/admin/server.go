@@ -99,6 +99,9 @@ func NewServer(options Options) *Server {
 		probeMethod.Handle(options.Transport, func(context.Context, base.NodeID, Empty) (Empty, error) { return Empty{}, nil })
 	}
 	ListRoutes.Handle(s, func(context.Context, Empty) (map[string]string, error) {
+		if s.isStarting.Load() {
+			return nil, Errorf(ErrUnavailable, "the node is starting, and has not added all routes")
+		}
 		roleNames := map[string]string{}
 		for pattern, role := range s.roles.Range {
 			roleNames[pattern.(string)] = role.(auth.Role).String()

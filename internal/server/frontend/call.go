@@ -24,7 +24,8 @@ const (
 )
 
 const (
-	callOverheadBytes = int(unsafe.Sizeof(call{}))
+	callOverheadBytes  = int(unsafe.Sizeof(call{}))
+	replyOverheadBytes = int(unsafe.Sizeof(kv.Reply{}))
 	// maxRecycledBytes keeps calls that hold large buffers out of callPool.
 	maxRecycledBytes = 8 << 10
 	maxRecycledCount = 64
@@ -32,16 +33,17 @@ const (
 
 // call is one request, from parsing until its reply is encoded. It belongs to the reader until it
 // is submitted, to a service until Complete, and then to the writer.
+//
+// The fields of a plain SET or GET come first, so that it touches few cache lines.
 type call struct {
-	kind        callKind
-	version     resp.Version
-	isWrite     bool
-	slot        base.Slot
-	arrivalTime time.Time
-	summary     requestSummary
-	// user is set if the call is deferred.
-	user      *auth.User
-	admission pace.Admission
+	kind    callKind
+	version resp.Version
+	isWrite bool
+	// isReplyShared is set if reply is a cached encoding, which must not be reused as a buffer.
+	isReplyShared bool
+	slot          base.Slot
+	arrivalTime   time.Time
+	admission     pace.Admission
 	// valueCount is the number of stored values that the reply can contain.
 	valueCount int
 	// pendingValueBytes bounds the values that this call and the unfinished ones before it write.
@@ -57,24 +59,26 @@ type call struct {
 	deferral
 	// reservedBytes are held until this call and all earlier ones have finished.
 	reservedBytes int
-	// started is the running transaction of a TXN.
-	started *txn.Transaction
 
 	reply []byte
-	// isReplyShared is set if reply is a cached encoding, which must not be reused as a buffer.
-	isReplyShared bool
-	// execReplies has one element per queued command: its encoded reply, or nil for an operation.
-	execReplies [][]byte
-	// watchedKeys are those of request.Watches.
-	watchedKeys [][]byte
 	// prefixScan, if not nil, replaces the operation of request.
-	prefixScan   *kv.PrefixScan
-	predecessors []predecessor
-	// firstReply and firstOperation back the lists of request, in adjacent cache lines.
+	prefixScan *kv.PrefixScan
+	summary    requestSummary
+	// firstReply and firstOperation back the lists of request.
 	firstReply     [1]kv.Reply
 	request        kv.Request
 	firstOperation [1]kv.Operation
-	transaction    txn.Request
+
+	// user is set if the call is deferred.
+	user *auth.User
+	// execReplies has one element per queued command: its encoded reply, or nil for an operation.
+	execReplies [][]byte
+	// watchedKeys are those of request.Watches.
+	watchedKeys  [][]byte
+	transaction  txn.Request
+	predecessors []predecessor
+	// started is the running transaction. pipeline.mutex guards it.
+	started *txn.Transaction
 }
 
 // callPool holds lists of calls that are linked by next and not yet reset. The reader resets a whole
@@ -118,7 +122,8 @@ func (c *call) reset() {
 	clear(c.request.Operations)
 	clear(c.request.Replies)
 	c.request.Operations, c.request.Replies, c.request.IsOrdered, c.request.Err = c.request.Operations[:0], c.request.Replies[:0], false, nil
-	if transaction := &c.transaction; len(transaction.Steps) > 0 || transaction.ID != nil || transaction.Err != nil || transaction.IsReadOnly {
+	if command := c.summary.command; command != nil && command.name == "txn" {
+		transaction := &c.transaction
 		clear(transaction.Steps)
 		clear(transaction.Predecessors)
 		*transaction = txn.Request{Steps: transaction.Steps[:0], Predecessors: transaction.Predecessors[:0], Done: c}
@@ -136,7 +141,7 @@ type recycledCalls struct {
 }
 
 func (r *recycledCalls) add(finished *call) {
-	if finished.byteCount > maxRecycledBytes || finished.isReplyShared || finished.execReplies != nil || finished.request.Watches != nil {
+	if finished.byteCount > maxRecycledBytes || finished.isReplyShared || finished.summary.command != nil && finished.summary.command.name == "exec" {
 		r.flush()
 		return
 	}
@@ -163,18 +168,30 @@ func (c *call) isPlainRead() bool { return c.kind != callTransaction && !c.reque
 // Complete implements multiraft.Completer.
 func (c *call) Complete() {
 	c.admission.Finish()
-	c.pipeline.finish(c, measureReplies(c.request.Replies)+measureReplies(c.transaction.Reply.Elements))
+	replies := c.request.Replies
+	if c.kind == callTransaction {
+		replies = c.transaction.Reply.Elements
+	}
+	c.pipeline.finish(c, measureReplies(replies))
+}
+
+// setFailure gives the call's request the result err, in place of any reply.
+func (c *call) setFailure(err error) {
+	if c.kind == callTransaction {
+		c.transaction.Reply, c.transaction.Err = kv.Reply{}, err
+		return
+	}
+	clear(c.request.Replies)
+	c.request.Replies, c.request.Err = c.request.Replies[:0], err
 }
 
 // discardReply replaces a reply for which there is no memory with an error.
 func (c *call) discardReply() {
-	err := errNoMemory
 	if c.isWrite {
-		err = "UNKNOWN The write was executed, but its reply exceeded the free memory of this node"
+		c.setFailure(replyError("UNKNOWN The write was executed, but its reply exceeded the free memory of this node"))
+	} else {
+		c.setFailure(errNoMemory)
 	}
-	clear(c.request.Replies)
-	c.request.Replies, c.request.Err = c.request.Replies[:0], err
-	c.transaction.Reply, c.transaction.Err = kv.Reply{}, err
 }
 
 // setError makes the call a local one that replies with err.
@@ -186,7 +203,7 @@ func (c *call) setOK() { c.reply = resp.AppendSimpleString(c.reply, "OK") }
 
 func measureReplies(replies []kv.Reply) (byteCount int) {
 	for index := range replies {
-		byteCount += int(unsafe.Sizeof(kv.Reply{})) + len(replies[index].Bytes) + measureReplies(replies[index].Elements)
+		byteCount += replyOverheadBytes + len(replies[index].Bytes) + measureReplies(replies[index].Elements)
 	}
 	return byteCount
 }

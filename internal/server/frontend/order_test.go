@@ -1,9 +1,7 @@
 package frontend
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -12,9 +10,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-
-	"github.com/lirawell/stillpoint/internal/network/resp"
-	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 func TestReadBehindHeldWriteSeesItAndOtherConnectionsDoNotWait(t *testing.T) {
@@ -179,37 +174,6 @@ func FuzzCommands(f *testing.F) {
 		client.expect(append(make([]string, len(commands)), "+OK")...)
 		client.expectClosed()
 	})
-}
-
-// immediateStore completes every request at once, so that a benchmark measures only the frontend.
-type immediateStore struct{ *fakeStore }
-
-func (immediateStore) SubmitWithin(_ int, requests ...*kv.Request) (count, readBytes int) {
-	for _, request := range requests {
-		request.Replies = append(request.Replies[:0], kv.ReplyOK)
-		request.Done.Complete()
-	}
-	return len(requests), 0
-}
-
-func BenchmarkSet(b *testing.B) {
-	for _, depth := range []int{1, 256} {
-		b.Run(fmt.Sprint("depth=", depth), func(b *testing.B) {
-			f := newSingleNodeFixture(b, Limits{})
-			f.server.store = immediateStore{}
-			var request []byte
-			for index := range depth {
-				request = resp.AppendCommand(request, []byte("SET"), fmt.Append(nil, "account:", index), bytes.Repeat([]byte("x"), 100))
-			}
-			client, replies := f.connectTCP(), make([]byte, depth*len("+OK\r\n"))
-			b.ReportAllocs()
-			for count := 0; count < b.N; count += depth {
-				if _, err := io.ReadFull(client.sendBytes(request).socket, replies); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
-	}
 }
 
 func TestEveryCommandIsDocumented(t *testing.T) {

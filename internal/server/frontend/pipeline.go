@@ -149,12 +149,15 @@ func (p *pipeline) finish(call *call, replyBytes int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A value that another client has just enlarged, or one from another node, was not reserved.
-	if (call.valueCount > 0 && call.request.IsOrdered || call.transaction.IsReadOnly) &&
-		replyBytes > 2*call.reservedBytes+minReadReservation && p.connection.server.Memory.IsFull() {
+	isUnreserved := replyBytes > 2*call.reservedBytes+minReadReservation && (call.valueCount > 0 && call.request.IsOrdered || call.kind == callTransaction)
+	if isUnreserved && p.connection.server.Memory.IsFull() {
 		call.discardReply()
 		replyBytes = 0
 	}
-	call.isFinished, call.started = true, nil
+	if call.kind == callTransaction {
+		call.started = nil
+	}
+	call.isFinished = true
 	call.byteCount += replyBytes
 	p.signalEvent(call, eventSubmitted)
 	p.signalEvent(call, eventFinished)

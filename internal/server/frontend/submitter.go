@@ -58,6 +58,7 @@ func (s *submitter) beginTransaction(call *call) {
 func (s *submitter) reserveLoggedReply(call *call) error {
 	c := s.connection
 	byteCount := min(c.server.store.MeasureValues(&call.request)+call.valueCount*call.pendingValueBytes, kv.MaxReplyBytes)
+	byteCount += len(call.request.Operations) * replyOverheadBytes
 	if !c.tryReserveMemory(byteCount) {
 		s.flush()
 		if err := c.reserveMemory(byteCount); err != nil {
@@ -117,6 +118,6 @@ func (s *submitter) submitReads(first *call, submit func(maxReadBytes int) (coun
 // failCall finishes a call that was not submitted.
 func (c *connection) failCall(call *call, err error) {
 	c.server.store.Unwatch(call.request.Watches)
-	call.request.Err, call.transaction.Err = err, err
+	call.setFailure(err)
 	call.Complete()
 }

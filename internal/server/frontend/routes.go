@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,14 @@ func (s *Server) HandleRoutes(adminServer *admin.Server, getCoordinator func() *
 		return s.load.listHotKeys(count, s.Membership.GetTopology().GetShardCount()), nil
 	})
 	handleMemberCalls(s, waitForTopologyMethod, s.waitForTopology)
+	SetWritePauseRoute.Handle(adminServer, func(ctx context.Context, pause WritePause) (WritePauseResult, error) {
+		return s.setWritePause(ctx, getCoordinator(), pause)
+	})
+	// The node of a TXN's id counts its keys, so the load of one key is spread over all nodes.
+	ListHotKeysRoute.Handle(adminServer, func(ctx context.Context, _ admin.Empty) (HotKeys, error) {
+		loads, failedNodes := callAllNodes(ctx, s, listHotKeysMethod, MaxHotKeyCount)
+		return HotKeys{Keys: mergeKeyLoads(slices.Concat(loads...), MaxHotKeyCount), MissingNodes: failedNodes}, nil
+	})
 }
 
 func handleMemberCalls[Request, Response any](s *Server, method transport.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {

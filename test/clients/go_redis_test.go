@@ -34,7 +34,7 @@ func loadSlots(ctx context.Context, seeds []*redis.Client) ([]redis.ClusterSlot,
 		go func() {
 			seedContext, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
-			replies <- seed.ClusterSlots(seedContext)
+			replies <- seed.ClusterSlots(seedContext) //nolint:staticcheck // ClusterOptions needs this form.
 		}()
 	}
 	for range len(seeds) - 1 {

@@ -71,7 +71,8 @@ func (r *CommandReader) GetAnnouncedBytes() int {
 	if r.isDiscarding {
 		return 0
 	}
-	return max(r.position+r.remainingBulkBytes, len(r.buffer)) - r.requestStart + (len(r.spans)+r.remainingArgumentCount)*argumentOverheadBytes
+	argumentCount := min(len(r.spans)+r.remainingArgumentCount, r.MaxRequestBytes/len("$0\r\n\r\n"))
+	return max(r.position+r.remainingBulkBytes, len(r.buffer)) - r.requestStart + argumentCount*argumentOverheadBytes
 }
 
 // DiscardRequest makes the reader skip the rest of an incomplete request. It returns false if there

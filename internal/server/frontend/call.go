@@ -165,6 +165,15 @@ func (r *recycledCalls) flush() {
 // isPlainRead reports whether the call takes its values when it is submitted.
 func (c *call) isPlainRead() bool { return c.kind != callTransaction && !c.request.IsOrdered }
 
+// countRequestKeys returns an upper bound of the number of keys in request.
+func (c *call) countRequestKeys() int {
+	count := len(c.watchedKeys)
+	for index := range c.request.Operations {
+		count += max(len(c.request.Operations[index].Keys), 1)
+	}
+	return count
+}
+
 // Complete implements multiraft.Completer.
 func (c *call) Complete() {
 	c.admission.Finish()

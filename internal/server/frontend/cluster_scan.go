@@ -89,7 +89,7 @@ func (c *connection) scanLedShards(scan kv.KeyScan) (kv.KeyPage, error) {
 	if _, err := c.route(scan.Start.Slot); err != nil {
 		return kv.KeyPage{}, err
 	}
-	return c.server.scanPage(current, scan, func(shard base.ShardID) (base.NodeID, error) {
+	return c.scanPage(current, scan, func(shard base.ShardID) (base.NodeID, error) {
 		firstSlot, _ := base.GetSlotRange(shard, current.GetShardCount())
 		_, err := c.server.router.findRoute(max(firstSlot, scan.Start.Slot))
 		return c.server.router.self, err

@@ -18,6 +18,8 @@ import (
 const (
 	// maxBatchCount bounds how long the first command of a socket read waits for the parsing of the rest.
 	maxBatchCount = 256
+	// maxOrderedKeyCount is the number of keys above which a call runs alone, so that they need not be tracked.
+	maxOrderedKeyCount = 16 << 10
 	// lingerTimeout is how long a client gets to read a final error.
 	lingerTimeout = time.Second
 	// deadlineGranularity is the least time between two updates of a socket deadline.
@@ -219,6 +221,9 @@ func (c *connection) startCall(call *call) (isFull bool) {
 	c.pendingValueBytes = max(c.pendingValueBytes, call.pendingValueBytes)
 	call.pendingValueBytes = c.pendingValueBytes
 	c.server.load.sampleCall(call)
+	if call.byteCount > maxOrderedKeyCount && call.countRequestKeys() > maxOrderedKeyCount {
+		return c.runAlone(call)
+	}
 	dependencies := c.order.orderCall(call, &c.pipeline)
 	isFull = c.pipeline.add(call)
 	if len(dependencies) == 0 {
@@ -230,6 +235,15 @@ func (c *connection) startCall(call *call) (isFull bool) {
 	call.admission, call.user = pace.Admission{}, c.user
 	c.submitBatch()
 	c.pipeline.deferCall(call, dependencies)
+	return isFull
+}
+
+func (c *connection) runAlone(call *call) (isFull bool) {
+	c.waitForAllCalls()
+	call.request.IsOrdered = call.isWrite || len(call.request.Watches) > 0
+	isFull = c.pipeline.add(call)
+	c.submitter.add(call)
+	c.waitForAllCalls()
 	return isFull
 }
 

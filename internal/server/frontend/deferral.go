@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -104,7 +105,7 @@ func (p *pipeline) submitDeferred() {
 		sequences = sequences[:0]
 		for _, call := range ready {
 			sequences = append(sequences, call.sequence)
-			if err := c.server.checkWritePause(call.user); err != nil && call.isWrite {
+			if err := c.checkDeferred(call); err != nil {
 				batch.flush() // A dependent of call may be submitted as soon as it has failed.
 				c.failCall(call, err)
 			} else {
@@ -113,6 +114,20 @@ func (p *pipeline) submitDeferred() {
 		}
 		batch.flush()
 	}
+}
+
+// checkDeferred returns the reason for which deferred may no longer start, or nil.
+func (c *connection) checkDeferred(deferred *call) error {
+	if c.ctx.Err() != nil {
+		return errClosing
+	}
+	if _, err := c.server.router.findRoute(deferred.slot); errors.Is(err, kv.ErrLoading) {
+		return err
+	}
+	if deferred.isWrite {
+		return c.server.checkWritePause(deferred.user)
+	}
+	return nil
 }
 
 // takeReady records that the calls with submittedSequences were submitted, and returns the next ones.

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -34,6 +35,7 @@ const (
 const (
 	errNoCluster  = replyError("CLUSTERDOWN This node has not joined a cluster; run stillpoint init")
 	errStarting   = replyError("LOADING This node is starting")
+	errClosing    = replyError("TRYAGAIN Not applied: this node is closing the connection")
 	errUnreadable = replyError("TRYAGAIN Not applied: this node could not read its data")
 	errUnknown    = replyError("UNKNOWN The write was proposed but is undecided; it may or may not take effect")
 )
@@ -55,6 +57,8 @@ func translateError(err error, isWrite bool) error {
 		return errUnknown
 	case isUndecodable:
 		return errUnreadable
+	case errors.Is(err, context.Canceled) && !isWrite:
+		return errClosing
 	case errors.Is(err, kv.ErrLoading):
 		return replyError("LOADING A restore is replacing the contents of the cluster")
 	case errors.Is(err, multiraft.ErrUnknown), errors.Is(err, multiraft.ErrNotLeader),

@@ -82,6 +82,9 @@ func (s *loadSampler) sampleCall(call *call) {
 
 func (s *loadSampler) countKey(key []byte, isWrite bool, weight uint64) {
 	s.sampleCount++
+	if s.sampleCount > maxSampledKeyCount { // One call has that many keys.
+		return
+	}
 	name := key[:min(len(key), maxSampledKeyBytes)]
 	counts := s.current.byKey[string(name)]
 	if counts == nil {
@@ -139,10 +142,10 @@ func (s *loadSampler) listHotKeys(count, shardCount int) []KeyLoad {
 func mergeKeyLoads(loads []KeyLoad, count int) []KeyLoad {
 	sums := map[string]KeyLoad{}
 	for _, load := range loads {
-		sum := sums[string(load.Key)]
+		sum := sums[load.Key]
 		load.ReadsPerSecond += sum.ReadsPerSecond
 		load.WritesPerSecond += sum.WritesPerSecond
-		sums[string(load.Key)] = load
+		sums[load.Key] = load
 	}
 	sorted := slices.SortedFunc(maps.Values(sums), func(left, right KeyLoad) int {
 		return cmp.Compare(right.ReadsPerSecond+right.WritesPerSecond, left.ReadsPerSecond+left.WritesPerSecond)

@@ -2,10 +2,13 @@ package frontend
 
 import (
 	"crypto/tls"
+	"errors"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,4 +115,28 @@ func TestRolesAreEnforcedOverTLS(t *testing.T) {
 	must(auth.WriteAccounts(options.UsersFile, slices.DeleteFunc(accounts, func(account auth.Account) bool { return account.Name == "default" })))
 	must(security.Users.Reload())
 	client.send("EXEC", "GET a").expect("-EXECABORT", "-NOAUTH")
+}
+
+func TestConcurrentHandshakesUseAQuarterOfTheProcessors(t *testing.T) {
+	f := newSingleNodeFixture(t, Limits{})
+	maxCount := int32(max(runtime.GOMAXPROCS(0)/4, 1))
+	var activeCount, totalCount atomic.Int32
+	f.server.tlsConfig = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		totalCount.Add(1)
+		defer activeCount.Add(-1)
+		if count := activeCount.Add(1); count > maxCount {
+			t.Errorf("%d handshakes are computing, expected at most %d", count, maxCount)
+		}
+		time.Sleep(time.Millisecond)
+		return nil, errors.New("no certificate")
+	}}
+	var clients sync.WaitGroup
+	for range 20 * maxCount {
+		client := tls.Client(f.connect().socket, &tls.Config{ServerName: "localhost"})
+		clients.Go(func() { _ = client.Handshake() })
+	}
+	clients.Wait()
+	if totalCount.Load() != 20*maxCount {
+		t.Errorf("%d handshakes started, expected %d", totalCount.Load(), 20*maxCount)
+	}
 }

@@ -69,6 +69,18 @@ func TestConflictDelaysOnlyTheCallsOnItsKeys(t *testing.T) {
 	})
 }
 
+func TestCallWithVeryManyKeysRunsAlone(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		client := f.connect().send("TXN 1 SET a 1", "DEL"+strings.Repeat(" a", maxOrderedKeyCount+1), "TXN 2 SET a 2")
+		for range 3 {
+			f.expectHeld(1)
+			f.store.releaseOne(rand.New(rand.NewPCG(0, 0)))
+			client.expect("+OK")
+		}
+	})
+}
+
 func TestBoundsAndIncrementsListTheirPredecessors(t *testing.T) {
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
 		f.store.hold()
@@ -145,15 +157,15 @@ func TestDeepPipelineIsSentBeforeAnyReplyIsRead(t *testing.T) {
 	client.expectClosed()
 }
 
-func TestCloseAnswersSubmittedWrites(t *testing.T) {
+func TestCloseAnswersSubmittedWritesAndRefusesDeferredOnes(t *testing.T) {
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
 		f.store.hold()
-		client := f.connect().send("SET a 1")
+		client := f.connect().send("SET a 1", "TXN 1 SET a 2")
 		f.expectHeld(1)
 		go f.server.Close()
-		<-f.server.ctx.Done()
+		f.expectHeld(1)
 		f.store.release()
-		client.expect("+OK")
+		client.expect("+OK", "-TRYAGAIN")
 		client.expectClosed()
 	})
 }

@@ -19,6 +19,8 @@ const (
 	maxScanCount = 10_000
 	// maxScanShardCount bounds the shards that one call visits.
 	maxScanShardCount = 1024
+	// maxPageBytes exceeds the memory of any kv.KeyPage.
+	maxPageBytes = 1 << 20
 )
 
 // scanKeysMethod reads a page of keys from the leader of shards that the caller led before.
@@ -36,7 +38,7 @@ func handleDatabaseSize(c *connection, call *call, _ [][]byte) error {
 	if err != nil {
 		return err
 	}
-	count, err := c.server.store.CountKeys(c.server.ctx, current.Generation)
+	count, err := c.server.store.CountKeys(c.ctx, current.Generation)
 	call.reply = resp.AppendInteger(call.reply, count)
 	return err
 }
@@ -135,7 +137,7 @@ func (o *scanOptions) newScan(start kv.ScanPosition) kv.KeyScan {
 // scanPage reads one page from the first shards of scan that one node leads. findSource returns
 // the node from which to read a shard, or 0 to omit it. Its error ends the page before that shard,
 // and is returned only if the page would be empty.
-func (s *Server) scanPage(current *topology.Topology, scan kv.KeyScan, findSource func(base.ShardID) (base.NodeID, error)) (kv.KeyPage, error) {
+func (c *connection) scanPage(current *topology.Topology, scan kv.KeyScan, findSource func(base.ShardID) (base.NodeID, error)) (kv.KeyPage, error) {
 	var pageSource base.NodeID
 	// The groups end at groupsEnd, and the shards from there to slot are omitted.
 	slot, groupsEnd := scan.Start.Slot, scan.Start.Slot
@@ -157,7 +159,12 @@ func (s *Server) scanPage(current *topology.Topology, scan kv.KeyScan, findSourc
 	if pageSource == 0 {
 		return kv.KeyPage{Next: kv.ScanPosition{Slot: slot}}, nil
 	}
-	page, err := s.scanNode(pageSource, scan)
+	reservedBytes := 2 * min(scan.Count*kv.MaxKeyBytes, maxPageBytes) // The page and its encoding.
+	if err := c.reserveMemory(reservedBytes); err != nil {
+		return kv.KeyPage{}, err
+	}
+	defer c.addMemory(-reservedBytes)
+	page, err := c.server.scanNode(pageSource, scan)
 	if page.Next.Slot >= groupsEnd {
 		page.Next.Slot = slot
 	}
@@ -212,7 +219,7 @@ func handleScan(c *connection, call *call, arguments [][]byte) error {
 		return err
 	}
 	scan := options.newScan(c.server.cursors.take(cursor))
-	page, err := c.server.scanPage(current, scan, func(shard base.ShardID) (base.NodeID, error) { return c.findScanSource(current, shard) })
+	page, err := c.scanPage(current, scan, func(shard base.ShardID) (base.NodeID, error) { return c.findScanSource(current, shard) })
 	if err != nil {
 		return err
 	}

@@ -4,10 +4,13 @@ package bench_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/tooling/workload"
@@ -100,6 +103,66 @@ func TestCheckerFailsWithoutTheBarrier(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4}, "nobarrier")
 	output, err := runBench(t, cluster, "--rate 2000 --chains 8 --snapshots 8")
 	requireViolation(t, output, err, "P6")
+}
+
+func TestRecoveryPointCheckFailsWithoutTheBarrier(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4}, "nobarrier")
+	output, err := runWithRecoveryPoints(t, cluster, "--rate 2000 --keys 3000 --chains 8 --duration 10s")
+	requireViolation(t, output, err, "is present (recovery point")
+}
+
+func runWithRecoveryPoints(t *testing.T, cluster *clustertest.Cluster, arguments string) ([]byte, error) {
+	if _, err := cluster.RunAdmin(clustertest.NewContext(t), "snapshot", "schedule", "--recovery-interval", "1s"); err != nil {
+		return nil, err
+	}
+	return cluster.Run(clustertest.NewContext(t), strings.Fields("bench --json --timeout 60s --check-points 1000 --dir "+cluster.Directory+" "+arguments)...)
+}
+
+func TestEveryRecoveryPointPassesThroughAMoveAndFailovers(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4})
+	var output []byte
+	var err error
+	var load sync.WaitGroup
+	t.Cleanup(load.Wait)
+	load.Go(func() {
+		output, err = runWithRecoveryPoints(t, cluster, "--workload payment --expiring-fraction 0 --rate 400 --accounts 300 --duration 15s")
+	})
+	waitForNextPoint := func() {
+		start := time.Now()
+		clustertest.WaitUntil(t, func() error {
+			window, err := cluster.RunOnRepository(t.Context(), "snapshot", "window", "--json")
+			if err == nil && clustertest.DecodeJSON[repository.RecoveryWindow](t, window).LatestTime.Before(start) {
+				// A write causes a point even if the load has ended.
+				cluster.NewClient().Set(t.Context(), "probe", 1, 0)
+				return fmt.Errorf("no recovery point follows %v", start)
+			}
+			return err
+		})
+	}
+	waitForNextPoint()
+	shard := cluster.MustListShards()[0]
+	for _, node := range cluster.Nodes() {
+		if !slices.Contains(shard.Replicas, node.ID()) {
+			cluster.MustRunAdmin("shard", "move", fmt.Sprint(shard.ID), "--from", fmt.Sprint(shard.Replicas[0]), "--to", fmt.Sprint(node.ID()))
+		}
+	}
+	for range 2 {
+		waitForNextPoint()
+		coordinator := cluster.FindCoordinator()
+		coordinator.Kill()
+		waitForNextPoint()
+		cluster.Must(coordinator.Start())
+		cluster.MustBecomeHealthy()
+	}
+	load.Wait()
+	report := requireCleanReport(t, output, err, 0)
+	points := report.RecoveryPoints
+	if len(points) < 2 || report.CheckedPointCount != len(points) || points[len(points)-1].Check.WriteCount == 0 || report.BackupLag.Count == 0 {
+		t.Errorf("expected several checked recovery points with transfers, and samples of the lag: %s", output)
+	}
+	t.Logf("%d recovery points", len(points))
 }
 
 func TestLedgerCheckFailsWhenATransferIsTwoWrites(t *testing.T) {

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -47,6 +48,10 @@ func (r *runner) listRecoveryPoints(measured timeline) ([]pointRecord, error) {
 		if err != nil {
 			return nil, fmt.Errorf("list the recovery points: %w", err)
 		}
+		// A snapshot is a recovery point too, and has a stricter check of its own.
+		points = slices.DeleteFunc(points, func(point RecoveryPoint) bool {
+			return slices.ContainsFunc(measured.snapshots, func(taken snapshotRecord) bool { return taken.ID == point.ID })
+		})
 		checkedCount := min(r.config.RecoveryPointLimit, len(points))
 		for index, point := range points {
 			// The checked points are evenly spaced, and include the last.

@@ -35,8 +35,30 @@ func NewTarget(client *clusterclient.Client, adminClient *admin.Client, source *
 	if source != nil {
 		cached := source.WithCache(checkCacheBytes)
 		target.OpenSnapshot = func(ctx context.Context, id string) (ScanFunc, error) { return OpenSnapshot(ctx, cached, id) }
+		target.ListRecoveryPoints = func(ctx context.Context, from, to time.Time) ([]RecoveryPoint, error) {
+			return readRecoveryPoints(ctx, adminClient, source, from, to)
+		}
+		target.ReadCoveredTime = func(ctx context.Context) (time.Time, error) {
+			status, err := snapshot.StatusRoute.Call(ctx, adminClient, admin.Empty{})
+			if status.RecoveryInterval == 0 {
+				return time.Time{}, err
+			}
+			return status.CoveredTime, err
+		}
 	}
 	return target
+}
+
+func readRecoveryPoints(ctx context.Context, client *admin.Client, source *repository.Repository, from, to time.Time) (points []RecoveryPoint, err error) {
+	status, err := snapshot.StatusRoute.Call(ctx, client, admin.Empty{})
+	if err != nil || status.LatestPointTime.IsZero() {
+		return nil, err
+	}
+	err = source.VisitPoints(ctx, status.Series, from, to, func(manifest repository.Manifest) error {
+		points = append(points, RecoveryPoint{manifest.ID, manifest.CutTime})
+		return nil
+	})
+	return points, err
 }
 
 // checkCacheBytes bounds the packs that stay in memory between the checks of consecutive snapshots.

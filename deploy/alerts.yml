@@ -60,7 +60,7 @@ groups:
         annotations:
           summary: "Snapshot attempts keep aborting (cause {{ $labels.cause }}, node {{ $labels.member }}). Open the timeline in the console."
       - alert: StillpointSnapshotDamaged
-        expr: sum by (job) (increase(stillpoint_snapshot_damaged_total[1d])) > 0
+        expr: max by (job) (stillpoint_snapshot_damaged_count) > 0
         labels: {severity: critical}
         annotations:
           summary: "The scrub found a damaged snapshot. Check the storage of the repository, and take a new snapshot."
@@ -131,3 +131,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Writes have been paused for 15 minutes. stillpoint status shows why; stillpoint resume-writes ends the pause."
+      - alert: StillpointRecoveryPointTooOld
+        expr: |-
+          max by (job) (stillpoint_recovery_point_age_seconds)
+          > max by (job) (stillpoint_recovery_point_interval_seconds) * 2 + 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Recent writes are not in the repository, and a loss of the site would lose them. stillpoint status shows the cause."
+      - alert: StillpointScrubOverdue
+        expr: |-
+          max by (job) (stillpoint_snapshot_scrub_age_seconds)
+          > max by (job) (stillpoint_snapshot_scrub_interval_seconds > 0) * 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "No scrub of the repository has finished in two intervals, so damage would go unnoticed. Check the repository, or raise the scrub rate."
+      - alert: StillpointClusterForked
+        expr: min by (job) (stillpoint_snapshot_fork_age_seconds) < 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "A copy of this cluster has written to its repository. Find the copy and stop it."
+      - alert: StillpointNothingExpires
+        expr: max by (job) (stillpoint_snapshot_deletion_denied) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The repository permits no deletion, so it grows without limit. Grant the permission, or silence this alert."

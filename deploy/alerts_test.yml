@@ -95,7 +95,7 @@ tests:
               summary: "Snapshot attempts keep aborting (cause no_leader, node 7). Open the timeline in the console."
   - interval: 1m
     input_series:
-      - {series: 'stillpoint_snapshot_damaged_total{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+      - {series: 'stillpoint_snapshot_damaged_count{job="stillpoint",instance="db1"}', values: 0x19 1x20}
     alert_rule_test:
       - {alertname: StillpointSnapshotDamaged, eval_time: 15m, exp_alerts: []}
       - alertname: StillpointSnapshotDamaged
@@ -257,3 +257,49 @@ tests:
           - exp_labels: {"job": "stillpoint", "severity": "critical"}
             exp_annotations:
               summary: "Writes have been paused for 15 minutes. stillpoint status shows why; stillpoint resume-writes ends the pause."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_recovery_point_age_seconds{job="stillpoint",instance="db1"}', values: 5x19 5+60x20}
+      - {series: 'stillpoint_recovery_point_interval_seconds{job="stillpoint",instance="db1"}', values: 5x40}
+    alert_rule_test:
+      - {alertname: StillpointRecoveryPointTooOld, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointRecoveryPointTooOld
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "Recent writes are not in the repository, and a loss of the site would lose them. stillpoint status shows the cause."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_snapshot_scrub_age_seconds{job="stillpoint",instance="db1"}', values: 6000+60x40}
+      - {series: 'stillpoint_snapshot_scrub_interval_seconds{job="stillpoint",instance="db1"}', values: 3600x40}
+    alert_rule_test:
+      - {alertname: StillpointScrubOverdue, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointScrubOverdue
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "No scrub of the repository has finished in two intervals, so damage would go unnoticed. Check the repository, or raise the scrub rate."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_snapshot_fork_age_seconds{job="stillpoint",instance="db1"}', values: _x20 0+60x20}
+    alert_rule_test:
+      - {alertname: StillpointClusterForked, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointClusterForked
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "A copy of this cluster has written to its repository. Find the copy and stop it."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_snapshot_deletion_denied{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointNothingExpires, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointNothingExpires
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "The repository permits no deletion, so it grows without limit. Grant the permission, or silence this alert."

@@ -30,8 +30,10 @@ func TestRulesDashboardAndDocsNameOnlyExportedMetrics(t *testing.T) {
 	client := cluster.NewClient()
 	names := regexp.MustCompile(`stillpoint_[a-z_]+`).FindAllString(
 		readProjectFile(t, "deploy/alerts.yml")+readProjectFile(t, "deploy/grafana-dashboard.json")+readProjectFile(t, "docs/monitoring.md"), -1)
-	// A labeled counter has no series before its first increment.
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "stillpoint_snapshot_aborts_total" })
+	// A labeled counter has no series before its first increment, and the age of a fork none before a fork.
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == "stillpoint_snapshot_aborts_total" || name == "stillpoint_snapshot_fork_age_seconds"
+	})
 	// A barrier can follow its request by a second, so the writes continue throughout.
 	var writer sync.WaitGroup
 	t.Cleanup(writer.Wait)

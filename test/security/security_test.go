@@ -214,7 +214,7 @@ func TestSecuredRestoreIsAuditedAndLeaksNothing(t *testing.T) {
 	cluster.Must(client.Set(t.Context(), "key", "replaced", 0).Err())
 
 	other := securedCluster{clustertest.Start(t, devcluster.Options{NodeCount: 1, IsSecured: true}), t}
-	_, err := other.RunAdmin(t.Context(), "restore", id, "--repository", cluster.Repository)
+	_, err := other.RunAdmin(t.Context(), "restore", id, "--repository", cluster.Repository, "--public-key", cluster.getSecretPath("signing.pub"))
 	expectFailure(t, err, "decryption key")
 	_, err = cluster.RunAdmin(t.Context(), "restore", id, "--replace", "--repository", cluster.Repository, "--public-key", other.getSecretPath("signing.pub"))
 	expectFailure(t, err, "signature")

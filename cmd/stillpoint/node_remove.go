@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/cluster"
@@ -16,16 +14,19 @@ func newNodeRemoveCommand() *cobra.Command {
 		Use:   "remove NODE_ID",
 		Short: "Remove a node from the cluster for good",
 		Long: `Move all replicas off a node, or rebuild them elsewhere if it is down, and then remove it.
-A running server exits, and does not start again with the same data directory.`,
+A running server erases the replicas that it handed over and exits. The cluster then refuses its data
+directory and, unless another node uses it, its certificate.`,
 		Example: "  stillpoint node remove 4 --admin 127.0.0.1:7002",
 		Args:    cobra.ExactArgs(1),
 	}
 	connection := addAdminFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if request.Node, err = parseNodeID(arguments[0]); err != nil {
+	command.Flags().BoolVar(&request.IsForced, "force", false, "accept that one zone then holds the majority of each shard")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request, subject, err := buildNodeRequest(request, arguments)
+		if err != nil {
 			return err
 		}
-		return runOperation(command, connection, cluster.RemoveNodeRoute, request, fmt.Sprintf("Node %d is removed.", request.Node))
+		return runOperation(command, connection, cluster.RemoveNodeRoute, request, subject+" is removed.")
 	}
 	return command
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/cluster"
@@ -13,19 +11,21 @@ func init() { registerCommand("node", newNodeUndrainCommand) }
 func newNodeUndrainCommand() *cobra.Command {
 	var request cluster.NodeRequest
 	command := &cobra.Command{
-		Use:   "undrain NODE_ID",
+		Use:   "undrain [NODE_ID]",
 		Short: "Let a drained node store and lead shards again",
 		Long: `Let a drained node store and lead shards again, or cancel a removal that has not finished.
 Shards return in the background.`,
 		Example: "  stillpoint node undrain 4 --admin 127.0.0.1:7002",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MaximumNArgs(1),
 	}
 	connection := addAdminFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if request.Node, err = parseNodeID(arguments[0]); err != nil {
+	command.Flags().StringVar(&request.Zone, "zone", "", "end the drain of the zone with this `name`")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request, subject, err := buildNodeRequest(request, arguments)
+		if err != nil {
 			return err
 		}
-		return runOperation(command, connection, cluster.UndrainNodeRoute, request, fmt.Sprintf("Node %d is active.", request.Node))
+		return runOperation(command, connection, cluster.UndrainNodeRoute, request, subject+" is active.")
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"strconv"
@@ -36,7 +37,7 @@ func runOperation[Request any](command *cobra.Command, connection *adminFlags, r
 		case progress.UnavailableCount == 0 || progress.UnavailableCount < progress.ReplicaCount:
 			progressTime = time.Now()
 		case time.Since(progressTime) > stalledOperationTimeout:
-			return fmt.Errorf("%d shards cannot move because they have no majority; start their nodes again, or restore a snapshot", progress.UnavailableCount)
+			return fmt.Errorf("%d shards cannot move because they have no majority; start their nodes again, or run `stillpoint shard recover`", progress.UnavailableCount)
 		}
 		display.Update("the node still has %d replicas and leads %d", progress.ReplicaCount, progress.LeaderCount)
 	}
@@ -48,4 +49,17 @@ func parseNodeID(text string) (base.NodeID, error) {
 		return 0, newUsageError("NODE_ID is %q, expected a positive integer from `stillpoint status`", text)
 	}
 	return base.NodeID(id), nil
+}
+
+// buildNodeRequest completes request with a new request id and, unless it has a zone, the node in arguments.
+func buildNodeRequest(request cluster.NodeRequest, arguments []string) (_ cluster.NodeRequest, subject string, err error) {
+	request.RequestID = rand.Text()
+	if (request.Zone == "") == (len(arguments) == 0) {
+		return request, "", newUsageError("give either NODE_ID or --zone")
+	}
+	if request.Zone != "" {
+		return request, "Zone " + request.Zone, nil
+	}
+	request.Node, err = parseNodeID(arguments[0])
+	return request, fmt.Sprint("Node ", request.Node), err
 }

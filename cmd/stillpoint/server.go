@@ -40,7 +40,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 			if err != nil || memoryBytes > math.MaxInt64 {
 				return newUsageError("--memory is %q, expected a size such as 512MiB or 32GiB", memory)
 			}
-			config.MemoryBytes = int64(memoryBytes)
+			config.MemoryBytes, config.Release = int64(memoryBytes), getBuildInfo().Version
 			if err := config.Validate(); err != nil {
 				return usageError{err}
 			}
@@ -64,6 +64,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.StringVar(&config.AdminAddress, "admin-address", "127.0.0.1:7002", "`address` of the admin API, metrics and console")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` by which clients and other nodes reach this one (default: that of each address)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "comma-separated peer `addresses` of a few servers; give every server the same list")
+	flags.StringVar(&config.ClusterID, "cluster", "", "`id` of the only cluster that this server may belong to; set it after init")
 	flags.StringVar(&config.Zone, "zone", "", "failure `domain`; the replicas of a shard are placed in different ones")
 	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "`budget` for the resident memory of the process, at least 128MiB")
 	flags.DurationVar(&config.TransactionRetention, "transaction-retention", txn.DefaultRetention, "`duration` for which a resent TXN id gets its first outcome; use the same value on all nodes")

@@ -15,7 +15,7 @@ func init() { registerCommand("shard", newShardListCommand) }
 func newShardListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "list",
-		Short:   "List each shard's slots, leader and replicas",
+		Short:   "List each shard's slots, size, load, leader and replicas",
 		Example: "  stillpoint shard list --admin 127.0.0.1:7002 --json",
 	}
 	connection := addAdminFlags(command)
@@ -30,7 +30,7 @@ func newShardListCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, shards, func(output io.Writer) {
-			_, _ = fmt.Fprintln(output, "SHARD\tSLOTS\tLEADER\tREPLICAS")
+			_, _ = fmt.Fprintln(output, "SHARD\tSLOTS\tSIZE\tREADS/S\tWRITES/S\tLEADER\tREPLICAS")
 			for _, shard := range shards {
 				leader, replicas := "none", fmt.Sprint(shard.Replicas)
 				if shard.Leader != 0 {
@@ -39,7 +39,11 @@ func newShardListCommand() *cobra.Command {
 				if shard.TargetReplicas != nil {
 					replicas += fmt.Sprint(" moving to ", shard.TargetReplicas)
 				}
-				_, _ = fmt.Fprintf(output, "%d\t%d-%d\t%s\t%s\n", shard.ID, shard.FirstSlot, shard.LastSlot, leader, replicas)
+				if shard.LaggingReplicas != nil {
+					replicas += fmt.Sprint(" lagging ", shard.LaggingReplicas)
+				}
+				_, _ = fmt.Fprintf(output, "%d\t%d-%d\t%s\t%d\t%d\t%s\t%s\n", shard.ID, shard.FirstSlot, shard.LastSlot,
+					formatBytes(shard.StoredBytes), shard.ReadsPerSecond, shard.WritesPerSecond, leader, replicas)
 			}
 		})
 	}

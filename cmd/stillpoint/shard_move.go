@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strconv"
 
@@ -32,7 +33,7 @@ until the move is done. The balancer leaves the shard in place until a node join
 		if *from == 0 || *to == 0 {
 			return newUsageError("--from and --to are required")
 		}
-		request := cluster.MoveRequest{Shard: base.ShardID(shard), From: base.NodeID(*from), To: base.NodeID(*to)}
+		request := cluster.MoveRequest{RequestID: rand.Text(), Shard: base.ShardID(shard), From: base.NodeID(*from), To: base.NodeID(*to)}
 		return runOperation(command, connection, cluster.MoveShardRoute, request, fmt.Sprintf("Shard %d has moved from node %d to node %d.", shard, *from, *to))
 	}
 	return command

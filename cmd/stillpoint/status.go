@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,7 @@ func newStatusCommand() *cobra.Command {
 		Example: "  stillpoint status --admin 127.0.0.1:7002 --json",
 	}
 	connection := addAdminFlags(command)
+	mustBeHealthy := command.Flags().Bool("check", false, "exit with status 1 unless every replica can take writes, so that any one node may stop")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := connection.newClient()
 		if err != nil {
@@ -32,13 +34,24 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, status, func(output io.Writer) { printStatus(output, status) })
+		err = printResult(command, status, func(output io.Writer) { printStatus(output, status) })
+		if err == nil && *mustBeHealthy && !status.IsHealthy {
+			return fmt.Errorf("the cluster is not healthy: %s", describeHealth(status))
+		}
+		return err
 	}
 	return command
 }
 
 func printStatus(output io.Writer, status cluster.Status) {
 	_, _ = fmt.Fprintf(output, "Cluster\t%s, generation %d\n", status.ClusterID, status.Generation)
+	_, _ = fmt.Fprintf(output, "Health\t%s\n", describeHealth(status))
+	if status.ZoneDependentShardCount > 0 {
+		_, _ = fmt.Fprintf(output, "Zones\t%d shards would not survive the loss of one zone\n", status.ZoneDependentShardCount)
+	}
+	if status.SupportedClusterVersion > status.ClusterVersion {
+		_, _ = fmt.Fprintln(output, "Upgrade\tevery node runs the new release; run `stillpoint upgrade finalize`")
+	}
 	_, _ = fmt.Fprintf(output, "Coordinator\tnode %d, of voters %v\n", status.Coordinator, status.SystemVoters)
 	_, _ = fmt.Fprintf(output, "Shards\t%d with %d replicas: %d unavailable, %d under-replicated, %d moving\n", status.ShardCount,
 		status.ReplicationFactor, status.UnavailableShardCount, status.UnderReplicatedShardCount, status.MovingShardCount)
@@ -51,11 +64,46 @@ func printStatus(output io.Writer, status cluster.Status) {
 			_, _ = fmt.Fprintf(output, "  %s\t%s\n", field, fields[field])
 		}
 	}
-	_, _ = fmt.Fprintln(output, "\nNODE\tCLIENT ADDRESS\tZONE\tSTATE\tMODE\tLEADERS\tREPLICAS")
+	_, _ = fmt.Fprintln(output, "\nNODE\tCLIENT ADDRESS\tZONE\tSTATE\tMODE\tLEADERS\tREPLICAS\tSTORED\tFREE\tVERSION\tPROBLEMS")
 	for _, node := range status.Nodes {
 		if node.IsSlow {
 			node.Mode += ",SLOW"
 		}
-		_, _ = fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\n", node.ID, node.ClientAddress, node.Zone, node.State, node.Mode, node.LeaderCount, node.ReplicaCount)
+		_, _ = fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, node.ClientAddress, node.Zone, node.State, node.Mode,
+			node.LeaderCount, node.ReplicaCount, formatBytes(node.StoredBytes), formatBytes(node.DiskFreeBytes), node.Version, describeProblems(node))
 	}
+}
+
+func describeHealth(status cluster.Status) string {
+	switch {
+	case status.UnavailableShardCount > 0:
+		return fmt.Sprintf("%d shards are unavailable", status.UnavailableShardCount)
+	case len(status.DeadLinks) > 0:
+		return fmt.Sprintf("the node pairs %v cannot reach each other", status.DeadLinks)
+	case status.UnderReplicatedShardCount > 0:
+		return fmt.Sprintf("%d shards are under-replicated", status.UnderReplicatedShardCount)
+	case status.IsSystemGroupUnderReplicated:
+		return "the system group is under-replicated"
+	}
+	return "every replica can take writes"
+}
+
+func describeProblems(node cluster.NodeStatus) string {
+	var problems []string
+	if len(node.AwaitedNodes) > 0 {
+		problems = append(problems, fmt.Sprintf("waits for nodes %v to confirm its disk", node.AwaitedNodes))
+	}
+	if node.DiskError != "" {
+		problems = append(problems, fmt.Sprintf("disk: %q", node.DiskError))
+	}
+	if node.IsDiskFull {
+		problems = append(problems, "disk is nearly full")
+	}
+	if len(node.UnreachableNodes) > 0 {
+		problems = append(problems, fmt.Sprintf("cannot reach nodes %v", node.UnreachableNodes))
+	}
+	if node.LaggingReplicaCount > 0 && node.State == cluster.StateUp {
+		problems = append(problems, fmt.Sprintf("%d replicas cannot take writes", node.LaggingReplicaCount))
+	}
+	return strings.Join(problems, "; ")
 }

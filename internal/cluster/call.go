@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -32,7 +34,7 @@ func computeRetryTimeout(current *topology.Topology) time.Duration {
 }
 
 // CallCoordinator calls call with the node that is probably the coordinator, and repeats it after
-// every error until ctx ends. It then returns the last error. The context of call also ends when
+// every error but ErrInvalidRequest until ctx ends. It then returns the last error. The context of call also ends when
 // another coordinator becomes known, so a frozen one does not block the caller.
 func (n *localNode) CallCoordinator(ctx context.Context, call func(ctx context.Context, node base.NodeID) error) error {
 	return n.retryCoordinatorCall(ctx, minRetryDelay, call)
@@ -57,8 +59,9 @@ func (n *localNode) retryCoordinatorCall(ctx context.Context, firstDelay time.Du
 			cancel()
 		}()
 		err := call(attemptContext, node)
-		if cancel(); err == nil {
-			return nil
+		cancel()
+		if err == nil || errors.Is(err, ErrInvalidRequest) {
+			return err
 		}
 		if ctx.Err() == nil || lastErr == nil {
 			lastErr = err
@@ -79,6 +82,12 @@ func callCoordinator[Request, Response any](ctx context.Context, n *localNode, m
 	err = n.retryCoordinatorCall(ctx, spread, func(ctx context.Context, node base.NodeID) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout+4*spread)
 		defer cancel()
+		if slices.Contains(n.links.listUnreachableNodes(), node) {
+			if chosen := n.links.chooseIntermediaries(node, 1); len(chosen) > 0 {
+				response, err = getRelayMethod(method).Call(ctx, n.transport, chosen[0], relayedRequest[Request]{node, request})
+				return err
+			}
+		}
 		response, err = method.Call(ctx, n.transport, node, request)
 		return err
 	})
@@ -86,6 +95,7 @@ func callCoordinator[Request, Response any](ctx context.Context, n *localNode, m
 }
 
 func handleAsCoordinator[Request, Response any](m *Member, method transport.Method[Request, Response], handle func(*Coordinator, base.NodeID, Request) (Response, error)) {
+	serveRelay(m.transport, method)
 	method.Handle(m.transport, func(_ context.Context, from base.NodeID, request Request) (response Response, err error) {
 		coordinator := m.GetCoordinator()
 		if coordinator == nil {

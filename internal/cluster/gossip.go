@@ -115,6 +115,9 @@ func (g *gossiper) pollNode(id base.NodeID, cursor *pollCursor) error {
 	ctx, cancel := context.WithTimeout(g.ctx, 2*pollWait)
 	defer cancel()
 	response, err := pollMethod.Call(ctx, g.transport, id, *cursor)
+	if exclusion := g.checkRefusal(err); exclusion != nil {
+		g.fail(exclusion)
+	}
 	if err == nil {
 		err = g.mergeTopology(response.Delta, response.Leaders)
 		if errors.Is(err, base.ErrUnknownVersion) {

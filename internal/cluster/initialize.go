@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -33,7 +32,7 @@ const (
 )
 
 // ErrInvalidRequest is wrapped by errors that repeating the request does not fix.
-var ErrInvalidRequest = errors.New("invalid request")
+var ErrInvalidRequest = base.NewError("invalid_request", "invalid request")
 
 var foundMethod = transport.Method[InitRequest, InitResult]{Name: "cluster.found"}
 
@@ -106,6 +105,9 @@ func (j *joiner) initialize(ctx context.Context, request InitRequest, canForward
 			return InitResult{}, err
 		}
 	}
+	if err := j.checkNotInvited(); err != nil {
+		return InitResult{}, err
+	}
 	current := j.GetTopology()
 	if current.GetShardCount() != request.ShardCount || current.ReplicationFactor != request.ReplicationFactor || current.RepositoryURL != request.RepositoryURL {
 		return InitResult{}, newInvalidRequestError("cluster %s is already initialized, with %d shards, %d replicas and repository %s",
@@ -171,7 +173,8 @@ func (j *joiner) discoverServers(ctx context.Context) (servers []topology.Endpoi
 	var seeds []topology.Endpoint
 	for address, known := range outcomes {
 		if known.description.IsMember || known.description.WasMember {
-			return nil, founder, fmt.Errorf("server %s belongs to an existing cluster, which this server has not joined yet; if that cluster is lost, stop its servers", address)
+			return nil, founder, fmt.Errorf("server %s belongs to an existing cluster, which this server has not joined; to join it, list its nodes in --join; "+
+				"to form another, remove the node with that address from it, or stop its servers", address)
 		}
 		for _, joinAddress := range known.description.JoinAddresses {
 			if err := outcomes[joinAddress].err; err != nil {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -9,8 +10,8 @@ import (
 )
 
 // Each node invites the servers at the addresses of the absent nodes that it skips on a ring. A
-// wiped node so finds its cluster whatever its join addresses are, and refuses to form another one
-// even while the system group has no majority.
+// wiped node so finds its cluster even if all of its join addresses are wiped too, and refuses to form
+// another one even while the system group has no majority.
 const (
 	minInvitationInterval = pollWait / 2
 	// maxInvitationCount bounds the addresses that a node invites at a time, per ring.
@@ -18,6 +19,8 @@ const (
 	// invitationWait is how long a server listens before it forms a cluster. Invitations are repeated
 	// after each poll.
 	invitationWait = pollWait + 500*time.Millisecond
+	// invitationLifetime is how long an ambiguous invitation keeps a server from forming a cluster.
+	invitationLifetime = 30 * time.Second
 )
 
 // listSkippedNodes returns the nodes between self and successor on ring, or all others if successor is nil.
@@ -35,7 +38,9 @@ func (g *gossiper) inviteServers(nodes []*topology.Node) {
 	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxInvitationCount)] {
 		g.routines.Go(func() {
 			// The address is usually silent.
-			_, _ = g.describeServer(g.ctx, nodes[index].PeerAddress, describeRequest{InviterAddress: g.config.Endpoint.PeerAddress})
+			_, _ = g.describeServer(g.ctx, nodes[index].PeerAddress, describeRequest{
+				InviterAddress: g.config.Endpoint.PeerAddress, ClusterID: g.GetTopology().ClusterID, Seeds: g.config.listSeeds(),
+			})
 		})
 	}
 }
@@ -45,4 +50,39 @@ func (g *gossiper) inviteServers(nodes []*topology.Node) {
 func (g *gossiper) isClusterForming(current *topology.Topology) bool {
 	_, term := current.GetCoordinator()
 	return term == 0 && g.identity.ClusterID == ""
+}
+
+// listSeeds returns the sorted join addresses. A server without any is its own seed.
+func (c Config) listSeeds() []string {
+	if len(c.JoinAddresses) == 0 {
+		return []string{c.Endpoint.PeerAddress}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(c.JoinAddresses)))
+}
+
+// receiveInvitation needs j.mutex. An address may have been reused for another cluster, so only the
+// server's own flags show where it belongs.
+func (j *joiner) receiveInvitation(request describeRequest) {
+	seeds := j.config.listSeeds()
+	hasForeignSeed := slices.ContainsFunc(seeds, func(seed string) bool {
+		return seed != j.config.Endpoint.PeerAddress && !slices.Contains(request.Seeds, seed)
+	})
+	switch {
+	case j.config.ClusterID == request.ClusterID, j.config.ClusterID == "" && slices.Equal(seeds, request.Seeds):
+		j.inviterAddress = request.InviterAddress
+		j.invitations.Notify()
+	case !hasForeignSeed:
+		j.ambiguousInvitationTime = time.Now()
+	}
+}
+
+// checkNotInvited fails if this server has followed an invitation. Whoever runs init on it expects
+// another cluster than the one that it is in.
+func (j *joiner) checkNotInvited() error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if self := j.GetTopology().GetNode(j.GetID()); j.inviterAddress == "" || self == nil || self.DisplacementTimeMillis == 0 {
+		return nil
+	}
+	return newInvalidRequestError("this server has the address of a former node of cluster %s, and has joined that cluster in its place", j.GetTopology().ClusterID)
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -36,13 +35,17 @@ var (
 type describeRequest struct {
 	// InviterAddress is set by a member that has the callee's address in its topology.
 	InviterAddress string `json:",omitempty"`
+	// ClusterID and Seeds describe the inviter's cluster and its --join list.
+	ClusterID string   `json:",omitempty"`
+	Seeds     []string `json:",omitempty"`
 }
 
 // description is what a server tells init and the coordinator's probes.
 type description struct {
-	Endpoint topology.Endpoint
-	IsMember bool
-	// WasMember is set if the server has quarantined state, so a cluster already exists.
+	Endpoint    topology.Endpoint
+	Incarnation uint64
+	IsMember    bool
+	// WasMember is set if quarantined state, --cluster or an invitation shows that a cluster already exists.
 	WasMember bool
 	// JoinAddresses includes the inviter. AnnouncedAddresses lists servers that want to join this one.
 	JoinAddresses      []string
@@ -62,6 +65,8 @@ type joiner struct {
 	announced      map[string]struct{}
 	inviterAddress string
 	invitations    syncutil.Notifier
+	// ambiguousInvitationTime is when a cluster last invited this server without evidence that it belongs there.
+	ambiguousInvitationTime time.Time
 }
 
 func (j *joiner) waitUntilJoined(ctx context.Context) error {
@@ -189,16 +194,16 @@ func (j *joiner) handleAnnounce(ctx context.Context, _ base.NodeID, address stri
 }
 
 func (j *joiner) handleDescribe(_ context.Context, _ base.NodeID, request describeRequest) (description, error) {
-	result := description{Endpoint: j.config.Endpoint, IsMember: j.GetTopology() != nil, WasMember: len(j.quarantine) > 0}
+	result := description{Endpoint: j.config.Endpoint, IsMember: j.GetTopology() != nil, Incarnation: j.incarnation}
 	if result.IsMember {
 		return result, nil
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if request.InviterAddress != "" {
-		j.inviterAddress = request.InviterAddress
-		j.invitations.Notify()
+		j.receiveInvitation(request)
 	}
+	result.WasMember = len(j.quarantine) > 0 || j.config.ClusterID != "" || time.Since(j.ambiguousInvitationTime) < invitationLifetime
 	result.JoinAddresses = slices.Clone(j.config.JoinAddresses)
 	if j.inviterAddress != "" {
 		result.JoinAddresses = append(result.JoinAddresses, j.inviterAddress)
@@ -215,14 +220,14 @@ func (j *joiner) handleJoin(ctx context.Context, _ base.NodeID, request registra
 		return nil, ErrNotInitialized
 	}
 	if request.ClusterID != "" && request.ClusterID != current.ClusterID {
-		return nil, fmt.Errorf("the joining server has quarantined data of cluster %s, and this is cluster %s; "+
+		return nil, fmt.Errorf("the --cluster flag or the quarantined data of the joining server name cluster %s, and this is cluster %s; "+
 			"correct its --join addresses or delete its data directory", request.ClusterID, current.ClusterID)
 	}
 	if current.FindToken(request.Endpoint.Token) == nil && !request.IsMember {
 		ctx, cancel := context.WithTimeout(ctx, joinTimeout/2)
 		defer cancel()
 		if _, err := j.register(ctx, request); err != nil {
-			return nil, errors.Join(errors.New("the cluster has no reachable coordinator"), err)
+			return nil, fmt.Errorf("register with the coordinator: %w", err)
 		}
 	}
 	return j.joinReply.compressTopology(j.GetTopology()), nil

@@ -16,7 +16,8 @@ func (c *Coordinator) handleSuspect(_, id base.NodeID) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// startProbe marks node as down unless it answers. Only its own registration marks it as up again.
+// startProbe marks node as down unless it answers this node or another.
+// Only its own registration marks it as up again.
 func (c *Coordinator) startProbe(node *topology.Node) {
 	known := c.observations
 	known.mutex.Lock()
@@ -26,15 +27,14 @@ func (c *Coordinator) startProbe(node *topology.Node) {
 	}
 	known.probing[node.ID] = true
 	go func() {
-		result, probeErr := c.member.describeServer(c.ctx, node.PeerAddress, describeRequest{})
-		if result.Endpoint.Token != node.Token {
+		if isDirect, isIndirect := c.member.links.probeNode(c.ctx, node.ID, callTimeout); !isDirect && !isIndirect {
 			err := c.editTopology(func(editor *topology.Editor) error {
 				// An entry that changed during the probe may have been registered again.
 				editor.UpdateNode(node.ID, func(entry *topology.Node) { entry.IsDown = entry.IsDown || entry.Version == node.Version })
 				return nil
 			})
 			if err == nil {
-				c.member.logger.Warn("node does not answer", "node", node.ID, "address", node.PeerAddress, "error", probeErr)
+				c.member.logger.Warn("node does not answer", "node", node.ID, "address", node.PeerAddress)
 			}
 		}
 		known.mutex.Lock()

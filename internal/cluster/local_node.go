@@ -2,14 +2,11 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -27,6 +24,8 @@ type localNode struct {
 	incarnation uint64
 	// isChecking is set until the disk has passed its checks. Meanwhile the topology is not gossiped.
 	isChecking atomic.Bool
+	// isRegistered is set once a coordinator has accepted this process.
+	isRegistered atomic.Bool
 	// hasFoundLeaders is set once each local replica has known a leader.
 	hasFoundLeaders atomic.Bool
 	// awaitedNodes holds the argument of the last SetAwaitedNodes.
@@ -35,6 +34,7 @@ type localNode struct {
 	identityMutex sync.Mutex
 
 	transport *transport.Transport
+	links     linkMonitor
 	// host and engine are nil until Attach, which sets engine last.
 	host   *multiraft.Host
 	engine atomic.Pointer[storage.Engine]
@@ -78,12 +78,4 @@ func (n *localNode) describeServer(ctx context.Context, address string, request 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return describeMethod.CallAddress(ctx, n.transport, address, request)
-}
-
-// recordRemoval returns why current no longer lists this node.
-func (n *localNode) recordRemoval(current *topology.Topology) error {
-	if !slices.Contains(current.RemovedNodes, n.GetID()) {
-		return ErrNotMember
-	}
-	return errors.Join(ErrRemoved, n.updateIdentity(func(identity *datadir.Identity) { identity.IsRemoved = true }))
 }

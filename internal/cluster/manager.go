@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -14,30 +13,127 @@ import (
 
 const (
 	planIntervalPerNode = 250 * time.Microsecond
-	// inheritedSlowDuration is how long an exclusion that an earlier coordinator made still lasts.
-	inheritedSlowDuration = 10 * time.Minute
+	// usagePlanInterval is how soon the planner reacts to a change of sizes alone.
+	usagePlanInterval = 5 * time.Second
+	// displacementDuration is how long the disk of a displaced node is expected to return.
+	displacementDuration = time.Hour
 )
 
-// managePlacement runs the planner whenever one of its inputs has changed. All durations are
-// measured on this process's monotonic clock, so a new coordinator starts them again.
+// Manager makes the placement decisions of one coordinator term. It is deterministic, and performs no I/O.
+type Manager struct {
+	rebuildDelay time.Duration
+	// rebuildTimes holds, for each node that does not work, the elapsed time at which it counts as dead.
+	rebuildTimes map[base.NodeID]time.Duration
+}
+
+// NewManager returns a Manager that rebuilds the replicas of a node that has not worked for rebuildDelay.
+func NewManager(rebuildDelay time.Duration) *Manager {
+	return &Manager{rebuildDelay: rebuildDelay, rebuildTimes: make(map[base.NodeID]time.Duration)}
+}
+
+// PlanChanges records the health of the nodes, finishes the moves that are done, starts new ones and
+// removes emptied nodes, which it returns. elapsed is a reading of a monotonic clock.
+func (m *Manager) PlanChanges(editor *topology.Editor, observed Observations, elapsed time.Duration) (removed []*topology.Node) {
+	m.recordFailures(editor, observed, elapsed)
+	placement.ExcludePartitionedNodes(editor, observed.listDeadLinks(editor.Topology), observed.Coordinator)
+	for id, shard := range editor.Groups {
+		if shard.IsMoving && observed.Leaderships[id].ReachedVersion == shard.Version {
+			editor.FinishMove(id)
+		}
+	}
+	conditions := placement.Conditions{
+		IsDead:      func(node base.NodeID) bool { return elapsed >= m.rebuildTimes[node] },
+		IsAvailable: func(shard base.ShardID) bool { return observed.Leaderships[shard].Node != 0 },
+		IsVoter: func(shard base.ShardID, node base.NodeID) bool {
+			return slices.Contains(observed.Leaderships[shard].Voters, node)
+		},
+		FreeBytes: make(map[base.NodeID]int64),
+		Tolerance: placement.DefaultTolerance,
+	}
+	for _, usage := range observed.ShardUsage {
+		conditions.ShardBytes = append(conditions.ShardBytes, usage.StoredBytes)
+	}
+	for node, space := range observed.DiskSpace {
+		conditions.FreeBytes[node] = max(0, space.FreeBytes-space.ReserveBytes)
+	}
+	placement.PlanMoves(editor, conditions)
+	for _, node := range slices.Clone(editor.Nodes) {
+		if node.Mode.IsLeaving() && len(listAssignedReplicas(editor.Topology, node.ID)) == 0 {
+			editor.RemoveNode(node.ID)
+			removed = append(removed, node)
+		}
+	}
+	endDisplacements(editor, observed.WallTime.Add(-displacementDuration).UnixMilli())
+	return removed
+}
+
+// recordFailures stores the wall time of each failure, so that a new coordinator does not start the
+// rebuild delay again. A wrong clock can only shorten that delay, or make it start again.
+func (m *Manager) recordFailures(editor *topology.Editor, observed Observations, elapsed time.Duration) {
+	for _, listed := range editor.Nodes {
+		editor.UpdateNode(listed.ID, func(node *topology.Node) {
+			if health, isReported := observed.Health[node.ID]; isReported {
+				node.IsFaulty = health.DiskError != ""
+			}
+			_, isKnown := m.rebuildTimes[node.ID]
+			switch {
+			case node.IsWorking():
+				node.FailureTimeMillis = 0
+				delete(m.rebuildTimes, node.ID)
+			case node.FailureTimeMillis == 0:
+				node.FailureTimeMillis, m.rebuildTimes[node.ID] = observed.WallTime.UnixMilli(), elapsed+m.rebuildDelay
+			case !isKnown:
+				m.rebuildTimes[node.ID] = elapsed + m.rebuildDelay - max(0, observed.WallTime.Sub(time.UnixMilli(node.FailureTimeMillis)))
+			}
+		})
+	}
+}
+
+// GetDeadline returns the time after elapsed at which PlanChanges is due even without a new input.
+func (m *Manager) GetDeadline(elapsed time.Duration) time.Duration {
+	deadline := elapsed + usagePlanInterval
+	for _, rebuildTime := range m.rebuildTimes {
+		if rebuildTime > elapsed {
+			deadline = min(deadline, rebuildTime)
+		}
+	}
+	return deadline
+}
+
+// endDisplacements clears each DisplacementTimeMillis up to maxMillis, once every displaced node is rebuilt.
+func endDisplacements(editor *topology.Editor, maxMillis int64) {
+	if slices.ContainsFunc(editor.Nodes, func(node *topology.Node) bool { return node.Mode == topology.ModeReplaced }) {
+		return
+	}
+	for _, node := range editor.Nodes {
+		if node.DisplacementTimeMillis <= maxMillis {
+			editor.UpdateNode(node.ID, func(entry *topology.Node) { entry.DisplacementTimeMillis = 0 })
+		}
+	}
+}
+
+// managePlacement runs a Manager whenever one of its inputs has changed.
 func (c *Coordinator) managePlacement() {
+	manager, startTime := NewManager(c.member.config.RebuildDelay), time.Now()
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	downTimes := make(map[base.NodeID]time.Time)
-	var deadNodes map[base.NodeID]bool
 	var plannedVersion uint64
+	var deadline <-chan time.Time
 	reportsChanged := c.observations.changes.Changes()
 	for c.ctx.Err() == nil {
 		topologyChanged, current := c.member.Changes(), c.GetTopology()
-		if dead := findDeadNodes(current, downTimes, c.member.config.RebuildDelay); current.Version != plannedVersion || !maps.Equal(dead, deadNodes) {
-			plannedVersion, deadNodes = current.Version, dead
-			c.logFailure("update the placement", c.planPlacement(deadNodes))
+		if current.Version != plannedVersion {
+			elapsed := time.Since(startTime)
+			c.logFailure("update the placement", c.planPlacement(manager, elapsed))
+			plannedVersion, deadline = current.Version, time.After(manager.GetDeadline(elapsed)-elapsed)
 			_ = syncutil.Sleep(c.ctx, scaleInterval(10*time.Millisecond, planIntervalPerNode, len(current.Nodes)))
 		}
 		select {
 		case <-topologyChanged:
 		case <-reportsChanged:
 			reportsChanged, plannedVersion = c.observations.changes.Changes(), 0
+		case <-deadline:
+			plannedVersion = 0
 		case <-ticker.C:
 			c.logFailure("record log sequences", c.saveSequences())
 			c.logFailure("readmit slow nodes", c.readmitSlowNodes())
@@ -52,77 +148,17 @@ func (c *Coordinator) logFailure(operation string, err error) {
 	}
 }
 
-// findDeadNodes updates downTimes, and returns the nodes that have been down for rebuildDelay.
-func findDeadNodes(current *topology.Topology, downTimes map[base.NodeID]time.Time, rebuildDelay time.Duration) map[base.NodeID]bool {
-	maps.DeleteFunc(downTimes, func(id base.NodeID, _ time.Time) bool { return current.GetNode(id) == nil || current.IsUp(id) })
-	deadNodes := make(map[base.NodeID]bool)
-	for _, node := range current.Nodes {
-		if !node.IsDown {
-			continue
-		}
-		if _, isKnown := downTimes[node.ID]; !isKnown {
-			downTimes[node.ID] = time.Now()
-		}
-		if time.Since(downTimes[node.ID]) >= rebuildDelay {
-			deadNodes[node.ID] = true
-		}
-	}
-	return deadNodes
-}
-
-// planPlacement finishes the moves that are done, starts new ones and removes emptied nodes.
-func (c *Coordinator) planPlacement(deadNodes map[base.NodeID]bool) error {
+func (c *Coordinator) planPlacement(manager *Manager, elapsed time.Duration) error {
 	var command systemCommand
 	return c.commit(&command, func(editor *topology.Editor) error {
-		leaderships := c.listLeaderships(editor.Topology)
+		previous := c.GetTopology()
+		for _, node := range manager.PlanChanges(editor, c.observe(editor.Topology), elapsed) {
+			command.Deletes = append(command.Deletes, formatSequenceKey(node.ID))
+			c.member.logger.Info("removing node, which has no replicas left", "node", node.ID, "mode", node.Mode.String())
+		}
 		for id, shard := range editor.Groups {
-			if shard.IsMoving && leaderships[id].ReachedVersion == shard.Version {
-				editor.FinishMove(id)
+			if previous.Generation == editor.Generation && previous.GetShard(id).IsMoving && !shard.IsMoving {
 				finishedMoves.Inc()
-			}
-		}
-		placement.PlanMoves(editor, placement.Conditions{
-			IsDead:      func(node base.NodeID) bool { return deadNodes[node] },
-			IsAvailable: func(shard base.ShardID) bool { return leaderships[shard].node != 0 },
-			Tolerance:   placement.DefaultTolerance,
-		})
-		for _, node := range slices.Clone(editor.Nodes) {
-			if node.Mode.IsLeaving() && len(listAssignedReplicas(editor.Topology, node.ID)) == 0 {
-				editor.RemoveNode(node.ID)
-				command.Deletes = append(command.Deletes, formatSequenceKey(node.ID))
-				c.member.logger.Info("removing node, which has no replicas left", "node", node.ID, "mode", node.Mode.String())
-			}
-		}
-		return nil
-	})
-}
-
-// SetSlow moves all leaderships off node, the system group's included, and keeps them off for
-// duration. A group keeps its leader if it has no other replica that can lead.
-func (c *Coordinator) SetSlow(node base.NodeID, duration time.Duration) error {
-	c.observations.mutex.Lock()
-	c.observations.slowDeadlines[node] = time.Now().Add(duration)
-	c.observations.mutex.Unlock()
-	return c.editTopology(func(editor *topology.Editor) error {
-		editor.UpdateNode(node, func(entry *topology.Node) { entry.IsSlow = true })
-		return nil
-	})
-}
-
-func (c *Coordinator) readmitSlowNodes() error {
-	if !slices.ContainsFunc(c.GetTopology().Nodes, func(node *topology.Node) bool { return node.IsSlow }) {
-		return nil
-	}
-	return c.editTopology(func(editor *topology.Editor) error {
-		c.observations.mutex.Lock()
-		defer c.observations.mutex.Unlock()
-		deadlines := c.observations.slowDeadlines
-		for _, node := range editor.Nodes {
-			if deadline, isKnown := deadlines[node.ID]; node.IsSlow && !isKnown {
-				deadlines[node.ID] = time.Now().Add(inheritedSlowDuration)
-			} else if isKnown && time.Now().After(deadline) {
-				delete(deadlines, node.ID)
-				editor.UpdateNode(node.ID, func(entry *topology.Node) { entry.IsSlow = false })
 			}
 		}
 		return nil

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
@@ -29,13 +30,14 @@ const (
 
 var (
 	// ErrRemoved means that an operator removed this node from the cluster.
-	ErrRemoved = errors.New("this node was removed from the cluster; delete its data directory to join as a new node")
+	ErrRemoved = base.NewError("removed", "this node was removed from the cluster; delete its data directory to join as a new node")
 	// ErrLost means that `shard recover` has re-formed groups of the node without it.
-	ErrLost = errors.New("`shard recover` has excluded the node for good; its data directory may hold writes that the cluster lacks, so read it with `stillpoint node dump` before deleting it")
+	ErrLost = base.NewError("lost", "`shard recover` has excluded the node for good; its data directory may hold writes that the cluster lacks, so read it with `stillpoint node dump` before deleting it")
 	// ErrRevoked means that a certificate belongs to a node that an operator removed.
 	ErrRevoked = errors.New("`node remove` has revoked the certificate; issue one with a new key")
 	// ErrNotMember means that the cluster dropped this data directory's node while it was absent.
-	ErrNotMember = errors.New("the cluster no longer has this data directory's node")
+	ErrNotMember       = errors.New("the cluster no longer has this data directory's node")
+	errCallerNotMember = errors.New("the caller is not a member of the cluster")
 	// ErrNotInitialized means that this node has not joined a cluster.
 	ErrNotInitialized = errors.New("this server has not joined a cluster; run `stillpoint init`, or check its --join addresses")
 )
@@ -47,6 +49,10 @@ type Config struct {
 	Endpoint topology.Endpoint
 	// JoinAddresses are peer addresses of other servers. They may include this one.
 	JoinAddresses []string
+	// ClusterID, if set, is the only cluster that the server may belong to.
+	ClusterID string
+	// Certificates is nil without TLS.
+	Certificates *auth.Certificates
 	// RebuildDelay is how long a node stays down before this node, as coordinator, rebuilds its replicas.
 	RebuildDelay time.Duration
 	Logger       *slog.Logger
@@ -60,6 +66,7 @@ type Member struct {
 	gossiper   *gossiper
 	reconciler *reconciler
 	reporter   *reporter
+	addresses  *addressBook
 
 	coordinator      atomic.Pointer[Coordinator]
 	coordinatorTasks []func(context.Context, *Coordinator)
@@ -73,7 +80,7 @@ func Open(config Config) (*Member, error) {
 		return nil, err
 	}
 	if identity.IsRemoved {
-		return nil, ErrRemoved
+		return nil, errors.Join(ErrRemoved, EraseHandedOverData(config.Directory))
 	}
 	quarantine, err := config.Directory.ListQuarantine()
 	if err != nil {
@@ -85,12 +92,17 @@ func Open(config Config) (*Member, error) {
 		localNode: n, joiner: &joiner{localNode: n, openTime: time.Now()}, gossiper: &gossiper{n}, reconciler: &reconciler{localNode: n},
 		reporter: &reporter{localNode: n}, statusSections: make(map[string]StatusSection),
 	}
+	m.addresses = &addressBook{localNode: n, claims: make(addressClaims), overrides: make(map[base.NodeID]addressOverride)}
+	n.links.node, n.links.links = n, make(map[base.NodeID]linkState)
 	m.reporter.isSequenceReportDue = m.isSequenceReportDue
 	if err := m.inspectDirectory(); err != nil {
 		return nil, err
 	}
 	if err := n.loadTopology(config.Directory, identity); err != nil {
 		return nil, err
+	}
+	if cached := n.GetTopology(); cached != nil && config.ClusterID != "" && cached.ClusterID != config.ClusterID {
+		return nil, fmt.Errorf("the data directory belongs to cluster %s, but --cluster is %s", cached.ClusterID, config.ClusterID)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return m, nil
@@ -104,12 +116,18 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	m.transport = peerTransport
 	if current := m.GetTopology(); current != nil {
 		peerTransport.SetIdentity(current.ClusterID, m.GetID())
+		m.routines.Go(m.addresses.exchangeAddresses)
+		m.routines.Go(m.reporter.reportAwaitedNodes)
 	}
 	announceMethod.Handle(peerTransport, m.joiner.handleAnnounce)
 	describeMethod.Handle(peerTransport, m.joiner.handleDescribe)
 	foundMethod.Handle(peerTransport, m.joiner.handleFound)
 	joinMethod.Handle(peerTransport, m.joiner.handleJoin)
 	pollMethod.Handle(peerTransport, m.gossiper.handlePoll)
+	addressMethod.Handle(peerTransport, m.addresses.handleClaims)
+	pingMethod.Handle(peerTransport, func(context.Context, base.NodeID, struct{}) (struct{}, error) { return struct{}{}, nil })
+	serveRelay(peerTransport, pingMethod)
+	m.routines.Go(m.enforceExclusions)
 	m.serveDiskChecks()
 	handleAsCoordinator(m, registerMethod, (*Coordinator).handleRegister)
 	handleAsCoordinator(m, reportMethod, (*Coordinator).handleReport)
@@ -126,6 +144,7 @@ func (m *Member) Start() {
 	m.routines.Go(m.gossiper.publishLeaders)
 	m.routines.Go(m.runCoordinatorTerms)
 	m.routines.Go(m.reporter.sendReports)
+	m.routines.Go(m.links.watchLinks)
 	m.routines.Go(m.saveTopologyLazily)
 }
 
@@ -143,7 +162,8 @@ func (m *Member) Close() error {
 // Failed delivers ErrRemoved, ErrNotMember or multiraft.ErrOutdatedDisk. The node must then stop.
 func (m *Member) Failed() <-chan error { return m.failures }
 
-// CheckReady returns nil if every replica that this node must have exists and has found its leader.
+// CheckReady returns nil if every replica of this node has found its leader and can take writes, so that
+// its groups tolerate the stop of another node.
 func (m *Member) CheckReady() error {
 	if awaited := m.listAwaitedNodes(); len(awaited) > 0 {
 		return fmt.Errorf("this node waits for nodes %v to confirm that its disk is current", awaited)
@@ -151,15 +171,21 @@ func (m *Member) CheckReady() error {
 	if !m.hasFoundLeaders.Load() {
 		return errors.New("some replicas of this node have not found their leader yet")
 	}
-	return nil
-}
-
-// ResolveAddress returns the peer address of id, or "" if it is unknown.
-func (m *Member) ResolveAddress(id base.NodeID) string {
-	if current := m.GetTopology(); current != nil {
-		if node := current.GetNode(id); node != nil {
-			return node.PeerAddress
+	switch health := m.reporter.measureHealth(); {
+	case health.DiskError != "":
+		return fmt.Errorf("the disk of this node does not work: %s", health.DiskError)
+	case health.IsDiskFull:
+		return errors.New("the disk of this node is nearly full")
+	}
+	current := m.GetTopology()
+	for _, replica := range m.host.ListReplicas() {
+		if !replica.IsCatchingUp || !current.HasGroup(replica.Group) {
+			continue
+		}
+		// A group does not depend on the receiver of a move while its old voters are intact.
+		if shard := current.GetShard(replica.Group.Shard()); !shard.IsArriving(replica.Replica) || isRebuilding(current, shard) {
+			return fmt.Errorf("the replica of %s is catching up", replica.Group)
 		}
 	}
-	return ""
+	return nil
 }

@@ -14,8 +14,9 @@ var (
 	isCoordinatorMetric   = prometheus.NewDesc("stillpoint_cluster_is_coordinator", "1 on the coordinator, else 0.", nil, nil)
 	quarantineMetric      = prometheus.NewDesc("stillpoint_cluster_quarantined_states", "Quarantined states in this node's data directory.", nil, nil)
 	nodeCountMetric       = prometheus.NewDesc("stillpoint_cluster_nodes", "Nodes by state (up, down). Only the coordinator exports it.", []string{"state"}, nil)
+	deadLinkMetric        = prometheus.NewDesc("stillpoint_cluster_dead_links", "Pairs of nodes that are up and cannot reach each other. Only the coordinator exports it.", nil, nil)
 	shardCountMetric      = prometheus.NewDesc("stillpoint_cluster_shards",
-		"Shards by state (all, unavailable, under_replicated, moving). Only the coordinator exports it.", []string{"state"}, nil)
+		"Shards by state (all, unavailable, under_replicated, zone_dependent, moving). Only the coordinator exports it.", []string{"state"}, nil)
 )
 
 func (m *Member) registerMetrics() {
@@ -26,7 +27,7 @@ func (m *Member) registerMetrics() {
 type metricsCollector struct{ member *Member }
 
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{topologyVersionMetric, isCoordinatorMetric, quarantineMetric, nodeCountMetric, shardCountMetric} {
+	for _, description := range []*prometheus.Desc{topologyVersionMetric, isCoordinatorMetric, quarantineMetric, nodeCountMetric, deadLinkMetric, shardCountMetric} {
 		descriptions <- description
 	}
 }
@@ -57,5 +58,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit(shardCountMetric, status.ShardCount, "all")
 	emit(shardCountMetric, status.UnavailableShardCount, "unavailable")
 	emit(shardCountMetric, status.UnderReplicatedShardCount, "under_replicated")
+	emit(deadLinkMetric, len(status.DeadLinks))
+	emit(shardCountMetric, status.ZoneDependentShardCount, "zone_dependent")
 	emit(shardCountMetric, status.MovingShardCount, "moving")
 }

@@ -1,11 +1,17 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -15,13 +21,14 @@ var registerMethod = transport.Method[registration, registrationResult]{Name: "c
 
 // registration adds a server to the topology, or marks a member as up at its current addresses.
 type registration struct {
-	Endpoint    topology.Endpoint
-	Incarnation uint64
+	Endpoint      topology.Endpoint
+	Incarnation   uint64
+	CertificateID string `json:",omitempty"`
 	// IsMember is set if the server has a node id. It is then never added again.
 	IsMember bool
 	// IsWaiting is set if the server takes part in no group yet. It is then marked as down.
 	IsWaiting bool `json:",omitempty"`
-	// ClusterID and ReplacedTokens come from the server's quarantined states.
+	// ClusterID comes from --cluster or, like ReplacedTokens, from the server's quarantined states.
 	ClusterID      string   `json:",omitempty"`
 	ReplacedTokens []string `json:",omitempty"`
 	// KnownVersion is the topology version of the node that calls the coordinator.
@@ -35,12 +42,10 @@ type registrationResult struct {
 }
 
 func (n *localNode) newRegistration() registration {
-	request := registration{Endpoint: n.config.Endpoint, Incarnation: n.incarnation, IsMember: n.GetID() != 0}
+	request := registration{Endpoint: n.config.Endpoint, Incarnation: n.incarnation, IsMember: n.GetID() != 0, CertificateID: n.getCertificateID(), ClusterID: n.config.ClusterID}
 	for _, state := range n.quarantine {
 		request.ReplacedTokens = append(request.ReplacedTokens, state.Identity.Token)
-		if state.Identity.ClusterID != "" {
-			request.ClusterID = state.Identity.ClusterID
-		}
+		request.ClusterID = cmp.Or(request.ClusterID, state.Identity.ClusterID)
 	}
 	return request
 }
@@ -56,12 +61,23 @@ func (n *localNode) register(ctx context.Context, request registration) (registr
 }
 
 func (c *Coordinator) handleRegister(_ base.NodeID, request registration) (result registrationResult, err error) {
-	var id base.NodeID
-	if err := c.editTopology(func(editor *topology.Editor) error {
-		id = applyRegistration(editor, request)
-		return nil
-	}); err != nil {
+	if err := c.checkRegistration(request); err != nil {
 		return result, err
+	}
+	var id base.NodeID
+	isNew := c.GetTopology().FindToken(request.Endpoint.Token) == nil
+	err = c.editTopology(func(editor *topology.Editor) error {
+		if request.Endpoint.MaxClusterVersion < editor.ClusterVersion {
+			return newInvalidRequestError("release %s does not support cluster version %d", request.Endpoint.Release, editor.ClusterVersion)
+		}
+		id = applyRegistration(editor, request, fault.Now())
+		return nil
+	})
+	if err != nil {
+		return result, err
+	}
+	if isNew && id != 0 {
+		c.member.logger.Info("audit", "event", "node joined", "node", id, "address", request.Endpoint.PeerAddress, "certificate", request.CertificateID)
 	}
 	c.observations.mutex.Lock()
 	if c.observations.reports[id].Incarnation != request.Incarnation {
@@ -73,32 +89,82 @@ func (c *Coordinator) handleRegister(_ base.NodeID, request registration) (resul
 	return result, err
 }
 
-// applyRegistration returns the server's node id, or 0 if it has one that was removed.
-func applyRegistration(editor *topology.Editor, request registration) (id base.NodeID) {
-	if node := editor.FindToken(request.Endpoint.Token); node != nil {
-		id = node.ID
-	} else if request.IsMember {
+// checkRegistration refuses a server that would displace a node by mistake.
+func (c *Coordinator) checkRegistration(request registration) error {
+	current, claimed := c.GetTopology(), request.Endpoint
+	known := current.FindToken(claimed.Token)
+	if known != nil && known.PeerAddress == claimed.PeerAddress || known == nil && request.IsMember {
+		return nil
+	}
+	server, err := c.member.describeServer(c.ctx, claimed.PeerAddress, describeRequest{})
+	if err != nil {
+		return fmt.Errorf("the coordinator cannot reach the server at its advertised address; check --advertise-host: %w", err)
+	}
+	if server.Incarnation != request.Incarnation {
+		return newInvalidRequestError("another server answers at the advertised address %s; check --advertise-host", claimed.PeerAddress)
+	}
+	if known != nil {
+		// The old address is usually silent, and the caller waits only for callTimeout.
+		ctx, cancel := context.WithTimeout(c.ctx, callTimeout/2)
+		defer cancel()
+		original, _ := c.member.describeServer(ctx, known.PeerAddress, describeRequest{})
+		if original.Endpoint.Token == claimed.Token && original.Incarnation != request.Incarnation {
+			return newInvalidRequestError("the data directory is a copy of that of node %d, which is running at %s", known.ID, known.PeerAddress)
+		}
+		return nil
+	}
+	for _, other := range current.Nodes {
+		if other.PeerAddress == claimed.PeerAddress && !other.Mode.IsLeaving() && isProperAncestor(claimed.MountPoint, other.MountPoint) {
+			return newInvalidRequestError("node %d at this address had its data on the volume at %s, but the empty data directory is on %s; "+
+				"mount the volume, or remove node %d, or use another peer address", other.ID, other.MountPoint, claimed.MountPoint, other.ID)
+		}
+	}
+	return nil
+}
+
+func isProperAncestor(ancestor, path string) bool {
+	return ancestor != "" && ancestor != path && strings.HasPrefix(path, strings.TrimSuffix(ancestor, "/")+"/")
+}
+
+// applyRegistration returns the server's node id, or 0 if it has one that was removed or lost.
+func applyRegistration(editor *topology.Editor, request registration, now time.Time) (id base.NodeID) {
+	known := editor.FindToken(request.Endpoint.Token)
+	switch {
+	case known != nil && known.Mode != topology.ModeLost:
+		id = known.ID
+	case known != nil || request.IsMember:
 		return 0
-	} else {
+	default:
 		id = editor.AddNode(request.Endpoint)
 		unpinShards(editor)
 	}
 	editor.UpdateNode(id, func(node *topology.Node) {
-		node.Endpoint, node.IsDown = request.Endpoint, request.IsWaiting
+		node.Endpoint, node.CertificateID, node.IsDown = request.Endpoint, request.CertificateID, request.IsWaiting
+		if node.IsWorking() {
+			node.FailureTimeMillis = 0
+		}
 		if node.Mode == topology.ModeReplaced {
 			node.Mode = topology.ModeActive
 		}
 	})
-	// Only one process listens on a peer address, so another node there has lost its data directory.
+	// Only one process listens on a peer address. If a member has moved to another's address, that one
+	// has probably moved too. Otherwise it has lost its data directory.
+	hasMoved := known != nil && known.PeerAddress != request.Endpoint.PeerAddress
 	for _, other := range editor.Nodes {
-		if other.ID != id && (other.PeerAddress == request.Endpoint.PeerAddress || slices.Contains(request.ReplacedTokens, other.Token)) {
-			editor.UpdateNode(other.ID, func(node *topology.Node) {
-				node.IsDown = true
-				if node.Mode != topology.ModeRemoving {
-					node.Mode = topology.ModeReplaced
-				}
-			})
+		isQuarantined := slices.Contains(request.ReplacedTokens, other.Token)
+		if other.ID == id || other.PeerAddress != request.Endpoint.PeerAddress && !isQuarantined {
+			continue
 		}
+		if known == nil && !isQuarantined {
+			endDisplacements(editor, math.MaxInt64)
+			editor.UpdateNode(id, func(node *topology.Node) { node.DisplacementTimeMillis = now.UnixMilli() })
+		}
+		editor.UpdateNode(other.ID, func(node *topology.Node) {
+			node.IsDown = true
+			if !node.Mode.IsLeaving() && (isQuarantined || !hasMoved) {
+				node.Mode = topology.ModeReplaced
+			}
+		})
 	}
 	return id
 }
@@ -124,7 +190,9 @@ func (r *reporter) registerSelf() bool {
 		result, err := r.register(ctx, r.newRegistration())
 		cancel()
 		if err == nil {
-			if err = r.host.CheckLogSequence(result.LogSequence); err != nil {
+			r.isRegistered.Store(true)
+			err = r.host.CheckLogSequence(result.LogSequence)
+			if err != nil {
 				r.fail(err)
 			}
 			return err == nil

@@ -11,7 +11,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
+
+// usageIntervalPerNode paces the reports of sizes and load, so that the coordinator gets 20 a second.
+const usageIntervalPerNode = 50 * time.Millisecond
 
 // computeReportInterval paces each node's reports, so that the coordinator gets at most 2,000 a second.
 func computeReportInterval(current *topology.Topology) time.Duration {
@@ -20,34 +24,82 @@ func computeReportInterval(current *topology.Topology) time.Duration {
 
 var reportMethod = transport.Method[nodeReport, struct{}]{Name: "cluster.report"}
 
-// nodeReport replaces the previous report of its sender. A node sends one only after a change.
+// nodeReport replaces the previous report of Node, which sends one when Groups or Health change, and
+// periodically for the other fields.
 type nodeReport struct {
+	Node base.NodeID
 	// Incarnation and Number order the reports of one process.
 	Incarnation uint64
 	Number      uint64
+	Groups      []GroupReport
+	Health      NodeHealth
 	LogSequence uint64
-	Groups      []groupReport
+	DiskSpace   DiskSpace
+	// Usage has the order of Groups.
+	Usage []ShardUsage
 }
 
-// groupReport describes a group that the sender serves as leader.
-type groupReport struct {
+func (r nodeReport) hasSameState(other nodeReport) bool {
+	return reflect.DeepEqual(r.Groups, other.Groups) && reflect.DeepEqual(r.Health, other.Health)
+}
+
+// GroupReport describes a group that the sender serves as leader.
+type GroupReport struct {
 	Group  base.GroupID
 	Term   uint64
 	Voters []base.NodeID
+	// LaggingVoters could not acknowledge a write soon.
+	LaggingVoters []base.NodeID `json:",omitempty"`
 	// ReachedVersion is the version of the shard's placement if the group has reached it, else 0.
 	ReachedVersion uint64 `json:",omitempty"`
 }
 
-// reportKey holds the facts whose change means that the coordinator may lack this node's report.
-type reportKey struct {
-	coordinatorTerm uint64
-	nodeVersion     uint64
+// NodeHealth lists the problems of a running node. It is zero if there are none.
+type NodeHealth struct {
+	DiskError  string `json:"disk_error,omitempty"`
+	IsDiskFull bool   `json:"is_disk_full,omitempty"`
+	// UnreachableNodes answer other nodes, but not this one.
+	UnreachableNodes []base.NodeID `json:"unreachable_nodes,omitempty"`
+	// AwaitedNodes must confirm that the node's disk is current before it takes part in its groups.
+	AwaitedNodes []base.NodeID `json:"awaited_nodes,omitempty"`
 }
+
+// DiskSpace describes the file system of a data directory. Writes are refused below ReserveBytes.
+type DiskSpace struct{ FreeBytes, ReserveBytes int64 }
 
 // ShardLoad is the recent request rate of one shard.
 type ShardLoad struct {
 	ReadsPerSecond  int64 `json:"reads_per_second"`
 	WritesPerSecond int64 `json:"writes_per_second"`
+}
+
+// ShardUsage is what the leader of a shard measures.
+type ShardUsage struct {
+	StoredBytes int64 `json:"stored_bytes"`
+	ShardLoad
+}
+
+// ListGroupReports describes those of replicas that serve a group of current.
+func ListGroupReports(current *topology.Topology, replicas []multiraft.ReplicaStatus) (reports []GroupReport) {
+	for _, replica := range replicas {
+		if !replica.IsServing || !current.HasGroup(replica.Group) {
+			continue
+		}
+		report := GroupReport{Group: replica.Group, Term: replica.Term, Voters: listNodes(replica.Voters), LaggingVoters: listNodes(replica.LaggingVoters)}
+		shard := current.GetShard(replica.Group.Shard())
+		if shard.IsMoving && replica.IsSettled && len(replica.Learners) == 0 && slices.Equal(replica.Voters, slices.Sorted(slices.Values(shard.Replicas))) {
+			report.ReachedVersion = shard.Version
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func listNodes(replicas []base.ReplicaID) (nodes []base.NodeID) {
+	for _, replica := range replicas {
+		nodes = append(nodes, replica.Node())
+	}
+	return nodes
 }
 
 // SetLoadSource sets the function that measures the shards that this node leads. Call it before Start.
@@ -60,16 +112,23 @@ type reporter struct {
 	isSequenceReportDue func(current *topology.Topology, reportedSequence uint64) bool
 }
 
+// reportKey holds the facts whose change means that the coordinator may lack this node's report.
+type reportKey struct {
+	coordinatorTerm uint64
+	nodeVersion     uint64
+}
+
 // sendReports registers this process, and then keeps the coordinator's view of it current.
 func (r *reporter) sendReports() {
 	if !r.registerSelf() {
 		return
 	}
-	sent, sentKey := nodeReport{Incarnation: r.incarnation}, reportKey{}
-	sequenceTicker := time.NewTicker(scaleInterval(time.Second, sequenceIntervalPerNode, len(r.GetTopology().Nodes)))
-	defer sequenceTicker.Stop()
-	isSequenceDue := false
-	for {
+	var sent nodeReport
+	var sentKey reportKey
+	var sendTime time.Time
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for r.ctx.Err() == nil {
 		hostChanged, topologyChanged := r.host.Changes(), r.Changes()
 		current := r.GetTopology()
 		self := current.GetNode(r.GetID())
@@ -83,34 +142,62 @@ func (r *reporter) sendReports() {
 			sentKey = reportKey{}
 			continue
 		}
-		key, groups := reportKey{coordinatorTerm, self.Version}, r.listGroupReports(current)
-		if self.IsDown || isSequenceDue || key != sentKey || !reflect.DeepEqual(groups, sent.Groups) {
-			sent.Number++
-			sent.Groups, sent.LogSequence = groups, r.host.GetLogSequence()
-			if sentKey, isSequenceDue = key, false; r.deliverReport(sent, self.IsDown) != nil {
+		key, mustRegister := reportKey{coordinatorTerm, self.Version}, self.IsDown || self.CertificateID != r.getCertificateID()
+		report := nodeReport{
+			Node: self.ID, Incarnation: r.incarnation, Number: sent.Number + 1, LogSequence: sent.LogSequence,
+			Groups: ListGroupReports(current, r.host.ListReplicas()), Health: r.measureHealth(),
+		}
+		isUsageDue := time.Since(sendTime) >= scaleInterval(time.Second/2, usageIntervalPerNode, len(current.Nodes))
+		if mustRegister || isUsageDue || key != sentKey || !report.hasSameState(sent) {
+			if key != sentKey || r.isSequenceReportDue(current, sent.LogSequence) {
+				report.LogSequence = r.host.GetLogSequence()
+			}
+			r.measureUsage(&report)
+			sent, sentKey, sendTime = report, key, time.Now()
+			if r.deliverReport(report, mustRegister) != nil {
 				sentKey = reportKey{}
 			}
-			if syncutil.Sleep(r.ctx, computeReportInterval(current)) != nil {
-				return
-			}
+			_ = syncutil.Sleep(r.ctx, computeReportInterval(current))
 			continue
 		}
 		select {
 		case <-hostChanged:
 		case <-topologyChanged:
-		case <-sequenceTicker.C:
-			sequenceTicker.Reset(scaleInterval(time.Second, sequenceIntervalPerNode, len(current.Nodes)))
-			isSequenceDue = r.isSequenceReportDue(current, sent.LogSequence)
+		case <-ticker.C:
 		case <-r.ctx.Done():
-			return
 		}
 	}
 }
 
-func (r *reporter) deliverReport(report nodeReport, isMarkedDown bool) error {
+// measureHealth must follow Attach.
+func (r *reporter) measureHealth() NodeHealth {
+	health := NodeHealth{UnreachableNodes: r.links.listUnreachableNodes()}
+	if engine := r.engine.Load(); engine != nil {
+		health.IsDiskFull = engine.IsNearlyFull()
+		if err := engine.CheckDiskHealth(); err != nil {
+			health.DiskError = err.Error()
+		}
+	}
+	return health
+}
+
+func (r *reporter) measureUsage(report *nodeReport) {
+	engine := r.engine.Load()
+	space := engine.GetDiskSpace()
+	report.DiskSpace = DiskSpace{FreeBytes: space.FreeBytes, ReserveBytes: space.ReserveBytes}
+	for _, led := range report.Groups {
+		usage := ShardUsage{StoredBytes: engine.EstimateGroupBytes(led.Group)}
+		if r.getLoad != nil && led.Group != base.SystemGroup {
+			usage.ShardLoad = r.getLoad(led.Group)
+		}
+		report.Usage = append(report.Usage, usage)
+	}
+}
+
+func (r *reporter) deliverReport(report nodeReport, mustRegister bool) error {
 	ctx, cancel := context.WithTimeout(r.ctx, computeRetryTimeout(r.GetTopology()))
 	defer cancel()
-	if isMarkedDown {
+	if mustRegister {
 		if _, err := r.register(ctx, r.newRegistration()); err != nil {
 			return err
 		}
@@ -119,123 +206,12 @@ func (r *reporter) deliverReport(report nodeReport, isMarkedDown bool) error {
 	return err
 }
 
-func (r *reporter) listGroupReports(current *topology.Topology) []groupReport {
-	var reports []groupReport
-	for _, replica := range r.host.ListReplicas() {
-		if !replica.IsServing || !current.HasGroup(replica.Group) {
-			continue
-		}
-		report := groupReport{Group: replica.Group, Term: replica.Term}
-		for _, voter := range replica.Voters {
-			report.Voters = append(report.Voters, voter.Node())
-		}
-		shard := current.GetShard(replica.Group.Shard())
-		if shard.IsMoving && replica.IsSettled && len(replica.Learners) == 0 && slices.Equal(replica.Voters, slices.Sorted(slices.Values(shard.Replicas))) {
-			report.ReachedVersion = shard.Version
-		}
-		reports = append(reports, report)
-	}
-	return reports
-}
-
-func (c *Coordinator) handleReport(from base.NodeID, report nodeReport) (struct{}, error) {
-	c.observations.mutex.Lock()
-	defer c.observations.mutex.Unlock()
-	previous := c.observations.reports[from]
-	if previous.Incarnation == report.Incarnation && previous.Number > report.Number {
-		return struct{}{}, nil
-	}
-	c.observations.reports[from] = report
-	for _, group := range previous.Groups {
-		if !slices.ContainsFunc(report.Groups, func(other groupReport) bool { return other.Group == group.Group }) {
-			c.observations.released[group.Group] = releasedLeadership{leadership{from, group}, time.Now()}
+// reportAwaitedNodes tells the coordinator whom this node awaits, until its disk is confirmed.
+func (r *reporter) reportAwaitedNodes() {
+	for r.isChecking.Load() && syncutil.Sleep(r.ctx, retryInterval) == nil {
+		if awaited := r.listAwaitedNodes(); len(awaited) > 0 {
+			// The next round repeats it.
+			_ = r.deliverReport(nodeReport{Node: r.GetID(), Incarnation: r.incarnation, Health: NodeHealth{AwaitedNodes: awaited}}, false)
 		}
 	}
-	if report.LogSequence != previous.LogSequence {
-		c.observations.unsavedSequences[from] = report.LogSequence
-	}
-	if previous.Number == 0 || !reflect.DeepEqual(previous.Groups, report.Groups) {
-		c.observations.changes.Notify()
-	}
-	return struct{}{}, nil
-}
-
-// waitForReports waits, early in a term, until every node that is up has reported. Without it a
-// new coordinator would describe healthy shards as unavailable.
-func (c *Coordinator) waitForReports(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, c.observations.startTime.Add(callTimeout+2*computeSpread(c.GetTopology())))
-	defer cancel()
-	for ctx.Err() == nil {
-		topologyChanged, reportsChanged := c.member.Changes(), c.observations.changes.Changes()
-		c.observations.mutex.Lock()
-		isMissing := slices.ContainsFunc(c.GetTopology().Nodes, func(node *topology.Node) bool {
-			return !node.IsDown && c.observations.reports[node.ID].Number == 0
-		})
-		c.observations.mutex.Unlock()
-		if !isMissing {
-			return
-		}
-		select {
-		case <-topologyChanged:
-		case <-reportsChanged:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// leadership is the report of the node that serves a group. node is 0 if none does.
-type leadership struct {
-	node base.NodeID
-	groupReport
-}
-
-// releasedLeadership is a leadership that its node's latest report no longer lists.
-type releasedLeadership struct {
-	leadership
-	releaseTime time.Time
-}
-
-// addRecentLeaderships fills the gaps in leaderships with leaders that resigned so recently that
-// the report of a successor may still be waiting. Otherwise every transfer would look like an outage.
-func (c *Coordinator) addRecentLeaderships(current *topology.Topology, leaderships []leadership) {
-	maxAge := 100*time.Millisecond + 2*computeReportInterval(current)
-	c.observations.mutex.Lock()
-	defer c.observations.mutex.Unlock()
-	for group, released := range c.observations.released {
-		if time.Since(released.releaseTime) > maxAge || !current.HasGroup(group) {
-			delete(c.observations.released, group)
-		} else if leaderships[group.Shard()].node == 0 && released.isPlausible(current) {
-			leaderships[group.Shard()] = released.leadership
-		}
-	}
-}
-
-// isPlausible reports whether the leader and enough voters are up. Half is enough, because a joint
-// configuration lists one voter more than either of its majorities needs.
-func (l leadership) isPlausible(current *topology.Topology) bool {
-	return current.IsUp(l.node) && 2*countUp(current, l.Voters) >= len(l.Voters)
-}
-
-// listLeaderships returns, by shard id, the plausible report with the highest term.
-func (c *Coordinator) listLeaderships(current *topology.Topology) []leadership {
-	leaderships := make([]leadership, current.GetShardCount()+1)
-	c.observations.mutex.Lock()
-	defer c.observations.mutex.Unlock()
-	for node, report := range c.observations.reports {
-		for _, group := range report.Groups {
-			if candidate := (leadership{node, group}); current.HasGroup(group.Group) && group.Term > leaderships[group.Group.Shard()].Term && candidate.isPlausible(current) {
-				leaderships[group.Group.Shard()] = candidate
-			}
-		}
-	}
-	return leaderships
-}
-
-func countUp(current *topology.Topology, nodes []base.NodeID) (count int) {
-	for _, node := range nodes {
-		if current.IsUp(node) {
-			count++
-		}
-	}
-	return count
 }

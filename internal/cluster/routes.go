@@ -15,14 +15,22 @@ import (
 
 // MoveRequest is the request of MoveShardRoute.
 type MoveRequest struct {
-	Shard base.ShardID `json:"shard"`
-	From  base.NodeID  `json:"from"`
-	To    base.NodeID  `json:"to"`
+	// RequestID makes a resent request only report its progress.
+	RequestID string       `json:"request_id,omitempty"`
+	Shard     base.ShardID `json:"shard"`
+	From      base.NodeID  `json:"from"`
+	To        base.NodeID  `json:"to"`
 }
 
 // NodeRequest is the request of the routes that change a node's mode.
 type NodeRequest struct {
-	Node base.NodeID `json:"node"`
+	// RequestID makes a resent request only report its progress.
+	RequestID string      `json:"request_id,omitempty"`
+	Node      base.NodeID `json:"node,omitempty"`
+	// Zone selects all nodes of a zone instead of Node.
+	Zone string `json:"zone,omitempty"`
+	// IsForced accepts the loss of a majority when the node stops, and majorities within one zone.
+	IsForced bool `json:"force,omitempty"`
 	// KeepsReplicas makes a drain move only leadership.
 	KeepsReplicas bool `json:"keeps_replicas,omitempty"`
 }
@@ -78,19 +86,19 @@ func (m *Member) HandleRoutes(server *admin.Server) {
 		return admin.Empty{}, c.editTopology(func(editor *topology.Editor) error { return raiseClusterVersion(editor, request.ClusterVersion) })
 	})
 	handleRoute(m, server, MoveShardRoute, func(ctx context.Context, c *Coordinator, request MoveRequest) (Progress, error) {
-		return c.MoveShard(ctx, request.Shard, request.From, request.To)
+		return c.MoveShard(ctx, request)
 	})
 	handleRoute(m, server, DrainNodeRoute, func(ctx context.Context, c *Coordinator, request NodeRequest) (Progress, error) {
 		if request.KeepsReplicas {
-			return c.SetNodeMode(ctx, request.Node, topology.ModeLeadersDrained)
+			return c.SetNodeMode(ctx, request, topology.ModeLeadersDrained)
 		}
-		return c.SetNodeMode(ctx, request.Node, topology.ModeDrained)
+		return c.SetNodeMode(ctx, request, topology.ModeDrained)
 	})
 	handleRoute(m, server, UndrainNodeRoute, func(ctx context.Context, c *Coordinator, request NodeRequest) (Progress, error) {
-		return c.SetNodeMode(ctx, request.Node, topology.ModeActive)
+		return c.SetNodeMode(ctx, request, topology.ModeActive)
 	})
 	handleRoute(m, server, RemoveNodeRoute, func(ctx context.Context, c *Coordinator, request NodeRequest) (Progress, error) {
-		return c.SetNodeMode(ctx, request.Node, topology.ModeRemoving)
+		return c.SetNodeMode(ctx, request, topology.ModeRemoving)
 	})
 }
 

@@ -19,22 +19,33 @@ const (
 
 // Status is the coordinator's view of the cluster.
 type Status struct {
-	ClusterID         string          `json:"cluster_id"`
-	Coordinator       base.NodeID     `json:"coordinator"`
-	SystemVoters      []base.NodeID   `json:"system_voters"`
-	Generation        base.Generation `json:"generation"`
-	Repository        string          `json:"repository"`
-	ReplicationFactor int             `json:"replication_factor"`
-	ShardCount        int             `json:"shard_count"`
+	ClusterID string `json:"cluster_id"`
+	// IsHealthy is set if every replica of every group can take writes, so that any one node may stop.
+	IsHealthy    bool            `json:"is_healthy"`
+	Coordinator  base.NodeID     `json:"coordinator"`
+	SystemVoters []base.NodeID   `json:"system_voters"`
+	Generation   base.Generation `json:"generation"`
+	// SupportedClusterVersion is the highest version that every node supports.
+	ClusterVersion          base.ClusterVersion `json:"cluster_version"`
+	SupportedClusterVersion base.ClusterVersion `json:"supported_cluster_version"`
+	Repository              string              `json:"repository"`
+	ReplicationFactor       int                 `json:"replication_factor"`
+	ShardCount              int                 `json:"shard_count"`
 	// UnavailableShardCount counts shards without a serving leader.
 	UnavailableShardCount int `json:"unavailable_shard_count"`
-	// UnderReplicatedShardCount counts shards that lack a voter or depend on one that is down.
+	// UnderReplicatedShardCount counts shards that lack a voter, or have one that cannot take writes.
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
+	// IsSystemGroupUnderReplicated is set if a voter of the system group cannot take writes.
+	IsSystemGroupUnderReplicated bool `json:"is_system_group_under_replicated"`
+	// ZoneDependentShardCount counts shards that lose their majority with several nodes of one zone.
+	ZoneDependentShardCount int `json:"zone_dependent_shard_count"`
 	// MisplacedLeaderCount counts shards whose leader is about to pass leadership to another node.
 	MisplacedLeaderCount int `json:"misplaced_leader_count"`
 	// MovingShardCount counts groups whose replicas are changing, the system group included.
-	MovingShardCount int          `json:"moving_shard_count"`
-	Nodes            []NodeStatus `json:"nodes"`
+	MovingShardCount int `json:"moving_shard_count"`
+	// DeadLinks lists the pairs of nodes that are up and cannot reach each other.
+	DeadLinks []placement.Link `json:"dead_links,omitempty"`
+	Nodes     []NodeStatus     `json:"nodes"`
 	// Sections holds the JSON objects that other packages add. They are top-level fields in JSON.
 	Sections map[string]json.RawMessage `json:"-"`
 }
@@ -69,11 +80,20 @@ type NodeStatus struct {
 	PeerAddress   string      `json:"peer_address"`
 	AdminAddress  string      `json:"admin_address"`
 	Zone          string      `json:"zone"`
+	Version       string      `json:"version"`
 	State         string      `json:"state"`
 	Mode          string      `json:"mode"`
 	IsSlow        bool        `json:"is_slow"`
-	LeaderCount   int         `json:"leader_count"`
-	ReplicaCount  int         `json:"replica_count"`
+	// IsPartitioned is set while the node leads nothing because of a dead link.
+	IsPartitioned bool `json:"is_partitioned"`
+	LeaderCount   int  `json:"leader_count"`
+	ReplicaCount  int  `json:"replica_count"`
+	// LaggingReplicaCount counts the replicas that cannot take writes.
+	LaggingReplicaCount int `json:"lagging_replica_count"`
+	// StoredBytes sums the sizes of the node's shards, as their leaders measure them.
+	StoredBytes   int64 `json:"stored_bytes"`
+	DiskFreeBytes int64 `json:"disk_free_bytes"`
+	NodeHealth
 }
 
 // ShardStatus describes one shard.
@@ -86,82 +106,123 @@ type ShardStatus struct {
 	// Replicas lists the current voters. TargetReplicas is set while they are changing.
 	Replicas       []base.NodeID `json:"replicas"`
 	TargetReplicas []base.NodeID `json:"target_replicas,omitempty"`
+	// LaggingReplicas lists the voters that are down, are catching up, or have no usable disk.
+	LaggingReplicas []base.NodeID `json:"lagging_replicas,omitempty"`
+	ShardUsage
 }
 
-// GetStatus summarizes the topology and the leaders' reports. It makes no call.
+// GetStatus summarizes the topology and the nodes' reports. It makes no call.
 func (c *Coordinator) GetStatus() Status {
 	current := c.GetTopology()
-	system := current.GetShard(topology.SystemShard)
+	observed := c.observeForStatus(current)
 	status := Status{
-		ClusterID:         current.ClusterID,
-		Coordinator:       c.member.GetID(),
-		SystemVoters:      system.ListNodes(),
-		Generation:        current.Generation,
-		Repository:        current.RepositoryURL,
-		ReplicationFactor: current.ReplicationFactor,
-		ShardCount:        current.GetShardCount(),
-		Nodes:             make([]NodeStatus, len(current.Nodes)),
+		ClusterID:                    current.ClusterID,
+		Coordinator:                  observed.Coordinator,
+		SystemVoters:                 current.GetShard(topology.SystemShard).ListNodes(),
+		Generation:                   current.Generation,
+		ClusterVersion:               current.ClusterVersion,
+		SupportedClusterVersion:      findCommonVersion(current),
+		Repository:                   current.RepositoryURL,
+		ReplicationFactor:            current.ReplicationFactor,
+		ShardCount:                   current.GetShardCount(),
+		IsSystemGroupUnderReplicated: isUnderReplicated(current, observed.describeShard(current, topology.SystemShard)),
+		DeadLinks:                    observed.listDeadLinks(current),
+		Nodes:                        make([]NodeStatus, len(current.Nodes)),
 	}
-	if system.IsMoving {
-		status.MovingShardCount++
-	}
-	leaderCounts, replicaCounts := make(map[base.NodeID]int), make(map[base.NodeID]int)
-	for _, shard := range c.listShards(current) {
-		leaderCounts[shard.Leader]++
-		for _, node := range shard.Replicas {
-			replicaCounts[node]++
-		}
-		if isUnderReplicated(current, shard) {
-			status.UnderReplicatedShardCount++
-		}
-		if chosen := placement.ChooseLeader(current, shard.ID, shard.Leader); shard.Leader != 0 && chosen != 0 && chosen != shard.Leader {
-			status.MisplacedLeaderCount++
-		}
-		if shard.TargetReplicas != nil {
-			status.MovingShardCount++
-		}
-	}
-	status.UnavailableShardCount = leaderCounts[0]
+	nodes := make(map[base.NodeID]*NodeStatus)
 	for index, node := range current.Nodes {
 		status.Nodes[index] = NodeStatus{
 			ID: node.ID, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress, AdminAddress: node.AdminAddress,
-			Zone: node.Zone, State: StateUp, Mode: node.Mode.String(), IsSlow: node.IsSlow,
-			LeaderCount: leaderCounts[node.ID], ReplicaCount: replicaCounts[node.ID],
+			Zone: node.Zone, Version: node.Release, State: StateDown, Mode: node.Mode.String(), IsSlow: node.IsSlow, IsPartitioned: node.IsPartitioned,
+			DiskFreeBytes: observed.DiskSpace[node.ID].FreeBytes, NodeHealth: observed.Health[node.ID],
 		}
-		if node.IsDown {
-			status.Nodes[index].State = StateDown
+		if !node.IsDown {
+			status.Nodes[index].State = StateUp
+		}
+		nodes[node.ID] = &status.Nodes[index]
+	}
+	for id, placed := range current.Groups {
+		if placed.IsMoving {
+			status.MovingShardCount++
+		}
+		if id != topology.SystemShard {
+			status.countShard(current, observed.describeShard(current, id), nodes)
 		}
 	}
+	status.IsHealthy = status.UnavailableShardCount+status.UnderReplicatedShardCount+len(status.DeadLinks) == 0 && !status.IsSystemGroupUnderReplicated
 	return status
+}
+
+func (s *Status) countShard(current *topology.Topology, shard ShardStatus, nodes map[base.NodeID]*NodeStatus) {
+	zoneCounts, maxZoneCount := make(map[string]int), 0
+	for _, id := range shard.Replicas {
+		node := nodes[id]
+		if node == nil {
+			continue
+		}
+		node.ReplicaCount++
+		node.StoredBytes += shard.StoredBytes
+		if id == shard.Leader {
+			node.LeaderCount++
+		}
+		if slices.Contains(shard.LaggingReplicas, id) {
+			node.LaggingReplicaCount++
+		}
+		if node.Zone != "" && current.GetShard(shard.ID).HasTarget(id) {
+			zoneCounts[node.Zone]++
+			maxZoneCount = max(maxZoneCount, zoneCounts[node.Zone])
+		}
+	}
+	if maxZoneCount > 1 && 2*maxZoneCount >= current.ReplicationFactor {
+		s.ZoneDependentShardCount++
+	}
+	if isUnderReplicated(current, shard) {
+		s.UnderReplicatedShardCount++
+	}
+	if shard.Leader == 0 {
+		s.UnavailableShardCount++
+	} else if chosen := placement.ChooseLeader(current, shard.ID, shard.Leader); chosen != 0 && chosen != shard.Leader {
+		s.MisplacedLeaderCount++
+	}
+}
+
+// isRebuilding reports whether the running move of shard adds a missing voter or replaces a failed one.
+func isRebuilding(current *topology.Topology, shard *topology.Shard) bool {
+	return shard.IsMoving && len(shard.Departing) == 0 ||
+		slices.ContainsFunc(shard.Departing, func(replica base.ReplicaID) bool { return !current.GetNode(replica.Node()).IsWorking() })
 }
 
 // isUnderReplicated reports whether shard tolerates fewer failures than its replica count implies.
 // Until a move is finished, a follower may not know that the change is committed, so an election may
-// need a majority of the old voters too. Those of a growing group are too few.
+// need a majority of the old voters too.
 func isUnderReplicated(current *topology.Topology, shard ShardStatus) bool {
-	placed := current.GetShard(shard.ID)
-	isGrowing := placed.IsMoving && len(placed.Departing) == 0
-	isOldVoterDown := slices.ContainsFunc(placed.Departing, func(replica base.ReplicaID) bool { return !current.IsUp(replica.Node()) })
-	return isGrowing || isOldVoterDown || countUp(current, shard.Replicas) < max(current.ReplicationFactor, len(shard.Replicas))
+	return isRebuilding(current, current.GetShard(shard.ID)) || len(shard.LaggingReplicas) > 0 ||
+		shard.ID != topology.SystemShard && len(shard.Replicas) < current.ReplicationFactor
 }
 
 // ListShards describes every shard, in slot order.
-func (c *Coordinator) ListShards() []ShardStatus { return c.listShards(c.GetTopology()) }
-
-func (c *Coordinator) listShards(current *topology.Topology) []ShardStatus {
-	leaderships := c.listLeaderships(current)
-	c.addRecentLeaderships(current, leaderships)
+func (c *Coordinator) ListShards() []ShardStatus {
+	current := c.GetTopology()
+	observed := c.observeForStatus(current)
 	shards := make([]ShardStatus, 0, current.GetShardCount())
-	for id, shard := range current.Shards {
+	for id := range current.Shards {
+		shard := observed.describeShard(current, id)
 		start, end := base.GetSlotRange(id, current.GetShardCount())
-		status := ShardStatus{ID: id, FirstSlot: start, LastSlot: end - 1, Leader: leaderships[id].node, Replicas: shard.ListNodes()}
-		if shard.IsMoving {
-			status.TargetReplicas = status.Replicas
-			if status.Leader != 0 {
-				status.Replicas = leaderships[id].Voters
-			}
-		}
-		shards = append(shards, status)
+		shard.FirstSlot, shard.LastSlot = start, end-1
+		shards = append(shards, shard)
 	}
 	return shards
+}
+
+func (o Observations) describeShard(current *topology.Topology, id base.ShardID) ShardStatus {
+	status := ShardStatus{ID: id, Leader: o.Leaderships[id].Node, Replicas: o.listVoters(current, id), ShardUsage: o.ShardUsage[id]}
+	if shard := current.GetShard(id); shard.IsMoving {
+		status.TargetReplicas = shard.ListNodes()
+	}
+	for _, node := range status.Replicas {
+		if !o.canTakeWrites(current, id, node) {
+			status.LaggingReplicas = append(status.LaggingReplicas, node)
+		}
+	}
+	return status
 }

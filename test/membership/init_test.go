@@ -83,21 +83,27 @@ func TestClusterFormsAfterAllNodesCrashDuringInit(t *testing.T) {
 	startLoad(t, c).verify()
 }
 
-func TestWipedNodeNeverFormsASecondCluster(t *testing.T) {
+// With only itself to join, a wiped node looks like the first server of another cluster at a reused address.
+func TestWipedNodeNeitherFormsNorJoinsAClusterByItsAddressAlone(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{})
 	clusterID, seed := getStatus(t, c).ClusterID, c.Nodes()[0]
 	oldID := seed.ID()
 	c.Must(seed.Wipe())
-	// With only itself to join, the node can learn of the cluster only from the coordinator's probe.
 	setFlag(seed, "--join", seed.PeerAddress)
 	c.Must(seed.Start())
-	output, err := runInit(t, c, seed, "--shards", "8")
-	c.Must(err)
-	if result := clustertest.DecodeJSON[cluster.InitResult](t, output); result.ClusterID != clusterID || !result.WasInitialized {
-		t.Errorf("init on the wiped node returned %+v, expected the existing cluster %s", result, clusterID)
+	_, err := runInit(t, c, seed, "--shards", "8", "--replicas", "1")
+	requireFailure(t, err, 1, "belongs to an existing cluster")
+	if status := getStatus(t, c); len(status.Nodes) != 3 || findNode(status, oldID).Mode != "ACTIVE" {
+		t.Fatalf("nodes = %+v, expected the original three", status.Nodes)
 	}
+
+	// With --cluster it follows the invitation, which is its only way to find the cluster.
+	seed.Command = append(seed.Command, "--cluster", clusterID)
+	c.Must(seed.Restart())
 	waitUntilReplaced(t, c, oldID, 3)
+	_, err = runInit(t, c, seed, "--shards", "8")
+	requireFailure(t, err, 1, "has joined that cluster in its place")
 }
 
 // The wiped nodes are the whole --join list and the majority of the system group, so no coordinator

@@ -10,8 +10,8 @@ import (
 // canBalance reports whether replacing from with to in shard evens their loads without
 // concentrating the shard in a zone.
 func (p *planner) canBalance(shard base.ShardID, from, to *nodeLoad) bool {
-	slotCount := p.countSlots(shard)
-	return from.CanStore() && from.getRatio(-slotCount) >= to.getRatio(slotCount) &&
+	weight := p.weights[shard]
+	return from.CanStore() && p.canAccept(shard, from, to) && from.getRatio(-weight) >= to.getRatio(weight) &&
 		p.countInZone(shard, to.zone, from) <= p.countInZone(shard, from.zone, from)
 }
 
@@ -21,7 +21,7 @@ func (p *planner) fillUnderloadedNodes() {
 	slices.SortStableFunc(receivers, func(a, b *nodeLoad) int { return cmp.Compare(a.getRatio(0), b.getRatio(0)) })
 	for _, to := range receivers {
 		var shard base.ShardID
-		for to.getRatio(0) < 1-p.Tolerance && to.receivingCount < maxMovesPerNode && p.movingCount < maxBalancingMoves {
+		for to.getRatio(0) < 1-p.Tolerance && to.receivingBytes < maxTransferBytes && p.movingCount < maxBalancingMoves {
 			// Continuing the run of the last move avoids most scans of all shards.
 			var from *nodeLoad
 			if shard != 0 {
@@ -47,7 +47,7 @@ func (p *planner) chooseDonor(to *nodeLoad, first, last base.ShardID) (bestShard
 			continue
 		}
 		for _, from := range p.targets[id] {
-			if !from.CanStore() || (from.getRatio(0) <= 1 && from.getRatio(-p.countSlots(id)) < 1-p.Tolerance) {
+			if !from.CanStore() || (from.getRatio(0) <= 1 && from.getRatio(-p.weights[id]) < 1-p.Tolerance) {
 				continue
 			}
 			affinity := 1.5*float64(min(1, p.countAdjacent(id, to))) - 0.2*float64(p.countAdjacent(id, from))
@@ -60,7 +60,7 @@ func (p *planner) chooseDonor(to *nodeLoad, first, last base.ShardID) (bestShard
 			}
 			score -= p.Tolerance * float64(p.countNewPeers(id, from, to))
 			if (bestDonor == nil || score > bestScore) && p.canBalance(id, from, to) && p.isSettled(id) &&
-				(p.getSender(id).sendingCount < maxMovesPerNode || p.countAdjacent(id, to) > 0) {
+				(p.getSender(id).sendingBytes < maxTransferBytes || p.countAdjacent(id, to) > 0) {
 				bestShard, bestDonor, bestScore = id, from, score
 			}
 		}

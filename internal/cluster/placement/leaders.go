@@ -18,7 +18,7 @@ func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID)
 	if current.GetNode(shard.PreferredLeader).CanLead() {
 		return shard.PreferredLeader
 	}
-	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow {
+	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow && !node.IsPartitioned && !node.IsFaulty {
 		return 0
 	}
 	candidates := slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !current.GetNode(node).CanLead() })

@@ -11,8 +11,11 @@ const (
 	// DefaultTolerance is how far a node's load may be from its share before shards move. A lower
 	// value spreads a joining node over more donors, which enlarges copysets.
 	DefaultTolerance = 0.1
-	// maxMovesPerNode bounds the state transfers that one node sends, and that one node receives.
-	maxMovesPerNode = 4
+	// maxTransferBytes bounds the state transfers that one node sends, and those that one node
+	// receives. Each counts as at least minMoveBytes, and maxMovesPerNode of any size fit.
+	maxTransferBytes = 1 << 30
+	minMoveBytes     = 4 << 20
+	maxMovesPerNode  = 4
 	// maxBalancingMoves bounds the moves in flight above which only repairs start.
 	maxBalancingMoves = 256
 )
@@ -23,23 +26,32 @@ type Conditions struct {
 	IsDead func(base.NodeID) bool
 	// IsAvailable reports whether a group has a serving leader, without which it cannot move.
 	IsAvailable func(base.ShardID) bool
-	Tolerance   float64
+	// IsVoter reports whether the leader of an available group lists node as a voter. If it is nil, no
+	// move is reverted.
+	IsVoter func(shard base.ShardID, node base.NodeID) bool
+	// ShardBytes is the size of one replica, by shard id. If it is nil, sizes are unknown.
+	ShardBytes []int64
+	// FreeBytes is the space that each node can still fill. An absent node has enough.
+	FreeBytes map[base.NodeID]int64
+	Tolerance float64
 }
 
 // nodeLoad is the planner's model of one node.
 type nodeLoad struct {
 	*topology.Node
 	zone string
-	// shareSlots is the number of slots that the node should store, or 0 if it cannot store any.
-	shareSlots  float64
-	storedSlots int
+	// storedBytes is the size of the node's targets, and capacityBytes its limit, or 0 if that is unknown.
+	storedBytes, capacityBytes int64
+	// shareWeight is the weight that the node should store, or 0 if it cannot store any.
+	shareWeight  float64
+	storedWeight int
 	// peers counts the shards shared with each other node.
 	peers                        map[base.NodeID]int
-	sendingCount, receivingCount int
+	sendingBytes, receivingBytes int64
 }
 
-func (n *nodeLoad) getRatio(addedSlots int) float64 {
-	return float64(n.storedSlots+addedSlots) / n.shareSlots
+func (n *nodeLoad) getRatio(addedWeight int) float64 {
+	return float64(n.storedWeight+addedWeight) / n.shareWeight
 }
 
 // planner holds a model of the target placement. A planned move always updates the model, so that
@@ -52,17 +64,20 @@ type planner struct {
 	receivers []*nodeLoad
 	// targets is indexed by shard id.
 	targets [][]*nodeLoad
+	// weights is indexed by shard id.
+	weights []int
 	// isPlanned marks shards whose model changed in this round.
 	isPlanned   []bool
 	movingCount int
 	zoneSizes   map[string]int
 }
 
-// PlanMoves starts the next replica moves and leader changes in editor: first repairs, then zone
+// PlanMoves starts the next replica moves and leader changes in editor: first repairs, then disk space, then zone
 // separation, then balancing. The caller repeats it as moves finish.
 func PlanMoves(editor *topology.Editor, conditions Conditions) {
 	p := newPlanner(editor, conditions)
 	p.repairGroups()
+	p.relieveFullDisks()
 	p.separateZones()
 	p.fillUnderloadedNodes()
 	p.relieveOverloadedNodes()
@@ -76,6 +91,7 @@ func newPlanner(editor *topology.Editor, conditions Conditions) *planner {
 		nodes:      make([]*nodeLoad, editor.LastNodeID+1),
 		targets:    make([][]*nodeLoad, editor.GetShardCount()+1),
 		isPlanned:  make([]bool, editor.GetShardCount()+1),
+		weights:    computeWeights(editor.GetShardCount(), conditions.ShardBytes),
 		zoneSizes:  make(map[string]int),
 	}
 	// A node that is briefly down keeps its share, so that its absence moves nothing.
@@ -91,8 +107,12 @@ func newPlanner(editor *topology.Editor, conditions Conditions) *planner {
 			shareholders = append(shareholders, node)
 		}
 	}
+	totalWeight := 0
+	for _, weight := range p.weights {
+		totalWeight += weight
+	}
 	for index, share := range computeShares(shareholders, min(editor.ReplicationFactor, len(shareholders))) {
-		p.nodes[shareholders[index].ID].shareSlots = share * base.SlotCount
+		p.nodes[shareholders[index].ID].shareWeight = share * float64(totalWeight)
 	}
 	for id, shard := range editor.Groups {
 		for _, replica := range shard.Replicas {
@@ -103,14 +123,8 @@ func newPlanner(editor *topology.Editor, conditions Conditions) *planner {
 			p.countMove(id, newest)
 		}
 	}
+	p.computeCapacities()
 	return p
-}
-
-func (p *planner) countSlots(shard base.ShardID) int {
-	if shard == topology.SystemShard {
-		return 0
-	}
-	return countSlots(shard, p.editor.GetShardCount())
 }
 
 func (p *planner) addTarget(shard base.ShardID, node *nodeLoad) {
@@ -125,7 +139,8 @@ func (p *planner) removeTarget(shard base.ShardID, node *nodeLoad) {
 
 // updateLoad adds (sign 1) or subtracts (sign -1) shard on a node that is not in its targets.
 func (p *planner) updateLoad(shard base.ShardID, node *nodeLoad, sign int) {
-	node.storedSlots += sign * p.countSlots(shard)
+	node.storedWeight += sign * p.weights[shard]
+	node.storedBytes += int64(sign) * p.getBytes(shard)
 	for _, other := range p.targets[shard] {
 		node.peers[other.ID] += sign
 		other.peers[node.ID] += sign
@@ -140,9 +155,18 @@ func (p *planner) getSender(shard base.ShardID) *nodeLoad {
 	return p.targets[shard][0]
 }
 
+// getMoveBytes returns what a move of shard counts against maxTransferBytes.
+func (p *planner) getMoveBytes(shard base.ShardID) int64 {
+	const maxMoveBytes = maxTransferBytes / maxMovesPerNode
+	if p.ShardBytes == nil {
+		return maxMoveBytes
+	}
+	return min(max(p.ShardBytes[shard], minMoveBytes), maxMoveBytes)
+}
+
 func (p *planner) countMove(shard base.ShardID, receiver *nodeLoad) {
-	p.getSender(shard).sendingCount++
-	receiver.receivingCount++
+	p.getSender(shard).sendingBytes += p.getMoveBytes(shard)
+	receiver.receivingBytes += p.getMoveBytes(shard)
 	p.movingCount++
 }
 
@@ -155,7 +179,7 @@ func (p *planner) planMove(shard base.ShardID, from, to *nodeLoad) bool {
 	}
 	p.addTarget(shard, to)
 	p.isPlanned[shard] = true
-	if to.receivingCount >= maxMovesPerNode || p.getSender(shard).sendingCount >= maxMovesPerNode {
+	if to.receivingBytes >= maxTransferBytes || p.getSender(shard).sendingBytes >= maxTransferBytes {
 		return false
 	}
 	p.countMove(shard, to)
@@ -167,7 +191,7 @@ func (p *planner) planMove(shard base.ShardID, from, to *nodeLoad) bool {
 func (p *planner) isSettled(id base.ShardID) bool {
 	shard := p.editor.GetShard(id)
 	return !shard.IsMoving && !shard.IsPinned && !p.isPlanned[id] && p.IsAvailable(id) &&
-		!slices.ContainsFunc(p.targets[id], func(node *nodeLoad) bool { return node.IsDown })
+		!slices.ContainsFunc(p.targets[id], func(node *nodeLoad) bool { return !node.IsWorking() })
 }
 
 // countInZone returns the number of the shard's targets in zone, ignoring the node excluded.
@@ -178,6 +202,25 @@ func (p *planner) countInZone(shard base.ShardID, zone string, excluded *nodeLoa
 		}
 	}
 	return count
+}
+
+// isDisplacingMajority reports whether, after replacing from with to, a majority of shard would be on
+// nodes that have recently displaced others. Such nodes may have started without their volumes, and
+// then all vanish when the volumes are mounted.
+func (p *planner) isDisplacingMajority(shard base.ShardID, from, to *nodeLoad) bool {
+	if to.DisplacementTimeMillis == 0 {
+		return false
+	}
+	displacingCount, replicaCount := 1, 1
+	for _, node := range p.targets[shard] {
+		if node != from {
+			replicaCount++
+			if node.DisplacementTimeMillis != 0 {
+				displacingCount++
+			}
+		}
+	}
+	return displacingCount > 1 && 2*displacingCount >= replicaCount
 }
 
 // countNewPeers returns the number of peers that to gains by replacing from.
@@ -201,15 +244,22 @@ func (p *planner) countAdjacent(shard base.ShardID, node *nodeLoad) (count int) 
 }
 
 // chooseReceiver returns the best node to replace from in shard, or nil. In order, it avoids a
-// shared zone, overload, new peers and a break in contiguity, and then takes the lowest load.
+// displacing majority, a shared zone, a disk that is nearly full,
+// overload, new peers and a break in contiguity, and then takes the lowest load.
 func (p *planner) chooseReceiver(shard base.ShardID, from *nodeLoad) (best *nodeLoad) {
 	var bestCost float64
 	for _, node := range p.receivers {
-		if p.editor.GetShard(shard).FindReplica(node.ID) != 0 {
+		if p.editor.GetShard(shard).FindReplica(node.ID) != 0 || !p.hasSpace(node, shard, maxRepairUsage) {
 			continue
 		}
-		ratio := node.getRatio(p.countSlots(shard))
+		ratio := node.getRatio(p.weights[shard])
 		cost := 1000*float64(p.countInZone(shard, node.zone, from)) + ratio
+		if p.isDisplacingMajority(shard, from, node) {
+			cost += 10_000
+		}
+		if !p.hasSpace(node, shard, maxBalancingUsage) {
+			cost += 500
+		}
 		if best != nil && cost >= bestCost {
 			continue
 		}

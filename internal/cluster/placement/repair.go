@@ -11,7 +11,7 @@ import (
 func (p *planner) mustEvict(node *nodeLoad) bool {
 	switch node.Mode {
 	case topology.ModeActive:
-		return node.IsDown && p.IsDead(node.ID)
+		return !node.IsWorking() && p.IsDead(node.ID)
 	case topology.ModeLeadersDrained:
 		return false
 	default:
@@ -36,8 +36,13 @@ func (p *planner) repairGroups() {
 			if p.isPlanned[id] || !p.IsAvailable(id) || (shard.IsMoving && !needsDownNode) {
 				continue
 			}
+			if shard.Reinstated != 0 && !p.IsVoter(id, shard.Reinstated.Node()) {
+				// The group removed the replica before it learned of the reversal, and never takes it back.
+				p.dropTarget(id, p.nodes[shard.Reinstated.Node()])
+				continue
+			}
 			index := slices.IndexFunc(p.targets[id], func(node *nodeLoad) bool {
-				return node.IsDown == needsDownNode && p.mustEvict(node)
+				return node.IsWorking() != needsDownNode && p.mustEvict(node)
 			})
 			if index >= 0 {
 				p.evictReplica(id, p.targets[id][index])
@@ -55,21 +60,32 @@ func (p *planner) evictReplica(id base.ShardID, from *nodeLoad) {
 		p.planMove(id, from, receiver)
 		return
 	}
-	// Without a receiver, a removal can still finish by shrinking the group: the system group may
-	// be smaller, and a node with a departing replica can receive a new one once that is gone.
 	shard := p.editor.GetShard(id)
-	canRegrow := slices.ContainsFunc(shard.Departing, func(replica base.ReplicaID) bool { return p.nodes[replica.Node()].CanStore() })
-	upCount := 0
+	index := slices.IndexFunc(shard.Departing, func(replica base.ReplicaID) bool { return p.nodes[replica.Node()].CanStore() })
+	if index >= 0 && shard.Reinstated == 0 && p.IsVoter != nil && p.IsVoter(id, shard.Departing[index].Node()) {
+		// The only other node is the one that the group is leaving, and it still has its copy.
+		p.addTarget(id, p.nodes[shard.Departing[index].Node()])
+		p.editor.ReinstateReplica(id, shard.Departing[index])
+		p.dropTarget(id, from)
+		return
+	}
+	// A removal can still finish by shrinking the group: the system group may be smaller, and a node
+	// whose replica the group has removed can receive a new one once that is erased.
+	workingCount := 0
 	for _, node := range p.targets[id] {
-		if node != from && !node.IsDown {
-			upCount++
+		if node != from && node.IsWorking() {
+			workingCount++
 		}
 	}
-	if from.Mode.IsLeaving() && (id == topology.SystemShard || canRegrow) && upCount > (len(shard.Replicas)-1)/2 {
-		p.removeTarget(id, from)
-		p.isPlanned[id] = true
-		p.editor.MoveReplica(id, from.ID, 0)
+	if from.Mode.IsLeaving() && (id == topology.SystemShard || index >= 0) && workingCount > (len(shard.Replicas)-1)/2 {
+		p.dropTarget(id, from)
 	}
+}
+
+func (p *planner) dropTarget(id base.ShardID, node *nodeLoad) {
+	p.removeTarget(id, node)
+	p.isPlanned[id] = true
+	p.editor.MoveReplica(id, node.ID, 0)
 }
 
 // separateZones moves one replica of each group that has more replicas in a zone than necessary.
@@ -78,7 +94,7 @@ func (p *planner) separateZones() {
 		targets := p.targets[id]
 		var from *nodeLoad
 		for _, node := range targets {
-			if p.countInZone(id, node.zone, node) > 0 && (from == nil || node.storedSlots > from.storedSlots) &&
+			if p.countInZone(id, node.zone, node) > 0 && (from == nil || node.storedWeight > from.storedWeight) &&
 				p.countInZone(id, node.zone, nil) > computeZoneLimit(p.zoneSizes, len(targets)) {
 				from = node
 			}
@@ -87,7 +103,7 @@ func (p *planner) separateZones() {
 			continue
 		}
 		to := p.chooseReceiver(id, from)
-		if to != nil && p.countInZone(id, to.zone, from) < p.countInZone(id, from.zone, from) {
+		if p.canAccept(id, from, to) && p.countInZone(id, to.zone, from) < p.countInZone(id, from.zone, from) {
 			p.planMove(id, from, to)
 		}
 	}

@@ -107,6 +107,9 @@ func (e *Editor) MoveReplica(id base.ShardID, from, to base.NodeID) {
 		shard.IsMoving = true
 		if from != 0 {
 			departing := shard.FindReplica(from)
+			if shard.Reinstated == departing {
+				shard.Reinstated = 0
+			}
 			shard.Departing = append(shard.Departing, departing)
 			shard.Replicas = slices.DeleteFunc(shard.Replicas, func(replica base.ReplicaID) bool { return replica == departing })
 		}
@@ -117,6 +120,14 @@ func (e *Editor) MoveReplica(id base.ShardID, from, to base.NodeID) {
 		if from != 0 && shard.PreferredLeader == from {
 			shard.PreferredLeader = to
 		}
+	})
+}
+
+// ReinstateReplica makes a departing replica a target again.
+func (e *Editor) ReinstateReplica(id base.ShardID, replica base.ReplicaID) {
+	e.UpdateShard(id, func(shard *Shard) {
+		shard.Departing = slices.DeleteFunc(shard.Departing, func(other base.ReplicaID) bool { return other == replica })
+		shard.Replicas, shard.Reinstated = append(shard.Replicas, replica), replica
 	})
 }
 

@@ -158,6 +158,11 @@ func (s *Shard) FindReplica(node base.NodeID) base.ReplicaID {
 	return 0
 }
 
+// IsArriving reports whether replica is the one that the running move adds.
+func (s *Shard) IsArriving(replica base.ReplicaID) bool {
+	return s.IsMoving && replica.Serial() == s.LastSerial && s.LastSerial > s.InitialCount
+}
+
 // HasTarget reports whether node is in the target voter set.
 func (s *Shard) HasTarget(node base.NodeID) bool {
 	return slices.ContainsFunc(s.Replicas, func(replica base.ReplicaID) bool { return replica.Node() == node })

@@ -17,11 +17,16 @@ const (
 	// MinMemoryBytes is the smallest supported Config.MemoryBytes.
 	MinMemoryBytes = 128 << 20
 	// DefaultRebuildDelay is the default of Config.RebuildDelay.
-	DefaultRebuildDelay = 30 * time.Second
+	// It covers a reboot and the replay of the log, after which the node needs only what changed.
+	DefaultRebuildDelay = 15 * time.Minute
 )
 
 // Config holds the settings of one server.
 type Config struct {
+	// Release is the version of the program.
+	Release string
+	// ClusterID, if set, is the only cluster that the server may belong to.
+	ClusterID     string
 	DataDirectory string
 	// ClientAddress, PeerAddress and AdminAddress are the addresses to listen on.
 	ClientAddress, PeerAddress, AdminAddress string

@@ -27,10 +27,15 @@ func (n *Node) checkReady() error {
 
 // openMember loads the node's identity.
 func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
+	// This runs after the log and the engine have closed.
+	n.closeOnStop("removed data", func() error { return cluster.EraseHandedOverData(n.Directory) })
+	endpoint.Release, endpoint.MountPoint = n.Config.Release, n.Directory.GetMountPoint()
 	n.Member, err = cluster.Open(cluster.Config{
 		Directory:     n.Directory,
 		Endpoint:      endpoint,
 		JoinAddresses: n.Config.JoinAddresses,
+		ClusterID:     n.Config.ClusterID,
+		Certificates:  n.Security.Certificates,
 		RebuildDelay:  n.Config.RebuildDelay,
 		Logger:        n.Logger,
 	})

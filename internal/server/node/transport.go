@@ -6,7 +6,7 @@ import (
 
 // servePeers serves the peer port.
 func (n *Node) servePeers() {
-	n.Transport = transport.New(n.peerListener, transport.Options{Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates})
+	n.Transport = transport.New(n.peerListener, transport.Options{Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates, CheckPeer: n.Member.CheckPeer})
 	n.OnStop(func() { _ = n.Transport.Close() })
 	n.Member.Listen(n.Transport)
 }

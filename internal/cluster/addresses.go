@@ -1,0 +1,113 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+// addressMethod exchanges peer addresses between members. It needs no coordinator, so a cluster whose
+// nodes have all moved can elect one, which then records the new addresses.
+var addressMethod = transport.Method[addressClaims, addressClaims]{Name: "cluster.addresses"}
+
+// addressClaims holds peer addresses by node.
+type addressClaims map[base.NodeID]string
+
+// addressOverride replaces the address listed, for as long as the topology has it.
+type addressOverride struct{ listed, actual string }
+
+// addressBook knows the addresses of nodes that have moved since the topology recorded them.
+type addressBook struct {
+	*localNode
+	mutex sync.Mutex
+	// claims holds what callers said about themselves. overrides holds what this node has verified.
+	claims    addressClaims
+	overrides map[base.NodeID]addressOverride
+}
+
+// ResolveAddress returns the peer address of id, or "" if it is unknown.
+func (m *Member) ResolveAddress(id base.NodeID) string { return m.addresses.resolveAddress(id) }
+
+func (b *addressBook) resolveAddress(id base.NodeID) string {
+	current := b.GetTopology()
+	if current == nil || current.GetNode(id) == nil {
+		return ""
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	listed := current.GetNode(id).PeerAddress
+	if override := b.overrides[id]; override.listed == listed {
+		return override.actual
+	}
+	delete(b.overrides, id)
+	return listed
+}
+
+func (b *addressBook) handleClaims(_ context.Context, from base.NodeID, claims addressClaims) (addressClaims, error) {
+	if from == 0 || b.GetTopology() == nil {
+		return nil, errCallerNotMember
+	}
+	go b.verifyClaim(from, claims[from])
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.claims[from], b.claims[b.GetID()] = claims[from], b.config.Endpoint.PeerAddress
+	return maps.Clone(b.claims), nil
+}
+
+// verifyClaim uses address for node id if the node answers there, and no longer at its known address.
+// The second condition keeps a copy of a data directory from displacing the running original.
+func (b *addressBook) verifyClaim(id base.NodeID, address string) {
+	node, known := b.GetTopology().GetNode(id), b.resolveAddress(id)
+	if node == nil || address == known {
+		return
+	}
+	isNodeAt := func(address string) bool {
+		server, _ := b.describeServer(b.ctx, address, describeRequest{})
+		return server.Endpoint.Token == node.Token
+	}
+	if isNodeAt(address) && !isNodeAt(known) {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.overrides[id] = addressOverride{listed: node.PeerAddress, actual: address}
+	}
+}
+
+// exchangeAddresses runs while this node has not registered, which normally ends before the first round.
+func (b *addressBook) exchangeAddresses() {
+	for syncutil.Sleep(b.ctx, retryInterval+computeSpread(b.GetTopology())) == nil && !b.isRegistered.Load() {
+		current := b.GetTopology()
+		needed := make(map[base.NodeID]bool)
+		for id, shard := range current.Groups {
+			if id == topology.SystemShard || shard.FindReplica(b.GetID()) != 0 {
+				for _, replica := range slices.Concat(shard.Replicas, shard.Departing) {
+					needed[replica.Node()] = replica.Node() != b.GetID()
+				}
+			}
+		}
+		addresses := slices.Clone(b.config.JoinAddresses)
+		for id := range needed {
+			addresses = append(addresses, b.resolveAddress(id))
+		}
+		slices.Sort(addresses)
+		var calls sync.WaitGroup
+		for _, address := range slices.Compact(addresses) {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(b.ctx, callTimeout)
+				defer cancel()
+				claims, _ := addressMethod.CallAddress(ctx, b.transport, address, addressClaims{b.GetID(): b.config.Endpoint.PeerAddress})
+				for id, claimed := range claims {
+					if needed[id] {
+						calls.Go(func() { b.verifyClaim(id, claimed) })
+					}
+				}
+			})
+		}
+		calls.Wait()
+	}
+}

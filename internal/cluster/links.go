@@ -1,0 +1,151 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+const (
+	// A link counts as dead after deadLinkProbeCount failed probes in a row, and is then probed until
+	// healedLinkProbeCount have succeeded in a row.
+	deadLinkProbeCount   = 2
+	healedLinkProbeCount = 3
+	linkProbeTimeout     = time.Second
+	linkCheckInterval    = 500 * time.Millisecond
+	// intermediaryCount is the number of nodes that probe a silent node on this one's behalf.
+	intermediaryCount = 2
+)
+
+var pingMethod = transport.Method[struct{}, struct{}]{Name: "cluster.ping"}
+
+// relayedRequest asks a node to make a call for one that cannot reach To.
+type relayedRequest[Request any] struct {
+	To      base.NodeID
+	Request Request
+}
+
+func getRelayMethod[Request, Response any](method transport.Method[Request, Response]) transport.Method[relayedRequest[Request], Response] {
+	return transport.Method[relayedRequest[Request], Response]{Name: method.Name + ".relay"}
+}
+
+// serveRelay lets members call method on other nodes through this one.
+func serveRelay[Request, Response any](peers *transport.Transport, method transport.Method[Request, Response]) {
+	getRelayMethod(method).Handle(peers, func(ctx context.Context, from base.NodeID, relayed relayedRequest[Request]) (response Response, err error) {
+		if from == 0 {
+			return response, errCallerNotMember
+		}
+		return method.Call(ctx, peers, relayed.To, relayed.Request)
+	})
+}
+
+// linkState counts the latest consecutive results of probing one peer.
+type linkState struct {
+	failureCount, successCount int
+	isDead                     bool
+}
+
+// linkMonitor finds the peers that answer other nodes, but not this one. It probes only peers with
+// which an exchange has failed.
+type linkMonitor struct {
+	node  *localNode
+	mutex sync.Mutex
+	links map[base.NodeID]linkState
+}
+
+func (l *linkMonitor) listUnreachableNodes() (nodes []base.NodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for peer, link := range l.links {
+		if link.isDead {
+			nodes = append(nodes, peer)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// chooseIntermediaries returns up to count random nodes through which peer may be reachable.
+func (l *linkMonitor) chooseIntermediaries(peer base.NodeID, count int) (chosen []base.NodeID) {
+	nodes, unreachable := l.node.GetTopology().Nodes, l.listUnreachableNodes()
+	for _, index := range rand.Perm(len(nodes)) {
+		if node := nodes[index]; len(chosen) < count && !node.IsDown && node.ID != peer && node.ID != l.node.GetID() && !slices.Contains(unreachable, node.ID) {
+			chosen = append(chosen, node.ID)
+		}
+	}
+	return chosen
+}
+
+// probeNode reports whether peer answers this node within timeout and, if not, whether it answers another.
+func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout time.Duration) (isDirect, isIndirect bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	headStart, endHeadStart := context.WithTimeout(ctx, timeout/8)
+	var hasAnswered atomic.Bool
+	var calls sync.WaitGroup
+	for _, intermediary := range l.chooseIntermediaries(peer, intermediaryCount) {
+		calls.Go(func() {
+			<-headStart.Done()
+			if _, err := getRelayMethod(pingMethod).Call(ctx, l.node.transport, intermediary, relayedRequest[struct{}]{To: peer}); err == nil {
+				hasAnswered.Store(true)
+			}
+		})
+	}
+	_, err := pingMethod.Call(ctx, l.node.transport, peer, struct{}{})
+	if err == nil {
+		cancel()
+	}
+	endHeadStart()
+	calls.Wait()
+	return err == nil, hasAnswered.Load()
+}
+
+func (l *linkMonitor) watchLinks() {
+	for syncutil.Sleep(l.node.ctx, linkCheckInterval) == nil {
+		l.mutex.Lock()
+		peers := slices.AppendSeq(l.node.transport.TakeSuspects(), maps.Keys(l.links))
+		l.mutex.Unlock()
+		for _, replica := range l.node.host.ListReplicas() {
+			for _, voter := range replica.LaggingVoters {
+				if voter != replica.Replica && !l.node.host.IsPeerUp(voter.Node()) {
+					peers = append(peers, voter.Node())
+				}
+			}
+		}
+		slices.Sort(peers)
+		var probes sync.WaitGroup
+		for _, peer := range slices.Compact(peers) {
+			probes.Go(func() { l.checkLink(peer) })
+		}
+		probes.Wait()
+	}
+}
+
+func (l *linkMonitor) checkLink(peer base.NodeID) {
+	var isDirect, isIndirect bool
+	if l.node.GetTopology().IsUp(peer) {
+		isDirect, isIndirect = l.probeNode(l.node.ctx, peer, linkProbeTimeout)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	link := l.links[peer]
+	switch {
+	case isDirect && link.isDead && link.successCount+1 < healedLinkProbeCount:
+		l.links[peer] = linkState{successCount: link.successCount + 1, isDead: true}
+	case !isDirect && isIndirect:
+		l.links[peer] = linkState{failureCount: link.failureCount + 1, isDead: link.isDead || link.failureCount+1 >= deadLinkProbeCount}
+		if !link.isDead && l.links[peer].isDead {
+			l.node.logger.Warn("a node answers others, but not this one", "node", peer)
+		}
+	case isDirect || !link.isDead || !l.node.GetTopology().IsUp(peer):
+		delete(l.links, peer)
+	}
+}

@@ -1,0 +1,87 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// Observations is what the coordinator knows beyond the topology. Its methods are deterministic, and
+// the simulator runs them too.
+type Observations struct {
+	// Leaderships is indexed by shard id.
+	Leaderships []Leadership
+	// Health holds the latest report of each node. A node that has sent none in this term is absent.
+	Health map[base.NodeID]NodeHealth
+	// ShardUsage is indexed by shard id. If it is nil, sizes are unknown.
+	ShardUsage  []ShardUsage
+	DiskSpace   map[base.NodeID]DiskSpace
+	Coordinator base.NodeID
+	WallTime    time.Time
+}
+
+// Leadership is the report of the node that serves a group. Node is 0 if none does.
+type Leadership struct {
+	Node base.NodeID
+	GroupReport
+}
+
+// isPlausible reports whether the leader and enough voters are up. Half is enough, because a joint
+// configuration lists one voter more than either of its majorities needs.
+func (l Leadership) isPlausible(current *topology.Topology) bool {
+	upCount := 0
+	for _, node := range l.Voters {
+		if current.IsUp(node) {
+			upCount++
+		}
+	}
+	return current.HasGroup(l.Group) && current.IsUp(l.Node) && 2*upCount >= len(l.Voters) && l.Term >= current.GetShard(l.Group.Shard()).RecoveryTerm
+}
+
+// NewObservations returns observations without any report.
+func NewObservations(current *topology.Topology, coordinator base.NodeID, wallTime time.Time) Observations {
+	return Observations{
+		Leaderships: make([]Leadership, current.GetShardCount()+1), Health: make(map[base.NodeID]NodeHealth),
+		DiskSpace: make(map[base.NodeID]DiskSpace), Coordinator: coordinator, WallTime: wallTime,
+	}
+}
+
+// AddLeaderships keeps, for each group, the plausible report with the highest term.
+func (o Observations) AddLeaderships(current *topology.Topology, node base.NodeID, reports []GroupReport) {
+	for _, report := range reports {
+		if candidate := (Leadership{node, report}); candidate.isPlausible(current) && report.Term > o.Leaderships[report.Group.Shard()].Term {
+			o.Leaderships[report.Group.Shard()] = candidate
+		}
+	}
+}
+
+// listDeadLinks returns the pairs of nodes that are up and cannot reach each other, sorted.
+func (o Observations) listDeadLinks(current *topology.Topology) (links []placement.Link) {
+	for node, health := range o.Health {
+		for _, peer := range health.UnreachableNodes {
+			if current.IsUp(node) && current.IsUp(peer) {
+				links = append(links, placement.Link{min(node, peer), max(node, peer)})
+			}
+		}
+	}
+	slices.SortFunc(links, func(a, b placement.Link) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(links)
+}
+
+// listVoters returns the current voters of a group, which differ from its target during a move.
+func (o Observations) listVoters(current *topology.Topology, id base.ShardID) []base.NodeID {
+	if shard := current.GetShard(id); !shard.IsMoving || o.Leaderships[id].Node == 0 {
+		return shard.ListNodes()
+	}
+	return o.Leaderships[id].Voters
+}
+
+// canTakeWrites reports whether the replica of group id on node is up to date and has a usable disk.
+func (o Observations) canTakeWrites(current *topology.Topology, id base.ShardID, node base.NodeID) bool {
+	health := o.Health[node]
+	return current.GetNode(node).IsWorking() && health.DiskError == "" && !health.IsDiskFull && len(health.AwaitedNodes) == 0 &&
+		!slices.Contains(o.Leaderships[id].LaggingVoters, node)
+}

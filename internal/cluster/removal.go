@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
+)
+
+// handedOverName is a file in the data directory of a removed node whose groups all continue without it.
+const handedOverName = "handed-over"
+
+// newHandOverError tells a removed node that no group of generation needs its replicas.
+func newHandOverError(generation base.Generation) error {
+	return base.NewError(fmt.Sprint("handed_over_", generation), fmt.Sprintf("its replicas of generation %d are handed over", generation))
+}
+
+// recordRemoval returns why current no longer lists this node.
+func (n *localNode) recordRemoval(current *topology.Topology) error {
+	switch {
+	case slices.Contains(current.LostNodes, n.GetID()):
+		return ErrLost
+	case slices.Contains(current.RemovedNodes, n.GetID()):
+		return n.checkRefusal(errors.Join(ErrRemoved, newHandOverError(current.Generation)))
+	}
+	return ErrNotMember
+}
+
+// checkRefusal returns ErrLost or ErrRemoved if callErr shows that the cluster has excluded this node,
+// and otherwise nil. It must follow Attach.
+func (n *localNode) checkRefusal(callErr error) error {
+	if errors.Is(callErr, newExclusionError(n.GetID())) && errors.Is(callErr, ErrLost) {
+		return ErrLost
+	}
+	isListed := n.GetTopology().GetNode(n.GetID()) != nil
+	if !errors.Is(callErr, ErrRemoved) || isListed && !errors.Is(callErr, newExclusionError(n.GetID())) {
+		return nil
+	}
+	// A restore replaced the groups of other generations, possibly without a copy of their last writes.
+	hasLastCopy := slices.ContainsFunc(n.host.ListReplicas(), func(replica multiraft.ReplicaStatus) bool {
+		return replica.Group != base.SystemGroup && !errors.Is(callErr, newHandOverError(replica.Group.Generation()))
+	})
+	var markerErr error
+	if !hasLastCopy {
+		markerErr = os.WriteFile(n.config.Directory.GetPath(handedOverName), nil, 0o600)
+	}
+	return errors.Join(ErrRemoved, markerErr, n.updateIdentity(func(identity *datadir.Identity) { identity.IsRemoved = true }))
+}
+
+// EraseHandedOverData erases the keys and values in directory if its node was removed after handing over
+// all of its replicas. Quarantined states stay. The log and the engine must be closed.
+func EraseHandedOverData(directory *datadir.Directory) error {
+	if _, err := os.Stat(directory.GetPath(handedOverName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	identity, err := directory.LoadIdentity()
+	if err != nil || !identity.IsRemoved {
+		return err
+	}
+	// The directories stay, because their absence counts as damage.
+	for _, path := range [...]string{directory.GetLogPath(), directory.GetEnginePath()} {
+		entries, readErr := os.ReadDir(path)
+		err = errors.Join(err, readErr)
+		for _, entry := range entries {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+		}
+	}
+	return err
+}

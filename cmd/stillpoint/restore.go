@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +49,7 @@ After any failure, or Ctrl-C, the cluster keeps its previous contents.`,
 	flags.StringSliceVar(&options.repository.keyFiles.PublicKeyFiles, "public-key", nil,
 		"require a signature by an Ed25519 public key in this `file`; this command then reads the manifest too")
 	flags.BoolVar(&options.request.Replace, "replace", false, "discard the keys that the cluster holds")
-	flags.BoolVar(&options.request.DryRun, "dry-run", false, "make every node read and verify its shards, and change nothing")
+	flags.BoolVar(&options.request.DryRun, "dry-run", false, "read and verify the snapshot, check the nodes' disk space, and change nothing")
 	flags.StringVar((*string)(&options.request.SafetySnapshot), "safety-snapshot", string(restore.SafetyAuto),
 		"`when` to snapshot the replaced contents: always, never, or auto (a salvage copy if a shard has no majority)")
 	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation on a terminal")
@@ -71,19 +72,25 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 		}
 	}
 	// An interrupt must not abandon a request that may start the restore, so it becomes a cancellation.
-	ctx := context.WithoutCancel(command.Context())
+	ctx, display := context.WithoutCancel(command.Context()), newProgress(command)
+	request.RequestID = rand.Text()
+	cancellationSent := make(chan struct{})
+	stopWatching := context.AfterFunc(command.Context(), func() {
+		defer close(cancellationSent)
+		// Nothing is printed first, because the interrupt may have ended or stopped the reader.
+		if _, err := restore.CancelRoute.Call(ctx, client, restore.Selector{StartRequestID: request.RequestID}); err != nil {
+			display.Printf("the restore is NOT cancelled: %v", err)
+		}
+	})
+	defer func() {
+		if !stopWatching() {
+			<-cancellationSent
+		}
+	}()
 	operation, err := restore.Start(ctx, client, request)
 	if err != nil {
 		return err
 	}
-	display := newProgress(command)
-	selector := restore.Selector{ID: operation.ID}
-	defer context.AfterFunc(command.Context(), func() {
-		display.Printf("cancelling restore %d", selector.ID)
-		if _, err := restore.CancelRoute.Call(ctx, client, selector); err != nil {
-			display.Printf("%v", err)
-		}
-	})()
 	display.Printf("restore %d: snapshot %s, cut at %s, into %d shards on %d nodes",
 		operation.ID, operation.SnapshotID, operation.CutTime.Format(time.RFC3339), operation.ShardCount, operation.NodeCount)
 	for _, warning := range operation.Warnings {
@@ -142,12 +149,13 @@ func printRestore(output io.Writer, operation restore.Operation) {
 	if operation.State != restore.StateComplete {
 		return
 	}
-	size := fmt.Sprintf("%d keys, %s over all replicas, in %v", operation.KeyCount, formatBytes(operation.StagedBytes),
-		operation.EndTime.Sub(operation.StartTime).Round(time.Millisecond))
+	duration := operation.EndTime.Sub(operation.StartTime).Round(time.Millisecond)
 	if operation.Request.DryRun {
-		_, _ = fmt.Fprintf(output, "Snapshot %s can be restored: verified %s. Nothing was changed.\n", operation.SnapshotID, size)
+		_, _ = fmt.Fprintf(output, "Snapshot %s can be restored: verified %d keys, %s, in %v. Nothing was changed.\n",
+			operation.SnapshotID, operation.KeyCount, formatBytes(operation.StagedBytes), duration)
 		return
 	}
+	size := fmt.Sprintf("%d keys, %s over all replicas, in %v", operation.KeyCount, formatBytes(operation.StagedBytes), duration)
 	_, _ = fmt.Fprintf(output, "Restored snapshot %s: %s. Clients were refused for at most %v.\n",
 		operation.SnapshotID, size, operation.EndTime.Sub(operation.FenceTime).Round(time.Millisecond))
 	if salvage := operation.Salvage; salvage.Repository != "" {
@@ -155,6 +163,6 @@ func printRestore(output io.Writer, operation restore.Operation) {
 			salvage.Repository, salvage.StaleShardCount, salvage.MissingShardCount)
 	}
 	if operation.SafetySnapshotID != "" {
-		_, _ = fmt.Fprintf(output, "The replaced contents are in snapshot %s, which is now the cluster's latest.\n", operation.SafetySnapshotID)
+		_, _ = fmt.Fprintf(output, "The replaced contents are in snapshot %s.\n", operation.SafetySnapshotID)
 	}
 }

@@ -52,7 +52,7 @@ func newOperationRoute[Request any](path string) admin.Route[Request, Progress] 
 	return admin.Route[Request, Progress]{Method: http.MethodPost, Path: path, Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true}
 }
 
-// StatusSection computes one entry of Status.Sections.
+// StatusSection computes one entry of Status.Sections, or nil to omit it.
 type StatusSection func(ctx context.Context, coordinator *Coordinator) (json.RawMessage, error)
 
 // AddStatusSection adds the result of section to the status under name. Call it before Start.
@@ -73,8 +73,12 @@ func (m *Member) HandleRoutes(server *admin.Server) {
 		status = c.GetStatus()
 		status.Sections = make(map[string]json.RawMessage)
 		for name, section := range m.statusSections {
-			if status.Sections[name], err = section(ctx, c); err != nil {
+			object, err := section(ctx, c)
+			if err != nil {
 				return status, err
+			}
+			if object != nil {
+				status.Sections[name] = object
 			}
 		}
 		return status, c.Confirm()

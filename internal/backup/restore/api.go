@@ -1,6 +1,7 @@
 // Package restore replaces the contents of a running cluster with those of a snapshot.
 //
-// Every node stages its shards of a new generation beside the live data. The coordinator then
+// Every node stages its shards of a new generation beside the live data: one replica of each shard
+// reads the repository, and the others copy from it. The coordinator then
 // fences the old shards, snapshots them, and switches the generation with one update of the system
 // group. Each phase is idempotent and recorded there, so a new coordinator continues the operation.
 // docs/restore.md describes the behaviour, and journal/restore.md the reasons.
@@ -63,6 +64,8 @@ type Request struct {
 	Replace        bool       `json:"replace,omitempty"`
 	DryRun         bool       `json:"dry_run,omitempty"`
 	SafetySnapshot SafetyMode `json:"safety_snapshot,omitempty"`
+	// SkipsSignatureCheck lets a cluster that signs its snapshots restore one without its signature.
+	SkipsSignatureCheck bool `json:"skip_signature_check,omitempty"`
 }
 
 // Plan is what a Request means for the cluster in its current state.
@@ -71,6 +74,8 @@ type Plan struct {
 	ManifestHash repository.Hash `json:"manifest_hash"`
 	CutTime      time.Time       `json:"cut_time"`
 	Repository   string          `json:"repository"`
+	// Recipients can decrypt the snapshot. A cluster without recipients adopts them.
+	Recipients []string `json:"recipients,omitempty"`
 	// NodeCount counts the nodes that receive shards, and ReplicaCount the replicas of each shard.
 	NodeCount    int `json:"node_count"`
 	ShardCount   int `json:"shard_count"`
@@ -95,6 +100,10 @@ type Operation struct {
 	// Generation is the generation that is staged. It is 0 in a dry run.
 	Generation       base.Generation `json:"generation,omitempty"`
 	SafetySnapshotID string          `json:"safety_snapshot_id,omitempty"`
+	// IsResumed is set if the operation continues with the shards that a failed one staged.
+	IsResumed bool `json:"is_resumed,omitempty"`
+	// IsResumable is set on a failed operation whose staged shards were kept for a repetition.
+	IsResumable bool `json:"is_resumable,omitempty"`
 	// Salvage takes the place of the safety snapshot if a shard is unavailable.
 	Salvage Salvage `json:"salvage,omitzero"`
 	Progress
@@ -126,9 +135,22 @@ type Progress struct {
 	KeyCount int64 `json:"key_count"`
 }
 
+// Summary is the section "restore" of the cluster's status, which exists while an operation runs.
+type Summary struct {
+	ID         uint64 `json:"id"`
+	State      State  `json:"state"`
+	SnapshotID string `json:"snapshot_id"`
+	IsDryRun   bool   `json:"is_dry_run"`
+	Progress
+}
+
 // Selector names an operation. ID 0 is the newest.
 type Selector struct {
 	ID uint64 `json:"id,omitempty"`
+	// StartRequestID cancels the restore with that Request.RequestID, even if its request has not arrived yet.
+	StartRequestID string `json:"start_request_id,omitempty"`
+	// RequestID keeps a resent cancellation from affecting a later restore.
+	RequestID string `json:"request_id,omitempty"`
 }
 
 // The admin routes.
@@ -149,7 +171,8 @@ var (
 	HistoryRoute = admin.Route[admin.Empty, []Operation]{
 		Method: http.MethodGet, Path: "/v1/restore/history", Role: auth.RoleAny, RunsOnCoordinator: true,
 	}
-	// CancelRoute rolls an operation back, unless it has switched the generation.
+	// CancelRoute rolls an operation back, unless it has switched the generation. Without an id, it
+	// also cancels every request that is still being planned.
 	CancelRoute = admin.Route[Selector, Operation]{
 		Method: http.MethodPost, Path: "/v1/restore/cancel", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
 	}

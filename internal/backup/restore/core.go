@@ -59,7 +59,8 @@ func (c *Core) Run(ctx context.Context) {
 		}
 		if current.Version != cleanedVersion {
 			cleanErr := c.stager.eraseAbandoned(current, notice)
-			if err = errors.Join(err, cleanErr); cleanErr == nil {
+			err = errors.Join(err, cleanErr)
+			if cleanErr == nil {
 				cleanedVersion = current.Version
 			}
 		}

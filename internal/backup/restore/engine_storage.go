@@ -28,7 +28,7 @@ func (s engineStorage) GetAppliedIndex(id base.GroupID) (uint64, error) {
 
 func (s engineStorage) StartStaging(request StageRequest) Job {
 	ctx, cancel := context.WithCancel(context.Background())
-	job := &stagingJob{service: s.Service, request: request, cancel: cancel, done: make(chan struct{})}
+	job := &stagingJob{service: s.Service, request: request, cancel: cancel, done: make(chan struct{}), diskBytes: map[base.ShardID]int64{}}
 	go func() {
 		defer close(job.done)
 		job.err = job.run(ctx)
@@ -44,15 +44,22 @@ func (j *stagingJob) Done() <-chan struct{} { return j.done }
 func (j *stagingJob) GetStatus() (response StageResponse, err error) {
 	select {
 	case <-j.done:
-		if j.isCancelled {
+		switch {
+		case j.isCancelled:
 			return response, errors.New("staging was interrupted")
-		}
-		if response.IsDone = j.err == nil; !response.IsDone {
+		case j.err != nil:
 			response.Failure = j.err.Error()
+			response.IsFailurePermanent = errors.Is(j.err, errNoSpace) || base.IsDiskFull(j.err) || errors.Is(j.err, base.ErrCorrupt)
+		case j.request.Generation == 0:
+			space := j.service.Engine.GetDiskSpace()
+			response.DiskBytes, response.UsableBytes = j.diskBytes, max(0, space.FreeBytes-space.ReserveBytes)
 		}
+		response.IsDone = j.err == nil
 	default:
 	}
-	response.SlotCount, response.ByteCount, response.KeyCount = j.slotCount.Load(), j.byteCount.Load(), j.keyCount.Load()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	response.StagingCounts, response.IsWaiting = j.counts, j.activeCount == 0 && j.waitingCount > 0
 	return response, nil
 }
 

@@ -76,6 +76,7 @@ type Snapshots interface {
 	CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
 	Hold(ctx context.Context, id, reason string) error
 	ReleaseHold(ctx context.Context, id, reason string) error
+	AdoptRecipients(ctx context.Context, recipients []string) error
 	GetSettings(ctx context.Context) (catalog.Settings, error)
 }
 

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
@@ -18,10 +16,6 @@ import (
 )
 
 const (
-	// nodeTimeout is how long a staging node may be unreachable. It allows for a restart.
-	nodeTimeout = 15 * time.Second
-	// stallTimeout is how long a staging node may make no progress, as with a hung repository.
-	stallTimeout = 2 * time.Minute
 	// fenceTimeout bounds the wait for the leaders of the old shards, to fence or to unfence them.
 	fenceTimeout = 10 * time.Second
 	// serveTimeout bounds the wait for the leaders of the new shards.
@@ -47,6 +41,8 @@ func (c *Coordinator) Run() {
 		state, err := c.loadState()
 		if running := state.getRunning(); err == nil && running != nil {
 			err = c.advanceOperation(ctx, *running)
+		} else if err == nil && state.Retained != nil {
+			err = c.expireRetained(ctx, *state.Retained)
 		} else if err == nil {
 			_ = c.Wait(ctx)
 		}
@@ -60,24 +56,25 @@ func (c *Coordinator) Run() {
 
 // advanceOperation runs the phase of the operation's state, and records the next state.
 func (c *Coordinator) advanceOperation(ctx context.Context, operation Operation) error {
-	planned, err := c.loadPlacement()
+	planned, err := c.loadPlacement(placementKey)
 	if err != nil {
 		return err
 	}
 	previous := operation.State
-	if err = fault.Inject("restore.coordinator." + string(previous)); err == nil {
+	err = fault.Inject("restore.coordinator." + string(previous))
+	if err == nil {
 		err = c.runPhase(ctx, &operation, planned)
 	}
 	if err == nil && operation.State == StateStarting {
 		err = c.switchGeneration(ctx, previous, operation, planned.Layout)
 	} else if err == nil {
-		err = c.changeState(previous, operation, nil)
+		err = c.changeState(previous, operation, planned)
 	}
 	if err == nil || ctx.Err() != nil || !previous.canRollBack() {
 		return err
 	}
 	operation.State, operation.Reason = StateRollingBack, err.Error()
-	return c.changeState(previous, operation, nil)
+	return c.changeState(previous, operation, planned)
 }
 
 // runPhase sets operation.State to the next state if it succeeds.
@@ -87,7 +84,10 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		if err := c.setHold(ctx, *operation, true); err != nil {
 			return fmt.Errorf("protect snapshot %s from deletion: %w", operation.SnapshotID, err)
 		}
-		if operation.Progress, err = c.stageShards(ctx, *operation, planned.Layout); err != nil {
+		operation.Progress, err = c.stageShards(ctx, *operation, planned.Layout)
+		if err != nil {
+			_, isPermanent := errors.AsType[permanentError](err)
+			operation.IsResumable = !isPermanent && !operation.Request.DryRun
 			return err
 		}
 		if operation.Request.DryRun {
@@ -114,10 +114,11 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 
 	case StateSafetySnapshot:
 		if operation.needsSalvage() {
-			if operation.Salvage, err = c.salvageShards(ctx, *operation, planned); err != nil {
-				return fmt.Errorf("the salvage copy failed (--safety-snapshot never restores without it): %w", err)
-			}
-		} else if operation.SafetySnapshotID, err = c.takeSnapshot(ctx, *operation, "fenced"); err != nil {
+			operation.Salvage, err = c.salvageUntilStable(ctx, *operation, planned)
+		} else {
+			operation.SafetySnapshotID, err = c.takeSnapshot(ctx, *operation, "fenced")
+		}
+		if err != nil {
 			return err
 		}
 		operation.State = StateStarting
@@ -192,69 +193,14 @@ func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, pla
 	return fault.Inject("restore.coordinator.fenced")
 }
 
-func newStageRequest(operation Operation, shards []AssignedShard) StageRequest {
-	return StageRequest{
-		OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository,
-		SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shards,
-	}
-}
-
-// stageShards returns once every node of layout has durably staged all of its shards. A node that
-// missed one could not be told apart from a node that is still writing it after the switch.
-func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layout topology.Layout) (Progress, error) {
-	var mutex sync.Mutex
-	var slotCount int64
-	var progress Progress
-	shardsByNode := listShardsByNode(layout)
-	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
-		var last StageResponse
-		return c.followStaging(ctx, node, newStageRequest(operation, shardsByNode[node]), func(response StageResponse) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			slotCount += response.SlotCount - last.SlotCount
-			progress.StagedBytes += response.ByteCount - last.ByteCount
-			progress.KeyCount += response.KeyCount - last.KeyCount
-			progress.StagedPercent = int(100 * slotCount / int64(base.SlotCount*operation.ReplicaCount))
-			last = response
-			c.setProgress(operation.ID, progress)
-		})
-	})
-	return progress, err
-}
-
-func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, request StageRequest, onProgress func(StageResponse)) error {
-	var last StageResponse
-	contactTime, progressTime := c.GetElapsed(), c.GetElapsed()
-	for ctx.Err() == nil {
-		callContext, cancel := c.WithTimeout(ctx, callTimeout)
-		response, err := c.Peers.Stage(callContext, node, request)
-		cancel()
-		if err != nil {
-			if c.GetElapsed()-contactTime > nodeTimeout {
-				return fmt.Errorf("node %d did not respond for %v; run the restore again to place the shards without it: %w", node, nodeTimeout, err)
-			}
-			sleep(ctx, c, retryDelay)
-			continue
-		}
-		if contactTime = c.GetElapsed(); response != last {
-			last, progressTime = response, contactTime
-			onProgress(response)
-		}
-		switch {
-		case response.Failure != "":
-			return fmt.Errorf("node %d: %s", node, response.Failure)
-		case response.IsDone:
-			return nil
-		case c.GetElapsed()-progressTime > stallTimeout:
-			return fmt.Errorf("node %d staged nothing for %v; check its disk and its access to repository %s", node, stallTimeout, request.Repository)
-		}
-	}
-	return ctx.Err()
-}
-
 // switchGeneration records the decision. A node that was replaced or removed since staging is left
 // out of its shards, which package cluster then gives another replica.
 func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next Operation, staged topology.Layout) error {
+	if len(next.Recipients) > 0 {
+		if err := c.Snapshots.AdoptRecipients(ctx, next.Recipients); err != nil {
+			return fmt.Errorf("keep the restored contents encrypted: %w", err)
+		}
+	}
 	hasLeft := func(node base.NodeID) bool { return c.term.GetTopology().GetNode(node) == nil }
 	for {
 		if err := c.checkStagedMajorities(ctx, staged); err != nil {
@@ -265,7 +211,7 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 			layout.Shards = append(layout.Shards, slices.DeleteFunc(slices.Clone(nodes), hasLeft))
 		}
 		// The update is refused if one more node leaves just before it.
-		if err := c.changeState(previous, next, &layout); err == nil || !slices.ContainsFunc(slices.Concat(layout.Shards...), hasLeft) {
+		if err := c.changeState(previous, next, storedPlacement{Layout: layout}); err == nil || !slices.ContainsFunc(slices.Concat(layout.Shards...), hasLeft) {
 			return err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // recordStream reads a shard's records on a goroutine of its own. That overlaps decompression with
-// table building, and lets a cancelled consumer leave while a read of the repository hangs.
+// sstable building, and lets a cancelled consumer leave while a read of the repository hangs.
 type recordStream struct {
 	// A chunk is a sequence of record keys and values, each written by base.AppendBytes.
 	filled, empty chan []byte
@@ -24,7 +24,8 @@ func startRecordStream(ctx context.Context, scan scanFunc) *recordStream {
 		defer close(s.filled)
 		var chunk []byte
 		s.err = scan(func(recordKey, value []byte) error {
-			if chunk = base.AppendBytes(base.AppendBytes(chunk, recordKey), value); len(chunk) < chunkBytes {
+			chunk = base.AppendBytes(base.AppendBytes(chunk, recordKey), value)
+			if len(chunk) < chunkBytes {
 				return nil
 			}
 			s.filled <- chunk

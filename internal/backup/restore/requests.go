@@ -9,8 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -63,6 +62,9 @@ func (c *Coordinator) readManifest(ctx context.Context, request Request) (reposi
 // that is above both the cluster's and the snapshot's: restored transaction records bar attempts
 // of their own generation and below.
 func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, storedPlacement, error) {
+	if err := fault.Inject("restore.coordinator.plan"); err != nil {
+		return Plan{}, storedPlacement{}, err
+	}
 	manifest, err := c.readManifest(ctx, request)
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "%w", err)
@@ -104,7 +106,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 			plan.NodeCount, plan.ReplicaCount, current.ReplicationFactor))
 	}
 	layout := placement.PlanLayout(nodes, max(current.Generation, manifest.Generation)+1, plan.ShardCount, current.ReplicationFactor)
-	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards}, nil
+	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards, nodes: nodes}, nil
 }
 
 // warnOfUnexpectedLatest adds a warning for each reason why the operator may not mean the latest snapshot.
@@ -153,66 +155,6 @@ func (c *Coordinator) HandlePlan(ctx context.Context, request Request) (Plan, er
 	return plan, err
 }
 
-// findDuplicate returns the operation that answers request, or an error if another one is running.
-func (s *storedState) findDuplicate(request Request) (*Operation, error) {
-	for index := range s.Operations {
-		if request.RequestID != "" && s.Operations[index].Request.RequestID == request.RequestID {
-			return &s.Operations[index], nil
-		}
-	}
-	running := s.getRunning()
-	if running == nil || (running.State != StateRollingBack && running.Request.hasSameEffect(request)) {
-		return running, nil
-	}
-	if running.State == StateRollingBack {
-		return nil, admin.Errorf(admin.ErrUnavailable, "restore %d is still rolling back", running.ID)
-	}
-	return nil, admin.Errorf(admin.ErrConflict, "restore %d of snapshot %s is in state %s; wait for it, or run `stillpoint restore cancel`",
-		running.ID, running.SnapshotID, running.State)
-}
-
-// HandleStart answers StartRoute.
-func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operation, error) {
-	if err := request.normalize(c.term.GetTopology().RepositoryURL); err != nil {
-		return Operation{}, err
-	}
-	initial, err := c.loadState()
-	if err != nil {
-		return Operation{}, err
-	}
-	if duplicate, err := initial.findDuplicate(request); err != nil {
-		// A deposed coordinator would refuse the request because of an operation that has ended.
-		return Operation{}, cmp.Or(c.term.Confirm(), err)
-	} else if duplicate != nil {
-		return *duplicate, nil
-	}
-	operation := Operation{ID: initial.getLastID() + 1, State: StateStaging, User: admin.GetUserName(ctx), Request: request, StartTime: c.GetWallTime()}
-	var planned storedPlacement
-	if operation.Plan, planned, err = c.planRestore(ctx, request); err != nil {
-		return Operation{}, err
-	}
-	err = c.updateState(func(state *storedState, update *cluster.Update) error {
-		if state.getLastID() != initial.getLastID() {
-			return admin.Errorf(admin.ErrUnavailable, "another restore started during planning")
-		}
-		if !request.DryRun {
-			operation.Generation = max(planned.Layout.Generation, state.LastGeneration+1)
-			planned.Layout.Generation, state.LastGeneration = operation.Generation, operation.Generation
-		}
-		state.Operations = append(state.Operations[max(0, len(state.Operations)+1-historyLength):], operation)
-		update.Puts = append(update.Puts, encodeDocument(placementKey, planned))
-		return nil
-	})
-	return operation, err
-}
-
-func (s *storedState) getLastID() uint64 {
-	if len(s.Operations) == 0 {
-		return 0
-	}
-	return s.Operations[len(s.Operations)-1].ID
-}
-
 // HandleHistory answers HistoryRoute.
 func (c *Coordinator) HandleHistory(context.Context, admin.Empty) ([]Operation, error) {
 	state, err := c.loadState()
@@ -241,33 +183,4 @@ func (c *Coordinator) HandleWait(ctx context.Context, selector Selector) (Operat
 	}
 	waitAtMost(ctx, c, waitDuration, changed)
 	return c.findOperation(ctx, Selector{ID: operation.ID})
-}
-
-// HandleCancel answers CancelRoute.
-func (c *Coordinator) HandleCancel(ctx context.Context, selector Selector) (Operation, error) {
-	for {
-		operation, err := c.findOperation(ctx, selector)
-		if err != nil || operation.State == StateRollingBack || operation.State == StateFailed {
-			return operation, err
-		}
-		if !operation.State.canRollBack() {
-			return operation, admin.Errorf(admin.ErrConflict, "restore %d is in state %s and cannot be cancelled", operation.ID, operation.State)
-		}
-		previous := operation.State
-		operation.State, operation.Reason = StateRollingBack, fmt.Sprintf("cancelled by user %q", admin.GetUserName(ctx))
-		if err := c.changeState(previous, operation, nil); !errors.Is(err, errSuperseded) {
-			return operation, err
-		}
-	}
-}
-
-// listShardsByNode inverts layout.
-func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
-	shardsByNode := map[base.NodeID][]AssignedShard{}
-	for index, nodes := range layout.Shards {
-		for replicaIndex, node := range nodes {
-			shardsByNode[node] = append(shardsByNode[node], AssignedShard{ID: base.ShardID(index + 1), CountsKeys: replicaIndex == 0})
-		}
-	}
-	return shardsByNode
 }

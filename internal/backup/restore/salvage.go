@@ -33,8 +33,27 @@ type SalvageRequest struct {
 	Sources []ReplicaState
 }
 
+// salvageUntilStable repeats the copy while shards that had no majority regain it. Such a shard can take
+// writes until its nodes learn of the fence, so it is fenced through its log and copied again.
+func (c *Coordinator) salvageUntilStable(ctx context.Context, operation Operation, planned storedPlacement) (salvage Salvage, err error) {
+	request := ShardQueryRequest{Action: actionFence, Generation: planned.ReplacedGeneration, Epoch: operation.ID}
+	for round := 0; ctx.Err() == nil; round++ {
+		found := c.queryShards(ctx, request, fenceTimeout, (*shardQueryResult).isEveryNodeTried)
+		unfenced := slices.DeleteFunc(slices.Clone(planned.UnavailableShards), func(shard base.ShardID) bool { return found.isSeen[shard-1] })
+		if round > 0 && len(unfenced) == len(planned.UnavailableShards) {
+			break
+		}
+		planned.UnavailableShards = unfenced
+		salvage, err = c.salvageShards(ctx, operation, planned, round)
+		if err != nil {
+			return salvage, fmt.Errorf("the salvage copy failed (--safety-snapshot never restores without it): %w", err)
+		}
+	}
+	return salvage, ctx.Err()
+}
+
 // salvageShards copies the most recent reachable replica of each replaced shard.
-func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement) (salvage Salvage, err error) {
+func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, round int) (salvage Salvage, err error) {
 	settings, err := c.Snapshots.GetSettings(ctx)
 	if err != nil {
 		return salvage, err
@@ -43,9 +62,9 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 	if err != nil {
 		return salvage, err
 	}
-	// Objects cannot be overwritten, so a new coordinator starts in a new directory.
+	// Objects cannot be overwritten, so each copy has a new directory.
 	current, startTime := c.term.GetTopology(), c.GetWallTime()
-	name := fmt.Sprintf("salvage/%s-restore%d-term%d", current.ClusterID, operation.ID, c.term.GetTerm())
+	name := fmt.Sprintf("salvage/%s-restore%d-term%d-%d", current.ClusterID, operation.ID, c.term.GetTerm(), round)
 	salvage.Repository = repository.JoinLocation(current.RepositoryURL, name)
 	request := SalvageRequest{
 		Repository: salvage.Repository, SnapshotID: repository.FormatID(current.ClusterID+"salvage", operation.ID),
@@ -146,7 +165,8 @@ func (c *Coordinator) waitForSilence(ctx context.Context, node base.NodeID) erro
 	for deadline := c.GetElapsed() + nodeTimeout; ctx.Err() == nil; sleep(ctx, c, time.Second) {
 		callContext, cancel := c.WithTimeout(ctx, deadline-c.GetElapsed())
 		_, err := c.Peers.ShardQuery(callContext, node, ShardQueryRequest{Action: actionPing})
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			deadline = c.GetElapsed() + nodeTimeout
 		} else if c.GetElapsed() >= deadline {
 			return fmt.Errorf("node %d has not answered for %v", node, nodeTimeout)

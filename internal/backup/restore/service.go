@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"reflect"
@@ -14,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -30,7 +32,11 @@ var (
 	}, []string{"state"})
 	stagedBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_restore_staged_bytes_total",
-		Help: "Bytes of records that this node read for restores.",
+		Help: "Bytes of records that this node staged for restores.",
+	})
+	readBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stillpoint_restore_read_bytes_total",
+		Help: "Bytes of records that this node read from a repository for restores.",
 	})
 )
 
@@ -62,6 +68,8 @@ type Config struct {
 type Service struct {
 	Config
 	core *Core
+	// installations is notified after a shard is staged.
+	installations syncutil.Notifier
 }
 
 // NewService registers the routes, the peer calls and the coordinator's task. Call it before Member.Start.
@@ -70,6 +78,14 @@ func NewService(config Config) *Service {
 	s.core = NewCore(Environment{
 		Scheduler: runtimeScheduler{startTime: time.Now()}, Member: s.Member, Host: s.Host, Store: s.Store, Snapshots: s.Snapshots,
 		Storage: engineStorage{s}, Peers: transportPeers{s.Transport}, Repositories: serverRepositories{s}, Logger: s.Logger,
+	})
+	s.Transport.HandleStream(copyMethod, s.serveCopy)
+	s.Member.AddStatusSection("restore", func(ctx context.Context, term *cluster.Coordinator) (json.RawMessage, error) {
+		state, err := s.core.GetCoordinator(term).loadState()
+		if running := state.getRunning(); running != nil {
+			return json.Marshal(Summary{ID: running.ID, State: running.State, SnapshotID: running.SnapshotID, IsDryRun: running.Request.DryRun, Progress: running.Progress})
+		}
+		return nil, err
 	})
 	handleFromMember(s, stageMethod, s.core.HandleStage)
 	handleFromMember(s, shardQueryMethod, s.core.HandleShardQuery)

@@ -45,7 +45,7 @@ type ShardQueryResponse struct {
 	HasKeys bool
 }
 
-// shard query accumulates the responses.
+// shardQueryResult accumulates the responses.
 type shardQueryResult struct {
 	hasKeys bool
 	// isSeen is indexed by shard id minus 1.
@@ -118,7 +118,8 @@ func (c *Coordinator) queryShards(ctx context.Context, request ShardQueryRequest
 				if err != nil || response.Generation >= request.Generation {
 					found.isResponsive[node.ID] = err == nil
 				}
-				if found.addResponse(response); isDone(found) {
+				found.addResponse(response)
+				if isDone(found) {
 					finish()
 				}
 			}

@@ -15,8 +15,8 @@ import (
 // AssignedShard is one shard that a node stages.
 type AssignedShard struct {
 	ID base.ShardID
-	// CountsKeys is set on one replica of each shard.
-	CountsKeys bool `json:",omitempty"`
+	// Source is the node to copy the shard from. It is 0 on the replica that reads the repository.
+	Source base.NodeID `json:",omitempty"`
 }
 
 // StageRequest lists what one node stages for one operation.
@@ -31,12 +31,21 @@ type StageRequest struct {
 	Shards       []AssignedShard
 }
 
+// StagingCounts measures what a node has staged. KeyCount covers only the shards without a Source.
+type StagingCounts struct{ SlotCount, ByteCount, KeyCount int64 }
+
 // StageResponse is the progress of a Job.
 type StageResponse struct {
+	StagingCounts
 	IsDone bool
-	// Failure is final for the operation.
-	Failure                        string
-	SlotCount, ByteCount, KeyCount int64
+	// IsWaiting is set while the job only waits for its sources.
+	IsWaiting bool `json:",omitempty"`
+	// Failure is final for the operation. If it is permanent, the staged shards are not worth keeping.
+	Failure            string `json:",omitempty"`
+	IsFailurePermanent bool   `json:",omitempty"`
+	// A finished dry run estimates the size of each shard that it has read, and the space for new ones.
+	DiskBytes   map[base.ShardID]int64 `json:",omitempty"`
+	UsableBytes int64                  `json:",omitempty"`
 }
 
 // stager runs at most one Job on its node.

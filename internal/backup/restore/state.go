@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -14,13 +16,16 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 1 has a subset of the fields of version 2.
+	formatVersion = 2
 	historyLength = 16
 
 	stateKey = "restore/state"
 	// placementKey holds the placement of the running operation. It is large, so it is written once.
 	placementKey = "restore/placement"
-	noticeKey    = cluster.SharedPrefix + "restore"
+	// retainedKey holds the placement of storedState.Retained.
+	retainedKey = "restore/retained"
+	noticeKey   = cluster.SharedPrefix + "restore"
 )
 
 // errSuperseded means that the operation changed state, by a cancellation, while a phase ran.
@@ -31,8 +36,12 @@ type storedState struct {
 	FormatVersion int `json:"format_version"`
 	// Operations is ordered by id. Only the last can be running.
 	Operations []Operation `json:"operations"`
-	// LastGeneration is the highest generation ever staged. A failed operation's is not reused.
+	// LastGeneration is the highest generation ever staged. Only that of Retained is reused.
 	LastGeneration base.Generation `json:"last_generation"`
+	// Retained is the failed operation whose staged shards the nodes still keep, if any.
+	Retained *Operation `json:"retained,omitempty"`
+	// Requests holds the recent requests, oldest first.
+	Requests []storedRequest `json:"requests,omitempty"`
 }
 
 func (s *storedState) getRunning() *Operation {
@@ -40,6 +49,14 @@ func (s *storedState) getRunning() *Operation {
 		return &s.Operations[count-1]
 	}
 	return nil
+}
+
+// getLast returns the newest operation, which is zero if there is none.
+func (s *storedState) getLast() Operation {
+	if len(s.Operations) == 0 {
+		return Operation{}
+	}
+	return s.Operations[len(s.Operations)-1]
 }
 
 // storedPlacement is the document under placementKey.
@@ -50,6 +67,8 @@ type storedPlacement struct {
 	ReplacedGeneration base.Generation `json:"replaced_generation"`
 	// UnavailableShards had no leader when the operation started, so the fence does not wait for them.
 	UnavailableShards []base.ShardID `json:"unavailable_shards"`
+	// nodes may receive shards. It is set only during planning.
+	nodes []*topology.Node
 }
 
 // notice is the document under noticeKey, which every node sees in its topology.
@@ -69,7 +88,7 @@ func readNotice(current *topology.Topology) (result notice, err error) {
 	return result, err
 }
 
-func encodeDocument[Document storedState | storedPlacement | notice](key string, document Document) cluster.Put {
+func encodeDocument[Document storedState | storedPlacement | notice | stagingDelays](key string, document Document) cluster.Put {
 	value, err := json.Marshal(document)
 	if err != nil {
 		panic(fmt.Sprintf("encode document %q: %v", key, err))
@@ -84,7 +103,7 @@ type Coordinator struct {
 	term Term
 	// updatePermit holds one element, except during an update.
 	updatePermit chan struct{}
-	// changes is notified after each update of the stored state.
+	// changes is notified after an operation has started or changed its State.
 	changes syncutil.Notifier
 
 	progressMutex sync.Mutex
@@ -109,9 +128,10 @@ func (c *Coordinator) loadState() (storedState, error) {
 	if err := json.Unmarshal(document.Value, &state); err != nil {
 		return state, fmt.Errorf("decode document %q: %w", stateKey, err)
 	}
-	if state.FormatVersion != formatVersion {
-		return state, fmt.Errorf("document %q has format version %d, expected %d", stateKey, state.FormatVersion, formatVersion)
+	if state.FormatVersion > formatVersion {
+		return state, fmt.Errorf("document %q has format version %d, expected at most %d: %w", stateKey, state.FormatVersion, formatVersion, base.ErrUnknownVersion)
 	}
+	state.FormatVersion = formatVersion
 	c.progressMutex.Lock()
 	defer c.progressMutex.Unlock()
 	if running := state.getRunning(); running != nil && running.ID == c.progressID && running.State == StateStaging {
@@ -120,62 +140,93 @@ func (c *Coordinator) loadState() (storedState, error) {
 	return state, nil
 }
 
-func (c *Coordinator) loadPlacement() (placement storedPlacement, err error) {
-	document, _, err := c.term.Get(placementKey)
+func (c *Coordinator) loadPlacement(key string) (placement storedPlacement, err error) {
+	document, _, err := c.term.Get(key)
 	if err == nil {
 		err = json.Unmarshal(document.Value, &placement)
 	}
 	return placement, err
 }
 
-// updateState commits the changes that edit makes to the state, atomically with its other changes.
-func (c *Coordinator) updateState(edit func(*storedState, *cluster.Update) error) error {
+// stateChange is one atomic change of the documents and the topology.
+type stateChange struct {
+	storedState
+	notice notice
+	update cluster.Update
+}
+
+// discardRetained makes the nodes erase the shards that they keep for a repetition.
+func (s *stateChange) discardRetained() {
+	if s.Retained != nil {
+		s.notice.AbandonedGeneration, s.Retained = max(s.notice.AbandonedGeneration, s.Retained.Generation), nil
+		s.update.Deletes = append(s.update.Deletes, retainedKey)
+	}
+}
+
+// updateState commits the changes that edit makes.
+func (c *Coordinator) updateState(edit func(*stateChange) error) error {
 	_ = c.Wait(context.Background(), c.updatePermit)
 	defer func() { c.updatePermit <- struct{}{} }()
 	state, err := c.loadState()
 	if err != nil {
 		return err
 	}
-	var update cluster.Update
-	if err := edit(&state, &update); err != nil {
+	published, err := readNotice(c.term.GetTopology())
+	if err != nil {
 		return err
 	}
-	update.Puts = append(update.Puts, encodeDocument(stateKey, state))
-	if err := c.term.Update(update); err != nil {
+	change, previous := stateChange{storedState: state, notice: published}, state.getLast()
+	if err := edit(&change); err != nil {
 		return err
 	}
-	c.changes.Notify()
+	change.update.Puts = append(change.update.Puts, encodeDocument(stateKey, change.storedState))
+	if change.notice != published {
+		change.update.Puts = append(change.update.Puts, encodeDocument(noticeKey, change.notice))
+	}
+	if err := c.term.Update(change.update); err != nil {
+		return err
+	}
+	if next := change.getLast(); next.ID != previous.ID || next.State != previous.State {
+		c.changes.Notify()
+	}
 	return nil
 }
 
 // changeState stores next, provided that the stored operation is still in the state previous.
-// layout is the placement that StateStarting switches to.
-func (c *Coordinator) changeState(previous State, next Operation, layout *topology.Layout) error {
-	err := c.updateState(func(state *storedState, update *cluster.Update) error {
-		running := state.getRunning()
+// StateStarting switches to the layout of planned.
+func (c *Coordinator) changeState(previous State, next Operation, planned storedPlacement) error {
+	err := c.updateState(func(change *stateChange) error {
+		running := change.getRunning()
 		if running == nil || running.ID != next.ID || running.State != previous {
 			return errSuperseded
 		}
 		*running = next
-		published, err := readNotice(c.term.GetTopology())
-		if err != nil {
-			return err
-		}
 		switch next.State {
+		case StateStaging, StateSafetySnapshot:
+			return nil
+		case StateFencing:
+			change.update.Replacement = &cluster.Replacement{IsRunning: true, FencedShards: planned.UnavailableShards}
+			return nil
 		case StateStarting:
-			update.Layout, published.UnfenceEpoch = layout, 0
+			change.update.Layout, change.update.Replacement, change.notice.UnfenceEpoch = &planned.Layout, &cluster.Replacement{}, 0
 		case StateRollingBack:
-			published.AbandonedGeneration = max(published.AbandonedGeneration, next.Generation)
+			change.update.Replacement = &cluster.Replacement{}
+			if next.IsResumable {
+				change.Retained, change.update.Puts = &next, []cluster.Put{encodeDocument(retainedKey, planned)}
+				change.Retained.EndTime = c.GetWallTime()
+			} else {
+				change.notice.AbandonedGeneration = max(change.notice.AbandonedGeneration, next.Generation)
+			}
 			if !next.FenceTime.IsZero() {
-				published.UnfenceEpoch = next.ID
+				change.notice.UnfenceEpoch = next.ID
 			}
 		case StateComplete, StateFailed:
-			update.Deletes = []string{placementKey}
-		case StateStaging, StateFencing, StateSafetySnapshot:
-			return nil
+			change.update.Deletes = []string{placementKey}
+			for _, node := range slices.Sorted(maps.Keys(listShardsByNode(planned.Layout))) {
+				change.update.Deletes = append(change.update.Deletes, formatDelaysKey(node))
+			}
 		}
-		published.EndedID = next.ID
-		update.Puts = append(update.Puts, encodeDocument(noticeKey, published))
+		change.notice.EndedID = next.ID
 		return nil
 	})
 	if err != nil {

@@ -37,6 +37,7 @@ func (w *restoreWorkload) getRunningOperation() *restore.Operation {
 func (w *restoreWorkload) observeCommit(committed clusterState) {
 	var stored struct {
 		Operations        []restore.Operation `json:"operations"`
+		Retained          *restore.Operation  `json:"retained"`
 		UnavailableShards []base.ShardID      `json:"unavailable_shards"`
 	}
 	for _, key := range []string{"restore/state", "restore/placement"} {
@@ -49,7 +50,11 @@ func (w *restoreWorkload) observeCommit(committed clusterState) {
 			w.fail(fmt.Errorf("P5: restore %d goes from ROLLING_BACK to %s", next.ID, next.State))
 		}
 	}
-	if w.operations = stored.Operations; len(w.operations) == 0 {
+	w.operations, w.hasRetainedShards = stored.Operations, stored.Retained != nil
+	if w.hasRetainedShards && !stored.Retained.FenceTime.IsZero() {
+		w.fail(fmt.Errorf("restore %d keeps its staged shards, although it did not fail during staging", stored.Retained.ID))
+	}
+	if len(w.operations) == 0 {
 		return
 	}
 	operation, liveGeneration := w.operations[len(w.operations)-1], w.placement.groups[1].group.Generation()
@@ -171,6 +176,12 @@ func (w *restoreWorkload) checkFinalState(shards []records) {
 		}
 	}
 	w.runUntil(10*time.Second, "every fence to be removed", func() bool { return !w.hasStoredGroup(w.isFenced) })
+	w.runUntil(10*time.Second, "a cancellation to discard the shards that were kept for a repetition", func() bool {
+		if w.hasRetainedShards {
+			w.cancelRestore()
+		}
+		return !w.hasRetainedShards
+	})
 	w.runUntil(10*time.Second, "staged and replaced shards to be erased", func() bool {
 		return !w.hasStoredGroup(func(group base.GroupID, _ records) bool { return group.Generation() != w.getGeneration() })
 	})

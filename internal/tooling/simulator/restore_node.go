@@ -209,3 +209,7 @@ func (n restoreNode) ReleaseHold(ctx context.Context, id, reason string) error {
 func (restoreNode) GetSettings(context.Context) (catalog.Settings, error) {
 	return catalog.NewDefaultSettings(), nil
 }
+
+func (restoreNode) AdoptRecipients(context.Context, []string) error {
+	return errors.New("the simulated repository does not encrypt")
+}

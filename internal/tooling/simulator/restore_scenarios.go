@@ -29,7 +29,7 @@ type restoreCommand struct {
 }
 
 func (w *restoreWorkload) runRestores() {
-	draw := w.random.IntN(10)
+	draw := w.random.IntN(11)
 	if draw == 0 {
 		w.runRestoreIntoEmptyCluster()
 		return
@@ -40,6 +40,8 @@ func (w *restoreWorkload) runRestores() {
 	w.runFor(w.drawDuration(0, time.Second))
 	if lostNodes := w.findLosableMajority(); draw < 5 && lostNodes != nil {
 		w.runRestoreOverLostMajority(lostNodes)
+	} else if draw == 10 {
+		w.runResumedRestore()
 	} else if draw%2 == 0 {
 		w.runRestoreWithSingleFault()
 	} else {
@@ -298,5 +300,39 @@ func (w *restoreWorkload) runRestoreOverLostMajority(lostNodes []*node) {
 		w.runFor(5 * time.Second)
 		command := w.startRestore(restore.Request{SnapshotID: foreignSnapshotID, Replace: true})
 		w.requireCompletion(command, w.waitForOutcome(command).UnavailableShardCount)
+	}
+}
+
+// runResumedRestore stops a staging node for longer than a restore waits, while the coordinator changes
+// more often than that. The restore must fail in time, and a repetition must keep what was staged.
+func (w *restoreWorkload) runResumedRestore() {
+	const outageDuration, termDuration = 60 * time.Second, 5 * time.Second
+	w.faults.onPoint = func(reached point, p *process) {
+		if reached == pointRestoreInstall {
+			w.faults.onPoint = nil
+			w.crashNode(p.node, true, outageDuration)
+		}
+	}
+	request := restore.Request{SnapshotID: foreignSnapshotID, Replace: true}
+	command := w.startRestore(request)
+	for deadline := w.now + outageDuration - 2*termDuration; w.err == nil; w.runFor(termDuration) {
+		if w.getOutcome(command).State.IsFinal() {
+			break
+		}
+		if w.now > deadline {
+			w.fail(fmt.Errorf("restore %d is still %s, although a staging node is down", command.operationID, w.getOutcome(command).State))
+		}
+		if p := w.findLeader(base.SystemGroup); p != nil && command.operationID != 0 {
+			w.crashNode(p.node, true, 100*time.Millisecond)
+		}
+	}
+	failed := w.getOutcome(command)
+	if failed.State == restore.StateComplete {
+		return // The node had reported its last shard.
+	}
+	command = w.startRestore(request)
+	w.requireCompletion(command, 0)
+	if resumed := w.getOutcome(command); !resumed.IsResumed || resumed.Generation != failed.Generation {
+		w.fail(fmt.Errorf("restore %+v does not continue restore %+v", resumed, failed))
 	}
 }

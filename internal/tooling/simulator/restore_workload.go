@@ -28,6 +28,8 @@ type restoreWorkload struct {
 
 	// operations is the committed history of restores.
 	operations []restore.Operation
+	// hasRetainedShards is set while the nodes keep the staged shards of a failed restore.
+	hasRetainedShards bool
 	// cancelledIDs lists the operations whose cancellation was acknowledged.
 	cancelledIDs []uint64
 	// protectedSnapshots holds, by operation id, the snapshot that was intact when staging started.
@@ -122,6 +124,10 @@ func (w *restoreWorkload) sendRequests() {
 	}
 	p, sendTime := candidates[w.random.IntN(len(candidates))], w.now
 	group := base.NewGroupID(p.topology.Generation, shard)
+	if p.topology.GetShard(shard).IsFenced {
+		w.checkRefusal(group)
+		return
+	}
 	if isRead {
 		p.schedule(0, func() { w.sendRead(p, group, sendTime) })
 		return
@@ -143,7 +149,8 @@ func (w *restoreWorkload) sendWrite(n *ledgerNode, group base.GroupID, sent *key
 		if errors.Is(err, kv.ErrLoading) {
 			w.checkRefusal(group)
 		}
-		if sent.isRefused = err != nil && !errors.Is(err, multiraft.ErrUnknown); err != nil {
+		sent.isRefused = err != nil && !errors.Is(err, multiraft.ErrUnknown)
+		if err != nil {
 			return
 		}
 		if reply.Kind != kv.ReplyStatus {

@@ -1,0 +1,153 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+const (
+	// nodeTimeout is how long a staging node may be unreachable. It allows for a restart.
+	nodeTimeout = 15 * time.Second
+	// stallTimeout is how long a staging node may make no progress, as with a hung repository.
+	stallTimeout = 2 * time.Minute
+)
+
+// permanentError is a failure of staging that a repetition would meet again.
+type permanentError struct{ error }
+
+// stagingDelays is how much of its timeouts a staging node has used. It is stored, so that they do not
+// start again with each coordinator.
+type stagingDelays struct {
+	Counts  StagingCounts `json:"counts"`
+	Silence time.Duration `json:"silence"`
+	Stall   time.Duration `json:"stall"`
+}
+
+func formatDelaysKey(node base.NodeID) string { return fmt.Sprint("restore/delays/", node) }
+
+// listShardsByNode inverts layout. The first node of a shard is the source of the others.
+func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
+	shardsByNode := map[base.NodeID][]AssignedShard{}
+	for index, nodes := range layout.Shards {
+		shard := AssignedShard{ID: base.ShardID(index + 1)}
+		for _, node := range nodes {
+			shardsByNode[node] = append(shardsByNode[node], shard)
+			shard.Source = nodes[0]
+		}
+	}
+	return shardsByNode
+}
+
+// stageShards returns once every node of layout has durably staged all of its shards. A node that
+// missed one could not be told apart from a node that is still writing it after the switch.
+func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layout topology.Layout) (Progress, error) {
+	var mutex sync.Mutex
+	var slotCount int64
+	var progress Progress
+	shardsByNode, responses := listShardsByNode(layout), map[base.NodeID]StageResponse{}
+	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
+		request := StageRequest{
+			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository,
+			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node],
+		}
+		return c.followStaging(ctx, node, request, func(response StageResponse) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			last := responses[node]
+			slotCount += response.SlotCount - last.SlotCount
+			progress.StagedBytes += response.ByteCount - last.ByteCount
+			progress.KeyCount += response.KeyCount - last.KeyCount
+			progress.StagedPercent = int(100 * slotCount / int64(base.SlotCount*operation.ReplicaCount))
+			responses[node] = response
+			c.setProgress(operation.ID, progress)
+		})
+	})
+	if err == nil && operation.Request.DryRun {
+		err = checkSpace(layout, responses)
+	}
+	return progress, err
+}
+
+// checkSpace compares the sizes that a dry run has measured with the space of each node.
+func checkSpace(layout topology.Layout, responses map[base.NodeID]StageResponse) error {
+	requiredBytes := map[base.NodeID]int64{}
+	for index, nodes := range layout.Shards {
+		for _, node := range nodes {
+			requiredBytes[node] += responses[nodes[0]].DiskBytes[base.ShardID(index+1)]
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(requiredBytes)) {
+		if usableBytes := responses[node].UsableBytes; requiredBytes[node] > usableBytes {
+			return fmt.Errorf("node %d lacks disk space: it needs about %s beside its current contents, and can use %s",
+				node, humanize.IBytes(uint64(requiredBytes[node])), humanize.IBytes(uint64(usableBytes)))
+		}
+	}
+	return nil
+}
+
+func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, request StageRequest, onProgress func(StageResponse)) error {
+	var stored stagingDelays
+	document, isFound, err := c.term.Get(formatDelaysKey(node))
+	if isFound && err == nil {
+		err = json.Unmarshal(document.Value, &stored)
+	}
+	for delays, checkTime := stored, c.GetElapsed(); err == nil && ctx.Err() == nil; {
+		if listed := c.term.GetTopology().GetNode(node); listed == nil || listed.IsDown && listed.Mode.IsLeaving() {
+			return fmt.Errorf("node %d has left the cluster or lost its disk; run the restore again to place the shards without it", node)
+		}
+		callContext, cancel := c.WithTimeout(ctx, callTimeout)
+		response, callErr := c.Peers.Stage(callContext, node, request)
+		cancel()
+		// A longer gap means that this node was frozen.
+		elapsed := min(c.GetElapsed()-checkTime, callTimeout+retryDelay)
+		checkTime, delays.Silence, delays.Stall = c.GetElapsed(), delays.Silence+elapsed, delays.Stall+elapsed
+		if callErr == nil {
+			onProgress(response)
+			if response.StagingCounts != delays.Counts || response.IsWaiting {
+				delays.Stall = 0
+			}
+			delays.Counts, delays.Silence = response.StagingCounts, 0
+		}
+		switch {
+		case delays.Silence > nodeTimeout:
+			return fmt.Errorf("node %d did not respond for %v; run the restore again to place the shards without it: %w", node, nodeTimeout, callErr)
+		case callErr != nil:
+			sleep(ctx, c, retryDelay)
+		case response.IsFailurePermanent:
+			return permanentError{fmt.Errorf("node %d: %s", node, response.Failure)}
+		case response.Failure != "":
+			return fmt.Errorf("node %d: %s", node, response.Failure)
+		case response.IsDone:
+			return nil
+		case delays.Stall > stallTimeout:
+			return fmt.Errorf("node %d staged nothing for %v; check its disk and its access to repository %s", node, stallTimeout, request.Repository)
+		}
+		if ctx.Err() == nil && max((delays.Silence-stored.Silence).Abs(), (delays.Stall-stored.Stall).Abs()/2) >= time.Second {
+			stored = delays
+			err = c.storeDelays(request.OperationID, node, delays)
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (c *Coordinator) storeDelays(operationID uint64, node base.NodeID, delays stagingDelays) error {
+	return c.updateState(func(change *stateChange) error {
+		if running := change.getRunning(); running == nil || running.ID != operationID {
+			return errSuperseded
+		}
+		change.update.Puts = []cluster.Put{encodeDocument(formatDelaysKey(node), delays)}
+		return nil
+	})
+}

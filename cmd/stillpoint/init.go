@@ -60,6 +60,9 @@ and wait until every shard serves. Running it again with the same flags changes 
 		}
 		defer client.Close()
 		result, err := cluster.InitRoute.Call(command.Context(), client, request)
+		if err == nil && result.WasInitialized {
+			err = client.CheckAddressesHaveJoined(command.Context())
+		}
 		if err != nil {
 			return err
 		}

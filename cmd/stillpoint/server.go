@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/server/frontend"
 	"github.com/lirawell/stillpoint/internal/server/node"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 func init() { registerCommand("", newServerCommand) }
@@ -69,6 +70,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "`budget` for the resident memory of the process, at least 128MiB")
 	flags.DurationVar(&config.TransactionRetention, "transaction-retention", txn.DefaultRetention, "`duration` for which a resent TXN id gets its first outcome; use the same value on all nodes")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-after", node.DefaultRebuildDelay, "`duration` for which a node may be down before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", storage.DefaultScrubInterval, "`duration` in which all local files are read and checked; 0 turns that off")
 	limits, defaults := &config.ClientLimits, frontend.DefaultLimits
 	flags.IntVar(&limits.MaxConnectionCount, "max-clients", defaults.MaxConnectionCount, "`number` of client connections above which new ones are refused")
 	flags.IntVar(&limits.MaxPipelineDepth, "max-pipeline", defaults.MaxPipelineDepth, "`number` of commands of one connection that run at once")

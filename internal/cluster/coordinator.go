@@ -17,7 +17,7 @@ import (
 )
 
 // ErrNotCoordinator means that the node is not the coordinator, or that the term has ended.
-var ErrNotCoordinator = errors.New("no coordinator is available; if this persists, the system group has lost its majority, so start its nodes again")
+var ErrNotCoordinator = base.NewError("not_coordinator", "no coordinator is available; if this persists, the system group has lost its majority, so start its nodes again, or run `stillpoint shard recover`")
 
 // MaxLeaderlessDuration is how long a term outlasts the Raft leadership of its node while no other
 // node leads. It is below the 10 s after which a successor last deletes a failed attempt's objects.
@@ -107,15 +107,21 @@ func (m *Member) runCoordinatorTerms() {
 func (c *Coordinator) runTerm() error {
 	defer c.cancel()
 	m := c.member
-	var claim systemCommand
-	if err := m.viewSystemGroup(func(reader storage.Reader) error {
-		_, isStored, err := reader.Get(topologyKey)
-		if !isStored {
-			claim.Delta = m.GetTopology().EncodeDelta(0)
+	current, stored := m.GetTopology(), new(topology.Topology)
+	err := m.viewSystemGroup(func(reader storage.Reader) error {
+		data, isStored, err := reader.Get(topologyKey)
+		if isStored {
+			stored, err = topology.Decode(data)
 		}
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return err
+	}
+	claim := systemCommand{MinTerm: current.GetShard(topology.SystemShard).RecoveryTerm}
+	// Only init and the recovery of the system group write a topology outside it.
+	if stored.Version < current.Version {
+		claim.Delta = current.EncodeDelta(0)
 	}
 	reply, err := c.execute(&claim)
 	if err != nil {

@@ -50,6 +50,9 @@ type Update struct {
 	RepositoryURL string
 	// Replacement, if set, publishes the state of a restore.
 	Replacement *Replacement
+	// Recovery, if set, re-forms shards. The update fails if one has changed since topology version RecoveryVersion.
+	Recovery        *RecoveryPlan
+	RecoveryVersion uint64
 }
 
 // Replacement holds the values of Topology.IsReplacing and of each Shard.IsFenced.
@@ -131,6 +134,12 @@ func (u Update) EditTopology(editor *topology.Editor) error {
 				editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsFenced = isFenced })
 			}
 		}
+	}
+	if u.Recovery != nil {
+		if slices.ContainsFunc(u.Recovery.Shards, func(shard ShardRecovery) bool { return editor.GetShard(shard.ID).Version > u.RecoveryVersion }) {
+			return fmt.Errorf("a lost shard has changed since its recovery was planned: %w", ErrConflict)
+		}
+		u.Recovery.EditTopology(editor)
 	}
 	if u.Layout == nil {
 		return nil

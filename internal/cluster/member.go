@@ -128,6 +128,8 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	pingMethod.Handle(peerTransport, func(context.Context, base.NodeID, struct{}) (struct{}, error) { return struct{}{}, nil })
 	serveRelay(peerTransport, pingMethod)
 	m.routines.Go(m.enforceExclusions)
+	inventoryMethod.Handle(peerTransport, m.reconciler.handleInventory)
+	reformMethod.Handle(peerTransport, m.reconciler.handleReform)
 	m.serveDiskChecks()
 	handleAsCoordinator(m, registerMethod, (*Coordinator).handleRegister)
 	handleAsCoordinator(m, reportMethod, (*Coordinator).handleReport)

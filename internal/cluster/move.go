@@ -13,7 +13,7 @@ func (c *Coordinator) MoveShard(ctx context.Context, request MoveRequest) (Progr
 	id, from, to := request.Shard, request.From, request.To
 	return c.waitForProgress(ctx, func() (progress Progress, err error) {
 		isStarted, err := c.editOnce(request.RequestID, func(editor *topology.Editor) (bool, error) {
-			if err := validateMove(editor.Topology, id, from, to); err != nil {
+			if err := ValidateMove(editor.Topology, id, from, to); err != nil {
 				return false, err
 			}
 			return StartMove(editor, request, c.observe(editor.Topology).Leaderships[id].Node), nil
@@ -22,7 +22,7 @@ func (c *Coordinator) MoveShard(ctx context.Context, request MoveRequest) (Progr
 			return progress, err
 		}
 		current := c.GetTopology()
-		if err := validateMove(current, id, from, to); err != nil {
+		if err := ValidateMove(current, id, from, to); err != nil {
 			return progress, err
 		}
 		shard, leader := current.GetShard(id), c.observe(current).Leaderships[id].Node
@@ -57,7 +57,8 @@ func StartMove(editor *topology.Editor, request MoveRequest, leader base.NodeID)
 	return true
 }
 
-func validateMove(current *topology.Topology, id base.ShardID, from, to base.NodeID) error {
+// ValidateMove returns an error that wraps ErrInvalidRequest unless the move is possible, running or done.
+func ValidateMove(current *topology.Topology, id base.ShardID, from, to base.NodeID) error {
 	if id < 1 || int(id) > current.GetShardCount() {
 		return newInvalidRequestError("shard id is %d, expected 1 to %d", id, current.GetShardCount())
 	}

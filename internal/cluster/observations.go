@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -59,15 +58,15 @@ func (o Observations) AddLeaderships(current *topology.Topology, node base.NodeI
 }
 
 // listDeadLinks returns the pairs of nodes that are up and cannot reach each other, sorted.
-func (o Observations) listDeadLinks(current *topology.Topology) (links []placement.Link) {
+func (o Observations) listDeadLinks(current *topology.Topology) (links []topology.Link) {
 	for node, health := range o.Health {
 		for _, peer := range health.UnreachableNodes {
 			if current.IsUp(node) && current.IsUp(peer) {
-				links = append(links, placement.Link{min(node, peer), max(node, peer)})
+				links = append(links, topology.NewLink(node, peer))
 			}
 		}
 	}
-	slices.SortFunc(links, func(a, b placement.Link) int { return slices.Compare(a[:], b[:]) })
+	slices.SortFunc(links, func(a, b topology.Link) int { return slices.Compare(a[:], b[:]) })
 	return slices.Compact(links)
 }
 

@@ -22,7 +22,7 @@ func TestMoveDuringARebalanceNamesTheRunningMove(t *testing.T) {
 		{2, 4, "already moving to nodes [2 3 4]"},
 		{5, 6, "node 5 has no replica"},
 	} {
-		if err := validateMove(editor.Topology, 1, test.from, test.to); (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
+		if err := ValidateMove(editor.Topology, 1, test.from, test.to); (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("move from node %d to node %d: error = %v, expected %q", test.from, test.to, err, test.expected)
 		}
 	}

@@ -1,27 +1,39 @@
 package cluster
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 // reconcileConcurrency bounds the replicas that are created or removed at once. They share log syncs.
 const reconcileConcurrency = 256
 
+// ShardLoader returns a finished loader with the state that group has in a snapshot or recovery point.
+type ShardLoader func(ctx context.Context, group base.GroupID, sourceID string) (*storage.Loader, error)
+
+// SetShardLoader sets the source of groups that are recovered from the repository. Call it before Start.
+func (m *Member) SetShardLoader(load ShardLoader) { m.reconciler.loadShard = load }
+
 // reconciler creates and erases the local replicas.
-type reconciler struct{ *localNode }
+type reconciler struct {
+	*localNode
+	loadShard ShardLoader
+	// loading holds the groups that are being recovered from the repository, and whether that has failed before.
+	loading sync.Map
+}
 
 // reconcileReplicas makes the local replicas and their targets match each version of the topology.
 func (r *reconciler) reconcileReplicas() {
@@ -56,17 +68,6 @@ func (r *reconciler) reconcileReplicas() {
 	}
 }
 
-// listAssignedReplicas returns the replicas that node must have.
-func listAssignedReplicas(current *topology.Topology, node base.NodeID) map[base.GroupID]base.ReplicaID {
-	assigned := make(map[base.GroupID]base.ReplicaID)
-	for id, shard := range current.Groups {
-		if replica := shard.FindReplica(node); replica != 0 {
-			assigned[current.GetGroupID(id)] = replica
-		}
-	}
-	return assigned
-}
-
 // hasAllLeaders reports whether every replica that node must have exists and knows a leader.
 func hasAllLeaders(current *topology.Topology, node base.NodeID, replicas []multiraft.ReplicaStatus) bool {
 	if slices.ContainsFunc(replicas, func(replica multiraft.ReplicaStatus) bool { return replica.Leader == 0 }) {
@@ -76,84 +77,115 @@ func hasAllLeaders(current *topology.Topology, node base.NodeID, replicas []mult
 }
 
 func (r *reconciler) reconcileVersion(current *topology.Topology) error {
-	assigned := listAssignedReplicas(current, r.GetID())
-	existing := make(map[base.GroupID]base.ReplicaID)
-	for _, replica := range r.host.ListReplicas() {
-		existing[replica.Group] = replica.Replica
-	}
 	storedGroups, err := r.engine.Load().ListGroups()
 	if err != nil {
 		return err
 	}
-	// A restore may have staged groups that this node lost before it saw the switch.
-	orphans := slices.DeleteFunc(slices.Clone(storedGroups), func(group base.GroupID) bool {
-		return group == base.SystemGroup || group.Generation() > current.Generation || assigned[group] != 0 || existing[group] != 0
-	})
-	for group, replica := range assigned {
-		if existing[group] == replica {
-			r.setTarget(current, group)
+	replicas := r.host.ListReplicas()
+	for _, replica := range replicas {
+		if current.HasGroup(replica.Group) && current.GetShard(replica.Group.Shard()).FindReplica(r.GetID()) == replica.Replica {
+			r.host.SetTarget(replica.Group, BuildTarget(current, replica.Group, r.GetID()))
 		}
 	}
-	if maps.Equal(assigned, existing) && len(orphans) == 0 {
+	changes := PlanReplicaChanges(current, r.GetID(), replicas, storedGroups)
+	if len(changes) == 0 && !current.IsReplacing {
 		return nil
 	}
-	// After a restart, an older cached topology would undo the changes below.
+	// After a restart, an older cached topology would undo the changes below, or a restore's fence.
 	if err := r.saveTopology(current); err != nil {
 		return err
 	}
-	err = r.replaceReplicas(current, assigned, existing, storedGroups)
-	for _, group := range orphans {
-		err = errors.Join(err, r.engine.Load().DropGroup(group))
+	var workers errgroup.Group
+	workers.SetLimit(reconcileConcurrency)
+	// Erasing is slow, and must not delay the groups of a new generation.
+	for _, isErasure := range [...]bool{false, true} {
+		for _, change := range changes {
+			if isErasure == (change.Created == 0 && change.Recovered == nil) {
+				workers.Go(func() error { return r.applyChange(current, change) })
+			}
+		}
+		err = workers.Wait() // It keeps returning the first error.
 	}
 	return err
 }
 
-func (r *reconciler) setTarget(current *topology.Topology, group base.GroupID) {
-	shard := current.GetShard(group.Shard())
-	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Leader: placement.ChooseLeader(current, group.Shard(), r.GetID())}
-	r.host.SetTarget(group, target)
+func (r *reconciler) applyChange(current *topology.Topology, change ReplicaChange) (err error) {
+	group := change.Group
+	if change.Removed != 0 {
+		err = r.host.RemoveReplica(group, change.Removed)
+	}
+	if err == nil && change.DropsState {
+		err = r.engine.Load().DropGroup(group)
+	}
+	switch shard := change.Recovered; {
+	case err != nil:
+	case change.Created != 0:
+		err = r.host.CreateReplica(group, change.Created, change.InitialVoters)
+	case shard == nil:
+		return nil
+	case shard.RecoverySource == "":
+		if _, exists := r.host.GetStatus(group); !exists {
+			return fmt.Errorf("recover %v: the surviving replica is gone", group)
+		}
+		err = r.host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm)
+	default:
+		if _, isLoading := r.loading.LoadOrStore(group, false); !isLoading {
+			r.routines.Go(func() { r.recoverFromRepository(group) })
+		}
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("change the replica of %v: %w", group, err)
+	}
+	r.host.SetTarget(group, BuildTarget(current, group, r.GetID()))
+	return nil
 }
 
-// replaceReplicas creates the missing replicas and then erases the unassigned ones. The topology
-// drops a replica only after its group has committed a membership without it.
-func (r *reconciler) replaceReplicas(current *topology.Topology, assigned, existing map[base.GroupID]base.ReplicaID, storedGroups []base.GroupID) error {
-	var changes errgroup.Group
-	changes.SetLimit(reconcileConcurrency)
-	for group, replica := range assigned {
-		if existing[group] == replica {
-			continue
-		}
-		// A restored group starts from staged data. A node without it needs a state transfer.
-		var initialVoters []base.ReplicaID
-		if !group.Generation().IsRestored() || slices.Contains(storedGroups, group) {
-			initialVoters = current.GetShard(group.Shard()).ListInitialVoters(replica)
-		}
-		changes.Go(func() error {
-			if previous := existing[group]; previous != 0 {
-				if err := r.host.RemoveReplica(group, previous); err != nil {
-					return fmt.Errorf("remove previous replica of %v: %w", group, err)
-				}
-			}
-			// A replica that awaits a state transfer starts empty. An earlier erasure may have failed.
-			if initialVoters == nil && slices.Contains(storedGroups, group) {
-				if err := r.engine.Load().DropGroup(group); err != nil {
-					return err
-				}
-			}
-			if err := r.host.CreateReplica(group, replica, initialVoters); err != nil {
-				return fmt.Errorf("create replica of %v: %w", group, err)
-			}
-			r.setTarget(current, group)
-			return nil
-		})
+// findLoadedPlacement returns the placement of group if this node must re-form it from the repository.
+func (r *reconciler) findLoadedPlacement(group base.GroupID) *topology.Shard {
+	current := r.GetTopology()
+	if !current.HasGroup(group) {
+		return nil
 	}
-	_ = changes.Wait() // The second Wait returns the first error of either phase.
-	for group, replica := range existing {
-		if assigned[group] == 0 {
-			changes.Go(func() error { return r.host.RemoveReplica(group, replica) })
+	shard := current.GetShard(group.Shard())
+	if status, _ := r.host.GetStatus(group); shard.RecoverySource == "" || shard.FindReplica(r.GetID()) != shard.RecoveredReplica || status.Replica == shard.RecoveredReplica {
+		return nil
+	}
+	return shard
+}
+
+func (r *reconciler) recoverFromRepository(group base.GroupID) {
+	defer r.loading.Delete(group)
+	for shard := r.findLoadedPlacement(group); shard != nil && r.ctx.Err() == nil; shard = r.findLoadedPlacement(group) {
+		if err := r.loadReplica(group, shard); err != nil {
+			r.loading.Store(group, true)
+			r.logger.Error("cannot recover a shard from the repository", "group", group.String(), "source", shard.RecoverySource, "error", err)
+			_ = syncutil.Sleep(r.ctx, retryInterval)
 		}
 	}
-	return changes.Wait()
+}
+
+// loadReplica erases an older surviving replica only once the newer state is complete.
+func (r *reconciler) loadReplica(group base.GroupID, shard *topology.Shard) error {
+	loader, err := r.loadShard(r.ctx, group, shard.RecoverySource)
+	if err != nil {
+		return err
+	}
+	defer loader.Discard()
+	if latest := r.findLoadedPlacement(group); latest == nil || latest.RecoveredReplica != shard.RecoveredReplica {
+		return nil
+	}
+	if err := r.host.RemoveReplica(group, shard.RecoveredReplica-1); err != nil {
+		return err
+	}
+	if err := loader.Install(); err != nil {
+		return err
+	}
+	if err := r.host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm); err != nil {
+		return err
+	}
+	r.host.SetTarget(group, BuildTarget(r.GetTopology(), group, r.GetID()))
+	return nil
 }
 
 // eraseQuarantine erases each state whose node has left the topology, which happens only after all

@@ -28,7 +28,7 @@ func (n *localNode) recordRemoval(current *topology.Topology) error {
 	case slices.Contains(current.LostNodes, n.GetID()):
 		return ErrLost
 	case slices.Contains(current.RemovedNodes, n.GetID()):
-		return n.checkRefusal(errors.Join(ErrRemoved, newHandOverError(current.Generation)))
+		return n.markAsRemoved(func(generation base.Generation) bool { return generation == current.Generation })
 	}
 	return ErrNotMember
 }
@@ -36,16 +36,20 @@ func (n *localNode) recordRemoval(current *topology.Topology) error {
 // checkRefusal returns ErrLost or ErrRemoved if callErr shows that the cluster has excluded this node,
 // and otherwise nil. It must follow Attach.
 func (n *localNode) checkRefusal(callErr error) error {
-	if errors.Is(callErr, newExclusionError(n.GetID())) && errors.Is(callErr, ErrLost) {
-		return ErrLost
-	}
-	isListed := n.GetTopology().GetNode(n.GetID()) != nil
-	if !errors.Is(callErr, ErrRemoved) || isListed && !errors.Is(callErr, newExclusionError(n.GetID())) {
+	switch {
+	case callErr == nil || !errors.Is(callErr, newExclusionError(n.GetID())):
 		return nil
+	case errors.Is(callErr, ErrRemoved):
+		return n.markAsRemoved(func(generation base.Generation) bool { return errors.Is(callErr, newHandOverError(generation)) })
 	}
-	// A restore replaced the groups of other generations, possibly without a copy of their last writes.
+	return ErrLost
+}
+
+// markAsRemoved returns ErrRemoved. isHandedOver holds for the cluster's generation. A restore replaced
+// the groups of the others, possibly without a copy of their last writes.
+func (n *localNode) markAsRemoved(isHandedOver func(base.Generation) bool) error {
 	hasLastCopy := slices.ContainsFunc(n.host.ListReplicas(), func(replica multiraft.ReplicaStatus) bool {
-		return replica.Group != base.SystemGroup && !errors.Is(callErr, newHandOverError(replica.Group.Generation()))
+		return replica.Group != base.SystemGroup && !isHandedOver(replica.Group.Generation())
 	})
 	var markerErr error
 	if !hasLastCopy {

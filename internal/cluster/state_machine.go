@@ -28,7 +28,9 @@ type systemCommand struct {
 	// FormatVersion is the cluster version under which the command was proposed.
 	FormatVersion int
 	// Term is the term of the proposing coordinator. Zero starts a new term.
-	Term       uint64
+	Term uint64
+	// MinTerm is the lowest number of a new term.
+	MinTerm    uint64      `json:",omitempty"`
 	Conditions []Condition `json:",omitempty"`
 	Puts       []Put       `json:",omitempty"`
 	Deletes    []string    `json:",omitempty"`
@@ -130,7 +132,7 @@ func (s *systemStateMachine) applyCommand(writer storage.Writer, command systemC
 		writer.Set(topologyKey, next.EncodeDelta(0))
 	}
 	if command.Term == 0 {
-		term++
+		term = max(term+1, command.MinTerm)
 		writer.Set(termKey, binary.AppendUvarint(nil, term))
 	}
 	version, err := readCounter(writer, versionKey)

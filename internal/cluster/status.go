@@ -44,8 +44,8 @@ type Status struct {
 	// MovingShardCount counts groups whose replicas are changing, the system group included.
 	MovingShardCount int `json:"moving_shard_count"`
 	// DeadLinks lists the pairs of nodes that are up and cannot reach each other.
-	DeadLinks []placement.Link `json:"dead_links,omitempty"`
-	Nodes     []NodeStatus     `json:"nodes"`
+	DeadLinks []topology.Link `json:"dead_links,omitempty"`
+	Nodes     []NodeStatus    `json:"nodes"`
 	// Sections holds the JSON objects that other packages add. They are top-level fields in JSON.
 	Sections map[string]json.RawMessage `json:"-"`
 }

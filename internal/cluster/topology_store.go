@@ -100,3 +100,6 @@ func (s *topologyStore) saveTopology(current *topology.Topology) error {
 	s.savedTopology = current
 	return nil
 }
+
+// SaveTopology makes the current topology survive a restart.
+func (s *topologyStore) SaveTopology() error { return s.saveTopology(s.GetTopology()) }

@@ -12,7 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
-	"github.com/lirawell/stillpoint/internal/cluster/placement"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -144,7 +144,7 @@ func TestDeadLinkIsReportedAndRoutedAround(t *testing.T) {
 				}
 				clustertest.WaitUntil(t, func() error { return client.Do(t.Context(), command...).Err() })
 			}
-			expected := []placement.Link{{min(ends[0].ID(), ends[1].ID()), max(ends[0].ID(), ends[1].ID())}}
+			expected := []topology.Link{{min(ends[0].ID(), ends[1].ID()), max(ends[0].ID(), ends[1].ID())}}
 			waitForStatus(t, c, func(status cluster.Status) bool {
 				return !status.IsHealthy && slices.Equal(status.DeadLinks, expected) && findNode(status, ends[1].ID()).State == cluster.StateUp
 			})

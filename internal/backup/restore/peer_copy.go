@@ -11,6 +11,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/replication/transfer"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 

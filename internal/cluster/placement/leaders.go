@@ -15,13 +15,16 @@ const maxLeaderPasses = 8
 // placement is unchanged when they end.
 func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID) base.NodeID {
 	shard := current.GetShard(id)
-	if current.GetNode(shard.PreferredLeader).CanLead() {
+	isEligible := func(node base.NodeID) bool {
+		return current.GetNode(node).CanLead() && !slices.Contains(current.DeadLinks, topology.NewLink(self, node))
+	}
+	if isEligible(shard.PreferredLeader) {
 		return shard.PreferredLeader
 	}
 	if node := current.GetNode(self); node != nil && node.Mode == topology.ModeActive && !node.IsSlow && !node.IsPartitioned && !node.IsFaulty {
 		return 0
 	}
-	candidates := slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !current.GetNode(node).CanLead() })
+	candidates := slices.DeleteFunc(shard.ListNodes(), func(node base.NodeID) bool { return !isEligible(node) })
 	if len(candidates) == 0 {
 		return 0
 	}
@@ -38,13 +41,19 @@ type leaderBalancer struct {
 	ledSlots            []int
 	canLead             []bool
 	lowSlots, highSlots float64
+	// isFrozen limits the changes to shards without a preferred leader.
+	isFrozen bool
 }
 
 // BalanceLeaders changes preferred leaders until every node is within tolerance of the mean, or no
 // change helps. It shifts the boundaries between ranges where it can, and otherwise creates as few
 // new ranges as possible, which keeps the slot map small.
-func BalanceLeaders(editor *topology.Editor, tolerance float64) {
+func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base.NodeID) bool) {
 	b := &leaderBalancer{editor: editor, ledSlots: make([]int, editor.LastNodeID+1), canLead: make([]bool, editor.LastNodeID+1)}
+	// Some clients answer a redirect by asking every node for the slot map, and hang on a silent one.
+	b.isFrozen = slices.ContainsFunc(editor.Nodes, func(node *topology.Node) bool {
+		return node.IsDown && node.Mode == topology.ModeActive && !isDead(node.ID)
+	})
 	for id, shard := range editor.Shards {
 		b.ledSlots[shard.PreferredLeader] += countSlots(id, editor.GetShardCount())
 	}
@@ -95,7 +104,7 @@ func (b *leaderBalancer) isUseful(id base.ShardID, to base.NodeID) bool {
 	if from == 0 {
 		return true
 	}
-	return b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= 2*countSlots(id, b.editor.GetShardCount()) &&
+	return !b.isFrozen && b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= 2*countSlots(id, b.editor.GetShardCount()) &&
 		(float64(b.ledSlots[from]) > b.highSlots || float64(b.ledSlots[to]) < b.lowSlots)
 }
 

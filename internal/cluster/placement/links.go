@@ -8,13 +8,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// Link is a pair of nodes, the lower id first.
-type Link [2]base.NodeID
-
 // ExcludePartitionedNodes sets Node.IsPartitioned on one end of each of deadLinks, and clears it on the
 // other nodes. Transactions and barriers need only the links between leaders, so they work again once
 // those nodes lead nothing. It excludes few nodes, always a minority, and spares coordinator in a tie.
-func ExcludePartitionedNodes(editor *topology.Editor, deadLinks []Link, coordinator base.NodeID) {
+func ExcludePartitionedNodes(editor *topology.Editor, deadLinks []topology.Link, coordinator base.NodeID) {
+	if shared := listSharedLinks(editor.Topology, deadLinks); !slices.Equal(shared, editor.DeadLinks) {
+		editor.DeadLinks, editor.IsChanged = shared, true
+	}
 	isExcluded := make(map[base.NodeID]bool)
 	for links := slices.Clone(deadLinks); len(links) > 0 && 2*(len(isExcluded)+1) < len(editor.Nodes); {
 		linkCounts := make(map[base.NodeID]int)
@@ -33,9 +33,25 @@ func ExcludePartitionedNodes(editor *topology.Editor, deadLinks []Link, coordina
 		}
 		chosen := slices.MaxFunc(slices.Sorted(maps.Keys(linkCounts)), func(a, b base.NodeID) int { return computeScore(a) - computeScore(b) })
 		isExcluded[chosen] = true
-		links = slices.DeleteFunc(links, func(link Link) bool { return link[0] == chosen || link[1] == chosen })
+		links = slices.DeleteFunc(links, func(link topology.Link) bool { return link[0] == chosen || link[1] == chosen })
 	}
 	for _, node := range editor.Nodes {
 		editor.UpdateNode(node.ID, func(entry *topology.Node) { entry.IsPartitioned = isExcluded[entry.ID] })
 	}
+}
+
+// listSharedLinks returns those of links whose nodes share a group.
+func listSharedLinks(current *topology.Topology, links []topology.Link) []topology.Link {
+	if len(links) == 0 {
+		return nil
+	}
+	isShared := make(map[topology.Link]bool)
+	for _, shard := range current.Groups {
+		for index, replica := range shard.Replicas {
+			for _, other := range shard.Replicas[:index] {
+				isShared[topology.NewLink(replica.Node(), other.Node())] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(links), func(link topology.Link) bool { return !isShared[link] })
 }

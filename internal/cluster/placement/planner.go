@@ -81,7 +81,7 @@ func PlanMoves(editor *topology.Editor, conditions Conditions) {
 	p.separateZones()
 	p.fillUnderloadedNodes()
 	p.relieveOverloadedNodes()
-	BalanceLeaders(editor, conditions.Tolerance)
+	BalanceLeaders(editor, conditions.Tolerance, conditions.IsDead)
 }
 
 func newPlanner(editor *topology.Editor, conditions Conditions) *planner {

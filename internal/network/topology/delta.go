@@ -27,7 +27,10 @@ func (t *Topology) EncodeDelta(sinceVersion uint64) []byte {
 	buffer = base.AppendBytes(buffer, []byte(t.ClusterID))
 	buffer = base.AppendBytes(buffer, []byte(t.RepositoryURL))
 	buffer = base.AppendUvarints(buffer, uint64(t.ReplicationFactor), uint64(t.LastNodeID), t.removalVersion,
-		t.documentsVersion, uint64(t.Generation), uint64(t.GetShardCount()), uint64(t.ClusterVersion), encodeFlags(&t.IsReplacing))
+		t.documentsVersion, uint64(t.Generation), uint64(t.GetShardCount()), uint64(t.ClusterVersion), encodeFlags(&t.IsReplacing), uint64(len(t.DeadLinks)))
+	for _, link := range t.DeadLinks {
+		buffer = base.AppendUvarints(buffer, uint64(link[0]), uint64(link[1]))
+	}
 	if t.removalVersion > sinceVersion {
 		buffer = base.AppendUvarints(buffer, uint64(len(t.Nodes)))
 		for _, node := range t.Nodes {
@@ -140,6 +143,10 @@ func (t *Topology) readHeader(decoder *deltaDecoder, sinceVersion uint64) {
 			decoder.FailWith(err)
 		}
 		decoder.readFlags(&t.IsReplacing)
+		t.DeadLinks = nil
+		for range decoder.ReadCount() {
+			t.DeadLinks = append(t.DeadLinks, Link{base.NodeID(decoder.ReadUvarint()), base.NodeID(decoder.ReadUvarint())})
+		}
 	}
 	if t.removalVersion > sinceVersion {
 		isMember := make(map[base.NodeID]bool)

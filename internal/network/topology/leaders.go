@@ -63,6 +63,9 @@ func (t *Topology) GetCoordinator() (node base.NodeID, term uint64) {
 	return t.GetLeader(SystemShard), t.leaders.getEntry(SystemShard).term
 }
 
+// GetLeaderTerm returns the term of the last known report about shard, or 0.
+func (t *Topology) GetLeaderTerm(shard base.ShardID) uint64 { return t.leaders.getEntry(shard).term }
+
 // GetLeaderStamp returns a process-local counter that increases whenever a leader is learned.
 func (t *Topology) GetLeaderStamp() uint32 { return t.leaderStamp }
 

@@ -177,6 +177,12 @@ func (s *Shard) ListNodes() []base.NodeID {
 	return nodes
 }
 
+// Link is a pair of nodes, the lower id first.
+type Link [2]base.NodeID
+
+// NewLink returns the link between a and b.
+func NewLink(a, b base.NodeID) Link { return Link{min(a, b), max(a, b)} }
+
 // Layout is the initial placement of one generation.
 type Layout struct {
 	Generation base.Generation `json:"generation"`
@@ -204,6 +210,8 @@ type Topology struct {
 	LostNodes []base.NodeID
 	// RevokedCertificates lists the CertificateID of removed nodes.
 	RevokedCertificates []string
+	// DeadLinks lists the pairs of nodes that share a group, are up, and cannot reach each other.
+	DeadLinks []Link
 	// IsReplacing is set while a restore is replacing the contents of Generation.
 	IsReplacing bool
 	// Documents holds the system group's documents whose key starts with cluster.SharedPrefix.

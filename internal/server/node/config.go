@@ -38,6 +38,8 @@ type Config struct {
 	MemoryBytes int64
 	// RebuildDelay is how long a node stays down before its replicas are rebuilt elsewhere.
 	RebuildDelay time.Duration
+	// ScrubInterval is the period in which all local files are read and checked. Zero turns that off.
+	ScrubInterval time.Duration
 	// TransactionRetention is how long the outcome of a transaction id is remembered.
 	TransactionRetention time.Duration
 	Security             auth.Options
@@ -76,6 +78,9 @@ func (c *Config) Validate() error {
 	}
 	if c.TransactionRetention < time.Second {
 		return fmt.Errorf("--transaction-retention is %v, expected at least 1s", c.TransactionRetention)
+	}
+	if c.ScrubInterval < 0 {
+		return fmt.Errorf("--scrub-interval is %v, expected a positive duration or 0", c.ScrubInterval)
 	}
 	if c.RebuildDelay <= 0 {
 		return fmt.Errorf("--rebuild-after is %v, expected a positive duration", c.RebuildDelay)

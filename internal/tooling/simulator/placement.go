@@ -8,29 +8,36 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	productionplacement "github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 const replicaCount = 3
 
-// placement stands in for the cluster layer: it sets targets, which nodes learn of late.
+// placement is the committed topology in the form that scenarios and checks use, and the operator's
+// requests to change it. The production cluster.Manager makes all other changes.
 type placement struct {
 	// groups starts with the system group, so a shard's index is its id.
 	groups []*groupPlacement
 	// generations holds the groups of the live generation and of each replaced one.
-	generations map[base.Generation][]*groupPlacement
-	lastSerial  uint32
+	generations  map[base.Generation][]*groupPlacement
+	rebuildDelay time.Duration
+	// managedTerms holds the coordinators that run manageMembership.
+	managedTerms map[*coordinator]bool
 }
 
 type groupPlacement struct {
-	group         base.GroupID
-	initialVoters []base.ReplicaID
-	target        multiraft.Target
-	// isReached is set once a leader has the target's membership. Other replicas may then be erased.
+	group base.GroupID
+	// target has sorted Voters, and the preferred or the requested leader.
+	target multiraft.Target
+	// isReached is set unless a move is running.
 	isReached bool
-	// hasMoved is set once a move has finished. The topology then no longer has initialVoters.
-	hasMoved bool
+	// requestedLeader and requestedMove are zero once a coordinator has taken them.
+	requestedLeader base.NodeID
+	requestedMove   cluster.MoveRequest
 	// leaders holds the node that led each term.
 	leaders map[uint64]base.NodeID
 }
@@ -39,50 +46,60 @@ func (g *groupPlacement) hasVoter(node base.NodeID) bool {
 	return slices.ContainsFunc(g.target.Voters, func(id base.ReplicaID) bool { return id.Node() == node })
 }
 
-// newGroupPlacement places group on nodes, the first of which leads.
-func newGroupPlacement(group base.GroupID, nodes []base.NodeID) *groupPlacement {
-	var voters []base.ReplicaID
-	for _, node := range nodes {
-		voters = append(voters, base.NewReplicaID(1, node))
-	}
-	slices.Sort(voters)
-	return &groupPlacement{
-		group: group, initialVoters: voters, isReached: true, leaders: map[uint64]base.NodeID{},
-		target: multiraft.Target{Version: 1, Voters: voters, Leader: nodes[0]},
-	}
-}
-
+// startCluster places the shards at random, and pins them, so that nothing moves before the first fault.
 func (s *simulation) startCluster(nodeCount int) {
-	drawNodes := func() (nodes []base.NodeID) {
-		for _, index := range s.random.Perm(nodeCount)[:replicaCount] {
+	drawNodes := func(count int) (nodes []base.NodeID) {
+		for _, index := range s.random.Perm(nodeCount)[:count] {
 			nodes = append(nodes, base.NodeID(index+1))
 		}
 		return nodes
 	}
 	editor, layout := topology.New(clusterID, replicaCount, "/repository"), topology.Layout{Generation: firstGeneration}
-	s.network = network{}
-	s.placement = placement{groups: []*groupPlacement{newGroupPlacement(base.SystemGroup, drawNodes())}, lastSerial: 1, generations: map[base.Generation][]*groupPlacement{}}
-	for range s.shardCount {
-		layout.Shards = append(layout.Shards, drawNodes())
-	}
 	for range nodeCount {
 		editor.AddNode(topology.Endpoint{})
 	}
+	editor.SetShard(topology.SystemShard, topology.NewShard(drawNodes(len(productionplacement.PlanSystemGroup(editor.Nodes)))))
+	for range s.shardCount {
+		layout.Shards = append(layout.Shards, drawNodes(replicaCount))
+	}
 	editor.SetLayout(layout)
+	for id := range editor.Shards {
+		editor.UpdateShard(id, func(shard *topology.Shard) { shard.IsPinned = true })
+	}
+	s.network = network{}
+	s.placement = placement{
+		groups: []*groupPlacement{{leaders: map[uint64]base.NodeID{}}}, generations: map[base.Generation][]*groupPlacement{},
+		rebuildDelay: []time.Duration{2500 * time.Millisecond, time.Hour}[s.random.IntN(2)], managedTerms: map[*coordinator]bool{},
+	}
 	s.clusterStates = []clusterState{{topology: editor.Topology, documents: map[string][]byte{}}}
-	s.switchPlacement(editor.Topology)
+	s.observeTopology(editor.Topology)
 	for range nodeCount {
 		s.addNode()
 	}
+	s.spreadTopology()
 }
 
-// switchPlacement replaces the shards with those of the generation of next.
-func (s *simulation) switchPlacement(next *topology.Topology) {
-	groups := s.placement.groups[:1:1]
-	for id, shard := range next.Shards {
-		groups = append(groups, newGroupPlacement(next.GetGroupID(id), shard.ListNodes()))
+// observeTopology updates placement after a commit.
+func (s *simulation) observeTopology(committed *topology.Topology) {
+	if s.placement.generations[committed.Generation] == nil {
+		groups := s.placement.groups[:1:1]
+		for id := range committed.Shards {
+			groups = append(groups, &groupPlacement{group: committed.GetGroupID(id), leaders: map[uint64]base.NodeID{}})
+		}
+		s.placement.groups, s.placement.generations[committed.Generation] = groups, groups
 	}
-	s.placement.groups, s.placement.generations[next.Generation] = groups, groups
+	for id, shard := range committed.Groups {
+		g := s.placement.groups[id]
+		if g.target.Version == shard.Version {
+			continue
+		}
+		if g.target.Version != 0 && !g.isReached && !shard.IsMoving {
+			s.MoveCount++
+		}
+		g.target = multiraft.Target{Version: shard.Version, Voters: slices.Sorted(slices.Values(shard.Replicas)), Leader: shard.PreferredLeader}
+		g.isReached = !shard.IsMoving
+		s.log(func() string { return fmt.Sprintf("placement of %s is %+v", g.group, *shard) })
+	}
 }
 
 func (s *simulation) observeStatus(node base.NodeID, status multiraft.ReplicaStatus) {
@@ -94,102 +111,84 @@ func (s *simulation) observeStatus(node base.NodeID, status multiraft.ReplicaSta
 		s.fail(fmt.Errorf("nodes %d and %d both lead %s in term %d", previous, node, status.Group, status.Term))
 	}
 	g.leaders[status.Term] = node
-	if !g.isReached && status.IsSettled && slices.Equal(status.Voters, g.target.Voters) && len(status.Learners) == 0 {
-		g.isReached, g.hasMoved = true, true
-		s.MoveCount++
-		s.announcePlacement()
-	}
 }
 
-func (s *simulation) announcePlacement() {
-	for _, n := range s.nodes {
-		if n.process != nil {
-			n.process.schedule(s.drawDuration(0, 300*time.Millisecond), n.process.reconcilePlacement)
-		}
+// ListReplicas is that of multiraft.Host.
+func (p *process) ListReplicas() (statuses []multiraft.ReplicaStatus) {
+	for _, group := range slices.Sorted(maps.Keys(p.replicas)) {
+		status := p.replicas[group].status
+		status.Group = group
+		_, status.IsServing = p.GetServingTerm(group)
+		statuses = append(statuses, status)
 	}
+	return statuses
 }
 
+// reconcilePlacement carries out the changes that the production code derives from the node's topology.
 func (p *process) reconcilePlacement() {
 	p.node.savedTopology = p.topology
-	groups := p.simulation.placement.generations[p.topology.Generation]
-	for _, g := range groups {
-		var expected base.ReplicaID
-		if index := slices.IndexFunc(g.target.Voters, func(id base.ReplicaID) bool { return id.Node() == p.node.id }); index >= 0 {
-			expected = g.target.Voters[index]
-		}
-		switch r := p.replicas[g.group]; {
+	done := multiraft.CompleterFunc(func() {})
+	isRetryDue := false
+	for _, change := range cluster.PlanReplicaChanges(p.topology, p.node.id, p.ListReplicas(), slices.Sorted(maps.Keys(p.node.disk.groups))) {
+		switch r := p.replicas[change.Group]; {
 		case r != nil && r.isChanging:
-			p.schedule(100*time.Millisecond, p.reconcilePlacement)
-			return
-		case r == nil && expected != 0:
-			var initialVoters []base.ReplicaID
-			_, isStaged := p.node.disk.groups[g.group]
-			if slices.Contains(g.initialVoters, expected) && (!g.group.Generation().IsRestored() || isStaged && !g.hasMoved) {
-				initialVoters = g.initialVoters
+			isRetryDue = true
+		case change.Removed != 0:
+			p.removeReplica(change.Group, r)
+		case change.Recovered != nil:
+			r.isChanging = true
+			p.simulation.fail(p.core.RecoverReplica(change.Group, change.Recovered.RecoveredReplica, change.Recovered.RecoveryTerm, storage.Applied{},
+				multiraft.CompleterFunc(func() { r.isChanging = false })))
+			isRetryDue = true
+		default:
+			if change.DropsState {
+				delete(p.node.disk.groups, change.Group)
 			}
-			p.openReplica(g.group)
-			p.simulation.fail(p.core.CreateReplica(g.group, expected, initialVoters, multiraft.CompleterFunc(func() {})))
-		case r != nil && r.status.Replica != expected && (g.isReached || expected != 0):
-			p.removeReplica(g.group, r)
-		}
-		p.core.SetTarget(g.group, g.target)
-	}
-	if !p.topology.Generation.IsRestored() {
-		return
-	}
-	for _, group := range slices.Sorted(maps.Keys(p.replicas)) {
-		if r := p.replicas[group]; !p.topology.HasGroup(group) && r.isChanging {
-			p.schedule(100*time.Millisecond, p.reconcilePlacement)
-			break
-		} else if !p.topology.HasGroup(group) {
-			p.removeReplica(group, r)
+			if change.Created != 0 {
+				p.openReplica(change.Group)
+				p.simulation.fail(p.core.CreateReplica(change.Group, change.Created, change.InitialVoters, done))
+			}
 		}
 	}
-	maps.DeleteFunc(p.node.disk.groups, func(group base.GroupID, _ storedGroup) bool {
-		return group.Generation() <= p.topology.Generation && p.replicas[group] == nil
-	})
+	for _, status := range p.ListReplicas() {
+		if p.topology.HasGroup(status.Group) {
+			p.core.SetTarget(status.Group, cluster.BuildTarget(p.topology, status.Group, p.node.id))
+		}
+	}
+	if isRetryDue {
+		p.schedule(100*time.Millisecond, p.reconcilePlacement)
+	}
 }
 
-func (p *process) removeReplica(group base.GroupID, r *replica) {
-	r.isChanging, r.status.Leader = true, 0
-	p.core.RemoveReplica(group, r.status.Replica, multiraft.CompleterFunc(func() {
-		p.queueStep(r, func(finish func()) {
-			delete(p.node.disk.groups, group)
-			delete(p.replicas, group)
-			finish()
-			p.reconcilePlacement()
-		})
-	}))
-}
-
-// moveReplica replaces voter index of a group whose last target is reached, or adds a voter if index
-// is their count. A restored group must have had a leader, as the planner of package placement requires.
+// moveReplica requests `shard move` for voter index of a group.
 func (s *simulation) moveReplica(g *groupPlacement, index int) {
-	var candidates []base.NodeID
-	for _, n := range s.nodes {
-		if !n.isRetired && !g.hasVoter(n.id) {
-			candidates = append(candidates, n.id)
-		}
+	candidates := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.isRetired || g.hasVoter(n.id) })
+	if len(candidates) > 0 {
+		g.requestedMove = cluster.MoveRequest{Shard: g.group.Shard(), From: g.target.Voters[index].Node(), To: candidates[s.random.IntN(len(candidates))].id}
 	}
-	if len(candidates) == 0 || !g.isReached || g.group.Generation().IsRestored() && len(g.leaders) == 0 {
-		return
-	}
-	s.placement.lastSerial++
-	added := base.NewReplicaID(s.placement.lastSerial, candidates[s.random.IntN(len(candidates))])
-	voters := slices.Replace(slices.Clone(g.target.Voters), index, min(index+1, len(g.target.Voters)), added)
-	slices.Sort(voters)
-	g.isReached = false
-	s.setTarget(g, voters)
 }
 
-// setTarget also draws a new preferred leader.
+// setTarget requests one of voters as the preferred leader.
 func (s *simulation) setTarget(g *groupPlacement, voters []base.ReplicaID) {
-	g.target = multiraft.Target{Version: g.target.Version + 1, Voters: voters, Leader: voters[s.random.IntN(len(voters))].Node()}
-	s.log(func() string { return fmt.Sprintf("target of %s is %+v", g.group, g.target) })
-	s.announcePlacement()
+	g.requestedLeader = voters[s.random.IntN(len(voters))].Node()
+	g.target.Leader = g.requestedLeader
 }
 
-// retireNode replaces a node that has lost its disk with a new one, and moves its replicas.
+// applyRequests takes the operator's requests. Like real ones, they are lost with the coordinator's term.
+func (s *simulation) applyRequests(editor *topology.Editor, observed cluster.Observations) {
+	for _, g := range s.placement.generations[editor.Generation] {
+		id, move := g.group.Shard(), g.requestedMove
+		if shard := editor.GetShard(id); shard.HasTarget(move.From) && shard.FindReplica(move.To) == 0 && editor.GetNode(move.To).CanStore() {
+			cluster.StartMove(editor, move, observed.Leaderships[id].Node)
+		}
+		if editor.GetShard(id).HasTarget(g.requestedLeader) {
+			editor.UpdateShard(id, func(shard *topology.Shard) { shard.PreferredLeader, shard.IsPinned = g.requestedLeader, true })
+		}
+		g.requestedLeader, g.requestedMove = 0, cluster.MoveRequest{}
+	}
+}
+
+// retireNode replaces a node that has lost its disk with a new one.
 func (s *simulation) retireNode(retired *node) {
 	s.log(func() string { return fmt.Sprintf("node %d is retired", retired.id) })
 	retired.isRetired = true
@@ -197,24 +196,74 @@ func (s *simulation) retireNode(retired *node) {
 		retired.process.kill(true)
 	}
 	s.addNode()
-	for _, g := range s.placement.groups {
-		if index := slices.IndexFunc(g.target.Voters, func(id base.ReplicaID) bool { return id.Node() == retired.id }); index >= 0 {
-			s.moveReplica(g, index)
-		}
+}
+
+// manageMembership runs the production cluster.Manager for the term. It stands in for registrations,
+// probes and reports by reading the nodes that the coordinator can reach, at random intervals.
+func (c *coordinator) manageMembership() {
+	p, s := c.process, c.process.simulation
+	if s.placement.managedTerms[c] {
+		return
+	}
+	s.placement.managedTerms[c] = true
+	manager, reports := cluster.NewManager(s.placement.rebuildDelay), map[base.NodeID][]cluster.GroupReport{}
+	for p.sleep(c.ctx, s.drawDuration(0, 300*time.Millisecond)) == nil {
+		_ = c.commit(cluster.Update{}, func(editor *topology.Editor) error {
+			for int(editor.LastNodeID) < len(s.nodes) {
+				editor.AddNode(topology.Endpoint{})
+			}
+			for _, entry := range editor.Nodes {
+				n := s.getNode(entry.ID)
+				isDown := n.process == nil || s.network.getLink(p.node.id, n.id).lossPercent == 100 || entry.Mode == topology.ModeLost
+				editor.UpdateNode(n.id, func(entry *topology.Node) {
+					entry.IsDown = isDown
+					if n.isRetired && !entry.Mode.IsLeaving() {
+						entry.Mode = topology.ModeReplaced
+					}
+				})
+				if !isDown && !n.process.isFrozen && s.network.getLink(n.id, p.node.id).lossPercent < 100 {
+					reports[n.id] = cluster.ListGroupReports(n.process.topology, n.process.ListReplicas())
+				}
+			}
+			observed := cluster.NewObservations(editor.Topology, p.node.id, p.GetWallTime())
+			for _, entry := range editor.Nodes {
+				observed.AddLeaderships(editor.Topology, entry.ID, reports[entry.ID])
+			}
+			s.applyRequests(editor, observed)
+			manager.PlanChanges(editor, observed, p.GetElapsed())
+			return nil
+		})
 	}
 }
 
-// repairPlacement keeps replacing the replicas of retired nodes and adding missing ones, which a
-// restore can leave in its new shards.
-func (s *simulation) repairPlacement() {
-	s.schedule(s.drawDuration(0, time.Second), s.repairPlacement)
+func (s *simulation) areTargetsReached() bool {
+	return !slices.ContainsFunc(s.placement.groups, func(g *groupPlacement) bool { return !g.isReached })
+}
+
+// isWhole reports whether every group has its target membership and its preferred leader.
+func (s *simulation) isWhole() bool {
+	return s.areTargetsReached() && !slices.ContainsFunc(s.placement.groups, func(g *groupPlacement) bool {
+		leader, preferred := s.findLeader(g.group), s.getTopology().GetShard(g.group.Shard()).PreferredLeader
+		return leader == nil || preferred != 0 && leader.node.id != preferred || g.requestedLeader != 0 || g.requestedMove.To != 0 ||
+			len(g.target.Voters) < replicaCount || slices.ContainsFunc(g.target.Voters, func(id base.ReplicaID) bool { return s.getNode(id.Node()).isRetired })
+	})
+}
+
+func (s *simulation) haveReplicasConverged() bool {
 	for _, g := range s.placement.groups {
-		if index := slices.IndexFunc(g.target.Voters, func(id base.ReplicaID) bool { return s.getNode(id.Node()).isRetired }); index >= 0 {
-			s.moveReplica(g, index)
-		} else if len(g.target.Voters) < replicaCount {
-			s.moveReplica(g, len(g.target.Voters))
+		first := g.target.Voters[0].Node()
+		expected := s.getNode(first).disk.groups[g.group].current
+		for _, id := range g.target.Voters {
+			actual := s.getNode(id.Node()).disk.groups[g.group].current
+			if actual.applied.Index != expected.applied.Index {
+				return false
+			}
+			if !maps.EqualFunc(actual.records, expected.records, bytes.Equal) {
+				s.fail(fmt.Errorf("nodes %d and %d differ on %s at index %d", id.Node(), first, g.group, actual.applied.Index))
+			}
 		}
 	}
+	return s.isWhole()
 }
 
 // findLeader returns the running process that serves group in the highest term, or nil.
@@ -230,31 +279,14 @@ func (s *simulation) findLeader(group base.GroupID) (leader *process) {
 	return leader
 }
 
-func (s *simulation) areTargetsReached() bool {
-	return !slices.ContainsFunc(s.placement.groups, func(g *groupPlacement) bool { return !g.isReached })
-}
-
-// isWhole reports whether every group has its target membership and its preferred leader.
-func (s *simulation) isWhole() bool {
-	return s.areTargetsReached() && !slices.ContainsFunc(s.placement.groups, func(g *groupPlacement) bool {
-		leader := s.findLeader(g.group)
-		return leader == nil || leader.node.id != g.target.Leader || len(g.target.Voters) < replicaCount ||
-			slices.ContainsFunc(g.target.Voters, func(id base.ReplicaID) bool { return s.getNode(id.Node()).isRetired })
-	})
-}
-
-func (s *simulation) haveReplicasConverged() bool {
-	for _, g := range s.placement.groups {
-		expected := s.getNode(g.target.Leader).disk.groups[g.group].current
-		for _, id := range g.target.Voters {
-			actual := s.getNode(id.Node()).disk.groups[g.group].current
-			if actual.applied.Index != expected.applied.Index {
-				return false
-			}
-			if !maps.EqualFunc(actual.records, expected.records, bytes.Equal) {
-				s.fail(fmt.Errorf("nodes %d and %d differ on %s at index %d", id.Node(), g.target.Leader, g.group, actual.applied.Index))
-			}
-		}
-	}
-	return s.isWhole()
+func (p *process) removeReplica(group base.GroupID, r *replica) {
+	r.isChanging, r.status.Leader = true, 0
+	p.core.RemoveReplica(group, r.status.Replica, multiraft.CompleterFunc(func() {
+		p.queueStep(r, func(finish func()) {
+			delete(p.node.disk.groups, group)
+			delete(p.replicas, group)
+			finish()
+			p.reconcilePlacement()
+		})
+	}))
 }

@@ -71,7 +71,6 @@ func (w *restoreWorkload) observeCommit(committed clusterState) {
 		}
 		live.endTime, live.replacedBy, live.lostShards = w.now, operation, stored.UnavailableShards
 		w.generations[next.Generation] = &generationHistory{restoredValues: source.values, endTime: never}
-		w.switchPlacement(next)
 	}
 }
 
@@ -165,7 +164,10 @@ func (w *restoreWorkload) checkFinalState(shards []records) {
 	}
 	for _, operation := range w.operations {
 		isComplete := operation.State == restore.StateComplete
-		if wentLive := w.generations[operation.Generation] != nil; !operation.State.IsFinal() || wentLive != (isComplete && !operation.Request.DryRun) ||
+		wentLive := w.generations[operation.Generation] != nil && (!operation.IsResumable || !slices.ContainsFunc(w.operations, func(later restore.Operation) bool {
+			return later.ID > operation.ID && later.IsResumed && later.Generation == operation.Generation && later.SnapshotID == operation.SnapshotID
+		}))
+		if !operation.State.IsFinal() || wentLive != (isComplete && !operation.Request.DryRun) ||
 			isComplete && slices.Contains(w.cancelledIDs, operation.ID) {
 			w.fail(fmt.Errorf("P5: restore %d ends as %s, but its generation went live: %t; cancelled are %v", operation.ID, operation.State, wentLive, w.cancelledIDs))
 		}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
@@ -46,16 +44,6 @@ func (p *process) startRestoreCore() {
 }
 
 func (n restoreNode) Changes() <-chan struct{} { return n.replicaChanges.Changes() }
-
-func (n restoreNode) ListReplicas() (statuses []multiraft.ReplicaStatus) {
-	for _, group := range slices.Sorted(maps.Keys(n.replicas)) {
-		status := n.replicas[group].status
-		status.Group = group
-		_, status.IsServing = n.GetServingTerm(group)
-		statuses = append(statuses, status)
-	}
-	return statuses
-}
 
 // ConfirmTerm is that of multiraft.Host. It must be called in a task.
 func (p *process) ConfirmTerm(group base.GroupID, term uint64) error {

@@ -92,8 +92,6 @@ func (w *restoreWorkload) openStateMachine(p *process, group base.GroupID, reade
 }
 
 func (w *restoreWorkload) start() {
-	w.spreadTopology()
-	w.repairPlacement()
 	w.sendRequests()
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -26,8 +25,7 @@ const (
 	clusterKey systemKey = "cluster"
 )
 
-// clusterState is what package cluster keeps in the system group. Of the topology, the nodes, the
-// generation and the shared documents are in use; placement has the replicas.
+// clusterState is what package cluster keeps in the system group.
 type clusterState struct {
 	topology  *topology.Topology
 	documents map[string][]byte
@@ -53,7 +51,10 @@ func (m systemMachine) Publish() {
 	s, index := m.process.simulation, m.process.readSystemRecord(clusterKey)
 	if index > s.committedIndex {
 		s.committedIndex = index
-		s.restores.observeCommit(s.clusterStates[index])
+		if s.restores != nil {
+			s.restores.observeCommit(s.clusterStates[index])
+		}
+		s.observeTopology(s.getTopology())
 	}
 	m.process.learnTopology(s.clusterStates[index].topology)
 }
@@ -74,9 +75,7 @@ func (p *process) learnTopology(next *topology.Topology) {
 	if next.Version <= p.topology.Version {
 		return
 	}
-	if next.Generation != p.topology.Generation {
-		p.schedule(p.simulation.drawDuration(0, 20*time.Millisecond), p.reconcilePlacement)
-	}
+	p.schedule(p.simulation.drawDuration(0, 20*time.Millisecond), p.reconcilePlacement)
 	p.topology = next
 	p.topologyChanges.Notify()
 }
@@ -84,6 +83,9 @@ func (p *process) learnTopology(next *topology.Topology) {
 // spreadTopology stands in for the gossip of package cluster. It is subject to network faults.
 func (s *simulation) spreadTopology() {
 	s.schedule(s.drawDuration(0, 100*time.Millisecond), s.spreadTopology)
+	if p := s.findLeader(base.SystemGroup); p != nil && !s.placement.managedTerms[p.coordinator] {
+		s.runOnCoordinator(func(c *coordinator) { c.process.Go(c.manageMembership) })
+	}
 	for _, n := range s.nodes {
 		if n.process == nil || n.process.topology == s.getTopology() {
 			continue
@@ -188,30 +190,4 @@ func (c *coordinator) commit(update cluster.Update, edit func(*topology.Editor) 
 		return cluster.ErrNotCoordinator
 	}
 	return nil
-}
-
-// manageMembership stands in for package cluster: it adds new nodes, marks those that it cannot
-// reach, and removes a retired node once that has no replicas.
-func (c *coordinator) manageMembership() {
-	p, s := c.process, c.process.simulation
-	for p.sleep(c.ctx, s.drawDuration(0, 600*time.Millisecond)) == nil {
-		_ = c.commit(cluster.Update{}, func(editor *topology.Editor) error {
-			for int(editor.LastNodeID) < len(s.nodes) {
-				editor.AddNode(topology.Endpoint{})
-			}
-			for _, entry := range slices.Clone(editor.Nodes) {
-				n := s.getNode(entry.ID)
-				editor.UpdateNode(n.id, func(entry *topology.Node) {
-					entry.IsDown = n.process == nil || s.network.getLink(p.node.id, n.id).lossPercent == 100
-					if n.isRetired {
-						entry.Mode = topology.ModeReplaced
-					}
-				})
-				if n.isRetired && s.areTargetsReached() && !slices.ContainsFunc(s.placement.groups, func(g *groupPlacement) bool { return g.hasVoter(n.id) }) {
-					editor.RemoveNode(n.id)
-				}
-			}
-			return nil
-		})
-	}
 }

@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+// absenceTimeout is how long a node must be silent before a recovery plans without it.
+const absenceTimeout = 5 * time.Second
+
+var (
+	inventoryMethod = transport.Method[uint64, inventory]{Name: "cluster.inventory"}
+	reformMethod    = transport.Method[reformRequest, struct{}]{Name: "cluster.reform"}
+)
+
+// inventory answers a call with the caller's topology version.
+type inventory struct {
+	Delta []byte
+	Logs  []ReplicaLog
+	// IsStarting is set while the node takes part in no group, possibly because it awaits AwaitedNodes.
+	IsStarting   bool
+	AwaitedNodes []base.NodeID
+}
+
+// reformRequest asks the best surviving voter to re-form the system group.
+type reformRequest struct {
+	// Topology is the encoded topology that Plan was made for.
+	Topology []byte
+	Plan     RecoveryPlan
+}
+
+func (r *reconciler) handleInventory(_ context.Context, from base.NodeID, knownVersion uint64) (inventory, error) {
+	current := r.GetTopology()
+	if from == 0 || current == nil {
+		return inventory{}, errCallerNotMember
+	}
+	if r.engine.Load() == nil || r.isChecking.Load() {
+		return inventory{IsStarting: true, AwaitedNodes: r.listAwaitedNodes()}, nil
+	}
+	result := inventory{Delta: current.EncodeDelta(knownVersion)}
+	for _, replica := range r.host.ListReplicas() {
+		if description, exists := r.host.DescribeLog(replica.Group); exists {
+			result.Logs = append(result.Logs, ReplicaLog{description, replica.Group, replica.Replica, replica.Voters, replica.Leader != 0})
+		}
+	}
+	for group, hasFailed := range r.loading.Range {
+		result.Logs = append(result.Logs, ReplicaLog{Group: group.(base.GroupID), IsActive: !hasFailed.(bool)})
+	}
+	return result, nil
+}
+
+// CollectLogs returns the replicas of each node that responds, and merges those nodes' topologies. It
+// needs no coordinator.
+func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog, error) {
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	var present []base.NodeID
+	current := m.GetTopology()
+	for _, node := range current.Nodes {
+		probes.Go(func() {
+			for deadline := time.Now().Add(absenceTimeout); node.Mode != topology.ModeLost && time.Now().Before(deadline); {
+				if isDirect, isIndirect := m.links.probeNode(ctx, node.ID, callTimeout); isDirect || isIndirect {
+					mutex.Lock()
+					defer mutex.Unlock()
+					present = append(present, node.ID)
+					return
+				}
+				if syncutil.Sleep(ctx, linkCheckInterval) != nil {
+					return
+				}
+			}
+		})
+	}
+	probes.Wait()
+	logs := make(map[base.NodeID][]ReplicaLog)
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, node := range present {
+		calls.Go(func() error {
+			result, err := inventoryMethod.Call(ctx, m.transport, node, current.Version)
+			switch {
+			case err != nil:
+				return fmt.Errorf("node %d is running, but does not list its replicas: %w", node, err)
+			case len(result.AwaitedNodes) > 0:
+				return newInvalidRequestError("node %d waits for nodes %v to confirm its disk; if they are lost, run `stillpoint node accept-disk` on it first", node, result.AwaitedNodes)
+			case result.IsStarting:
+				return admin.Errorf(admin.ErrUnavailable, "node %d is starting", node)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			logs[node] = result.Logs
+			return m.mergeTopology(result.Delta, nil)
+		})
+	}
+	if err := cmp.Or(calls.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	if m.GetTopology().LastNodeID != current.LastNodeID {
+		return nil, admin.Errorf(admin.ErrUnavailable, "a node has joined")
+	}
+	return logs, nil
+}
+
+// ReformSystemGroup carries out the result of RecoveryPlan.SelectSystemGroup, which was made for current.
+func (m *Member) ReformSystemGroup(ctx context.Context, current *topology.Topology, plan RecoveryPlan) error {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	_, err := reformMethod.Call(ctx, m.transport, plan.Shards[0].Node, reformRequest{current.EncodeDelta(0), plan})
+	return err
+}
+
+// handleReform writes a topology that no system group has committed. That write is the only commit point:
+// the reconciler then re-forms the group, and its first coordinator stores the topology in it.
+func (r *reconciler) handleReform(_ context.Context, from base.NodeID, request reformRequest) (struct{}, error) {
+	planned, err := topology.Decode(request.Topology)
+	if from == 0 || err != nil {
+		return struct{}{}, cmp.Or(err, errCallerNotMember)
+	}
+	editor := planned.Edit()
+	request.Plan.EditTopology(editor)
+	r.topologyMutex.Lock()
+	defer r.topologyMutex.Unlock()
+	if status, _ := r.host.GetStatus(base.SystemGroup); status.Leader != 0 || r.GetTopology().Version > planned.Version {
+		return struct{}{}, errors.New("the system group has changed since the recovery was planned")
+	}
+	next, err := r.GetTopology().ApplyDelta(editor.EncodeDelta(0))
+	if err == nil {
+		err = r.saveTopology(next)
+	}
+	if err == nil {
+		r.logger.Warn("re-forming the system group from this node's replica", "lost_nodes", request.Plan.LostNodes)
+		r.storeTopology(next)
+	}
+	return struct{}{}, err
+}

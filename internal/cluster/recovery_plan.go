@@ -1,0 +1,192 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+// recoveryGap is added to the terms and the topology version after a recovery, so that they exceed any
+// that only the lost nodes know.
+const recoveryGap = 1 << 20
+
+// ReplicaLog describes one replica for PlanRecovery.
+type ReplicaLog struct {
+	multiraft.LogDescription
+	Group   base.GroupID
+	Replica base.ReplicaID
+	Voters  []base.ReplicaID
+	// IsActive is set if the replica knows a leader, or is being loaded from the repository.
+	IsActive bool
+}
+
+// Backup is the newest snapshot or recovery point of the current generation.
+type Backup struct {
+	ID      string
+	CutTime time.Time
+	// Positions holds the last entry that the backup has of each shard.
+	Positions map[base.ShardID]LogPosition
+}
+
+// LogPosition identifies a Raft entry.
+type LogPosition struct{ Term, Index uint64 }
+
+func (p LogPosition) compare(other LogPosition) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// RecoveryPlan re-forms the groups that have lost their majority.
+type RecoveryPlan struct {
+	// LostNodes are excluded for good, because each has a replica of one of Shards.
+	LostNodes []base.NodeID `json:"lost_nodes"`
+	// Shards is ordered by id. Id 0 is the system group.
+	Shards []ShardRecovery `json:"shards"`
+}
+
+// ShardRecovery describes the state from which one group is re-formed.
+type ShardRecovery struct {
+	ID base.ShardID `json:"id"`
+	// Node holds the first replica. It starts from Source, a snapshot or recovery point, if that is set,
+	// and otherwise from the replica that it has.
+	Node   base.NodeID `json:"node"`
+	Source string      `json:"source,omitempty"`
+	// IsComplete is set if the state provably has every acknowledged write.
+	IsComplete bool `json:"is_complete"`
+	// CompleteTime is a time before which it has every acknowledged write. It is zero if none is known.
+	CompleteTime time.Time `json:"complete_until,omitzero"`
+	// CompleteIndex is the index up to which the state has the entries that the old group committed.
+	CompleteIndex uint64 `json:"complete_index"`
+	Term          uint64 `json:"term"`
+}
+
+// PlanRecovery finds the lost groups of current. logs has an entry for each node that responds.
+func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog, backup Backup) (RecoveryPlan, error) {
+	survivors := make([][]ReplicaLog, current.GetShardCount()+1)
+	var receivers []base.NodeID
+	for _, node := range current.Nodes {
+		nodeLogs, isResponsive := logs[node.ID]
+		if isResponsive && node.Mode == topology.ModeActive && !node.IsFaulty {
+			receivers = append(receivers, node.ID)
+		}
+		for _, log := range nodeLogs {
+			if current.HasGroup(log.Group) && current.GetShard(log.Group.Shard()).FindReplica(node.ID) != 0 {
+				survivors[log.Group.Shard()] = append(survivors[log.Group.Shard()], log)
+			}
+		}
+	}
+	plan := RecoveryPlan{LostNodes: []base.NodeID{}, Shards: []ShardRecovery{}}
+	for id, shard := range current.Groups {
+		absentNodes := slices.DeleteFunc(listNodes(slices.Concat(shard.Replicas, shard.Departing)), func(node base.NodeID) bool {
+			_, isResponsive := logs[node]
+			return isResponsive
+		})
+		if !isMajorityLost(shard, survivors[id], absentNodes) {
+			continue
+		}
+		recovery := chooseRecoverySource(current, id, survivors[id], backup)
+		if recovery.Node == 0 && (recovery.Source == "" || len(receivers) == 0) {
+			return plan, newInvalidRequestError("%s has neither a surviving replica, nor a backup and a node to load it; start one of its nodes %v, "+
+				"or restore a snapshot (into a new cluster, for the system group)", current.GetGroupID(id), absentNodes)
+		}
+		if recovery.Node == 0 {
+			recovery.Node = receivers[len(plan.Shards)%len(receivers)]
+		}
+		plan.Shards, plan.LostNodes = append(plan.Shards, recovery), append(plan.LostNodes, absentNodes...)
+	}
+	slices.Sort(plan.LostNodes)
+	plan.LostNodes = slices.Compact(plan.LostNodes)
+	return plan, nil
+}
+
+func (l ReplicaLog) getPosition() LogPosition { return LogPosition{l.LastTerm, l.LastIndex} }
+
+// hasState reports whether the replica is intact and has had its first state transfer.
+func (l ReplicaLog) hasState() bool { return len(l.Voters) > 0 && !l.IsDamaged }
+
+// findBestLog returns the most up-to-date of the survivors that have a state, or the zero value.
+func findBestLog(survivors []ReplicaLog) (best ReplicaLog) {
+	for _, log := range survivors {
+		if log.hasState() && (best.Replica == 0 || log.getPosition().compare(best.getPosition()) > 0) {
+			best = log
+		}
+	}
+	return best
+}
+
+func countSurvivingVoters(survivors []ReplicaLog, voters []base.ReplicaID) (count int) {
+	for _, log := range survivors {
+		if log.hasState() && slices.Contains(voters, log.Replica) {
+			count++
+		}
+	}
+	return count
+}
+
+// isMajorityLost tells a group that cannot elect a leader from one that is about to.
+func isMajorityLost(shard *topology.Shard, survivors []ReplicaLog, absentNodes []base.NodeID) bool {
+	hasDamage := slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsDamaged })
+	if slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsActive }) || len(absentNodes) == 0 && !hasDamage && shard.RecoverySource == "" {
+		return false
+	}
+	voters := findBestLog(survivors).Voters
+	return 2*countSurvivingVoters(survivors, voters) <= len(voters)
+}
+
+func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors []ReplicaLog, backup Backup) ShardRecovery {
+	shard, best := current.GetShard(id), findBestLog(survivors)
+	saved, isSaved := backup.Positions[id]
+	lastLeaderTerm := max(current.GetLeaderTerm(id), saved.Term)
+	maxTerm := max(lastLeaderTerm, shard.RecoveryTerm)
+	for _, log := range survivors {
+		maxTerm = max(maxTerm, log.Term)
+	}
+	recovery := ShardRecovery{ID: id, Node: best.Replica.Node(), Term: maxTerm + recoveryGap}
+	if isSaved && (best.Replica == 0 || saved.compare(best.getPosition()) > 0) {
+		recovery.Source, recovery.CompleteTime, recovery.CompleteIndex = backup.ID, backup.CutTime, saved.Index
+		return recovery
+	}
+	recovery.CompleteTime, recovery.CompleteIndex = best.LastContactTime, best.LastIndex
+	if isSaved && backup.CutTime.After(recovery.CompleteTime) {
+		recovery.CompleteTime = backup.CutTime
+	}
+	if best.LastTerm < max(lastLeaderTerm, best.Term) {
+		// A later leader may have replaced the entries that are not known to be committed.
+		recovery.CompleteIndex = best.CommitIndex
+	}
+	// Half of the voters include one of every majority.
+	recovery.IsComplete = !shard.IsMoving && 2*countSurvivingVoters(survivors, shard.Replicas) >= len(shard.Replicas)
+	return recovery
+}
+
+// EditTopology excludes the lost nodes, and gives each lost group one voter. The planner adds the others.
+func (p RecoveryPlan) EditTopology(editor *topology.Editor) {
+	if len(p.Shards) > 0 && p.Shards[0].ID == topology.SystemShard {
+		editor.Version += recoveryGap
+	}
+	for _, node := range p.LostNodes {
+		editor.MarkAsLost(node)
+	}
+	for _, recovery := range p.Shards {
+		editor.UpdateShard(recovery.ID, func(shard *topology.Shard) {
+			shard.LastSerial++
+			shard.RecoveredReplica, shard.RecoveryTerm, shard.RecoverySource = base.NewReplicaID(shard.LastSerial, recovery.Node), recovery.Term, recovery.Source
+			shard.Replicas, shard.IsPinned = []base.ReplicaID{shard.RecoveredReplica}, false
+			if shard.PreferredLeader != 0 {
+				shard.PreferredLeader = recovery.Node
+			}
+		})
+		editor.FinishMove(recovery.ID)
+	}
+}
+
+// SelectSystemGroup returns the part of p that must precede the rest, if it has one.
+func (p RecoveryPlan) SelectSystemGroup() (RecoveryPlan, bool) {
+	if len(p.Shards) == 0 || p.Shards[0].ID != topology.SystemShard {
+		return RecoveryPlan{}, false
+	}
+	return RecoveryPlan{LostNodes: p.LostNodes, Shards: p.Shards[:1]}, true
+}

@@ -30,13 +30,15 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore ID",
 		Short: "Load a snapshot into a running cluster",
-		Long: `Load a snapshot, or "latest", into a running cluster of any node and shard count.
+		Long: `Load a snapshot into a running cluster of any node and shard count. ID may be "latest", or
+@TIME for the newest recovery point at or before an RFC 3339 time.
 
 The nodes read the repository, verify the snapshot and stage it beside the live data. Only then
 are clients refused (LOADING), the replaced contents snapshotted, and all shards switched at once.
 After any failure, or Ctrl-C, the cluster keeps its previous contents.`,
 		Example: `  stillpoint restore latest --repository /mnt/backups --admin 127.0.0.1:7002
-  stillpoint restore latest --repository s3://backups/payments --admin 127.0.0.1:7002 --replace --dry-run`,
+  stillpoint restore latest --repository s3://backups/payments --admin 127.0.0.1:7002 --replace --dry-run
+  stillpoint restore @2027-03-01T14:36:55Z --admin 127.0.0.1:7002 --replace`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.request.SnapshotID = arguments[0]
@@ -48,6 +50,8 @@ After any failure, or Ctrl-C, the cluster keeps its previous contents.`,
 	flags.StringVar(&options.repository.location, "repository", "", "`location` of the repository, as the nodes see it (default: the cluster's own)")
 	flags.StringSliceVar(&options.repository.keyFiles.PublicKeyFiles, "public-key", nil,
 		"require a signature by an Ed25519 public key in this `file`; this command then reads the manifest too")
+	flags.BoolVar(&options.request.SkipsSignatureCheck, "allow-unsigned", false, "let a cluster that signs its snapshots restore one without its signature")
+	flags.StringVar(&options.request.SourceCluster, "source-cluster", "", "`id` of the cluster that latest and @TIME refer to, in a shared repository")
 	flags.BoolVar(&options.request.Replace, "replace", false, "discard the keys that the cluster holds")
 	flags.BoolVar(&options.request.DryRun, "dry-run", false, "read and verify the snapshot, check the nodes' disk space, and change nothing")
 	flags.StringVar((*string)(&options.request.SafetySnapshot), "safety-snapshot", string(restore.SafetyAuto),
@@ -110,15 +114,19 @@ func (o restoreOptions) buildRequest(command *cobra.Command) (request restore.Re
 	if !slices.Contains([]restore.SafetyMode{restore.SafetyAuto, restore.SafetyAlways, restore.SafetyNever}, request.SafetySnapshot) {
 		return request, newUsageError("--safety-snapshot is %q, expected auto, always or never", request.SafetySnapshot)
 	}
+	if err := repository.ValidateSelector(request.SnapshotID); err != nil {
+		return request, usageError{err}
+	}
 	if o.repository.location != "" {
-		if request.Repository, err = repository.NormalizeLocation(o.repository.location); err != nil {
+		request.Repository, err = repository.NormalizeLocation(o.repository.location)
+		if err != nil {
 			return request, usageError{err}
 		}
 	}
 	if len(o.repository.keyFiles.PublicKeyFiles) > 0 {
 		err = o.repository.withRepository(command, func(source *repository.Repository) error {
-			manifest, err := source.ReadManifest(command.Context(), request.SnapshotID)
-			request.SnapshotID, request.ManifestHash = manifest.ID, manifest.GetLink().Hash
+			manifest, err := source.Resolve(command.Context(), request.SnapshotID, request.SourceCluster)
+			request.SnapshotID, request.ManifestHash, request.SkipsSignatureCheck = manifest.ID, manifest.GetLink().Hash, true
 			return err
 		})
 	}

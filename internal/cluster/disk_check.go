@@ -20,7 +20,7 @@ func (m checkedMember) CheckMembership(callErr error) error {
 	if current := m.GetTopology(); current.GetNode(m.GetID()) == nil {
 		return m.recordRemoval(current)
 	}
-	return nil
+	return m.checkRefusal(callErr)
 }
 
 func (m checkedMember) HasEmptyDisk(ctx context.Context, node *topology.Node) bool {
@@ -28,19 +28,6 @@ func (m checkedMember) HasEmptyDisk(ctx context.Context, node *topology.Node) bo
 	return err == nil && !server.IsMember
 }
 
-func (m checkedMember) ReportAwaited(ctx context.Context, nodes []base.NodeID) {
+func (m checkedMember) ReportAwaited(_ context.Context, nodes []base.NodeID) {
 	m.SetAwaitedNodes(nodes)
-	m.registerNewAddresses(ctx)
-}
-
-// registerNewAddresses lets two waiting nodes that have both moved find each other.
-func (m *Member) registerNewAddresses(ctx context.Context) {
-	if m.GetTopology().GetNode(m.GetID()).Endpoint == m.config.Endpoint {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request := m.newRegistration()
-	request.IsWaiting = true
-	_, _ = m.register(ctx, request) // The next round repeats it.
 }

@@ -26,8 +26,6 @@ type registration struct {
 	CertificateID string `json:",omitempty"`
 	// IsMember is set if the server has a node id. It is then never added again.
 	IsMember bool
-	// IsWaiting is set if the server takes part in no group yet. It is then marked as down.
-	IsWaiting bool `json:",omitempty"`
 	// ClusterID comes from --cluster or, like ReplacedTokens, from the server's quarantined states.
 	ClusterID      string   `json:",omitempty"`
 	ReplacedTokens []string `json:",omitempty"`
@@ -139,7 +137,7 @@ func applyRegistration(editor *topology.Editor, request registration, now time.T
 		unpinShards(editor)
 	}
 	editor.UpdateNode(id, func(node *topology.Node) {
-		node.Endpoint, node.CertificateID, node.IsDown = request.Endpoint, request.CertificateID, request.IsWaiting
+		node.Endpoint, node.CertificateID, node.IsDown = request.Endpoint, request.CertificateID, false
 		if node.IsWorking() {
 			node.FailureTimeMillis = 0
 		}

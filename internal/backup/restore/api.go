@@ -55,8 +55,9 @@ func (s State) canRollBack() bool {
 type Request struct {
 	// RequestID makes a resent request return the operation that it started.
 	RequestID string `json:"request_id,omitempty"`
-	// SnapshotID may be repository.Latest.
-	SnapshotID string `json:"snapshot_id"`
+	// SnapshotID may be repository.Latest or @TIME. SourceCluster restricts those to one cluster's cuts.
+	SnapshotID    string `json:"snapshot_id"`
+	SourceCluster string `json:"source_cluster,omitempty"`
 	// ManifestHash, if set, must be the hash of the snapshot's manifest.
 	ManifestHash repository.Hash `json:"manifest_hash,omitzero"`
 	// Repository is read by the nodes. The default is the cluster's own.

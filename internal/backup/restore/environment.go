@@ -114,7 +114,6 @@ type Peers interface {
 type Repositories interface {
 	// ReadManifest returns the requested manifest, if every pack that it needs exists.
 	ReadManifest(ctx context.Context, request Request) (repository.Manifest, error)
-	CountClusters(ctx context.Context, location string) (int, error)
 	// PublishSalvage publishes the results of Storage.ExportReplicas, and missingShards as empty.
 	PublishSalvage(ctx context.Context, location string, manifest repository.Manifest, exports [][]byte, missingShards []base.ShardID) error
 }

@@ -36,7 +36,8 @@ func (r *Request) normalize(defaultRepository string) (err error) {
 	if r.SnapshotID == "" || len(r.RequestID) > maxRequestIDBytes {
 		return admin.Errorf(admin.ErrInvalid, "snapshot_id is required, and request_id is limited to %d bytes", maxRequestIDBytes)
 	}
-	if r.Repository, err = repository.NormalizeLocation(cmp.Or(r.Repository, defaultRepository)); err != nil {
+	r.Repository, err = repository.NormalizeLocation(cmp.Or(r.Repository, defaultRepository))
+	if err != nil {
 		return admin.Errorf(admin.ErrInvalid, "%w", err)
 	}
 	return nil
@@ -68,6 +69,8 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	manifest, err := c.readManifest(ctx, request)
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "%w", err)
+	} else if errors.Is(err, repository.ErrAmbiguous) {
+		err = admin.Errorf(admin.ErrConflict, "%w", err)
 	}
 	if err != nil {
 		return Plan{}, storedPlacement{}, err
@@ -85,7 +88,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	})
 	unavailableShards := found.listUnseenShards()
 	plan := Plan{
-		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository,
+		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository, Recipients: manifest.Recipients,
 		NodeCount: len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
 		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards),
 	}
@@ -96,39 +99,12 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so they cannot be fenced, and only a salvage copy "+
 			"of the replaced contents is possible; make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))
 	}
-	if request.SnapshotID == repository.Latest {
-		if err := c.warnOfUnexpectedLatest(ctx, &plan); err != nil {
-			return Plan{}, storedPlacement{}, err
-		}
-	}
 	if plan.ReplicaCount < current.ReplicationFactor {
 		plan.Warnings = append(plan.Warnings, fmt.Sprintf("only %d active nodes respond, so shards start with %d of %d replicas",
 			plan.NodeCount, plan.ReplicaCount, current.ReplicationFactor))
 	}
 	layout := placement.PlanLayout(nodes, max(current.Generation, manifest.Generation)+1, plan.ShardCount, current.ReplicationFactor)
 	return plan, storedPlacement{Layout: layout, ReplacedGeneration: current.Generation, UnavailableShards: unavailableShards, nodes: nodes}, nil
-}
-
-// warnOfUnexpectedLatest adds a warning for each reason why the operator may not mean the latest snapshot.
-func (c *Coordinator) warnOfUnexpectedLatest(ctx context.Context, plan *Plan) error {
-	state, err := c.loadState()
-	if err != nil {
-		return err
-	}
-	for _, earlier := range state.Operations {
-		if earlier.SafetySnapshotID == plan.SnapshotID && earlier.State == StateComplete {
-			plan.Warnings = append(plan.Warnings, fmt.Sprintf(
-				"the latest snapshot, %s, holds the contents that restore %d replaced, so this undoes that restore", plan.SnapshotID, earlier.ID))
-		}
-	}
-	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
-	defer cancel()
-	clusterCount, err := c.Repositories.CountClusters(ctx, plan.Repository)
-	if clusterCount > 1 {
-		plan.Warnings = append(plan.Warnings, fmt.Sprintf(
-			"the repository has snapshots of %d clusters, and the latest of all is %s; give an id to choose another cluster's", clusterCount, plan.SnapshotID))
-	}
-	return err
 }
 
 func (p Plan) checkRequest(request Request) error {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+
+	"filippo.io/age"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -13,26 +16,55 @@ import (
 // serverRepositories implements Repositories with the keys of a server.
 type serverRepositories struct{ service *Service }
 
-func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (repository.Manifest, error) {
-	source, snapshot, err := r.service.openSnapshot(ctx, request.Repository, request.SnapshotID, request.ManifestHash)
+func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (manifest repository.Manifest, err error) {
+	keys := r.service.Keys
+	if signingKey := keys.GetSigningPublicKey(); signingKey != nil && !request.SkipsSignatureCheck {
+		keys.PublicKeys = append(slices.Clip(keys.PublicKeys), signingKey)
+	}
+	source, err := repository.Open(ctx, request.Repository, keys)
 	if err != nil {
-		return repository.Manifest{}, err
+		return manifest, err
 	}
 	defer func() { _ = source.Close() }()
-	missing, err := source.FindMissingPacks(ctx, repository.ListPacks(snapshot.Shards))
-	if err == nil && len(missing) > 0 {
-		err = fmt.Errorf("snapshot %s is damaged: %s is missing or has the wrong size", snapshot.Manifest.ID, missing[0].GetPath())
+	manifest, err = source.Resolve(ctx, request.SnapshotID, request.SourceCluster)
+	switch {
+	case errors.Is(err, repository.ErrBadSignature):
+		return manifest, fmt.Errorf("%w; this cluster signs its snapshots, so give --public-key for another cluster's key, or --allow-unsigned", err)
+	case err != nil:
+		return manifest, fmt.Errorf("read repository %s: %w", request.Repository, err)
+	case request.ManifestHash != (repository.Hash{}) && manifest.GetLink().Hash != request.ManifestHash:
+		return manifest, fmt.Errorf("the manifest of snapshot %s does not have the expected hash", manifest.ID)
 	}
-	return snapshot.Manifest, err
+	snapshot, err := contents.OpenManifest(ctx, source, manifest)
+	if err == nil && len(manifest.Recipients) == 0 && len(keys.Identities) > 0 {
+		manifest.Recipients, err = deriveRecipients(ctx, snapshot, keys.Identities)
+	}
+	if err != nil {
+		return manifest, err
+	}
+	return manifest, snapshot.CheckPacks(ctx)
 }
 
-func (r serverRepositories) CountClusters(ctx context.Context, location string) (int, error) {
-	source, err := repository.Open(ctx, location, r.service.Keys)
-	if err != nil {
-		return 0, err
+// deriveRecipients returns the public keys of identities if snapshot is encrypted. A manifest of release
+// 0.1 does not list its recipients.
+func deriveRecipients(ctx context.Context, snapshot *contents.Snapshot, identities []age.Identity) (recipients []string, err error) {
+	isEncrypted := false
+	err = snapshot.VisitShards(ctx, func(shard repository.Shard) error {
+		isEncrypted = isEncrypted || slices.ContainsFunc(shard.Pieces, func(piece repository.Piece) bool { return piece.Pack.KeyID != "" })
+		return nil
+	})
+	for _, identity := range identities {
+		switch identity := identity.(type) {
+		case *age.X25519Identity:
+			recipients = append(recipients, identity.Recipient().String())
+		case *age.HybridIdentity:
+			recipients = append(recipients, identity.Recipient().String())
+		}
 	}
-	defer func() { _ = source.Close() }()
-	return source.CountClusters(ctx)
+	if !isEncrypted {
+		return nil, err
+	}
+	return recipients, err
 }
 
 func (serverRepositories) PublishSalvage(ctx context.Context, location string, manifest repository.Manifest, exports [][]byte, missingShards []base.ShardID) error {
@@ -56,21 +88,4 @@ func (serverRepositories) PublishSalvage(ctx context.Context, location string, m
 		return err
 	}
 	return destination.Publish(ctx, manifest)
-}
-
-// openSnapshot opens a snapshot with this node's keys. The caller closes the repository. Unless
-// expectedHash is zero the manifest must have it, so all replicas stage the same contents.
-func (s *Service) openSnapshot(ctx context.Context, location, id string, expectedHash repository.Hash) (*repository.Repository, *contents.Snapshot, error) {
-	source, err := repository.Open(ctx, location, s.Keys)
-	if err != nil {
-		return nil, nil, err
-	}
-	snapshot, err := contents.Open(ctx, source, id)
-	if err == nil && expectedHash != (repository.Hash{}) && snapshot.Manifest.GetLink().Hash != expectedHash {
-		err = fmt.Errorf("the manifest of snapshot %s does not have the expected hash", snapshot.Manifest.ID)
-	}
-	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("read repository %s: %w", location, err), source.Close())
-	}
-	return source, snapshot, nil
 }

@@ -72,11 +72,16 @@ type stagingJob struct {
 }
 
 func (j *stagingJob) run(ctx context.Context) error {
-	source, snapshot, err := j.service.openSnapshot(ctx, j.request.Repository, j.request.SnapshotID, j.request.ManifestHash)
+	source, err := repository.Open(ctx, j.request.Repository, j.service.Keys)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = source.Close() }()
+	// The coordinator has checked the signature. The hash makes every node stage those contents.
+	snapshot, err := contents.OpenLink(ctx, source.WithReaderCaches(j.service.MemoryBytes/4), repository.Link{ID: j.request.SnapshotID, Hash: j.request.ManifestHash})
+	if err != nil {
+		return fmt.Errorf("read repository %s: %w", j.request.Repository, err)
+	}
 	storedGroups, err := j.service.Engine.ListGroups()
 	if err != nil {
 		return err
@@ -85,8 +90,11 @@ func (j *stagingJob) run(ctx context.Context) error {
 	for _, shard := range j.request.Shards {
 		shardsBySource[shard.Source] = append(shardsBySource[shard.Source], shard)
 	}
+	workerCount, err := j.countWorkers(ctx, snapshot, shardsBySource[0])
+	if err != nil {
+		return err
+	}
 	// Few shards are read at a time, in many parts, because the other replicas wait for whole shards.
-	workerCount := countWorkers(snapshot.Shards, j.service.MemoryBytes)
 	j.snapshot, j.maxPartCount = snapshot, min(workerCount, max(1, 8*workerCount/max(1, len(shardsBySource[0]))))
 	j.readers = semaphore.NewWeighted(int64(workerCount))
 	sources, ctx := errgroup.WithContext(ctx)
@@ -144,17 +152,20 @@ func (j *stagingJob) stageShard(ctx context.Context, assigned AssignedShard, isS
 	}
 }
 
-// countWorkers returns how many slot ranges are staged at once. Each has one chain of pieces open.
-func countWorkers(shards []repository.Shard, memoryBytes int64) int {
-	var largestChainBytes int64
+// countWorkers returns how many slot ranges of shards are read at once. Each has one chain of pieces open.
+func (j *stagingJob) countWorkers(ctx context.Context, snapshot *contents.Snapshot, shards []AssignedShard) (int, error) {
+	var maxScanBytes int64
 	for _, shard := range shards {
-		var chainBytes int64
-		for _, piece := range shard.Pieces {
-			chainBytes += 2*piece.MemoryBytes + min(piece.Length, chunkBytes)
+		start, end := base.GetSlotRange(shard.ID, j.request.ShardCount)
+		for id := base.FindShard(start, snapshot.Manifest.ShardCount); id <= base.FindShard(end-1, snapshot.Manifest.ShardCount); id++ {
+			chain, err := snapshot.ReadShard(ctx, id)
+			if err != nil {
+				return 0, err
+			}
+			maxScanBytes = max(maxScanBytes, contents.EstimateScanBytes(chain))
 		}
-		largestChainBytes = max(largestChainBytes, chainBytes)
 	}
-	return max(1, min(int(memoryBytes/(workerBytes+largestChainBytes)), max(minWorkerCount, runtime.GOMAXPROCS(0))))
+	return max(1, min(int(j.service.MemoryBytes*3/4/(workerBytes+maxScanBytes)), max(minWorkerCount, runtime.GOMAXPROCS(0)))), nil
 }
 
 // scanFunc visits the records of one slot range in ascending order.

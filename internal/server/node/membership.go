@@ -29,7 +29,7 @@ func (n *Node) checkReady() error {
 func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 	// This runs after the log and the engine have closed.
 	n.closeOnStop("removed data", func() error { return cluster.EraseHandedOverData(n.Directory) })
-	endpoint.Release = n.Config.Release
+	endpoint.Release, endpoint.MountPoint = n.Config.Release, n.Directory.GetMountPoint()
 	n.Member, err = cluster.Open(cluster.Config{
 		Directory:     n.Directory,
 		Endpoint:      endpoint,

@@ -61,8 +61,6 @@ func (n restoreNode) ReadManifest(ctx context.Context, request restore.Request) 
 	return manifest, nil
 }
 
-func (restoreNode) CountClusters(context.Context, string) (int, error) { return 1, nil }
-
 func (n restoreNode) ListGroups() ([]base.GroupID, error) {
 	return slices.Sorted(maps.Keys(n.node.disk.groups)), nil
 }

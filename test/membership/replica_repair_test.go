@@ -35,7 +35,7 @@ func writeRandomValues(t *testing.T, c *clustertest.Cluster, values map[string][
 func expectValuesOnNode(t *testing.T, c *clustertest.Cluster, node *devcluster.Node, values map[string][]byte) {
 	for _, other := range c.Nodes() {
 		if other != node {
-			c.MustRunAdmin("node", "drain", formatID(other.ID()), "--leaders-only")
+			c.MustRunAdmin("node", "drain", formatID(other.ID()), "--leaders-only", "--force")
 		}
 	}
 	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress})

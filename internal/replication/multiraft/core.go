@@ -91,6 +91,7 @@ type Core struct {
 	nextWaitTime time.Duration
 
 	encoder          proposalEncoder
+	rounds           roundPolicy
 	uncommittedBytes int64
 	// applyBytes is the size of the queued apply tasks. ApplyTask.Complete lowers it.
 	applyBytes        atomic.Int64
@@ -196,6 +197,7 @@ func (c *Core) Stop() {
 
 func (c *Core) runTick() {
 	c.tickPeers()
+	c.rounds.update(c.now)
 	handOverBudget, isIdle := maxLeaderTransfersPerTick, c.isExpired(c.progressTime, heartbeatInterval)
 	haveClocksChanged := c.updateClockEstimates()
 	for _, r := range c.ordered {

@@ -25,6 +25,8 @@ import (
 // minEntryBytes keeps the log's index, of about 30 bytes an entry, under a thirty-second of the memory budget.
 const minEntryBytes = 512
 
+const hungLogTimeout = 10 * time.Second
+
 // ErrStopped means that the host was closed or has failed.
 var ErrStopped = errors.New("replication has stopped")
 
@@ -65,7 +67,10 @@ type Host struct {
 	timer     *time.Timer
 	// timerDeadline is when timer fires, in the Core's time.
 	timerDeadline time.Duration
-	outboxes      map[base.NodeID]*outbox
+	// roundTimer runs while isInRound.
+	roundTimer *time.Timer
+	isInRound  bool
+	outboxes   map[base.NodeID]*outbox
 	// unsent lists the outboxes that the holder of coreMutex must send.
 	unsent []*outbox
 
@@ -88,6 +93,7 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	h := &Host{config: config, startTime: time.Now(), gate: newGate(), failed: make(chan error, 1), timer: time.NewTimer(0)}
 	h.outboxes, h.backlogSignal = map[base.NodeID]*outbox{}, make(chan struct{}, 1)
+	h.roundTimer = time.NewTimer(0)
 	h.gate.pacer = config.Pacer
 	h.lifetime, h.cancel = context.WithCancel(context.Background())
 	h.proposals.signal, h.confirmations.signal = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -251,8 +257,8 @@ func (h *Host) flushLocked() []Completer {
 		h.timerDeadline = deadline
 		h.timer.Reset(deadline - time.Since(h.startTime))
 	}
-	h.shardPool.dispatch()
-	h.systemPool.dispatch()
+	h.shardPool.dispatch(h.core.now)
+	h.systemPool.dispatch(h.core.now)
 	return h.core.TakeCompleted()
 }
 
@@ -295,7 +301,7 @@ func (h *Host) runLogWriter() {
 		if frame != nil {
 			h.core.FinishLogWrite(position)
 		}
-		h.takeProposalsLocked()
+		h.takeRequestsLocked(false)
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()
 		h.frameSpace.setFull(h.core.IsFrameFull())
@@ -329,11 +335,13 @@ func (h *Host) runTimers() {
 		select {
 		case <-h.confirmations.signal:
 			h.run(func(core *Core) { h.confirmations.drain(core.Confirm) })
+		case <-h.roundTimer.C:
+			h.run(func(*Core) { h.takeRequestsLocked(true) })
 		case <-h.timer.C:
 			h.run(func(core *Core) {
 				h.timerDeadline = 0
 				core.SetDiskFull(h.config.Engine.IsNearlyFull())
-				h.takeProposalsLocked()
+				h.takeRequestsLocked(false)
 				logRetainedBytes.Set(float64(core.GetLogBytes()))
 				applyQueueBytes.Set(float64(core.applyBytes.Load()))
 				previousBytes := chargedBytes
@@ -401,6 +409,16 @@ func (h *Host) HandOverLeadership(ctx context.Context) error {
 			return fmt.Errorf("hand leadership over: %w", ctx.Err())
 		}
 	}
+}
+
+// CheckLogHealth returns an error while a write of the log has been hanging for long.
+func (h *Host) CheckLogHealth() error {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	if duration := h.core.now - h.core.progressTime; h.core.isWriting && duration > hungLogTimeout {
+		return fmt.Errorf("a write of the Raft log has not finished in %v", hungLogTimeout)
+	}
+	return nil
 }
 
 // IsPeerUp reports whether node is this node, or shares a group with it and is reachable.

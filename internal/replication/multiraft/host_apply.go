@@ -15,6 +15,9 @@ const (
 	// maxApplyBatchBytes bounds the entries of one turn of a group, and the writes and replies after
 	// which a batch is committed. So it also bounds the wait for the gate to close.
 	maxApplyBatchBytes = 256 << 10
+	// Nobody waits for a follower's entries, so they collect up to these limits and share a wake-up.
+	maxDeferredBytes = 16 << 10
+	maxDeferral      = 20 * time.Millisecond
 	// maxReadingWorkerCount bounds the workers that are replaced while they wait for the disk.
 	maxReadingWorkerCount = 128
 )
@@ -44,10 +47,14 @@ type applyPool struct {
 	flushCount      atomic.Uint64
 	replayCoreCount int
 
-	mutex       sync.Mutex
-	ready       []*hostedReplica
-	readyBytes  int64
-	activeCount int
+	mutex      sync.Mutex
+	ready      []*hostedReplica
+	readyBytes int64
+	// deferred replicas have had tasks since deferralTime, but are not scheduled yet. They may repeat.
+	deferred      []*hostedReplica
+	deferredBytes int64
+	deferralTime  time.Duration
+	activeCount   int
 	// readingCount workers wait for the disk, and are not in activeCount. addedCount workers were
 	// started to replace such ones.
 	readingCount, addedCount int
@@ -64,20 +71,35 @@ func (p *applyPool) start() {
 }
 
 // add queues task. No worker is woken until dispatch.
-func (p *applyPool) add(hosted *hostedReplica, task *ApplyTask) {
+func (p *applyPool) add(hosted *hostedReplica, task *ApplyTask, isAwaited bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hosted.tasks = append(hosted.tasks, task)
 	p.readyBytes += task.byteCount
-	if !hosted.isScheduled {
+	if isAwaited || hosted.isScheduled {
+		p.scheduleLocked(hosted)
+	} else {
+		p.deferred, p.deferredBytes = append(p.deferred, hosted), p.deferredBytes+task.byteCount
+	}
+}
+
+func (p *applyPool) scheduleLocked(hosted *hostedReplica) {
+	if !hosted.isScheduled && len(hosted.tasks) > 0 {
 		hosted.isScheduled, hosted.readyTime = true, time.Now()
 		p.ready = append(p.ready, hosted)
 	}
 }
 
-func (p *applyPool) dispatch() {
+func (p *applyPool) dispatch(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.deferredBytes >= maxDeferredBytes || now-p.deferralTime >= maxDeferral {
+		for _, hosted := range p.deferred {
+			p.scheduleLocked(hosted)
+		}
+		clear(p.deferred)
+		p.deferred, p.deferredBytes, p.deferralTime = p.deferred[:0], 0, now
+	}
 	p.dispatchLocked()
 }
 
@@ -97,7 +119,8 @@ func (p *applyPool) BeginRead() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.activeCount--
-	if p.readingCount++; p.addedCount < min(p.readingCount, maxReadingWorkerCount) {
+	p.readingCount++
+	if p.addedCount < min(p.readingCount, maxReadingWorkerCount) {
 		p.addedCount++
 		p.host.background.Go(p.runWorker)
 	}
@@ -170,6 +193,8 @@ func (p *applyPool) takeNext(finished *hostedReplica, tasks []*ApplyTask) (*host
 func (p *applyPool) waitUntilIdle(hosted *hostedReplica) error {
 	idle := make(chan struct{})
 	p.mutex.Lock()
+	p.scheduleLocked(hosted)
+	p.dispatchLocked()
 	if hosted.isScheduled {
 		hosted.idleWaiters = append(hosted.idleWaiters, idle)
 	} else {

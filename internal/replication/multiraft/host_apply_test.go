@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"strings"
@@ -70,4 +71,36 @@ func TestBlockedDiskReadsDelayNeitherOtherGroupsNorAHold(t *testing.T) {
 	hold, err := host.Hold(time.Minute)
 	must(t, err)
 	hold.Release()
+}
+
+// amplifyingMachine writes a large value for each small command, and records the largest batch.
+type amplifyingMachine struct{ batchCount, maxBatchCount, totalCount atomic.Int64 }
+
+func (m *amplifyingMachine) Apply(writer storage.Writer, _ Command) ([]byte, error) {
+	writer.Set(fmt.Append(nil, m.totalCount.Add(1)), make([]byte, 1<<20))
+	m.maxBatchCount.Store(max(m.maxBatchCount.Load(), m.batchCount.Add(1)))
+	return nil, nil
+}
+
+func (m *amplifyingMachine) Publish() { m.batchCount.Store(0) }
+
+func TestBatchIsCommittedByTheBytesThatItProduces(t *testing.T) {
+	const entryCount = 20
+	c := newTestCluster(t)
+	count, leader := c.write(1)
+	follower, machine := c.nodes[leader%3+1], &amplifyingMachine{}
+	c.waitForCount(leader%3+1, count)
+	hosted := follower.replicas.get(testGroup)
+	must(t, hosted.pool.waitUntilIdle(hosted))
+	follower.run(func(*Core) { hosted.machine = machine })
+	hold, err := follower.Hold(time.Minute)
+	must(t, err)
+	for range entryCount {
+		c.write(1)
+	}
+	hold.Release()
+	c.waitUntil("the backlog to be applied", func() bool { return machine.totalCount.Load() >= entryCount })
+	if count := machine.maxBatchCount.Load(); count != 1 {
+		t.Fatalf("a batch held %d MiB, expected one entry's", count)
+	}
 }

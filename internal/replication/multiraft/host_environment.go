@@ -57,7 +57,7 @@ func (e hostEnvironment) PrefetchEntries(group base.GroupID, entries []raftpb.En
 
 func (e hostEnvironment) Apply(task *ApplyTask) {
 	hosted := e.host.replicas.get(task.Group)
-	hosted.pool.add(hosted, task)
+	hosted.pool.add(hosted, task, task.replica.isLeader() || task.Group == base.SystemGroup || len(task.replica.proposals.proposed) > 0)
 }
 
 func (e hostEnvironment) GetDurableIndex(group base.GroupID) uint64 {

@@ -11,27 +11,36 @@ type inbox[Request interface{ *Proposal | *Confirmation }] struct {
 	mutex         sync.Mutex
 	queued, spare []Request
 	byteCount     int
-	isClosed      bool
-	signal        chan struct{}
+	// isPolled means that rounds drain the inbox, so that only a full one needs a signal.
+	isClosed, isPolled bool
+	signal             chan struct{}
 }
 
 func (b *inbox[Request]) add(requests []Request, byteCount int) bool {
 	b.mutex.Lock()
-	wasEmpty, isClosed := len(b.queued) == 0, b.isClosed
+	previousCount, isClosed := len(b.queued), b.isClosed
 	if !isClosed {
 		b.queued, b.byteCount = append(b.queued, requests...), b.byteCount+byteCount
 	}
+	needsSignal := previousCount == 0 && !b.isPolled || b.isPolled && previousCount < maxRoundCount && len(b.queued) >= maxRoundCount
 	b.mutex.Unlock()
-	if wasEmpty {
+	if needsSignal {
 		syncutil.Wake(b.signal)
 	}
 	return !isClosed
 }
 
-func (b *inbox[Request]) getByteCount() int {
+func (b *inbox[Request]) getSize() (count, byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.byteCount
+	return len(b.queued), b.byteCount
+}
+
+// setPolled must be followed by a drain.
+func (b *inbox[Request]) setPolled(isPolled bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isPolled = isPolled
 }
 
 // drain must not be called concurrently.

@@ -37,7 +37,7 @@ func (h *Host) Execute(group base.GroupID, command []byte) ([]byte, error) {
 
 // takeProposalsLocked passes a few waiting proposals to the Core. It leaves more to runProposer.
 func (h *Host) takeProposalsLocked() {
-	switch byteCount := h.proposals.getByteCount(); {
+	switch _, byteCount := h.proposals.getSize(); {
 	case byteCount == 0:
 	case byteCount <= maxInlineProposalBytes && h.drainMutex.TryLock():
 		h.proposals.drain(h.core.Propose)

@@ -57,6 +57,10 @@ type peer struct {
 
 	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
 	batch []byte
+	// isUrgent is unset while batch has only replies to quorum checks.
+	isUrgent bool
+	// awaitsAcknowledgement is set from the arrival of entries to the next batch to the peer.
+	awaitsAcknowledgement bool
 }
 
 func (p *peer) isDiskFull() bool { return p.flags&flagDiskFull != 0 }
@@ -71,6 +75,7 @@ type peerTable struct {
 	// seenSequences holds the highest durable log sequence that each node has reported.
 	seenSequences map[base.NodeID]uint64
 	arePeersStale bool
+	delaysReplies bool
 	localClock    clockEstimate
 	// initialContacts have checked the disk before the first Flush.
 	initialContacts []base.NodeID
@@ -263,12 +268,14 @@ func (t *peerTable) openBatch(p *peer) []byte {
 		p.batch = append(p.batch, make([]byte, batchHeaderBytes)...)
 		t.batching = append(t.batching, p)
 	}
+	p.isUrgent = true
 	return p.batch
 }
 
 // queueItem stores batch, which is the result of openBatch with one more item.
 func (t *peerTable) queueItem(p *peer, batch []byte) {
-	if p.batch = batch; len(batch) >= maxBatchBytes {
+	p.batch = batch
+	if len(batch) >= maxBatchBytes {
 		t.sendBatch(p)
 	}
 }
@@ -282,7 +289,9 @@ func (t *peerTable) sendSignal(to base.ReplicaID, item signal) {
 		item.fromSerial = r.id.Serial()
 	}
 	p := t.getPeer(to.Node())
+	isUrgent := p.isUrgent || item.kind != itemTermReply
 	t.queueItem(p, appendSignal(t.openBatch(p), item))
+	p.isUrgent = p.isUrgent && isUrgent
 }
 
 func (t *peerTable) sendRaftMessage(group base.GroupID, message *raftpb.Message) {
@@ -291,13 +300,23 @@ func (t *peerTable) sendRaftMessage(group base.GroupID, message *raftpb.Message)
 	}
 }
 
-func (t *peerTable) sendBatches() {
+// startRound makes the next Flush send every open batch. With delaysReplies, the reply to a later
+// quorum check waits for an acknowledgement of entries to the same leader, or else for the next
+// call, so that no read waits for a slow disk.
+func (t *peerTable) startRound(delaysReplies bool) {
+	t.delaysReplies = delaysReplies
 	for _, p := range t.batching {
-		if len(p.batch) > 0 {
+		p.awaitsAcknowledgement = false
+	}
+}
+
+func (t *peerTable) sendBatches() {
+	t.batching = slices.DeleteFunc(t.batching, func(p *peer) bool {
+		if len(p.batch) > 0 && (p.isUrgent || !p.awaitsAcknowledgement || !t.delaysReplies) {
 			t.sendBatch(p)
 		}
-	}
-	t.batching = t.batching[:0]
+		return len(p.batch) == 0
+	})
 }
 
 func (t *peerTable) sendBatch(p *peer) {
@@ -307,8 +326,9 @@ func (t *peerTable) sendBatch(p *peer) {
 		header.sequence = t.core.sequences.Durable
 	}
 	header.put(p.batch)
-	if p.batch = t.core.Environment.Send(p.id, p.batch); cap(p.batch) > 2*maxEntryBytes || t.core.isExpired(p.sentTime, tickInterval) {
+	p.batch = t.core.Environment.Send(p.id, p.batch)
+	if cap(p.batch) > 2*maxEntryBytes || t.core.isExpired(p.sentTime, tickInterval) {
 		p.batch = nil
 	}
-	p.sentFlags, p.sentTime = header.flags, t.core.now
+	p.sentFlags, p.sentTime, p.isUrgent, p.awaitsAcknowledgement = header.flags, t.core.now, false, false
 }

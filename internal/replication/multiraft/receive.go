@@ -30,6 +30,7 @@ func (c *Core) Receive(from base.NodeID, payload []byte) error {
 	for p.isUp && decoder.Len() > 0 {
 		item := readItem(&decoder, from, c.Node, &message)
 		if decoder.Err() == nil {
+			p.awaitsAcknowledgement = p.awaitsAcknowledgement || item.kind == itemRaft && len(message.Entries) > 0
 			c.receiveItem(from, item, &message)
 		}
 	}

@@ -1,0 +1,52 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRoundsAreUsedOnlyWhereTheyCostLittle(t *testing.T) {
+	for name, test := range map[string]struct {
+		freeRate, roundRate    int
+		latency                time.Duration
+		minPercent, maxPercent int
+	}{
+		"steady load on a slow network": {4000, 4000, 3 * time.Millisecond, 95, 100},
+		"fast network":                  {4000, 4000, time.Millisecond, 0, 0},
+		"few proposals":                 {500, 500, 3 * time.Millisecond, 0, 0},
+		"peak":                          {100_000, 100_000, 3 * time.Millisecond, 0, 0},
+		"clients that wait":             {4000, 3000, 3 * time.Millisecond, 1, 10},
+	} {
+		var policy roundPolicy
+		windowCount := 0
+		for window := range time.Duration(1000) {
+			rate := test.freeRate
+			if policy.interval != 0 {
+				rate, windowCount = test.roundRate, windowCount+1
+			}
+			policy.observeCommit(rate/int(time.Second/rateWindow), test.latency)
+			policy.update((window + 1) * rateWindow)
+		}
+		if percent := windowCount / 10; percent < test.minPercent || percent > test.maxPercent {
+			t.Errorf("%s: rounds ran %d%% of the time, expected %d to %d", name, percent, test.minPercent, test.maxPercent)
+		}
+	}
+}
+
+func TestDelayedReplyWaitsForTheNextRoundAtMost(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	leader, isConfirmed := c.nodes[0], false
+	c.runFor(10 * time.Millisecond) // No tick falls into the test.
+	for _, n := range c.nodes[1:] {
+		n.isLogBlocked = true
+		n.startRound(true)
+	}
+	leader.propose(testGroup, 1)
+	leader.Confirm(&Confirmation{Group: testGroup, Term: leader.statuses[testGroup].Term, Done: CompleterFunc(func() { isConfirmed = true })})
+	c.runFor(5 * time.Millisecond)
+	if isConfirmed {
+		t.Fatal("a reply took a packet of its own, although an acknowledgement was due")
+	}
+	c.nodes[1].startRound(true)
+	c.runUntil(2*time.Millisecond, "the confirmation", func() bool { return isConfirmed })
+}

@@ -84,3 +84,31 @@ Other shapes, on the 8-core VM with `dev` and `restore --replace`, three restore
 | 3 | 4,096 | 0.1 GB | 14, 17, 34 s | 6.9, 7.3, 7.4 s | 45 times the design's replicas per node; nearly all of the refusal is after the switch |
 
 The last restore of each three had 5,000 writes/s of live load.
+
+## Reading once, and continuing
+
+This replaces the choice above that every replica reads the repository, which read three times the data.
+
+| Option | Why not |
+|---|---|
+| The reader pushes each chunk to the other replicas | The slowest of three paces all, and a restart of any of them repeats the read. Not built. |
+| Stage one replica, and let Raft copy it after the switch | Clients would write to single copies. Not built. |
+| **The others pull the shard once the reader has installed it** (chosen) | It costs a local scan, and the copy of the last shards overlaps nothing. So a node reads few shards at a time, in many slot ranges. |
+
+Pulling also gives resumption for free: a repeated restore keeps the generation and the layout, and a replacement node pulls from a replica that has the
+shard. In the test, the repetition after losing a node reads 0 bytes. Staged shards are kept only after a failure during staging, so their generation was
+never live, and only for the same manifest hash.
+
+The coordinator's timeouts for a staging node restarted with each term, and a restore once stayed in `STAGING` for 4 minutes. A stored wall time would let a
+clock step fail a healthy restore, so the coordinator stores the silence that it has measured, and its successor adds to it.
+
+## A cancellation holds
+
+`restore cancel` during planning found the previous, failed restore and reported success. A counter of cancellations, read before planning, fails when the
+start is resent to a new coordinator. So a start is stored by its request id before planning, and a cancellation marks it. Ctrl-C cancels by that id, which
+works even if it overtakes the start.
+
+## A lost shard that returns
+
+It could not log a fence, and took writes after it had been copied. Fencing it when it elects a leader leaves a gap, so the topology now carries the
+fence for such shards. A node can be behind on the topology, so the coordinator also tries the logged fence again after the copy, and repeats the copy if that succeeds.

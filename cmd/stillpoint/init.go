@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -44,7 +45,8 @@ and wait until every shard serves. Running it again with the same flags changes 
 		if request.ShardCount == 0 || request.RepositoryURL == "" {
 			return newUsageError("--shards and --repository are required")
 		}
-		if request.RepositoryURL, err = repository.NormalizeLocation(request.RepositoryURL); err != nil {
+		request.RepositoryURL, err = repository.NormalizeLocation(request.RepositoryURL)
+		if err != nil {
 			return usageError{err}
 		}
 		if err := request.Validate(); err != nil {
@@ -71,6 +73,10 @@ and wait until every shard serves. Running it again with the same flags changes 
 		}
 		if err := waitUntilServing(command, client); err != nil {
 			return fmt.Errorf("cluster %s is initialized, but does not serve every shard: %w", result.ClusterID, err)
+		}
+		if _, err := snapshot.CheckRepositoryRoute.Call(command.Context(), client, admin.Empty{}); err != nil {
+			return fmt.Errorf("cluster %s is initialized, but its repository does not work; repair it, or give another with "+
+				"`stillpoint snapshot settings --repository`: %w", result.ClusterID, err)
 		}
 		return printResult(command, result, func(output io.Writer) {
 			verb := "is initialized"

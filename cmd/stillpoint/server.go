@@ -76,6 +76,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.IntVar(&limits.MaxPipelineDepth, "max-pipeline", defaults.MaxPipelineDepth, "`number` of commands of one connection that run at once")
 	flags.DurationVar(&limits.IdleTimeout, "client-idle-timeout", defaults.IdleTimeout, "`duration` after which a client that sends nothing is disconnected")
 	flags.DurationVar(&limits.WriteTimeout, "client-write-timeout", defaults.WriteTimeout, "`duration` after which a client that reads no replies is disconnected")
+	flags.DurationVar(&limits.SlowLogThreshold, "slowlog-threshold", defaults.SlowLogThreshold, "`duration` from request to reply at which SLOWLOG lists a command")
 	addNodeKeyFlags(command, &keyFiles)
 	addSecurityFlags(command, &config.Security)
 	return command

@@ -104,3 +104,13 @@ func handleAsCoordinator[Request, Response any](m *Member, method transport.Meth
 		return handle(coordinator, from, request)
 	})
 }
+
+// HandleFromMember serves method, and refuses callers that have not joined the cluster.
+func HandleFromMember[Request, Response any](peers *transport.Transport, method transport.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
+	method.Handle(peers, func(ctx context.Context, from base.NodeID, request Request) (response Response, err error) {
+		if from == 0 {
+			return response, errCallerNotMember
+		}
+		return handle(ctx, request)
+	})
+}

@@ -39,10 +39,7 @@ func getRelayMethod[Request, Response any](method transport.Method[Request, Resp
 
 // serveRelay lets members call method on other nodes through this one.
 func serveRelay[Request, Response any](peers *transport.Transport, method transport.Method[Request, Response]) {
-	getRelayMethod(method).Handle(peers, func(ctx context.Context, from base.NodeID, relayed relayedRequest[Request]) (response Response, err error) {
-		if from == 0 {
-			return response, errCallerNotMember
-		}
+	HandleFromMember(peers, getRelayMethod(method), func(ctx context.Context, relayed relayedRequest[Request]) (Response, error) {
 		return method.Call(ctx, peers, relayed.To, relayed.Request)
 	})
 }

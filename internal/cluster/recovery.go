@@ -52,7 +52,7 @@ func (r *reconciler) handleInventory(_ context.Context, from base.NodeID, knownV
 	result := inventory{Delta: current.EncodeDelta(knownVersion)}
 	for _, replica := range r.host.ListReplicas() {
 		if description, exists := r.host.DescribeLog(replica.Group); exists {
-			result.Logs = append(result.Logs, ReplicaLog{description, replica.Group, replica.Replica, replica.Voters, replica.Leader != 0})
+			result.Logs = append(result.Logs, NewReplicaLog(replica, description))
 		}
 	}
 	for group, hasFailed := range r.loading.Range {

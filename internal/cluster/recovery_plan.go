@@ -24,6 +24,11 @@ type ReplicaLog struct {
 	IsActive bool
 }
 
+// NewReplicaLog describes a replica that exists.
+func NewReplicaLog(status multiraft.ReplicaStatus, description multiraft.LogDescription) ReplicaLog {
+	return ReplicaLog{description, status.Group, status.Replica, status.Voters, status.Leader != 0}
+}
+
 // Backup is the newest snapshot or recovery point of the current generation.
 type Backup struct {
 	ID      string

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"reflect"
@@ -13,9 +14,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
-
-// usageIntervalPerNode paces the reports of sizes and load, so that the coordinator gets 20 a second.
-const usageIntervalPerNode = 50 * time.Millisecond
 
 // computeReportInterval paces each node's reports, so that the coordinator gets at most 2,000 a second.
 func computeReportInterval(current *topology.Topology) time.Duration {
@@ -147,7 +145,7 @@ func (r *reporter) sendReports() {
 			Node: self.ID, Incarnation: r.incarnation, Number: sent.Number + 1, LogSequence: sent.LogSequence,
 			Groups: ListGroupReports(current, r.host.ListReplicas()), Health: r.measureHealth(),
 		}
-		isUsageDue := time.Since(sendTime) >= scaleInterval(time.Second/2, usageIntervalPerNode, len(current.Nodes))
+		isUsageDue := time.Since(sendTime) >= scaleInterval(time.Second/2, sequenceIntervalPerNode, len(current.Nodes))
 		if mustRegister || isUsageDue || key != sentKey || !report.hasSameState(sent) {
 			if key != sentKey || r.isSequenceReportDue(current, sent.LogSequence) {
 				report.LogSequence = r.host.GetLogSequence()
@@ -174,7 +172,7 @@ func (r *reporter) measureHealth() NodeHealth {
 	health := NodeHealth{UnreachableNodes: r.links.listUnreachableNodes()}
 	if engine := r.engine.Load(); engine != nil {
 		health.IsDiskFull = engine.IsNearlyFull()
-		if err := engine.CheckDiskHealth(); err != nil {
+		if err := cmp.Or(engine.CheckDiskHealth(), r.host.CheckLogHealth()); err != nil {
 			health.DiskError = err.Error()
 		}
 	}

@@ -38,6 +38,8 @@ func TestFullDiskDuringStagingKeepsTheLiveContentsAndFreesTheSpace(t *testing.T)
 	cluster.Must(node.Start())
 	cluster.writeKeys(liveValue)
 
+	cluster.expectRefusal("lacks disk space", largeID, "--repository", source.Repository, "--replace", "--dry-run")
+	cluster.mustRestore(smallID, "--repository", source.Repository, "--replace", "--dry-run")
 	cluster.expectRefusal("space", largeID, "--repository", source.Repository, "--replace")
 	cluster.expectKeys(liveValue)
 	clustertest.WaitUntil(t, func() error {

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -39,4 +40,17 @@ func TestRestoredContentsStayEncrypted(t *testing.T) {
 	if count := replacement.MustVerifySnapshot(snapshotID, identityArguments...).KeyCount; count != keyCount {
 		t.Fatalf("key count = %d, expected %d", count, keyCount)
 	}
+}
+
+func TestRepeatedRestoreOfLatestUsesTheSameSnapshot(t *testing.T) {
+	cluster, snapshotID := startWithSnapshot(t, 1)
+	cluster.MustRunAdmin("snapshot", "retention", "--keep-last", "1")
+	cluster.SetFaultPoints(cluster.Nodes()[0], fault.Point{Name: "restore.coordinator.switch", Action: fault.ActionFail, TriggerLimit: 1})
+	cluster.expectRefusal("injected fault", "latest", "--replace")
+	for range 2 {
+		if restoredID := cluster.mustRestore("latest", "--replace").SnapshotID; restoredID != snapshotID {
+			t.Fatalf("restored snapshot = %s, expected %s", restoredID, snapshotID)
+		}
+	}
+	cluster.expectKeys(snapshotValue)
 }

@@ -84,23 +84,26 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 	}
 	defer func() { _ = destination.Close() }()
 	var groups []base.GroupID
-	var shards, exported []repository.Shard
+	var ranges []export.Range
 	for _, source := range request.Sources {
-		groups, shards = append(groups, base.NewGroupID(request.Generation, source.Shard)), append(shards, repository.Shard{ID: source.Shard})
+		groups, ranges = append(groups, base.NewGroupID(request.Generation, source.Shard)), append(ranges, export.Range{Shard: source.Shard})
 	}
 	pin, err := s.Engine.Pin(groups)
 	if err != nil {
 		return nil, err
 	}
 	defer pin.Close()
-	err = export.Run(ctx, export.Request{
+	results, err := export.WriteRanges(ctx, export.Request{
 		Pin: pin, Repository: destination, SnapshotID: request.SnapshotID, Node: s.Member.GetID(), Generation: request.Generation,
-		Recipients: request.Recipients, Shards: shards,
-		OnShards:   func(finished []repository.Shard) { exported = append(exported, finished...) },
+		Recipients: request.Recipients, Ranges: ranges,
 		OnProgress: func(int) { stallTimer.Reset(stallTimeout) },
 	})
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
+	}
+	var exported []repository.Shard
+	for _, result := range results {
+		exported = append(exported, result.Shard)
 	}
 	return repository.EncodeShards(exported), err
 }

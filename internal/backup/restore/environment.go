@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -73,10 +74,13 @@ type Store interface {
 
 // Snapshots is the part of *snapshot.Service that a Core uses.
 type Snapshots interface {
+	CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
+	RecordRestore(ctx context.Context, restore snapshot.RestoreRecord) error
 	CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
 	Hold(ctx context.Context, id, reason string) error
 	ReleaseHold(ctx context.Context, id, reason string) error
 	AdoptRecipients(ctx context.Context, recipients []string) error
+	GetStatus(ctx context.Context) (snapshot.Status, error)
 	GetSettings(ctx context.Context) (catalog.Settings, error)
 }
 

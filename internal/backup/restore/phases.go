@@ -10,9 +10,11 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -39,7 +41,9 @@ func (c *Coordinator) Run() {
 			cancel()
 		})
 		state, err := c.loadState()
-		if running := state.getRunning(); err == nil && running != nil {
+		if err == nil && c.isMisaligned(state) {
+			err = c.updateState(func(*stateChange) error { return nil })
+		} else if running := state.getRunning(); err == nil && running != nil {
 			err = c.advanceOperation(ctx, *running)
 		} else if err == nil && state.Retained != nil {
 			err = c.expireRetained(ctx, *state.Retained)
@@ -95,7 +99,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			return c.setHold(ctx, *operation, false)
 		}
 		if operation.needsSafetySnapshot() && operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes {
-			if _, err := c.takeSnapshot(ctx, *operation, "base"); err != nil {
+			if _, err := takeSnapshot(ctx, *operation, "base", c.Snapshots.CreateSnapshot); err != nil {
 				return err
 			}
 			// The next barrier may have to wait this long, which must not happen behind the fence.
@@ -116,7 +120,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		if operation.needsSalvage() {
 			operation.Salvage, err = c.salvageUntilStable(ctx, *operation, planned)
 		} else {
-			operation.SafetySnapshotID, err = c.takeSnapshot(ctx, *operation, "fenced")
+			operation.SafetySnapshotID, err = takeSnapshot(ctx, *operation, "fenced", c.Snapshots.CreateSafetySnapshot)
 		}
 		if err != nil {
 			return err
@@ -129,7 +133,11 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			return found.isEveryShardSeen() && found.isEveryNodeTried()
 		})
 		operation.State, operation.EndTime, operation.UnservedShardCount = StateComplete, c.GetWallTime(), len(found.listUnseenShards())
-		return errors.Join(ctx.Err(), c.setHold(ctx, *operation, false))
+		err := c.Snapshots.RecordRestore(ctx, snapshot.RestoreRecord{
+			Source: repository.Link{ID: operation.SnapshotID, Hash: operation.ManifestHash}, CutTime: operation.CutTime,
+			Repository: operation.Repository, Generation: operation.Generation, User: operation.User,
+		})
+		return errors.Join(ctx.Err(), err, c.setHold(ctx, *operation, false))
 
 	case StateRollingBack:
 		// Each leader unfences its shards by itself. This only delays the answer until they serve.
@@ -148,8 +156,8 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 // setHold protects the operation's snapshot from deletion, or ends that. Only the cluster that took
 // a snapshot can hold it.
 func (c *Coordinator) setHold(ctx context.Context, operation Operation, isHeld bool) error {
-	if !strings.HasPrefix(operation.SnapshotID, c.term.GetTopology().ClusterID+"-") {
-		return nil
+	if status, err := c.Snapshots.GetStatus(ctx); err != nil || !strings.HasPrefix(operation.SnapshotID, status.Series+"-") {
+		return err
 	}
 	reason := fmt.Sprintf("restore %d", operation.ID)
 	if isHeld {
@@ -167,8 +175,8 @@ func (o Operation) needsSalvage() bool {
 }
 
 // takeSnapshot takes one snapshot for each operation and purpose, also across coordinators.
-func (c *Coordinator) takeSnapshot(ctx context.Context, operation Operation, purpose string) (string, error) {
-	outcome, err := c.Snapshots.CreateSafetySnapshot(ctx, fmt.Sprintf("restore-%d-%d-%s", operation.ID, operation.StartTime.UnixNano(), purpose), 0)
+func takeSnapshot(ctx context.Context, operation Operation, purpose string, create func(context.Context, string, int) (catalog.Outcome, error)) (string, error) {
+	outcome, err := create(ctx, fmt.Sprintf("restore-%d-%d-%s", operation.ID, operation.StartTime.UnixNano(), purpose), 0)
 	if err == nil && outcome.State != catalog.StateComplete {
 		err = fmt.Errorf("state %s: %s", outcome.State, outcome.Reason)
 	}

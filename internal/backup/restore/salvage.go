@@ -67,7 +67,7 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 	name := fmt.Sprintf("salvage/%s-restore%d-term%d-%d", current.ClusterID, operation.ID, c.term.GetTerm(), round)
 	salvage.Repository = repository.JoinLocation(current.RepositoryURL, name)
 	request := SalvageRequest{
-		Repository: salvage.Repository, SnapshotID: repository.FormatID(current.ClusterID+"salvage", operation.ID),
+		Repository: salvage.Repository, SnapshotID: repository.FormatID(current.ClusterID+repository.SalvageSuffix, operation.ID),
 		Generation: planned.ReplacedGeneration, Recipients: settings.Recipients,
 	}
 	var missingShards []base.ShardID
@@ -88,7 +88,7 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 		return salvage, err
 	}
 	manifest := repository.Manifest{
-		ID: request.SnapshotID, Generation: request.Generation, ShardCount: len(sources),
+		ID: request.SnapshotID, Generation: request.Generation, ShardCount: len(sources), Recipients: request.Recipients,
 		CutTime: startTime, CutStartTime: operation.StartTime, CutEndTime: c.GetWallTime(),
 	}
 	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)

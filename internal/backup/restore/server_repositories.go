@@ -8,6 +8,7 @@ import (
 
 	"filippo.io/age"
 
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
@@ -18,8 +19,15 @@ type serverRepositories struct{ service *Service }
 
 func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (manifest repository.Manifest, err error) {
 	keys := r.service.Keys
-	if signingKey := keys.GetSigningPublicKey(); signingKey != nil && !request.SkipsSignatureCheck {
-		keys.PublicKeys = append(slices.Clip(keys.PublicKeys), signingKey)
+	if !request.SkipsSignatureCheck {
+		settings, err := r.service.Snapshots.GetSettings(ctx)
+		if err != nil {
+			return manifest, err
+		}
+		keys.PublicKeys = slices.Concat(keys.PublicKeys, snapshot.ListTrustedKeys(&settings))
+		if signingKey := keys.GetSigningPublicKey(); signingKey != nil {
+			keys.PublicKeys = append(keys.PublicKeys, signingKey)
+		}
 	}
 	source, err := repository.Open(ctx, request.Repository, keys)
 	if err != nil {
@@ -67,7 +75,7 @@ func deriveRecipients(ctx context.Context, snapshot *contents.Snapshot, identiti
 	return recipients, err
 }
 
-func (serverRepositories) PublishSalvage(ctx context.Context, location string, manifest repository.Manifest, exports [][]byte, missingShards []base.ShardID) error {
+func (r serverRepositories) PublishSalvage(ctx context.Context, location string, manifest repository.Manifest, exports [][]byte, missingShards []base.ShardID) error {
 	var shards []repository.Shard
 	for _, id := range missingShards {
 		shards = append(shards, repository.Shard{ID: id})
@@ -79,13 +87,11 @@ func (serverRepositories) PublishSalvage(ctx context.Context, location string, m
 		}
 		shards = append(shards, exported...)
 	}
-	destination, err := repository.Open(ctx, location, repository.Options{})
+	destination, err := repository.Open(ctx, location, r.service.Keys)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = destination.Close() }()
-	if manifest, err = destination.StageManifest(ctx, manifest, shards); err != nil {
-		return err
-	}
-	return destination.Publish(ctx, manifest)
+	_, err = destination.WriteSnapshot(ctx, manifest, shards)
+	return err
 }

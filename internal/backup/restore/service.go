@@ -3,7 +3,6 @@ package restore
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"reflect"
 	"time"
@@ -87,10 +86,10 @@ func NewService(config Config) *Service {
 		}
 		return nil, err
 	})
-	handleFromMember(s, stageMethod, s.core.HandleStage)
-	handleFromMember(s, shardQueryMethod, s.core.HandleShardQuery)
-	handleFromMember(s, locateMethod, s.core.HandleLocate)
-	handleFromMember(s, salvageMethod, s.core.HandleSalvage)
+	cluster.HandleFromMember(s.Transport, stageMethod, s.core.HandleStage)
+	cluster.HandleFromMember(s.Transport, shardQueryMethod, s.core.HandleShardQuery)
+	cluster.HandleFromMember(s.Transport, locateMethod, s.core.HandleLocate)
+	cluster.HandleFromMember(s.Transport, salvageMethod, s.core.HandleSalvage)
 	s.Member.RunAsCoordinator(func(_ context.Context, term *cluster.Coordinator) { s.core.GetCoordinator(term).Run() })
 	handleOnCoordinator(s, PlanRoute, (*Coordinator).HandlePlan)
 	handleOnCoordinator(s, StartRoute, (*Coordinator).HandleStart)
@@ -102,15 +101,6 @@ func NewService(config Config) *Service {
 
 // Run is Core.Run.
 func (s *Service) Run(ctx context.Context) { s.core.Run(ctx) }
-
-func handleFromMember[Request, Response any](s *Service, method transport.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
-	method.Handle(s.Transport, func(ctx context.Context, from base.NodeID, request Request) (response Response, err error) {
-		if from == 0 {
-			return response, errors.New("the caller is not a member of the cluster")
-		}
-		return handle(ctx, request)
-	})
-}
 
 func handleOnCoordinator[Request, Response any](s *Service, route admin.Route[Request, Response],
 	handle func(*Coordinator, context.Context, Request) (Response, error),

@@ -40,6 +40,8 @@ type storedState struct {
 	LastGeneration base.Generation `json:"last_generation"`
 	// Retained is the failed operation whose staged shards the nodes still keep, if any.
 	Retained *Operation `json:"retained,omitempty"`
+	// RecoveryTerm is that of the system group when the state was last aligned with the topology.
+	RecoveryTerm uint64 `json:"recovery_term,omitempty"`
 	// Requests holds the recent requests, oldest first.
 	Requests []storedRequest `json:"requests,omitempty"`
 }
@@ -176,6 +178,9 @@ func (c *Coordinator) updateState(edit func(*stateChange) error) error {
 		return err
 	}
 	change, previous := stateChange{storedState: state, notice: published}, state.getLast()
+	if c.isMisaligned(state) {
+		change.realignState(c.term.GetTopology())
+	}
 	if err := edit(&change); err != nil {
 		return err
 	}

@@ -13,9 +13,9 @@ const (
 	DefaultTolerance = 0.1
 	// maxTransferBytes bounds the state transfers that one node sends, and those that one node
 	// receives. Each counts as at least minMoveBytes, and maxMovesPerNode of any size fit.
-	maxTransferBytes = 1 << 30
-	minMoveBytes     = 4 << 20
-	maxMovesPerNode  = 4
+	maxTransferBytes = 2 << 30
+	minMoveBytes     = 8 << 20
+	maxMovesPerNode  = 8
 	// maxBalancingMoves bounds the moves in flight above which only repairs start.
 	maxBalancingMoves = 256
 )

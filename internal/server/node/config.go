@@ -85,8 +85,8 @@ func (c *Config) Validate() error {
 	if c.RebuildDelay <= 0 {
 		return fmt.Errorf("--rebuild-after is %v, expected a positive duration", c.RebuildDelay)
 	}
-	if limits := c.ClientLimits; limits.MaxConnectionCount < 0 || limits.MaxPipelineDepth < 0 || limits.IdleTimeout < 0 || limits.WriteTimeout < 0 {
-		return errors.New("--max-clients, --max-pipeline, --client-idle-timeout and --client-write-timeout must not be negative")
+	if limits := c.ClientLimits; limits.MaxConnectionCount < 0 || limits.MaxPipelineDepth < 0 || limits.IdleTimeout < 0 || limits.WriteTimeout < 0 || limits.SlowLogThreshold < 0 {
+		return errors.New("--max-clients, --max-pipeline, --client-idle-timeout, --client-write-timeout and --slowlog-threshold must not be negative")
 	}
 	return nil
 }

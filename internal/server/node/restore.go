@@ -1,12 +1,18 @@
 package node
 
-import "github.com/lirawell/stillpoint/internal/backup/restore"
+import (
+	"github.com/lirawell/stillpoint/internal/backup/recovery"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
+)
 
-// startRestores lets the node stage, fence and coordinate restores.
+// startRestores lets the node stage, fence and coordinate restores, and recover lost shards.
 func (n *Node) startRestores() {
 	service := restore.NewService(restore.Config{
 		Member: n.Member, Host: n.Host, Engine: n.Engine, Pacer: n.Pacer, Transport: n.Transport, Admin: n.Admin,
 		Store: n.Store, Snapshots: n.Snapshots, Keys: n.Config.SnapshotKeys, MemoryBytes: n.Config.MemoryBytes / 4, Logger: n.Logger,
 	})
 	n.Go(service.Run)
+	recovery.Register(recovery.Config{
+		Member: n.Member, Engine: n.Engine, Transport: n.Transport, Admin: n.Admin, Snapshots: n.Snapshots, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
+	})
 }

@@ -18,6 +18,8 @@ type generationHistory struct {
 	// restoredValues is the contents of the snapshot that the generation started from.
 	restoredValues map[string]record.Value
 	writes         []*keyWrite
+	// isRecorded is set once the restore that made the generation is in the repository's history.
+	isRecorded bool
 	// wasFenced is set once a restore has started to fence the generation.
 	wasFenced bool
 	// endTime is when replacedBy switched to the next generation. lostShards had no majority then.
@@ -170,6 +172,9 @@ func (w *restoreWorkload) checkFinalState(shards []records) {
 		if !operation.State.IsFinal() || wentLive != (isComplete && !operation.Request.DryRun) ||
 			isComplete && slices.Contains(w.cancelledIDs, operation.ID) {
 			w.fail(fmt.Errorf("P5: restore %d ends as %s, but its generation went live: %t; cancelled are %v", operation.ID, operation.State, wentLive, w.cancelledIDs))
+		}
+		if wentLive && !w.generations[operation.Generation].isRecorded {
+			w.fail(fmt.Errorf("restore %d is not in the repository's history", operation.ID))
 		}
 		if isComplete {
 			w.RestoreCount++

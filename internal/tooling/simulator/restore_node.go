@@ -9,6 +9,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -162,14 +163,31 @@ func (c *coordinator) waitUntil(ctx context.Context, condition func() bool) erro
 	return c.checkTerm()
 }
 
-func (n restoreNode) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (outcome catalog.Outcome, err error) {
+func (n restoreNode) CreateSnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
+	return n.runSnapshotRequest(ctx, catalog.InternalRequestPrefix+requestID, maxAttempts)
+}
+
+func (n restoreNode) CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error) {
+	return n.runSnapshotRequest(ctx, catalog.SafetyRequestPrefix+requestID, maxAttempts)
+}
+
+func (n restoreNode) RecordRestore(_ context.Context, restored snapshot.RestoreRecord) error {
+	n.generations[restored.Generation].isRecorded = true
+	return nil
+}
+
+func (restoreNode) GetStatus(context.Context) (snapshot.Status, error) {
+	return snapshot.Status{Series: clusterID}, nil
+}
+
+func (n restoreNode) runSnapshotRequest(ctx context.Context, requestID string, maxAttempts int) (outcome catalog.Outcome, err error) {
 	n.schedulePoint(pointRestoreSnapshot)
 	c, err := n.updateCatalog(ctx, func(m *catalog.Manager) ([]catalog.Action, error) {
-		return m.Submit(n.readClock(), catalog.SafetyRequestPrefix+requestID, maxAttempts)
+		return m.Submit(n.readClock(), requestID, maxAttempts)
 	})
 	if err == nil {
 		err = c.waitUntil(ctx, func() bool {
-			outcome = c.manager.GetOutcome(n.readClock(), catalog.SafetyRequestPrefix+requestID)
+			outcome = c.manager.GetOutcome(n.readClock(), requestID)
 			return outcome.State != catalog.StateRunning
 		})
 	}

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lirawell/stillpoint/internal/backup/recovery"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+func init() { registerCommand("shard", newShardRecoverCommand) }
+
+type recoverOptions struct {
+	recovery.Options
+	isConfirmed, isDryRun, showsLastReport bool
+}
+
+func newShardRecoverCommand() *cobra.Command {
+	var options recoverOptions
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Re-form the shards that have lost their majority for good",
+		Long: `Re-form each shard that has lost its majority, and the system group if it has, from its best
+surviving replica, or from the repository if that is newer. No other shard is rolled back.
+
+The absent nodes of those shards are excluded for good, and writes that only they have are lost.
+If they can return, start them instead. The command shows its plan first, and changes nothing
+without a confirmation. It reports from when each shard may lack writes, and each transaction
+that may be partial.`,
+		Example: "  stillpoint shard recover --admin 127.0.0.1:7002 --dry-run\n  stillpoint shard recover --admin 127.0.0.1:7002 --yes --json > report.json",
+	}
+	connection, flags := addAdminFlags(command), command.Flags()
+	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "only print the plan")
+	flags.BoolVar(&options.showsLastReport, "last-report", false, "only print the report of the last recovery")
+	flags.BoolVar(&options.IgnoresRepository, "ignore-repository", false, "use only the surviving replicas")
+	command.MarkFlagsMutuallyExclusive("yes", "dry-run", "last-report")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		client, err := connection.newClient()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		report, err := runRecovery(command, client, options)
+		if err != nil {
+			return err
+		}
+		return printResult(command, report, func(output io.Writer) { printRecovery(output, report) })
+	}
+	return command
+}
+
+func runRecovery(command *cobra.Command, client *admin.Client, options recoverOptions) (recovery.Report, error) {
+	ctx := command.Context()
+	if options.showsLastReport {
+		return recovery.ReportRoute.Call(ctx, client, admin.Empty{})
+	}
+	plan, err := recovery.PlanRoute.Call(ctx, client, options.Options)
+	if err != nil || options.isDryRun || len(plan.Shards) == 0 {
+		return plan, err
+	}
+	table := tabwriter.NewWriter(command.ErrOrStderr(), 0, 0, 2, ' ', 0)
+	printRecoveredShards(table, plan)
+	_ = table.Flush()
+	if !options.isConfirmed {
+		if _, isTerminal := getTerminal(command.InOrStdin()); !isTerminal {
+			return plan, errors.New("nothing was changed; give --yes to carry out this plan")
+		}
+		if err := confirmOnTerminal(command, fmt.Sprintf("Exclude nodes %v for good, and re-form these groups?", plan.LostNodes)); err != nil {
+			return plan, err
+		}
+	}
+	request := recovery.NewRequest(plan, options.Options)
+	systemPlan, isSystemGroupLost := plan.SelectSystemGroup()
+	if isSystemGroupLost {
+		if _, err := recovery.SystemGroupRoute.Call(ctx, client, request); err != nil {
+			return plan, err
+		}
+	}
+	report, err := recovery.StartRoute.Call(ctx, client, request)
+	if err != nil {
+		return report, err
+	}
+	display := newProgress(command)
+	defer display.Finish()
+	for !report.IsFinal {
+		display.Update("waiting for %d shards to serve and to decide their transactions", len(report.Shards))
+		_ = syncutil.Sleep(ctx, statusPollInterval)
+		report, err = recovery.ReportRoute.Call(ctx, client, admin.Empty{})
+		if err != nil {
+			return report, fmt.Errorf("the recovery continues in the cluster (see --last-report): %w", err)
+		}
+	}
+	report.Shards = slices.Concat(systemPlan.Shards, report.Shards)
+	report.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(systemPlan.LostNodes, report.LostNodes))))
+	return report, nil
+}
+
+func printRecoveredShards(output io.Writer, report recovery.Report) {
+	_, _ = fmt.Fprintf(output, "Lost nodes: %v\n\nSHARD\tNODE\tSOURCE\tMAY LACK WRITES\n", report.LostNodes)
+	for _, shard := range report.Shards {
+		name, loss := fmt.Sprint(shard.ID), "from "+shard.CompleteTime.Format(time.RFC3339)
+		if shard.ID == topology.SystemShard {
+			name = "system group"
+		}
+		if shard.IsComplete {
+			loss = "no, nothing is missing"
+		} else if shard.CompleteTime.IsZero() {
+			loss = "from an unknown time"
+		}
+		source, _, _ := strings.Cut(shard.Source, "#")
+		_, _ = fmt.Fprintf(output, "%s\t%d\t%s\t%s\n", name, shard.Node, cmp.Or(source, "its replica"), loss)
+	}
+	_, _ = fmt.Fprintf(output, "\nPossibly partial transactions: %d\n", len(report.Transactions))
+	if !report.UnlistedUntil.IsZero() {
+		_, _ = fmt.Fprintf(output, "The list is incomplete: others up to %s may be partial too.\n", report.UnlistedUntil.Format(time.RFC3339))
+	}
+}
+
+func printRecovery(output io.Writer, report recovery.Report) {
+	if len(report.Shards) == 0 {
+		_, _ = fmt.Fprintln(output, "Every shard has a majority. Nothing was changed.")
+		return
+	}
+	printRecoveredShards(output, report)
+	if len(report.Transactions) > 0 {
+		_, _ = fmt.Fprintln(output, "\nID\tAPPLIED ON SHARD\tMAY BE MISSING ON\tA RESEND APPLIES")
+	}
+	for _, suspect := range report.Transactions {
+		resend := "everything again"
+		if suspect.IsRecorded {
+			resend = "nothing"
+		}
+		_, _ = fmt.Fprintf(output, "%q\t%d\t%d\t%s\n", []byte(suspect.ID), suspect.CommittedShard, suspect.MissingShard, resend)
+	}
+	if report.Shards[0].ID == topology.SystemShard {
+		_, _ = fmt.Fprintln(output, "\nThe system group can lack its last changes, and backup may continue in a new series; see `stillpoint status`.")
+	}
+	if report.IsFinal {
+		_, _ = fmt.Fprintln(output, "\nThe shards serve again. Each has one replica until `stillpoint status --check` passes.")
+	}
+}

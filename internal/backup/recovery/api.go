@@ -1,0 +1,80 @@
+// Package recovery re-forms the groups that have lost their majority for good, and reports what that
+// may have lost.
+//
+// Package cluster chooses the state of each group and changes the topology. This package adds the
+// repository as a source, and compares the shards' evidence of recent transactions.
+// docs/shard-recovery.md describes the behaviour, and journal/shard-recovery.md the reasons.
+package recovery
+
+import (
+	"crypto/rand"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/auth"
+)
+
+// Report describes a recovery, planned or done.
+type Report struct {
+	cluster.RecoveryPlan
+	Generation base.Generation `json:"generation"`
+	// Transactions may be applied on some of their shards only.
+	Transactions []Suspect `json:"transactions"`
+	// UnlistedUntil, if set, means that transactions up to that time may be partial without being listed.
+	UnlistedUntil time.Time `json:"unlisted_until,omitzero"`
+
+	// The remaining fields are zero in a plan.
+	RequestID string    `json:"request_id,omitempty"`
+	User      string    `json:"user,omitempty"`
+	StartTime time.Time `json:"start_time,omitzero"`
+	// IsFinal is set once every shard serves and Transactions has been checked against their states.
+	IsFinal bool `json:"is_final"`
+}
+
+// Request confirms a plan.
+type Request struct {
+	// RequestID makes a resent request return the report of its recovery.
+	RequestID string `json:"request_id,omitempty"`
+	// The recovery is refused if it would exclude other nodes than LostNodes, or re-form other groups than Shards.
+	LostNodes []base.NodeID  `json:"lost_nodes"`
+	Shards    []base.ShardID `json:"shards"`
+	Options
+}
+
+// Options changes how a recovery is planned.
+type Options struct {
+	// IgnoresRepository uses only the surviving replicas.
+	IgnoresRepository bool `json:"ignore_repository,omitempty"`
+}
+
+// NewRequest returns the request that confirms plan.
+func NewRequest(plan Report, options Options) Request {
+	request := Request{RequestID: rand.Text(), LostNodes: plan.LostNodes, Options: options}
+	for _, shard := range plan.Shards {
+		request.Shards = append(request.Shards, shard.ID)
+	}
+	return request
+}
+
+func (r Request) checkPlan(plan cluster.RecoveryPlan) error {
+	if slices.ContainsFunc(plan.LostNodes, func(node base.NodeID) bool { return !slices.Contains(r.LostNodes, node) }) ||
+		slices.ContainsFunc(plan.Shards, func(shard cluster.ShardRecovery) bool { return !slices.Contains(r.Shards, shard.ID) }) {
+		return admin.Errorf(admin.ErrConflict, "more is lost than the confirmed plan covers: %d groups and nodes %v; run the command again", len(plan.Shards), plan.LostNodes)
+	}
+	return nil
+}
+
+// The admin routes, in the order of their use. The first two need no coordinator.
+var (
+	PlanRoute = admin.Route[Options, Report]{Method: http.MethodPost, Path: "/v1/recovery/plan", Role: auth.RoleAdmin, IsIdempotent: true}
+	// SystemGroupRoute re-forms the system group, unless it has a majority.
+	SystemGroupRoute = admin.Route[Request, admin.Empty]{Method: http.MethodPost, Path: "/v1/recovery/system-group", Role: auth.RoleAdmin, IsIdempotent: true}
+	// StartRoute re-forms the shards.
+	StartRoute = admin.Route[Request, Report]{Method: http.MethodPost, Path: "/v1/recovery/start", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true}
+	// ReportRoute returns the report of the last recovery.
+	ReportRoute = admin.Route[admin.Empty, Report]{Method: http.MethodGet, Path: "/v1/recovery/report", Role: auth.RoleAdmin, RunsOnCoordinator: true}
+)

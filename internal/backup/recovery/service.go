@@ -1,0 +1,272 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+const (
+	reportKey = "recovery/report"
+	// holdReason names the hold on the cut that shards are loaded from.
+	holdReason        = "shard recover"
+	repositoryTimeout = time.Minute
+	pollInterval      = 200 * time.Millisecond
+	// decisionTimeout is how long a report waits for the recovered shards' pending transactions.
+	decisionTimeout = 15 * time.Second
+)
+
+// Config connects a Service to its node.
+type Config struct {
+	Member    *cluster.Member
+	Engine    *storage.Engine
+	Transport *transport.Transport
+	Admin     *admin.Server
+	Snapshots *snapshot.Service
+	Keys      repository.Options
+	Logger    *slog.Logger
+}
+
+// Service serves `shard recover` on one node.
+type Service struct {
+	Config
+	// mutex serializes the changes of the stored report, and changes is notified when a recovery starts.
+	mutex   sync.Mutex
+	changes syncutil.Notifier
+}
+
+// Register adds the routes, the peer calls and the coordinator's task. Call it before Member.Start.
+func Register(config Config) {
+	s := &Service{Config: config}
+	cluster.HandleFromMember(s.Transport, searchMethod, s.handleSearch)
+	cluster.HandleFromMember(s.Transport, lookupMethod, s.handleLookup)
+	s.Member.SetShardLoader(s.loadShard)
+	s.Member.RunAsCoordinator(s.finalizeReports)
+	PlanRoute.Handle(s.Admin, s.planRecovery)
+	SystemGroupRoute.Handle(s.Admin, s.recoverSystemGroup)
+	StartRoute.Handle(s.Admin, s.startRecovery)
+	ReportRoute.Handle(s.Admin, func(context.Context, admin.Empty) (Report, error) {
+		coordinator := s.Member.GetCoordinator()
+		report, err := loadReport(coordinator)
+		if err != nil {
+			return report, err
+		}
+		if report.StartTime.IsZero() {
+			err = admin.Errorf(admin.ErrNotFound, "the cluster has never recovered a shard")
+		}
+		return report, cmp.Or(coordinator.Confirm(), err)
+	})
+}
+
+func loadReport(coordinator *cluster.Coordinator) (report Report, err error) {
+	if coordinator == nil {
+		return report, cluster.ErrNotCoordinator
+	}
+	document, isFound, err := coordinator.Get(reportKey)
+	if isFound && err == nil {
+		err = json.Unmarshal(document.Value, &report)
+	}
+	return report, err
+}
+
+func storeReport(coordinator *cluster.Coordinator, report Report, update cluster.Update) error {
+	value, err := json.Marshal(report)
+	if err != nil {
+		return err
+	}
+	update.Puts = []cluster.Put{{Key: reportKey, Value: value}}
+	return coordinator.Update(update)
+}
+
+// plannedRecovery is a report without transactions, and what it was derived from.
+type plannedRecovery struct {
+	Report
+	topology *topology.Topology
+	// readers holds the node with the most advanced replica of each shard.
+	readers map[base.ShardID]base.NodeID
+}
+
+func (s *Service) planGroups(ctx context.Context, options Options) (planned plannedRecovery, err error) {
+	logs, err := s.Member.CollectLogs(ctx)
+	if err != nil {
+		return planned, err
+	}
+	current := s.Member.GetTopology()
+	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID)}
+	planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, cluster.Backup{})
+	if !options.IgnoresRepository && (err != nil || len(planned.Shards) > 0) {
+		backup, readErr := s.readBackup(ctx, current)
+		if readErr != nil {
+			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
+		}
+		planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, backup)
+	}
+	commitIndexes := make(map[base.ShardID]uint64)
+	for node, nodeLogs := range logs {
+		for _, log := range nodeLogs {
+			if shard := log.Group.Shard(); shard != topology.SystemShard && current.HasGroup(log.Group) && !log.IsDamaged && log.CommitIndex > commitIndexes[shard] {
+				planned.readers[shard], commitIndexes[shard] = node, log.CommitIndex
+			}
+		}
+	}
+	return planned, err
+}
+
+func (s *Service) planRecovery(ctx context.Context, options Options) (Report, error) {
+	planned, err := s.planGroups(ctx, options)
+	if err == nil {
+		err = s.searchAllShards(ctx, &planned)
+	}
+	return planned.Report, err
+}
+
+// searchAllShards precedes the recovery, after which evidence expires and the lost log indexes are reused.
+func (s *Service) searchAllShards(ctx context.Context, planned *plannedRecovery) error {
+	if len(planned.Shards) == 0 {
+		return nil
+	}
+	return s.searchShards(ctx, &planned.Report, slices.Sorted(maps.Keys(planned.readers)), planned.readers)
+}
+
+func (s *Service) recoverSystemGroup(ctx context.Context, request Request) (admin.Empty, error) {
+	planned, err := s.planGroups(ctx, request.Options)
+	if err == nil {
+		err = request.checkPlan(planned.RecoveryPlan)
+	}
+	if plan, isLost := planned.SelectSystemGroup(); err == nil && isLost {
+		err = s.Member.ReformSystemGroup(ctx, planned.topology, plan)
+	}
+	return admin.Empty{}, err
+}
+
+func (s *Service) startRecovery(ctx context.Context, request Request) (Report, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	coordinator := s.Member.GetCoordinator()
+	previous, err := loadReport(coordinator)
+	if err != nil || request.RequestID != "" && previous.RequestID == request.RequestID {
+		return previous, err
+	}
+	planned, err := s.planGroups(ctx, request.Options)
+	if err == nil {
+		err = request.checkPlan(planned.RecoveryPlan)
+	}
+	if err == nil {
+		err = s.searchAllShards(ctx, &planned)
+	}
+	report := planned.Report
+	report.RequestID, report.User, report.StartTime, report.IsFinal = request.RequestID, admin.GetUserName(ctx), fault.Now(), len(report.Shards) == 0
+	if err != nil || report.IsFinal {
+		return report, err
+	}
+	if !previous.IsFinal && previous.Generation == report.Generation {
+		report.addUnfinished(previous)
+	}
+	for _, source := range report.listSources() {
+		if err := s.Snapshots.Hold(ctx, source, holdReason); err != nil {
+			return report, fmt.Errorf("protect %s from deletion: %w", source, err)
+		}
+	}
+	if err := storeReport(coordinator, report, cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}); err != nil {
+		return report, err
+	}
+	s.Logger.Warn("re-forming shards that have lost their majority", "shard_count", len(planned.Shards), "lost_nodes", planned.LostNodes, "user", report.User)
+	s.changes.Notify()
+	return report, fault.Inject("recovery.started")
+}
+
+// addUnfinished takes over what an earlier recovery had not reported yet.
+func (r *Report) addUnfinished(earlier Report) {
+	result := searchResult{r.Transactions, r.UnlistedUntil}
+	result.addResult(searchResult{earlier.Transactions, earlier.UnlistedUntil})
+	r.Transactions, r.UnlistedUntil = result.Suspects, result.UnlistedUntil
+	r.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.LostNodes, earlier.LostNodes))))
+	r.Shards = slices.Concat(r.Shards, earlier.Shards)
+	slices.SortStableFunc(r.Shards, func(a, b cluster.ShardRecovery) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// listSources returns the ids of the cuts that shards are loaded from.
+func (r Report) listSources() (ids []string) {
+	for _, shard := range r.Shards {
+		if id, _, _ := strings.Cut(shard.Source, sourceSeparator); id != "" && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (s *Service) finalizeReports(ctx context.Context, coordinator *cluster.Coordinator) {
+	for ctx.Err() == nil {
+		changed := s.changes.Changes()
+		report, err := loadReport(coordinator)
+		if err == nil && (report.IsFinal || report.StartTime.IsZero()) {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if err == nil {
+			err = s.finalizeReport(ctx, coordinator, report)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot finish the report of a recovery yet", "error", err)
+		}
+		_ = syncutil.Sleep(ctx, pollInterval)
+	}
+}
+
+// finalizeReport does nothing until the recovered shards serve. They have then applied their whole logs,
+// which adds evidence, and decide their pending transactions, which clears suspects.
+func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coordinator, report Report) error {
+	if report.Generation == coordinator.GetTopology().Generation {
+		readers := make(map[base.ShardID]base.NodeID)
+		for _, shard := range coordinator.ListShards() {
+			readers[shard.ID] = shard.Leader
+		}
+		shards := NewRequest(report, Options{}).Shards
+		if slices.ContainsFunc(shards, func(shard base.ShardID) bool { return readers[shard] == 0 }) {
+			return nil
+		}
+		err := s.searchShards(ctx, &report, shards, readers)
+		for stagedCount, deadline := 1, time.Now().Add(decisionTimeout); err == nil && stagedCount > 0 && time.Now().Before(deadline); {
+			_ = syncutil.Sleep(ctx, pollInterval)
+			report.Transactions, stagedCount, err = s.dropCommitted(ctx, report.Generation, report.Transactions, readers)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	result := searchResult{Suspects: []Suspect{}}
+	result.addResult(searchResult{Suspects: report.Transactions})
+	report.Transactions, report.IsFinal = result.Suspects, true
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if stored, err := loadReport(coordinator); err != nil || !stored.StartTime.Equal(report.StartTime) {
+		return err
+	}
+	for _, source := range report.listSources() {
+		if err := s.Snapshots.ReleaseHold(ctx, source, holdReason); err != nil {
+			return err
+		}
+	}
+	return storeReport(coordinator, report, cluster.Update{})
+}

@@ -1,0 +1,170 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+const (
+	// maxSuspectCount bounds the transactions in a report, which is one document of the system group.
+	maxSuspectCount = 20_000
+	lookupBatchSize = 2000
+	// searchTimeout bounds one search of all nodes.
+	searchTimeout = 10 * time.Minute
+)
+
+var (
+	searchMethod = transport.Method[searchRequest, searchResult]{Name: "recovery.search"}
+	lookupMethod = transport.Method[lookupRequest, []record.Outcome]{Name: "recovery.look_up"}
+)
+
+// searchRequest asks a node for the suspects of its replicas of Shards.
+type searchRequest struct {
+	Plan       cluster.RecoveryPlan
+	Generation base.Generation
+	Shards     []base.ShardID
+	// Readers holds the node to read each shard on. A shard without a surviving replica is absent.
+	Readers map[base.ShardID]base.NodeID
+}
+
+type searchResult struct {
+	Suspects      []Suspect
+	UnlistedUntil time.Time
+}
+
+// lookupRequest asks for the outcomes of Suspects, which have the same MissingShard.
+type lookupRequest struct {
+	Generation base.Generation
+	Suspects   []Suspect
+}
+
+// addResult merges other into r, which stays sorted and within maxSuspectCount.
+func (r *searchResult) addResult(other searchResult) {
+	compareSuspects := func(a, b Suspect) int {
+		return cmp.Or(bytes.Compare(a.ID, b.ID), a.Attempt.Compare(b.Attempt), cmp.Compare(a.CommittedShard, b.CommittedShard), cmp.Compare(a.MissingShard, b.MissingShard))
+	}
+	r.Suspects = append(r.Suspects, other.Suspects...)
+	slices.SortFunc(r.Suspects, compareSuspects)
+	r.Suspects = slices.CompactFunc(r.Suspects, func(a, b Suspect) bool { return compareSuspects(a, b) == 0 })
+	if len(r.Suspects) > maxSuspectCount {
+		r.Suspects, other.UnlistedUntil = r.Suspects[:maxSuspectCount], fault.Now()
+	}
+	if other.UnlistedUntil.After(r.UnlistedUntil) {
+		r.UnlistedUntil = other.UnlistedUntil
+	}
+}
+
+// searchShards adds the suspects of shards to report.
+func (s *Service) searchShards(ctx context.Context, report *Report, shards []base.ShardID, readers map[base.ShardID]base.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	shardsByNode := make(map[base.NodeID][]base.ShardID)
+	for _, shard := range shards {
+		shardsByNode[readers[shard]] = append(shardsByNode[readers[shard]], shard)
+	}
+	var mutex sync.Mutex
+	total := searchResult{report.Transactions, report.UnlistedUntil}
+	calls, ctx := errgroup.WithContext(ctx)
+	for node, shards := range shardsByNode {
+		calls.Go(func() error {
+			result, err := searchMethod.Call(ctx, s.Transport, node, searchRequest{report.RecoveryPlan, report.Generation, shards, readers})
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.addResult(result)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return fmt.Errorf("search for partial transactions: %w", err)
+	}
+	report.Transactions, report.UnlistedUntil = total.Suspects, total.UnlistedUntil
+	return nil
+}
+
+func (s *Service) readShard(group base.GroupID, read func(storage.Reader) error) error {
+	pin, err := s.Engine.Pin([]base.GroupID{group})
+	if err != nil {
+		return err
+	}
+	defer pin.Close()
+	return read(pin.GetReader(group))
+}
+
+func (s *Service) handleSearch(ctx context.Context, request searchRequest) (total searchResult, err error) {
+	for _, shard := range request.Shards {
+		var result searchResult
+		err := s.readShard(base.NewGroupID(request.Generation, shard), func(reader storage.Reader) (err error) {
+			result.Suspects, result.UnlistedUntil, err = ListSuspects(reader, shard, s.Member.GetTopology().GetShardCount(), request.Plan)
+			return err
+		})
+		if err == nil {
+			result.Suspects, _, err = s.dropCommitted(ctx, request.Generation, result.Suspects, request.Readers)
+		}
+		if err != nil {
+			return total, err
+		}
+		total.addResult(result)
+	}
+	return total, nil
+}
+
+// dropCommitted returns suspects without those that their id's shard has committed, and the number of
+// those that it has not decided yet.
+func (s *Service) dropCommitted(ctx context.Context, generation base.Generation, suspects []Suspect, readers map[base.ShardID]base.NodeID) (remaining []Suspect, stagedCount int, err error) {
+	suspectsByHome := make(map[base.ShardID][]Suspect)
+	for _, suspect := range suspects {
+		if suspect.IsRecorded || readers[suspect.MissingShard] == 0 {
+			remaining = append(remaining, suspect)
+		} else {
+			suspectsByHome[suspect.MissingShard] = append(suspectsByHome[suspect.MissingShard], suspect)
+		}
+	}
+	for home, homeSuspects := range suspectsByHome {
+		for batch := range slices.Chunk(homeSuspects, lookupBatchSize) {
+			outcomes, err := lookupMethod.Call(ctx, s.Transport, readers[home], lookupRequest{generation, batch})
+			if err != nil {
+				return nil, 0, err
+			}
+			for index, outcome := range outcomes {
+				if outcome == record.OutcomeStaged {
+					stagedCount++
+				}
+				if outcome != record.OutcomeCommitted {
+					remaining = append(remaining, batch[index])
+				}
+			}
+		}
+	}
+	return remaining, stagedCount, nil
+}
+
+func (s *Service) handleLookup(_ context.Context, request lookupRequest) (outcomes []record.Outcome, err error) {
+	if len(request.Suspects) == 0 {
+		return nil, nil
+	}
+	err = s.readShard(base.NewGroupID(request.Generation, request.Suspects[0].MissingShard), func(reader storage.Reader) error {
+		for _, suspect := range request.Suspects {
+			outcome, err := ReadOutcome(reader, s.Member.GetTopology().GetShardCount(), suspect)
+			if err != nil {
+				return err
+			}
+			outcomes = append(outcomes, outcome)
+		}
+		return nil
+	})
+	return outcomes, err
+}

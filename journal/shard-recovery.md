@@ -1,0 +1,32 @@
+# Shard recovery
+
+Losing two of five disks took down 14 of 90 shards. The only remedy, a restore, rolled back all 90 and lost 11,984 payments that the surviving replicas had.
+
+## Re-forming a group
+
+| Option | Why not |
+|---|---|
+| A new generation for the lost shards only | A group id is derived from one generation everywhere, also in transaction attempts and manifests. Not built. |
+| The command calls each survivor, and then edits the topology | A crash between the two leaves a replica that the reconciler erases. Not built. |
+| **One edit of the topology, which the reconciler carries out** (chosen) | |
+
+The survivor takes its whole log as committed, because an entry that it cannot know to be committed may have been acknowledged. It gets a new
+replica id, so that messages of the old members miss it. Its terms start 2^20 higher, so that neither leader reports nor transaction attempts collide with ones that only
+the lost nodes know.
+
+The system group cannot commit its own recovery. Its best survivor writes a topology outside the group, as `init` does, and the first coordinator stores it. The group's
+documents can then be older than the topology, so the restore state is aligned with it, and the catalog takes its path for forks.
+
+The lost *nodes* are excluded, not only their replicas. A node that returned would otherwise erase the one copy of the missing writes, and could send votes of the old
+group in the meantime.
+
+## What can be proved
+
+I first wanted to report "nothing is missing" when the survivor had been the leader. That is false: the other two can have elected a leader and committed
+without it, and no survivor need have heard of that. Only half of the voters intersect every majority. So with three replicas the report gives a time.
+
+## Partial transactions
+
+Searching after the recovery would be simpler, since every shard then has a leader. But evidence starts to expire once all shards serve, and the lost log indexes are
+reused, so a new transaction looks like a lost one. The search therefore runs before, and its result is stored in the same update as the recovery. Afterwards, the
+recovered shards are searched again, because they have now applied their whole logs, and ids that their shards have committed since are dropped.

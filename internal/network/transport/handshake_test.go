@@ -72,7 +72,7 @@ func TestCallWithAnUnknownFieldIsRefusedByCode(t *testing.T) {
 	caller := network.startNode(1)
 	emptyMethod.Handle(network.startNode(2), handleEmpty)
 	type request struct{ IsDryRun bool }
-	_, err := Method[request, struct{}]{Name: emptyMethod.Name}.Call(t.Context(), caller, 2, request{true})
+	_, err := Method[request, struct{}](emptyMethod).Call(t.Context(), caller, 2, request{true})
 	if !errors.Is(err, base.NewError("unknown_version", "the text of another release")) {
 		t.Fatalf("error = %v, expected the code of base.ErrUnknownVersion", err)
 	}

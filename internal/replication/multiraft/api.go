@@ -3,6 +3,10 @@
 // Core holds the replication logic as a deterministic state machine without goroutines or a
 // clock. Host drives it with the real log, network and engine; the simulator drives it with
 // simulated ones.
+//
+// A Core consists of a peerTable, a logWriter and one replica per group. A replica wraps a Raft node,
+// and has one part for each job: proposals, quorum checks, elections, leading, lag, the apply
+// backlog, reading old entries, and receiving states.
 package multiraft
 
 import (

@@ -63,8 +63,6 @@ type peer struct {
 	awaitsAcknowledgement bool
 }
 
-func (p *peer) isDiskFull() bool { return p.flags&flagDiskFull != 0 }
-
 // peerTable knows which peers are up, and collects the messages for each into batches.
 type peerTable struct {
 	core         *Core

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -22,6 +23,7 @@ const recordBytes = 24 + 200
 
 var (
 	dataGigabytes    = flag.Float64("gigabytes", 10, "size of one copy of the data of the restore/ and large-data/ scenarios")
+	seedLocation     = flag.String("seed-location", "", "URL below which those scenarios store their data sets instead, such as an S3 bucket; they are not deleted")
 	repositoryParent = flag.String("repository-parent", "", "directory for the repositories of those scenarios (default: beside the nodes' data)")
 )
 
@@ -46,7 +48,10 @@ func (t *trial) restoreSeed(s system) (duration time.Duration, err error) {
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(location)) }()
+	defer func(directory string) { err = errors.Join(err, os.RemoveAll(directory)) }(location)
+	if *seedLocation != "" {
+		location = repository.JoinLocation(*seedLocation, filepath.Base(location))
+	}
 	source, err := repository.Open(t.ctx, location, repository.Options{})
 	if err != nil {
 		return 0, err

@@ -177,3 +177,13 @@ func TestMoveToARemovedNodeIsRevertedWithThreeVoters(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkPlanWithoutChangesAt400Nodes(b *testing.B) {
+	m := newManagerModel(400, 12000)
+	m.getShardBytes = func(base.ShardID) int64 { return 2 * gibibyte }
+	observed := m.observeTargets()
+	b.ReportAllocs()
+	for b.Loop() {
+		m.planChanges(observed)
+	}
+}

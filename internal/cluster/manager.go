@@ -50,9 +50,6 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed Observations, el
 		FreeBytes: make(map[base.NodeID]int64),
 		Tolerance: placement.DefaultTolerance,
 	}
-	for _, usage := range observed.ShardUsage {
-		conditions.ShardBytes = append(conditions.ShardBytes, usage.StoredBytes)
-	}
 	for node, space := range observed.DiskSpace {
 		conditions.FreeBytes[node] = max(0, space.FreeBytes-space.ReserveBytes)
 	}

@@ -101,6 +101,17 @@ func TestCompactionNoiseMovesNothing(t *testing.T) {
 	}
 }
 
+func TestMissingReportsMoveNothing(t *testing.T) {
+	m := newManagerModel(9, 270)
+	m.getShardBytes = func(base.ShardID) int64 { return 2 * gibibyte }
+	observed := m.observeTargets()
+	clear(observed.Leaderships[1:61])
+	clear(observed.ShardUsage[1:61])
+	if m.planChanges(observed) {
+		t.Error("the placement changed before the leaders of 60 shards had reported")
+	}
+}
+
 func TestReplicasLeaveADiskBeforeItFills(t *testing.T) {
 	m := newManagerModel(6, 180)
 	m.getShardBytes = func(base.ShardID) int64 { return gibibyte }

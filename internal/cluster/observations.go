@@ -70,6 +70,28 @@ func (o Observations) listDeadLinks(current *topology.Topology) (links []topolog
 	return slices.Compact(links)
 }
 
+// listShardBytes returns the size of each shard, or nil. A shard without a leader has no report, and gets
+// the median size, so that its nodes do not look empty.
+func (o Observations) listShardBytes() (shardBytes []int64) {
+	var reported []int64
+	for id, usage := range o.ShardUsage {
+		if id != int(topology.SystemShard) && o.Leaderships[id].Node != 0 {
+			reported = append(reported, usage.StoredBytes)
+		}
+	}
+	if len(reported) == 0 {
+		return nil
+	}
+	slices.Sort(reported)
+	for id, usage := range o.ShardUsage {
+		if o.Leaderships[id].Node == 0 {
+			usage.StoredBytes = reported[len(reported)/2]
+		}
+		shardBytes = append(shardBytes, usage.StoredBytes)
+	}
+	return shardBytes
+}
+
 // listVoters returns the current voters of a group, which differ from its target during a move.
 func (o Observations) listVoters(current *topology.Topology, id base.ShardID) []base.NodeID {
 	if shard := current.GetShard(id); !shard.IsMoving || o.Leaderships[id].Node == 0 {

@@ -84,6 +84,9 @@ func (p *planner) canAccept(shard base.ShardID, from, to *nodeLoad) bool {
 
 // relieveFullDisks moves replicas off the nodes above evacuationUsage, pinned ones included.
 func (p *planner) relieveFullDisks() {
+	if p.editor.IsReplacing {
+		return // A restore has staged a second generation, and will soon erase one of the two.
+	}
 	for id, shard := range p.editor.Shards {
 		index := slices.IndexFunc(p.targets[id], func(node *nodeLoad) bool {
 			return node.CanStore() && node.capacityBytes != 0 && float64(node.storedBytes) > evacuationUsage*float64(node.capacityBytes)

@@ -9,7 +9,7 @@ import (
 func (n *Node) startRestores() {
 	service := restore.NewService(restore.Config{
 		Member: n.Member, Host: n.Host, Engine: n.Engine, Pacer: n.Pacer, Transport: n.Transport, Admin: n.Admin,
-		Store: n.Store, Snapshots: n.Snapshots, Keys: n.Config.SnapshotKeys, MemoryBytes: n.Config.MemoryBytes / 4, Logger: n.Logger,
+		Store: n.Store, Snapshots: n.Snapshots, Keys: n.Config.SnapshotKeys, MemoryBytes: n.Config.MemoryBytes / 10, Logger: n.Logger,
 	})
 	n.Go(service.Run)
 	recovery.Register(recovery.Config{

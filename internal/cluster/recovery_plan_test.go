@@ -1,0 +1,39 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+func TestRecoveryChoosesTheMostRecentState(t *testing.T) {
+	editor := newTestTopology(5).Edit()
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3, 4, 5}}})
+	voters := editor.GetShard(1).Replicas
+	for name, test := range map[string]struct {
+		// survivors[i] is the end of the log on node i+1.
+		survivors      []LogPosition
+		saved          LogPosition
+		expectedNode   base.NodeID
+		expectedSource string
+	}{
+		"majority that is electing": {[]LogPosition{{1, 9}, {1, 9}, {1, 9}}, LogPosition{1, 5}, 0, ""},
+		"longer log":                {[]LogPosition{{1, 8}, {1, 9}}, LogPosition{1, 5}, 2, ""},
+		"later term":                {[]LogPosition{{2, 7}, {1, 9}}, LogPosition{1, 5}, 1, ""},
+		"equal backup":              {[]LogPosition{{1, 9}}, LogPosition{1, 9}, 1, ""},
+		"backup of a later term":    {[]LogPosition{{1, 9}}, LogPosition{2, 7}, 1, "point"},
+	} {
+		logs := map[base.NodeID][]ReplicaLog{}
+		for index, last := range test.survivors {
+			description := multiraft.LogDescription{Term: last.Term, LastTerm: last.Term, LastIndex: last.Index}
+			logs[voters[index].Node()] = []ReplicaLog{{Group: base.SystemGroup, IsActive: true}, {description, editor.GetGroupID(1), voters[index], voters, false}}
+		}
+		plan, err := PlanRecovery(editor.Topology, logs, Backup{ID: "point", Positions: map[base.ShardID]LogPosition{1: test.saved}})
+		actual := append(plan.Shards, ShardRecovery{})[0]
+		if err != nil || actual.Node != test.expectedNode || actual.Source != test.expectedSource || actual.IsComplete {
+			t.Errorf("%s: recovery = %+v, %v; expected node %d and source %q, without a proof", name, actual, err, test.expectedNode, test.expectedSource)
+		}
+	}
+}

@@ -47,8 +47,9 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed Observations, el
 		IsVoter: func(shard base.ShardID, node base.NodeID) bool {
 			return slices.Contains(observed.Leaderships[shard].Voters, node)
 		},
-		FreeBytes: make(map[base.NodeID]int64),
-		Tolerance: placement.DefaultTolerance,
+		ShardBytes: observed.listShardBytes(),
+		FreeBytes:  make(map[base.NodeID]int64),
+		Tolerance:  placement.DefaultTolerance,
 	}
 	for node, space := range observed.DiskSpace {
 		conditions.FreeBytes[node] = max(0, space.FreeBytes-space.ReserveBytes)

@@ -29,7 +29,8 @@ I suspected our slot map, which lists no replicas and lets nodes disagree briefl
   When I moved one healthy node's leaderships at 36 s, every key timed out from that moment, and 10 s later the client had reached its limit of requests in flight.
   It does not reload within 15 to 30 s of the last time, which fits a failure about half a minute in.
 
-Valkey sends no `MOVED` after a failover, because no slot moves between healthy nodes. Stillpoint rebalanced leaderships among the survivors.
+Valkey sends no `MOVED` after a failover, because no slot moves between healthy nodes. Stillpoint rebalanced leaderships among the survivors, and now
+leaves them alone while a node is down.
 
 ## Other findings
 

@@ -146,7 +146,9 @@ func TestLargeRequestsTakeTurnsWithoutDeadlock(t *testing.T) {
 					go func() { _, _ = clients[index].socket.Write(test.request) }()
 				}
 				synctest.Wait()
-				if usedBytes, maxBytes := f.server.Memory.GetUsedBytes(), int64(testMemoryBytes+2*resp.MaxRequestBytes); usedBytes > maxBytes {
+				// The limit, one overdraft, and the first buffer of each waiting connection.
+				maxBytes := int64(testMemoryBytes + 2*resp.MaxRequestBytes + len(clients)*minShareBytes)
+				if usedBytes := f.server.Memory.GetUsedBytes(); usedBytes > maxBytes {
 					t.Errorf("memory = %d bytes, expected at most %d", usedBytes, maxBytes)
 				}
 				f.store.release()

@@ -37,14 +37,16 @@ var ListHotKeysRoute = admin.Route[admin.Empty, HotKeys]{Method: http.MethodGet,
 var listHotKeysMethod = transport.Method[int, []KeyLoad]{Name: "frontend.list_hot_keys"}
 
 // HandleRoutes serves the admin routes of this package, and the calls of other nodes. Call it after Attach.
-func (s *Server) HandleRoutes(adminServer *admin.Server, getCoordinator func() *cluster.Coordinator) {
+func (s *Server) HandleRoutes(adminServer *admin.Server, member *cluster.Member) {
 	handleMemberCalls(s, scanKeysMethod, func(_ context.Context, scan kv.KeyScan) (kv.KeyPage, error) { return s.store.ScanKeys(scan) })
 	handleMemberCalls(s, listHotKeysMethod, func(_ context.Context, count int) ([]KeyLoad, error) {
 		return s.load.listHotKeys(count, s.Membership.GetTopology().GetShardCount()), nil
 	})
-	handleMemberCalls(s, waitForTopologyMethod, s.waitForTopology)
+	handleMemberCalls(s, saveTopologyMethod, func(ctx context.Context, version uint64) (struct{}, error) {
+		return struct{}{}, saveTopology(ctx, member, version)
+	})
 	SetWritePauseRoute.Handle(adminServer, func(ctx context.Context, pause WritePause) (WritePauseResult, error) {
-		return s.setWritePause(ctx, getCoordinator(), pause)
+		return s.setWritePause(ctx, member.GetCoordinator(), pause)
 	})
 	// The node of a TXN's id counts its keys, so the load of one key is spread over all nodes.
 	ListHotKeysRoute.Handle(adminServer, func(ctx context.Context, _ admin.Empty) (HotKeys, error) {

@@ -45,8 +45,9 @@ var SetWritePauseRoute = admin.Route[WritePause, WritePauseResult]{
 	Method: http.MethodPost, Path: "/v1/write-pause", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
 }
 
-// waitForTopologyMethod returns once the node has the given version of the topology.
-var waitForTopologyMethod = transport.Method[uint64, struct{}]{Name: "frontend.wait_for_topology"}
+// saveTopologyMethod returns once the node has stored the given version of the topology, so that it
+// applies the pause after a restart even before it reaches the coordinator.
+var saveTopologyMethod = transport.Method[uint64, struct{}]{Name: "frontend.save_topology"}
 
 // cachedWritePause is the decoded pause of one topology.
 type cachedWritePause struct {
@@ -94,17 +95,17 @@ func (s *Server) setWritePause(ctx context.Context, coordinator *cluster.Coordin
 	if err := coordinator.Update(update); err != nil {
 		return WritePauseResult{}, err
 	}
-	_, failedNodes := callAllNodes(ctx, s, waitForTopologyMethod, coordinator.GetTopology().Version)
+	_, failedNodes := callAllNodes(ctx, s, saveTopologyMethod, coordinator.GetTopology().Version)
 	return WritePauseResult{WritePause: pause, UnconfirmedNodes: failedNodes}, nil
 }
 
-func (s *Server) waitForTopology(ctx context.Context, version uint64) (struct{}, error) {
-	for changes := s.Membership.Changes(); s.Membership.GetTopology().Version < version; changes = s.Membership.Changes() {
+func saveTopology(ctx context.Context, member *cluster.Member, version uint64) error {
+	for changes := member.Changes(); member.GetTopology().Version < version; changes = member.Changes() {
 		select {
 		case <-changes:
 		case <-ctx.Done():
-			return struct{}{}, ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return struct{}{}, nil
+	return member.SaveTopology()
 }

@@ -40,7 +40,7 @@ func (n *Node) listenForClients() {
 
 func (n *Node) serveClients() {
 	n.Frontend.Attach(n.Host, n.Store, n.Transactions, n.Pacer)
-	n.Frontend.HandleRoutes(n.Admin, n.Member.GetCoordinator)
+	n.Frontend.HandleRoutes(n.Admin, n.Member)
 	n.AddStatusSection("writes", func(context.Context, *cluster.Coordinator) (json.RawMessage, error) {
 		return json.Marshal(n.Frontend.GetWritePause())
 	})

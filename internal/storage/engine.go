@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
@@ -35,6 +36,9 @@ type Engine struct {
 	prefetchHelpers *semaphore.Weighted
 	files           *pebbleutil.FileCache
 	fileSetWakeups  chan struct{}
+
+	largeValues largeValueTracker
+	scanMemory  *memory.Account
 
 	changeFiles     changeFiles
 	changeRetention atomic.Int64
@@ -83,6 +87,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		options: options, directory: directory, groups: map[base.GroupID]*Group{},
 		disk:   diskMonitor{fileSystem: options.FileSystem, directory: directory},
 		failed: make(chan struct{}), fileSetWakeups: make(chan struct{}, 1),
+		scanMemory:      memory.NewAccount(options.MemoryBytes / workDivisor),
 		prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
 	}
 	e.lifetime, e.stop = context.WithCancel(context.Background())

@@ -64,6 +64,7 @@ func (e *Engine) lockIngestion() {
 // writerCount goroutines, each of which writes memtables of about maxBytes. The caller holds ingestMutex.
 // A nil getUrgency means unpaced.
 func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int, getUrgency func() float64) (count int, err error) {
+	writerCount = min(writerCount, e.limitConcurrency(writerCopyCount))
 	var flushes []*groupFlush
 	var outputs []*stagedFiles
 	var writers errgroup.Group

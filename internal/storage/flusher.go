@@ -20,6 +20,7 @@ const (
 	minStepBytes        = 256 << 10
 	maxStepBytes        = 16 << 20
 	maxFlushWriterCount = 4
+	retainedDivisor     = 2
 	retryDelay          = time.Second
 	// compactionPollInterval is used only while flushes wait for compactions.
 	compactionPollInterval = 20 * time.Millisecond
@@ -52,13 +53,21 @@ func (f *flusher) initialize(engine *Engine, budgetBytes int64) {
 	f.memoryFreed.L = &f.memoryMutex
 }
 
+// getChargedBytes returns the memory of the memtables. It includes those that pins retain beyond what the row
+// cache makes up for, but only up to 1/retainedDivisor of the budget, so that no writer waits for a pin to end.
+func (f *flusher) getChargedBytes() int64 {
+	rows := &f.engine.rows
+	return f.usedBytes.Load() + min(max(rows.retainedBytes.Load()-rows.budgetBytes, 0), f.budgetBytes/retainedDivisor)
+}
+
 // reserve accounts for byteCount more bytes of memtables.
 func (f *flusher) reserve(byteCount int64) {
 	if byteCount == 0 {
 		return
 	}
 	memtableBytesGauge.Add(float64(byteCount))
-	if f.usedBytes.Add(byteCount) >= f.startBytes {
+	f.usedBytes.Add(byteCount)
+	if f.getChargedBytes() >= f.startBytes {
 		syncutil.Wake(f.wakeups)
 	}
 }
@@ -74,13 +83,13 @@ func (f *flusher) release(byteCount int64) {
 
 // waitForMemory blocks until the memtables are within the budget, or the engine has stopped.
 func (f *flusher) waitForMemory() {
-	if f.usedBytes.Load() < f.budgetBytes {
+	if f.getChargedBytes() < f.budgetBytes {
 		return
 	}
 	start := time.Now()
 	f.memoryMutex.Lock()
 	defer f.memoryMutex.Unlock()
-	for f.usedBytes.Load() >= f.budgetBytes && f.engine.lifetime.Err() == nil {
+	for f.getChargedBytes() >= f.budgetBytes && f.engine.lifetime.Err() == nil {
 		f.memoryFreed.Wait()
 	}
 	stallSecondsCounter.Add(time.Since(start).Seconds())
@@ -91,7 +100,7 @@ func (f *flusher) getUrgency() float64 {
 	if f.engine.ingestWaiterCount.Load() > 0 {
 		return 1
 	}
-	return float64(f.usedBytes.Load()-f.startBytes) / (0.9*float64(f.budgetBytes) - float64(f.startBytes))
+	return float64(f.getChargedBytes()-f.startBytes) / (0.9*float64(f.budgetBytes) - float64(f.startBytes))
 }
 
 // countWriters returns the parallelism of the next step. One goroutine flushes about 600,000 keys a second.
@@ -105,7 +114,7 @@ func (f *flusher) run() {
 	defer f.release(0)
 	for lifetime.Err() == nil {
 		isRequested := f.isSweepRequested.Load()
-		if !isRequested && f.usedBytes.Load() < f.startBytes {
+		if !isRequested && f.getChargedBytes() < f.startBytes {
 			select {
 			case <-lifetime.Done():
 			case <-f.wakeups:
@@ -137,7 +146,7 @@ func (f *flusher) sweep(isComplete bool) error {
 	groups := e.listByKeyspace()
 	start, _ := slices.BinarySearchFunc(groups, f.cursor, func(group listedGroup, cursor keyspace) int { return cmp.Compare(group.space, cursor) })
 	for _, remaining := range [][]listedGroup{groups[start:], groups[:start]} {
-		for len(remaining) > 0 && e.lifetime.Err() == nil && (isComplete || f.usedBytes.Load() >= f.startBytes) {
+		for len(remaining) > 0 && e.lifetime.Err() == nil && (isComplete || f.getChargedBytes() >= f.startBytes) {
 			for e.isWaitingForCompactions() && e.lifetime.Err() == nil {
 				_ = syncutil.Sleep(e.lifetime, compactionPollInterval)
 			}

@@ -19,6 +19,7 @@ func (e *Engine) startMaintenance() {
 	e.repeatTask(maintenanceInterval, func() error {
 		err := e.refreshSizes()
 		e.trimChangeLogs()
+		e.resizeBlockCache()
 		filterBytesGauge.Set(float64(e.files.GetFilterBytes()))
 		return errors.Join(err, e.exciseDamagedFiles())
 	})

@@ -44,7 +44,6 @@ func ComputeBlockCacheBytes(memoryBytes int64) int64 { return memoryBytes / 8 * 
 
 // newPebbleOptions returns options with a Cache, whose reference the caller releases.
 func (e *Engine) newPebbleOptions() *pebble.Options {
-	compactionConcurrency := min(max(runtime.GOMAXPROCS(0)/2, minCompactionConcurrency), maxCompactionConcurrency)
 	options := &pebble.Options{
 		FS:                 compactionFileSystem{pebbleutil.ManifestFileSystem{FS: e.options.FileSystem}, e},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -59,7 +58,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:      1000,
 		L0CompactionFileThreshold:  maxSeparateGroupCount * unpacedSublevelCount,
 		LBaseMaxBytes:              max(2*e.flusher.budgetBytes, 64<<20),
-		CompactionConcurrencyRange: func() (int, int) { return minCompactionConcurrency, compactionConcurrency },
+		CompactionConcurrencyRange: e.getCompactionConcurrency,
 		TargetByteDeletionRate:     deletionBytesPerSecond,
 		Logger:                     pebbleLogger{},
 		EventListener: &pebble.EventListener{
@@ -98,6 +97,16 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	return options
 }
 
+func (e *Engine) getCompactionConcurrency() (lower, upper int) {
+	upper = min(max(runtime.GOMAXPROCS(0)/2, minCompactionConcurrency), maxCompactionConcurrency, e.limitConcurrency(compactionCopyCount))
+	return min(minCompactionConcurrency, upper), upper
+}
+
+// getStopSublevelCount is lower for large values, because a compaction reads all sublevels at once.
+func (e *Engine) getStopSublevelCount() int {
+	return min(max(e.limitConcurrency(readerCopyCount), minStopSublevelCount), stopSublevelCount)
+}
+
 // getMaxOpenFiles gives a sixth of the process's file descriptors to Pebble, and as many to the FileSets.
 // Pebble's default of 1,000 covers 64 GB, beyond which most reads would first open a file and read its metadata.
 func getMaxOpenFiles() int {
@@ -132,14 +141,14 @@ func (e *Engine) getSublevelCount() (count int, isCompacting bool) {
 // avoids its keys for a while and sets no timer, so only an ingestion starts the next one.
 func (e *Engine) isWaitingForCompactions() bool {
 	count, isCompacting := e.getSublevelCount()
-	return count >= stopSublevelCount && isCompacting
+	return count >= e.getStopSublevelCount() && isCompacting
 }
 
 func (e *Engine) getCompactionUrgency() float64 {
-	if e.isSpaceShort() {
+	count, _ := e.getSublevelCount()
+	if e.isSpaceShort() || 2*count >= e.getStopSublevelCount() {
 		return 1
 	}
-	count, _ := e.getSublevelCount()
 	return float64(count-urgentSublevelCount) / (unpacedSublevelCount - urgentSublevelCount)
 }
 

@@ -135,24 +135,6 @@ func (p *Pin) GetApplied(id base.GroupID) (Applied, error) {
 	return state.descriptor.applied, nil
 }
 
-// ScanChanges calls visit for the keys of OpenChanges, until visit returns false.
-func (p *Pin) ScanChanges(id base.GroupID, afterIndex uint64, visit func(key []byte) bool) error {
-	changes, err := p.OpenChanges(id, afterIndex)
-	if err != nil {
-		return err
-	}
-	err = changes(context.Background(), func(record base.Record) error {
-		if !visit(record.Key) {
-			return context.Canceled
-		}
-		return nil
-	})
-	if errors.Is(err, context.Canceled) {
-		return nil
-	}
-	return err
-}
-
 // GetChangeLogStart returns the lowest afterIndex that OpenChanges accepts for the group id.
 func (p *Pin) GetChangeLogStart(id base.GroupID) (uint64, error) {
 	state, err := p.findView(id)

@@ -41,6 +41,10 @@ func (v *view) scanBelow(overlay memtableView, request scanRequest) (resumeKey [
 	if request.upper != nil && bytes.Compare(request.lower, request.upper) >= 0 {
 		return nil, nil
 	}
+	if isPin := v.kind != viewOfState; !isPin { // The scans of pins are few and long.
+		e := v.group.engine
+		defer e.scanMemory.ReleaseBytes(e.reserveScanMemory(v.space))
+	}
 	var stored pebbleutil.BoundedIterator
 	lower, upper := v.space.encodeBounds(sectionRecords, request.lower, request.upper)
 	if err := stored.Open(v.snapshot.Snapshot, lower, upper, request.isReverse, request.maxTombstoneCount); err != nil {

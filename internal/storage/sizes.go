@@ -11,6 +11,10 @@ type keyspaceSize struct {
 	byteCount, bottomLevelBytes int64
 	// entryCount includes tombstoneCount.
 	entryCount, tombstoneCount int64
+	// sortedRunCount is the number of files that a scan has open: those of level 0, and one of each other level.
+	sortedRunCount                       int64
+	lastLevel                            int
+	rawValueBytes, largestMeanValueBytes int64
 }
 
 // storedSizes is an immutable summary of the sstables.
@@ -50,6 +54,11 @@ func (e *Engine) refreshSizes() error {
 				}
 				size.entryCount += int64(file.TableStats.NumEntries) / shareCount
 				size.tombstoneCount += int64(file.TableStats.NumDeletions) / shareCount
+				size.rawValueBytes += int64(file.TableStats.RawValueSize) / shareCount
+				size.largestMeanValueBytes = max(size.largestMeanValueBytes, int64(file.TableStats.RawValueSize/max(file.TableStats.NumEntries, 1)))
+				if level == 0 || level > size.lastLevel {
+					size.sortedRunCount, size.lastLevel = size.sortedRunCount+1, level
+				}
 				sizes.byKeyspace[space] = size
 			}
 		}

@@ -55,6 +55,7 @@ func (s *stagedFiles) set(key, value []byte) error {
 	if err := s.prepareWriter(key, len(value)); err != nil {
 		return err
 	}
+	s.engine.observeValue(value)
 	return s.writer.Set(key, value)
 }
 

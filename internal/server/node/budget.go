@@ -14,8 +14,9 @@ const (
 	executableBytes = 44 << 20
 	// The Go memory limit is soft, so 1/overshootDivisor of the budget stays free for an excess.
 	overshootDivisor = 32
-	// fixedHeapBytes covers the runtime's metadata and the buffers that do not shrink with the budget.
-	fixedHeapBytes = 32 << 20
+	// maxFixedHeapBytes covers the runtime's metadata, and the copies of one request of the largest size at each
+	// stage of the write path. A budget below 512 MiB cannot spare that much.
+	maxFixedHeapBytes = 128 << 20
 )
 
 // Budget divides Config.MemoryBytes. The remainder is for the memtables that pins retain, and
@@ -23,8 +24,6 @@ const (
 type Budget struct {
 	// EngineBytes bounds unflushed writes and cached blocks.
 	EngineBytes int64
-	// ClientBytes is the limit of Clients.
-	ClientBytes int64
 	// Clients holds the requests and replies of client connections.
 	Clients *memory.Account
 	// Replication holds proposals, log frames, unapplied entries, the log index and catch-up messages.
@@ -41,8 +40,7 @@ type Budget struct {
 
 func newBudget(memoryBytes int64) Budget {
 	return Budget{
-		EngineBytes:  (computeAllocatableBytes(memoryBytes) - fixedHeapBytes) / 2,
-		ClientBytes:  memoryBytes / 8,
+		EngineBytes:  (computeAllocatableBytes(memoryBytes) - computeFixedHeapBytes(memoryBytes)) / 2,
 		Clients:      memory.NewAccount(memoryBytes / 8),
 		Replication:  memory.NewAccount(memoryBytes / 8),
 		Apply:        memory.NewAccount(memoryBytes / 16),
@@ -51,6 +49,8 @@ func newBudget(memoryBytes int64) Budget {
 		Backup:       memory.NewAccount(memoryBytes / 16),
 	}
 }
+
+func computeFixedHeapBytes(memoryBytes int64) int64 { return min(memoryBytes/4, maxFixedHeapBytes) }
 
 func computeAllocatableBytes(memoryBytes int64) int64 {
 	return memoryBytes - executableBytes - memoryBytes/overshootDivisor

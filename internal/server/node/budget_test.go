@@ -19,8 +19,8 @@ func TestMemoryLimitLeavesRoomForTheExecutableAndForPins(t *testing.T) {
 		if allocatableBytes+executableBytes >= memoryBytes {
 			t.Errorf("budget %d: allocatable bytes = %d, expected less than %d", memoryBytes, allocatableBytes, memoryBytes-executableBytes)
 		}
-		// A pin can retain all write-back tables, which are half of the engine's memory.
-		if liveBytes := engineBytes + engineBytes/2 + fixedHeapBytes; engineBytes <= 0 || liveBytes >= allocatableBytes {
+		// A pin can retain all memtables, which are half of the engine's memory.
+		if liveBytes := engineBytes + engineBytes/2 + computeFixedHeapBytes(memoryBytes); engineBytes <= 0 || liveBytes >= allocatableBytes {
 			t.Errorf("budget %d: engine bytes = %d and live bytes = %d, expected both between 0 and %d", memoryBytes, engineBytes, liveBytes, allocatableBytes)
 		}
 	}

@@ -51,7 +51,7 @@ func (c *Cursor) Advance() (hasKey bool, err error) {
 	}
 	if !hasKey {
 		c.Close()
-	} else if len(c.value) > maxPooledValueBytes {
+	} else if len(c.value) > largeBlockBytes {
 		c.key = bytes.Clone(c.key)
 		c.releaseBlock()
 	}

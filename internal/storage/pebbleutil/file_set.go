@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
@@ -34,6 +35,8 @@ type FileCache struct {
 	directory     string
 	options       *pebble.Options
 	readerOptions sstable.ReaderOptions
+	// largeReads bounds the memory of concurrent reads of large blocks.
+	largeReads *memory.Account
 
 	setCount, openFileCount, filterBytes atomic.Int64
 }
@@ -42,6 +45,7 @@ type FileCache struct {
 func NewFileCache(fileSystem vfs.FS, directory string, options *pebble.Options) *FileCache {
 	cache := &FileCache{fileSystem: fileSystem, directory: directory, options: options, readerOptions: options.MakeReaderOptions()}
 	cache.readerOptions.CacheOpts.CacheHandle = options.Cache.NewHandle()
+	cache.largeReads = memory.NewAccount(options.Cache.MaxSize() / 3)
 	return cache
 }
 

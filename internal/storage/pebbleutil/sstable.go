@@ -24,8 +24,8 @@ const (
 	// One read in cacheFillInterval adds its blocks to the block cache, and the others use a pooled buffer.
 	// Index blocks and hot data blocks still get in, but a block that is read once rarely displaces them.
 	cacheFillInterval = 16
-	// maxPooledValueBytes bounds the buffers that are kept between reads.
-	maxPooledValueBytes = 64 << 10
+	// A block of over largeBlockBytes is neither cached nor kept in a pooled buffer.
+	largeBlockBytes = 64 << 10
 
 	// FilterPolicy has 10 bits per key, and 1% false positives.
 	FilterPolicy = bloom.FilterPolicy(10)
@@ -58,6 +58,8 @@ type sstableFile struct {
 	reader *sstable.Reader
 	// deletedRanges has the file's range tombstones, in ascending order.
 	deletedRanges []pebble.KeyRange
+	// blockBytes estimates the size of the largest data block.
+	blockBytes atomic.Int64
 
 	// The memory of filter is taken from the block cache until releaseFilter is called.
 	filter        atomic.Pointer[[]byte]
@@ -65,6 +67,19 @@ type sstableFile struct {
 	// isFilterClaimed is set by the goroutine that loads the filter.
 	isFilterClaimed atomic.Bool
 	missCount       atomic.Uint32
+}
+
+// measuredFile records the size of its largest read.
+type measuredFile struct {
+	vfs.File
+	largestReadBytes *atomic.Int64
+}
+
+func (f measuredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if int64(len(buffer)) > f.largestReadBytes.Load() {
+		f.largestReadBytes.Store(int64(len(buffer)))
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
 // openReader opens the sstable in file, and closes file if that fails.
@@ -91,14 +106,16 @@ func (f *sstableFile) open() error {
 	}
 	options := cache.readerOptions
 	options.CacheOpts.FileNum = f.info.BackingSSTNum
-	reader, err := openReader(file, options)
+	reader, err := openReader(measuredFile{file, &f.blockBytes}, options)
 	if err != nil {
 		return err
 	}
-	if err := f.loadDeletedRanges(reader); err != nil {
+	properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
+	if err := errors.Join(err, f.loadDeletedRanges(reader)); err != nil {
 		return errors.Join(err, reader.Close())
 	}
 	f.reader = reader
+	f.blockBytes.Store(int64(properties.RawValueSize / max(properties.NumDataBlocks, 1)))
 	// The filters of the bottom level take ten times the memory of all others, and help only with absent keys.
 	if f.level.Load() != bottomLevel {
 		f.loadFilter()
@@ -136,6 +153,7 @@ func (f *sstableFile) loadFilter() {
 	if f.cache.filterBytes.Load() >= f.getFilterLimitBytes() || f.isFilterClaimed.Swap(true) {
 		return
 	}
+	defer f.blockBytes.Store(f.blockBytes.Load()) // The filter is no data block.
 	filter, err := readFilter(f.reader)
 	if err != nil || filter == nil {
 		return // The scrub reports a damaged filter.
@@ -200,11 +218,19 @@ func (f *sstableFile) get(key []byte) ([]byte, LookupResult) {
 
 func (f *sstableFile) seekKey(key []byte) (value []byte, result LookupResult) {
 	options := sstable.IterOptions{FilterBlockSizeLimit: sstable.NeverUseFilterBlock, ReaderProvider: sstable.MakeTrivialReaderProvider(f.reader)}
-	if rand.Uint32N(cacheFillInterval) != 0 {
+	blockBytes := f.blockBytes.Load()
+	if blockBytes > largeBlockBytes {
+		_ = f.cache.largeReads.ReserveBytes(context.Background(), 2*blockBytes) // It fails only with its context.
+		defer f.cache.largeReads.ReleaseBytes(2 * blockBytes)
+	}
+	if blockBytes > largeBlockBytes || rand.Uint32N(cacheFillInterval) != 0 {
 		buffers := blockBufferPool.Get().(*block.BufferPool)
 		options.Env.Block.BufferPool = buffers
 		defer func() {
-			if len(value) > maxPooledValueBytes {
+			if int64(len(value)) > f.blockBytes.Load() {
+				f.blockBytes.Store(int64(len(value))) // The block was compressed.
+			}
+			if f.blockBytes.Load() > largeBlockBytes {
 				buffers.Release()
 			}
 			blockBufferPool.Put(buffers)

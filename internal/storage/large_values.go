@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A value is never split between blocks, so the memory of flushes, compactions and scans grows with the size of
+// the values. While large ones are written, less of that work runs at once. Each kind gets 1/workDivisor of
+// Options.MemoryBytes, but always enough for one.
+const (
+	largeValueBytes   = 64 << 10
+	largeValueTimeout = time.Minute
+	workDivisor       = 4
+	// An sstable writer holds about writerCopyCount copies of a block, and a reader readerCopyCount.
+	writerCopyCount, readerCopyCount = 8, 2
+	// minStopSublevelCount is above the count at which compactions start.
+	minStopSublevelCount = urgentSublevelCount
+	compactionCopyCount  = writerCopyCount + minStopSublevelCount*readerCopyCount
+	// scanMemoryTimeout ends the wait of a scan for memory, because the visitor of another may be waiting for it.
+	scanMemoryTimeout = 2 * time.Second
+)
+
+// largeValueTracker remembers the largest value of about the last largeValueTimeout. Concurrent updates may be lost.
+type largeValueTracker struct {
+	byteCount atomic.Int64
+	expiry    atomic.Pointer[time.Time]
+
+	// mutex guards the part of the block cache that is reserved for work on large values.
+	mutex         sync.Mutex
+	reservedBytes int64
+	releaseCache  func()
+}
+
+func (e *Engine) observeValue(value []byte) {
+	t := &e.largeValues
+	if len(value) > largeValueBytes && int64(len(value)) > t.getLargestBytes()/2 {
+		t.byteCount.Store(max(t.getLargestBytes(), int64(len(value))))
+		t.expiry.Store(new(time.Now().Add(largeValueTimeout)))
+		e.resizeBlockCache()
+	}
+}
+
+// resizeBlockCache takes the memory of one flush and one compaction of large values from the block cache, which
+// could hold only a few of them anyway.
+func (e *Engine) resizeBlockCache() {
+	t, cache := &e.largeValues, e.pebbleOptions.Cache
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	byteCount := min(t.getLargestBytes()*(writerCopyCount+compactionCopyCount), cache.MaxSize()*7/8)
+	if byteCount == t.reservedBytes {
+		return
+	}
+	if t.releaseCache != nil {
+		defer t.releaseCache()
+	}
+	t.reservedBytes, t.releaseCache = byteCount, cache.Reserve(int(byteCount))
+}
+
+// getLargestBytes returns 0 if no recent value was large.
+func (t *largeValueTracker) getLargestBytes() int64 {
+	if expiry := t.expiry.Load(); expiry == nil || time.Now().After(*expiry) {
+		return 0
+	}
+	return t.byteCount.Load()
+}
+
+// limitConcurrency returns how many tasks fit in memory if each holds copyCount of the largest recent values.
+func (e *Engine) limitConcurrency(copyCount int64) int {
+	largestBytes := e.largeValues.getLargestBytes()
+	if largestBytes == 0 {
+		return math.MaxInt
+	}
+	return int(max(e.options.MemoryBytes/workDivisor/(copyCount*largestBytes), 1))
+}
+
+// reserveScanMemory reserves a block for each level of space, if its values are large. It returns what the caller releases.
+func (e *Engine) reserveScanMemory(space keyspace) (byteCount int64) {
+	size := e.sizes.Load().byKeyspace[space]
+	valueBytes := max(size.largestMeanValueBytes, e.largeValues.getLargestBytes())
+	if valueBytes <= largeValueBytes {
+		return 0
+	}
+	byteCount = min(size.sortedRunCount*valueBytes, size.rawValueBytes)
+	ctx, cancel := context.WithTimeout(e.lifetime, scanMemoryTimeout)
+	defer cancel()
+	if e.scanMemory.ReserveBytes(ctx, byteCount) != nil {
+		e.scanMemory.ChargeBytes(byteCount)
+	}
+	return byteCount
+}

@@ -11,10 +11,3 @@ type Record struct {
 // Source calls visit for the records of one shard in ascending key order, and stops at the first
 // error. A record's slices are valid only during the call.
 type Source func(ctx context.Context, visit func(Record) error) error
-
-// Sink receives the records of one shard in ascending key order. None takes effect before Commit.
-type Sink interface {
-	Add(Record) error
-	Commit() error
-	Abort()
-}

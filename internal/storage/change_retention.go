@@ -10,14 +10,17 @@ import (
 )
 
 const (
-	defaultChangeRetention = 30 * time.Minute
+	// DefaultChangeRetention applies until SetChangeRetention is called.
+	DefaultChangeRetention = 30 * time.Minute
 	noChangeFloor          = math.MaxUint64
 	// maxRunCount bounds a descriptor, and the files that reading a group's changes opens.
 	maxRunCount = 200
 	// The change logs take at most 1/changeLogDiskDivisor of the disk.
 	changeLogDiskDivisor = 10
 	// minUsefulChangeBytes is the size up to which changes are retained even if the state is smaller.
+	// So are those younger than floorDelay, for which backup may be about to set a floor.
 	minUsefulChangeBytes = 1 << 30
+	floorDelay           = 2 * time.Minute
 )
 
 // SetChangeRetention sets how long changes are kept at or below a group's floor, for replicas that return.
@@ -77,10 +80,11 @@ func (e *Engine) trimChangeLogs() {
 		return cmp.Compare(first.run.fileNumbers[0], second.run.fileNumbers[0])
 	})
 	limitBytes := e.GetDiskSpace().computeChangeLogLimit(usedBytes)
-	usefulBytes := min(limitBytes, max(e.sizes.Load().totalBytes, minUsefulChangeBytes))
-	oldestTime := time.Now().Add(-time.Duration(e.changeRetention.Load()))
+	usefulBytes := max(e.sizes.Load().totalBytes, minUsefulChangeBytes)
+	retention := time.Duration(e.changeRetention.Load())
 	for _, oldest := range candidates {
-		if !oldest.isNeeded && (usedBytes > usefulBytes || oldest.run.creationTime.Before(oldestTime)) {
+		age := time.Since(oldest.run.creationTime)
+		if !oldest.isNeeded && (age >= retention || usedBytes > limitBytes || age > floorDelay && usedBytes > usefulBytes) {
 			oldest.group.trimChangeLog(oldest.space, oldest.run.lastIndex)
 			usedBytes -= oldest.run.byteCount
 		}

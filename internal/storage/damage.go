@@ -34,7 +34,7 @@ type excision struct {
 
 // HandleDamage makes the engine call handler, in a new goroutine, when a read, a compaction or the scrub first
 // finds that a group is damaged. It also calls it for the groups that are damaged already. Installing a complete
-// state, or dropping the group, ends the damage. Without a handler, damage fails the engine.
+// state, or dropping the group, ends the damage.
 func (e *Engine) HandleDamage(handler func(group base.GroupID, cause error)) {
 	e.damage.mutex.Lock()
 	defer e.damage.mutex.Unlock()
@@ -76,9 +76,6 @@ func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {
 		if e.damage.handler != nil {
 			go e.damage.handler(g.id, cause)
 		}
-	}
-	if isOpen := e.snapshot.Load() != nil; isOpen && e.damage.handler == nil {
-		e.fail(cause)
 	}
 }
 

@@ -97,7 +97,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		e.stop()
 		return nil, fmt.Errorf("open storage %s: %w", directory, err)
 	}
-	e.SetChangeRetention(defaultChangeRetention)
+	e.SetChangeRetention(DefaultChangeRetention)
 	e.disk.refresh()
 	e.refreshSnapshot()
 	e.background.Go(e.flusher.run)

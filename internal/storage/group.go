@@ -65,7 +65,7 @@ func (g *Group) resetLocked(space keyspace, stored descriptor, runs []changeRun)
 // View calls read with the state of the latest Commit. It neither waits for nor delays writers. The
 // reader returns ErrClosed after View has returned.
 func (g *Group) View(read func(Reader) error) error {
-	state := view{kind: viewOfState}
+	state := view{kind: viewOfState, isTransient: true}
 	if err := state.open(g); err != nil {
 		return err
 	}

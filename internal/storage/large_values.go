@@ -77,13 +77,22 @@ func (e *Engine) limitConcurrency(copyCount int64) int {
 	return int(max(e.options.MemoryBytes/workDivisor/(copyCount*largestBytes), 1))
 }
 
+// estimateLargeValueBytes returns the size of the large values that a read of space may meet, or 0.
+func (e *Engine) estimateLargeValueBytes(space keyspace) int64 {
+	size := e.sizes.Load().byKeyspace[space]
+	if valueBytes := min(max(size.largestMeanValueBytes, e.largeValues.getLargestBytes()), size.rawValueBytes); valueBytes > largeValueBytes {
+		return valueBytes
+	}
+	return 0
+}
+
 // reserveScanMemory reserves a block for each level of space, if its values are large. It returns what the caller releases.
 func (e *Engine) reserveScanMemory(space keyspace) (byteCount int64) {
-	size := e.sizes.Load().byKeyspace[space]
-	valueBytes := max(size.largestMeanValueBytes, e.largeValues.getLargestBytes())
-	if valueBytes <= largeValueBytes {
+	valueBytes := e.estimateLargeValueBytes(space)
+	if valueBytes == 0 {
 		return 0
 	}
+	size := e.sizes.Load().byKeyspace[space]
 	byteCount = min(size.sortedRunCount*valueBytes, size.rawValueBytes)
 	ctx, cancel := context.WithTimeout(e.lifetime, scanMemoryTimeout)
 	defer cancel()

@@ -213,20 +213,3 @@ func (l *Loader) Discard() {
 	}
 	l.err = ErrClosed
 }
-
-// OpenSink returns the loader as a sink whose Commit finishes it with applied, and installs it.
-func (l *Loader) OpenSink(applied Applied) base.Sink { return loaderSink{l, applied} }
-
-type loaderSink struct {
-	loader  *Loader
-	applied Applied
-}
-
-func (s loaderSink) Add(record base.Record) error { return s.loader.AddRecord(record) }
-
-func (s loaderSink) Abort() { s.loader.Discard() }
-
-func (s loaderSink) Commit() error {
-	defer s.loader.Discard()
-	return cmp.Or(s.loader.Finish(s.applied), s.loader.Install())
-}

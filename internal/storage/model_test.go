@@ -282,16 +282,15 @@ func (m *modelTest) loadChanges(id base.GroupID) {
 	loader, err := m.engine.NewChangeLoader(id, latest.applied.Index)
 	requireNoError(m, err)
 	applied, changedKeys := m.generateApplied(), slices.Sorted(maps.Keys(isChanged))
-	sink := loader.OpenSink(applied)
 	for _, key := range changedKeys {
 		records[key] = m.generateValue()
 		record := base.Record{Key: []byte(key), Value: []byte(records[key]), IsTombstone: m.random.IntN(4) == 0}
 		if record.IsTombstone {
 			delete(records, key)
 		}
-		requireNoError(m, sink.Add(record))
+		requireNoError(m, loader.AddRecord(record))
 	}
-	requireNoError(m, sink.Commit())
+	requireNoError(m, errors.Join(loader.Finish(applied), loader.Install()))
 	m.histories[id] = append(m.histories[id], modelState{records, applied, changedKeys})
 }
 
@@ -349,7 +348,7 @@ func (m *modelTest) checkChanges(pin *Pin, id base.GroupID, history []modelState
 		return nil
 	}))
 	expected = slices.Compact(expected)
-	if !slices.Equal(actual, expected) || pin.HasChanges(id, history[start].applied.Index) != (len(expected) > 0) {
+	if !slices.Equal(actual, expected) || (pin.EstimateChangeBytes(id, history[start].applied.Index) > 0) != (len(expected) > 0) {
 		m.Fatalf("changes after index %d = %q, expected %q", history[start].applied.Index, actual, expected)
 	}
 	if installedIndex := history[0].applied.Index; installedIndex > 0 {

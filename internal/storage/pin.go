@@ -101,13 +101,8 @@ func (p *Pin) OpenChanges(id base.GroupID, afterIndex uint64) (base.Source, erro
 	}, nil
 }
 
-// HasChanges returns false only if OpenChanges would succeed and yield no record. It does no I/O.
-func (p *Pin) HasChanges(id base.GroupID, afterIndex uint64) bool {
-	state, err := p.findView(id)
-	return err != nil || afterIndex < state.descriptor.changeLogStart || state.estimateChangeBytes(afterIndex) > 0
-}
-
-// EstimateChangeBytes returns roughly the stored size of the retained changes after afterIndex. It does no I/O.
+// EstimateChangeBytes returns roughly the stored size of the retained changes after afterIndex, and 0 only if
+// there are none. It does no I/O.
 func (p *Pin) EstimateChangeBytes(id base.GroupID, afterIndex uint64) int64 {
 	state, err := p.findView(id)
 	if err != nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-func TestReadErrorFailsTheEngineUnlessItIsAShortage(t *testing.T) {
-	for errno, isFatal := range map[syscall.Errno]bool{syscall.EIO: true, syscall.EMFILE: false} {
+func TestReadErrorTakesTheReplicaOutOfServiceUnlessItIsAShortage(t *testing.T) {
+	for errno, isFatal := range map[syscall.Errno]bool{syscall.EIO: false, syscall.ENXIO: true, syscall.EMFILE: false} {
 		var isFailing atomic.Bool
 		engine, err := Open(testDirectory, Options{FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
@@ -35,6 +35,9 @@ func TestReadErrorFailsTheEngineUnlessItIsAShortage(t *testing.T) {
 		}
 		if failure := engine.Err(); (failure != nil) != isFatal {
 			t.Errorf("%v: engine failure = %v, expected a failure: %t", errno, failure, isFatal)
+		}
+		if damage := group.GetDamage(); (damage != nil) != (errno == syscall.EIO) {
+			t.Errorf("%v: damage = %v, expected it only for EIO", errno, damage)
 		}
 		isFailing.Store(false)
 		_ = engine.Close() // It repeats the failure.

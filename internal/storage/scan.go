@@ -41,7 +41,7 @@ func (v *view) scanBelow(overlay memtableView, request scanRequest) (resumeKey [
 	if request.upper != nil && bytes.Compare(request.lower, request.upper) >= 0 {
 		return nil, nil
 	}
-	if isPin := v.kind != viewOfState; !isPin { // The scans of pins are few and long.
+	if v.isTransient { // The scans of pins are few and long, and those of batches must not wait.
 		e := v.group.engine
 		defer e.scanMemory.ReleaseBytes(e.reserveScanMemory(v.space))
 	}

@@ -91,7 +91,9 @@ func (s *sharedSnapshot) getRecord(space keyspace, key []byte) (value []byte, re
 	key = space.encodeKey(sectionRecords, key)
 	value, result = s.files.Load().Get(key)
 	if result == pebbleutil.LookupUnknown {
+		releaseMemory := s.engine.files.ReserveReadMemory(s.engine.estimateLargeValueBytes(space))
 		value, result, err = s.getFromPebble(key)
+		releaseMemory()
 	}
 	s.engine.reads.record(start, len(value))
 	if s.files.Load() == nil && s == s.engine.snapshot.Load() {

@@ -30,6 +30,8 @@ type view struct {
 	runs                         *runList
 	cacheVersion, lastWriteIndex uint64
 	memtableBytes                int64
+	// isTransient marks the views of Group.View, which serve clients.
+	isTransient bool
 	// references counts the owner and each read in progress, because memtable memory is recycled.
 	references syncutil.ReferenceCount
 	isClosed   atomic.Bool
@@ -104,7 +106,7 @@ func (v *view) Get(key []byte) ([]byte, bool, error) {
 		return version.copyValue() // The view keeps it immutable.
 	}
 	value, result, err := v.snapshot.getRecord(v.space, key)
-	if isPin := v.kind != viewOfState; err == nil && !isPin { // The reads of a pin are not repeated.
+	if err == nil && v.isTransient { // The reads of a pin are not repeated.
 		g.cacheRow(v.cacheVersion, tag, key, value, result)
 	}
 	return value, result == pebbleutil.LookupFound, err

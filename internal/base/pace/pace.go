@@ -38,8 +38,6 @@ const (
 	// PriorityScrub is for work that nothing waits for.
 	PriorityScrub
 	priorityCount
-
-	transferQueue = PriorityBulk
 )
 
 // The priorities that have work divide the rate by weight. Each gets at least its fraction of the
@@ -114,11 +112,6 @@ func (p *Pacer) sampleWrite(now, delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.controller.observeWrite(time.Now(), delay)
-}
-
-// Wait is WaitForBytes with PriorityBulk.
-func (p *Pacer) Wait(ctx context.Context, byteCount int) error {
-	return p.WaitForBytes(ctx, PriorityBulk, byteCount)
 }
 
 // WaitForBytes blocks until the caller may process byteCount bytes, or until ctx ends. It always yields

@@ -9,11 +9,12 @@ import (
 func (n *Node) openEngine() (err error) {
 	n.Pacer = pace.New(pace.Options{})
 	n.Engine, err = storage.Open(n.Directory.GetEnginePath(), storage.Options{
-		MemoryBytes: n.Budget.EngineBytes, Pacer: n.Pacer, GetExpiry: record.GetExpiry, ScrubInterval: storage.DefaultScrubInterval,
+		MemoryBytes: n.Budget.EngineBytes, Pacer: n.Pacer, GetExpiry: record.GetExpiry, ScrubInterval: n.Config.ScrubInterval,
 	})
 	if err != nil {
 		return err
 	}
+	n.Engine.SetChangeRetention(max(2*n.Config.RebuildDelay, storage.DefaultChangeRetention))
 	n.closeOnStop("storage engine", n.Engine.Close)
 	return nil
 }

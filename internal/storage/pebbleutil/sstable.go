@@ -216,13 +216,19 @@ func (f *sstableFile) get(key []byte) ([]byte, LookupResult) {
 	return value, result
 }
 
+// ReserveReadMemory blocks until there is memory for one point read of a block of blockBytes.
+func (c *FileCache) ReserveReadMemory(blockBytes int64) (release func()) {
+	if blockBytes <= largeBlockBytes {
+		return func() {}
+	}
+	_ = c.largeReads.ReserveBytes(context.Background(), 2*blockBytes) // It fails only with its context.
+	return func() { c.largeReads.ReleaseBytes(2 * blockBytes) }
+}
+
 func (f *sstableFile) seekKey(key []byte) (value []byte, result LookupResult) {
 	options := sstable.IterOptions{FilterBlockSizeLimit: sstable.NeverUseFilterBlock, ReaderProvider: sstable.MakeTrivialReaderProvider(f.reader)}
 	blockBytes := f.blockBytes.Load()
-	if blockBytes > largeBlockBytes {
-		_ = f.cache.largeReads.ReserveBytes(context.Background(), 2*blockBytes) // It fails only with its context.
-		defer f.cache.largeReads.ReleaseBytes(2 * blockBytes)
-	}
+	defer f.cache.ReserveReadMemory(blockBytes)()
 	if blockBytes > largeBlockBytes || rand.Uint32N(cacheFillInterval) != 0 {
 		buffers := blockBufferPool.Get().(*block.BufferPool)
 		options.Env.Block.BufferPool = buffers

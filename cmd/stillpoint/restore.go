@@ -71,7 +71,8 @@ func runRestore(command *cobra.Command, options restoreOptions) error {
 		return err
 	}
 	if _, isTerminal := getTerminal(command.InOrStdin()); isTerminal && request.Replace && !request.DryRun && !options.isConfirmed {
-		if request, err = confirmRestore(command, client, request); err != nil {
+		request, err = confirmRestore(command, client, request)
+		if err != nil {
 			return err
 		}
 	}

@@ -45,7 +45,8 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 			if err := config.Validate(); err != nil {
 				return usageError{err}
 			}
-			if config.SnapshotKeys, err = loadNodeKeys(keyFiles); err != nil {
+			config.SnapshotKeys, err = loadNodeKeys(keyFiles)
+			if err != nil {
 				return err
 			}
 			err = node.Run(command.Context(), config)

@@ -16,7 +16,8 @@ func TestFailedCoordinatorCallsBackOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, callCount := time.Now(), 0
 		err := member.retryCoordinatorCall(t.Context(), firstDelay, func(context.Context, base.NodeID) error {
-			if callCount++; callCount <= 3 {
+			callCount++
+			if callCount <= 3 {
 				return ErrNotCoordinator
 			}
 			return nil

@@ -248,7 +248,8 @@ func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err er
 		case <-c.ctx.Done():
 			return reply, ErrNotCoordinator
 		}
-		if err = proposal.Err; errors.Is(err, multiraft.ErrNotProposed) || errors.Is(err, multiraft.ErrNotLeader) {
+		err = proposal.Err
+		if errors.Is(err, multiraft.ErrNotProposed) || errors.Is(err, multiraft.ErrNotLeader) {
 			_ = syncutil.Sleep(c.ctx, 10*time.Millisecond)
 			continue
 		}

@@ -31,7 +31,8 @@ func applyCommand(t *testing.T, store testkit.MapStore, command systemCommand) (
 	}
 	command.FormatVersion = int(base.MinClusterVersion)
 	data, _ := json.Marshal(command)
-	if data, err = machine.Apply(store, multiraft.Command{Data: data}); err != nil {
+	data, err = machine.Apply(store, multiraft.Command{Data: data})
+	if err != nil {
 		t.Fatal(err)
 	}
 	machine.Publish()
@@ -68,7 +69,8 @@ func TestFailedConditionChangesNeitherDocumentsNorTopology(t *testing.T) {
 	}
 	update.Conditions[0].Version = document.Version
 	reply, published = applyCommand(t, store, update)
-	if document, _, _ = getDocument(store, "key"); reply.ConflictKey != nil || string(document.Value) != "second" || published.Version != 2 {
+	document, _, _ = getDocument(store, "key")
+	if reply.ConflictKey != nil || string(document.Value) != "second" || published.Version != 2 {
 		t.Errorf("reply %+v, value %q and topology version %d; expected both changes", reply, document.Value, published.Version)
 	}
 }

@@ -58,7 +58,8 @@ func (s *topologyStore) mergeTopology(delta, leaders []byte) error {
 	defer s.topologyMutex.Unlock()
 	next := s.GetTopology()
 	if len(delta) > 0 {
-		if next, err = next.ApplyDelta(delta); err != nil {
+		next, err = next.ApplyDelta(delta)
+		if err != nil {
 			return err
 		}
 	}

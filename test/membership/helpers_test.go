@@ -125,7 +125,8 @@ func waitForStatus(t *testing.T, c *clustertest.Cluster, isExpected func(cluster
 		if err != nil {
 			return err
 		}
-		if status = clustertest.DecodeJSON[cluster.Status](t, output); !isExpected(status) {
+		status = clustertest.DecodeJSON[cluster.Status](t, output)
+		if !isExpected(status) {
 			return fmt.Errorf("unexpected status %s", output)
 		}
 		return nil

@@ -65,7 +65,8 @@ func BenchmarkScale(b *testing.B) {
 			defer client.Close()
 			waitFor := func(isExpected func(cluster.Status) bool) (status cluster.Status) {
 				must(devcluster.WaitUntil(ctx, func() (err error) {
-					if status, err = cluster.StatusRoute.Call(ctx, client, admin.Empty{}); err == nil && !isExpected(status) {
+					status, err = cluster.StatusRoute.Call(ctx, client, admin.Empty{})
+					if err == nil && !isExpected(status) {
 						err = fmt.Errorf("%d shards are unavailable and %d are moving", status.UnavailableShardCount, status.MovingShardCount)
 					}
 					return err

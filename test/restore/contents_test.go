@@ -110,7 +110,8 @@ func TestKeyWrittenDuringStagingIsNotDiscarded(t *testing.T) {
 	waitUntilBlocked()
 	target.writeKeys(liveValue)
 	target.SetFaultPoints(node)
-	if operation = target.waitForState(operation, restore.StateFailed); !strings.Contains(operation.Reason, "--replace") {
+	operation = target.waitForState(operation, restore.StateFailed)
+	if !strings.Contains(operation.Reason, "--replace") {
 		t.Fatalf("reason = %q, expected a mention of --replace", operation.Reason)
 	}
 	target.expectKeys(liveValue)

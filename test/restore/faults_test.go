@@ -73,7 +73,8 @@ func TestRestoreResumesAfterAMemberRestarts(t *testing.T) {
 			operation := cluster.startRestore(snapshotID)
 			waitUntilBlocked()
 			cluster.Must(member.Restart())
-			if operation = cluster.waitForState(operation, restore.StateComplete); operation.KeyCount != keyCount {
+			operation = cluster.waitForState(operation, restore.StateComplete)
+			if operation.KeyCount != keyCount {
 				t.Fatalf("key count = %d, expected %d", operation.KeyCount, keyCount)
 			}
 			// Every majority now includes the restarted member, and some shards elect it.
@@ -92,11 +93,13 @@ func TestRestoreFailsCleanlyWhenAStagingNodeStaysDown(t *testing.T) {
 	operation := cluster.startRestore(snapshotID)
 	waitUntilBlocked()
 	member.Kill()
-	if operation = cluster.waitForState(operation, restore.StateFailed); !strings.Contains(operation.Reason, fmt.Sprintf("node %d", member.ID())) {
+	operation = cluster.waitForState(operation, restore.StateFailed)
+	if !strings.Contains(operation.Reason, fmt.Sprintf("node %d", member.ID())) {
 		t.Fatalf("reason = %q, expected it to name node %d", operation.Reason, member.ID())
 	}
 	cluster.expectKeys(liveValue)
-	if operation = cluster.mustRestore(snapshotID, "--replace"); operation.NodeCount != 3 {
+	operation = cluster.mustRestore(snapshotID, "--replace")
+	if operation.NodeCount != 3 {
 		t.Fatalf("the second restore uses %d nodes, expected 3", operation.NodeCount)
 	}
 	cluster.Must(member.Start())

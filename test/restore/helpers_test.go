@@ -177,7 +177,11 @@ func (c testCluster) watchForMixedContents() {
 			value, err := client.Get(ctx, formatKey(index%keyCount)).Result()
 			if err != nil && !errors.Is(err, redis.Nil) {
 				client.ReloadState(ctx)
-			} else if hasSeenRestore = hasSeenRestore || value == snapshotValue; value != snapshotValue && (hasSeenRestore || value != liveValue) {
+				time.Sleep(time.Millisecond)
+				continue
+			}
+			hasSeenRestore = hasSeenRestore || value == snapshotValue
+			if value != snapshotValue && (hasSeenRestore || value != liveValue) {
 				c.t.Errorf("%s = %q, although restored contents were seen: %t", formatKey(index%keyCount), value, hasSeenRestore)
 				return
 			}

@@ -61,7 +61,8 @@ func TestTerminalUserMustConfirmAndCanInterrupt(t *testing.T) {
 	cluster.SetFaultPoints(member)
 	cluster.expectKeys(liveValue)
 
-	if output, err = cluster.newRestoreCommand(snapshotID, "Yes\n").CombinedOutput(); err != nil || !strings.Contains(string(output), "Restored snapshot") {
+	output, err = cluster.newRestoreCommand(snapshotID, "Yes\n").CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "Restored snapshot") {
 		t.Fatalf("confirmed restore = %v:\n%s", err, output)
 	}
 	cluster.expectKeys(snapshotValue)

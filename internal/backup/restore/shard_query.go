@@ -172,7 +172,8 @@ func (c *Core) applyAction(request ShardQueryRequest, replica multiraft.ReplicaS
 		return false, c.unfenceShard(replica.Group, request.Epoch)
 	case actionInspect, actionPing:
 	}
-	if hasKeys, err = c.findKey(replica.Group); err != nil {
+	hasKeys, err = c.findKey(replica.Group)
+	if err != nil {
 		return false, err
 	}
 	return hasKeys, c.Host.ConfirmTerm(replica.Group, replica.Term)

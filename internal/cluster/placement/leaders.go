@@ -59,7 +59,8 @@ func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base
 	}
 	leaderCount, totalSlots := 0, 0
 	for _, node := range editor.Nodes {
-		if b.canLead[node.ID] = node.CanLead(); b.canLead[node.ID] {
+		b.canLead[node.ID] = node.CanLead()
+		if b.canLead[node.ID] {
 			leaderCount++
 			totalSlots += b.ledSlots[node.ID]
 		}

@@ -81,7 +81,8 @@ func (m *model) finishMoves() {
 		for id, shard := range editor.Groups {
 			if shard.IsMoving {
 				receiver := slices.Max(shard.Replicas).Node()
-				if receivingCounts[receiver]++; receivingCounts[receiver] > maxMovesPerNode {
+				receivingCounts[receiver]++
+				if receivingCounts[receiver] > maxMovesPerNode {
 					m.t.Fatalf("node %d receives more than %d shards at once", receiver, maxMovesPerNode)
 				}
 				m.senders[editor.GetLeader(id)], m.receivers[receiver] = true, true

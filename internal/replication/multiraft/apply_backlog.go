@@ -111,6 +111,7 @@ func (b *applyBacklog) submitTask(task *ApplyTask) {
 	task.Group, task.replica, task.Applied.Configuration = b.group, b.replica, b.membership.encoded
 	if task.locations != nil {
 		b.replayTaskCount.Add(1)
+		b.core.replayingCount.Add(1)
 	} else {
 		b.backlogBytes.Add(task.byteCount)
 		b.core.applyBytes.Add(task.byteCount)

@@ -146,6 +146,7 @@ func (t *ApplyTask) release() (needsFlush bool) {
 	r := t.replica
 	if t.locations != nil {
 		r.backlog.replayTaskCount.Add(-1)
+		r.core.replayingCount.Add(-1)
 	} else {
 		r.backlog.backlogBytes.Add(-t.byteCount)
 		r.core.applyBytes.Add(-t.byteCount)

@@ -96,6 +96,8 @@ type Core struct {
 	// applyBytes is the size of the queued apply tasks. ApplyTask.Complete lowers it.
 	applyBytes        atomic.Int64
 	isWaitingForApply atomic.Bool
+	// replayingCount is the number of queued tasks that read the log, also those of removed replicas.
+	replayingCount atomic.Int64
 	// fetchedBytes is the size of the old entries that are loaded for lagging followers.
 	fetchedBytes int64
 

@@ -194,6 +194,23 @@ func TestReplayAndLogIndexHoldBoundedMemory(t *testing.T) {
 	c.runUntil(time.Second, "the replay", func() bool { return restarted.getCount(testGroup) == writeCount })
 }
 
+func TestReplayOfARemovedReplicaKeepsItsSegments(t *testing.T) {
+	c := newScriptedCluster(t, 2)
+	restarted := c.nodes[2]
+	for range 3 {
+		c.mustWrite(c.nodes[0], testGroup, 1)
+	}
+	clear(restarted.states)
+	restarted.blockedGroup = testGroup
+	restarted.startCore()
+	restarted.RemoveReplica(testGroup, listTestVoters(3)[0], CompleterFunc(func() {}))
+	for range 3 * scriptedLogBytes / 5000 {
+		c.mustWrite(c.nodes[0], testGroup+1, 5000)
+	}
+	restarted.blockedGroup = 0
+	c.runUntil(time.Second, "the replay and a truncation", func() bool { return len(restarted.tasks) == 0 && restarted.firstSegment > 0 })
+}
+
 func TestSlowResponsesDeposeNoLeader(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	expected := c.nodes[0].statuses[testGroup]

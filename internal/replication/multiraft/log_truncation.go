@@ -50,7 +50,7 @@ func (w *logWriter) truncateLog() {
 		}
 		remaining -= weigh(w.segments[count])
 	}
-	if count == 0 || slices.ContainsFunc(w.core.ordered, func(r *replica) bool { return r.install != nil }) {
+	if count == 0 || w.core.replayingCount.Load() > 0 || slices.ContainsFunc(w.core.ordered, func(r *replica) bool { return r.install != nil }) {
 		return
 	}
 	goal := w.segments[count].number

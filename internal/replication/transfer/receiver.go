@@ -54,10 +54,13 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 		return err
 	}
 	defer release()
-	if err := s.space.reserve(ctx, size.ByteCount); err != nil {
-		return err
+	// The system group is small, and is needed to move replicas off a full disk.
+	if request.Group != base.SystemGroup {
+		if err := s.space.reserve(ctx, size.ByteCount); err != nil {
+			return err
+		}
+		defer s.space.release(size.ByteCount)
 	}
-	defer s.space.release(size.ByteCount)
 	connection, err := s.Transport.OpenStream(ctx, request.From, stateMethod)
 	if err != nil {
 		return err
@@ -99,9 +102,9 @@ func (s *Service) stageState(ctx context.Context, stream *Stream, selected selec
 		return err
 	}
 	defer state.Loader.Discard()
-	err = stream.ReceiveRecords(ctx, state.Loader.AddRecord)
+	err = stream.ReceiveRecords(ctx, s.guardReserve(selected.Group, state.Loader.AddRecord))
 	if err == nil && !state.IsPartial {
-		err = stream.ReceiveRecords(ctx, state.Loader.NewChangePart(description.changeFloor).AddRecord)
+		err = stream.ReceiveRecords(ctx, s.guardReserve(selected.Group, state.Loader.NewChangePart(description.changeFloor).AddRecord))
 	}
 	if err == nil {
 		err = state.Loader.Finish(state.Applied)
@@ -111,4 +114,14 @@ func (s *Service) stageState(ctx context.Context, stream *Stream, selected selec
 	}
 	counter.Inc()
 	return install(state)
+}
+
+// guardReserve ends a transfer that reaches the disk's reserve, because of a low estimate or other writers.
+func (s *Service) guardReserve(group base.GroupID, add func(base.Record) error) func(base.Record) error {
+	return func(record base.Record) error {
+		if s.Engine.IsNearlyFull() && group != base.SystemGroup {
+			return errors.New("the disk became nearly full")
+		}
+		return add(record)
+	}
 }

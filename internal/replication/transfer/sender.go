@@ -37,14 +37,21 @@ func (s *Service) estimateState(requested selection) (estimate, error) {
 	if group == nil {
 		return estimate{}, fmt.Errorf("send %s: %w", requested.Group, storage.ErrNoGroup)
 	}
+	stateBytes := s.Engine.EstimateGroupBytes(requested.Group)
 	if byteCount, err := group.EstimateChangeBytes(requested.AfterIndex); err == nil && requested.AfterIndex != 0 {
 		// A key that changed often is counted as often, but sent once.
-		return estimate{requested, min(byteCount, s.Engine.EstimateGroupBytes(requested.Group))}, nil
+		return estimate{requested, min(byteCount, stateBytes)}, nil
 	}
 	if err := group.GetDamage(); err != nil {
 		return estimate{}, fmt.Errorf("the sender's replica of %s is damaged too", requested.Group)
 	}
-	return estimate{selection{Group: requested.Group}, s.Engine.EstimateGroupBytes(requested.Group)}, nil
+	pin, err := s.Engine.PinChanges([]base.GroupID{requested.Group})
+	if err != nil {
+		return estimate{}, err
+	}
+	defer pin.Close()
+	changeBytes := pin.EstimateChangeBytes(requested.Group, pin.GetChangeFloor(requested.Group))
+	return estimate{selection{Group: requested.Group}, stateBytes + min(changeBytes, stateBytes)}, nil
 }
 
 func (s *Service) sendState(ctx context.Context, stream *Stream) error {

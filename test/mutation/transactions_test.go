@@ -1,19 +1,31 @@
 package mutation
 
-var machineTests = []string{"./internal/shard/kv"}
-
-var pipelineTests = []string{"./internal/shard/txn"}
+var (
+	machineTests  = []string{"./internal/shard/kv"}
+	pipelineTests = []string{"./internal/shard/txn"}
+	ledgerTests   = []string{"./internal/tooling/simulator", "-run", "TestTransfersAreWholeAtEveryInstant"}
+)
 
 func init() {
+	const kv, txn = "internal/shard/kv/", "internal/shard/txn/"
 	mutants = append(mutants,
-		mutant{"granted guard constrains later debits", "internal/shard/kv/escrow.go", "< holder.Minimum {", "< holder.Minimum && false {", machineTests},
-		mutant{"abort record bars the commit", "internal/shard/kv/intents.go", "(data == nil || proposed.Attempt.Compare(current.Attempt) > 0)", "true", machineTests},
-		mutant{"sequence of the committed intent", "internal/shard/kv/intents.go", "pending.sequence == committedSequence", "committedSequence != 0", simulatorTests},
+		mutant{"granted guard constrains later debits", kv + "escrow.go", "!keyLock.keepsBounds(low+effect.Debit, high+effect.Credit)", "false", machineTests},
+		mutant{"watermark bars a late duplicate", kv + "votes.go", "; key.Sequence < watermark {", "; false {", ledgerTests},
+		mutant{"staging only in the term of the attempt", kv + "transaction_ids.go", "case m.term != action.Key.Term:", "case false:", machineTests},
+		mutant{"vote counts once applied", kv + "replica.go", "existing.index <= appliedIndex", "existing.index <= appliedIndex+1", machineTests},
+		mutant{"read probes an inherited intent", kv + "view.go", "granted.term < term:", "term == math.MaxUint64:", ledgerTests},
+		mutant{"key under an intent does not expire", kv + "view.go", "value.ExpiresAtMillis > applied.clockMillis", "false", machineTests},
 		mutant{"durable term of a leader", "internal/replication/multiraft/replica.go", "raftpb.MsgVoteResp && !message.Reject:", "raftpb.MsgVoteResp && false:", simulatorTests},
-		mutant{"resolve before acknowledging", "internal/shard/txn/coordinator.go", "if len(job.parts) == 0 {", "if true {", simulatorTests},
-		mutant{"decision waits for predecessors", "internal/shard/txn/coordinator.go", "case job.hasPredecessors():", "case false:", pipelineTests},
-		mutant{"speculative failure is repeated", "internal/shard/txn/coordinator.go", "if source.isSpeculative {", "if false {", pipelineTests},
-		mutant{"successors release for a waiter", "internal/shard/txn/speculation.go", "if isStalled && job.hasPredecessors() {", "if false {", pipelineTests},
-		mutant{"single-shard guard follows waiters", "internal/shard/kv/escrow.go", "c.prepare.Mode == PrepareAndCommit &&", "false &&", pipelineTests},
+		mutant{"commit needs the staged record", txn + "coordinator.go", "case job.stage == stageApplied && job.hasAllGrants():", "case job.hasAllGrants():", ledgerTests},
+		mutant{"direct write follows the staged record", txn + "coordinator.go", "(job.stage == stageApplied || (rank == 0 && !next.isDirect))", "true", ledgerTests},
+		mutant{"abort needs a refusal", txn + "transaction.go", "return (t.stage == stageProposed ||", "return !t.isWithdrawn && (t.stage == stageProposed ||", ledgerTests},
+		mutant{"reply after all acknowledgements", txn + "outcome.go", "if !job.parts[index].isAcknowledged {", "if index < 0 {", ledgerTests},
+		mutant{"quorum check before a recorded reply", txn + "outcome.go", "if err != nil {\n\t\t\tjob.Done", "if false {\n\t\t\tjob.Done", pipelineTests},
+		mutant{"read-only transaction probes intents", txn + "read_server.go", "if len(intents) > 0 {", "if false {", pipelineTests},
+		mutant{"id outlives its intents", txn + "reclaim.go", "if check.missingCount > 0 {", "if false {", pipelineTests},
+		mutant{"staging waits for predecessors", txn + "coordinator.go", "(job.unorderedCount == 0 && (job.schedule", "(true && (job.schedule", pipelineTests},
+		mutant{"speculative failure is repeated", txn + "coordinator.go", "if source.isSpeculative || job.isRecovered {", "if job.isRecovered {", pipelineTests},
+		mutant{"vote follows its predecessors", txn + "order.go", "if group == target && earlier.phase == phaseVoting {", "if false {", pipelineTests},
+		mutant{"guard follows waiters", kv + "escrow.go", "keyLock != nil && keyLock.hasEarlierWaiter(self)", "keyLock != nil && false", pipelineTests},
 	)
 }

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -67,7 +69,8 @@ func (c testCluster) send(command string) (reply string) {
 	ctx := clustertest.NewContext(c.t)
 	err := devcluster.WaitUntil(ctx, func() error {
 		value, err := c.client.Do(ctx, splitCommand(command)...).Result()
-		if reply = formatReply(value, err); err == nil || reply == "nil" || strings.HasPrefix(reply, "ERR ") || strings.HasPrefix(reply, "GUARDFAILED ") {
+		reply = formatReply(value, err)
+		if err == nil || reply == "nil" || strings.HasPrefix(reply, "ERR ") || strings.HasPrefix(reply, "GUARDFAILED ") || strings.HasPrefix(reply, "IDCONFLICT ") {
 			return nil
 		}
 		c.client.ReloadState(ctx)
@@ -107,6 +110,17 @@ func (c testCluster) connect(node *devcluster.Node) *redis.Client {
 func (c testCluster) findKey(prefix string, excluded *devcluster.Node) string {
 	for number := 0; ; number++ {
 		if key := fmt.Sprint(prefix, number); c.FindLeader(key) != excluded {
+			return key
+		}
+	}
+}
+
+// findKeyWithoutReplica returns a key whose shard has no replica on excluded.
+func (c testCluster) findKeyWithoutReplica(excluded *devcluster.Node) string {
+	shards := c.MustListShards()
+	for number := 0; ; number++ {
+		key := fmt.Sprint("key", number)
+		if shard := shards[base.FindShard(base.ComputeSlot([]byte(key)), len(shards))-1]; !slices.Contains(shard.Replicas, excluded.ID()) {
 			return key
 		}
 	}

@@ -25,7 +25,16 @@ func TestExpirySurvivesSteppedClocksAndFailover(t *testing.T) {
 	c.expect("SET {k}day v EX 86400", "OK")
 	leader := c.FindLeader("k")
 	c.SetFaultPlan(leader, fault.Plan{ClockOffset: 5 * time.Hour})
-	c.expect("GET {k}hour", "nil")
+	// One clock does not move the time of a shard, but a majority does.
+	c.expect("GET {k}hour", "v")
+	c.expect("TXN {k}id IFEXISTS {k}hour PEXPIRE {k}hour 3600000", "OK")
+	for _, node := range c.Nodes() {
+		c.SetFaultPlan(node, fault.Plan{ClockOffset: 5 * time.Hour})
+	}
+	c.waitForReply("GET {k}hour", "nil")
+	for _, node := range c.Nodes() {
+		c.SetFaultPlan(node, fault.Plan{})
+	}
 	leader.Kill()
 	c.expect("GET {k}hour", "nil")
 

@@ -21,7 +21,7 @@ const (
 	payment         = "TXN pay:1 IFGE acct:1 500 INCRBY acct:1 -500 INCRBY acct:2 500"
 	refusedPayment  = "TXN pay:2 INCRBY acct:2 900 IFGE acct:1 900 INCRBY acct:1 -900"
 	refusal         = "GUARDFAILED IFGE acct:1 900 (operation 2)"
-	mismatchedReply = "ERR this transaction id was already used with different operations"
+	mismatchedReply = "IDCONFLICT committed with different operations; the first transaction with this id was applied, and this one was not"
 )
 
 func TestOutcomesSurviveFailoverAndRestore(t *testing.T) {
@@ -54,15 +54,26 @@ func TestOutcomesSurviveFailoverAndRestore(t *testing.T) {
 	checkOutcomes(restored)
 }
 
+// interruptions stop a coordinator at point, once both participants have granted. The transaction is
+// committed if and only if its staged record was applied too.
+var interruptions = map[string]struct {
+	point, balance string
+	otherPoints    []fault.Point
+}{
+	"unstaged": {"txn.decide", "0", []fault.Point{{Name: "txn.stage", Action: fault.ActionFail}}},
+	"staged":   {"txn.resolve", "5", nil},
+}
+
 func TestOrphansAreDecidedWithoutAResend(t *testing.T) {
-	for point, expected := range map[string]string{"txn.decide": "0", "txn.resolve": "5"} {
-		t.Run(point, func(t *testing.T) {
+	for name, interruption := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			point, expected := interruption.point, interruption.balance
 			c := startCluster(t, devcluster.Options{})
 			coordinator := c.FindLeader("id")
 			first, second := c.findKey("first", coordinator), c.findKey("second", coordinator)
 			transaction := fmt.Sprintf("TXN id INCRBY %s 5 INCRBY %s 5", first, second)
 			coordinator.ExpectExit()
-			c.SetFaultPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionKill}}})
+			c.SetFaultPoints(coordinator, append([]fault.Point{{Name: point, Action: fault.ActionKill}}, interruption.otherPoints...)...)
 			var errorReply redis.Error
 			if err := c.connect(coordinator).Do(t.Context(), splitCommand(transaction)...).Err(); err == nil || errors.As(err, &errorReply) {
 				t.Fatalf("the transaction got a reply (error %v), expected its coordinator to die", err)
@@ -78,13 +89,14 @@ func TestOrphansAreDecidedWithoutAResend(t *testing.T) {
 }
 
 func TestSnapshotDecidesAPendingTransactionByItsRecord(t *testing.T) {
-	for point, expected := range map[string]string{"txn.decide": "", "txn.resolve": "5"} {
-		t.Run(point, func(t *testing.T) {
+	for name, interruption := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			point, expected := interruption.point, strings.TrimPrefix(interruption.balance, "0")
 			c := startCluster(t, devcluster.Options{})
 			coordinator := c.FindLeader("id")
 			first, second := c.findKey("first", coordinator), c.findKey("second", coordinator)
 			// The stalled coordinator answers no recovery request, so the intents stay.
-			c.SetFaultPlan(coordinator, fault.Plan{Points: []fault.Point{{Name: point, Action: fault.ActionSleep, Duration: time.Hour}}})
+			c.SetFaultPoints(coordinator, append([]fault.Point{{Name: point, Action: fault.ActionSleep, Duration: time.Hour}}, interruption.otherPoints...)...)
 			var sender sync.WaitGroup
 			sender.Go(func() { c.send(fmt.Sprintf("TXN id INCRBY %s 5 INCRBY %s 5", first, second)) })
 			c.waitForTrigger(coordinator, point)
@@ -218,6 +230,9 @@ func TestRestoredIDIsRetainedAndThenReclaimed(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodeCount: 1, ServerArguments: func(int) []string {
 		return []string{"--transaction-retention", retention.String()}
 	}})
+	// Once this id is forgotten, the next one is in a later bucket than the first of the shard.
+	c.expect("TXN {old}first SET c 1", "OK")
+	c.waitForReply("TXN {old}first SET c 2", "OK")
 	c.expect("TXN old INCRBY a 1 INCRBY b 1", "OK")
 	id, _ := c.dumpSnapshot()
 	c.waitForReply("TXN old INCRBY a 2", "OK")
@@ -225,7 +240,7 @@ func TestRestoredIDIsRetainedAndThenReclaimed(t *testing.T) {
 	c.MustRunAdmin("restore", id, "--repository", c.Repository, "--replace")
 	c.waitForReply("TXN old INCRBY a 3", "OK")
 	// A very slow machine can reclaim the id before the snapshot.
-	if elapsed := time.Since(startTime); elapsed < retention && c.MustReadMetric(c.Nodes()[0], "stillpoint_transaction_ids_reclaimed_total") > 1 {
+	if elapsed := time.Since(startTime); elapsed < retention && c.MustReadMetric(c.Nodes()[0], "stillpoint_transaction_id_buckets_retired_total") > 1 {
 		t.Errorf("the id was reclaimed %v after the restore, expected at least %v", elapsed, retention)
 	}
 	c.expect("GET a", "4")

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
 const (
@@ -72,7 +71,6 @@ type orderTracker struct {
 	// uses and dependencies describe the call that is being ordered.
 	uses         []keyUse
 	dependencies []dependency
-	transactions *txn.Pipeline
 }
 
 func (t *orderTracker) getMemoryBytes() int {
@@ -197,12 +195,4 @@ func (c *call) appendKeyUses(uses []keyUse) []keyUse {
 		return cmp.Or(cmp.Compare(left.hash, right.hash), cmp.Compare(right.access, left.access))
 	})
 	return slices.CompactFunc(uses, func(left, right keyUse) bool { return left.hash == right.hash })
-}
-
-// orderTransaction gives transaction the connection's txn.Pipeline.
-func (c *connection) orderTransaction(transaction *txn.Request) {
-	if c.order.transactions == nil {
-		c.order.transactions = &txn.Pipeline{}
-	}
-	transaction.Pipeline = c.order.transactions
 }

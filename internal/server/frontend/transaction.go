@@ -1,15 +1,21 @@
 package frontend
 
 import (
-	"bytes"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-var stepCodes = map[string]kv.Code{
-	"set": kv.CodeSet, "del": kv.CodeDeleteIf, "incrby": kv.CodeIncrement,
-	"ifeq": kv.CodeIfEqual, "ifabsent": kv.CodeIfAbsent, "ifge": kv.CodeIfAtLeast,
-}
+// transactionSyntaxes is indexed by the lowercase name of a TXN operation.
+var transactionSyntaxes = func() map[string]kv.TransactionSyntax {
+	syntaxes := map[string]kv.TransactionSyntax{"get": {Name: "GET", Code: kv.CodeGet}}
+	for _, syntax := range kv.TransactionSyntaxes {
+		syntaxes[strings.ToLower(syntax.Name)] = syntax
+	}
+	return syntaxes
+}()
+
+const errMixedTransaction = replyError("ERR a TXN with GET can have no other operation")
 
 func handleTransaction(c *connection, call *call, arguments [][]byte) (err error) {
 	transaction := &call.transaction
@@ -23,8 +29,8 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	if transaction.Group, err = c.route(call.slot); err != nil {
 		return err
 	}
-	transaction.ID, call.kind, call.isWrite = arguments[1], callTransaction, true
-	c.orderTransaction(transaction)
+	transaction.ID, transaction.IsReadOnly = arguments[1], transaction.Steps[0].Code == kv.CodeGet
+	call.kind, call.isWrite = callTransaction, !transaction.IsReadOnly
 	return nil
 }
 
@@ -35,22 +41,24 @@ func parseSteps(steps []kv.Operation, arguments [][]byte) (_ []kv.Operation, err
 		if len(steps) == kv.MaxStepCount {
 			return nil, newReplyError("ERR TXN exceeds the limit of %d operations", kv.MaxStepCount)
 		}
-		code, found := stepCodes[string(buffer.toLower(arguments[0]))]
+		syntax, found := transactionSyntaxes[string(buffer.toLower(arguments[0]))]
 		if !found {
-			return nil, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, IFEQ, IFABSENT or IFGE", truncate(arguments[0]))
+			return nil, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, PEXPIRE, IFEQ, IFNE, IFABSENT, IFEXISTS, IFGE, IFLE or GET", truncate(arguments[0]))
 		}
-		argumentCount := 3
-		if code == kv.CodeDeleteIf || code == kv.CodeIfAbsent {
-			argumentCount = 2
+		argumentCount := 2
+		if syntax.HasValue || syntax.HasInteger {
+			argumentCount = 3
 		}
 		if len(arguments) < argumentCount {
-			return nil, newReplyError("ERR syntax error: wrong number of arguments for TXN operation %s", bytes.ToUpper(arguments[0]))
+			return nil, newReplyError("ERR syntax error: wrong number of arguments for TXN operation %s", syntax.Name)
 		}
-		step := kv.Operation{Code: code, Key: arguments[1]}
-		switch code {
-		case kv.CodeSet, kv.CodeIfEqual:
+		step := kv.Operation{Code: syntax.Code, Key: arguments[1]}
+		switch {
+		case len(steps) > 0 && (steps[0].Code == kv.CodeGet) != (step.Code == kv.CodeGet):
+			err = errMixedTransaction
+		case syntax.HasValue:
 			step.Value, err = arguments[2], checkValue(arguments[2])
-		case kv.CodeIncrement, kv.CodeIfAtLeast:
+		case syntax.HasInteger:
 			step.Integer, err = parseInteger(arguments[2])
 		}
 		if err == nil {

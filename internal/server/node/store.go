@@ -8,7 +8,7 @@ import (
 // openStore makes the key-value state machine that of every shard.
 func (n *Node) openStore() {
 	n.Store = kv.NewService(kv.Config{
-		Engine: n.Engine, Logger: n.Logger,
+		Engine: n.Engine, Pacer: n.Pacer, Logger: n.Logger,
 		GetShardCount: func() int { return n.Member.GetTopology().GetShardCount() },
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine
@@ -20,7 +20,7 @@ func (n *Node) startStore() {
 	n.OnStop(n.Store.Close)
 	n.Transactions = txn.NewService(txn.Config{
 		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport,
-		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Logger: n.Logger,
+		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Memory: n.Budget.Transactions, Logger: n.Logger,
 	})
 	n.OnStop(n.Transactions.Close)
 }

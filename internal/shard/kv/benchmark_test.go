@@ -28,22 +28,30 @@ func BenchmarkEncodeAndApplySet(b *testing.B) {
 }
 
 func BenchmarkPrepareAndResolve(b *testing.B) {
-	for _, pendingCount := range []int{0, 100, 1000} {
+	for _, pendingCount := range []int{0, 100, 10000} {
 		b.Run(fmt.Sprint(pendingCount, " pending"), func(b *testing.B) {
 			machine, writer := newReplicaPair(b).leader, discardingRecords{}
+			index := uint64(0)
 			apply := func(data []byte) {
-				if _, err := machine.Apply(writer, multiraft.Command{Data: data}); err != nil {
+				index++
+				if _, err := machine.Apply(writer, multiraft.Command{Data: data, Index: index}); err != nil {
 					b.Fatal(err)
 				}
+				machine.Publish()
 			}
 			for number := range pendingCount {
-				apply(encodeTestPrepare(number+1, PrepareNoWait, 0, "INCRBY a 1"))
+				apply(encodeTestAction(number+1, ActionPrepare, "INCRBY a 1"))
 			}
-			prepare, resolve := encodeTestPrepare(0, PrepareNoWait, 0, "IFGE a -5 INCRBY a -1"), EncodeResolveCommand(getTestAttempt(0), 0)
+			action := newTestAction(pendingCount, ActionPrepare, "IFGE a -5 INCRBY a -1")
+			var command []byte
 			b.ReportAllocs()
 			for b.Loop() {
-				apply(prepare)
-				apply(resolve)
+				action.Key.Sequence++
+				command = command[:0]
+				for _, action.Kind = range []ActionKind{ActionPrepare, ActionCommit, ActionRelease} {
+					command = AppendAction(command, action)
+				}
+				apply(command)
 			}
 		})
 	}

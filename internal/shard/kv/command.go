@@ -2,14 +2,14 @@ package kv
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // commandVersion is the first byte of every command in the log, and of waiter and watch records.
-const commandVersion = 1
+// Package legacy applies version 1.
+const commandVersion = 2
 
 // commandKind is the second byte of a command. The numbers are a stored format.
 type commandKind uint8
@@ -23,79 +23,26 @@ const (
 	commandReclaim    commandKind = 6
 	commandFence      commandKind = 7
 	commandUnfence    commandKind = 8
-	commandPrepare    commandKind = 9
-	commandDecide     commandKind = 10
-	commandResolve    commandKind = 11
-	commandForget     commandKind = 12
-	commandAdvance    commandKind = 13
+	commandActions    commandKind = 9
+	commandResume     commandKind = 10
+	commandAdvance    commandKind = 11
+	commandRetire     commandKind = 12
 )
-
-// AttemptKey identifies one transaction attempt in the whole cluster.
-type AttemptKey struct {
-	// Slot is that of the transaction id.
-	Slot    base.Slot
-	Attempt record.Attempt
-}
-
-// AppendAttemptKey appends the encoding of key to buffer.
-func AppendAttemptKey(buffer []byte, key AttemptKey) []byte {
-	return record.AppendAttempt(binary.AppendUvarint(buffer, uint64(key.Slot)), key.Attempt)
-}
-
-// ReadAttemptKey reads a field written by AppendAttemptKey.
-func ReadAttemptKey(decoder *base.Decoder) AttemptKey {
-	return AttemptKey{Slot: base.Slot(decoder.ReadUvarint() % base.SlotCount), Attempt: record.ReadAttempt(decoder)}
-}
-
-// PrepareMode says what a prepare command does when it can proceed and when it cannot.
-type PrepareMode uint8
-
-// The modes. The numbers are a stored format.
-const (
-	// PrepareNoWait writes an intent, or fails with StatusConflict.
-	PrepareNoWait PrepareMode = 1
-	// PrepareWait writes an intent, after waiting if necessary.
-	PrepareWait PrepareMode = 2
-	// PrepareAndCommit executes and records a transaction whose id and keys are all in this shard,
-	// after waiting if necessary.
-	PrepareAndCommit PrepareMode = 3
-)
-
-// Prepare is the part of a prepare command before its steps.
-type Prepare struct {
-	Mode       PrepareMode
-	TimeMillis int64
-	// Coordinator is told the result if the command has to wait.
-	Coordinator base.NodeID
-	ID          []byte
-	Attempt     record.Attempt
-	// Digest is for the record that PrepareAndCommit writes.
-	Digest record.Digest
-}
-
-// RecordedID names one version of a transaction record.
-type RecordedID struct {
-	ID      []byte
-	Attempt record.Attempt
-}
 
 // command is a decoded command. Its kind says which fields are set. They alias the encoding.
 type command struct {
 	kind       commandKind
 	timeMillis int64
 	// number is a sequence, a fence epoch or a term.
-	number      uint64
-	keys        [][]byte
-	operations  []Operation
-	watches     []Watch
-	prepare     Prepare
-	steps       []Operation
-	attemptKey  AttemptKey
-	id          []byte
-	transaction record.Transaction
-	recordedIDs []RecordedID
-	// endMillis and intervalMillis are the arguments of advanceRetentionClock.
-	endMillis, intervalMillis int64
+	number     uint64
+	keys       [][]byte
+	operations []Operation
+	watches    []Watch
+	// actions is the encoded list of an actions command. readAction decodes one into action and operations.
+	actions    []byte
+	action     Action
+	advance    Advance
+	retirement Retirement
 }
 
 func appendCommandKind(buffer []byte, kind commandKind) []byte {
@@ -143,54 +90,16 @@ func encodeReclaimCommand(timeMillis int64, keys [][]byte) []byte {
 	return appendList(binary.AppendVarint(appendCommandKind(nil, commandReclaim), timeMillis), keys)
 }
 
-// EncodePrepareCommand returns the command that evaluates steps, as written by AppendTransactionOperation. It is
-// idempotent while its attempt is waiting or prepared.
-func EncodePrepareCommand(prepare *Prepare, steps []byte) []byte {
-	buffer := appendCommandKind(make([]byte, 0, 64+len(prepare.ID)+len(steps)), commandPrepare)
-	buffer = binary.AppendVarint(append(buffer, byte(prepare.Mode)), prepare.TimeMillis)
-	buffer = base.AppendBytes(binary.AppendUvarint(buffer, uint64(prepare.Coordinator)), prepare.ID)
-	buffer = record.AppendAttempt(buffer, prepare.Attempt)
-	if prepare.Mode == PrepareAndCommit {
-		buffer = base.AppendBytes(buffer, prepare.Digest[:])
-	}
-	return append(buffer, steps...)
-}
+// EncodeCancelCommand returns the command that ends the waiter with sequence without running it.
+func EncodeCancelCommand(sequence uint64) []byte { return encodeNumberCommand(commandCancel, sequence) }
 
-// EncodeDecideCommand returns the command that stores transaction as the record of id, unless the
-// existing record forbids it. It also resolves the attempt's intent on the same shard. Its result
-// is the record in force. The shard sets transaction.RetentionStartMillis.
-func EncodeDecideCommand(id []byte, transaction *record.Transaction) []byte {
-	buffer := appendCommandKind(make([]byte, 0, 96+len(id)), commandDecide)
-	transaction.IsLegacy = true
-	return record.AppendTransaction(base.AppendBytes(buffer, id), transaction)
-}
-
-// EncodeResolveCommand returns the command that ends an attempt on one shard. It applies the
-// attempt's intent if that has committedSequence, and discards it otherwise. Zero always discards.
-func EncodeResolveCommand(key AttemptKey, committedSequence uint64) []byte {
-	buffer := appendCommandKind(make([]byte, 0, 32), commandResolve)
-	return binary.AppendUvarint(AppendAttemptKey(buffer, key), committedSequence)
-}
-
-// EncodeForgetCommand returns the command that deletes transaction records, and bars all attempts
-// up to barred in their place.
-func EncodeForgetCommand(barred record.Attempt, ids []RecordedID) []byte {
-	buffer := record.AppendAttempt(appendCommandKind(nil, commandForget), barred)
-	for _, id := range ids {
-		buffer = record.AppendAttempt(base.AppendBytes(buffer, id.ID), id.Attempt)
-	}
-	return buffer
-}
-
-// encodeAdvanceCommand ends the interval of the retention clock that ends at endMillis.
-func encodeAdvanceCommand(endMillis, nextIntervalMillis int64) []byte {
-	return binary.AppendVarint(binary.AppendVarint(appendCommandKind(nil, commandAdvance), endMillis), nextIntervalMillis)
-}
+// EncodeResumeCommand returns the command that Events.NeedsResume asks for.
+func EncodeResumeCommand() []byte { return appendCommandKind(nil, commandResume) }
 
 // decode replaces c with the command in data, and reuses the capacity of its lists.
 func (c *command) decode(data []byte) error {
 	decoder := newVersionedDecoder(data)
-	*c = command{kind: commandKind(decoder.ReadUint8()), operations: c.operations[:0], steps: c.steps[:0]}
+	*c = command{kind: commandKind(decoder.ReadUint8()), operations: c.operations[:0], action: Action{Participants: c.action.Participants}}
 	switch c.kind {
 	case commandSet:
 		c.decodeSet(&decoder)
@@ -208,25 +117,15 @@ func (c *command) decode(data []byte) error {
 		c.timeMillis, c.number, c.keys = decoder.ReadVarint(), decoder.ReadUvarint(), readList(&decoder)
 	case commandReclaim:
 		c.timeMillis, c.keys = decoder.ReadVarint(), readList(&decoder)
-	case commandPrepare:
-		c.decodePrepare(&decoder)
-	case commandDecide:
-		c.id = decoder.ReadBytes()
-		var err error
-		if c.transaction, err = record.DecodeTransaction(decoder.ReadRest()); err != nil {
-			decoder.FailWith(err)
-		}
-	case commandResolve:
-		c.attemptKey, c.number = ReadAttemptKey(&decoder), decoder.ReadUvarint()
+	case commandActions:
+		c.timeMillis, c.actions = int64(decoder.ReadUint64()), decoder.ReadRest()
+	case commandResume:
 	case commandAdvance:
-		c.endMillis, c.intervalMillis = decoder.ReadVarint(), decoder.ReadVarint()
-	case commandForget:
-		c.attemptKey.Attempt = record.ReadAttempt(&decoder)
-		for decoder.Len() > 0 {
-			c.recordedIDs = append(c.recordedIDs, RecordedID{ID: decoder.ReadBytes(), Attempt: record.ReadAttempt(&decoder)})
-		}
+		c.advance = readAdvance(&decoder)
+	case commandRetire:
+		c.retirement = readRetirement(&decoder)
 	default:
-		decoder.FailWith(fmt.Errorf("shard command has the unknown kind %d: %w", c.kind, base.ErrUnknownVersion))
+		decoder.FailUnknown("shard command", uint64(c.kind))
 	}
 	return decoder.Err()
 }
@@ -247,25 +146,25 @@ func (c *command) decodeSet(decoder *base.Decoder) {
 	c.kind, c.operations = commandOperations, append(c.operations, operation)
 }
 
-func (c *command) decodePrepare(decoder *base.Decoder) {
-	c.prepare = Prepare{
-		Mode: PrepareMode(decoder.ReadUint8()), TimeMillis: decoder.ReadVarint(),
-		Coordinator: base.NodeID(decoder.ReadUvarint()), ID: decoder.ReadBytes(), Attempt: record.ReadAttempt(decoder),
+// readAction replaces c.action and c.operations with the next action of an actions command.
+func (c *command) readAction(decoder *base.Decoder) {
+	c.action.read(decoder)
+	operations := base.NewDecoder(c.action.Operations)
+	c.operations = readTransactionOperations(&operations, c.operations[:0])
+	if err := operations.Err(); err != nil {
+		decoder.FailWith(err)
 	}
-	switch c.prepare.Mode {
-	case PrepareNoWait, PrepareWait:
-	case PrepareAndCommit:
-		c.prepare.Digest = record.ReadDigest(decoder)
-	default:
-		decoder.Fail("prepare mode")
-	}
-	c.timeMillis = c.prepare.TimeMillis
-	c.attemptKey = AttemptKey{Slot: base.ComputeSlot(c.prepare.ID), Attempt: c.prepare.Attempt}
-	c.steps = readTransactionOperations(decoder, c.steps)
 }
 
-// visitKeys calls visit for each key that an operations or prepare command depends on.
+// visitKeys calls visit for each key that the command depends on, or after readAction, that action.
 func (c *command) visitKeys(visit func(key []byte)) {
+	if c.kind == commandActions && c.action.Kind == 0 {
+		var single command
+		for decoder := base.NewDecoder(c.actions); decoder.Len() > 0; {
+			single.readAction(&decoder)
+			single.visitKeys(visit)
+		}
+	}
 	for index := range c.operations {
 		c.operations[index].VisitKeys(visit)
 	}
@@ -274,13 +173,6 @@ func (c *command) visitKeys(visit func(key []byte)) {
 			visit(key)
 		}
 	}
-	for index := range c.steps {
-		visit(c.steps[index].Key)
-	}
-}
-
-func (c *command) isReadOnly() bool {
-	return c.kind == commandOperations && len(c.watches) == 0 && !hasWrite(c.operations)
 }
 
 func newVersionedDecoder(data []byte) base.Decoder {

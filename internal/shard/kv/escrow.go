@@ -11,35 +11,38 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// evaluation is the outcome of the steps of one transaction on one shard.
+// evaluation is the outcome of the operations of one transaction on one shard.
 type evaluation struct {
+	// effects is valid until the next evaluation.
 	effects []record.Effect
 	// isBlocked means that the outcome depends on pending intents or on earlier waiters.
 	isBlocked bool
 	// failure is the error reply with the lowest rank, or nil. See StatusFailed.
 	failure     []byte
 	failureRank uint64
+	failureSlot base.Slot
+	outputBytes int
 }
 
-func (e *evaluation) addFailure(rank int, reply []byte) {
-	if e.failure == nil || uint64(rank) < e.failureRank {
-		e.failure, e.failureRank = reply, uint64(rank)
+func (e *evaluation) addFailure(operation *Operation, rank uint64, reply []byte) {
+	if e.failure == nil || rank < e.failureRank {
+		e.failure, e.failureRank, e.failureSlot = reply, rank, base.ComputeSlot(operation.Key)
 	}
 }
 
-func (e *evaluation) addError(step *Operation, reply Reply) {
-	e.addFailure(MaxStepCount+int(step.position), reply.Bytes)
+func (e *evaluation) addError(operation *Operation, reply Reply) {
+	e.addFailure(operation, MaxStepCount+uint64(operation.position), reply.Bytes)
 }
 
-func (e *evaluation) addFalseGuard(step *Operation) {
-	guard := TransactionSyntaxes[findSyntaxIndex(step.Code)].Name + " " + formatArgument(step.Key)
-	switch step.Code {
-	case CodeIfEqual:
-		guard += " " + formatArgument(step.Value)
-	case CodeIfAtLeast:
-		guard += " " + strconv.FormatInt(step.Integer, 10)
+func (e *evaluation) addFalseGuard(operation *Operation) {
+	syntax := TransactionSyntaxes[findSyntaxIndex(operation.Code)]
+	guard := syntax.Name + " " + formatArgument(operation.Key)
+	if syntax.HasValue {
+		guard += " " + formatArgument(operation.Value)
+	} else if syntax.HasInteger {
+		guard += " " + strconv.FormatInt(operation.Integer, 10)
 	}
-	e.addFailure(int(step.position), fmt.Appendf(nil, "GUARDFAILED %s (operation %d)", guard, int(step.position)+1))
+	e.addFailure(operation, uint64(operation.position), fmt.Appendf(nil, "GUARDFAILED %s (operation %d)", guard, operation.position+1))
 }
 
 // formatArgument returns a short, printable form of a key or value. The result is stored, so it
@@ -55,51 +58,47 @@ func formatArgument(argument []byte) string {
 	return string(argument)
 }
 
-// evaluateSteps sorts the steps of c by key and evaluates those of each key. A false guard decides the
-// outcome even if another key is blocked.
-func (m *Machine) evaluateSteps(c *command, self *waiter) evaluation {
-	steps := c.steps
-	slices.SortStableFunc(steps, func(left, right Operation) int { return bytes.Compare(left.Key, right.Key) })
-	var outcome evaluation
-	for len(steps) > 0 {
+// evaluateOperations sorts operations by key and evaluates those of each key. A false guard decides
+// the outcome even if another key has intents. It never overtakes a waiter, which may be an earlier
+// transaction of the same connection.
+func (m *Machine) evaluateOperations(operations []Operation, self *waiter) evaluation {
+	for index := 0; index < len(operations) && len(m.waiters) > 0; index++ {
+		if keyLock := m.locks[string(operations[index].Key)]; keyLock != nil && keyLock.hasEarlierWaiter(self) {
+			return evaluation{isBlocked: true}
+		}
+	}
+	slices.SortStableFunc(operations, func(left, right Operation) int { return bytes.Compare(left.Key, right.Key) })
+	outcome := evaluation{effects: m.effects[:0]}
+	for len(operations) > 0 {
 		count := 1
-		for count < len(steps) && bytes.Equal(steps[count].Key, steps[0].Key) {
+		for count < len(operations) && bytes.Equal(operations[count].Key, operations[0].Key) {
 			count++
 		}
-		// Pipelined single-shard transactions rely on the order of the log, so their guards must
-		// not fail for lack of the credit of an earlier waiter.
-		if keyLock := m.locks[string(steps[0].Key)]; c.prepare.Mode == PrepareAndCommit && keyLock != nil && keyLock.hasEarlierWaiter(self) {
-			outcome.isBlocked = true
-		} else {
-			m.evaluateKey(steps[:count], self, &outcome)
-		}
-		steps = steps[count:]
+		m.evaluateKey(operations[:count], &outcome)
+		operations = operations[count:]
 	}
 	if outcome.failure != nil && outcome.failureRank < MaxStepCount {
 		outcome.isBlocked = false
 	}
+	m.effects = outcome.effects
 	return outcome
 }
 
-func (m *Machine) evaluateKey(steps []Operation, self *waiter, outcome *evaluation) {
-	effect := summarizeSteps(steps)
-	var holders []*record.Effect
-	if keyLock := m.locks[string(effect.Key)]; keyLock != nil {
-		holders = keyLock.holders
-		outcome.isBlocked = outcome.isBlocked || keyLock.hasEarlierWaiter(self)
-	}
-	// All holders of a key share it with each other, so the first stands for all.
-	if len(holders) > 0 && !canShareKey(holders[0].Kind, effect.Kind) {
+func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
+	effect, needsValue := summarizeOperations(operations)
+	keyLock := m.locks[string(effect.Key)]
+	hasHolders := keyLock != nil && keyLock.holderCount > 0
+	if hasHolders && !canShareKey(keyLock.kind, effect.Kind) {
 		outcome.isBlocked = true
 		return
 	}
 	var value record.Value
 	var found bool
-	if slices.ContainsFunc(steps, func(step Operation) bool { return step.Code != CodeSet && step.Code != CodeDeleteIf }) {
+	if needsValue {
 		value, found = m.loadValue(effect.Key)
 	}
 	if found && m.observeExpiry(value.ExpiresAtMillis) {
-		if len(holders) > 0 {
+		if hasHolders {
 			// The holders are ordered before the expiry, and this transaction after it.
 			outcome.isBlocked = true
 			return
@@ -107,39 +106,43 @@ func (m *Machine) evaluateKey(steps []Operation, self *waiter, outcome *evaluati
 		m.deleteValueRecord(effect.Key)
 		value, found = record.Value{}, false
 	}
-	if len(holders) > 0 && isEscrow(effect.Kind) {
+	if hasHolders && effect.Kind.IsEscrow() {
 		counter, _ := parseCounter(value, found)
-		evaluateEscrow(steps, &effect, counter, holders, outcome)
+		evaluateEscrow(operations, &effect, counter, keyLock, outcome)
 	} else {
-		evaluateExactly(steps, &effect, value, found, outcome)
+		m.evaluateExactly(operations, &effect, value, found, outcome)
 	}
-	outcome.effects = append(outcome.effects, effect)
-}
-
-func isEscrow(kind record.EffectKind) bool {
-	return kind == record.EffectIncrement || kind == record.EffectBound
+	outcome.outputBytes += len(effect.Value.Data)
+	if outcome.outputBytes > maxRequestOutputBytes {
+		outcome.addError(&operations[0], replyOutputTooLarge)
+	} else {
+		outcome.effects = append(outcome.effects, effect)
+	}
 }
 
 func canShareKey(left, right record.EffectKind) bool {
-	return (isEscrow(left) && isEscrow(right)) || (left == record.EffectRead && right == record.EffectRead)
+	return (left.IsEscrow() && right.IsEscrow()) || (left == record.EffectRead && right == record.EffectRead)
 }
 
-// summarizeSteps returns the weakest effect that covers steps. EffectSet stands for any exclusive
-// effect, which evaluateExactly completes.
-func summarizeSteps(steps []Operation) record.Effect {
-	effect := record.Effect{Key: steps[0].Key, Minimum: math.MinInt64}
+// summarizeOperations returns the weakest effect that covers operations. EffectSet stands for any
+// exclusive effect, which evaluateExactly completes.
+func summarizeOperations(operations []Operation) (effect record.Effect, needsValue bool) {
+	effect = record.Effect{Key: operations[0].Key, Minimum: math.MinInt64, Maximum: math.MaxInt64}
 	hasWrite, commutes := false, true
-	for index := range steps {
-		step, isInRange := &steps[index], true
+	for index := range operations {
+		operation, isInRange := &operations[index], true
 		switch {
-		case step.Code == CodeIfAtLeast:
-			effect.Minimum = max(effect.Minimum, step.Integer)
-		case step.Code == CodeIncrement && step.Integer > 0:
-			effect.Credit, isInRange = base.AddIntegers(effect.Credit, step.Integer)
-		case step.Code == CodeIncrement:
-			effect.Debit, isInRange = base.AddIntegers(effect.Debit, step.Integer)
+		case operation.Code == CodeIfAtLeast:
+			effect.Minimum = max(effect.Minimum, operation.Integer)
+		case operation.Code == CodeIfAtMost:
+			effect.Maximum = min(effect.Maximum, operation.Integer)
+		case operation.Code == CodeIncrement && operation.Integer > 0:
+			effect.Credit, isInRange = base.AddIntegers(effect.Credit, operation.Integer)
+		case operation.Code == CodeIncrement:
+			effect.Debit, isInRange = base.AddIntegers(effect.Debit, operation.Integer)
 		}
-		hasWrite, commutes = hasWrite || !step.Code.IsGuard(), commutes && isInRange && step.Code.Commutes()
+		hasWrite, commutes = hasWrite || !operation.Code.IsGuard(), commutes && isInRange && operation.Code.Commutes()
+		needsValue = needsValue || (operation.Code != CodeSet && operation.Code != CodeDeleteIf)
 	}
 	switch {
 	case commutes && hasWrite:
@@ -151,41 +154,56 @@ func summarizeSteps(steps []Operation) record.Effect {
 	default:
 		effect.Kind = record.EffectRead
 	}
-	return effect
+	return effect, needsValue
 }
 
-// evaluateExactly runs steps on a value that no intent can change.
-func evaluateExactly(steps []Operation, effect *record.Effect, before record.Value, existed bool, outcome *evaluation) {
+// evaluateExactly runs operations on a value that no intent can change.
+func (m *Machine) evaluateExactly(operations []Operation, effect *record.Effect, before record.Value, existed bool, outcome *evaluation) {
 	counter, isInteger := parseCounter(before, existed)
+	if effect.Kind.IsEscrow() && isInteger && isRangeRepresentable(counter, counter, effect) {
+		evaluateBounds(operations, counter, counter, outcome)
+		return
+	}
 	after, exists := before, existed
-	for index := range steps {
-		step, isTrue := &steps[index], true
-		switch step.Code {
-		case CodeIfEqual:
-			isTrue = existed && bytes.Equal(before.Data, step.Value)
-		case CodeIfAbsent:
-			isTrue = !existed
-		case CodeIfAtLeast:
-			if isTrue = !isInteger || counter >= step.Integer; !isInteger {
-				outcome.addError(step, replyNotInteger)
+	for index := range operations {
+		operation, isTrue := &operations[index], true
+		switch operation.Code {
+		case CodeIfEqual, CodeIfNotEqual:
+			isTrue = (existed && bytes.Equal(before.Data, operation.Value)) == (operation.Code == CodeIfEqual)
+		case CodeIfAbsent, CodeIfPresent:
+			isTrue = existed == (operation.Code == CodeIfPresent)
+		case CodeIfAtLeast, CodeIfAtMost:
+			if isInteger {
+				evaluateBounds(operations[index:index+1], counter, counter, outcome)
+			} else {
+				outcome.addError(operation, replyNotInteger)
 			}
 		case CodeSet:
-			after, exists = record.Value{Data: step.Value}, true
+			after, exists = record.Value{Data: operation.Value}, true
 		case CodeDeleteIf:
 			after, exists = record.Value{}, false
+		case CodeExpire:
+			after.ExpiresAtMillis = m.computeExpiry(operation)
+			if !exists || operation.Integer <= 0 {
+				after, exists = record.Value{}, false
+			} else if !m.header.HasExpiries {
+				m.advanceClock() // A cut may commit the intent, and its header must then allow for the expiry.
+			}
 		case CodeIncrement:
 			var reply Reply
-			if after, reply = incrementValue(after, exists, step.Integer); reply.Kind == ReplyError {
-				outcome.addError(step, reply)
-			}
+			after, reply = incrementValue(after, exists, operation.Integer)
 			exists = true
+			if reply.Kind == ReplyError {
+				outcome.addError(operation, reply)
+			}
 		}
 		if !isTrue {
-			outcome.addFalseGuard(step)
+			outcome.addFalseGuard(operation)
 		}
 	}
-	if effect.Kind == record.EffectSet || (effect.Kind == record.EffectIncrement && !isRangeRepresentable(counter, counter, effect)) {
-		if effect.Kind, effect.Value = record.EffectSet, after; !exists {
+	if effect.IsWrite() {
+		effect.Kind, effect.Value, effect.Credit, effect.Debit = record.EffectSet, after, 0, 0
+		if !exists {
 			effect.Kind = record.EffectDelete
 		}
 	}
@@ -198,35 +216,33 @@ func isRangeRepresentable(low, high int64, effect *record.Effect) bool {
 	return isLowInRange && isHighInRange
 }
 
-// evaluateEscrow decides steps if all subsets of the pending increments give the same answer.
+// evaluateBounds decides each IFGE and IFLE that has one answer for all values in [low, high].
+func evaluateBounds(operations []Operation, low, high int64, outcome *evaluation) {
+	for index := range operations {
+		operation := &operations[index]
+		isLower, isUpper := operation.Code == CodeIfAtLeast, operation.Code == CodeIfAtMost
+		if (isLower && high < operation.Integer) || (isUpper && low > operation.Integer) {
+			outcome.addFalseGuard(operation)
+		} else if (isLower && low < operation.Integer) || (isUpper && high > operation.Integer) {
+			outcome.isBlocked = true
+		}
+	}
+}
+
+// evaluateEscrow decides operations if all subsets of the pending increments give the same answer.
 // It keeps two invariants for every such subset: the sum does not overflow, and each granted
-// bound holds without the increment of its own transaction.
-func evaluateEscrow(steps []Operation, effect *record.Effect, counter int64, holders []*record.Effect, outcome *evaluation) {
-	low, high := counter, counter
-	for _, holder := range holders {
-		low, high = low+holder.Debit, high+holder.Credit
-	}
-	var increments []*Operation
-	for index := range steps {
-		if step := &steps[index]; step.Code == CodeIncrement {
-			increments = append(increments, step)
-		} else if high < step.Integer {
-			outcome.addFalseGuard(step)
-		} else if low < step.Integer {
-			outcome.isBlocked = true
-		}
-	}
-	if !isRangeRepresentable(low, high, effect) {
-		if overflowsAlways := len(increments) == 1 && !isRangeRepresentable(high, low, effect); overflowsAlways {
-			outcome.addError(increments[0], replyOverflow)
-		} else {
-			outcome.isBlocked = true
-		}
+// bound holds without the increment of its own transaction. Its time does not depend on their number.
+func evaluateEscrow(operations []Operation, effect *record.Effect, counter int64, keyLock *lock, outcome *evaluation) {
+	low, high := counter+keyLock.debit, counter+keyLock.credit
+	evaluateBounds(operations, low, high, outcome)
+	if isRangeRepresentable(low, high, effect) {
+		outcome.isBlocked = outcome.isBlocked || !keyLock.keepsBounds(low+effect.Debit, high+effect.Credit)
 		return
 	}
-	for _, holder := range holders {
-		if low-holder.Debit+effect.Debit < holder.Minimum {
-			outcome.isBlocked = true
-		}
+	increments := slices.DeleteFunc(slices.Clone(operations), func(operation Operation) bool { return operation.Code != CodeIncrement })
+	if overflowsAlways := len(increments) == 1 && !isRangeRepresentable(high, low, effect); overflowsAlways {
+		outcome.addError(&increments[0], replyOverflow)
+	} else {
+		outcome.isBlocked = true
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 var testGroup = base.NewGroupID(1, 1)
@@ -25,12 +26,16 @@ type replicaPair struct {
 	records, followerRecords testkit.MapStore
 	index                    uint64
 	timeMillis               int64
-	resumed                  []Resumed
+	replica                  *Replica
+	term                     uint64
+	events                   Events
 }
 
 func newReplicaPair(t testing.TB) *replicaPair {
-	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, timeMillis: 1_000_000}
+	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, term: 1, timeMillis: 1_000_000}
 	pair.leader = pair.openMachine(pair.records)
+	pair.leader.HandleEvents = func(_ base.GroupID, events Events) { pair.events = events }
+	pair.replica = NewReplica(pair.leader, pair)
 	return pair
 }
 
@@ -42,18 +47,25 @@ func (p *replicaPair) openMachine(records testkit.MapStore) *Machine {
 	return machine
 }
 
+func (p *replicaPair) View(read func(storage.Reader) error) error { return read(p.records) }
+func (p *replicaPair) GetApplied() storage.Applied {
+	return storage.Applied{Index: p.index, Term: p.term}
+}
+
 func (p *replicaPair) apply(data []byte) (result Result) {
 	p.t.Helper()
 	p.index++
 	input := bytes.Clone(data)
-	reply, err := p.leader.Apply(p.records, multiraft.Command{Data: input, Index: p.index, NeedsReply: true})
+	reply, err := p.leader.Apply(p.records, multiraft.Command{Data: input, Index: p.index, Term: p.term, NeedsReply: true})
 	clear(input) // The machine must not retain the log's buffer.
 	if err == nil {
-		_, err = p.openMachine(p.followerRecords).Apply(p.followerRecords, multiraft.Command{Data: data, Index: p.index})
+		_, err = p.openMachine(p.followerRecords).Apply(p.followerRecords, multiraft.Command{Data: data, Index: p.index, Term: p.term})
 	}
 	if err == nil {
-		result, p.resumed, err = DecodeResults(reply)
+		result, err = DecodeResult(reply)
 	}
+	p.events = Events{}
+	p.leader.Publish()
 	if err != nil {
 		p.t.Fatalf("index %d: %v", p.index, err)
 	}
@@ -79,7 +91,7 @@ func (p *replicaPair) expectResult(expected string, result Result) {
 func (p *replicaPair) expectResumed(expected ...string) {
 	p.t.Helper()
 	var actual []string
-	for _, entry := range p.resumed {
+	for _, entry := range p.events.Resumed {
 		actual = append(actual, formatResult(entry.Result))
 	}
 	if !slices.Equal(actual, expected) {
@@ -90,11 +102,18 @@ func (p *replicaPair) expectResumed(expected ...string) {
 func (p *replicaPair) expectNothingPending() {
 	p.t.Helper()
 	m := p.leader
-	if count := len(m.locks) + len(m.waiters) + len(m.attempts) + len(m.watches) + len(m.watchesByKey) + m.waiterBytes + m.watchBytes; count != 0 {
-		p.t.Fatalf("machine = %+v, expected no locks, waiters, attempts or watches", m)
+	if count := len(m.locks) + len(m.waiters) + len(m.waitingAttempts) + m.intentCount + len(m.watches) + len(m.watchesByKey) + m.waiterBytes + m.watchBytes; count != 0 {
+		p.t.Fatalf("machine = %+v, expected no locks, waiters, intents or watches", m)
+	}
+	var release []byte
+	for key := range m.votes {
+		release = AppendAction(release, &Action{Kind: ActionRelease, Key: key})
+	}
+	if release != nil {
+		p.apply(release)
 	}
 	for key := range p.records {
-		if kind := record.Kind(key[2]); kind.IsShardLevel() && kind != record.KindHeader {
+		if kind := record.Kind(key[2]); kind >= record.KindIntent && kind <= record.KindWatch {
 			p.t.Fatalf("record %q remains", key)
 		}
 	}
@@ -103,50 +122,67 @@ func (p *replicaPair) expectNothingPending() {
 func formatTestID(number int) []byte { return []byte("t" + strconv.Itoa(number)) }
 
 func getTestAttempt(number int) AttemptKey {
-	return AttemptKey{Slot: base.ComputeSlot(formatTestID(number)), Attempt: record.Attempt{Generation: 1, Term: 1, Sequence: uint64(number)}}
+	return AttemptKey{Slot: base.ComputeSlot(formatTestID(number)), Coordinator: 1, Term: 1, Sequence: uint64(number)}
 }
 
-// encodeTestPrepare takes steps in the syntax of TXN.
-func encodeTestPrepare(number int, mode PrepareMode, timeMillis int64, text string) []byte {
-	var encoded []byte
-	for position, step := range parseSteps(text) {
-		encoded = AppendTransactionOperation(encoded, &step, position)
+// newTestAction takes operations in the syntax of TXN.
+func newTestAction(number int, kind ActionKind, text string) *Action {
+	action := &Action{Kind: kind, Key: getTestAttempt(number), ID: formatTestID(number), Participants: []record.Participant{{}}}
+	for position, operation := range parseOperations(text) {
+		action.Operations = AppendTransactionOperation(action.Operations, &operation, position)
 	}
-	prepare := Prepare{Mode: mode, TimeMillis: timeMillis, Coordinator: 1, ID: formatTestID(number), Attempt: getTestAttempt(number).Attempt}
-	return EncodePrepareCommand(&prepare, encoded)
+	return action
 }
 
-func parseSteps(text string) (steps []Operation) {
-	for words := strings.Fields(text); len(words) > 0; {
-		step := Operation{Code: CodeSet, Key: []byte(words[1])}
-		for _, syntax := range TransactionSyntaxes {
-			if syntax.Name == words[0] {
-				step.Code = syntax.Code
-			}
-		}
-		switch words = words[2:]; step.Code {
-		case CodeSet, CodeIfEqual:
-			step.Value, words = []byte(words[0]), words[1:]
-		case CodeIncrement, CodeIfAtLeast:
-			step.Integer, _ = strconv.ParseInt(words[0], 10, 64)
+func encodeTestAction(number int, kind ActionKind, text string) []byte {
+	command := AppendAction(nil, newTestAction(number, kind, text))
+	SetActionsTime(command, 1)
+	return command
+}
+
+func parseOperations(text string) (operations []Operation) {
+	for words := strings.Fields(text); len(words) > 0; words = words[2:] {
+		syntax := TransactionSyntaxes[slices.IndexFunc(TransactionSyntaxes[:], func(syntax TransactionSyntax) bool { return syntax.Name == words[0] })]
+		operation := Operation{Code: syntax.Code, Key: []byte(words[1])}
+		if syntax.HasValue {
+			operation.Value, words = []byte(words[2]), words[1:]
+		} else if syntax.HasInteger {
+			operation.Integer, _ = strconv.ParseInt(words[2], 10, 64)
 			words = words[1:]
 		}
-		steps = append(steps, step)
+		operations = append(operations, operation)
 	}
-	return steps
+	return operations
 }
 
-// prepare returns the sequence of the intent or waiter.
-func (p *replicaPair) prepare(expected string, number int, mode PrepareMode, text string) uint64 {
+func (p *replicaPair) applyAction(action *Action) Result {
 	p.t.Helper()
-	result := p.apply(encodeTestPrepare(number, mode, p.timeMillis, text))
-	p.expectResult(expected, result)
-	return result.Number
+	command := AppendAction(nil, action)
+	SetActionsTime(command, p.timeMillis)
+	result, _ := DecodeResult(p.apply(command).Payload)
+	return result
 }
 
-func (p *replicaPair) resolve(number int, committedSequence uint64) {
+func (p *replicaPair) act(expected string, number int, kind ActionKind, text string) {
 	p.t.Helper()
-	p.apply(EncodeResolveCommand(getTestAttempt(number), committedSequence))
+	p.expectResult(expected, p.applyAction(newTestAction(number, kind, text)))
+}
+
+func (p *replicaPair) commit(number int) { p.t.Helper(); p.act("", number, ActionCommit, "") }
+func (p *replicaPair) abort(number int)  { p.t.Helper(); p.act("", number, ActionAbort, "") }
+
+// expectRead reads the keys as a GET does, and appends a question mark for each intent that needs a probe.
+func (p *replicaPair) expectRead(expected, keys string) {
+	p.t.Helper()
+	source, operation := viewSource{budget: MaxReplyBytes}, newMultiKey(CodeMultiGet, keys)
+	var actual string
+	err := p.replica.View(&source.view, &Selection{Operations: []Operation{operation}, Term: p.term}, func(view *View) error {
+		actual = formatReplies(executeRead(&source, &operation, &source.budget).Elements) + strings.Repeat("?", len(view.Undecided))
+		return source.err
+	})
+	if err != nil || actual != expected {
+		p.t.Fatalf("index %d: read of %s = %q, %v, expected %q", p.index, keys, actual, err, expected)
+	}
 }
 
 func formatResult(result Result) string {
@@ -158,9 +194,9 @@ func formatResult(result Result) string {
 		return string(result.Payload)
 	case StatusRecorded:
 		recorded, _ := record.DecodeTransaction(result.Payload)
-		return fmt.Sprintf("%s %d%s", [...]string{"", "aborted", "committed", "failed"}[recorded.Outcome], recorded.Attempt.Sequence, recorded.Failure)
+		return fmt.Sprintf("%s %d%s", [...]string{"none", "aborted", "committed", "failed", "staged"}[recorded.Outcome], recorded.Attempt.Sequence, recorded.Failure)
 	default:
-		return [...]string{"", "waiting", "conflict", "fenced", "watch failed", "prepared"}[result.Status]
+		return [...]string{"", "waiting", "conflict", "fenced", "watch failed", "prepared", "committed", "", "", "reclaimed", "out of order"}[result.Status]
 	}
 }
 

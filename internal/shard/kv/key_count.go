@@ -54,7 +54,7 @@ func (s *Service) CountKeys(ctx context.Context, generation base.Generation) (to
 	for local, appliedIndex := range appliedIndexes {
 		// Callers that waited for the permit together share one count. The outcome of a transaction
 		// can become visible without a new index.
-		if local.keyCount.startIndex < max(appliedIndex, 1) || local.HasAttempts() && local.keyCount.startIndex == appliedIndex {
+		if local.keyCount.startIndex < max(appliedIndex, 1) || local.HasIntents() && local.keyCount.startIndex == appliedIndex {
 			if err := s.countShardKeys(ctx, local); err != nil {
 				return 0, err
 			}

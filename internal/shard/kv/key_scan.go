@@ -122,7 +122,7 @@ type valueVisitor func(key []byte, value record.Value, isExpired bool) bool
 // scanValues visits the values of selection in one state of local. resumeKey is as in ScanRecords.
 func (s *Service) scanValues(local *shard, selection RecordRange, visit valueVisitor) (resumeKey []byte, err error) {
 	err = s.viewRange(local, selection.NamePrefix, func(reader storage.Reader) error {
-		header, err := ReadHeader(reader, local.startSlot)
+		header, err := record.ReadHeader(reader, local.startSlot)
 		if err != nil {
 			return err
 		}

@@ -3,55 +3,87 @@ package kv
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/legacy"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
-
-// sequenceShift leaves room for one sequence per command of an entry, which holds at most 1 MiB
-// of commands.
-const sequenceShift = 20
 
 // Machine is the replicated state machine of one shard. All of its state is stored in records;
 // the maps are an index of the shard-level records, rebuilt by OpenMachine.
 type Machine struct {
 	group              base.GroupID
+	shardCount         int
 	startSlot, endSlot base.Slot
+	// HandleEvents, if not nil, is called by Publish. It must not block.
+	HandleEvents func(base.GroupID, Events)
 
-	header  record.Header
-	locks   map[string]*lock
-	waiters map[uint64]*waiter
+	header record.Header
 	// waiterBytes and watchBytes are the sizes of all waiter records and all watch records.
 	waiterBytes, watchBytes int
 	watches                 map[uint64]*watch
 	watchesByKey            map[string]map[uint64]*watch
+	intentCount             int
 	recordNumbers           numberAllocator
 	lastSequence            uint64
+	legacy                  *legacyState
 
-	// attemptsMutex orders changes of attempts with ListAttempts. Apply reads without it.
-	attemptsMutex sync.Mutex
-	attempts      map[AttemptKey]*attempt
-	attemptCount  atomic.Int32
-	isFenced      atomic.Bool
+	// mutex guards what Replica reads: these maps, the holders and queues of the locks, and the
+	// votes. Apply is their only writer, so it reads them without the mutex. It is never held during I/O.
+	mutex           sync.Mutex
+	locks           map[string]*lock
+	waiters         map[uint64]*waiter
+	waitingAttempts map[AttemptKey]*waiter
+	votes           map[AttemptKey]*vote
+	// watermarks has the lowest sequence of each coordinator that can still get a vote.
+	watermarks map[base.NodeID]uint64
+	// unlinkedIndex is the lowest index whose intents are all in the lists of holders.
+	unlinkedIndex uint64
+	readSessions
+	// grantedCount equals unlinkedCount while those lists are empty.
+	grantedCount, unlinkedCount atomic.Uint64
+	isFenced                    atomic.Bool
+	// readCount counts the reads that this replica served, and writeCount the keys that it wrote.
+	readCount, writeCount atomic.Int64
+
+	// These fields collect the effects of Apply until Publish.
+	unpublished           []*vote
+	unpublishedWriteCount int64
+	events                Events
 	// earliestWrittenExpiry is the lowest expiry time written since takeEarliestExpiry.
 	earliestWrittenExpiry int64
+
+	// These fields describe the executing entry.
+	term, index      uint64
+	entryOutputBytes int
 
 	// The remaining fields are valid during one call of Apply.
 	writer     storage.Writer
 	err        error
-	index      uint64
 	needsReply bool
-	// nowMillis is the time of the executing command: at least header.ClockMillis.
-	nowMillis              int64
-	budget                 replyBudget
-	resumed                []Resumed
-	command                command
-	keyBuffer, valueBuffer []byte
+	// nowMillis is the time of the executing request: at least header.ClockMillis.
+	nowMillis                        int64
+	budget                           replyBudget
+	command                          command
+	effects                          []record.Effect
+	changedWatermarks                []base.NodeID
+	keyBuffer, valueBuffer, evidence []byte
+}
+
+// Events is what happened to the waiting commands of a shard since the last Publish.
+type Events struct {
+	Resumed []Resumed
+	// HasNewWaiter asks the leader to log the outcomes that it knows.
+	HasNewWaiter bool
+	// NeedsResume asks the leader to propose EncodeResumeCommand.
+	NeedsResume bool
 }
 
 // OpenMachine builds the state machine of group, in a cluster of shardCount shards, from its records.
@@ -60,43 +92,63 @@ func OpenMachine(group base.GroupID, shardCount int, reader storage.Reader) (*Ma
 		return nil, fmt.Errorf("open %s: the cluster has %d shards", group, shardCount)
 	}
 	m := &Machine{
-		group: group, earliestWrittenExpiry: math.MaxInt64,
-		locks: map[string]*lock{}, waiters: map[uint64]*waiter{}, attempts: map[AttemptKey]*attempt{},
+		group: group, shardCount: shardCount, earliestWrittenExpiry: math.MaxInt64,
+		locks: map[string]*lock{}, waiters: map[uint64]*waiter{}, waitingAttempts: map[AttemptKey]*waiter{},
+		votes: map[AttemptKey]*vote{}, watermarks: map[base.NodeID]uint64{},
 		watches: map[uint64]*watch{}, watchesByKey: map[string]map[uint64]*watch{},
+		readSessions: readSessions{sessionsByKey: map[string][]*ReadSession{}, readHoldCount: new(atomic.Int32)},
 	}
 	m.startSlot, m.endSlot = base.GetSlotRange(group.Shard(), shardCount)
 	if err := m.loadShardRecords(reader); err != nil {
 		return nil, fmt.Errorf("open %s: %w", group, err)
 	}
-	m.isFenced.Store(m.header.IsFenced)
 	return m, nil
 }
 
 // GetGroup returns the group whose state m holds.
 func (m *Machine) GetGroup() base.GroupID { return m.group }
 
-// Apply implements multiraft.StateMachine. DecodeResults decodes the reply.
+// Apply implements multiraft.StateMachine. DecodeResult decodes the reply.
 func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte, error) {
-	if m.applyUncontendedSet(writer, input.Data) {
+	if input.Index != m.index {
+		m.term, m.index, m.entryOutputBytes = input.Term, input.Index, 0
+		m.executingIndex.Store(input.Index)
+	}
+	if legacy.IsLegacy(input.Data) {
+		return nil, m.applyLegacyCommand(writer, input.Data)
+	}
+	if m.legacy == nil && m.applyUncontendedSet(writer, input.Data) {
 		return encodedOK, nil
 	}
 	if err := m.command.decode(input.Data); err != nil {
 		return nil, err
 	}
-	m.writer, m.index, m.needsReply = writer, input.Index, input.NeedsReply
-	m.budget = MaxReplyBytes
-	m.nowMillis = max(m.header.ClockMillis, m.command.timeMillis)
+	m.writer, m.needsReply = writer, input.NeedsReply
+	if m.legacy != nil {
+		m.finishUpgrade()
+	}
+	m.beginRequest(m.command.timeMillis)
 	result := m.execute(&m.command, input.Data)
 	var reply []byte
 	if input.NeedsReply {
-		reply = encodeResults(result, m.resumed)
+		reply = AppendResult(make([]byte, 0, 16+len(result.Payload)), result)
 	}
 	m.releaseBuffers()
 	return reply, m.err
 }
 
 // Publish implements multiraft.StateMachine.
-func (m *Machine) Publish() {}
+func (m *Machine) Publish() {
+	if len(m.unpublished) > 0 {
+		m.unlinkResolved()
+	}
+	m.writeCount.Add(m.unpublishedWriteCount)
+	events := m.events
+	m.events, m.unpublishedWriteCount = Events{}, 0
+	if m.HandleEvents != nil && (len(events.Resumed) > 0 || events.HasNewWaiter || events.NeedsResume) {
+		m.HandleEvents(m.group, events)
+	}
+}
 
 // applyUncontendedSet is the hot path: no read, no allocation, and no copy but the writer's.
 func (m *Machine) applyUncontendedSet(writer storage.Writer, data []byte) bool {
@@ -105,10 +157,14 @@ func (m *Machine) applyUncontendedSet(writer storage.Writer, data []byte) bool {
 	}
 	decoder := base.NewDecoder(data[2:])
 	recordKey, encodedValue, operation := readSetRecord(&decoder)
-	if decoder.Err() != nil || m.locks[string(operation.Key)] != nil || m.watchesByKey[string(operation.Key)] != nil {
+	if decoder.Err() != nil || m.watchesByKey[string(operation.Key)] != nil {
+		return false
+	}
+	if keyLock := m.locks[string(operation.Key)]; keyLock != nil && keyLock.holderCount+len(keyLock.queue) > 0 {
 		return false
 	}
 	writer.Set(recordKey, encodedValue)
+	m.noteWrite(operation.Key)
 	return true
 }
 
@@ -116,29 +172,34 @@ func (m *Machine) applyUncontendedSet(writer storage.Writer, data []byte) bool {
 // shards cannot afford to keep for each.
 func (m *Machine) releaseBuffers() {
 	const maxListLength, maxBufferBytes = 8, 1 << 10
-	operations, steps := m.command.operations, m.command.steps
-	clear(operations)
-	clear(steps)
-	if cap(operations) > maxListLength || cap(steps) > maxListLength {
-		operations, steps = nil, nil
+	operations, participants := m.command.operations, m.command.action.Participants
+	if max(cap(operations), cap(participants), cap(m.effects)) > maxListLength {
+		operations, participants, m.effects = nil, nil, nil
 	}
-	if cap(m.keyBuffer) > maxBufferBytes || cap(m.valueBuffer) > maxBufferBytes {
+	clear(operations[:cap(operations)])
+	clear(m.effects[:cap(m.effects)])
+	if max(cap(m.keyBuffer), cap(m.valueBuffer)) > maxBufferBytes {
 		m.keyBuffer, m.valueBuffer = nil, nil
 	}
-	m.command, m.writer, m.resumed = command{operations: operations, steps: steps}, nil, nil
+	if cap(m.evidence) > 16*maxBufferBytes {
+		m.evidence = nil
+	}
+	m.command, m.writer = command{operations: operations, action: Action{Participants: participants}}, nil
 }
 
 // execute runs the decoded form c of data.
 func (m *Machine) execute(c *command, data []byte) Result {
 	switch c.kind {
-	case commandOperations, commandPrepare:
+	case commandOperations:
 		return m.executeOrWait(c, data)
+	case commandActions:
+		return m.executeActions(c)
 	case commandWatch:
 		return m.addWatch(c.number, c.keys)
-	case commandDecide:
-		return m.decide(c.id, &c.transaction)
 	case commandFence:
 		return m.fence(c.number)
+	case commandRetire:
+		return m.retireRecords(c.retirement)
 	case commandUnfence:
 		m.unfence(c.number)
 	case commandCancel:
@@ -147,19 +208,17 @@ func (m *Machine) execute(c *command, data []byte) Result {
 		m.removeWatch(m.watches[c.number])
 	case commandReclaim:
 		m.reclaimExpired(c.keys)
-	case commandResolve:
-		m.resolve(c.attemptKey, c.number)
+	case commandResume:
+		m.resumeAllWaiters()
 	case commandAdvance:
-		m.advanceRetentionClock(c.endMillis, c.intervalMillis)
-	case commandForget:
-		m.forget(c.attemptKey.Attempt, c.recordedIDs)
+		m.advanceRetentionClock(c.advance)
 	}
 	return Result{}
 }
 
 // allocateSequence returns a positive number that is higher than all earlier ones of the shard.
 func (m *Machine) allocateSequence() uint64 {
-	m.lastSequence = max(m.lastSequence+1, m.index<<sequenceShift)
+	m.lastSequence = max(m.lastSequence+1, m.index<<record.SequenceShift)
 	return m.lastSequence
 }
 
@@ -180,8 +239,8 @@ func (m *Machine) fence(epoch uint64) Result {
 	}
 	m.header.FenceEpoch, m.header.IsFenced = epoch, true
 	m.storeHeader()
-	m.refuseAllWaiters(StatusFenced)
-	hasKeys := len(m.attempts) > 0
+	m.refuseWaiters(slices.Sorted(maps.Keys(m.waiters)), StatusFenced)
+	hasKeys := m.intentCount > 0
 	if !hasKeys && m.needsReply {
 		_, err := ScanRecords(m.writer, RecordRange{Kind: record.KindValue, StartSlot: m.startSlot, EndSlot: m.endSlot}, func(_, data []byte) (bool, error) {
 			value, err := record.DecodeValue(data)

@@ -2,6 +2,8 @@ package kv
 
 import (
 	"math"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -37,6 +39,50 @@ func TestLimitsApplyNothing(t *testing.T) {
 	p.expect("OK", newSet("a", strings.Repeat("v", MaxValueBytes), 0, 0))
 	p.expect(string(replyValueTooLarge.Bytes)+" 4194304", Operation{Code: CodeAppend, Key: []byte("a"), Value: []byte("v")}, newOperation(CodeLength, "a"))
 	p.expect(string(replyTooLarge.Bytes), newMultiKey(CodeMultiGet, strings.Repeat("a ", MaxReplyBytes/MaxValueBytes+1)))
+}
+
+func TestOneRequestWritesBoundedBytes(t *testing.T) {
+	p := newReplicaPair(t)
+	p.expect("OK", newSet("a", strings.Repeat("v", 3<<20), 0, 0))
+	appends := slices.Repeat([]Operation{{Code: CodeAppend, Key: []byte("a"), Value: []byte("v")}}, 1000)
+	replies, _ := DecodeReplies(nil, p.apply(AppendOperationsCommand(nil, 0, appends, nil)).Payload)
+	if appliedCount := slices.IndexFunc(replies, func(reply Reply) bool { return reply.Kind == ReplyError }); appliedCount != 11 {
+		t.Errorf("applied APPENDs of a 3 MiB value = %d, expected 11", appliedCount)
+	}
+	p.expect(strconv.Itoa(3<<20+11), newOperation(CodeLength, "a"))
+}
+
+func TestRequestsPastTheOutputLimitOfAnEntryRunInLaterEntries(t *testing.T) {
+	const requestCount, valueBytes = 10, 3 << 20
+	p := newReplicaPair(t)
+	p.expect("OK", newSet("a", strings.Repeat("v", valueBytes), 0, 0))
+	var results []Result
+	applyEntry := func(commands ...[]byte) {
+		p.index, p.events = p.index+1, Events{}
+		for _, command := range commands {
+			reply, _ := p.leader.Apply(p.records, multiraft.Command{Data: command, Index: p.index, NeedsReply: true})
+			if result, _ := DecodeResult(reply); len(result.Payload) > 0 {
+				results = append(results, result)
+			}
+		}
+		p.leader.Publish()
+		for _, resumed := range p.events.Resumed {
+			results = append(results, resumed.Result)
+		}
+		if p.leader.entryOutputBytes > maxEntryOutputBytes+MaxValueBytes {
+			t.Fatalf("entry %d wrote %d bytes", p.index, p.leader.entryOutputBytes)
+		}
+	}
+	applyEntry(slices.Repeat([][]byte{AppendOperationsCommand(nil, 0, []Operation{{Code: CodeAppend, Key: []byte("a"), Value: []byte("v")}}, nil)}, requestCount)...)
+	for p.events.NeedsResume {
+		applyEntry(EncodeResumeCommand())
+	}
+	if len(results) != requestCount {
+		t.Fatalf("results = %d, expected %d", len(results), requestCount)
+	}
+	for index, result := range results {
+		p.expectResult(strconv.Itoa(valueBytes+index+1), result)
+	}
 }
 
 func TestExpiryOptions(t *testing.T) {
@@ -86,27 +132,26 @@ func (r *writeOnlyRecords) Get(key []byte) ([]byte, bool, error) {
 
 func TestWaitingWriteIsNotOvertaken(t *testing.T) {
 	p := newReplicaPair(t)
-	sequence := p.prepare("prepared", 1, PrepareNoWait, "SET a 10")
-	p.expect("nil", newGet("a"))
+	p.act("prepared", 1, ActionPrepare, "SET a 10")
+	p.expectRead("nil", "a")
 	p.expect("waiting", newIncrement("a", 1), newSet("b", "first", 0, 0))
 	p.expect("waiting", newSet("b", "second", 0, 0))
 	p.expect("waiting", newGet("b"))
 	p.expect("OK", newSet("c", "free", 0, 0))
-	p.prepare("conflict", 2, PrepareNoWait, "SET b third")
-	p.prepare("waiting", 3, PrepareAndCommit, "SET b third")
-	p.resolve(1, sequence)
-	p.expectResumed("11 OK", "OK", "second", "committed 3")
+	p.act("waiting", 3, ActionExecute, "SET b third")
+	p.commit(1)
+	p.expectResumed("11 OK", "OK", "second", "committed")
 	p.expectNothingPending()
 }
 
 func TestCancelledWriteIsNeverApplied(t *testing.T) {
 	p := newReplicaPair(t)
-	p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1")
+	p.act("prepared", 1, ActionPrepare, "INCRBY a 1")
 	waiting := p.apply(AppendOperationsCommand(nil, 0, []Operation{newMultiKey(CodeMultiSet, "a 5 b 5")}, nil))
 	p.expect("waiting", newIncrement("b", 1))
 	p.apply(encodeNumberCommand(commandCancel, waiting.Number))
 	p.expectResumed("conflict", "1")
-	p.resolve(1, 0)
+	p.abort(1)
 	p.expect("nil", newGet("a"))
 	p.expectNothingPending()
 }
@@ -121,7 +166,7 @@ func TestWatchSeesEveryChange(t *testing.T) {
 		"same value":      {func(p *replicaPair) { p.expect("OK", newSet("a", "1", 0, 0)) }, "watch failed"},
 		"set and deleted": {func(p *replicaPair) { p.expect("OK 1", newSet("z", "1", 0, 0), newMultiKey(CodeDelete, "z")) }, "watch failed"},
 		"expired":         {func(p *replicaPair) { p.timeMillis += 100 }, "watch failed"},
-		"transaction":     {func(p *replicaPair) { p.resolve(1, p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1")) }, "watch failed"},
+		"transaction":     {func(p *replicaPair) { p.act("prepared", 1, ActionPrepare, "INCRBY a 1"); p.commit(1) }, "watch failed"},
 		"new leader": {func(p *replicaPair) {
 			p.apply(encodeNumberCommand(commandUnwatch, p.apply(encodeWatchCommand(p.timeMillis, 2, nil)).Number))
 		}, "watch failed"},
@@ -142,9 +187,9 @@ func TestExecWaitsForAnIntentOnAWatchedKey(t *testing.T) {
 	p := newReplicaPair(t)
 	keys := [][]byte{[]byte("a")}
 	watched := Watch{sequence: p.apply(encodeWatchCommand(0, 1, keys)).Number, keys: keys}
-	sequence := p.prepare("prepared", 1, PrepareNoWait, "SET a 1")
+	p.act("prepared", 1, ActionPrepare, "SET a 1")
 	p.expectResult("waiting", p.apply(AppendOperationsCommand(nil, 0, []Operation{newSet("b", "1", 0, 0)}, []Watch{watched})))
-	p.resolve(1, sequence)
+	p.commit(1)
 	p.expectResumed("watch failed")
 }
 
@@ -157,15 +202,15 @@ func TestFenceRefusesClientsAndIgnoresOldEpochs(t *testing.T) {
 	p.expect("fenced", newSet("a", "1", 0, 0))
 	p.apply(encodeNumberCommand(commandUnfence, 1))
 	p.expectResult("conflict", fence(1))
-	sequence := p.prepare("prepared", 1, PrepareNoWait, "SET a 1")
+	p.act("prepared", 1, ActionPrepare, "SET a 1")
 	p.expect("waiting", newSet("a", "2", 0, 0))
 	if fence(2).Number != 1 {
 		t.Error("a shard with an intent reports no keys")
 	}
 	p.expectResumed("fenced")
-	p.resolve(1, sequence)
+	p.commit(1)
 	p.apply(encodeNumberCommand(commandUnfence, 1))
-	p.prepare("fenced", 2, PrepareNoWait, "SET b 1")
+	p.act("fenced", 2, ActionPrepare, "SET b 1")
 	if fence(2).Number != 1 {
 		t.Error("a shard with a key reports no keys")
 	}
@@ -176,23 +221,27 @@ func TestFenceRefusesClientsAndIgnoresOldEpochs(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	f.Add(AppendOperationsCommand(nil, 0, []Operation{newSet("a", "1", 0, 0)}, nil))
 	f.Add(AppendOperationsCommand(nil, 5, []Operation{newSet("b", "1", FlagExpireAfter, 5), newMultiKey(CodeMultiSet, "a 1"), newGet("b")}, []Watch{{sequence: 1}}))
-	f.Add(encodeTestPrepare(2, PrepareWait, 0, "IFGE a 1 INCRBY a -1 SET b 1"))
-	f.Add(EncodeDecideCommand(formatTestID(1), &record.Transaction{Outcome: record.OutcomeAborted, Attempt: getTestAttempt(1).Attempt}))
-	f.Add(EncodeForgetCommand(record.Attempt{Term: 1}, []RecordedID{{ID: []byte("t")}}))
+	for kind := ActionExecute; kind <= ActionRelease; kind++ {
+		action := newTestAction(1+int(kind)%2, kind, "IFGE a 1 INCRBY a -1 SET b 1 PEXPIRE b 5")
+		action.Outcome = record.OutcomeCommitted
+		f.Add(AppendAction(nil, action))
+	}
+	f.Add(Advance{NextBucket: 1}.Encode())
+	f.Add(Retirement{EvidenceStartSequence: 1}.Encode())
 	f.Add(encodeWatchCommand(1, 1, [][]byte{[]byte("a")}))
 	f.Add(encodeReclaimCommand(math.MaxInt64, [][]byte{[]byte("a")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if result, _, err := DecodeResults(data); err == nil {
+		if result, err := DecodeResult(data); err == nil {
 			_, _ = DecodeReplies(nil, result.Payload)
 		}
-		if new(command).decode(data) != nil {
+		if _, err := newReplicaPair(t).leader.Apply(testkit.MapStore{}, multiraft.Command{Data: data}); err != nil || data[0] != commandVersion {
 			return
 		}
 		p := newReplicaPair(t)
 		p.expect("OK", newSet("a", "1", FlagExpireAfter, 100))
-		sequence := p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1")
+		p.act("prepared", 1, ActionPrepare, "INCRBY a 1")
 		p.apply(data)
-		p.resolve(1, sequence)
+		p.commit(1)
 		p.apply(data)
 	})
 }

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -9,12 +8,15 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
-	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// maxRetainedCommandBytes bounds the buffer that an idle Request keeps for reuse.
-const maxRetainedCommandBytes = 8 << 10
+const (
+	// maxRetainedCommandBytes bounds the buffer that an idle Request keeps for reuse.
+	maxRetainedCommandBytes = 8 << 10
+	// readHoldTimeout bounds the time that one submission waits for read-only transactions.
+	readHoldTimeout = 50 * time.Millisecond
+)
 
 // Request executes operations atomically on one shard. It can be reused once Done was called.
 type Request struct {
@@ -45,13 +47,17 @@ type submission struct {
 	confirmations []*multiraft.Confirmation
 	source        viewSource
 	prefetch      storage.Prefetch
+	// These fields keep the later requests from repeating a wait that an earlier one gave up.
+	probeErr          error
+	isReplicationSlow bool
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
 
 // Submit starts requests. Those that go through the log take effect on each key in the order of
 // submission, even if one of them waits for a transaction. A read that does not go through the log
-// fails at once with multiraft.ErrNotLeader unless this node serves its shard.
+// fails at once with multiraft.ErrNotLeader unless this node serves its shard. Submit blocks while a
+// read expires a due key or probes an inherited intent, and while a write waits for a read hold.
 func (s *Service) Submit(requests ...*Request) { s.SubmitWithin(math.MaxInt, requests...) }
 
 // SubmitWithin is like Submit, but stops before a plain read that would bring the values of all reads
@@ -66,16 +72,26 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 		request := requests[count]
 		request.service, request.submitTime, request.Replies, request.Err = s, submitTime, request.Replies[:0], nil
 		if request.usesLog() {
+			if s.readHoldCount.Load() > 0 {
+				s.waitForReadHolds(request, batch)
+			}
 			s.startProposal(request, batch)
 		} else {
 			budget := min(MaxReplyBytes, maxReadBytes-readBytes)
 			batch.source.budget = replyBudget(budget)
-			if !s.startRead(request, batch) {
+			if !s.startRead(request, batch, replyBudget(budget)) {
 				break
 			}
 			readBytes += budget - int(batch.source.budget)
 		}
 	}
+	s.flushSubmission(batch)
+	batch.source, batch.probeErr, batch.isReplicationSlow = viewSource{keyBuffer: batch.source.keyBuffer}, nil, false
+	submissionPool.Put(batch)
+	return count, readBytes
+}
+
+func (s *Service) flushSubmission(batch *submission) {
 	if len(batch.proposals) > 0 {
 		s.host.Propose(batch.proposals...)
 	}
@@ -85,20 +101,32 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 	clear(batch.proposals)
 	clear(batch.confirmations)
 	batch.proposals, batch.confirmations = batch.proposals[:0], batch.confirmations[:0]
-	batch.source = viewSource{keyBuffer: batch.source.keyBuffer}
-	submissionPool.Put(batch)
-	return count, readBytes
+}
+
+// waitForReadHolds lets the read-only transactions that are on the keys of request finish first.
+func (s *Service) waitForReadHolds(request *Request, batch *submission) {
+	local := s.getShard(request.Group)
+	if local == nil {
+		return
+	}
+	for _, holdEnded := range local.listReadHolds(request.Operations) {
+		s.flushSubmission(batch)
+		select {
+		case <-holdEnded:
+		case <-time.After(readHoldTimeout - time.Since(request.submitTime)):
+			return
+		}
+	}
 }
 
 func (s *Service) startProposal(request *Request, batch *submission) {
 	var timeMillis int64
 	if !isPlainSet(request.Operations, request.Watches) {
-		local := s.getShard(request.Group)
-		if local == nil {
+		timeMillis = s.EstimateTimeMillis(request.Group)
+		if timeMillis == 0 {
 			request.finish(multiraft.ErrNotLeader)
 			return
 		}
-		timeMillis = local.estimateTimeMillis()
 	}
 	if slices.ContainsFunc(request.Watches, func(watched Watch) bool { return watched.group != request.Group }) {
 		request.finish(ErrWatchFailed)
@@ -127,8 +155,9 @@ type (
 
 func (p *proposedRequest) Complete() {
 	request := (*Request)(p)
-	result, err := request.service.takeResult(&request.proposal)
-	if request.proposal.Reply = nil; cap(request.proposal.Command) > maxRetainedCommandBytes {
+	result, err := takeResult(&request.proposal)
+	request.proposal.Reply = nil
+	if cap(request.proposal.Command) > maxRetainedCommandBytes {
 		request.proposal.Command = nil
 	}
 	switch {
@@ -152,113 +181,10 @@ func (r *Request) finishWithResult(result Result) {
 }
 
 func (r *Request) finish(err error) {
-	if r.Err = err; err != nil {
+	r.Err = err
+	if err != nil {
 		r.Replies = r.Replies[:0]
 		r.service.Unwatch(r.Watches)
 	}
 	r.Done.Complete()
-}
-
-// viewSource reads the engine for one request. Only the replicated clock expires a value.
-type viewSource struct {
-	shard     *shard
-	reader    storage.Reader
-	request   *Request
-	keyBuffer []byte
-	budget    replyBudget
-	err       error
-	// clockMillis is the replicated clock, and nowMillis its estimate. Both are set on first use.
-	clockMillis, nowMillis int64
-	// isOverdue is set if a value was returned that expires between clockMillis and nowMillis.
-	isOverdue bool
-}
-
-func (v *viewSource) getValue(key []byte) (record.Value, bool) {
-	v.keyBuffer = record.AppendValueKey(v.keyBuffer[:0], key)
-	data, found, err := v.reader.Get(v.keyBuffer)
-	var value record.Value
-	if found {
-		value, err = record.DecodeValue(data)
-	}
-	if value.ExpiresAtMillis != 0 && v.nowMillis == 0 {
-		var header record.Header
-		header, err = ReadHeader(v.reader, v.shard.startSlot)
-		v.clockMillis = header.ClockMillis
-		v.nowMillis = max(v.clockMillis, v.shard.estimateTimeMillis())
-	}
-	if v.err = cmp.Or(v.err, err); !found || value.IsExpired(v.clockMillis) {
-		return record.Value{}, false
-	}
-	v.isOverdue = v.isOverdue || value.IsExpired(v.nowMillis)
-	return value, true
-}
-
-func (v *viewSource) getTimeMillis() int64 { return v.nowMillis }
-
-func (v *viewSource) readAll(reader storage.Reader) error {
-	v.reader = reader
-	for index := range v.request.Operations {
-		v.request.Replies = append(v.request.Replies, executeRead(v, &v.request.Operations[index], &v.budget))
-	}
-	return v.err
-}
-
-// startRead returns false, and starts nothing, if the values exceed a budget below MaxReplyBytes.
-func (s *Service) startRead(request *Request, batch *submission) (isStarted bool) {
-	budget := batch.source.budget
-	local, term, err := s.getServingShard(request.Group)
-	if err == nil {
-		batch.source = viewSource{shard: local, request: request, keyBuffer: batch.source.keyBuffer, budget: budget}
-		err = local.view(batch.source.readAll)
-	}
-	if err != nil {
-		request.finish(err)
-		return true
-	}
-	if budget < MaxReplyBytes && slices.ContainsFunc(request.Replies, func(reply Reply) bool { return reply.Kind == ReplyError }) {
-		clear(request.Replies)
-		request.Replies = request.Replies[:0]
-		return false
-	}
-	request.confirmation = multiraft.Confirmation{Group: request.Group, Term: term, Done: (*confirmedRequest)(request)}
-	if batch.source.isOverdue && !s.hasHeldSince(request.submitTime) {
-		s.startOverdueRead(request, batch)
-	} else {
-		batch.confirmations = append(batch.confirmations, &request.confirmation)
-	}
-	return true
-}
-
-func (s *Service) hasHeldSince(instant time.Time) bool {
-	return !s.host.GetLastHoldTime().Before(instant)
-}
-
-// startOverdueRead repeats a read through the log, which makes the expiry that it met permanent.
-// A read must not wait for the apply gate, so a hold selects the answer that it already has: that
-// one is linearizable too, and only makes the key expire late.
-func (s *Service) startOverdueRead(request *Request, batch *submission) {
-	const holdPollInterval = 2 * time.Millisecond
-	done := make(chan struct{})
-	ordered := &Request{
-		Group: request.Group, Operations: request.Operations, Done: multiraft.CompleterFunc(func() { close(done) }),
-		service: s, submitTime: request.submitTime,
-	}
-	s.startProposal(ordered, batch)
-	go func() {
-		ticker := time.NewTicker(holdPollInterval)
-		defer ticker.Stop()
-		for isPending := true; isPending; {
-			select {
-			case <-done:
-				if isPending = false; ordered.Err == nil {
-					request.Replies = ordered.Replies
-					request.finish(nil)
-					return
-				}
-			case <-ticker.C:
-				isPending = !s.hasHeldSince(request.submitTime)
-			}
-		}
-		s.host.Confirm(&request.confirmation)
-	}()
 }

@@ -6,34 +6,43 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// Status is the outcome of one applied command.
+// Status is the outcome of one applied command or action.
 type Status uint8
 
-// The outcomes, with the fields of Result that each uses.
+// The outcomes, with the fields of Result that each uses. Peers exchange the numbers.
 const (
-	// StatusDone means success. For operations, Payload holds the replies.
+	// StatusDone means success. For operations, Payload holds the replies, and for actions their results.
 	StatusDone Status = iota
-	// StatusWaiting means that the command is queued behind an intent, with sequence Number. Its
-	// final result comes as a Resumed entry of a later command.
+	// StatusWaiting means that the command is queued, with sequence Number, behind a key of Slot. Its
+	// final result comes in Events.Resumed, possibly before this one.
 	StatusWaiting
-	// StatusConflict means that the command could not wait for an intent, and was not applied.
+	// StatusConflict means that the command was not applied. A participant has stored that as its vote.
 	StatusConflict
-	// StatusFenced means that a restore has fenced the shard, and the command was not applied.
+	// StatusFenced is like StatusConflict, because a restore has fenced the shard.
 	StatusFenced
 	// StatusWatchFailed means that a watched key changed, and the command was not applied.
 	StatusWatchFailed
-	// StatusPrepared means that the intent with sequence Number exists.
+	// StatusPrepared is a grant with an intent that has the sequence Number.
 	StatusPrepared
-	// StatusFailed means that a step failed with the error reply in Payload. Number ranks the
-	// failure: the index of a false guard, or MaxStepCount plus the index of a step with an error.
+	// StatusCommitted is a grant with the sequence Number whose keys are written.
+	StatusCommitted
+	// StatusFailed is a refusal, because an operation on a key of Slot failed with the error reply in
+	// Payload. Number ranks the failure: the index of a false guard, or MaxStepCount plus the index of
+	// an operation with an error.
 	StatusFailed
-	// StatusRecorded means that Payload holds the transaction record in force.
+	// StatusRecorded means that Payload holds the transaction record in force, if there is one.
 	StatusRecorded
+	// StatusReclaimed means that the attempt is below the watermark Number, and gets no vote. It is
+	// no refusal, because an earlier grant may have been released.
+	StatusReclaimed
+	// StatusOutOfOrder means that a predecessor or the time is missing. Nothing was stored.
+	StatusOutOfOrder
 )
 
-// Result is the outcome of one command.
+// Result is the outcome of one command or action.
 type Result struct {
 	Status  Status
+	Slot    base.Slot
 	Number  uint64
 	Payload []byte
 }
@@ -41,10 +50,9 @@ type Result struct {
 // Resumed is the final result of a command that had StatusWaiting.
 type Resumed struct {
 	Sequence uint64
-	// Coordinator and AttemptKey are those of a prepare command. Coordinator is 0 for operations.
-	Coordinator base.NodeID
-	AttemptKey  AttemptKey
-	Result      Result
+	// Key is zero for an operations command.
+	Key    AttemptKey
+	Result Result
 }
 
 // encodedOK is what Apply returns for every plain SET.
@@ -52,37 +60,25 @@ var encodedOK = AppendResult(nil, Result{Payload: appendReply(nil, &ReplyOK)})
 
 // AppendResult appends the encoding of result to buffer.
 func AppendResult(buffer []byte, result Result) []byte {
-	return base.AppendBytes(binary.AppendUvarint(append(buffer, byte(result.Status)), result.Number), result.Payload)
+	buffer = binary.AppendUvarint(append(buffer, byte(result.Status)), uint64(result.Slot))
+	return base.AppendBytes(binary.AppendUvarint(buffer, result.Number), result.Payload)
 }
 
 // ReadResult reads a field written by AppendResult.
 func ReadResult(decoder *base.Decoder) Result {
-	result := Result{Status: Status(decoder.ReadUint8()), Number: decoder.ReadUvarint(), Payload: decoder.ReadBytes()}
-	if result.Status > StatusRecorded {
-		decoder.Fail("result status")
+	result := Result{
+		Status: Status(decoder.ReadUint8()), Slot: base.Slot(decoder.ReadUvarint() % base.SlotCount),
+		Number: decoder.ReadUvarint(), Payload: decoder.ReadBytes(),
+	}
+	if result.Status > StatusOutOfOrder {
+		decoder.FailUnknown("result status", uint64(result.Status))
 	}
 	return result
 }
 
-func encodeResults(result Result, resumed []Resumed) []byte {
-	buffer := AppendResult(make([]byte, 0, 16+len(result.Payload)), result)
-	for _, entry := range resumed {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, entry.Sequence), uint64(entry.Coordinator))
-		buffer = AppendResult(AppendAttemptKey(buffer, entry.AttemptKey), entry.Result)
-	}
-	return buffer
-}
-
-// DecodeResults decodes what Machine.Apply returned: the result of the command, and the results
-// of the waiting commands that it released. They alias data.
-func DecodeResults(data []byte) (result Result, resumed []Resumed, err error) {
+// DecodeResult decodes what Machine.Apply returned. The result aliases data.
+func DecodeResult(data []byte) (Result, error) {
 	decoder := base.NewDecoder(data)
-	result = ReadResult(&decoder)
-	for decoder.Len() > 0 {
-		resumed = append(resumed, Resumed{
-			Sequence: decoder.ReadUvarint(), Coordinator: base.NodeID(decoder.ReadUvarint()),
-			AttemptKey: ReadAttemptKey(&decoder), Result: ReadResult(&decoder),
-		})
-	}
-	return result, resumed, decoder.Err()
+	result := ReadResult(&decoder)
+	return result, decoder.Err()
 }

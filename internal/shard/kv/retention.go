@@ -1,44 +1,79 @@
 package kv
 
 import (
-	"time"
+	"encoding/binary"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
-	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// advanceRetentionClock ends the interval that ends at endMillis. A late or repeated command names
-// an earlier interval, and changes nothing.
-func (m *Machine) advanceRetentionClock(endMillis, nextIntervalMillis int64) {
-	if m.header.Retention.NextMillis == endMillis {
-		m.header.Retention = record.RetentionClock{NowMillis: endMillis, NextMillis: endMillis + nextIntervalMillis}
-		m.storeHeader()
-	}
+// Advance is the command that ends one interval of a shard's retention clock.
+type Advance struct {
+	// EndMillis names the interval. A late or repeated command names an earlier one, and changes nothing.
+	EndMillis          int64
+	NextIntervalMillis int64
+	// NextBucket replaces the open bucket if it is higher.
+	NextBucket record.Bucket
 }
 
-// AdvanceRetentionClock ends the current interval of the retention clock of group, and starts one
-// of nextInterval. It does nothing unless this process has seen the current interval for its whole
-// length, by its monotonic clock, and the shard has a transaction record.
-func (s *Service) AdvanceRetentionClock(group base.GroupID, nextInterval time.Duration) error {
-	local, _, err := s.getServingShard(group)
-	if err != nil {
-		return err
+// Encode returns the command.
+func (a Advance) Encode() []byte {
+	buffer := binary.AppendVarint(binary.AppendVarint(appendCommandKind(nil, commandAdvance), a.EndMillis), a.NextIntervalMillis)
+	return binary.AppendUvarint(buffer, uint64(a.NextBucket))
+}
+
+func readAdvance(decoder *base.Decoder) Advance {
+	return Advance{EndMillis: decoder.ReadVarint(), NextIntervalMillis: decoder.ReadVarint(), NextBucket: record.Bucket(decoder.ReadUvarint())}
+}
+
+// Retirement is the command that drops the oldest id buckets and evidence of a shard.
+type Retirement struct {
+	// ClosedByMillis selects the buckets that were closed up to this time of the retention clock.
+	ClosedByMillis int64
+	// EvidenceStartSequence and EvidenceStartMillis replace lower values of record.Header.
+	EvidenceStartSequence uint64
+	EvidenceStartMillis   int64
+}
+
+// Encode returns the command.
+func (r Retirement) Encode() []byte {
+	buffer := binary.AppendVarint(appendCommandKind(nil, commandRetire), r.ClosedByMillis)
+	return binary.AppendVarint(binary.AppendUvarint(buffer, r.EvidenceStartSequence), r.EvidenceStartMillis)
+}
+
+func readRetirement(decoder *base.Decoder) Retirement {
+	return Retirement{ClosedByMillis: decoder.ReadVarint(), EvidenceStartSequence: decoder.ReadUvarint(), EvidenceStartMillis: decoder.ReadVarint()}
+}
+
+func (m *Machine) advanceRetentionClock(advance Advance) {
+	header := &m.header
+	if header.Retention.NextMillis != advance.EndMillis {
+		return
 	}
-	local.mutex.Lock()
-	clock, elapsed := local.retentionClock, time.Since(local.retentionClockTime)
-	local.mutex.Unlock()
-	if elapsed.Milliseconds() < clock.NextMillis-clock.NowMillis {
-		return nil
+	header.Retention = record.RetentionClock{NowMillis: advance.EndMillis, NextMillis: advance.EndMillis + advance.NextIntervalMillis}
+	if advance.NextBucket > header.OpenBucket && !header.IsOpenBucketEmpty {
+		closed := append(slices.Clone(header.ClosedBuckets), record.ClosedBucket{Bucket: header.OpenBucket, ClosedMillis: advance.EndMillis})
+		header.Buckets = record.Buckets{OpenBucket: advance.NextBucket, OpenedMillis: advance.EndMillis, IsOpenBucketEmpty: true, ClosedBuckets: closed}
 	}
-	var firstKey []byte
-	err = local.view(func(reader storage.Reader) (err error) {
-		selection := RecordRange{Kind: record.KindTransaction, StartSlot: local.startSlot, EndSlot: local.endSlot}
-		firstKey, err = ScanRecords(reader, selection, func(_, _ []byte) (bool, error) { return false, nil })
-		return err
-	})
-	if err == nil && firstKey != nil {
-		_, err = s.Execute(group, encodeAdvanceCommand(clock.NextMillis, nextInterval.Milliseconds()))
+	m.storeHeader()
+}
+
+// retireRecords discards ranges from their very start, because a replica that caught up from a
+// peer's changes has missed the earlier discards.
+func (m *Machine) retireRecords(retirement Retirement) Result {
+	header, retiredCount := &m.header, uint64(0)
+	for len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis <= retirement.ClosedByMillis {
+		header.ClosedBuckets = header.ClosedBuckets[1:]
+		retiredCount++
 	}
-	return err
+	for slot := m.startSlot; slot < m.endSlot && retiredCount > 0; slot++ {
+		m.writer.DiscardRange(record.Bucket(0).AppendKey(nil, slot, nil), header.GetOldestBucket().AppendKey(nil, slot, nil))
+	}
+	if sequence := min(retirement.EvidenceStartSequence, m.index<<record.SequenceShift); sequence > header.EvidenceStartSequence {
+		header.EvidenceStartSequence, header.EvidenceStartMillis = sequence, retirement.EvidenceStartMillis
+		m.writer.DiscardRange(record.AppendEvidenceKey(nil, m.startSlot, 0), record.AppendEvidenceKey(nil, m.startSlot, sequence))
+	}
+	m.storeHeader()
+	return Result{Number: retiredCount}
 }

@@ -2,43 +2,29 @@ package kv
 
 import (
 	"testing"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-func TestRecordAgesOnlyByIntervalsThatBeginAfterIt(t *testing.T) {
+func TestIDsAreFoundInEveryLiveBucketAndRetiredWithTheirs(t *testing.T) {
 	p := newReplicaPair(t)
-	p.apply(encodeAdvanceCommand(0, 100))
-	recorded, err := record.DecodeTransaction(p.apply(encodeTestPrepare(1, PrepareAndCommit, 0, "SET a 1")).Payload)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, test := range []struct{ endMillis, expectedAgeMillis int64 }{{100, 0}, {100, 0}, {0, 0}, {130, 30}, {160, 60}} {
-		p.apply(encodeAdvanceCommand(test.endMillis, 30))
-		if age := p.leader.header.Retention.GetAgeMillis(&recorded, testGroup.Generation()); age != test.expectedAgeMillis {
-			t.Fatalf("age after the interval that ends at %d = %d, expected %d", test.endMillis, age, test.expectedAgeMillis)
-		}
-	}
-	restored := record.RetentionClock{NowMillis: 7, NextMillis: 14}
-	if age := restored.GetAgeMillis(&recorded, testGroup.Generation()+1); age != restored.NowMillis {
-		t.Errorf("age in a restored shard = %d, expected %d", age, restored.NowMillis)
-	}
-}
+	p.act("committed", 1, ActionExecute, "INCRBY a 1")
+	p.act("", 2, ActionStage, "")
+	p.apply(Advance{EndMillis: 0, NextIntervalMillis: 100, NextBucket: 7}.Encode())
+	p.apply(Advance{EndMillis: 0, NextIntervalMillis: 100, NextBucket: 8}.Encode()) // A repeated command changes nothing.
+	finalization := newTestAction(2, ActionFinalize, "")
+	finalization.Outcome = record.OutcomeCommitted
+	p.expectResult("", p.applyAction(finalization))
+	p.apply(Advance{EndMillis: 100, NextIntervalMillis: 100, NextBucket: 9}.Encode())
+	p.apply(Retirement{ClosedByMillis: -1}.Encode())
+	p.act("committed 1", 1, ActionExecute, "INCRBY a 1")
 
-func TestRetentionClockAdvancesOnlyWithRecordsAndAfterItsInterval(t *testing.T) {
-	h := newTestHost(t)
-	advance := func(expectedProposalCount int64) {
-		t.Helper()
-		before := h.proposalCount.Load()
-		if err := h.AdvanceRetentionClock(testGroup, time.Hour); err != nil || h.proposalCount.Load()-before != expectedProposalCount {
-			t.Fatalf("error = %v after %d proposals, expected %d proposals", err, h.proposalCount.Load()-before, expectedProposalCount)
-		}
+	p.apply(Retirement{ClosedByMillis: 99}.Encode())
+	if _, isStored := p.records[string(record.AppendTransactionKey(nil, formatTestID(1)))]; isStored {
+		t.Error("the record of a retired bucket is still stored")
 	}
-	advance(0)
-	if _, err := h.Execute(testGroup, encodeTestPrepare(1, PrepareAndCommit, 0, "SET a 1")); err != nil {
-		t.Fatal(err)
-	}
-	advance(1)
-	advance(0)
+	p.act("committed", 1, ActionExecute, "INCRBY a 1")
+	p.act("committed 2", 2, ActionExecute, "INCRBY a 1") // Its retention counts from its outcome.
+	p.apply(Retirement{ClosedByMillis: 100}.Encode())
+	p.act("committed", 2, ActionExecute, "INCRBY a 1")
 }

@@ -8,10 +8,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -33,6 +33,7 @@ type Host interface {
 	Confirm(confirmations ...*multiraft.Confirmation)
 	GetServingTerm(group base.GroupID) (term uint64, isServing bool)
 	GetStatus(group base.GroupID) (multiraft.ReplicaStatus, bool)
+	GetTimeMillis(group base.GroupID) (millis int64, isKnown bool)
 	GetLastHoldTime() time.Time
 	Changes() <-chan struct{}
 }
@@ -58,10 +59,8 @@ type Service struct {
 	shardsMutex sync.RWMutex
 	shards      map[base.GroupID]*shard
 
-	waitingMutex sync.Mutex
-	waiting      map[waiterKey]*waitingRequest
-	// handleResumedPrepare is guarded by waitingMutex.
-	handleResumedPrepare func(base.GroupID, Resumed)
+	waitingRequests
+	readHoldCount atomic.Int32
 
 	prefetcher entryPrefetcher
 	// countPermit lets one DBSIZE run at a time.
@@ -73,7 +72,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	return &Service{
-		config: config, stop: func() {}, shards: map[base.GroupID]*shard{}, waiting: map[waiterKey]*waitingRequest{},
+		config: config, stop: func() {}, shards: map[base.GroupID]*shard{},
 		countPermit: make(chan struct{}, 1), expiryWakeups: make(chan struct{}, 1),
 	}
 }
@@ -124,19 +123,22 @@ func (s *Service) listShards() []*shard {
 	return shards
 }
 
-// ListServingMachines returns, in ascending order, the machines of the shards that this node
-// serves and that satisfy isSelected.
-func (s *Service) ListServingMachines(isSelected func(*Machine) bool) []*Machine {
-	var machines []*Machine
-	s.shardsMutex.RLock()
-	for _, local := range s.shards {
-		if isSelected(local.Machine) && s.isServing(local.group) {
-			machines = append(machines, local.Machine)
+// GetReplica returns the local replica of group, or nil.
+func (s *Service) GetReplica(group base.GroupID) *Replica {
+	if local := s.getShard(group); local != nil {
+		return local.Replica
+	}
+	return nil
+}
+
+// ListServingReplicas returns the shards that this node serves, in ascending order.
+func (s *Service) ListServingReplicas() (replicas []*Replica) {
+	for _, local := range s.listShards() {
+		if s.isServing(local.group) {
+			replicas = append(replicas, local.Replica)
 		}
 	}
-	s.shardsMutex.RUnlock()
-	slices.SortFunc(machines, func(left, right *Machine) int { return cmp.Compare(left.group, right.group) })
-	return machines
+	return replicas
 }
 
 func (s *Service) isServing(group base.GroupID) bool {
@@ -171,18 +173,18 @@ func (s *Service) getServingShard(group base.GroupID) (local *shard, term uint64
 	return local, term, nil
 }
 
-// EstimateTimeMillis returns the time to put in a command for group.
+// EstimateTimeMillis returns the time to put in a command for group, or 0 if this node does not lead it.
 func (s *Service) EstimateTimeMillis(group base.GroupID) int64 {
 	if local := s.getShard(group); local != nil {
 		return local.estimateTimeMillis()
 	}
-	return fault.Now().UnixMilli()
+	return 0
 }
 
 // Propose replicates command, and calls done with its result. done must not block.
 func (s *Service) Propose(group base.GroupID, command []byte, isEssential bool, done func(Result, error)) {
 	proposal := &multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}
-	proposal.Done = multiraft.CompleterFunc(func() { done(s.takeResult(proposal)) })
+	proposal.Done = multiraft.CompleterFunc(func() { done(takeResult(proposal)) })
 	s.host.Propose(proposal)
 }
 
@@ -202,16 +204,11 @@ func (s *Service) proposeAndIgnore(group base.GroupID, command []byte) {
 	s.Propose(group, command, true, func(Result, error) {})
 }
 
-// takeResult decodes a finished proposal, and completes the waiting commands that it released.
-func (s *Service) takeResult(proposal *multiraft.Proposal) (Result, error) {
+func takeResult(proposal *multiraft.Proposal) (Result, error) {
 	if proposal.Err != nil {
 		return Result{}, proposal.Err
 	}
-	result, resumed, err := DecodeResults(proposal.Reply)
-	for _, entry := range resumed {
-		s.deliverResumed(proposal.Group, entry)
-	}
-	return result, err
+	return DecodeResult(proposal.Reply)
 }
 
 // ConvertStatus returns the error for a status that refuses a command, or nil.
@@ -238,6 +235,10 @@ func (s *Service) Watch(group base.GroupID, keys [][]byte) (Watch, error) {
 	data := encodeWatchCommand(local.estimateTimeMillis(), term, keys)
 	if err := watched.decode(data); err != nil {
 		return Watch{}, err
+	}
+	// An acknowledged transaction must not count as a change when its outcome is logged.
+	if outcomes := local.encodeKnownOutcomes(keys); outcomes != nil {
+		s.proposeAndIgnore(group, outcomes)
 	}
 	result, err := s.Execute(group, data)
 	if errors.Is(err, multiraft.ErrUnknown) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -59,7 +60,7 @@ func (h *testHost) applyProposals() {
 			return
 		}
 		batch := h.stored.NewBatch()
-		proposal.Reply, proposal.Err = h.machine.Apply(batch, multiraft.Command{Data: proposal.Command, Index: index, NeedsReply: true})
+		proposal.Reply, proposal.Err = h.machine.Apply(batch, multiraft.Command{Data: proposal.Command, Index: index, Term: 1, NeedsReply: true})
 		h.gate.Lock()
 		proposal.Err = errors.Join(proposal.Err, batch.Commit(storage.Applied{Index: index, Term: 1}))
 		h.gate.Unlock()
@@ -88,6 +89,7 @@ func (r testReplication) Confirm(confirmations ...*multiraft.Confirmation) {
 }
 
 func (testReplication) GetServingTerm(base.GroupID) (uint64, bool) { return 1, true }
+func (testReplication) GetTimeMillis(base.GroupID) (int64, bool)   { return time.Now().UnixMilli(), true }
 func (testReplication) Changes() <-chan struct{}                   { return nil }
 
 func (testReplication) GetStatus(base.GroupID) (multiraft.ReplicaStatus, bool) {
@@ -129,32 +131,27 @@ func (h *testHost) mustExecute(command []byte) Result {
 	return result
 }
 
-func (h *testHost) countValueRecords() (count int) {
-	if _, err := h.getShard(testGroup).visitValues(nil, func([]byte, record.Value, bool) bool { count++; return true }); err != nil {
-		h.t.Fatal(err)
-	}
-	return count
-}
-
 func TestWriteBehindAStuckIntentIsRefusedAndNeverApplied(t *testing.T) {
 	h := newTestHost(t)
-	h.mustExecute(encodeTestPrepare(1, PrepareNoWait, 0, "SET a 1"))
+	h.mustExecute(encodeTestAction(1, ActionPrepare, "SET a 1"))
 	h.expect("nil", newGet("a"))
 	h.expect(ErrConflict.Error(), newSet("a", "2", 0, 0))
-	h.mustExecute(EncodeResolveCommand(getTestAttempt(1), 0))
+	h.mustExecute(encodeTestAction(1, ActionAbort, ""))
 	h.expect("nil", newGet("a"))
 }
 
-func TestHoldNeverRefusesAWriteThatWaitsForAnIntent(t *testing.T) {
-	h := newTestHost(t)
-	sequence := h.mustExecute(encodeTestPrepare(1, PrepareNoWait, 0, "SET a 1")).Number
-	h.isHolding.Store(true)
-	wait := h.start(newIncrement("a", 1))
-	time.Sleep(2 * conflictTimeout)
-	h.mustExecute(EncodeResolveCommand(getTestAttempt(1), sequence))
-	if actual := wait(); actual != "2" {
-		t.Errorf("result = %q, expected 2", actual)
-	}
+// A write that waits for something other than the barrier is refused within its 100 ms, barrier or not.
+func TestWriteBehindAnIntentIsRefusedInTimeNearABarrier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newTestHost(t)
+		h.mustExecute(encodeTestAction(1, ActionPrepare, "SET a 1"))
+		h.isHolding.Store(true)
+		startTime := time.Now()
+		h.expect(ErrConflict.Error(), newIncrement("a", 1))
+		if elapsed := time.Since(startTime); elapsed < 80*time.Millisecond || elapsed > 100*time.Millisecond {
+			t.Errorf("the write was refused after %v, expected 80 to 100 ms", elapsed)
+		}
+	})
 }
 
 func TestReadOfAnOverdueKeyNeverWaitsForTheGate(t *testing.T) {
@@ -163,11 +160,8 @@ func TestReadOfAnOverdueKeyNeverWaitsForTheGate(t *testing.T) {
 	h.expect("OK", newSet("a", "1", FlagExpireAfter, 1))
 	time.Sleep(5 * time.Millisecond)
 	h.gate.Lock()
-	wait := h.start(newGet("a"))
-	h.isHolding.Store(true)
-	if actual := wait(); actual != "1" {
-		t.Errorf("read that a hold interrupted = %q, expected 1", actual)
-	}
+	time.AfterFunc(10*time.Millisecond, func() { h.isHolding.Store(true) })
+	h.expect("1", newGet("a")) // The hold interrupts this read, and precedes the next.
 	h.expect("1", newGet("a"))
 	h.isHolding.Store(false)
 	h.gate.Unlock()
@@ -183,5 +177,5 @@ func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 
 // recordID stores a transaction record for id.
 func (h *testHost) recordID(id []byte) {
-	h.mustExecute(EncodeDecideCommand(id, &record.Transaction{Outcome: record.OutcomeCommitted, Attempt: getTestAttempt(1).Attempt}))
+	h.mustExecute(AppendAction(nil, &Action{Kind: ActionExecute, ID: id, Key: NewAttemptKey(id, record.Attempt{}, 1)}))
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/legacy"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -16,18 +17,22 @@ import (
 // maxRecordNumber bounds the bitmap that a damaged record name can allocate.
 const maxRecordNumber = 1 << 26
 
-// numberAllocator names intents, waiters and watches with the lowest free number. Reusing a few
+// numberAllocator names votes, waiters and watches with the lowest free number. Reusing a few
 // names keeps these short-lived records from filling the engine and incremental snapshots with
 // tombstones. The choice depends only on the stored records, so replicas agree after a restart.
-type numberAllocator struct{ used []uint64 }
+type numberAllocator struct {
+	used []uint64
+	// fullCount words at the start of used have no free number.
+	fullCount int
+}
 
 func (a *numberAllocator) allocate() uint32 {
-	number := uint32(len(a.used) * 64)
-	for index, word := range a.used {
-		if ^word != 0 {
-			number = uint32(index*64 + bits.TrailingZeros64(^word))
-			break
-		}
+	for a.fullCount < len(a.used) && ^a.used[a.fullCount] == 0 {
+		a.fullCount++
+	}
+	number := uint32(a.fullCount * 64)
+	if a.fullCount < len(a.used) {
+		number += uint32(bits.TrailingZeros64(^a.used[a.fullCount]))
 	}
 	a.reserve(number)
 	return number
@@ -40,7 +45,10 @@ func (a *numberAllocator) reserve(number uint32) {
 	a.used[number/64] |= 1 << (number % 64)
 }
 
-func (a *numberAllocator) release(number uint32) { a.used[number/64] &^= 1 << (number % 64) }
+func (a *numberAllocator) release(number uint32) {
+	a.used[number/64] &^= 1 << (number % 64)
+	a.fullCount = min(a.fullCount, int(number/64))
+}
 
 func (m *Machine) formatNumberedKey(kind record.Kind, number uint32) []byte {
 	m.keyBuffer = binary.BigEndian.AppendUint32(record.AppendKey(m.keyBuffer[:0], m.startSlot, kind, nil), number)
@@ -60,43 +68,60 @@ func (m *Machine) deleteNumbered(kind record.Kind, number uint32) {
 
 func (m *Machine) loadShardRecords(reader storage.Reader) error {
 	var waiters []*waiter
-	loadRecord := func(key, data []byte) error {
-		_, kind, name, err := record.ParseKey(key)
-		if err != nil {
-			return err
-		}
-		if kind == record.KindHeader {
-			m.header, err = record.DecodeHeader(data)
-			return err
-		}
-		if len(name) != 4 || binary.BigEndian.Uint32(name) >= maxRecordNumber {
-			return fmt.Errorf("record of kind %d has the invalid name %x: %w", kind, name, base.ErrCorrupt)
-		}
-		number := binary.BigEndian.Uint32(name)
-		m.recordNumbers.reserve(number)
-		switch data = bytes.Clone(data); kind {
-		case record.KindIntent:
-			return m.indexIntent(number, data)
-		case record.KindWatch:
-			return m.indexWatch(number, data)
-		default:
-			loaded, err := decodeWaiter(number, data)
-			waiters = append(waiters, loaded)
-			return err
-		}
-	}
 	var loadErr error
-	lower := record.AppendKey(nil, m.startSlot, record.KindHeader, nil)
-	err := reader.Scan(lower, record.AppendKey(nil, m.startSlot, record.KindValue, nil), func(key, data []byte) bool {
-		loadErr = loadRecord(key, data)
+	lower, upper := record.AppendKey(nil, m.startSlot, record.KindHeader, nil), record.AppendKey(nil, m.startSlot, record.KindEvidence, nil)
+	err := reader.Scan(lower, upper, func(key, data []byte) bool {
+		var loaded *waiter
+		loaded, loadErr = m.loadShardRecord(key, bytes.Clone(data))
+		if loaded != nil {
+			waiters = append(waiters, loaded)
+		}
 		return loadErr == nil
 	})
-	if err = cmp.Or(err, loadErr); err != nil {
-		return err
+	if err != nil || loadErr != nil {
+		return cmp.Or(err, loadErr)
 	}
 	slices.SortFunc(waiters, func(left, right *waiter) int { return cmp.Compare(left.sequence, right.sequence) })
 	for _, loaded := range waiters {
 		m.indexWaiter(loaded)
 	}
 	return nil
+}
+
+// loadShardRecord takes ownership of data and indexes it, except that it returns a waiter.
+func (m *Machine) loadShardRecord(key, data []byte) (loaded *waiter, err error) {
+	_, kind, name, err := record.ParseKey(key)
+	if err != nil {
+		return nil, err
+	}
+	if kind == record.KindHeader {
+		m.header, err = record.DecodeHeader(data)
+		m.isFenced.Store(m.header.IsFenced)
+		return nil, err
+	}
+	if len(name) != 4 || (kind != record.KindWatermark && binary.BigEndian.Uint32(name) >= maxRecordNumber) {
+		return nil, fmt.Errorf("record of kind %d has the invalid name %x: %w", kind, name, base.ErrCorrupt)
+	}
+	number := binary.BigEndian.Uint32(name)
+	if kind == record.KindWatermark {
+		decoder := newVersionedDecoder(data)
+		m.watermarks[base.NodeID(number)] = decoder.ReadUvarint()
+		return nil, decoder.Err()
+	}
+	m.recordNumbers.reserve(number)
+	switch {
+	case kind == record.KindIntent:
+		added, err := m.indexVote(number, data)
+		if added.IsLegacy() {
+			m.getLegacyState().intents[number] = added
+		}
+		return nil, err
+	case legacy.IsLegacy(data):
+		m.getLegacyState().clientRecords[number] = kind
+		return nil, nil
+	case kind == record.KindWatch:
+		return nil, m.indexWatch(number, data)
+	default:
+		return decodeWaiter(number, data)
+	}
 }

@@ -83,8 +83,8 @@ func readTransactionOperations(decoder *base.Decoder, operations []Operation) []
 	return operations
 }
 
-// ValidateSteps returns an error if a prepare command with the encoded steps would stop a node.
-func ValidateSteps(encoded []byte) error {
+// ValidateOperations returns an error if an Action with the encoded operations would stop a node.
+func ValidateOperations(encoded []byte) error {
 	decoder := base.NewDecoder(encoded)
 	readTransactionOperations(&decoder, make([]Operation, 0, 4))
 	return decoder.Err()

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -10,78 +11,227 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 func TestEscrowDecidesAtOnceWhenAllCasesAgree(t *testing.T) {
 	p := newReplicaPair(t)
 	p.expect("OK", newSet("a", "100", 0, 0))
-	debit := p.prepare("prepared", 1, PrepareNoWait, "IFGE a 60 INCRBY a -60")
-	p.prepare("prepared", 2, PrepareNoWait, "INCRBY a 10")
-	p.prepare("prepared", 3, PrepareNoWait, "IFGE a 40 INCRBY a -40")
-	p.prepare("GUARDFAILED IFGE a 111 (operation 2)", 4, PrepareNoWait, "SET b 1 IFGE a 111")
-	p.prepare("conflict", 5, PrepareNoWait, "IFGE a 1")
-	p.prepare("ERR increment or decrement would overflow", 6, PrepareNoWait, "INCRBY b -1 INCRBY b -9223372036854775808")
+	p.act("prepared", 1, ActionPrepare, "IFGE a 60 INCRBY a -60")
+	p.act("prepared", 2, ActionPrepare, "INCRBY a 10")
+	p.act("prepared", 3, ActionPrepare, "IFGE a 40 INCRBY a -40")
+	p.act("GUARDFAILED IFGE a 111 (operation 2)", 4, ActionPrepare, "SET b 1 IFGE a 111")
+	p.act("waiting", 5, ActionPrepare, "IFGE a 1")
+	p.act("conflict", 5, ActionRefuse, "")
+	p.act("ERR increment or decrement would overflow", 6, ActionPrepare, "INCRBY b -1 INCRBY b -9223372036854775808")
 	// This debit has no guard of its own, but it would break the granted ones.
-	p.prepare("waiting", 7, PrepareWait, "INCRBY a -1")
-	p.prepare("conflict", 8, PrepareNoWait, "INCRBY a 1")
-	p.expect("100", newGet("a"))
-	p.resolve(1, debit)
+	p.act("waiting", 7, ActionPrepare, "INCRBY a -1")
+	p.act("waiting", 8, ActionWrite, "INCRBY a 1")
+	p.expectRead("100", "a")
+	p.commit(1)
 	p.expectResumed()
-	p.resolve(3, 0)
-	p.expectResumed("prepared")
+	p.abort(3)
+	p.expectResumed("prepared", "committed")
 }
 
 func TestIncrementIsOrderedBeforeAnExpiryThatPassesWhileItIsPending(t *testing.T) {
 	p := newReplicaPair(t)
 	p.expect("OK", newSet("a", "100", FlagExpireAfter, 50))
-	sequence := p.prepare("prepared", 1, PrepareNoWait, "IFGE a 100 INCRBY a -100")
+	p.act("prepared", 1, ActionPrepare, "IFGE a 100 INCRBY a -100")
 	p.timeMillis += 50
 	p.apply(encodeReclaimCommand(p.timeMillis, [][]byte{[]byte("a")}))
-	later := p.prepare("waiting", 2, PrepareWait, "INCRBY a 7")
-	p.resolve(1, sequence)
-	p.expect("nil", newGet("a"))
-	p.resolve(2, later)
+	p.act("waiting", 2, ActionPrepare, "INCRBY a 7")
+	p.commit(1)
+	p.expectRead("nil", "a")
+	p.commit(2)
 	p.expect("7 -1", newGet("a"), newOperation(CodeTTL, "a"))
 }
 
-func TestDuplicatePrepareIsNotAppliedTwice(t *testing.T) {
+func TestKeyWithAnIntentDoesNotExpire(t *testing.T) {
 	p := newReplicaPair(t)
-	sequence := p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1")
-	if repeated := p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1"); repeated != sequence {
-		t.Fatalf("sequence of the repeated prepare = %d, expected %d", repeated, sequence)
+	p.expect("OK OK", newSet("a", "v", FlagExpireAfter, 50), newSet("gone", "v", FlagExpireAfter, 10))
+	p.timeMillis += 10
+	p.apply(encodeReclaimCommand(p.timeMillis, nil))
+	p.act("prepared", 1, ActionPrepare, "IFEQ a v SET a v SET gone w")
+	p.timeMillis += 50
+	p.apply(encodeReclaimCommand(p.timeMillis, [][]byte{[]byte("a")}))
+	p.expectRead("v nil", "a gone")
+	var cut record.ShardState
+	for key, data := range p.records {
+		_ = cut.AddRecord(record.Kind(key[2]), data)
 	}
-	p.resolve(1, sequence)
-	p.prepare("prepared", 1, PrepareNoWait, "INCRBY a 1")
-	p.resolve(1, sequence)
-	p.expect("1", newGet("a"))
-	p.expectNothingPending()
+	if clockMillis := cut.GetClockMillis([]byte("a")); clockMillis != p.timeMillis-50 {
+		t.Errorf("clock of the key in a cut = %d, expected that of the grant, %d", clockMillis, p.timeMillis-50)
+	}
+	p.replica.StoreOutcome(getTestAttempt(1), false)
+	p.expectRead("v nil", "a gone")
+	p.abort(1)
+	p.expectRead("nil nil", "a gone")
 }
 
-func TestAbortedAttemptNeverCommits(t *testing.T) {
+func TestShardVotesOnceOnAnAttempt(t *testing.T) {
 	p := newReplicaPair(t)
-	id := []byte("id")
-	decide := func(expected string, outcome record.Outcome, number int) {
+	checkVotes := func(expected ...string) {
 		t.Helper()
-		p.expectResult(expected, p.apply(EncodeDecideCommand(id, &record.Transaction{Outcome: outcome, Attempt: getTestAttempt(number).Attempt})))
+		for index, kind := range []ActionKind{ActionPrepare, ActionWrite, ActionWrite, ActionWrite, ActionPrepare} {
+			p.act(expected[index], index+1, kind, "IFLE b 0 INCRBY a 1")
+		}
 	}
-	decide("aborted 2", record.OutcomeAborted, 2)
-	decide("aborted 2", record.OutcomeCommitted, 2)
-	decide("aborted 2", record.OutcomeCommitted, 1)
-	p.apply(EncodeForgetCommand(getTestAttempt(2).Attempt, []RecordedID{{ID: id, Attempt: getTestAttempt(2).Attempt}}))
-	decide("aborted 1", record.OutcomeCommitted, 1)
-	decide("committed 3", record.OutcomeCommitted, 3)
-	p.apply(EncodeForgetCommand(record.Attempt{}, []RecordedID{{ID: id, Attempt: getTestAttempt(1).Attempt}}))
-	decide("committed 3", record.OutcomeAborted, 4)
-	decide("committed 3", record.OutcomeFailed, 5)
+	p.act("prepared", 1, ActionPrepare, "INCRBY a 1")
+	p.act("prepared", 1, ActionRefuse, "")
+	p.act("committed", 2, ActionWrite, "INCRBY a 1")
+	p.act("conflict", 3, ActionRefuse, "")
+	p.act("GUARDFAILED IFEXISTS b (operation 1)", 4, ActionWrite, "IFEXISTS b")
+	p.abort(5)
+	checkVotes("prepared", "committed", "conflict", "GUARDFAILED IFEXISTS b (operation 1)", "conflict")
+	p.act("", 1, ActionRelease, "") // It must not delete an intent.
+	p.commit(1)
+	p.commit(1)
+	checkVotes("committed", "committed", "conflict", "GUARDFAILED IFEXISTS b (operation 1)", "conflict")
+	p.expectNothingPending()
+	checkVotes(slices.Repeat([]string{"reclaimed"}, 5)...)
+	p.act("reclaimed", 2, ActionRefuse, "")
+	p.expect("2", newGet("a"))
+	var ids []string
+	err := record.VisitEvidence(p.records, 0, func(evidence *record.Evidence) error {
+		ids = append(ids, fmt.Sprintf("%s %+d", evidence.ID, evidence.Effects[0].Credit))
+		return nil
+	})
+	slices.Sort(ids)
+	if err != nil || !slices.Equal(ids, []string{"t1 +1", "t2 +1"}) {
+		t.Errorf("evidence = %q, %v, expected the two commits", ids, err)
+	}
+}
+
+func TestWaiterBelowTheWatermarkIsNotAcknowledged(t *testing.T) {
+	p := newReplicaPair(t)
+	p.act("prepared", 1, ActionPrepare, "SET a 1")
+	p.act("waiting", 2, ActionPrepare, "SET a 2")
+	p.act("committed", 3, ActionWrite, "SET b 1")
+	p.act("", 3, ActionRelease, "")
+	if waiting, released := p.replica.StoreOutcome(getTestAttempt(2), true), p.replica.StoreOutcome(getTestAttempt(3), true); waiting.HasVoted || !released.HasVoted {
+		t.Errorf("stored outcomes = %+v and %+v, expected only the released attempt to have voted", waiting, released)
+	}
+}
+
+func TestVoteFollowsItsPredecessors(t *testing.T) {
+	p := newReplicaPair(t)
+	follow := func(expected string, number, predecessor int) {
+		t.Helper()
+		action := newTestAction(number, ActionWrite, "INCRBY a 1")
+		action.Predecessors = []AttemptKey{getTestAttempt(predecessor)}
+		p.expectResult(expected, p.applyAction(action))
+	}
+	follow("out of order", 3, 2)
+	p.act("prepared", 1, ActionPrepare, "INCRBY a 1")
+	p.act("waiting", 2, ActionWrite, "IFGE a 1 INCRBY a -1")
+	follow("waiting", 3, 2)
+	p.act("conflict", 2, ActionRefuse, "")
+	p.expectResumed("conflict", "conflict")
+	follow("out of order", 4, 2)
+	follow("committed", 4, 1)
+}
+
+func TestOutcomeChangesOnlyItsOwnStagedRecord(t *testing.T) {
+	p := newReplicaPair(t)
+	act := func(expected string, kind ActionKind, sequence uint64, outcome record.Outcome) {
+		t.Helper()
+		action := newTestAction(1, kind, "SET a 1")
+		action.Key.Sequence, action.Outcome = sequence, outcome
+		p.expectResult(expected, p.applyAction(action))
+	}
+	act("none 0", ActionFinalize, 1, record.OutcomeCommitted)
+	act("", ActionStage, 1, 0)
+	act("", ActionStage, 1, 0)
+	act("staged 1", ActionStage, 2, 0)
+	act("staged 1", ActionExecute, 2, 0)
+	act("staged 1", ActionFinalize, 2, record.OutcomeFailed)
+	act("", ActionFinalize, 1, record.OutcomeAborted)
+	p.term = 2
+	act("conflict", ActionStage, 3, 0)
+	p.term = 1
+	act("", ActionStage, 4, 0)
+	act("", ActionFinalize, 4, record.OutcomeCommitted)
+	act("committed 4", ActionFinalize, 4, record.OutcomeAborted)
+	act("committed 4", ActionStage, 5, 0)
+}
+
+func TestReadsShowOutcomesInMemoryAndProbeInheritedIntents(t *testing.T) {
+	p := newReplicaPair(t)
+	p.expect("OK", newMultiKey(CodeMultiSet, "{s}a 5 {s}c 1 {s}e 1"))
+	p.act("prepared", 1, ActionPrepare, "INCRBY {s}a 1 SET {s}b 2 DEL {s}c SET {s}f 3")
+	p.act("prepared", 2, ActionPrepare, "INCRBY {s}a 10 SET {s}d 1")
+	p.act("prepared", 3, ActionPrepare, "INCRBY {s}a 100")
+	p.replica.StoreOutcome(getTestAttempt(1), true)
+	p.replica.StoreOutcome(getTestAttempt(3), true)
+	p.expectRead("106 2 nil nil", "{s}a {s}b {s}c {s}d")
+	p.expect("waiting", newGet("{s}b"))
+	p.term++
+	p.expectRead("106?", "{s}a")
+	var scanned []string
+	visit := func(key, data []byte) bool {
+		scanned = append(scanned, string(key[len(key)-1:])+string(data[1:]))
+		return true
+	}
+	err := p.replica.View(new(View), &Selection{IsRange: true, KeyPrefix: []byte("{s}")}, func(view *View) error {
+		lower, upper := record.AppendValueKey(nil, []byte("{s}")), record.AppendValueKey(nil, []byte("{s}z"))
+		_, err := view.ScanBounded(lower, upper, 10, visit)
+		return errors.Join(err, view.ScanReverse(lower, upper, visit))
+	})
+	if actual := strings.Join(scanned, " "); err != nil || actual != "a106 b2 e1 f3 f3 e1 b2 a106" {
+		t.Errorf("scans = %q, %v, expected the committed keys in both orders", actual, err)
+	}
+}
+
+// The gate keeps the store behind the machine.
+func TestUnappliedEntriesAreInvisible(t *testing.T) {
+	p := newReplicaPair(t)
+	p.act("prepared", 1, ActionPrepare, "INCRBY a 1")
+	p.replica.StoreOutcome(getTestAttempt(1), true)
+	session, batch := p.replica.OpenReadSession([][]byte{[]byte("a")}), maps.Clone(p.records)
+	expectChange := func(expected bool) {
+		t.Helper()
+		if read, err := session.Read(0); err != nil || read.IsChanged != expected {
+			t.Fatalf("read = %+v, %v, expected IsChanged to be %t", read, err, expected)
+		}
+	}
+	expectChange(true)
+	command := AppendAction(AppendAction(encodeTestAction(1, ActionCommit, ""), newTestAction(2, ActionWrite, "INCRBY a 5")), newTestAction(3, ActionWrite, "INCRBY a -5"))
+	if _, err := p.leader.Apply(batch, multiraft.Command{Data: command, Index: p.index + 1, Term: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if _, found := p.replica.FindVote(getTestAttempt(2)); found {
+		t.Error("a vote behind the gate was reported")
+	}
+	p.expectRead("1", "a")
+	expectChange(false)
+	p.records, p.index = batch, p.index+1
+	p.expectRead("1", "a")
+	p.leader.Publish()
+	expectChange(true) // The value is the same, but it was different in between.
+	expectChange(false)
+}
+
+func TestNewGuardsAndExpiryInATransaction(t *testing.T) {
+	p := newReplicaPair(t)
+	p.act("committed", 1, ActionExecute, "IFNE a x SET a x PEXPIRE a 100 PEXPIRE missing 5 SET b 1 PEXPIRE b 0")
+	p.expect("100 0", newOperation(CodeTTLMillis, "a"), newMultiKey(CodeExists, "missing b"))
+	p.act("GUARDFAILED IFNE a x (operation 2)", 2, ActionPrepare, "IFEXISTS a IFNE a x")
+	p.act("prepared", 3, ActionPrepare, "IFLE limit 5 INCRBY limit 5")
+	p.act("prepared", 4, ActionPrepare, "IFLE limit 5 INCRBY limit 5")
+	p.act("waiting", 5, ActionWrite, "IFLE limit 5 INCRBY limit 5")
+	p.commit(3)
+	p.commit(4)
+	p.expectResumed("GUARDFAILED IFLE limit 5 (operation 1)")
 }
 
 func TestGuardFailureIsFinal(t *testing.T) {
 	p := newReplicaPair(t)
 	const expected = `failed 1GUARDFAILED IFEQ a "\x01" (operation 2)`
-	p.prepare(expected, 1, PrepareAndCommit, "SET b 1 IFEQ a \x01")
+	p.act(expected, 1, ActionExecute, "SET b 1 IFEQ a \x01")
 	p.expect("OK", newSet("a", "\x01", 0, 0))
-	p.prepare(expected, 1, PrepareAndCommit, "SET b 1 IFEQ a \x01")
+	p.act(expected, 1, ActionExecute, "SET b 1 IFEQ a \x01")
 	p.expect("nil", newGet("b"))
 }
 
@@ -109,6 +259,13 @@ func executeSerially(state map[string]string, steps []Operation) bool {
 		case CodeIfAtLeast:
 			value, isInteger := parseValue(state, step.Key)
 			isValid = isInteger && value.Cmp(big.NewInt(step.Integer)) >= 0
+		case CodeIfAtMost:
+			value, isInteger := parseValue(state, step.Key)
+			isValid = isInteger && value.Cmp(big.NewInt(step.Integer)) <= 0
+		case CodeIfNotEqual:
+			isValid = !existed || before != string(step.Value)
+		case CodeIfPresent:
+			isValid = existed
 		case CodeIncrement:
 			value, isInteger := parseValue(next, step.Key)
 			isValid = isInteger && value.Add(value, big.NewInt(step.Integer)).IsInt64()
@@ -131,10 +288,10 @@ func drawSteps(random *rand.Rand, scale int64) string {
 		case draw < 22:
 			words = append(words, fmt.Sprint("INCRBY ", key, " ", integer))
 		case draw < 34:
-			words = append(words, fmt.Sprint("IFGE ", key, " ", integer))
+			words = append(words, fmt.Sprint([]string{"IFGE ", "IFGE ", "IFLE "}[draw%3], key, " ", integer))
 		default:
 			value := []string{"0", "x", fmt.Sprint(integer)}[random.IntN(3)]
-			words = append(words, []string{"SET " + key + " " + value, "DEL " + key, "IFEQ " + key + " " + value, "IFABSENT " + key}[random.IntN(4)])
+			words = append(words, []string{"SET " + key + " " + value, "DEL " + key, "IFEQ " + key + " " + value, "IFABSENT " + key, "IFNE " + key + " " + value, "IFEXISTS " + key}[random.IntN(6)])
 		}
 	}
 	return strings.Join(words, " ")
@@ -145,7 +302,6 @@ func drawSteps(random *rand.Rand, scale int64) string {
 func TestRandomTransactionsAreSerializable(t *testing.T) {
 	type modelTransaction struct {
 		text                  string
-		sequence              uint64
 		isPrepared, isDecided bool
 	}
 	var commitCount, failureCount, resumedCount int
@@ -155,9 +311,13 @@ func TestRandomTransactionsAreSerializable(t *testing.T) {
 		state, open := map[string]string{}, map[int]*modelTransaction{}
 		receive := func(number int, result Result) {
 			transaction := open[number]
-			transaction.sequence, transaction.isPrepared = result.Number, result.Status == StatusPrepared
+			transaction.isPrepared = result.Status == StatusPrepared
+			if result.Status == StatusCommitted && !executeSerially(state, parseOperations(transaction.text)) {
+				t.Fatalf("seed %d: %q was written directly, but is invalid on %v", seed, transaction.text, state)
+			}
 			if result.Status == StatusFailed {
-				if failureCount++; executeSerially(maps.Clone(state), parseSteps(transaction.text)) {
+				failureCount++
+				if executeSerially(maps.Clone(state), parseOperations(transaction.text)) {
 					t.Fatalf("seed %d: %q failed with %q, but is valid on %v", seed, transaction.text, result.Payload, state)
 				}
 			}
@@ -171,17 +331,18 @@ func TestRandomTransactionsAreSerializable(t *testing.T) {
 			}
 			if number < 150 && (len(open) == 0 || random.IntN(len(open)+2) < 3) {
 				open[number] = &modelTransaction{text: drawSteps(random, scale)}
-				receive(number, p.apply(encodeTestPrepare(number, PrepareMode(1+random.IntN(2)), 0, open[number].text)))
+				receive(number, p.applyAction(newTestAction(number, ActionPrepare+ActionKind(random.IntN(4)/3), open[number].text)))
 				continue
 			}
 			chosen := slices.Sorted(maps.Keys(open))[random.IntN(len(open))]
 			switch transaction := open[chosen]; {
 			case transaction.isDecided:
-				p.resolve(chosen, transaction.sequence)
+				p.commit(chosen)
 			case random.IntN(10) == 0 && (transaction.isPrepared || number < 150):
-				p.resolve(chosen, 0)
+				p.abort(chosen)
 			case transaction.isPrepared:
-				if transaction.isDecided = true; !executeSerially(state, parseSteps(transaction.text)) {
+				transaction.isDecided = true
+				if !executeSerially(state, parseOperations(transaction.text)) {
 					t.Fatalf("seed %d: %q was prepared, but is invalid on %v", seed, transaction.text, state)
 				}
 				commitCount++
@@ -189,9 +350,9 @@ func TestRandomTransactionsAreSerializable(t *testing.T) {
 			default:
 				continue
 			}
-			for _, entry := range p.resumed {
+			for _, entry := range p.events.Resumed {
 				resumedCount++
-				receive(int(entry.AttemptKey.Attempt.Sequence), entry.Result)
+				receive(int(entry.Key.Sequence), entry.Result)
 			}
 			delete(open, chosen)
 		}

@@ -52,16 +52,26 @@ func (m *Machine) setValue(key []byte, value record.Value) {
 	m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
 	m.valueBuffer = record.AppendValue(m.valueBuffer[:0], value)
 	m.writer.Set(m.keyBuffer, m.valueBuffer)
+	m.entryOutputBytes += len(value.Data)
 	if value.ExpiresAtMillis != 0 {
-		m.earliestWrittenExpiry = min(m.earliestWrittenExpiry, value.ExpiresAtMillis)
+		m.noteWrittenExpiry(value.ExpiresAtMillis)
 		m.advanceClock()
 	}
 	m.invalidateWatches(key)
+	m.noteWrite(key)
+}
+
+// noteWrittenExpiry ignores an expiresAtMillis of 0.
+func (m *Machine) noteWrittenExpiry(expiresAtMillis int64) {
+	if expiresAtMillis != 0 {
+		m.earliestWrittenExpiry = min(m.earliestWrittenExpiry, expiresAtMillis)
+	}
 }
 
 func (m *Machine) deleteValue(key []byte) {
 	m.deleteValueRecord(key)
 	m.invalidateWatches(key)
+	m.noteWrite(key)
 }
 
 // deleteValueRecord is invisible to clients if the value has expired.
@@ -70,7 +80,7 @@ func (m *Machine) deleteValueRecord(key []byte) {
 	m.writer.Delete(m.keyBuffer)
 }
 
-// reclaimExpired keeps the record of a locked key, because a pending increment applies to it.
+// reclaimExpired keeps the record of a key with an intent, which does not expire.
 func (m *Machine) reclaimExpired(keys [][]byte) {
 	m.advanceClock()
 	for _, key := range keys {
@@ -78,10 +88,10 @@ func (m *Machine) reclaimExpired(keys [][]byte) {
 		if !found || value.ExpiresAtMillis == 0 {
 			continue
 		}
-		if value.IsExpired(m.header.ClockMillis) && m.locks[string(key)] == nil {
+		if keyLock := m.locks[string(key)]; value.IsExpired(m.header.ClockMillis) && (keyLock == nil || keyLock.holderCount == 0) {
 			m.deleteValueRecord(key)
 		} else {
-			m.earliestWrittenExpiry = min(m.earliestWrittenExpiry, value.ExpiresAtMillis)
+			m.noteWrittenExpiry(value.ExpiresAtMillis)
 		}
 	}
 }

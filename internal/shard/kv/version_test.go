@@ -24,6 +24,8 @@ func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	for name, err := range map[string]error{
 		"command version": apply(testkit.MapStore{}, []byte{commandVersion + 1, byte(commandSet)}),
 		"command kind":    apply(testkit.MapStore{}, []byte{commandVersion, 200}),
+		"action kind":     apply(testkit.MapStore{}, encodeTestAction(1, 200, "")),
+		"TXN operation":   apply(testkit.MapStore{}, AppendAction(nil, &Action{Kind: ActionPrepare, Key: AttemptKey{Coordinator: 1}, Operations: []byte{200, 0, 0, 0, 0}})),
 		"header version":  apply(testkit.MapStore{string(record.AppendKey(nil, 0, record.KindHeader, nil)): {200}}, get),
 		"value layout":    apply(testkit.MapStore{string(record.AppendValueKey(nil, key)): {200}}, get),
 	} {

@@ -1,10 +1,12 @@
 package kv
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -14,68 +16,63 @@ const (
 	maxWaiterBytes = 32 << 20
 )
 
-// lock exists for each key that has an intent or a waiting command.
-type lock struct {
-	key string
-	// holders are the effects of the intents on the key, in no defined order.
-	holders []*record.Effect
-	// queue is in log order. A command runs only when it is first in the queues of all its keys,
-	// so nothing overtakes or starves it.
-	queue []*waiter
-	// operationsCount is the number of queued commands that are not transactions.
-	operationsCount int
-}
-
-// hasEarlierWaiter reports whether a command is queued before self, which is nil on arrival.
-func (l *lock) hasEarlierWaiter(self *waiter) bool { return len(l.queue) > 0 && l.queue[0] != self }
-
-// blocksOperations lets reads ignore intents. A read in the log only has to stay behind the
-// waiting write that its client sent before it.
-func (l *lock) blocksOperations(self *waiter, isReadOnly bool) bool {
-	if isReadOnly && self == nil {
-		return l.operationsCount > 0
-	}
-	return l.hasEarlierWaiter(self) || (!isReadOnly && len(l.holders) > 0)
-}
-
-// waiter is a committed operations or prepare command that an intent has kept from running.
-// The queue is replicated state, so waiting costs no further round of replication.
+// waiter is a committed operations command, or one action, that cannot run yet: a key has an intent,
+// or its entry has produced maxEntryOutputBytes. The queue is replicated state, so the command runs
+// within the entry that unblocks it.
 type waiter struct {
 	sequence  uint64
 	number    uint32
 	byteCount int
 	command   command
 	locks     []*lock
+	// successors name this waiter in Action.Predecessors. They are cancelled with it.
+	successors []*waiter
+	// term and index are as in vote. needsReply is set on the node that proposed the command.
+	term, index uint64
+	needsReply  bool
 }
 
 func decodeWaiter(number uint32, data []byte) (*waiter, error) {
 	decoder := newVersionedDecoder(data)
 	decoded := &waiter{sequence: decoder.ReadUvarint(), number: number, byteCount: len(data)}
+	if decoder.Err() != nil {
+		return nil, decoder.Err()
+	}
 	if err := decoded.command.decode(decoder.ReadRest()); err != nil {
 		return nil, err
 	}
-	if decoded.command.kind != commandOperations && decoded.command.kind != commandPrepare {
+	if decoded.command.kind == commandActions {
+		decoder = base.NewDecoder(decoded.command.actions)
+		decoded.command.readAction(&decoder)
+	} else if decoded.command.kind != commandOperations {
 		decoder.Fail("waiting command")
 	}
 	return decoded, decoder.Err()
 }
 
-func (m *Machine) getOrAddLock(key []byte) *lock {
-	keyLock := m.locks[string(key)]
-	if keyLock == nil {
-		keyLock = &lock{key: string(key)}
-		m.locks[keyLock.key] = keyLock
-	}
-	return keyLock
+// findContendedSlot returns the slot of the key of w that has the most holders and waiters.
+func (w *waiter) findContendedSlot() base.Slot {
+	contended := slices.MaxFunc(w.locks, func(left, right *lock) int {
+		return cmp.Compare(left.holderCount+len(left.queue), right.holderCount+len(right.queue))
+	})
+	return base.ComputeSlot([]byte(contended.key))
 }
 
 func (m *Machine) tryCommand(c *command, self *waiter) (result Result, isBlocked bool) {
-	if c.kind == commandPrepare {
-		return m.tryPrepare(c, self)
+	switch {
+	case m.entryOutputBytes >= maxEntryOutputBytes && len(c.operations) > 0:
+		m.events.NeedsResume = true
+		return Result{}, true
+	case c.kind == commandOperations:
+		return m.tryOperations(c, self)
+	case c.action.Kind == ActionExecute:
+		return m.tryExecute(c, self)
+	default:
+		return m.tryVote(c, self)
 	}
-	return m.tryOperations(c, self)
 }
 
+// executeOrWait runs c, or queues it. data is the encoding of an operations command.
 func (m *Machine) executeOrWait(c *command, data []byte) Result {
 	if m.header.IsFenced {
 		return Result{Status: StatusFenced}
@@ -84,7 +81,11 @@ func (m *Machine) executeOrWait(c *command, data []byte) Result {
 	if !isBlocked {
 		return result
 	}
-	if c.prepare.Mode == PrepareNoWait || len(m.waiters) >= maxWaiterCount || m.waiterBytes+len(data) > maxWaiterBytes {
+	if c.kind == commandActions {
+		data = AppendAction(nil, &c.action)
+		SetActionsTime(data, c.timeMillis)
+	}
+	if len(m.waiters) >= maxWaiterCount || m.waiterBytes+len(data) > maxWaiterBytes {
 		return Result{Status: StatusConflict}
 	}
 	encoded := append(binary.AppendUvarint([]byte{commandVersion}, m.allocateSequence()), data...)
@@ -93,86 +94,103 @@ func (m *Machine) executeOrWait(c *command, data []byte) Result {
 		m.fail(err)
 		return Result{}
 	}
+	added.term, added.index, added.needsReply = m.term, m.index, m.needsReply
 	m.indexWaiter(added)
-	return Result{Status: StatusWaiting, Number: added.sequence}
+	m.events.HasNewWaiter = m.events.HasNewWaiter || m.needsReply
+	return Result{Status: StatusWaiting, Number: added.sequence, Slot: added.findContendedSlot()}
 }
 
 func (m *Machine) indexWaiter(added *waiter) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.waiters[added.sequence] = added
 	m.waiterBytes += added.byteCount
 	added.command.visitKeys(func(key []byte) {
 		keyLock := m.getOrAddLock(key)
-		if len(keyLock.queue) > 0 && keyLock.queue[len(keyLock.queue)-1] == added {
-			return
-		}
-		keyLock.queue, added.locks = append(keyLock.queue, added), append(added.locks, keyLock)
-		if added.command.kind == commandOperations {
-			keyLock.operationsCount++
+		if len(keyLock.queue) == 0 || keyLock.queue[len(keyLock.queue)-1] != added {
+			keyLock.queue, added.locks = append(keyLock.queue, added), append(added.locks, keyLock)
 		}
 	})
-	if added.command.kind == commandPrepare {
-		m.setAttempt(added.command.attemptKey, &attempt{id: added.command.prepare.ID, sequence: added.sequence, waiter: added})
+	if added.command.kind == commandActions {
+		for _, key := range added.command.action.Predecessors {
+			if earlier := m.waitingAttempts[key]; earlier != nil {
+				earlier.successors = append(earlier.successors, added)
+			}
+		}
+		m.waitingAttempts[added.command.action.Key] = added
 	}
 }
 
 // removeWaiter reports result as the final one of removed. The caller must pass removed.locks to
 // resumeWaiters.
 func (m *Machine) removeWaiter(removed *waiter, result Result) {
-	delete(m.waiters, removed.sequence)
-	m.waiterBytes -= removed.byteCount
 	m.deleteNumbered(record.KindWaiter, removed.number)
+	if m.needsReply || removed.needsReply {
+		m.events.Resumed = append(m.events.Resumed, Resumed{Sequence: removed.sequence, Key: removed.command.action.Key, Result: result})
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.waiters, removed.sequence)
+	delete(m.waitingAttempts, removed.command.action.Key)
+	m.waiterBytes -= removed.byteCount
 	for _, keyLock := range removed.locks {
 		// Waiters mostly leave from the front, so the front is shifted.
-		index := slices.Index(keyLock.queue, removed)
+		index, _ := slices.BinarySearchFunc(keyLock.queue, removed.sequence, func(queued *waiter, sequence uint64) int { return cmp.Compare(queued.sequence, sequence) })
 		copy(keyLock.queue[1:], keyLock.queue[:index])
 		keyLock.queue[0], keyLock.queue = nil, keyLock.queue[1:]
-		if removed.command.kind == commandOperations {
-			keyLock.operationsCount--
-		}
-	}
-	key := removed.command.attemptKey
-	if pending := m.attempts[key]; pending != nil && pending.waiter == removed {
-		m.setAttempt(key, nil)
-	}
-	if m.needsReply {
-		m.resumed = append(m.resumed, Resumed{Sequence: removed.sequence, Coordinator: removed.command.prepare.Coordinator, AttemptKey: key, Result: result})
+		m.dropLockIfUnused(keyLock)
 	}
 }
 
-// resumeWaiters runs all commands that a change of the locks has unblocked, and drops unused locks.
+// resumeWaiters runs all commands that a change of the locks has unblocked.
 func (m *Machine) resumeWaiters(changed []*lock) {
+	changed = slices.Clip(changed)
 	for index := 0; index < len(changed); index++ {
-		keyLock := changed[index]
-		if len(keyLock.queue) == 0 {
-			if len(keyLock.holders) == 0 && m.locks[keyLock.key] == keyLock {
-				delete(m.locks, keyLock.key)
-			}
+		if len(changed[index].queue) == 0 {
 			continue
 		}
-		first := keyLock.queue[0]
+		first := changed[index].queue[0]
 		if slices.ContainsFunc(first.locks, func(other *lock) bool { return other.hasEarlierWaiter(first) }) {
 			continue
 		}
-		m.nowMillis = max(m.header.ClockMillis, first.command.timeMillis)
-		if result, isBlocked := m.tryCommand(&first.command, first); !isBlocked {
+		m.beginRequest(first.command.timeMillis)
+		result, isBlocked := m.tryCommand(&first.command, first)
+		if !isBlocked {
 			m.removeWaiter(first, result)
 			changed = append(changed, first.locks...)
 		}
 	}
 }
 
-func (m *Machine) cancelWaiter(sequence uint64) {
-	if cancelled := m.waiters[sequence]; cancelled != nil {
-		m.removeWaiter(cancelled, Result{Status: StatusConflict})
-		m.resumeWaiters(cancelled.locks)
-	}
-}
-
-func (m *Machine) refuseAllWaiters(status Status) {
+// resumeAllWaiters continues the commands that an earlier entry left for lack of output space.
+func (m *Machine) resumeAllWaiters() {
 	var changed []*lock
 	for _, sequence := range slices.Sorted(maps.Keys(m.waiters)) {
-		changed = append(changed, m.waiters[sequence].locks...)
-		m.removeWaiter(m.waiters[sequence], Result{Status: status})
+		if queued := m.waiters[sequence]; queued.locks[0].queue[0] == queued {
+			changed = append(changed, queued.locks[0])
+		}
+	}
+	m.resumeWaiters(changed)
+}
+
+func (m *Machine) cancelWaiter(sequence uint64) { m.refuseWaiters([]uint64{sequence}, StatusConflict) }
+
+// refuseWaiters ends the waiters with sequences, and their successors, without running them.
+func (m *Machine) refuseWaiters(sequences []uint64, status Status) {
+	var changed []*lock
+	for index := 0; index < len(sequences); index++ {
+		refused := m.waiters[sequences[index]]
+		if refused == nil {
+			continue
+		}
+		m.removeWaiter(refused, Result{Status: status})
+		if action := &refused.command.action; action.Kind == ActionPrepare || action.Kind == ActionWrite {
+			m.storeVote(action, &record.Intent{State: record.VoteRefused})
+		}
+		for _, successor := range refused.successors {
+			sequences = append(sequences, successor.sequence)
+		}
+		changed = append(changed, refused.locks...)
 	}
 	m.resumeWaiters(changed)
 }

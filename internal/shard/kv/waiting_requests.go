@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,14 +12,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
-const (
-	// conflictTimeout is when a write that waits for an intent is cancelled. It leaves time for the
-	// cancellation to commit within the 100 ms that a write may be delayed.
-	conflictTimeout = 85 * time.Millisecond
-	// heldConflictTimeout replaces conflictTimeout near a hold, which may be what delays the
-	// intent: a snapshot never refuses a write.
-	heldConflictTimeout = time.Second
-)
+// conflictTimeout is when a write that waits for an intent is cancelled. It leaves time for the
+// cancellation to commit within the 100 ms that a write may be delayed.
+const conflictTimeout = 85 * time.Millisecond
 
 var (
 	waitingWriteCounter = promauto.NewCounter(prometheus.CounterOpts{
@@ -28,74 +25,104 @@ var (
 	})
 )
 
+// TransactionHandler is the part of the commit protocol that a Service calls. Its methods must not block.
+type TransactionHandler interface {
+	HandleEvents(group base.GroupID, events Events)
+	// Probe asks for the outcomes of intents of group, and stores those that exist in the Replica.
+	Probe(group base.GroupID, intents []Pending, done func(hasCommit bool, err error))
+}
+
+// waitingRequests is the part of a Service that follows commands through the queues of the shards.
+type waitingRequests struct {
+	transactionHandler atomic.Pointer[TransactionHandler]
+	waitingMutex       sync.Mutex
+	waiting            map[waiterKey]*waitingRequest
+}
+
 type waiterKey struct {
 	group    base.GroupID
 	sequence uint64
 }
 
-// waitingRequest is a request whose command is in the replicated queue of its shard.
+// waitingRequest is a request whose command is in the replicated queue of its shard. If the command
+// left the queue before its proposal completed, it holds only the result.
 type waitingRequest struct {
-	request    *Request
-	submitTime time.Time
-	timer      *time.Timer
+	request *Request
+	result  Result
+	timer   *time.Timer
 }
 
-// HandleResumedPrepares registers the receiver of the final results of waiting prepare commands.
-// handle must not block.
-func (s *Service) HandleResumedPrepares(handle func(base.GroupID, Resumed)) {
+// SetTransactionHandler must be called before the first shard serves.
+func (s *Service) SetTransactionHandler(handler TransactionHandler) {
+	s.transactionHandler.Store(&handler)
+}
+
+func (s *Service) getTransactionHandler() TransactionHandler { return *s.transactionHandler.Load() }
+
+// takeOrAddWaiting returns the entry of key. Without one, it stores added, to be checked after timeout.
+func (s *Service) takeOrAddWaiting(key waiterKey, added *waitingRequest, timeout time.Duration) *waitingRequest {
 	s.waitingMutex.Lock()
 	defer s.waitingMutex.Unlock()
-	s.handleResumedPrepare = handle
+	if existing := s.waiting[key]; existing != nil {
+		delete(s.waiting, key)
+		existing.timer.Stop()
+		return existing
+	}
+	if s.waiting == nil {
+		s.waiting = map[waiterKey]*waitingRequest{}
+	}
+	s.waiting[key], added.timer = added, time.AfterFunc(timeout, func() { s.checkWaitingRequest(key) })
+	return nil
 }
 
-// addWaitingRequest runs before the command that releases the waiter completes, because the
-// proposals of a group complete in log order.
 func (s *Service) addWaitingRequest(request *Request, sequence uint64) {
 	waitingWriteCounter.Inc()
-	key := waiterKey{request.Group, sequence}
-	s.waitingMutex.Lock()
-	defer s.waitingMutex.Unlock()
-	s.waiting[key] = &waitingRequest{
-		request: request, submitTime: request.submitTime,
-		timer: time.AfterFunc(conflictTimeout-time.Since(request.submitTime), func() { s.checkWaitingRequest(key) }),
+	timeout := conflictTimeout - time.Since(request.submitTime)
+	if early := s.takeOrAddWaiting(waiterKey{request.Group, sequence}, &waitingRequest{request: request}, timeout); early != nil {
+		request.finishWaiting(early.result)
 	}
 }
 
 // checkWaitingRequest cancels the command through the log, so that a refusal is certain.
 func (s *Service) checkWaitingRequest(key waiterKey) {
 	s.waitingMutex.Lock()
+	var remaining time.Duration
 	entry := s.waiting[key]
-	if entry == nil {
-		s.waitingMutex.Unlock()
-		return
+	if entry != nil && entry.request != nil {
+		remaining = multiraft.DecisionTimeout - time.Since(entry.request.submitTime)
 	}
-	elapsed := time.Since(entry.submitTime)
-	isUndecided := elapsed >= multiraft.DecisionTimeout
-	if isUndecided {
-		delete(s.waiting, key)
+	if remaining > 0 {
+		entry.timer.Reset(min(2*conflictTimeout, remaining))
 	} else {
-		entry.timer.Reset(min(2*conflictTimeout, multiraft.DecisionTimeout-elapsed))
+		delete(s.waiting, key)
 	}
 	s.waitingMutex.Unlock()
-	if isUndecided {
+	if remaining > 0 {
+		s.proposeAndIgnore(key.group, EncodeCancelCommand(key.sequence))
+	} else if entry != nil && entry.request != nil {
 		entry.request.finish(multiraft.ErrUnknown)
-	} else if elapsed >= heldConflictTimeout || !s.hasHeldSince(entry.submitTime.Add(-conflictTimeout)) {
-		s.proposeAndIgnore(key.group, encodeNumberCommand(commandCancel, key.sequence))
 	}
 }
 
-func (s *Service) deliverResumed(group base.GroupID, resumed Resumed) {
-	key := waiterKey{group, resumed.Sequence}
-	s.waitingMutex.Lock()
-	entry, handlePrepare := s.waiting[key], s.handleResumedPrepare
-	delete(s.waiting, key)
-	s.waitingMutex.Unlock()
-	if entry != nil {
-		if entry.timer.Stop(); resumed.Result.Status == StatusConflict {
-			cancelledWriteCounter.Inc()
+// handleEvents also runs on a former leader, so a request gets its result after a hand-over too.
+func (s *Service) handleEvents(group base.GroupID, events Events) {
+	for _, resumed := range events.Resumed {
+		if resumed.Key != (AttemptKey{}) {
+			continue
 		}
-		entry.request.finishWithResult(resumed.Result)
-	} else if resumed.Coordinator != 0 && handlePrepare != nil {
-		handlePrepare(group, resumed)
+		entry := s.takeOrAddWaiting(waiterKey{group, resumed.Sequence}, &waitingRequest{result: resumed.Result}, multiraft.DecisionTimeout)
+		if entry != nil && entry.request != nil {
+			entry.request.finishWaiting(resumed.Result)
+		}
 	}
+	if handler := s.transactionHandler.Load(); handler != nil {
+		(*handler).HandleEvents(group, events)
+	}
+}
+
+func (r *Request) finishWaiting(result Result) {
+	if result.Status == StatusConflict {
+		cancelledWriteCounter.Inc()
+	}
+	r.finishWithResult(result)
 }

@@ -1,8 +1,11 @@
 package txn
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
-	"slices"
+	"fmt"
+	"math"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -12,356 +15,376 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-const (
-	// prepareTimeout leaves time to decide and resolve before multiraft.DecisionTimeout.
-	prepareTimeout = 1300 * time.Millisecond
-	// resendTimeout is how long a request stays unanswered before it is repeated to all replicas.
-	resendTimeout = 250 * time.Millisecond
-	// electionResendTimeout replaces resendTimeout while a shard seems to have no leader.
-	electionResendTimeout = 60 * time.Millisecond
-	// resendTimePerByte extends both for large requests.
-	resendTimePerByte = 50 * time.Nanosecond
+// After these errors, the request was not applied and never will be.
+var (
+	errUnavailable = fmt.Errorf("a shard of the transaction is unavailable: %w", multiraft.ErrNotProposed)
+	errIDPending   = fmt.Errorf("%w with the same id", kv.ErrConflict)
 )
 
-var replyDigestMismatch = kv.NewErrorReply("ERR this transaction id was already used with different operations")
+// coordinator runs the attempts of the transactions whose homes this node leads.
+type coordinator struct {
+	*network
+	proposer *proposer
+	// jobs holds each transaction that has an attempt. jobsByID indexes them by Transaction.idHash.
+	jobs     map[kv.AttemptKey]*Transaction
+	jobsByID map[uint64]*Transaction
+	// jobList is in order of arrival, and includes finished jobs until the next tick.
+	jobList  []*Transaction
+	runnable []*Transaction
+	// unconfirmed has the jobs whose reply waits for a quorum check.
+	unconfirmed map[*Transaction]struct{}
 
-// Begin starts coordinating transaction.
-func (c *Core) Begin(transaction *Transaction) {
-	transaction.key.Slot = base.ComputeSlot(transaction.id)
-	c.jobList = append(c.jobList, transaction)
-	if len(transaction.keys) == 0 || transaction.Recorded.IsFinal() {
-		transaction.Pipeline = nil
-	}
-	if transaction.Pipeline == nil {
-		c.start(transaction)
-	} else {
-		c.enterPipeline(transaction)
+	contended     contentionTable
+	nextPruneTime time.Duration
+	// silentShards has the shards that left a request unanswered, until their next answer.
+	silentShards map[base.GroupID]bool
+	releaser     releaser
+	participants []record.Participant
+}
+
+func newCoordinator(n *network, proposer *proposer) *coordinator {
+	return &coordinator{
+		network: n, proposer: proposer, jobs: map[kv.AttemptKey]*Transaction{}, jobsByID: map[uint64]*Transaction{},
+		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{},
 	}
 }
 
-// start ends phaseQueued. The timeouts of job count from here.
-func (c *Core) start(job *Transaction) {
-	job.startTime = c.environment.GetElapsed()
-	if !c.assignAttempt(job) {
+func (c *coordinator) addTransaction(job *Transaction) {
+	linkPredecessors(job)
+	c.jobList = append(c.jobList, job)
+	c.markRunnable(job)
+}
+
+// markRunnable makes the next flush take whatever step job is ready for.
+func (c *coordinator) markRunnable(job *Transaction) {
+	if !job.isRunnable {
+		job.isRunnable, c.runnable = true, append(c.runnable, job)
+	}
+}
+
+func (c *coordinator) advanceRunnable() {
+	for index := 0; index < len(c.runnable); index++ {
+		job := c.runnable[index]
+		job.isRunnable = false
+		if job.phase == phaseQueued {
+			c.tryStart(job)
+		}
+		if job.phase == phaseVoting {
+			c.advanceAttempt(job)
+		}
+		c.updateOrder(job)
+	}
+	clear(c.runnable)
+	c.runnable = c.runnable[:0]
+}
+
+// tryStart starts an attempt of job, unless it has to wait.
+func (c *coordinator) tryStart(job *Transaction) {
+	if job.idOwner != nil {
 		return
 	}
-	if job.Recorded.IsFinal() {
-		c.followRecord(job, &job.Recorded)
-	} else {
-		c.prepare(job)
-	}
-}
-
-// assignAttempt gives job a new key, so that replies to its earlier attempts are ignored.
-func (c *Core) assignAttempt(job *Transaction) bool {
-	term, isServing := c.environment.GetServingTerm(job.group)
+	term, isServing := c.GetServingTerm(job.group)
 	if !isServing {
-		c.finish(job, kv.Reply{}, multiraft.ErrNotLeader)
-		return false
-	}
-	delete(c.jobs, job.key)
-	c.lastSequence++
-	job.key.Attempt = record.Attempt{Generation: job.group.Generation(), Term: term, Sequence: c.lastSequence}
-	c.jobs[job.key] = job
-	return true
-}
-
-func (c *Core) finish(job *Transaction, reply kv.Reply, err error) {
-	delete(c.jobs, job.key)
-	c.leavePipeline(job)
-	job.phase, job.parts = phaseFinished, nil
-	job.Done(reply, err)
-}
-
-func (c *Core) prepare(job *Transaction) {
-	if job.isSingleShard() {
-		c.executeInOneCommand(job)
+		c.refuse(job, multiraft.ErrNotLeader)
 		return
 	}
-	job.phase, job.failure, job.hasConflict, job.hasSpeculativeFailure = phasePreparing, kv.Result{}, false, false
+	if owner := c.jobsByID[job.idHash]; owner != nil && owner.group == job.group && owner.term == term && bytes.Equal(owner.id, job.id) {
+		c.waitForID(job, owner)
+		return
+	}
+	isExecuted := job.isSingleShard() && c.visitPredecessors(job, func(earlier *Transaction, _ base.GroupID) bool { return earlier.phase == phaseExecuting })
+	c.planAttempt(job)
+	if !isExecuted && !c.mayStart(job) {
+		return
+	}
 	for index := range job.parts {
-		job.parts[index].request = request{}
-		if index == 0 || !job.mayWait {
-			c.sendRequest(job, &job.parts[index], false)
+		if c.isKnownSuspect(job.parts[index].group) {
+			c.refuse(job, errUnavailable)
+			return
 		}
 	}
-	if job.hasPredecessors() {
-		for index := range job.keys {
-			if key := &job.keys[index]; !key.isGranted {
-				job.findPart(c.findGroup(job.group.Generation(), key.slot)).isSpeculative = true
-			}
-		}
-	}
-}
-
-// executeInOneCommand never resends, so an error of its one proposal is that of the transaction.
-func (c *Core) executeInOneCommand(job *Transaction) {
-	job.phase = phaseDeciding
-	prepare := kv.Prepare{
-		Mode: kv.PrepareAndCommit, TimeMillis: c.environment.GetTimeMillis(job.group),
-		Coordinator: c.node, ID: job.id, Attempt: job.key.Attempt, Digest: job.digest,
-	}
-	c.environment.Propose(job.group, kv.EncodePrepareCommand(&prepare, job.parts[0].steps), false, func(result kv.Result, err error) {
-		if err != nil || result.Status != kv.StatusWaiting {
-			c.handleDecision(job, result, err)
-		} else {
-			c.allowWaiting(job)
-		}
-	})
-	if job.isInPipeline() {
-		c.unblockedJobs = job.Pipeline.markProposed(job, c.unblockedJobs)
-	}
-}
-
-// sendRequest sends the request of the job's phase to one shard. Repeating it is harmless.
-func (c *Core) sendRequest(job *Transaction, target *part, isBroadcast bool) {
-	sent := message{kind: messageResolve, group: target.group, job: job.key, target: job.committed, committedSequence: target.sequence}
-	if job.phase == phasePreparing {
-		sent = message{kind: messagePrepare, group: target.group, job: job.key, mode: kv.PrepareNoWait, id: job.id, steps: target.steps}
-		if job.mayWait {
-			sent.mode = kv.PrepareWait
-		}
-	}
-	if target.target = c.findLeader(target.group); isBroadcast {
-		c.broadcast(&sent)
+	c.startTimeouts(job)
+	job.attemptCount, job.attemptTime = job.attemptCount+1, c.now
+	job.key.Sequence, job.key.Term, job.key.Coordinator, job.term = c.allocateSequence(), term, c.node, term
+	c.jobs[job.key] = job
+	if isExecuted {
+		job.phase = phaseExecuting
+		action := kv.Action{Kind: kv.ActionExecute, Key: job.key, ID: job.id, Digest: job.digest, Operations: job.parts[0].operations}
+		c.proposer.addAction(job.group, &action, request{}, true, 0)
 	} else {
-		c.sendToLeader(&sent)
+		job.phase, c.jobsByID[job.idHash] = phaseVoting, job
+		attemptCounters[job.schedule].Inc()
 	}
-	timeout := resendTimeout
-	if target.target == 0 {
-		timeout = electionResendTimeout
-	}
-	target.sendCount++
-	target.resendTime = c.environment.GetElapsed() + timeout + time.Duration(len(target.steps))*resendTimePerByte
+	c.wakeSuccessors(job)
 }
 
-func (c *Core) handleReply(from base.NodeID, reply *message) {
-	job := c.jobs[reply.job]
-	if job == nil {
+func (c *coordinator) startTimeouts(job *Transaction) {
+	if !job.hasStarted {
+		job.hasStarted, job.startTime = true, c.now
+	}
+}
+
+// waitForID keeps a resend from starting an attempt until the attempt of owner has ended.
+func (c *coordinator) waitForID(job, owner *Transaction) {
+	if owner.phase != phaseFinalizing && (owner.digest != job.digest || owner.isStalled) {
+		c.refuse(job, errIDPending)
 		return
 	}
-	if job.phase == phaseDeciding && job.isSingleShard() && reply.kind == messagePrepared {
-		c.handleDecision(job, reply.result, nil)
+	c.startTimeouts(job)
+	job.idOwner, owner.resends = owner, append(owner.resends, job)
+	c.proposer.expedite(job.group)
+}
+
+// advanceAttempt decides the attempt of job, or sends the requests that are due.
+func (c *coordinator) advanceAttempt(job *Transaction) {
+	switch {
+	case job.failure != nil:
+		c.advanceFailure(job)
+	case job.stage == stageRejected || job.countParts(partRefused, partRefused) > 0 || (job.isWithdrawn && !job.mayCommit()):
+		c.abortAttempt(job, aborted)
+	case job.stage == stageApplied && job.hasAllGrants():
+		c.commitAttempt(job)
+	case !job.isWithdrawn:
+		c.sendDueRequests(job)
+	}
+}
+
+// advanceFailure waits for the votes that could change the reply: the first false guard takes
+// precedence over later ones, and any false guard over an error.
+func (c *coordinator) advanceFailure(job *Transaction) {
+	isFalseGuard := job.failure.Number < kv.MaxStepCount
+	switch {
+	case job.stage == stageRejected:
+		c.abortAttempt(job, aborted)
+	case job.countParts(partRequested, partRequested) > 0 && !job.isWithdrawn:
+	case isFalseGuard || job.countParts(partUnsent, partWaiting)+int(job.conflictCount) == 0:
+		c.abortAttempt(job, failed)
+	case job.countParts(partWaiting, partWaiting) == 0 || job.isWithdrawn:
+		job.needsAllVotes = true
+		c.abortAttempt(job, aborted)
+	}
+}
+
+func (c *coordinator) sendDueRequests(job *Transaction) {
+	rank := int16(math.MaxInt16)
+	for index := range job.parts {
+		if job.parts[index].state != partGranted {
+			rank = min(rank, job.parts[index].rank)
+		}
+	}
+	if job.stage == stageUnsent && (job.schedule.hasDirectWrite() || (job.unorderedCount == 0 && (job.schedule == scheduleParallel || rank == math.MaxInt16))) {
+		// A test can lose the action, so that the intents exist without it.
+		if fault.Inject("txn.stage") == nil {
+			c.proposeStage(job)
+		}
+	}
+	for index := range job.parts {
+		next := &job.parts[index]
+		if next.state <= partForwarded && next.rank == rank && (job.stage == stageApplied || (rank == 0 && !next.isDirect)) && c.mayRequest(job, next) {
+			c.requestVote(job, next)
+			c.wakeSuccessors(job)
+		}
+	}
+}
+
+func (c *coordinator) proposeStage(job *Transaction) {
+	job.stage, job.needsProposal = stageProposed, false
+	action := kv.Action{Kind: kv.ActionStage, Key: job.key, ID: job.id, Digest: job.digest, Participants: c.listParticipants(job, false)}
+	c.proposer.addAction(job.group, &action, request{}, true, 0)
+}
+
+// listParticipants returns a list that is valid until the next call.
+func (c *coordinator) listParticipants(job *Transaction, hasSequences bool) []record.Participant {
+	c.participants = c.participants[:0]
+	shardCount := c.GetShardCount()
+	for index := range job.parts {
+		var participant record.Participant
+		participant.Slot, _ = base.GetSlotRange(job.parts[index].group.Shard(), shardCount)
+		if hasSequences {
+			participant.Sequence = job.parts[index].sequence
+		}
+		c.participants = append(c.participants, participant)
+	}
+	return c.participants
+}
+
+// requestVote asks for the vote of one shard. Repeating it is harmless.
+func (c *coordinator) requestVote(job *Transaction, target *part) {
+	sent := message{kind: messageRefuse, group: target.group, key: job.key, id: job.id}
+	if !job.isWithdrawn {
+		var hasPredecessor bool
+		sent.kind, sent.operations = messagePrepare, target.operations
+		sent.predecessors, hasPredecessor = c.listPredecessorKeys(job, target.group)
+		target.isSpeculative = target.isSpeculative || (hasPredecessor && !target.isDirect)
+		if target.isDirect {
+			sent.kind = messageWrite
+		}
+	}
+	for index := 0; index < len(job.parts) && job.schedule == scheduleLinear && target.rank == 1 && sent.kind == messagePrepare; index++ {
+		if last := &job.parts[index]; last.isDirect && last.state == partUnsent {
+			sent.forward, last.state = forward{last.group, last.operations}, partForwarded
+			last.delivery = delivery{target: c.findLeader(last.group), firstSendTime: c.now, resendTime: math.MaxInt64}
+		}
+	}
+	target.state = max(target.state, partRequested)
+	c.deliver(&target.delivery, &sent)
+}
+
+func (c *coordinator) handleVote(from base.NodeID, reply *message) {
+	job := c.jobs[reply.key]
+	if job != nil && job.phase == phaseExecuting {
+		c.handleExecution(job, reply.result, nil)
+	}
+	if job == nil || job.phase != phaseVoting {
 		return
 	}
 	source := job.findPart(reply.group)
-	isExpected := (job.phase == phasePreparing && reply.kind == messagePrepared) || (job.phase == phaseResolving && reply.kind == messageResolved)
-	if source == nil || source.isDone || !isExpected {
+	if source == nil || source.state >= partGranted {
 		return
 	}
-	now := c.environment.GetElapsed()
 	switch {
-	case reply.refusal == refusalNotLeader && source.sendCount == 1:
-		delete(c.leaderHints, source.group)
-		c.sendRequest(job, source, true)
-		source.resendTime = min(source.resendTime, now+electionResendTimeout)
 	case reply.refusal == refusalDiskFull:
-		c.abort(job, multiraft.ErrDiskFull)
-	case reply.refusal != refusalNone:
-		source.resendTime = min(source.resendTime, now+TickInterval)
-	case job.phase == phasePreparing:
-		c.noteLeader(source.group, from)
-		c.handlePrepared(job, source, reply.result)
-	default:
-		c.noteLeader(source.group, from)
-		if source.isDone = true; job.findUnfinishedPart() == nil {
-			c.finish(job, kv.ReplyOK, nil)
+		c.withdraw(job, multiraft.ErrDiskFull)
+	case reply.refusal != refusalNone || reply.result.Status == kv.StatusOutOfOrder:
+		if source.state >= partRequested && c.handleRefusal(&source.delivery, reply) {
+			c.repeatRequest(job, source)
+			source.resendTime = min(source.resendTime, c.now+electionResendTimeout)
 		}
+	default:
+		if reply.flags&flagRelayed == 0 {
+			c.noteAnswer(&source.delivery, source.group, from)
+		}
+		delete(c.silentShards, source.group)
+		c.recordVote(job, source, reply.result)
 	}
+	c.markRunnable(job)
 }
 
-func (c *Core) handlePrepared(job *Transaction, source *part, result kv.Result) {
+func (c *coordinator) recordVote(job *Transaction, source *part, result kv.Result) {
 	switch result.Status {
+	case kv.StatusPrepared, kv.StatusCommitted:
+		source.state, source.sequence, source.isAcknowledged = partGranted, result.Number, result.Status == kv.StatusCommitted
+		if fault.IsEnabled && job.hasAllGrants() && !job.isRecovered {
+			_ = fault.Inject("txn.decide")
+		}
 	case kv.StatusWaiting:
-		return
-	case kv.StatusPrepared:
-		source.sequence = result.Number
+		source.state, source.resendTime = partWaiting, c.now+resendTimeout
+		if entry := c.contended.addSlot(result.Slot, c.now); job.schedule == scheduleAscending {
+			entry.deadlockExpiryTime = c.now + deadlockTimeout
+		}
+	case kv.StatusReclaimed:
+		c.handleReclaimedVote(job, source, result.Number)
 	case kv.StatusFailed:
-		if source.isSpeculative {
-			job.hasSpeculativeFailure = true
-		} else if !job.hasFailure() || result.Number < job.failure.Number {
-			job.failure = result
+		source.state = partRefused
+		if source.isSpeculative || c.contended[result.Slot] != nil {
+			c.contended.addSlot(result.Slot, c.now)
+		}
+		if source.isSpeculative || job.isRecovered {
+			job.conflictCount++
+		} else if job.failure == nil || result.Number < job.failure.Number {
+			job.failure = new(result)
 		}
 	case kv.StatusFenced:
-		c.abort(job, kv.ErrLoading)
-		return
+		job.cause = kv.ErrLoading
+		fallthrough
 	default:
-		if job.mayWait {
-			c.abort(job, kv.ErrConflict) // The shard's queue is full.
+		source.state = partRefused
+		job.conflictCount++
+	}
+}
+
+// handleReclaimedVote handles an attempt below the watermark of a shard. That shard will never grant
+// it, but may have released a grant. No vote is released while its attempt is staged, so the answer is
+// a refusal if this node still leads the home afterwards.
+func (c *coordinator) handleReclaimedVote(job *Transaction, source *part, watermark uint64) {
+	if job.key.Coordinator == c.node && watermark > c.lastSequence+1 {
+		c.lastSequence = watermark + 1<<32 // An earlier process of this node had a faster clock.
+	}
+	if job.isConfirming {
+		return
+	}
+	job.isConfirming = true
+	key := job.key
+	c.ConfirmLeadership(job.group, job.term, func(err error) {
+		if job.key != key || job.phase != phaseVoting {
 			return
 		}
-		job.hasConflict = true
-	}
-	source.isDone = true
-	next := job.findUnfinishedPart()
-	switch {
-	case job.hasFalseGuard() && (next == nil || job.mayWait):
-		c.decide(job)
-	case next != nil:
-		if job.mayWait {
-			c.sendRequest(job, next, false)
+		job.isConfirming = false
+		if err == nil && source.state < partGranted {
+			c.recordVote(job, source, kv.Result{Status: kv.StatusConflict})
+			c.markRunnable(job)
 		}
-	case job.hasPredecessors() && (job.hasConflict || job.hasSpeculativeFailure):
-		job.speculationCount = maxSpeculationCount
-		c.suspend(job)
-	case job.hasPredecessors():
-		job.phase, job.startTime = phasePrepared, c.environment.GetElapsed()
-	case job.hasConflict:
-		conflictCounter.Inc()
-		c.allowWaiting(job)
-		c.retry(job)
-	case job.hasSpeculativeFailure:
-		c.retry(job)
-	default:
-		c.decide(job)
-	}
-}
-
-// releaseIntents discards the intents of an attempt that will never commit. It does not wait for
-// replies, because recovery removes any intent that it misses.
-func (c *Core) releaseIntents(job *Transaction) {
-	for index := range job.parts {
-		released := &job.parts[index]
-		if isKnownEmpty := released.isDone && released.sequence == 0 && released.sendCount == 1; released.sendCount > 0 && !isKnownEmpty {
-			c.sendToLeader(&message{kind: messageResolve, group: released.group, target: job.key})
-		}
-		released.request = request{}
-	}
-}
-
-func (c *Core) abort(job *Transaction, err error) {
-	c.releaseIntents(job)
-	c.finish(job, kv.Reply{}, err)
-}
-
-func (c *Core) retry(job *Transaction) {
-	if c.releaseIntents(job); c.assignAttempt(job) {
-		c.prepare(job)
-	}
-}
-
-// decide proposes the outcome. It does so once for each attempt.
-func (c *Core) decide(job *Transaction) {
-	if term, isServing := c.environment.GetServingTerm(job.group); !isServing || term != job.key.Attempt.Term {
-		c.retry(job)
-		return
-	}
-	_ = fault.Inject("txn.decide")
-	job.phase = phaseDeciding
-	c.leavePipeline(job)
-	decision := record.Transaction{Outcome: record.OutcomeCommitted, Attempt: job.key.Attempt, Digest: job.digest}
-	if job.hasFailure() {
-		decision.Outcome, decision.Failure = record.OutcomeFailed, job.failure.Payload
-		c.releaseIntents(job)
-	} else {
-		decision.Participants = make([]record.Participant, len(job.parts))
-		for index := range job.parts {
-			decision.Participants[index] = record.Participant{Slot: c.getStartSlot(job.parts[index].group), Sequence: job.parts[index].sequence}
-		}
-	}
-	c.environment.Propose(job.group, kv.EncodeDecideCommand(job.id, &decision), false, func(result kv.Result, err error) {
-		c.handleDecision(job, result, err)
 	})
 }
 
-func (c *Core) handleDecision(job *Transaction, result kv.Result, err error) {
-	if job.phase != phaseDeciding {
+// withdraw aborts the attempt of job unless it commits first. cause is as in attempt.
+func (c *coordinator) withdraw(job *Transaction, cause error) {
+	if job.cause == nil {
+		job.cause = cause
+	}
+	if job.isWithdrawn {
 		return
 	}
-	recorded, err := decodeRecorded(result, err)
+	job.isWithdrawn = true
+	c.markRunnable(job)
+	if !job.mayCommit() {
+		return
+	}
+	for index := range job.parts {
+		if missing := &job.parts[index]; missing.state < partGranted {
+			c.requestVote(job, missing)
+		}
+	}
+}
+
+// handleResult receives the result of an action of the home.
+func (c *coordinator) handleResult(proposed *request, result kv.Result, err error) {
+	switch job := c.jobs[proposed.key]; {
+	case job == nil:
+	case proposed.kind == kv.ActionExecute:
+		c.handleExecution(job, result, err)
+	case proposed.kind == kv.ActionFinalize && job.phase == phaseFinalizing:
+		c.handleFinalization(job, result, err)
+	case proposed.kind == kv.ActionStage && job.stage == stageProposed:
+		c.handleStage(job, result, err)
+	}
+}
+
+func (c *coordinator) handleExecution(job *Transaction, result kv.Result, err error) {
 	switch {
-	case errors.Is(err, multiraft.ErrUnknown) || errors.Is(err, base.ErrCorrupt) || errors.Is(err, base.ErrUnknownVersion):
-		c.finish(job, kv.Reply{}, multiraft.ErrUnknown) // The attempt may commit, so only recovery may resolve it.
 	case err != nil:
-		c.abort(job, err)
-	case !recorded.IsFinal() && job.hasLeft:
-		c.abort(job, multiraft.ErrNotProposed) // Another attempt would come after its successors.
-	case !recorded.IsFinal():
-		c.retry(job)
+		c.answer(job, kv.Reply{}, err)
+	case result.Status == kv.StatusWaiting:
+		c.contended.addSlot(result.Slot, c.now)
+		return
+	case result.Status == kv.StatusCommitted:
+		c.answer(job, kv.ReplyOK, nil)
+	case result.Status == kv.StatusRecorded:
+		c.followRecord(job, result.Payload)
+		if job.hasSuccessors {
+			c.answer(job, kv.Reply{}, errIDPending) // They may have followed it through the log.
+		}
 	default:
-		if recorded.Attempt != job.key.Attempt {
-			c.releaseIntents(job)
-		}
-		c.followRecord(job, &recorded)
+		c.answer(job, kv.Reply{}, cmp.Or(kv.ConvertStatus(result.Status), multiraft.ErrNotLeader))
 	}
+	c.endAttempt(job)
 }
 
-// followRecord replies with a final outcome. A commit is acknowledged, to a resend too, only after
-// all of its intents are resolved, because reads do not look at intents.
-func (c *Core) followRecord(job *Transaction, recorded *record.Transaction) {
-	if recorded.Digest != job.digest {
-		c.finish(job, replyDigestMismatch, nil)
+func (c *coordinator) handleStage(job *Transaction, result kv.Result, err error) {
+	c.markRunnable(job)
+	if errors.Is(err, multiraft.ErrUnknown) || (err != nil && job.isStageUncertain) {
+		job.isStageUncertain, job.needsProposal = true, true
 		return
 	}
-	if recorded.Outcome == record.OutcomeFailed {
-		c.finish(job, kv.Reply{Kind: kv.ReplyError, Bytes: recorded.Failure}, nil)
-		return
-	}
-	_ = fault.Inject("txn.resolve")
-	job.phase, job.parts = phaseResolving, job.parts[:0]
-	job.committed = kv.AttemptKey{Slot: job.key.Slot, Attempt: recorded.Attempt}
-	// A restore has resolved the intents of earlier generations, and the decision the local one.
-	if generation := job.group.Generation(); recorded.Attempt.Generation == generation {
-		for _, participant := range recorded.Participants {
-			if group := c.findGroup(generation, participant.Slot); group != job.group {
-				job.parts = append(job.parts, part{group: group, request: request{sequence: participant.Sequence}})
-			}
-		}
-	}
-	for index := range job.parts {
-		c.sendRequest(job, &job.parts[index], false)
-	}
-	if len(job.parts) == 0 {
-		c.finish(job, kv.ReplyOK, nil)
-	}
-}
-
-func (c *Core) tickJobs() {
-	now := c.environment.GetElapsed()
-	for _, job := range c.jobList {
-		switch elapsed := now - job.startTime; {
-		case job.phase == phaseFinished || job.phase == phaseQueued:
-		case job.phase == phasePrepared:
-			if elapsed >= speculationTimeout && job.hasPredecessors() {
-				c.suspend(job)
-			}
-		case job.phase == phasePreparing && elapsed >= prepareTimeout:
-			c.abort(job, job.explainTimeout())
-		case elapsed >= multiraft.DecisionTimeout:
-			c.finish(job, kv.Reply{}, multiraft.ErrUnknown)
-		case job.phase != phaseDeciding:
-			c.resendRequests(job, now)
-		}
-	}
-	c.jobList = slices.DeleteFunc(c.jobList, func(job *Transaction) bool { return job.phase == phaseFinished })
-}
-
-func (t *Transaction) explainTimeout() error {
-	if t.mayWait {
-		return kv.ErrConflict
-	}
-	return multiraft.ErrNotProposed
-}
-
-func (c *Core) resendRequests(job *Transaction, now time.Duration) {
-	for index := range job.parts {
-		pending := &job.parts[index]
-		if pending.isDone || pending.sendCount == 0 {
-			continue
-		}
-		if now >= pending.resendTime {
-			c.sendRequest(job, pending, true)
-		} else if c.findLeader(pending.group) != pending.target {
-			c.sendRequest(job, pending, false)
-		}
-	}
-}
-
-// abandonJobs ends all transactions, and leaves their intents to recovery.
-func (c *Core) abandonJobs() {
-	for _, job := range c.jobList {
-		if job.phase != phaseFinished {
-			c.finish(job, kv.Reply{}, multiraft.ErrUnknown)
-		}
+	job.stage = stageRejected
+	switch {
+	case err != nil:
+		job.cause = err
+	case result.Status == kv.StatusDone:
+		job.stage, job.isIDChecked = stageApplied, true
+	case result.Status == kv.StatusRecorded:
+		c.followRecord(job, result.Payload)
+	case result.Status == kv.StatusFenced:
+		job.cause = kv.ErrLoading
 	}
 }

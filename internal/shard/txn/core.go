@@ -1,9 +1,12 @@
 // Package txn commits transactions across shards.
 //
-// The leader of the shard that owns a transaction's id coordinates it: it prepares an intent on
-// every shard with a key, records the decision in its own shard, resolves the intents, and then
-// replies. Core holds that protocol and the recovery of orphaned intents as a deterministic state
-// machine. Service drives it on a real node; the simulator drives it on simulated ones.
+// The leader of the shard that owns a transaction's id, its home, coordinates it. An attempt is
+// committed if and only if the home has applied its staged record, and every shard with a key has
+// applied its grant. The coordinator collects those votes, makes the outcome visible in the memory of
+// each shard's leader, and replies. Outcomes are logged later, within entries that are needed anyway.
+//
+// Core holds the protocol as a deterministic state machine. Service drives it on a real node; the
+// simulator drives it on simulated ones. models/transactions checks its rules.
 package txn
 
 import (
@@ -13,179 +16,166 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-const (
-	// TickInterval is the period at which an active Core needs Tick.
-	TickInterval = 20 * time.Millisecond
-	// maxPacketBytes is the size at which a packet takes no more messages.
-	maxPacketBytes = 1 << 20
-)
+// TickInterval is the period at which an active Core needs Tick.
+const TickInterval = 20 * time.Millisecond
 
 // Environment is everything that a Core observes and does. None of its methods may block or call
-// the Core.
+// the Core. Each done function is called later, like any other input of the Core.
 type Environment interface {
 	// GetElapsed returns a monotonic time.
 	GetElapsed() time.Duration
-	// GetTimeMillis returns the time to put in a command for group, which this node leads.
+	GetWallTime() time.Time
+	// GetTimeMillis returns the time to put in a command for group, or 0 if this node does not lead it.
 	GetTimeMillis(group base.GroupID) int64
 	GetShardCount() int
+	// PrefersLinearSchedule reports whether packets between nodes cost more than rounds of replication.
+	PrefersLinearSchedule() bool
+	// HasRecentBarrier reports whether a snapshot's barrier may be what delays transactions.
+	HasRecentBarrier() bool
+	// IsSuspected reports whether node is probably dead, frozen or cut off. It may start a ping.
+	IsSuspected(node base.NodeID) bool
+
 	GetServingTerm(group base.GroupID) (term uint64, isServing bool)
 	// GetLeader returns the last known leader of any group, or 0.
 	GetLeader(group base.GroupID) base.NodeID
 	// ListReplicaNodes returns the nodes that may lead group.
 	ListReplicaNodes(group base.GroupID) []base.NodeID
-	// ListBusyMachines returns, in ascending order, the served shards that have pending attempts.
-	ListBusyMachines() []*kv.Machine
-	// Propose replicates command. done is called later, like any other input of the Core.
+	// GetReplica returns the local replica of group, or nil.
+	GetReplica(group base.GroupID) *kv.Replica
+	// ListServingReplicas returns the shards that this node serves, in ascending order.
+	ListServingReplicas() []*kv.Replica
+
+	// Propose replicates command. The commands of one group are applied in the order of the calls.
 	Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error))
-	// Send delivers packet to the Receive method of another node. It may lose, delay, reorder or
-	// duplicate packets.
+	// ConfirmLeadership checks with a quorum that no term after term had a leader at the time of the call.
+	ConfirmLeadership(group base.GroupID, term uint64, done func(error))
+	// Send delivers a copy of packet to the Receive method of another node. It may lose, delay,
+	// reorder or duplicate packets.
 	Send(to base.NodeID, packet []byte)
 }
 
 // Core is the coordinator and the participant of one node. It is not safe for concurrent use.
 // Call Flush after each batch of inputs.
 type Core struct {
-	node        base.NodeID
-	environment Environment
-
-	// jobs holds each transaction that has an attempt under the key of that attempt.
-	jobs map[kv.AttemptKey]*Transaction
-	// jobList is in order of arrival, and includes finished jobs until the next Tick.
-	jobList      []*Transaction
-	lastSequence uint64
-	leaderHints  map[base.GroupID]leaderHint
-	// unblockedJobs and changedPipelines are the work of the next Flush.
-	unblockedJobs    []*Transaction
-	changedPipelines []*Pipeline
-
-	// orphanThresholds holds, for each busy shard, its newest sequence at the last search for orphans.
-	orphanThresholds     map[base.GroupID]uint64
-	nextOrphanSearchTime time.Duration
-
-	localMessages []message
-	packets       map[base.NodeID][]byte
-	recipients    []base.NodeID
+	network     *network
+	coordinator *coordinator
+	participant *participant
+	proposer    *proposer
+	prober      *prober
+	reader      *reader
+	readServer  *readServer
+	orphans     *orphanSearch
+	reclaimer   *reclaimer
 }
 
-// leaderHint overrides Environment.GetLeader for as long as that returns outdated.
-type leaderHint struct{ leader, outdated base.NodeID }
-
-// NewCore returns the Core of node.
-func NewCore(node base.NodeID, environment Environment) *Core {
-	return &Core{
-		node: node, environment: environment, jobs: map[kv.AttemptKey]*Transaction{},
-		leaderHints: map[base.GroupID]leaderHint{}, packets: map[base.NodeID][]byte{},
-	}
+// NewCore returns the Core of node. It remembers each transaction id for at least retention.
+func NewCore(node base.NodeID, environment Environment, retention time.Duration) *Core {
+	n := newNetwork(node, environment)
+	c := &Core{network: n, proposer: &proposer{network: n, queues: map[base.GroupID]*proposalQueue{}}}
+	c.coordinator = newCoordinator(n, c.proposer)
+	c.participant = &participant{network: n, proposer: c.proposer}
+	c.prober = &prober{network: n, participant: c.participant, probes: map[uint64]*probe{}}
+	c.reader = &reader{network: n, reads: map[uint64]*Read{}}
+	c.readServer = &readServer{network: n, prober: c.prober, proposer: c.proposer, sessions: map[sessionKey]*readSession{}}
+	c.orphans = &orphanSearch{network: n}
+	c.reclaimer = &reclaimer{network: n, retention: retention}
+	c.proposer.handleResult = c.handleResult
+	return c
 }
+
+// Begin starts coordinating transaction.
+func (c *Core) Begin(transaction *Transaction) { c.coordinator.addTransaction(transaction) }
+
+// BeginRead starts a read-only transaction.
+func (c *Core) BeginRead(read *Read) {
+	c.network.updateTime()
+	c.reader.addRead(read)
+}
+
+// Probe is that of kv.TransactionHandler.
+func (c *Core) Probe(group base.GroupID, intents []kv.Pending, done func(hasCommit bool, err error)) {
+	c.network.updateTime()
+	c.prober.startProbe(group, intents, done)
+}
+
+// HandleEvents is that of kv.TransactionHandler.
+func (c *Core) HandleEvents(group base.GroupID, events kv.Events) {
+	c.network.updateTime()
+	c.participant.handleEvents(group, events)
+}
+
+// HandleLeadershipChange makes the next Tick look for the intents that a new leader has inherited.
+func (c *Core) HandleLeadershipChange() { c.orphans.hasLeadershipChanged = true }
 
 // Receive handles a packet of another Core, and takes ownership of it.
 func (c *Core) Receive(from base.NodeID, packet []byte) error {
+	c.network.updateTime()
+	delete(c.network.suspects, from)
 	return decodePacket(packet, func(received *message) { c.handleMessage(from, received) })
 }
 
-// Tick handles timeouts and searches for orphans. While it returns true, it must be called every
-// TickInterval; otherwise after the next input or change of leadership.
+// Tick handles timeouts and background work. While it returns true, it must be called every
+// TickInterval; otherwise after the next input, and at least once a second.
 func (c *Core) Tick() (isActive bool) {
-	c.tickJobs()
-	c.searchOrphans()
-	return len(c.jobList) > 0 || len(c.orphanThresholds) > 0
+	c.network.updateTime()
+	for _, tick := range []func() bool{
+		c.coordinator.tick, c.prober.tick, c.reader.tick, c.readServer.tick, c.orphans.tick, c.reclaimer.tick, c.proposer.tick, c.network.tick,
+	} {
+		isActive = tick() || isActive
+	}
+	return isActive
 }
 
-// Flush delivers the messages that the preceding inputs produced, in one packet for each node.
+// Flush proposes the commands and sends the messages that the preceding inputs produced: one entry
+// for each shard, and one packet for each node.
 func (c *Core) Flush() {
-	for len(c.localMessages)+len(c.unblockedJobs)+len(c.changedPipelines) > 0 {
-		drainQueue(&c.unblockedJobs, c.continueUnblocked)
-		drainQueue(&c.changedPipelines, c.scanPipeline)
-		drainQueue(&c.localMessages, func(local message) { c.handleMessage(c.node, &local) })
-	}
-	for _, to := range c.recipients {
-		c.sendPacket(to)
-	}
-	c.recipients = c.recipients[:0]
-}
-
-// drainQueue passes all elements of queue to handle, which may append more, and empties it.
-func drainQueue[T any](queue *[]T, handle func(T)) {
-	for index := 0; index < len(*queue); index++ {
-		handle((*queue)[index])
-	}
-	clear(*queue)
-	*queue = (*queue)[:0]
-}
-
-func (c *Core) send(to base.NodeID, sent *message) {
-	if to == c.node {
-		c.localMessages = append(c.localMessages, *sent)
-		return
-	}
-	packet := c.packets[to]
-	if packet == nil {
-		packet = append(make([]byte, 0, 256), packetVersion)
-		c.recipients = append(c.recipients, to)
-	}
-	if c.packets[to] = appendMessage(packet, sent); len(c.packets[to]) >= maxPacketBytes {
-		c.sendPacket(to)
-	}
-}
-
-func (c *Core) sendPacket(to base.NodeID) {
-	if packet := c.packets[to]; packet != nil {
-		delete(c.packets, to)
-		c.environment.Send(to, packet)
-	}
-}
-
-// broadcast reaches the leader of a group without knowing it. The other replicas stay silent.
-func (c *Core) broadcast(sent *message) {
-	sent.isBroadcast = true
-	for _, to := range c.environment.ListReplicaNodes(sent.group) {
-		c.send(to, sent)
-	}
-}
-
-func (c *Core) sendToLeader(sent *message) {
-	if leader := c.findLeader(sent.group); leader == 0 {
-		c.broadcast(sent)
-	} else {
-		c.send(leader, sent)
-	}
-}
-
-func (c *Core) findLeader(group base.GroupID) base.NodeID {
-	leader := c.environment.GetLeader(group)
-	if hint, found := c.leaderHints[group]; found {
-		if hint.outdated == leader {
-			return hint.leader
+	c.network.updateTime()
+	for c.coordinator.advanceRunnable(); c.network.hasLocalPacket(); c.coordinator.advanceRunnable() {
+		if err := c.Receive(c.network.node, c.network.takeLocalPacket()); err != nil {
+			panic("decode a packet of this node: " + err.Error())
 		}
-		delete(c.leaderHints, group)
 	}
-	return leader
-}
-
-func (c *Core) noteLeader(group base.GroupID, leader base.NodeID) {
-	if known := c.environment.GetLeader(group); known != leader {
-		c.leaderHints[group] = leaderHint{leader: leader, outdated: known}
-	} else {
-		delete(c.leaderHints, group)
-	}
+	c.proposer.flush()
+	c.network.flush()
 }
 
 func (c *Core) handleMessage(from base.NodeID, received *message) {
 	switch received.kind {
-	case messagePrepare, messageResolve:
-		c.handleRequest(from, received)
-	case messageRecover:
-		c.handleRecover(from, received)
-	case messagePrepared, messageResolved:
-		c.handleReply(from, received)
+	case messagePrepare, messageWrite, messageRefuse:
+		c.participant.handleVoteRequest(from, received)
+	case messageCommit, messageAbort, messageRelease:
+		c.participant.handleOutcome(from, received)
+	case messageQuery:
+		c.participant.handleQuery(from, received)
+	case messageVote:
+		if received.middle.group != 0 {
+			c.participant.relayVote(received)
+		} else {
+			c.coordinator.handleVote(from, received)
+		}
+	case messageAcknowledge:
+		c.coordinator.handleAcknowledgement(from, received)
+	case messageInquire:
+		c.coordinator.handleInquiry(received)
+	case messageQueryResult:
+		c.coordinator.handleQueryResult(from, received)
+	case messageAnswer:
+		c.prober.handleAnswer(received)
+	case messageRead, messageEndRead:
+		c.readServer.handleRequest(from, received)
+	case messageReadResult:
+		c.reader.handleResult(from, received)
+	case messageVoteIndexRequest:
+		c.reclaimer.handleRequest(from, received)
+	case messageVoteIndex:
+		c.reclaimer.handleVoteIndex(received)
 	}
 }
 
-func (c *Core) findGroup(generation base.Generation, slot base.Slot) base.GroupID {
-	return base.NewGroupID(generation, base.FindShard(slot, c.environment.GetShardCount()))
-}
-
-func (c *Core) getStartSlot(group base.GroupID) base.Slot {
-	start, _ := base.GetSlotRange(group.Shard(), c.environment.GetShardCount())
-	return start
+func (c *Core) handleResult(group base.GroupID, request *request, result kv.Result, err error) {
+	if request.kind >= kv.ActionPrepare {
+		c.participant.handleResult(group, request, result, err)
+	} else {
+		c.coordinator.handleResult(request, result, err)
+	}
 }

@@ -11,36 +11,44 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
+
+const testRetention = 2 * time.Minute
 
 // testCluster has one unreplicated shard on each node. Shard, node and index + 1 are equal.
 type testCluster struct {
-	t       *testing.T
-	random  *rand.Rand
-	nodes   []*testNode
-	now     time.Duration
-	packets []func()
+	t             *testing.T
+	random        *rand.Rand
+	nodes         []*testNode
+	now           time.Duration
+	packets       []func()
+	prefersLinear bool
+	// packetCount counts the packets that were sent.
+	packetCount int
 }
 
 // testNode implements Environment.
 type testNode struct {
 	*testCluster
-	id        base.NodeID
-	core      *Core
-	machine   *kv.Machine
-	records   testkit.MapStore
-	index     uint64
-	proposals []func()
+	id      base.NodeID
+	core    *Core
+	machine *kv.Replica
+	// isSilent drops all packets to and from the node. isDeposed fails its quorum checks and proposals.
+	isSilent, isDeposed bool
+	records             testkit.MapStore
+	index               uint64
+	proposals           []func()
 }
 
 func newTestCluster(t *testing.T, seed uint64, shardCount int) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	for index := range shardCount {
 		n := &testNode{testCluster: c, id: base.NodeID(index + 1), records: testkit.MapStore{}}
-		var err error
-		n.machine, err = kv.OpenMachine(base.NewGroupID(1, base.ShardID(n.id)), shardCount, n.records)
+		machine, err := kv.OpenMachine(base.NewGroupID(1, base.ShardID(n.id)), shardCount, n.records)
 		c.mustSucceed(err)
-		n.core, c.nodes = NewCore(n.id, n), append(c.nodes, n)
+		n.machine, n.core, c.nodes = kv.NewReplica(machine, n), NewCore(n.id, n, testRetention), append(c.nodes, n)
+		machine.HandleEvents = n.core.HandleEvents
 	}
 	return c
 }
@@ -56,23 +64,77 @@ func (c *testCluster) findNode(key []byte) *testNode {
 	return c.nodes[base.FindShard(base.ComputeSlot(key), len(c.nodes))-1]
 }
 
-func (c *testCluster) begin(pipeline *Pipeline, id string, steps []kv.Operation, done func(kv.Reply, error)) {
+// testConnection lists the predecessors of its transactions as the front end does. The zero value is ready to use.
+type testConnection struct {
+	lastGuards map[string]*Transaction
+	increments map[string][]*Transaction
+}
+
+func (c *testConnection) orderTransaction(transaction *Transaction, operations []kv.Operation) {
+	if c.lastGuards == nil {
+		c.lastGuards, c.increments = map[string]*Transaction{}, map[string][]*Transaction{}
+	}
+	for _, operation := range operations {
+		key := string(operation.Key)
+		earlier := []*Transaction{c.lastGuards[key]}
+		if operation.Code.IsGuard() {
+			earlier, c.lastGuards[key], c.increments[key] = append(earlier, c.increments[key]...), transaction, nil
+		} else if earlier[0] != transaction {
+			c.increments[key] = append(c.increments[key], transaction)
+		}
+		for _, predecessor := range earlier {
+			if predecessor != transaction {
+				transaction.Predecessors = append(transaction.Predecessors, Predecessor{predecessor, base.ComputeSlot(operation.Key)})
+			}
+		}
+	}
+}
+
+func (c *testCluster) begin(connection *testConnection, id string, operations []kv.Operation, done func(kv.Reply, error)) {
 	n := c.findNode([]byte(id))
-	transaction := NewTransaction(n.machine.GetGroup(), len(c.nodes), []byte(id), steps)
-	transaction.Pipeline, transaction.Done = pipeline, done
+	transaction := NewTransaction(n.machine.GetGroup(), len(c.nodes), []byte(id), operations)
+	transaction.Done = done
+	connection.orderTransaction(transaction, operations)
 	n.core.Begin(transaction)
 	n.core.Flush()
 }
 
-func (c *testCluster) getBalance(key string) int64 {
-	data, found := c.findNode([]byte(key)).records[string(record.AppendValueKey(nil, []byte(key)))]
-	if !found {
-		return 0
-	}
-	value, err := record.DecodeValue(data)
-	c.mustSucceed(err)
-	balance, _ := base.ParseInteger(value.Data)
+// getBalance reads key as a GET does.
+func (c *testCluster) getBalance(key string) (balance int64) {
+	selection := kv.Selection{Operations: []kv.Operation{{Code: kv.CodeGet, Key: []byte(key)}}}
+	c.mustSucceed(c.findNode([]byte(key)).machine.View(new(kv.View), &selection, func(view *kv.View) error {
+		data, found, err := view.Get(record.AppendValueKey(nil, []byte(key)))
+		if found {
+			balance, _ = base.ParseInteger(data[1:])
+		}
+		return err
+	}))
 	return balance
+}
+
+// countPending returns the number of intents and waiters, and that of the other votes.
+func (n *testNode) countPending() (unsettledCount, settledCount int) {
+	list, totalCount := n.machine.ListPending(kv.AllPending)
+	list = slices.DeleteFunc(list, func(pending kv.Pending) bool { return pending.IsSettled })
+	return len(list), totalCount - len(list)
+}
+
+func (c *testCluster) hasVotes() bool {
+	return slices.ContainsFunc(c.nodes, func(n *testNode) bool {
+		unsettledCount, settledCount := n.countPending()
+		return unsettledCount+settledCount > 0
+	})
+}
+
+// runFor runs all events and ticks for duration.
+func (c *testCluster) runFor(duration time.Duration) {
+	for end := c.now + duration; ; c.tick() {
+		for c.runRandomEvent() {
+		}
+		if c.now >= end {
+			return
+		}
+	}
 }
 
 // runRandomEvent delivers any packet or applies the oldest proposal of any shard, if there is one.
@@ -114,11 +176,25 @@ func (c *testCluster) tick() {
 }
 
 func (n *testNode) GetElapsed() time.Duration                    { return n.now }
-func (n *testNode) GetTimeMillis(base.GroupID) int64             { return 0 }
+func (n *testNode) GetTimeMillis(base.GroupID) int64             { return n.GetWallTime().UnixMilli() }
+func (n *testNode) GetWallTime() time.Time                       { return time.Unix(1000, 0).Add(n.now) }
 func (n *testNode) GetShardCount() int                           { return len(n.nodes) }
 func (n *testNode) GetServingTerm(g base.GroupID) (uint64, bool) { return 1, n.GetLeader(g) == n.id }
 func (n *testNode) GetLeader(group base.GroupID) base.NodeID     { return base.NodeID(group.Shard()) }
-func (n *testNode) ListBusyMachines() []*kv.Machine              { return []*kv.Machine{n.machine} }
+func (n *testNode) ListServingReplicas() []*kv.Replica           { return []*kv.Replica{n.machine} }
+func (n *testNode) GetReplica(base.GroupID) *kv.Replica          { return n.machine }
+func (n *testNode) PrefersLinearSchedule() bool                  { return n.prefersLinear }
+func (n *testNode) HasRecentBarrier() bool                       { return false }
+func (n *testNode) IsSuspected(node base.NodeID) bool            { return n.nodes[node-1].isSilent }
+func (n *testNode) GetApplied() storage.Applied                  { return storage.Applied{Index: n.index, Term: 1} }
+func (n *testNode) View(read func(storage.Reader) error) error   { return read(n.records) }
+
+func (n *testNode) ConfirmLeadership(_ base.GroupID, _ uint64, done func(error)) {
+	n.packets = append(n.packets, func() {
+		done(map[bool]error{true: multiraft.ErrNotLeader}[n.isDeposed])
+		n.core.Flush()
+	})
+}
 
 func (n *testNode) ListReplicaNodes(group base.GroupID) []base.NodeID {
 	return []base.NodeID{n.GetLeader(group)}
@@ -126,21 +202,26 @@ func (n *testNode) ListReplicaNodes(group base.GroupID) []base.NodeID {
 
 func (n *testNode) Propose(group base.GroupID, command []byte, _ bool, done func(kv.Result, error)) {
 	n.proposals = append(n.proposals, func() {
-		n.index++
-		reply, err := n.machine.Apply(n.records, multiraft.Command{Data: command, Index: n.index, NeedsReply: true})
-		n.mustSucceed(err)
-		result, resumed, err := kv.DecodeResults(reply)
-		n.mustSucceed(err)
-		for _, entry := range resumed {
-			n.core.HandleResumed(group, entry)
+		defer n.core.Flush()
+		if n.isDeposed {
+			done(kv.Result{}, multiraft.ErrNotProposed)
+			return
 		}
-		done(result, nil)
-		n.core.Flush()
+		n.index++
+		reply, err := n.machine.Apply(n.records, multiraft.Command{Data: command, Index: n.index, Term: 1, NeedsReply: true})
+		n.mustSucceed(err)
+		n.machine.Publish()
+		done(kv.DecodeResult(reply))
 	})
 }
 
 func (n *testNode) Send(to base.NodeID, packet []byte) {
+	packet = slices.Clone(packet)
+	n.packetCount++
 	n.packets = append(n.packets, func() {
+		if n.nodes[to-1].isSilent || n.isSilent {
+			return
+		}
 		n.mustSucceed(n.nodes[to-1].core.Receive(n.id, packet))
 		n.nodes[to-1].core.Flush()
 	})

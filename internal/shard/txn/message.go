@@ -2,120 +2,263 @@ package txn
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // packetVersion is the first byte of a packet. Messages follow it up to the end.
-const packetVersion = 1
+const packetVersion = 2
 
 type messageKind uint8
 
-// The kinds of messages, with the fields that each uses beside group.
 const (
-	messagePrepare  messageKind = 1 // job, mode, id, steps
-	messageResolve  messageKind = 2 // job (zero for no reply), target, committedSequence
-	messageRecover  messageKind = 3 // target, id, participant
-	messagePrepared messageKind = 4 // job, refusal, result
-	messageResolved messageKind = 5 // job, refusal
+	// The coordinator, or the middle shard of a linear attempt, asks for a vote.
+	messagePrepare messageKind = iota + 1
+	messageWrite
+	messageRefuse
+	messageVote
+	// The coordinator announces the outcome, and later releases the vote. Only a commit is acknowledged.
+	messageCommit
+	messageAcknowledge
+	messageAbort
+	messageRelease
+	// A participant asks the home about an attempt. The home may query the votes, which logs nothing.
+	messageInquire
+	messageAnswer
+	messageQuery
+	messageQueryResult
+	// One round of a read-only transaction on one shard.
+	messageRead
+	messageReadResult
+	messageEndRead
+	// A node asks every shard about its oldest vote before it retires ids.
+	messageVoteIndexRequest
+	messageVoteIndex
+	messageKindLimit
 )
 
-// refusal says why a participant has no result.
+// field is a set of the optional fields of a message.
+type field uint16
+
+const (
+	fieldKey field = 1 << iota
+	fieldID
+	fieldOperations
+	fieldForward
+	fieldMiddle
+	fieldResult
+	fieldInquiry
+	fieldExchange
+)
+
+var fieldsByKind = [messageKindLimit]field{
+	messagePrepare:          fieldKey | fieldID | fieldOperations | fieldForward,
+	messageWrite:            fieldKey | fieldID | fieldOperations | fieldMiddle,
+	messageRefuse:           fieldKey | fieldID,
+	messageVote:             fieldKey | fieldResult | fieldMiddle,
+	messageCommit:           fieldKey | fieldID,
+	messageAcknowledge:      fieldKey,
+	messageAbort:            fieldKey | fieldID,
+	messageRelease:          fieldKey,
+	messageInquire:          fieldKey | fieldID | fieldInquiry,
+	messageAnswer:           fieldKey | fieldID | fieldInquiry,
+	messageQuery:            fieldKey | fieldID | fieldInquiry,
+	messageQueryResult:      fieldKey | fieldID | fieldInquiry | fieldResult,
+	messageRead:             fieldExchange | fieldOperations,
+	messageReadResult:       fieldExchange | fieldResult,
+	messageEndRead:          fieldExchange,
+	messageVoteIndexRequest: fieldExchange,
+	messageVoteIndex:        fieldExchange,
+}
+
+type messageFlags uint8
+
+const (
+	// flagBroadcast marks a request that is sent to all replicas. Only the leader answers.
+	flagBroadcast messageFlags = 1 << iota
+	// flagRelayed marks a vote whose sender does not lead the shard that voted.
+	flagRelayed
+	// flagCommitted and flagAborted give the outcome in an answer. flagFinal adds that the attempt is
+	// no longer staged, so its vote can be released.
+	flagCommitted
+	flagAborted
+	flagFinal
+	// flagUnchanged reports, after a quorum check, that there is no vote or that a read has its old version.
+	flagUnchanged
+	flagLimit
+)
+
+// refusal says why a request has no result.
 type refusal uint8
 
 const (
 	refusalNone refusal = iota
 	refusalNotLeader
-	// refusalRetry means that the command may or may not have been applied.
+	// refusalRetry means that a command may or may not have been applied.
 	refusalRetry
 	refusalDiskFull
+	refusalLoading
+	refusalUndecided
+	refusalLimit
 )
 
+func classifyError(err error) refusal {
+	switch {
+	case err == nil:
+		return refusalNone
+	case errors.Is(err, multiraft.ErrNotLeader):
+		return refusalNotLeader
+	case errors.Is(err, multiraft.ErrDiskFull):
+		return refusalDiskFull
+	case errors.Is(err, kv.ErrUndecided):
+		return refusalUndecided
+	default:
+		return refusalRetry
+	}
+}
+
+// forward is the last part of a linear attempt, which the middle shard passes on after its own grant.
+type forward struct {
+	group      base.GroupID
+	operations []byte
+}
+
+// grant names a vote of a participant.
+type grant struct {
+	group    base.GroupID
+	sequence uint64
+}
+
+// inquiry says who asks about the vote of a participant. probeNumber is 0 unless a read waits for the answer.
+type inquiry struct {
+	node                    base.NodeID
+	vote                    grant
+	probeNumber, probeIndex uint64
+}
+
+// exchange holds the fields of read-only transactions and of the requests for vote indexes.
+type exchange struct {
+	number, round, version, holdMillis uint64
+	appliedIndex, oldestVoteIndex      uint64
+}
+
 type message struct {
-	kind        messageKind
-	isBroadcast bool
+	kind    messageKind
+	flags   messageFlags
+	refusal refusal
 	// group is the shard whose leader handles a request, or has sent a reply.
-	group base.GroupID
-	// job is the sender's current attempt, which a reply repeats.
-	job kv.AttemptKey
-	// target is the attempt to resolve or recover. For a resent transaction, it differs from job.
-	target            kv.AttemptKey
-	committedSequence uint64
-	mode              kv.PrepareMode
-	id, steps         []byte
-	// participant is the shard that holds the orphan.
-	participant base.GroupID
-	refusal     refusal
-	result      kv.Result
+	group          base.GroupID
+	key            kv.AttemptKey
+	id, operations []byte
+	predecessors   []kv.AttemptKey
+	forward        forward
+	// middle is set if the middle shard of a linear attempt has sent the request, and receives the vote.
+	middle  grant
+	result  kv.Result
+	inquiry inquiry
+	exchange
 }
 
 func appendMessage(buffer []byte, sent *message) []byte {
-	var isBroadcast byte
-	if sent.isBroadcast {
-		isBroadcast = 1
+	buffer = binary.AppendUvarint(append(buffer, byte(sent.kind), byte(sent.flags), byte(sent.refusal)), uint64(sent.group))
+	fields := fieldsByKind[sent.kind]
+	if fields&fieldKey != 0 {
+		buffer = kv.AppendAttemptKey(buffer, sent.key)
 	}
-	buffer = binary.AppendUvarint(append(buffer, byte(sent.kind), isBroadcast), uint64(sent.group))
-	buffer = kv.AppendAttemptKey(buffer, sent.job)
-	switch sent.kind {
-	case messagePrepare:
-		return base.AppendBytes(base.AppendBytes(append(buffer, byte(sent.mode)), sent.id), sent.steps)
-	case messageResolve:
-		return binary.AppendUvarint(kv.AppendAttemptKey(buffer, sent.target), sent.committedSequence)
-	case messageRecover:
-		return binary.AppendUvarint(base.AppendBytes(kv.AppendAttemptKey(buffer, sent.target), sent.id), uint64(sent.participant))
-	default:
-		return kv.AppendResult(append(buffer, byte(sent.refusal)), sent.result)
+	if fields&fieldID != 0 {
+		buffer = base.AppendBytes(buffer, sent.id)
 	}
+	if fields&fieldOperations != 0 {
+		buffer = kv.AppendAttemptKeys(base.AppendBytes(buffer, sent.operations), sent.predecessors)
+	}
+	if fields&fieldForward != 0 {
+		buffer = base.AppendBytes(binary.AppendUvarint(buffer, uint64(sent.forward.group)), sent.forward.operations)
+	}
+	if fields&fieldMiddle != 0 {
+		buffer = base.AppendUvarints(buffer, uint64(sent.middle.group), sent.middle.sequence)
+	}
+	if fields&fieldResult != 0 {
+		buffer = kv.AppendResult(buffer, sent.result)
+	}
+	if asked := &sent.inquiry; fields&fieldInquiry != 0 {
+		buffer = base.AppendUvarints(buffer, uint64(asked.node), uint64(asked.vote.group), asked.vote.sequence, asked.probeNumber, asked.probeIndex)
+	}
+	if fields&fieldExchange != 0 {
+		buffer = base.AppendUvarints(buffer, sent.number, sent.round, sent.version, sent.holdMillis, sent.appliedIndex, sent.oldestVoteIndex)
+	}
+	return buffer
 }
 
 // decodePacket calls handle for each message, up to the first malformed one. The message is valid
 // during the call, and its byte slices alias packet.
 func decodePacket(packet []byte, handle func(*message)) error {
 	decoder := base.NewDecoder(packet)
-	if decoder.ReadUint8() != packetVersion {
-		decoder.Fail("transaction packet version")
-	}
+	decoder.ReadVersion("transaction packet", packetVersion)
 	var received message
 	for decoder.Len() > 0 {
-		if received = readMessage(&decoder); decoder.Err() == nil {
+		received.read(&decoder)
+		if decoder.Err() == nil {
 			handle(&received)
 		}
 	}
 	return decoder.Err()
 }
 
-func readMessage(decoder *base.Decoder) message {
-	received := message{
-		kind: messageKind(decoder.ReadUint8()), isBroadcast: decoder.ReadUint8() != 0,
-		group: readShardGroup(decoder), job: kv.ReadAttemptKey(decoder),
+func (m *message) read(decoder *base.Decoder) {
+	*m = message{
+		kind: messageKind(decoder.ReadUint8()), flags: messageFlags(decoder.ReadFlags("transaction message flag", uint8(flagLimit-1))),
+		refusal: refusal(decoder.ReadUint8()), group: base.GroupID(decoder.ReadUvarint()),
 	}
-	switch received.kind {
-	case messagePrepare:
-		received.mode, received.id, received.steps = kv.PrepareMode(decoder.ReadUint8()), decoder.ReadBytes(), decoder.ReadBytes()
-		if received.mode != kv.PrepareNoWait && received.mode != kv.PrepareWait {
-			decoder.Fail("prepare mode")
-		}
-		if kv.ValidateSteps(received.steps) != nil {
-			decoder.Fail("transaction operations")
-		}
-	case messageResolve:
-		received.target, received.committedSequence = kv.ReadAttemptKey(decoder), decoder.ReadUvarint()
-	case messageRecover:
-		received.target, received.id, received.participant = kv.ReadAttemptKey(decoder), decoder.ReadBytes(), readShardGroup(decoder)
-	case messagePrepared, messageResolved:
-		received.refusal, received.result = refusal(decoder.ReadUint8()), kv.ReadResult(decoder)
-	default:
-		decoder.Fail("transaction message kind")
+	if m.kind == 0 || m.kind >= messageKindLimit || m.refusal >= refusalLimit {
+		decoder.FailUnknown("transaction message kind and refusal", uint64(m.kind)<<8|uint64(m.refusal))
+		return
 	}
-	return received
+	fields := fieldsByKind[m.kind]
+	if fields&fieldKey != 0 {
+		m.key = kv.ReadAttemptKey(decoder)
+	}
+	if fields&fieldID != 0 {
+		m.id = decoder.ReadBytes()
+	}
+	if fields&fieldOperations != 0 {
+		m.operations, m.predecessors = decoder.ReadBytes(), kv.ReadAttemptKeys(decoder)
+	}
+	if fields&fieldForward != 0 {
+		m.forward = forward{group: base.GroupID(decoder.ReadUvarint()), operations: decoder.ReadBytes()}
+	}
+	if fields&fieldMiddle != 0 {
+		m.middle = readGrant(decoder)
+	}
+	if fields&fieldResult != 0 {
+		m.result = kv.ReadResult(decoder)
+	}
+	if fields&fieldInquiry != 0 {
+		m.inquiry = inquiry{node: base.NodeID(decoder.ReadUvarint()), vote: readGrant(decoder), probeNumber: decoder.ReadUvarint(), probeIndex: decoder.ReadUvarint()}
+	}
+	if fields&fieldExchange != 0 {
+		m.exchange = exchange{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()}
+	}
+	m.validate(decoder)
 }
 
-// readShardGroup keeps the commands of this package out of the system group.
-func readShardGroup(decoder *base.Decoder) base.GroupID {
-	group := base.GroupID(decoder.ReadUvarint())
-	if group.Shard() == 0 {
+func readGrant(decoder *base.Decoder) grant {
+	return grant{group: base.GroupID(decoder.ReadUvarint()), sequence: decoder.ReadUvarint()}
+}
+
+// validate rejects a message whose action would reach the system group, or stop the replicas of a shard.
+func (m *message) validate(decoder *base.Decoder) {
+	if m.group.Shard() == 0 {
 		decoder.Fail("shard")
 	}
-	return group
+	if (m.kind <= messageRefuse && m.key.Coordinator == 0) || (fieldsByKind[m.kind]&fieldID != 0 && m.key.Slot != base.ComputeSlot(m.id)) {
+		decoder.Fail("attempt key")
+	}
+	if m.kind <= messageWrite {
+		if err := kv.ValidateOperations(m.operations); err != nil {
+			decoder.FailWith(err)
+		}
+	}
 }

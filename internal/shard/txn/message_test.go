@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -12,35 +13,38 @@ import (
 // The protocol itself is tested by the ledger of internal/tooling/simulator and by test/transactions.
 
 func FuzzPacket(f *testing.F) {
-	group, key := base.NewGroupID(1, 2), kv.AttemptKey{Slot: 3, Attempt: record.Attempt{Generation: 1, Term: 4, Sequence: 5}}
-	steps := kv.AppendTransactionOperation(nil, &kv.Operation{Code: kv.CodeSet, Key: []byte("a")}, 0)
-	for _, seed := range []message{
-		{kind: messagePrepare, group: group, job: key, mode: kv.PrepareWait, id: []byte("id"), steps: steps, isBroadcast: true},
-		{kind: messageResolve, group: group, target: key, committedSequence: 6},
-		{kind: messageRecover, group: group, target: key, id: []byte("id"), participant: group},
-		{kind: messagePrepared, group: group, job: key, result: kv.Result{Status: kv.StatusFailed, Payload: []byte("ERR")}},
-	} {
-		packet := appendMessage([]byte{packetVersion}, &seed)
-		if encoded, err := recodePacket(packet); err != nil || !bytes.Equal(encoded, packet) {
-			f.Errorf("message of kind %d = %x, %v after decoding, expected %x", seed.kind, encoded, err, packet)
-		}
-		f.Add(packet)
+	operations := kv.AppendTransactionOperation(nil, &kv.Operation{Code: kv.CodeIncrement, Key: []byte("a"), Integer: 1}, 0)
+	for kind := messagePrepare; kind < messageKindLimit; kind++ {
+		sent := message{kind: kind, group: base.NewGroupID(1, 2), key: kv.NewAttemptKey([]byte("id"), record.Attempt{Term: 3, Sequence: 4}, 5), id: []byte("id"), operations: operations}
+		f.Add(appendMessage([]byte{packetVersion}, &sent))
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		first, _ := recodePacket(packet)
-		if second, err := recodePacket(first); err != nil || !bytes.Equal(first, second) {
-			t.Errorf("second encoding = %x, %v, expected %x", second, err, first)
-		}
+		_ = decodePacket(packet, func(first *message) {
+			encoded, count := appendMessage([]byte{packetVersion}, first), 0
+			err := decodePacket(encoded, func(second *message) {
+				if bytes.Equal(appendMessage([]byte{packetVersion}, second), encoded) {
+					count++
+				}
+			})
+			if err != nil || count != 1 {
+				t.Errorf("message %+v decodes to %d equal ones with the error %v, expected 1", first, count, err)
+			}
+		})
 	})
 }
 
-func recodePacket(packet []byte) (encoded []byte, err error) {
-	encoded = []byte{packetVersion}
-	err = decodePacket(packet, func(received *message) { encoded = appendMessage(encoded, received) })
-	return encoded, err
+// Release 0.1 stored this digest for the same operations, and a resend after the upgrade must match it.
+func TestDigestIsStable(t *testing.T) {
+	operations := []kv.Operation{
+		{Code: kv.CodeSet, Key: []byte("a"), Value: []byte("v")}, {Code: kv.CodeDeleteIf, Key: []byte("b")}, {Code: kv.CodeIncrement, Key: []byte("c"), Integer: -1},
+		{Code: kv.CodeIfEqual, Key: []byte("d"), Value: []byte("w")}, {Code: kv.CodeIfAbsent, Key: []byte("e")}, {Code: kv.CodeIfAtLeast, Key: []byte("f"), Integer: 1},
+	}
+	hash := sha256.Sum256([]byte("\x01\x00\x01a\x01v\x00\x02\x01\x01b\x00\x00\x03\x02\x01c\x00\x01\x04\x03\x01d\x01w\x00\x05\x04\x01e\x00\x00\x06\x05\x01f\x00\x02"))
+	if digest := NewTransaction(base.NewGroupID(1, 1), 3, []byte("id"), operations).digest; digest != record.Digest(hash[:16]) {
+		t.Errorf("digest = %x, expected %x", digest, hash[:16])
+	}
 }
 
-// A restore changes the shard count, and a resend after it must still match its record.
 func TestDigestDependsOnTheOperationsOnly(t *testing.T) {
 	steps := []kv.Operation{{Code: kv.CodeIncrement, Key: []byte("a"), Integer: -1}, {Code: kv.CodeIncrement, Key: []byte("b"), Integer: 1}}
 	expected := NewTransaction(base.NewGroupID(1, 1), 1, []byte("id"), steps).digest

@@ -1,52 +1,166 @@
 package txn
 
 import (
-	"errors"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-// handleRequest proposes a prepare or resolve command and replies with its result. A participant
-// keeps no state outside its shard's log, so a new leader continues where the old one stopped.
-func (c *Core) handleRequest(from base.NodeID, request *message) {
-	group, job, replyKind := request.group, request.job, messageResolved
-	if request.kind == messagePrepare {
-		replyKind = messagePrepared
-	}
-	sendReply := func(result kv.Result, err error) {
-		if job != (kv.AttemptKey{}) {
-			c.send(from, &message{kind: replyKind, group: group, job: job, refusal: classifyError(err), result: result})
+// participant votes for the shards that this node leads, and stores the outcomes. Whatever it holds
+// outside their logs can be lost: a new leader asks the homes again.
+type participant struct {
+	*network
+	proposer *proposer
+}
+
+var actionsByMessage = [...]kv.ActionKind{messagePrepare: kv.ActionPrepare, messageWrite: kv.ActionWrite, messageRefuse: kv.ActionRefuse}
+
+func (p *participant) handleVoteRequest(from base.NodeID, received *message) {
+	reply := message{kind: messageVote, group: received.group, key: received.key, middle: received.middle}
+	isBroadcast := received.flags&flagBroadcast != 0
+	if p.GetLeader(received.group) != p.node {
+		if !isBroadcast {
+			reply.refusal = refusalNotLeader
+			p.send(from, &reply)
 		}
+		return
+	}
+	// A repeated request needs no entry if its vote exists.
+	if isBroadcast || received.kind == messageRefuse {
+		var hasVoted bool
+		if replica := p.GetReplica(received.group); replica != nil {
+			reply.result, hasVoted = replica.FindVote(received.key)
+		}
+		if hasVoted {
+			p.send(from, &reply)
+			return
+		}
+	}
+	proposed := request{from: from}
+	if received.forward.group != 0 || received.middle.group != 0 {
+		proposed.hop = &hop{id: received.id, forward: received.forward, middle: received.middle}
+	}
+	action := kv.Action{Kind: actionsByMessage[received.kind], Key: received.key, ID: received.id, Predecessors: received.predecessors, Operations: received.operations}
+	p.proposer.addAction(received.group, &action, proposed, received.kind != messageRefuse, 0)
+}
+
+// handleResult reports an applied vote. The middle shard of a linear attempt reports its grant
+// together with the vote of the last shard instead.
+func (p *participant) handleResult(group base.GroupID, proposed *request, result kv.Result, err error) {
+	reply := message{kind: messageVote, group: group, key: proposed.key, refusal: classifyError(err), result: result}
+	if path := proposed.hop; path != nil {
+		reply.middle = path.middle
+		if path.forward.group != 0 && result.Status == kv.StatusPrepared {
+			if leader := p.findLeader(path.forward.group); leader != 0 {
+				p.send(leader, &message{
+					kind: messageWrite, group: path.forward.group, key: proposed.key, id: path.id,
+					operations: path.forward.operations, middle: grant{group, result.Number},
+				})
+				return
+			}
+		}
+	}
+	p.send(proposed.from, &reply)
+}
+
+// relayVote stores the outcome that the vote of the last shard implies, and passes both votes on.
+// StatusCommitted for the middle shard is its acknowledgement.
+func (p *participant) relayVote(last *message) {
+	own := message{kind: messageVote, group: last.middle.group, key: last.key, result: kv.Result{Status: kv.StatusPrepared, Number: last.middle.sequence}}
+	if last.refusal == refusalNone && last.result.Status == kv.StatusCommitted && p.storeOutcome(own.group, own.key, nil, true) {
+		own.result.Status = kv.StatusCommitted
+	}
+	last.flags, last.middle = flagRelayed, grant{}
+	p.send(own.key.Coordinator, &own)
+	p.send(own.key.Coordinator, last)
+}
+
+// storeOutcome makes an outcome visible and queues it for the log. It reports whether reads of the
+// shard now show it. id is needed only for an abort.
+func (p *participant) storeOutcome(group base.GroupID, key kv.AttemptKey, id []byte, isCommitted bool) bool {
+	replica, _ := p.getServingReplica(group)
+	if replica == nil {
+		return false
+	}
+	stored, delay := replica.StoreOutcome(key, isCommitted), outcomeLogDelay
+	if stored.HasWaiters || !isCommitted {
+		delay = 0
 	}
 	switch {
-	case c.environment.GetLeader(group) != c.node:
-		if !request.isBroadcast {
-			sendReply(kv.Result{}, multiraft.ErrNotLeader)
+	case isCommitted && stored.HasIntent:
+		p.proposer.addAction(group, &kv.Action{Kind: kv.ActionCommit, Key: key}, request{}, false, delay)
+	case !isCommitted && (stored.HasIntent || !stored.HasVoted):
+		p.proposer.addAction(group, &kv.Action{Kind: kv.ActionAbort, Key: key, ID: id}, request{}, false, delay)
+	}
+	return stored.HasVoted
+}
+
+func (p *participant) handleOutcome(from base.NodeID, received *message) {
+	isLeader := func() bool { return p.GetLeader(received.group) == p.node }
+	reply := message{kind: messageAcknowledge, group: received.group, key: received.key}
+	switch {
+	case received.kind == messageRelease:
+		if isLeader() {
+			p.releaseVote(received.group, received.key, releaseLogDelay)
 		}
-	case request.kind == messagePrepare:
-		prepare := kv.Prepare{Mode: request.mode, TimeMillis: c.environment.GetTimeMillis(group), Coordinator: from, ID: request.id, Attempt: job.Attempt}
-		c.environment.Propose(group, kv.EncodePrepareCommand(&prepare, request.steps), false, sendReply)
-	default:
-		c.environment.Propose(group, kv.EncodeResolveCommand(request.target, request.committedSequence), true, sendReply)
+	case received.kind == messageAbort:
+		p.storeOutcome(received.group, received.key, received.id, false)
+	case p.storeOutcome(received.group, received.key, received.id, true):
+		p.send(from, &reply)
+	case isLeader() && received.key.Coordinator != 0:
+		// A new leader has not applied the grant yet, or `shard recover` has lost it. The log finds the
+		// vote in the first case and stores one in the second, so the next request is acknowledged.
+		p.proposer.addAction(received.group, &kv.Action{Kind: kv.ActionRefuse, Key: received.key, ID: received.id}, request{from: from}, false, 0)
+		reply.refusal = refusalRetry
+		p.send(from, &reply)
+	case received.flags&flagBroadcast == 0:
+		reply.refusal = refusalNotLeader
+		p.send(from, &reply)
 	}
 }
 
-// HandleResumed passes the final result of a prepare command that had to wait to its coordinator.
-func (c *Core) HandleResumed(group base.GroupID, resumed kv.Resumed) {
-	c.send(resumed.Coordinator, &message{kind: messagePrepared, group: group, job: resumed.AttemptKey, result: resumed.Result})
+func (p *participant) releaseVote(group base.GroupID, key kv.AttemptKey, delay time.Duration) {
+	p.proposer.addAction(group, &kv.Action{Kind: kv.ActionRelease, Key: key}, request{}, false, delay)
 }
 
-func classifyError(err error) refusal {
-	switch {
-	case err == nil:
-		return refusalNone
-	case errors.Is(err, multiraft.ErrNotLeader):
-		return refusalNotLeader
-	case errors.Is(err, multiraft.ErrDiskFull):
-		return refusalDiskFull
-	default:
-		return refusalRetry
+// handleQuery reports a vote, or after a quorum check that there is none. It logs nothing, so no
+// barrier delays it.
+func (p *participant) handleQuery(from base.NodeID, received *message) {
+	replica, term := p.getServingReplica(received.group)
+	if replica == nil {
+		return
+	}
+	reply := message{kind: messageQueryResult, group: received.group, key: received.key, id: received.id, inquiry: received.inquiry}
+	if result, hasVoted := replica.FindVote(received.key); hasVoted {
+		reply.result = result
+		p.send(from, &reply)
+		return
+	}
+	p.ConfirmLeadership(received.group, term, func(err error) {
+		if err == nil {
+			reply.flags = flagUnchanged
+			p.send(from, &reply)
+		}
+	})
+}
+
+func (p *participant) handleEvents(group base.GroupID, events kv.Events) {
+	isLeader, flags := p.GetLeader(group) == p.node, flagRelayed
+	if isLeader {
+		flags = 0
+	}
+	for _, resumed := range events.Resumed {
+		if resumed.Key.Coordinator != 0 {
+			p.send(resumed.Key.Coordinator, &message{kind: messageVote, flags: flags, group: group, key: resumed.Key, result: resumed.Result})
+		}
+	}
+	if events.HasNewWaiter {
+		p.proposer.expedite(group)
+	}
+	if events.NeedsResume && isLeader {
+		p.Propose(group, kv.EncodeResumeCommand(), true, ignoreResult)
 	}
 }
+
+func ignoreResult(kv.Result, error) {}

@@ -84,11 +84,11 @@ func TestPipelinedTransfersHaveTheOutcomesOfRequestOrder(t *testing.T) {
 	var appliedCount, failedCount int
 	for seed := range uint64(6000) {
 		c := newTestCluster(t, seed, []int{4, 4, 4, 1}[seed%4])
-		var pipelines [2]Pipeline
+		c.prefersLinear = seed%5 < 2
+		var pipelines [2]testConnection
 		var transfers []*testTransfer
 		isBusy := func() bool {
-			return slices.ContainsFunc(transfers, func(t *testTransfer) bool { return !t.isDone }) ||
-				slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.machine.HasAttempts() })
+			return slices.ContainsFunc(transfers, func(t *testTransfer) bool { return !t.isDone }) || c.hasVotes()
 		}
 		for len(transfers) < transferCount || isBusy() {
 			switch {
@@ -126,9 +126,6 @@ func TestPipelinedTransfersHaveTheOutcomesOfRequestOrder(t *testing.T) {
 		if !hasSerialOrder(transfers, 0, balances{}, final, map[uint]bool{}) {
 			t.Fatalf("seed %d: no order explains the balances %v after:\n%s", seed, final, &description)
 		}
-		if pipelines[0].queues != nil || pipelines[1].queues != nil {
-			t.Fatalf("seed %d: pipelines = %+v, expected them to be empty", seed, pipelines)
-		}
 	}
 	if t.Logf("%d applied, %d failed", appliedCount, failedCount); min(appliedCount, failedCount) < 10_000 {
 		t.Error("expected at least 10,000 of each outcome")
@@ -138,7 +135,7 @@ func TestPipelinedTransfersHaveTheOutcomesOfRequestOrder(t *testing.T) {
 // runPipeline sends transfers on one connection, and returns the rounds of replication that they
 // take. Time stands still, so a wait that only a timeout ends fails the test.
 func runPipeline(c *testCluster, idTag string, transfers []*testTransfer) (roundCount int) {
-	var pipeline Pipeline
+	var pipeline testConnection
 	for index, transfer := range transfers {
 		c.begin(&pipeline, fmt.Sprint(idTag, index), transfer.listSteps(), transfer.finish)
 	}
@@ -151,7 +148,7 @@ func runPipeline(c *testCluster, idTag string, transfers []*testTransfer) (round
 }
 
 func TestCoveredDebitsOfOneConnectionShareTheirRounds(t *testing.T) {
-	for _, test := range []struct{ shardCount, maxRoundCount int }{{4, 4}, {1, 1}} {
+	for _, test := range []struct{ shardCount, maxRoundCount int }{{4, 3}, {1, 1}} {
 		c := newTestCluster(t, 0, test.shardCount)
 		runPipeline(c, "open", []*testTransfer{{from: -1, to: 0, amount: 500}})
 		transfers := make([]*testTransfer, 500)
@@ -183,7 +180,7 @@ func TestUncoveredDebitsWasteBoundedWork(t *testing.T) {
 func TestIntentsAreNotHeldForAPredecessorOnAnUnavailableShard(t *testing.T) {
 	c := newTestCluster(t, 0, 4)
 	runPipeline(c, "open", []*testTransfer{{from: -1, to: 0, amount: 2}})
-	var pipeline Pipeline
+	var pipeline testConnection
 	first, second := &testTransfer{from: 0, to: 1, amount: 1}, &testTransfer{from: 0, to: 2, amount: 1}
 	c.begin(&pipeline, "{d}1", first.listSteps(), first.finish)
 	c.begin(&pipeline, "{d}2", second.listSteps(), second.finish)
@@ -195,11 +192,13 @@ func TestIntentsAreNotHeldForAPredecessorOnAnUnavailableShard(t *testing.T) {
 			}
 		}
 	}
-	if runUntil(speculationTimeout); second.isDone || c.findNode([]byte(testAccounts[2])).machine.HasAttempts() {
+	runUntil(60 * time.Millisecond)
+	if intentCount, _ := c.findNode([]byte(testAccounts[2])).countPending(); second.isDone || intentCount > 0 {
 		t.Fatalf("after %v, the second transfer is done or holds an intent", c.now)
 	}
-	if runUntil(multiraft.DecisionTimeout); !errors.Is(first.err, multiraft.ErrNotProposed) || !second.isApplied {
-		t.Errorf("transfers = %+v and %+v, expected a refused one and an applied one", first, second)
+	runUntil(multiraft.DecisionTimeout)
+	if !errors.Is(first.err, multiraft.ErrUnknown) || !second.isApplied {
+		t.Errorf("transfers = %+v and %+v, expected an undecided one and an applied one", first, second)
 	}
 }
 
@@ -210,5 +209,21 @@ func TestSuccessorReleasesTheIntentThatItsPredecessorWaitsFor(t *testing.T) {
 	runPipeline(c, "{d}", []*testTransfer{{from: -1, to: 0, amount: 1}, debit, {from: -1, to: 0, amount: 5}})
 	if balance := c.getBalance("a"); debit.isApplied || balance != 6 {
 		t.Errorf("debit = %+v and balance = %d, expected a failed guard and 6", debit, balance)
+	}
+}
+
+// The first transfer succeeds only because of a deposit, so the second must see that deposit too.
+func TestFalseGuardBesideAPredecessorIsEvaluatedAgain(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	var connection testConnection
+	first, second, slow := &testTransfer{from: 2, to: 0, amount: 1}, &testTransfer{from: 0, to: 1, amount: 2}, c.findNode([]byte("c"))
+	slow.isSilent = true
+	c.begin(&connection, "{d}1", first.listSteps(), first.finish)
+	c.begin(&connection, "{d}2", second.listSteps(), second.finish)
+	c.runFor(0)
+	slow.isSilent = false
+	c.expectReply(c.credit("deposit", "a", "c"), time.Second, "OK", nil)
+	if !first.isApplied || !second.isApplied {
+		t.Errorf("transfers = %+v and %+v, expected both to be applied", first, second)
 	}
 }

@@ -1,136 +1,227 @@
 package txn
 
 import (
-	"bytes"
-	"context"
-	"math/rand/v2"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 const (
-	// passesPerRetention bounds the space that old ids take to 1/16 more than the retention needs.
-	passesPerRetention = 16
-	minPassInterval    = time.Second
-	// maxFirstPassDelay lets a node that restarts often reclaim too.
-	maxFirstPassDelay = 10 * time.Minute
-	// maxClockInterval bounds what a restart or a change of leader adds to the retention.
+	// bucketsPerRetention bounds the space of old ids to a quarter more than the retention needs. Each
+	// new id is looked up in one bucket more than that.
+	bucketsPerRetention = 4
+	// The retention clock advances in 16 steps per retention, within these bounds. A restart or a change
+	// of leader adds up to one step to the retention.
+	minClockInterval = time.Second
 	maxClockInterval = 10 * time.Minute
-	// reclaimBatchCount is the number of ids in one command.
-	reclaimBatchCount = 128
+	// evidenceRetention is the least time for which a shard keeps record.Evidence.
+	evidenceRetention = 10 * time.Minute
+	// voteCheckTimeout ends a check that an unavailable shard blocks. The next one starts again.
+	voteCheckTimeout = 30 * time.Second
+	// voteCheckTimePerShard spaces the checks of a large cluster, whose nodes each ask every shard.
+	voteCheckTimePerShard = 3 * time.Millisecond
 )
 
-type expiredRecord struct {
-	id       []byte
-	recorded record.Transaction
+// reclaimer runs the retention clocks of the shards that this node leads, and retires their old id
+// buckets and evidence.
+//
+// A record must outlive the votes on its attempt: a participant that has lost an outcome from memory
+// may stay unavailable for longer than the retention, and would then find its intent aborted. So a
+// retirement waits until every shard has released all votes that it had when the retirement was due.
+type reclaimer struct {
+	*network
+	retention                   time.Duration
+	shards                      map[base.GroupID]*reclaimedShard
+	nextPassTime, nextCheckTime time.Duration
+	check                       *voteCheck
 }
 
-func (s *Service) getPassInterval() time.Duration {
-	return max(s.config.Retention/passesPerRetention, minPassInterval)
+type reclaimedShard struct {
+	// clock was first seen at clockTime.
+	clock     record.RetentionClock
+	clockTime time.Duration
+	// evidenceEnd describes the shard at evidenceTime.
+	evidenceEnd  kv.Retirement
+	evidenceTime time.Duration
 }
 
-// runRetentionClocks is separate from runReclaimer, so that a long scan does not slow the clocks.
-func (s *Service) runRetentionClocks(ctx context.Context) {
-	interval := min(s.getPassInterval(), maxClockInterval)
-	for syncutil.Sleep(ctx, interval) == nil {
-		s.visitShards(ctx, "advance the retention clock", func(group base.GroupID) error {
-			return s.config.Store.AdvanceRetentionClock(group, interval)
-		})
+// voteCheck waits until no shard has a vote from before its start.
+type voteCheck struct {
+	number      uint64
+	generation  base.Generation
+	retirements []dueRetirement
+	// startIndexes has the first confirmed applied index of each shard, 0 before that, or indexPassed.
+	startIndexes         []uint64
+	missingCount         int
+	sendCount            int
+	resendTime, deadline time.Duration
+}
+
+const indexPassed = math.MaxUint64
+
+type dueRetirement struct {
+	group base.GroupID
+	kv.Retirement
+}
+
+func (r *reclaimer) getClockInterval() time.Duration {
+	return min(max(r.retention/16, minClockInterval), maxClockInterval)
+}
+
+func (r *reclaimer) tick() (isActive bool) {
+	if r.now >= r.nextPassTime {
+		r.nextPassTime = r.now + r.getClockInterval()/8
+		r.visitShards()
 	}
+	if r.check != nil && r.now >= r.check.deadline {
+		r.check = nil
+	}
+	if r.check != nil && r.now >= r.check.resendTime {
+		r.requestVoteIndexes()
+	}
+	return false
 }
 
-// visitShards calls visit for each served shard. The next pass repeats a call that fails.
-func (s *Service) visitShards(ctx context.Context, operation string, visit func(base.GroupID) error) {
-	for _, machine := range s.config.Store.ListServingMachines(func(*kv.Machine) bool { return true }) {
-		if ctx.Err() != nil {
-			return
+func (r *reclaimer) visitShards() {
+	var due []dueRetirement
+	previous := r.shards
+	r.shards = make(map[base.GroupID]*reclaimedShard, len(previous))
+	for _, replica := range r.ListServingReplicas() {
+		group := replica.GetGroup()
+		shard := previous[group]
+		if shard == nil {
+			shard = &reclaimedShard{clockTime: r.now}
+			r.markEvidenceEnd(replica, shard)
 		}
-		if err := visit(machine.GetGroup()); err != nil && ctx.Err() == nil {
-			s.config.Logger.Debug("failed to "+operation, "group", machine.GetGroup(), "error", err)
-		}
-	}
-}
-
-// runReclaimer deletes the transaction records that are older than the retention period.
-func (s *Service) runReclaimer(ctx context.Context) {
-	interval := s.getPassInterval()
-	for delay := rand.N(min(interval, maxFirstPassDelay)); syncutil.Sleep(ctx, delay) == nil; delay = interval {
-		s.visitShards(ctx, "reclaim transaction ids", func(group base.GroupID) error { return s.reclaimShard(ctx, group) })
-	}
-}
-
-func (s *Service) reclaimShard(ctx context.Context, group base.GroupID) error {
-	selection := kv.RecordRange{Kind: record.KindTransaction}
-	selection.StartSlot, selection.EndSlot = base.GetSlotRange(group.Shard(), s.config.GetTopology().GetShardCount())
-	for isDone := false; !isDone; isDone = selection.ResumeKey == nil {
-		var budget kv.ScanBudget
-		var expired []expiredRecord
-		term, err := s.config.Store.View(group, func(reader storage.Reader) error {
-			header, err := kv.ReadHeader(reader, selection.StartSlot)
-			if err != nil {
+		r.shards[group] = shard
+		// The next pass repeats a visit that fails.
+		_ = replica.ViewRecords(func(reader storage.Reader) error {
+			startSlot, endSlot := base.GetSlotRange(group.Shard(), r.GetShardCount())
+			header, err := record.ReadHeader(reader, startSlot)
+			if err != nil || header.IsFenced {
 				return err
 			}
-			selection.ResumeKey, err = kv.ScanRecords(reader, selection, func(id, data []byte) (bool, error) {
-				if !budget.Admit(len(id) + len(data)) {
-					return false, nil
-				}
-				recorded, err := record.DecodeTransaction(data)
-				if recorded.Failure = nil; header.Retention.GetAgeMillis(&recorded, group.Generation()) > s.config.Retention.Milliseconds() {
-					expired = append(expired, expiredRecord{bytes.Clone(id), recorded})
-				}
-				return true, err
-			})
-			return err
-		})
-		if err == nil {
-			err = budget.Pace(ctx, len(expired))
-		}
-		for batch := range slices.Chunk(expired, reclaimBatchCount) {
-			if err == nil {
-				err = s.reclaimRecords(group, term, batch)
+			if retirement, isDue := r.findRetirement(replica, shard, reader, &header, startSlot); isDue && (len(due) == 0 || due[0].group.Generation() == group.Generation()) {
+				due = append(due, dueRetirement{group, retirement})
 			}
+			return r.advanceClock(group, shard, reader, &header, kv.RecordRange{Kind: record.KindTransaction, StartSlot: startSlot, EndSlot: endSlot})
+		})
+	}
+	if len(due) > 0 && r.check == nil && r.now >= r.nextCheckTime {
+		shardCount := r.GetShardCount()
+		r.nextCheckTime = r.now + time.Duration(shardCount)*voteCheckTimePerShard
+		r.check = &voteCheck{
+			number: r.allocateSequence(), generation: due[0].group.Generation(), retirements: due,
+			startIndexes: make([]uint64, shardCount), missingCount: shardCount, deadline: r.now + voteCheckTimeout,
 		}
-		if err != nil {
+	}
+}
+
+// advanceClock ends the current interval of the retention clock once this process has seen it for its
+// whole length, by its monotonic clock. A shard without ids logs nothing.
+func (r *reclaimer) advanceClock(group base.GroupID, shard *reclaimedShard, reader storage.Reader, header *record.Header, firstBucket kv.RecordRange) error {
+	clock := header.Retention
+	if clock != shard.clock {
+		shard.clock, shard.clockTime = clock, r.GetElapsed()
+	}
+	if (r.now-shard.clockTime).Milliseconds() < clock.NextMillis-clock.NowMillis || (header.IsOpenBucketEmpty && len(header.ClosedBuckets) == 0) {
+		return nil
+	}
+	if header.OpenBucket == 0 && clock.NextMillis == 0 {
+		firstKey, err := kv.ScanRecords(reader, firstBucket, func(_, _ []byte) (bool, error) { return false, nil })
+		if firstKey == nil {
 			return err
 		}
 	}
+	advance := kv.Advance{EndMillis: clock.NextMillis, NextIntervalMillis: r.getClockInterval().Milliseconds()}
+	if bucketSeconds := max(int64(r.retention/bucketsPerRetention/time.Second), 1); clock.NextMillis-header.OpenedMillis >= bucketSeconds*1000 {
+		// Any higher number would do. Following the wall clock gives shards the same few numbers, and a
+		// restored shard looks ids up in the buckets of all its sources.
+		alignedSeconds := min(r.GetTimeMillis(group)/1000/bucketSeconds*bucketSeconds, math.MaxUint32-1<<28)
+		advance.NextBucket = max(header.OpenBucket+1, record.Bucket(alignedSeconds))
+	}
+	r.Propose(group, advance.Encode(), true, func(kv.Result, error) { r.nextPassTime = 0 })
+	shard.clockTime = r.now
 	return nil
 }
 
-// reclaimRecords first resolves each record once more, because a record must outlive its intents:
-// one of its shards may have been unavailable for the whole retention period.
-func (s *Service) reclaimRecords(group base.GroupID, term uint64, batch []expiredRecord) error {
-	resolutions := make(chan *expiredRecord, len(batch))
-	for index := range batch {
-		candidate := &batch[index]
-		if len(candidate.recorded.Participants) == 0 {
-			resolutions <- candidate
-			continue
-		}
-		resolution := newResolution(group, candidate.id, candidate.recorded)
-		resolution.Done = func(_ kv.Reply, err error) {
-			if err != nil {
-				candidate = nil
-			}
-			resolutions <- candidate
-		}
-		s.begin(resolution)
-	}
-	var ids []kv.RecordedID
-	for range batch {
-		if resolved := <-resolutions; resolved != nil {
-			ids = append(ids, kv.RecordedID{ID: resolved.id, Attempt: resolved.recorded.Attempt})
+func (r *reclaimer) markEvidenceEnd(replica *kv.Replica, shard *reclaimedShard) {
+	shard.evidenceEnd = kv.Retirement{EvidenceStartSequence: (replica.GetAppliedIndex() + 1) << record.SequenceShift, EvidenceStartMillis: r.GetTimeMillis(replica.GetGroup())}
+	shard.evidenceTime = r.now
+}
+
+func (r *reclaimer) findRetirement(replica *kv.Replica, shard *reclaimedShard, reader storage.Reader, header *record.Header, startSlot base.Slot) (retirement kv.Retirement, isDue bool) {
+	if r.now-shard.evidenceTime >= evidenceRetention {
+		lower, upper := record.AppendEvidenceKey(nil, startSlot, header.EvidenceStartSequence), record.AppendEvidenceKey(nil, startSlot, shard.evidenceEnd.EvidenceStartSequence)
+		_ = reader.Scan(lower, upper, func(_, _ []byte) bool {
+			retirement, isDue = shard.evidenceEnd, true
+			return false
+		})
+		if !isDue {
+			r.markEvidenceEnd(replica, shard)
 		}
 	}
-	_, err := s.config.Store.Execute(group, kv.EncodeForgetCommand(record.Attempt{Generation: group.Generation(), Term: term}, ids))
-	if err == nil {
-		reclaimedCounter.Add(float64(len(ids)))
+	retirement.ClosedByMillis = header.Retention.NowMillis - r.retention.Milliseconds()
+	return retirement, isDue || (len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis <= retirement.ClosedByMillis)
+}
+
+func (r *reclaimer) requestVoteIndexes() {
+	check := r.check
+	check.sendCount++
+	check.resendTime = r.now + time.Duration(check.sendCount)*time.Second
+	for index, startIndex := range check.startIndexes {
+		sent := message{kind: messageVoteIndexRequest, group: base.NewGroupID(check.generation, base.ShardID(index+1)), exchange: exchange{number: check.number, appliedIndex: startIndex}}
+		switch {
+		case startIndex == indexPassed:
+		case check.sendCount > 3:
+			r.broadcast(&sent)
+		default:
+			r.sendToLeader(&sent)
+		}
 	}
-	return err
+}
+
+func (r *reclaimer) handleRequest(from base.NodeID, received *message) {
+	replica, term := r.getServingReplica(received.group)
+	if replica == nil {
+		return
+	}
+	reply := message{kind: messageVoteIndex, group: received.group, exchange: exchange{number: received.number, appliedIndex: max(replica.GetAppliedIndex(), 1)}}
+	reply.oldestVoteIndex = replica.FindOldestVoteIndex()
+	if received.appliedIndex != 0 {
+		r.send(from, &reply)
+		return
+	}
+	// The first answer fixes the index, which must be current.
+	r.ConfirmLeadership(received.group, term, func(err error) {
+		if err == nil {
+			r.send(from, &reply)
+		}
+	})
+}
+
+func (r *reclaimer) handleVoteIndex(received *message) {
+	check, index := r.check, int(received.group.Shard())-1
+	if check == nil || check.number != received.number || index >= len(check.startIndexes) || check.startIndexes[index] == indexPassed {
+		return
+	}
+	if check.startIndexes[index] == 0 {
+		check.startIndexes[index] = received.appliedIndex
+	}
+	if startIndex := check.startIndexes[index]; received.appliedIndex < startIndex || received.oldestVoteIndex <= startIndex {
+		return
+	}
+	check.startIndexes[index] = indexPassed
+	check.missingCount--
+	if check.missingCount > 0 {
+		return
+	}
+	for _, due := range check.retirements {
+		r.Propose(due.group, due.Encode(), true, func(result kv.Result, _ error) { retiredBucketCounter.Add(float64(result.Number)) })
+	}
+	r.check = nil
 }

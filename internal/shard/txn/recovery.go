@@ -1,67 +1,117 @@
 package txn
 
 import (
-	"time"
+	"bytes"
+	"hash/maphash"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// orphanSearchInterval is also the least age of a suspected orphan. A false suspicion costs one
-// message, because the coordinator of a live attempt ignores it.
-const orphanSearchInterval = 200 * time.Millisecond
+// findAttempt returns the job of the attempt key, and starts one if the attempt is staged without
+// one. Otherwise it returns the record of id, and the attempt will never be staged: its ActionStage
+// applies only in its own term, and its job lasts until the result. isKnown is false if this node
+// cannot tell.
+func (c *coordinator) findAttempt(home base.GroupID, id []byte, key kv.AttemptKey) (job *Transaction, recorded record.Transaction, isKnown bool) {
+	replica, term := c.getServingReplica(home)
+	if replica == nil || term < key.Term {
+		return nil, recorded, false
+	}
+	if running := c.jobs[key]; running != nil {
+		if running.term == term {
+			return running, recorded, true
+		}
+		c.answer(running, kv.Reply{}, multiraft.ErrUnknown)
+		c.dropAttempt(running)
+	}
+	recorded, err := replica.ReadTransaction(id)
+	if err != nil || !recorded.IsStaged(key.GetAttempt(home)) {
+		return nil, recorded, err == nil
+	}
+	recoveredCounter.Inc()
+	job = &Transaction{
+		group: home, id: bytes.Clone(id), idHash: maphash.Bytes(idSeed, id), digest: recorded.Digest,
+		phase: phaseVoting, isAnswered: true, isRecovered: true, attempt: attempt{key: key, term: term, attemptTime: c.now, stage: stageApplied},
+	}
+	for _, participant := range recorded.Participants {
+		job.parts = append(job.parts, part{group: findGroup(home, participant.Slot, c.GetShardCount()), partAttempt: partAttempt{state: partRequested}})
+	}
+	c.jobs[key], c.jobsByID[job.idHash], c.jobList = job, job, append(c.jobList, job)
+	c.withdraw(job, nil)
+	return job, recorded, true
+}
 
-// searchOrphans asks about each attempt that was already pending at the previous search. That
-// includes waiting ones, so that a queue of orphans is cleared at once rather than one by one.
-func (c *Core) searchOrphans() {
-	now := c.environment.GetElapsed()
-	if now < c.nextOrphanSearchTime && (len(c.orphanThresholds) > 0 || len(c.jobs) > 0) {
+// handleInquiry tells a participant the outcome of an attempt, if it has one. A probe also learns
+// that it has none.
+func (c *coordinator) handleInquiry(received *message) {
+	job := c.answerInquiry(received.group, received)
+	if job == nil || received.inquiry.probeNumber == 0 {
 		return
 	}
-	c.nextOrphanSearchTime = now + orphanSearchInterval
-	previous := c.orphanThresholds
-	c.orphanThresholds = nil
-	for _, machine := range c.environment.ListBusyMachines() {
-		group := machine.GetGroup()
-		for _, pending := range machine.ListAttempts() {
-			if c.orphanThresholds == nil {
-				c.orphanThresholds = map[base.GroupID]uint64{}
-			}
-			if c.orphanThresholds[group] = pending.Sequence; pending.Sequence <= previous[group] {
-				key := kv.AttemptKey{Slot: base.ComputeSlot(pending.ID), Attempt: pending.Attempt}
-				c.broadcast(&message{kind: messageRecover, group: c.findGroup(group.Generation(), key.Slot), target: key, id: pending.ID, participant: group})
+	// Another node can know of the commit first only as the last shard, or as an earlier leader of the home.
+	if !job.isRecovered && (!job.schedule.hasDirectWrite() || !job.mayCommit()) {
+		c.reportUndecided(job, received)
+		return
+	}
+	for index := range job.parts {
+		if missing := &job.parts[index]; missing.state != partGranted && (job.isRecovered || missing.isDirect) {
+			query := message{kind: messageQuery, group: missing.group, key: job.key, id: job.id, inquiry: received.inquiry}
+			if received.flags&flagBroadcast != 0 {
+				c.broadcast(&query)
+			} else {
+				c.sendToLeader(&query)
 			}
 		}
 	}
 }
 
-// handleRecover aborts an attempt that this leader is not running, unless its record says that it
-// has committed, and tells the participant which of the two holds.
-func (c *Core) handleRecover(from base.NodeID, request *message) {
-	if _, isServing := c.environment.GetServingTerm(request.group); !isServing || c.jobs[request.target] != nil {
-		return
+// answerInquiry returns the job of the attempt if that is undecided, and otherwise sends what it knows.
+func (c *coordinator) answerInquiry(home base.GroupID, received *message) (undecided *Transaction) {
+	job, recorded, isKnown := c.findAttempt(home, received.id, received.key)
+	if !isKnown || (job != nil && job.phase == phaseExecuting) {
+		return nil
 	}
-	target, participant := request.target, request.participant
-	aborted := record.Transaction{Outcome: record.OutcomeAborted, Attempt: target.Attempt}
-	c.environment.Propose(request.group, kv.EncodeDecideCommand(request.id, &aborted), true, func(result kv.Result, err error) {
-		recorded, err := decodeRecorded(result, err)
-		if err != nil {
-			return // The participant asks again.
+	reply := message{kind: messageAnswer, flags: flagAborted, group: received.inquiry.vote.group, key: received.key, id: received.id, inquiry: received.inquiry}
+	switch {
+	case job == nil:
+		intent := record.Intent{Attempt: received.key.GetAttempt(home), Participant: record.Participant{Sequence: received.inquiry.vote.sequence}}
+		intent.Participant.Slot, _ = base.GetSlotRange(reply.group.Shard(), c.GetShardCount())
+		if record.IsCommitted(&intent, &recorded) {
+			reply.flags = flagCommitted
 		}
-		recoveredCounter.Inc()
-		committedSequence, _ := recorded.FindCommitted(target.Attempt, c.getStartSlot(participant))
-		c.send(from, &message{kind: messageResolve, group: participant, target: target, committedSequence: committedSequence})
+		reply.flags |= flagFinal
+	case job.stage == stageApplied && (job.hasAllGrants() || slices.ContainsFunc(job.parts, func(voted part) bool { return voted.isAcknowledged })):
+		reply.flags = flagCommitted
+	case job.phase == phaseVoting && job.countParts(partRefused, partRefused) == 0:
+		return job
+	}
+	if reply.group.Shard() != 0 {
+		c.send(received.inquiry.node, &reply)
+	}
+	return nil
+}
+
+func (c *coordinator) handleQueryResult(from base.NodeID, received *message) {
+	hasVoted := received.flags&flagUnchanged == 0
+	if hasVoted {
+		c.handleVote(from, received)
+	}
+	job := c.answerInquiry(findGroup(received.group, received.key.Slot, c.GetShardCount()), received)
+	if job != nil && !hasVoted {
+		c.reportUndecided(job, received)
+	}
+}
+
+// reportUndecided answers a probe after a quorum check. A later leader of the home could have decided
+// the attempt, and released the vote that a query has missed.
+func (c *coordinator) reportUndecided(job *Transaction, received *message) {
+	reply := message{kind: messageAnswer, group: received.inquiry.vote.group, key: job.key, id: job.id, inquiry: received.inquiry}
+	c.ConfirmLeadership(job.group, job.term, func(err error) {
+		if err == nil && reply.group.Shard() != 0 {
+			c.send(reply.inquiry.node, &reply)
+		}
 	})
-}
-
-// decodeRecorded returns the transaction record in the outcome of a proposal.
-func decodeRecorded(result kv.Result, err error) (record.Transaction, error) {
-	if err == nil {
-		err = kv.ConvertStatus(result.Status)
-	}
-	if err != nil {
-		return record.Transaction{}, err
-	}
-	return record.DecodeTransaction(result.Payload)
 }

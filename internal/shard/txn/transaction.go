@@ -1,9 +1,9 @@
 package txn
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -12,129 +12,206 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
+var idSeed = maphash.MakeSeed()
+
 type phase uint8
 
 const (
-	// phaseQueued has no attempt, and waits for the predecessors in the Pipeline.
+	// phaseQueued has no attempt. It waits for predecessors, or for another request with its id.
 	phaseQueued phase = iota
-	phasePreparing
-	// phasePrepared holds all intents, and waits for the predecessors.
-	phasePrepared
-	phaseDeciding
-	phaseResolving
+	// phaseExecuting has proposed the single action of a transaction within its home shard.
+	phaseExecuting
+	phaseVoting
+	// phaseAnnouncing has committed, and waits for the acknowledgements.
+	phaseAnnouncing
+	// phaseFinalizing waits for the outcome to replace the staged record.
+	phaseFinalizing
 	phaseFinished
 )
 
 // Transaction is one TXN request, and the state of its coordinator.
 type Transaction struct {
-	group  base.GroupID
-	id     []byte
-	digest record.Digest
-	// parts is in ascending order of shards. While resolving, it lists the intents to resolve.
-	parts []part
-	// Recorded is the record of the id, if the caller has read one as the leader of its shard. It
-	// saves a resend from preparing, and is not needed for correctness.
-	Recorded record.Transaction
-	// Pipeline, if not nil, orders the transaction with those that began earlier.
-	Pipeline *Pipeline
+	// Predecessors lists the transactions that this one must follow. The Core takes ownership of it.
+	Predecessors []Predecessor
 	// Done is called once, by the Core.
 	Done func(kv.Reply, error)
 
-	phase     phase
-	key       kv.AttemptKey
-	startTime time.Duration
-	// mayWait is set after a conflict. The attempt then prepares one shard at a time, in ascending
-	// order, and waits for each: that order rules out deadlock.
-	mayWait bool
-	pipelinePosition
-	speculationCount int
-	// failure is the result with StatusFailed and the lowest rank in this attempt.
-	failure     kv.Result
-	hasConflict bool
-	// hasSpeculativeFailure is set by StatusFailed for a request with isSpeculative.
-	hasSpeculativeFailure bool
-	// committed is the attempt whose intents are being resolved.
-	committed kv.AttemptKey
+	group  base.GroupID
+	id     []byte
+	idHash uint64
+	digest record.Digest
+	// parts is in ascending order of shards, and slots has the distinct slots of the keys.
+	parts []part
+	slots []base.Slot
+
+	phase                  phase
+	isRunnable, isAnswered bool
+	// isRecovered marks an attempt that another request has staged. It has no client and no operations.
+	isRecovered bool
+	// isIDChecked means that the log has shown that the id has no final record.
+	isIDChecked bool
+	// needsAllVotes rules out the schedules that stop at the first refusal.
+	needsAllVotes bool
+	// startTime is valid if hasStarted is set. The timeouts count from it.
+	hasStarted                     bool
+	startTime                      time.Duration
+	attemptCount, waitTimeoutCount int32
+	// resends wait for the attempt of this transaction, which is their idOwner.
+	resends []*Transaction
+	idOwner *Transaction
+	attempt
+	order
 }
+
+// attempt is the state of one try of a transaction.
+type attempt struct {
+	key kv.AttemptKey
+	// term is the term in which this node served the home when it took the attempt on.
+	term        uint64
+	attemptTime time.Duration
+	schedule    schedule
+	stage       stageState
+	// isStageUncertain means that an ActionStage ended with an unknown outcome.
+	isStageUncertain bool
+	// isWithdrawn means that the missing votes are requested as refusals.
+	isWithdrawn, isConfirming bool
+	// isStalled means that the attempt will not be decided in time for a client.
+	isStalled bool
+	// needsProposal makes the next tick repeat the ActionStage or the ActionFinalize.
+	needsProposal bool
+	outcome       record.Outcome
+	// cause is the reply if the attempt is aborted. If it is nil, another attempt follows.
+	cause error
+	// failure is the final refusal with the lowest rank, or nil. conflictCount counts the other refusals.
+	failure       *kv.Result
+	conflictCount int32
+	// blockedTickCount counts the ticks at which the attempt held intents and waited for another one.
+	blockedTickCount int32
+}
+
+type stageState uint8
+
+const (
+	stageUnsent stageState = iota
+	stageProposed
+	stageApplied
+	// stageRejected means that the record of the attempt does not exist, and never will.
+	stageRejected
+)
 
 // part is the share of one shard in a transaction.
 type part struct {
-	group base.GroupID
-	steps []byte
-	request
+	group                  base.GroupID
+	operations             []byte
+	hasGuard, hasIncrement bool
+	partAttempt
 }
 
-// request is the state of the current prepare or resolve request to one shard.
-type request struct {
-	isDone    bool
-	sendCount int
-	// isSpeculative means that a predecessor might prepare a key of the shard after this request.
-	isSpeculative bool
-	// target is the leader that was known at the last send, or 0.
-	target     base.NodeID
-	resendTime time.Duration
-	// sequence identifies the prepared intent. It is 0 if the shard has none.
+// partAttempt is the state of a part in the current attempt.
+type partAttempt struct {
+	state partState
+	// The part is requested once all parts of a lower rank are granted.
+	rank int16
+	// isDirect means that its grant commits the attempt, and so needs no intent.
+	isDirect bool
+	// isSpeculative means that it was requested behind an undecided predecessor on the same shard.
+	isSpeculative  bool
+	isAcknowledged bool
+	// sequence is that of the grant.
 	sequence uint64
+	delivery
 }
 
-// NewTransaction copies id and steps, of which there is at least one. group owns the slot of id.
-func NewTransaction(group base.GroupID, shardCount int, id []byte, steps []kv.Operation) *Transaction {
-	type encodedStep struct {
-		shard      base.ShardID
-		start, end int
+type partState uint8
+
+const (
+	partUnsent partState = iota
+	// partForwarded was given to the middle shard, which may have requested it.
+	partForwarded
+	partRequested
+	partWaiting
+	partGranted
+	partRefused
+)
+
+// NewTransaction copies id and operations, of which there is at least one. group owns the slot of id.
+func NewTransaction(group base.GroupID, shardCount int, id []byte, operations []kv.Operation) *Transaction {
+	type location struct {
+		slot  base.Slot
+		index int
 	}
-	byteCount := 0
-	for index := range steps {
-		byteCount += len(steps[index].Key) + len(steps[index].Value) + 16
+	var locationBuffer [8]location
+	var encodingBuffer [512]byte
+	locations, encoded := locationBuffer[:0], encodingBuffer[:0]
+	for index := range operations {
+		locations = append(locations, location{base.ComputeSlot(operations[index].Key), index})
+		encoded = kv.AppendTransactionOperation(encoded, &operations[index], index)
 	}
-	encoded, locations := make([]byte, 0, byteCount), make([]encodedStep, 0, 8)
-	for index := range steps {
-		start := len(encoded)
-		encoded = kv.AppendTransactionOperation(encoded, &steps[index], index)
-		locations = append(locations, encodedStep{base.FindShard(base.ComputeSlot(steps[index].Key), shardCount), start, len(encoded)})
-	}
-	hash := sha256.Sum256(encoded)
-	transaction := &Transaction{group: group, id: bytes.Clone(id), digest: record.Digest(hash[:len(record.Digest{})]), parts: make([]part, 0, 3)}
-	transaction.keys = listOrderedKeys(steps)
-	slices.SortStableFunc(locations, func(left, right encodedStep) int { return cmp.Compare(left.shard, right.shard) })
-	sorted, partStart := make([]byte, 0, len(encoded)), 0
-	for index, location := range locations {
-		sorted = append(sorted, encoded[location.start:location.end]...)
-		if index+1 == len(locations) || locations[index+1].shard != location.shard {
-			transaction.parts = append(transaction.parts, part{group: base.NewGroupID(group.Generation(), location.shard), steps: sorted[partStart:]})
-			partStart = len(sorted)
+	slices.SortStableFunc(locations, func(left, right location) int { return cmp.Compare(left.slot, right.slot) })
+	hash, data := sha256.Sum256(encoded), append(make([]byte, 0, len(id)+len(encoded)), id...)
+	allocation := &struct {
+		Transaction
+		parts [3]part
+		slots [4]base.Slot
+	}{}
+	t := &allocation.Transaction
+	t.group, t.id, t.idHash, t.digest = group, data[:len(id):len(id)], maphash.Bytes(idSeed, id), record.Digest(hash[:len(record.Digest{})])
+	t.parts, t.slots, t.key.Slot = allocation.parts[:0], allocation.slots[:0], base.ComputeSlot(id)
+	partStart := 0
+	for index, next := range locations {
+		if index == 0 || next.slot != locations[index-1].slot {
+			t.slots = append(t.slots, next.slot)
 		}
+		if owner := findGroup(group, next.slot, shardCount); index == 0 || owner != t.parts[len(t.parts)-1].group {
+			t.parts, partStart = append(t.parts, part{group: owner}), len(data)
+		}
+		operation, last := &operations[next.index], &t.parts[len(t.parts)-1]
+		data = kv.AppendTransactionOperation(data, operation, next.index)
+		last.operations = data[partStart:]
+		last.hasGuard, last.hasIncrement = last.hasGuard || operation.Code.IsGuard(), last.hasIncrement || operation.Code == kv.CodeIncrement
 	}
-	return transaction
+	return t
 }
 
-// newResolution returns a transaction that only makes sure that no intent of recorded remains.
-func newResolution(group base.GroupID, id []byte, recorded record.Transaction) *Transaction {
-	return &Transaction{group: group, id: id, digest: recorded.Digest, Recorded: recorded}
+// findGroup returns the group that owns slot, in the generation of sibling.
+func findGroup(sibling base.GroupID, slot base.Slot, shardCount int) base.GroupID {
+	return base.NewGroupID(sibling.Generation(), base.FindShard(slot, shardCount))
 }
 
-// isSingleShard reports whether one command can execute the transaction.
+// isSingleShard reports whether one action can execute the transaction.
 func (t *Transaction) isSingleShard() bool { return len(t.parts) == 1 && t.parts[0].group == t.group }
 
+// findPart returns nil if the transaction has no key in group.
 func (t *Transaction) findPart(group base.GroupID) *part {
-	index, found := slices.BinarySearchFunc(t.parts, group, func(candidate part, group base.GroupID) int { return cmp.Compare(candidate.group, group) })
-	if !found {
-		return nil
-	}
-	return &t.parts[index]
-}
-
-func (t *Transaction) findUnfinishedPart() *part {
-	for index := range t.parts {
-		if !t.parts[index].isDone {
-			return &t.parts[index]
+	low, high := 0, len(t.parts)
+	for low < high {
+		switch middle := (low + high) / 2; {
+		case t.parts[middle].group == group:
+			return &t.parts[middle]
+		case t.parts[middle].group < group:
+			low = middle + 1
+		default:
+			high = middle
 		}
 	}
 	return nil
 }
 
-func (t *Transaction) hasFailure() bool { return t.failure.Status == kv.StatusFailed }
+// countParts returns the number of parts whose state is from lowest to highest.
+func (t *Transaction) countParts(lowest, highest partState) (count int) {
+	for index := range t.parts {
+		if state := t.parts[index].state; state >= lowest && state <= highest {
+			count++
+		}
+	}
+	return count
+}
 
-func (t *Transaction) hasFalseGuard() bool {
-	return t.hasFailure() && t.failure.Number < kv.MaxStepCount
+func (t *Transaction) hasAllGrants() bool {
+	return t.countParts(partGranted, partGranted) == len(t.parts)
+}
+
+// mayCommit reports whether the attempt can be committed without a further request of its coordinator.
+func (t *Transaction) mayCommit() bool {
+	return (t.stage == stageProposed || t.stage == stageApplied) && t.countParts(partForwarded, partGranted) == len(t.parts)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -16,15 +15,19 @@ const maxOrphanAge = 2 * time.Second
 
 type pendingID struct {
 	group    base.GroupID
+	key kv.AttemptKey
 	sequence uint64
 }
 
-func (w *ledgerWorkload) listPendingAttempts() (pending []pendingID) {
+// listPendingAttempts returns the intents and waiters, and if hasAllVotes is set, the other votes too.
+func (w *ledgerWorkload) listPendingAttempts(hasAllVotes bool) (pending []pendingID) {
 	for _, group := range w.listShardGroups() {
 		if leader := w.findLeader(group); leader != nil {
-			machine, _ := leader.replicas[group].machine.(*kv.Machine)
-			for _, listed := range machine.ListAttempts() {
-				pending = append(pending, pendingID{group, listed.Sequence})
+			list, _ := w.getLedgerNode(leader).GetReplica(group).ListPending(kv.AllPending)
+			for _, listed := range list {
+				if hasAllVotes || !listed.IsSettled {
+					pending = append(pending, pendingID{group, listed.Key, listed.Sequence})
+				}
 			}
 		}
 	}
@@ -38,63 +41,100 @@ func (w *ledgerWorkload) checkOrphans() {
 	if w.now < max(w.faults.endTime, w.faults.slowSyncEndTime) || !w.isWhole() {
 		return
 	}
-	for _, pending := range w.listPendingAttempts() {
+	for _, pending := range w.listPendingAttempts(false) {
 		since, wasPending := previous[pending]
 		if !wasPending {
 			since = w.now
 		}
-		if w.pendingSince[pending] = since; w.now-since >= maxOrphanAge {
-			w.fail(fmt.Errorf("attempt %d of %s has been pending for %v without faults", pending.sequence, pending.group, w.now-since))
+		w.pendingSince[pending] = since
+		if w.now-since >= maxOrphanAge {
+			w.fail(fmt.Errorf("attempt %+v has been pending on %s for %v without faults", pending.key, pending.group, w.now-since))
 		}
 	}
 }
 
-// checkVisible reads the journal key of an acknowledged transfer as a client would.
-func (w *ledgerWorkload) checkVisible(t *ledgerTransfer) {
-	w.runOnLeader(t.journalKey, func(n *ledgerNode, group base.GroupID) {
-		term, isServing := n.GetServingTerm(group)
-		if !isServing {
+// checkInstant checks the most advanced applied state of each shard, which a barrier could cut now.
+func (w *ledgerWorkload) checkInstant() {
+	if w.isLoadStopped {
+		return
+	}
+	w.schedule(w.drawDuration(0, 60*time.Millisecond), w.checkInstant)
+	w.latestStates = append(w.latestStates, make([]groupState, w.shardCount-len(w.latestStates))...)
+	shards := make([]records, w.shardCount)
+	for index, group := range w.listShardGroups() {
+		for _, n := range w.nodes {
+			if state := n.disk.groups[group].current; state.applied.Index > w.latestStates[index].applied.Index {
+				w.latestStates[index] = state
+			}
+		}
+		// A crash may have reverted the latest state. A serving leader has applied it again.
+		leader := w.findLeader(group)
+		if leader == nil || leader.node.disk.groups[group].current.applied.Term < w.latestStates[index].applied.Term {
 			return
 		}
-		_, found := n.getRecords(group)[string(record.AppendValueKey(nil, t.journalKey))]
-		confirmation := &multiraft.Confirmation{Group: group, Term: term}
-		confirmation.Done = multiraft.CompleterFunc(func() {
-			if w.ReadCount++; confirmation.Err == nil && !found {
-				w.fail(fmt.Errorf("transfer %s was acknowledged, but a later read misses its journal key", t.id))
-			}
-		})
-		n.Confirm(confirmation)
-	})
+		if _, isServing := leader.GetServingTerm(group); !isServing {
+			return
+		}
+		shards[index] = w.latestStates[index].records
+	}
+	if len(w.listPendingAttempts(false)) == 0 {
+		return
+	}
+	values := w.checkLedger("an instant", w.now, shards)
+	for _, t := range w.transfers {
+		_, isPresent := values[string(t.journalKey)]
+		if !isPresent && (t.wasInCut || t.wasRead) {
+			w.fail(fmt.Errorf("transfer %s was committed at an earlier instant, but is absent now", t.id))
+		}
+		t.wasInCut = isPresent
+	}
+}
+
+// simulatedCut implements record.Cut.
+type simulatedCut struct {
+	shards []records
+	states []record.ShardState
+}
+
+func (c *simulatedCut) Get(recordKey []byte) ([]byte, bool, error) {
+	slot, _, _, err := record.ParseKey(recordKey)
+	if err != nil {
+		return nil, false, err
+	}
+	return c.shards[base.FindShard(slot, len(c.shards))-1].Get(recordKey)
+}
+
+func (c *simulatedCut) GetShardState(slot base.Slot) (*record.ShardState, error) {
+	return &c.states[base.FindShard(slot, len(c.shards))-1], nil
 }
 
 // resolveValues applies the recovery rule to the records of all shards.
-func (w *ledgerWorkload) resolveValues(shards []records) map[string]record.Value {
-	values := map[string]record.Value{}
+func (w *ledgerWorkload) resolveValues(shards []records) map[string]record.Value { return w.resolveCut(shards, false) }
+
+func (w *ledgerWorkload) resolveCut(shards []records, isSalvaged bool) map[string]record.Value {
+	values, cut := map[string]record.Value{}, &simulatedCut{shards, make([]record.ShardState, len(shards))}
 	var intents []record.Intent
-	for _, shard := range shards {
-		w.fail(shard.Scan(nil, nil, func(key, data []byte) bool {
-			_, kind, name, err := record.ParseKey(key)
-			switch kind {
-			case record.KindValue:
+	for index, shard := range shards {
+		for key, data := range shard {
+			_, kind, name, err := record.ParseKey([]byte(key))
+			if kind == record.KindValue {
 				values[string(name)], err = record.DecodeValue(data)
-			case record.KindIntent:
-				var intent record.Intent
-				intent, err = record.DecodeIntent(data)
-				intents = append(intents, intent)
+			} else if err == nil {
+				err = cut.states[index].AddRecord(kind, data)
 			}
 			w.fail(err)
-			return true
-		}))
+		}
+		cut.states[index].IsSalvaged, intents = isSalvaged, append(intents, cut.states[index].Intents...)
 	}
 	for _, intent := range intents {
-		transaction, err := kv.ReadTransaction(shards[w.findGroup(intent.ID).Shard()-1], intent.ID)
-		if w.fail(err); !record.IsCommitted(&intent, &transaction) {
-			continue
-		}
-		for _, effect := range intent.Effects {
+		isCommitted, err := record.IsIntentCommitted(cut, &intent)
+		w.fail(err)
+		for index := 0; index < len(intent.Effects) && isCommitted; index++ {
+			effect := &intent.Effects[index]
 			stored, found := values[string(effect.Key)]
 			value, exists, err := effect.Apply(stored, found)
-			if w.fail(err); exists {
+			w.fail(err)
+			if exists {
 				values[string(effect.Key)] = value
 			}
 		}
@@ -102,8 +142,8 @@ func (w *ledgerWorkload) resolveValues(shards []records) map[string]record.Value
 	return values
 }
 
-// checkLedger checks a state that must include all transfers acknowledged before cutoff.
-func (w *ledgerWorkload) checkLedger(description string, cutoff time.Duration, shards []records) {
+// checkLedger checks a state that must include all transfers acknowledged before cutoff, and returns its values.
+func (w *ledgerWorkload) checkLedger(description string, cutoff time.Duration, shards []records) map[string]record.Value {
 	values := w.resolveValues(shards)
 	isPresent := func(t *ledgerTransfer) bool {
 		_, found := values[string(t.journalKey)]
@@ -142,6 +182,7 @@ func (w *ledgerWorkload) checkLedger(description string, cutoff time.Duration, s
 	if first, second := values[string(pairKeys[0])].Data, values[string(pairKeys[1])].Data; !bytes.Equal(first, second) {
 		w.fail(fmt.Errorf("P7: the pair of %s is %q and %q, expected equal values", description, first, second))
 	}
+	return values
 }
 
 func (w *ledgerWorkload) checkSnapshot(requestTime time.Duration, shards []records) {

@@ -8,6 +8,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // ledgerNode runs the production transaction Core in one process. It implements txn.Environment.
@@ -16,7 +17,7 @@ type ledgerNode struct {
 	workload     *ledgerWorkload
 	transactions *txn.Core
 	// pipelines are the connections on which clients send transfers.
-	pipelines [2]txn.Pipeline
+	pipelines [2][]*pipelinedTransfer
 	isActive  bool
 	// tickCount identifies the one scheduled tick that is still valid.
 	tickCount int
@@ -24,6 +25,12 @@ type ledgerNode struct {
 	knownLeaders map[base.GroupID]base.NodeID
 	// waiting holds the receivers of plain commands that wait for an intent.
 	waiting map[waiterID]func(kv.Result, error)
+}
+
+// pipelinedTransfer is an unanswered send of a transfer.
+type pipelinedTransfer struct {
+	*ledgerTransfer
+	transaction *txn.Transaction
 }
 
 type waiterID struct {
@@ -35,7 +42,7 @@ func (w *ledgerWorkload) getLedgerNode(p *process) *ledgerNode {
 	n := w.ledgerNodes[p]
 	if n == nil {
 		n = &ledgerNode{process: p, workload: w, knownLeaders: map[base.GroupID]base.NodeID{}, waiting: map[waiterID]func(kv.Result, error){}}
-		n.transactions = txn.NewCore(p.node.id, n)
+		n.transactions = txn.NewCore(p.node.id, n, w.retention)
 		w.ledgerNodes[p] = n
 		n.scheduleTick(time.Second)
 	}
@@ -50,7 +57,8 @@ func (n *ledgerNode) scheduleTick(delay time.Duration) {
 		if tick != n.tickCount {
 			return
 		}
-		if n.isActive = n.transactions.Tick(); n.isActive {
+		n.isActive = n.transactions.Tick()
+		if n.isActive {
 			n.scheduleTick(txn.TickInterval)
 		} else {
 			n.scheduleTick(time.Second)
@@ -61,7 +69,8 @@ func (n *ledgerNode) scheduleTick(delay time.Duration) {
 
 // finishInput must follow each input of the Core.
 func (n *ledgerNode) finishInput() {
-	if n.transactions.Flush(); !n.isActive {
+	n.transactions.Flush()
+	if !n.isActive {
 		n.isActive = true
 		n.scheduleTick(txn.TickInterval)
 	}
@@ -96,44 +105,97 @@ func (n *ledgerNode) ListReplicaNodes(group base.GroupID) (nodes []base.NodeID) 
 	return nodes
 }
 
-// ListBusyMachines implements txn.Environment.
-func (n *ledgerNode) ListBusyMachines() (machines []*kv.Machine) {
+// PrefersLinearSchedule implements txn.Environment.
+func (n *ledgerNode) PrefersLinearSchedule() bool { return n.simulation.drawChance(50) }
+
+// HasRecentBarrier implements txn.Environment.
+func (n *ledgerNode) HasRecentBarrier() bool { return n.gate.isClosed }
+
+// IsSuspected implements txn.Environment. During chaos it also suspects healthy nodes.
+func (n *ledgerNode) IsSuspected(node base.NodeID) bool {
+	s, peer := n.simulation, n.simulation.getNode(node).process
+	return peer == nil || peer.isFrozen || (s.faults.isChaotic && s.drawChance(2))
+}
+
+// GetReplica implements txn.Environment.
+func (n *ledgerNode) GetReplica(group base.GroupID) (replica *kv.Replica) {
+	if r := n.replicas[group]; r != nil {
+		replica, _ = r.machine.(*kv.Replica)
+	}
+	return replica
+}
+
+// ListServingReplicas implements txn.Environment.
+func (n *ledgerNode) ListServingReplicas() (replicas []*kv.Replica) {
 	for _, group := range n.simulation.listShardGroups() {
 		if _, isServing := n.GetServingTerm(group); isServing {
-			if machine, _ := n.replicas[group].machine.(*kv.Machine); machine.HasAttempts() {
-				machines = append(machines, machine)
-			}
+			replicas = append(replicas, n.GetReplica(group))
 		}
 	}
-	return machines
+	return replicas
+}
+
+// groupStore implements kv.Store.
+type groupStore struct {
+	process *process
+	group   base.GroupID
+}
+
+func (s groupStore) View(read func(storage.Reader) error) error {
+	return read(s.process.getRecords(s.group))
+}
+
+func (s groupStore) GetApplied() storage.Applied {
+	return s.process.node.disk.groups[s.group].current.applied
+}
+
+func (n *ledgerNode) openReplica(group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {
+	machine, err := kv.OpenMachine(group, n.GetShardCount(), reader)
+	if err != nil {
+		return nil, err
+	}
+	machine.HandleEvents = func(group base.GroupID, events kv.Events) {
+		n.transactions.HandleEvents(group, events)
+		n.finishInput()
+		n.schedule(0, func() {
+			for _, resumed := range events.Resumed {
+				if receive := n.waiting[waiterID{group, resumed.Sequence}]; receive != nil {
+					receive(resumed.Result, nil)
+				}
+			}
+		})
+	}
+	return kv.NewReplica(machine, groupStore{n.process, group}), nil
 }
 
 // Propose implements txn.Environment.
 func (n *ledgerNode) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
 	proposal := &multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}
 	proposal.Done = multiraft.CompleterFunc(func() {
-		defer n.finishInput()
 		if proposal.Err != nil {
 			done(kv.Result{}, proposal.Err)
-			return
+		} else {
+			done(kv.DecodeResult(proposal.Reply))
 		}
-		result, resumed, err := kv.DecodeResults(proposal.Reply)
-		n.simulation.fail(err)
-		for _, entry := range resumed {
-			if entry.Coordinator != 0 {
-				n.transactions.HandleResumed(group, entry)
-			} else if receive := n.waiting[waiterID{group, entry.Sequence}]; receive != nil {
-				receive(entry.Result, nil)
-			}
-		}
-		done(result, nil)
+		n.finishInput()
 	})
 	n.process.Propose(proposal)
+}
+
+// ConfirmLeadership implements txn.Environment.
+func (n *ledgerNode) ConfirmLeadership(group base.GroupID, term uint64, done func(error)) {
+	confirmation := &multiraft.Confirmation{Group: group, Term: term}
+	confirmation.Done = multiraft.CompleterFunc(func() {
+		done(confirmation.Err)
+		n.finishInput()
+	})
+	n.Confirm(confirmation)
 }
 
 // Send implements txn.Environment. During chaos, packets are also reordered and duplicated late.
 func (n *ledgerNode) Send(to base.NodeID, packet []byte) {
 	s, isChaotic := n.simulation, n.simulation.faults.isChaotic
+	packet = bytes.Clone(packet)
 	sendCopy := func() {
 		n.send(to, !isChaotic, func(receiver *process) {
 			destination := n.workload.getLedgerNode(receiver)
@@ -141,8 +203,12 @@ func (n *ledgerNode) Send(to base.NodeID, packet []byte) {
 			destination.finishInput()
 		})
 	}
-	if sendCopy(); isChaotic && s.drawChance(10) {
+	sendCopy()
+	if isChaotic && s.drawChance(10) {
 		n.schedule(s.drawDuration(0, 100*time.Millisecond), sendCopy)
+	}
+	if n.workload.isIntensive && s.drawChance(2) {
+		n.schedule(s.drawDuration(0, 3*time.Second), sendCopy) // Late enough to follow the release of its vote.
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -31,10 +32,18 @@ var pairKeys = [][]byte{[]byte("pair:a"), []byte("pair:b")}
 type ledgerWorkload struct {
 	*simulation
 	// isSplit sends each transfer as separate writes, which the checks must notice.
-	isSplit     bool
-	ledgerNodes map[*process]*ledgerNode
-	transfers   []*ledgerTransfer
-	openCount   int
+	isSplit bool
+	// isIntensive adds late duplicates and a check of the state at many instants, each as if it were a cut.
+	isIntensive bool
+	// retention is that of the ids. Clients stop resending a transfer after half of it.
+	retention, maxReadGap time.Duration
+	// probeCount counts the GETs that met an inherited intent, and totalReadCount the read-only TXNs.
+	probeCount, totalReadCount int
+	ledgerNodes                map[*process]*ledgerNode
+	transfers                  []*ledgerTransfer
+	openCount                  int
+	// latestStates has the most advanced state of each shard that checkInstant has seen.
+	latestStates []groupState
 	// pendingSince holds when each pending attempt was first seen in a cluster without faults.
 	pendingSince map[pendingID]time.Duration
 }
@@ -50,11 +59,12 @@ type ledgerTransfer struct {
 	reply *kv.Reply
 	// uncertainCount is the number of sends that were not refused.
 	uncertainCount int
-	isClosed       bool
+	// wasRead means that a GET has found the journal key, and wasInCut that a checked instant had it.
+	isClosed, wasRead, wasInCut bool
 }
 
 func newLedgerWorkload(s *simulation) *ledgerWorkload {
-	return &ledgerWorkload{simulation: s, ledgerNodes: map[*process]*ledgerNode{}}
+	return &ledgerWorkload{simulation: s, retention: txn.DefaultRetention, maxReadGap: 400 * time.Millisecond, ledgerNodes: map[*process]*ledgerNode{}}
 }
 
 func formatAccountKey(account int) []byte { return fmt.Appendf(nil, "account:%d", account) }
@@ -64,13 +74,16 @@ func (w *ledgerWorkload) findGroup(key []byte) base.GroupID {
 }
 
 func (w *ledgerWorkload) openStateMachine(p *process, group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {
-	w.getLedgerNode(p)
-	return kv.OpenMachine(group, w.shardCount, reader)
+	return w.getLedgerNode(p).openReplica(group, reader)
 }
 
 func (w *ledgerWorkload) start() {
 	w.checkOrphans()
 	w.sendRequests()
+	w.sendReads()
+	if w.isIntensive {
+		w.checkInstant()
+	}
 }
 
 func (w *ledgerWorkload) sendRequests() {
@@ -148,17 +161,19 @@ func (w *ledgerWorkload) sendTransfer(t *ledgerTransfer) {
 		}
 	}
 	isSent := w.runOnLeader(t.id, func(n *ledgerNode, group base.GroupID) {
+		if w.now-t.sendTime > w.retention/2 {
+			w.closeTransfer(t)
+			return
+		}
 		t.uncertainCount++
-		transaction := txn.NewTransaction(group, w.shardCount, t.id, t.steps)
+		transaction, pipeline := txn.NewTransaction(group, w.shardCount, t.id, t.steps), new([]*pipelinedTransfer)
 		if w.drawChance(75) {
-			transaction.Pipeline = &n.pipelines[w.random.IntN(len(n.pipelines))]
+			pipeline = &n.pipelines[w.random.IntN(len(n.pipelines))]
 		}
-		if _, isServing := n.GetServingTerm(group); isServing && w.drawChance(50) {
-			var err error
-			transaction.Recorded, err = kv.ReadTransaction(n.getRecords(group), t.id)
-			w.fail(err)
-		}
+		sent := &pipelinedTransfer{t, transaction}
+		transaction.Predecessors, *pipeline = listPredecessors(*pipeline, t), append(*pipeline, sent)
 		transaction.Done = func(reply kv.Reply, err error) {
+			*pipeline = slices.DeleteFunc(*pipeline, func(other *pipelinedTransfer) bool { return other == sent })
 			if err == nil {
 				w.receiveOutcome(t, reply)
 				return
@@ -181,12 +196,26 @@ func (w *ledgerWorkload) sendTransfer(t *ledgerTransfer) {
 	}
 }
 
+// listPredecessors returns the transfers of pipeline that change an account that t guards, or the reverse.
+func listPredecessors(pipeline []*pipelinedTransfer, t *ledgerTransfer) (predecessors []txn.Predecessor) {
+	for _, earlier := range pipeline {
+		if earlier.from == t.from || earlier.to == t.from {
+			predecessors = append(predecessors, txn.Predecessor{Transaction: earlier.transaction, Slot: base.ComputeSlot(formatAccountKey(t.from))})
+		}
+		if earlier.from == t.to {
+			predecessors = append(predecessors, txn.Predecessor{Transaction: earlier.transaction, Slot: base.ComputeSlot(formatAccountKey(t.to))})
+		}
+	}
+	return predecessors
+}
+
 func (w *ledgerWorkload) receiveOutcome(t *ledgerTransfer, reply kv.Reply) {
 	w.closeTransfer(t)
 	if t.reply != nil && !bytes.Equal(t.reply.Bytes, reply.Bytes) {
 		w.fail(fmt.Errorf("transfer %s got %q, expected its first outcome %q", t.id, reply.Bytes, t.reply.Bytes))
 	}
-	if t.reply = &reply; reply.Kind == kv.ReplyStatus {
+	t.reply = &reply
+	if reply.Kind == kv.ReplyStatus {
 		t.ackTime = min(t.ackTime, w.now)
 		w.AcknowledgedCount++
 		w.checkVisible(t)
@@ -231,5 +260,5 @@ func (w *ledgerWorkload) sendSplitTransfer(t *ledgerTransfer) {
 }
 
 func (w *ledgerWorkload) isSettled() bool {
-	return w.openCount == 0 && len(w.listPendingAttempts()) == 0
+	return w.openCount == 0 && len(w.listPendingAttempts(true)) == 0
 }

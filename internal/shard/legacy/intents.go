@@ -1,8 +1,7 @@
-package kv
+package legacy
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -20,39 +19,13 @@ type attempt struct {
 	number  uint32
 }
 
-// PendingAttempt is a transaction attempt that is waiting or prepared on a shard.
-type PendingAttempt struct {
-	ID      []byte
-	Attempt record.Attempt
-	// Sequence increases with the time of arrival.
-	Sequence uint64
-}
-
-// HasAttempts reports whether ListAttempts would return anything. It is safe for concurrent use.
-func (m *Machine) HasAttempts() bool { return m.attemptCount.Load() > 0 }
-
-// ListAttempts returns the pending attempts, oldest first. It is safe for concurrent use.
-func (m *Machine) ListAttempts() []PendingAttempt {
-	m.attemptsMutex.Lock()
-	list := make([]PendingAttempt, 0, len(m.attempts))
-	for key, pending := range m.attempts {
-		list = append(list, PendingAttempt{ID: pending.id, Attempt: key.Attempt, Sequence: pending.sequence})
-	}
-	m.attemptsMutex.Unlock()
-	slices.SortFunc(list, func(left, right PendingAttempt) int { return cmp.Compare(left.Sequence, right.Sequence) })
-	return list
-}
-
 // setAttempt removes the attempt if pending is nil.
 func (m *Machine) setAttempt(key AttemptKey, pending *attempt) {
-	m.attemptsMutex.Lock()
-	defer m.attemptsMutex.Unlock()
 	if pending == nil {
 		delete(m.attempts, key)
 	} else {
 		m.attempts[key] = pending
 	}
-	m.attemptCount.Store(int32(len(m.attempts)))
 }
 
 // tryPrepare executes c, unless it has to wait. self is the waiter of c, or nil on arrival.
@@ -204,12 +177,6 @@ func readTransactionRecord(reader storage.Reader, recordKey []byte) (record.Tran
 	}
 	transaction, err := record.DecodeTransaction(data)
 	return transaction, data, err
-}
-
-// ReadTransaction returns the record of id. It has no outcome if there is no record.
-func ReadTransaction(reader storage.Reader, id []byte) (record.Transaction, error) {
-	transaction, _, err := readTransactionRecord(reader, record.AppendTransactionKey(make([]byte, 0, record.PrefixLength+len(id)), id))
-	return transaction, err
 }
 
 func (m *Machine) storeTransaction(id []byte, transaction *record.Transaction) (data []byte) {

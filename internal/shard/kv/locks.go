@@ -1,0 +1,148 @@
+package kv
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// lock exists for each key that has an intent or a waiting command.
+type lock struct {
+	key string
+	// firstHolder starts the list that readers use, which keeps a resolved intent until Publish.
+	firstHolder *holder
+
+	// The remaining fields belong to Apply, and describe only the unresolved intents.
+	holderCount int
+	// kind is that of any holder. All holders share the key with each other, so one stands for all.
+	kind record.EffectKind
+	// credit and debit are the sums of the holders. They may wrap; their sums with the value do not.
+	credit, debit int64
+	// The lowest possible value must stay at or above all floors, and the highest at or below all
+	// ceilings. Then each granted bound holds, whichever other holders commit before its own.
+	floors, ceilings multiset
+	// queue is in log order. A command runs only when it is first in the queues of all its keys,
+	// so nothing overtakes or starves it.
+	queue []*waiter
+}
+
+// holder is the claim of one intent on one key.
+type holder struct {
+	vote           *vote
+	effect         *record.Effect
+	lock           *lock
+	previous, next *holder
+}
+
+// hasEarlierWaiter reports whether a command is queued before self, which is nil on arrival.
+func (l *lock) hasEarlierWaiter(self *waiter) bool { return len(l.queue) > 0 && l.queue[0] != self }
+
+func (l *lock) addEffect(effect *record.Effect) {
+	if l.holderCount > 0 && !canShareKey(l.kind, effect.Kind) {
+		panic(fmt.Sprintf("an effect of kind %d was granted beside %d of kind %d", effect.Kind, l.holderCount, l.kind))
+	}
+	l.kind = effect.Kind
+	l.countEffect(effect, 1)
+}
+
+func (l *lock) removeEffect(effect *record.Effect) { l.countEffect(effect, -1) }
+
+func (l *lock) countEffect(effect *record.Effect, sign int64) {
+	l.holderCount += int(sign)
+	if !effect.Kind.IsEscrow() {
+		return
+	}
+	l.credit, l.debit = l.credit+sign*effect.Credit, l.debit+sign*effect.Debit
+	if floor, isInRange := base.AddIntegers(effect.Minimum, effect.Debit); isInRange && floor != math.MinInt64 {
+		l.floors.addCount(floor, sign)
+	}
+	if ceiling, isInRange := base.AddIntegers(effect.Maximum, effect.Credit); isInRange && ceiling != math.MaxInt64 {
+		l.ceilings.addCount(ceiling, sign)
+	}
+}
+
+// keepsBounds reports whether all granted bounds hold if the value can end anywhere in [low, high].
+func (l *lock) keepsBounds(low, high int64) bool {
+	return (len(l.floors) == 0 || low >= l.floors[len(l.floors)-1].value) && (len(l.ceilings) == 0 || high <= l.ceilings[0].value)
+}
+
+// multiset lists distinct values in ascending order. Debits that guard their own amount all have
+// the floor 0, so it usually has one element.
+type multiset []multisetElement
+
+type multisetElement struct{ value, count int64 }
+
+func (s *multiset) addCount(value, count int64) {
+	index, found := slices.BinarySearchFunc(*s, value, func(element multisetElement, value int64) int { return cmp.Compare(element.value, value) })
+	switch {
+	case !found:
+		*s = slices.Insert(*s, index, multisetElement{value, count})
+	case (*s)[index].count+count == 0:
+		*s = slices.Delete(*s, index, index+1)
+	default:
+		(*s)[index].count += count
+	}
+}
+
+// getOrAddLock needs m.mutex.
+func (m *Machine) getOrAddLock(key []byte) *lock {
+	keyLock := m.locks[string(key)]
+	if keyLock == nil {
+		keyLock = &lock{key: string(key)}
+		m.locks[keyLock.key] = keyLock
+	}
+	return keyLock
+}
+
+// dropLockIfUnused needs m.mutex.
+func (m *Machine) dropLockIfUnused(keyLock *lock) {
+	if keyLock.firstHolder == nil && len(keyLock.queue) == 0 {
+		delete(m.locks, keyLock.key)
+	}
+}
+
+// acquireLocks makes granted a holder of its keys. It needs m.mutex.
+func (m *Machine) acquireLocks(granted *vote) {
+	granted.holders = slices.Grow(granted.firstHolder[:0], len(granted.Effects))[:len(granted.Effects)]
+	for index := range granted.Effects {
+		effect, added := &granted.Effects[index], &granted.holders[index]
+		keyLock := m.getOrAddLock(effect.Key)
+		keyLock.addEffect(effect)
+		*added = holder{vote: granted, effect: effect, lock: keyLock, next: keyLock.firstHolder}
+		if added.next != nil {
+			added.next.previous = added
+		}
+		keyLock.firstHolder = added
+	}
+	m.intentCount++
+	m.grantedCount.Add(1)
+}
+
+// unlinkResolved removes the intents that no new view contains from the lists of their keys.
+func (m *Machine) unlinkResolved() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, resolved := range m.unpublished {
+		for index := range resolved.holders {
+			removed := &resolved.holders[index]
+			if removed.next != nil {
+				removed.next.previous = removed.previous
+			}
+			if removed.previous != nil {
+				removed.previous.next = removed.next
+			} else {
+				removed.lock.firstHolder = removed.next
+				m.dropLockIfUnused(removed.lock)
+			}
+			*removed = holder{}
+		}
+	}
+	m.unlinkedIndex = m.index
+	m.unlinkedCount.Add(uint64(len(m.unpublished)))
+	clear(m.unpublished)
+	m.unpublished = m.unpublished[:0]
+}

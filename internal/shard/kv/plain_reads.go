@@ -1,0 +1,176 @@
+package kv
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// ErrUndecided means that a read could not learn the outcome of a transaction on one of its keys.
+var ErrUndecided = fmt.Errorf("%w whose other shards are unavailable", ErrConflict)
+
+// errClockBehind interrupts a read that has met a due key.
+var errClockBehind = errors.New("the replicated clock is behind")
+
+// viewSource reads a View for one request. Only the replicated clock expires a value.
+type viewSource struct {
+	view      View
+	startSlot base.Slot
+	keyBuffer []byte
+	budget    replyBudget
+	err       error
+	// nowMillis estimates the shard's time. If it is 0, local provides it on first use.
+	nowMillis int64
+	local     *shard
+	// clockMillis is the replicated clock if hasClock is set.
+	clockMillis int64
+	hasClock    bool
+	// dueKeys lists the returned keys that expire between clockMillis and nowMillis.
+	dueKeys [][]byte
+}
+
+func (v *viewSource) getValue(key []byte) (record.Value, bool) {
+	v.keyBuffer = record.AppendValueKey(v.keyBuffer[:0], key)
+	data, found, err := v.view.Get(v.keyBuffer)
+	var value record.Value
+	if found {
+		value, err = record.DecodeValue(data)
+	}
+	if value.ExpiresAtMillis != 0 && !v.hasClock {
+		var header record.Header
+		header, err = record.ReadHeader(v.view.Reader, v.startSlot)
+		if v.local != nil {
+			v.nowMillis = v.local.estimateTimeMillis()
+		}
+		v.clockMillis, v.hasClock, v.nowMillis = header.ClockMillis, true, max(header.ClockMillis, v.nowMillis)
+	}
+	v.err = cmp.Or(v.err, err)
+	if !found || value.IsExpired(v.clockMillis) {
+		return record.Value{}, false
+	}
+	if value.IsExpired(v.nowMillis) {
+		v.dueKeys = append(v.dueKeys, key)
+	}
+	return value, true
+}
+
+func (v *viewSource) getTimeMillis() int64 { return v.nowMillis }
+
+// startRead takes the values of request before it returns, so that they are ordered with all other
+// requests of the connection. It returns false, and starts nothing, if the values exceed a budget
+// below MaxReplyBytes.
+func (s *Service) startRead(request *Request, batch *submission, budget replyBudget) (isStarted bool) {
+	local, term, err := s.getServingShard(request.Group)
+	if err == nil {
+		local.readCount.Add(1)
+		err = s.takeValues(local, term, request, batch, budget, !batch.isReplicationSlow)
+	}
+	if errors.Is(err, errClockBehind) {
+		s.flushSubmission(batch)
+		batch.isReplicationSlow = !s.expireKeys(local, &batch.source, request.submitTime)
+		err = s.takeValues(local, term, request, batch, budget, false)
+	}
+	if err != nil {
+		request.finish(err)
+		return true
+	}
+	if budget < MaxReplyBytes && slices.ContainsFunc(request.Replies, func(reply Reply) bool { return reply.Kind == ReplyError }) {
+		clear(request.Replies)
+		request.Replies = request.Replies[:0]
+		return false
+	}
+	request.confirmation = multiraft.Confirmation{Group: request.Group, Term: term, Done: (*confirmedRequest)(request)}
+	batch.confirmations = append(batch.confirmations, &request.confirmation)
+	return true
+}
+
+func (s *Service) takeValues(local *shard, term uint64, request *Request, batch *submission, budget replyBudget, mayExpire bool) error {
+	source := &batch.source
+	return local.View(&source.view, &Selection{Operations: request.Operations, Term: term}, func(view *View) error {
+		if len(view.Undecided) > 0 {
+			if batch.probeErr != nil {
+				return batch.probeErr // One timeout is enough for all reads of a pipeline.
+			}
+			s.flushSubmission(batch)
+			err := s.probeIntents(local, view)
+			if errors.Is(err, ErrUndecided) {
+				batch.probeErr = err
+			}
+			if err != nil {
+				return err
+			}
+		}
+		*source = viewSource{view: *view, startSlot: local.startSlot, local: local, keyBuffer: source.keyBuffer, budget: budget}
+		request.Replies = request.Replies[:0]
+		for index := range request.Operations {
+			request.Replies = append(request.Replies, executeRead(source, &request.Operations[index], &source.budget))
+		}
+		if source.err == nil && len(source.dueKeys) > 0 && mayExpire && !s.hasHeldSince(request.submitTime) {
+			return errClockBehind
+		}
+		return source.err
+	})
+}
+
+// probeIntents returns nil if all of view.Undecided are undecided, and errOutdatedView if the
+// outcome of one has been stored instead.
+func (s *Service) probeIntents(local *shard, view *View) error {
+	done := make(chan error, 1)
+	s.getTransactionHandler().Probe(local.group, view.Undecided, func(hasCommit bool, err error) {
+		if err == nil && hasCommit {
+			err = errOutdatedView
+		}
+		done <- err
+	})
+	return <-done
+}
+
+// viewRange calls read with the state of local as clients see it, for the keys that start with
+// keyPrefix. The caller confirms the leadership afterwards.
+func (s *Service) viewRange(local *shard, keyPrefix []byte, read func(storage.Reader) error) error {
+	term, isServing := s.host.GetServingTerm(local.group)
+	if !isServing {
+		return multiraft.ErrNotLeader
+	}
+	return local.View(new(View), &Selection{IsRange: true, KeyPrefix: keyPrefix, Term: term}, func(view *View) error {
+		if len(view.Undecided) > 0 {
+			if err := s.probeIntents(local, view); err != nil {
+				return err
+			}
+		}
+		return read(view)
+	})
+}
+
+func (s *Service) hasHeldSince(instant time.Time) bool {
+	return !s.host.GetLastHoldTime().Before(instant)
+}
+
+// expireKeys advances the clock through the log, which makes the expiry of source.dueKeys permanent.
+// A read must not wait for the apply gate, so it gives up and returns false during a barrier. Reading
+// the keys then is linearizable too, and only makes them expire late.
+func (s *Service) expireKeys(local *shard, source *viewSource, submitTime time.Time) bool {
+	const gatePollInterval = 2 * time.Millisecond
+	commands, done := local.encodeExpiryCommands(source.dueKeys, source.nowMillis), make(chan error, 1)
+	for _, command := range commands[:len(commands)-1] {
+		s.proposeAndIgnore(local.group, command)
+	}
+	s.Propose(local.group, commands[len(commands)-1], true, func(_ Result, err error) { done <- err })
+	ticker := time.NewTicker(gatePollInterval)
+	defer ticker.Stop()
+	for !s.hasHeldSince(submitTime) {
+		select {
+		case err := <-done:
+			return err == nil
+		case <-ticker.C:
+		}
+	}
+	return false
+}

@@ -1,0 +1,204 @@
+package kv
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// MaxTransactionReplyBytes bounds the values that a read-only TXN returns.
+const MaxTransactionReplyBytes = 16 << 20
+
+// ReadSession follows the keys of a read-only TXN on one leader, between two reads of them. It is
+// not replicated. While it has a read hold, the leader delays proposals that write the keys.
+type ReadSession struct {
+	replica    *Replica
+	operations []Operation
+	// foundCount is the number of keys that the last read found. Expiry changes nothing else.
+	foundCount int
+
+	// The remaining fields are guarded by the mutex of the Machine.
+	isChanged bool
+	// readIndex is the index of the last read. No entry after writeIndex has written a key.
+	readIndex, writeIndex uint64
+	hasNewCommit          bool
+	// holdNumber is 0 without a read hold. holdEnded is closed at the end of the hold.
+	holdNumber uint64
+	holdEnded  chan struct{}
+}
+
+// readSessions is the part of a Machine that serves ReadSessions. The mutex of the Machine guards it.
+type readSessions struct {
+	sessionsByKey map[string][]*ReadSession
+	sessionCount  atomic.Int32
+	// executingIndex is the highest index that Apply has started.
+	executingIndex atomic.Uint64
+	// holding lists the sessions that have a read hold, oldest hold first.
+	holding        []*ReadSession
+	lastHoldNumber uint64
+	// readHoldCount counts the read holds. The machines of a Service share it.
+	readHoldCount *atomic.Int32
+}
+
+func (m *Machine) noteWrite(key []byte) {
+	m.unpublishedWriteCount++
+	if m.sessionCount.Load() == 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, session := range m.sessionsByKey[string(key)] {
+		session.writeIndex = m.index
+	}
+}
+
+func (m *Machine) noteCommitLocked(effects []record.Effect) {
+	for index := 0; index < len(effects) && len(m.sessionsByKey) > 0; index++ {
+		for _, session := range m.sessionsByKey[string(effects[index].Key)] {
+			session.hasNewCommit = session.hasNewCommit || effects[index].IsWrite()
+		}
+	}
+}
+
+// OpenReadSession retains keys until Close.
+func (r *Replica) OpenReadSession(keys [][]byte) *ReadSession {
+	session := &ReadSession{replica: r, operations: make([]Operation, len(keys))}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, key := range keys {
+		session.operations[index] = Operation{Code: CodeGet, Key: key}
+		r.sessionsByKey[string(key)] = append(r.sessionsByKey[string(key)], session)
+	}
+	r.sessionCount.Add(1)
+	r.readCount.Add(1)
+	// The entries that are executed but not applied yet may have written the keys unobserved.
+	session.writeIndex = r.executingIndex.Load()
+	return session
+}
+
+// Close ends the session and its read hold.
+func (s *ReadSession) Close() {
+	s.EndHold()
+	r := s.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range s.operations {
+		key := string(s.operations[index].Key)
+		r.sessionsByKey[key] = slices.DeleteFunc(r.sessionsByKey[key], func(other *ReadSession) bool { return other == s })
+		if len(r.sessionsByKey[key]) == 0 {
+			delete(r.sessionsByKey, key)
+		}
+	}
+	r.sessionCount.Add(-1)
+}
+
+func (s *ReadSession) observeLocked(index uint64) {
+	s.isChanged = s.hasNewCommit || (index != s.readIndex && s.writeIndex > s.readIndex)
+	s.readIndex, s.hasNewCommit = index, false
+}
+
+// SessionRead is the result of ReadSession.Read.
+type SessionRead struct {
+	// Payload is for DecodeReplies. It has an error reply past MaxTransactionReplyBytes.
+	Payload []byte
+	// IsChanged is false only if no key has changed since the previous read, not even temporarily.
+	IsChanged bool
+	// Undecided lists all intents on the keys that have no known outcome.
+	Undecided []Pending
+	// ExpiryCommands is set if a key is due. It expires once they are applied.
+	ExpiryCommands [][]byte
+}
+
+// Read reads the keys. nowMillis is the leader's estimate of the shard's time.
+func (s *ReadSession) Read(nowMillis int64) (read SessionRead, err error) {
+	source := viewSource{startSlot: s.replica.startSlot, budget: MaxTransactionReplyBytes, nowMillis: nowMillis}
+	err = s.replica.View(&source.view, &Selection{Operations: s.operations, Term: math.MaxUint64, session: s}, func(view *View) error {
+		foundCount := 0
+		for index := range s.operations {
+			reply := executeRead(&source, &s.operations[index], &source.budget)
+			if reply.Kind != ReplyNull {
+				foundCount++
+			}
+			read.Payload = appendReply(read.Payload, &reply)
+		}
+		read.IsChanged, read.Undecided = s.isChanged || foundCount != s.foundCount, view.Undecided
+		s.foundCount = foundCount
+		return source.err
+	})
+	if len(source.dueKeys) > 0 {
+		read.ExpiryCommands = s.replica.encodeExpiryCommands(source.dueKeys, nowMillis)
+	}
+	return read, err
+}
+
+// encodeExpiryCommands returns the commands that make dueKeys expire, unless they have undecided intents.
+func (r *Replica) encodeExpiryCommands(dueKeys [][]byte, nowMillis int64) (commands [][]byte) {
+	if outcomes := r.encodeKnownOutcomes(dueKeys); outcomes != nil {
+		commands = append(commands, outcomes)
+	}
+	return append(commands, encodeReclaimCommand(nowMillis, nil))
+}
+
+// StartHold starts a read hold. The session must have none.
+func (s *ReadSession) StartHold() {
+	r := s.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastHoldNumber++
+	s.holdNumber, s.holdEnded, r.holding = r.lastHoldNumber, make(chan struct{}), append(r.holding, s)
+	r.readHoldCount.Add(1)
+}
+
+// EndHold ends the read hold of the session, if it has one.
+func (s *ReadSession) EndHold() {
+	r := s.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if s.holdNumber != 0 {
+		s.holdNumber, r.holding = 0, slices.DeleteFunc(r.holding, func(other *ReadSession) bool { return other == s })
+		close(s.holdEnded)
+		r.readHoldCount.Add(-1)
+	}
+}
+
+// FindReadHold returns the number of the newest read hold on a key of the encoded command, or 0.
+func (r *Replica) FindReadHold(encoded []byte) (holdNumber uint64) {
+	if r.readHoldCount.Load() == 0 {
+		return 0
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if decoded := new(command); len(r.holding) > 0 && decoded.decode(encoded) == nil {
+		decoded.visitKeys(func(key []byte) {
+			for _, session := range r.sessionsByKey[string(key)] {
+				holdNumber = max(holdNumber, session.holdNumber)
+			}
+		})
+	}
+	return holdNumber
+}
+
+// HasReadHold reports whether a read hold up to holdNumber remains.
+func (r *Replica) HasReadHold(holdNumber uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.holding) > 0 && r.holding[0].holdNumber <= holdNumber
+}
+
+// listReadHolds returns the channels that the read holds on the keys of operations close at their end.
+func (r *Replica) listReadHolds(operations []Operation) (holds []chan struct{}) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := 0; index < len(operations) && len(r.holding) > 0; index++ {
+		operations[index].VisitKeys(func(key []byte) {
+			for _, session := range r.sessionsByKey[string(key)] {
+				if session.holdNumber != 0 {
+					holds = append(holds, session.holdEnded)
+				}
+			}
+		})
+	}
+	return holds
+}

@@ -1,0 +1,158 @@
+package kv
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// Store is the applied state of one shard. *storage.Group implements it.
+type Store interface {
+	View(read func(storage.Reader) error) error
+	GetApplied() storage.Applied
+}
+
+// Replica gives the leader of a shard access to the applied state, and to the outcomes of intents
+// that are known but not logged yet. Its own methods are safe for concurrent use, and never wait for
+// the apply gate.
+//
+// The Machine runs ahead of the Store while the gate is closed, so a vote counts only if the Store
+// has reached its index.
+type Replica struct {
+	*Machine
+	store Store
+}
+
+// NewReplica returns the replica whose machine is applied to store.
+func NewReplica(machine *Machine, store Store) *Replica { return &Replica{machine, store} }
+
+// GetAppliedIndex returns the index of the applied state.
+func (r *Replica) GetAppliedIndex() uint64 { return r.store.GetApplied().Index }
+
+// IsFenced reports whether a restore keeps clients out of the shard.
+func (r *Replica) IsFenced() bool { return r.isFenced.Load() }
+
+// HasIntents reports whether the shard has an intent, so that reads can change without a new entry.
+func (r *Replica) HasIntents() bool { return r.unlinkedCount.Load() != r.grantedCount.Load() }
+
+// ViewRecords calls read with the applied records, without any outcome that is only in memory.
+func (r *Replica) ViewRecords(read func(storage.Reader) error) error { return r.store.View(read) }
+
+// ReadTransaction returns the applied record of id. It has no outcome if there is no record.
+func (r *Replica) ReadTransaction(id []byte) (transaction record.Transaction, err error) {
+	err = r.store.View(func(reader storage.Reader) (err error) {
+		transaction, err = ReadTransaction(reader, r.startSlot, id)
+		return err
+	})
+	return transaction, err
+}
+
+// FindVote returns the applied vote on key.
+func (r *Replica) FindVote(key AttemptKey) (result Result, found bool) {
+	appliedIndex := r.GetAppliedIndex()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if existing := r.votes[key]; existing != nil && existing.index <= appliedIndex {
+		return existing.getResult(), true
+	}
+	return Result{}, false
+}
+
+// StoredOutcome is the result of Replica.StoreOutcome.
+type StoredOutcome struct {
+	// HasVoted means that reads on this replica show the outcome.
+	HasVoted bool
+	// HasIntent means that the outcome has yet to be logged, and HasWaiters that commands wait for that.
+	HasIntent, HasWaiters bool
+}
+
+// StoreOutcome makes the outcome of the intent of key visible to reads.
+func (r *Replica) StoreOutcome(key AttemptKey, isCommitted bool) StoredOutcome {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	decided := r.votes[key]
+	if decided == nil || decided.State != record.VotePending {
+		// The watermark can pass a waiting attempt, which then still gets its vote.
+		isReleased := key.Sequence < r.watermarks[key.Coordinator] && r.waitingAttempts[key] == nil
+		return StoredOutcome{HasVoted: decided != nil || isReleased}
+	}
+	r.setOutcomeLocked(decided, isCommitted)
+	hasWaiters := slices.ContainsFunc(decided.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
+	return StoredOutcome{HasVoted: true, HasIntent: true, HasWaiters: hasWaiters}
+}
+
+// encodeKnownOutcomes returns the command that logs the outcomes in memory of the intents on keys, or nil.
+func (r *Replica) encodeKnownOutcomes(keys [][]byte) (command []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, key := range keys {
+		keyLock := r.locks[string(key)]
+		if keyLock == nil {
+			continue
+		}
+		for held := keyLock.firstHolder; held != nil; held = held.next {
+			switch held.vote.outcome {
+			case record.OutcomeCommitted:
+				command = AppendAction(command, &Action{Kind: ActionCommit, Key: held.vote.key})
+			case record.OutcomeAborted:
+				command = AppendAction(command, &Action{Kind: ActionAbort, Key: held.vote.key, ID: held.vote.ID})
+			}
+		}
+	}
+	return command
+}
+
+// Pending is a vote or a waiting command.
+type Pending struct {
+	// Key is zero for a waiting operations command.
+	Key AttemptKey
+	ID  []byte
+	// Sequence increases with the time of arrival.
+	Sequence uint64
+	// IsSettled is set for a vote that is no intent.
+	IsSettled bool
+}
+
+func (v *vote) describe() Pending {
+	return Pending{Key: v.key, ID: v.ID, Sequence: v.Participant.Sequence, IsSettled: v.State != record.VotePending}
+}
+
+// PendingSelection selects the intents and waiters up to MaxIndex or of a term below Term, and the
+// other votes up to MaxSettledIndex.
+type PendingSelection struct{ MaxIndex, MaxSettledIndex, Term uint64 }
+
+// AllPending selects all votes and waiters.
+var AllPending = PendingSelection{MaxIndex: math.MaxUint64, MaxSettledIndex: math.MaxUint64}
+
+// ListPending returns the selected votes and waiters, oldest first, and the number of all of them.
+func (r *Replica) ListPending(selection PendingSelection) (list []Pending, totalCount int) {
+	r.mutex.Lock()
+	for _, stored := range r.votes {
+		if stored.index <= selection.MaxSettledIndex || (stored.State == record.VotePending && (stored.index <= selection.MaxIndex || stored.term < selection.Term)) {
+			list = append(list, stored.describe())
+		}
+	}
+	for _, queued := range r.waiters {
+		if queued.index <= selection.MaxIndex || queued.term < selection.Term {
+			list = append(list, Pending{Key: queued.command.action.Key, ID: queued.command.action.ID, Sequence: queued.sequence})
+		}
+	}
+	totalCount = len(r.votes) + len(r.waiters)
+	r.mutex.Unlock()
+	slices.SortFunc(list, func(left, right Pending) int { return cmp.Compare(left.Sequence, right.Sequence) })
+	return list, totalCount
+}
+
+// FindOldestVoteIndex returns a lower bound of the indexes of all stored votes, or math.MaxUint64.
+func (r *Replica) FindOldestVoteIndex() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	oldest := uint64(math.MaxUint64)
+	for _, stored := range r.votes {
+		oldest = min(oldest, stored.index)
+	}
+	return oldest
+}

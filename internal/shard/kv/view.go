@@ -1,0 +1,235 @@
+package kv
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// errOutdatedView makes Replica.View start again with a newer state.
+var errOutdatedView = errors.New("the view is outdated")
+
+// Selection names the keys that a View shows correctly.
+type Selection struct {
+	// Operations lists the keys, unless IsRange selects all that start with KeyPrefix.
+	Operations []Operation
+	IsRange    bool
+	KeyPrefix  []byte
+	// Term is the reader's. The commit of an intent that an earlier term granted may have been
+	// acknowledged by another leader.
+	Term uint64
+	// session, if not nil, receives the version of the keys.
+	session *ReadSession
+}
+
+// View is a storage.Reader of the applied state in which the selected keys have the values that
+// clients see: with the intents that are known to be committed, and unexpired under an intent.
+type View struct {
+	storage.Reader
+	// Undecided lists the intents on the keys that are older than Selection.Term and have no known
+	// outcome. The view is current only if a probe finds them all undecided after it was opened.
+	Undecided []Pending
+
+	startSlot base.Slot
+	// patches is indexed by record key.
+	patches map[string]patch
+}
+
+// patch is the combined effect of the intents on one key.
+type patch struct {
+	effect      record.Effect
+	clockMillis int64
+}
+
+// View calls read with the latest state of the selected keys. It reuses view.
+func (r *Replica) View(view *View, selection *Selection, read func(*View) error) error {
+	for {
+		unlinkedCount, index := r.unlinkedCount.Load(), uint64(0)
+		hasIntents := r.grantedCount.Load() != unlinkedCount || selection.session != nil
+		if hasIntents {
+			index = r.GetAppliedIndex()
+		}
+		err := r.store.View(func(reader storage.Reader) error {
+			*view = View{Reader: reader, startSlot: r.startSlot}
+			isConsistent := r.grantedCount.Load() == unlinkedCount
+			if hasIntents {
+				isConsistent = r.GetAppliedIndex() == index && r.captureIntents(view, selection, index)
+			}
+			if !isConsistent {
+				return errOutdatedView
+			}
+			return read(view)
+		})
+		if !errors.Is(err, errOutdatedView) {
+			return err
+		}
+	}
+}
+
+// captureIntents adds the intents of the state at index to view. It fails if some are already unlinked.
+func (r *Replica) captureIntents(view *View, selection *Selection, index uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.unlinkedIndex > index {
+		return false
+	}
+	if selection.IsRange {
+		prefix := string(selection.KeyPrefix)
+		for key, keyLock := range r.locks {
+			if strings.HasPrefix(key, prefix) {
+				view.addPatch(keyLock, index, selection.Term)
+			}
+		}
+	}
+	for position := range selection.Operations {
+		selection.Operations[position].VisitKeys(func(key []byte) {
+			if keyLock := r.locks[string(key)]; keyLock != nil {
+				view.addPatch(keyLock, index, selection.Term)
+			}
+		})
+	}
+	if selection.session != nil {
+		selection.session.observeLocked(index)
+	}
+	return true
+}
+
+func (v *View) addPatch(keyLock *lock, index, term uint64) {
+	recordKey := string(record.AppendValueKey(nil, []byte(keyLock.key)))
+	if _, exists := v.patches[recordKey]; exists {
+		return
+	}
+	added := patch{effect: record.Effect{Kind: record.EffectRead}, clockMillis: math.MaxInt64}
+	for held := keyLock.firstHolder; held != nil; held = held.next {
+		granted := held.vote
+		if granted.index > index || (granted.State != record.VotePending && granted.resolveIndex <= index) {
+			continue
+		}
+		added.clockMillis = min(added.clockMillis, granted.ClockMillis)
+		switch {
+		case !held.effect.IsWrite():
+		case granted.outcome == record.OutcomeCommitted:
+			// Only increments share a key. Their sum can exceed int64, but not after adding the value.
+			sum := added.effect.Credit + held.effect.Credit + held.effect.Debit
+			added.effect = record.Effect{Kind: held.effect.Kind, Value: held.effect.Value, Credit: sum}
+		case granted.outcome == 0 && granted.term < term:
+			v.Undecided = append(v.Undecided, granted.describe())
+		}
+	}
+	if v.patches == nil {
+		v.patches = map[string]patch{}
+	}
+	v.patches[recordKey] = added
+}
+
+// Get implements storage.Reader.
+func (v *View) Get(recordKey []byte) ([]byte, bool, error) {
+	data, found, err := v.Reader.Get(recordKey)
+	applied, isPatched := v.patches[string(recordKey)]
+	if !isPatched || err != nil {
+		return data, found, err
+	}
+	var value record.Value
+	if found {
+		if value, err = record.DecodeValue(data); err != nil {
+			return nil, false, err
+		}
+	}
+	if applied.effect.Kind == record.EffectIncrement {
+		counter, _ := parseCounter(value, found)
+		value.Data, applied.effect.Credit = []byte("0"), counter+applied.effect.Credit
+	}
+	if value, found, err = applied.effect.Apply(value, found); !found {
+		return nil, false, err
+	}
+	if value.ExpiresAtMillis > applied.clockMillis {
+		header, err := record.ReadHeader(v.Reader, v.startSlot)
+		if err != nil {
+			return nil, false, err
+		}
+		value.ExpiresAtMillis = max(value.ExpiresAtMillis, header.ClockMillis+1)
+	}
+	return record.AppendValue(nil, value), true, nil
+}
+
+// Scan implements storage.Reader.
+func (v *View) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	merged := v.newMerger(lower, upper, 1, visit)
+	return merged.finish(v.Reader.Scan(lower, upper, merged.visitStored), nil)
+}
+
+// ScanReverse implements storage.Reader.
+func (v *View) ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error {
+	merged := v.newMerger(lower, upper, -1, visit)
+	return merged.finish(v.Reader.ScanReverse(lower, upper, merged.visitStored), nil)
+}
+
+// ScanBounded implements storage.Reader.
+func (v *View) ScanBounded(lower, upper []byte, maxTombstoneCount int, visit func(key, value []byte) bool) (resumeKey []byte, err error) {
+	merged := v.newMerger(lower, upper, 1, visit)
+	resumeKey, err = v.Reader.ScanBounded(lower, upper, maxTombstoneCount, merged.visitStored)
+	err = merged.finish(err, resumeKey)
+	if merged.isStopped {
+		resumeKey = nil
+	}
+	return resumeKey, err
+}
+
+// patchMerger inserts the patched keys of a View into a scan of the stored records.
+type patchMerger struct {
+	view *View
+	// keys are the remaining patched keys, in the order of the scan. direction is 1 or -1.
+	keys      []string
+	direction int
+	visit     func(key, value []byte) bool
+	isStopped bool
+	err       error
+}
+
+func (v *View) newMerger(lower, upper []byte, direction int, visit func(key, value []byte) bool) *patchMerger {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(v.patches)), func(key string) bool {
+		return key < string(lower) || (upper != nil && key >= string(upper))
+	})
+	slices.SortFunc(keys, func(left, right string) int { return direction * strings.Compare(left, right) })
+	return &patchMerger{view: v, keys: keys, direction: direction, visit: visit}
+}
+
+func (p *patchMerger) visitNextPatch() {
+	key := []byte(p.keys[0])
+	data, found, err := p.view.Get(key)
+	p.keys, p.err = p.keys[1:], err
+	p.isStopped = err != nil || (found && !p.visit(key, data))
+}
+
+// visitPatchesBefore visits the patched keys that precede endKey, or all of them if it is nil.
+func (p *patchMerger) visitPatchesBefore(endKey []byte) {
+	for !p.isStopped && len(p.keys) > 0 && (endKey == nil || (p.keys[0] != string(endKey) && (p.keys[0] < string(endKey)) == (p.direction > 0))) {
+		p.visitNextPatch()
+	}
+}
+
+func (p *patchMerger) visitStored(key, data []byte) bool {
+	p.visitPatchesBefore(key)
+	switch {
+	case p.isStopped:
+	case len(p.keys) > 0 && p.keys[0] == string(key):
+		p.visitNextPatch()
+	default:
+		p.isStopped = !p.visit(key, data)
+	}
+	return !p.isStopped
+}
+
+func (p *patchMerger) finish(scanErr error, endKey []byte) error {
+	if scanErr != nil {
+		return scanErr
+	}
+	p.visitPatchesBefore(endKey)
+	return p.err
+}

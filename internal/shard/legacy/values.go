@@ -1,0 +1,82 @@
+package legacy
+
+import (
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// loadValue returns the stored value of key, even if it has expired.
+func (m *Machine) loadValue(key []byte) (record.Value, bool) {
+	m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
+	data, found, err := m.writer.Get(m.keyBuffer)
+	if err != nil || !found {
+		m.fail(err)
+		return record.Value{}, false
+	}
+	value, err := record.DecodeValue(data)
+	m.fail(err)
+	return value, err == nil
+}
+
+func (m *Machine) getValue(key []byte) (record.Value, bool) {
+	value, found := m.loadValue(key)
+	if !found || m.observeExpiry(value.ExpiresAtMillis) {
+		return record.Value{}, false
+	}
+	return value, true
+}
+
+func (m *Machine) getTimeMillis() int64 { return m.nowMillis }
+
+// observeExpiry reports whether an expiry time (0 for none) has passed. If so, it makes sure that
+// the stored clock has passed it too, so the key never reappears.
+func (m *Machine) observeExpiry(expiresAtMillis int64) bool {
+	if expiresAtMillis == 0 || expiresAtMillis > m.nowMillis {
+		return false
+	}
+	if expiresAtMillis > m.header.ClockMillis {
+		m.advanceClock()
+	}
+	return true
+}
+
+func (m *Machine) advanceClock() {
+	if m.nowMillis > m.header.ClockMillis || !m.header.HasExpiries {
+		m.header.ClockMillis, m.header.HasExpiries = max(m.nowMillis, m.header.ClockMillis), true
+		m.storeHeader()
+	}
+}
+
+func (m *Machine) setValue(key []byte, value record.Value) {
+	m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
+	m.valueBuffer = record.AppendValue(m.valueBuffer[:0], value)
+	m.writer.Set(m.keyBuffer, m.valueBuffer)
+	if value.ExpiresAtMillis != 0 {
+		m.advanceClock()
+	}
+	m.invalidateWatches(key)
+}
+
+func (m *Machine) deleteValue(key []byte) {
+	m.deleteValueRecord(key)
+	m.invalidateWatches(key)
+}
+
+// deleteValueRecord is invisible to clients if the value has expired.
+func (m *Machine) deleteValueRecord(key []byte) {
+	m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
+	m.writer.Delete(m.keyBuffer)
+}
+
+// reclaimExpired keeps the record of a locked key, because a pending increment applies to it.
+func (m *Machine) reclaimExpired(keys [][]byte) {
+	m.advanceClock()
+	for _, key := range keys {
+		value, found := m.loadValue(key)
+		if !found || value.ExpiresAtMillis == 0 {
+			continue
+		}
+		if value.IsExpired(m.header.ClockMillis) && m.locks[string(key)] == nil {
+			m.deleteValueRecord(key)
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package legacy
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+const conditionFlags = FlagIfAbsent | FlagIfPresent | FlagIfEqual | FlagIfNotEqual
+
+// tryOperations executes c, unless it has to wait. self is the waiter of c, or nil on arrival.
+func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBlocked bool) {
+	if !m.areWatchesIntact(c.watches) {
+		m.removeWatches(c.watches)
+		return Result{Status: StatusWatchFailed}, false
+	}
+	isReadOnly := c.isReadOnly()
+	if len(m.locks) > 0 {
+		c.visitKeys(func(key []byte) {
+			if keyLock := m.locks[string(key)]; keyLock != nil {
+				isBlocked = isBlocked || keyLock.blocksOperations(self, isReadOnly)
+			}
+		})
+	}
+	if isBlocked {
+		return Result{}, true
+	}
+	m.removeWatches(c.watches)
+	// Followers execute reads too, because a read that meets an expired key advances the clock.
+	for index := range c.operations {
+		if operation := &c.operations[index]; operation.Code.IsWrite() {
+			m.executeWrite(operation)
+		} else {
+			executeRead(m, operation, &m.budget)
+		}
+	}
+	return result, false
+}
+
+func (m *Machine) executeWrite(operation *Operation) Reply {
+	switch operation.Code {
+	case CodeSet:
+		return m.executeSet(operation)
+	case CodeMultiSet:
+		m.setPairs(operation.Keys)
+		return ReplyOK
+	case CodeMultiSetIfAbsent:
+		for index := 0; index < len(operation.Keys); index += 2 {
+			if _, found := m.getValue(operation.Keys[index]); found {
+				return newBooleanReply(false)
+			}
+		}
+		m.setPairs(operation.Keys)
+		return newBooleanReply(true)
+	case CodeDelete:
+		var count int64
+		for _, key := range operation.Keys {
+			if _, found := m.getValue(key); found {
+				m.deleteValue(key)
+				count++
+			}
+		}
+		return newIntegerReply(count)
+	default:
+		value, found := m.getValue(operation.Key)
+		return m.updateValue(operation, value, found)
+	}
+}
+
+// updateValue executes a write that depends on the current value of its one key.
+func (m *Machine) updateValue(operation *Operation, value record.Value, found bool) Reply {
+	key := operation.Key
+	switch operation.Code {
+	case CodeSetIfAbsent:
+		if !found {
+			m.setValue(key, record.Value{Data: operation.Value})
+		}
+		return newBooleanReply(!found)
+	case CodeGetDelete:
+		reply := m.budget.newValueReply(value.Data, found)
+		if reply.Kind == ReplyBulk {
+			m.deleteValue(key)
+		}
+		return reply
+	case CodeAppend:
+		if len(value.Data)+len(operation.Value) > MaxValueBytes {
+			return replyValueTooLarge
+		}
+		value.Data = slices.Concat(value.Data, operation.Value)
+		m.setValue(key, value)
+		return newIntegerReply(int64(len(value.Data)))
+	case CodeDeleteIf:
+		isDeleted := found && isConditionTrue(operation, value, found)
+		if isDeleted {
+			m.deleteValue(key)
+		}
+		return newBooleanReply(isDeleted)
+	case CodeIncrement:
+		incremented, reply := incrementValue(value, found, operation.Integer)
+		if reply.Kind != ReplyError {
+			m.setValue(key, incremented)
+		}
+		return reply
+	case CodeExpire:
+		expiresAtMillis := m.computeExpiry(operation)
+		isChanged := found && isExpiryConditionTrue(operation.Flags, value.ExpiresAtMillis, expiresAtMillis)
+		if isChanged {
+			m.setExpiringValue(key, value.Data, expiresAtMillis)
+		}
+		return newBooleanReply(isChanged)
+	default:
+		if value.ExpiresAtMillis != 0 {
+			m.setValue(key, record.Value{Data: value.Data})
+		}
+		return newBooleanReply(value.ExpiresAtMillis != 0)
+	}
+}
+
+func (m *Machine) executeSet(operation *Operation) Reply {
+	var previous record.Value
+	var found bool
+	if operation.Flags&(conditionFlags|FlagGet|FlagKeepExpiry) != 0 {
+		previous, found = m.getValue(operation.Key)
+	}
+	reply, isAllowed := ReplyOK, isConditionTrue(operation, previous, found)
+	if operation.Flags&FlagGet != 0 {
+		reply = m.budget.newValueReply(previous.Data, found)
+	} else if !isAllowed {
+		reply = Reply{Kind: ReplyNull}
+	}
+	switch {
+	case !isAllowed || reply.Kind == ReplyError:
+	case operation.Flags&(FlagExpireAfter|FlagExpireAt) != 0:
+		m.setExpiringValue(operation.Key, operation.Value, m.computeExpiry(operation))
+	case operation.Flags&FlagKeepExpiry != 0:
+		m.setValue(operation.Key, record.Value{Data: operation.Value, ExpiresAtMillis: previous.ExpiresAtMillis})
+	default:
+		m.setValue(operation.Key, record.Value{Data: operation.Value})
+	}
+	return reply
+}
+
+func (m *Machine) setPairs(pairs [][]byte) {
+	for index := 0; index < len(pairs); index += 2 {
+		m.setValue(pairs[index], record.Value{Data: pairs[index+1]})
+	}
+}
+
+// setExpiringValue deletes key if expiresAtMillis has already passed.
+func (m *Machine) setExpiringValue(key, data []byte, expiresAtMillis int64) {
+	if expiresAtMillis <= m.nowMillis {
+		m.deleteValue(key)
+	} else {
+		m.setValue(key, record.Value{Data: data, ExpiresAtMillis: expiresAtMillis})
+	}
+}
+
+func (m *Machine) computeExpiry(operation *Operation) int64 {
+	if operation.Flags&FlagExpireAt != 0 {
+		return operation.Integer
+	}
+	// nowMillis is not negative, so the sum can only overflow upwards.
+	if sum, ok := base.AddIntegers(m.nowMillis, operation.Integer); ok {
+		return sum
+	}
+	return math.MaxInt64
+}
+
+func isConditionTrue(operation *Operation, value record.Value, found bool) bool {
+	switch flags := operation.Flags; {
+	case flags&FlagIfAbsent != 0:
+		return !found
+	case flags&FlagIfEqual != 0:
+		return found && bytes.Equal(value.Data, operation.Comparison)
+	case flags&FlagIfNotEqual != 0:
+		return !found || !bytes.Equal(value.Data, operation.Comparison)
+	default:
+		return found || flags&FlagIfPresent == 0
+	}
+}
+
+// isExpiryConditionTrue evaluates NX, XX, GT and LT. A currentMillis of 0 counts as infinite.
+func isExpiryConditionTrue(flags Flags, currentMillis, newMillis int64) bool {
+	if currentMillis == 0 {
+		return flags&(FlagIfPresent|FlagIfLater) == 0
+	}
+	return flags&FlagIfAbsent == 0 && (flags&FlagIfLater == 0 || newMillis > currentMillis) &&
+		(flags&FlagIfEarlier == 0 || newMillis < currentMillis)
+}
+
+// parseCounter returns the integer in value. A missing key counts as 0.
+func parseCounter(value record.Value, found bool) (counter int64, ok bool) {
+	if !found {
+		return 0, true
+	}
+	return base.ParseInteger(value.Data)
+}
+
+// incrementValue returns the new value, and the new integer or an error as a reply.
+func incrementValue(value record.Value, found bool, delta int64) (record.Value, Reply) {
+	counter, ok := parseCounter(value, found)
+	if !ok {
+		return value, replyNotInteger
+	}
+	if counter, ok = base.AddIntegers(counter, delta); !ok {
+		return value, replyOverflow
+	}
+	value.Data = strconv.AppendInt(make([]byte, 0, 20), counter, 10)
+	return value, newIntegerReply(counter)
+}

@@ -1,0 +1,232 @@
+package txn
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+// testReply is the outcome of one request, or "pending".
+type testReply struct {
+	text string
+	err  error
+}
+
+func (r *testReply) finish(reply kv.Reply, err error) {
+	r.text, r.err = string(reply.Bytes), err
+	for _, element := range reply.Elements {
+		r.text += string(element.Bytes) + ";"
+	}
+}
+
+// credit adds 1 to each of keys.
+func (c *testCluster) credit(id string, keys ...string) *testReply {
+	var operations []kv.Operation
+	for _, key := range keys {
+		operations = append(operations, kv.Operation{Code: kv.CodeIncrement, Key: []byte(key), Integer: 1})
+	}
+	reply := &testReply{text: "pending"}
+	c.begin(new(testConnection), id, operations, reply.finish)
+	return reply
+}
+
+func (c *testCluster) expectReply(reply *testReply, timeout time.Duration, expectedPrefix string, expectedErr error) {
+	c.t.Helper()
+	c.runFor(timeout)
+	if !strings.HasPrefix(reply.text, expectedPrefix) || !errors.Is(reply.err, expectedErr) {
+		c.t.Fatalf("reply at %v = %q, %v, expected %q, %v", c.now, reply.text, reply.err, expectedPrefix, expectedErr)
+	}
+}
+
+func TestRoundsAndPacketsBeforeTheReply(t *testing.T) {
+	for _, test := range []struct {
+		isLinear                bool
+		keys                    []string
+		roundCount, packetCount int
+	}{
+		{false, []string{"{d}"}, 1, 0},
+		{false, []string{"{d}", "a"}, 1, 4},
+		{false, []string{"a", "b", "c"}, 1, 12},
+		{true, []string{"{d}", "a"}, 2, 2},
+		{true, []string{"{d}", "a", "b"}, 3, 4},
+		{true, []string{"a", "b", "c"}, 1, 12},
+	} {
+		c := newTestCluster(t, 0, 4)
+		c.prefersLinear = test.isLinear
+		reply, roundCount := c.credit("{d}id", test.keys...), 0
+		for ; reply.text != "OK" && roundCount < 10; roundCount++ {
+			c.runRound()
+			for ; len(c.packets) > 0; c.packets = c.packets[1:] {
+				c.packets[0]()
+			}
+		}
+		if roundCount != test.roundCount || c.packetCount != test.packetCount {
+			t.Errorf("%+v: took %d rounds and %d packets", test, roundCount, c.packetCount)
+		}
+		for _, key := range test.keys {
+			if balance := c.getBalance(key); balance != 1 {
+				t.Errorf("%+v: %s = %d after OK, expected 1", test, key, balance)
+			}
+		}
+		c.runFor(2500 * time.Millisecond)
+		if c.hasVotes() {
+			t.Errorf("%+v: votes remain after %v", test, c.now)
+		}
+	}
+}
+
+func TestUsedIDWithOtherOperationsGetsIDConflict(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	first, other, resend := c.credit("id", "a", "b"), c.credit("id", "a"), c.credit("id", "a", "b")
+	c.expectReply(other, 0, "", kv.ErrConflict)
+	c.expectReply(first, 0, "OK", nil)
+	c.expectReply(resend, 0, "OK", nil)
+	c.expectReply(c.credit("id", "a"), 0, "IDCONFLICT committed", nil)
+	failure := new(testReply)
+	c.begin(new(testConnection), "id2", []kv.Operation{{Code: kv.CodeIfAtLeast, Key: []byte("a"), Integer: 5}, {Code: kv.CodeIfAtLeast, Key: []byte("b"), Integer: 5}}, failure.finish)
+	c.expectReply(failure, 0, "GUARDFAILED IFGE a 5", nil)
+	c.expectReply(c.credit("id2", "a"), 0, "IDCONFLICT failed", nil)
+	if balance := c.getBalance("a"); balance != 1 {
+		t.Errorf("balance = %d, expected 1", balance)
+	}
+}
+
+func TestFalseGuardTakesPrecedenceOverAnErrorOnAnEarlierShard(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	c.prefersLinear = true
+	reply, key := new(testReply), []byte("{d}")
+	c.begin(new(testConnection), "{d}id", []kv.Operation{{Code: kv.CodeSet, Key: key}, {Code: kv.CodeIncrement, Key: key}, {Code: kv.CodeIfPresent, Key: []byte("a")}}, reply.finish)
+	c.expectReply(reply, 0, "GUARDFAILED IFEXISTS a", nil)
+}
+
+func TestSuspectedParticipantGetsEarlyAnswers(t *testing.T) {
+	for _, isLinear := range []bool{false, true} {
+		c := newTestCluster(t, 0, 4)
+		c.prefersLinear = isLinear
+		c.expectReply(c.credit("{d}old", "a", "c"), 0, "OK", nil)
+		silent := c.findNode([]byte("c"))
+		silent.isSilent = true
+		c.expectReply(c.credit("{d}1", "a", "c"), 100*time.Millisecond, "", multiraft.ErrUnknown)
+		c.expectReply(c.credit("{d}2", "a", "c"), 0, "", multiraft.ErrNotProposed)
+		c.expectReply(c.credit("{d}old", "a", "c"), 0, "OK", nil)
+		c.expectReply(c.credit("{d}3", "a", "b"), 0, "OK", nil)
+		silent.isSilent = false
+		c.runFor(time.Second)
+		c.expectReply(c.credit("{d}1", "a", "c"), 0, "OK", nil)
+		if balance := c.getBalance("c"); balance != 2 {
+			t.Errorf("balance = %d, expected 2", balance)
+		}
+	}
+}
+
+func TestDeposedLeaderDoesNotAnswerFromItsRecord(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	c.expectReply(c.credit("id", "a"), 0, "OK", nil)
+	c.nodes[0].isDeposed = true
+	c.expectReply(c.credit("id", "a"), 0, "", multiraft.ErrNotProposed)
+}
+
+// The participant acknowledges the commit, restarts before logging it, and stays cut off.
+func TestIDOutlivesTheIntentOfAnUnavailableParticipant(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	c.expectReply(c.credit("{d}id", "a", "c"), 0, "OK", nil)
+	lost := c.findNode([]byte("c"))
+	machine, err := kv.OpenMachine(lost.machine.GetGroup(), len(c.nodes), lost.records)
+	c.mustSucceed(err)
+	lost.machine, lost.core, lost.isSilent = kv.NewReplica(machine, lost), NewCore(lost.id, lost, testRetention), true
+	c.runFor(3 * testRetention)
+	lost.isSilent = false
+	c.runFor(time.Second)
+	if balance := c.getBalance("c"); balance != 1 {
+		t.Fatalf("balance after the outage = %d, expected 1", balance)
+	}
+	c.runFor(voteCheckTimeout)
+	c.expectReply(c.credit("{d}id", "a"), 0, "OK", nil)
+}
+
+func TestIDLastsForTheRetentionAndThenTheShardIsIdle(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	expectIdle := func() {
+		t.Helper()
+		index := c.nodes[0].index
+		c.runFor(testRetention)
+		if c.nodes[0].index != index {
+			t.Fatalf("a shard without ids logged %d entries", c.nodes[0].index-index)
+		}
+	}
+	expectIdle()
+	c.expectReply(c.credit("first", "a"), testRetention/5, "OK", nil)
+	c.expectReply(c.credit("id", "a"), testRetention, "OK", nil)
+	c.expectReply(c.credit("id", "b"), testRetention/4, "IDCONFLICT", nil)
+	c.expectReply(c.credit("id", "b"), 2*testRetention, "OK", nil)
+	expectIdle()
+}
+
+func TestCoordinatorWithASlowerClockPassesItsOldWatermark(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	home := c.findNode([]byte("{d}"))
+	home.core.network.lastSequence = 1 << 50
+	c.expectReply(c.credit("{d}1", "a"), 3*time.Second, "OK", nil)
+	home.core.network.lastSequence = 0
+	c.expectReply(c.credit("{d}2", "a"), 0, "OK", nil)
+}
+
+func (c *testCluster) readKeys(keys ...string) *testReply {
+	var operations []kv.Operation
+	for _, key := range keys {
+		operations = append(operations, kv.Operation{Code: kv.CodeGet, Key: []byte(key)})
+	}
+	read, reply := NewRead(c.nodes[0].machine.GetGroup(), len(c.nodes), operations), &testReply{text: "pending"}
+	read.Done = reply.finish
+	c.nodes[0].core.BeginRead(read)
+	c.nodes[0].core.Flush()
+	return reply
+}
+
+// Eight writers keep adding to both keys. Time stands still, so only read holds can end the read.
+func TestReadOnlyTransactionFinishesOnBusyKeys(t *testing.T) {
+	for seed := range uint64(300) {
+		c := newTestCluster(t, seed, 4)
+		var writers [8]*testReply
+		var read *testReply
+		for step, acknowledgedCount := 0, 0; read == nil || read.text == "pending"; step++ {
+			for index, writer := range writers {
+				if writer == nil || writer.text != "pending" {
+					acknowledgedCount++
+					c.prefersLinear = c.random.IntN(2) == 0
+					writers[index] = c.credit(strings.Repeat("x", acknowledgedCount), "a", "c")
+				}
+			}
+			if step == 300 {
+				read = c.readKeys("a", "c")
+			}
+			if !c.runRandomEvent() || step > 3000 {
+				t.Fatalf("seed %d: the read is unfinished after %d steps", seed, step)
+			}
+		}
+		if values := strings.Split(read.text, ";"); read.err != nil || values[0] != values[1] {
+			t.Fatalf("seed %d: read = %q, %v, expected equal values", seed, read.text, read.err)
+		}
+	}
+}
+
+// No shard applies anything after the first two steps of the transfer, as during a barrier.
+func TestReadOnlyTransactionNeedsNoLogEntry(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	c.prefersLinear = true
+	c.expectReply(c.credit("{d}1", "a", "c"), 0, "OK", nil)
+	c.credit("{d}2", "a", "c")
+	c.runRound()
+	c.runRound()
+	read := c.readKeys("a", "c")
+	for ; len(c.packets) > 0; c.packets = c.packets[1:] {
+		c.packets[0]()
+	}
+	if read.text != "1;1;" {
+		t.Errorf("read = %q, %v, expected the first transfer alone", read.text, read.err)
+	}
+}

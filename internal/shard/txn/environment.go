@@ -1,0 +1,131 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+const (
+	// minLinearNodeCount is the size of cluster from which few messages share a packet, so that saving
+	// messages is worth more rounds. journal/commit-protocol.md has the comparison.
+	minLinearNodeCount = 16
+	// barrierBacklogTime is how long after a barrier the transactions that it delayed may still be running.
+	barrierBacklogTime = 20 * time.Millisecond
+)
+
+// nodeEnvironment implements Environment on a real node.
+type nodeEnvironment struct {
+	*Config
+	service   *Service
+	startTime time.Time
+	// proposals and confirmations are submitted together, so that they share a log write and packets.
+	proposals     []*multiraft.Proposal
+	confirmations []*multiraft.Confirmation
+}
+
+func (e *nodeEnvironment) GetElapsed() time.Duration { return time.Since(e.startTime) }
+
+func (e *nodeEnvironment) GetWallTime() time.Time { return fault.Now() }
+
+func (e *nodeEnvironment) GetTimeMillis(group base.GroupID) int64 {
+	return e.Store.EstimateTimeMillis(group)
+}
+
+func (e *nodeEnvironment) GetShardCount() int { return e.GetTopology().GetShardCount() }
+
+// PrefersLinearSchedule lets a fault point invert its answer, for tests and comparisons.
+func (e *nodeEnvironment) PrefersLinearSchedule() bool {
+	return (len(e.GetTopology().Nodes) >= minLinearNodeCount) != (fault.Inject("txn.other-schedule") != nil)
+}
+
+func (e *nodeEnvironment) HasRecentBarrier() bool {
+	return time.Since(e.Host.GetLastHoldTime()) < barrierBacklogTime
+}
+
+func (e *nodeEnvironment) IsSuspected(node base.NodeID) bool {
+	return e.Transport.IsSuspected(transport.LaneTransaction, node)
+}
+
+func (e *nodeEnvironment) GetServingTerm(group base.GroupID) (uint64, bool) {
+	return e.Host.GetServingTerm(group)
+}
+
+func (e *nodeEnvironment) GetLeader(group base.GroupID) base.NodeID {
+	if status, isLocal := e.Host.GetStatus(group); isLocal && (status.Leader != 0 || len(status.Voters) > 0) {
+		return status.Leader
+	}
+	if current := e.GetTopology(); current.HasGroup(group) {
+		return current.GetLeader(group.Shard())
+	}
+	return 0
+}
+
+func (e *nodeEnvironment) ListReplicaNodes(group base.GroupID) []base.NodeID {
+	current := e.GetTopology()
+	if !current.HasGroup(group) {
+		return nil
+	}
+	shard := current.GetShard(group.Shard())
+	nodes := shard.ListNodes()
+	for _, replica := range shard.Departing {
+		nodes = append(nodes, replica.Node())
+	}
+	return nodes
+}
+
+func (e *nodeEnvironment) GetReplica(group base.GroupID) *kv.Replica {
+	return e.Store.GetReplica(group)
+}
+
+func (e *nodeEnvironment) ListServingReplicas() []*kv.Replica { return e.Store.ListServingReplicas() }
+
+// proposal passes its outcome to the Core's goroutine.
+type proposal struct {
+	multiraft.Proposal
+	service *Service
+	done    func(kv.Result, error)
+}
+
+func (p *proposal) Complete() { p.service.enqueue(input{run: p.finish}) }
+
+func (p *proposal) finish() {
+	if p.Err != nil {
+		p.done(kv.Result{}, p.Err)
+	} else {
+		p.done(kv.DecodeResult(p.Reply))
+	}
+}
+
+func (e *nodeEnvironment) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
+	added := &proposal{Proposal: multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}, service: e.service, done: done}
+	added.Done, e.proposals = added, append(e.proposals, &added.Proposal)
+}
+
+func (e *nodeEnvironment) ConfirmLeadership(group base.GroupID, term uint64, done func(error)) {
+	added := &multiraft.Confirmation{Group: group, Term: term}
+	added.Done = multiraft.CompleterFunc(func() { e.service.enqueue(input{run: func() { done(added.Err) }}) })
+	e.confirmations = append(e.confirmations, added)
+}
+
+func (e *nodeEnvironment) submitRequests() {
+	if len(e.proposals) > 0 {
+		e.Host.Propose(e.proposals...)
+	}
+	if len(e.confirmations) > 0 {
+		e.Host.Confirm(e.confirmations...)
+	}
+	clear(e.proposals)
+	clear(e.confirmations)
+	e.proposals, e.confirmations = e.proposals[:0], e.confirmations[:0]
+}
+
+// Send starts the log write first, because it may write to the socket from this goroutine.
+func (e *nodeEnvironment) Send(to base.NodeID, packet []byte) {
+	e.submitRequests()
+	e.Transport.Send(transport.LaneTransaction, to, packet)
+}

@@ -1,0 +1,93 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+const (
+	// orphanSearchInterval is also the least age of an intent or a waiter that is asked about. A false
+	// suspicion costs one message, because the coordinator of a running attempt ignores it.
+	orphanSearchInterval = 300 * time.Millisecond
+	// settledSearchCount is the number of searches for which any other vote waits for its release.
+	settledSearchCount = 10
+	// maxInquiryCount bounds the inquiries of one shard in one search.
+	maxInquiryCount = 1024
+)
+
+// orphanSearch asks the homes about the old votes and waiters of the shards that this node leads, in
+// case their coordinator is gone or its message was lost.
+type orphanSearch struct {
+	*network
+	shards               map[base.GroupID]*searchedShard
+	nextSearchTime       time.Duration
+	hasLeadershipChanged bool
+	hasPending           bool
+}
+
+type searchedShard struct {
+	term uint64
+	// index is the applied index at the last search, and settledIndex at the last one for all votes.
+	index, settledIndex uint64
+	searchCount         int
+}
+
+func (o *orphanSearch) tick() (isActive bool) {
+	isDue := o.now >= o.nextSearchTime
+	if !isDue && !o.hasLeadershipChanged {
+		return true
+	}
+	if isDue {
+		o.nextSearchTime, o.hasPending = o.now+orphanSearchInterval, false
+	}
+	previous := o.shards
+	o.shards, o.hasLeadershipChanged = make(map[base.GroupID]*searchedShard, len(previous)), false
+	for _, replica := range o.ListServingReplicas() {
+		term, _ := o.GetServingTerm(replica.GetGroup())
+		shard := previous[replica.GetGroup()]
+		isNewTerm := shard == nil || shard.term != term
+		if isNewTerm {
+			shard = &searchedShard{term: term}
+		}
+		o.shards[replica.GetGroup()] = shard
+		if isDue || isNewTerm {
+			o.searchShard(replica, shard)
+		}
+	}
+	return o.hasPending || !isDue
+}
+
+func (o *orphanSearch) searchShard(replica *kv.Replica, shard *searchedShard) {
+	group, selection := replica.GetGroup(), kv.PendingSelection{MaxIndex: shard.index, Term: shard.term}
+	shard.index = replica.GetAppliedIndex()
+	if shard.searchCount%settledSearchCount == 0 {
+		selection.MaxSettledIndex, shard.settledIndex = shard.settledIndex, shard.index
+	}
+	list, totalCount := replica.ListPending(selection)
+	o.hasPending = o.hasPending || totalCount > 0
+	// Successive searches take different runs, so that the votes of an unavailable home starve no others.
+	start := shard.searchCount * maxInquiryCount
+	shard.searchCount++
+	for offset := range min(len(list), maxInquiryCount) {
+		pending := &list[(start+offset)%len(list)]
+		if pending.Key == (kv.AttemptKey{}) {
+			// Its client waits on a former leader, or has had its reply.
+			o.Propose(group, kv.EncodeCancelCommand(pending.Sequence), true, ignoreResult)
+		} else {
+			o.sendInquiry(group, pending, inquiry{}, pending.IsSettled || shard.searchCount%2 == 0)
+		}
+	}
+}
+
+// sendInquiry asks the home about a vote or waiter of group. probeFields identifies a probe, if any.
+func (n *network) sendInquiry(group base.GroupID, pending *kv.Pending, probeFields inquiry, isBroadcast bool) {
+	probeFields.node, probeFields.vote = n.node, grant{group, pending.Sequence}
+	sent := message{kind: messageInquire, group: findGroup(group, pending.Key.Slot, n.GetShardCount()), key: pending.Key, id: pending.ID, inquiry: probeFields}
+	if isBroadcast {
+		n.broadcast(&sent)
+	} else {
+		n.sendToLeader(&sent)
+	}
+}

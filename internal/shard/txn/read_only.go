@@ -1,0 +1,203 @@
+package txn
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+// A read-only transaction reads all of its keys in rounds, until one round finds every key unchanged
+// and every intent on them undecided. Its result then has exactly the transactions that were decided
+// when that round began. It logs nothing, so no barrier delays it.
+//
+// Safety needs no more than that. For progress on busy keys, it takes read holds: each leader delays
+// the proposals that write those keys, until the transactions in flight have been decided.
+const (
+	minReadHold = 60 * time.Millisecond
+	maxReadHold = 240 * time.Millisecond
+)
+
+var replyReadTooLarge = kv.NewErrorReply("ERR reply of a read-only TXN exceeds the limit of 16 MiB")
+
+// Read is one read-only TXN request.
+type Read struct {
+	// Done is called once, by the Core.
+	Done func(kv.Reply, error)
+
+	parts []readPart
+	// byteCount is the size of the payloads of all parts.
+	valueCount, byteCount int
+	number                uint64
+	round                 uint64
+	startTime             time.Duration
+	// missingCount and hasChanged describe the current round. isContended stays set.
+	missingCount            int
+	hasChanged, isContended bool
+}
+
+type readPart struct {
+	group base.GroupID
+	// keys is the encoded list of the keys that have positions in the reply.
+	keys      []byte
+	positions []int
+	// version identifies payload, the latest values.
+	version       uint64
+	payload       []byte
+	answeredRound uint64
+	delivery
+}
+
+// NewRead copies the keys of operations, of which there is at least one. group is any group of the
+// current generation.
+func NewRead(group base.GroupID, shardCount int, operations []kv.Operation) *Read {
+	read := &Read{valueCount: len(operations)}
+	for position := range operations {
+		owner := findGroup(group, base.ComputeSlot(operations[position].Key), shardCount)
+		index, found := read.findPart(owner)
+		if !found {
+			read.parts = slices.Insert(read.parts, index, readPart{group: owner})
+		}
+		extended := &read.parts[index]
+		extended.keys, extended.positions = base.AppendBytes(extended.keys, operations[position].Key), append(extended.positions, position)
+	}
+	return read
+}
+
+func (r *Read) findPart(group base.GroupID) (index int, found bool) {
+	return slices.BinarySearchFunc(r.parts, group, func(candidate readPart, group base.GroupID) int { return cmp.Compare(candidate.group, group) })
+}
+
+// reader runs the read-only transactions that clients have sent to this node.
+type reader struct {
+	*network
+	reads map[uint64]*Read
+}
+
+func (r *reader) addRead(read *Read) {
+	read.number, read.startTime = r.allocateSequence(), r.now
+	r.reads[read.number] = read
+	r.startRound(read)
+}
+
+func (r *reader) startRound(read *Read) {
+	readRoundCounter.Inc()
+	read.round++
+	read.missingCount, read.hasChanged = len(read.parts), false
+	for index := range read.parts {
+		read.parts[index].delivery = delivery{}
+		r.sendRequest(read, &read.parts[index])
+	}
+}
+
+func (r *reader) sendRequest(read *Read, target *readPart) {
+	sent := message{kind: messageRead, group: target.group, operations: target.keys, exchange: exchange{number: read.number, round: read.round, version: target.version}}
+	if read.isContended {
+		// A hold must outlast the transactions in flight, so each further one is longer.
+		sent.holdMillis = uint64(min(minReadHold+r.now-read.startTime, maxReadHold).Milliseconds())
+	}
+	r.deliver(&target.delivery, &sent)
+}
+
+func (r *reader) handleResult(from base.NodeID, reply *message) {
+	read := r.reads[reply.number]
+	if read == nil || reply.round != read.round {
+		return
+	}
+	index, found := read.findPart(reply.group)
+	if !found || read.parts[index].answeredRound == read.round {
+		return
+	}
+	switch source := &read.parts[index]; reply.refusal {
+	case refusalNone:
+		r.noteAnswer(&source.delivery, source.group, from)
+		r.recordResult(read, source, reply)
+	case refusalLoading:
+		r.finishRead(read, kv.Reply{}, kv.ErrLoading)
+	case refusalUndecided:
+		r.finishRead(read, kv.Reply{}, kv.ErrUndecided)
+	default:
+		if r.handleRefusal(&source.delivery, reply) {
+			r.sendRequest(read, source)
+			source.resendTime = min(source.resendTime, r.now+electionResendTimeout)
+		}
+	}
+}
+
+func (r *reader) recordResult(read *Read, source *readPart, reply *message) {
+	source.answeredRound = read.round
+	read.missingCount--
+	if reply.flags&flagUnchanged == 0 {
+		read.byteCount += len(reply.result.Payload) - len(source.payload)
+		source.version, source.payload, read.hasChanged = reply.version, reply.result.Payload, true
+		read.isContended = read.isContended || read.round > 1 || reply.result.Number > 0
+	}
+	switch {
+	case read.byteCount > kv.MaxTransactionReplyBytes+8*read.valueCount:
+		r.finishRead(read, replyReadTooLarge, nil)
+	case read.missingCount > 0:
+	case read.hasChanged:
+		r.startRound(read)
+	default:
+		values, err := read.assembleReply()
+		r.finishRead(read, values, err)
+	}
+}
+
+func (r *Read) assembleReply() (kv.Reply, error) {
+	elements := make([]kv.Reply, r.valueCount)
+	for _, source := range r.parts {
+		values, err := kv.DecodeReplies(nil, source.payload)
+		if err != nil || len(values) != len(source.positions) {
+			return kv.Reply{}, cmp.Or(err, base.ErrCorrupt)
+		}
+		for index, position := range source.positions {
+			if values[index].Kind == kv.ReplyError {
+				return replyReadTooLarge, nil
+			}
+			elements[position] = values[index]
+		}
+	}
+	return kv.Reply{Kind: kv.ReplyArray, Elements: elements}, nil
+}
+
+func (r *reader) finishRead(read *Read, reply kv.Reply, err error) {
+	delete(r.reads, read.number)
+	for _, source := range read.parts {
+		end := message{kind: messageEndRead, group: source.group, exchange: exchange{number: read.number}}
+		if source.target != 0 && read.isContended {
+			r.send(source.target, &end)
+		} else if source.target != 0 {
+			r.sendDeferred(source.target, &end)
+		}
+	}
+	read.Done(reply, err)
+}
+
+func (r *reader) tick() (isActive bool) {
+	for _, number := range slices.Sorted(maps.Keys(r.reads)) {
+		read, hasUnavailableShard := r.reads[number], false
+		for index := range read.parts {
+			if awaited := &read.parts[index]; awaited.answeredRound != read.round {
+				needsResend, isUnavailable := r.checkDelivery(&awaited.delivery, awaited.group)
+				hasUnavailableShard = hasUnavailableShard || isUnavailable
+				if needsResend {
+					r.sendRequest(read, awaited)
+				}
+			}
+		}
+		if hasUnavailableShard || r.now-read.startTime >= prepareTimeout {
+			r.finishRead(read, kv.Reply{}, errUnavailable)
+		}
+	}
+	return len(r.reads) > 0
+}
+
+func (r *reader) abandonReads() {
+	for _, read := range r.reads {
+		read.Done(kv.Reply{}, errUnavailable)
+	}
+}

@@ -1,0 +1,168 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+// versionTermShift makes the versions of different terms differ.
+const versionTermShift = 36
+
+// readServer answers the rounds of read-only transactions for the shards that this node leads.
+type readServer struct {
+	*network
+	prober   *prober
+	proposer *proposer
+	sessions map[sessionKey]*readSession
+	// sessionList is in order of arrival, and includes closed sessions until the next tick.
+	sessionList  []*readSession
+	versionCount uint64
+}
+
+type sessionKey struct {
+	number uint64
+	group  base.GroupID
+	reader base.NodeID
+}
+
+type readSession struct {
+	*kv.ReadSession
+	key           sessionKey
+	replica       *kv.Replica
+	term, version uint64
+	expiryTime    time.Duration
+	// holdEndTime is 0 without a read hold.
+	holdEndTime time.Duration
+	// postponed is the request that waits for due keys to expire, at most until the next tick.
+	postponed            *message
+	hasExpired, isClosed bool
+}
+
+func (s *readServer) handleRequest(from base.NodeID, received *message) {
+	key := sessionKey{number: received.number, group: received.group, reader: from}
+	session := s.sessions[key]
+	replica, term := s.getServingReplica(received.group)
+	if session != nil && (received.kind == messageEndRead || session.replica != replica || session.term != term) {
+		s.closeSession(session)
+		session = nil
+	}
+	switch {
+	case received.kind == messageEndRead:
+	case replica == nil:
+		if received.flags&flagBroadcast == 0 {
+			s.sendResult(from, received, message{refusal: refusalNotLeader})
+		}
+	default:
+		if session == nil {
+			session = &readSession{ReadSession: replica.OpenReadSession(decodeKeys(received.operations)), key: key, replica: replica, term: term}
+			s.sessions[key], s.sessionList = session, append(s.sessionList, session)
+		}
+		session.expiryTime = s.now + prepareTimeout
+		if received.holdMillis > 0 && session.holdEndTime == 0 {
+			session.holdEndTime = s.now + time.Duration(min(received.holdMillis, uint64(maxReadHold.Milliseconds())))*time.Millisecond
+			session.StartHold()
+		}
+		s.readKeys(session, new(*received))
+	}
+}
+
+func decodeKeys(encoded []byte) (keys [][]byte) {
+	for decoder := base.NewDecoder(bytes.Clone(encoded)); decoder.Len() > 0; {
+		keys = append(keys, decoder.ReadBytes())
+	}
+	return keys
+}
+
+func (s *readServer) sendResult(to base.NodeID, request *message, reply message) {
+	reply.kind, reply.group, reply.number, reply.round = messageReadResult, request.group, request.number, request.round
+	s.send(to, &reply)
+}
+
+func (s *readServer) readKeys(session *readSession, request *message) {
+	group, reader := session.key.group, session.key.reader
+	if session.isClosed {
+		return
+	}
+	if session.replica.IsFenced() {
+		s.sendResult(reader, request, message{refusal: refusalLoading})
+		return
+	}
+	read, err := session.Read(s.GetTimeMillis(group))
+	if err != nil || read.IsChanged || session.version == 0 {
+		s.versionCount++
+		session.version = session.term<<versionTermShift + s.versionCount
+	}
+	switch {
+	case err != nil:
+		s.sendResult(reader, request, message{refusal: classifyError(err)})
+	case len(read.ExpiryCommands) > 0 && !session.hasExpired && !s.HasRecentBarrier():
+		session.hasExpired, session.postponed = true, request
+		for _, command := range read.ExpiryCommands[:len(read.ExpiryCommands)-1] {
+			s.Propose(group, command, true, ignoreResult)
+		}
+		s.Propose(group, read.ExpiryCommands[len(read.ExpiryCommands)-1], true, func(kv.Result, error) { s.resumeRequest(session) })
+	case request.version != session.version:
+		s.sendResult(reader, request, message{exchange: exchange{version: session.version}, result: kv.Result{Number: uint64(len(read.Undecided)), Payload: read.Payload}})
+	default:
+		s.confirmUnchanged(session, request, read.Undecided)
+	}
+}
+
+func (s *readServer) resumeRequest(session *readSession) {
+	if request := session.postponed; request != nil {
+		session.postponed = nil
+		s.readKeys(session, request)
+	}
+}
+
+// confirmUnchanged reports that the keys are unchanged once a quorum has confirmed the leadership, and
+// none of intents has turned out to be committed.
+func (s *readServer) confirmUnchanged(session *readSession, request *message, intents []kv.Pending) {
+	missingCount, hasCommit := 1, false
+	var firstErr error
+	finishCheck := func(isCommitFound bool, err error) {
+		missingCount, hasCommit, firstErr = missingCount-1, hasCommit || isCommitFound, cmp.Or(firstErr, err)
+		switch {
+		case missingCount > 0:
+		case hasCommit && firstErr == nil:
+			s.readKeys(session, request)
+		default:
+			s.sendResult(session.key.reader, request, message{flags: flagUnchanged, refusal: classifyError(firstErr)})
+		}
+	}
+	if len(intents) > 0 {
+		missingCount++
+		s.prober.startProbe(session.key.group, intents, finishCheck)
+	}
+	s.ConfirmLeadership(session.key.group, session.term, func(err error) { finishCheck(false, err) })
+}
+
+func (s *readServer) closeSession(session *readSession) {
+	session.isClosed = true
+	session.Close()
+	delete(s.sessions, session.key)
+	if session.holdEndTime != 0 {
+		s.proposer.expedite(session.key.group)
+	}
+}
+
+func (s *readServer) tick() (isActive bool) {
+	for _, session := range s.sessionList {
+		s.resumeRequest(session)
+		switch {
+		case session.isClosed:
+		case s.now >= session.expiryTime:
+			s.closeSession(session)
+		case session.holdEndTime != 0 && s.now >= session.holdEndTime:
+			session.holdEndTime = 0
+			session.EndHold()
+		}
+	}
+	s.sessionList = slices.DeleteFunc(s.sessionList, func(session *readSession) bool { return session.isClosed })
+	return len(s.sessionList) > 0
+}

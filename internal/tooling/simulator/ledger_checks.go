@@ -15,7 +15,7 @@ const maxOrphanAge = 2 * time.Second
 
 type pendingID struct {
 	group    base.GroupID
-	key kv.AttemptKey
+	key      kv.AttemptKey
 	sequence uint64
 }
 
@@ -109,7 +109,9 @@ func (c *simulatedCut) GetShardState(slot base.Slot) (*record.ShardState, error)
 }
 
 // resolveValues applies the recovery rule to the records of all shards.
-func (w *ledgerWorkload) resolveValues(shards []records) map[string]record.Value { return w.resolveCut(shards, false) }
+func (w *ledgerWorkload) resolveValues(shards []records) map[string]record.Value {
+	return w.resolveCut(shards, false)
+}
 
 func (w *ledgerWorkload) resolveCut(shards []records, isSalvaged bool) map[string]record.Value {
 	values, cut := map[string]record.Value{}, &simulatedCut{shards, make([]record.ShardState, len(shards))}

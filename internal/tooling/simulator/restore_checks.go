@@ -236,7 +236,7 @@ func (w *restoreWorkload) checkSalvageCopy(description string, generation base.G
 		w.fail(fmt.Errorf("%s was not published", description))
 		return
 	}
-	history, values := w.generations[generation], w.ledger.resolveValues(shards)
+	history, values := w.generations[generation], w.ledger.resolveCut(shards, true)
 	for _, written := range history.writes {
 		if len(written.keys) > 1 && written.ackTime != never && slices.Contains(history.lostShards, w.findShard(written.keys[0])) {
 			values[written.keys[1]] = record.Value{Data: []byte(written.keys[1])}

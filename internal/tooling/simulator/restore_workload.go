@@ -173,23 +173,18 @@ func (w *restoreWorkload) sendWrite(n *ledgerNode, group base.GroupID, sent *key
 }
 
 func (w *restoreWorkload) sendRead(p *process, group base.GroupID, sendTime time.Duration) {
-	term, err := restoreNode{p, w}.View(group, func(storage.Reader) error { return nil })
+	_, err := restoreNode{p, w}.View(group, func(storage.Reader) error { return nil })
 	if errors.Is(err, kv.ErrLoading) {
 		w.checkRefusal(group)
 	}
 	if err != nil {
 		return
 	}
-	state := p.getRecords(group)
-	confirmation := &multiraft.Confirmation{Group: group, Term: term}
-	confirmation.Done = multiraft.CompleterFunc(func() {
-		if confirmation.Err == nil {
-			w.ReadCount++
-			w.checkAnswer(group, sendTime)
-			w.checkShard(fmt.Sprint("a read on node ", p.node.id), group, w.readValues(state), sendTime)
-		}
+	w.ledger.getLedgerNode(p).readValues(group, &kv.Selection{IsRange: true}, func(state records) {
+		w.ReadCount++
+		w.checkAnswer(group, sendTime)
+		w.checkShard(fmt.Sprint("a read on node ", p.node.id), group, w.readValues(state), sendTime)
 	})
-	p.Confirm(confirmation)
 }
 
 // readValues returns the values of one shard without its intents, as a read sees them.

@@ -136,6 +136,8 @@ type ReplicaStatus struct {
 	// Voters holds both the old and the new voters. Both are empty before the first state transfer.
 	Voters   []base.ReplicaID
 	Learners []base.ReplicaID
+	// VoterSets has the new voters, and during a joint configuration the old ones. A quorum is a majority of each.
+	VoterSets [2][]base.ReplicaID
 	// TargetVersion is the version of the last target that changed the membership.
 	TargetVersion uint64
 	// IsSettled is set on a leader once a quorum durably knows that this membership is committed.

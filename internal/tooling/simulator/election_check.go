@@ -38,16 +38,18 @@ func (s *simulation) hasLiveMajority(group base.GroupID) (hasMembership bool) {
 		if n.process == nil || n.process.replicas[group] == nil {
 			continue
 		}
-		voters, liveCount := n.process.replicas[group].status.Voters, 0
-		for _, id := range voters {
-			if p := s.getNode(id.Node()).process; p != nil && p.replicas[group] != nil && p.replicas[group].status.Replica == id {
-				liveCount++
+		for _, voters := range n.process.replicas[group].status.VoterSets {
+			liveCount := 0
+			for _, id := range voters {
+				if p := s.getNode(id.Node()).process; p != nil && p.replicas[group] != nil && p.replicas[group].status.Replica == id {
+					liveCount++
+				}
 			}
+			if len(voters) > 0 && 2*liveCount <= len(voters) {
+				return false
+			}
+			hasMembership = hasMembership || len(voters) > 0
 		}
-		if len(voters) > 0 && 2*liveCount <= len(voters) {
-			return false
-		}
-		hasMembership = hasMembership || len(voters) > 0
 	}
 	return hasMembership
 }

@@ -3,7 +3,6 @@ package legacy
 import (
 	"encoding/binary"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -15,7 +14,6 @@ const (
 
 // Watch is a client's reference to the state of one WATCH command.
 type Watch struct {
-	group    base.GroupID
 	sequence uint64
 	keys     [][]byte
 }

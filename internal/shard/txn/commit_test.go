@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -146,6 +147,22 @@ func TestIDOutlivesTheIntentOfAnUnavailableParticipant(t *testing.T) {
 	}
 	c.runFor(voteCheckTimeout)
 	c.expectReply(c.credit("{d}id", "a"), 0, "OK", nil)
+}
+
+// The home is set back to the state in which it had just staged the transaction, as by `shard recover`.
+func TestReformedHomeCommitsAnAttemptWhoseVotesWereReleased(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	c.expectReply(c.credit("{d}id", "{d}", "a"), 0, "OK", nil)
+	home := c.findNode([]byte("{d}"))
+	records := maps.Clone(home.records)
+	c.runFor(3 * time.Second)
+	machine, err := kv.OpenMachine(home.machine.GetGroup(), len(c.nodes), records)
+	c.mustSucceed(err)
+	home.records, home.machine, home.term = records, kv.NewReplica(machine, home), home.term+ReformedTermGap
+	c.runFor(time.Second)
+	if balance := c.getBalance("{d}"); balance != 1 {
+		t.Errorf("balance on the home = %d, expected 1", balance)
+	}
 }
 
 func TestIDLastsForTheRetentionAndThenTheShardIsIdle(t *testing.T) {

@@ -119,7 +119,7 @@ func (c *Core) Receive(from base.NodeID, packet []byte) error {
 func (c *Core) Tick() (isActive bool) {
 	c.network.updateTime()
 	for _, tick := range []func() bool{
-		c.coordinator.tick, c.prober.tick, c.reader.tick, c.readServer.tick, c.orphans.tick, c.reclaimer.tick, c.proposer.tick, c.network.tick,
+		c.coordinator.tick, c.participant.tick, c.prober.tick, c.reader.tick, c.readServer.tick, c.orphans.tick, c.reclaimer.tick, c.proposer.tick, c.network.tick,
 	} {
 		isActive = tick() || isActive
 	}

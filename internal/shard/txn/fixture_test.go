@@ -37,14 +37,14 @@ type testNode struct {
 	// isSilent drops all packets to and from the node. isDeposed fails its quorum checks and proposals.
 	isSilent, isDeposed bool
 	records             testkit.MapStore
-	index               uint64
+	index, term         uint64
 	proposals           []func()
 }
 
 func newTestCluster(t *testing.T, seed uint64, shardCount int) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	for index := range shardCount {
-		n := &testNode{testCluster: c, id: base.NodeID(index + 1), records: testkit.MapStore{}}
+		n := &testNode{testCluster: c, id: base.NodeID(index + 1), records: testkit.MapStore{}, term: 1}
 		machine, err := kv.OpenMachine(base.NewGroupID(1, base.ShardID(n.id)), shardCount, n.records)
 		c.mustSucceed(err)
 		n.machine, n.core, c.nodes = kv.NewReplica(machine, n), NewCore(n.id, n, testRetention), append(c.nodes, n)
@@ -175,19 +175,21 @@ func (c *testCluster) tick() {
 	}
 }
 
-func (n *testNode) GetElapsed() time.Duration                    { return n.now }
-func (n *testNode) GetTimeMillis(base.GroupID) int64             { return n.GetWallTime().UnixMilli() }
-func (n *testNode) GetWallTime() time.Time                       { return time.Unix(1000, 0).Add(n.now) }
-func (n *testNode) GetShardCount() int                           { return len(n.nodes) }
-func (n *testNode) GetServingTerm(g base.GroupID) (uint64, bool) { return 1, n.GetLeader(g) == n.id }
-func (n *testNode) GetLeader(group base.GroupID) base.NodeID     { return base.NodeID(group.Shard()) }
-func (n *testNode) ListServingReplicas() []*kv.Replica           { return []*kv.Replica{n.machine} }
-func (n *testNode) GetReplica(base.GroupID) *kv.Replica          { return n.machine }
-func (n *testNode) PrefersLinearSchedule() bool                  { return n.prefersLinear }
-func (n *testNode) HasRecentBarrier() bool                       { return false }
-func (n *testNode) IsSuspected(node base.NodeID) bool            { return n.nodes[node-1].isSilent }
-func (n *testNode) GetApplied() storage.Applied                  { return storage.Applied{Index: n.index, Term: 1} }
-func (n *testNode) View(read func(storage.Reader) error) error   { return read(n.records) }
+func (n *testNode) GetElapsed() time.Duration        { return n.now }
+func (n *testNode) GetTimeMillis(base.GroupID) int64 { return n.GetWallTime().UnixMilli() }
+func (n *testNode) GetWallTime() time.Time           { return time.Unix(1000, 0).Add(n.now) }
+func (n *testNode) GetShardCount() int               { return len(n.nodes) }
+func (n *testNode) GetServingTerm(g base.GroupID) (uint64, bool) {
+	return n.term, n.GetLeader(g) == n.id
+}
+func (n *testNode) GetLeader(group base.GroupID) base.NodeID   { return base.NodeID(group.Shard()) }
+func (n *testNode) ListServingReplicas() []*kv.Replica         { return []*kv.Replica{n.machine} }
+func (n *testNode) GetReplica(base.GroupID) *kv.Replica        { return n.machine }
+func (n *testNode) PrefersLinearSchedule() bool                { return n.prefersLinear }
+func (n *testNode) HasRecentBarrier() bool                     { return false }
+func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isSilent }
+func (n *testNode) GetApplied() storage.Applied                { return storage.Applied{Index: n.index, Term: n.term} }
+func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }
 
 func (n *testNode) ConfirmLeadership(_ base.GroupID, _ uint64, done func(error)) {
 	n.packets = append(n.packets, func() {
@@ -208,7 +210,7 @@ func (n *testNode) Propose(group base.GroupID, command []byte, _ bool, done func
 			return
 		}
 		n.index++
-		reply, err := n.machine.Apply(n.records, multiraft.Command{Data: command, Index: n.index, Term: 1, NeedsReply: true})
+		reply, err := n.machine.Apply(n.records, multiraft.Command{Data: command, Index: n.index, Term: n.term, NeedsReply: true})
 		n.mustSucceed(err)
 		n.machine.Publish()
 		done(kv.DecodeResult(reply))

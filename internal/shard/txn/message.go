@@ -88,6 +88,8 @@ const (
 	flagFinal
 	// flagUnchanged reports, after a quorum check, that there is no vote or that a read has its old version.
 	flagUnchanged
+	// flagReformedHome marks a request of a home that `shard recover` may have set back to an older state.
+	flagReformedHome
 	flagLimit
 )
 

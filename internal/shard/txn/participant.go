@@ -12,6 +12,7 @@ import (
 type participant struct {
 	*network
 	proposer *proposer
+	evidence evidenceCache
 }
 
 var actionsByMessage = [...]kv.ActionKind{messagePrepare: kv.ActionPrepare, messageWrite: kv.ActionWrite, messageRefuse: kv.ActionRefuse}
@@ -31,6 +32,13 @@ func (p *participant) handleVoteRequest(from base.NodeID, received *message) {
 		var hasVoted bool
 		if replica := p.GetReplica(received.group); replica != nil {
 			reply.result, hasVoted = replica.FindVote(received.key)
+			if !hasVoted && received.flags&flagReformedHome != 0 {
+				var err error
+				reply.result, hasVoted, err = p.findReleasedGrant(replica, received.key)
+				if err != nil {
+					return // The request is repeated.
+				}
+			}
 		}
 		if hasVoted {
 			p.send(from, &reply)

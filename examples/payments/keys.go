@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"hash/crc32"
+	"time"
+)
+
+// expiryQueueCount spreads the index of holds over this many slots.
+const expiryQueueCount = 16
+
+// All keys of an account share its hash tag, so one PREFIXSCAN reads its statement.
+func formatAvailableKey(account string) string   { return "{acct:" + account + "}:available" }
+func formatHeldKey(account string) string        { return "{acct:" + account + "}:held" }
+func formatStatusKey(account string) string      { return "{acct:" + account + "}:status" }
+func formatEntryKeyPrefix(account string) string { return "{acct:" + account + "}:entry:" }
+
+// formatEntryKey pads the time, so that byte order is time order.
+func formatEntryKey(account string, entry Entry) string {
+	return fmt.Sprintf("%s%013d:%s:%s", formatEntryKeyPrefix(account), entry.Time.UnixMilli(), entry.PaymentID, entry.Kind)
+}
+
+// formatHoldKey names the Authorization of a payment, which never changes.
+func formatHoldKey(paymentID string) string { return "{pay:" + paymentID + "}:hold" }
+
+// formatValidityKey names the only key that expires. It holds no money.
+func formatValidityKey(paymentID string) string { return "{pay:" + paymentID + "}:valid" }
+
+// formatStateKey names the state of a payment, which outlives the retention of transaction ids.
+func formatStateKey(paymentID string) string { return "{pay:" + paymentID + "}:state" }
+
+func formatExpiryKeyPrefix(queue uint32) string { return fmt.Sprintf("{expiry:%d}:", queue) }
+
+// formatExpiryBound returns the lowest key in queue of the holds that expire at or after expiryTime.
+func formatExpiryBound(queue uint32, expiryTime time.Time) string {
+	return fmt.Sprintf("%s%013d:", formatExpiryKeyPrefix(queue), expiryTime.UnixMilli())
+}
+
+func formatExpiryKey(hold Authorization) string {
+	queue := crc32.ChecksumIEEE([]byte(hold.PaymentID)) % expiryQueueCount
+	return formatExpiryBound(queue, hold.Time.Add(time.Duration(hold.ValidityMillis)*time.Millisecond)) + hold.PaymentID
+}
+
+// formatTransactionID names one step of a payment. It has no account's hash tag: a retry with
+// another account would then be a new id, and would pay twice.
+func formatTransactionID(paymentID, step string) string { return "{pay:" + paymentID + "}:" + step }

@@ -1,0 +1,242 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// Amounts are in the smallest unit of the currency.
+const (
+	// externalAccount is debited by deposits, so that all balances add up to zero.
+	externalAccount = "_external"
+	feeAccount      = "_fees"
+	feeBasisPoints  = 150
+	maxAmount       = 1_000_000_000_000
+	// maxHeldAmount limits the open holds of one account.
+	maxHeldAmount     = 1_000_000
+	maxValidityMillis = 30 * 24 * 3600 * 1000
+	pageSize          = 100
+)
+
+// namePattern excludes braces and colons, which would change a key's slot or meaning, and the internal accounts.
+var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][\w-]{0,63}$`)
+
+// Movement is the part of a request that every step has. The caller sets Time, so that a retry has
+// exactly the same operations.
+type Movement struct {
+	PaymentID string    `json:"payment_id"`
+	Amount    int64     `json:"amount"`
+	Time      time.Time `json:"time"`
+}
+
+// Deposit adds money to an account.
+type Deposit struct {
+	Movement
+	Account string `json:"account"`
+}
+
+// Authorization holds money of Payer for Payee, who can capture it within ValidityMillis.
+type Authorization struct {
+	Movement
+	Payer          string `json:"payer"`
+	Payee          string `json:"payee"`
+	ValidityMillis int64  `json:"validity_ms"`
+}
+
+// Entry is one line of a statement. Its Amount is the change of the available balance.
+type Entry struct {
+	Movement
+	Kind string `json:"kind"`
+}
+
+// Statement is one page of entries, newest first.
+type Statement struct {
+	Entries []Entry `json:"entries"`
+	// Next, if not empty, selects the next page.
+	Next string `json:"next,omitempty"`
+}
+
+// Balance is the money of one account.
+type Balance struct {
+	Available int64 `json:"available"`
+	Held      int64 `json:"held"`
+}
+
+// Ledger keeps accounts in a cluster. It has no state of its own, so any number can run at once.
+type Ledger struct{ client *redis.ClusterClient }
+
+func (m Movement) validate(accounts ...string) error {
+	for _, name := range append(accounts, m.PaymentID) {
+		if !namePattern.MatchString(name) {
+			return fmt.Errorf("%w: the name %q does not match %s", errInvalid, name, namePattern)
+		}
+	}
+	if m.Amount < 1 || m.Amount > maxAmount || m.Time.UnixMilli() < 0 {
+		return fmt.Errorf("%w: amount %d at %s, expected 1 to %d and a time", errInvalid, m.Amount, m.Time, maxAmount)
+	}
+	return nil
+}
+
+// addPosting changes the available balance of account by amount, and adds the entry of its statement.
+func (t transaction) addPosting(account, kind string, movement Movement, amount int64) transaction {
+	entry := Entry{Movement: movement, Kind: kind}
+	entry.Amount = amount
+	encoded, _ := json.Marshal(entry)
+	return t.addOperation("INCRBY", formatAvailableKey(account), amount).addOperation("SET", formatEntryKey(account, entry), encoded)
+}
+
+// AddDeposit credits an account.
+func (l *Ledger) AddDeposit(ctx context.Context, deposit Deposit) error {
+	if err := deposit.validate(deposit.Account); err != nil {
+		return err
+	}
+	return sendCommand(ctx, l.client, newTransaction(formatTransactionID(deposit.PaymentID, "deposit")).
+		addOperation("IFABSENT", formatStateKey(deposit.PaymentID)).
+		addOperation("SET", formatStateKey(deposit.PaymentID), "deposited").
+		addPosting(externalAccount, "deposit", deposit.Movement, -deposit.Amount).
+		addPosting(deposit.Account, "deposit", deposit.Movement, deposit.Amount)...).Err()
+}
+
+// AuthorizePayment moves money from the payer's available balance to the held one.
+func (l *Ledger) AuthorizePayment(ctx context.Context, hold Authorization) error {
+	if err := hold.validate(hold.Payer, hold.Payee); err != nil {
+		return err
+	}
+	if hold.ValidityMillis < 1 || hold.ValidityMillis > maxValidityMillis {
+		return fmt.Errorf("%w: validity_ms is %d, expected 1 to %d", errInvalid, hold.ValidityMillis, maxValidityMillis)
+	}
+	encoded, _ := json.Marshal(hold)
+	return sendCommand(ctx, l.client, newTransaction(formatTransactionID(hold.PaymentID, "authorize")).
+		addOperation("IFABSENT", formatStateKey(hold.PaymentID)).
+		addOperation("IFNE", formatStatusKey(hold.Payer), "frozen").
+		addOperation("IFGE", formatAvailableKey(hold.Payer), hold.Amount).
+		addOperation("IFLE", formatHeldKey(hold.Payer), maxHeldAmount-hold.Amount).
+		addPosting(hold.Payer, "hold", hold.Movement, -hold.Amount).
+		addOperation("INCRBY", formatHeldKey(hold.Payer), hold.Amount).
+		addOperation("SET", formatStateKey(hold.PaymentID), "authorized").
+		addOperation("SET", formatHoldKey(hold.PaymentID), encoded).
+		addOperation("SET", formatExpiryKey(hold), encoded).
+		addOperation("SET", formatValidityKey(hold.PaymentID), "").
+		addOperation("PEXPIRE", formatValidityKey(hold.PaymentID), hold.ValidityMillis)...).Err()
+}
+
+// addEndOfHold ends hold in finalState. Its guard lets only one capture or release succeed.
+func (t transaction) addEndOfHold(hold Authorization, finalState string) transaction {
+	return t.addOperation("IFEQ", formatStateKey(hold.PaymentID), "authorized").
+		addOperation("SET", formatStateKey(hold.PaymentID), finalState).
+		addOperation("INCRBY", formatHeldKey(hold.Payer), -hold.Amount).
+		addOperation("DEL", formatExpiryKey(hold))
+}
+
+// CapturePayment pays capture.Amount of a hold to its payee, less the fee, and returns the rest to its payer.
+func (l *Ledger) CapturePayment(ctx context.Context, capture Movement) error {
+	if err := capture.validate(); err != nil {
+		return err
+	}
+	values, err := readStrings(ctx, l.client, "MGET", formatHoldKey(capture.PaymentID))
+	if err != nil {
+		return err
+	}
+	var hold Authorization
+	if json.Unmarshal([]byte(values[0]), &hold) != nil || capture.Amount > hold.Amount {
+		return fmt.Errorf("%w: payment %s has no hold of at least %d", errDeclined, capture.PaymentID, capture.Amount)
+	}
+	fee := capture.Amount * feeBasisPoints / 10_000
+	return sendCommand(ctx, l.client, newTransaction(formatTransactionID(hold.PaymentID, "capture")).
+		addOperation("IFEXISTS", formatValidityKey(hold.PaymentID)).
+		addEndOfHold(hold, "captured").
+		addPosting(hold.Payer, "capture", capture, hold.Amount-capture.Amount).
+		addPosting(hold.Payee, "sale", capture, capture.Amount-fee).
+		addPosting(feeAccount, "fee", capture, fee)...).Err()
+}
+
+// ReleaseExpiredHolds returns the money of expired holds to their payers.
+func (l *Ledger) ReleaseExpiredHolds(ctx context.Context) (err error) {
+	for queue := range uint32(expiryQueueCount) {
+		err = errors.Join(err, l.releaseQueue(ctx, queue))
+	}
+	return err
+}
+
+func (l *Ledger) releaseQueue(ctx context.Context, queue uint32) error {
+	lastKey, endKey := "", formatExpiryBound(queue, time.Now())
+	for {
+		page, err := readStrings(ctx, l.client, "PREFIXSCAN", formatExpiryKeyPrefix(queue), "AFTER", lastKey, "COUNT", pageSize)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for pair := range slices.Chunk(page, 2) {
+			lastKey = pair[0]
+			if lastKey >= endKey {
+				return nil
+			}
+			if err := l.releaseHold(ctx, pair[1]); err != nil && !errors.Is(err, errDeclined) {
+				return err
+			}
+		}
+	}
+}
+
+// releaseHold uses a new id for each try, because a false guard is final for its id, and the
+// cluster's clock may be behind this process's. The guard on the state prevents a second release.
+func (l *Ledger) releaseHold(ctx context.Context, encodedHold string) error {
+	var hold Authorization
+	if err := json.Unmarshal([]byte(encodedHold), &hold); err != nil {
+		return err
+	}
+	return sendCommand(ctx, l.client, newTransaction(formatTransactionID(hold.PaymentID, "release:"+rand.Text())).
+		addOperation("IFABSENT", formatValidityKey(hold.PaymentID)).
+		addEndOfHold(hold, "released").
+		addPosting(hold.Payer, "release", Movement{PaymentID: hold.PaymentID, Time: time.Now().UTC()}, hold.Amount)...).Err()
+}
+
+// GetBalances returns the balances of accounts at one instant, whatever their shards.
+func (l *Ledger) GetBalances(ctx context.Context, accounts []string) (map[string]Balance, error) {
+	if len(accounts) == 0 || len(accounts) > pageSize {
+		return nil, fmt.Errorf("%w: %d accounts, expected 1 to %d", errInvalid, len(accounts), pageSize)
+	}
+	read := newTransaction(formatAvailableKey(accounts[0])) // The id of a read only selects the node.
+	for _, account := range accounts {
+		read = read.addOperation("GET", formatAvailableKey(account)).addOperation("GET", formatHeldKey(account))
+	}
+	values, err := readStrings(ctx, l.client, read...)
+	if err != nil {
+		return nil, err
+	}
+	balances := map[string]Balance{}
+	for index, account := range accounts {
+		available, availableErr := strconv.ParseInt(cmp.Or(values[2*index], "0"), 10, 64)
+		held, heldErr := strconv.ParseInt(cmp.Or(values[2*index+1], "0"), 10, 64)
+		balances[account], err = Balance{available, held}, errors.Join(err, availableErr, heldErr)
+	}
+	return balances, err
+}
+
+// GetStatement returns one page of the entries of account. after is empty, or the Next of the previous page.
+func (l *Ledger) GetStatement(ctx context.Context, account, after string) (Statement, error) {
+	prefix := formatEntryKeyPrefix(account)
+	arguments := []any{"PREFIXSCAN", prefix, "REV", "COUNT", pageSize}
+	if after != "" {
+		arguments = append(arguments, "AFTER", prefix+after)
+	}
+	page, err := readStrings(ctx, l.client, arguments...)
+	statement := Statement{Entries: make([]Entry, len(page)/2)}
+	for index := range statement.Entries {
+		err = errors.Join(err, json.Unmarshal([]byte(page[2*index+1]), &statement.Entries[index]))
+	}
+	if len(statement.Entries) == pageSize {
+		statement.Next = strings.TrimPrefix(page[len(page)-2], prefix)
+	}
+	return statement, err
+}

@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
+	"sort"
+	"unsafe"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -54,6 +56,8 @@ type keyRun struct {
 	isLastDeferred bool
 }
 
+type unrecordedWrite struct{ hash, sequence uint64 }
+
 // predecessor is an earlier TXN that a TXN must follow because of a key in slot.
 type predecessor struct {
 	sequence uint64
@@ -66,15 +70,19 @@ type predecessor struct {
 type orderTracker struct {
 	runs       map[uint64]keyRun
 	pruneCount int
-	// lastSequence is the highest sequence number in runs.
-	lastSequence uint64
+	// unrecordedWrites have not been added to runs yet. While a connection sends only plain writes,
+	// the log orders them, and appending here saves each the cache misses of the map.
+	unrecordedWrites []unrecordedWrite
+	// lastSequence is the last call that later ones may have to follow. lastBlockingSequence is the
+	// last for which a plain write may have to wait: a TXN or a deferred call.
+	lastSequence, lastBlockingSequence uint64
 	// uses and dependencies describe the call that is being ordered.
 	uses         []keyUse
 	dependencies []dependency
 }
 
 func (t *orderTracker) getMemoryBytes() int {
-	return max(t.pruneCount-minPruneCount, cap(t.uses)/4) * trackedKeyBytes
+	return max(t.pruneCount-minPruneCount, cap(t.uses)/4)*trackedKeyBytes + cap(t.unrecordedWrites)*int(unsafe.Sizeof(unrecordedWrite{}))
 }
 
 // orderCall returns what call, which is added to pipeline next, must wait for before its
@@ -87,6 +95,15 @@ func (t *orderTracker) orderCall(call *call, pipeline *pipeline) []dependency {
 		return nil
 	}
 	t.uses, t.dependencies = call.appendKeyUses(t.uses[:0]), t.dependencies[:0]
+	sequence := pipeline.lastSequence + 1
+	if call.kind != callTransaction && call.request.IsOrdered && t.lastBlockingSequence <= finishedSequence {
+		t.appendWrites(sequence, finishedSequence)
+		return nil
+	}
+	for _, write := range t.listUnfinishedWrites(finishedSequence) {
+		t.recordUse(keyUse{hash: write.hash, access: accessLog}, write.sequence, finishedSequence)
+	}
+	t.unrecordedWrites = t.unrecordedWrites[:0]
 	for _, use := range t.uses {
 		if run := t.runs[use.hash]; run.last > finishedSequence {
 			t.followRun(call, use, run, finishedSequence)
@@ -96,15 +113,34 @@ func (t *orderTracker) orderCall(call *call, pipeline *pipeline) []dependency {
 		t.dependencies = pipeline.removeSatisfied(t.dependencies)
 	}
 	if !call.isPlainRead() || len(t.dependencies) > 0 {
-		t.lastSequence = pipeline.lastSequence + 1
+		t.lastSequence = sequence
 		for _, use := range t.uses {
 			if call.request.IsOrdered {
 				use.access = max(use.access, accessLog)
 			}
-			t.recordUse(use, finishedSequence)
+			t.recordUse(use, sequence, finishedSequence)
 		}
 	}
+	if call.kind == callTransaction || len(t.dependencies) > 0 {
+		t.lastBlockingSequence = sequence
+	}
 	return t.dependencies
+}
+
+// appendWrites adds uses to unrecordedWrites.
+func (t *orderTracker) appendWrites(sequence, finishedSequence uint64) {
+	if writes := t.unrecordedWrites; len(writes) > 0 && writes[len(writes)/2].sequence <= finishedSequence {
+		t.unrecordedWrites = append(writes[:0], t.listUnfinishedWrites(finishedSequence)...)
+	}
+	for _, use := range t.uses {
+		t.unrecordedWrites = append(t.unrecordedWrites, unrecordedWrite{use.hash, sequence})
+	}
+	t.lastSequence = sequence
+}
+
+func (t *orderTracker) listUnfinishedWrites(finishedSequence uint64) []unrecordedWrite {
+	start := sort.Search(len(t.unrecordedWrites), func(index int) bool { return t.unrecordedWrites[index].sequence > finishedSequence })
+	return t.unrecordedWrites[start:]
 }
 
 // followRun orders call after the unfinished calls of run.
@@ -136,14 +172,14 @@ func (t *orderTracker) followRun(call *call, use keyUse, run keyRun, finishedSeq
 	}
 }
 
-// recordUse adds the call with lastSequence to the run of its key, or starts a new run.
-func (t *orderTracker) recordUse(use keyUse, finishedSequence uint64) {
+// recordUse adds the call with sequence to the run of its key, or starts a new run.
+func (t *orderTracker) recordUse(use keyUse, sequence, finishedSequence uint64) {
 	if len(t.runs) >= t.pruneCount {
 		t.removeFinishedRuns(finishedSequence)
 	}
 	run := t.runs[use.hash]
 	switch {
-	case run.last == t.lastSequence:
+	case run.last == sequence:
 		return
 	case run.last > finishedSequence && run.access.canOverlap(use.access):
 		start, _ := slices.BinarySearch(run.earlier, finishedSequence+1)
@@ -151,7 +187,7 @@ func (t *orderTracker) recordUse(use keyUse, finishedSequence uint64) {
 	default:
 		run = keyRun{}
 	}
-	run.last, run.access, run.isLastDeferred = t.lastSequence, use.access, len(t.dependencies) > 0
+	run.last, run.access, run.isLastDeferred = sequence, use.access, len(t.dependencies) > 0
 	if use.access == accessLog || use.access == accessBound {
 		run.lastOrdered = run.last
 	}

@@ -45,7 +45,7 @@ func TestPauseStopsWritesOnAllNodesThroughARestart(t *testing.T) {
 	writeKeys(t, cluster, 40)
 }
 
-func TestHotKeysAddsUpTheTransactionsOfAllNodes(t *testing.T) {
+func TestHotKeysAndShardLoadAddUpTheTransactionsOfAllNodes(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{})
 	client, id := cluster.NewClient(), 0
@@ -63,6 +63,14 @@ func TestHotKeysAddsUpTheTransactionsOfAllNodes(t *testing.T) {
 		keys := clustertest.DecodeJSON[frontend.HotKeys](t, cluster.MustRunAdmin("hot-keys", "--count", "2", "--json")).Keys
 		if len(keys) != 2 || keys[0].Key != `merchant\n` || keys[0].ReadsPerSecond != 0 || keys[1].Key != "settings" || keys[1].WritesPerSecond != 0 {
 			return fmt.Errorf("hot keys = %+v, expected the writes of the merchant and then the reads of the settings", keys)
+		}
+		shards := clustertest.DecodeJSON[[]struct {
+			WritesPerSecond int64 `json:"writes_per_second"`
+		}](t, cluster.MustRunAdmin("shard", "list", "--json"))
+		for index, shard := range shards {
+			if hotIndex := int(keys[0].Shard) - 1; index != hotIndex && shard.WritesPerSecond >= shards[hotIndex].WritesPerSecond {
+				return fmt.Errorf("shards = %+v, expected shard %d of the merchant to have the most writes", shards, keys[0].Shard)
+			}
 		}
 		return nil
 	})

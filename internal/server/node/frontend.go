@@ -8,8 +8,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // redirectDuration is how long a stopping node keeps redirecting its clients. Some clients reload
@@ -23,6 +25,25 @@ func (n *Node) listenForClients() {
 		Membership: n.Member, Transport: n.Transport, CoveragePath: n.Directory.GetPath("scan-coverage"),
 		Security: n.Security, Limits: n.Config.ClientLimits, Memory: n.Budget.Clients, Logger: n.Logger,
 	})
+	n.reportClientState()
+	go n.Frontend.Serve(n.ClientListener)
+	n.OnStop(n.Frontend.Close)
+}
+
+func (n *Node) serveClients() {
+	n.Frontend.Attach(n.Host, n.Store, n.Transactions, n.Pacer)
+	n.Frontend.HandleRoutes(n.Admin, n.Member)
+	// Closing again at this position in the stop order answers the last requests while the services run.
+	n.OnStop(n.Frontend.Close)
+	n.AfterHandOver(func() {
+		if n.Frontend.CountConnections() > 0 {
+			time.Sleep(redirectDuration)
+		}
+	})
+}
+
+// reportClientState adds the front end's metrics, its status section and the load of each shard.
+func (n *Node) reportClientState() {
 	promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stillpoint_client_memory_bytes", Help: "Memory held by the requests and replies of all client connections.",
 	}, func() float64 { return float64(n.Budget.Clients.GetUsedBytes()) })
@@ -34,21 +55,12 @@ func (n *Node) listenForClients() {
 		}
 		return 0
 	})
-	go n.Frontend.Serve(n.ClientListener)
-	n.OnStop(n.Frontend.Close)
-}
-
-func (n *Node) serveClients() {
-	n.Frontend.Attach(n.Host, n.Store, n.Transactions, n.Pacer)
-	n.Frontend.HandleRoutes(n.Admin, n.Member)
 	n.AddStatusSection("writes", func(context.Context, *cluster.Coordinator) (json.RawMessage, error) {
 		return json.Marshal(n.Frontend.GetWritePause())
 	})
-	// Closing again at this position in the stop order answers the last requests while the services run.
-	n.OnStop(n.Frontend.Close)
-	n.AfterHandOver(func() {
-		if n.Frontend.CountConnections() > 0 {
-			time.Sleep(redirectDuration)
-		}
+	var meter kv.LoadMeter
+	n.Member.SetLoadSource(func(group base.GroupID) (load cluster.ShardLoad) {
+		load.ReadsPerSecond, load.WritesPerSecond = meter.MeasureLoad(n.Store, group)
+		return load
 	})
 }

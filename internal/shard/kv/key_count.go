@@ -27,7 +27,8 @@ type cachedKeyCount struct {
 // SET does not read its key, so no count is maintained: this scans, at the pace of background
 // work, every shard that has changed since its last count.
 func (s *Service) CountKeys(ctx context.Context, generation base.Generation) (total int64, err error) {
-	appliedIndexes := map[*shard]uint64{}
+	// A count is current if it started at its shard's index in minIndexes, or later.
+	minIndexes := map[*shard]uint64{}
 	var confirmations []*multiraft.Confirmation
 	for _, listed := range s.listShards() {
 		if listed.group.Generation() != generation {
@@ -38,7 +39,10 @@ func (s *Service) CountKeys(ctx context.Context, generation base.Generation) (to
 			return 0, err
 		}
 		if local != nil {
-			appliedIndexes[local] = local.stored.GetApplied().Index
+			if local.HasIntents() { // Their outcomes can become visible without a new index.
+				minIndexes[local] = 1
+			}
+			minIndexes[local] += max(local.stored.GetApplied().Index, 1)
 			confirmations = append(confirmations, &multiraft.Confirmation{Group: local.group, Term: term})
 		}
 	}
@@ -51,10 +55,8 @@ func (s *Service) CountKeys(ctx context.Context, generation base.Generation) (to
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	for local, appliedIndex := range appliedIndexes {
-		// Callers that waited for the permit together share one count. The outcome of a transaction
-		// can become visible without a new index.
-		if local.keyCount.startIndex < max(appliedIndex, 1) || local.HasIntents() && local.keyCount.startIndex == appliedIndex {
+	for local, minIndex := range minIndexes {
+		if local.keyCount.startIndex < minIndex {
 			if err := s.countShardKeys(ctx, local); err != nil {
 				return 0, err
 			}

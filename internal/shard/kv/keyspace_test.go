@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -18,6 +19,23 @@ func TestPrefetchNamesTheKeysThatApplyReads(t *testing.T) {
 	}), func(key []byte) { keys = append(keys, string(key)) })
 	if !slices.Equal(keys, []string{"a", "b", "c"}) {
 		t.Errorf("prefetched keys = %q, expected a, b and c", keys)
+	}
+}
+
+func TestEntriesArePrefetchedOnlyWhileReadsWaitForTheDisk(t *testing.T) {
+	var prefetcher entryPrefetcher
+	const entryCount = 100_000
+	for _, duration := range []time.Duration{time.Microsecond, time.Millisecond, time.Microsecond} {
+		prefetchCount := 0
+		for range entryCount {
+			if prefetcher.tryStart() {
+				prefetcher.finish(2, duration)
+				prefetchCount++
+			}
+		}
+		if isSlow := duration == time.Millisecond; isSlow && prefetchCount < entryCount*9/10 || !isSlow && prefetchCount > entryCount/20 {
+			t.Errorf("with reads of %v, %d of %d entries were prefetched", duration, prefetchCount, entryCount)
+		}
 	}
 }
 

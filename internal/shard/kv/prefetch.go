@@ -2,7 +2,9 @@ package kv
 
 import (
 	"iter"
+	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -36,30 +38,67 @@ func (s *Service) prefetchReads(requests []*Request, prefetch *storage.Prefetch)
 
 func (r *Request) usesLog() bool { return r.IsOrdered || len(r.Watches) > 0 || hasWrite(r.Operations) }
 
-// entryPrefetcher bounds the goroutines that load the keys of log entries.
-type entryPrefetcher struct{ activeCount atomic.Int32 }
+const (
+	// maxEntryPrefetchCount bounds the prefetches of log entries in progress. Each can block a thread.
+	maxEntryPrefetchCount = 64
+	// A prefetch has waited for the disk if it took diskReadDuration more than cachedReadDuration for each key.
+	diskReadDuration, cachedReadDuration = 80 * time.Microsecond, 5 * time.Microsecond
+	// Such a prefetch adds diskReadScore to the score, and any other subtracts 1.
+	diskReadScore, minUsefulScore, maxScore = 8, 32, 256
+	// prefetchSampleInterval is the inverse of the share of entries that are prefetched below minUsefulScore.
+	prefetchSampleInterval = 64
+)
 
-// maxEntryPrefetchCount bounds the prefetches of log entries in progress. Each can block a thread.
-const maxEntryPrefetchCount = 64
+// entryPrefetcher decides whether to load the keys of log entries ahead of apply. That decodes each
+// command twice, so it pays only while reads wait for the disk. Concurrent updates of score may be lost.
+type entryPrefetcher struct{ activeCount, score atomic.Int32 }
 
-// Prefetch loads the keys that commands will read while their entries are being replicated, so that
-// apply does not wait for the disk once per key. It does not block, and does nothing if the disk is behind.
+func (p *entryPrefetcher) tryStart() bool {
+	if p.score.Load() < minUsefulScore && rand.N(prefetchSampleInterval) != 0 || p.activeCount.Load() >= maxEntryPrefetchCount {
+		return false
+	}
+	p.activeCount.Add(1)
+	return true
+}
+
+func (p *entryPrefetcher) finish(keyCount int, duration time.Duration) {
+	p.activeCount.Add(-1)
+	if duration > diskReadDuration+time.Duration(keyCount)*cachedReadDuration {
+		p.score.Store(min(p.score.Load()+diskReadScore, maxScore))
+	} else {
+		p.score.Store(max(p.score.Load()-1, 0))
+	}
+}
+
+// Prefetch implements multiraft.Prefetcher. It loads the keys that commands will read while their
+// entries are being replicated, so that apply does not wait for the disk once per key.
 func (s *shard) Prefetch(commands iter.Seq[[]byte]) {
-	activeCount := &s.service.prefetcher.activeCount
-	if activeCount.Add(1) > maxEntryPrefetchCount {
-		activeCount.Add(-1)
+	prefetcher := &s.service.prefetcher
+	if !prefetcher.tryStart() {
 		return
 	}
 	go func() {
-		defer activeCount.Add(-1)
-		var prefetch storage.Prefetch
-		var recordKey []byte
-		visitReadKeys(commands, func(key []byte) {
-			recordKey = record.AppendValueKey(recordKey[:0], key)
-			prefetch.Add(s.stored, recordKey)
-		})
-		prefetch.Run()
+		var recordKeys [][]byte
+		visitReadKeys(commands, func(key []byte) { recordKeys = append(recordKeys, record.AppendValueKey(nil, key)) })
+		startTime := time.Now()
+		s.loadRecords(recordKeys)
+		prefetcher.finish(len(recordKeys), time.Since(startTime))
 	}()
+}
+
+// loadRecords brings recordKeys into the row cache. An error is left for apply to report.
+func (s *shard) loadRecords(recordKeys [][]byte) {
+	var prefetch storage.Prefetch
+	for _, recordKey := range recordKeys {
+		prefetch.Add(s.stored, recordKey)
+	}
+	prefetch.Run() // It loads nothing unless there are enough keys for concurrent reads.
+	_ = s.view(func(reader storage.Reader) error {
+		for _, recordKey := range recordKeys {
+			_, _, _ = reader.Get(recordKey)
+		}
+		return nil
+	})
 }
 
 // visitReadKeys visits up to maxPrefetchKeyCount keys that applying commands can read.

@@ -37,8 +37,9 @@ type prefixResult struct {
 	// elements alternates keys and values. It is incomplete if byteCount exceeds the limit of the scan.
 	elements  []Reply
 	byteCount int
-	// hasDueKey is set if a key has expired by the leader's time, but not by the replicated clock.
-	hasDueKey bool
+	// dueKeys have expired at nowMillis, the leader's time, but not by the replicated clock.
+	dueKeys   [][]byte
+	nowMillis int64
 }
 
 // SubmitPrefixScan is like SubmitWithin for one request, which executes scan instead of its operations.
@@ -47,10 +48,11 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 	var result prefixResult
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
+		local.readCount.Add(1)
 		result, err = s.scanPrefix(local, scan, maxReadBytes)
 	}
-	if err == nil && result.hasDueKey {
-		s.tryAdvanceClock(local)
+	if err == nil && len(result.dueKeys) > 0 {
+		s.expireKeys(local, &viewSource{dueKeys: result.dueKeys, nowMillis: result.nowMillis}, time.Now())
 		result, err = s.scanPrefix(local, scan, maxReadBytes)
 	}
 	reply := Reply{Kind: ReplyArray, Elements: result.elements}
@@ -76,7 +78,7 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 }
 
 func (s *Service) scanPrefix(local *shard, scan PrefixScan, maxBytes int) (result prefixResult, err error) {
-	nowMillis := s.EstimateTimeMillis(local.group)
+	result.nowMillis = s.EstimateTimeMillis(local.group)
 	_, err = s.scanValues(local, scan.selectRecords(), func(key []byte, value record.Value, isExpired bool) bool {
 		if isExpired {
 			return true
@@ -87,23 +89,10 @@ func (s *Service) scanPrefix(local *shard, scan PrefixScan, maxBytes int) (resul
 		}
 		pair := slices.Concat(key, value.Data)
 		result.elements = append(result.elements, Reply{Kind: ReplyBulk, Bytes: pair[:len(key)]}, Reply{Kind: ReplyBulk, Bytes: pair[len(key):]})
-		result.hasDueKey = result.hasDueKey || value.IsExpired(nowMillis)
+		if value.IsExpired(result.nowMillis) {
+			result.dueKeys = append(result.dueKeys, pair[:len(key)])
+		}
 		return int64(len(result.elements)/2) < scan.Count
 	})
 	return result, err
-}
-
-// tryAdvanceClock sets the replicated clock of local to the leader's time. A read must not wait for
-// the apply gate, so it gives up during a hold, and the due keys expire late.
-func (s *Service) tryAdvanceClock(local *shard) {
-	const holdPollInterval = 2 * time.Millisecond
-	startTime, done := time.Now(), make(chan struct{})
-	s.Propose(local.group, encodeReclaimCommand(s.EstimateTimeMillis(local.group), nil), true, func(Result, error) { close(done) })
-	for !s.hasHeldSince(startTime) {
-		select {
-		case <-done:
-			return
-		case <-time.After(holdPollInterval):
-		}
-	}
 }

@@ -29,7 +29,7 @@ type restoreCommand struct {
 }
 
 func (w *restoreWorkload) runRestores() {
-	draw := w.random.IntN(11)
+	draw := w.random.IntN(13)
 	if draw == 0 {
 		w.runRestoreIntoEmptyCluster()
 		return
@@ -40,6 +40,8 @@ func (w *restoreWorkload) runRestores() {
 	w.runFor(w.drawDuration(0, time.Second))
 	if lostNodes := w.findLosableMajority(); draw < 5 && lostNodes != nil {
 		w.runRestoreOverLostMajority(lostNodes)
+	} else if draw > 10 {
+		w.runShardRecovery()
 	} else if draw == 10 {
 		w.runResumedRestore()
 	} else if draw%2 == 0 {

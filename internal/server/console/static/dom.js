@@ -2,7 +2,7 @@
 
 function populateElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") element.addEventListener(name, value);
+    if (typeof value === "function") element[`on${name}`] = value;
     else element.setAttribute(name, value);
   }
   element.append(...children);
@@ -30,16 +30,52 @@ export function createStatus(text) {
   return createElement("span", { class: `status ${text.toLowerCase()}` }, text);
 }
 
-// replaceContent keeps the keyboard focus on the element with the same id.
-export function replaceContent(id, ...children) {
-  const focusedID = document.activeElement?.id;
-  document.getElementById(id).replaceChildren(...children);
-  if (focusedID) document.getElementById(focusedID)?.focus({ preventScroll: true });
+export const createNote = (...children) => createElement("p", { class: "muted" }, ...children);
+
+function updateNode(current, next) {
+  if (current.nodeType === Node.TEXT_NODE) {
+    if (current.data !== next.data) current.data = next.data;
+    return;
+  }
+  for (const name of current.getAttributeNames()) {
+    if (!next.hasAttribute(name)) current.removeAttribute(name);
+  }
+  for (const { name, value } of next.attributes) {
+    if (current.getAttribute(name) === value) continue;
+    // The content security policy refuses to set the style as an attribute.
+    if (name === "style") current.style.cssText = value;
+    else current.setAttribute(name, value);
+  }
+  current.onclick = next.onclick;
+  updateChildren(current, [...next.childNodes]);
+}
+
+function updateChildren(parent, children) {
+  const ids = new Set(children.map((child) => child.id));
+  for (const child of [...parent.children]) {
+    if (child.id && !ids.has(child.id)) child.remove();
+  }
+  children.forEach((next, index) => {
+    const current = parent.childNodes[index] ?? null;
+    if (current?.nodeName === next.nodeName && current.id === next.id) updateNode(current, next);
+    else parent.insertBefore(next, current);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+// updateContent changes only the nodes that differ, so a refresh keeps the focus, selected text
+// and a click that has begun. Elements that can move need an id.
+export function updateContent(id, ...children) {
+  updateChildren(document.getElementById(id), [...createElement("div", {}, ...children).childNodes]);
 }
 
 export const formatCount = (count) => count.toLocaleString("en-US");
 
-export const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
+export const formatTime = (time) => new Date(time).toISOString().slice(11, 19);
+
+export const formatDateTime = (time) => `${new Date(time).toISOString().slice(0, 10)} ${formatTime(time)}`;
+
+export const formatSeconds = (seconds) => formatMillis(1000 * Math.max(1, Math.round(seconds)));
 
 export function formatMillis(millis) {
   const [divisor, unit] = [[3600e3, "h"], [60e3, "min"], [1e3, "s"]].find(([limit]) => millis >= limit) ?? [1, "ms"];

@@ -1,4 +1,5 @@
-import { createSVGElement, formatCount, formatMillis, formatTime, replaceContent } from "./dom.js";
+import { createSVGElement, formatCount, formatMillis, formatTime, updateContent } from "./dom.js";
+import { setSelection } from "./selection.js";
 
 const MARGIN = { left: 56, right: 28, top: 14, bottom: 22 };
 const MIN_SPAN_MILLIS = 30e3;
@@ -49,10 +50,10 @@ function createTooltip(point, { bottom, toX }) {
   const time = point.unix_second * 1000;
   const text = `${formatTime(time)}: ${formatCount(point.write_count)} writes, p50 ${formatMillis(point.p50_ms)}, p99 ${formatMillis(point.p99_ms)}`;
   const area = { x: toX(time), y: MARGIN.top, width: toX(time + 1000) - toX(time), height: bottom - MARGIN.top };
-  return createSVGElement("rect", area, createSVGElement("title", {}, text));
+  return createSVGElement("rect", { id: `second-${point.unix_second}`, ...area }, createSVGElement("title", {}, text));
 }
 
-function createMarker(attempt, { startTime, endTime, bottom, toX }, selectAttempt) {
+function createMarker(attempt, { startTime, endTime, bottom, toX }) {
   const elements = [];
   const completionTime = attempt.completion_time ? Date.parse(attempt.completion_time) : endTime;
   if (attempt.cut_time && completionTime > startTime) {
@@ -64,23 +65,23 @@ function createMarker(attempt, { startTime, endTime, bottom, toX }, selectAttemp
     const [x, state] = [toX(time), attempt.state.toLowerCase()];
     elements.push(
       createSVGElement("line", { class: state, x1: x, x2: x, y1: MARGIN.top, y2: bottom, "stroke-dasharray": "3 3" }),
-      createSVGElement("circle", { class: state, cx: x, cy: MARGIN.top - 6, r: 5, click: () => selectAttempt(attempt.id) },
+      createSVGElement("circle", { id: `marker-${attempt.id}`, class: state, cx: x, cy: MARGIN.top - 6, r: 5, click: () => setSelection("snapshot", attempt.id) },
         createSVGElement("title", {}, `${attempt.id}: ${attempt.state}`)),
     );
   }
   return elements;
 }
 
-export function renderLatency(latency, attempts, selectAttempt) {
-  replaceContent("latency-scope", `per second, measured on ${latency.sampled_node_count} nodes`);
+export function renderLatency(latency, attempts) {
+  updateContent("latency-scope", `per second, in UTC, measured on ${latency.sampled_node_count} nodes`);
   if (latency.points.length === 0) {
-    replaceContent("latency", createSVGElement("text", { x: "50%", y: "50%", "text-anchor": "middle" }, "No writes in the last 10 minutes"));
+    updateContent("latency", createSVGElement("text", { x: "50%", y: "50%", "text-anchor": "middle" }, "No writes in the last 10 minutes"));
     return;
   }
   const scales = createScales(latency, document.getElementById("latency").getBoundingClientRect());
-  replaceContent("latency",
-    ...createAxes(scales),
-    ...attempts.flatMap((attempt) => createMarker(attempt, scales, selectAttempt)),
+  updateContent("latency",
+    createSVGElement("g", {}, ...createAxes(scales)),
+    ...attempts.map((attempt) => createSVGElement("g", { id: `markers-${attempt.id}` }, ...createMarker(attempt, scales))),
     createSeries(latency.points, "p50", scales),
     createSeries(latency.points, "p99", scales),
     ...latency.points.map((point) => createTooltip(point, scales)),

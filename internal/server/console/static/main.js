@@ -1,87 +1,96 @@
-import { createElement, formatCount, formatMillis, replaceContent } from "./dom.js";
+import { renderActivity } from "./activity.js";
+import { createElement, formatDateTime, updateContent } from "./dom.js";
 import { renderLatency } from "./latency.js";
-import { renderNodes } from "./nodes.js";
+import { createConsoleLink, renderNodes } from "./nodes.js";
+import { getSelection, setSelection } from "./selection.js";
+import { renderSnapshotList } from "./snapshot_list.js";
 import { renderHistory, renderTimeline } from "./snapshots.js";
+import { renderSummary } from "./summary.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
+const MAX_LINKED_NODE_COUNT = 6;
 
 // Each source is polled on its own, so the latency chart keeps working without a coordinator.
 const sources = {
-  status: { path: "v1/status", elementIDs: ["summary", "nodes", "node-details"] },
+  status: { path: "v1/status", elementIDs: ["activity", "summary", "nodes", "node-details"] },
   attempts: { path: "v1/snapshots/history", elementIDs: ["history", "timeline"] },
   latency: { path: "v1/latency", elementIDs: ["latency"] },
+  snapshots: { path: "v1/snapshots/list", elementIDs: ["snapshots"], version: null, deletedIDs: new Set() },
 };
-const selection = { nodeID: null, attemptID: null };
+const search = document.getElementById("search");
 
-function selectNode(id) {
-  selection.nodeID = id;
-  renderPage();
-}
-
-function selectAttempt(id) {
-  selection.attemptID = id;
-  renderPage();
-}
-
-function renderSummary(status, attempts, latency) {
-  const createTile = (label, value, condition = "") =>
-    createElement("div", { class: condition }, createElement("dt", {}, label), createElement("dd", {}, value));
-  const upCount = status.nodes.filter((node) => node.state === "UP").length;
-  const cutTime = status.snapshots?.latest_cut_time;
-  const now = latency ? Date.parse(latency.time) : Date.now();
-  const newest = attempts.findLast((attempt) => attempt.state === "COMPLETE");
-  replaceContent("cluster", `cluster ${status.cluster_id} · coordinator node ${status.coordinator} · ${status.replication_factor} replicas`);
-  replaceContent("summary",
-    createTile("Nodes up", `${formatCount(upCount)} of ${formatCount(status.nodes.length)}`, upCount < status.nodes.length ? "warning" : ""),
-    createTile("Shards available", `${formatCount(status.shard_count - status.unavailable_shard_count)} of ${formatCount(status.shard_count)}`,
-      status.unavailable_shard_count > 0 ? "down" : ""),
-    createTile("Under-replicated shards", formatCount(status.under_replicated_shard_count), status.under_replicated_shard_count > 0 ? "warning" : ""),
-    createTile("Newest snapshot", cutTime ? `${formatMillis(1000 * Math.max(1, Math.round((now - Date.parse(cutTime)) / 1000)))} ago` : "none",
-      !cutTime || status.snapshots.is_missed ? "warning" : ""),
-    createTile("Longest write hold in it", newest ? formatMillis(newest.max_hold_ms) : "none"),
-  );
-}
-
-function renderPage() {
-  const [status, attempts, latency] = [sources.status.data, sources.attempts.data ?? [], sources.latency.data];
-  if (status) {
-    renderSummary(status, attempts, latency);
-    renderNodes(status, selection.nodeID, selectNode);
-  }
-  if (latency) renderLatency(latency, attempts, selectAttempt);
-  if (sources.attempts.data !== undefined) {
-    const selected = attempts.find((attempt) => attempt.id === selection.attemptID) ?? attempts.at(-1);
-    renderHistory(attempts, selected, selectAttempt);
-    renderTimeline(selected);
-  }
-  const errors = new Set(Object.values(sources).map((source) => source.error).filter(Boolean));
-  replaceContent("error", ["Cannot refresh; dimmed sections are out of date.", ...errors].join("\n"));
-  document.getElementById("error").hidden = errors.size === 0;
+function renderStaleness() {
+  const failed = Object.values(sources).filter((source) => source.error);
+  const refreshTime = Math.min(...failed.map((source) => source.refreshTime ?? Infinity));
+  const others = (sources.status.data?.nodes ?? []).filter((node) => node.state === "UP" && node.admin_address !== location.host);
+  const linked = others.filter((_, index) => index % Math.ceil(others.length / MAX_LINKED_NODE_COUNT) === 0);
+  updateContent("error",
+    createElement("strong", {}, "Cannot refresh. ", Number.isFinite(refreshTime) ? `Dimmed sections show data from ${formatDateTime(refreshTime)} UTC.` : ""),
+    createElement("div", {}, [...new Set(failed.map((source) => source.error))].join("\n")),
+    linked.length > 0 ? createElement("div", {}, "Try another node:", ...linked.map(createConsoleLink)) : "");
+  document.getElementById("error").hidden = failed.length === 0;
   for (const source of Object.values(sources)) {
     for (const id of source.elementIDs) document.getElementById(id).classList.toggle("stale", Boolean(source.error));
   }
 }
 
-async function fetchJSON(path) {
-  // location.origin omits credentials typed into the address bar, which fetch would reject.
-  const response = await fetch(new URL(path, location.origin + location.pathname), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-  if (!response.ok) throw new Error((await response.json().catch(() => ({}))).error ?? `${path}: HTTP status ${response.status}`);
-  return response.json();
+function renderPage() {
+  const [status, latency, snapshots] = [sources.status.data, sources.latency.data, sources.snapshots.data];
+  const attempts = (sources.attempts.data ?? []).map((attempt) =>
+    (attempt.state === "COMPLETE" && sources.snapshots.deletedIDs.has(attempt.id) ? { ...attempt, state: "DELETED" } : attempt));
+  const selectedID = getSelection("snapshot") ?? attempts.at(-1)?.id;
+  const isSelected = (element) => element.id === selectedID;
+  if (status) {
+    // Ages use the server's clock, because the browser's may be wrong.
+    renderSummary(status, attempts, Date.now() + (latency ? Date.parse(latency.time) - sources.latency.refreshTime : 0));
+    renderActivity(status);
+    renderNodes(status);
+    updateContent("refresh-time", `as of ${formatDateTime(sources.status.refreshTime)} UTC`);
+  }
+  if (latency) renderLatency(latency, attempts);
+  if (snapshots) renderSnapshotList(snapshots, selectedID);
+  if (sources.attempts.data) {
+    renderHistory(attempts, selectedID);
+    renderTimeline(selectedID, attempts.find(isSelected), snapshots?.find(isSelected));
+  }
+  if (document.activeElement !== search) search.value = getSelection("search") ?? "";
+  renderStaleness();
+}
+
+async function refreshSource(source) {
+  try {
+    // location.origin omits credentials typed into the address bar, which fetch would reject.
+    const response = await fetch(new URL(source.path, location.origin + location.pathname), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+    if (!response.ok) throw new Error((await response.json().catch(() => ({}))).error ?? `${source.path}: HTTP status ${response.status}`);
+    Object.assign(source, { data: (await response.json()) ?? [], error: null, refreshTime: Date.now() });
+  } catch (error) {
+    source.error = error.message;
+  }
+}
+
+// The list can hold years of snapshots, so it is fetched only when the other sources show a change.
+async function refreshSnapshots(source) {
+  const backup = sources.status.data?.snapshots ?? {};
+  const completeIDs = (sources.attempts.data ?? []).filter((attempt) => attempt.state === "COMPLETE").map((attempt) => attempt.id);
+  const version = [backup.snapshot_count, backup.latest_id, backup.hold_count, completeIDs.at(-1)].join();
+  if (version === source.version && !source.error && !sources.status.error) {
+    source.refreshTime = sources.status.refreshTime;
+    return;
+  }
+  await refreshSource(source);
+  if (source.error) return;
+  const listedIDs = new Set(source.data.map((snapshot) => snapshot.id));
+  Object.assign(source, { version, deletedIDs: new Set(completeIDs.filter((id) => !listedIDs.has(id))) });
 }
 
 async function pollSource(source) {
-  if (!document.hidden) {
-    try {
-      source.data = await fetchJSON(source.path);
-      source.error = null;
-    } catch (error) {
-      source.error = error.message;
-    }
-  }
+  if (!document.hidden) await (source === sources.snapshots ? refreshSnapshots : refreshSource)(source);
   setTimeout(pollSource, POLL_INTERVAL_MILLIS, source);
   renderPage();
 }
 
 addEventListener("resize", renderPage);
+addEventListener("hashchange", renderPage);
+search.addEventListener("input", () => setSelection("search", search.value));
 Object.values(sources).forEach(pollSource);

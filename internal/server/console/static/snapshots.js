@@ -1,27 +1,26 @@
-import { createElement, createRow, createStatus, createTable, formatBytes, formatCount, formatMillis, formatTime, replaceContent } from "./dom.js";
+import { describeUpload } from "./activity.js";
+import { createElement, createNote, createRow, createStatus, createTable, formatBytes, formatCount, formatDateTime, formatMillis, updateContent } from "./dom.js";
+import { setSelection } from "./selection.js";
+import { createSnapshotLink } from "./snapshot_list.js";
 
 const MAX_LISTED_MEMBER_COUNT = 3;
 
-const describeCause = (attempt) => [attempt.cause, attempt.member && `node ${attempt.member}`].filter(Boolean).join(", ");
+const describeCause = (attempt) => [attempt.member && `node ${attempt.member}`, attempt.cause].filter(Boolean).join(": ");
 
-export function renderHistory(attempts, selected, selectAttempt) {
-  const rows = attempts.toReversed().map((attempt) => createRow({
-    id: `attempt-${attempt.id}`,
-    class: attempt === selected ? "selected" : "",
-    title: `${attempt.id}, started ${attempt.start_time}`,
-    tabindex: 0,
-    click: () => selectAttempt(attempt.id),
-    keydown: (event) => event.key === "Enter" && selectAttempt(attempt.id),
-  },
-  formatTime(attempt.start_time),
-  createStatus(attempt.state),
-  attempt.max_hold_ms ? formatMillis(attempt.max_hold_ms) : "",
-  attempt.completion_time ? formatMillis(Date.parse(attempt.completion_time) - Date.parse(attempt.start_time)) : "",
-  attempt.state === "FAILED" ? "" : formatBytes(attempt.uploaded_bytes),
-  describeCause(attempt)));
-  replaceContent("history", rows.length > 0
-    ? createTable(["Started", "State", "Longest hold", "Duration", "Uploaded", "Cause"], rows)
-    : createElement("span", { class: "muted" }, "No attempts yet. Run stillpoint snapshot create."));
+export function renderHistory(attempts, selectedID) {
+  const rows = attempts.toReversed().map((attempt) => createRow(
+    { id: `attempt-${attempt.id}`, class: attempt.id === selectedID ? "selected" : "", click: () => setSelection("snapshot", attempt.id) },
+    formatDateTime(attempt.start_time),
+    createSnapshotLink(attempt.id),
+    createStatus(attempt.state),
+    attempt.max_hold_ms ? formatMillis(attempt.max_hold_ms) : "",
+    attempt.completion_time ? formatMillis(Date.parse(attempt.completion_time) - Date.parse(attempt.start_time)) : "",
+    attempt.state === "FAILED" ? "" : formatBytes(attempt.uploaded_bytes),
+    describeCause(attempt)));
+  updateContent("history-scope", `the most recent ${attempts.length}; older ones are not kept`);
+  updateContent("history", rows.length > 0
+    ? createTable(["Started (UTC)", "Id", "State", "Longest hold", "Duration", "Uploaded", "Cause"], rows)
+    : createNote("No attempts yet."));
 }
 
 function createPhaseRow(attempt, phase, totalMillis) {
@@ -29,26 +28,38 @@ function createPhaseRow(attempt, phase, totalMillis) {
   const bar = createElement("div", { class: `bar ${isLast ? attempt.state.toLowerCase() : "complete"}` });
   bar.style.marginLeft = `${(99 * phase.start_ms) / totalMillis}%`;
   bar.style.width = `${(99 * phase.duration_ms) / totalMillis}%`;
-  const members = (phase.slowest ?? []).slice(0, MAX_LISTED_MEMBER_COUNT).map((member) => `node ${member.node} (${formatMillis(member.duration_ms)})`);
-  const blame = isLast && attempt.member ? createElement("div", { class: "status failed" }, `aborted: node ${attempt.member}`) : "";
-  return createRow({}, phase.phase, bar, formatMillis(phase.duration_ms), createElement("div", {}, blame, members.join(", ")));
+  // Only members that have answered have a duration, so they are not the slowest of an unfinished phase.
+  const isUnfinished = isLast && (attempt.state === "RUNNING" || attempt.member);
+  const members = (isUnfinished ? [] : phase.slowest ?? []).slice(0, MAX_LISTED_MEMBER_COUNT)
+    .map((member) => `node\u00a0${member.node} (${formatMillis(member.duration_ms)})`);
+  const cause = isLast && attempt.member ? createElement("div", { class: "status failed" }, `aborted: node ${attempt.member}`) : "";
+  return createRow({}, phase.phase, bar, formatMillis(phase.duration_ms), createElement("div", {}, cause, members.join(", ")));
 }
 
-export function renderTimeline(attempt) {
-  replaceContent("attempt-id", attempt?.id ?? "");
-  if (!attempt) {
-    replaceContent("timeline");
-    return;
-  }
+function describeAttempt(attempt) {
   const elements = [createElement("p", {}, createStatus(attempt.state),
     attempt.member_count ? ` · ${formatCount(attempt.member_count)} members` : "",
     ` · ${formatCount(attempt.exported_shard_count)} of ${formatCount(attempt.shard_count)} shards exported`,
-    ` · ${attempt.base_id ? "incremental" : "full"} · coordinator node ${attempt.coordinator}`)];
+    attempt.state === "RUNNING" ? ` · ${describeUpload(attempt)}` : "",
+    ` · coordinator node ${attempt.coordinator}`)];
+  if (attempt.state === "RUNNING" && attempt.pending_members) {
+    elements.push(createElement("p", { class: "status warning" }, `Waiting for ${attempt.pending_members.map((node) => `node ${node}`).join(", ")}`));
+  }
   if (attempt.reason) elements.push(createElement("p", { class: "reason" }, attempt.reason));
   if (attempt.phases?.length > 0) {
     const last = attempt.phases.at(-1);
     const rows = attempt.phases.map((phase) => createPhaseRow(attempt, phase, last.start_ms + last.duration_ms || 1));
     elements.push(createTable(["Phase", "", "Duration", "Slowest members"], rows));
   }
-  replaceContent("timeline", ...elements);
+  return elements;
+}
+
+// Either attempt or snapshot may be undefined.
+export function renderTimeline(id, attempt, snapshot) {
+  const elements = attempt ? describeAttempt(attempt) : [];
+  if (id && !attempt) elements.push(createNote("This id is not among the recent attempts."));
+  if (snapshot) elements.push(createNote(`Cut at ${new Date(snapshot.cut_time).toISOString()}. To rehearse its restore: `,
+    createElement("code", {}, `stillpoint restore ${id} --replace --dry-run`)));
+  updateContent("attempt-id", id ?? "");
+  updateContent("timeline", ...elements);
 }

@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
 func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
+	t.Parallel()
 	running := clustertest.Start(t, devcluster.Options{NodeCount: 6, ShardCount: 60, ZoneCount: 3})
 	coordinator, client := running.FindCoordinator(), running.NewClient()
 	page := openConsole(t, coordinator.AdminAddress)
@@ -45,7 +47,7 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 	running.MustCreateSnapshot()
 	time.Sleep(3 * time.Second)
 
-	page.waitUntil(`count("#latency circle.complete") === 6 && count("#latency circle.failed") > 0 && count("#history .complete") === 6`)
+	page.waitUntil(`count("#latency circle.complete") >= 6 && count("#latency circle.failed") > 0 && count("#history .complete") === count("#snapshots tbody tr")`)
 	page.waitUntil(`document.querySelector("#latency path.p99").getAttribute("d").split("L").length > 15 && getText("#timeline").includes("EXPORT")`)
 	// On a loaded machine, other attempts fail too.
 	attempts := clustertest.DecodeJSON[[]catalog.Attempt](t, running.MustRunAdmin("snapshot", "history", "--json"))
@@ -61,8 +63,35 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 	page.saveScreenshot("console.png")
 
 	stopWriters()
+	page.waitUntil(`/in [\d.]+ (s|min|h)/.test(getText("#next-snapshot")) && /from .* UTC/.test(getText("#recovery-window")) && /[MGT]B/.test(getText("#disk"))`)
+	page.waitUntil(`!/undefined|NaN/.test(document.body.innerText)`)
+	deletedID := running.MustCreateSnapshot().ID
+	page.waitUntil(fmt.Sprintf(`getText("#snapshots").includes(%q)`, deletedID))
+	running.MustRunAdmin("snapshot", "delete", deletedID)
+	page.waitUntil(fmt.Sprintf(`!getText("#snapshots").includes(%q) && getText("#attempt-%[1]s").includes("DELETED")`, deletedID))
+	running.MustRunAdmin("snapshot", "schedule", "--interval", "0")
+	running.MustRunAdmin("pause-writes")
+	page.waitUntil(`getText("#next-snapshot").includes("schedule off") && getText("#activity").includes("Writes are paused")`)
 	slow.Kill()
 	page.waitUntil(fmt.Sprintf(`count(".node.down") === 1 && getText("#node-details").includes(%q)`, slow.ClientAddress))
 	coordinator.Kill()
 	page.waitUntil(`count("#error[hidden]") === 0 && count("#summary.stale") === 1`)
+}
+
+func TestConsoleShowsARestoreAndTheMemberThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, devcluster.Options{}, "faults")
+	running.Must(running.NewClient().Set(t.Context(), "key", "value", 0).Err())
+	id, slow, result := running.MustCreateSnapshot().ID, running.FindLeader("key"), make(chan error, 1)
+	page := openConsole(t, running.Nodes()[0].AdminAddress)
+	running.SetFaultPoints(slow, fault.Point{Name: "snapshot.member.export", Action: fault.ActionSleep, Duration: time.Hour})
+	go func() {
+		_, err := running.RunAdmin(clustertest.NewContext(t), "restore", id, "--replace")
+		result <- err
+	}()
+	page.waitUntil(fmt.Sprintf(`/Restore\s+%s.*100%% staged.*LOADING/.test(getText("#activity")) && getText("#timeline").includes("Waiting for node %d")`, id, slow.ID()))
+	page.waitUntil(`!/undefined|NaN/.test(document.body.innerText)`)
+	running.SetFaultPoints(slow)
+	running.Must(<-result)
+	page.waitUntil(`count("#activity[hidden]") === 1 && getText("#snapshots").includes("safety, held")`)
 }

@@ -22,7 +22,7 @@ function createRebuildItem({ nodes, moving_shard_count: movingCount, shard_count
   const sumField = (name) => behind.reduce((sum, node) => sum + node[name], 0);
   if (behind.length > 0) {
     const [laggingCount, replicaCount] = [sumField("lagging_replica_count"), sumField("replica_count")];
-    return createItem("running", "Rebuild", `${formatCount(laggingCount)} of the ${formatCount(replicaCount)} replicas on ${behind.length} nodes are catching up, `
+    return createItem("running", "Rebuild", `${formatCount(laggingCount)} of the ${formatCount(replicaCount)} replicas on ${behind.length === 1 ? `node ${behind[0].id}` : `${behind.length} nodes`} are catching up, `
       + `and ${formatCount(movingCount)} shards are moving.`, 1 - laggingCount / replicaCount);
   }
   return movingCount > 0 && createItem("running", "Rebuild", `${formatCount(movingCount)} shards are moving.`, 1 - movingCount / shardCount);

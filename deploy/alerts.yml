@@ -158,3 +158,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The repository permits no deletion, so it grows without limit. Grant the permission, or silence this alert."
+      - alert: StillpointDeadLinks
+        expr: max by (job) (stillpoint_cluster_dead_links) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some nodes are up but cannot reach each other. stillpoint status names them; check routes and firewalls."
+      - alert: StillpointShardsZoneDependent
+        expr: max by (job) (stillpoint_cluster_shards{state="zone_dependent"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one zone would cost some shards their majority. Add nodes in other zones."

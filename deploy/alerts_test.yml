@@ -303,3 +303,25 @@ tests:
           - exp_labels: {"job": "stillpoint", "severity": "warning"}
             exp_annotations:
               summary: "The repository permits no deletion, so it grows without limit. Grant the permission, or silence this alert."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_cluster_dead_links{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointDeadLinks, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointDeadLinks
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "Some nodes are up but cannot reach each other. stillpoint status names them; check routes and firewalls."
+  - interval: 1m
+    input_series:
+      - {series: 'stillpoint_cluster_shards{job="stillpoint",instance="db1",state="zone_dependent"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointShardsZoneDependent, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointShardsZoneDependent
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "The loss of one zone would cost some shards their majority. Add nodes in other zones."

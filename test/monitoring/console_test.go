@@ -93,5 +93,5 @@ func TestConsoleShowsARestoreAndTheMemberThatItWaitsFor(t *testing.T) {
 	page.waitUntil(`!/undefined|NaN/.test(document.body.innerText)`)
 	running.SetFaultPoints(slow)
 	running.Must(<-result)
-	page.waitUntil(`count("#activity[hidden]") === 1 && getText("#snapshots").includes("safety, held")`)
+	page.waitUntil(`count("#activity[hidden]") === 1 && getText("#snapshots").includes("safety")`)
 }

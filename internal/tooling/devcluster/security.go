@@ -55,5 +55,6 @@ func (c *Cluster) createSecrets() error {
 		[]string{"--tls-ca", files.CAFile, "--user", credentials.User, "--password-file", getPath("password")})
 	return errors.Join(
 		auth.WriteAccounts(getPath("users"), []auth.Account{account}), writeFile("password", []byte(credentials.Password)),
-		writeFile("signing.key", signing.Secret), writeFile("signing.pub", signing.Public), writeFile("encryption.key", encryption.Secret))
+		writeFile("signing.key", signing.Secret), writeFile("signing.pub", signing.Public),
+		writeFile("encryption.key", encryption.Secret), writeFile("encryption.pub", encryption.Public))
 }

@@ -75,7 +75,10 @@ export const formatTime = (time) => new Date(time).toISOString().slice(11, 19);
 
 export const formatDateTime = (time) => `${new Date(time).toISOString().slice(0, 10)} ${formatTime(time)}`;
 
-export const formatSeconds = (seconds) => formatMillis(1000 * Math.max(1, Math.round(seconds)));
+export function formatSeconds(seconds) {
+  const [divisor, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([limit]) => seconds >= 2 * limit) ?? [1, "s"];
+  return `${Math.max(1, Math.round(seconds / divisor))} ${unit}`;
+}
 
 export function formatMillis(millis) {
   const [divisor, unit] = [[3600e3, "h"], [60e3, "min"], [1e3, "s"]].find(([limit]) => millis >= limit) ?? [1, "ms"];

@@ -44,6 +44,7 @@ func TestRulesDashboardAndDocsNameOnlyExportedMetrics(t *testing.T) {
 	})
 	clustertest.WaitUntil(t, func() error {
 		cluster.MustCreateSnapshot()
+		cluster.MustRunAdmin("snapshot", "scrub")
 		var all strings.Builder
 		for _, node := range cluster.Nodes() {
 			metrics, err := node.ScrapeMetrics(t.Context())

@@ -120,6 +120,8 @@ type memtable struct {
 	// chargedCache is set if the memtable had views when it was retired.
 	chargedCache *rowCache
 	order        memtableOrder
+	// sortedCount and previousCount are the entryCount when sortMemtables last sorted and last saw the memtable.
+	entryCount, sortedCount, previousCount int
 }
 
 func computeTag(key []byte) uint64 { return maphash.Bytes(hashSeed, key) >> addressBits }
@@ -270,6 +272,7 @@ func (t *memtable) allocateEntry(size int) (allocated entry) {
 		t.free, t.freeAddress = t.free[size:], t.freeAddress+address(size)
 	}
 	t.byteCount += orderItemBytes
+	t.entryCount++
 	binary.LittleEndian.PutUint32(allocated, uint32(size))
 	return allocated
 }

@@ -13,6 +13,8 @@ const (
 	orderItemBytes = 16
 	// runSizeRatio is the least ratio of the lengths of two adjacent runs.
 	runSizeRatio = 8
+	// maxUnsortedCount entries take about a millisecond to sort.
+	maxUnsortedCount = 4096
 )
 
 // orderItem refers to an entry. abbreviation holds the key's first 8 bytes.
@@ -21,8 +23,8 @@ type orderItem struct {
 	location     address
 }
 
-// memtableOrder sorts a memtable's entries by key, newest version first. It is extended only by scans and
-// flushes, without the group's mutex, so a write never pays for it or waits for it.
+// memtableOrder sorts a memtable's entries by key, newest version first. It is extended by scans, flushes and
+// sortMemtables, without the group's mutex, so a write never pays for it or waits for it.
 type memtableOrder struct {
 	mutex sync.Mutex
 	// runs covers the entries up to end, oldest run first. The list and its runs are immutable.
@@ -84,6 +86,29 @@ func (o *memtableOrder) extend(view memtableView) ([][]orderItem, arena) {
 	}
 	o.runs = append(slices.Clip(runs), run)
 	return o.runs, o.chunks
+}
+
+// sortMemtables sorts ahead of scans, whose latency would otherwise follow the writes since the last one. The
+// flush reuses the order. A memtable that still grows fast is skipped, because merging would cost throughput.
+func (e *Engine) sortMemtables() {
+	for _, listed := range e.listByKeyspace() {
+		g := listed.group
+		var unsorted memtableView
+		g.mutex.Lock()
+		if t := g.active; t != nil {
+			if t.entryCount-t.sortedCount > max(maxUnsortedCount, 4*(t.entryCount-t.previousCount)) {
+				unsorted, t.sortedCount = t.openView(), t.entryCount
+			}
+			t.previousCount = t.entryCount
+		}
+		g.mutex.Unlock()
+		if unsorted.memtable != nil {
+			unsorted.memtable.order.extend(unsorted)
+			g.mutex.Lock()
+			unsorted.close()
+			g.mutex.Unlock()
+		}
+	}
 }
 
 func (a arena) mergeRuns(first, second []orderItem) []orderItem {

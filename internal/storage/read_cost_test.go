@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
@@ -64,5 +66,35 @@ func TestBoundedScanStopsAmongTombstones(t *testing.T) {
 			}
 			return err
 		}), engine.Flush()))
+	}
+}
+
+func TestIdleMemtableIsSortedBeforeAScan(t *testing.T) {
+	t.Parallel()
+	group := mustOpenGroup(t, mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()}), 1)
+	requireNoError(t, writeRange(group, 0, 2*maxUnsortedCount, nil))
+	testkit.WaitUntil(t, "the order covers the memtable", func() bool {
+		group.active.order.mutex.Lock()
+		defer group.active.order.mutex.Unlock()
+		return group.active.order.end == group.active.lastAddress
+	})
+}
+
+func TestReadsBeyondTheFilterLimitDoNotFallBackToPebble(t *testing.T) {
+	const keyCount = 200_000 // The filters of two groups exceed the block cache.
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem(), MemoryBytes: 1 << 20})
+	for round := range base.GroupID(8) {
+		requireNoError(t, errors.Join(writeRange(mustOpenGroup(t, engine, round%4), 0, keyCount, nil), engine.Flush()))
+	}
+	snapshot, files := acquireFileSet(engine)
+	defer snapshot.release()
+	defer files.Release()
+	for id := range base.GroupID(4) {
+		if _, result := files.Get(mustOpenGroup(t, engine, id).space.encodeKey(sectionRecords, formatKey(7))); result != pebbleutil.LookupFound {
+			t.Errorf("group %d: result = %d, expected LookupFound", id, result)
+		}
+	}
+	if filterBytes := engine.files.GetFilterBytes(); filterBytes > 3*keyCount {
+		t.Errorf("filters take %d bytes, expected those of at most two files", filterBytes)
 	}
 }

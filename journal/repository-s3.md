@@ -22,3 +22,22 @@ cuts power under the directory driver.
 
 An independent check found that four concurrent `verify` commands on a long series ran out of local ports. The SDK keeps 10 idle connections,
 and readers run 32 or more requests at once. In a test of ten bursts of 64 reads, the client opened about 550 connections. It now has at most 256 and keeps all of them.
+
+## Stalls, lost responses and throttling
+
+With the SDK's three tries, 20% `SlowDown` fails one request in 125, and a recovery point of 400 nodes makes 400. Requests had no timeout of their own, and a
+lost response was followed by 412 on the node's own object. The driver now runs its own retry loop around the SDK's single tries, and uploads parts itself.
+`s3test.Proxy` injects each failure in front of SeaweedFS.
+
+| Choice | Reason |
+|---|---|
+| 16 tries, with jittered backoff from 20 ms to 1 s | At 22% failures, one request in 30 billion fails (calculated). A refused connection still ends in about 5 s. |
+| A timeout on progress, not on the request: 4 s without a byte, doubling | A paced part can rightly take a minute. Waiting for the pacer counts as progress. |
+| A parallel try after 1 s without a byte | With 1% stalls, 98% of the points of 400 nodes meet one |
+| No parallel try of a part or of a completion | With SSE-KMS each try of a part gets another ETag, so a late one would invalidate the winner's |
+| After a retry, 412 or `NoSuchUpload` succeeds if the object has the written size and CRC-32C | It needs no metadata header and no ETag rule, which differ between servers |
+| Credentials are reloaded when the server rejects them | The SDK treats keys from the shared file as permanent. A timer would fail requests until it fired. |
+| `Accept-Encoding` is set after signing | Google Cloud Storage is reported to reject a signature that covers it. Only the header is tested, not that service. |
+
+Raising the SDK's `MaxAttempts` was the first idea. It covers neither a response body nor a server that stops answering, and gocloud's uploader hides whether
+a 412 followed a retry.

@@ -1,0 +1,23 @@
+package mutation
+
+func init() {
+	for _, m := range []struct{ name, file, original, replacement, test string }{
+		{"comparison of an existing statement", "sequence.go", "err = r.checkStatementHash(ctx, clusterID, number, statement.GetHash())", "err = nil", "OnlyOneFork"},
+		{"search for a higher statement", "sequence.go", "return r.checkHeadNumber(ctx, clusterID, number, number)", "return nil", "FreedNumberLoses"},
+		{"check of the repository's identity", "sequence.go", "case number < lowest:", "case false:", "SnapshotExistsOnlyAfterPublish"},
+		{"continuity of a chain", "chain.go", "entry.AfterIndex > appliedIndex ||", "", "DoesNotContinue"},
+		{"references of the earlier cut", "collection.go", "if err == nil && next > 0 {", "if false {", "CollectionKeepsEvery"},
+		{"references of the later cut", "collection.go", "if err == nil && next < len(retained) {", "if false {", "CollectionKeepsEvery"},
+		{"protection of a deleted snapshot's point", "collection.go", "if !isPoint && (", "if (isPoint || true) && (", "CollectionKeepsEvery"},
+		{"protection of a pending table merge", "collection.go", "if isLater {", "if false {", "CollectionKeepsEvery"},
+		{"protection of an unreadable snapshot", "collection.go", "getAttemptNumber(object.SnapshotID) <= getAttemptNumber(retained.id)", "false", "BrieflyAbsent"},
+		{"hash chain of expired statements", "expired_statements.go", " && links[first-1].hash == links[first].previousHash", "", "FreedNumberPermits"},
+		{"signature of a marker", "markers.go", "(stored.isSigned || !needsSignature)", "(stored.isSigned || true)", "UnverifiedMarkers"},
+		{"exclusion of safety snapshots from latest", "manifest.go", "m.Kind != KindSafety && ", "", "SkipDataThatARestoreReplaced"},
+		{"refusal of an ambiguous latest", "clusters.go", "if len(choices) > 1 {", "if false {", "SharedRepository"},
+		{"reserve of a full directory", "envelope.go", "!base.IsDiskFull(err) ||", "true ||", "FullDirectory"},
+		{"larger blocks for long keys", "pack_writer.go", "if len(w.index) < largeIndexBytes {", "if true {", "ManyLongKeys"},
+	} {
+		mutants = append(mutants, mutant{m.name, "internal/repository/" + m.file, m.original, m.replacement, []string{"./internal/repository", "-run", m.test}})
+	}
+}

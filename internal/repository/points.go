@@ -144,8 +144,8 @@ func acceptUntil(limit time.Time) func(RunEnd) bool {
 	return func(end RunEnd) bool { return !end.CutTime.After(limit) }
 }
 
-// FindOldestNumber returns the highest Change.OldestNumber that keeps every recovery point after before,
-// and the one that was the newest at that time.
+// FindOldestNumber returns the Change.OldestNumber that expires the recovery points up to before, except
+// the one that was the newest at that time.
 func (r *Repository) FindOldestNumber(ctx context.Context, head Statement, before time.Time) (uint64, error) {
 	index := slices.IndexFunc(head.Runs, func(run Run) bool { return run.Last.CutTime.After(before) })
 	switch {
@@ -154,6 +154,8 @@ func (r *Repository) FindOldestNumber(ctx context.Context, head Statement, befor
 		return head.Runs[len(head.Runs)-1].Last.Number, nil
 	case index < 0:
 		return head.Number, nil
+	case index == 0 && head.Runs[0].First.CutTime.After(before):
+		return head.OldestNumber, nil
 	case head.Runs[index].First.CutTime.After(before):
 		return head.Runs[index].First.Number, nil
 	}

@@ -104,7 +104,7 @@ func (r *Repository) appendStatement(ctx context.Context, statement Statement) e
 		return err
 	}
 	if number == 1 {
-		if err := ignoreError(driver.WriteObject(ctx, r.driver, clusterPrefix+clusterID, nil), driver.ErrExists); err != nil {
+		if err := ignoreError(driver.WriteObject(ctx, r.driver, clusterPrefix+clusterID, []byte(clusterID)), driver.ErrExists); err != nil {
 			return err
 		}
 	}

@@ -71,16 +71,25 @@ type dumpLine struct {
 
 func (a auditor) expectDump(expected map[string]string, arguments ...string) {
 	a.t.Helper()
+	mustSucceed(a.t, a.checkDump(expected, arguments...))
+}
+
+func (a auditor) checkDump(expected map[string]string, arguments ...string) error {
+	output, err := a.run(append([]string{"dump"}, arguments...)...)
+	if err != nil {
+		return err
+	}
 	dumped := map[string]string{}
 	lineCount := 0
-	for text := range bytes.Lines(a.mustRun(append([]string{"dump"}, arguments...)...)) {
+	for text := range bytes.Lines(output) {
 		line := clustertest.DecodeJSON[dumpLine](a.t, text)
 		dumped[line.Key+string(line.KeyBase64)] = line.Value + string(line.ValueBase64)
 		lineCount++
 	}
 	if lineCount != len(expected) || !maps.Equal(dumped, expected) {
-		a.t.Fatalf("dump %v has %d lines that differ from the expected %d keys", arguments, lineCount, len(expected))
+		return fmt.Errorf("dump %v has %d lines that differ from the expected %d keys", arguments, lineCount, len(expected))
 	}
+	return nil
 }
 
 // copyRepository returns an auditor of a copy of the repository.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -97,6 +98,10 @@ func TestSnapshotsWorkInObjectLockedBucket(t *testing.T) {
 	}
 	versions, err := server.Client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: new(bucket)})
 	mustSucceed(t, err)
+	// The cluster tests its permissions with probes, which it deletes.
+	isProbe := func(key *string) bool { return strings.HasPrefix(*key, "probes/") }
+	versions.Versions = slices.DeleteFunc(versions.Versions, func(version types.ObjectVersion) bool { return isProbe(version.Key) })
+	versions.DeleteMarkers = slices.DeleteFunc(versions.DeleteMarkers, func(marker types.DeleteMarkerEntry) bool { return isProbe(marker.Key) })
 	names := map[string]bool{}
 	for _, version := range versions.Versions {
 		names[*version.Key] = true

@@ -92,7 +92,8 @@ func writeKeyPair(ctx context.Context, directory, purpose string) error {
 	if err != nil {
 		return err
 	}
-	if err = driver.WriteObject(ctx, store, purpose+".key", pair.Secret); err == nil {
+	err = driver.WriteObject(ctx, store, purpose+".key", pair.Secret)
+	if err == nil {
 		err = driver.WriteObject(ctx, store, purpose+".pub", pair.Public)
 	}
 	return errors.Join(err, store.Close())

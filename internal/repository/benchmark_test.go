@@ -34,7 +34,7 @@ func BenchmarkListing(b *testing.B) {
 	})
 	b.Run("Latest", func(b *testing.B) {
 		for b.Loop() {
-			_, err := source.ReadManifest(b.Context(), Latest)
+			_, err := source.Resolve(b.Context(), Latest, "")
 			mustSucceed(b, err)
 		}
 	})

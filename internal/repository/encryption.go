@@ -52,10 +52,3 @@ func ComputeKeyID(recipients []string) string {
 	hash := sha256.Sum256([]byte(strings.Join(slices.Compact(slices.Sorted(slices.Values(recipients))), "\n")))
 	return hex.EncodeToString(hash[:8])
 }
-
-// CanExtend reports whether a snapshot that is written for recipients may reuse pieces. After a key
-// rotation it may not, so that the new snapshot is readable with the new keys only.
-func CanExtend(pieces []Piece, recipients []string) bool {
-	keyID := ComputeKeyID(recipients)
-	return !slices.ContainsFunc(pieces, func(piece Piece) bool { return piece.Pack.KeyID != keyID })
-}

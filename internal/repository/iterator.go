@@ -183,7 +183,8 @@ func (i *Iterator) start(target []byte) {
 			return piece.err
 		})
 	}
-	if i.err = group.Wait(); i.err == nil {
+	i.err = group.Wait()
+	if i.err == nil {
 		i.err = i.ctx.Err()
 	}
 	unfinished := i.heap[:0]

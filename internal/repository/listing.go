@@ -76,12 +76,6 @@ func (r *Repository) listSeries(ctx context.Context) (series map[string][]string
 	})
 }
 
-// CountClusters returns the number of clusters that have a snapshot in the repository.
-func (r *Repository) CountClusters(ctx context.Context) (int, error) {
-	series, _, err := r.listSeries(ctx)
-	return len(series), err
-}
-
 // readListedManifests returns a manifest or an error for each of ids. The error is ErrFailed for a FAILED
 // snapshot, even if its manifest is the damaged part, and ErrNotFound for a deleted one.
 func (r *Repository) readListedManifests(ctx context.Context, ids []string, mayHaveFailed map[string]bool) ([]Manifest, []error, error) {

@@ -72,8 +72,8 @@ func (m Manifest) getObjectName() string { return formatManifestName(m.ID) }
 
 func (m Manifest) isFormat1() bool { return len(m.Tables) == 0 }
 
-func (m Manifest) getTableReference() tableReference {
-	return tableReference{m.ID, m.ShardTableSize, m.ShardTableHash}
+func (m Manifest) getFormat1Table() format1TableReference {
+	return format1TableReference{m.ID, m.ShardTableSize, m.ShardTableHash}
 }
 
 // GetSnapshotKind returns the kind under which the cut is listed as a snapshot. A held recovery point

@@ -125,7 +125,7 @@ func TestDamagedManifestBlocksNothingElse(t *testing.T) {
 		damaged := bytes.Clone(original)
 		damaged[offset] ^= 1
 		mustSucceed(t, os.WriteFile(path, damaged, 0o600))
-		if _, err := reader.ReadManifest(t.Context(), "c-000002"); !IsDamage(err) {
+		if _, err := reader.Resolve(t.Context(), "c-000002", ""); !IsDamage(err) {
 			t.Fatalf("bit flip at offset %d: error = %v, expected damage", offset, err)
 		}
 	}
@@ -138,7 +138,7 @@ func TestDamagedManifestBlocksNothingElse(t *testing.T) {
 		t.Errorf("series report = %+v with error %v, expected c-000002 to be unlinked", report, err)
 	}
 	mustSucceed(t, os.Truncate(filepath.Join(directory, formatManifestName("c-000003")), 0))
-	if latest, err := reader.ReadManifest(t.Context(), Latest); err == nil {
+	if latest, err := reader.Resolve(t.Context(), Latest, ""); err == nil {
 		t.Errorf("latest = %s, expected an error instead of an older snapshot", latest.ID)
 	}
 }
@@ -154,7 +154,7 @@ func TestFailedAndDeletedSnapshotsLeaveTheList(t *testing.T) {
 		t.Errorf("failed ids = %v, expected c-000002", failedIDs)
 	}
 	for id, expected := range map[string]error{"c-000002": ErrFailed, "c-000003": ErrNotFound, "c-000004": ErrNotFound} {
-		if _, err := source.ReadManifest(t.Context(), id); !errors.Is(err, expected) {
+		if _, err := source.Resolve(t.Context(), id, ""); !errors.Is(err, expected) {
 			t.Errorf("%s: error = %v, expected %v", id, err, expected)
 		}
 	}
@@ -171,7 +171,7 @@ func TestUnmountedDirectoryIsNotDamage(t *testing.T) {
 	mustSucceed(t, err)
 	for _, directory := range []string{t.TempDir(), filepath.Join(t.TempDir(), "absent")} {
 		unmounted := mustOpen(t, directory, Options{})
-		_, manifestErr := unmounted.ReadManifest(t.Context(), manifest.ID)
+		_, manifestErr := unmounted.Resolve(t.Context(), manifest.ID, "")
 		_, shardsErr := unmounted.ReadShards(t.Context(), manifest)
 		_, chainErr := readChain(t.Context(), unmounted, shards[0].Pieces)
 		packErr := unmounted.CheckPack(t.Context(), shards[0].Pieces[0].Pack, nil)
@@ -272,9 +272,9 @@ func TestHostileShardTablesAreRefusedInBoundedMemory(t *testing.T) {
 	encode := func(change func(*Piece), pieceCount int) []byte {
 		piece := valid
 		change(&piece)
-		return encodeTable(shardTable{shards: []Shard{{ID: 1, Pieces: slices.Repeat([]Piece{piece}, pieceCount)}}, inheritedCounts: []int{0}})
+		return encodeFormat1Table(format1Table{shards: []Shard{{ID: 1, Pieces: slices.Repeat([]Piece{piece}, pieceCount)}}, inheritedCounts: []int{0}})
 	}
-	_, err := decodeTable(encode(func(*Piece) {}, MaxChainLength))
+	_, err := decodeFormat1Table(encode(func(*Piece) {}, maxFormat1ChainLength))
 	mustSucceed(t, err)
 	for name, table := range map[string][]byte{
 		"parent directory in the name": encode(func(piece *Piece) { piece.Pack.Name = "../../x" }, 1),
@@ -282,24 +282,24 @@ func TestHostileShardTablesAreRefusedInBoundedMemory(t *testing.T) {
 		"absolute snapshot id":         encode(func(piece *Piece) { piece.Pack.SnapshotID = "/c-000001" }, 1),
 		"piece beyond the pack":        encode(func(piece *Piece) { piece.Offset = 1 }, 1),
 		"negative length":              encode(func(piece *Piece) { piece.Length = -1 }, 1),
-		"chain too long":               encode(func(*Piece) {}, MaxChainLength+1),
+		"chain too long":               encode(func(*Piece) {}, maxFormat1ChainLength+1),
 		"piece needs too much memory":  encode(func(piece *Piece) { piece.MemoryBytes = 1 << 40 }, 1),
-		"base table outside":           encodeTable(shardTable{bases: []tableReference{{snapshotID: "../c-000001"}}}),
-		"inherited without a base":     encodeTable(shardTable{shards: []Shard{{ID: 1}}, inheritedCounts: []int{1}}),
+		"base table outside":           encodeFormat1Table(format1Table{bases: []format1TableReference{{snapshotID: "../c-000001"}}}),
+		"inherited without a base":     encodeFormat1Table(format1Table{shards: []Shard{{ID: 1}}, inheritedCounts: []int{1}}),
 		"huge pack count":              appendCompressed(nil, base.AppendUvarints(nil, shardTableVersion, 0, 1<<40)),
 		"huge shard count":             appendCompressed(nil, base.AppendUvarints(nil, shardTableVersion, 0, 0, 1<<40)),
 		"frame that states 1 TiB":      []byte("\x28\xb5\x2f\xfd\xe0\x00\x00\x00\x00\x00\x01\x00\x00\x01\x00\x00"),
-		"bomb after a small frame":     appendCompressed(encodeTable(shardTable{}), make([]byte, 64<<20)),
+		"bomb after a small frame":     appendCompressed(encodeFormat1Table(format1Table{}), make([]byte, 64<<20)),
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := decodeTable(table)
+		_, err := decodeFormat1Table(table)
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, base.ErrCorrupt) || allocated > 8<<20 {
 			t.Errorf("%s: error = %v after allocating %d bytes, expected ErrCorrupt and under 8 MiB", name, err, allocated)
 		}
 	}
-	if _, err := mustOpen(t, t.TempDir(), Options{}).ReadManifest(t.Context(), "../c-000001"); err == nil || IsDamage(err) {
+	if _, err := mustOpen(t, t.TempDir(), Options{}).Resolve(t.Context(), "../c-000001", ""); err == nil || IsDamage(err) {
 		t.Errorf("error = %v, expected an invalid id", err)
 	}
 }
@@ -352,14 +352,14 @@ func FuzzManifest(f *testing.F) {
 func FuzzShardTable(f *testing.F) {
 	piece := Piece{Pack: Pack{SnapshotID: "c-000001", Name: "pack", Size: 100}, Length: 100, RootLength: 10}
 	seedShards := []Shard{{ID: 1, Pieces: []Piece{piece}}, {ID: 2}}
-	seed, err := decompress(nil, encodeTable(shardTable{shards: seedShards, inheritedCounts: []int{0, 0}}), maxShardTableBytes)
+	seed, err := decompress(nil, encodeFormat1Table(format1Table{shards: seedShards, inheritedCounts: []int{0, 0}}), maxShardTableBytes)
 	mustSucceed(f, err)
 	f.Add(seed)
 	f.Add(EncodeShards(seedShards))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		shards, err := DecodeShards(data)
 		if err != nil {
-			table, _ := decodeTable(appendCompressed(nil, data))
+			table, _ := decodeFormat1Table(appendCompressed(nil, data))
 			shards = append([]Shard{}, table.shards...)
 		}
 		for _, pack := range ListPacks(shards) {

@@ -86,7 +86,8 @@ func (p *packReader) classifyError(ageErr error) error {
 // chunks at the ends of a read, are cached, because the neighboring reads need them too.
 func (p *packReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	length := int64(len(buffer))
-	if p.allowance -= length; p.allowance < 0 {
+	p.allowance -= length
+	if p.allowance < 0 {
 		return 0, fmt.Errorf("age header exceeds %d bytes", maxAgeOpenBytes)
 	}
 	chunks := p.repository.caches.chunks

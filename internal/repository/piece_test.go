@@ -285,7 +285,7 @@ func TestLookupReadsFewBytesAndOutageIsNotDamage(t *testing.T) {
 func TestEncryptedRepositoryHasNoPlaintext(t *testing.T) {
 	directory := t.TempDir()
 	options, recipients := generateIdentity(t)
-	otherOptions, otherRecipients := generateIdentity(t)
+	otherOptions, _ := generateIdentity(t)
 	writer := mustOpen(t, directory, Options{})
 	records := recordSet{"secret-key": []byte("secret-value")}
 	plaintextPieces := writePack(t, writer, "c-000001", nil, records)
@@ -313,9 +313,6 @@ func TestEncryptedRepositoryHasNoPlaintext(t *testing.T) {
 	options.Identities = append(otherOptions.Identities, options.Identities...)
 	if read, err := readChain(t.Context(), mustOpen(t, directory, options), pieces); err != nil || !maps.EqualFunc(read, records, bytes.Equal) {
 		t.Errorf("read %q with error %v, expected %q", read, err, records)
-	}
-	if !CanExtend(pieces, recipients) || CanExtend(pieces, otherRecipients) || CanExtend(pieces, nil) || CanExtend(plaintextPieces, recipients) {
-		t.Error("CanExtend does not require the same recipients")
 	}
 }
 

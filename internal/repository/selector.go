@@ -58,7 +58,7 @@ func (r *Repository) Resolve(ctx context.Context, selector, sourceCluster string
 		if sourceCluster != "" && !isOfCluster(getClusterID(selector), sourceCluster) {
 			return Manifest{}, fmt.Errorf("snapshot %s is not of the source cluster %.100q", selector, sourceCluster)
 		}
-		return r.readManifestByID(ctx, selector)
+		return r.ReadManifest(ctx, selector)
 	}
 	search := cutSearch{repository: r, limit: maxTime, includesPoints: isTime}
 	if isTime {
@@ -197,7 +197,9 @@ func (s cutSearch) findPredecessor(ctx context.Context, head Statement, id strin
 	return Link{}, fmt.Errorf("the newer snapshot %s is missing and has no deletion record; choose an id from `stillpoint snapshot list`: %w", id, manifestErr)
 }
 
-func (r *Repository) readManifestByID(ctx context.Context, id string) (Manifest, error) {
+// ReadManifest returns the manifest of the COMPLETE snapshot or the recovery point id. It returns ErrFailed
+// for a snapshot that is marked FAILED.
+func (r *Repository) ReadManifest(ctx context.Context, id string) (Manifest, error) {
 	manifest, err := r.readSnapshotManifest(ctx, id)
 	if !errors.Is(err, ErrNotFound) {
 		return manifest, err

@@ -177,7 +177,7 @@ func TestDeletedSnapshotStaysARecoveryPointUntilItExpires(t *testing.T) {
 	cluster.expectResolved(formatTimeSelector(deleted.CutTime), deleted)
 	_, err = cluster.target.ReadLinkedManifest(t.Context(), deleted.GetLink())
 	mustSucceed(t, err)
-	_, idErr := cluster.target.ReadManifest(t.Context(), deleted.ID)
+	_, idErr := cluster.target.Resolve(t.Context(), deleted.ID, "")
 	cluster.publish(Change{OldestNumber: cluster.head.Number})
 	_, expiredErr := cluster.target.ReadLinkedManifest(t.Context(), deleted.GetLink())
 	if !errors.Is(idErr, ErrNotFound) || !errors.Is(expiredErr, ErrNotFound) {
@@ -290,7 +290,7 @@ func TestLatestRefusesToSkipARemovedManifest(t *testing.T) {
 	publishSeries(t, source, "c", 1, 2, 3)
 	for _, id := range []string{"c-000003", "c-000002"} {
 		deleteObject(t, source.driver, formatManifestName(id))
-		if latest, err := source.ReadManifest(t.Context(), Latest); err == nil || !strings.Contains(err.Error(), "c-000003") {
+		if latest, err := source.Resolve(t.Context(), Latest, ""); err == nil || !strings.Contains(err.Error(), "c-000003") {
 			t.Errorf("latest = %q with error %v, expected an error that names c-000003", latest.ID, err)
 		}
 	}
@@ -305,7 +305,7 @@ func TestClusterKeysRequireSignaturesOfThatClusterOnly(t *testing.T) {
 	}})
 	expectListed(t, reader, "other-000001", own.ID)
 	replaceEnvelope(t, store, manifestKind, own.getObjectName(), own, nil)
-	if _, err := reader.ReadManifest(t.Context(), own.ID); !errors.Is(err, ErrBadSignature) {
+	if _, err := reader.Resolve(t.Context(), own.ID, ""); !errors.Is(err, ErrBadSignature) {
 		t.Errorf("error = %v, expected ErrBadSignature", err)
 	}
 }

@@ -98,3 +98,54 @@ func finishDecoding(decoder *base.Decoder) error {
 	}
 	return nil
 }
+
+// idSet holds the snapshot ids that are known to be valid. A table repeats each one for many packs.
+type idSet map[string]string
+
+func (s idSet) readID(decoder *base.Decoder) string {
+	field := decoder.ReadBytes()
+	id, isValid := s[string(field)]
+	if !isValid {
+		id = string(field)
+		if _, _, err := ParseID(id); err != nil {
+			decoder.Fail(fmt.Sprintf("name (%v)", err))
+			return ""
+		}
+		s[id] = id
+	}
+	return id
+}
+
+// readBounded reads an integer from 0 to limit. It fails the decoder and returns 0 for a higher one.
+func readBounded(decoder *base.Decoder, field string, limit int64) int64 {
+	value := decoder.ReadUvarint()
+	if limit < 0 || value > uint64(limit) {
+		decoder.Fail(fmt.Sprintf("%s %d (the limit is %d)", field, value, limit))
+		return 0
+	}
+	return int64(value)
+}
+
+// readHash returns a hash that aliases the decoder's data.
+func readHash(decoder *base.Decoder) *Hash {
+	field := decoder.ReadBytes()
+	if len(field) != len(Hash{}) {
+		decoder.Fail("hash")
+		return new(Hash)
+	}
+	return (*Hash)(field)
+}
+
+func decodePack(decoder *base.Decoder, ids idSet) Pack {
+	pack := Pack{
+		SnapshotID: ids.readID(decoder),
+		Name:       string(decoder.ReadBytes()),
+		KeyID:      string(decoder.ReadBytes()),
+		Size:       readBounded(decoder, "pack size", maxPackBytes),
+		Checksum:   uint32(readBounded(decoder, "pack checksum", math.MaxUint32)),
+	}
+	if !isObjectName(pack.Name) || pack.KeyID != "" && !isObjectName(pack.KeyID) {
+		decoder.Fail(fmt.Sprintf("pack name %.100q or key id %.100q", pack.Name, pack.KeyID))
+	}
+	return pack
+}

@@ -1,18 +1,12 @@
 package repository
 
 import (
-	"fmt"
-	"strings"
-
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 const (
-	// MaxChainLength is the highest number of pieces of one shard in a snapshot.
-	MaxChainLength = 64
-
-	// maxChainMemoryBytes bounds the memory that a hostile chain can make a reader allocate.
+	maxPackBytes = 1 << 46
+	// maxChainMemoryBytes bounds the memory that a hostile piece, or chain of format 1, can make a reader allocate.
 	maxChainMemoryBytes = 512 << 20
 )
 
@@ -75,55 +69,14 @@ type Shard struct {
 }
 
 // ListPacks returns the distinct packs that shards refer to, in order of first reference.
-func ListPacks(shards []Shard) []Pack { return indexPacks(shards).list }
-
-// packIndex numbers distinct packs in order of first reference.
-type packIndex struct {
-	list    []Pack
-	indexes map[Pack]int
-}
-
-func (p *packIndex) add(pieces []Piece) {
-	if p.indexes == nil {
-		p.indexes = make(map[Pack]int)
-	}
-	for _, piece := range pieces {
-		if _, isIndexed := p.indexes[piece.Pack]; !isIndexed {
-			p.indexes[piece.Pack] = len(p.list)
-			p.list = append(p.list, piece.Pack)
+func ListPacks(shards []Shard) (packs []Pack) {
+	isListed := make(map[Pack]bool)
+	for _, shard := range shards {
+		for _, piece := range shard.Pieces {
+			if !isListed[piece.Pack] {
+				isListed[piece.Pack], packs = true, append(packs, piece.Pack)
+			}
 		}
-	}
-}
-
-func indexPacks(shards []Shard) (packs packIndex) {
-	for index, shard := range shards {
-		pace.YieldProcessor(index)
-		packs.add(shard.Pieces)
 	}
 	return packs
-}
-
-// checkChain returns an error unless shard belongs at index of a shard table, and its chain belongs
-// to clusterID, is ordered by applied index and fits in memory.
-func checkChain(shard *Shard, index int, clusterID string) error {
-	if int(shard.ID) != index+1 {
-		return fmt.Errorf("shard table has shard %d instead of shard %d", shard.ID, index+1)
-	}
-	idPrefix := clusterID + "-"
-	var previousIndex uint64
-	var memoryBytes int64
-	for _, piece := range shard.Pieces {
-		if !strings.HasPrefix(piece.Pack.SnapshotID, idPrefix) {
-			return fmt.Errorf("shard %d refers to pack %s, which is not of cluster %s", shard.ID, piece.Pack.GetPath(), clusterID)
-		}
-		if piece.AppliedIndex < previousIndex || piece.AppliedIndex > shard.AppliedIndex {
-			return fmt.Errorf("shard %d has a piece at index %d, expected %d to %d", shard.ID, piece.AppliedIndex, previousIndex, shard.AppliedIndex)
-		}
-		previousIndex = piece.AppliedIndex
-		memoryBytes += piece.MemoryBytes
-	}
-	if memoryBytes > maxChainMemoryBytes {
-		return fmt.Errorf("shard %d needs %d bytes of memory to read, the limit is %d", shard.ID, memoryBytes, maxChainMemoryBytes)
-	}
-	return nil
 }

@@ -93,7 +93,8 @@ type lineWriter struct {
 // endLine appends a newline to lines, and writes them if they fill the buffer. It returns the
 // unwritten lines.
 func (w *lineWriter) endLine(lines []byte) ([]byte, error) {
-	if lines = append(lines, '\n'); len(lines) < outputBufferBytes {
+	lines = append(lines, '\n')
+	if len(lines) < outputBufferBytes {
 		return lines, nil
 	}
 	return lines[:0], w.write(lines)

@@ -30,13 +30,13 @@ const (
 // Snapshot is an open snapshot or recovery point. It needs no closing and is safe for concurrent use.
 type Snapshot struct {
 	Manifest repository.Manifest
-	// Shards is set only in format 1, whose tables can only be read whole. Use ReadShard or VisitShards.
-	Shards []repository.Shard
 
 	// repository is source with caches.
 	source, repository *repository.Repository
 	chains             *repository.Cache[base.ShardID, repository.Shard]
 	lazyShards         []lazyShard
+	// format1Shards has all shards of format 1, whose tables can only be read whole.
+	format1Shards []repository.Shard
 	// intentBytes is the size of the pending intents in lazyShards.
 	intentBytes  atomic.Int64
 	lookupTokens chan struct{}
@@ -51,7 +51,7 @@ type Entry struct {
 
 // Open opens the cut that selector stands for: an id, repository.Latest or @TIME.
 func Open(ctx context.Context, source *repository.Repository, selector string) (*Snapshot, error) {
-	manifest, err := source.ReadManifest(ctx, selector)
+	manifest, err := source.Resolve(ctx, selector, "")
 	if err != nil {
 		return nil, err
 	}
@@ -82,14 +82,14 @@ func OpenManifest(ctx context.Context, source *repository.Repository, manifest r
 	if err != nil {
 		return nil, fmt.Errorf("snapshot %s: %w", manifest.ID, err)
 	}
-	snapshot.Shards = shards
+	snapshot.format1Shards = shards
 	return snapshot, nil
 }
 
 // ReadShard returns a shard with its whole chain, which is read-only.
 func (s *Snapshot) ReadShard(ctx context.Context, id base.ShardID) (repository.Shard, error) {
-	if id >= 1 && int(id) <= len(s.Shards) {
-		return s.Shards[id-1], nil
+	if id >= 1 && int(id) <= len(s.format1Shards) {
+		return s.format1Shards[id-1], nil
 	}
 	return s.chains.LoadValue(id, func() (repository.Shard, error) {
 		shard, err := s.repository.ReadShard(ctx, s.Manifest, id)
@@ -100,11 +100,11 @@ func (s *Snapshot) ReadShard(ctx context.Context, id base.ShardID) (repository.S
 
 // VisitShards calls visit for each shard in order, with its whole chain.
 func (s *Snapshot) VisitShards(ctx context.Context, visit func(repository.Shard) error) (err error) {
-	if s.Shards == nil {
+	if s.format1Shards == nil {
 		return s.repository.VisitShards(ctx, s.Manifest, visit)
 	}
-	for index := 0; index < len(s.Shards) && err == nil; index++ {
-		err = visit(s.Shards[index])
+	for index := 0; index < len(s.format1Shards) && err == nil; index++ {
+		err = visit(s.format1Shards[index])
 	}
 	return err
 }

@@ -62,7 +62,8 @@ func (c *cachedDriver) getBlock(ctx context.Context, key cacheKey) ([]byte, erro
 		count, err := c.Driver.ReadAt(ctx, key.name, buffer, key.offset)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if block.err = err; err != nil {
+		block.err = err
+		if err != nil {
 			delete(c.blocks, key)
 			return
 		}

@@ -55,7 +55,8 @@ func (d directory) Create(ctx context.Context, name string) (Writer, error) {
 	writer := &fileWriter{ctx: ctx, root: root, name: name, temporaryName: name + "." + rand.Text()[:8] + ".tmp"}
 	// A concurrent Delete can remove the parent directory while it is empty.
 	for range 3 {
-		if err = root.MkdirAll(path.Dir(name), 0o700); err == nil {
+		err = root.MkdirAll(path.Dir(name), 0o700)
+		if err == nil {
 			writer.file, err = root.OpenFile(writer.temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {

@@ -9,18 +9,15 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
-// tableStack is the shard table of a snapshot with its base tables. A table that listed whole chains
-// would cost 2 to 4 KB per shard in every snapshot (journal/repository-format.md).
+// tableStack is the shard table of a snapshot of format 1, with its base tables.
 type tableStack struct {
 	// references and tables are newest first. Element 0 is the snapshot's own table.
-	references []tableReference
-	tables     []shardTable
-	// shards has the whole chains. The chain of shards[i] needs depths[i] base tables.
+	references []format1TableReference
+	tables     []format1Table
+	// shards has the whole chains.
 	shards []Shard
-	depths []int
 }
 
 func (r *Repository) readTableStack(ctx context.Context, manifest Manifest) (tableStack, error) {
@@ -28,11 +25,11 @@ func (r *Repository) readTableStack(ctx context.Context, manifest Manifest) (tab
 		return tableStack{}, err
 	}
 	var budget tableBudget
-	own, err := r.readTable(ctx, manifest.getTableReference(), &budget)
+	own, err := r.readTable(ctx, manifest.getFormat1Table(), &budget)
 	if err != nil {
 		return tableStack{}, err
 	}
-	stack := tableStack{references: append([]tableReference{manifest.getTableReference()}, own.bases...), tables: make([]shardTable, 1+len(own.bases))}
+	stack := tableStack{references: append([]format1TableReference{manifest.getFormat1Table()}, own.bases...), tables: make([]format1Table, 1+len(own.bases))}
 	stack.tables[0] = own
 	err = runParallel(ctx, len(own.bases), func(ctx context.Context, index int) (err error) {
 		stack.tables[1+index], err = r.readTable(ctx, own.bases[index], &budget)
@@ -50,29 +47,29 @@ func (r *Repository) readTableStack(ctx context.Context, manifest Manifest) (tab
 // tableBudget counts the bytes of the tables of one stack.
 type tableBudget struct{ storedBytes, contentBytes atomic.Int64 }
 
-func (r *Repository) readTable(ctx context.Context, reference tableReference, budget *tableBudget) (shardTable, error) {
+func (r *Repository) readTable(ctx context.Context, reference format1TableReference, budget *tableBudget) (format1Table, error) {
 	path := reference.getPath()
 	limitErr := fmt.Errorf("%s: the shard tables exceed the limit of %d bytes: %w", path, maxShardTableBytes, base.ErrCorrupt)
 	if budget.storedBytes.Add(reference.size) > computeFrameLimit(maxShardTableBytes) {
-		return shardTable{}, limitErr
+		return format1Table{}, limitErr
 	}
 	encoded, err := r.readEncodedTable(ctx, reference)
 	if err != nil {
-		return shardTable{}, err
+		return format1Table{}, err
 	}
-	// decodeTable reports a frame without a valid size.
+	// decodeFormat1Table reports a frame without a valid size.
 	if size, _ := readContentSize(encoded, maxShardTableBytes); budget.contentBytes.Add(int64(size)) > maxShardTableBytes {
-		return shardTable{}, limitErr
+		return format1Table{}, limitErr
 	}
-	var table shardTable
-	if pace.RunLongStep(func() { table, err = decodeTable(encoded) }); err != nil {
-		return shardTable{}, fmt.Errorf("%s: %w", path, err)
+	table, err := decodeFormat1Table(encoded)
+	if err != nil {
+		return format1Table{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return table, nil
 }
 
 // readEncodedTable returns the stored bytes of a table, after checking their hash.
-func (r *Repository) readEncodedTable(ctx context.Context, reference tableReference) ([]byte, error) {
+func (r *Repository) readEncodedTable(ctx context.Context, reference format1TableReference) ([]byte, error) {
 	// The extra byte detects appended data.
 	encoded := make([]byte, reference.size+1)
 	length, err := r.driver.ReadAt(ctx, reference.getPath(), encoded, 0)
@@ -80,8 +77,7 @@ func (r *Repository) readEncodedTable(ctx context.Context, reference tableRefere
 		return nil, r.confirmNotFound(ctx, err)
 	}
 	encoded = encoded[:length]
-	var hash Hash
-	if pace.RunLongStep(func() { hash = sha256.Sum256(encoded) }); hash != reference.hash {
+	if sha256.Sum256(encoded) != reference.hash {
 		return nil, fmt.Errorf("checksum mismatch in %s: %w", reference.getPath(), base.ErrCorrupt)
 	}
 	return encoded, nil
@@ -98,9 +94,8 @@ func (s *tableStack) assembleChains(manifest Manifest) error {
 			return fmt.Errorf("shard table of %s has %d shards, expected %d of cluster %s", id, len(table.shards), manifest.ShardCount, clusterID)
 		}
 	}
-	s.shards, s.depths = slices.Clone(s.tables[0].shards), make([]int, manifest.ShardCount)
+	s.shards = slices.Clone(s.tables[0].shards)
 	for index := range s.shards {
-		pace.YieldProcessor(index)
 		// The chain is filled from its end. Its first missingCount pieces are in older tables.
 		missingCount := s.tables[0].inheritedCounts[index]
 		if missingCount == 0 {
@@ -119,24 +114,38 @@ func (s *tableStack) assembleChains(manifest Manifest) error {
 				copy(chain[start:missingCount], pieces)
 				missingCount = start
 			}
-			s.depths[index] = depth
 		}
 		s.shards[index].Pieces = chain
 	}
 	for index := range s.shards {
-		pace.YieldProcessor(index)
-		if err := checkChain(&s.shards[index], index, clusterID); err != nil {
+		if err := checkFormat1Chain(&s.shards[index], index, clusterID); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// CountSharedPieces returns the length of the common prefix of two chains.
-func CountSharedPieces(first, second []Piece) int {
-	count := 0
-	for count < min(len(first), len(second)) && first[count] == second[count] {
-		count++
+// checkFormat1Chain returns an error unless shard belongs at index of a shard table, and its chain belongs
+// to clusterID, is ordered by applied index and fits in memory.
+func checkFormat1Chain(shard *Shard, index int, clusterID string) error {
+	if int(shard.ID) != index+1 {
+		return fmt.Errorf("shard table has shard %d instead of shard %d", shard.ID, index+1)
 	}
-	return count
+	idPrefix := clusterID + "-"
+	var previousIndex uint64
+	var memoryBytes int64
+	for _, piece := range shard.Pieces {
+		if !strings.HasPrefix(piece.Pack.SnapshotID, idPrefix) {
+			return fmt.Errorf("shard %d refers to pack %s, which is not of cluster %s", shard.ID, piece.Pack.GetPath(), clusterID)
+		}
+		if piece.AppliedIndex < previousIndex || piece.AppliedIndex > shard.AppliedIndex {
+			return fmt.Errorf("shard %d has a piece at index %d, expected %d to %d", shard.ID, piece.AppliedIndex, previousIndex, shard.AppliedIndex)
+		}
+		previousIndex = piece.AppliedIndex
+		memoryBytes += piece.MemoryBytes
+	}
+	if memoryBytes > maxChainMemoryBytes {
+		return fmt.Errorf("shard %d needs %d bytes of memory to read, the limit is %d", shard.ID, memoryBytes, maxChainMemoryBytes)
+	}
+	return nil
 }

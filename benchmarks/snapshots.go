@@ -22,13 +22,13 @@ func listSnapshotScenarios() []scenario {
 	secured.IsSecured = true
 	withReads := newSnapshotSeries(mainRate / 0.9)
 	withReads.ReadFraction = 0.1
-	return []scenario{
+	return append([]scenario{
 		{"baseline", measureBaseline},
 		{"windows/writes", measureWindows(mainCluster, newSnapshotSeries(mainRate))},
 		{"windows/reads", measureWindows(mainCluster, withReads)},
 		{"windows/secured", measureWindows(secured, newSnapshotSeries(mainRate))},
 		{"workloads/repository", measureRepository},
-	}
+	}, listBackupScenarios()...)
 }
 
 func newSnapshotSeries(rate float64) workload.Config {

@@ -2,6 +2,7 @@ package snapshot_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -158,4 +159,27 @@ func TestOnlyTheAuditedRouteCreatesSnapshots(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestScheduleRetentionAndHoldsSurviveALostSite(t *testing.T) {
+	t.Parallel()
+	lost := startCluster(t, devcluster.Options{NodeCount: 1})
+	ids, _ := lost.takeSeries(2)
+	lost.MustRunAdmin("snapshot", "hold", ids[0], "--reason", "audit")
+	lost.MustRunAdmin("snapshot", "schedule", "--interval", "30d")
+	expected := lost.MustRunAdmin("snapshot", "retention", "--keep-last", "1", "--recovery-window", "7d", "--json")
+	lost.Kill()
+
+	c := testCluster{clustertest.Start(t, devcluster.Options{NodeCount: 1, Repository: lost.Repository}, "faults"), t}
+	c.MustRunAdmin("restore", ids[1])
+	clustertest.WaitUntil(t, func() error {
+		if actual := c.MustRunAdmin("snapshot", "retention", "--json"); string(actual) != string(expected) || c.getSnapshotStatus().Interval.String() != "720h0m0s" {
+			return fmt.Errorf("retention = %s, expected %s and the schedule of the lost cluster", actual, expected)
+		}
+		return nil
+	})
+	series, _, _ := strings.Cut(ids[0], "-")
+	if _, err := c.RunOnRepository(t.Context(), "repository", "delete", ids[0], "--source-cluster", series, "--force"); err == nil || !strings.Contains(err.Error(), "hold") {
+		t.Errorf("error of deleting the held snapshot = %v, expected a refusal", err)
+	}
 }

@@ -1,10 +1,14 @@
 package barrier
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
+
+var errBehindChain = errors.New("the member is behind what another replica has uploaded")
 
 // Hold is a closed apply gate.
 type Hold interface {
@@ -32,6 +36,7 @@ type Server interface {
 	// CloseGate closes the apply gate, which opens by itself after timeout or an election.
 	CloseGate(timeout time.Duration) (Hold, error)
 	PinShards(Pin) error
+	GetPinnedIndex(group base.GroupID) uint64
 	// ReleasePin cancels the export, if one runs, and releases the pin, if there is one.
 	ReleasePin()
 	// StartValidation confirms each leadership with a quorum. The answer is Node.OnValidated.
@@ -134,6 +139,12 @@ func (e *Executor) openGate() {
 
 func (e *Executor) pinShards(action Pin) []Action {
 	err := e.server.PinShards(action)
+	for _, leadership := range action.Leaderships {
+		// A follower's merge can end at an entry that the leader has yet to apply.
+		if err == nil && e.server.GetPinnedIndex(base.NewGroupID(action.Generation, leadership.Shard)) < leadership.AfterIndex {
+			err = fmt.Errorf("%w: shard %d has not applied index %d", errBehindChain, leadership.Shard, leadership.AfterIndex)
+		}
+	}
 	return e.node.OnPinned(e.server.GetMonotonicTime(), action.Attempt, e.hold.IsUnbroken(), err)
 }
 

@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -107,6 +108,8 @@ func (n *Node) cut() {
 func (n *Node) OnPinned(now time.Duration, attempt AttemptID, isHoldUnbroken bool, err error) []Action {
 	switch {
 	case !n.isAt(attempt, stepPinning):
+	case errors.Is(err, errBehindChain):
+		n.fail(CauseSlowMember, "%v", err)
 	case err != nil:
 		n.fail(CauseStorage, "pin the engine: %v", err)
 	case !isHoldUnbroken:

@@ -73,22 +73,6 @@ type Request struct {
 	CheckRepository func(context.Context) error
 	// OnProgress, unless nil, receives the bytes of work done since its previous call.
 	OnProgress func(byteCount int)
-
-	// Shards and OnShards are used only by Run.
-	Shards   []repository.Shard
-	OnShards func([]repository.Shard)
-}
-
-// Run exports the whole state of request.Shards, and passes the result to request.OnShards.
-func Run(ctx context.Context, request Request) error {
-	for _, shard := range request.Shards {
-		request.Ranges = append(request.Ranges, Range{Shard: shard.ID})
-	}
-	results, err := WriteRanges(ctx, request)
-	for _, result := range results {
-		request.OnShards([]repository.Shard{result.Shard})
-	}
-	return err
 }
 
 // exporter is the state of one WriteRanges.

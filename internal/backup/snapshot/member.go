@@ -127,6 +127,11 @@ func (m *member) PinShards(action barrier.Pin) (err error) {
 	return err
 }
 
+func (m *member) GetPinnedIndex(group base.GroupID) uint64 {
+	applied, _ := m.pin.GetApplied(group) // PinShards has pinned it.
+	return applied.Index
+}
+
 func (m *member) ReleasePin() {
 	if m.pin != nil {
 		m.pin.Close()

@@ -141,7 +141,7 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 		}
 		return err
 	}
-	go s.watchDiskSpace(ctx, cancel)
+	go watchDiskSpace(ctx, s.config.Engine.GetDiskSpace, cancel)
 	results, err = export.WriteRanges(ctx, request)
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -151,9 +151,9 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 
 // watchDiskSpace cancels an upload during which half of the spare disk space has been used, so that
 // a slow repository never stops writes.
-func (s *Service) watchDiskSpace(ctx context.Context, cancel context.CancelCauseFunc) {
+func watchDiskSpace(ctx context.Context, getSpace func() storage.DiskSpace, cancel context.CancelCauseFunc) {
 	getSpareBytes := func() int64 {
-		space := s.config.Engine.GetDiskSpace()
+		space := getSpace()
 		return space.FreeBytes - space.ReserveBytes
 	}
 	startTime, initialBytes := time.Now(), getSpareBytes()

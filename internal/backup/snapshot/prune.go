@@ -45,7 +45,7 @@ func resolveID(stored *catalog.Catalog, id string) (string, error) {
 	case stored.IsBeingDeleted(id):
 		return id, nil
 	case err == nil && series != stored.Series:
-		return "", admin.Errorf(admin.ErrInvalid, "snapshot %s belongs to another cluster, or to a series that this one has left; use --source-cluster %s if no cluster writes to that any more", id, series)
+		return "", admin.Errorf(admin.ErrInvalid, "snapshot %s belongs to another cluster, or to a series that this one has left; if no cluster writes to that any more, see `stillpoint repository --help`", id)
 	default:
 		return "", admin.Errorf(admin.ErrNotFound, "this cluster has no snapshot %.100q; see `stillpoint snapshot list`", id)
 	}

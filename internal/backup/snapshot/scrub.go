@@ -313,8 +313,10 @@ func (s *scrubber) checkPoints(ctx context.Context) error {
 		group = group[:0]
 		return err
 	}
+	visitedNumber, visitedTime := s.getHeader().Head.OldestNumber, s.getStatus().EarliestPointTime
 	err := s.store.VisitPoints(ctx, s.target.Series, time.Time{}, time.Time{}, func(manifest repository.Manifest) error {
-		shards, err := s.store.ReadPositions(ctx, manifest)
+		visitedNumber, visitedTime = manifest.SequenceNumber, manifest.CutTime
+		pieces, err := s.store.ListAddedPieces(ctx, manifest)
 		if repository.IsDamage(err) {
 			s.reportDamagedPoint(&manifest, err.Error())
 			return nil
@@ -322,11 +324,9 @@ func (s *scrubber) checkPoints(ctx context.Context) error {
 		if _, isSnapshot := new(s.getCatalog()).FindSnapshot(manifest.ID); isSnapshot || err != nil {
 			return err
 		}
-		for _, shard := range shards {
-			for _, piece := range shard.Pieces {
-				group, s.report.CheckedBytes = append(group, pointPiece{computePieceKey(&piece), &manifest}), s.report.CheckedBytes+piece.Length
-				err = cmp.Or(err, s.checker.addPiece(ctx, piece))
-			}
+		for _, piece := range pieces {
+			group, s.report.CheckedBytes = append(group, pointPiece{computePieceKey(&piece), &manifest}), s.report.CheckedBytes+piece.Length
+			err = cmp.Or(err, s.checker.addPiece(ctx, piece))
 		}
 		s.report.PointCount++
 		if err == nil && len(group) >= maxGroupLength {
@@ -334,8 +334,12 @@ func (s *scrubber) checkPoints(ctx context.Context) error {
 		}
 		return err
 	})
-	if errors.Is(err, repository.ErrNotFound) {
-		err = nil // The remaining statements of the run have expired during the pass.
+	if errors.Is(err, repository.ErrNotFound) && s.getHeader().Window.OldestNumber > visitedNumber+1 {
+		err = nil // Expiry has overtaken the pass.
+	} else if repository.IsDamage(err) {
+		s.config.Logger.Error("a statement of the recovery window is damaged", "error", err)
+		s.report.DamagedPointTimes, s.report.Damage = append(s.report.DamagedPointTimes, visitedTime), cmp.Or(s.report.Damage, err.Error())
+		err = nil
 	}
 	return errors.Join(err, checkGroup())
 }

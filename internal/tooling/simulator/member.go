@@ -132,6 +132,10 @@ func (b barrierServer) PinShards(action barrier.Pin) error {
 	return nil
 }
 
+func (b barrierServer) GetPinnedIndex(group base.GroupID) uint64 {
+	return b.member.pin[group.Shard()].applied.Index
+}
+
 func (b barrierServer) ReleasePin() {
 	b.member.pin = nil
 	b.member.pinCount++

@@ -52,13 +52,13 @@ func (c *Cluster) ListReferences(ctx context.Context) (isReferenced map[string]b
 	}
 	for index, manifest := range slices.Concat(listing.Manifests, cuts) {
 		objects, referenceErr := store.ListReferences(ctx, manifest)
-		added, err := store.ReadPositions(ctx, manifest)
+		added, err := store.ListAddedPieces(ctx, manifest)
 		// The statement of a deleted snapshot can outlast its objects.
 		if err := errors.Join(referenceErr, err); err != nil && index < len(listing.Manifests) {
 			return nil, err
 		}
-		for _, pack := range repository.ListPacks(added) {
-			isReferenced[path.Join(pack.SnapshotID, pack.Name)] = true
+		for _, piece := range added {
+			isReferenced[path.Join(piece.Pack.SnapshotID, piece.Pack.Name)] = true
 		}
 		for _, object := range objects {
 			isReferenced[path.Join(object.SnapshotID, object.Name)] = true

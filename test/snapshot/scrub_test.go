@@ -1,0 +1,66 @@
+package snapshot_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+)
+
+func TestScrubJudgesByReferencedBytesAndChecksAgain(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 2})
+	c.writeKeys(0, 200, rand.Text())
+	first := c.MustCreateSnapshot().ID
+	packPath, client := c.findPack(first), c.NewClient()
+	// Rewriting shard 1 gives it a new base, so its piece at the start of the first pack is no longer used.
+	var ids []string
+	for range 3 {
+		for index := range 200 {
+			if key := fmt.Sprint("key:", index); base.FindShard(base.ComputeSlot([]byte(key)), 2) == 1 {
+				c.Must(client.Set(t.Context(), key, rand.Text(), 0).Err())
+			}
+		}
+		ids = append(ids, c.MustCreateSnapshot().ID)
+	}
+	c.runDeletion("delete", first, ids[0], ids[1])
+	data, err := os.ReadFile(packPath)
+	c.Must(err)
+	data[20] ^= 1
+
+	c.Must(os.Remove(packPath))
+	c.expectCommandError(1, ids[2], "snapshot", "scrub")
+	c.expectListed()
+	c.Must(os.WriteFile(packPath, data, 0o600))
+	c.MustRunAdmin("snapshot", "scrub")
+	c.expectListed(ids[2])
+	c.MustVerifySnapshot("latest")
+}
+
+func TestScrubRunsOnAllNodesAndFindsADamagedRecoveryPoint(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithFastPoints(t, devcluster.Options{})
+	for version := range 5 {
+		c.writeKeys(0, 500, strings.Repeat(fmt.Sprint(version), 100))
+		c.waitForPoint()
+	}
+	c.MustCreateSnapshot()
+	c.writeKeys(0, 10, "last")
+	c.waitForPoint()
+	c.MustRunAdmin("snapshot", "scrub")
+	for _, node := range c.Nodes() {
+		if c.MustReadMetric(node, "stillpoint_snapshot_scrubbed_bytes_total") == 0 {
+			t.Errorf("node %d has read nothing for the scrub", node.ID())
+		}
+	}
+	// New bases have replaced the packs of the first point, so nothing later needs them.
+	paths, err := filepath.Glob(filepath.Join(c.Repository, "data", c.listPoints()[0].ID, "n*"))
+	c.Must(err)
+	c.flipByte(paths[0])
+	c.expectCommandError(1, "1 recovery points are damaged", "snapshot", "scrub")
+}

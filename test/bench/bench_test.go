@@ -73,7 +73,7 @@ func TestInstancesShareOneRun(t *testing.T) {
 	t.Parallel()
 	const instanceCount = 3
 	cluster := clustertest.Start(t, devcluster.Options{})
-	for _, arguments := range []string{"--preload --chains 0", "--local-slots", "--workload ledger", "--workload payment --read-fraction 0 --expiring-fraction 0"} {
+	for _, arguments := range []string{"--preload --chains 0", "--local-slots", "--workload ledger", "--workload payment --read-fraction 0 --journal-ttl 1s"} {
 		port := clustertest.ReservePorts(t, instanceCount)
 		var outputs [instanceCount][]byte
 		var errs [instanceCount]error
@@ -127,7 +127,7 @@ func TestEveryRecoveryPointPassesThroughAMoveAndFailovers(t *testing.T) {
 	var load sync.WaitGroup
 	t.Cleanup(load.Wait)
 	load.Go(func() {
-		output, err = runWithRecoveryPoints(t, cluster, "--workload payment --expiring-fraction 0 --rate 400 --accounts 300 --duration 15s")
+		output, err = runWithRecoveryPoints(t, cluster, "--workload payment --journal-ttl 2s --rate 400 --accounts 300 --duration 15s")
 	})
 	waitForNextPoint := func() {
 		start := time.Now()
@@ -162,13 +162,40 @@ func TestEveryRecoveryPointPassesThroughAMoveAndFailovers(t *testing.T) {
 	if len(points) < 2 || report.CheckedPointCount != len(points) || points[len(points)-1].Check.WriteCount == 0 || report.BackupLag.Count == 0 {
 		t.Errorf("expected several checked recovery points with transfers, and samples of the lag: %s", output)
 	}
-	t.Logf("%d recovery points", len(points))
+	if report.LiveLedger.ExpiredCount == 0 {
+		t.Errorf("no journal key has expired: %+v", report.LiveLedger)
+	}
+}
+
+func TestPaymentCheckDecidesTransfersThatTimedOut(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	var output []byte
+	var err error
+	var load sync.WaitGroup
+	t.Cleanup(load.Wait)
+	load.Go(func() {
+		arguments := "bench --json --workload payment --rate 200 --accounts 40 --journal-ttl 2s --warmup 0s --duration 10s --timeout 2s --dir " + cluster.Directory
+		output, err = cluster.Run(clustertest.NewContext(t), strings.Fields(arguments)...)
+	})
+	// The first key of the causal chain shows that the load has started.
+	client := cluster.NewClient()
+	clustertest.WaitUntil(t, func() error { return client.Get(t.Context(), "bench:0000:0000001000000").Err() })
+	for _, node := range cluster.Nodes() {
+		node.Pause()
+		time.AfterFunc(4*time.Second, node.Resume)
+	}
+	load.Wait()
+	cluster.Must(err)
+	if report := clustertest.DecodeJSON[workload.Report](t, output); report.FailedCount == 0 || report.LiveLedger.LedgerTotal != 40*10_000 {
+		t.Errorf("expected failed transfers and a total of 400,000: %s", output)
+	}
 }
 
 func TestLedgerCheckFailsWhenATransferIsTwoWrites(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{})
-	for _, arguments := range []string{"--workload ledger", "--workload payment --expiring-fraction 0"} {
+	for _, arguments := range []string{"--workload ledger", "--workload payment"} {
 		output, err := runBench(t, cluster, arguments+" --split-transfers --peak --concurrency 32 --snapshots 3")
 		requireViolation(t, output, err, "P7")
 		if live := clustertest.DecodeJSON[workload.Report](t, output).LiveLedger; live.ViolationCount > 0 {

@@ -186,3 +186,29 @@ func TestCoordinatorWithAWrongClockExpiresNoPoint(t *testing.T) {
 		t.Errorf("the newest point was cut at %v, expected the time of the other nodes", latestTime)
 	}
 }
+
+func TestHoldOnAPointSurvivesAFailoverBeforeItIsPublished(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithFastPoints(t, devcluster.Options{})
+	c.writeKeys(0, 10, "held")
+	c.waitForPoint()
+	coordinator := c.FindCoordinator()
+	coordinator.ExpectExit()
+	c.SetFaultPoints(coordinator, fault.Point{Name: "repository.write", Action: fault.ActionKill})
+	holds := clustertest.DecodeJSON[[]catalog.Hold](t, c.MustRunAdmin("snapshot", "hold", "@now", "--json"))
+	c.waitForExit(coordinator)
+	c.writeKeys(0, 10, "later")
+	c.waitForPoint()
+	c.expectListed(holds[0].ID)
+	c.expectValue(holds[0].ID, "key:0", "held")
+}
+
+func TestPointsContinueWhenOneNodeCannotWriteToTheRepository(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithFastPoints(t, devcluster.Options{})
+	c.checkPointsDuring(func() {
+		c.SetFaultPoints(c.listMembers()[0], fault.Point{Name: "repository.write", Action: fault.ActionFail})
+		c.waitForPoint()
+		c.waitForPoint()
+	})
+}

@@ -125,13 +125,20 @@ func TestDifferentDirectoryOnEachNodeIsRefused(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	wrapper := filepath.Join(directory, "stillpoint")
-	script := fmt.Sprintf("#!/bin/sh\nmkdir '%[1]s'/$$ && cd '%[1]s'/$$ && exec '%[2]s' \"$@\"\n", directory, clustertest.BuildBinary(t, "faults"))
+	// init refuses such a repository, so the directories differ only after a restart.
+	script := fmt.Sprintf("#!/bin/sh\ncd '%[1]s'\n[ -e split ] && mkdir $$ && cd $$\nexec '%[2]s' \"$@\"\n", directory, clustertest.BuildBinary(t, "faults"))
 	if err := os.WriteFile(wrapper, []byte(script), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	c := startCluster(t, devcluster.Options{Binary: wrapper, Repository: "/proc/self/cwd/repository"})
 	c.writeKeys(0, 100, "value")
+	c.Must(os.WriteFile(filepath.Join(directory, "split"), nil, 0o600))
+	c.KillNodes()
+	c.Must(c.StartNodes())
+	c.MustBecomeHealthy()
+	c.writeKeys(0, 100, "other value")
 	c.expectRepositoryFailure("every node must reach the same repository")
+	c.expectCommandError(1, "every node must reach the same repository", "snapshot", "settings", "--repository", c.Repository)
 	c.waitUntilReclaimed(directory)
 }
 

@@ -167,7 +167,7 @@ func (m *Manager) handleBarrierResult(sends []barrier.Send) {
 		m.failAttempt(*status.Failure)
 	case status.GetPhase() == barrier.PhaseCommit:
 		m.describeProgress(m.now, attempt)
-		m.step = stepExported
+		m.step, m.exportFailureCount = stepExported, 0
 		m.finishExport()
 	case status.GetPhase() == barrier.PhaseExport && attempt.Phase != barrier.PhaseExport:
 		m.describeProgress(m.now, attempt)
@@ -311,7 +311,7 @@ func (m *Manager) failAttempt(failure barrier.Failure) {
 	attempt.Reason, attempt.Cause, attempt.Member = truncateText(failure.String()), failure.Cause, failure.Node
 	// Retries of a point do not count, or any brief stall would move a node's leaderships.
 	if m.point == nil || m.pointAttemptCount <= 1 {
-		m.blameMember(failure)
+		m.blameMember(failure, attempt.Phase)
 	}
 	m.finishAttempt(attempt, StateFailed)
 }

@@ -58,7 +58,7 @@ func (m *Manager) getPointDeadline() time.Duration {
 	switch {
 	case m.statementError != nil || m.catalog.Head.Number == 0:
 		return barrier.Never
-	case settings.RecoveryInterval != 0 && m.pointAttemptCount < maxPointAttemptCount:
+	case settings.RecoveryInterval != 0 && m.pointAttemptCount < maxPointAttemptCount && !m.wouldDelaySchedule():
 		return 0
 	case settings.RecoveryInterval != 0:
 		return m.now.Monotonic + m.nextPointTime.Sub(m.now.Wall)
@@ -69,6 +69,11 @@ func (m *Manager) getPointDeadline() time.Duration {
 	default:
 		return barrier.Never
 	}
+}
+
+// wouldDelaySchedule reports whether the retry of a point could still run when a snapshot is due.
+func (m *Manager) wouldDelaySchedule() bool {
+	return m.pointAttemptCount > 0 && m.catalog.Settings.Interval != 0 && m.catalog.Schedule.NextTime.Sub(m.now.Wall) < maxPointDelay
 }
 
 func (m *Manager) finishPointAttempt(attempt *Attempt) {

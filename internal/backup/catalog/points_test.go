@@ -118,3 +118,26 @@ func TestHoldsKeepPointsFromExpiring(t *testing.T) {
 		t.Errorf("hold events = %+v, expected that of alice", holds)
 	}
 }
+
+func TestMemberThatCannotUploadLosesItsLeaderships(t *testing.T) {
+	c := newDefaultCluster(t, overwrites)
+	c.exportError = failExportOn(5)
+	c.runFor(20 * time.Second)
+	if marks := listActions[MarkSlow](c); len(marks) != 1 || marks[0].Node != 5 {
+		t.Errorf("marks = %v, expected node 5", marks)
+	}
+}
+
+func TestRetryOfAPointDoesNotDelayTheHour(t *testing.T) {
+	c := newDefaultCluster(t, overwrites)
+	c.runFor(time.Hour - 6*time.Second)
+	c.intercept = interceptAll[Stage]
+	c.runFor(5500 * time.Millisecond)
+	c.intercept = nil
+	stages := listActions[Stage](c)
+	c.run(c.manager.OnStaged(c.now, stages[len(stages)-1].Ticket, StageResult{}, errRepositoryFull), nil)
+	c.runFor(5 * time.Second)
+	if len(c.holdTimes) != 1 || c.holdTimes[0] != time.Hour {
+		t.Errorf("snapshots at %v, expected one at 1h", c.holdTimes)
+	}
+}

@@ -24,6 +24,9 @@ type retry struct {
 	backoff       time.Duration
 	// blames holds the member at fault for each abort since the last successful cut.
 	blames []base.NodeID
+	// exportFailureCount is the number of exports in a row that have failed on exportFailureNode.
+	exportFailureNode  base.NodeID
+	exportFailureCount int
 	// slowNodes holds the members that were marked slow, oldest first.
 	slowNodes []base.NodeID
 	// hasDeferred lifts Config.MaxAttemptBytes until the next cut, or a heavy load could defer every attempt.
@@ -84,17 +87,24 @@ func (m *Manager) planNextStart(attempt *Attempt) {
 
 // blameMember marks a member slow after repeated aborts. At most a third of the nodes are marked
 // at once, so overload of the whole cluster cannot concentrate the leaderships on a few nodes.
-func (m *Manager) blameMember(failure barrier.Failure) {
-	causes := []barrier.Cause{barrier.CauseSlowMember, barrier.CauseHoldBroken, barrier.CauseMemberLost, barrier.CauseStorage}
+func (m *Manager) blameMember(failure barrier.Failure, phase barrier.Phase) {
+	causes := []barrier.Cause{barrier.CauseSlowMember, barrier.CauseHoldBroken, barrier.CauseMemberLost, barrier.CauseStorage, barrier.CauseRepository}
 	if failure.Node == 0 || !slices.Contains(causes, failure.Cause) || len(m.cluster.Candidates) < 2 {
 		return
 	}
 	isBlamed := func(node base.NodeID) bool { return node == failure.Node }
 	m.blames = append(m.blames[max(len(m.blames)-MaxAttemptsLimit, 0):], failure.Node)
 	others := slices.DeleteFunc(slices.Clone(m.blames), isBlamed)
-	if len(m.blames)-len(others) < slowBlameCount {
+	if phase == barrier.PhaseExport {
+		if failure.Node != m.exportFailureNode {
+			m.exportFailureNode, m.exportFailureCount = failure.Node, 0
+		}
+		m.exportFailureCount++
+	}
+	if max(len(m.blames)-len(others), m.exportFailureCount) < slowBlameCount {
 		return
 	}
+	m.exportFailureCount = 0
 	m.blames, m.slowNodes = others, append(slices.DeleteFunc(m.slowNodes, isBlamed), failure.Node)
 	if len(m.slowNodes) > max(len(m.cluster.Candidates)/3, 1) {
 		m.actions, m.slowNodes = append(m.actions, MarkSlow{Node: m.slowNodes[0]}), m.slowNodes[1:]

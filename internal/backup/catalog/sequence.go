@@ -148,6 +148,9 @@ func (m *Manager) startStaging() {
 	change := repository.Change{Time: m.now.Wall, OldestNumber: c.Window.OldestNumber,
 		Events:           slices.Clone(c.Events[:min(len(c.Events), maxStatementEventCount)]),
 		AbandonedUploads: slices.Clone(c.AbandonedUploads[:min(len(c.AbandonedUploads), maxStatementUploadCount)])}
+	if len(change.Events) < len(c.Events) {
+		change.OldestNumber = c.Head.OldestNumber // A later event may make one of the expiring points a snapshot.
+	}
 	if m.step == stepExported {
 		m.step, change.Cut = stepCommitting, m.cut
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,7 +65,8 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 			damages[index] = ""
 			readers.Go(func() error {
 				err := store.CheckPiece(ctx, piece, wait)
-				if repository.IsDamage(err) {
+				// A bad sector under one file must not end every pass.
+				if repository.IsDamage(err) || errors.Is(err, syscall.EIO) {
 					damages[index], err = err.Error(), nil
 				}
 				return err

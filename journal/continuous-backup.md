@@ -1,0 +1,65 @@
+# Continuous backup
+
+## Problem
+
+In 0.1 all work of a snapshot started at its cut: a point read for each changed key, then merges and new bases, under a
+pin on every node. Its duration grew with the interval and the data (88 s for 4 minutes of SETs on a dense node), the next
+cut waited for it, and a restore lost up to an hour of payments.
+
+## Options
+
+**A faster export at the cut.** This was calculated, not built. A customer's node changes about 3 GB an hour. At the 150 MB/s
+that a busy node can spare, that is 20 s, and a shard's new base adds 17 s. It misses the goal of 10 s even if it is perfect,
+and it leaves the hour of lost payments. The sequential reads that it needs are the same change log that the other option uses.
+
+**A cut every 5 s that uploads only its changes, and merges in the background.** This is what exists. A snapshot is such a
+cut with a name, so there is one mechanism, and each hourly snapshot has been rehearsed 720 times.
+
+## Decisions within it
+
+- **The coordinator keeps no chain.** It has one index and eight integers for each shard. A point at 12,000 shards costs it about
+  0.1 CPU-seconds (profile of 6 points on 6 nodes; a third of that merges shard tables), so the pauses that 0.1 sprinkled over its
+  loops and its extra memory limit are gone.
+- **Independent merge jobs, not rounds.** The first design merged all shards in one round every 15 minutes, so that a cut needed two
+  ranges of job numbers, and collection was arithmetic. But one cold shard then kept every hot shard's old bases for a week, and one
+  slow node held up the round. A job now belongs to one node, and the next cut adopts it whole.
+- **Small bases go into the cut itself.** Sending every base through a job looked cleaner. But a small cluster's first snapshot would
+  need two barriers, and a shard whose leader keeps moving to replicas without its changes might never be ready. A member therefore
+  exports up to 256 MiB within the attempt, and defers above that. The attempt after a deferral has no limit, or a heavy load could
+  defer for ever.
+- **Measure before a new base.** The coordinator cannot tell an insert from an overwrite. Assuming overwrites re-bases a growing
+  shard at every growth of 70%, which costs 2.4 uploaded bytes for each new one, on top of 2 for the change and its merge. The
+  replica now scans the shard first, and merges instead if the chain is under 1.6 times its size.
+- **Two attempts a period.** Points retry once and then wait, and only the first failure of a period counts against a member.
+  Otherwise a stall of 3 s would move a node's leaderships for 10 minutes.
+- **No barrier while the repository is down.** The statement that abandons the failed upload is retried, and serves as the probe.
+- **Idle clusters still run the barrier,** and discard the cut. That costs no request, and it lets the age metric say that nothing is at risk.
+
+## The policy, on a model of sizes
+
+`TestChainsAndUploadsLevelOff` runs the real manager for 8 simulated hours. Sizes are expected values, not measurements.
+
+| Load | Uploaded / changed | Worst chain / live | Longest chain |
+|---|---|---|---|
+| Uniform overwrites | 2.93 | 1.95 | 191 |
+| Hot keys | 2.20 | 1.96 | 50 |
+| Inserts | 1.98 | 1.00 | 215 |
+| Queue | 1.84 | 1.67 | 189 |
+| Deletions | 1.76 | 1.78 | 195 |
+| Payments | 2.16 | 1.69 | 196 |
+
+A deletion counts as the bytes of the record that it removes. Counted by its tombstone, no policy can keep both bounds.
+
+## Wrong guesses
+
+- The estimate of a shard's size took the key of a tombstone for live data. Under pure deletions the chain reached 2.15 times the live bytes.
+- Chains under 128 KiB were first exempt from new bases, to save requests. Deleting snapshots of a small cluster then freed nothing.
+  The next attempt now writes those bases itself.
+- A member could defer a shard whose merge was uploaded and waiting for a cut, while the cut waited for a merge of that shard. The
+  simulator found the deadlock at seed 18.
+- "A merge that ended before the barrier cannot end after the mark" is false when a follower makes it, since a follower can apply
+  ahead of its leader. 3 of 3,600 seeds showed it. The member now refuses such a cut.
+- The scrub of recovery points read nothing at first, because the call that it used returns shards without pieces. No test damaged a
+  point. A false alarm of the reference checker, which had the same mistake, gave it away.
+- Blame was reset by every successful barrier, so a member that always failed its *upload* never lost its leaderships. With an attempt
+  every 5 s that meant no backup for as long as one node lacked its mount.

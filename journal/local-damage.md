@@ -43,3 +43,8 @@ before it would ingest. It now waits only while a compaction is running.
 After every key was deleted, the tombstones stayed in memtables or in level 0, because only writes cause flushes and compactions. A nearly
 full node now flushes, and compacts one group at a time, the one with the least live data first. Three 1 GiB disks were filled and emptied.
 With 1,000-byte values the first write of the refill succeeded, and with 200 KB values writes were refused for 1.8 s more.
+
+That was not enough for shards larger than the reserve of 2 GiB. After a third of a 2,387 MiB shard was deleted, its compaction needed 1,590 MiB
+more, because the one file of tombstones overlapped the whole shard. Compacting a key range at a time changed nothing, and neither did putting a
+file above it: Pebble had already picked the wide file by itself. Flushes now end their files at every 512 MiB of the bottom level.
+That gave five compactions, but three ran at once, so a node that is short of space also runs only one.

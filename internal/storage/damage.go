@@ -117,6 +117,11 @@ func (e *Engine) exciseIfUnused(spaces keyspaceRange) error {
 	return nil
 }
 
+// isShortage reports whether the process only lacks file descriptors or memory.
+func isShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
 func isCorruption(err error) bool {
 	return errors.Is(err, base.ErrCorrupt) || pebble.IsCorruptionError(err)
 }
@@ -147,7 +152,7 @@ func (s *sharedSnapshot) checkRead(space keyspace, err error) error {
 	switch errno, isSystemError := errors.AsType[syscall.Errno](err); {
 	case isCorruption(err) || errno == syscall.EIO:
 		e.reportDamage(keyspaceRange{space, space}, err)
-	case isSystemError && errno != syscall.EMFILE && errno != syscall.ENFILE && errno != syscall.ENOMEM:
+	case isSystemError && !isShortage(err):
 		e.fail(err)
 	}
 	return err

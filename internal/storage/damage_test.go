@@ -57,7 +57,7 @@ func TestDamagedManifestDeletesNoSSTable(t *testing.T) {
 }
 
 // createDamagedEngine stores three groups, and flips a bit of the second at fraction of its sstable.
-func createDamagedEngine(t *testing.T, fraction float64, options Options) (engine *Engine, damagedPath string, reports chan base.GroupID) {
+func createDamagedEngine(t *testing.T, fraction float64, options Options) (engine *Engine, damagedPath string) {
 	directory := t.TempDir()
 	engine = mustOpenEngine(t, directory, Options{})
 	for id := range base.GroupID(3) {
@@ -68,9 +68,7 @@ func createDamagedEngine(t *testing.T, fraction float64, options Options) (engin
 	info, err := os.Stat(damagedPath)
 	requireNoError(t, err)
 	flipBit(t, damagedPath, int(fraction*float64(info.Size()-1)))
-	engine, reports = mustOpenEngine(t, directory, options), make(chan base.GroupID, 10)
-	engine.HandleDamage(func(id base.GroupID, _ error) { reports <- id })
-	return engine, damagedPath, reports
+	return mustOpenEngine(t, directory, options), damagedPath
 }
 
 func TestDamageCostsOneGroupAndEndsWithItsReplacement(t *testing.T) {
@@ -92,13 +90,16 @@ func TestDamageCostsOneGroupAndEndsWithItsReplacement(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			engine, damagedPath, reports := createDamagedEngine(t, test.fraction, test.options)
+			engine, damagedPath := createDamagedEngine(t, test.fraction, test.options)
 			damaged := mustOpenGroup(t, engine, 2)
 			if test.findDamage != nil {
 				if err := test.findDamage(damaged); !errors.Is(err, base.ErrCorrupt) {
 					t.Fatalf("error = %v, expected ErrCorrupt", err)
 				}
 			}
+			// Damage can be found before the handler exists.
+			reports := make(chan base.GroupID, 10)
+			engine.HandleDamage(func(id base.GroupID, _ error) { reports <- id })
 			if id := <-reports; id != 2 || !errors.Is(damaged.GetDamage(), base.ErrCorrupt) {
 				t.Fatalf("damaged group = %d with cause %v, expected 2 and ErrCorrupt", id, damaged.GetDamage())
 			}

@@ -102,3 +102,35 @@ func TestHungOrFailingDiskIsUnhealthyUntilItRecovers(t *testing.T) {
 		requireHealth(true, "no further error")
 	})
 }
+
+func TestFlushIsRepeatedAfterALackOfFileDescriptors(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && isFailing.Swap(false) {
+			return syscall.EMFILE
+		}
+		return nil
+	}))})
+	group := mustOpenGroup(t, engine, 1)
+	requireNoError(t, writeRange(group, 0, 10, nil))
+	isFailing.Store(true)
+	engine.RequestFlush()
+	testkit.WaitUntil(t, "the flush has ended", func() bool { return group.GetDurableIndex() == 1 || engine.Err() != nil })
+	requireNoError(t, engine.Err())
+}
+
+func TestFlushedFilesDoNotSpanTwoParts(t *testing.T) {
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
+	engine.stop() // Maintenance would replace the sizes.
+	engine.background.Wait()
+	group := mustOpenGroup(t, engine, 1)
+	partEnds := [][]byte{group.space.encodeKey(sectionRecords, formatKey(3)), group.space.encodeKey(sectionRecords, formatKey(6))}
+	engine.sizes.Store(&storedSizes{byKeyspace: map[keyspace]keyspaceSize{group.space: {partEnds: partEnds}}})
+	requireNoError(t, writeRange(group, 0, 10, nil))
+	requireNoError(t, engine.Flush())
+	count, err := countChanges(mustPin(t, engine, 1), 0)
+	if fileCount := engine.database.Metrics().Total().TablesCount; fileCount != 3 || count != 10 {
+		t.Fatalf("%d files have %d changes, expected 3 and 10; error %v", fileCount, count, err)
+	}
+}

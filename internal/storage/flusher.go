@@ -129,7 +129,7 @@ func (f *flusher) run() {
 			if f.usedBytes.Load() == usedBytes {
 				_ = syncutil.Sleep(lifetime, compactionPollInterval) // Damaged groups hold the memory.
 			}
-		case base.IsDiskFull(err):
+		case base.IsDiskFull(err) || isShortage(err):
 			f.engine.disk.recordWriteError(err)
 			slog.Warn("storage flush will be retried", "error", err)
 			_ = syncutil.Sleep(lifetime, retryDelay)

@@ -98,6 +98,9 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 }
 
 func (e *Engine) getCompactionConcurrency() (lower, upper int) {
+	if e.isSpaceShort() {
+		return 1, 1 // Each compaction needs room for its output.
+	}
 	upper = min(max(runtime.GOMAXPROCS(0)/2, minCompactionConcurrency), maxCompactionConcurrency, e.limitConcurrency(compactionCopyCount))
 	return min(minCompactionConcurrency, upper), upper
 }

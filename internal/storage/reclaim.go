@@ -18,6 +18,9 @@ const (
 	garbageDivisor = 20
 	// reclaimInterval is the least time between two compactions of a group, which a pin can make useless.
 	reclaimInterval, urgentReclaimInterval = 5 * time.Minute, 5 * time.Second
+	// Pebble ends a file once it overlaps about ten files of the next level, and a flush does so at partBytes,
+	// which bounds a step of compactKeyspace.
+	maxCompactionBytes = 12 * maxFileBytes
 )
 
 // spaceReclaimer compacts the groups in which much data was deleted. Pebble compacts only when levels grow, so a
@@ -74,14 +77,25 @@ func (r *spaceReclaimer) reclaimSpace() error {
 	var firstErr error
 	for _, space := range spaces {
 		disk := e.GetDiskSpace()
-		if e.lifetime.Err() != nil || disk.TotalBytes > 0 && sizes[space].estimateLiveBytes() > disk.FreeBytes*3/4 {
+		if e.lifetime.Err() != nil || disk.TotalBytes > 0 && min(sizes[space].estimateLiveBytes(), maxCompactionBytes) > disk.FreeBytes*3/4 {
 			break
 		}
-		lower, upper := keyspaceRange{space, space}.encodeBounds()
-		if err := e.database.Compact(e.lifetime, lower, upper, false); err != nil {
+		if err := e.compactKeyspace(space); err != nil {
 			firstErr = cmp.Or(firstErr, fmt.Errorf("compact keyspace %d: %w", space, err))
 		}
 		r.compactionTimes[space] = time.Now()
 	}
 	return firstErr
+}
+
+// compactKeyspace compacts one part of space at a time, so that it needs less free space than the group takes.
+func (e *Engine) compactKeyspace(space keyspace) error {
+	lower, upper := keyspaceRange{space, space}.encodeBounds()
+	for _, lastKey := range e.sizes.Load().byKeyspace[space].partEnds {
+		if err := e.database.Compact(e.lifetime, lower, lastKey, false); err != nil {
+			return err
+		}
+		lower = append(slices.Clip(lastKey), 0)
+	}
+	return e.database.Compact(e.lifetime, lower, upper, false)
 }

@@ -1,14 +1,22 @@
 package storage
 
 import (
+	"bytes"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
+// partBytes is the size of the parts into which keyspaceSize.partEnds divides the bottom level.
+const partBytes = 8 * maxFileBytes
+
 // keyspaceSize describes the sstables of one keyspace.
 type keyspaceSize struct {
 	byteCount, bottomLevelBytes int64
+	// partEnds has the last key of each part but the last. No flushed file spans two parts, because its compaction
+	// could then rewrite the whole group at once, for which a nearly full disk has no room.
+	partEnds [][]byte
 	// entryCount includes tombstoneCount.
 	entryCount, tombstoneCount int64
 	// sortedRunCount is the number of files that a scan has open: those of level 0, and one of each other level.
@@ -51,6 +59,9 @@ func (e *Engine) refreshSizes() error {
 				size.byteCount += int64(file.Size) / shareCount
 				if level == len(levels)-1 {
 					size.bottomLevelBytes += int64(file.Size) / shareCount
+					if size.bottomLevelBytes/partBytes > int64(len(size.partEnds)) && bytes.HasPrefix(file.Largest.UserKey, space.encodeKey(sectionRecords, nil)) {
+						size.partEnds = append(size.partEnds, file.Largest.UserKey)
+					}
 				}
 				size.entryCount += int64(file.TableStats.NumEntries) / shareCount
 				size.tombstoneCount += int64(file.TableStats.NumDeletions) / shareCount

@@ -49,6 +49,8 @@ type stagedFiles struct {
 	boundary    keyspace
 	endBytes    int64
 	deletionEnd []byte
+	// A file also ends after each of partEnds, which are ascending.
+	partEnds [][]byte
 }
 
 func (s *stagedFiles) set(key, value []byte) error {
@@ -77,6 +79,9 @@ func (s *stagedFiles) deleteRange(lower, upper []byte) error {
 
 // prepareWriter opens the file that receives key.
 func (s *stagedFiles) prepareWriter(key []byte, valueBytes int) error {
+	for len(s.partEnds) > 0 && bytes.Compare(key, s.partEnds[0]) > 0 {
+		s.partEnds, s.endBytes = s.partEnds[1:], 0
+	}
 	space := decodeKeyspace(key)
 	if (s.addedBytes >= s.endBytes || space >= s.boundary) && bytes.Compare(key, s.deletionEnd) >= 0 {
 		if err := s.finishFile(); err != nil {

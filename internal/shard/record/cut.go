@@ -75,8 +75,8 @@ func (s *ShardState) GetClockMillis(key []byte) int64 {
 }
 
 // IsIntentCommitted is the recovery rule: an attempt is committed if and only if the record of its
-// id says so, or that record is staged for it and every participant has granted it. What an incomplete
-// shard lacks counts as present, because the attempt may have been acknowledged.
+// id says so, or that record is staged for it and every participant has granted it. A vote that an
+// incomplete shard lacks counts as a grant, because the attempt may have been acknowledged.
 func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	homeSlot := base.ComputeSlot(intent.ID)
 	home, err := cut.GetShardState(homeSlot)
@@ -85,7 +85,7 @@ func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	}
 	data, _, err := home.Header.FindTransaction(cut, nil, intent.ID)
 	if err != nil || data == nil {
-		return err == nil && home.isIncomplete() && !intent.IsLegacy(), err
+		return false, err
 	}
 	transaction, err := DecodeTransaction(data)
 	if err != nil {
@@ -94,8 +94,7 @@ func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	if transaction.IsStaged(intent.Attempt) {
 		return hasAllGrants(cut, homeSlot, &transaction)
 	}
-	isOutdated := home.isIncomplete() && transaction.Outcome == OutcomeStaged && transaction.Attempt.Compare(intent.Attempt) < 0
-	return isOutdated || IsCommitted(intent, &transaction), nil
+	return IsCommitted(intent, &transaction), nil
 }
 
 func hasAllGrants(cut Cut, homeSlot base.Slot, staged *Transaction) (bool, error) {

@@ -32,7 +32,7 @@ func TestStagedAttemptIsCommittedByAllOfItsGrants(t *testing.T) {
 		{OutcomeCommitted, noVote, false, true},
 		{OutcomeFailed, VotePending, false, false},
 		{0, VotePending, false, false},
-		{0, noVote, true, true},
+		{0, noVote, true, false},
 		{OutcomeStaged, noVote, true, true},
 		{OutcomeStaged, VoteRefused, true, false},
 	} {

@@ -159,11 +159,12 @@ func (c *command) readAction(decoder *base.Decoder) {
 // visitKeys calls visit for each key that the command depends on, or after readAction, that action.
 func (c *command) visitKeys(visit func(key []byte)) {
 	if c.kind == commandActions && c.action.Kind == 0 {
-		var single command
+		single := command{operations: c.operations, action: Action{Participants: c.action.Participants}}
 		for decoder := base.NewDecoder(c.actions); decoder.Len() > 0; {
 			single.readAction(&decoder)
 			single.visitKeys(visit)
 		}
+		c.operations, c.action.Participants = single.operations[:0], single.action.Participants
 	}
 	for index := range c.operations {
 		c.operations[index].VisitKeys(visit)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -30,9 +31,11 @@ type lock struct {
 	queue []*waiter
 }
 
+var lockPool = sync.Pool{New: func() any { return new(lock) }}
+
 // holder is the claim of one intent on one key.
 type holder struct {
-	vote           *vote
+	intent         *intent
 	effect         *record.Effect
 	lock           *lock
 	previous, next *holder
@@ -92,27 +95,30 @@ func (s *multiset) addCount(value, count int64) {
 func (m *Machine) getOrAddLock(key []byte) *lock {
 	keyLock := m.locks[string(key)]
 	if keyLock == nil {
-		keyLock = &lock{key: string(key)}
+		keyLock, _ = lockPool.Get().(*lock)
+		keyLock.key = string(key)
 		m.locks[keyLock.key] = keyLock
 	}
 	return keyLock
 }
 
 // dropLockIfUnused needs m.mutex.
-func (m *Machine) dropLockIfUnused(keyLock *lock) {
-	if keyLock.firstHolder == nil && len(keyLock.queue) == 0 {
+func (m *Machine) dropLockIfUnused(keyLock *lock) (isDropped bool) {
+	isDropped = keyLock.firstHolder == nil && len(keyLock.queue) == 0
+	if isDropped {
 		delete(m.locks, keyLock.key)
 	}
+	return isDropped
 }
 
 // acquireLocks makes granted a holder of its keys. It needs m.mutex.
-func (m *Machine) acquireLocks(granted *vote) {
+func (m *Machine) acquireLocks(granted *intent) {
 	granted.holders = slices.Grow(granted.firstHolder[:0], len(granted.Effects))[:len(granted.Effects)]
 	for index := range granted.Effects {
 		effect, added := &granted.Effects[index], &granted.holders[index]
 		keyLock := m.getOrAddLock(effect.Key)
 		keyLock.addEffect(effect)
-		*added = holder{vote: granted, effect: effect, lock: keyLock, next: keyLock.firstHolder}
+		*added = holder{intent: granted, effect: effect, lock: keyLock, next: keyLock.firstHolder}
 		if added.next != nil {
 			added.next.previous = added
 		}
@@ -136,10 +142,14 @@ func (m *Machine) unlinkResolved() {
 				removed.previous.next = removed.next
 			} else {
 				removed.lock.firstHolder = removed.next
-				m.dropLockIfUnused(removed.lock)
 			}
-			*removed = holder{}
+			if m.dropLockIfUnused(removed.lock) {
+				*removed.lock = lock{floors: removed.lock.floors}
+				lockPool.Put(removed.lock)
+			}
 		}
+		*resolved = intent{}
+		intentPool.Put(resolved)
 	}
 	m.unlinkedIndex = m.index
 	m.unlinkedCount.Add(uint64(len(m.unpublished)))

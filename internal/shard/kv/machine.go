@@ -41,7 +41,7 @@ type Machine struct {
 	locks           map[string]*lock
 	waiters         map[uint64]*waiter
 	waitingAttempts map[AttemptKey]*waiter
-	votes           map[AttemptKey]*vote
+	votes           map[AttemptKey]vote
 	// watermarks has the lowest sequence of each coordinator that can still get a vote.
 	watermarks map[base.NodeID]uint64
 	// unlinkedIndex is the lowest index whose intents are all in the lists of holders.
@@ -54,7 +54,7 @@ type Machine struct {
 	readCount, writeCount atomic.Int64
 
 	// These fields collect the effects of Apply until Publish.
-	unpublished           []*vote
+	unpublished           []*intent
 	unpublishedWriteCount int64
 	events                Events
 	// earliestWrittenExpiry is the lowest expiry time written since takeEarliestExpiry.
@@ -94,7 +94,7 @@ func OpenMachine(group base.GroupID, shardCount int, reader storage.Reader) (*Ma
 	m := &Machine{
 		group: group, shardCount: shardCount, earliestWrittenExpiry: math.MaxInt64,
 		locks: map[string]*lock{}, waiters: map[uint64]*waiter{}, waitingAttempts: map[AttemptKey]*waiter{},
-		votes: map[AttemptKey]*vote{}, watermarks: map[base.NodeID]uint64{},
+		votes: map[AttemptKey]vote{}, watermarks: map[base.NodeID]uint64{},
 		watches: map[uint64]*watch{}, watchesByKey: map[string]map[uint64]*watch{},
 		readSessions: readSessions{sessionsByKey: map[string][]*ReadSession{}, readHoldCount: new(atomic.Int32)},
 	}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -55,7 +56,7 @@ func (r *Replica) FindVote(key AttemptKey) (result Result, found bool) {
 	appliedIndex := r.GetAppliedIndex()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if existing := r.votes[key]; existing != nil && existing.index <= appliedIndex {
+	if existing, found := r.votes[key]; found && existing.index <= appliedIndex {
 		return existing.getResult(), true
 	}
 	return Result{}, false
@@ -73,11 +74,12 @@ type StoredOutcome struct {
 func (r *Replica) StoreOutcome(key AttemptKey, isCommitted bool) StoredOutcome {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	decided := r.votes[key]
-	if decided == nil || decided.State != record.VotePending {
+	voted, found := r.votes[key]
+	decided := voted.intent
+	if decided == nil {
 		// The watermark can pass a waiting attempt, which then still gets its vote.
 		isReleased := key.Sequence < r.watermarks[key.Coordinator] && r.waitingAttempts[key] == nil
-		return StoredOutcome{HasVoted: decided != nil || isReleased}
+		return StoredOutcome{HasVoted: found || isReleased}
 	}
 	r.setOutcomeLocked(decided, isCommitted)
 	hasWaiters := slices.ContainsFunc(decided.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
@@ -94,11 +96,11 @@ func (r *Replica) encodeKnownOutcomes(keys [][]byte) (command []byte) {
 			continue
 		}
 		for held := keyLock.firstHolder; held != nil; held = held.next {
-			switch held.vote.outcome {
+			switch held.intent.outcome {
 			case record.OutcomeCommitted:
-				command = AppendAction(command, &Action{Kind: ActionCommit, Key: held.vote.key})
+				command = AppendAction(command, &Action{Kind: ActionCommit, Key: held.intent.key})
 			case record.OutcomeAborted:
-				command = AppendAction(command, &Action{Kind: ActionAbort, Key: held.vote.key, ID: held.vote.ID})
+				command = AppendAction(command, &Action{Kind: ActionAbort, Key: held.intent.key, ID: held.intent.ID})
 			}
 		}
 	}
@@ -112,12 +114,24 @@ type Pending struct {
 	ID  []byte
 	// Sequence increases with the time of arrival.
 	Sequence uint64
-	// IsSettled is set for a vote that is no intent.
+	// IsSettled is set for a vote that is no intent. Its ID needs Replica.LoadID.
 	IsSettled bool
+	number    uint32
 }
 
-func (v *vote) describe() Pending {
-	return Pending{Key: v.key, ID: v.ID, Sequence: v.Participant.Sequence, IsSettled: v.State != record.VotePending}
+func (i *intent) describe() Pending {
+	return Pending{Key: i.key, ID: bytes.Clone(i.ID), Sequence: i.Participant.Sequence}
+}
+
+// LoadID sets the ID of a settled vote from its record. It fails if the vote is not in the applied state.
+func (r *Replica) LoadID(settled *Pending) (isLoaded bool) {
+	_ = r.store.View(func(reader storage.Reader) error {
+		data, _, _ := reader.Get(appendNumberedKey(nil, r.startSlot, record.KindIntent, settled.number))
+		stored, err := record.DecodeIntent(data)
+		settled.ID, isLoaded = stored.ID, err == nil && NewAttemptKey(stored.ID, stored.Attempt, stored.Coordinator) == settled.Key
+		return nil
+	})
+	return isLoaded
 }
 
 // PendingSelection selects the intents and waiters up to MaxIndex or of a term below Term, and the
@@ -130,9 +144,11 @@ var AllPending = PendingSelection{MaxIndex: math.MaxUint64, MaxSettledIndex: mat
 // ListPending returns the selected votes and waiters, oldest first, and the number of all of them.
 func (r *Replica) ListPending(selection PendingSelection) (list []Pending, totalCount int) {
 	r.mutex.Lock()
-	for _, stored := range r.votes {
-		if stored.index <= selection.MaxSettledIndex || (stored.State == record.VotePending && (stored.index <= selection.MaxIndex || stored.term < selection.Term)) {
-			list = append(list, stored.describe())
+	for key, stored := range r.votes {
+		if stored.intent == nil && stored.index <= selection.MaxSettledIndex {
+			list = append(list, Pending{Key: key, Sequence: stored.sequence, IsSettled: true, number: stored.number})
+		} else if stored.intent != nil && (stored.index <= selection.MaxIndex || stored.intent.term < selection.Term) {
+			list = append(list, stored.intent.describe())
 		}
 	}
 	for _, queued := range r.waiters {

@@ -50,8 +50,12 @@ func (a *numberAllocator) release(number uint32) {
 	a.fullCount = min(a.fullCount, int(number/64))
 }
 
+func appendNumberedKey(buffer []byte, startSlot base.Slot, kind record.Kind, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(record.AppendKey(buffer, startSlot, kind, nil), number)
+}
+
 func (m *Machine) formatNumberedKey(kind record.Kind, number uint32) []byte {
-	m.keyBuffer = binary.BigEndian.AppendUint32(record.AppendKey(m.keyBuffer[:0], m.startSlot, kind, nil), number)
+	m.keyBuffer = appendNumberedKey(m.keyBuffer[:0], m.startSlot, kind, number)
 	return m.keyBuffer
 }
 
@@ -111,11 +115,16 @@ func (m *Machine) loadShardRecord(key, data []byte) (loaded *waiter, err error) 
 	m.recordNumbers.reserve(number)
 	switch {
 	case kind == record.KindIntent:
-		added, err := m.indexVote(number, data)
-		if added.IsLegacy() {
-			m.getLegacyState().intents[number] = added
+		stored, err := record.DecodeIntent(data)
+		if err != nil {
+			return nil, err
 		}
-		return nil, err
+		key := NewAttemptKey(stored.ID, stored.Attempt, stored.Coordinator)
+		m.indexVote(key, number, &stored)
+		if stored.IsLegacy() {
+			m.getLegacyState().intents[number] = key
+		}
+		return nil, nil
 	case legacy.IsLegacy(data):
 		m.getLegacyState().clientRecords[number] = kind
 		return nil, nil

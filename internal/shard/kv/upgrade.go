@@ -14,13 +14,13 @@ type legacyState struct {
 	// machine is nil until a command of version 1 is replayed.
 	machine *legacy.Machine
 	// intents and clientRecords are indexed by record number. The latter are waiters and watches.
-	intents       map[uint32]*vote
+	intents       map[uint32]AttemptKey
 	clientRecords map[uint32]record.Kind
 }
 
 func (m *Machine) getLegacyState() *legacyState {
 	if m.legacy == nil {
-		m.legacy = &legacyState{intents: map[uint32]*vote{}, clientRecords: map[uint32]record.Kind{}}
+		m.legacy = &legacyState{intents: map[uint32]AttemptKey{}, clientRecords: map[uint32]record.Kind{}}
 	}
 	return m.legacy
 }
@@ -72,12 +72,9 @@ func (w legacyWriter) Delete(key []byte) {
 	}
 	m, number := w.machine, binary.BigEndian.Uint32(key[record.PrefixLength:])
 	m.recordNumbers.release(number)
-	if resolved := m.legacy.intents[number]; resolved != nil {
+	if key, isIntent := m.legacy.intents[number]; isIntent {
 		// No client reads before the replay has ended, so the outcome does not matter.
-		m.endIntent(resolved, false)
-		m.mutex.Lock()
-		delete(m.votes, resolved.key)
-		m.mutex.Unlock()
+		m.endIntent(m.votes[key], false)
 	}
 	delete(m.legacy.intents, number)
 	delete(m.legacy.clientRecords, number)

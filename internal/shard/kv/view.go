@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"math"
@@ -107,7 +108,7 @@ func (v *View) addPatch(keyLock *lock, index, term uint64) {
 	}
 	added := patch{effect: record.Effect{Kind: record.EffectRead}, clockMillis: math.MaxInt64}
 	for held := keyLock.firstHolder; held != nil; held = held.next {
-		granted := held.vote
+		granted := held.intent
 		if granted.index > index || (granted.State != record.VotePending && granted.resolveIndex <= index) {
 			continue
 		}
@@ -118,6 +119,9 @@ func (v *View) addPatch(keyLock *lock, index, term uint64) {
 			// Only increments share a key. Their sum can exceed int64, but not after adding the value.
 			sum := added.effect.Credit + held.effect.Credit + held.effect.Debit
 			added.effect = record.Effect{Kind: held.effect.Kind, Value: held.effect.Value, Credit: sum}
+			if len(added.effect.Value.Data) <= len(granted.inlineData) {
+				added.effect.Value.Data = bytes.Clone(added.effect.Value.Data)
+			}
 		case granted.outcome == 0 && granted.term < term:
 			v.Undecided = append(v.Undecided, granted.describe())
 		}

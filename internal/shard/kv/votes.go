@@ -5,35 +5,49 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // vote is the stored vote of this shard on one attempt.
 type vote struct {
-	record.Intent
-	key    AttemptKey
-	number uint32
-	// outcome is 0 until it is known. It can be known before it is logged, so Apply never reads it.
-	outcome record.Outcome
-	// term and index are those of the entry that voted, or 0 if it was applied before OpenMachine.
-	term, index uint64
-	// resolveIndex is the index of the entry that resolved the intent, or 0.
-	resolveIndex uint64
-	holders      []holder
-	// firstEffect and firstHolder save two allocations for an intent with one key.
-	firstEffect [1]record.Effect
-	firstHolder [1]holder
+	// intent is set for record.VotePending, and failure for record.VoteFailed.
+	intent  *intent
+	failure *Result
+	// index is that of the entry that voted, or 0 if it was applied before OpenMachine.
+	index, sequence uint64
+	number          uint32
+	state           record.VoteState
 }
 
+// intent is a grant that holds its keys. It is reused once it is resolved and unlinked.
+type intent struct {
+	record.Intent
+	key AttemptKey
+	// outcome is 0 until it is known. It can be known before it is logged, so Apply never reads it.
+	outcome record.Outcome
+	// term and index are those of the entry that granted it, as in vote.
+	term, index uint64
+	// resolveIndex is the index of the entry that resolved it, or 0.
+	resolveIndex uint64
+	holders      []holder
+	// These arrays back a small intent with one key.
+	firstEffect [1]record.Effect
+	firstHolder [1]holder
+	inlineData  [128]byte
+}
+
+var intentPool = sync.Pool{New: func() any { return new(intent) }}
+
 func (v *vote) getResult() Result {
-	switch v.State {
+	switch v.state {
 	case record.VotePending:
-		return Result{Status: StatusPrepared, Number: v.Participant.Sequence}
+		return Result{Status: StatusPrepared, Number: v.sequence}
 	case record.VoteCommitted:
-		return Result{Status: StatusCommitted, Number: v.Participant.Sequence}
+		return Result{Status: StatusCommitted, Number: v.sequence}
 	case record.VoteFailed:
-		return Result{Status: StatusFailed, Number: v.FailureRank, Payload: v.Failure}
+		return *v.failure
 	default:
 		return Result{Status: StatusConflict}
 	}
@@ -41,7 +55,7 @@ func (v *vote) getResult() Result {
 
 // findVote returns the result of every further request to vote on key, if there is one.
 func (m *Machine) findVote(key AttemptKey) (result Result, found bool) {
-	if existing := m.votes[key]; existing != nil {
+	if existing, found := m.votes[key]; found {
 		return existing.getResult(), true
 	}
 	if watermark := m.watermarks[key.Coordinator]; key.Sequence < watermark {
@@ -60,7 +74,7 @@ func (m *Machine) requestVote(c *command) Result {
 		return result
 	}
 	for _, key := range action.Predecessors {
-		if earlier := m.votes[key]; m.waitingAttempts[key] == nil && (earlier == nil || earlier.State == record.VoteRefused) {
+		if earlier, found := m.votes[key]; m.waitingAttempts[key] == nil && (!found || earlier.state == record.VoteRefused) {
 			return Result{Status: StatusOutOfOrder}
 		}
 	}
@@ -74,19 +88,19 @@ func (m *Machine) requestVote(c *command) Result {
 // tryVote evaluates the action of c, unless it has to wait. self is the waiter of c, or nil on arrival.
 func (m *Machine) tryVote(c *command, self *waiter) (result Result, isBlocked bool) {
 	outcome := m.evaluateOperations(c.operations, self)
-	intent := record.Intent{Effects: outcome.effects}
+	stored := record.Intent{Effects: outcome.effects}
 	switch {
 	case outcome.isBlocked:
 		return Result{}, true
 	case outcome.failure != nil:
-		intent = record.Intent{State: record.VoteFailed, FailureRank: outcome.failureRank, Failure: outcome.failure}
+		stored = record.Intent{State: record.VoteFailed, FailureRank: outcome.failureRank, Failure: outcome.failure}
 	case c.action.Kind == ActionWrite:
-		intent.State = record.VoteCommitted
+		stored.State = record.VoteCommitted
 		m.applyEffects(outcome.effects)
 	case m.header.HasExpiries:
-		intent.ClockMillis = m.header.ClockMillis
+		stored.ClockMillis = m.header.ClockMillis
 	}
-	result = m.storeVote(&c.action, &intent)
+	result = m.storeVote(&c.action, &stored)
 	result.Slot = outcome.failureSlot
 	return result, false
 }
@@ -103,36 +117,68 @@ func (m *Machine) refuseAttempt(action *Action) Result {
 	return m.storeVote(action, &record.Intent{State: record.VoteRefused})
 }
 
-// storeVote completes intent with the identity of action, and stores a copy of it.
-func (m *Machine) storeVote(action *Action, intent *record.Intent) Result {
-	intent.ID, intent.Coordinator, intent.Attempt = action.ID, action.Key.Coordinator, action.Key.GetAttempt(m.group)
-	intent.Participant = record.Participant{Slot: m.startSlot, Sequence: m.allocateSequence()}
-	m.valueBuffer = record.AppendIntent(m.valueBuffer[:0], intent)
-	m.entryOutputBytes += len(m.valueBuffer)
-	added, err := m.indexVote(m.storeNumbered(record.KindIntent, m.valueBuffer), bytes.Clone(m.valueBuffer))
-	m.fail(err)
+// storeVote completes stored with the identity of action, and stores a copy of it.
+func (m *Machine) storeVote(action *Action, stored *record.Intent) Result {
+	stored.ID, stored.Coordinator, stored.Attempt = action.ID, action.Key.Coordinator, action.Key.GetAttempt(m.group)
+	stored.Participant = record.Participant{Slot: m.startSlot, Sequence: m.allocateSequence()}
+	number := m.recordNumbers.allocate()
+	m.writeVote(number, stored)
+	added := m.indexVote(action.Key, number, stored)
 	return added.getResult()
 }
 
-// indexVote takes ownership of data.
-func (m *Machine) indexVote(number uint32, data []byte) (*vote, error) {
-	added := &vote{number: number, term: m.term, index: m.index}
-	added.Effects = added.firstEffect[:0]
-	if err := added.Decode(data); err != nil {
-		return added, err
+func (m *Machine) writeVote(number uint32, stored *record.Intent) {
+	m.valueBuffer = record.AppendIntent(m.valueBuffer[:0], stored)
+	m.entryOutputBytes += len(m.valueBuffer)
+	m.writer.Set(m.formatNumberedKey(record.KindIntent, number), m.valueBuffer)
+	if stored.State == record.VoteCommitted {
+		m.evidence = record.AppendParticipantEvidence(m.beginEvidence(), m.valueBuffer)
 	}
-	added.key = NewAttemptKey(added.ID, added.Attempt, added.Coordinator)
+}
+
+// indexVote copies what it needs from stored.
+func (m *Machine) indexVote(key AttemptKey, number uint32, stored *record.Intent) vote {
+	added := vote{index: m.index, sequence: stored.Participant.Sequence, number: number, state: stored.State}
+	switch stored.State {
+	case record.VotePending:
+		added.intent = copyIntent(stored)
+		added.intent.key, added.intent.term, added.intent.index = key, m.term, m.index
+	case record.VoteFailed:
+		added.failure = &Result{Status: StatusFailed, Number: stored.FailureRank, Payload: bytes.Clone(stored.Failure)}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	voteCount := len(m.votes)
-	m.votes[added.key] = added
+	m.votes[key] = added
 	if len(m.votes) == voteCount {
-		panic(fmt.Sprintf("%s has two votes on the attempt %+v", m.group, added.key))
+		panic(fmt.Sprintf("%s has two votes on the attempt %+v", m.group, key))
 	}
-	if added.State == record.VotePending {
-		m.acquireLocks(added)
+	if added.intent != nil {
+		m.acquireLocks(added.intent)
 	}
-	return added, nil
+	return added
+}
+
+func copyIntent(source *record.Intent) *intent {
+	copied, _ := intentPool.Get().(*intent)
+	byteCount := len(source.ID)
+	for index := range source.Effects {
+		byteCount += len(source.Effects[index].Key) + len(source.Effects[index].Value.Data)
+	}
+	data := slices.Grow(copied.inlineData[:0], byteCount)
+	copyBytes := func(field []byte) []byte {
+		data = append(data, field...)
+		return data[len(data)-len(field):]
+	}
+	copied.Intent = record.Intent{
+		Coordinator: source.Coordinator, ID: copyBytes(source.ID), Attempt: source.Attempt, Participant: source.Participant,
+		ClockMillis: source.ClockMillis, Effects: append(copied.firstEffect[:0], source.Effects...),
+	}
+	for index := range copied.Effects {
+		effect := &copied.Effects[index]
+		effect.Key, effect.Value.Data = copyBytes(effect.Key), copyBytes(effect.Value.Data)
+	}
+	return copied
 }
 
 func (m *Machine) applyEffects(effects []record.Effect) {
@@ -158,19 +204,19 @@ func (m *Machine) applyEffects(effects []record.Effect) {
 
 // resolveIntent applies or discards the intent of key. It reports false if there is none.
 func (m *Machine) resolveIntent(key AttemptKey, isCommitted bool) bool {
-	resolved := m.votes[key]
-	if resolved == nil || resolved.State != record.VotePending {
+	voted := m.votes[key]
+	resolved := voted.intent
+	if resolved == nil {
 		return false
 	}
 	if isCommitted {
 		m.applyEffects(resolved.Effects)
 	}
-	m.endIntent(resolved, isCommitted)
+	m.endIntent(voted, isCommitted)
 	if resolved.IsLegacy() {
-		m.deleteVote(resolved)
+		m.deleteNumbered(record.KindIntent, voted.number)
 	} else {
-		m.valueBuffer = record.AppendIntent(m.valueBuffer[:0], &resolved.Intent)
-		m.writer.Set(m.formatNumberedKey(record.KindIntent, resolved.number), m.valueBuffer)
+		m.writeVote(voted.number, &resolved.Intent)
 	}
 	var changed []*lock
 	for index := range resolved.holders {
@@ -182,14 +228,21 @@ func (m *Machine) resolveIntent(key AttemptKey, isCommitted bool) bool {
 	return true
 }
 
-// endIntent unlocks the keys of resolved for later commands. Readers see it until Publish.
-func (m *Machine) endIntent(resolved *vote, isCommitted bool) {
+// endIntent unlocks the keys of an intent for later commands. Readers see it until Publish. An intent
+// of version 1 leaves no vote.
+func (m *Machine) endIntent(voted vote, isCommitted bool) {
+	resolved := voted.intent
 	m.mutex.Lock()
 	resolved.State, resolved.resolveIndex = record.VoteRefused, m.index
 	if isCommitted {
 		resolved.State = record.VoteCommitted
 	}
 	m.setOutcomeLocked(resolved, isCommitted)
+	voted.intent, voted.state = nil, resolved.State
+	m.votes[resolved.key] = voted
+	if resolved.IsLegacy() {
+		delete(m.votes, resolved.key)
+	}
 	m.mutex.Unlock()
 	for index := range resolved.holders {
 		resolved.holders[index].lock.removeEffect(resolved.holders[index].effect)
@@ -198,7 +251,7 @@ func (m *Machine) endIntent(resolved *vote, isCommitted bool) {
 	m.unpublished = append(m.unpublished, resolved)
 }
 
-func (m *Machine) setOutcomeLocked(decided *vote, isCommitted bool) {
+func (m *Machine) setOutcomeLocked(decided *intent, isCommitted bool) {
 	if decided.outcome != 0 {
 		return
 	}
@@ -209,33 +262,21 @@ func (m *Machine) setOutcomeLocked(decided *vote, isCommitted bool) {
 	}
 }
 
-func (m *Machine) deleteVote(deleted *vote) {
-	m.mutex.Lock()
-	delete(m.votes, deleted.key)
-	m.mutex.Unlock()
-	m.deleteNumbered(record.KindIntent, deleted.number)
-}
-
 // releaseVote executes an ActionRelease. The watermark takes over from the vote: it keeps a late
 // duplicate of the request from being evaluated.
 func (m *Machine) releaseVote(key AttemptKey) {
-	released := m.votes[key]
-	if released == nil || released.State == record.VotePending {
+	released, found := m.votes[key]
+	if !found || released.intent != nil {
 		return
 	}
-	if key.Sequence >= m.watermarks[key.Coordinator] {
-		m.mutex.Lock()
-		m.watermarks[key.Coordinator] = key.Sequence + 1
-		m.mutex.Unlock()
-		if !slices.Contains(m.changedWatermarks, key.Coordinator) {
-			m.changedWatermarks = append(m.changedWatermarks, key.Coordinator)
-		}
+	m.deleteNumbered(record.KindIntent, released.number)
+	if !slices.Contains(m.changedWatermarks, key.Coordinator) {
+		m.changedWatermarks = append(m.changedWatermarks, key.Coordinator)
 	}
-	if released.State == record.VoteCommitted {
-		m.valueBuffer = record.AppendIntent(m.valueBuffer[:0], &released.Intent)
-		m.evidence = record.AppendParticipantEvidence(m.beginEvidence(), m.valueBuffer)
-	}
-	m.deleteVote(released)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.votes, key)
+	m.watermarks[key.Coordinator] = max(m.watermarks[key.Coordinator], key.Sequence+1)
 }
 
 func (m *Machine) storeWatermarks() {

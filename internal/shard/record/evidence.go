@@ -18,7 +18,7 @@ const (
 type Evidence struct {
 	ID      []byte
 	Attempt Attempt
-	// TimeMillis is a Unix time after the commit, or 0 while the vote is still stored.
+	// TimeMillis is the Unix time at which the shard logged the commit, or 0 if IsPending.
 	TimeMillis int64
 	// Sequence is that of the grant on this shard, or of the evidence record on the home.
 	Sequence uint64
@@ -55,7 +55,7 @@ type Scanner interface {
 	Scan(lower, upper []byte, visit func(recordKey, data []byte) bool) error
 }
 
-// VisitEvidence visits the grants and the evidence of the shard that starts at startSlot. They cover
+// VisitEvidence visits the intents and the evidence of the shard that starts at startSlot. They cover
 // all transactions with other shards since Header.EvidenceStartMillis. The argument of visit is
 // valid during the call only.
 func VisitEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence) error) error {
@@ -64,7 +64,7 @@ func VisitEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence) e
 		return err
 	}
 	scanErr := records.Scan(AppendKey(nil, startSlot, KindIntent, nil), AppendKey(nil, startSlot, KindIntent+1, nil), func(_, data []byte) bool {
-		err = visitGrant(data, 0, visit)
+		err = visitGrant(data, VotePending, 0, visit)
 		return err == nil
 	})
 	if err != nil || scanErr != nil {
@@ -77,9 +77,9 @@ func VisitEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence) e
 	return cmp.Or(scanErr, err)
 }
 
-func visitGrant(data []byte, timeMillis int64, visit func(*Evidence) error) error {
+func visitGrant(data []byte, state VoteState, timeMillis int64, visit func(*Evidence) error) error {
 	intent, err := DecodeIntent(data)
-	if err != nil || !intent.State.IsGrant() {
+	if err != nil || intent.State != state {
 		return err
 	}
 	return visit(&Evidence{
@@ -98,7 +98,7 @@ func visitEntries(name, data []byte, visit func(*Evidence) error) (err error) {
 	for decoder.Len() > 0 && err == nil {
 		switch entryKind := decoder.ReadUint8(); entryKind {
 		case evidenceOfParticipant:
-			err = visitGrant(decoder.ReadBytes(), timeMillis, visit)
+			err = visitGrant(decoder.ReadBytes(), VoteCommitted, timeMillis, visit)
 		case evidenceOfHome:
 			evidence := Evidence{
 				ID: decoder.ReadBytes(), Attempt: ReadAttempt(&decoder), Participants: ReadParticipants(&decoder, nil),

@@ -75,7 +75,7 @@ func (o *orphanSearch) searchShard(replica *kv.Replica, shard *searchedShard) {
 		if pending.Key == (kv.AttemptKey{}) {
 			// Its client waits on a former leader, or has had its reply.
 			o.Propose(group, kv.EncodeCancelCommand(pending.Sequence), true, ignoreResult)
-		} else {
+		} else if !pending.IsSettled || replica.LoadID(pending) {
 			o.sendInquiry(group, pending, inquiry{}, pending.IsSettled || shard.searchCount%2 == 0)
 		}
 	}

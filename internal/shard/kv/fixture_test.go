@@ -61,7 +61,7 @@ func (p *replicaPair) apply(data []byte) (result Result) {
 	if err == nil {
 		_, err = p.openMachine(p.followerRecords).Apply(p.followerRecords, multiraft.Command{Data: data, Index: p.index, Term: p.term})
 	}
-	if err == nil {
+	if err == nil && reply != nil {
 		result, err = DecodeResult(reply)
 	}
 	p.events = Events{}

@@ -173,7 +173,7 @@ func (m *Machine) executeActions(c *command) Result {
 	var results []byte
 	decoder, timeMillis := base.NewDecoder(c.actions), c.timeMillis
 	if m.needsReply {
-		results = make([]byte, 0, min(len(c.actions)/3, 4096))
+		results = make([]byte, 0, min(len(c.actions)/3, 4096)+resultTrailerLength)
 	}
 	for decoder.Len() > 0 && m.err == nil {
 		c.readAction(&decoder)

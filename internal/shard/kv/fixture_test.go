@@ -159,8 +159,8 @@ func (p *replicaPair) applyAction(action *Action) Result {
 	p.t.Helper()
 	command := AppendAction(nil, action)
 	SetActionsTime(command, p.timeMillis)
-	result, _ := DecodeResult(p.apply(command).Payload)
-	return result
+	decoder := base.NewDecoder(p.apply(command).Payload)
+	return ReadResult(&decoder)
 }
 
 func (p *replicaPair) act(expected string, number int, kind ActionKind, text string) {

@@ -131,7 +131,7 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	result := m.execute(&m.command, input.Data)
 	var reply []byte
 	if input.NeedsReply {
-		reply = AppendResult(make([]byte, 0, 16+len(result.Payload)), result)
+		reply = encodeResult(result)
 	}
 	m.releaseBuffers()
 	return reply, m.err

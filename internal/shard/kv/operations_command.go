@@ -1,5 +1,7 @@
 package kv
 
+import "encoding/binary"
+
 // A few bytes of APPEND, EXPIRE or COPY rewrite a whole value, so the size of a log entry does not
 // bound the memory that applying it takes. These limits do. They are constants, because all
 // replicas must reach them at the same operation.
@@ -36,7 +38,7 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 		return Result{}, true
 	}
 	m.removeWatches(c.watches)
-	outputLimit := m.entryOutputBytes + maxRequestOutputBytes
+	outputLimit, replies := m.entryOutputBytes+maxRequestOutputBytes, make([]Reply, 0, 4)
 	// Followers execute reads too, because a read that meets an expired key advances the clock.
 	for index := range c.operations {
 		var reply Reply
@@ -49,9 +51,27 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 			reply = m.executeWrite(operation)
 		}
 		if m.needsReply || (self != nil && self.needsReply) {
-			result.Payload = appendReply(result.Payload, &reply)
+			replies = append(replies, reply)
 		}
 	}
 	m.entryOutputBytes += MaxReplyBytes - int(m.budget)
-	return result, false
+	return Result{Payload: EncodeReplies(replies)}, false
+}
+
+// EncodeReplies returns the input of DecodeReplies, with one allocation.
+func EncodeReplies(replies []Reply) (payload []byte) {
+	if len(replies) > 0 {
+		payload = make([]byte, 0, measureReplies(replies)+resultTrailerLength)
+	}
+	for index := range replies {
+		payload = appendReply(payload, &replies[index])
+	}
+	return payload
+}
+
+func measureReplies(replies []Reply) (byteCount int) {
+	for index := range replies {
+		byteCount += 1 + binary.MaxVarintLen64 + len(replies[index].Bytes) + measureReplies(replies[index].Elements)
+	}
+	return byteCount
 }

@@ -101,8 +101,9 @@ func (s *ReadSession) observeLocked(index uint64) {
 
 // SessionRead is the result of ReadSession.Read.
 type SessionRead struct {
-	// Payload is for DecodeReplies. It has an error reply past MaxTransactionReplyBytes.
-	Payload []byte
+	// Values is nil if ByteCount, their size, exceeds the limit. Counting stops past MaxTransactionReplyBytes.
+	Values    []Reply
+	ByteCount int
 	// IsChanged is false only if no key has changed since the previous read, not even temporarily.
 	IsChanged bool
 	// Undecided lists all intents on the keys that have no known outcome.
@@ -111,17 +112,21 @@ type SessionRead struct {
 	ExpiryCommands [][]byte
 }
 
-// Read reads the keys. nowMillis is the leader's estimate of the shard's time.
-func (s *ReadSession) Read(nowMillis int64) (read SessionRead, err error) {
-	source := viewSource{startSlot: s.replica.startSlot, budget: MaxTransactionReplyBytes, nowMillis: nowMillis}
+// Read reads the keys, possibly from disk. Its calls must not overlap each other.
+// nowMillis is the leader's estimate of the shard's time.
+func (s *ReadSession) Read(nowMillis int64, byteLimit int) (read SessionRead, err error) {
+	source := viewSource{startSlot: s.replica.startSlot, budget: MaxReplyBytes, nowMillis: nowMillis}
 	err = s.replica.View(&source.view, &Selection{Operations: s.operations, Term: math.MaxUint64, session: s}, func(view *View) error {
 		foundCount := 0
-		for index := range s.operations {
+		for index := 0; index < len(s.operations) && read.ByteCount <= MaxTransactionReplyBytes; index++ {
 			reply := executeRead(&source, &s.operations[index], &source.budget)
 			if reply.Kind != ReplyNull {
 				foundCount++
 			}
-			read.Payload = appendReply(read.Payload, &reply)
+			read.Values, read.ByteCount = append(read.Values, reply), read.ByteCount+len(reply.Bytes)
+			if read.ByteCount > byteLimit {
+				read.Values = nil
+			}
 		}
 		read.IsChanged, read.Undecided = s.isChanged || foundCount != s.foundCount, view.Undecided
 		s.foundCount = foundCount

@@ -2,6 +2,8 @@ package kv
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -56,7 +58,7 @@ type Resumed struct {
 }
 
 // encodedOK is what Apply returns for every plain SET.
-var encodedOK = AppendResult(nil, Result{Payload: appendReply(nil, &ReplyOK)})
+var encodedOK = encodeResult(Result{Payload: appendReply(nil, &ReplyOK)})
 
 // AppendResult appends the encoding of result to buffer.
 func AppendResult(buffer []byte, result Result) []byte {
@@ -76,9 +78,20 @@ func ReadResult(decoder *base.Decoder) Result {
 	return result
 }
 
-// DecodeResult decodes what Machine.Apply returned. The result aliases data.
+// resultTrailerLength is what encodeResult adds to a payload.
+const resultTrailerLength = 9
+
+// encodeResult returns the reply of Machine.Apply. It takes ownership of result.Payload, which can be
+// too large to copy.
+func encodeResult(result Result) []byte {
+	return append(binary.LittleEndian.AppendUint64(slices.Grow(result.Payload, resultTrailerLength), result.Number), byte(result.Status))
+}
+
+// DecodeResult decodes what Machine.Apply returned. The result aliases data, and has no Slot.
 func DecodeResult(data []byte) (Result, error) {
-	decoder := base.NewDecoder(data)
-	result := ReadResult(&decoder)
-	return result, decoder.Err()
+	end := len(data) - resultTrailerLength
+	if end < 0 {
+		return Result{}, fmt.Errorf("result has %d bytes, expected at least %d: %w", len(data), resultTrailerLength, base.ErrCorrupt)
+	}
+	return Result{Status: Status(data[len(data)-1]), Number: binary.LittleEndian.Uint64(data[end:]), Payload: data[:end:end]}, nil
 }

@@ -192,7 +192,7 @@ func TestUnappliedEntriesAreInvisible(t *testing.T) {
 	session, batch := p.replica.OpenReadSession([][]byte{[]byte("a")}), maps.Clone(p.records)
 	expectChange := func(expected bool) {
 		t.Helper()
-		if read, err := session.Read(0); err != nil || read.IsChanged != expected {
+		if read, err := session.Read(0, 100); err != nil || read.IsChanged != expected {
 			t.Fatalf("read = %+v, %v, expected IsChanged to be %t", read, err, expected)
 		}
 	}

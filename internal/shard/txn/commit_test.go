@@ -247,3 +247,29 @@ func TestReadOnlyTransactionNeedsNoLogEntry(t *testing.T) {
 		t.Errorf("read = %q, %v, expected the first transfer alone", read.text, read.err)
 	}
 }
+
+func TestLargeReadsTakeTurns(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	for _, key := range []string{"a", "b", "c"} {
+		c.begin(new(testConnection), key, []kv.Operation{{Code: kv.CodeSet, Key: []byte(key), Value: make([]byte, 3<<20)}}, new(testReply).finish)
+	}
+	c.runFor(0)
+	reads := []*testReply{c.readKeys("a", "b", "c"), c.readKeys("a", "b", "c"), c.readKeys("a", "b", "c")}
+	for reader := c.nodes[0].core.reader; c.runRandomEvent(); {
+		byteCount := 0
+		for _, read := range reader.reads {
+			for _, source := range read.parts {
+				byteCount += len(source.payload)
+			}
+		}
+		if byteCount > 10<<20 {
+			t.Fatalf("the reads hold %d bytes, expected those of one", byteCount)
+		}
+	}
+	for _, read := range reads {
+		if len(read.text) != 9<<20+3 {
+			t.Errorf("a read returned %d bytes and the error %v", len(read.text), read.err)
+		}
+	}
+	c.expectReply(c.readKeys("a", "b", "c", "a", "b", "c"), 0, string(replyReadTooLarge.Bytes), nil)
+}

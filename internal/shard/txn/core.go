@@ -49,6 +49,8 @@ type Environment interface {
 	Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error))
 	// ConfirmLeadership checks with a quorum that no term after term had a leader at the time of the call.
 	ConfirmLeadership(group base.GroupID, term uint64, done func(error))
+	// RunRead calls read on another goroutine, because it may wait for the disk.
+	RunRead(read, done func())
 	// Send delivers a copy of packet to the Receive method of another node. It may lose, delay,
 	// reorder or duplicate packets.
 	Send(to base.NodeID, packet []byte)

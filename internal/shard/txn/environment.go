@@ -94,6 +94,7 @@ type proposal struct {
 func (p *proposal) Complete() { p.service.enqueue(input{run: p.finish}) }
 
 func (p *proposal) finish() {
+	p.service.config.Memory.ReleaseBytes(int64(len(p.Command)))
 	if p.Err != nil {
 		p.done(kv.Result{}, p.Err)
 	} else {
@@ -103,6 +104,7 @@ func (p *proposal) finish() {
 
 func (e *nodeEnvironment) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
 	added := &proposal{Proposal: multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}, service: e.service, done: done}
+	e.Memory.ChargeBytes(int64(len(command)))
 	added.Done, e.proposals = added, append(e.proposals, &added.Proposal)
 }
 
@@ -110,6 +112,20 @@ func (e *nodeEnvironment) ConfirmLeadership(group base.GroupID, term uint64, don
 	added := &multiraft.Confirmation{Group: group, Term: term}
 	added.Done = multiraft.CompleterFunc(func() { e.service.enqueue(input{run: func() { done(added.Err) }}) })
 	e.confirmations = append(e.confirmations, added)
+}
+
+func (e *nodeEnvironment) RunRead(read, done func()) {
+	s := e.service
+	s.background.Go(func() {
+		if s.readPermits.Acquire(s.lifetime, 1) != nil {
+			return
+		}
+		read()
+		s.enqueue(input{run: func() {
+			defer s.readPermits.Release(1)
+			done()
+		}})
+	})
 }
 
 func (e *nodeEnvironment) submitRequests() {

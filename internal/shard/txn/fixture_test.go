@@ -191,6 +191,14 @@ func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[
 func (n *testNode) GetApplied() storage.Applied                { return storage.Applied{Index: n.index, Term: n.term} }
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }
 
+func (n *testNode) RunRead(read, done func()) {
+	n.packets = append(n.packets, func() {
+		read()
+		done()
+		n.core.Flush()
+	})
+}
+
 func (n *testNode) ConfirmLeadership(_ base.GroupID, _ uint64, done func(error)) {
 	n.packets = append(n.packets, func() {
 		done(map[bool]error{true: multiraft.ErrNotLeader}[n.isDeposed])

@@ -104,6 +104,8 @@ const (
 	refusalDiskFull
 	refusalLoading
 	refusalUndecided
+	// refusalTooLarge means that the values of a read need the byteLimit in the reply.
+	refusalTooLarge
 	refusalLimit
 )
 
@@ -143,8 +145,8 @@ type inquiry struct {
 
 // exchange holds the fields of read-only transactions and of the requests for vote indexes.
 type exchange struct {
-	number, round, version, holdMillis uint64
-	appliedIndex, oldestVoteIndex      uint64
+	number, round, version, holdMillis, byteLimit uint64
+	appliedIndex, oldestVoteIndex                 uint64
 }
 
 type message struct {
@@ -189,7 +191,7 @@ func appendMessage(buffer []byte, sent *message) []byte {
 		buffer = base.AppendUvarints(buffer, uint64(asked.node), uint64(asked.vote.group), asked.vote.sequence, asked.probeNumber, asked.probeIndex)
 	}
 	if fields&fieldExchange != 0 {
-		buffer = base.AppendUvarints(buffer, sent.number, sent.round, sent.version, sent.holdMillis, sent.appliedIndex, sent.oldestVoteIndex)
+		buffer = base.AppendUvarints(buffer, sent.number, sent.round, sent.version, sent.holdMillis, sent.byteLimit, sent.appliedIndex, sent.oldestVoteIndex)
 	}
 	return buffer
 }
@@ -241,7 +243,9 @@ func (m *message) read(decoder *base.Decoder) {
 		m.inquiry = inquiry{node: base.NodeID(decoder.ReadUvarint()), vote: readGrant(decoder), probeNumber: decoder.ReadUvarint(), probeIndex: decoder.ReadUvarint()}
 	}
 	if fields&fieldExchange != 0 {
-		m.exchange = exchange{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()}
+		for _, field := range []*uint64{&m.number, &m.round, &m.version, &m.holdMillis, &m.byteLimit, &m.appliedIndex, &m.oldestVoteIndex} {
+			*field = decoder.ReadUvarint()
+		}
 	}
 	m.validate(decoder)
 }

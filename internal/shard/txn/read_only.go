@@ -21,6 +21,13 @@ const (
 	maxReadHold = 240 * time.Millisecond
 )
 
+const (
+	// unreservedBytesPerKey is the size of the values that a read gets without a reservation.
+	unreservedBytesPerKey = 1 << 10
+	// maxReservedBytes bounds the larger values of all reads of a node.
+	maxReservedBytes = kv.MaxTransactionReplyBytes
+)
+
 var replyReadTooLarge = kv.NewErrorReply("ERR reply of a read-only TXN exceeds the limit of 16 MiB")
 
 // Read is one read-only TXN request.
@@ -28,12 +35,13 @@ type Read struct {
 	// Done is called once, by the Core.
 	Done func(kv.Reply, error)
 
-	parts []readPart
-	// byteCount is the size of the payloads of all parts.
-	valueCount, byteCount int
-	number                uint64
-	round                 uint64
-	startTime             time.Duration
+	parts      []readPart
+	valueCount int
+	// reservedBytes is its share of reader.reservedBytes. neededBytes is the sum of largeBytes.
+	reservedBytes, neededBytes int
+	number                     uint64
+	round                      uint64
+	startTime                  time.Duration
 	// missingCount and hasChanged describe the current round. isContended stays set.
 	missingCount            int
 	hasChanged, isContended bool
@@ -48,6 +56,8 @@ type readPart struct {
 	version       uint64
 	payload       []byte
 	answeredRound uint64
+	// largeBytes is the size of the values when they last exceeded their limit, or 0.
+	largeBytes int
 	delivery
 }
 
@@ -75,6 +85,9 @@ func (r *Read) findPart(group base.GroupID) (index int, found bool) {
 type reader struct {
 	*network
 	reads map[uint64]*Read
+	// queued lists the reads whose next round waits for a reservation.
+	queued        []*Read
+	reservedBytes int
 }
 
 func (r *reader) addRead(read *Read) {
@@ -95,11 +108,13 @@ func (r *reader) startRound(read *Read) {
 
 func (r *reader) sendRequest(read *Read, target *readPart) {
 	sent := message{kind: messageRead, group: target.group, operations: target.keys, exchange: exchange{number: read.number, round: read.round, version: target.version}}
+	sent.byteLimit = uint64(len(target.positions)*unreservedBytesPerKey + target.largeBytes*5/4)
 	if read.isContended {
 		// A hold must outlast the transactions in flight, so each further one is longer.
 		sent.holdMillis = uint64(min(minReadHold+r.now-read.startTime, maxReadHold).Milliseconds())
 	}
 	r.deliver(&target.delivery, &sent)
+	target.resendTime += time.Duration(target.largeBytes) * resendTimePerByte
 }
 
 func (r *reader) handleResult(from base.NodeID, reply *message) {
@@ -112,7 +127,7 @@ func (r *reader) handleResult(from base.NodeID, reply *message) {
 		return
 	}
 	switch source := &read.parts[index]; reply.refusal {
-	case refusalNone:
+	case refusalNone, refusalTooLarge:
 		r.noteAnswer(&source.delivery, source.group, from)
 		r.recordResult(read, source, reply)
 	case refusalLoading:
@@ -130,15 +145,25 @@ func (r *reader) handleResult(from base.NodeID, reply *message) {
 func (r *reader) recordResult(read *Read, source *readPart, reply *message) {
 	source.answeredRound = read.round
 	read.missingCount--
+	if reply.refusal == refusalTooLarge {
+		byteCount := int(min(reply.byteLimit, 2*kv.MaxTransactionReplyBytes))
+		read.neededBytes, source.largeBytes = read.neededBytes+byteCount-source.largeBytes, byteCount
+	}
 	if reply.flags&flagUnchanged == 0 {
-		read.byteCount += len(reply.result.Payload) - len(source.payload)
+		read.isContended = read.isContended || source.version != 0 || reply.result.Number > 0
 		source.version, source.payload, read.hasChanged = reply.version, reply.result.Payload, true
-		read.isContended = read.isContended || read.round > 1 || reply.result.Number > 0
 	}
 	switch {
-	case read.byteCount > kv.MaxTransactionReplyBytes+8*read.valueCount:
+	case read.neededBytes > kv.MaxTransactionReplyBytes:
 		r.finishRead(read, replyReadTooLarge, nil)
 	case read.missingCount > 0:
+	case read.neededBytes > read.reservedBytes:
+		// It gives up what it has, so that two growing reads cannot wait for each other.
+		for index := range read.parts {
+			read.parts[index].version, read.parts[index].payload = 0, nil
+		}
+		r.queued = append(r.queued, read)
+		r.releaseReservation(read)
 	case read.hasChanged:
 		r.startRound(read)
 	default:
@@ -155,9 +180,6 @@ func (r *Read) assembleReply() (kv.Reply, error) {
 			return kv.Reply{}, cmp.Or(err, base.ErrCorrupt)
 		}
 		for index, position := range source.positions {
-			if values[index].Kind == kv.ReplyError {
-				return replyReadTooLarge, nil
-			}
 			elements[position] = values[index]
 		}
 	}
@@ -175,6 +197,22 @@ func (r *reader) finishRead(read *Read, reply kv.Reply, err error) {
 		}
 	}
 	read.Done(reply, err)
+	r.releaseReservation(read)
+}
+
+func (r *reader) releaseReservation(read *Read) {
+	r.reservedBytes, read.reservedBytes = r.reservedBytes-read.reservedBytes, 0
+	for ; len(r.queued) > 0; r.queued[0], r.queued = nil, r.queued[1:] {
+		next := r.queued[0]
+		if r.reads[next.number] != next {
+			continue
+		}
+		if r.reservedBytes+next.neededBytes > maxReservedBytes {
+			return
+		}
+		r.reservedBytes, next.reservedBytes = r.reservedBytes+next.neededBytes, next.neededBytes
+		r.startRound(next)
+	}
 }
 
 func (r *reader) tick() (isActive bool) {

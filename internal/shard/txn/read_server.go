@@ -41,6 +41,9 @@ type readSession struct {
 	// postponed is the request that waits for due keys to expire, at most until the next tick.
 	postponed            *message
 	hasExpired, isClosed bool
+	// next is the latest request that arrived while isReading was set.
+	next      *message
+	isReading bool
 }
 
 func (s *readServer) handleRequest(from base.NodeID, received *message) {
@@ -84,15 +87,34 @@ func (s *readServer) sendResult(to base.NodeID, request *message, reply message)
 }
 
 func (s *readServer) readKeys(session *readSession, request *message) {
+	switch {
+	case session.isClosed:
+	case session.replica.IsFenced():
+		s.sendResult(session.key.reader, request, message{refusal: refusalLoading})
+	case session.isReading:
+		session.next = request
+	default:
+		var read kv.SessionRead
+		var err error
+		nowMillis, byteLimit := s.GetTimeMillis(session.key.group), int(min(request.byteLimit, kv.MaxTransactionReplyBytes))
+		session.isReading = true
+		s.RunRead(func() { read, err = session.Read(nowMillis, byteLimit) }, func() {
+			next := session.next
+			session.isReading, session.next = false, nil
+			s.updateTime()
+			s.finishRead(session, request, &read, err)
+			if next != nil && next.round > request.round {
+				s.readKeys(session, next)
+			}
+		})
+	}
+}
+
+func (s *readServer) finishRead(session *readSession, request *message, read *kv.SessionRead, err error) {
 	group, reader := session.key.group, session.key.reader
 	if session.isClosed {
-		return
+		return // It may have missed a change.
 	}
-	if session.replica.IsFenced() {
-		s.sendResult(reader, request, message{refusal: refusalLoading})
-		return
-	}
-	read, err := session.Read(s.GetTimeMillis(group))
 	if err != nil || read.IsChanged || session.version == 0 {
 		s.versionCount++
 		session.version = session.term<<versionTermShift + s.versionCount
@@ -100,6 +122,8 @@ func (s *readServer) readKeys(session *readSession, request *message) {
 	switch {
 	case err != nil:
 		s.sendResult(reader, request, message{refusal: classifyError(err)})
+	case read.Values == nil:
+		s.sendResult(reader, request, message{refusal: refusalTooLarge, exchange: exchange{byteLimit: uint64(read.ByteCount)}})
 	case len(read.ExpiryCommands) > 0 && !session.hasExpired && !s.HasRecentBarrier():
 		session.hasExpired, session.postponed = true, request
 		for _, command := range read.ExpiryCommands[:len(read.ExpiryCommands)-1] {
@@ -107,7 +131,7 @@ func (s *readServer) readKeys(session *readSession, request *message) {
 		}
 		s.Propose(group, read.ExpiryCommands[len(read.ExpiryCommands)-1], true, func(kv.Result, error) { s.resumeRequest(session) })
 	case request.version != session.version:
-		s.sendResult(reader, request, message{exchange: exchange{version: session.version}, result: kv.Result{Number: uint64(len(read.Undecided)), Payload: read.Payload}})
+		s.sendResult(reader, request, message{exchange: exchange{version: session.version}, result: kv.Result{Number: uint64(len(read.Undecided)), Payload: kv.EncodeReplies(read.Values)}})
 	default:
 		s.confirmUnchanged(session, request, read.Undecided)
 	}

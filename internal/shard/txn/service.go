@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -23,6 +25,8 @@ const (
 	DefaultRetention = 24 * time.Hour
 	// idleTickInterval is a fallback: inputs and changes of leadership also start the ticks.
 	idleTickInterval = 500 * time.Millisecond
+	// maxReadCount bounds the reads of read-only transactions in progress, and so their memory.
+	maxReadCount = 4
 )
 
 // Config configures a Service.
@@ -34,7 +38,7 @@ type Config struct {
 	GetTopology func() *topology.Topology
 	// Retention is how long a transaction id is remembered.
 	Retention time.Duration
-	// Memory bounds the received packets that wait for the Core. Nil means no bound.
+	// Memory bounds the received packets that wait for the Core, and its commands in flight. Nil means no bound.
 	Memory *memory.Account
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -67,6 +71,7 @@ type Service struct {
 	stop        context.CancelFunc
 	background  sync.WaitGroup
 	wakeups     chan struct{}
+	readPermits *semaphore.Weighted
 
 	mutex    sync.Mutex
 	inputs   []input
@@ -82,7 +87,7 @@ type input struct {
 // NewService starts coordinating transactions, recovering orphans and reclaiming old ids.
 func NewService(config Config) *Service {
 	config.Logger, config.Retention = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Retention, DefaultRetention)
-	s := &Service{config: config, wakeups: make(chan struct{}, 1)}
+	s := &Service{config: config, wakeups: make(chan struct{}, 1), readPermits: semaphore.NewWeighted(maxReadCount)}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.environment = nodeEnvironment{Config: &s.config, service: s, startTime: time.Now()}
 	s.core = NewCore(config.Node, &s.environment, config.Retention)

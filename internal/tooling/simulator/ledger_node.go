@@ -192,6 +192,15 @@ func (n *ledgerNode) ConfirmLeadership(group base.GroupID, term uint64, done fun
 	n.Confirm(confirmation)
 }
 
+// RunRead implements txn.Environment.
+func (n *ledgerNode) RunRead(read, done func()) {
+	read()
+	n.schedule(n.simulation.drawDuration(0, time.Millisecond), func() {
+		done()
+		n.finishInput()
+	})
+}
+
 // Send implements txn.Environment. During chaos, packets are also reordered and duplicated late.
 func (n *ledgerNode) Send(to base.NodeID, packet []byte) {
 	s, isChaotic := n.simulation, n.simulation.faults.isChaotic

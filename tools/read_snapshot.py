@@ -31,7 +31,7 @@ OUTCOME_COMMITTED, OUTCOME_STAGED = 2, 4
 VOTE_PENDING, VOTE_COMMITTED = 0, 1
 
 Piece = collections.namedtuple("Piece", "pack offset length root_length root_hash after_index applied_index")
-Intent = collections.namedtuple("Intent", "version id attempt participant state clock effects")
+Intent = collections.namedtuple("Intent", "id attempt participant state clock effects")
 Transaction = collections.namedtuple("Transaction", "version outcome attempt participants")
 
 
@@ -278,7 +278,7 @@ def read_effect(decoder, version):
 def read_intent(decoder):
     version, identity = decoder.read_version(), (decoder.read_bytes(), decoder.read_uvarints(3), decoder.read_uvarints(2))
     state, _, clock = (VOTE_PENDING, 0, 2**63) if version == 1 else (decoder.read_u8(), decoder.read_uvarint(), decoder.read_varint())
-    return Intent(version, *identity, state, clock, decoder.read_list(lambda: read_effect(decoder, version)) if state == VOTE_PENDING else [])
+    return Intent(*identity, state, clock, decoder.read_list(lambda: read_effect(decoder, version)) if state == VOTE_PENDING else [])
 
 
 def read_transaction(decoder):
@@ -295,13 +295,10 @@ def read_transaction(decoder):
 
 def is_committed(intent, transaction, grants, is_incomplete):
     """is_incomplete(slot) is true only in a salvage copy, for a shard that may lack its last entries."""
-    home_slot = compute_slot(intent.id)
-    if transaction is None:
-        return is_incomplete(home_slot) and intent.version == 2
-    if transaction.attempt != intent.attempt:
-        return is_incomplete(home_slot) and transaction.outcome == OUTCOME_STAGED and transaction.attempt < intent.attempt
+    if transaction is None or transaction.attempt != intent.attempt:
+        return False
     if transaction.outcome == OUTCOME_STAGED:
-        return all(grants.get((slot, home_slot, intent.attempt), is_incomplete(slot)) for slot, _ in transaction.participants)
+        return all(grants.get((slot, compute_slot(intent.id), intent.attempt), is_incomplete(slot)) for slot, _ in transaction.participants)
     return transaction.outcome == OUTCOME_COMMITTED and (transaction.version == 2 or intent.participant in transaction.participants)
 
 

@@ -55,7 +55,7 @@ func TestSalvageCopyCommitsWhatAnUnfencedShardMayHaveGranted(t *testing.T) {
 	builder := contentstest.NewBuilder(t, source, "c"+repository.SalvageSuffix, 64)
 	builder.AddStagedTransactions()
 	values := dumpModel(t, mustOpen(t, source, builder.Publish()), "{payer}")
-	for id, expected := range map[string]string{"missing-vote": "101", "not-staged": "101", "refused": "100"} {
+	for id, expected := range map[string]string{"missing-vote": "101", "not-staged": "100", "refused": "100"} {
 		if actual := values["{payer}"+id].data; actual != expected {
 			t.Errorf("%s: the payer has %s, expected %s", id, actual, expected)
 		}

@@ -82,6 +82,11 @@ func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repositor
 	if isTime {
 		command.PrintErrf("reading %s, with cut_time %s\n", manifest.ID, manifest.CutTime.Format(time.RFC3339Nano))
 	}
+	if f.sourceCluster != "" && manifest.ID != selector {
+		if ids, _ := source.ListClusters(command.Context(), f.sourceCluster); len(ids) > 1 {
+			command.PrintErrf("stillpoint: warning: the cluster, or a copy of it, has written under the ids %s; this is %s\n", strings.Join(ids, ", "), manifest.ID)
+		}
+	}
 	return contents.OpenManifest(command.Context(), source, manifest)
 }
 

@@ -149,7 +149,9 @@ type History struct {
 	unpublishedCount int
 }
 
-// ReadHistory reads the history of a cluster, and checks its chain of hashes from the head.
+// ReadHistory reads the history of a cluster, and checks its chain of hashes from the head. The head's
+// signature thereby covers records from before signing was turned on, or from an earlier key. A record needs
+// a signature of its own only if its successor is unusable.
 func (r *Repository) ReadHistory(ctx context.Context, clusterID string) (History, error) {
 	head, err := r.ReadHead(ctx, clusterID)
 	if err != nil {
@@ -162,7 +164,7 @@ func (r *Repository) ReadHistory(ctx context.Context, clusterID string) (History
 		count := min(end, 8*requestParallelism)
 		records, hashes, errs := make([]historyRecord, count), make([]Hash, count), make([]error, count)
 		err := runParallel(ctx, int(count), func(ctx context.Context, index int) error {
-			records[index], hashes[index], errs[index] = r.readHistoryRecord(ctx, clusterID, end-uint64(index))
+			records[index], hashes[index], errs[index] = r.withoutSignatureChecks().readHistoryRecord(ctx, clusterID, end-uint64(index))
 			if IsDamage(errs[index]) || isUnverified(errs[index]) {
 				return nil
 			}
@@ -176,7 +178,10 @@ func (r *Repository) ReadHistory(ctx context.Context, clusterID string) (History
 			history.unpublishedCount = len(head.Events)
 		}
 		for index, err := range errs {
-			if err == nil && expectedHash != (Hash{}) && hashes[index] != expectedHash {
+			if err == nil && expectedHash == (Hash{}) {
+				_, expectedHash, err = r.readHistoryRecord(ctx, clusterID, end-uint64(index))
+			}
+			if err == nil && hashes[index] != expectedHash {
 				err = fmt.Errorf("it has the hash %s, but its successor expects %s: %w", hashes[index], expectedHash, base.ErrCorrupt)
 			}
 			if err != nil {

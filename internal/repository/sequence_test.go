@@ -327,6 +327,20 @@ func TestHistoryOutlivesItsStatements(t *testing.T) {
 	}
 }
 
+func TestSignedHeadCoversEarlierHistoryOnlyThroughItsHashes(t *testing.T) {
+	store := newMapDriver()
+	publishSeries(t, New(store, Options{}), "c", 1, 2)
+	signing := New(store, generateSigningOptions(t))
+	mustSucceed(t, appendEvent(t, signing.withoutSignatureChecks(), EventDeletion, "c-000001", ""))
+	if history, err := signing.ReadHistory(t.Context(), "c"); err != nil || len(history.Events) != 3 || len(history.Problems) > 0 {
+		t.Errorf("history = %+v with error %v, expected 3 events", history, err)
+	}
+	deleteObject(t, store, formatHistoryName("c", 2))
+	if history, err := signing.ReadHistory(t.Context(), "c"); err != nil || len(history.Events) != 1 || !errors.Is(errors.Join(history.Problems...), ErrBadSignature) {
+		t.Errorf("history = %+v with error %v, expected the unsigned record before the gap to be refused", history, err)
+	}
+}
+
 func TestUnknownVersionsAndKindsAreNotDamage(t *testing.T) {
 	store := newMapDriver()
 	cluster := newModelCluster(t, New(store, Options{}), "c", 1)

@@ -15,7 +15,7 @@ import (
 func expectNoPlaintext(t *testing.T, repository string) {
 	t.Helper()
 	for path, data := range readFiles(t, repository) {
-		isPack := strings.HasPrefix(path, "data/") && !strings.HasSuffix(path, "/shards")
+		isPack := strings.HasPrefix(path, "data/") && !strings.Contains(path, "/shards")
 		if bytes.Contains(data, []byte("confidential")) || isPack && !bytes.HasPrefix(data, []byte("age-encryption.org/v1\n")) {
 			t.Errorf("%s has plaintext", path)
 		}
@@ -52,16 +52,20 @@ func TestEncryptionSurvivesFailoverAndRotation(t *testing.T) {
 		t.Errorf("diff across the rotation = %s, expected nothing", diff)
 	}
 
-	// A new cluster that was not told to encrypt can restore, but cannot add plaintext to the repository.
+	// A new cluster that was not told to encrypt cannot add plaintext to the repository.
+	plaintext := clustertest.Start(t, devcluster.Options{NodeCount: 1, Repository: audit.repository})
+	writeKeys(t, plaintext, change)
+	_, err = plaintext.RunAdmin(ctx, "snapshot", "create", "--max-attempts", "1")
+	expectCommandError(t, err, "repository is encrypted")
+	plaintext.Kill()
+
+	// One that restores takes over the recipients of the snapshot.
 	target := clustertest.Start(t, devcluster.Options{
 		NodeCount: 1, ShardCount: 3, Repository: audit.repository, ServerArguments: passToAllServers("--identity-file", newKeys("encryption.key")),
 	})
 	_, err = target.RunAdmin(ctx, "restore", beforeRotation.ID, "--repository", audit.repository)
 	expectCommandError(t, err, "wrong or missing decryption key")
 	target.MustRunAdmin("restore", afterRotation.ID, "--repository", audit.repository)
-	_, err = target.RunAdmin(ctx, "snapshot", "create", "--max-attempts", "1")
-	expectCommandError(t, err, "repository is encrypted")
-	target.MustRunAdmin("snapshot", "settings", "--recipient", newKeys("encryption.pub"))
 	audit.expectDump(expected, target.MustCreateSnapshot().ID, "--identity-file", newKeys("encryption.key"))
 	target.Kill()
 	expectNoPlaintext(t, audit.repository)

@@ -66,7 +66,7 @@ func TestSnapshotAndRestoreThroughS3(t *testing.T) {
 		NodeCount: 4, ShardCount: 5, Environment: audit.environment, ServerArguments: passToAllServers("--identity-file", keys("encryption.key")),
 	})
 	target.MustRunAdmin("restore", "latest", "--repository", location)
-	auditor{t: t, repository: target.Repository}.expectDump(expected, target.MustCreateSnapshot().ID)
+	auditor{t: t, repository: target.Repository}.expectDump(expected, target.MustCreateSnapshot().ID, "--identity-file", keys("encryption.key"))
 }
 
 func TestSnapshotsWorkInObjectLockedBucket(t *testing.T) {

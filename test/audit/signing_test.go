@@ -49,7 +49,7 @@ func TestPublicKeyDetectsTampering(t *testing.T) {
 
 	files := readFiles(t, original.repository)
 	packs := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(path string) bool {
-		return !strings.HasPrefix(path, "data/"+ids[3]+"/") || strings.HasSuffix(path, "/shards")
+		return !strings.HasPrefix(path, "data/"+ids[3]+"/") || strings.Contains(path, "/shards")
 	})
 	if len(packs) < 2 {
 		t.Fatalf("packs of the last snapshot = %v, expected at least 2", packs)

@@ -41,3 +41,6 @@ lost response was followed by 412 on the node's own object. The driver now runs 
 
 Raising the SDK's `MaxAttempts` was the first idea. It covers neither a response body nor a server that stops answering, and gocloud's uploader hides whether
 a 412 followed a retry.
+
+With 20% `SlowDown`, 1% stalls and 1% lost responses, every snapshot and the restore of a three-node test completed. After a ten-minute outage of that small cluster, a
+recovery point had all of its writes within 5 s (one run, `-outage 10m`).

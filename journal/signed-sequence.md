@@ -63,6 +63,10 @@ the root now holds 8 KiB. Lookups go from the newest piece back, where a pending
 the header, the last chunk and two spare chunks each time that it opened a piece; it now reads exact chunks and caches those at the ends. Restoring 4 shards of
 8 pieces into 7 shards reads 1.12 times the stored bytes in plaintext, and 1.10 times encrypted.
 
+**Wrong guess.** Reading the next window in the background was expected to hide S3's latency. At 30 ms a request, a chain of 721 pieces and 209 MB still took
+25.5 s (`BenchmarkRemoteChain`), because each piece's first window was read when the merge reached it. Reading it while the pieces are opened, 16 at a time,
+gives 4.6 s. `snapshot changes` over those 720 points takes 4.0 to 4.7 s and 2,985 reads. It is `get` at each point, over a shared cache of blocks.
+
 ## What remains open
 
 A repository that is rolled back as a whole, by someone who can destroy versions, shows no trace. `verify` prints the end of the history for the auditor to keep.

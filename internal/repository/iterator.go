@@ -179,7 +179,7 @@ func (i *Iterator) start(target []byte) {
 	group.SetLimit(openParallelism)
 	for index, piece := range i.heap {
 		group.Go(func() error {
-			hasRecord[index] = piece.open() == nil && piece.seek(target)
+			hasRecord[index] = piece.open() == nil && piece.seek(target) && piece.startScan()
 			return piece.err
 		})
 	}

@@ -45,6 +45,16 @@ func (p *pieceIterator) open() (err error) {
 	return nil
 }
 
+// startScan reads the first window of a scan that starts in the root. The pieces of a chain are opened
+// concurrently, but would leave their roots one after the other. It returns false after an error.
+func (p *pieceIterator) startScan() bool {
+	if !p.frames.isScan || p.blockIndex >= 0 || p.frames.readaheadEnd == 0 {
+		return true
+	}
+	_, err := p.frames.readFrame(0)
+	return err == nil || p.fail(err)
+}
+
 func (p *pieceIterator) fail(err error) bool {
 	p.err = fmt.Errorf("piece at offset %d of %s: %w", p.piece.Offset, p.piece.Pack.GetPath(), err)
 	return false

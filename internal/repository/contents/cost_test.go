@@ -20,16 +20,18 @@ import (
 type countingDriver struct {
 	driver.Driver
 	readCount, readBytes atomic.Int64
+	latency              time.Duration
 }
 
 func (c *countingDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	time.Sleep(c.latency)
 	count, err := c.Driver.ReadAt(ctx, name, buffer, offset)
 	c.readCount.Add(1)
 	c.readBytes.Add(int64(count))
 	return count, err
 }
 
-func createCountingRepository(t *testing.T, options repository.Options) (*repository.Repository, *countingDriver) {
+func createCountingRepository(t testing.TB, options repository.Options) (*repository.Repository, *countingDriver) {
 	directory, err := driver.Open(t.Context(), t.TempDir())
 	mustSucceed(t, err)
 	store := &countingDriver{Driver: directory}
@@ -119,4 +121,38 @@ func TestChangesFollowOneKeyAndCostFewReadsPerPoint(t *testing.T) {
 	if lines := listChanges(-5, 30); len(lines) != 2 {
 		t.Errorf("changes from before the first point = %q, expected the creation and one change", lines)
 	}
+}
+
+// BenchmarkRemoteChain reads one shard with an hour of unmerged recovery points, at 30 ms a request.
+func BenchmarkRemoteChain(b *testing.B) {
+	target, written := createCountingRepository(b, repository.Options{})
+	builder, random := contentstest.NewBuilder(b, target, "c", 1), rand.New(rand.NewPCG(1, 1))
+	builder.Kind = repository.KindPoint
+	for index, keyCount := range append([]int{500_000}, slices.Repeat([]int{650}, 720)...) {
+		for range keyCount {
+			builder.Set(fmt.Sprint(random.Uint32()), string(appendRandomBytes(nil, random, 200)), 0)
+		}
+		builder.Set("hot", fmt.Sprint(index), 0)
+		builder.Publish()
+	}
+	store, ctx := &countingDriver{Driver: written.Driver, latency: 30 * time.Millisecond}, b.Context()
+	source := repository.New(store, repository.Options{})
+	run := func(name string, read func() error) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				mustSucceed(b, read())
+			}
+			b.ReportMetric(float64(store.readCount.Swap(0))/float64(b.N), "reads/op")
+			b.ReportMetric(float64(store.readBytes.Swap(0))/float64(b.N), "read-bytes/op")
+		})
+	}
+	for _, key := range []string{"hot", "absent"} {
+		run("Changes/"+key, func() error {
+			return VisitChanges(ctx, source, "c", []byte(key), time.Unix(0, 0), time.Now(), func(KeyState) error { return nil })
+		})
+		run("Get/"+key, func() error { _, _, err := mustOpen(b, source, "@now").Get(ctx, []byte(key)); return err })
+	}
+	run("ScanRecords", func() error {
+		return mustOpen(b, source, "@now").ScanRecords(ctx, 0, base.SlotCount, func(_, _ []byte) error { return nil })
+	})
 }

@@ -95,6 +95,18 @@ This replaces the choice above that every replica reads the repository, which re
 | Stage one replica, and let Raft copy it after the switch | Clients would write to single copies. Not built. |
 | **The others pull the shard once the reader has installed it** (chosen) | It costs a local scan, and the copy of the last shards overlaps nothing. So a node reads few shards at a time, in many slot ranges. |
 
+It has a price where reading costs nothing. `go run ./benchmarks -gigabytes 3 '^restore/90'` on an idle machine with 32 cores, whose three nodes share one
+disk, alternately; MB/s over all replicas, and the ratio to the disk:
+
+| Commit | Repository | Runs | Peak RSS, MiB |
+|---|---|---|---|
+| 697fce8, every replica reads | Directory in the page cache | 1,340 (0.51); 1,717 (0.93); 1,871 (0.87) | 237 |
+| f612588, one replica reads | The same | 995 (0.51); 1,388 (0.68); 1,447 (0.87) | 521 |
+| f612588 | SeaweedFS on loopback | 1,008 (0.46); 1,480 (0.63); 1,222 (0.56) | 528 |
+
+That missed 0.7 of the disk. Copies were limited to two for each source, although they carry two thirds of the bytes. With five, on a loaded machine, in
+memory and with 1 GB, the rate went from 624, 653 and 649 MB/s to 687, 820 and 909.
+
 Pulling also gives resumption for free: a repeated restore keeps the generation and the layout, and a replacement node pulls from a replica that has the
 shard. In the test, the repetition after losing a node reads 0 bytes. Staged shards are kept only after a failure during staging, so their generation was
 never live, and only for the same manifest hash.

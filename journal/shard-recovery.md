@@ -30,3 +30,14 @@ without it, and no survivor need have heard of that. Only half of the voters int
 Searching after the recovery would be simpler, since every shard then has a leader. But evidence starts to expire once all shards serve, and the lost log indexes are
 reused, so a new transaction looks like a lost one. The search therefore runs before, and its result is stored in the same update as the recovery. Afterwards, the
 recovered shards are searched again, because they have now applied their whole logs, and ids that their shards have committed since are dropped.
+
+The first test on real processes lost a transaction that had been acknowledged 0.6 ms *before* the recovery point that its home was loaded from. The point held it as
+staged. Its participants had since released their votes, which the home took for a refusal. They now answer a re-formed home from their evidence.
+
+| Run on five nodes, transactions of three keys | Partial | Reported |
+|---|---|---|
+| Two nodes lost, the survivor cut off before | 103 | 136 |
+| Three nodes lost, some shards from the repository | 223 | 291 |
+
+Every partial one was reported. The simulator's check was wrong at first in one respect: it required an acknowledged transaction to stay on its healthy shard. But
+one that is only staged there, and whose grant the lost shard no longer has, is aborted as a whole.

@@ -20,7 +20,9 @@ const (
 	deadLinkProbeCount   = 2
 	healedLinkProbeCount = 3
 	linkProbeTimeout     = time.Second
-	linkCheckInterval    = 500 * time.Millisecond
+	// relayedProbeTimeout is shorter, so that an overloaded peer, which is slow on all links, fails both probes.
+	relayedProbeTimeout = linkProbeTimeout / 2
+	linkCheckInterval   = 500 * time.Millisecond
 	// intermediaryCount is the number of nodes that probe a silent node on this one's behalf.
 	intermediaryCount = 2
 )
@@ -81,8 +83,9 @@ func (l *linkMonitor) chooseIntermediaries(peer base.NodeID, count int) (chosen 
 	return chosen
 }
 
-// probeNode reports whether peer answers this node within timeout and, if not, whether it answers another.
-func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout time.Duration) (isDirect, isIndirect bool) {
+// probeNode reports whether peer answers this node within timeout and, if not, whether it answers
+// another within relayTimeout.
+func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout, relayTimeout time.Duration) (isDirect, isIndirect bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	headStart, endHeadStart := context.WithTimeout(ctx, timeout/8)
@@ -90,6 +93,8 @@ func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout t
 	var calls sync.WaitGroup
 	for _, intermediary := range l.chooseIntermediaries(peer, intermediaryCount) {
 		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+			defer cancel()
 			<-headStart.Done()
 			if _, err := getRelayMethod(pingMethod).Call(ctx, l.node.transport, intermediary, relayedRequest[struct{}]{To: peer}); err == nil {
 				hasAnswered.Store(true)
@@ -129,7 +134,7 @@ func (l *linkMonitor) watchLinks() {
 func (l *linkMonitor) checkLink(peer base.NodeID) {
 	var isDirect, isIndirect bool
 	if l.node.GetTopology().IsUp(peer) {
-		isDirect, isIndirect = l.probeNode(l.node.ctx, peer, linkProbeTimeout)
+		isDirect, isIndirect = l.probeNode(l.node.ctx, peer, linkProbeTimeout, relayedProbeTimeout)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -27,7 +27,7 @@ func (c *Coordinator) startProbe(node *topology.Node) {
 	}
 	known.probing[node.ID] = true
 	go func() {
-		if isDirect, isIndirect := c.member.links.probeNode(c.ctx, node.ID, callTimeout); !isDirect && !isIndirect {
+		if isDirect, isIndirect := c.member.links.probeNode(c.ctx, node.ID, callTimeout, callTimeout); !isDirect && !isIndirect {
 			err := c.editTopology(func(editor *topology.Editor) error {
 				// An entry that changed during the probe may have been registered again.
 				editor.UpdateNode(node.ID, func(entry *topology.Node) { entry.IsDown = entry.IsDown || entry.Version == node.Version })

@@ -71,7 +71,7 @@ func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog,
 	for _, node := range current.Nodes {
 		probes.Go(func() {
 			for deadline := time.Now().Add(absenceTimeout); node.Mode != topology.ModeLost && time.Now().Before(deadline); {
-				if isDirect, isIndirect := m.links.probeNode(ctx, node.ID, callTimeout); isDirect || isIndirect {
+				if isDirect, isIndirect := m.links.probeNode(ctx, node.ID, callTimeout, callTimeout); isDirect || isIndirect {
 					mutex.Lock()
 					defer mutex.Unlock()
 					present = append(present, node.ID)

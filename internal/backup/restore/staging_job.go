@@ -104,7 +104,8 @@ func (j *stagingJob) run(ctx context.Context) error {
 			if node == 0 {
 				workers.SetLimit(workerCount/j.maxPartCount + 1)
 			} else {
-				workers.SetLimit(max(2, workerCount/len(shardsBySource)))
+				// A copy needs no chain and no pipeline, and two thirds of the bytes are copies.
+				workers.SetLimit(max(2, 2*workerCount/len(shardsBySource)+1))
 			}
 			for _, shard := range shards {
 				_, isStaged := slices.BinarySearch(storedGroups, base.NewGroupID(j.request.Generation, shard.ID))

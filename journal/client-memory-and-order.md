@@ -51,3 +51,19 @@ several large values reserves as it learns their sizes, and several such request
 across a round trip, and a few slow clients would stop all logins. The permit is instead held from the end of a read to the first write. With two cores for each node,
 six such bursts under 3,750 transfers/s and a snapshot each second caused no election and no abort. The worst p99 of any second was 132 ms, against 23 ms when quiet, and a
 burst took 2.3 to 3.5 s. The node grew by 48 KB for each connection, which is why `--memory` now limits their number.
+
+## Processor time
+
+The larger entries of the new key table doubled its cost at the peak of SETs, to 7% of a node. A connection that sends only plain writes needs no lookup, so their hashes now go
+into a list that enters the map only when a read or a TXN follows. In one pair of profiles the front end then took 30% of a node, against 39% in 0.1. Most of the rest is cache misses on recycled calls.
+
+A TXN costs the front end about 2 µs without its system calls (`BenchmarkCommand`), and allocates nothing. It is 6% of a node at the peak of transfers. It is 15% under the payment load at
+1,250 transfers/s a node, where half of that is one read and one write for each request. I did not delay replies to merge their packets: a connection there rarely has two.
+
+## Prefetch before commit
+
+Apply reads one cold key at a time, so a replica now loads an entry's keys when it appends the entry. The first version did that whenever the engine had recently read a file. Lookups of new
+ids always do, and it took 9% of a node with every account cached. It also read the keys of MSETs, which apply never reads. It now times its own reads, and samples one entry in 64 while they are fast.
+
+One shard, pipelines of 64 INCRs of distinct keys, 750 MB with the page cache evicted five times a second, three alternating pairs: 1,700, 3,900 and 8,200 a second without it, and 7,900, 13,600 and
+14,700 with it. Both series rise, for a reason that I did not find. My first measurement drew keys with replacement, and its last pair showed no gain.

@@ -36,3 +36,16 @@ cursor, and a short page means the end, so it cannot do the same.
 The leader scanned a shard whenever one key was due. It now asks the engine's index for the due keys and deletes them in the same command
 that advances the clock, where there used to be two kinds of command. Rounds of different shards run concurrently, since one shard that cannot commit
 must not delay the others. Only two shards at a time work through a backlog without pause.
+
+## Figures
+
+One node with 4 processors and 1 GiB on a busy machine, all keys in one slot, timed from Python, one run each.
+
+| | 0.1 | Now |
+|---|---|---|
+| Deletion of one due key among 1.6 million | 7.4 s | 12 ms |
+| `SCAN MATCH` of 10 keys with a hash tag among them | 1.2 s | 0.7 ms |
+| `PREFIXSCAN REV COUNT 20` among 2,000 keys; among 1.6 million | | 0.25 ms; 0.36 ms |
+| `SCAN 0 COUNT 10` after 3.6 million deletions, median of five | 636 ms | 2 ms |
+| The slowest of those calls | 2.2 s | 116 ms |
+| `PREFIXSCAN` over those deleted keys | | 79 ms |

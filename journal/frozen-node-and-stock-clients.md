@@ -12,7 +12,7 @@ never did. A frozen process still accepts connections and acknowledges packets, 
 | go-redis | It retries a timeout on the same node, and asks one node at a time for the slot map. | A context for each attempt; ask all seeds at once | 2.1 |
 | valkey-go | A context's timeout does not reload the slot map. | Reload every 500 ms | 2.6 |
 | redis-py | The timeout, and then a backoff of seconds | No backoff | 2.1 |
-| ioredis | A timeout does not reload the slot map. | Reload in the retry loop | 2.9, before its timeout was cut from 2 to 1.8 s |
+| ioredis | A timeout does not reload the slot map. | Reload in the retry loop | 2.7 |
 | node-redis | Its socket timeout restarts at each write, and it has no public reload. | A new client | 2.5 |
 | valkey-glide | See below | A new client | 2.2 |
 

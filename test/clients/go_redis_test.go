@@ -22,7 +22,7 @@ func connectGoRedis(addresses []string) *redis.ClusterClient {
 	}
 	return redis.NewClusterClient(&redis.ClusterOptions{
 		ContextTimeoutEnabled:      true,
-		ClusterStateReloadInterval: 5 * time.Second,
+		ClusterStateReloadInterval: 2 * time.Second,
 		ClusterSlots:               func(ctx context.Context) ([]redis.ClusterSlot, error) { return loadSlots(ctx, seeds) },
 	})
 }

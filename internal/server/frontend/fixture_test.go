@@ -199,6 +199,11 @@ func (f *fakeStore) releaseOne(random *rand.Rand) {
 	})
 }
 
+func (f *fakeStore) countReads() (count int) {
+	f.update(func() { count = f.readCount })
+	return count
+}
+
 func (f *fakeStore) countHeld() (count int) {
 	f.update(func() { count = len(f.held) })
 	return count

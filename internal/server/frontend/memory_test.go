@@ -19,7 +19,7 @@ func (f *fixture) expectBoundedMemory() {
 	f.t.Helper()
 	synctest.Wait()
 	const maxBytes = testMemoryBytes * 5 / 4
-	valueBytes := (f.store.readCount + f.store.countHeld()) * kv.MaxValueBytes
+	valueBytes := (f.store.countReads() + f.store.countHeld()) * kv.MaxValueBytes
 	if usedBytes := f.server.Memory.GetUsedBytes(); usedBytes > maxBytes || valueBytes > maxBytes || usedBytes == 0 {
 		f.t.Fatalf("%d bytes are charged and %d bytes of values were read, expected 1 to %d", usedBytes, valueBytes, maxBytes)
 	}
@@ -82,7 +82,7 @@ func TestReplyThatOutgrewItsReservationIsRefused(t *testing.T) {
 		client.send(slices.Repeat([]string{"GET a"}, 100)...)
 		f.expectHeld(102)
 		f.store.release()
-		f.store.readCount = 0
+		f.store.update(func() { f.store.readCount = 0 })
 		f.expectBoundedMemory()
 		client.expect(append(make([]string, 100), "-TRYAGAIN")...)
 	})
@@ -93,11 +93,11 @@ func TestClientThatReadsNoRepliesIsClosed(t *testing.T) {
 		f.store.values["large"] = []byte(largeValue)
 		f.connect().send(slices.Repeat([]string{"GET large"}, 1000)...)
 		f.expectBoundedMemory()
-		readCount := f.store.readCount
+		readCount := f.store.countReads()
 		time.Sleep(stallTimeout / 2)
 		synctest.Wait()
-		if f.server.CountConnections() != 0 || f.store.readCount > readCount+1 {
-			t.Fatalf("connections = %d and further reads = %d, expected 0, and at most the read that was waiting", f.server.CountConnections(), f.store.readCount-readCount)
+		if f.server.CountConnections() != 0 || f.store.countReads() > readCount+1 {
+			t.Fatalf("connections = %d and further reads = %d, expected 0, and at most the read that was waiting", f.server.CountConnections(), f.store.countReads()-readCount)
 		}
 	})
 }

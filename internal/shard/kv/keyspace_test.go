@@ -15,6 +15,7 @@ func TestPrefetchNamesTheKeysThatApplyReads(t *testing.T) {
 	visitReadKeys(slices.Values([][]byte{
 		AppendOperationsCommand(nil, 0, []Operation{newSet("plain", "1", 0, 0)}, nil),
 		AppendOperationsCommand(nil, 0, []Operation{newSet("a", "1", FlagIfAbsent, 0), newMultiKey(CodeDelete, "b c")}, nil),
+		AppendOperationsCommand(nil, 0, []Operation{newSet("d", "1", FlagExpireAfter, 5), newMultiKey(CodeMultiSet, "e 1")}, nil),
 		[]byte("not a command"),
 	}), func(key []byte) { keys = append(keys, string(key)) })
 	if !slices.Equal(keys, []string{"a", "b", "c"}) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -106,9 +107,10 @@ func visitReadKeys(commands iter.Seq[[]byte], visit func(key []byte)) {
 	var decoded command
 	keyCount := 0
 	for data := range commands {
-		if decoded.decode(data) != nil || isPlainSet(decoded.operations, decoded.watches) {
+		if decoded.decode(data) != nil {
 			continue
 		}
+		decoded.operations = slices.DeleteFunc(decoded.operations, isBlindWrite)
 		decoded.visitKeys(func(key []byte) {
 			keyCount++
 			if keyCount <= maxPrefetchKeyCount {
@@ -116,4 +118,10 @@ func visitReadKeys(commands iter.Seq[[]byte], visit func(key []byte)) {
 			}
 		})
 	}
+}
+
+// isBlindWrite reports whether operation replaces its keys without reading them.
+func isBlindWrite(operation Operation) bool {
+	code := operation.Code
+	return (code == CodeSet || code == CodeMultiSet || code == CodeMultiSetExpire) && operation.Flags&readingFlags == 0
 }

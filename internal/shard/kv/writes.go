@@ -10,7 +10,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-const conditionFlags = FlagIfAbsent | FlagIfPresent | FlagIfEqual | FlagIfNotEqual
+const (
+	conditionFlags = FlagIfAbsent | FlagIfPresent | FlagIfEqual | FlagIfNotEqual
+	// readingFlags make a SET read its key.
+	readingFlags = conditionFlags | FlagGet | FlagKeepExpiry
+)
 
 func (m *Machine) executeWrite(operation *Operation) Reply {
 	switch operation.Code {
@@ -104,7 +108,7 @@ func (m *Machine) updateValue(operation *Operation, value record.Value, found bo
 func (m *Machine) executeSet(operation *Operation) Reply {
 	var previous record.Value
 	var found bool
-	if operation.Flags&(conditionFlags|FlagGet|FlagKeepExpiry) != 0 {
+	if operation.Flags&readingFlags != 0 {
 		previous, found = m.getValue(operation.Key)
 	}
 	reply, isAllowed := ReplyOK, isConditionTrue(operation, previous, found)

@@ -146,10 +146,12 @@ func (r *recycledCalls) add(finished *call) {
 		return
 	}
 	// Consecutive calls of a pipeline are already linked.
-	if r.count++; r.first == nil {
+	r.count++
+	if r.first == nil {
 		r.first = finished
 	}
-	if r.last = finished; r.count == maxRecycledCount {
+	r.last = finished
+	if r.count == maxRecycledCount {
 		r.flush()
 	}
 }

@@ -55,7 +55,8 @@ func findCommand(arguments [][]byte) (*command, error) {
 	}
 	if command.subcommands != nil && len(arguments) > 1 {
 		parent := command
-		if command = commandsByName[parent.name+"|"+string(buffer.toLower(arguments[1]))]; command == nil {
+		command = commandsByName[parent.name+"|"+string(buffer.toLower(arguments[1]))]
+		if command == nil {
 			return nil, newUnknownSubcommandError(parent, arguments[1])
 		}
 	}

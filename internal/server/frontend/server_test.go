@@ -15,7 +15,8 @@ type acceptOnceListener struct {
 func (l *acceptOnceListener) Close() error { return nil }
 
 func (l *acceptOnceListener) Accept() (socket net.Conn, err error) {
-	if socket, l.socket = l.socket, nil; socket == nil {
+	socket, l.socket = l.socket, nil
+	if socket == nil {
 		return nil, net.ErrClosed
 	}
 	return socket, nil

@@ -27,7 +27,8 @@ func (s *Service) prefetchReads(requests []*Request, prefetch *storage.Prefetch)
 		local := s.getShard(request.Group)
 		for index := 0; index < len(request.Operations) && local != nil; index++ {
 			request.Operations[index].VisitKeys(func(key []byte) {
-				if keyCount++; keyCount <= maxPrefetchKeyCount {
+				keyCount++
+				if keyCount <= maxPrefetchKeyCount {
 					recordKey = record.AppendValueKey(recordKey[:0], key)
 					prefetch.Add(local.stored, recordKey)
 				}

@@ -41,15 +41,13 @@ func TestLimitsApplyNothing(t *testing.T) {
 	p.expect(string(replyTooLarge.Bytes), newMultiKey(CodeMultiGet, strings.Repeat("a ", MaxReplyBytes/MaxValueBytes+1)))
 }
 
-func TestOneRequestWritesBoundedBytes(t *testing.T) {
+func TestRequestThatWouldWriteTooMuchAppliesNothing(t *testing.T) {
 	p := newReplicaPair(t)
 	p.expect("OK", newSet("a", strings.Repeat("v", 3<<20), 0, 0))
 	appends := slices.Repeat([]Operation{{Code: CodeAppend, Key: []byte("a"), Value: []byte("v")}}, 1000)
-	replies, _ := DecodeReplies(nil, p.apply(AppendOperationsCommand(nil, 0, appends, nil)).Payload)
-	if appliedCount := slices.IndexFunc(replies, func(reply Reply) bool { return reply.Kind == ReplyError }); appliedCount != 11 {
-		t.Errorf("applied APPENDs of a 3 MiB value = %d, expected 11", appliedCount)
-	}
-	p.expect(strconv.Itoa(3<<20+11), newOperation(CodeLength, "a"))
+	p.expect("too large", appends...)
+	p.apply(AppendOperationsCommand(nil, 0, appends[:10], nil))
+	p.expect(strconv.Itoa(3<<20+10), newOperation(CodeLength, "a"))
 }
 
 func TestRequestsPastTheOutputLimitOfAnEntryRunInLaterEntries(t *testing.T) {

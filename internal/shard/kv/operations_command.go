@@ -1,19 +1,28 @@
 package kv
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/lirawell/stillpoint/internal/storage"
+)
 
 // A few bytes of APPEND, EXPIRE or COPY rewrite a whole value, so the size of a log entry does not
 // bound the memory that applying it takes. These limits do. They are constants, because all
 // replicas must reach them at the same operation.
 const (
-	// maxRequestOutputBytes is the size of the written values at which a request writes no more.
+	// maxRequestOutputBytes bounds the values that one request writes.
 	maxRequestOutputBytes = 32 << 20
 	// maxEntryOutputBytes is the size of the writes and replies of an entry at which its remaining
 	// requests are queued for a later entry.
 	maxEntryOutputBytes = 8 << 20
 )
 
-var replyOutputTooLarge = NewErrorReply("ERR request writes more than the limit of 32 MiB")
+// ErrOutputTooLarge means that the request was not applied, because of maxRequestOutputBytes.
+var ErrOutputTooLarge = errors.New("request writes more than the limit of 32 MiB")
+
+var replyOutputTooLarge = NewErrorReply("ERR " + ErrOutputTooLarge.Error())
 
 // beginRequest resets the limits of one request, which has the time timeMillis.
 func (m *Machine) beginRequest(timeMillis int64) {
@@ -38,24 +47,68 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 		return Result{}, true
 	}
 	m.removeWatches(c.watches)
-	outputLimit, replies := m.entryOutputBytes+maxRequestOutputBytes, make([]Reply, 0, 4)
+	if m.exceedsOutputLimit(c.operations) {
+		return Result{Status: StatusTooLarge}, false
+	}
+	replies := make([]Reply, 0, 4)
 	// Followers execute reads too, because a read that meets an expired key advances the clock.
 	for index := range c.operations {
-		var reply Reply
-		switch operation := &c.operations[index]; {
-		case !operation.Code.IsWrite():
-			reply = executeRead(m, operation, &m.budget)
-		case m.entryOutputBytes >= outputLimit:
-			reply = replyOutputTooLarge
-		default:
-			reply = m.executeWrite(operation)
-		}
+		reply := m.executeOperation(&c.operations[index])
 		if m.needsReply || (self != nil && self.needsReply) {
 			replies = append(replies, reply)
 		}
 	}
 	m.entryOutputBytes += MaxReplyBytes - int(m.budget)
 	return Result{Payload: EncodeReplies(replies)}, false
+}
+
+func (m *Machine) executeOperation(operation *Operation) Reply {
+	if operation.Code.IsWrite() {
+		return m.executeWrite(operation)
+	}
+	return executeRead(m, operation, &m.budget)
+}
+
+// exceedsOutputLimit tries operations on a copy of the state if they could write too much, so that a
+// MULTI is never cut short.
+func (m *Machine) exceedsOutputLimit(operations []Operation) bool {
+	rewriteCount := 0
+	for index := range operations {
+		switch code := operations[index].Code; code {
+		case CodeSet, CodeSetIfAbsent, CodeMultiSet, CodeDelete, CodeDeleteIf, CodeIncrement:
+		default:
+			if code.IsWrite() {
+				rewriteCount++
+			}
+		}
+	}
+	// The arguments of a request take at most the other half of the limit.
+	if rewriteCount*MaxValueBytes <= maxRequestOutputBytes/2 {
+		return false
+	}
+	trial := &Machine{startSlot: m.startSlot, header: m.header, nowMillis: m.nowMillis, budget: m.budget, writer: trialWriter{m.writer, map[string][]byte{}}}
+	for index := 0; index < len(operations) && trial.entryOutputBytes <= maxRequestOutputBytes; index++ {
+		trial.executeOperation(&operations[index])
+	}
+	m.fail(trial.err)
+	m.entryOutputBytes += trial.entryOutputBytes
+	return trial.entryOutputBytes > maxRequestOutputBytes
+}
+
+// trialWriter keeps the writes of operations to itself. A deleted key has a nil value.
+type trialWriter struct {
+	storage.Writer
+	writes map[string][]byte
+}
+
+func (w trialWriter) Set(key, value []byte) { w.writes[string(key)] = bytes.Clone(value) }
+func (w trialWriter) Delete(key []byte)     { w.writes[string(key)] = nil }
+
+func (w trialWriter) Get(key []byte) ([]byte, bool, error) {
+	if value, isWritten := w.writes[string(key)]; isWritten {
+		return value, value != nil, nil
+	}
+	return w.Writer.Get(key)
 }
 
 // EncodeReplies returns the input of DecodeReplies, with one allocation.

@@ -39,6 +39,8 @@ const (
 	StatusReclaimed
 	// StatusOutOfOrder means that a predecessor or the time is missing. Nothing was stored.
 	StatusOutOfOrder
+	// StatusTooLarge means that the operations would write too much, and were not applied.
+	StatusTooLarge
 )
 
 // Result is the outcome of one command or action.
@@ -72,7 +74,7 @@ func ReadResult(decoder *base.Decoder) Result {
 		Status: Status(decoder.ReadUint8()), Slot: base.Slot(decoder.ReadUvarint() % base.SlotCount),
 		Number: decoder.ReadUvarint(), Payload: decoder.ReadBytes(),
 	}
-	if result.Status > StatusOutOfOrder {
+	if result.Status > StatusTooLarge {
 		decoder.FailUnknown("result status", uint64(result.Status))
 	}
 	return result

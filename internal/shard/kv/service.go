@@ -218,6 +218,8 @@ func ConvertStatus(status Status) error {
 		return ErrConflict
 	case StatusFenced:
 		return ErrLoading
+	case StatusTooLarge:
+		return ErrOutputTooLarge
 	case StatusWatchFailed:
 		return ErrWatchFailed
 	default:

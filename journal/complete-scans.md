@@ -47,5 +47,5 @@ One node with 4 processors and 1 GiB on a busy machine, all keys in one slot, ti
 | `SCAN MATCH` of 10 keys with a hash tag among them | 1.2 s | 0.7 ms |
 | `PREFIXSCAN REV COUNT 20` among 2,000 keys; among 1.6 million | | 0.25 ms; 0.36 ms |
 | `SCAN 0 COUNT 10` after 3.6 million deletions, median of five | 636 ms | 2 ms |
-| The slowest of those calls | 2.2 s | 116 ms |
+| The slowest of those calls | 2.2 s | 116 ms; 3 ms if they start 3 s after the deletions |
 | `PREFIXSCAN` over those deleted keys | | 79 ms |

@@ -8,12 +8,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 )
 
@@ -23,6 +25,8 @@ const (
 	watchdogInterval = 250 * time.Millisecond
 	backoffStep      = 5 * time.Millisecond
 	maxBackoff       = 50 * time.Millisecond
+	// The backoff of a request that an overloaded server refuses doubles up to maxOverloadBackoff.
+	maxOverloadBackoff = time.Second
 	// defaultConnectionCount is divided between the nodes if ConnectionsPerNode is 0.
 	defaultConnectionCount = 48
 )
@@ -75,12 +79,14 @@ func (b *Batch) Flush() {
 
 // Client routes requests to the leaders of their slots.
 type Client struct {
-	options        Options
-	ctx            context.Context
-	cancel         context.CancelFunc
-	goroutines     sync.WaitGroup
-	leaders        [base.SlotCount]atomic.Pointer[node]
-	refreshSignals chan struct{}
+	options         Options
+	ctx             context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	leaders         [base.SlotCount]atomic.Pointer[node]
+	refreshSignals  chan struct{}
+	refreshInterval time.Duration // owned by refreshSlots
+	lazyRefreshTime atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	nodes       map[string]*node
@@ -163,8 +169,14 @@ func (c *Client) handleReply(batch *Batch, request *Request, reply resp.Reply) {
 		}
 	case fields[0] == "UNKNOWN":
 		request.IsAmbiguous = true
-		c.requestRefresh()
-	case fields[0] == "TRYAGAIN" || fields[0] == "CLUSTERDOWN" || fields[0] == "LOADING":
+		c.requestLazyRefresh()
+	case fields[0] == "TRYAGAIN" && strings.Contains(text, pace.ErrOverloaded.Error()):
+		limit := min(4*backoffStep<<min(request.RetryCount, 10), maxOverloadBackoff)
+		c.retryAfter(limit/2+rand.N(limit/2), request, errors.New(text))
+		return
+	case fields[0] == "TRYAGAIN" || fields[0] == "LOADING":
+		c.requestLazyRefresh()
+	case fields[0] == "CLUSTERDOWN":
 		c.requestRefresh()
 	default:
 		request.OnDone(batch, reply, nil)
@@ -173,11 +185,15 @@ func (c *Client) handleReply(batch *Batch, request *Request, reply resp.Reply) {
 	c.retry(request, errors.New(text))
 }
 
-// retry resends request after a backoff, or ends it with cause. It does both in another
-// goroutine, because an OnDone that sends again would otherwise recurse without limit.
 func (c *Client) retry(request *Request, cause error) {
+	c.retryAfter(min(time.Duration(request.RetryCount+1)*backoffStep, maxBackoff), request, cause)
+}
+
+// retryAfter resends request after backoff, or ends it with cause. It does both in another
+// goroutine, because an OnDone that sends again would otherwise recurse without limit.
+func (c *Client) retryAfter(backoff time.Duration, request *Request, cause error) {
 	request.RetryCount++
-	time.AfterFunc(min(time.Duration(request.RetryCount)*backoffStep, maxBackoff), func() {
+	time.AfterFunc(backoff, func() {
 		var batch Batch
 		switch {
 		case c.ctx.Err() != nil:

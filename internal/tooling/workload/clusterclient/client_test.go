@@ -8,12 +8,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 )
 
 // startServer runs a server that owns all slots. respond returns the encoded reply to each other
 // command, or "" to close the connection.
 func startServer(t testing.TB, respond func(name []byte) string) string {
+	return startCountingServer(t, new(atomic.Int64), respond)
+}
+
+func startCountingServer(t testing.TB, slotMapCount *atomic.Int64, respond func(name []byte) string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -30,6 +35,8 @@ func startServer(t testing.TB, respond func(name []byte) string) string {
 			reply := slotMap
 			if name := command.Elements[0].Text; string(name) != "CLUSTER" {
 				reply = respond(name)
+			} else {
+				slotMapCount.Add(1)
 			}
 			if _, err := socket.Write([]byte(reply)); err != nil || reply == "" {
 				return
@@ -115,5 +122,31 @@ func TestWriteCompletesWithItsConfirmation(t *testing.T) {
 	options := Options{Addresses: []string{address}, ConfirmCommand: resp.AppendCommand(nil, "WAITAOF", "1", "1", "0")}
 	if result, _ := sendWrite(t, options, time.Minute); result != "*[:1 :1]" {
 		t.Fatalf("result = %q, expected the reply to WAITAOF", result)
+	}
+}
+
+func TestOverloadCausesFewResendsAndNoRefresh(t *testing.T) {
+	var slotMapCount atomic.Int64
+	address := startCountingServer(t, &slotMapCount, func([]byte) string { return "-TRYAGAIN Not applied: " + pace.ErrOverloaded.Error() + "\r\n" })
+	_, request := sendWrite(t, Options{Addresses: []string{address}}, time.Second)
+	if mapCount := slotMapCount.Load(); mapCount != 1 || request.RetryCount > 7 {
+		t.Errorf("%d slot maps and %d resends in 1 s, expected 1 and at most 7", mapCount, request.RetryCount)
+	}
+}
+
+func TestKeyCountSurvivesAChangeOfLeader(t *testing.T) {
+	var hasAnswered atomic.Bool
+	client, err := Connect(t.Context(), Options{Addresses: []string{startServer(t, func([]byte) string {
+		if hasAnswered.Swap(true) {
+			return ":7\r\n"
+		}
+		return "-TRYAGAIN this node does not lead the group\r\n"
+	})}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if keyCount, err := client.CountKeys(t.Context()); keyCount != 7 {
+		t.Errorf("key count = %d, %v, expected 7", keyCount, err)
 	}
 }

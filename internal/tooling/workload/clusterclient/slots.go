@@ -20,8 +20,12 @@ import (
 )
 
 const (
-	minRefreshInterval = 25 * time.Millisecond
-	refreshTimeout     = 500 * time.Millisecond
+	// The slot map of a large cluster has megabytes, so the time between two refreshes grows with it.
+	minRefreshInterval      = 25 * time.Millisecond
+	refreshIntervalPerRange = 250 * time.Microsecond
+	// lazyRefreshFactor lengthens that time for replies that seldom mean a change of leader.
+	lazyRefreshFactor = 10
+	refreshTimeout    = 500 * time.Millisecond
 	// failureMemory is how long a failed node is not asked for the slot map.
 	failureMemory = time.Second
 )
@@ -101,6 +105,8 @@ func parseSlots(reply resp.Reply) (ranges []slotRange, err error) {
 }
 
 func (c *Client) storeSlots(ranges []slotRange) {
+	c.refreshInterval = max(minRefreshInterval, time.Duration(len(ranges))*refreshIntervalPerRange)
+	c.lazyRefreshTime.Store(new(time.Now().Add(lazyRefreshFactor * c.refreshInterval)))
 	for _, slots := range ranges {
 		leader := c.getNode(slots.address)
 		for slot := slots.first; slot <= slots.last; slot++ {
@@ -135,6 +141,12 @@ func (c *Client) requestRefresh() {
 	}
 }
 
+func (c *Client) requestLazyRefresh() {
+	if time.Now().After(*c.lazyRefreshTime.Load()) {
+		c.requestRefresh()
+	}
+}
+
 func (c *Client) refreshSlots() {
 	for {
 		select {
@@ -148,7 +160,7 @@ func (c *Client) refreshSlots() {
 		} else {
 			c.storeSlots(ranges)
 		}
-		time.Sleep(minRefreshInterval)
+		_ = syncutil.Sleep(c.ctx, c.refreshInterval) // the loop ends with c.ctx
 	}
 }
 
@@ -215,6 +227,9 @@ func (c *Client) CountKeys(ctx context.Context) (int64, error) {
 	var counts []int64
 	for len(counts) < maxPassCount {
 		keyCount, err := c.sumLeaderKeyCounts(ctx)
+		if err != nil && strings.Contains(err.Error(), "TRYAGAIN") && syncutil.Sleep(ctx, interval) == nil {
+			continue
+		}
 		if err != nil || len(counts) > 0 && keyCount == counts[len(counts)-1] {
 			return keyCount, err
 		}

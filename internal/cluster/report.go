@@ -101,12 +101,39 @@ func listNodes(replicas []base.ReplicaID) (nodes []base.NodeID) {
 }
 
 // SetLoadSource sets the function that measures the shards that this node leads. Call it before Start.
-func (m *Member) SetLoadSource(getLoad func(base.GroupID) ShardLoad) { m.reporter.getLoad = getLoad }
+func (m *Member) SetLoadSource(getLoad func(base.GroupID) ShardLoad) {
+	m.reporter.loads.getLoad = getLoad
+}
+
+// loadSampleInterval is the shortest time over which a request rate is measured. Reports can be
+// milliseconds apart, and one applied batch would then look like a spike.
+const loadSampleInterval = time.Second
+
+// loadSampler limits the calls of getLoad, which returns a shard's rates since the previous call.
+type loadSampler struct {
+	getLoad    func(base.GroupID) ShardLoad
+	sampleTime time.Time
+	samples    map[base.GroupID]ShardLoad
+}
+
+// sampleLoads returns the rates of the shards in groups, or the previous result if that is recent.
+func (s *loadSampler) sampleLoads(groups []GroupReport, now time.Time) map[base.GroupID]ShardLoad {
+	if s.getLoad == nil || now.Sub(s.sampleTime) < loadSampleInterval {
+		return s.samples
+	}
+	s.sampleTime, s.samples = now, make(map[base.GroupID]ShardLoad, len(groups))
+	for _, led := range groups {
+		if led.Group != base.SystemGroup {
+			s.samples[led.Group] = s.getLoad(led.Group)
+		}
+	}
+	return s.samples
+}
 
 // reporter keeps the coordinator's view of this node current.
 type reporter struct {
 	*localNode
-	getLoad             func(base.GroupID) ShardLoad
+	loads               loadSampler
 	isSequenceReportDue func(current *topology.Topology, reportedSequence uint64) bool
 }
 
@@ -183,12 +210,9 @@ func (r *reporter) measureUsage(report *nodeReport) {
 	engine := r.engine.Load()
 	space := engine.GetDiskSpace()
 	report.DiskSpace = DiskSpace{FreeBytes: space.FreeBytes, ReserveBytes: space.ReserveBytes}
+	loads := r.loads.sampleLoads(report.Groups, time.Now())
 	for _, led := range report.Groups {
-		usage := ShardUsage{StoredBytes: engine.EstimateGroupBytes(led.Group)}
-		if r.getLoad != nil && led.Group != base.SystemGroup {
-			usage.ShardLoad = r.getLoad(led.Group)
-		}
-		report.Usage = append(report.Usage, usage)
+		report.Usage = append(report.Usage, ShardUsage{StoredBytes: engine.EstimateGroupBytes(led.Group), ShardLoad: loads[led.Group]})
 	}
 }
 

@@ -67,6 +67,9 @@ the header, the last chunk and two spare chunks each time that it opened a piece
 25.5 s (`BenchmarkRemoteChain`), because each piece's first window was read when the merge reached it. Reading it while the pieces are opened, 16 at a time,
 gives 4.6 s. `snapshot changes` over those 720 points takes 4.0 to 4.7 s and 2,985 reads. It is `get` at each point, over a shared cache of blocks.
 
+The cost: one scan of a cached local directory got about a tenth slower. Three alternating runs of `BenchmarkRead` gave 415, 397 and 409 MB/s, against 465, 425 and
+450 MB/s at 697fce8; three runs under more load gave as little as 295. The profile shows no single cause.
+
 ## What remains open
 
 A repository that is rolled back as a whole, by someone who can destroy versions, shows no trace. `verify` prints the end of the history for the auditor to keep.

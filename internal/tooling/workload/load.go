@@ -25,6 +25,8 @@ const (
 	// The open loop waits at either limit. Latency still counts from the intended send time.
 	maxOutstandingCount = 1 << 18
 	maxOutstandingBytes = 256 << 20
+	// minSetupTimeout lets an overloaded cluster finish its backlog before the checks give up.
+	minSetupTimeout = 2 * time.Minute
 	// setupConcurrency is divided between the instances for writes, and applies to each for reads.
 	setupConcurrency = 4096
 )
@@ -175,6 +177,7 @@ func (r *runner) runSteps(description string, stepCount, concurrency int, prepar
 		if hasFailed.Load() || step >= stepCount || !t.begin(r.getTime(), ClassSetup) {
 			return false
 		}
+		t.request.Deadline = time.Now().Add(max(r.config.Timeout, minSetupTimeout))
 		if step%4096 == 0 {
 			r.reportProgress("%s: %d of %d", description, step, stepCount)
 		}

@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-// rebuildDelay is the default of server --rebuild-after.
+// rebuildDelay is the value of server --rebuild-after.
 const rebuildDelay = 30 * time.Second
 
 // A fault starts on a healthy cluster, and returns with all servers running. faulted node and other differ.

@@ -78,6 +78,8 @@ func startDevCluster(t *testing.T, nodeCount, shardCount int) *cluster {
 func TestFixedInterface(t *testing.T) {
 	t.Parallel()
 	c := startDevCluster(t, 3, 8)
+	// Without other cuts, the snapshot needs every object in data/.
+	requireOutput[document](t, c.runAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0"))
 	checkReplies(t, c)
 	checkAdminDocuments(t, c)
 	digest := checkSnapshotDocuments(t, c)
@@ -91,7 +93,7 @@ func TestFixedInterface(t *testing.T) {
 	// P9 and P5: a copy of the repository restores into another shape, with the same digest.
 	target, copied := startDevCluster(t, 1, 3), filepath.Join(t.TempDir(), "copy")
 	requireNoError(t, exec.Command("cp", "-a", c.repository, copied).Run())
-	checkDamageIsRefused(t, target, copied)
+	checkDamageIsRefused(t, target, copied, digest)
 	expectExitCode(t, 0, "restore", target.runAdmin("restore", "latest", "--repository", "file://"+copied))
 	expectExitCode(t, 0, "snapshot create", target.runAdmin("snapshot", "create"))
 	verified := requireOutput[document](t, target.runOffline("snapshot", "verify", "latest", "--json"))
@@ -123,8 +125,11 @@ func checkReplies(t *testing.T, c *cluster) {
 		{buildTransaction("too-large", 1001), "1000"},
 		{strings.Fields("TXN first SET sum:a 9223372036854775807 IFABSENT sum:a"), "OK"},
 		{strings.Fields("TXN first SET sum:a 9223372036854775807 IFABSENT sum:a"), "OK"},
-		{strings.Fields("TXN first SET sum:a 1"), "different operations"},
+		{strings.Fields("TXN first SET sum:a 1"), "IDCONFLICT committed"},
 		{strings.Fields("TXN second SET unwritten 1 IFGE missing 1"), "GUARDFAILED IFGE missing 1"},
+		{strings.Fields("TXN second SET unwritten 1"), "IDCONFLICT failed"},
+		{strings.Fields("TXN mixed GET sum:a SET unwritten 1"), "ERR"},
+		{strings.Fields("PREFIXSCAN sum:"), "hash tag"},
 		{strings.Fields("TXN third SET unwritten 1 INCRBY sum:a 1"), "overflow"},
 		{strings.Fields("EXISTS unwritten"), "0"},
 		{strings.Fields("EXISTS first"), "0"},
@@ -144,8 +149,8 @@ func checkAdminDocuments(t *testing.T, c *cluster) {
 	status := requireOutput[document](t, c.runAdmin("status"))
 	requireFields[int](t, status, "coordinator", "shard_count", "unavailable_shard_count", "under_replicated_shard_count")
 	for _, node := range decodeField[[]document](t, status, "nodes") {
-		requireFields[int](t, node, "id", "leader_count", "replica_count")
-		requireFields[string](t, node, "client_address", "state")
+		requireFields[int](t, node, "id", "leader_count", "replica_count", "disk_free_bytes")
+		requireFields[string](t, node, "client_address", "state", "version")
 	}
 	for _, shard := range requireOutput[[]document](t, c.runAdmin("shard", "list")) {
 		requireFields[int](t, shard, "id", "leader")
@@ -190,7 +195,8 @@ func checkSnapshotDocuments(t *testing.T, c *cluster) string {
 }
 
 // checkDamageIsRefused flips a bit in each object of repository in turn, and then removes the object.
-func checkDamageIsRefused(t *testing.T, target *cluster, repository string) {
+// Damage to an object that the snapshot does not need may go unnoticed, but must not change digest.
+func checkDamageIsRefused(t *testing.T, target *cluster, repository, digest string) {
 	requireNoError(t, filepath.WalkDir(repository, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
@@ -201,7 +207,12 @@ func checkDamageIsRefused(t *testing.T, target *cluster, repository string) {
 		damaged[len(damaged)/2] ^= 1
 		for _, damage := range []func() error{func() error { return os.WriteFile(path, damaged, 0o600) }, func() error { return os.Remove(path) }} {
 			requireNoError(t, damage())
-			expectExitCode(t, 1, fmt.Sprint("verify with damaged ", path), runCommand("snapshot", "verify", "latest", "--repository", repository))
+			verified := runCommand("snapshot", "verify", "latest", "--repository", repository)
+			isNeeded := strings.HasPrefix(path, repository+"/data/") || strings.HasPrefix(path, repository+"/snapshots/")
+			if !isNeeded && verified.exitCode == 0 && strings.Contains(verified.stdout, digest) {
+				continue
+			}
+			expectExitCode(t, 1, fmt.Sprint("verify with damaged ", path), verified)
 			expectExitCode(t, 1, fmt.Sprint("restore with damaged ", path), target.runAdmin("restore", "latest", "--repository", repository))
 		}
 		return os.WriteFile(path, contents, 0o600)

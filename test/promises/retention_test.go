@@ -14,7 +14,7 @@ const retentionStepCount = 80
 
 var stepsClock = flag.Bool("step-clock", false, "let the retention test set this machine's clock; only for a disposable virtual machine")
 
-// retentionRule keeps the newest snapshot of each of the last count periods. A period is a UTC time formatted with layout.
+// retentionRule keeps the first snapshot of each of the last count periods. A period is a UTC time formatted with layout.
 type retentionRule struct {
 	flagName, layout string
 	count            int
@@ -22,13 +22,16 @@ type retentionRule struct {
 
 // applyRetention returns the snapshots that a rule keeps. Both lists are oldest first.
 func applyRetention(snapshots []attempt, rules []retentionRule) []attempt {
-	isKept := map[string]bool{}
+	isKept := map[string]bool{snapshots[len(snapshots)-1].ID: true}
 	for _, rule := range rules {
-		periods := map[string]bool{}
+		firstIDs := map[string]string{}
 		for _, current := range slices.Backward(snapshots) {
-			if period := current.CutTime.UTC().Format(rule.layout); !periods[period] && len(periods) < rule.count {
-				periods[period], isKept[current.ID] = true, true
+			if period := current.CutTime.UTC().Format(rule.layout); firstIDs[period] != "" || len(firstIDs) < rule.count {
+				firstIDs[period] = current.ID
 			}
+		}
+		for _, id := range firstIDs {
+			isKept[id] = true
 		}
 	}
 	return slices.DeleteFunc(snapshots, func(current attempt) bool { return !isKept[current.ID] })

@@ -36,6 +36,8 @@ type series struct {
 	snapshots map[string]map[string]string
 	// ids are the snapshots that must be listed, oldest first.
 	ids []string
+	// firstKeyPacks are the packs from before the change of the encryption key, which starts new chains.
+	firstKeyPacks []string
 }
 
 func createValue() string {
@@ -52,10 +54,13 @@ func TestSeriesThroughImportDeletionAndDamage(t *testing.T) {
 	s := &series{cluster: c, record: newRecord("series:"), writer: c.createClient(time.Minute), contents: map[string]string{}, snapshots: map[string]map[string]string{}}
 	defer s.writer.closeConnections()
 	defer c.reportViolations(s.record)
+	requireOutput[document](t, c.runAdmin("snapshot", "schedule", "--interval", "0"))
 	s.importDuringFailover()
 	s.takeIncrements()
 	s.checkListedContents()
 	c.checkConfidentiality(s.record, s.Prefix)
+	// The remaining steps damage the packs of the newest snapshot, so it must be the newest cut.
+	requireOutput[document](t, c.runAdmin("snapshot", "schedule", "--recovery-interval", "0"))
 	s.checkKeyRotation()
 	s.checkTampering()
 	s.checkDeletion()
@@ -185,6 +190,7 @@ func (s *series) checkKeyRotation() {
 		s.t.Errorf("an empty list of recipients got status %d: %s", code, body)
 	}
 	before := s.ids[len(s.ids)-1]
+	s.firstKeyPacks = listPacks(s.repository)
 	rotateEncryptionKey(s.cluster, s.findCoordinator(), nil)
 	after, _ := s.takeSnapshot()
 	for id, rightKey := range map[string]string{before: "first", after: "second"} {
@@ -252,16 +258,19 @@ func (s *series) checkRetention() {
 	requireOutput[[]document](s.t, s.runAdmin("snapshot", "hold", s.ids[0], "--reason", "audit", "--release"))
 	requireOutput[document](s.t, s.runAdmin("snapshot", "retention", "--keep-last", "0"))
 	requireOutput[document](s.t, s.runAdmin("snapshot", "prune", "--keep-last", "1"))
-	base := s.ids[len(s.ids)-2] // It followed the deletion of the newest snapshot, so it is a full one.
 	s.ids = s.ids[len(s.ids)-1:]
 	s.checkListedContents()
-	var leaked []string
-	for _, path := range listPacks(s.repository) {
-		if owner := filepath.Base(filepath.Dir(path)); owner < base && s.snapshots[owner] != nil {
-			leaked = append(leaked, path)
+
+	requireOutput[document](s.t, s.runAdmin("snapshot", "retention", "--recovery-window", "1s"))
+	s.waitUntil("the packs that no cut needs are deleted", func() error {
+		for _, path := range listPacks(s.repository) {
+			if slices.Contains(s.firstKeyPacks, path) {
+				return fmt.Errorf("%s remains", path)
+			}
 		}
-	}
-	s.checkIDs("the packs that no snapshot needs", leaked, nil)
+		return nil
+	})
+	s.checkListedContents()
 }
 
 // checkScrub damages a pack that only the newest snapshot refers to.
@@ -301,7 +310,7 @@ func flipMiddleBit(contents []byte) []byte {
 
 // sealRecord returns a manifest or a deletion record with a correct checksum, as docs/snapshot-format.md specifies it.
 func sealRecord(kind string, fields, signature []byte) []byte {
-	sealed := fmt.Appendf(nil, "stillpoint %s 1\n%s\n%s\n", kind, fields, signature)
+	sealed := fmt.Appendf(nil, "stillpoint %s 2\n%s\n%s\n", kind, fields, signature)
 	return fmt.Appendf(sealed, "%x\n", sha256.Sum256(sealed))
 }
 

@@ -145,7 +145,7 @@ func startLocalCluster(t *testing.T, options clusterOptions) *cluster {
 		}
 		formatPort := func(offset int) string { return net.JoinHostPort(s.host, strconv.Itoa(port+3*index+offset)) }
 		s.clientAddress, s.peerAddress = formatPort(0), formatPort(1)
-		s.arguments = append([]string{"server", "--data-dir", s.getDataDirectory(), "--memory", "128MiB",
+		s.arguments = append([]string{"server", "--data-dir", s.getDataDirectory(), "--memory", "128MiB", "--rebuild-after", rebuildDelay.String(),
 			"--client-address", s.clientAddress, "--peer-address", s.peerAddress, "--admin-address", formatPort(2)}, options.serverArguments...)
 		c.servers, hosts, seeds = append(c.servers, s), append(hosts, s.host), append(seeds, s.peerAddress)
 		c.clientAddresses, c.adminAddresses = append(c.clientAddresses, s.clientAddress), append(c.adminAddresses, formatPort(2))

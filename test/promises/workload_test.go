@@ -116,8 +116,7 @@ func (w *workload) sendPipeline(c *client, key string, commands ...[]string) []o
 
 func isExpectedReply(result reply) bool {
 	code := result.getErrorCode()
-	return code == "" || code == "GUARDFAILED" || code == "EXECABORT" || result.isRefused() || result.isUnknown() ||
-		strings.Contains(result.Error, "nearly full")
+	return code == "" || code == "GUARDFAILED" || code == "EXECABORT" || result.isRefused() || result.isUnknown()
 }
 
 // stepRegister reads a key and then writes it, often on the condition that it is unchanged.

@@ -20,7 +20,7 @@ const (
 	minStepBytes        = 256 << 10
 	maxStepBytes        = 16 << 20
 	maxFlushWriterCount = 4
-	retainedDivisor     = 2
+	borrowedDivisor     = 2
 	retryDelay          = time.Second
 	// compactionPollInterval is used only while flushes wait for compactions.
 	compactionPollInterval = 20 * time.Millisecond
@@ -53,11 +53,12 @@ func (f *flusher) initialize(engine *Engine, budgetBytes int64) {
 	f.memoryFreed.L = &f.memoryMutex
 }
 
-// getChargedBytes returns the memory of the memtables. It includes those that pins retain beyond what the row
-// cache makes up for, but only up to 1/retainedDivisor of the budget, so that no writer waits for a pin to end.
+// getChargedBytes returns the memory of the memtables. It includes what pins retain and what work on large values
+// takes, as far as the caches cannot make up for it. That part is bounded, so that no writer waits for a pin to end.
 func (f *flusher) getChargedBytes() int64 {
 	rows := &f.engine.rows
-	return f.usedBytes.Load() + min(max(rows.retainedBytes.Load()-rows.budgetBytes, 0), f.budgetBytes/retainedDivisor)
+	borrowedBytes := max(rows.retainedBytes.Load()-rows.budgetBytes, 0) + f.engine.largeValues.uncoveredBytes.Load()
+	return f.usedBytes.Load() + min(borrowedBytes, f.budgetBytes/borrowedDivisor)
 }
 
 // reserve accounts for byteCount more bytes of memtables.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
@@ -124,6 +125,7 @@ func (b *Batch) put(key, value []byte, isTombstone bool) {
 	if len(key) > maxKeyBytes {
 		panic(fmt.Sprintf("key of %d bytes exceeds the limit of %d", len(key), maxKeyBytes))
 	}
+	memory.WaitForCollection(int64(len(value)))
 	b.prepareWrites().put(computeTag(key), key, value, isTombstone, 0)
 }
 
@@ -151,7 +153,9 @@ func (b *Batch) Get(key []byte) ([]byte, bool, error) {
 		return version.copyValue()
 	}
 	// Only this batch can change the group, so the latest state needs no view.
-	return b.group.getLatest(tag, key, b.ReadObserver)
+	value, found, err := b.group.getLatest(tag, key, b.ReadObserver)
+	memory.WaitForCollection(int64(len(value)))
+	return value, found, err
 }
 
 // findLatestLocked returns the latest version of key if it is in memory, or nil.

@@ -28,6 +28,8 @@ const (
 type largeValueTracker struct {
 	byteCount atomic.Int64
 	expiry    atomic.Pointer[time.Time]
+	// uncoveredBytes is the memory for work on large values that the block cache cannot provide.
+	uncoveredBytes atomic.Int64
 
 	// mutex guards the part of the block cache that is reserved for work on large values.
 	mutex         sync.Mutex
@@ -50,7 +52,9 @@ func (e *Engine) resizeBlockCache() {
 	t, cache := &e.largeValues, e.pebbleOptions.Cache
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	byteCount := min(t.getLargestBytes()*(writerCopyCount+compactionCopyCount), cache.MaxSize()*7/8)
+	workBytes := t.getLargestBytes() * (writerCopyCount + compactionCopyCount)
+	byteCount := min(workBytes, cache.MaxSize()*7/8)
+	t.uncoveredBytes.Store(workBytes - byteCount)
 	if byteCount == t.reservedBytes {
 		return
 	}

@@ -106,6 +106,8 @@ type memtable struct {
 	freeAddress  address
 	pooledChunks []*[chunkBytes]byte
 	byteCount    int64
+	// donatedChunk is the large entry of a batch that putAll is storing. It is reused instead of copied.
+	donatedChunk []byte
 	// expiries has the entries of the expiry index that ListDueKeys has not taken.
 	expiries        minHeap[expiringVersion]
 	discardedRanges []keyRange
@@ -182,7 +184,7 @@ func (t *memtable) put(tag uint64, key, value []byte, isTombstone bool, index ui
 	return address(*slot & addressMask)
 }
 
-// putAll stores the newest version of every key of source, and its discarded ranges.
+// putAll stores the newest version of every key of source, and its discarded ranges. source must then be reset.
 func (t *memtable) putAll(source *memtable, index uint64, getExpiry func(entry) int64) {
 	t.prefetch(source.slots)
 	for _, slot := range source.slots {
@@ -190,8 +192,13 @@ func (t *memtable) putAll(source *memtable, index uint64, getExpiry func(entry) 
 			continue
 		}
 		version := source.chunks.getEntry(address(slot & addressMask))
+		if version.getSize() > maxSharedEntryBytes {
+			t.donatedChunk = version
+		}
+		expiryMillis := getExpiry(version)
 		location := t.put(slot>>addressBits, version.getKey(), version.getValue(), version.isTombstone(), index)
-		if expiryMillis := getExpiry(version); expiryMillis != 0 {
+		t.donatedChunk = nil
+		if expiryMillis != 0 {
 			t.expiries.insert(expiringVersion{expiryMillis, location})
 			t.byteCount += expiringVersionBytes
 		}
@@ -257,7 +264,10 @@ func (t *memtable) allocateEntry(size int) (allocated entry) {
 	size = (size + entryAlignment - 1) &^ (entryAlignment - 1)
 	if size > maxSharedEntryBytes {
 		t.endChunk()
-		allocated = make([]byte, size)
+		allocated = t.donatedChunk
+		if len(allocated) != size {
+			allocated = make([]byte, size)
+		}
 		t.byteCount += int64(size)
 		t.lastAddress = t.addChunk(allocated)
 	} else {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
@@ -85,6 +86,12 @@ func (v *view) release() {
 
 // Get implements Reader.
 func (v *view) Get(key []byte) ([]byte, bool, error) {
+	value, found, err := v.readValue(key)
+	memory.WaitForCollection(int64(len(value)))
+	return value, found, err
+}
+
+func (v *view) readValue(key []byte) ([]byte, bool, error) {
 	if !v.references.TryAcquire() {
 		return nil, false, ErrClosed
 	}

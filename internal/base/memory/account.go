@@ -44,6 +44,7 @@ func (a *Account) NewChild(limitBytes int64) *Account {
 // caller that waits while it holds an earlier reservation can deadlock with another such caller.
 func (a *Account) ReserveBytes(ctx context.Context, byteCount int64) error {
 	if a == nil {
+		WaitForCollection(byteCount) // Every reservation ends here, above its root account.
 		return nil
 	}
 	if a.waiterCount.Load() > 0 || !a.tryAdd(byteCount) {

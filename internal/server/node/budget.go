@@ -34,8 +34,6 @@ type Budget struct {
 	Transactions *memory.Account
 	// Transfers holds the buffers of replica transfers and restores.
 	Transfers *memory.Account
-	// Backup holds the buffers of uploads and of the repository's scrub.
-	Backup *memory.Account
 }
 
 func newBudget(memoryBytes int64) Budget {
@@ -46,7 +44,6 @@ func newBudget(memoryBytes int64) Budget {
 		Apply:        memory.NewAccount(memoryBytes / 16),
 		Transactions: memory.NewAccount(memoryBytes / 32),
 		Transfers:    memory.NewAccount(memoryBytes / 32),
-		Backup:       memory.NewAccount(memoryBytes / 16),
 	}
 }
 

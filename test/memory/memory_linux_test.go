@@ -25,7 +25,7 @@ import (
 var (
 	seed            = flag.Uint64("seed", 1, "seed of the commands")
 	budgetMebibytes = flag.Int64("memory", 512, "--memory of each server, in MiB")
-	phaseDuration   = flag.Duration("phase", 0, "duration of each kind of command")
+	phaseDuration   = flag.Duration("phase", 1500*time.Millisecond, "duration of each kind of command")
 	clientCount     = flag.Int("clients", 48, "number of connections")
 	kindPattern     = flag.String("kinds", "", "regular expression that selects the kinds of command")
 )
@@ -39,9 +39,6 @@ type memoryTest struct {
 }
 
 func TestExpensiveCommandsStayWithinTheBudget(t *testing.T) {
-	if *phaseDuration == 0 {
-		t.Skip("needs -phase")
-	}
 	noise := make([]byte, 2*maxValueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	m := memoryTest{t, clustertest.Start(t, devcluster.Options{MemoryBytes: *budgetMebibytes << 20}), string(noise)}

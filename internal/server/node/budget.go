@@ -13,7 +13,10 @@ const (
 	// executableBytes covers the resident pages of the executable, which the Go memory limit omits.
 	executableBytes = 44 << 20
 	// The Go memory limit is soft, so 1/overshootDivisor of the budget stays free for an excess.
-	overshootDivisor = 32
+	// Requests of the largest size need minOvershootBytes, which is taken from the budget above smallBudgetBytes.
+	overshootDivisor  = 32
+	minOvershootBytes = 56 << 20
+	smallBudgetBytes  = 512<<20 - minOvershootBytes
 	// maxFixedHeapBytes covers the runtime's metadata, and the copies of one request of the largest size at each
 	// stage of the write path. A budget below 512 MiB cannot spare that much.
 	maxFixedHeapBytes = 128 << 20
@@ -50,7 +53,7 @@ func newBudget(memoryBytes int64) Budget {
 func computeFixedHeapBytes(memoryBytes int64) int64 { return min(memoryBytes/4, maxFixedHeapBytes) }
 
 func computeAllocatableBytes(memoryBytes int64) int64 {
-	return memoryBytes - executableBytes - memoryBytes/overshootDivisor
+	return memoryBytes - executableBytes - max(memoryBytes/overshootDivisor, min(memoryBytes-smallBudgetBytes, minOvershootBytes))
 }
 
 // setMemoryLimit sets the Go runtime's soft limit such that the resident size stays within

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base/durable"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
@@ -65,7 +66,10 @@ func (w stepWriter) Write(data []byte) (int, error) {
 	return count, err
 }
 
-func (f *pacedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *pacedFile) Write(data []byte) (int, error) {
+	memory.WaitForCollection(int64(len(data)))
+	return f.buffer.Write(data)
+}
 
 // SyncTo does nothing, because each step starts its own writeback.
 func (f *pacedFile) SyncTo(int64) (bool, error) { return false, nil }

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
@@ -77,7 +78,9 @@ func (r scanRequest) mergeRecords(versions *memtableIterator, stored *pebbleutil
 		case order >= 0 && !stored.HasKey():
 			return storedKey[prefixBytes:]
 		case order > 0:
-			if value, err := stored.ValueAndErr(); err != nil || !r.visit(storedKey[prefixBytes:], value) {
+			value, err := stored.ValueAndErr()
+			memory.WaitForCollection(int64(len(value)))
+			if err != nil || !r.visit(storedKey[prefixBytes:], value) {
 				return nil
 			}
 		case !version.isTombstone():

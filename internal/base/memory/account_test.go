@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,5 +67,20 @@ func TestConcurrentReservationsStayWithinTheLimit(t *testing.T) {
 	workers.Wait()
 	if usedBytes := parent.GetUsedBytes(); usedBytes != 0 {
 		t.Fatalf("used bytes = %d, expected 0", usedBytes)
+	}
+}
+
+func TestOnlyLargeCopiesAboveTheLimitWaitForACollection(t *testing.T) {
+	countCollections := func(limitBytes, byteCount int64) uint32 {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		WaitForCollection(byteCount)
+		runtime.ReadMemStats(&after)
+		return after.NumForcedGC - before.NumForcedGC
+	}
+	counts := [3]uint32{countCollections(1<<40, 4<<20), countCollections(1, 200), countCollections(1, 4<<20)}
+	if counts != [3]uint32{0, 0, 1} {
+		t.Fatalf("collection counts = %v, expected [0 0 1]", counts)
 	}
 }

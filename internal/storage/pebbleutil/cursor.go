@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 )
 
 // Cursor reads the point keys with one prefix from consecutive sstables that are not part of the
@@ -125,6 +126,7 @@ func (c *Cursor) step(seekKey []byte) (hasKey bool, err error) {
 	}
 	c.key, c.isTombstone = version.K.UserKey, version.Kind() == pebble.InternalKeyKindDelete
 	c.value, _, err = version.Value(nil)
+	memory.WaitForCollection(int64(len(c.value)))
 	return err == nil, err
 }
 

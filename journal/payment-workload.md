@@ -40,6 +40,20 @@ would leave about 0.8 GB, and keep state between checks. Direct connections betw
 and removed code from the exchange. The price is one listening port per generator. The read-back of the live ledger also had only
 256 requests outstanding per generator, and now has 4,096.
 
+On separate machines (six two-core servers, 1,500 shards, 50 generators, S3, 6,000 transfers/s, one run each), the time outside the
+load was 12.4 s with release 0.1 for 4 snapshots, and 18.3 s now for 4 snapshots and 6 recovery points. That run is too small to reproduce
+the slow check, so the gain at full size is still only calculated.
+
+## The generator's part in a collapse
+
+In the same setting the payment workload collapsed: over half of one generator's transfers timed out. Reading the client showed that every `TRYAGAIN` or
+`UNKNOWN` made each generator fetch the whole slot map, on a new connection, up to 40 times a second. It also resent every 50 ms. The refresh
+interval now grows with the map, and a refusal for overload backs off exponentially and fetches nothing.
+
+How much of the collapse that explains was not measured. Six local runs, meant to compare both clients, gave no report: the steps before
+the final check had the load's 5 s timeout, which the backlog outlasted. They now have two minutes. One more run, far above the capacity of three
+contended cores, had no violation but also no throughput, so the client was not the only cause there.
+
 ## Recovery points
 
 No request encloses a recovery point, so messages cannot order it against the history. That one instant explains all keys needs no

@@ -78,7 +78,7 @@ func (t *trial) measureDenseBackup(s system) error {
 		return err
 	}
 	config := workload.NewPaymentConfig(transfersPerServer)
-	config.QuietDuration = *backupDuration
+	config.QuietDuration, config.RecoveryPointLimit = *backupDuration, 0
 	runLoadDuring := func(name string, run func() error) error {
 		done := make(chan error, 1)
 		time.AfterFunc(config.Warmup, func() { done <- run() })

@@ -63,3 +63,6 @@ A deletion counts as the bytes of the record that it removes. Counted by its tom
   point. A false alarm of the reference checker, which had the same mistake, gave it away.
 - Blame was reset by every successful barrier, so a member that always failed its *upload* never lost its leaderships. With an attempt
   every 5 s that meant no backup for as long as one node lacked its mount.
+- "An attempt without a piece means that nothing changed" hid the deletion of a shard's last key for up to a minute. The guess was
+  that a shard always keeps its header, but plain SETs never write one. The restore of an empty snapshot, and writes that only a cut
+  during a canceled restore had uploaded, were the same mistake. The catalog now records when its newest point is outdated.

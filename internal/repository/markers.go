@@ -58,6 +58,12 @@ func (r *Repository) readDeletion(ctx context.Context, id string, needsSignature
 	return deletion, isDeleted, err
 }
 
+// IsDeleted reports whether id has a deletion record, and so can never be listed again.
+func (r *Repository) IsDeleted(ctx context.Context, id string) (bool, error) {
+	_, isDeleted, err := r.readDeletion(ctx, id, false)
+	return isDeleted, err
+}
+
 // checkNotDeleted returns errDeleted if the snapshot id has a deletion record.
 func (r *Repository) checkNotDeleted(ctx context.Context, id string, needsSignature bool) error {
 	deletion, isDeleted, err := r.readDeletion(ctx, id, needsSignature)

@@ -20,6 +20,10 @@ func init() {
 		{"adoption closes an upload", "internal/backup/catalog/merge.go", "\tm.closeUpload(job.ID)\n", "", simulatorTests},
 		{"hold on an expired point", "internal/backup/catalog/commands.go", " || point.SequenceNumber < c.Window.OldestNumber", "", simulatorTests},
 		{"new chain after a recovery", "internal/backup/catalog/chain.go", ".Epoch != m.cluster.getEpoch(index) })", ".Epoch > m.cluster.getEpoch(index) })", catalogTests},
+		{"hold check of a deletion", "internal/backup/catalog/commands.go", "m.catalog.IsHeld); index >= 0", "m.catalog.IsHeld); index >= len(ids)", simulatorTests},
+		{"last snapshots of retention", "internal/backup/catalog/retention.go", "max(r.KeepLast, 1)", "max(r.KeepLast-1, 1)", simulatorTests},
+		{"exclusion of a damaged chain", "internal/backup/catalog/chain.go", "DecidedIndexes[index] != 0 && isDamaged(", "DecidedIndexes[index] == 0 && isDamaged(", simulatorTests},
+		{"abort of an attempt on a reset chain", "internal/backup/catalog/chain.go", "\tm.cancelAttempt(reason)\n", "", catalogTests},
 		{"apply gate", "internal/backup/barrier/member.go", "n.step = stepHolding\n", "n.step = stepHolding\n\tn.actions = append(n.actions, OpenGate{})\n", simulatorTests},
 	}...)
 }

@@ -191,7 +191,7 @@ func TestHoldOnAPointSurvivesAFailoverBeforeItIsPublished(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithFastPoints(t, devcluster.Options{})
 	c.writeKeys(0, 10, "held")
-	c.waitForPoint()
+	selector := c.waitForPoint()
 	coordinator := c.FindCoordinator()
 	coordinator.ExpectExit()
 	c.SetFaultPoints(coordinator, fault.Point{Name: "repository.write", Action: fault.ActionKill})
@@ -201,6 +201,10 @@ func TestHoldOnAPointSurvivesAFailoverBeforeItIsPublished(t *testing.T) {
 	c.waitForPoint()
 	c.expectListed(holds[0].ID)
 	c.expectValue(holds[0].ID, "key:0", "held")
+
+	c.MustRunAdmin("snapshot", "hold", holds[0].ID, "--release")
+	c.runDeletion("delete", holds[0].ID)
+	c.expectCommandError(1, "has been deleted", "snapshot", "hold", selector)
 }
 
 func TestPointsContinueWhenOneNodeCannotWriteToTheRepository(t *testing.T) {

@@ -198,13 +198,14 @@ func (m *Manager) finishExport() {
 		m.failAttempt(barrier.Failure{Cause: barrier.CauseCoverage, Detail: err.Error()})
 		return
 	}
-	hasChanges := slices.ContainsFunc(shards, func(shard repository.Shard) bool { return len(shard.Pieces) > 0 })
+	hasChanges := slices.ContainsFunc(shards, func(shard repository.Shard) bool {
+		return len(shard.Pieces) > 0 || shard.AfterIndex < m.catalog.DecidedIndexes[shard.ID-1] // An emptied shard drops its chain.
+	})
+	m.cut = m.describeCut(shards, isReplaced || m.cluster.IsReplacing, hasChanges)
 	if m.point != nil && !hasChanges && len(m.adopted) == 0 && !m.isIdlePointDue() {
 		m.coverWindow(m.point.CutTime)
 		m.endRun(m.point)
-		return
 	}
-	m.cut = m.describeCut(shards, isReplaced || m.cluster.IsReplacing, hasChanges)
 }
 
 func (m *Manager) decodeExports(pieces []barrier.Piece) ([]repository.Shard, error) {
@@ -221,7 +222,8 @@ func (m *Manager) decodeExports(pieces []barrier.Piece) ([]repository.Shard, err
 
 func (m *Manager) describeCut(shards []repository.Shard, isReplaced, hasChanges bool) *repository.Cut {
 	c, attempt := &m.catalog, m.getAttempt()
-	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && (hasChanges || c.hasChain()), FollowsGap: m.isAfterGap(attempt.CutTime),
+	hasHadRecords := hasChanges || c.hasChain() || c.Window.IsOutdated || !c.Window.LatestTime.IsZero()
+	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && hasHadRecords, FollowsGap: m.isAfterGap(attempt.CutTime),
 		Manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount, Kind: repository.KindPoint,
 			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: m.plan.Recipients}}
 	for _, request := range c.Requests {
@@ -235,6 +237,7 @@ func (m *Manager) describeCut(shards []repository.Shard, isReplaced, hasChanges 
 			cut.Manifest.Kind, cut.User = repository.KindManual, request.User
 		}
 	}
+	cut.IsRecoveryPoint = cut.IsRecoveryPoint && !cut.Manifest.IsReplaced
 	return cut
 }
 
@@ -243,6 +246,7 @@ func (m *Manager) decideCut(decision *Decision) {
 	attempt.State, attempt.UploadedBytes = StateCommitting, m.extendChains()
 	c.UploadedBytes += attempt.UploadedBytes
 	m.closeUpload(attempt.ID)
+	c.Window.IsOutdated = !m.cut.IsRecoveryPoint && (c.hasChain() || !c.Window.LatestTime.IsZero())
 	if m.cut.IsRecoveryPoint {
 		decision.PointTime = attempt.CutTime
 	}

@@ -139,6 +139,7 @@ func (m *Manager) resetChains(reason string, isSelected func(index int) bool) {
 			m.catalog.Chains, m.catalog.DecidedIndexes = slices.Clone(m.catalog.Chains), slices.Clone(m.catalog.DecidedIndexes)
 		}
 		isReset[base.ShardID(index+1)] = true
+		m.catalog.Window.IsOutdated = m.catalog.Window.IsOutdated || m.catalog.DecidedIndexes[index] != 0
 		m.catalog.Chains[index], m.catalog.DecidedIndexes[index] = Chain{Epoch: m.cluster.getEpoch(index)}, 0
 		m.shards[index].unmerged = pieceTotals{}
 	}

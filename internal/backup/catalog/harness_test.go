@@ -33,9 +33,10 @@ type testCluster struct {
 	exportError func(base.NodeID) error
 	holdTimes   []time.Duration
 
-	generation base.Generation
-	epochs     []uint64
-	workload   workloadModel
+	generation  base.Generation
+	isReplacing bool
+	epochs      []uint64
+	workload    workloadModel
 	// staged holds the changes that Statement.Encoded indexes, and published those of the sequence.
 	staged, published []repository.Change
 	// chains holds the published chain of shard i+1 at index i.
@@ -77,7 +78,7 @@ func (c *testCluster) replaceManagerWith(intercept func(Action) bool) {
 		NewUploadID: repository.FormatID, NewSeries: func() string { return "fork" },
 		GetCluster: func() Cluster {
 			nodes := []base.NodeID{1, 2, 3, 4, 5, 6}
-			return Cluster{Generation: c.generation, ShardCount: testNodeCount, Candidates: nodes, KnownLeaders: nodes, Epochs: slices.Clone(c.epochs),
+			return Cluster{Generation: c.generation, ShardCount: testNodeCount, Candidates: nodes, KnownLeaders: nodes, IsReplacing: c.isReplacing, Epochs: slices.Clone(c.epochs),
 				ListReplicas: func(base.ShardID) []base.NodeID { return nodes }}
 		},
 	}, c.stored, c.now)

@@ -89,12 +89,12 @@ func (m *Manager) finishPointAttempt(attempt *Attempt) {
 func (m *Manager) isIdlePointDue() bool {
 	c := &m.catalog
 	// The tolerance keeps the point from missing its minute by the jitter of the cut time.
-	return c.Settings.RecoveryInterval != 0 && c.hasChain() && m.point.CutTime.Sub(c.Window.LatestTime).Abs() >= idlePointInterval-time.Second
+	return m.cut.IsRecoveryPoint && (c.Window.IsOutdated || m.point.CutTime.Sub(c.Window.LatestTime).Abs() >= idlePointInterval-time.Second)
 }
 
 // coverWindow records that nothing had changed by cutTime.
 func (m *Manager) coverWindow(cutTime time.Time) {
-	if m.catalog.Settings.RecoveryInterval != 0 {
+	if m.catalog.Settings.RecoveryInterval != 0 && !m.catalog.Window.IsOutdated && m.catalog.Decision == nil {
 		m.catalog.Window.CoveredTime = cutTime
 	}
 }

@@ -141,3 +141,25 @@ func TestRetryOfAPointDoesNotDelayTheHour(t *testing.T) {
 		t.Errorf("snapshots at %v, expected one at 1h", c.holdTimes)
 	}
 }
+
+// In each case the attempt uploads nothing, although the newest point is not the cluster's state.
+func TestOutdatedPointIsReplacedAtOnce(t *testing.T) {
+	for name, change := range map[string]func(*testCluster){
+		"restore of an empty snapshot": func(c *testCluster) { c.generation, c.workload = 2, workloadModel{} },
+		"writes during a canceled restore": func(c *testCluster) {
+			c.isReplacing = true
+			c.runFor(5 * time.Second)
+			c.isReplacing, c.workload.overwriteRate = false, 0
+		},
+	} {
+		c := newDefaultCluster(t, overwrites)
+		c.runFor(6 * time.Second)
+		change(c)
+		coveredTime := c.stored.Window.CoveredTime
+		c.runFor(5 * time.Second)
+		cuts := c.listCuts()
+		if last := cuts[len(cuts)-1]; !coveredTime.Equal(cuts[0].Manifest.CutTime) || !last.IsRecoveryPoint || c.now.Wall.Sub(last.Manifest.CutTime) > time.Second {
+			t.Errorf("%s: covered time was %v and the last cut is %+v, expected the first point's time and a new point", name, coveredTime, last.Manifest)
+		}
+	}
+}

@@ -54,6 +54,13 @@ func (c *coordinator) resolveHeldCut(ctx context.Context, stored *catalog.Catalo
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "this cluster has no snapshot or recovery point %.100q: %v", selector, err)
 	}
+	if err != nil {
+		return "", nil, err
+	}
+	isDeleted, err := store.IsDeleted(ctx, manifest.ID)
+	if isDeleted {
+		err = admin.Errorf(admin.ErrConflict, "the cut at %s is snapshot %s, which has been deleted; choose another time", selector, manifest.ID)
+	}
 	return manifest.ID, &manifest, err
 }
 

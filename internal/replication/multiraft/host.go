@@ -67,7 +67,8 @@ type Host struct {
 	timer     *time.Timer
 	// timerDeadline is when timer fires, in the Core's time.
 	timerDeadline time.Duration
-	// roundTimer runs while isInRound.
+	// roundTimer runs while isInRound. The last round started at roundTime.
+	roundTime  time.Time
 	roundTimer *time.Timer
 	isInRound  bool
 	outboxes   map[base.NodeID]*outbox
@@ -93,7 +94,7 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	h := &Host{config: config, startTime: time.Now(), gate: newGate(), failed: make(chan error, 1), timer: time.NewTimer(0)}
 	h.outboxes, h.backlogSignal = map[base.NodeID]*outbox{}, make(chan struct{}, 1)
-	h.roundTimer = time.NewTimer(0)
+	h.roundTime, h.roundTimer = h.startTime, time.NewTimer(0)
 	h.gate.pacer = config.Pacer
 	h.lifetime, h.cancel = context.WithCancel(context.Background())
 	h.proposals.signal, h.confirmations.signal = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -301,7 +302,7 @@ func (h *Host) runLogWriter() {
 		if frame != nil {
 			h.core.FinishLogWrite(position)
 		}
-		h.takeRequestsLocked(false)
+		h.takeRequestsLocked(frame != nil)
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()
 		h.frameSpace.setFull(h.core.IsFrameFull())
@@ -336,7 +337,7 @@ func (h *Host) runTimers() {
 		case <-h.confirmations.signal:
 			h.run(func(core *Core) { h.confirmations.drain(core.Confirm) })
 		case <-h.roundTimer.C:
-			h.run(func(*Core) { h.takeRequestsLocked(true) })
+			h.run(func(*Core) { h.takeRequestsLocked(false) })
 		case <-h.timer.C:
 			h.run(func(core *Core) {
 				h.timerDeadline = 0

@@ -62,25 +62,37 @@ func (p *roundPolicy) update(now time.Duration) {
 	}
 }
 
+// isRoundDue prefers the end of a sync, when the round's appends share packets with the
+// acknowledgements of that sync.
+func isRoundDue(elapsed, interval time.Duration, hasSyncEnded, isSyncing bool) bool {
+	switch {
+	case hasSyncEnded:
+		return elapsed >= interval*2/3
+	case isSyncing:
+		return elapsed >= 2*interval
+	}
+	return elapsed >= interval
+}
+
 // takeRequestsLocked passes the waiting requests to the Core, unless they wait for the next round.
-func (h *Host) takeRequestsLocked(isRoundDue bool) {
-	if h.isInRound && !isRoundDue {
-		if count, byteCount := h.proposals.getSize(); count < maxRoundCount && byteCount <= maxInlineProposalBytes {
+func (h *Host) takeRequestsLocked(hasSyncEnded bool) {
+	interval := h.core.rounds.interval
+	if h.isInRound != (interval != 0) {
+		h.isInRound = interval != 0
+		h.proposals.setPolled(h.isInRound)
+		h.confirmations.setPolled(h.isInRound)
+	}
+	if h.isInRound {
+		elapsed := time.Since(h.roundTime)
+		count, byteCount := h.proposals.getSize()
+		if !isRoundDue(elapsed, interval, hasSyncEnded, h.core.isWriting) && count < maxRoundCount && byteCount <= maxInlineProposalBytes {
+			h.roundTimer.Reset(interval - elapsed%interval)
 			return
 		}
+		h.roundTime = h.roundTime.Add(elapsed)
+		h.roundTimer.Reset(interval)
 	}
-	if isRoundDue || !h.isInRound {
-		interval := h.core.rounds.interval
-		if h.isInRound != (interval != 0) {
-			h.isInRound = interval != 0
-			h.proposals.setPolled(h.isInRound)
-			h.confirmations.setPolled(h.isInRound)
-		}
-		h.core.startRound(h.isInRound)
-		if h.isInRound {
-			h.roundTimer.Reset(interval)
-		}
-	}
+	h.core.startRound(h.isInRound)
 	h.takeProposalsLocked()
 	h.confirmations.drain(h.core.Confirm)
 }

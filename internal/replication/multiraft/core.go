@@ -105,6 +105,7 @@ type Core struct {
 	suspendedUntil    time.Duration
 	isHandingOver     bool
 	isDiskFull        bool
+	rebuildingUntil   time.Duration
 	transferCount     int
 	// divergence wraps ErrDiverged once a leader has contradicted an applied entry.
 	divergence error

@@ -211,6 +211,19 @@ func TestReplayOfARemovedReplicaKeepsItsSegments(t *testing.T) {
 	c.runUntil(time.Second, "the replay and a truncation", func() bool { return len(restarted.tasks) == 0 && restarted.firstSegment > 0 })
 }
 
+func TestRebuildingNodeLeadsOnlyOnceItHasAllStates(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	c.nodes[2].transferCount++ // It stands for another group's long transfer.
+	c.runFor(time.Second)
+	c.nodes[0].SetTarget(testGroup, Target{Voters: listTestVoters(1, 2, 3), Leader: 3})
+	c.runFor(2 * rebuildStartWindow)
+	if status := c.nodes[0].statuses[testGroup]; status.Leader != 1 || status.Term != 2 {
+		t.Fatalf("status = %+v, expected node 1 to lead throughout", status)
+	}
+	c.nodes[2].FinishTransfer(Transfer{})
+	c.runUntil(2*maxRebuildPause, "the preferred node to lead", func() bool { return c.nodes[0].statuses[testGroup].Leader == 3 })
+}
+
 func TestSlowResponsesDeposeNoLeader(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	expected := c.nodes[0].statuses[testGroup]

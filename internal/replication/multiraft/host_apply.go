@@ -8,7 +8,7 @@ import (
 )
 
 // Waking a worker costs more than applying a few small entries, so another one starts only when
-// the running ones have this much work queued each, or have left work waiting for this long.
+// the running ones have this much work queued each, or have left work waiting or taken none for this long.
 const (
 	bytesPerApplyWorker = 32 << 10
 	maxApplyDelay       = 200 * time.Microsecond
@@ -54,7 +54,9 @@ type applyPool struct {
 	deferred      []*hostedReplica
 	deferredBytes int64
 	deferralTime  time.Duration
-	activeCount   int
+	// turnTime is when a worker was last woken or began a group's turn.
+	turnTime    time.Time
+	activeCount int
 	// readingCount workers wait for the disk, and are not in activeCount. addedCount workers were
 	// started to replace such ones.
 	readingCount, addedCount int
@@ -107,7 +109,10 @@ func (p *applyPool) dispatchLocked() {
 	if len(p.ready) == 0 || p.activeCount >= p.workerCount || p.activeCount+p.readingCount == p.workerCount+p.addedCount {
 		return
 	}
-	if p.readyBytes >= int64(p.activeCount)*bytesPerApplyWorker || time.Since(p.ready[0].readyTime) > time.Duration(p.activeCount)*maxApplyDelay {
+	now := time.Now()
+	if p.readyBytes >= int64(p.activeCount)*bytesPerApplyWorker || now.Sub(p.ready[0].readyTime) > time.Duration(p.activeCount)*maxApplyDelay ||
+		now.Sub(p.turnTime) > maxApplyDelay {
+		p.turnTime = now
 		p.activeCount++
 		p.wakeups <- struct{}{}
 	}
@@ -176,7 +181,7 @@ func (p *applyPool) takeNext(finished *hostedReplica, tasks []*ApplyTask) (*host
 		return nil, tasks
 	}
 	hosted := p.ready[0]
-	p.ready = p.ready[1:]
+	p.ready, p.turnTime = p.ready[1:], time.Now()
 	for byteCount := int64(0); len(tasks) < len(hosted.tasks) && byteCount < maxApplyBatchBytes; {
 		task := hosted.tasks[len(tasks)]
 		tasks, byteCount = append(tasks, task), byteCount+task.byteCount

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -103,4 +104,20 @@ func TestBatchIsCommittedByTheBytesThatItProduces(t *testing.T) {
 	if count := machine.maxBatchCount.Load(); count != 1 {
 		t.Fatalf("a batch held %d MiB, expected one entry's", count)
 	}
+}
+
+func TestLongTurnOfOneGroupWakesAWorkerForTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newApplyPool(&Host{lifetime: t.Context()}, newGate(), 4)
+		pool.add(&hostedReplica{}, &ApplyTask{byteCount: 1}, true)
+		pool.dispatch(0)
+		<-pool.wakeups
+		pool.takeNext(nil, nil)
+		time.Sleep(2 * maxApplyDelay)
+		pool.add(&hostedReplica{}, &ApplyTask{byteCount: 1}, true)
+		pool.dispatch(0)
+		if len(pool.wakeups) != 1 {
+			t.Fatal("no worker was woken, so the second group waits for the first")
+		}
+	})
 }

@@ -249,7 +249,8 @@ func (l *leadership) transferLeadership(budget *int) bool {
 		if id == l.id || !l.core.canLead(id) || !isIneligible && !isTargeted(id) || !l.isCurrent(id) || !slices.Contains(l.lag.currentVoters, id) {
 			continue
 		}
-		if id.Node() == l.target.Leader && l.core.isExpired(l.core.getPeer(id.Node()).upTime, leaderSettleTime) {
+		// The network and the disk of a rebuilding node are busy. As a follower it delays no commit.
+		if id.Node() == l.target.Leader && l.core.isUpWithout(id, flagRebuilding) && l.core.isExpired(l.core.getPeer(id.Node()).upTime, leaderSettleTime) {
 			successor = id
 			break
 		}

@@ -37,6 +37,8 @@ const (
 	flagHandingOver
 	// flagNeedsPeer asks the receiver for heartbeats.
 	flagNeedsPeer
+	// flagRebuilding means that the sender is receiving the states that it lacked at its start.
+	flagRebuilding
 	knownPeerFlags = 1<<iota - 1
 )
 
@@ -127,6 +129,9 @@ func (t *peerTable) getLocalFlags() (flags peerFlags) {
 	}
 	if t.core.isHandingOver || t.core.now < t.core.slowDiskUntil {
 		flags |= flagHandingOver
+	}
+	if t.core.now < t.core.rebuildingUntil {
+		flags |= flagRebuilding
 	}
 	return flags
 }

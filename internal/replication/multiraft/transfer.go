@@ -19,6 +19,10 @@ const (
 	// before another transfer doubles until one succeeds.
 	minTransferDelay = 200 * time.Millisecond
 	maxTransferDelay = 3200 * time.Millisecond
+	// A rebuild is a series of transfers that begins within rebuildStartWindow of the node's start,
+	// and has no pause as long as maxRebuildPause.
+	rebuildStartWindow = time.Minute
+	maxRebuildPause    = time.Second
 )
 
 // Transfer asks the environment to fetch a group's applied state from the replica From, for a local
@@ -86,6 +90,9 @@ func (s *stateReceiver) requestTransfer(transfer Transfer) {
 }
 
 func (c *Core) startTransfers() {
+	if c.transferCount > 0 && (c.now < c.rebuildingUntil || !c.isExpired(c.startTime, rebuildStartWindow)) {
+		c.rebuildingUntil = c.now + maxRebuildPause
+	}
 	for len(c.transferQueue) > 0 && c.transferCount < maxTransferCount && !c.isDiskFull {
 		r := c.transferQueue[0]
 		c.transferQueue = c.transferQueue[1:]

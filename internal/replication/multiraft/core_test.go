@@ -224,6 +224,28 @@ func TestRebuildingNodeLeadsOnlyOnceItHasAllStates(t *testing.T) {
 	c.runUntil(2*maxRebuildPause, "the preferred node to lead", func() bool { return c.nodes[0].statuses[testGroup].Leader == 3 })
 }
 
+// The old leader still counts node 2, which is up, although its replica is erased.
+func TestLeaderThatMissedAMoveDoesNotBlockTheNextElection(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	added := base.NewReplicaID(2, 4)
+	c.nodes[0].isDead, c.isCut = true, isolateNode(1)
+	must(t, c.nodes[3].CreateReplica(testGroup, added, nil, CompleterFunc(func() {})))
+	for _, n := range c.nodes[1:3] {
+		n.SetTarget(testGroup, Target{Version: 2, Voters: append(listTestVoters(1, 3), added), Leader: 3})
+	}
+	c.runUntil(10*time.Second, "the move", func() bool {
+		status := c.nodes[2].statuses[testGroup]
+		return status.IsSettled && slices.Equal(status.Voters, append(listTestVoters(1, 3), added))
+	})
+	c.nodes[1].RemoveReplica(testGroup, listTestVoters(2)[0], CompleterFunc(func() {}))
+	c.nodes[0].isDead, c.nodes[2].isDead, c.isCut = false, true, nil
+	term := c.nodes[2].statuses[testGroup].Term
+	c.runUntil(5*time.Second, "a new leader", func() bool {
+		status := c.nodes[3].statuses[testGroup]
+		return status.Leader != 0 && status.Term > term
+	})
+}
+
 func TestSlowResponsesDeposeNoLeader(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	expected := c.nodes[0].statuses[testGroup]

@@ -286,6 +286,11 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	case !r.screenMessage(message):
 		return
 	case message.Type == raftpb.MsgPreVote:
+		if senderTerm := message.Term - 1; r.isLeader() && message.Term > r.hardState.Term+1 {
+			// A leader that missed a membership change may know no live replica that could depose it.
+			r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(r.id), To: uint64(r.id), Term: senderTerm})
+			r.processOutput()
+		}
 		r.election.handlePreVote(from, message.Index)
 	case message.Type == raftpb.MsgVoteResp && !message.Reject:
 		// Raft lets the other voters elect a candidate whose own term is not durable yet. After a crash,

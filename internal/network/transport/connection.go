@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 )
 
 // A lane frame is: payload length (4 bytes, big-endian), kind (1), payload.
@@ -59,10 +60,12 @@ func (r *frameReader) readFrame() (frame, error) {
 			return frame{}, fmt.Errorf("invalid peer frame of kind %d with %d bytes: %w", kind, length, base.ErrCorrupt)
 		}
 		_, _ = r.source.Discard(frameHeaderBytes) // The header is buffered.
+		memory.WaitForCollection(int64(length))
 		r.partial, r.filledBytes = frame{kind, make([]byte, length)}, 0
 	}
 	count, err := io.ReadFull(r.source, r.partial.payload[r.filledBytes:])
-	if r.filledBytes += count; err != nil {
+	r.filledBytes += count
+	if err != nil {
 		return frame{}, err
 	}
 	complete := r.partial

@@ -43,9 +43,10 @@ type applyPool struct {
 	// overdraft is held by the one worker whose batch may exceed Config.ApplyMemory.
 	overdraft sync.Mutex
 	// unflushedTime is the sum of the replicas' replayCost.
-	unflushedTime   atomic.Int64
-	flushCount      atomic.Uint64
-	replayCoreCount int
+	unflushedTime    atomic.Int64
+	flushRequestTime atomic.Int64
+	flushCount       atomic.Uint64
+	replayCoreCount  int
 
 	mutex      sync.Mutex
 	ready      []*hostedReplica

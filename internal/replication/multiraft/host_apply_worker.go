@@ -16,6 +16,8 @@ const (
 	// of one group, and those of all groups divided among up to replayCoreCount cores.
 	maxReplayTime   = 3 * time.Second
 	replayCoreCount = 4
+	// minFlushInterval keeps a node whose applies wait for a slow disk from flushing back to back.
+	minFlushInterval = 10 * time.Second
 )
 
 // applyWorker executes one replica's tasks outside the gate, where it may read the disk, and commits
@@ -168,8 +170,11 @@ func (p *applyPool) boundReplay(hosted *hostedReplica, duration time.Duration) {
 	}
 	cost.duration, cost.flushCount = cost.duration+duration, p.flushCount.Load()
 	total, totalLimit := time.Duration(p.unflushedTime.Add(int64(duration))), maxReplayTime*time.Duration(p.replayCoreCount)
-	// Each limit asks once as it is passed, because a request during a flush causes another.
-	if cost.duration%maxReplayTime < duration && cost.duration >= maxReplayTime || total%totalLimit < duration && total >= totalLimit {
+	if cost.duration < maxReplayTime && total < totalLimit {
+		return
+	}
+	now, previous := time.Since(p.host.startTime), p.flushRequestTime.Load()
+	if now-time.Duration(previous) >= minFlushInterval && p.flushRequestTime.CompareAndSwap(previous, int64(now)) {
 		p.host.config.Engine.RequestFlush()
 	}
 }

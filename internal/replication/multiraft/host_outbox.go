@@ -45,7 +45,8 @@ func (o *outbox) send(isInline bool) {
 			go o.send(false)
 			return
 		}
-		if o.isSending = len(o.queued) > 0; !o.isSending {
+		o.isSending = len(o.queued) > 0
+		if !o.isSending {
 			o.mutex.Unlock()
 			return
 		}

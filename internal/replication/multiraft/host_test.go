@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -100,11 +101,7 @@ func (c *testCluster) stopNode(id base.NodeID) {
 
 func (c *testCluster) waitUntil(description string, isDone func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout while waiting for %s", description)
-		}
-	}
+	testkit.WaitUntil(c.t, description, isDone)
 }
 
 // write applies one command of byteCount bytes, and returns the count and the leader.

@@ -26,8 +26,10 @@ func buildValidRecord() *record {
 		r.Final[fmt.Sprint("account:", index%accountCount)] = strconv.Itoa(openingBalance)
 	}
 	r.Final["account:0"], r.Final["account:1"] = "50", "350"
+	addValidGroups(r)
 	r.Snapshots = []snapshot{{ID: "1", Start: 3 * time.Second, End: 20 * time.Second, Contents: maps.Clone(r.Final)}}
 	r.Snapshots[0].Contents["list"] = "a,"
+	r.Points = []snapshot{{ID: "2", Start: 4500 * time.Millisecond, End: 4510 * time.Millisecond, Contents: maps.Clone(r.Snapshots[0].Contents)}}
 	r.Registers["register"] = []operation{newOperation("SET register 1", 1, 2, ok),
 		newOperation("SET register 2 IFEQ 1", 3, 4, ok), newOperation("GET register", 5, 6, reply{Text: "2"})}
 	r.Lists["list"] = []operation{newOperation("APPEND list a,", 1, 2, reply{Text: "2"}), newOperation("APPEND list b,", 5, 6, reply{Text: "4"}),
@@ -41,6 +43,41 @@ func buildValidRecord() *record {
 	return r
 }
 
+// addValidGroups adds a bitmask group with two applied increments and a conflicting one, and a tuple whose second key expires.
+func addValidGroups(r *record) {
+	ok := reply{Text: "OK"}
+	maps.Copy(r.Final, map[string]string{"{a}counter": "3", "{b}counter": "1", "t0": "1"})
+	r.Bitmasks = []*bitmaskGroup{{Prefixes: [bitmaskKeyCount]string{"{a}", "{b}", "{c}", "{d}"},
+		Increments: []*increment{{ID: "x", KeyIndexes: []int{0, 1}, Send: newOperation("TXN x", 1, 2, ok)},
+			{ID: "y", KeyIndexes: []int{0}, Send: newOperation("TXN y", 1, 2, reply{Error: "UNKNOWN"})},
+			{ID: "y", KeyIndexes: []int{2}, Send: newOperation("TXN y", 1, 2, reply{Error: "IDCONFLICT committed"})}},
+		Reads: []bitmaskRead{{Start: time.Second, End: 2 * time.Second, Values: map[int]uint64{0: 1, 1: 1}},
+			{Start: 3 * time.Second, End: 4 * time.Second, Values: map[int]uint64{0: 1}}}}}
+	r.Tuples = []*tuple{{Keys: [tupleKeyCount]string{"t0", "t1", "t2"}, Operations: []operation{
+		newOperation("TXN x IFNE t2 1 IFLE t0 0 INCRBY t0 1 SET t1 5 PEXPIRE t1 1000", 0, 1, ok),
+		newOperation("TXN y DEL t0 IFEXISTS t1", 2, 3, reply{Error: "GUARDFAILED"})}}}
+}
+
+// loseShard reports that the shard of key was recovered at the second 20, and is complete until completeUntil.
+func loseShard(r *record, key string, completeUntil time.Duration, partialIDs ...struct{ ID string }) {
+	r.Snapshots, r.Points = nil, nil
+	r.Report = recoveryReport{Shards: []recoveredShard{{ID: computeShardID(key), CompleteUntil: processStart.Add(completeUntil)}}, Transactions: partialIDs}
+	r.excuseReportedLosses(20 * time.Second)
+}
+
+func TestPermittedLossesAreNoViolations(t *testing.T) {
+	recovered, truncated := buildValidRecord(), buildValidRecord()
+	delete(recovered.Final, "{b}counter")
+	loseShard(recovered, "{b}", 0, struct{ ID string }{"x"})
+	truncated.truncateAtNewestPoint()
+	for _, r := range []*record{recovered, truncated} {
+		r.checkAll()
+		if len(r.Violations) > 0 {
+			t.Errorf("violations = %v, expected none", r.Violations)
+		}
+	}
+}
+
 func buildStalledTrial(slowestRead, slowestWrite time.Duration, errorReplies ...string) []*trial {
 	return []*trial{{name: "member frozen, snapshot" + stalledSuffix, errorReplies: errorReplies,
 		latencies: map[string][]time.Duration{"GET": {0, slowestRead}, "SET": {0, slowestWrite}}}}
@@ -49,7 +86,8 @@ func buildStalledTrial(slowestRead, slowestWrite time.Duration, errorReplies ...
 func TestEveryCheckerCanFail(t *testing.T) {
 	valid := buildValidRecord()
 	valid.checkDelays(buildStalledTrial(time.Millisecond, stalledHold, "MOVED"))
-	if valid.checkAll(); len(valid.Violations) > 0 {
+	valid.checkAll()
+	if len(valid.Violations) > 0 {
 		t.Fatalf("the valid record has violations: %v", valid.Violations)
 	}
 	before, after := map[string]string{"register": "old"}, map[string]string{"register": "new"}
@@ -123,6 +161,49 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		{"write-delay", "a write waits for a frozen member", func(r *record) { r.checkDelays(buildStalledTrial(time.Millisecond, freezeDuration)) }},
 		{"blocked-read", "a read waits for the hold", func(r *record) { r.checkDelays(buildStalledTrial(stalledHold, stalledHold)) }},
 		{"write-refusal", "TRYAGAIN in a barrier", func(r *record) { r.checkDelays(buildStalledTrial(time.Millisecond, stalledHold, "TRYAGAIN")) }},
+		{"snapshot-instant", "recovery point older than its cut time", func(r *record) { r.Points[0].Start, r.Points[0].End = 7*time.Second, 7*time.Second }},
+		{"snapshot-instant", "recovery point newer than its cut time", func(r *record) { r.Points[0].Contents["list"] = "a,b," }},
+		{"linearizability", "recovery point has an old value", func(r *record) { r.Points[0].Contents["register"] = "1" }},
+		{"transfer-atomicity", "recovery point has half a transfer", func(r *record) { r.Points[0].Contents["account:1"] = "200" }},
+		{"transfer-atomicity", "fee not credited", func(r *record) { r.Transfers[0].Fee, r.Transfers[0].FeeAccount = 1, "account:2" }},
+		{"lost-write", "in a round that timed out", func(r *record) { r.Points[0].Contents["list"] = ""; r.truncateAtNewestPoint() }},
+		{"partial-transaction", "in a read-only TXN", func(r *record) { r.Bitmasks[0].Reads[0].Values[1] = 0 }},
+		{"partial-transaction", "in a recovery point", func(r *record) { delete(r.Points[0].Contents, "{b}counter") }},
+		{"partial-transaction", "not reported by shard recover", func(r *record) { delete(r.Final, "{b}counter"); loseShard(r, "{b}", 0) }},
+		{"lost-write", "before complete_until", func(r *record) { r.Final["list"] = "a,"; loseShard(r, "list", 7*time.Second) }},
+		{"lost-write", "on a shard that was not recovered", func(r *record) { r.Final["list"] = "a,"; loseShard(r, "{b}", 0) }},
+		{"missing-transaction", "stale read", func(r *record) { r.Bitmasks[0].Reads[1].Values[0] = 0 }},
+		{"uncommitted-transaction", "dirty read", func(r *record) { r.Bitmasks[0].Reads[1].Values[2] = 4 }},
+		{"read-order", "an UNKNOWN transaction disappears", func(r *record) { r.Bitmasks[0].Reads[0].Values[0] = 3 }},
+		{"read-divergence", "two reads see different orders", func(r *record) {
+			r.Bitmasks[0].Reads[1] = bitmaskRead{Start: time.Second, End: 2 * time.Second, Values: map[int]uint64{0: 2}}
+		}},
+		{"id-conflict", "both uses applied", func(r *record) { r.Final["{c}counter"] = "4" }},
+		{"id-conflict", "committed, and none applied", func(r *record) { r.Final["{a}counter"] = "1" }},
+		{"id-conflict", "wrong outcome", func(r *record) { r.checkConflictReply("", reply{Text: "OK"}, reply{Error: "IDCONFLICT failed"}) }},
+		{"ledger-read", "wrong total", func(r *record) { r.checkLedgerRead([]reply{{Text: "1"}}) }},
+		{"serializability", "wrong guard outcome", func(r *record) { r.Tuples[0].Operations[0].Command[7] = "-1" }},
+		{"serializability", "PEXPIRE ends early", func(r *record) { r.Tuples[0].Operations[0].Command[16] = "9000" }},
+		{"cut-serializability", "expired key returns", func(r *record) { r.Points[0].Contents["t1"] = "5" }},
+		{"prefix-scan", "entry omitted", func(r *record) { r.checkPrefixScan(r.Bitmasks[0], 0, 3, []string{"{a}counter", "{a}entry:00"}) }},
+		{"cluster-scan", "key omitted", func(r *record) { r.checkClusterScan("SCAN", 0, []string{"key"}, nil) }},
+		{"cluster-scan", "key repeated", func(r *record) { r.checkClusterScan("CLUSTERSCAN", 0, []string{"key"}, map[string]int{"key": 2}) }},
+		{"recovery-point", "unreadable", func(r *record) {
+			(&cluster{repository: repository, statistics: newStatistics()}).dumpPoint(r, r.Points[0], 0)
+		}},
+		{"key-history", "deletion omitted", func(r *record) { r.checkChanges("list", []snapshot{r.Points[0], {}}, commandResult{}) }},
+		{"early-collection", "within the window", func(r *record) { r.checkExpiredPoint(r.Points[0], recoveryWindow) }},
+		{"retention", "held snapshot deleted", func(r *record) { r.HeldIDs = []string{"1"}; r.checkRetainedSnapshots(nil, nil) }},
+		{"retention", "deleted snapshot listed", func(r *record) { r.DeletedIDs = []string{"1"}; r.checkRetainedSnapshots(r.DeletedIDs, nil) }},
+		{"snapshot-list", "FAILED attempt is a recovery point", func(r *record) { r.checkRetainedSnapshots(nil, map[string]string{"2": "FAILED"}) }},
+		{"history", "false damage", func(r *record) { r.checkHistory([]historyEvent{{Kind: "damage"}}, nil, 0) }},
+		{"history", "false fork", func(r *record) { r.checkHistory([]historyEvent{{Kind: "fork"}}, nil, 0) }},
+		{"history", "snapshot omitted", func(r *record) { r.checkHistory(nil, map[string]string{"1": "COMPLETE"}, 0) }},
+		{"write-pause", "write succeeds", func(r *record) { r.Pauses = [][2]time.Duration{{0, time.Minute}} }},
+		{"restore-fence", "transaction split by the fence", func(r *record) {
+			delete(r.Final, "{b}counter")
+			r.checkFencedIncrements(map[string]string{"{b}counter": "1"})
+		}},
 		{"id-retention", "forgotten early", func(r *record) { r.checkRetainedID("", time.Second, idRetention) }},
 		{"schedule", "extra snapshot after a failover", func(r *record) { r.checkScheduledCount(4, 3*scheduleInterval) }},
 	} {

@@ -11,8 +11,8 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// checkAll checks a finished round. It returns the number of registers whose search timed out.
-func (r *record) checkAll() (undecidedCount int) {
+// checkAll checks a finished round.
+func (r *record) checkAll() {
 	for key, operations := range r.Lists {
 		r.checkList(key, operations)
 	}
@@ -29,12 +29,18 @@ func (r *record) checkAll() (undecidedCount int) {
 		r.checkState("snapshot "+current.ID, current.Contents)
 		r.checkInstant(current)
 	}
-	for key, operations := range r.Registers {
-		if !r.checkRegister(key, operations) {
-			undecidedCount++
-		}
+	for _, point := range r.Points {
+		r.checkState("recovery point "+point.ID, point.Contents)
+		r.checkInstant(point)
 	}
-	return undecidedCount
+	r.checkBitmasks()
+	r.checkPauses()
+	for _, current := range r.Tuples {
+		r.checkTuple(current)
+	}
+	for key, operations := range r.Registers {
+		r.checkRegister(key, operations)
+	}
 }
 
 // applyRegister returns the next value and the expected reply text. The empty string is a missing key.
@@ -78,12 +84,15 @@ var registerModel = porcupine.Model{
 	},
 }
 
-// checkRegister checks linearizability. Each snapshot, and the final state, counts as a read.
-func (r *record) checkRegister(key string, operations []operation) (isDecided bool) {
+// checkRegister checks linearizability. Each cut, and the final state, counts as a read.
+func (r *record) checkRegister(key string, operations []operation) {
 	read := []string{"GET", key}
 	operations = append(slices.Clone(operations), operation{Command: read, Start: infiniteTime - 2, End: infiniteTime - 1, Reply: reply{Text: r.Final[key]}})
 	for _, current := range r.Snapshots {
 		operations = append(operations, operation{Command: read, Start: current.Start, End: current.End, Reply: reply{Text: current.Contents[key]}})
+	}
+	for _, point := range r.listDistinctPoints(key) {
+		operations = append(operations, operation{Command: read, Start: point.Start, End: findVisibleTime(point, operations), Reply: reply{Text: point.Contents[key]}})
 	}
 	var history []porcupine.Operation
 	for _, current := range operations {
@@ -95,11 +104,9 @@ func (r *record) checkRegister(key string, operations []operation) (isDecided bo
 		}
 		history = append(history, porcupine.Operation{Input: current, Call: int64(current.Start), Return: int64(end)})
 	}
-	result := porcupine.CheckOperationsTimeout(registerModel, history, time.Minute)
-	if result == porcupine.Illegal {
-		r.addViolation("linearizability", "key %s, first used at %s, has no valid order", key, formatTime(operations[0].Start))
+	if result := porcupine.CheckOperationsTimeout(registerModel, history, time.Minute); result != porcupine.Ok {
+		r.addViolation("linearizability", "the search for an order of the key %s, first used at %s, ended as %s", key, formatTime(operations[0].Start), result)
 	}
-	return result != porcupine.Unknown
 }
 
 // indexTokens maps each token of a list to the length of the list after its APPEND.
@@ -224,7 +231,8 @@ func (r *record) checkState(name string, contents map[string]string) {
 			r.addViolation("transfer-count", "%s has %s %s times; the final count is %q", name, current.ID, count, r.Final[current.getJournalKey()])
 		}
 		changes[current.From] -= current.Amount
-		changes[current.To] += current.Amount
+		changes[current.To] += current.Amount - current.Fee
+		changes[current.FeeAccount] += current.Fee
 	}
 	for index := range accountCount {
 		key := fmt.Sprintf("%saccount:%d", r.Prefix, index)
@@ -267,6 +275,28 @@ func (r *record) checkTransferReads(current *transfer, journal, balance reply) {
 	}
 	if strings.HasPrefix(balance.Text, "-") {
 		r.addViolation("transfer-guard", "GET %s returned %s at %s", current.From, balance.Text, formatTime(getTime()))
+	}
+}
+
+// checkConflictReply checks the reply to an id that had the final reply first, and was then sent with other operations.
+func (r *record) checkConflictReply(id string, first, second reply) {
+	expected := "IDCONFLICT committed"
+	if first.Error != "" {
+		expected = "IDCONFLICT failed"
+	}
+	if !second.isRefused() && !second.isUnknown() && !strings.HasPrefix(second.Error, expected) {
+		r.addViolation("id-conflict", "%s got %+v, and with other operations %+v at %s", id, first, second, formatTime(getTime()))
+	}
+}
+
+func (r *record) checkLedgerRead(balances []reply) {
+	total, lowest := 0, 0
+	for _, element := range balances {
+		balance, _ := strconv.Atoi(element.Text)
+		total, lowest = total+balance, min(lowest, balance)
+	}
+	if total != accountCount*openingBalance || lowest < 0 {
+		r.addViolation("ledger-read", "a read-only TXN at %s has the total %d and the balance %d", formatTime(getTime()), total, lowest)
 	}
 }
 
@@ -385,7 +415,7 @@ func (r *record) checkExpiry(key string, operations []operation) {
 			r.addViolation("expired-key", "%s reappeared at %s", key, formatTime(read.Start))
 		}
 	}
-	for _, current := range r.Snapshots {
+	for _, current := range slices.Concat(r.Snapshots, r.Points) {
 		if current.Contents[key] != "" && current.Start > expiredTime {
 			r.addViolation("expired-key", "%s reappeared in snapshot %s", key, current.ID)
 		}

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -28,6 +29,11 @@ type cluster struct {
 	statistics      *statistics
 	// secrets is nil without TLS, users, signing and encryption.
 	secrets *secrets
+	// s3 is nil if the servers use repository directly.
+	s3         *s3Server
+	mountMutex sync.Mutex
+	// isRestoreCanceled is set when "restore cancel" succeeds.
+	isRestoreCanceled bool
 }
 
 type commandResult struct {
@@ -179,9 +185,20 @@ func (c *cluster) waitUntilHealthy() (status clusterStatus) {
 
 // dumpSnapshot returns the keys of snapshot id that start with prefix.
 func (c *cluster) dumpSnapshot(id, prefix string) (map[string]string, error) {
-	result := c.runOffline("snapshot", "dump", id, "--prefix", prefix)
+	return decodeDump(c.runOffline("snapshot", "dump", id, "--prefix", prefix))
+}
+
+func (c *cluster) readKeys(keys []string) map[string]string {
+	reader := c.createClient(10 * time.Second)
+	defer reader.closeConnections()
+	values, err := reader.readKeys(keys)
+	requireNoError(c.t, err)
+	return values
+}
+
+func decodeDump(result commandResult) (map[string]string, error) {
 	if result.exitCode != 0 {
-		return nil, fmt.Errorf("dump of %s: exit status %d: %s", id, result.exitCode, result.stderr)
+		return nil, fmt.Errorf("dump: exit status %d: %s", result.exitCode, result.stderr)
 	}
 	contents := map[string]string{}
 	for line := range strings.Lines(result.stdout) {
@@ -190,7 +207,7 @@ func (c *cluster) dumpSnapshot(id, prefix string) (map[string]string, error) {
 			return nil, err
 		}
 		if _, exists := contents[entry.Key]; exists {
-			return nil, fmt.Errorf("dump of %s has key %s twice", id, entry.Key)
+			return nil, fmt.Errorf("dump has key %s twice: %s", entry.Key, result.stderr)
 		}
 		contents[entry.Key] = entry.Value
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,8 @@ import (
 
 // rebuildDelay is the value of server --rebuild-after.
 const rebuildDelay = 30 * time.Second
+
+const wrongClockOffset = 365 * 24 * time.Hour
 
 // A fault starts on a healthy cluster, and returns with all servers running. faulted node and other differ.
 type fault func(c *cluster, faultedNode, other *server)
@@ -95,7 +98,8 @@ var faults = map[string]fault{
 		time.Sleep(rand.N(2 * time.Second))
 		restartServers(syscall.SIGKILL, faultedNode)
 	},
-	"cancel-restore": func(c *cluster, _, _ *server) { c.runAdmin("restore", "cancel") },
+	"cancel-restore": func(c *cluster, _, _ *server) { c.isRestoreCanceled = c.tryAdmin("restore", "cancel") },
+	"wrong-clock":    offsetClock,
 	"drain": func(c *cluster, faultedNode, _ *server) {
 		id := strconv.Itoa(c.waitUntilHealthy().getNodeID(faultedNode.clientAddress))
 		for _, verb := range []string{"drain", "undrain"} {
@@ -143,6 +147,19 @@ func repeatAdminCommand(c *cluster, arguments ...string) {
 	for start := getTime(); getTime()-start < 5*time.Second; time.Sleep(rand.N(400 * time.Millisecond)) {
 		c.statistics.recordEvent(fmt.Sprint(arguments, ", exit status ", c.runAdmin(arguments...).exitCode), 0)
 	}
+}
+
+// offsetClock makes the wall clock of one process wrong by a year. It needs a -binary that was built with "-tags faults".
+func offsetClock(c *cluster, faultedNode, _ *server) {
+	setOffset := func(offset time.Duration) {
+		code, body, err := sendHTTP(c.getCredentials("admin"), http.MethodPost, faultedNode.adminAddress+"/debug/faults", fmt.Sprintf(`{"clock_offset": %d}`, offset))
+		if code != http.StatusOK {
+			c.t.Fatalf("POST /debug/faults: status %d: %s, %v", code, body, err)
+		}
+	}
+	setOffset([]time.Duration{wrongClockOffset, -wrongClockOffset}[rand.N(2)])
+	waitDuringFault()
+	setOffset(0)
 }
 
 // removeNode removes faulted node for good, and lets it join as a new node. It needs more nodes than replicas.

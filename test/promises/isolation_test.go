@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	unusedLinkAddress = "02:00:00:00:00:ff"
 	// ext4Shutdown is EXT4_IOC_SHUTDOWN, and noLogFlush its argument EXT4_GOING_FLAGS_NOLOGFLUSH.
 	ext4Shutdown, noLogFlush = 0x8004587d, 2
+	bridgeHost               = "192.0.2.254"
 	volumeSize               = "4G"
 )
 
@@ -31,7 +33,7 @@ func enterPrivateNamespaces() {
 	}
 	const script = `set -e
 		mkdir -p /run/netns; mount -t tmpfs tmpfs /run/netns
-		ip link set lo up; ip link add name servers type bridge; ip address add 192.0.2.254/24 dev servers; ip link set servers up
+		ip link set lo up; ip link add name servers type bridge; ip address add ` + bridgeHost + `/24 dev servers; ip link set servers up
 		exec "$@"`
 	path, err := exec.LookPath("unshare")
 	if err == nil {
@@ -67,18 +69,33 @@ func (s *server) requireIsolation() {
 	}
 }
 
+// dropCounts has, by sender and receiver, the number of faults that drop their packets.
+var (
+	dropCounts = map[[2]*server]int{}
+	dropMutex  sync.Mutex
+)
+
 // dropPackets drops what senders send to receivers, until the returned function is called. Clients still reach both.
 func dropPackets(senders, receivers []*server) (heal func()) {
-	changeNeighbors := func(verb string, arguments ...string) {
+	changeNeighbors := func(delta int, verb string, arguments ...string) {
+		dropMutex.Lock()
+		defer dropMutex.Unlock()
 		for _, sender := range senders {
-			sender.requireIsolation()
+			if sender.namespace == "" {
+				sender.t.Fatalf("%s has no network namespace; this fault needs -isolate", sender.volume)
+			}
 			for _, receiver := range receivers {
+				link := [2]*server{sender, receiver}
+				dropCounts[link] += delta
+				if delta < 0 && dropCounts[link] > 0 {
+					continue
+				}
 				requireProgram(sender.t, "ip", append([]string{"-n", sender.namespace, "neighbor", verb, receiver.host, "dev", "eth0"}, arguments...)...)
 			}
 		}
 	}
-	changeNeighbors("replace", "lladdr", unusedLinkAddress, "nud", "permanent")
-	return func() { changeNeighbors("delete") }
+	changeNeighbors(1, "replace", "lladdr", unusedLinkAddress, "nud", "permanent")
+	return func() { changeNeighbors(-1, "delete") }
 }
 
 func waitDuringFault() { time.Sleep(1500*time.Millisecond + rand.N(5*time.Second)) }

@@ -28,22 +28,23 @@ const readerCount = 4
 const verifiedSnapshotCount = 8
 
 var (
-	binaryPath      = flag.String("binary", "", "stillpoint binary (default: build it)")
-	roundCount      = flag.Int("rounds", 1, "number of rounds of load, faults, checks and restores")
-	faultNames      = flag.String("faults", "kill,freeze,terminate,wipe,rollback,torn-tail,kill-all", "faults of each round, from faults_test.go")
-	restoreCount    = flag.Int("restores", 1, "restores at the end of each round; they replace the cluster's contents")
-	hasMoves        = flag.Bool("moves", true, "move shards throughout")
-	nodeCount       = flag.Int("nodes", 4, "number of local servers")
-	shardCount      = flag.Int("shards", 16, "number of shards of the local cluster; a power of two")
-	clientScale     = flag.Int("client-scale", 2, "tenth of the number of clients")
-	bulkWriterCount = flag.Int("bulk-writers", 1, "clients that write 64 KiB values")
-	snapshotPause   = flag.Duration("snapshot-pause", time.Second, "longest pause between two requests of each of the two snapshot clients")
-	tmpfsSize       = flag.String("tmpfs-size", "", "give each local server a tmpfs of this size, such as 400m; needs root")
-	isSecure        = flag.Bool("secure", false, "turn on TLS, users, signing and encryption in the local cluster")
-	isIsolated      = flag.Bool("isolate", false, "give each local server a network namespace and a file system, for the faults of isolation_test.go; needs root")
-	shortTimeout    = flag.Duration("short-timeout", 300*time.Millisecond, "reply timeout of half of the clients")
-	clockError      = flag.Duration("clock-error", 5*time.Millisecond, "largest difference between the servers' clocks, by which a key may expire early")
-	artifactPath    = flag.String("artifact-directory", "", "output directory for the record, logs, histories and repository of a failed run")
+	binaryPath           = flag.String("binary", "", "stillpoint binary (default: build it)")
+	roundCount           = flag.Int("rounds", 1, "number of rounds of load, faults, checks and restores")
+	faultNames           = flag.String("faults", "kill,freeze,terminate,wipe,rollback,torn-tail,kill-all", "faults of each round, from faults_test.go")
+	restoreCount         = flag.Int("restores", 1, "restores at the end of each round; they replace the cluster's contents")
+	hasMoves             = flag.Bool("moves", true, "move shards throughout")
+	nodeCount            = flag.Int("nodes", 4, "number of local servers")
+	shardCount           = flag.Int("shards", 16, "number of shards of the local cluster; a power of two")
+	clientScale          = flag.Int("client-scale", 2, "tenth of the number of clients")
+	bulkWriterCount      = flag.Int("bulk-writers", 1, "clients that write 64 KiB values")
+	snapshotPause        = flag.Duration("snapshot-pause", time.Second, "longest pause between two requests of each of the two snapshot clients")
+	tmpfsSize            = flag.String("tmpfs-size", "", "give each local server a tmpfs of this size, such as 400m; needs root")
+	isSecure             = flag.Bool("secure", false, "turn on TLS, users, signing and encryption in the local cluster")
+	isIsolated           = flag.Bool("isolate", false, "give each local server a network namespace and a file system, for the faults of isolation_test.go; needs root")
+	shortTimeout         = flag.Duration("short-timeout", 300*time.Millisecond, "reply timeout of half of the clients")
+	clockError           = flag.Duration("clock-error", 5*time.Millisecond, "largest difference between the servers' clocks, by which a key may expire early")
+	transactionRetention = flag.Duration("transaction-retention", 24*time.Hour, "retention of ids; at 30s they are reclaimed during a round, and no freeze may be long")
+	artifactPath         = flag.String("artifact-directory", "", "output directory for the record, logs, histories and repository of a failed run")
 
 	remoteClients    = flag.String("client-addresses", "", "client addresses of all nodes of a running cluster, whose faults come from outside")
 	remoteAdmins     = flag.String("admin-addresses", "", "admin addresses of all nodes of that cluster")
@@ -55,6 +56,11 @@ func TestMain(m *testing.M) {
 	flag.Parse()
 	if *isIsolated {
 		enterPrivateNamespaces()
+	}
+	for name, value := range s3Environment {
+		if err := os.Setenv(name, value); err != nil {
+			panic(err)
+		}
 	}
 	if *binaryPath == "" {
 		directory, err := os.MkdirTemp("", "promises")
@@ -105,64 +111,85 @@ func TestPromisesHoldForClients(t *testing.T) {
 	t.Parallel()
 	c := openCluster(t)
 	for round := 0; round < *roundCount && !t.Failed(); round++ {
-		w := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), cluster: c}
-		c.runRound(w)
-		for index := 0; index < *restoreCount && len(w.Violations) == 0; index++ {
-			c.runRestore(w, index == *restoreCount-1)
-		}
-		if c.secrets != nil {
-			c.checkConfidentiality(w.record)
-		}
-		c.reportViolations(w.record)
+		c.runRoundAndRestores()
 	}
 }
 
-// reportViolations prints the first violations of each checker.
+func (c *cluster) runRoundAndRestores() {
+	w := c.createWorkload()
+	defer c.reportViolations(w.record)
+	c.runRound(w, strings.Split(*faultNames, ","), c.injectFault, func(reportedStates map[string]string) {
+		c.checkCatalog(w.record, reportedStates)
+		var dumps errgroup.Group
+		dumps.SetLimit(readerCount)
+		for index, current := range w.Snapshots {
+			dumps.Go(func() (err error) {
+				w.Snapshots[index].Contents, err = c.dumpSnapshot(current.ID, w.Prefix)
+				return err
+			})
+		}
+		requireNoError(c.t, dumps.Wait())
+	})
+	cuts := slices.Concat(w.Snapshots, w.Points)
+	for index := 0; index < *restoreCount && len(w.Violations) == 0; index++ {
+		c.runRestore(w, cuts[rand.N(len(cuts))], index == *restoreCount-1, c.injectRestoreFault)
+	}
+	if c.secrets != nil {
+		c.checkConfidentiality(w.record)
+	}
+}
+
+// reportViolations prints the first violations of each checker, and removes all from r.
 func (c *cluster) reportViolations(r *record) {
 	counts := map[string]int{}
 	for _, violation := range r.Violations {
 		checker, _, _ := strings.Cut(violation, ":")
-		if counts[checker]++; counts[checker] <= 3 {
+		counts[checker]++
+		if counts[checker] <= 3 {
 			c.t.Errorf("VIOLATION %.1500s", violation)
 		}
 	}
 	if len(counts) > 0 {
 		c.t.Errorf("violation counts: %v", counts)
-		for index := range r.Snapshots {
-			r.Snapshots[index].Contents = nil
-		}
 		encoded, err := json.Marshal(r)
 		requireNoError(c.t, err)
-		saveArtifact(c.t, "record.json", encoded)
+		saveArtifact(c.t, "record-"+strings.TrimSuffix(r.Prefix, ":")+".json", encoded)
+		r.Violations = nil
 	}
 }
 
-func (c *cluster) runRound(w *workload) {
+// runRound calls inject for each of faultNames under load. checkCuts must fill in the contents of w.Snapshots.
+func (c *cluster) runRound(w *workload, faultNames []string, inject func(name string, status clusterStatus), checkCuts func(reportedStates map[string]string)) {
 	c.waitUntilHealthy()
+	c.retryAdmin("snapshot", "schedule", "--recovery-interval", "1s")
 	requireNoError(c.t, w.writeInitialKeys())
 	c.t.Logf("%s load starts with prefix %s", formatTime(getTime()), w.Prefix)
-	reportedStates := c.runLoad(w)
+	stopCollection, isFinished := c.collectPoints(w.record), false
+	// A round that ends with a timeout is checked too, up to its newest recovery point.
+	defer func() {
+		stopCollection()
+		if !isFinished && len(w.Points) == 0 {
+			return
+		}
+		if !isFinished {
+			w.truncateAtNewestPoint()
+		}
+		w.checkAll()
+	}()
+	reportedStates := c.runLoad(w, faultNames, inject)
 	c.t.Logf("%s load ended", formatTime(getTime()))
 
 	reader := c.createClient(10 * time.Second)
 	defer reader.closeConnections()
 	for _, current := range w.Transfers {
 		// Half of the undecided transfers are resent. The recovery rule alone must settle the others.
-		if last := current.Sends[len(current.Sends)-1].Reply; last.isUnknown() && rand.N(2) == 0 {
+		if last := current.Sends[len(current.Sends)-1].Reply; last.isUnknown() && rand.N(2) == 0 && current.canResend(getTime()) {
 			start := getTime()
 			result := reader.sendUntilFinal(current.buildCommand()...)
 			current.Sends = append(current.Sends, operation{Command: current.buildCommand(), Start: start, End: getTime(), Reply: result})
 		}
 	}
-	// Orphaned transactions can still be resolving, so the final state is the first that two passes agree on.
-	c.waitUntil("the contents are stable", func() (err error) {
-		previous := w.Final
-		time.Sleep(time.Second)
-		if w.Final, err = reader.readKeys(w.listKeys()); err == nil && !maps.Equal(previous, w.Final) {
-			return fmt.Errorf("two passes over %d keys differ", len(w.Final))
-		}
-		return err
-	})
+	c.readFinalState(w)
 	c.waitUntil("all short-lived keys have expired", func() error {
 		remaining, err := reader.readKeys(slices.Collect(maps.Keys(w.Expiries)))
 		if len(remaining) > 0 {
@@ -174,16 +201,12 @@ func (c *cluster) runRound(w *workload) {
 	if len(w.Snapshots) == 0 {
 		c.t.Fatal("no snapshot completed")
 	}
-	c.checkCatalog(w.record, reportedStates)
-	var dumps errgroup.Group
-	dumps.SetLimit(readerCount)
-	for index, current := range w.Snapshots {
-		dumps.Go(func() (err error) {
-			w.Snapshots[index].Contents, err = c.dumpSnapshot(current.ID, w.Prefix)
-			return err
-		})
+	stopCollection()
+	if len(c.servers) > 0 && len(w.Points) == 0 {
+		c.t.Fatal("no recovery point was read")
 	}
-	requireNoError(c.t, dumps.Wait())
+	checkCuts(reportedStates)
+	isFinished = true
 	for key, operations := range w.Lists {
 		lengths, _ := indexTokens(w.Final[key])
 		for _, write := range operations {
@@ -192,13 +215,27 @@ func (c *cluster) runRound(w *workload) {
 			}
 		}
 	}
-	if undecidedCount := w.checkAll(); undecidedCount > 0 {
-		c.t.Errorf("the linearizability search timed out on %d keys", undecidedCount)
+}
+
+// readFinalState takes the first state that two passes agree on, because orphaned transactions can still be resolving.
+func (c *cluster) readFinalState(w *workload) {
+	keys := w.listKeys()
+	for _, current := range w.Tuples {
+		keys = append(keys, current.Keys[:]...)
 	}
+	c.waitUntil("the contents are stable", func() error {
+		previous := w.Final
+		time.Sleep(time.Second)
+		w.Final = c.readKeys(keys)
+		if !maps.Equal(previous, w.Final) {
+			return fmt.Errorf("two passes over %d keys differ", len(w.Final))
+		}
+		return nil
+	})
 }
 
 // runLoad runs clients, snapshots, moves and faults. It returns the state that was reported for each attempt.
-func (c *cluster) runLoad(w *workload) map[string]string {
+func (c *cluster) runLoad(w *workload, names []string, inject func(name string, status clusterStatus)) map[string]string {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer w.clients.Wait()
 	defer cancel()
@@ -214,8 +251,12 @@ func (c *cluster) runLoad(w *workload) map[string]string {
 	reportedStates := map[string]string{}
 	for range 2 {
 		w.clients.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(rand.N(*snapshotPause)) {
+			for ctx.Err() == nil {
 				c.takeSnapshot(w, reportedStates)
+				select {
+				case <-ctx.Done():
+				case <-time.After(rand.N(w.snapshotPause)):
+				}
 			}
 		})
 	}
@@ -227,11 +268,10 @@ func (c *cluster) runLoad(w *workload) map[string]string {
 	if len(c.servers) == 0 {
 		time.Sleep(*remoteDuration)
 	} else {
-		names := strings.Split(*faultNames, ",")
 		for _, index := range rand.Perm(len(names)) {
 			status := c.waitUntilHealthy()
 			time.Sleep(500*time.Millisecond + rand.N(time.Second))
-			c.injectFault(names[index], status)
+			inject(names[index], status)
 		}
 	}
 	c.waitUntilHealthy()
@@ -247,6 +287,9 @@ func (w *workload) listKeys() []string {
 	}
 	for _, current := range w.Transfers {
 		keys = append(keys, current.getJournalKey())
+	}
+	for _, group := range w.Bitmasks {
+		keys = append(keys, group.listKeys()...)
 	}
 	for index := range staticKeyCount {
 		keys = append(keys, w.formatKey("static", index), w.formatKey("account", index%accountCount))

@@ -33,30 +33,43 @@ type operation struct {
 // transfer is one TXN id with all of its sends.
 type transfer struct {
 	ID, From, To string
-	Amount       int
-	Sends        []operation
+	// Fee is the part of Amount that goes to FeeAccount.
+	Amount, Fee int
+	FeeAccount  string
+	Sends       []operation
 }
 
-// snapshot is the dump of a COMPLETE snapshot, with the times of its request and reply.
+// snapshot is the dump of a cut, whose instant lies between Start and End. In record.Snapshots those
+// are the times of its request and reply, and in record.Points they enclose its cut time.
 type snapshot struct {
 	ID         string
 	Start, End time.Duration
 	Contents   map[string]string
+	// Statement is set in record.Points.
+	Statement statement
 }
 
 // record holds what the clients of one round sent and received. Its keys all start with Prefix.
 type record struct {
-	mutex      sync.Mutex
-	Prefix     string
-	Registers  map[string][]operation
-	Lists      map[string][]operation
-	Pairs      map[string][]operation
-	Expiries   map[string][]operation
-	Drains     map[string][]operation
-	Transfers  []*transfer
-	Snapshots  []snapshot
-	Final      map[string]string
-	Violations []string
+	mutex     sync.Mutex
+	Prefix    string
+	Registers map[string][]operation
+	Lists     map[string][]operation
+	Pairs     map[string][]operation
+	Expiries  map[string][]operation
+	Drains    map[string][]operation
+	Transfers []*transfer
+	Bitmasks  []*bitmaskGroup
+	Tuples    []*tuple
+	Snapshots []snapshot
+	// Points has every recovery point, including those that are snapshots, oldest first.
+	Points []snapshot
+	// HeldIDs, DeletedIDs, Pauses and Report come from the admin commands that succeeded.
+	HeldIDs, DeletedIDs []string
+	Pauses              [][2]time.Duration
+	Report              recoveryReport
+	Final               map[string]string
+	Violations          []string
 }
 
 func newRecord(prefix string) *record {
@@ -98,7 +111,7 @@ func (s *statistics) recordEvent(name string, latency time.Duration) {
 func (s *statistics) recordReply(command string, result reply, latency time.Duration) {
 	class, outcome := "write", "success"
 	switch command {
-	case "GET", "MGET", "PTTL", "SCAN":
+	case "GET", "MGET", "PTTL", "SCAN", "CLUSTERSCAN", "PREFIXSCAN":
 		class = "read"
 	case "TXN":
 		class = "TXN"

@@ -1,9 +1,7 @@
 package promises
 
 import (
-	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -32,25 +30,27 @@ func (c *cluster) getLastRestore() (last restoreOutcome) {
 	return last
 }
 
-// runRestore restores a random snapshot of the round under load and one fault, and checks P5.
-func (c *cluster) runRestore(w *workload, isLast bool) {
-	target, keys := w.Snapshots[rand.N(len(w.Snapshots))], w.listKeys()
+// runRestore restores target, a cut of the round, under load and one fault, and checks P5.
+func (c *cluster) runRestore(w *workload, target snapshot, isLast bool, inject func(during *workload, status clusterStatus)) {
+	keys := w.listKeys()
 	status, previous := c.waitUntilHealthy(), c.getLastRestore()
-	during := &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), cluster: c}
-	result := c.restoreUnderLoad(w, during, target.ID, status)
+	during := c.createWorkload()
+	defer c.reportViolations(during.record)
+	c.isRestoreCanceled = false
+	result := c.restoreUnderLoad(w, during, target, func() { inject(during, status) })
 	outcome := c.getLastRestore()
 	isComplete := outcome.ID != previous.ID && outcome.State == "COMPLETE"
 	c.t.Logf("%s restore of %s: exit status %d, %+v", formatTime(getTime()), target.ID, result.exitCode, outcome)
 	c.statistics.recordEvent(fmt.Sprintf("restore complete: %t, exit status %d", isComplete, result.exitCode), 0)
-	if result.exitCode == 0 && !isComplete {
-		w.addViolation("exit-status", "restore: %+v; history has %+v", result, outcome)
+	if result.exitCode == 0 && !isComplete || c.isRestoreCanceled && isComplete {
+		w.addViolation("exit-status", "restore: %+v; canceled: %t; history has %+v", result, c.isRestoreCanceled, outcome)
 	}
 
 	reader := c.createClient(10 * time.Second)
 	defer reader.closeConnections()
 	actual, err := reader.readKeys(keys)
 	requireNoError(c.t, err)
-	during.Final, err = reader.readKeys(slices.Collect(maps.Keys(during.Lists)))
+	during.Final, err = reader.readKeys(during.listKeys())
 	requireNoError(c.t, err)
 	expected := w.Final
 	if isComplete {
@@ -59,53 +59,59 @@ func (c *cluster) runRestore(w *workload, isLast bool) {
 	w.checkContents("the cluster after the restore of "+target.ID, keys, actual, expected)
 	during.checkSwitch(w.Final, expected)
 	if !isComplete {
-		for key, operations := range during.Lists {
-			during.checkList(key, operations)
-		}
+		during.checkLightLoad()
 	} else if outcome.SafetySnapshotID != "" {
 		replaced, err := c.dumpSnapshot(outcome.SafetySnapshotID, during.Prefix)
 		requireNoError(c.t, err)
 		during.checkFencedWrites(replaced)
+		during.checkFencedIncrements(replaced)
 		replaced, err = c.dumpSnapshot(outcome.SafetySnapshotID, w.Prefix)
 		requireNoError(c.t, err)
 		w.checkContents("safety snapshot "+outcome.SafetySnapshotID, keys, replaced, w.Final)
 	}
-	w.Violations, w.Final = append(w.Violations, during.Violations...), actual
+	during.checkPauses()
+	w.Final = actual
 	if isLast {
 		c.resendTransfers(w, reader)
 	}
 }
 
-// restoreUnderLoad records appends to new keys in during.Lists, and reads of the accounts in during.Registers.
-func (c *cluster) restoreUnderLoad(w, during *workload, id string, status clusterStatus) (result commandResult) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer during.clients.Wait()
-	defer cancel()
-	during.startClients(ctx, 8, 4*time.Millisecond, during.stepList)
+// restoreUnderLoad records writes of new keys in during, and reads of the accounts in during.Registers.
+func (c *cluster) restoreUnderLoad(w, during *workload, target snapshot, inject func()) (result commandResult) {
+	ctx, stopLoad := during.startLightLoad()
+	defer stopLoad()
 	during.startClients(ctx, 8, 4*time.Millisecond, func(reader *client) {
 		key := w.formatKey("account", rand.N(accountCount))
 		during.addOperations(during.Registers, key, during.sendPipeline(reader, key, []string{"GET", key})...)
 	})
 	var command sync.WaitGroup
-	command.Go(func() { result = c.runAdmin("restore", id, "--replace", "--repository", c.repository) })
+	arguments := append([]string{"restore", "--replace"}, target.buildSelector(0)...)
+	if c.s3 == nil {
+		arguments = append(arguments, "--repository", c.repository)
+	}
+	command.Go(func() { result = c.runAdmin(arguments...) })
 	if len(c.servers) > 0 {
 		time.Sleep(rand.N(time.Second))
-		names := []string{"kill", "terminate", "freeze", "kill-two", "kill-all", "wipe"}
-		if *isIsolated {
-			names = append(names, "power-loss", "power-loss-all", "power-loss-all", "partition", "partition-halves", "disk-error", "cancel-restore")
-		}
-		c.injectFault(names[rand.N(len(names))], status)
+		inject()
 	}
 	command.Wait()
 	c.waitUntilHealthy()
 	return result
 }
 
+func (c *cluster) injectRestoreFault(_ *workload, status clusterStatus) {
+	names := []string{"kill", "terminate", "freeze", "kill-two", "kill-all", "wipe"}
+	if *isIsolated {
+		names = append(names, "power-loss", "power-loss-all", "power-loss-all", "partition", "partition-halves", "disk-error", "cancel-restore")
+	}
+	c.injectFault(names[rand.N(len(names))], status)
+}
+
 // resendTransfers checks that the ids of the transfers in the restored state were restored too.
 func (c *cluster) resendTransfers(w *workload, sender *client) {
 	resendCount := 0
 	for _, current := range slices.Backward(w.Transfers) {
-		if w.Final[current.getJournalKey()] == "" {
+		if w.Final[current.getJournalKey()] == "" || !current.canResend(getTime()) {
 			continue
 		}
 		if result := sender.sendUntilFinal(current.buildCommand()...); result.Text != "OK" {

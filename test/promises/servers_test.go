@@ -15,8 +15,8 @@ import (
 )
 
 type server struct {
-	t                                *testing.T
-	host, clientAddress, peerAddress string
+	t                                              *testing.T
+	host, clientAddress, peerAddress, adminAddress string
 	// namespace is the network namespace of an isolated server.
 	namespace string
 	// volume holds the data directory, and is a mount point with -tmpfs-size or -isolate.
@@ -127,6 +127,7 @@ type clusterOptions struct {
 	isSecure bool
 	// isIsolated gives each server its own network namespace and file system.
 	isIsolated      bool
+	usesS3          bool
 	serverArguments []string
 }
 
@@ -144,19 +145,31 @@ func startLocalCluster(t *testing.T, options clusterOptions) *cluster {
 			t.Cleanup(func() { requireProgram(t, "umount", s.volume) })
 		}
 		formatPort := func(offset int) string { return net.JoinHostPort(s.host, strconv.Itoa(port+3*index+offset)) }
-		s.clientAddress, s.peerAddress = formatPort(0), formatPort(1)
+		s.clientAddress, s.peerAddress, s.adminAddress = formatPort(0), formatPort(1), formatPort(2)
 		s.arguments = append([]string{"server", "--data-dir", s.getDataDirectory(), "--memory", "128MiB", "--rebuild-after", rebuildDelay.String(),
 			"--client-address", s.clientAddress, "--peer-address", s.peerAddress, "--admin-address", formatPort(2)}, options.serverArguments...)
 		c.servers, hosts, seeds = append(c.servers, s), append(hosts, s.host), append(seeds, s.peerAddress)
 		c.clientAddresses, c.adminAddresses = append(c.clientAddresses, s.clientAddress), append(c.adminAddresses, formatPort(2))
 	}
-	initArguments := []string{"init", "--nodes", strconv.Itoa(options.nodeCount), "--shards", strconv.Itoa(*shardCount), "--repository", c.repository}
+	location := c.repository
+	if options.usesS3 {
+		host := "127.0.0.1"
+		if options.isIsolated {
+			host = bridgeHost
+		}
+		c.s3 = startS3Server(t, host, c.repository)
+		location = c.s3.location
+	}
+	initArguments := []string{"init", "--nodes", strconv.Itoa(options.nodeCount), "--shards", strconv.Itoa(*shardCount), "--repository", location}
 	if options.isSecure {
 		c.secrets = createSecrets(t, hosts)
 		initArguments = append(initArguments, "--recipient", c.secrets.getPath("first/encryption.pub"))
 	}
 	for _, s := range c.servers {
 		s.arguments = slices.Concat(s.arguments, []string{"--join", strings.Join(seeds[:3], ",")}, c.secrets.listServerFlags(s.host))
+		if !slices.Contains(s.arguments, "--transaction-retention") {
+			s.arguments = append(s.arguments, "--transaction-retention", transactionRetention.String())
+		}
 		if options.isIsolated && !options.isSecure {
 			s.arguments = append(s.arguments, "--insecure")
 		}

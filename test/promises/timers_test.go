@@ -57,6 +57,32 @@ func TestTransactionIDsLastForTheRetention(t *testing.T) {
 	restartServers(syscall.SIGKILL, c.servers...)
 }
 
+func TestShardIsIdleOnceItsDueKeysAreDeleted(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t, 1, 1)
+	sender := c.createClient(time.Minute)
+	defer sender.closeConnections()
+	sender.sendUntilFinal("SET", "later", "1", "EX", "3600")
+	for index := range 100 {
+		sender.sendUntilFinal("SET", strconv.Itoa(index), "1", "PX", "20")
+	}
+	type shardIndex struct {
+		AppliedIndex int `json:"applied_index"`
+	}
+	readAppliedIndex := func() int {
+		id := requireOutput[attempt](t, c.runAdmin("snapshot", "create")).ID
+		return requireOutput[struct{ Shards []shardIndex }](t, c.runOffline("snapshot", "show", id, "--json")).Shards[0].AppliedIndex
+	}
+	c.waitUntil("one key remains, and the shard logs nothing", func() error {
+		before := readAppliedIndex()
+		time.Sleep(time.Second)
+		if after, keyCount := readAppliedIndex(), sender.send("", []string{"DBSIZE"})[0].Text; before == 0 || after != before || keyCount != "1" {
+			return fmt.Errorf("it has %s keys, and its applied index went from %d to %d", keyCount, before, after)
+		}
+		return nil
+	})
+}
+
 // checkScheduledCount checks only the upper bound, because a loaded machine may miss snapshots.
 func (r *record) checkScheduledCount(count int, elapsed time.Duration) {
 	if limit := int(elapsed / scheduleInterval); count > limit {

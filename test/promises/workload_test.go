@@ -27,9 +27,14 @@ const (
 // workload runs clients that append to one record.
 type workload struct {
 	*record
-	cluster  *cluster
-	sequence atomic.Int64
-	clients  sync.WaitGroup
+	cluster       *cluster
+	sequence      atomic.Int64
+	clients       sync.WaitGroup
+	snapshotPause time.Duration
+}
+
+func (c *cluster) createWorkload() *workload {
+	return &workload{record: newRecord(fmt.Sprintf("%x:", rand.Uint32())), cluster: c, snapshotPause: *snapshotPause}
 }
 
 func (w *workload) createToken() string { return strconv.FormatInt(w.sequence.Add(1), 36) }
@@ -67,6 +72,13 @@ func (w *workload) startAll(ctx context.Context) {
 	w.startClients(ctx, *clientScale, 40*time.Millisecond, w.stepTransferPipeline)
 	w.startClients(ctx, 2**clientScale, 40*time.Millisecond, w.stepDrain)
 	w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
+	w.startClients(ctx, *clientScale, 20*time.Millisecond, w.stepLastingRegister)
+	w.startClients(ctx, 2**clientScale, 20*time.Millisecond, w.stepPayment)
+	w.startClients(ctx, *clientScale, 100*time.Millisecond, w.stepLedgerRead)
+	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepIncrement)
+	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepBitmaskRead)
+	w.startClients(ctx, min(6, 3**clientScale), 8*time.Millisecond, w.stepTuple)
+	w.startClients(ctx, 2, 300*time.Millisecond, w.stepClusterScan)
 	w.startClients(ctx, *bulkWriterCount, 10*time.Millisecond, writeBulkValue)
 	// Consecutive names have related slots, so each probe searches for one in its own range of slots.
 	for index, startedCount := 0, 0; startedCount < probeCount; index++ {
@@ -119,9 +131,28 @@ func isExpectedReply(result reply) bool {
 	return code == "" || code == "GUARDFAILED" || code == "EXECABORT" || result.isRefused() || result.isUnknown()
 }
 
-// stepRegister reads a key and then writes it, often on the condition that it is unchanged.
 func (w *workload) stepRegister(c *client) {
-	key, value := w.chooseKey("register", *clientScale, 500*time.Millisecond), w.createToken()
+	w.updateRegister(c, w.chooseKey("register", *clientScale, 500*time.Millisecond))
+}
+
+// stepLastingRegister uses the same keys for the whole round, so their writes and deletions span flushes, pieces and state transfers.
+func (w *workload) stepLastingRegister(c *client) {
+	key, unknownCount := w.formatKey("lasting", rand.N(1<<rand.N(10))), 0
+	w.mutex.Lock()
+	for _, sent := range w.Registers[key] {
+		if sent.Reply.isUnknown() && sent.Command[0] != "GET" {
+			unknownCount++
+		}
+	}
+	w.mutex.Unlock()
+	if unknownCount < maxUnknownCount {
+		w.updateRegister(c, key)
+	}
+}
+
+// updateRegister reads key and then writes it, often on the condition that it is unchanged.
+func (w *workload) updateRegister(c *client, key string) {
+	value := w.createToken()
 	read := w.sendPipeline(c, key, []string{"GET", key})
 	previous, id := read[0].Reply.Text, w.Prefix+"id:"+value
 	choices := [][]string{
@@ -150,8 +181,50 @@ func (t *transfer) getJournalKey() string { return t.ID + ":journal" }
 
 func (t *transfer) buildCommand() []string {
 	amount := strconv.Itoa(t.Amount)
-	return []string{"TXN", t.ID, "IFGE", t.From, amount, "INCRBY", t.From, "-" + amount, "INCRBY", t.To, amount,
+	command := []string{"TXN", t.ID, "IFGE", t.From, amount, "INCRBY", t.From, "-" + amount, "INCRBY", t.To, strconv.Itoa(t.Amount - t.Fee),
 		"INCRBY", t.getJournalKey(), "1"}
+	if t.Fee > 0 {
+		command = append(command, "INCRBY", t.FeeAccount, strconv.Itoa(t.Fee))
+	}
+	return command
+}
+
+// canResend reports whether the id is retained at now, with a margin for a request that waits in a frozen server.
+func (t *transfer) canResend(now time.Duration) bool {
+	return len(t.Sends) == 0 || now-t.Sends[0].Start < *transactionRetention/8
+}
+
+// stepPayment moves money into or out of the first account, which stays near zero. The id has the hash tag
+// of the payer, of the payee or its own. Once it is decided, it is sent again with another amount.
+func (w *workload) stepPayment(c *client) {
+	current := w.createTransfer("", 1)
+	if rand.N(2) == 0 {
+		current.From, current.To = current.To, current.From
+	}
+	current.ID += []string{"", "{" + current.From + "}", "{" + current.To + "}"}[rand.N(3)]
+	current.Fee, current.FeeAccount = rand.N(2), w.formatKey("account", rand.N(accountCount))
+	current.Sends = w.sendPipeline(c, current.ID, current.buildCommand())
+	if first := current.Sends[0].Reply; !first.isRefused() && !first.isUnknown() && rand.N(4) == 0 {
+		changed := *current
+		changed.Amount++
+		w.checkConflictReply(current.ID, first, c.send(current.ID, changed.buildCommand())[0])
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.Transfers = append(w.Transfers, current)
+}
+
+// stepLedgerRead reads all accounts with one read-only TXN.
+func (w *workload) stepLedgerRead(c *client) {
+	command := []string{"TXN", "ledger"}
+	for index := range accountCount {
+		command = append(command, "GET", w.formatKey("account", index))
+	}
+	result := w.sendPipeline(c, command[1], command)[0].Reply
+	w.cluster.statistics.recordEvent("ledger read "+result.getErrorCode(), 0)
+	if result.Error == "" {
+		w.checkLedgerRead(result.Elements)
+	}
 }
 
 // createTransfer debits a skewed choice of the first payerCount accounts.
@@ -196,8 +269,10 @@ func (w *workload) stepDrain(c *client) {
 func (w *workload) stepTransfer(c *client) {
 	current := w.createTransfer("", accountCount)
 	w.mutex.Lock()
-	if count := len(w.Transfers); count > 0 && rand.N(4) == 0 {
-		current = w.Transfers[count-1-rand.N(min(count, 1<<rand.N(14)))]
+	count := len(w.Transfers)
+	index := count - 1 - rand.N(max(1, min(count, 1<<rand.N(14))))
+	if count > 0 && rand.N(4) == 0 && w.Transfers[index].canResend(getTime()) {
+		current = w.Transfers[index]
 	} else {
 		w.Transfers = append(w.Transfers, current)
 	}

@@ -1,0 +1,131 @@
+package promises
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// recoveryReport is the output of "shard recover".
+type recoveryReport struct {
+	LostNodes     []int `json:"lost_nodes"`
+	Shards        []recoveredShard
+	Transactions  []struct{ ID string }
+	UnlistedUntil time.Time `json:"unlisted_until"`
+}
+
+type recoveredShard struct {
+	ID            int
+	Source        string
+	IsComplete    bool      `json:"is_complete"`
+	CompleteUntil time.Time `json:"complete_until"`
+}
+
+func computeShardID(key string) int { return computeSlot(key)**shardCount/16384 + 1 }
+
+// recoverLostShards loses two or three servers for good under load, often while a survivor lags, and checks the report of "shard recover".
+func (c *combinations) recoverLostShards(*workload) {
+	c.waitUntilHealthy()
+	during, servers := c.createWorkload(), c.shuffleServers()
+	lostServers, survivor := servers[:2+rand.N(3)/2], servers[len(servers)-1]
+	defer c.reportViolations(during.record)
+	stopCollection := c.collectPoints(during.record)
+	defer stopCollection()
+	_, stopLoad := during.startLightLoad()
+	defer stopLoad()
+	time.Sleep(time.Second + rand.N(time.Second))
+	lagSignal := []syscall.Signal{syscall.SIGCONT, syscall.SIGSTOP, syscall.SIGKILL}[rand.N(3)]
+	if lagSignal == syscall.SIGKILL {
+		survivor.stopProcess(lagSignal)
+	} else {
+		survivor.sendSignal(lagSignal)
+	}
+	time.Sleep(rand.N(3 * time.Second))
+	killServers(lostServers)
+	lossTime := getTime()
+	if lagSignal == syscall.SIGKILL {
+		survivor.startProcess()
+	}
+	survivor.sendSignal(syscall.SIGCONT)
+
+	var restart sync.WaitGroup
+	defer restart.Wait()
+	hasRestart := rand.N(2) == 0
+	c.t.Logf("%s transition recover: %d servers are lost; signal of %s: %v; it restarts: %t", formatTime(lossTime), len(lostServers), survivor.clientAddress, lagSignal, hasRestart)
+	if hasRestart {
+		restart.Go(func() {
+			time.Sleep(rand.N(3 * time.Second))
+			restartServers(syscall.SIGKILL, survivor)
+		})
+	}
+	result := c.retryAdmin("shard", "recover", "--yes")
+	restart.Wait()
+	if len(requireOutput[recoveryReport](c.t, result).Shards) == 0 && hasRestart {
+		result = c.retryAdmin("shard", "recover", "--last-report") // An interrupted run has done the work.
+	}
+	report := requireOutput[recoveryReport](c.t, result)
+	during.Report, c.maxForkCount = report, c.maxForkCount+1
+	for _, recovered := range report.Shards {
+		c.statistics.recordEvent(fmt.Sprint("recovered shard, from the repository: ", recovered.Source != ""), 0)
+	}
+	expectExitCode(c.t, 0, "snapshot create after shard recover", c.runAdmin("snapshot", "create"))
+
+	// The clients also send to the returning servers, which are a majority of the old shards.
+	for _, s := range lostServers {
+		s.startProcess()
+		s.isStopped = true
+	}
+	for _, s := range lostServers {
+		s.waitForFailure()
+		requireNoError(c.t, os.RemoveAll(s.getDataDirectory()))
+		s.startProcess()
+	}
+	c.waitUntilHealthy()
+	stopLoad()
+	c.readFinalState(during)
+	stopCollection()
+	during.excuseReportedLosses(lossTime)
+	during.checkLightLoad()
+}
+
+// excuseReportedLosses makes unknown the outcome of each request that r.Report permits to be lost. All other promises stay in force.
+func (r *record) excuseReportedLosses(lossTime time.Duration) {
+	mayBeLost := func(start, end time.Duration, keys ...string) bool {
+		return start < lossTime && slices.ContainsFunc(r.Report.Shards, func(recovered recoveredShard) bool {
+			return !recovered.IsComplete && processStart.Add(end+*clockError).After(recovered.CompleteUntil) &&
+				slices.ContainsFunc(keys, func(key string) bool { return computeShardID(key) == recovered.ID })
+		})
+	}
+	for key, operations := range r.Lists {
+		for index, current := range operations {
+			if current.Reply.Error == "" && mayBeLost(current.Start, current.End, key) {
+				operations[index].Reply = reply{Error: "UNKNOWN after the reply " + current.Reply.Text}
+			}
+		}
+	}
+	for _, group := range r.Bitmasks {
+		isUncertain := false
+		for bit, current := range group.Increments {
+			keys, send := []string{current.ID}, &current.Send
+			for _, keyIndex := range current.KeyIndexes {
+				keys = append(keys, group.Prefixes[keyIndex])
+			}
+			current.MayBePartial = slices.Contains(r.Report.Transactions, struct{ ID string }{current.ID}) || processStart.Add(send.Start).Before(r.Report.UnlistedUntil)
+			// A recovered shard can forget an id, so each increment counts as having its own.
+			current.ID += fmt.Sprint("/", bit)
+			if send.Reply.getErrorCode() == "IDCONFLICT" {
+				send.Reply = reply{Error: notSent}
+			}
+			if !send.Reply.isRefused() && mayBeLost(send.Start, send.End, keys...) {
+				send.Reply, isUncertain = reply{Error: "UNKNOWN after the reply " + send.Reply.Text + send.Reply.Error}, true
+			}
+		}
+		group.Reads = slices.DeleteFunc(group.Reads, func(read bitmaskRead) bool {
+			return isUncertain && mayBeLost(read.Start, read.End, group.Prefixes[:]...)
+		})
+	}
+}

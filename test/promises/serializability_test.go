@@ -1,0 +1,214 @@
+package promises
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const (
+	tupleKeyCount          = 3
+	maxTupleOperationCount = 40
+	// maxUnknownCount bounds the search for a serial order: a history with that many unknown outcomes gets no further writes.
+	maxUnknownCount = 4
+)
+
+// tuple is a few keys of different slots that get every kind of TXN operation, plain writes and short TTLs.
+// Each key ends with its index.
+type tuple struct {
+	Keys         [tupleKeyCount]string
+	Operations   []operation
+	unknownCount int
+}
+
+// tupleState has the empty string for a missing key. A key may expire at any time from its nonzero deadline on.
+type tupleState struct {
+	values    [tupleKeyCount]string
+	deadlines [tupleKeyCount]time.Duration
+}
+
+func (t *tuple) buildRead() []string {
+	command := []string{"TXN", createHashTag()}
+	for _, key := range t.Keys {
+		command = append(command, "GET", key)
+	}
+	return command
+}
+
+func (t *tuple) buildRandomCommand(token string) []string {
+	chooseOperation := func(templates ...string) []string {
+		return strings.Fields(strings.NewReplacer("key", t.Keys[rand.N(tupleKeyCount)], "value", strconv.Itoa(rand.N(6)),
+			"delta", strconv.Itoa(rand.N(7)-3), "ttl", strconv.Itoa(1+rand.N(60))).Replace(templates[rand.N(len(templates))]))
+	}
+	switch rand.N(5) {
+	case 0:
+		return t.buildRead()
+	case 1:
+		return chooseOperation("SET key value", "PSETEX key ttl value", "INCRBY key delta", "GETDEL key")
+	}
+	command := []string{"TXN", []string{createHashTag(), t.Keys[rand.N(tupleKeyCount)]}[rand.N(2)] + token}
+	for range 1 + rand.N(3) {
+		command = append(command, chooseOperation("SET key value", "DEL key", "INCRBY key delta", "INCRBY key delta", "INCRBY key delta", "INCRBY key delta",
+			"PEXPIRE key ttl", "PEXPIRE key ttl", "PEXPIRE key 0")...)
+		if rand.N(2) == 0 {
+			command = append(command, chooseOperation("IFEQ key value", "IFNE key value", "IFEXISTS key", "IFABSENT key",
+				"IFGE key delta", "IFGE key delta", "IFLE key value", "IFLE key value")...)
+		}
+	}
+	return command
+}
+
+func (w *workload) stepTuple(c *client) {
+	w.mutex.Lock()
+	if count := len(w.Tuples); count == 0 || len(w.Tuples[count-1].Operations) >= maxTupleOperationCount || w.Tuples[count-1].unknownCount >= maxUnknownCount {
+		created := &tuple{}
+		for index := range created.Keys {
+			created.Keys[index] = w.Prefix + createHashTag() + strconv.Itoa(index)
+		}
+		w.Tuples = append(w.Tuples, created)
+	}
+	current := w.Tuples[len(w.Tuples)-1]
+	w.mutex.Unlock()
+	command := current.buildRandomCommand(w.createToken())
+	sent := w.sendPipeline(c, command[1], command)[0]
+	if sent.Reply.isRefused() || sent.Reply.isUnknown() && slices.Contains(command, "GET") {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	current.Operations = append(current.Operations, sent)
+	if sent.Reply.isUnknown() {
+		current.unknownCount++
+	}
+}
+
+// applyTupleCommand returns the next state and the expected reply, in which each element of an array ends with a comma.
+func applyTupleCommand(before tupleState, current operation) (after tupleState, expected string) {
+	words, isTransaction := current.Command, current.Command[0] == "TXN"
+	if isTransaction {
+		words = words[2:]
+	}
+	after, expected = before, "OK"
+	var readValues strings.Builder
+	for len(words) > 0 {
+		name, index, wordCount := words[0], words[1][len(words[1])-1]-'0', 3
+		argument := words[min(2, len(words)-1)]
+		amount, _ := strconv.Atoi(argument)
+		oldValue, deadline, isGuardTrue := before.values[index], current.Start+time.Duration(amount)*time.Millisecond-*clockError, true
+		oldNumber, _ := strconv.Atoi(oldValue)
+		switch name {
+		case "GET":
+			readValues.WriteString(oldValue + ",")
+			expected, wordCount = readValues.String(), 2
+		case "IFEXISTS", "IFABSENT":
+			isGuardTrue, wordCount = (oldValue != "") == (name == "IFEXISTS"), 2
+		case "IFEQ", "IFNE":
+			isGuardTrue = (oldValue == argument) == (name == "IFEQ")
+		case "IFGE":
+			isGuardTrue = oldNumber >= amount
+		case "IFLE":
+			isGuardTrue = oldNumber <= amount
+		case "SET":
+			after.values[index], after.deadlines[index] = argument, 0
+		case "PSETEX":
+			after.values[index], after.deadlines[index], wordCount = words[3], deadline, 4
+		case "DEL":
+			after.values[index], after.deadlines[index], wordCount = "", 0, 2
+		case "GETDEL":
+			after.values[index], after.deadlines[index], wordCount, expected = "", 0, 2, oldValue
+		case "INCRBY":
+			number, _ := strconv.Atoi(after.values[index])
+			after.values[index] = strconv.Itoa(number + amount)
+			if !isTransaction {
+				expected = after.values[index]
+			}
+		case "PEXPIRE":
+			if amount <= 0 {
+				after.values[index], after.deadlines[index] = "", 0
+			} else if after.values[index] != "" {
+				after.deadlines[index] = deadline
+			}
+		}
+		if !isGuardTrue {
+			return before, "GUARDFAILED"
+		}
+		words = words[wordCount:]
+	}
+	return after, expected
+}
+
+var tupleModel = (&porcupine.NondeterministicModel{
+	Init: func() []any { return []any{tupleState{}} },
+	Step: func(state, input, _ any) (nextStates []any) {
+		current := input.(operation)
+		var actual strings.Builder
+		actual.WriteString(current.Reply.Text + current.Reply.getErrorCode())
+		for _, element := range current.Reply.Elements {
+			actual.WriteString(element.Text + ",")
+		}
+		candidates := []tupleState{state.(tupleState)}
+		for index, deadline := range candidates[0].deadlines {
+			if deadline == 0 || deadline > current.End {
+				continue
+			}
+			for _, expired := range candidates {
+				expired.values[index], expired.deadlines[index] = "", 0
+				candidates = append(candidates, expired)
+			}
+		}
+		for _, candidate := range candidates {
+			if next, expected := applyTupleCommand(candidate, current); current.Reply.isUnknown() || actual.String() == expected {
+				nextStates = append(nextStates, next)
+			}
+		}
+		return nextStates
+	},
+}).ToModel()
+
+// checkTuple searches for a serial order, consistent with real time, of the writes and the reads, and for one of the
+// writes and the cuts. A cut may have a transaction that is committed and not yet visible, so the two orders can differ.
+func (r *record) checkTuple(current *tuple) {
+	buildRead := func(start, end time.Duration, contents map[string]string) operation {
+		read := operation{Command: current.buildRead(), Start: start, End: end}
+		for _, key := range current.Keys {
+			read.Reply.Elements = append(read.Reply.Elements, reply{Text: contents[key]})
+		}
+		return read
+	}
+	withReads := append(slices.Clone(current.Operations), buildRead(infiniteTime-2, infiniteTime-1, r.Final))
+	withCuts := slices.DeleteFunc(slices.Clone(current.Operations), func(o operation) bool { return slices.Contains(o.Command, "GET") })
+	for _, point := range r.listDistinctPoints(current.Keys[:]...) {
+		withCuts = append(withCuts, buildRead(point.Start, findVisibleTime(point, current.Operations), point.Contents))
+	}
+	for checker, operations := range map[string][]operation{"serializability": withReads, "cut-serializability": withCuts} {
+		var history []porcupine.Operation
+		for _, sent := range operations {
+			if sent.Reply.isUnknown() {
+				sent.End = infiniteTime
+			}
+			history = append(history, porcupine.Operation{Input: sent, Call: int64(sent.Start), Return: int64(sent.End)})
+		}
+		if result := porcupine.CheckOperationsTimeout(tupleModel, history, time.Minute); result != porcupine.Ok {
+			r.addViolation(checker, "the search for an order of the keys %v, first used at %s, ended as %s", current.Keys, formatTime(operations[0].Start), result)
+		}
+	}
+}
+
+// findVisibleTime returns the time by which reads see each of operations that point may contain.
+func findVisibleTime(point snapshot, operations []operation) time.Duration {
+	visibleTime := point.End
+	for _, sent := range operations {
+		if sent.Command[0] != "TXN" || sent.Start > point.End {
+			continue
+		}
+		if sent.Reply.isUnknown() {
+			return infiniteTime - 1
+		}
+		visibleTime = max(visibleTime, sent.End)
+	}
+	return visibleTime
+}

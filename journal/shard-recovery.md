@@ -34,6 +34,10 @@ recovered shards are searched again, because they have now applied their whole l
 The first test on real processes lost a transaction that had been acknowledged 0.6 ms *before* the recovery point that its home was loaded from. The point held it as
 staged. Its participants had since released their votes, which the home took for a refusal. They now answer a re-formed home from their evidence.
 
+A *healthy* home can hide a partial transaction too. It has no evidence while the attempt is staged, and after the recovery it either aborts what one shard has applied, or
+commits with a grant that no longer exists. Half of the runs on a loaded machine missed such a transaction. So every stored grant of an attempt that is staged with an incomplete
+shard is listed, and is removed only if the home's evidence later shows that all its grants survived.
+
 | Run on five nodes, transactions of three keys | Partial | Reported |
 |---|---|---|
 | Two nodes lost, the survivor cut off before | 103 | 136 |

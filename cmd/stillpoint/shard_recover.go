@@ -141,7 +141,11 @@ func printRecovery(output io.Writer, report recovery.Report) {
 		if suspect.IsRecorded {
 			resend = "nothing"
 		}
-		_, _ = fmt.Fprintf(output, "%q\t%d\t%d\t%s\n", []byte(suspect.ID), suspect.CommittedShard, suspect.MissingShard, resend)
+		appliedShard := fmt.Sprint(suspect.CommittedShard)
+		if suspect.IsPending {
+			appliedShard += " (possibly)"
+		}
+		_, _ = fmt.Fprintf(output, "%q\t%s\t%d\t%s\n", []byte(suspect.ID), appliedShard, suspect.MissingShard, resend)
 	}
 	if report.Shards[0].ID == topology.SystemShard {
 		_, _ = fmt.Fprintln(output, "\nThe system group can lack its last changes, and backup may continue in a new series; see `stillpoint status`.")

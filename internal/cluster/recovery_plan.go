@@ -65,7 +65,10 @@ type ShardRecovery struct {
 	CompleteTime time.Time `json:"complete_until,omitzero"`
 	// CompleteIndex is the index up to which the state has the entries that the old group committed.
 	CompleteIndex uint64 `json:"complete_index"`
-	Term          uint64 `json:"term"`
+	// The entries after CommitIndex, up to LastIndex, cannot be read until the group is re-formed.
+	CommitIndex uint64 `json:"commit_index"`
+	LastIndex   uint64 `json:"last_index"`
+	Term        uint64 `json:"term"`
 }
 
 // PlanRecovery finds the lost groups of current. logs has an entry for each node that responds.
@@ -151,10 +154,11 @@ func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors
 	}
 	recovery := ShardRecovery{ID: id, Node: best.Replica.Node(), Term: maxTerm + recoveryGap}
 	if isSaved && (best.Replica == 0 || saved.compare(best.getPosition()) > 0) {
-		recovery.Source, recovery.CompleteTime, recovery.CompleteIndex = backup.ID, backup.CutTime, saved.Index
+		recovery.Source, recovery.CompleteTime, recovery.CompleteIndex, recovery.LastIndex = backup.ID, backup.CutTime, saved.Index, saved.Index
 		return recovery
 	}
 	recovery.CompleteTime, recovery.CompleteIndex = best.LastContactTime, best.LastIndex
+	recovery.CommitIndex, recovery.LastIndex = best.CommitIndex, best.LastIndex
 	if isSaved && backup.CutTime.After(recovery.CompleteTime) {
 		recovery.CompleteTime = backup.CutTime
 	}

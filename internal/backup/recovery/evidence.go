@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,6 +26,25 @@ type Suspect struct {
 	// IsRecorded is set if the id's shard has the outcome, so that a resend applies nothing. Otherwise
 	// that shard is MissingShard, and a resend applies the part of CommittedShard a second time.
 	IsRecorded bool `json:"is_recorded"`
+	// IsPending means that CommittedShard had only granted its part, and may have discarded it since.
+	IsPending bool `json:"is_pending,omitempty"`
+}
+
+// outcomeUnaffected is the outcome of a staged attempt that involves no incomplete shard.
+const outcomeUnaffected record.Outcome = 0
+
+// IsCleared reports whether outcome, read right after ListSuspects, shows that s is not partial.
+// isReformed tells whether plan has been carried out. A complete home can then have committed with a
+// grant that it received before the loss, which only its evidence shows.
+func (s Suspect) IsCleared(outcome record.Outcome, plan cluster.RecoveryPlan, isReformed bool) bool {
+	if outcome == record.OutcomeCommitted {
+		return !isReformed || isIncomplete(plan, s.MissingShard)
+	}
+	return outcome == outcomeUnaffected || s.IsPending && outcome != record.OutcomeStaged
+}
+
+func isIncomplete(plan cluster.RecoveryPlan, shard base.ShardID) bool {
+	return slices.ContainsFunc(plan.Shards, func(recovery cluster.ShardRecovery) bool { return recovery.ID == shard && !recovery.IsComplete })
 }
 
 // TransactionID is text in JSON. Bytes that are not printable UTF-8, backslashes and quotes have Go's escapes.
@@ -42,9 +63,9 @@ func (id *TransactionID) UnmarshalText(text []byte) error {
 	return err
 }
 
-// ListSuspects returns the transactions that records, a state of shard, has committed and that plan may
-// have made partial. Those that are not IsRecorded are partial only if ReadOutcome does not find them
-// committed. unlistedUntil is set if evidence that could matter has expired.
+// ListSuspects returns the transactions that records, a state of shard, has granted and that plan may
+// have made partial. Those that are not IsRecorded must be checked with ReadOutcome and
+// Suspect.IsCleared. unlistedUntil is set if evidence that could matter has expired.
 func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, plan cluster.RecoveryPlan) (suspects []Suspect, unlistedUntil time.Time, err error) {
 	startSlot, _ := base.GetSlotRange(shard, shardCount)
 	header, err := record.ReadHeader(records, startSlot)
@@ -52,7 +73,11 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 		return nil, unlistedUntil, err
 	}
 	lost := make(map[base.ShardID]cluster.ShardRecovery)
+	var ownRecovery cluster.ShardRecovery
 	for _, recovery := range plan.Shards {
+		if recovery.ID == shard && ownRecovery.ID != shard {
+			ownRecovery = recovery
+		}
 		if recovery.ID == topology.SystemShard || recovery.IsComplete {
 			continue
 		}
@@ -61,23 +86,39 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 			unlistedUntil = expiryTime.UTC()
 		}
 	}
+	if len(lost) == 0 {
+		return nil, unlistedUntil, nil
+	}
+	storedVotes, err := listVoteSequences(records, startSlot)
+	if err != nil {
+		return nil, unlistedUntil, err
+	}
+	// A vote stays stored until its home has logged the outcome. Those in the end of a survivor's log can
+	// be released before they are first read.
+	mayHaveBeenUndecided := func(sequence uint64) bool {
+		if index := sequence >> record.SequenceShift; ownRecovery.ID == shard && index > ownRecovery.CommitIndex {
+			return index <= ownRecovery.LastIndex
+		}
+		return storedVotes[sequence]
+	}
 	err = record.VisitEvidence(records, startSlot, func(evidence *record.Evidence) error {
 		addSuspect := func(missing base.ShardID, isRecorded bool) {
-			suspects = append(suspects, Suspect{bytes.Clone(evidence.ID), evidence.Attempt, shard, missing, isRecorded})
+			suspects = append(suspects, Suspect{bytes.Clone(evidence.ID), evidence.Attempt, shard, missing, isRecorded, evidence.IsPending})
 		}
 		home := base.FindShard(base.ComputeSlot(evidence.ID), shardCount)
 		homeRecovery, isHomeLost := lost[home]
 		switch {
-		case evidence.IsPending, isHomeLost && evidence.Attempt.Term >= homeRecovery.Term:
-		case home == shard:
+		// A re-formed home asks for every vote again.
+		case isHomeLost && (evidence.IsPending || evidence.Attempt.Term >= homeRecovery.Term):
+		case evidence.Participants != nil:
 			for _, participant := range evidence.Participants {
 				other := base.FindShard(participant.Slot, shardCount)
 				if recovery, isLost := lost[other]; isLost && other != shard && participant.Sequence>>record.SequenceShift > recovery.CompleteIndex {
 					addSuspect(other, true)
 				}
 			}
-		// A vote stays stored until its home has logged the outcome, which a lost home may since have lost.
-		case evidence.TimeMillis == 0, isHomeLost && evidence.TimeMillis >= homeRecovery.CompleteTime.Add(-clockMargin).UnixMilli():
+		case !isHomeLost && mayHaveBeenUndecided(evidence.Sequence),
+			isHomeLost && (storedVotes[evidence.Sequence] || evidence.TimeMillis >= homeRecovery.CompleteTime.Add(-clockMargin).UnixMilli()):
 			addSuspect(home, false)
 		}
 		return nil
@@ -85,9 +126,21 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 	return suspects, unlistedUntil, err
 }
 
+// listVoteSequences returns the sequences of the votes that the shard at startSlot has not released.
+func listVoteSequences(records record.Scanner, startSlot base.Slot) (sequences map[uint64]bool, err error) {
+	sequences = make(map[uint64]bool)
+	scanErr := records.Scan(record.AppendKey(nil, startSlot, record.KindIntent, nil), record.AppendKey(nil, startSlot, record.KindIntent+1, nil), func(_, data []byte) bool {
+		var vote record.Intent
+		vote, err = record.DecodeIntent(data)
+		sequences[vote.Participant.Sequence] = true
+		return err == nil
+	})
+	return sequences, cmp.Or(scanErr, err)
+}
+
 // ReadOutcome returns what records, a state of the id's shard, holds for the attempt of suspect. It is
 // record.OutcomeAborted if that is nothing.
-func ReadOutcome(records record.Getter, shardCount int, suspect Suspect) (record.Outcome, error) {
+func ReadOutcome(records record.Getter, shardCount int, plan cluster.RecoveryPlan, suspect Suspect) (record.Outcome, error) {
 	startSlot, _ := base.GetSlotRange(suspect.MissingShard, shardCount)
 	header, err := record.ReadHeader(records, startSlot)
 	if err != nil {
@@ -100,6 +153,12 @@ func ReadOutcome(records record.Getter, shardCount int, suspect Suspect) (record
 	transaction, err := record.DecodeTransaction(data)
 	if transaction.Attempt != suspect.Attempt {
 		return record.OutcomeAborted, err
+	}
+	isAffected := func(participant record.Participant) bool {
+		return isIncomplete(plan, base.FindShard(participant.Slot, shardCount))
+	}
+	if transaction.Outcome == record.OutcomeStaged && !isIncomplete(plan, suspect.MissingShard) && !slices.ContainsFunc(transaction.Participants, isAffected) {
+		return outcomeUnaffected, err
 	}
 	return transaction.Outcome, err
 }

@@ -143,7 +143,7 @@ func (s *Service) searchAllShards(ctx context.Context, planned *plannedRecovery)
 	if len(planned.Shards) == 0 {
 		return nil
 	}
-	return s.searchShards(ctx, &planned.Report, slices.Sorted(maps.Keys(planned.readers)), planned.readers)
+	return s.searchShards(ctx, &planned.Report, searchRequest{Shards: slices.Sorted(maps.Keys(planned.readers)), Readers: planned.readers})
 }
 
 func (s *Service) recoverSystemGroup(ctx context.Context, request Request) (admin.Empty, error) {
@@ -246,12 +246,10 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 		if slices.ContainsFunc(shards, func(shard base.ShardID) bool { return readers[shard] == 0 }) {
 			return nil
 		}
-		err := s.searchShards(ctx, &report, shards, readers)
-		for stagedCount, deadline := 1, time.Now().Add(decisionTimeout); err == nil && stagedCount > 0 && time.Now().Before(deadline); {
-			_ = syncutil.Sleep(ctx, pollInterval)
-			report.Transactions, stagedCount, err = s.dropCommitted(ctx, report.Generation, report.Transactions, readers)
+		if err := s.searchShards(ctx, &report, searchRequest{Shards: shards, Readers: readers, IsReformed: true}); err != nil {
+			return err
 		}
-		if err != nil {
+		if err := s.resolveSuspects(ctx, &report, readers); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -39,6 +41,10 @@ type searchRequest struct {
 	Shards     []base.ShardID
 	// Readers holds the node to read each shard on. A shard without a surviving replica is absent.
 	Readers map[base.ShardID]base.NodeID
+	// IsReformed is set once Plan has been carried out.
+	IsReformed bool
+	// Attempts, unless empty, limits the result to the recorded suspects among these attempts of each home.
+	Attempts map[base.ShardID][]record.Attempt
 }
 
 type searchResult struct {
@@ -48,6 +54,7 @@ type searchResult struct {
 
 // lookupRequest asks for the outcomes of Suspects, which have the same MissingShard.
 type lookupRequest struct {
+	Plan       cluster.RecoveryPlan
 	Generation base.Generation
 	Suspects   []Suspect
 }
@@ -68,20 +75,24 @@ func (r *searchResult) addResult(other searchResult) {
 	}
 }
 
-// searchShards adds the suspects of shards to report.
-func (s *Service) searchShards(ctx context.Context, report *Report, shards []base.ShardID, readers map[base.ShardID]base.NodeID) error {
+// searchShards adds the suspects of request.Shards to report, from which it takes Plan and Generation.
+func (s *Service) searchShards(ctx context.Context, report *Report, request searchRequest) error {
+	request.Plan, request.Generation = report.RecoveryPlan, report.Generation
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	shardsByNode := make(map[base.NodeID][]base.ShardID)
-	for _, shard := range shards {
-		shardsByNode[readers[shard]] = append(shardsByNode[readers[shard]], shard)
+	for _, shard := range request.Shards {
+		node := request.Readers[shard]
+		shardsByNode[node] = append(shardsByNode[node], shard)
 	}
 	var mutex sync.Mutex
 	total := searchResult{report.Transactions, report.UnlistedUntil}
 	calls, ctx := errgroup.WithContext(ctx)
 	for node, shards := range shardsByNode {
 		calls.Go(func() error {
-			result, err := searchMethod.Call(ctx, s.Transport, node, searchRequest{report.RecoveryPlan, report.Generation, shards, readers})
+			nodeRequest := request
+			nodeRequest.Shards = shards
+			result, err := searchMethod.Call(ctx, s.Transport, node, nodeRequest)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.addResult(result)
@@ -111,8 +122,18 @@ func (s *Service) handleSearch(ctx context.Context, request searchRequest) (tota
 			result.Suspects, result.UnlistedUntil, err = ListSuspects(reader, shard, s.Member.GetTopology().GetShardCount(), request.Plan)
 			return err
 		})
+		if len(request.Attempts) > 0 {
+			result.Suspects = slices.DeleteFunc(result.Suspects, func(suspect Suspect) bool {
+				return !suspect.IsRecorded || !slices.Contains(request.Attempts[shard], suspect.Attempt)
+			})
+			// The evidence of these attempts is newer than the recovery.
+			result.UnlistedUntil = time.Time{}
+		}
 		if err == nil {
-			result.Suspects, _, err = s.dropCommitted(ctx, request.Generation, result.Suspects, request.Readers)
+			result.Suspects, _, err = s.dropCleared(ctx, lookupRequest{request.Plan, request.Generation, result.Suspects}, request.Readers,
+				func(suspect Suspect, outcome record.Outcome) bool {
+					return suspect.IsCleared(outcome, request.Plan, request.IsReformed)
+				})
 		}
 		if err != nil {
 			return total, err
@@ -122,11 +143,33 @@ func (s *Service) handleSearch(ctx context.Context, request searchRequest) (tota
 	return total, nil
 }
 
-// dropCommitted returns suspects without those that their id's shard has committed, and the number of
-// those that it has not decided yet.
-func (s *Service) dropCommitted(ctx context.Context, generation base.Generation, suspects []Suspect, readers map[base.ShardID]base.NodeID) (remaining []Suspect, stagedCount int, err error) {
+// resolveSuspects waits until the homes have decided the suspects of report, and removes those that
+// are committed with no grant lost.
+func (s *Service) resolveSuspects(ctx context.Context, report *Report, readers map[base.ShardID]base.NodeID) (err error) {
+	attempts := make(map[base.ShardID][]record.Attempt)
+	for stagedCount, deadline := 1, time.Now().Add(decisionTimeout); stagedCount > 0 && time.Now().Before(deadline); {
+		_ = syncutil.Sleep(ctx, pollInterval)
+		report.Transactions, stagedCount, err = s.dropCleared(ctx, lookupRequest{report.RecoveryPlan, report.Generation, report.Transactions}, readers,
+			func(suspect Suspect, outcome record.Outcome) bool {
+				if home := suspect.MissingShard; outcome == record.OutcomeCommitted && !isIncomplete(report.RecoveryPlan, home) {
+					attempts[home] = append(attempts[home], suspect.Attempt)
+				}
+				return outcome == record.OutcomeCommitted
+			})
+		if err != nil {
+			return err
+		}
+	}
+	return s.searchShards(ctx, report, searchRequest{Shards: slices.Sorted(maps.Keys(attempts)), Readers: readers, IsReformed: true, Attempts: attempts})
+}
+
+// dropCleared looks up the outcomes of request.Suspects. It returns those for which isCleared is false,
+// and the number of those that their home has not decided yet.
+func (s *Service) dropCleared(ctx context.Context, request lookupRequest, readers map[base.ShardID]base.NodeID,
+	isCleared func(Suspect, record.Outcome) bool,
+) (remaining []Suspect, stagedCount int, err error) {
 	suspectsByHome := make(map[base.ShardID][]Suspect)
-	for _, suspect := range suspects {
+	for _, suspect := range request.Suspects {
 		if suspect.IsRecorded || readers[suspect.MissingShard] == 0 {
 			remaining = append(remaining, suspect)
 		} else {
@@ -135,7 +178,7 @@ func (s *Service) dropCommitted(ctx context.Context, generation base.Generation,
 	}
 	for home, homeSuspects := range suspectsByHome {
 		for batch := range slices.Chunk(homeSuspects, lookupBatchSize) {
-			outcomes, err := lookupMethod.Call(ctx, s.Transport, readers[home], lookupRequest{generation, batch})
+			outcomes, err := lookupMethod.Call(ctx, s.Transport, readers[home], lookupRequest{request.Plan, request.Generation, batch})
 			if err != nil {
 				return nil, 0, err
 			}
@@ -143,7 +186,7 @@ func (s *Service) dropCommitted(ctx context.Context, generation base.Generation,
 				if outcome == record.OutcomeStaged {
 					stagedCount++
 				}
-				if outcome != record.OutcomeCommitted {
+				if !isCleared(batch[index], outcome) {
 					remaining = append(remaining, batch[index])
 				}
 			}
@@ -158,7 +201,7 @@ func (s *Service) handleLookup(_ context.Context, request lookupRequest) (outcom
 	}
 	err = s.readShard(base.NewGroupID(request.Generation, request.Suspects[0].MissingShard), func(reader storage.Reader) error {
 		for _, suspect := range request.Suspects {
-			outcome, err := ReadOutcome(reader, s.Member.GetTopology().GetShardCount(), suspect)
+			outcome, err := ReadOutcome(reader, s.Member.GetTopology().GetShardCount(), request.Plan, suspect)
 			if err != nil {
 				return err
 			}

@@ -10,7 +10,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
-	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // runShardRecovery destroys two voters of a shard, whose third may lag, and runs the production logic of
@@ -37,7 +36,7 @@ func (w *restoreWorkload) runShardRecovery() {
 		w.runUntil(recoveryTimeout, "the system group to store its recovery", func() bool { return w.getTopology().Version > editor.Version })
 	}
 	plan := w.planRecovery()
-	suspects, transactions := w.listSuspects(plan), w.excuseLostWrites(plan)
+	suspects, transactions := w.listSuspects(plan, false), w.excuseLostWrites(plan)
 	w.runOnCoordinator(func(c *coordinator) {
 		c.process.Go(func() { w.fail(c.Update(cluster.Update{Recovery: &plan, RecoveryVersion: c.GetTopology().Version})) })
 	})
@@ -49,7 +48,7 @@ func (w *restoreWorkload) runShardRecovery() {
 	w.runUntil(recoveryTimeout, "the recovered shards to serve", func() bool {
 		return !slices.ContainsFunc(w.listShardGroups(), func(group base.GroupID) bool { return w.findLeader(group) == nil })
 	})
-	suspects = append(suspects, w.listSuspects(plan)...)
+	suspects = append(suspects, w.listSuspects(plan, true)...)
 	history := w.generations[w.getGeneration()]
 	for _, written := range transactions {
 		if !slices.ContainsFunc(suspects, func(suspect recovery.Suspect) bool { return string(suspect.ID) == written.keys[0] }) {
@@ -92,7 +91,7 @@ func (s *simulation) planRecovery() cluster.RecoveryPlan {
 }
 
 // listSuspects reads each shard on the node that has applied the most.
-func (s *simulation) listSuspects(plan cluster.RecoveryPlan) (suspects []recovery.Suspect) {
+func (s *simulation) listSuspects(plan cluster.RecoveryPlan, isReformed bool) (suspects []recovery.Suspect) {
 	states := make([]groupState, s.shardCount+1)
 	for _, group := range s.listShardGroups() {
 		for _, n := range s.nodes {
@@ -105,9 +104,9 @@ func (s *simulation) listSuspects(plan cluster.RecoveryPlan) (suspects []recover
 		suspects = append(suspects, found...)
 	}
 	return slices.DeleteFunc(suspects, func(suspect recovery.Suspect) bool {
-		outcome, err := recovery.ReadOutcome(states[suspect.MissingShard].records, s.shardCount, suspect)
+		outcome, err := recovery.ReadOutcome(states[suspect.MissingShard].records, s.shardCount, plan, suspect)
 		s.fail(err)
-		return !suspect.IsRecorded && outcome == record.OutcomeCommitted
+		return !suspect.IsRecorded && suspect.IsCleared(outcome, plan, isReformed)
 	})
 }
 

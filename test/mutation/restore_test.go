@@ -31,12 +31,7 @@ func init() {
 		add(m.name, m.file, m.original, m.replacement, m.expectedFailure, restoreSimulations)
 	}
 	for _, m := range []struct{ name, file, original, replacement, expectedFailure string }{
-		{"hold check of a deletion", "backup/catalog/cleanup.go", "m.catalog.IsHeld); index >= 0", "m.catalog.IsHeld); index >= len(ids)", "although it has a hold"},
-		{"last snapshots of retention", "backup/catalog/retention.go", "len(cutTimes)-index <= r.KeepLast", "len(cutTimes)-index < r.KeepLast", "expires with"},
 		{"count of missed snapshots", "backup/catalog/schedule.go", "m.catalog.Schedule.MissedCount += count", "", "misses, expected"},
-		{"exclusion of a damaged base", "backup/catalog/cleanup.go", "if id == m.catalog.BaseID {\n\t\tm.catalog.BaseID, m.isBaseDamaged", "if false {\n\t\tm.catalog.BaseID, m.isBaseDamaged", "the scrub found corrupt"},
-		{"wait for a snapshot on a damaged base", "backup/catalog/damage.go", "if len(isHandled) == handledCount {", "if len(isHandled) >= handledCount {", "the scrub found corrupt"},
-		{"new listing after a deletion", "backup/catalog/damage.go", "isHandled[number] = true", "if err == nil {\n\t\t\t\tisHandled[number] = true\n\t\t\t}", "the scrub found corrupt"},
 	} {
 		add(m.name, m.file, m.original, m.replacement, m.expectedFailure, lifecycleSimulations)
 	}

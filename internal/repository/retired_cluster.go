@@ -36,7 +36,7 @@ func (r *Repository) OpenRetiredCluster(ctx context.Context, clusterID, user str
 	switch {
 	case state.Head.Number == 0:
 		// An unreadable newest snapshot must not keep it from being deleted.
-		newest, _ := r.Resolve(ctx, Latest, clusterID)
+		newest, _ := r.ResolveInSeries(ctx, Latest, clusterID)
 		cluster.LastActivityTime = newest.CutTime
 	case !state.Head.IsRetired:
 		cluster.LastActivityTime = state.Head.Time
@@ -49,7 +49,7 @@ func (c *RetiredCluster) ResolveID(ctx context.Context, selector string) (string
 	if _, _, err := ParseID(selector); err == nil {
 		return selector, nil
 	}
-	manifest, err := c.repository.Resolve(ctx, selector, c.ID)
+	manifest, err := c.repository.ResolveInSeries(ctx, selector, c.ID)
 	return manifest.ID, err
 }
 
@@ -69,7 +69,7 @@ func (c *RetiredCluster) publish(ctx context.Context, change Change) error {
 
 // AddHold exempts a cut from deletion. A recovery point becomes a snapshot.
 func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) error {
-	manifest, err := c.repository.Resolve(ctx, selector, c.ID)
+	manifest, err := c.repository.ResolveInSeries(ctx, selector, c.ID)
 	if err == nil {
 		err = checkOwnID(c.ID, manifest.ID)
 	}

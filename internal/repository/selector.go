@@ -48,8 +48,35 @@ func ValidateSelector(selector string) (err error) {
 //
 // The last two skip cuts of data that a restore was replacing. They return ErrAmbiguous if several
 // clusters have a candidate, unless sourceCluster selects one. If the cut that they would stand for is
-// unreadable they fail, because silently using an older one would lose data.
+// unreadable they fail, because silently using an older one would lose data. For the same reason they
+// return ErrAmbiguous if sourceCluster has continued under another id, which has a newer candidate.
 func (r *Repository) Resolve(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
+	manifest, err := r.ResolveInSeries(ctx, selector, sourceCluster)
+	if err != nil || manifest.ID == selector || getClusterID(manifest.ID) != sourceCluster {
+		return manifest, err
+	}
+	clusterIDs, err := r.listClusters(ctx, nil, sourceCluster)
+	if err != nil {
+		return Manifest{}, err
+	}
+	for _, clusterID := range clusterIDs {
+		if clusterID == sourceCluster {
+			continue
+		}
+		newer, err := r.ResolveInSeries(ctx, selector, clusterID)
+		if err == nil && newer.CutTime.After(manifest.CutTime) {
+			return Manifest{}, fmt.Errorf("resolve %s: %w: cluster %s has continued as %s, which has a newer cut at %s; give --source-cluster %[4]s, or the id %[6]s for the cut at %[7]s",
+				selector, ErrAmbiguous, sourceCluster, clusterID, newer.CutTime.Format(time.RFC3339), manifest.ID, manifest.CutTime.Format(time.RFC3339))
+		}
+		if err != nil && !errors.Is(err, ErrNoCandidate) {
+			return Manifest{}, fmt.Errorf("cluster %s has continued as %s, which may have a newer cut than %s: %w", sourceCluster, clusterID, manifest.ID, err)
+		}
+	}
+	return manifest, nil
+}
+
+// ResolveInSeries is Resolve for a caller that means one series, whatever its cluster has written since.
+func (r *Repository) ResolveInSeries(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
 	if err := ValidateSelector(selector); err != nil {
 		return Manifest{}, err
 	}
@@ -147,7 +174,10 @@ func (s cutSearch) findNewerSnapshot(ctx context.Context, ids []string, found *M
 		}
 		for index, err := range slices.Backward(errs) {
 			if err == nil && s.isCandidate(manifests[index]) {
-				return &manifests[index], nil
+				isSafety, err := s.repository.IsFormat1SafetySnapshot(ctx, manifests[index])
+				if !isSafety {
+					return &manifests[index], err
+				}
 			}
 			if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrFailed) {
 				return nil, fmt.Errorf("the latest snapshot is unreadable; choose an id from `stillpoint snapshot list`: %w", err)

@@ -40,7 +40,7 @@ func (k KeyState) AppendJSON(buffer []byte) []byte {
 // from the cut before. Before the oldest cut of the cluster, the key counts as absent.
 func VisitChanges(ctx context.Context, source *repository.Repository, clusterID string, key []byte, from, to time.Time, visit func(KeyState) error) error {
 	reader := changeReader{ctx: ctx, source: source.WithReaderCaches(changesCacheBytes), key: key, visit: visit}
-	baseline, err := source.Resolve(ctx, "@"+from.Add(-time.Nanosecond).Format(time.RFC3339Nano), clusterID)
+	baseline, err := source.ResolveInSeries(ctx, "@"+from.Add(-time.Nanosecond).Format(time.RFC3339Nano), clusterID)
 	if err == nil {
 		reader.previous, err = reader.readState(baseline)
 	}

@@ -228,7 +228,7 @@ def read_chains(repository, manifest):
             for _ in range(entry.read_uvarint()):
                 pack = read_pack_fields(entry)
                 entry.read_uvarint()  # header bytes
-                chains[index].append(read_piece_fields(entry, pack)._replace(after_index=entry.read_uvarints(3)[0]))
+                chains[index].append(read_piece_fields(entry, pack)._replace(after_index=entry.read_uvarints(2)[0]))
     return [reduce_chain(pieces) for pieces in chains]
 
 

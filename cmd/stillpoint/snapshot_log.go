@@ -76,6 +76,9 @@ func printEvents(output io.Writer, events []loggedEvent) {
 		if event.Kind == repository.EventRestore {
 			details = append(details, fmt.Sprint("generation=", event.Generation))
 		}
+		for _, gap := range event.Gaps {
+			addDetail("damaged", describeDamagedPeriod(gap))
+		}
 		addDetail("repository", event.Repository)
 		addDetail("user", event.User)
 		addDetail("reason", event.Reason)

@@ -17,7 +17,9 @@ func newSnapshotWindowCommand() *cobra.Command {
 		Use:   "window",
 		Short: "Show the period that the recovery points cover",
 		Long: `Show the cut times of the oldest and the newest restorable recovery point, and the gaps between
-them. A time inside a gap selects the start of that gap. The exit status is 1 if there is no recovery point.`,
+them. A time inside a gap selects the start of that gap. Points that the scrub has found damaged are left
+out too, but a time among them selects a damaged point, whose restore fails. The exit status is 1 if there
+is no intact recovery point.`,
 		Example: `  stillpoint snapshot window --repository /backups/payments`,
 	}
 	flags := addRepositoryFlags(command)
@@ -32,8 +34,22 @@ them. A time inside a gap selects the start of that gap. The exit status is 1 if
 				for _, gap := range window.Gaps {
 					fmt.Fprintf(output, "Gap:\t%s to %s (%s)\n", gap.From.Format(time.RFC3339Nano), gap.To.Format(time.RFC3339Nano), gap.To.Sub(gap.From).Round(time.Second))
 				}
+				for _, gap := range window.Damaged {
+					fmt.Fprintf(output, "Damaged:\t%s\n", describeDamagedPeriod(gap))
+				}
 			})
 		})
 	}
 	return command
+}
+
+func describeDamagedPeriod(gap repository.Gap) string {
+	text := "all points"
+	if !gap.From.IsZero() {
+		text += " after " + gap.From.Format(time.RFC3339Nano)
+	}
+	if !gap.To.IsZero() {
+		text += " before " + gap.To.Format(time.RFC3339Nano)
+	}
+	return text
 }

@@ -106,7 +106,11 @@ func (r *Repository) ReadRecoveryWindow(ctx context.Context, sourceCluster strin
 		if len(head.Runs) == 0 {
 			return nil, err
 		}
-		return new(head.GetRecoveryWindow()), nil
+		window := head.GetRecoveryWindow()
+		if window.LatestTime.IsZero() {
+			return nil, fmt.Errorf("the scrub has found every recovery point of cluster %s damaged: %w", clusterID, ErrNotFound)
+		}
+		return &window, nil
 	}, func(window *RecoveryWindow) string { return "until " + window.LatestTime.Format(time.RFC3339) })
 	if err == nil && window == nil {
 		err = fmt.Errorf("repository has no recovery point: %w", ErrNotFound)

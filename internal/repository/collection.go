@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -44,6 +45,10 @@ func (r *Repository) Collect(ctx context.Context, collection Collection) (freedB
 	}
 	return c.freedBytes.Load(), nil
 }
+
+// maxListedObjectCount is the number of listed objects from which a collection deletes packs before it lists more.
+// A day of recovery points of 400 nodes has 7 million.
+const maxListedObjectCount = 1 << 15
 
 type collector struct {
 	Collection
@@ -159,40 +164,59 @@ func (c *collector) deleteGarbage(ctx context.Context, discarded []discardedCut)
 	var firstErr error
 	for _, next := range slices.Sorted(maps.Keys(groups)) {
 		group := groups[next]
-		garbage, err := c.listCandidates(ctx, group)
-		if err == nil && next > 0 {
-			err = c.keepEarlierReferences(ctx, garbage, retained[next-1])
+		kept := keptObjects{references: make(objectSet)}
+		var err error
+		if next > 0 {
+			err = c.keepEarlierReferences(ctx, &kept, retained[next-1])
 		}
 		if err == nil && next < len(retained) {
-			err = c.keepLaterReferences(ctx, garbage, retained[next], group[len(group)-1])
+			err = c.keepLaterReferences(ctx, &kept, retained[next], group[len(group)-1])
 		}
 		if err != nil {
 			return err
 		}
-		firstErr = cmp.Or(firstErr, c.deletePacksThenTables(ctx, garbage))
+		firstErr = cmp.Or(firstErr, c.deleteGroup(ctx, group, kept))
 	}
 	return firstErr
 }
 
-// listCandidates returns the objects that the cuts of group refer to, as far as they can still be read.
-func (c *collector) listCandidates(ctx context.Context, group []discardedCut) (objectSet, error) {
-	candidates := make(objectSet)
+// keptObjects has the objects that the two retained cuts around a group need.
+type keptObjects struct {
+	references objectSet
+	// All objects of attempts up to lastNumber stay too.
+	lastNumber uint64
+}
+
+func (k keptObjects) hasObject(key objectKey, _ Object) bool {
+	_, isReferenced := k.references[key]
+	return isReferenced || k.lastNumber > 0 && getAttemptNumber(key.snapshotID) <= k.lastNumber
+}
+
+// deleteGroup deletes the objects that the cuts of group refer to, as far as they can still be read, except
+// kept. The tables stay until all packs are gone, since a repetition needs them.
+func (c *collector) deleteGroup(ctx context.Context, group []discardedCut, kept keptObjects) error {
+	garbage := make(objectSet)
+	var refusal error
+	// deletePacks spares those in shared, which the next cut could list again.
+	deletePacks := func(minCount int, shared objectSet) error {
+		if len(garbage) < minCount {
+			return nil
+		}
+		maps.DeleteFunc(garbage, kept.hasObject)
+		var packs []Object
+		for key, object := range garbage {
+			if _, isShared := shared[key]; !isShared && !strings.HasPrefix(object.Name, ShardTableName) {
+				packs = append(packs, object)
+				delete(garbage, key)
+			}
+		}
+		err := c.deleteObjects(ctx, packs)
+		refusal = cmp.Or(refusal, err)
+		return ignoreError(err, ErrAccessDenied)
+	}
 	// A cut adds only its own entries to the references of the cut before it.
 	var completeID string
-	for _, cut := range group {
-		if cut.manifest == nil {
-			continue
-		}
-		var err error
-		if completeID == "" || cut.previousID != completeID {
-			err = c.repository.addReferences(ctx, *cut.manifest, candidates)
-		}
-		if err == nil {
-			completeID = cut.id
-		} else if !IsDamage(err) {
-			return nil, err
-		}
-	}
+	var references objectSet
 	for batch := range slices.Chunk(group, requestParallelism) {
 		additions := make([]objectSet, len(batch))
 		err := runParallel(ctx, len(batch), func(ctx context.Context, index int) (err error) {
@@ -200,22 +224,38 @@ func (c *collector) listCandidates(ctx context.Context, group []discardedCut) (o
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for _, objects := range additions {
-			maps.Copy(candidates, objects)
+		for index, cut := range batch {
+			if cut.manifest != nil {
+				var err error
+				if completeID == "" || cut.previousID != completeID {
+					references = make(objectSet)
+					err = c.repository.addReferences(ctx, *cut.manifest, references)
+					maps.Copy(garbage, references)
+				}
+				if err == nil {
+					completeID = cut.id
+				} else if !IsDamage(err) {
+					return err
+				}
+				// A merged table is never adopted if the next cut starts every chain anew.
+				if key := cut.manifest.getPendingMergeKey(); key != (objectKey{}) {
+					garbage.add(Object{key.snapshotID, key.name, garbage[key].Size})
+				}
+			}
+			maps.Copy(garbage, additions[index])
+			// The shared packs, and about two tables for each cut, stay in garbage.
+			if err := deletePacks(maxListedObjectCount+len(references)+2*len(group), references); err != nil {
+				return err
+			}
 		}
 	}
-	// A merged table is never adopted if the next cut starts every chain anew.
-	for _, cut := range group {
-		if cut.manifest == nil {
-			continue
-		}
-		if key := cut.manifest.getPendingMergeKey(); key != (objectKey{}) {
-			candidates.add(Object{key.snapshotID, key.name, candidates[key].Size})
-		}
+	err := deletePacks(0, nil)
+	if err != nil || refusal != nil {
+		return cmp.Or(err, refusal)
 	}
-	return candidates, nil
+	return c.deleteObjects(ctx, slices.Collect(maps.Values(garbage)))
 }
 
 // listOwnObjects returns the tables of cut and the packs that it adopted. If its own table is lost, the
@@ -237,14 +277,12 @@ func (c *collector) listOwnObjects(ctx context.Context, cut discardedCut) (objec
 	})
 }
 
-// keepEarlierReferences removes the objects of the retained cut before a group from garbage. If that cut
-// is too damaged to name them, it keeps every object that was written before it.
-func (c *collector) keepEarlierReferences(ctx context.Context, garbage objectSet, retained retainedCut) error {
-	err := c.keepReferences(ctx, garbage, retained, false)
+// keepEarlierReferences keeps the objects of the retained cut before a group. If that cut is too damaged
+// to name them, it keeps every object that was written before it.
+func (c *collector) keepEarlierReferences(ctx context.Context, kept *keptObjects, retained retainedCut) error {
+	err := c.keepReferences(ctx, kept, retained, false)
 	if IsDamage(err) {
-		maps.DeleteFunc(garbage, func(_ objectKey, object Object) bool {
-			return getAttemptNumber(object.SnapshotID) <= getAttemptNumber(retained.id)
-		})
+		kept.lastNumber = getAttemptNumber(retained.id)
 		return nil
 	}
 	return err
@@ -252,47 +290,27 @@ func (c *collector) keepEarlierReferences(ctx context.Context, garbage objectSet
 
 // keepLaterReferences does the same for the retained cut after a group. If that one is damaged, it keeps
 // all objects of the group's last cut, which has every one that the two share.
-func (c *collector) keepLaterReferences(ctx context.Context, garbage objectSet, retained retainedCut, last discardedCut) error {
-	err := c.keepReferences(ctx, garbage, retained, true)
+func (c *collector) keepLaterReferences(ctx context.Context, kept *keptObjects, retained retainedCut, last discardedCut) error {
+	err := c.keepReferences(ctx, kept, retained, true)
 	if IsDamage(err) && last.manifest != nil {
-		err = c.keepReferences(ctx, garbage, newRetainedCut(*last.manifest), true)
+		err = c.keepReferences(ctx, kept, newRetainedCut(*last.manifest), true)
 	}
 	if IsDamage(err) {
-		clear(garbage)
+		kept.lastNumber = math.MaxUint64
 		return nil
 	}
 	return err
 }
 
-func (c *collector) keepReferences(ctx context.Context, garbage objectSet, retained retainedCut, isLater bool) error {
-	references := make(objectSet)
+func (c *collector) keepReferences(ctx context.Context, kept *keptObjects, retained retainedCut, isLater bool) error {
 	manifest, err := retained.load(ctx)
 	if err == nil {
-		err = c.repository.addReferences(ctx, manifest, references)
-	}
-	for key := range references {
-		delete(garbage, key)
+		err = c.repository.addReferences(ctx, manifest, kept.references)
 	}
 	if isLater {
-		delete(garbage, manifest.getPendingMergeKey())
+		kept.references[manifest.getPendingMergeKey()] = Object{}
 	}
 	return err
-}
-
-// deletePacksThenTables keeps the tables until all packs are gone, since a repetition needs them.
-func (c *collector) deletePacksThenTables(ctx context.Context, garbage objectSet) error {
-	var packs, tables []Object
-	for _, object := range garbage {
-		if strings.HasPrefix(object.Name, ShardTableName) {
-			tables = append(tables, object)
-		} else {
-			packs = append(packs, object)
-		}
-	}
-	if err := c.deleteObjects(ctx, packs); err != nil {
-		return err
-	}
-	return c.deleteObjects(ctx, tables)
 }
 
 // deleteObjects continues after a refusal, since an object lock may cover only some of objects.

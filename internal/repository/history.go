@@ -28,6 +28,8 @@ const (
 	// EventDamage marks a snapshot FAILED, until an EventRepair.
 	EventDamage EventKind = "damage"
 	EventRepair EventKind = "repair"
+	// EventPointDamage lists in Gaps all periods whose recovery points are damaged. It replaces the previous list.
+	EventPointDamage EventKind = "point_damage"
 	// EventRestore records that Snapshot, from Repository, became the data of Generation.
 	EventRestore EventKind = "restore"
 	// EventPolicy records the whole Policy after a change.
@@ -51,6 +53,7 @@ type Event struct {
 	CutTime      time.Time       `json:"cut_time,omitzero"`
 	Generation   base.Generation `json:"generation,omitempty"`
 	Repository   string          `json:"repository,omitempty"`
+	Gaps         []Gap           `json:"gaps,omitempty"`
 	// Policy has the schedule, the retention and the other settings, in the form that the cluster chooses.
 	Policy json.RawMessage `json:"policy,omitempty"`
 	// Point is not copied to the history.
@@ -68,7 +71,7 @@ func validateEvents(clusterID string, events []Event) error {
 			if err := checkOwnID(clusterID, event.Snapshot.ID); err != nil {
 				return fmt.Errorf("%s event: %w", event.Kind, err)
 			}
-		case EventHold, EventRelease, EventRestore, EventPolicy, EventExpiry, EventFork:
+		case EventHold, EventRelease, EventPointDamage, EventRestore, EventPolicy, EventExpiry, EventFork:
 		default:
 			return fmt.Errorf("an event has the unknown kind %.20q: %w", event.Kind, base.ErrUnknownVersion)
 		}

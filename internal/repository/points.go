@@ -187,27 +187,38 @@ func (r *Repository) VisitPoints(ctx context.Context, clusterID string, from, to
 		if err != nil {
 			return err
 		}
-		if err := r.visitRun(ctx, clusterID, run, from, visit); err != nil {
+		err = r.visitRun(ctx, clusterID, run, func(point *Manifest, readErr error) error {
+			if readErr != nil || point.CutTime.Before(from) {
+				return readErr
+			}
+			return visit(*point)
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *Repository) visitRun(ctx context.Context, clusterID string, run Run, from time.Time, visit func(Manifest) error) error {
+// visitRun calls visit for each point of run, and with only readErr for each damaged statement.
+func (r *Repository) visitRun(ctx context.Context, clusterID string, run Run, visit func(point *Manifest, readErr error) error) error {
 	var previousID string
 	for first := run.First.Number; first <= run.Last.Number; {
 		statements := make([]Statement, min(run.Last.Number-first+1, 4*requestParallelism))
-		err := runParallel(ctx, len(statements), func(ctx context.Context, index int) (err error) {
-			statements[index], err = r.readPointStatement(ctx, clusterID, first+uint64(index))
-			return err
+		errs := make([]error, len(statements))
+		err := runParallel(ctx, len(statements), func(ctx context.Context, index int) error {
+			statements[index], errs[index] = r.readPointStatement(ctx, clusterID, first+uint64(index))
+			if IsDamage(errs[index]) {
+				return nil
+			}
+			return errs[index]
 		})
 		for index := 0; index < len(statements) && err == nil; index++ {
-			manifest := statements[index].Manifest
-			if manifest.ID != previousID && !manifest.CutTime.Before(from) {
-				err = visit(*manifest)
+			if manifest := statements[index].Manifest; errs[index] != nil {
+				err, previousID = visit(nil, errs[index]), ""
+			} else if manifest.ID != previousID {
+				err, previousID = visit(manifest, nil), manifest.ID
 			}
-			previousID = manifest.ID
 		}
 		if err != nil {
 			return err
@@ -223,19 +234,22 @@ type RecoveryWindow struct {
 	EarliestTime time.Time `json:"earliest_time"`
 	LatestTime   time.Time `json:"latest_time"`
 	Gaps         []Gap     `json:"gaps"`
+	// Damaged has the periods that the other fields leave out because the scrub found their points damaged.
+	Damaged []Gap `json:"damaged,omitempty"`
 }
 
-// Gap is the time between two recovery points in which others were due and were not taken.
+// Gap is the time between two recovery points in which others were due and were not taken, or are damaged.
+// Only in a list of damaged points can a time be zero, which means that no intact point is on that side.
 type Gap struct {
-	From time.Time `json:"from"`
-	To   time.Time `json:"to"`
+	From time.Time `json:"from,omitzero"`
+	To   time.Time `json:"to,omitzero"`
 }
 
-// GetRecoveryWindow returns the window after s. Its times are zero if there is no recovery point.
+// GetRecoveryWindow returns the window after s. Its times are zero if there is no intact recovery point.
 func (s Statement) GetRecoveryWindow() RecoveryWindow {
-	window := RecoveryWindow{ClusterID: s.ClusterID, Gaps: []Gap{}}
+	window := RecoveryWindow{ClusterID: s.ClusterID, Gaps: []Gap{}, Damaged: s.DamagedPoints}
 	// Runs overlap in time if the coordinator's clock stepped back.
-	for index, run := range slices.SortedFunc(slices.Values(s.Runs), func(a, b Run) int { return a.First.CutTime.Compare(b.First.CutTime) }) {
+	for index, run := range slices.SortedFunc(slices.Values(s.listIntactRuns()), func(a, b Run) int { return a.First.CutTime.Compare(b.First.CutTime) }) {
 		if index == 0 {
 			window.EarliestTime = run.First.CutTime
 		} else if run.First.CutTime.After(window.LatestTime) {

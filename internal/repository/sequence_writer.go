@@ -15,6 +15,10 @@ import (
 // chain anew.
 var ErrChainDamaged = errors.New("the previous cut cannot be extended")
 
+// maxCheckedUploadCount bounds the listings with which Stage checks that it sees what the nodes have stored.
+// A full copy of a large cluster has one upload for each shard, which would take longer than a decision may.
+const maxCheckedUploadCount = 1024
+
 // MissingPacksError means that the caller of Stage does not see packs that the cut adds.
 type MissingPacksError struct{ Packs []Pack }
 
@@ -137,6 +141,7 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 	if err := w.repository.expireRuns(ctx, &next); err != nil {
 		return Statement{}, err
 	}
+	next.updateDamagedPoints(previous)
 	if err := next.linkHistory(); err != nil {
 		return Statement{}, err
 	}
@@ -244,11 +249,23 @@ func (w *SequenceWriter) checkCut(ctx context.Context, previous *Manifest, cut C
 			return err
 		}
 	}
-	missing, err := w.repository.FindMissingPacks(ctx, packs)
+	missing, err := w.repository.FindMissingPacks(ctx, selectNewestPacks(packs))
 	if len(missing) > 0 {
 		return &MissingPacksError{missing}
 	}
 	return err
+}
+
+// selectNewestPacks returns the packs of the last maxCheckedUploadCount uploads. It reuses the memory of packs.
+func selectNewestPacks(packs []Pack) []Pack {
+	var numbers []uint64
+	for _, pack := range packs {
+		numbers = append(numbers, getAttemptNumber(pack.SnapshotID))
+	}
+	slices.Sort(numbers)
+	numbers = slices.Compact(numbers)
+	numbers = numbers[max(len(numbers)-maxCheckedUploadCount, 0):]
+	return slices.DeleteFunc(packs, func(pack Pack) bool { return getAttemptNumber(pack.SnapshotID) < numbers[0] })
 }
 
 func (w *SequenceWriter) setPositions(id string, shards []Shard) {

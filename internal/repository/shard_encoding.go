@@ -43,7 +43,7 @@ func appendEntry(data []byte, shard Shard) []byte {
 			uint64(piece.Offset), uint64(piece.Length), uint64(piece.RootLength), piece.AppliedIndex,
 			uint64(piece.RecordCount), uint64(piece.LogicalBytes), uint64(max(piece.LiveBytes, 0)), uint64(piece.MemoryBytes))
 		data = base.AppendBytes(data, piece.RootHash[:])
-		data = base.AppendUvarints(data, piece.AfterIndex, uint64(piece.Checksum), uint64(max(piece.WriteTimeSeconds, 0)))
+		data = base.AppendUvarints(data, piece.AfterIndex, uint64(piece.Checksum))
 	}
 	return data
 }
@@ -68,7 +68,6 @@ func readEntry(decoder *base.Decoder, ids idSet) Shard {
 		piece := decodePiece(decoder, pack)
 		piece.AfterIndex = decoder.ReadUvarint()
 		piece.Checksum = uint32(readBounded(decoder, "piece checksum", math.MaxUint32))
-		piece.WriteTimeSeconds = readBounded(decoder, "write time", math.MaxInt64)
 		shard.Pieces = append(shard.Pieces, piece)
 	}
 	return shard

@@ -46,11 +46,8 @@ type Piece struct {
 	// RecordCount includes tombstones. LogicalBytes is the total length of the keys and values.
 	RecordCount  int64 `json:"record_count"`
 	LogicalBytes int64 `json:"logical_bytes"`
-	// LiveBytes is the exporter's estimate of the shard's logical size at AppliedIndex. It decides when
-	// a chain is replaced by a full piece; readers ignore it.
+	// LiveBytes is release 0.1's estimate of the shard's logical size at AppliedIndex. Later releases write 0.
 	LiveBytes int64 `json:"live_bytes"`
-	// WriteTimeSeconds is a Unix time that the exporter sets for the same purpose.
-	WriteTimeSeconds int64 `json:"write_time_seconds,omitempty"`
 	// MemoryBytes is the decompressed size of the root plus that of the largest block.
 	MemoryBytes int64 `json:"memory_bytes"`
 }

@@ -36,8 +36,10 @@ type Statement struct {
 	NewestSnapshot Link `json:"newest_snapshot,omitzero"`
 	// OldestNumber is the first statement that has not expired.
 	OldestNumber uint64 `json:"oldest_number"`
-	// Runs has the restorable recovery points, oldest first.
+	// Runs has the unexpired recovery points, oldest first.
 	Runs []Run `json:"runs,omitempty"`
+	// DamagedPoints has the periods of the last EventPointDamage that have not expired.
+	DamagedPoints []Gap `json:"damaged_points,omitempty"`
 	// History is the newest history record. If the statement has Events, that record holds them, and
 	// PreviousHistoryHash is the hash of the record before it.
 	History             HistoryLink `json:"history,omitzero"`

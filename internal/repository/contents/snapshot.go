@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -132,6 +133,17 @@ func (s *Snapshot) CheckPacks(ctx context.Context) error {
 			s.Manifest.ID, missing[0].GetPath(), missing[0].Size, base.ErrCorrupt)
 	}
 	return err
+}
+
+// CheckPacksWithin is CheckPacks, but returns nil if it has not finished after timeout. That check makes one
+// listing for each merge in the chains, and a week of merges on 400 nodes is 270,000.
+func (s *Snapshot) CheckPacksWithin(ctx context.Context, timeout time.Duration) error {
+	checkContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := s.CheckPacks(checkContext); checkContext.Err() == nil {
+		return err
+	}
+	return ctx.Err()
 }
 
 // OpenShardState returns the stored records of a shard as they were at the cut: with its header and its

@@ -106,7 +106,7 @@ func (m *member) selectRanges(action barrier.Export, pin *storage.Pin, maxBytes 
 	sizes := make([]int64, len(action.Leaderships))
 	for index, leadership := range action.Leaderships {
 		if group := base.NewGroupID(action.Generation, leadership.Shard); needsState(pin, action.Generation, leadership) {
-			sizes[index] = m.config.Engine.EstimateGroupBytes(group)
+			sizes[index] = max(m.config.Engine.EstimateGroupBytes(group), 1) // The estimate can be 0 just after a flush.
 		} else {
 			sizes[index] = pin.EstimateChangeBytes(group, leadership.AfterIndex)
 		}

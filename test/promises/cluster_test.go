@@ -90,6 +90,7 @@ type clusterStatus struct {
 	SystemVoters         []int        `json:"system_voters"`
 	UnavailableCount     int          `json:"unavailable_shard_count"`
 	UnderReplicatedCount int          `json:"under_replicated_shard_count"`
+	MovingCount          int          `json:"moving_shard_count"`
 	Nodes                []nodeStatus `json:"nodes"`
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -18,8 +19,9 @@ import (
 const recoveryWindow = 15 * time.Second
 
 var (
-	activityNames   = flag.String("activities", "", "activities from activities_test.go, two of which run during each fault (default: all that apply)")
-	transitionNames = flag.String("transitions", "restore,recover,fork", "what follows each round of the combinations test")
+	activityNames      = flag.String("activities", "", "activities from activities_test.go, two of which run during each fault (default: all that apply)")
+	previousBinaryPath = flag.String("previous-binary", "", "binary of the previous release, for the upgrade test")
+	transitionNames    = flag.String("transitions", "restore,recover,fork", "what follows each round of the combinations test")
 )
 
 // combinations draws the activities for each fault without replacement, so that enough rounds cover every pair.
@@ -36,10 +38,62 @@ type combinations struct {
 // while retention and collection delete. Each round ends with restores, lost shards and a copied cluster.
 func TestPromisesHoldInCombinations(t *testing.T) {
 	t.Parallel()
+	startCombinations(t).runRounds()
+}
+
+// TestPromisesHoldAcrossAnUpgrade kills a cluster of -previous-binary under load, and restarts it with the current one.
+func TestPromisesHoldAcrossAnUpgrade(t *testing.T) {
+	if *previousBinaryPath == "" {
+		t.Skip("needs -previous-binary")
+	}
+	currentBinaryPath := *binaryPath
+	*binaryPath = *previousBinaryPath
+	defer func() { *binaryPath = currentBinaryPath }()
+	c := startCombinations(t)
+	w := c.createWorkload()
+	defer c.reportViolations(w.record)
+	requireNoError(t, w.writeInitialKeys())
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, step := range []func(*client){w.stepList, w.stepTransfer, w.stepTransfer, w.stepTransferPipeline, w.stepLastingRegister, w.stepExpiry, w.stepDrain} {
+		w.startClients(ctx, 8, 8*time.Millisecond, step)
+	}
+	time.Sleep(time.Second)
+	c.takeSnapshot(w, map[string]string{})
+	time.Sleep(time.Second + rand.N(5*time.Second))
+	c.servers[0].sendSignal(syscall.SIGSTOP) // It leaves transactions pending, and its own log behind.
+	time.Sleep(rand.N(1500 * time.Millisecond))
+	*binaryPath = currentBinaryPath
+	stopCollection := c.collectPoints(w.record)
+	defer stopCollection()
+	restartServers(syscall.SIGKILL, c.servers...)
+	c.injectFault("overlapping", c.waitUntilHealthy())
+	c.waitUntilHealthy()
+	c.takeSnapshot(w, map[string]string{})
+	cancel()
+	w.clients.Wait()
+	c.readFinalState(w)
+	stopCollection()
+	c.dumpSnapshots(w.record)
+	w.checkAll()
+	c.resendTransfers(w)
+	if rand.N(2) == 0 {
+		c.runRestore(w, w.Snapshots[0], true, c.injectRestoreFault)
+	}
+	c.previous = w
+	c.runRounds()
+}
+
+func startCombinations(t *testing.T) *combinations {
 	options := clusterOptions{nodeCount: max(5, *nodeCount), isSecure: *isSecure, isIsolated: *isIsolated, usesS3: true}
 	c := &combinations{cluster: startLocalCluster(t, options), remainingActivities: map[string][]string{}}
 	t.Cleanup(func() { t.Log(c.statistics.formatSummary()) })
-	transitions := map[string]func(*workload){"restore": c.restoreRecentCut, "recover": c.recoverLostShards, "fork": c.startFromCopies}
+	return c
+}
+
+func (c *combinations) runRounds() {
+	t, transitions := c.t, map[string]func(*workload){"restore": c.restoreRecentCut, "recover": c.recoverLostShards, "fork": c.startFromCopies,
+		"drill": c.restoreIntoAnotherCluster, "replicas": c.checkReplicas}
 	for round := 0; round < *roundCount && !t.Failed(); round++ {
 		w := c.runCombinedRound(strings.Split(*faultNames, ","))
 		c.previous = w
@@ -191,6 +245,42 @@ func (c *combinations) restoreRecentCut(w *workload) {
 		// The excluded activities run restores of their own.
 		c.injectWithActivities(during, names[rand.N(len(names))], status, "mistakes", "dry-run", "delete")
 	})
+}
+
+// restoreIntoAnotherCluster restores recovery points, which have pending transactions, into another number of nodes and shards.
+func (c *combinations) restoreIntoAnotherCluster(w *workload) {
+	if c.secrets != nil {
+		c.t.Fatal("the transition drill does not support -secure")
+	}
+	points := slices.DeleteFunc(slices.Clone(w.Points), c.isExpired)
+	c.t.Run("drill", func(t *testing.T) {
+		target := startDevCluster(t, 1+2*rand.N(2), 1+rand.N(40))
+		for _, index := range rand.Perm(len(points))[:min(3, len(points))] {
+			requireOutput[document](t, target.runAdmin(append([]string{"restore", "--replace", "--repository", c.s3.location}, points[index].buildSelector(0)...)...))
+			restored := &workload{record: &record{Prefix: w.Prefix, Transfers: w.Transfers, Final: points[index].Contents}}
+			restored.checkContents("the drill cluster after the restore of "+points[index].ID, w.listKeys(), target.readKeys(w.listKeys()), restored.Final)
+			target.resendTransfers(restored)
+			target.reportViolations(restored.record)
+		}
+	})
+}
+
+// checkReplicas reads the disk of every server, because clients and cuts see only the leaders.
+func (c *combinations) checkReplicas(w *workload) {
+	status, shards := c.waitForPlacement()
+	killServers(c.servers)
+	for _, s := range c.servers {
+		contents, err := decodeDump(runCommand("node", "dump", "--data-dir", s.getDataDirectory()))
+		requireNoError(c.t, err)
+		keys := slices.DeleteFunc(w.listKeys(), func(key string) bool {
+			return !slices.Contains(shards[computeShardID(key)-1].Replicas, status.getNodeID(s.clientAddress))
+		})
+		w.checkContents("the disk of "+s.volume, keys, contents, w.Final)
+	}
+	for _, s := range c.servers {
+		s.startProcess()
+	}
+	c.waitUntilHealthy()
 }
 
 // startLightLoad runs the clients whose keys need no initial values, until stop is called.

@@ -57,6 +57,7 @@ var faults = map[string]fault{
 		time.Sleep(rebuildDelay + rand.N(4*time.Second))
 		faultedNode.startProcess()
 	},
+	"interrupt-catch-up": interruptCatchUp,
 	"long-freeze": func(_ *cluster, faultedNode, _ *server) {
 		faultedNode.sendSignal(syscall.SIGSTOP)
 		time.Sleep(rebuildDelay + rand.N(4*time.Second))
@@ -146,6 +147,21 @@ func restartServers(signal syscall.Signal, servers ...*server) {
 func repeatAdminCommand(c *cluster, arguments ...string) {
 	for start := getTime(); getTime()-start < 5*time.Second; time.Sleep(rand.N(400 * time.Millisecond)) {
 		c.statistics.recordEvent(fmt.Sprint(arguments, ", exit status ", c.runAdmin(arguments...).exitCode), 0)
+	}
+}
+
+// interruptCatchUp keeps faulted node down while its peers truncate their logs, and then crashes it, or a peer, while it catches up.
+func interruptCatchUp(_ *cluster, faultedNode, other *server) {
+	faultedNode.stopProcess(syscall.SIGKILL)
+	time.Sleep(5*time.Second + rand.N(15*time.Second))
+	faultedNode.startProcess()
+	for range 4 {
+		time.Sleep(300*time.Millisecond + rand.N(1500*time.Millisecond))
+		if s := []*server{faultedNode, faultedNode, other}[rand.N(3)]; s.namespace != "" {
+			cutPower(s)
+		} else {
+			restartServers(syscall.SIGKILL, s)
+		}
 	}
 }
 

@@ -120,15 +120,7 @@ func (c *cluster) runRoundAndRestores() {
 	defer c.reportViolations(w.record)
 	c.runRound(w, strings.Split(*faultNames, ","), c.injectFault, func(reportedStates map[string]string) {
 		c.checkCatalog(w.record, reportedStates)
-		var dumps errgroup.Group
-		dumps.SetLimit(readerCount)
-		for index, current := range w.Snapshots {
-			dumps.Go(func() (err error) {
-				w.Snapshots[index].Contents, err = c.dumpSnapshot(current.ID, w.Prefix)
-				return err
-			})
-		}
-		requireNoError(c.t, dumps.Wait())
+		c.dumpSnapshots(w.record)
 	})
 	cuts := slices.Concat(w.Snapshots, w.Points)
 	for index := 0; index < *restoreCount && len(w.Violations) == 0; index++ {
@@ -137,6 +129,18 @@ func (c *cluster) runRoundAndRestores() {
 	if c.secrets != nil {
 		c.checkConfidentiality(w.record)
 	}
+}
+
+func (c *cluster) dumpSnapshots(r *record) {
+	var dumps errgroup.Group
+	dumps.SetLimit(readerCount)
+	for index, current := range r.Snapshots {
+		dumps.Go(func() (err error) {
+			r.Snapshots[index].Contents, err = c.dumpSnapshot(current.ID, r.Prefix)
+			return err
+		})
+	}
+	requireNoError(c.t, dumps.Wait())
 }
 
 // reportViolations prints the first violations of each checker, and removes all from r.

@@ -27,11 +27,29 @@ type recoveredShard struct {
 
 func computeShardID(key string) int { return computeSlot(key)**shardCount/16384 + 1 }
 
+// waitForPlacement waits until the cluster is healthy and no shard moves.
+func (c *cluster) waitForPlacement() (status clusterStatus, shards []shard) {
+	c.waitUntil("no shard moves", func() (err error) {
+		status = c.waitUntilHealthy()
+		if status.MovingCount > 0 {
+			return fmt.Errorf("status is %+v", status)
+		}
+		shards, err = decodeOutput[[]shard](c.runAdmin("shard", "list"))
+		return err
+	})
+	return status, shards
+}
+
 // recoverLostShards loses two or three servers for good under load, often while a survivor lags, and checks the report of "shard recover".
 func (c *combinations) recoverLostShards(*workload) {
-	c.waitUntilHealthy()
 	during, servers := c.createWorkload(), c.shuffleServers()
-	lostServers, survivor := servers[:2+rand.N(3)/2], servers[len(servers)-1]
+	status, shards := c.waitForPlacement()
+	replicas := shards[rand.N(len(shards))].Replicas
+	slices.SortStableFunc(servers, func(a, b *server) int { // The servers of that shard come first.
+		return slices.Index(replicas, status.getNodeID(b.clientAddress)) - slices.Index(replicas, status.getNodeID(a.clientAddress))
+	})
+	lostServers := servers[:2+rand.N(3)/2]
+	survivor := servers[len(lostServers)]
 	defer c.reportViolations(during.record)
 	stopCollection := c.collectPoints(during.record)
 	defer stopCollection()
@@ -82,7 +100,12 @@ func (c *combinations) recoverLostShards(*workload) {
 	for _, s := range lostServers {
 		s.waitForFailure()
 		requireNoError(c.t, os.RemoveAll(s.getDataDirectory()))
+		// --join must list a running member, and all that it had may be lost.
+		joinIndex := slices.Index(s.arguments, "--join") + 1
+		seeds := s.arguments[joinIndex]
+		s.arguments[joinIndex] = survivor.peerAddress
 		s.startProcess()
+		s.arguments[joinIndex] = seeds
 	}
 	c.waitUntilHealthy()
 	stopLoad()

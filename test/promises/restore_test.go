@@ -72,7 +72,7 @@ func (c *cluster) runRestore(w *workload, target snapshot, isLast bool, inject f
 	during.checkPauses()
 	w.Final = actual
 	if isLast {
-		c.resendTransfers(w, reader)
+		c.resendTransfers(w)
 	}
 }
 
@@ -108,7 +108,9 @@ func (c *cluster) injectRestoreFault(_ *workload, status clusterStatus) {
 }
 
 // resendTransfers checks that the ids of the transfers in the restored state were restored too.
-func (c *cluster) resendTransfers(w *workload, sender *client) {
+func (c *cluster) resendTransfers(w *workload) {
+	sender := c.createClient(10 * time.Second)
+	defer sender.closeConnections()
 	resendCount := 0
 	for _, current := range slices.Backward(w.Transfers) {
 		if w.Final[current.getJournalKey()] == "" || !current.canResend(getTime()) {

@@ -197,7 +197,7 @@ func (s *s3Server) listObjects(writer http.ResponseWriter, query url.Values) {
 	}
 	fmt.Fprint(writer, "<ListBucketResult>")
 	for _, name := range names[:min(pageSize, len(names))] {
-		fmt.Fprintf(writer, "<Contents><Key>repository/%s</Key><Size>%d</Size></Contents>", name, sizes[name])
+		fmt.Fprintf(writer, "<Contents><Key>repository/%s</Key><Size>%d</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>", name, sizes[name])
 		after = name
 	}
 	if len(names) > pageSize {

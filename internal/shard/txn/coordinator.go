@@ -38,6 +38,7 @@ type coordinator struct {
 	nextPruneTime time.Duration
 	// silentShards has the shards that left a request unanswered, until their next answer.
 	silentShards map[base.GroupID]bool
+	admission    admission
 	releaser     releaser
 	participants []record.Participant
 }
@@ -51,8 +52,8 @@ func newCoordinator(n *network, proposer *proposer) *coordinator {
 
 func (c *coordinator) addTransaction(job *Transaction) {
 	linkPredecessors(job)
-	c.jobList = append(c.jobList, job)
-	c.markRunnable(job)
+	job.arrivalTime = c.GetElapsed()
+	c.jobList, c.admission.queue = append(c.jobList, job), append(c.admission.queue, job)
 }
 
 // markRunnable makes the next flush take whatever step job is ready for.
@@ -63,16 +64,23 @@ func (c *coordinator) markRunnable(job *Transaction) {
 }
 
 func (c *coordinator) advanceRunnable() {
+	c.admitQueued()
 	for index := 0; index < len(c.runnable); index++ {
 		job := c.runnable[index]
 		job.isRunnable = false
-		if job.phase == phaseQueued {
+		if job.phase == phaseQueued && job.isAdmitted {
 			c.tryStart(job)
+		}
+		if job.phase == phaseQueued {
+			c.admission.releasePermit(job, false)
 		}
 		if job.phase == phaseVoting {
 			c.advanceAttempt(job)
 		}
 		c.updateOrder(job)
+		if index == len(c.runnable)-1 {
+			c.admitQueued()
+		}
 	}
 	clear(c.runnable)
 	c.runnable = c.runnable[:0]
@@ -272,6 +280,7 @@ func (c *coordinator) recordVote(job *Transaction, source *part, result kv.Resul
 		}
 	case kv.StatusWaiting:
 		source.state, source.resendTime = partWaiting, c.now+resendTimeout
+		c.admission.releasePermit(job, false)
 		if entry := c.contended.addSlot(result.Slot, c.now); job.schedule == scheduleAscending {
 			entry.deadlockExpiryTime = c.now + deadlockTimeout
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -32,6 +33,8 @@ type Environment interface {
 	PrefersLinearSchedule() bool
 	// HasRecentBarrier reports whether a snapshot's barrier may be what delays transactions.
 	HasRecentBarrier() bool
+	// TryAdmit reports whether the measured delay of transactions allows another one.
+	TryAdmit() (pace.Admission, bool)
 	// IsSuspected reports whether node is probably dead, frozen or cut off. It may start a ping.
 	IsSuspected(node base.NodeID) bool
 

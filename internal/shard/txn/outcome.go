@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -190,8 +191,10 @@ func (c *coordinator) answer(job *Transaction, reply kv.Reply, err error) {
 		return
 	}
 	job.isAnswered = true
+	// An immediate refusal says nothing about the delay of the work in progress.
+	c.admission.releasePermit(job, job.attemptCount > 0)
 	c.updateOrder(job)
-	if err == nil || job.isIDChecked || errors.Is(err, kv.ErrLoading) || errors.Is(err, multiraft.ErrUnknown) || !c.answerFromRecord(job, err) {
+	if err == nil || job.isIDChecked || errors.Is(err, pace.ErrOverloaded) || errors.Is(err, kv.ErrLoading) || errors.Is(err, multiraft.ErrUnknown) || !c.answerFromRecord(job, err) {
 		job.Done(reply, err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -40,6 +41,8 @@ type Config struct {
 	Retention time.Duration
 	// Memory bounds the received packets that wait for the Core, and its commands in flight. Nil means no bound.
 	Memory *memory.Account
+	// Pacer limits the transactions in progress. It may be nil.
+	Pacer *pace.Pacer
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

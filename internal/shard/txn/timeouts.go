@@ -40,6 +40,7 @@ func (c *coordinator) handleAcknowledgement(from base.NodeID, reply *message) {
 
 func (c *coordinator) tick() (isActive bool) {
 	hasRecentBarrier := len(c.jobList) > 0 && c.HasRecentBarrier()
+	isActive = c.tickAdmission(hasRecentBarrier)
 	for _, job := range c.jobList {
 		switch job.phase {
 		case phaseQueued:
@@ -58,7 +59,7 @@ func (c *coordinator) tick() (isActive bool) {
 		c.nextPruneTime = c.now + time.Second
 		c.contended.removeExpired(c.now)
 	}
-	return len(c.jobList)+len(c.releaser.votes) > 0
+	return isActive || len(c.jobList)+len(c.releaser.votes) > 0
 }
 
 func (c *coordinator) hasRunFor(job *Transaction, duration time.Duration) bool {

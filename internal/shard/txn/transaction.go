@@ -59,6 +59,7 @@ type Transaction struct {
 	// resends wait for the attempt of this transaction, which is their idOwner.
 	resends []*Transaction
 	idOwner *Transaction
+	permit
 	attempt
 	order
 }

@@ -292,7 +292,7 @@ func (c *coordinator) recordVote(job *Transaction, source *part, result kv.Resul
 			c.contended.addSlot(result.Slot, c.now)
 		}
 		if source.isSpeculative || job.isRecovered {
-			job.conflictCount++
+			job.conflictCount, job.hasFailedSpeculatively = job.conflictCount+1, true
 		} else if job.failure == nil || result.Number < job.failure.Number {
 			job.failure = new(result)
 		}

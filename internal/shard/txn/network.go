@@ -25,7 +25,7 @@ const (
 	// resendTimePerByte extends both for large requests.
 	resendTimePerByte = 50 * time.Nanosecond
 	// suspicionDelay is how long a request stays unanswered before its node is checked, which costs pings.
-	suspicionDelay = 60 * time.Millisecond
+	suspicionDelay = 40 * time.Millisecond
 	// suspectRetention is how long a suspected node that no request needs is still pinged.
 	suspectRetention = 5 * time.Second
 )
@@ -249,7 +249,8 @@ func (n *network) deliver(d *delivery, sent *message) {
 }
 
 // checkDelivery reports whether an unanswered request must be sent again, and whether its shard seems
-// unavailable. That takes a suspected leader, and a tick in which no other replica has answered.
+// unavailable. That takes a suspected leader. If that was quick, as after a kill, the other
+// replicas first get a tick to answer.
 func (n *network) checkDelivery(d *delivery, group base.GroupID) (needsResend, isUnavailable bool) {
 	if n.now-d.firstSendTime < TickInterval {
 		return n.now >= d.resendTime, false
@@ -259,7 +260,8 @@ func (n *network) checkDelivery(d *delivery, group base.GroupID) (needsResend, i
 	if d.isTargetSuspected {
 		n.suspects[leader] = n.now
 	}
-	return n.now >= d.resendTime || leader != d.target || (d.isTargetSuspected && !wasSuspected), d.isTargetSuspected && wasSuspected
+	return n.now >= d.resendTime || leader != d.target || (d.isTargetSuspected && !wasSuspected),
+		d.isTargetSuspected && (wasSuspected || n.now-d.firstSendTime >= 4*suspicionDelay)
 }
 
 // handleRefusal schedules a refused request again. It reports whether that is due at once.

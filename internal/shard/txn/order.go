@@ -31,6 +31,8 @@ type order struct {
 	isOrdered bool
 	// hasSuccessors stays set. Such a transaction makes no new attempt once it is ordered.
 	hasSuccessors bool
+	// hasFailedSpeculatively keeps the transaction from taking an intent beside a predecessor again.
+	hasFailedSpeculatively bool
 	// unorderedCount counts the elements of Predecessors that are not ordered.
 	unorderedCount int32
 	successors     []*Transaction

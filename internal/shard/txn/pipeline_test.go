@@ -172,7 +172,7 @@ func TestUncoveredDebitsWasteBoundedWork(t *testing.T) {
 		t.Errorf("applied debits = %d, expected 200", balance)
 	}
 	// Each attempt costs the shard of the payer a prepare and a resolve.
-	if commandCount, limit := c.findNode([]byte("a")).index, uint64(len(transfers)*2*(maxSpeculationCount+2)); commandCount > limit {
+	if commandCount, limit := c.findNode([]byte("a")).index, uint64(len(transfers)*10); commandCount > limit {
 		t.Errorf("commands on the payer's shard = %d, expected at most %d", commandCount, limit)
 	}
 }
@@ -225,5 +225,34 @@ func TestFalseGuardBesideAPredecessorIsEvaluatedAgain(t *testing.T) {
 	c.expectReply(c.credit("deposit", "a", "c"), time.Second, "OK", nil)
 	if !first.isApplied || !second.isApplied {
 		t.Errorf("transfers = %+v and %+v, expected both to be applied", first, second)
+	}
+}
+
+// A round takes 40 ms, and the shard of every 50th payee takes 200 ms more.
+func TestBacklogOfOneConnectionDrainsAlthoughSomeShardsAreSlow(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	runPipeline(c, "open", []*testTransfer{{from: -1, to: 0, amount: 500}})
+	var connection testConnection
+	transfers := make([]*testTransfer, 500)
+	for index := range transfers {
+		transfers[index] = &testTransfer{from: 0, to: 1 + min(index%50, 1), amount: 1}
+		c.begin(&connection, fmt.Sprint("{d}", index), transfers[index].listSteps(), transfers[index].finish)
+	}
+	slow := c.findNode([]byte(testAccounts[1]))
+	for round := 1; c.now < 2800*time.Millisecond; round++ {
+		for ; len(c.packets) > 0; c.packets = c.packets[1:] {
+			c.packets[0]()
+		}
+		var delayed []func()
+		if round%6 != 0 {
+			delayed, slow.proposals = slow.proposals, nil
+		}
+		c.runRound()
+		slow.proposals = append(delayed, slow.proposals...)
+		c.tick()
+		c.tick()
+	}
+	if index := slices.IndexFunc(transfers, func(t *testTransfer) bool { return !t.isApplied }); index >= 0 {
+		t.Errorf("transfer %d = %+v after %v, expected it to be applied", index, transfers[index], c.now)
 	}
 }

@@ -34,8 +34,9 @@ const (
 	deadlockTimeout = time.Second
 	// maxWaitTimeoutCount is the number of withdrawn attempts after which a transaction uses scheduleAscending.
 	maxWaitTimeoutCount = 2
-	// maxSpeculationCount bounds the attempts that a transaction starts beside its predecessors.
-	maxSpeculationCount = 3
+	// Each further attempt of a transaction follows a quarter as many undecided predecessors, down to
+	// minChainLength. That bounds the attempts that one restart wastes, and still shares the rounds.
+	maxChainLength, minChainLength = 4096, 64
 )
 
 // contention is what this coordinator has recently seen of one slot.
@@ -133,18 +134,17 @@ func (c *coordinator) mayStart(job *Transaction) bool {
 	if job.schedule == scheduleAscending {
 		return job.unorderedCount == 0
 	}
+	lengthLimit := max(int32(maxChainLength)>>(2*job.attemptCount), minChainLength)
 	return c.visitPredecessors(job, func(earlier *Transaction, group base.GroupID) bool {
 		isRequested, isCommit := earlier.hasRequested(group)
-		own, theirs := job.findPart(group), earlier.findPart(group)
-		switch {
-		case earlier.attemptTime < job.suspensionTime:
+		job.chainLength = max(job.chainLength, earlier.chainLength+1)
+		switch own := job.findPart(group); {
+		case earlier.attemptTime < job.suspensionTime || job.chainLength >= lengthLimit:
 			return false
 		case own == nil || !own.isDirect:
-			return isRequested && job.attemptCount < maxSpeculationCount
-		case job.attemptCount < maxSpeculationCount || (theirs != nil && theirs.isDirect):
-			return isCommit || (earlier.phase == phaseVoting && !earlier.isWithdrawn)
+			return isRequested && !job.hasFailedSpeculatively
 		default:
-			return isCommit
+			return isCommit || (earlier.phase == phaseVoting && !earlier.isWithdrawn)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -12,6 +13,9 @@ import (
 const (
 	// prepareTimeout leaves time to withdraw an attempt before multiraft.DecisionTimeout.
 	prepareTimeout = 1300 * time.Millisecond
+	// backlogTimeout bounds the wait behind predecessors, which prepareTimeout does not count. It
+	// outlasts one that stays undecided.
+	backlogTimeout = 2 * multiraft.DecisionTimeout
 	// An attempt that holds intents while it waits may be part of a deadlock, and is withdrawn after
 	// this many ticks. A direct write and the wait for a predecessor are less likely to be, but must
 	// still end before a plain write gives up on those intents.
@@ -77,6 +81,8 @@ func (c *coordinator) tickQueued(job *Transaction) {
 		c.refuse(job, errIDPending)
 	case c.hasRunFor(job, prepareTimeout):
 		c.refuse(job, kv.ErrConflict)
+	case job.isAdmitted && c.now-job.arrivalTime >= backlogTimeout:
+		c.refuse(job, pace.ErrOverloaded)
 	}
 }
 
@@ -156,7 +162,14 @@ func (c *coordinator) checkBlocked(job *Transaction) {
 			}
 		}
 	}
-	followsPredecessor := job.unorderedCount > 0 && job.countParts(partForwarded, partWaiting) == 0
+	lacksVote := job.countParts(partForwarded, partWaiting) > 0
+	followsPredecessor := job.unorderedCount > 0 && !lacksVote
+	if lacksVote {
+		job.votingTickCount++
+	} else {
+		// When all votes are slow, a restart would only add to the load.
+		limit += 4 * job.votingTickCount
+	}
 	if (!isWaiting && !followsPredecessor) || (len(job.parts) == 1 && job.parts[0].isDirect) {
 		return
 	}

@@ -87,7 +87,10 @@ type attempt struct {
 	failure       *kv.Result
 	conflictCount int32
 	// blockedTickCount counts the ticks at which the attempt held intents and waited for another one.
-	blockedTickCount int32
+	// votingTickCount counts those at which it lacked a vote.
+	blockedTickCount, votingTickCount int32
+	// chainLength is the longest chain of undecided predecessors at its start.
+	chainLength int32
 }
 
 type stageState uint8

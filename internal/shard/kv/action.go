@@ -191,7 +191,6 @@ func (m *Machine) executeActions(c *command) Result {
 	}
 	m.fail(decoder.Err())
 	m.storeWatermarks()
-	m.storeEvidence()
 	return Result{Payload: results}
 }
 

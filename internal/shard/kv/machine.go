@@ -129,6 +129,7 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	}
 	m.beginRequest(m.command.timeMillis)
 	result := m.execute(&m.command, input.Data)
+	m.storeEvidence()
 	var reply []byte
 	if input.NeedsReply {
 		reply = encodeResult(result)

@@ -115,6 +115,17 @@ func TestWaiterBelowTheWatermarkIsNotAcknowledged(t *testing.T) {
 	}
 }
 
+// The follower restarts before each command, so it loses whatever a command leaves in memory.
+func TestWriteThatACancellationResumesStoresItsEvidence(t *testing.T) {
+	p := newReplicaPair(t)
+	p.act("prepared", 1, ActionPrepare, "INCRBY a 1")
+	waiting := p.apply(AppendOperationsCommand(nil, 0, []Operation{newIncrement("a", 1)}, nil))
+	p.act("waiting", 2, ActionWrite, "INCRBY a 1")
+	p.apply(EncodeCancelCommand(waiting.Number))
+	p.expectResumed("conflict", "committed")
+	p.commit(1)
+}
+
 func TestVoteFollowsItsPredecessors(t *testing.T) {
 	p := newReplicaPair(t)
 	follow := func(expected string, number, predecessor int) {

@@ -39,10 +39,10 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (b
 		return backup, err
 	}
 	defer func() { _ = source.Close() }()
-	manifest, err := source.Resolve(ctx, "@now", series)
+	manifest, err := source.ResolveInSeries(ctx, "@now", series)
 	if errors.Is(err, repository.ErrNotFound) && current.GetShard(topology.SystemShard).RecoveredReplica != 0 {
 		// A re-formed system group that lacks the last decisions starts a new series.
-		manifest, err = source.Resolve(ctx, "@now", current.ClusterID)
+		manifest, err = source.ResolveInSeries(ctx, "@now", current.ClusterID)
 	}
 	if errors.Is(err, repository.ErrNotFound) || err == nil && manifest.Generation != current.Generation {
 		return backup, nil

@@ -50,7 +50,8 @@ func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (
 	if err != nil {
 		return manifest, err
 	}
-	return manifest, snapshot.CheckPacks(ctx)
+	// This only refuses a restore early. Staging checks every byte.
+	return manifest, snapshot.CheckPacksWithin(ctx, repositoryTimeout/6)
 }
 
 // deriveRecipients returns the public keys of identities if snapshot is encrypted. A manifest of release
@@ -62,17 +63,15 @@ func deriveRecipients(ctx context.Context, snapshot *contents.Snapshot, identiti
 		return nil
 	})
 	for _, identity := range identities {
-		switch identity := identity.(type) {
-		case *age.X25519Identity:
-			recipients = append(recipients, identity.Recipient().String())
-		case *age.HybridIdentity:
+		// Packs are encrypted only for this kind of key.
+		if identity, isX25519 := identity.(*age.X25519Identity); isX25519 {
 			recipients = append(recipients, identity.Recipient().String())
 		}
 	}
 	if !isEncrypted {
 		return nil, err
 	}
-	return recipients, err
+	return recipients, errors.Join(err, repository.ValidateRecipients(recipients))
 }
 
 func (r serverRepositories) PublishSalvage(ctx context.Context, location string, manifest repository.Manifest, exports [][]byte, missingShards []base.ShardID) error {

@@ -64,6 +64,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The scrub found a damaged snapshot. Check the storage of the repository, and take a new snapshot."
+      - alert: StillpointRecoveryPointsDamaged
+        expr: max by (job) (stillpoint_recovery_point_damaged_periods) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub found damaged recovery points. See their periods with `stillpoint snapshot window`, and check the storage of the repository."
       - alert: StillpointBarrierLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(stillpoint_write_latency_seconds_bucket{window="barrier"}[1h]))) > 0.1
         labels: {severity: warning}

@@ -106,6 +106,17 @@ tests:
               summary: "The scrub found a damaged snapshot. Check the storage of the repository, and take a new snapshot."
   - interval: 1m
     input_series:
+      - {series: 'stillpoint_recovery_point_damaged_periods{job="stillpoint",instance="db1"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {alertname: StillpointRecoveryPointsDamaged, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointRecoveryPointsDamaged
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "warning"}
+            exp_annotations:
+              summary: "The scrub found damaged recovery points. See their periods with `stillpoint snapshot window`, and check the storage of the repository."
+  - interval: 1m
+    input_series:
       - {series: 'stillpoint_write_latency_seconds_bucket{job="stillpoint",instance="db1",window="barrier",le="0.064"}', values: 0+100x19 1900x20}
       - {series: 'stillpoint_write_latency_seconds_bucket{job="stillpoint",instance="db1",window="barrier",le="0.256"}', values: 0+100x40}
       - {series: 'stillpoint_write_latency_seconds_bucket{job="stillpoint",instance="db1",window="barrier",le="+Inf"}', values: 0+100x40}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,9 +18,9 @@ func newSnapshotScrubCommand() *cobra.Command {
 		Use:   "scrub",
 		Short: "Check all stored snapshots of this cluster now",
 		Long: `Make the nodes read and check every byte that this cluster's snapshots and recovery points need.
-A snapshot with a lost, corrupt or archived object becomes FAILED and leaves the list, and the exit
-status is 1. It is listed again when a later scrub finds it intact. The cluster also does this on its
-own, once a day by default.`,
+A snapshot with a lost, corrupt or archived object becomes FAILED and leaves the list, and such
+a recovery point leaves the window. The exit status is then 1. Both return when a later scrub finds
+them intact. The cluster also does this on its own, once a day by default.`,
 		Example: "  stillpoint snapshot scrub --admin 127.0.0.1:7002",
 	}
 	flags := addAdminFlags(command)
@@ -41,8 +40,8 @@ own, once a day by default.`,
 		switch {
 		case len(report.FailedIDs) > 0:
 			return fmt.Errorf("%d damaged snapshots are now FAILED: %s; %s", len(report.FailedIDs), strings.Join(report.FailedIDs, ", "), report.Damage)
-		case len(report.DamagedPointTimes) > 0:
-			return fmt.Errorf("%d recovery points are damaged, the first at %s: %s", len(report.DamagedPointTimes), report.DamagedPointTimes[0].Format(time.RFC3339), report.Damage)
+		case len(report.DamagedPoints) > 0:
+			return fmt.Errorf("the recovery points of %d periods are damaged, of which the first has %s: %s", len(report.DamagedPoints), describeDamagedPeriod(report.DamagedPoints[0]), report.Damage)
 		}
 		return nil
 	}

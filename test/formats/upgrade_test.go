@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -101,6 +102,13 @@ func checkUpgrade(t *testing.T) {
 			t.Errorf("verification = %+v, expected %+v", actual, snapshot)
 		}
 	}
+	// The signed series continues across the upgrade.
+	manifestPath := filepath.Join(cluster.Repository, "snapshots", expected.Snapshots[len(expected.Snapshots)-1].ID+".manifest")
+	mustSucceed(t, os.Rename(manifestPath, manifestPath+".hidden"))
+	if _, err := cluster.RunOnRepository(t.Context(), "snapshot", "verify", second, "--public-key", publicKey); err == nil || !strings.Contains(err.Error(), "is missing") {
+		t.Errorf("without the last snapshot of the earlier release, verify returned %v, expected it to be reported", err)
+	}
+	mustSucceed(t, os.Rename(manifestPath+".hidden", manifestPath))
 	// The later snapshots of the earlier release refer to the packs of its first.
 	cluster.MustRunAdmin("snapshot", "delete", expected.Snapshots[0].ID)
 	cluster.MustVerifySnapshot(second, "--public-key", publicKey)

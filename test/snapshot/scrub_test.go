@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
 func TestScrubJudgesByReferencedBytesAndChecksAgain(t *testing.T) {
@@ -59,8 +62,26 @@ func TestScrubRunsOnAllNodesAndFindsADamagedRecoveryPoint(t *testing.T) {
 		}
 	}
 	// New bases have replaced the packs of the first point, so nothing later needs them.
-	paths, err := filepath.Glob(filepath.Join(c.Repository, "data", c.listPoints()[0].ID, "n*"))
+	points := c.listPoints()
+	paths, err := filepath.Glob(filepath.Join(c.Repository, "data", points[0].ID, "n*"))
+	c.Must(err)
+	data, err := os.ReadFile(paths[0])
 	c.Must(err)
 	c.flipByte(paths[0])
-	c.expectCommandError(1, "1 recovery points are damaged", "snapshot", "scrub")
+	c.expectCommandError(1, "the recovery points of 1 periods are damaged", "snapshot", "scrub")
+	expectWindow := func(earliest repository.Manifest, periodCount int) {
+		t.Helper()
+		window := clustertest.DecodeJSON[repository.RecoveryWindow](t, c.MustRun("snapshot", "window", "--json", "--repository", c.Repository))
+		gauge := c.MustReadMetric(c.FindCoordinator(), "stillpoint_recovery_point_damaged_periods")
+		if !window.EarliestTime.Equal(earliest.CutTime) || len(window.Damaged) != periodCount || int(gauge) != periodCount {
+			t.Errorf("window = %+v and gauge = %v, expected %d damaged periods and the start %v", window, gauge, periodCount, earliest.CutTime)
+		}
+	}
+	expectWindow(points[slices.IndexFunc(points, func(point repository.Manifest) bool {
+		_, err := c.RunOnRepository(t.Context(), "snapshot", "verify", point.ID)
+		return err == nil
+	})], 1)
+	c.Must(os.WriteFile(paths[0], data, 0o600))
+	c.MustRunAdmin("snapshot", "scrub")
+	expectWindow(points[0], 0)
 }

@@ -23,11 +23,12 @@ const (
 	MaxDeletionCount       = 500
 	maxPendingRequestCount = 256
 	maxRequestCount        = 2 * maxPendingRequestCount
-	maxGarbageCount        = 4096
-	maxReclaimedCount      = 64
-	maxCommandCount        = 32
-	maxHoldCount           = 1000
-	maxTextLength          = 1000
+	// maxGarbageCount allows for a full copy, which can have one upload for each shard.
+	maxGarbageCount   = 4096 + base.SlotCount
+	maxReclaimedCount = 64
+	maxCommandCount   = 32
+	maxHoldCount      = 1000
+	maxTextLength     = 1000
 )
 
 // State is the state of an attempt or a request.
@@ -58,6 +59,8 @@ type Catalog struct {
 	// if the shard needs a new chain.
 	DecidedIndexes []uint64
 	Chains         []Chain
+	// Merges holds the finished merges that wait for a cut to adopt them.
+	Merges []*FinishedMerge
 }
 
 // Header is the part of the catalog that is stored as one document.
@@ -79,7 +82,7 @@ type Header struct {
 	// Events and AbandonedUploads wait for the next statement.
 	Events           []repository.Event `json:"events,omitempty"`
 	AbandonedUploads []string           `json:"abandoned_uploads,omitempty"`
-	// OpenUploads lists the attempts and merges that a statement may still adopt.
+	// OpenUploads lists the running attempts and merges. A successor abandons them.
 	OpenUploads []string `json:"open_uploads,omitempty"`
 	// Garbage lists the uploads that a published statement has abandoned, until their objects are
 	// gone. Reclaimed lists the most recent ones after that.

@@ -148,11 +148,7 @@ func (m *Manager) resetChains(reason string, isSelected func(index int) bool) {
 	}
 	m.markChanged()
 	m.cancelAttempt(reason)
-	for _, job := range slices.Clone(m.merges) {
-		if slices.ContainsFunc(job.Ranges, func(planned export.Range) bool { return isReset[planned.Shard] }) {
-			m.abandonMerge(job)
-		}
-	}
+	m.abandonMergesOf(isReset)
 }
 
 // ResetDamagedChains keeps later cuts from building on the chains of shards. Of the cuts that are
@@ -175,7 +171,7 @@ func (m *Manager) listAfterIndexes() []uint64 {
 		}
 	}
 	for _, job := range m.adopted {
-		for _, result := range job.results {
+		for _, result := range job.finished.Results {
 			indexes[result.ID-1] = max(indexes[result.ID-1], result.AppliedIndex)
 		}
 	}
@@ -194,7 +190,7 @@ func (m *Manager) listCutShards() ([]repository.Shard, error) {
 		shard.AfterIndex = min(m.catalog.DecidedIndexes[index], expectedIndex)
 	}
 	for _, job := range m.adopted {
-		for _, result := range job.results {
+		for _, result := range job.finished.Results {
 			shards[result.ID-1].Pieces = slices.Concat(result.Pieces, shards[result.ID-1].Pieces)
 		}
 	}
@@ -212,7 +208,7 @@ func (m *Manager) extendChains() (uploadedBytes int64) {
 	}
 	changes := slices.Clone(m.exported)
 	for _, job := range m.adopted {
-		for position, result := range job.results {
+		for position, result := range job.finished.Results {
 			index, mergeIndex := result.ID-1, result.AppliedIndex
 			if c.DecidedIndexes[index] > mergeIndex {
 				mergeIndex = job.Ranges[position].MinIndex // The next merge must contain the piece that overlaps this one.
@@ -227,18 +223,22 @@ func (m *Manager) extendChains() (uploadedBytes int64) {
 		m.closeMerge(job)
 	}
 	c.DecidedIndexes = slices.Clone(c.DecidedIndexes)
+	isDropped := map[base.ShardID]bool{}
 	for index, shard := range m.exported {
-		if isBase(shard) {
-			c.Chains[index].addMerge(&export.Result{Shard: shard}, shard.AppliedIndex, m.now.Wall)
-			m.shards[index].unmerged = pieceTotals{}
-		} else {
+		switch {
+		case shard.AfterIndex > 0:
+			c.DecidedIndexes[index] = shard.AppliedIndex
 			m.shards[index].unmerged.addPieces(shard.Pieces)
-		}
-		c.DecidedIndexes[index] = shard.AppliedIndex
-		if shard.AfterIndex == 0 && len(shard.Pieces) == 0 {
-			c.DecidedIndexes[index] = 0 // A shard without records needs no chain.
+		case len(shard.Pieces) > 0:
+			c.DecidedIndexes[index], m.shards[index].unmerged = shard.AppliedIndex, pieceTotals{}
+			c.Chains[index].addMerge(&export.Result{Shard: shard}, shard.AppliedIndex, m.now.Wall)
+		case isBase(shard):
+			// A shard without records needs no chain, and no merge may continue the one that it had.
+			c.DecidedIndexes[index], m.shards[index].unmerged = 0, pieceTotals{}
+			c.Chains[index], isDropped[shard.ID] = Chain{Epoch: c.Chains[index].Epoch}, true
 		}
 	}
+	m.abandonMergesOf(isDropped)
 	for _, pack := range repository.ListPacks(changes) {
 		uploadedBytes += pack.Size
 	}

@@ -15,6 +15,8 @@ const (
 	// reclaimDuration has passed, by when nodes that missed the abort have lost their leases.
 	reclaimInterval = 3 * time.Second
 	reclaimDuration = barrier.ExportLease + 2*time.Second
+	// maxReclaimCount is the number of uploads that one Reclaim can delete within its timeout.
+	maxReclaimCount = 1024
 	// cleanupTimeout is how long an action may go unanswered before another one starts.
 	cleanupTimeout  = time.Minute
 	maxCleanupDelay = 5 * time.Minute
@@ -129,7 +131,7 @@ func (m *Manager) advanceCleanup() {
 	}
 	if m.canReclaim() && now >= m.reclaimTime {
 		m.isReclaiming, m.reclaimStartTime, m.reclaimTime = true, now, now+cleanupTimeout
-		m.actions = append(m.actions, Reclaim{Target: stored.GetTarget(), IDs: stored.Garbage})
+		m.actions = append(m.actions, Reclaim{Target: stored.GetTarget(), IDs: stored.Garbage[:min(len(stored.Garbage), maxReclaimCount)]})
 	}
 	if m.canExpire() && now >= m.expiryTime {
 		window := time.Duration(m.catalog.Settings.RecoveryWindow)

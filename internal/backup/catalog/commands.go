@@ -147,7 +147,7 @@ func (m *Manager) AddHold(now Clock, hold Hold) ([]Action, error) {
 	return m.AddUserHold(now, hold, "")
 }
 
-// AddUserHold is AddHold. Unless user is empty, the repository records the hold too.
+// AddUserHold is AddHold. Unless user is empty, the limits apply, and the repository records the hold too.
 func (m *Manager) AddUserHold(now Clock, hold Hold, user string) ([]Action, error) {
 	switch {
 	case m.catalog.IsBeingDeleted(hold.ID) || user != "" && m.catalog.findSnapshotIndex(hold.ID) < 0:
@@ -155,7 +155,7 @@ func (m *Manager) AddUserHold(now Clock, hold Hold, user string) ([]Action, erro
 	case slices.Contains(m.catalog.Holds, hold):
 		return nil, nil
 	}
-	if err := m.catalog.checkNewHold(hold); err != nil {
+	if err := m.catalog.checkNewHold(hold); err != nil && user != "" {
 		return nil, err
 	}
 	m.now, m.catalog.Holds = now, append(m.catalog.Holds, hold)
@@ -214,6 +214,17 @@ func (m *Manager) SetDamage(now Clock, id, reason string) []Action {
 		}
 	}
 	return m.advance()
+}
+
+// RepairSnapshot lists a damaged snapshot again. manifest must be authentic: it gives the hash and the cut time
+// of a snapshot that was already damaged at the upgrade from version 0.1.
+func (m *Manager) RepairSnapshot(now Clock, manifest repository.Manifest) []Action {
+	if c, index := &m.catalog, m.catalog.findSnapshotIndex(manifest.ID); index >= 0 && c.Snapshots[index].IsDamaged {
+		c.Snapshots = slices.Clone(c.Snapshots)
+		snapshot := &c.Snapshots[index]
+		snapshot.Link, snapshot.CutTime, snapshot.Kind = manifest.GetLink(), manifest.CutTime, cmp.Or(snapshot.Kind, manifest.GetSnapshotKind())
+	}
+	return m.SetDamage(now, manifest.ID, "")
 }
 
 // RecordScrub stores the progress of the scrub.

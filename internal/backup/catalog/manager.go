@@ -137,6 +137,7 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 		m.pointAttemptCount = 0
 		m.scheduleReclaim()
 	}
+	m.recoverMerges()
 	m.recoverAttempt()
 	return m
 }
@@ -251,6 +252,7 @@ func (m *Manager) advance() []Action {
 	m.advanceCleanup()
 	if m.version > m.storingVersion && m.storingVersion == m.storedVersion {
 		m.catalog.trim()
+		m.updateMergeList()
 		m.storing, m.storingVersion = m.catalog.Clone(), m.version
 		m.storingReports, m.reports = m.reports, nil
 		m.actions = append(m.actions, Store{Catalog: m.storing})

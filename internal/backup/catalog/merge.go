@@ -19,9 +19,11 @@ const (
 	mergeRetryInterval   = 10 * time.Second
 )
 
-// merging is the in-memory state of the merges. A successor abandons them.
+// merging is the in-memory state of the merges. A successor abandons those that are not finished.
 type merging struct {
 	merges []*mergeJob
+	// isMergeListOutdated is set until Catalog.Merges has the finished ones of merges.
+	isMergeListOutdated bool
 	// shards holds the state of shard i+1 at index i.
 	shards []shardState
 	// deferredCount is the number of shards with deferredBytes.
@@ -54,8 +56,17 @@ type mergeJob struct {
 	requiredVersion uint64
 	isStarted       bool
 	processedBytes  int64
-	// results is set when the job has ended. It has one element for each of Ranges.
-	results []export.Result
+	// finished is set when the job has ended.
+	finished *FinishedMerge
+}
+
+// FinishedMerge is a merge whose pieces are uploaded. It is read-only.
+type FinishedMerge struct {
+	ID       string `json:"id"`
+	IsUrgent bool   `json:"is_urgent,omitempty"`
+	// Results has one element for each of Ranges.
+	Ranges  []export.Range  `json:"ranges"`
+	Results []export.Result `json:"results"`
 }
 
 // CatchUp is the progress of the uploads that were too large for an attempt: the first copy of the
@@ -126,7 +137,7 @@ func (m *Manager) planMerges() {
 	isUrgent := m.deferredCount > 0
 	isBusy := map[base.NodeID]bool{}
 	for _, job := range m.merges {
-		if job.results == nil && (job.IsUrgent || !isUrgent) {
+		if job.finished == nil && (job.IsUrgent || !isUrgent) {
 			isBusy[job.Node] = true
 		}
 	}
@@ -163,7 +174,7 @@ func (m *Manager) planMerges() {
 
 func (m *Manager) findRunningMerge(id string) *mergeJob {
 	for _, job := range m.merges {
-		if job.ID == id && job.results == nil {
+		if job.ID == id && job.finished == nil {
 			return job
 		}
 	}
@@ -192,12 +203,8 @@ func (m *Manager) OnMerged(now Clock, id string, results []export.Result, err er
 		for _, planned := range job.Ranges[len(results):] {
 			m.shards[planned.Shard-1].isMerging = false
 		}
-		job.Ranges, job.results = job.Ranges[:len(results)], results
-		for _, result := range results {
-			shard := &m.shards[result.ID-1]
-			shard.failureCount, shard.uploadedIndex = 0, result.AppliedIndex
-			m.endDeferral(shard)
-		}
+		m.closeUpload(job.ID)
+		m.finishMerge(job, &FinishedMerge{job.ID, job.IsUrgent, job.Ranges[:len(results)], results})
 		return m.advance()
 	}
 	m.OnMergeProgress(id, 0)
@@ -215,6 +222,35 @@ func (m *Manager) OnMerged(now Clock, id string, results []export.Result, err er
 	return m.advance()
 }
 
+func (m *Manager) finishMerge(job *mergeJob, finished *FinishedMerge) {
+	job.Ranges, job.finished, m.isMergeListOutdated = finished.Ranges, finished, true
+	for _, result := range finished.Results {
+		shard := &m.shards[result.ID-1]
+		shard.isMerging, shard.failureCount, shard.uploadedIndex = true, 0, result.AppliedIndex
+		m.endDeferral(shard)
+	}
+}
+
+// recoverMerges takes over the merges that finished under an earlier coordinator.
+func (m *Manager) recoverMerges() {
+	for _, finished := range m.catalog.Merges {
+		job := &mergeJob{Merge: Merge{UploadPlan: UploadPlan{ID: finished.ID}, IsUrgent: finished.IsUrgent}, merged: make([]pieceTotals, len(finished.Ranges)), isStarted: true}
+		m.merges = append(m.merges, job)
+		m.finishMerge(job, finished)
+	}
+}
+
+// updateMergeList precedes each Store, so that a merge is atomically open, finished, adopted or abandoned.
+func (m *Manager) updateMergeList() {
+	if !m.isMergeListOutdated {
+		return
+	}
+	m.catalog.Merges, m.isMergeListOutdated = nil, false
+	for _, job := range m.listFinishedMerges() {
+		m.catalog.Merges = append(m.catalog.Merges, job.finished)
+	}
+}
+
 func (j *mergeJob) isAnsweredBy(results []export.Result) bool {
 	return len(results) > 0 && len(results) <= len(j.Ranges) && slices.EqualFunc(results, j.Ranges[:len(results)], func(result export.Result, planned export.Range) bool {
 		return result.ID == planned.Shard && result.AppliedIndex >= planned.MinIndex &&
@@ -223,13 +259,23 @@ func (j *mergeJob) isAnsweredBy(results []export.Result) bool {
 }
 
 func (m *Manager) listFinishedMerges() []*mergeJob {
-	return slices.DeleteFunc(slices.Clone(m.merges), func(job *mergeJob) bool { return job.results == nil })
+	return slices.DeleteFunc(slices.Clone(m.merges), func(job *mergeJob) bool { return job.finished == nil })
 }
 
 func (m *Manager) abandonMerge(job *mergeJob) {
 	if slices.Contains(m.merges, job) {
 		m.closeMerge(job)
+		m.closeUpload(job.ID) // It is open if it is still running.
 		m.abandonUpload(job.ID)
+	}
+}
+
+// abandonMergesOf abandons each merge that includes one of shards.
+func (m *Manager) abandonMergesOf(shards map[base.ShardID]bool) {
+	for _, job := range slices.Clone(m.merges) {
+		if slices.ContainsFunc(job.Ranges, func(planned export.Range) bool { return shards[planned.Shard] }) {
+			m.abandonMerge(job)
+		}
 	}
 }
 
@@ -239,5 +285,5 @@ func (m *Manager) closeMerge(job *mergeJob) {
 		shard.isMerging, shard.uploadedIndex = false, 0
 	}
 	m.merges = slices.DeleteFunc(m.merges, func(other *mergeJob) bool { return other == job })
-	m.closeUpload(job.ID)
+	m.isMergeListOutdated = true
 }

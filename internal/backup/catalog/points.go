@@ -62,7 +62,7 @@ func (m *Manager) getPointDeadline() time.Duration {
 		return 0
 	case settings.RecoveryInterval != 0:
 		return m.now.Monotonic + m.nextPointTime.Sub(m.now.Wall)
-	case len(m.merges) > 0 && !slices.ContainsFunc(m.merges, func(job *mergeJob) bool { return job.results == nil }):
+	case len(m.merges) > 0 && !slices.ContainsFunc(m.merges, func(job *mergeJob) bool { return job.finished == nil }):
 		return m.lastAttemptTime + maxPointDelay // Only a cut can adopt the merges.
 	case settings.Interval != 0 && m.catalog.Head.Cut.ID != "":
 		return m.lastAttemptTime + uploadInterval

@@ -195,9 +195,9 @@ func (m *Manager) recordStatementError(err error) {
 func (m *Manager) failStaging(err error) {
 	m.staging = nil
 	m.recordStatementError(err)
-	if m.step == stepCommitting {
-		if _, isMissing := errors.AsType[*repository.MissingPacksError](err); isMissing {
-			for _, job := range m.adopted {
+	if missing, isMissing := errors.AsType[*repository.MissingPacksError](err); isMissing {
+		for _, job := range m.adopted {
+			if slices.ContainsFunc(missing.Packs, func(pack repository.Pack) bool { return pack.SnapshotID == job.ID }) {
 				m.abandonMerge(job)
 			}
 		}

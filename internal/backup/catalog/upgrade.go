@@ -1,6 +1,10 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+)
 
 // Upgrade is the unfinished work in the catalog of version 0.1, which did not list its snapshots. It is read-only.
 type Upgrade struct {
@@ -8,6 +12,17 @@ type Upgrade struct {
 	LatestID   string   `json:"latest_id,omitempty"`
 	FailedIDs  []string `json:"failed_ids,omitempty"`
 	DeletedIDs []string `json:"deleted_ids,omitempty"`
+}
+
+// findLegacyPredecessor returns the last snapshot of version 0.1 whose hash is known. The repository makes it the
+// predecessor of the first later snapshot, so that an auditor notices if those snapshots are removed.
+func (c *Catalog) findLegacyPredecessor() (link repository.Link) {
+	for index := 0; index < len(c.Snapshots) && c.Snapshots[index].IsLegacy; index++ {
+		if c.Snapshots[index].Hash != (repository.Hash{}) {
+			link = c.Snapshots[index].Link
+		}
+	}
+	return link
 }
 
 // OnLegacySnapshotsListed answers ListLegacySnapshots. snapshots are in the order of their numbers.

@@ -13,8 +13,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 )
 
-// The catalog is stored as one document for the header, two for the chains, and one for each attempt,
-// request and snapshot, so that a write is proportional to what changed.
+// The catalog is stored as one document for the header, one for the decided indexes, and one for each attempt,
+// request, snapshot, chain and finished merge, so that a write is proportional to what changed.
 const (
 	documentPrefix = "snapshot/"
 	headerKey      = documentPrefix + "header"
@@ -22,7 +22,8 @@ const (
 	requestPrefix  = documentPrefix + "request/"
 	snapshotPrefix = documentPrefix + "snapshot/"
 	indexesKey     = documentPrefix + "indexes"
-	chainsKey      = documentPrefix + "chains"
+	chainPrefix    = documentPrefix + "chain/"
+	mergePrefix    = documentPrefix + "merge/"
 
 	legacyCatalogVersion = 1
 	catalogVersion       = 2
@@ -33,12 +34,22 @@ type headerDocument struct {
 	catalog.Header
 }
 
+// chainDocument is an element of Catalog.Chains. A zero element has none.
+type chainDocument struct {
+	Index int `json:"index"`
+	catalog.Chain
+}
+
 func loadCatalog(system *cluster.Coordinator) (catalog.Catalog, error) {
 	documents, err := system.List(documentPrefix)
 	if err != nil {
 		return catalog.Catalog{}, err
 	}
-	var result catalog.Catalog
+	return decodeCatalog(documents)
+}
+
+func decodeCatalog(documents []cluster.Document) (result catalog.Catalog, err error) {
+	var chains []chainDocument
 	var encodedHeader []byte
 	header := headerDocument{Version: catalogVersion}
 	for _, document := range documents {
@@ -47,17 +58,16 @@ func loadCatalog(system *cluster.Coordinator) (catalog.Catalog, error) {
 			encodedHeader, err = document.Value, json.Unmarshal(document.Value, &header)
 		case document.Key == indexesKey:
 			err = json.Unmarshal(document.Value, &result.DecidedIndexes)
-		case document.Key == chainsKey:
-			err = json.Unmarshal(document.Value, &result.Chains)
+		case strings.HasPrefix(document.Key, chainPrefix):
+			chains, err = appendDecoded(chains, document)
+		case strings.HasPrefix(document.Key, mergePrefix):
+			result.Merges, err = appendDecoded(result.Merges, document)
 		case strings.HasPrefix(document.Key, snapshotPrefix):
-			result.Snapshots = append(result.Snapshots, catalog.Snapshot{})
-			err = json.Unmarshal(document.Value, &result.Snapshots[len(result.Snapshots)-1])
+			result.Snapshots, err = appendDecoded(result.Snapshots, document)
 		case strings.HasPrefix(document.Key, attemptPrefix):
-			result.Attempts = append(result.Attempts, catalog.Attempt{})
-			err = json.Unmarshal(document.Value, &result.Attempts[len(result.Attempts)-1])
+			result.Attempts, err = appendDecoded(result.Attempts, document)
 		case strings.HasPrefix(document.Key, requestPrefix):
-			result.Requests = append(result.Requests, catalog.Request{})
-			err = json.Unmarshal(document.Value, &result.Requests[len(result.Requests)-1])
+			result.Requests, err = appendDecoded(result.Requests, document)
 		}
 		if err != nil {
 			return catalog.Catalog{}, fmt.Errorf("decode document %s: %w", document.Key, err)
@@ -66,7 +76,10 @@ func loadCatalog(system *cluster.Coordinator) (catalog.Catalog, error) {
 	if header.Version != catalogVersion && header.Version != legacyCatalogVersion {
 		return catalog.Catalog{}, fmt.Errorf("the snapshot catalog has version %d, this program reads versions up to %d: %w", header.Version, catalogVersion, base.ErrUnknownVersion)
 	}
-	result.Header = header.Header
+	result.Header, result.Chains = header.Header, make([]catalog.Chain, len(result.DecidedIndexes))
+	for _, chain := range chains {
+		result.Chains[chain.Index] = chain.Chain
+	}
 	slices.SortFunc(result.Attempts, func(a, b catalog.Attempt) int { return cmp.Compare(a.Number, b.Number) })
 	slices.SortFunc(result.Requests, func(a, b catalog.Request) int { return cmp.Compare(a.FirstNumber, b.FirstNumber) })
 	slices.SortFunc(result.Snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(a.Number, b.Number) })
@@ -76,17 +89,16 @@ func loadCatalog(system *cluster.Coordinator) (catalog.Catalog, error) {
 	return result, err
 }
 
+func appendDecoded[Element any](list []Element, document cluster.Document) ([]Element, error) {
+	var element Element
+	err := json.Unmarshal(document.Value, &element)
+	return append(list, element), err
+}
+
 // storeCatalog writes the difference between previous and next in one atomic update.
 func storeCatalog(system *cluster.Coordinator, previous, next *catalog.Catalog) error {
-	header, err := json.Marshal(headerDocument{Version: catalogVersion, Header: next.Header})
-	update := cluster.Update{Puts: []cluster.Put{{Key: headerKey, Value: header}}}
-	if err := cmp.Or(err,
-		addChanges(&update, previous.Attempts, next.Attempts, func(attempt *catalog.Attempt) string { return attemptPrefix + attempt.ID }),
-		addChanges(&update, previous.Requests, next.Requests, func(request *catalog.Request) string { return requestPrefix + request.ID }),
-		addChanges(&update, previous.Snapshots, next.Snapshots, func(snapshot *catalog.Snapshot) string { return snapshotPrefix + snapshot.ID }),
-		addList(&update, indexesKey, previous.DecidedIndexes, next.DecidedIndexes),
-		addList(&update, chainsKey, previous.Chains, next.Chains),
-	); err != nil {
+	update, err := encodeCatalogChanges(previous, next)
+	if err != nil {
 		return err
 	}
 	if next.Repository != system.GetTopology().RepositoryURL {
@@ -95,17 +107,43 @@ func storeCatalog(system *cluster.Coordinator, previous, next *catalog.Catalog) 
 	return system.Update(update)
 }
 
+func encodeCatalogChanges(previous, next *catalog.Catalog) (cluster.Update, error) {
+	header, err := json.Marshal(headerDocument{Version: catalogVersion, Header: next.Header})
+	update := cluster.Update{Puts: []cluster.Put{{Key: headerKey, Value: header}}}
+	err = cmp.Or(err,
+		addChanges(&update, previous.Attempts, next.Attempts, func(attempt *catalog.Attempt) string { return attemptPrefix + attempt.ID }),
+		addChanges(&update, previous.Requests, next.Requests, func(request *catalog.Request) string { return requestPrefix + request.ID }),
+		addChanges(&update, previous.Snapshots, next.Snapshots, func(snapshot *catalog.Snapshot) string { return snapshotPrefix + snapshot.ID }),
+		addChanges(&update, previous.Merges, next.Merges, func(merge **catalog.FinishedMerge) string { return mergePrefix + (*merge).ID }),
+		addIndexes(&update, previous.DecidedIndexes, next.DecidedIndexes),
+		addChainChanges(&update, previous.Chains, next.Chains),
+	)
+	return update, err
+}
+
+func addChainChanges(update *cluster.Update, previous, next []catalog.Chain) error {
+	listChanged := func(chains, others []catalog.Chain) (documents []chainDocument) {
+		for index, chain := range chains {
+			if chain != (catalog.Chain{}) && (index >= len(others) || chain != others[index]) {
+				documents = append(documents, chainDocument{index, chain})
+			}
+		}
+		return documents
+	}
+	return addChanges(update, listChanged(previous, next), listChanged(next, previous), func(chain *chainDocument) string { return fmt.Sprint(chainPrefix, chain.Index) })
+}
+
 // isSameList recognizes an unchanged list of the kind that the manager replaces and never modifies.
 func isSameList[Element any](previous, next []Element) bool {
 	return len(previous) == len(next) && (len(next) == 0 || &previous[0] == &next[0])
 }
 
-func addList[Element any](update *cluster.Update, key string, previous, next []Element) error {
+func addIndexes(update *cluster.Update, previous, next []uint64) error {
 	if isSameList(previous, next) {
 		return nil
 	}
 	value, err := json.Marshal(next)
-	update.Puts = append(update.Puts, cluster.Put{Key: key, Value: value})
+	update.Puts = append(update.Puts, cluster.Put{Key: indexesKey, Value: value})
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 var (
@@ -76,6 +77,8 @@ func (catalogCollector) Collect(metrics chan<- prometheus.Metric) {
 	addAge("stillpoint_snapshot_scrub_age_seconds", "Time since the last full pass of the scrub ended, or before one, since about the first cut.", stored.Scrub.FinishTime)
 	addGauge("stillpoint_snapshot_scrub_interval_seconds", "Time between passes of the scrub, or 0 if it is off.", time.Duration(stored.Settings.ScrubInterval).Seconds())
 	addGauge("stillpoint_recovery_point_interval_seconds", "Time between recovery points, or 0 if they are off.", time.Duration(stored.Settings.RecoveryInterval).Seconds())
+	head, _ := repository.DecodeStatement(stored.Head.Encoded) // It was decoded when it was staged.
+	addGauge("stillpoint_recovery_point_damaged_periods", "Periods of the recovery window whose points the scrub has found damaged.", float64(len(head.DamagedPoints)))
 	if stored.Settings.RecoveryInterval != 0 {
 		addAge("stillpoint_recovery_point_age_seconds", "Age of the oldest write that the newest recovery point may lack.", stored.Window.CoveredTime)
 	}

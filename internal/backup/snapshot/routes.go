@@ -208,8 +208,8 @@ type ScrubReport struct {
 	// RepairedIDs lists those that were damaged, and that this pass found intact.
 	RepairedIDs []string `json:"repaired_ids,omitempty"`
 	PointCount  int      `json:"point_count"`
-	// DamagedPointTimes lists the recovery points whose own objects are damaged. Later ones can build on them.
-	DamagedPointTimes []time.Time `json:"damaged_point_times,omitempty"`
+	// DamagedPoints lists the periods whose recovery points are damaged.
+	DamagedPoints []repository.Gap `json:"damaged_points,omitempty"`
 	// Damage describes the first damaged object.
 	Damage string `json:"damage,omitempty"`
 }

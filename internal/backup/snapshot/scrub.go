@@ -166,11 +166,9 @@ func (s *scrubber) checkSnapshots(ctx context.Context) error {
 // checkSnapshot takes a damaged snapshot off the list, and lists one again whose objects have returned.
 func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot) error {
 	knownDamageCount := len(s.checker.damages)
-	damage, err := s.checkCut(ctx, func() (repository.Manifest, error) {
-		manifest, err := s.store.ReadFailedManifest(ctx, snapshot.ID)
-		if err == nil && snapshot.Hash != (repository.Hash{}) && manifest.GetLink() != snapshot.Link {
-			err = fmt.Errorf("the manifest of snapshot %s has been replaced: %w", snapshot.ID, base.ErrCorrupt)
-		}
+	var manifest repository.Manifest
+	damage, err := s.checkCut(ctx, func() (_ repository.Manifest, err error) {
+		manifest, err = s.readManifest(ctx, snapshot.Link)
 		return manifest, err
 	})
 	if err == nil && len(s.checker.damages) > knownDamageCount {
@@ -183,6 +181,9 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 		damage = "the scrub found damage: " + damage
 	}
 	if _, err := s.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		if damage == "" {
+			return s.manager.RepairSnapshot(now, manifest), nil
+		}
 		return s.manager.SetDamage(now, snapshot.ID, damage), nil
 	}); err != nil {
 		return err
@@ -198,6 +199,23 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 		s.report.FailedIDs, s.report.Damage = append(s.report.FailedIDs, snapshot.ID), cmp.Or(s.report.Damage, damage)
 	}
 	return nil
+}
+
+// readManifest checks the manifest of a snapshot against link, or its signature if link has no hash.
+func (s *scrubber) readManifest(ctx context.Context, link repository.Link) (manifest repository.Manifest, err error) {
+	store, hasHash := s.store, link.Hash != (repository.Hash{})
+	if !hasHash {
+		store, err = s.openVerifiedRepository(ctx, s.target.Repository)
+		if err != nil {
+			return manifest, err
+		}
+		defer func() { _ = store.Close() }()
+	}
+	manifest, err = store.ReadFailedManifest(ctx, link.ID)
+	if errors.Is(err, repository.ErrBadSignature) || err == nil && hasHash && manifest.GetLink() != link {
+		err = fmt.Errorf("the manifest of snapshot %s has been replaced: %w", link.ID, base.ErrCorrupt)
+	}
+	return manifest, err
 }
 
 // visitShards visits the chains of a cut. It returns the error as damage if it proves loss twice.
@@ -255,11 +273,19 @@ func (s *scrubber) checkCut(ctx context.Context, readManifest func() (repository
 	return damage, nil
 }
 
+// readHead returns the zero Statement if the series has ended.
+func (s *scrubber) readHead() (repository.Statement, error) {
+	header := s.getHeader()
+	if header.GetTarget() != s.target {
+		return repository.Statement{}, nil
+	}
+	return repository.DecodeStatement(header.Head.Encoded)
+}
+
 // readNewestCut returns the zero Manifest if the series has no cut, or has ended.
 func (s *scrubber) readNewestCut() (repository.Manifest, error) {
-	header := s.getHeader()
-	head, err := repository.DecodeStatement(header.Head.Encoded)
-	if err != nil || head.Manifest == nil || header.GetTarget() != s.target {
+	head, err := s.readHead()
+	if head.Manifest == nil {
 		return repository.Manifest{}, err
 	}
 	return *head.Manifest, nil
@@ -296,73 +322,4 @@ func (s *scrubber) resetDamagedChains(ctx context.Context) error {
 		return err
 	}
 	return s.waitUntil(ctx, func() bool { return s.manager.GetHeader().Decision != header.Decision })
-}
-
-// checkPoints reads the pieces that each recovery point added. A point is not taken off any list:
-// reading a damaged one fails.
-func (s *scrubber) checkPoints(ctx context.Context) error {
-	if !s.isFull {
-		return nil
-	}
-	// Points are checked in groups, so that only the keys of one group are in memory.
-	const maxGroupLength = 1 << 18
-	var group []pointPiece
-	checkGroup := func() error {
-		err := s.checker.waitForBatches(ctx)
-		s.reportDamagedPoints(group)
-		group = group[:0]
-		return err
-	}
-	visitedNumber, visitedTime := s.getHeader().Head.OldestNumber, s.getStatus().EarliestPointTime
-	err := s.store.VisitPoints(ctx, s.target.Series, time.Time{}, time.Time{}, func(manifest repository.Manifest) error {
-		visitedNumber, visitedTime = manifest.SequenceNumber, manifest.CutTime
-		pieces, err := s.store.ListAddedPieces(ctx, manifest)
-		if repository.IsDamage(err) {
-			s.reportDamagedPoint(&manifest, err.Error())
-			return nil
-		}
-		if _, isSnapshot := new(s.getCatalog()).FindSnapshot(manifest.ID); isSnapshot || err != nil {
-			return err
-		}
-		for _, piece := range pieces {
-			group, s.report.CheckedBytes = append(group, pointPiece{computePieceKey(&piece), &manifest}), s.report.CheckedBytes+piece.Length
-			err = cmp.Or(err, s.checker.addPiece(ctx, piece))
-		}
-		s.report.PointCount++
-		if err == nil && len(group) >= maxGroupLength {
-			return checkGroup()
-		}
-		return err
-	})
-	if errors.Is(err, repository.ErrNotFound) && s.getHeader().Window.OldestNumber > visitedNumber+1 {
-		err = nil // Expiry has overtaken the pass.
-	} else if repository.IsDamage(err) {
-		s.config.Logger.Error("a statement of the recovery window is damaged", "error", err)
-		s.report.DamagedPointTimes, s.report.Damage = append(s.report.DamagedPointTimes, visitedTime), cmp.Or(s.report.Damage, err.Error())
-		err = nil
-	}
-	return errors.Join(err, checkGroup())
-}
-
-type pointPiece struct {
-	key   pieceKey
-	point *repository.Manifest
-}
-
-func (s *scrubber) reportDamagedPoints(pieces []pointPiece) {
-	var previous *repository.Manifest
-	for _, piece := range pieces {
-		if damage := s.checker.damages[piece.key]; damage != "" && piece.point != previous {
-			previous = piece.point
-			s.reportDamagedPoint(piece.point, damage)
-		}
-	}
-}
-
-func (s *scrubber) reportDamagedPoint(point *repository.Manifest, damage string) {
-	if point.SequenceNumber < s.getHeader().Window.OldestNumber {
-		return
-	}
-	s.config.Logger.Error("a recovery point is damaged, and so are later ones that build on it", "cut_time", point.CutTime, "error", damage)
-	s.report.DamagedPointTimes, s.report.Damage = append(s.report.DamagedPointTimes, point.CutTime), cmp.Or(s.report.Damage, damage)
 }

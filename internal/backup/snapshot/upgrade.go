@@ -74,8 +74,20 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 		}
 		damagedIDs = append(damagedIDs, manifest.ID)
 	}
-	for _, manifest := range listing.Manifests {
-		add(catalog.Snapshot{Link: manifest.GetLink(), CutTime: manifest.CutTime, Kind: manifest.GetSnapshotKind()})
+	// Recognizing a safety snapshot reads its tables, so only those that could be the latest are examined.
+	isSafety := true
+	for _, manifest := range slices.Backward(listing.SelectCluster(action.Series).Manifests) {
+		snapshot := catalog.Snapshot{Link: manifest.GetLink(), CutTime: manifest.CutTime, Kind: manifest.GetSnapshotKind()}
+		if isSafety {
+			isSafety, err = store.IsFormat1SafetySnapshot(ctx, manifest)
+			if err != nil {
+				return nil, err
+			}
+		}
+		if isSafety {
+			snapshot.Kind, snapshot.IsReplaced = repository.KindSafety, true
+		}
+		add(snapshot)
 	}
 	missingIDs, err := store.FindMissingPredecessors(ctx, listing.Manifests, append(slices.Collect(maps.Keys(isKnown)), damagedIDs...))
 	for _, hold := range c.getHeader().Holds {

@@ -13,6 +13,8 @@ they are calculated, not measured on S3.
 |---|---|---|---|
 | After a shard was emptied, a bulk load or a running merge stopped all backups for good | The shard lost its chain but kept its merge index, so the merge was no base. The repository refused the cut, and every later cut adopted the same merge. `chain.pml` has no state without a chain. | Dropping a chain clears it and abandons its merges | `TestBulkLoadIntoAnEmptiedShardUploadsABase`, `TestMergeOfAShardThatIsEmptiedMeanwhileIsAbandoned`, `TestBackupContinuesAfterABulkLoadIntoAnEmptiedShard` |
 | `latest --source-cluster ID` chose a cut that was months old | The cluster had continued in a new series, and an exact id won | Refuse if the continuation has a newer cut | `TestSourceClusterDoesNotSelectASeriesThatTheClusterHasLeft` |
+| A second `shard recover` of the system group could use an outdated backup | When the new series had no cut, it fell back to the cluster's first series | The catalog names the previous series | `TestPreviousSeriesIsTheLastOneWithACut`, which covers only the catalog |
+| One corrupt manifest made every earlier `@TIME` fail | The search read all later snapshots | Inside a run of points it reads none | `TestUnreadableLaterSnapshotHidesNoRecoveryPoint` |
 | A safety snapshot of 0.1 could be `latest` | Its manifest has no kind | Its first shard is fenced, so the selector reads that header | `TestSafetySnapshotOfFormat1IsNotLatest` |
 | The last snapshots of 0.1 could be removed without `verify` noticing | The first later snapshot named no predecessor | It names the last one of 0.1 | `TestClusterKilledUnderLoadUpgrades` |
 | Retention misjudged a snapshot of 0.1 that the scrub had repaired | It had no cut time | The repair takes the time and the hash from the manifest, after checking its signature | `TestRetentionKnowsTheTimeOfARepairedLegacySnapshot` |
@@ -47,5 +49,5 @@ No way was found for a COMPLETE cut to lack or resurrect a key, or for a collect
 - Each cut writes the decided indexes of all shards as one document, about 100 KB at 12,000 shards.
 - A full scrub reads the tables of every snapshot on the coordinator, and checks the newest cut only after them. Without
   retention, a pass of the largest cluster outlasts its day after about 50 days.
-- `@TIME` reads the manifest of every newer snapshot, and fails if one of them is unreadable.
+- Outside the recovery window, `@TIME` reads the manifest of every newer snapshot, and fails if one of them is unreadable.
 - A group keeps a bounded number of flushes in its change log. If it flushes more often than that between two merges, each merge is a base.

@@ -136,7 +136,8 @@ func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Ma
 	if err == nil && s.includesPoints {
 		newest, err = s.repository.readPoint(ctx, head, acceptUntil(s.limit))
 	}
-	if err == nil {
+	// Inside a run, the next cut is a recovery point after the limit.
+	if err == nil && (newest == nil || slices.ContainsFunc(head.Runs, func(run Run) bool { return run.Last.ID == newest.ID })) {
 		newest, err = s.findNewerSnapshot(ctx, s.series[clusterID], newest)
 	}
 	if err == nil && s.limit.Equal(maxTime) {

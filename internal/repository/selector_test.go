@@ -55,3 +55,12 @@ func TestSafetySnapshotOfFormat1IsNotLatest(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadableLaterSnapshotHidesNoRecoveryPoint(t *testing.T) {
+	store := newMapDriver()
+	c := newModelCluster(t, New(store, Options{}), "c", 1)
+	point := c.publishCut(KindPoint)
+	c.publishCut(KindPoint)
+	store.objects[c.publishCut(KindScheduled).getObjectName()][0] ^= 1
+	c.expectResolved(formatTimeSelector(point.CutTime.Add(time.Second)), point)
+}

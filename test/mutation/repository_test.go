@@ -10,7 +10,7 @@ func init() {
 		{"references of the later cut", "collection.go", "if err == nil && next < len(retained) {", "if false {", "CollectionKeepsEvery"},
 		{"protection of a deleted snapshot's point", "collection.go", "if !isPoint && (", "if (isPoint || true) && (", "CollectionKeepsEvery"},
 		{"protection of a pending table merge", "collection.go", "if isLater {", "if false {", "CollectionKeepsEvery"},
-		{"protection of an unreadable snapshot", "collection.go", "getAttemptNumber(object.SnapshotID) <= getAttemptNumber(retained.id)", "false", "BrieflyAbsent"},
+		{"protection of an unreadable snapshot", "collection.go", "getAttemptNumber(key.snapshotID) <= k.lastNumber", "false", "BrieflyAbsent"},
 		{"hash chain of expired statements", "expired_statements.go", " && links[first-1].hash == links[first].previousHash", "", "FreedNumberPermits"},
 		{"signature of a marker", "markers.go", "(stored.isSigned || !needsSignature)", "(stored.isSigned || true)", "UnverifiedMarkers"},
 		{"exclusion of safety snapshots from latest", "manifest.go", "m.Kind != KindSafety && ", "", "SkipDataThatARestoreReplaced"},

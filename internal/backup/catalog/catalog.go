@@ -70,6 +70,8 @@ type Header struct {
 	// Series starts the ids of the cluster's uploads. It is the cluster id, until a fork or a new
 	// repository makes the cluster start another sequence.
 	Series string `json:"series"`
+	// PreviousSeries is the last earlier series that had a cut.
+	PreviousSeries string `json:"previous_series,omitempty"`
 	// Repository is the location of the repository.
 	Repository string `json:"repository"`
 	// Generation is that of the chains.

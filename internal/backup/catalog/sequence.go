@@ -291,8 +291,11 @@ func (m *Manager) restartSequence(reason string) {
 	c.Decision = nil
 	m.resetAllChains(reason)
 	m.cancelAttempt(reason)
+	if c.Head.Cut.ID != "" {
+		c.PreviousSeries = c.Series
+	}
 	c.Header = Header{LastNumber: c.LastNumber, Series: m.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, Generation: c.Generation,
-		Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
+		PreviousSeries: c.PreviousSeries, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
 	c.Snapshots = nil
 	m.sequence, m.cleanup = sequence{lastTicket: m.lastTicket}, cleanup{}
 	m.recordPolicy("")

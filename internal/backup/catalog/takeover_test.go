@@ -84,3 +84,17 @@ func TestUsersHoldsCannotBlockARestore(t *testing.T) {
 	}
 	c.run(c.manager.AddHold(c.now, Hold{ID: id, Reason: "restore 1"}))
 }
+
+func TestPreviousSeriesIsTheLastOneWithACut(t *testing.T) {
+	c := newTestCluster(t)
+	for index, expected := range []string{"test", "series0", "series0"} {
+		if index < 2 {
+			c.takeSnapshot()
+		}
+		c.manager.config.NewSeries = func() string { return fmt.Sprint("series", index) }
+		c.run(c.manager.SetRepository(c.now, "/repository", false), nil)
+		if c.stored.PreviousSeries != expected {
+			t.Errorf("previous series of %s = %q, expected %s", c.stored.Series, c.stored.PreviousSeries, expected)
+		}
+	}
+}

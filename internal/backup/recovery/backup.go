@@ -25,11 +25,12 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (b
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
 	// Only the coordinator's plan is carried out. Another node's is a preview, which lacks the catalog.
-	series, keys := current.ClusterID, s.Keys
+	series, previousSeries, keys := current.ClusterID, "", s.Keys
 	if s.Member.GetCoordinator() != nil {
 		status, statusErr := s.Snapshots.GetStatus(ctx)
 		settings, settingsErr := s.Snapshots.GetSettings(ctx)
-		if err := cmp.Or(statusErr, settingsErr); err != nil {
+		previousSeries, err = s.Snapshots.GetPreviousSeries(ctx)
+		if err := cmp.Or(statusErr, settingsErr, err); err != nil {
 			return backup, err
 		}
 		series, keys.PublicKeys = status.Series, slices.Concat(keys.PublicKeys, snapshot.ListTrustedKeys(&settings))
@@ -42,7 +43,7 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (b
 	manifest, err := source.ResolveInSeries(ctx, "@now", series)
 	if errors.Is(err, repository.ErrNotFound) && current.GetShard(topology.SystemShard).RecoveredReplica != 0 {
 		// A re-formed system group that lacks the last decisions starts a new series.
-		manifest, err = source.ResolveInSeries(ctx, "@now", current.ClusterID)
+		manifest, err = source.ResolveInSeries(ctx, "@now", cmp.Or(previousSeries, current.ClusterID))
 	}
 	if errors.Is(err, repository.ErrNotFound) || err == nil && manifest.Generation != current.Generation {
 		return backup, nil

@@ -92,6 +92,11 @@ func (c *coordinator) checkRepository(ctx context.Context, location string) erro
 	return nil
 }
 
+// GetPreviousSeries returns catalog.Header.PreviousSeries. It works only on the coordinator.
+func (s *Service) GetPreviousSeries(ctx context.Context) (string, error) {
+	return runOnCoordinator(ctx, s, func(c *coordinator) (string, error) { return c.getHeader().PreviousSeries, nil })
+}
+
 // changeRepository continues the cluster's sequence at location if that has all of it, and otherwise starts another.
 func (c *coordinator) changeRepository(ctx context.Context, location string) error {
 	location, err := repository.NormalizeLocation(location)

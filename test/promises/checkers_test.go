@@ -92,7 +92,9 @@ func (r *record) checkRegister(key string, operations []operation) {
 		operations = append(operations, operation{Command: read, Start: current.Start, End: current.End, Reply: reply{Text: current.Contents[key]}})
 	}
 	for _, point := range r.listDistinctPoints(key) {
-		operations = append(operations, operation{Command: read, Start: point.Start, End: findVisibleTime(point, operations), Reply: reply{Text: point.Contents[key]}})
+		value := point.Contents[key]
+		writes := slices.DeleteFunc(slices.Clone(operations), func(sent operation) bool { return sent.Command[len(sent.Command)-1] != value })
+		operations = append(operations, operation{Command: read, Start: point.Start, End: findVisibleTime(point, writes), Reply: reply{Text: value}})
 	}
 	var history []porcupine.Operation
 	for _, current := range operations {

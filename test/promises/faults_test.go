@@ -26,13 +26,14 @@ const wrongClockOffset = 365 * 24 * time.Hour
 type fault func(c *cluster, faultedNode, other *server)
 
 var faults = map[string]fault{
-	"none":       func(*cluster, *server, *server) { time.Sleep(5 * time.Second) },
-	"kill":       func(_ *cluster, faultedNode, _ *server) { restartServers(syscall.SIGKILL, faultedNode) },
-	"kill-two":   func(_ *cluster, faultedNode, other *server) { restartServers(syscall.SIGKILL, faultedNode, other) },
-	"kill-all":   func(c *cluster, _, _ *server) { restartServers(syscall.SIGKILL, c.servers...) },
-	"terminate":  func(_ *cluster, faultedNode, _ *server) { restartServers(syscall.SIGTERM, faultedNode) },
-	"freeze":     func(_ *cluster, faultedNode, _ *server) { freezeServers(faultedNode) },
-	"freeze-two": func(_ *cluster, faultedNode, other *server) { freezeServers(faultedNode, other) },
+	"none":              func(*cluster, *server, *server) { time.Sleep(5 * time.Second) },
+	"kill":              func(_ *cluster, faultedNode, _ *server) { restartServers(syscall.SIGKILL, faultedNode) },
+	"kill-coordinators": killCoordinators,
+	"kill-two":          func(_ *cluster, faultedNode, other *server) { restartServers(syscall.SIGKILL, faultedNode, other) },
+	"kill-all":          func(c *cluster, _, _ *server) { restartServers(syscall.SIGKILL, c.servers...) },
+	"terminate":         func(_ *cluster, faultedNode, _ *server) { restartServers(syscall.SIGTERM, faultedNode) },
+	"freeze":            func(_ *cluster, faultedNode, _ *server) { freezeServers(faultedNode) },
+	"freeze-two":        func(_ *cluster, faultedNode, other *server) { freezeServers(faultedNode, other) },
 	"stutter": func(_ *cluster, faultedNode, _ *server) {
 		for range 30 {
 			faultedNode.sendSignal(syscall.SIGSTOP)
@@ -147,6 +148,18 @@ func restartServers(signal syscall.Signal, servers ...*server) {
 func repeatAdminCommand(c *cluster, arguments ...string) {
 	for start := getTime(); getTime()-start < 5*time.Second; time.Sleep(rand.N(400 * time.Millisecond)) {
 		c.statistics.recordEvent(fmt.Sprint(arguments, ", exit status ", c.runAdmin(arguments...).exitCode), 0)
+	}
+}
+
+// killCoordinators kills several coordinators in a row. With -secure, it first makes the cluster start a full copy.
+func killCoordinators(c *cluster, faultedNode, _ *server) {
+	if c.secrets != nil {
+		rotateEncryptionKey(c, faultedNode, nil)
+	}
+	for range 4 {
+		coordinator := c.findCoordinator()
+		time.Sleep(rand.N(2 * time.Second))
+		restartServers(syscall.SIGKILL, coordinator)
 	}
 }
 

@@ -37,6 +37,7 @@ var (
 	shardCount           = flag.Int("shards", 16, "number of shards of the local cluster; a power of two")
 	clientScale          = flag.Int("client-scale", 2, "tenth of the number of clients")
 	bulkWriterCount      = flag.Int("bulk-writers", 1, "clients that write 64 KiB values")
+	bulkKeyCount         = flag.Int("bulk-keys", 600, "number of keys that those clients write")
 	snapshotPause        = flag.Duration("snapshot-pause", time.Second, "longest pause between two requests of each of the two snapshot clients")
 	tmpfsSize            = flag.String("tmpfs-size", "", "give each local server a tmpfs of this size, such as 400m; needs root")
 	isSecure             = flag.Bool("secure", false, "turn on TLS, users, signing and encryption in the local cluster")

@@ -401,7 +401,7 @@ var bulkValue = strings.Repeat("bulk", 16<<10)
 
 // writeBulkValue is unchecked load that causes flushes, log truncation and state transfers.
 func writeBulkValue(c *client) {
-	key := "bulk:" + strconv.Itoa(rand.N(600))
+	key := "bulk:" + strconv.Itoa(rand.N(*bulkKeyCount))
 	c.send(key, []string{"SET", key, bulkValue})
 }
 

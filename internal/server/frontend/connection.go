@@ -209,6 +209,7 @@ func (c *connection) enqueue(call *call) {
 		c.submitBatch()
 	}
 	if isFull {
+		c.releaseCopyReservation()
 		c.pipeline.waitForCapacity()
 		c.resumeTime = time.Now()
 	}

@@ -120,6 +120,14 @@ func (c *connection) reserveInput() error {
 	return err
 }
 
+// releaseCopyReservation releases what reserveInput took for the copies of requests that the pipeline
+// has been charged for since.
+func (c *connection) releaseCopyReservation() {
+	keptBytes := min(c.input.reservedBytes, c.reader.GetMemoryBytes()+2*c.multi.getMemoryBytes()+c.order.getMemoryBytes())
+	c.addMemory(keptBytes - c.input.reservedBytes)
+	c.input.reservedBytes = keptBytes
+}
+
 // growInput reserves byteCount more bytes. Connections that each hold a part of a large request
 // would wait for each other, so they exceed the limit instead, one at a time.
 func (c *connection) growInput(byteCount int) error {

@@ -178,3 +178,22 @@ func TestRequestWithoutMemoryIsRefusedAndKeepsTheConnection(t *testing.T) {
 		}
 	})
 }
+
+// Two of these requests fill over half of the memory, so the reader waits for the reply to the later ones.
+func TestParsedRequestIsNotChargedBesideItsReservation(t *testing.T) {
+	request := resp.AppendCommand(nil, "MSET", "a", largeValue, "a", largeValue, "a", largeValue)
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		defer f.store.release()
+		for index := range 3 {
+			f.connect().sendBytes(request)
+			f.expectHeld(index + 1)
+		}
+		synctest.Wait()
+		for _, connection := range f.server.listConnections() {
+			if usedBytes, maxBytes := int(connection.memoryBytes.Load()), 5*len(request)/2; usedBytes > maxBytes {
+				t.Errorf("connection memory = %d bytes, expected at most %d for the buffer and one copy", usedBytes, maxBytes)
+			}
+		}
+	})
+}

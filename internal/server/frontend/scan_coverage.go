@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -77,23 +78,19 @@ func (c *scanCoverage) decode(bitmap []byte) {
 // loadCoverage covers the slots that the previous process at this node's address covered.
 func (s *Server) loadCoverage() {
 	bitmap, err := os.ReadFile(s.CoveragePath)
-	if !errors.Is(err, fs.ErrNotExist) {
+	if !errors.Is(err, fs.ErrNotExist) || s.hasFormerNode() {
 		s.router.coverage.decode(bitmap)
-		return
 	}
-	// If this server has lost its data directory, its former node may have led any of its replicas.
+}
+
+// hasFormerNode reports whether this server has lost its data directory. Its former node may have led
+// any shard, also one whose replica has moved away since.
+func (s *Server) hasFormerNode() bool {
 	current := s.Membership.GetTopology()
 	self := current.GetNode(s.Membership.GetID())
-	for _, node := range current.Nodes {
-		if self == nil || node == self || node.ClientAddress != self.ClientAddress {
-			continue
-		}
-		for id, shard := range current.Shards {
-			if shard.FindReplica(node.ID) != 0 {
-				s.router.coverage.setShard(current, id, coverageDuration)
-			}
-		}
-	}
+	return self != nil && slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
+		return node != self && node.ClientAddress == self.ClientAddress
+	})
 }
 
 // trackCoverage renews and stores the coverage until the server is closed.

@@ -1,0 +1,76 @@
+package commands
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+func TestRestoreRunsDuringAWritePauseAndKeepsIt(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	waitForReply := func(command, prefix string) {
+		t.Helper()
+		clustertest.WaitUntil(t, func() error { return dialNode(t, cluster.FindLeader("balance")).checkReply(command, prefix) })
+	}
+	const firstPayment, secondPayment = "TXN {balance}1 INCRBY balance 1 INCRBY other -1", "TXN {balance}2 INCRBY balance 10 INCRBY other -10"
+	waitForReply(firstPayment, "+OK")
+	snapshot := cluster.MustCreateSnapshot()
+	waitForReply(secondPayment, "+OK")
+	cluster.MustRunAdmin("pause-writes", "--reason", "restore")
+	cluster.MustRunAdmin("restore", snapshot.ID, "--repository", cluster.Repository, "--replace")
+	waitForReply(secondPayment, "-TRYAGAIN Not applied: an operator has paused writes")
+	waitForReply("TXN {balance} GET balance GET other", `*["1" "-1"]`)
+	cluster.MustRunAdmin("resume-writes")
+	waitForReply(firstPayment, "+OK")
+	waitForReply(secondPayment, "+OK")
+	waitForReply("TXN {balance} GET balance GET other", `*["11" "-11"]`)
+}
+
+func TestOperatorFindsAndDisconnectsTheClientOfASlowCommand(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, ServerArguments: func(int) []string { return []string{"--slowlog-threshold", "1us"} }})
+	billing, operator := dialNode(t, cluster.Nodes()[0]), dialNode(t, cluster.Nodes()[0])
+	billing.expectReply("CLIENT SETNAME billing", "+OK")
+	clustertest.WaitUntil(t, func() error { return billing.checkReply("TXN pay:1 SET card secret", "+OK") })
+	for command, expected := range map[string]string{
+		"SLOWLOG GET -1":           fmt.Sprintf(`*["TXN" "pay:1" "... (3 more arguments)"] "%s" "billing"`, billing.socket.LocalAddr()),
+		"CLIENT LIST NAME billing": fmt.Sprintf("addr=%s laddr=%s name=billing", billing.socket.LocalAddr(), billing.socket.RemoteAddr()),
+	} {
+		if reply := operator.runPipeline(command)[0].String(); !strings.Contains(reply, expected) || strings.Contains(reply, "secret") {
+			t.Errorf("%s = %s, expected %s and no value", command, reply, expected)
+		}
+	}
+	operator.expectReply("CLIENT KILL NAME billing", ":1")
+	if _, err := billing.replies.ReadReply(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("read error of the killed client = %v, expected a closed connection", err)
+	}
+	operator.expectReply("CLIENT LIST NAME billing", `""`)
+}
+
+// A client may already have scanned the nodes that take over the shards of the wiped one. One of those
+// shards has moved away before the wipe.
+func TestScanOfAWipedNodeReturnsTheKeysThatItLed(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 12})
+	writeKeys(t, cluster, scanKeyCount)
+	keysBefore, keysAfter := map[*devcluster.Node]map[string]int{}, map[string]int{}
+	for _, node := range cluster.Nodes() {
+		keysBefore[node] = map[string]int{}
+		scanNode(t, node, "COUNT 70", keysBefore[node])
+	}
+	wiped := moveLedShard(t, cluster, cluster.Nodes()[0])
+	cluster.Must(errors.Join(wiped.Wipe(), wiped.Start()))
+	cluster.Must(wiped.WaitUntilListening(t.Context()))
+	scanNode(t, wiped, "COUNT 70", keysAfter)
+	for key := range keysBefore[wiped] {
+		if keysAfter[key] == 0 {
+			t.Fatalf("the scan after the wipe returned %d keys without %s", len(keysAfter), key)
+		}
+	}
+}

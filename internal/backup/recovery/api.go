@@ -53,11 +53,14 @@ type Options struct {
 
 // NewRequest returns the request that confirms plan.
 func NewRequest(plan Report, options Options) Request {
-	request := Request{RequestID: rand.Text(), LostNodes: plan.LostNodes, Options: options}
-	for _, shard := range plan.Shards {
-		request.Shards = append(request.Shards, shard.ID)
+	return Request{RequestID: rand.Text(), LostNodes: plan.LostNodes, Shards: plan.listShardIDs(), Options: options}
+}
+
+func (r Report) listShardIDs() (ids []base.ShardID) {
+	for _, shard := range r.Shards {
+		ids = append(ids, shard.ID)
 	}
-	return request
+	return ids
 }
 
 func (r Request) checkPlan(plan cluster.RecoveryPlan) error {

@@ -81,6 +81,8 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 		if recovery.ID == topology.SystemShard || recovery.IsComplete {
 			continue
 		}
+		// A shard's unfinished earlier recovery follows its newest one. Attempts between the two can be lost too.
+		recovery.Term = max(recovery.Term, lost[recovery.ID].Term)
 		lost[recovery.ID] = recovery
 		if expiryTime := time.UnixMilli(header.EvidenceStartMillis); header.EvidenceStartSequence != 0 && expiryTime.After(recovery.CompleteTime) {
 			unlistedUntil = expiryTime.UTC()

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +20,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -48,6 +48,7 @@ type Config struct {
 // Service serves `shard recover` on one node.
 type Service struct {
 	Config
+	search suspectSearch
 	// mutex serializes the changes of the stored report, and changes is notified when a recovery starts.
 	mutex   sync.Mutex
 	changes syncutil.Notifier
@@ -56,8 +57,9 @@ type Service struct {
 // Register adds the routes, the peer calls and the coordinator's task. Call it before Member.Start.
 func Register(config Config) {
 	s := &Service{Config: config}
-	cluster.HandleFromMember(s.Transport, searchMethod, s.handleSearch)
-	cluster.HandleFromMember(s.Transport, lookupMethod, s.handleLookup)
+	s.search = suspectSearch{s}
+	cluster.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
+	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
 	s.Member.SetShardLoader(s.loadShard)
 	s.Member.RunAsCoordinator(s.finalizeReports)
 	PlanRoute.Handle(s.Admin, s.planRecovery)
@@ -74,6 +76,25 @@ func Register(config Config) {
 		}
 		return report, cmp.Or(coordinator.Confirm(), err)
 	})
+}
+
+func (s *Service) getShardCount() int { return s.Member.GetTopology().GetShardCount() }
+
+func (s *Service) readShard(group base.GroupID, read func(record.Scanner) error) error {
+	pin, err := s.Engine.Pin([]base.GroupID{group})
+	if err != nil {
+		return err
+	}
+	defer pin.Close()
+	return read(pin.GetReader(group))
+}
+
+func (s *Service) callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error) {
+	return searchMethod.Call(ctx, s.Transport, node, request)
+}
+
+func (s *Service) callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error) {
+	return lookupMethod.Call(ctx, s.Transport, node, request)
 }
 
 func loadReport(coordinator *cluster.Coordinator) (report Report, err error) {
@@ -133,17 +154,9 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 func (s *Service) planRecovery(ctx context.Context, options Options) (Report, error) {
 	planned, err := s.planGroups(ctx, options)
 	if err == nil {
-		err = s.searchAllShards(ctx, &planned)
+		err = s.search.searchAllShards(ctx, &planned.Report, planned.readers)
 	}
 	return planned.Report, err
-}
-
-// searchAllShards precedes the recovery, after which evidence expires and the lost log indexes are reused.
-func (s *Service) searchAllShards(ctx context.Context, planned *plannedRecovery) error {
-	if len(planned.Shards) == 0 {
-		return nil
-	}
-	return s.searchShards(ctx, &planned.Report, searchRequest{Shards: slices.Sorted(maps.Keys(planned.readers)), Readers: planned.readers})
 }
 
 func (s *Service) recoverSystemGroup(ctx context.Context, request Request) (admin.Empty, error) {
@@ -170,7 +183,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		err = request.checkPlan(planned.RecoveryPlan)
 	}
 	if err == nil {
-		err = s.searchAllShards(ctx, &planned)
+		err = s.search.searchAllShards(ctx, &planned.Report, planned.readers)
 	}
 	report := planned.Report
 	report.RequestID, report.User, report.StartTime, report.IsFinal = request.RequestID, admin.GetUserName(ctx), fault.Now(), len(report.Shards) == 0
@@ -234,22 +247,17 @@ func (s *Service) finalizeReports(ctx context.Context, coordinator *cluster.Coor
 	}
 }
 
-// finalizeReport does nothing until the recovered shards serve. They have then applied their whole logs,
-// which adds evidence, and decide their pending transactions, which clears suspects.
+// finalizeReport does nothing until the recovered shards serve.
 func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coordinator, report Report) error {
 	if report.Generation == coordinator.GetTopology().Generation {
 		readers := make(map[base.ShardID]base.NodeID)
 		for _, shard := range coordinator.ListShards() {
 			readers[shard.ID] = shard.Leader
 		}
-		shards := NewRequest(report, Options{}).Shards
-		if slices.ContainsFunc(shards, func(shard base.ShardID) bool { return readers[shard] == 0 }) {
+		if slices.ContainsFunc(report.listShardIDs(), func(shard base.ShardID) bool { return readers[shard] == 0 }) {
 			return nil
 		}
-		if err := s.searchShards(ctx, &report, searchRequest{Shards: shards, Readers: readers, IsReformed: true}); err != nil {
-			return err
-		}
-		if err := s.resolveSuspects(ctx, &report, readers); err != nil {
+		if err := s.search.searchReformedShards(ctx, &report, readers); err != nil {
 			return err
 		}
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/shard/record"
-	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 const (
@@ -33,6 +32,17 @@ var (
 	searchMethod = transport.Method[searchRequest, searchResult]{Name: "recovery.search"}
 	lookupMethod = transport.Method[lookupRequest, []record.Outcome]{Name: "recovery.look_up"}
 )
+
+// searchEnvironment gives a suspectSearch the local replicas and the other nodes.
+type searchEnvironment interface {
+	getShardCount() int
+	readShard(group base.GroupID, read func(record.Scanner) error) error
+	callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error)
+	callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error)
+}
+
+// suspectSearch finds the transactions that a recovery may make partial.
+type suspectSearch struct{ searchEnvironment }
 
 // searchRequest asks a node for the suspects of its replicas of Shards.
 type searchRequest struct {
@@ -75,8 +85,25 @@ func (r *searchResult) addResult(other searchResult) {
 	}
 }
 
+// searchAllShards precedes the recovery, after which evidence expires and the lost log indexes are reused.
+func (s *suspectSearch) searchAllShards(ctx context.Context, report *Report, readers map[base.ShardID]base.NodeID) error {
+	if len(report.Shards) == 0 {
+		return nil
+	}
+	return s.searchShards(ctx, report, searchRequest{Shards: slices.Sorted(maps.Keys(readers)), Readers: readers})
+}
+
+// searchReformedShards completes report once its shards serve. They have then applied their whole logs,
+// which adds evidence, and decide their pending transactions, which clears suspects.
+func (s *suspectSearch) searchReformedShards(ctx context.Context, report *Report, readers map[base.ShardID]base.NodeID) error {
+	if err := s.searchShards(ctx, report, searchRequest{Shards: report.listShardIDs(), Readers: readers, IsReformed: true}); err != nil {
+		return err
+	}
+	return s.resolveSuspects(ctx, report, readers)
+}
+
 // searchShards adds the suspects of request.Shards to report, from which it takes Plan and Generation.
-func (s *Service) searchShards(ctx context.Context, report *Report, request searchRequest) error {
+func (s *suspectSearch) searchShards(ctx context.Context, report *Report, request searchRequest) error {
 	request.Plan, request.Generation = report.RecoveryPlan, report.Generation
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
@@ -92,7 +119,7 @@ func (s *Service) searchShards(ctx context.Context, report *Report, request sear
 		calls.Go(func() error {
 			nodeRequest := request
 			nodeRequest.Shards = shards
-			result, err := searchMethod.Call(ctx, s.Transport, node, nodeRequest)
+			result, err := s.callSearch(ctx, node, nodeRequest)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.addResult(result)
@@ -106,20 +133,11 @@ func (s *Service) searchShards(ctx context.Context, report *Report, request sear
 	return nil
 }
 
-func (s *Service) readShard(group base.GroupID, read func(storage.Reader) error) error {
-	pin, err := s.Engine.Pin([]base.GroupID{group})
-	if err != nil {
-		return err
-	}
-	defer pin.Close()
-	return read(pin.GetReader(group))
-}
-
-func (s *Service) handleSearch(ctx context.Context, request searchRequest) (total searchResult, err error) {
+func (s *suspectSearch) handleSearch(ctx context.Context, request searchRequest) (total searchResult, err error) {
 	for _, shard := range request.Shards {
 		var result searchResult
-		err := s.readShard(base.NewGroupID(request.Generation, shard), func(reader storage.Reader) (err error) {
-			result.Suspects, result.UnlistedUntil, err = ListSuspects(reader, shard, s.Member.GetTopology().GetShardCount(), request.Plan)
+		err := s.readShard(base.NewGroupID(request.Generation, shard), func(reader record.Scanner) (err error) {
+			result.Suspects, result.UnlistedUntil, err = ListSuspects(reader, shard, s.getShardCount(), request.Plan)
 			return err
 		})
 		if len(request.Attempts) > 0 {
@@ -145,7 +163,7 @@ func (s *Service) handleSearch(ctx context.Context, request searchRequest) (tota
 
 // resolveSuspects waits until the homes have decided the suspects of report, and removes those that
 // are committed with no grant lost.
-func (s *Service) resolveSuspects(ctx context.Context, report *Report, readers map[base.ShardID]base.NodeID) (err error) {
+func (s *suspectSearch) resolveSuspects(ctx context.Context, report *Report, readers map[base.ShardID]base.NodeID) (err error) {
 	attempts := make(map[base.ShardID][]record.Attempt)
 	for stagedCount, deadline := 1, time.Now().Add(decisionTimeout); stagedCount > 0 && time.Now().Before(deadline); {
 		_ = syncutil.Sleep(ctx, pollInterval)
@@ -165,7 +183,7 @@ func (s *Service) resolveSuspects(ctx context.Context, report *Report, readers m
 
 // dropCleared looks up the outcomes of request.Suspects. It returns those for which isCleared is false,
 // and the number of those that their home has not decided yet.
-func (s *Service) dropCleared(ctx context.Context, request lookupRequest, readers map[base.ShardID]base.NodeID,
+func (s *suspectSearch) dropCleared(ctx context.Context, request lookupRequest, readers map[base.ShardID]base.NodeID,
 	isCleared func(Suspect, record.Outcome) bool,
 ) (remaining []Suspect, stagedCount int, err error) {
 	suspectsByHome := make(map[base.ShardID][]Suspect)
@@ -178,7 +196,7 @@ func (s *Service) dropCleared(ctx context.Context, request lookupRequest, reader
 	}
 	for home, homeSuspects := range suspectsByHome {
 		for batch := range slices.Chunk(homeSuspects, lookupBatchSize) {
-			outcomes, err := lookupMethod.Call(ctx, s.Transport, readers[home], lookupRequest{request.Plan, request.Generation, batch})
+			outcomes, err := s.callLookup(ctx, readers[home], lookupRequest{request.Plan, request.Generation, batch})
 			if err != nil {
 				return nil, 0, err
 			}
@@ -195,13 +213,13 @@ func (s *Service) dropCleared(ctx context.Context, request lookupRequest, reader
 	return remaining, stagedCount, nil
 }
 
-func (s *Service) handleLookup(_ context.Context, request lookupRequest) (outcomes []record.Outcome, err error) {
+func (s *suspectSearch) handleLookup(_ context.Context, request lookupRequest) (outcomes []record.Outcome, err error) {
 	if len(request.Suspects) == 0 {
 		return nil, nil
 	}
-	err = s.readShard(base.NewGroupID(request.Generation, request.Suspects[0].MissingShard), func(reader storage.Reader) error {
+	err = s.readShard(base.NewGroupID(request.Generation, request.Suspects[0].MissingShard), func(reader record.Scanner) error {
 		for _, suspect := range request.Suspects {
-			outcome, err := ReadOutcome(reader, s.Member.GetTopology().GetShardCount(), request.Plan, suspect)
+			outcome, err := ReadOutcome(reader, s.getShardCount(), request.Plan, suspect)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -117,36 +118,43 @@ func (s *Service) startRoundIfDue(ctx context.Context, local *shard, backlogPerm
 // reclaimDueKeys runs one round, and returns a lower bound of the remaining expiry times. The
 // engine's expiry index makes its cost proportional to the due keys.
 func (s *Service) reclaimDueKeys(ctx context.Context, local *shard, backlogPermits *semaphore.Weighted) (nextMillis int64, err error) {
-	keyCount, nextMillis, err := s.reclaimBatch(local)
-	if keyCount == reclaimBatchCount && backlogPermits.TryAcquire(1) {
+	hasBacklog, nextMillis, err := s.reclaimBatch(local)
+	if hasBacklog && backlogPermits.TryAcquire(1) {
 		defer backlogPermits.Release(1)
-		for keyCount == reclaimBatchCount && ctx.Err() == nil {
-			keyCount, nextMillis, err = s.reclaimBatch(local)
+		for hasBacklog && ctx.Err() == nil {
+			hasBacklog, nextMillis, err = s.reclaimBatch(local)
 		}
 	}
 	return nextMillis, err
 }
 
 // reclaimBatch deletes up to reclaimBatchCount due keys. nextMillis covers all other keys; the
-// machine reports those of the batch that it had to keep.
-func (s *Service) reclaimBatch(local *shard) (keyCount int, nextMillis int64, err error) {
+// machine reports those of the batch that it had to keep. hasBacklog is false if that is all of
+// them, because the next batch would be the same.
+func (s *Service) reclaimBatch(local *shard) (hasBacklog bool, nextMillis int64, err error) {
 	nowMillis := s.EstimateTimeMillis(local.group)
 	recordKeys, nextMillis, err := local.stored.ListDueKeys(nowMillis, reclaimBatchCount)
 	if err != nil {
-		return 0, 0, err
+		return false, 0, err
 	}
 	if len(recordKeys) == 0 && nextMillis > nowMillis {
-		return 0, nextMillis, nil
+		return false, nextMillis, nil
 	}
 	keys := make([][]byte, len(recordKeys))
 	for index, recordKey := range recordKeys {
 		keys[index] = recordKey[record.PrefixLength:]
 	}
 	if _, err := s.Execute(local.group, encodeReclaimCommand(nowMillis, keys)); err != nil {
-		return 0, 0, err
+		return false, 0, err
 	}
 	reclaimedKeyCounter.Add(float64(len(keys)))
-	return len(keys), nextMillis, nil
+	return len(keys) == reclaimBatchCount && local.hasUnlockedKey(keys), nextMillis, nil
+}
+
+func (s *shard) hasUnlockedKey(keys [][]byte) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(keys, func(key []byte) bool { return s.locks[string(key)] == nil })
 }
 
 func (s *Service) dropIfRemoved(local *shard) {

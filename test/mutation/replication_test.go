@@ -23,6 +23,6 @@ func init() {
 		{"bound of catch-up", "internal/replication/multiraft/fetch.go", "c.fetchedBytes < c.QueueBytes/2", "true", selectCoreTests("ReturningNodeLags")},
 		{"share of the apply queue", "internal/replication/multiraft/apply_backlog.go", "if totalBytes < limitBytes {", "if groupBytes = totalBytes; true {", selectCoreTests("ApplyBacklog")},
 		{"leader under overload", "internal/replication/multiraft/leader.go", "!progress.RecentActive && progress.Match > 0", "false", selectCoreTests("SlowResponses")},
-		{"lag of a returning replica", "internal/replication/multiraft/catch_up.go", "lastIndex < t.query.round ||", "", selectCoreTests("ReturningNodeLags")},
+		{"lag of a returning replica", "internal/replication/multiraft/catch_up.go", "t.log.appliedIndex < t.query.round ||", "", selectCoreTests("ReturningNodeLags")},
 	}...)
 }

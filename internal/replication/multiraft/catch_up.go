@@ -10,6 +10,9 @@ import (
 // maxLag is how far a current follower may be behind its leader.
 const maxLag = time.Second
 
+// maxCurrentBacklogBytes bounds what a replica that becomes current has yet to apply.
+const maxCurrentBacklogBytes = 128 << 10
+
 // lagTracker finds out which replicas of a group are current. A leader queries each follower that it
 // does not know to be current, so a healthy group exchanges these signals only after an election.
 type lagTracker struct {
@@ -33,7 +36,8 @@ type lagTracker struct {
 
 // appliesPromptly reports whether the replica could serve soon after it won an election.
 func (t *lagTracker) appliesPromptly() bool {
-	return !t.isDamaged && t.backlog.replayTaskCount.Load() == 0 && t.backlog.withheld == nil
+	return !t.isDamaged && t.backlog.replayTaskCount.Load() == 0 && t.backlog.withheld == nil &&
+		t.backlog.backlogBytes.Load() < min(maxCurrentBacklogBytes, t.core.QueueBytes/4)
 }
 
 func (t *lagTracker) setCatchingUp(isCatchingUp bool) {
@@ -69,7 +73,7 @@ func (t *lagTracker) checkVoters() {
 	if t.core.isExpired(t.sampleTime, maxLag) {
 		t.requiredIndex, t.nextRequiredIndex, t.sampleTime = t.nextRequiredIndex, t.hardState.Commit, t.core.now
 	}
-	t.setCatchingUp(!t.appliesPromptly())
+	t.setCatchingUp(t.isCatchingUp && !t.appliesPromptly())
 	for _, id := range t.membership.voters {
 		switch {
 		case !t.core.isWritable(id):
@@ -96,10 +100,10 @@ func (t *lagTracker) handleCatchUpQuery(from base.ReplicaID, query signal) {
 	t.answerCatchUpQuery()
 }
 
-// answerCatchUpQuery replies once the durable log has the queried index and ends in the leader's term.
+// answerCatchUpQuery replies once the queried index is queued for apply, and the durable log ends in the leader's term.
 func (t *lagTracker) answerCatchUpQuery() {
 	lastIndex := t.log.getLastIndex()
-	if t.query.term == 0 || lastIndex < t.query.round || t.getTermBound(lastIndex) != t.query.term || !t.appliesPromptly() {
+	if t.query.term == 0 || t.log.appliedIndex < t.query.round || t.getTermBound(lastIndex) != t.query.term || !t.appliesPromptly() {
 		return
 	}
 	t.query.kind = itemCatchUpReply

@@ -207,6 +207,9 @@ func (c *Core) runTick() {
 		if haveClocksChanged {
 			r.clock.update(&r.membership, c.getClockOffset)
 		}
+		if r.lag.isCatchingUp && r.leader != 0 && !r.isDamaged && !c.isExpired(c.startTime, rebuildStartWindow) {
+			c.rebuildingUntil = c.now + maxRebuildPause
+		}
 		r.proposals.expireProposals()
 		r.fetcher.dropUnusedWindow()
 		if r.install != nil {

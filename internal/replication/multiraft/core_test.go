@@ -246,6 +246,23 @@ func TestLeaderThatMissedAMoveDoesNotBlockTheNextElection(t *testing.T) {
 	})
 }
 
+func TestReturningNodeLeadsOnlyOnceItHasAppliedAllGroups(t *testing.T) {
+	c := newScriptedCluster(t, 2)
+	leader, returning := c.nodes[0], c.nodes[2]
+	returning.isDead = true
+	c.mustWrite(leader, testGroup+1, scriptedQueueBytes/3)
+	c.runFor(time.Second)
+	leader.SetTarget(testGroup, Target{Voters: listTestVoters(1, 2, 3), Leader: 3})
+	returning.blockedGroup = testGroup + 1
+	returning.startCore()
+	c.runFor(5 * time.Second)
+	if status, other := leader.statuses[testGroup], leader.statuses[testGroup+1]; status.Leader != 1 || len(other.LaggingVoters) != 1 {
+		t.Fatalf("statuses = %+v and %+v, expected node 1 to lead while node 3 lags in the other group", status, other)
+	}
+	returning.blockedGroup = 0
+	c.runUntil(3*maxRebuildPause, "the preferred node to lead", func() bool { return leader.statuses[testGroup].Leader == 3 })
+}
+
 func TestSlowResponsesDeposeNoLeader(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	expected := c.nodes[0].statuses[testGroup]

@@ -37,7 +37,7 @@ const (
 	flagHandingOver
 	// flagNeedsPeer asks the receiver for heartbeats.
 	flagNeedsPeer
-	// flagRebuilding means that the sender is receiving the states that it lacked at its start.
+	// flagRebuilding means that the sender is receiving or applying what it lacked at its start.
 	flagRebuilding
 	knownPeerFlags = 1<<iota - 1
 )

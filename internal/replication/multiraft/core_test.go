@@ -263,6 +263,38 @@ func TestReturningNodeLeadsOnlyOnceItHasAppliedAllGroups(t *testing.T) {
 	c.runUntil(3*maxRebuildPause, "the preferred node to lead", func() bool { return leader.statuses[testGroup].Leader == 3 })
 }
 
+func TestLastLeaderReturnsAfterItsFollowersStalledAlthoughItIsLate(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	c.nodes[1].isLogBlocked, c.nodes[2].isLogBlocked = true, true
+	c.runFor(6 * time.Second)
+	c.nodes[1].isLogBlocked, c.nodes[2].isLogBlocked = false, false
+	c.runUntil(time.Second, "the followers to return", func() bool { return c.nodes[1].isAvailable })
+	c.nodes[0].isDead = true
+	c.runFor(100 * time.Millisecond)
+	c.nodes[0].isDead = false
+	c.runUntil(time.Second, "a leader", func() bool { return c.nodes[1].statuses[testGroup].Leader != 0 })
+	if leader := c.nodes[1].statuses[testGroup].Leader; leader != 1 {
+		t.Fatalf("leader = node %d, expected node 1", leader)
+	}
+}
+
+func TestCoordinatorWinsAgainDespiteASlowSync(t *testing.T) {
+	c, voters := newScriptedCluster(t, 0), listTestVoters(1, 2, 3)
+	for index, id := range voters {
+		must(t, c.nodes[index].CreateReplica(base.SystemGroup, id, voters, CompleterFunc(func() {})))
+	}
+	c.runFor(2 * time.Second)
+	c.nodes[1].isLogBlocked, c.nodes[2].isLogBlocked = true, true
+	c.runFor(6 * time.Second)
+	c.nodes[0].isLogBlocked, c.nodes[1].isLogBlocked, c.nodes[2].isLogBlocked = true, false, false
+	c.runFor(400 * time.Millisecond)
+	c.nodes[0].isLogBlocked = false
+	c.runFor(time.Second)
+	if status := c.nodes[1].statuses[base.SystemGroup]; status.Leader != 1 || status.Term != 3 {
+		t.Fatalf("status = %+v, expected node 1 to lead in term 3", status)
+	}
+}
+
 func TestSlowResponsesDeposeNoLeader(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	expected := c.nodes[0].statuses[testGroup]

@@ -67,6 +67,9 @@ func (e *electionTimer) handleRoleChange(state *raft.SoftState, previousTerm uin
 		if previousLeader != 0 {
 			e.leaderLossTime, e.retryDelay = e.core.now, 0
 		}
+		if e.group == base.SystemGroup && e.lastLeader != 0 && e.hardState.Vote == uint64(e.lastLeader) {
+			e.retryDelay = maxElectionRetry // One slow sync must not cost the coordinator its role.
+		}
 		e.delayCampaign()
 	case previousLeader != 0:
 		e.armElectionTimer(electionStagger)
@@ -217,6 +220,9 @@ func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
 			}
 		case !isUp && r.leader.Node() == node:
 			r.election.forgetLeader()
+		case isUp && r.leader == 0 && id != 0 && id == r.lastLeader:
+			// The last leader is alive and gets more time, because a new coordinator aborts the running snapshot.
+			r.election.armElectionTimer(initialElectionStagger)
 		case isUp && r.leader == 0 && id != 0:
 			r.election.armElectionTimer(max(r.election.stagger, electionStagger))
 		}

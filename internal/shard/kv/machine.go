@@ -34,6 +34,8 @@ type Machine struct {
 	recordNumbers           numberAllocator
 	lastSequence            uint64
 	legacy                  *legacyState
+	// checkedTerm is the term of the last call of dropInheritedCommands.
+	checkedTerm uint64
 
 	// mutex guards what Replica reads: these maps, the holders and queues of the locks, and the
 	// votes. Apply is their only writer, so it reads them without the mutex. It is never held during I/O.
@@ -117,16 +119,16 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	if legacy.IsLegacy(input.Data) {
 		return nil, m.applyLegacyCommand(writer, input.Data)
 	}
-	if m.legacy == nil && m.applyUncontendedSet(writer, input.Data) {
-		return encodedOK, nil
+	if m.legacy != nil || m.term != m.checkedTerm {
+		m.dropInheritedCommands(writer)
+	}
+	if m.applyUncontendedSet(writer, input.Data) {
+		return encodedOK, m.err
 	}
 	if err := m.command.decode(input.Data); err != nil {
 		return nil, err
 	}
 	m.writer, m.needsReply = writer, input.NeedsReply
-	if m.legacy != nil {
-		m.finishUpgrade()
-	}
 	m.beginRequest(m.command.timeMillis)
 	result := m.execute(&m.command, input.Data)
 	m.storeEvidence()
@@ -136,6 +138,17 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	}
 	m.releaseBuffers()
 	return reply, m.err
+}
+
+// dropInheritedCommands precedes the first command of a term or of version 2. Repeating it after a
+// restart changes nothing.
+func (m *Machine) dropInheritedCommands(writer storage.Writer) {
+	m.writer, m.needsReply, m.checkedTerm = writer, false, m.term
+	if m.legacy != nil {
+		m.finishUpgrade()
+	}
+	m.refuseWaitersOfLostGroup()
+	m.writer = nil
 }
 
 // Publish implements multiraft.StateMachine.

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -16,6 +15,9 @@ const (
 	maxWaiterBytes = 32 << 20
 )
 
+// ReformedTermGap is a lower bound of what `shard recover` adds to the term of a shard.
+const ReformedTermGap = 1 << 19
+
 // waiter is a committed operations command, or one action, that cannot run yet: a key has an intent,
 // or its entry has produced maxEntryOutputBytes. The queue is replicated state, so the command runs
 // within the entry that unblocks it.
@@ -27,14 +29,14 @@ type waiter struct {
 	locks     []*lock
 	// successors name this waiter in Action.Predecessors. They are cancelled with it.
 	successors []*waiter
-	// term and index are as in vote. needsReply is set on the node that proposed the command.
+	// term is that of the entry that queued it, and index is as in vote. needsReply is set on the node that proposed the command.
 	term, index uint64
 	needsReply  bool
 }
 
 func decodeWaiter(number uint32, data []byte) (*waiter, error) {
 	decoder := newVersionedDecoder(data)
-	decoded := &waiter{sequence: decoder.ReadUvarint(), number: number, byteCount: len(data)}
+	decoded := &waiter{sequence: decoder.ReadUvarint(), term: decoder.ReadUvarint(), number: number, byteCount: len(data)}
 	if decoder.Err() != nil {
 		return nil, decoder.Err()
 	}
@@ -88,13 +90,13 @@ func (m *Machine) executeOrWait(c *command, data []byte) Result {
 	if len(m.waiters) >= maxWaiterCount || m.waiterBytes+len(data) > maxWaiterBytes {
 		return Result{Status: StatusConflict}
 	}
-	encoded := append(binary.AppendUvarint([]byte{commandVersion}, m.allocateSequence()), data...)
+	encoded := append(base.AppendUvarints([]byte{commandVersion}, m.allocateSequence(), m.term), data...)
 	added, err := decodeWaiter(m.storeNumbered(record.KindWaiter, encoded), encoded)
 	if err != nil {
 		m.fail(err)
 		return Result{}
 	}
-	added.term, added.index, added.needsReply = m.term, m.index, m.needsReply
+	added.index, added.needsReply = m.index, m.needsReply
 	m.indexWaiter(added)
 	m.events.HasNewWaiter = m.events.HasNewWaiter || m.needsReply
 	return Result{Status: StatusWaiting, Number: added.sequence, Slot: added.findContendedSlot()}
@@ -174,6 +176,14 @@ func (m *Machine) resumeAllWaiters() {
 }
 
 func (m *Machine) cancelWaiter(sequence uint64) { m.refuseWaiters([]uint64{sequence}, StatusConflict) }
+
+// refuseWaitersOfLostGroup ends the waiters from before a `shard recover`. The lost entries may have
+// refused them, and a client or a coordinator may have acted on that.
+func (m *Machine) refuseWaitersOfLostGroup() {
+	m.refuseWaiters(slices.DeleteFunc(slices.Sorted(maps.Keys(m.waiters)), func(sequence uint64) bool {
+		return m.term < m.waiters[sequence].term+ReformedTermGap
+	}), StatusConflict)
+}
 
 // refuseWaiters ends the waiters with sequences, and their successors, without running them.
 func (m *Machine) refuseWaiters(sequences []uint64, status Status) {

@@ -160,7 +160,7 @@ func TestReformedHomeCommitsAnAttemptWhoseVotesWereReleased(t *testing.T) {
 	c.runFor(3 * time.Second)
 	machine, err := kv.OpenMachine(home.machine.GetGroup(), len(c.nodes), records)
 	c.mustSucceed(err)
-	home.records, home.machine, home.term = records, kv.NewReplica(machine, home), home.term+ReformedTermGap
+	home.records, home.machine, home.term = records, kv.NewReplica(machine, home), home.term+kv.ReformedTermGap
 	c.runFor(time.Second)
 	if balance := c.getBalance("{d}"); balance != 1 {
 		t.Errorf("balance on the home = %d, expected 1", balance)

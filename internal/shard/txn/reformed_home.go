@@ -13,9 +13,6 @@ import (
 // participants have released those votes, so the absence of a vote is no refusal. They look the
 // attempt up in their evidence instead.
 
-// ReformedTermGap is a lower bound of what `shard recover` adds to the term of a shard.
-const ReformedTermGap = 1 << 19
-
 // evidenceCacheTimeout is how long the result of one scan of a shard's evidence is used.
 const evidenceCacheTimeout = 5 * time.Second
 

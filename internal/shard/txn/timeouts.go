@@ -23,6 +23,8 @@ const (
 	commitWaitTickCount = 3
 	// silenceTimeout is how long a shard leaves a request unanswered before scheduleStageLast is used.
 	silenceTimeout = 2 * resendTimeout
+	// announcementTimeout is below the time for which `shard recover` waits for an absent node.
+	announcementTimeout = 4 * time.Second
 )
 
 func (c *coordinator) handleAcknowledgement(from base.NodeID, reply *message) {
@@ -121,9 +123,15 @@ func (c *coordinator) tickAttempt(job *Transaction, hasRecentBarrier bool) {
 	if job.isStalled && job.mayCommit() {
 		c.answer(job, kv.Reply{}, multiraft.ErrUnknown)
 	}
-	if job.isAnswered && !c.isServingHome(job) {
+	if job.isAnswered && (!c.isServingHome(job) || c.mayHaveLostAllGrants(job)) {
 		c.dropAttempt(job)
 	}
+}
+
+// mayHaveLostAllGrants reports whether the grants of job must be collected again. If `shard recover`
+// loses all of them, it cannot report the attempt, and a commit would record an id that applied nothing.
+func (c *coordinator) mayHaveLostAllGrants(job *Transaction) bool {
+	return job.phase == phaseAnnouncing && c.now-job.attemptTime >= announcementTimeout && job.findPart(job.group) == nil
 }
 
 // repeatDueRequests reports whether a shard whose answer job awaits seems unavailable.

@@ -116,6 +116,7 @@ type Pending struct {
 	Sequence uint64
 	// IsSettled is set for a vote that is no intent. Its ID needs Replica.LoadID.
 	IsSettled bool
+	IsWaiting bool
 	number    uint32
 }
 
@@ -153,7 +154,7 @@ func (r *Replica) ListPending(selection PendingSelection) (list []Pending, total
 	}
 	for _, queued := range r.waiters {
 		if queued.index <= selection.MaxIndex || queued.term < selection.Term {
-			list = append(list, Pending{Key: queued.command.action.Key, ID: queued.command.action.ID, Sequence: queued.sequence})
+			list = append(list, Pending{Key: queued.command.action.Key, ID: queued.command.action.ID, Sequence: queued.sequence, IsWaiting: true})
 		}
 	}
 	totalCount = len(r.votes) + len(r.waiters)

@@ -30,3 +30,20 @@ func TestResendAppliesATransactionWhoseOnlyGrantWasLost(t *testing.T) {
 		t.Errorf("balance after OK = %d, expected 1", balance)
 	}
 }
+
+func TestDirectWriteOfASilentHomeDoesNotStayQueued(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	home, participant := c.findNode([]byte("{d}")), c.findNode([]byte("a"))
+	c.begin(new(testConnection), "{c}id", []kv.Operation{{Code: kv.CodeSet, Key: []byte("a")}}, new(testReply).finish)
+	c.runRound()
+	c.findNode([]byte("{c}")).isSilent, c.prefersLinear = true, true
+	c.credit("{d}id", "a")
+	c.runFor(0)
+	home.isSilent = true
+	for _, expectedCount := range []int{2, 1} {
+		if count, _ := participant.countPending(); count != expectedCount {
+			t.Fatalf("%d intents and waiters at %v, expected %d", count, c.now, expectedCount)
+		}
+		c.runFor(4 * time.Second)
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 const (
@@ -13,6 +14,9 @@ const (
 	orphanSearchInterval = 300 * time.Millisecond
 	// settledSearchCount is the number of searches for which any other vote waits for its release.
 	settledSearchCount = 10
+	// waiterSearchCount is the least number of searches after which no client waits for a waiter. Twice
+	// that time is below the one for which `shard recover` waits for an absent node.
+	waiterSearchCount = 5
 	// maxInquiryCount bounds the inquiries of one shard in one search.
 	maxInquiryCount = 1024
 )
@@ -31,7 +35,9 @@ type searchedShard struct {
 	term uint64
 	// index is the applied index at the last search, and settledIndex at the last one for all votes.
 	index, settledIndex uint64
-	searchCount         int
+	// A waiter up to overdueIndex has waited for waiterSearchCount searches.
+	overdueIndex, nextOverdueIndex uint64
+	searchCount                    int
 }
 
 func (o *orphanSearch) tick() (isActive bool) {
@@ -65,6 +71,9 @@ func (o *orphanSearch) searchShard(replica *kv.Replica, shard *searchedShard) {
 	if shard.searchCount%settledSearchCount == 0 {
 		selection.MaxSettledIndex, shard.settledIndex = shard.settledIndex, shard.index
 	}
+	if shard.searchCount%waiterSearchCount == 0 {
+		shard.overdueIndex, shard.nextOverdueIndex = shard.nextOverdueIndex, shard.index
+	}
 	list, totalCount := replica.ListPending(selection)
 	o.hasPending = o.hasPending || totalCount > 0
 	// Successive searches take different runs, so that the votes of an unavailable home starve no others.
@@ -72,8 +81,9 @@ func (o *orphanSearch) searchShard(replica *kv.Replica, shard *searchedShard) {
 	shard.searchCount++
 	for offset := range min(len(list), maxInquiryCount) {
 		pending := &list[(start+offset)%len(list)]
-		if pending.Key == (kv.AttemptKey{}) {
-			// Its client waits on a former leader, or has had its reply.
+		if pending.Key == (kv.AttemptKey{}) || pending.IsWaiting && pending.Sequence>>record.SequenceShift <= shard.overdueIndex {
+			// Its client waits on a former leader, or has had its reply. A direct write must not stay queued
+			// until `shard recover` has re-formed its home without the staged record.
 			o.Propose(group, kv.EncodeCancelCommand(pending.Sequence), true, ignoreResult)
 		} else if !pending.IsSettled || replica.LoadID(pending) {
 			o.sendInquiry(group, pending, inquiry{}, pending.IsSettled || shard.searchCount%2 == 0)

@@ -14,7 +14,7 @@ import (
 // The entries that `shard recover` has lost may have refused the waiters. The write would then be
 // one part of an aborted attempt, and the SET one whose client has had TRYAGAIN.
 func TestReformedShardRefusesItsInheritedWaiters(t *testing.T) {
-	for termIncrease, expected := range map[uint64]string{1: "6 2", 1 << 20: "1 1"} {
+	for termIncrease, expected := range map[uint64]string{0: "6 2", 1: "1 1", 1 << 20: "1 1"} {
 		p := newReplicaPair(t)
 		p.act("prepared", 1, ActionPrepare, "SET a 1 SET b 1")
 		p.act("waiting", 2, ActionWrite, "INCRBY a 5")

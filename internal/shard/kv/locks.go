@@ -151,7 +151,6 @@ func (m *Machine) unlinkResolved() {
 		*resolved = intent{}
 		intentPool.Put(resolved)
 	}
-	m.unlinkedIndex = m.index
 	m.unlinkedCount.Add(uint64(len(m.unpublished)))
 	clear(m.unpublished)
 	m.unpublished = m.unpublished[:0]

@@ -46,8 +46,6 @@ type Machine struct {
 	votes           map[AttemptKey]vote
 	// watermarks has the lowest sequence of each coordinator that can still get a vote.
 	watermarks map[base.NodeID]uint64
-	// unlinkedIndex is the lowest index whose intents are all in the lists of holders.
-	unlinkedIndex uint64
 	readSessions
 	// grantedCount equals unlinkedCount while those lists are empty.
 	grantedCount, unlinkedCount atomic.Uint64
@@ -147,7 +145,7 @@ func (m *Machine) dropInheritedCommands(writer storage.Writer) {
 	if m.legacy != nil {
 		m.finishUpgrade()
 	}
-	m.refuseWaitersOfLostGroup()
+	m.refuseInheritedWaiters()
 	m.writer = nil
 }
 

@@ -30,7 +30,7 @@ type testHost struct {
 }
 
 func newTestHost(t *testing.T) *testHost {
-	engine, err := storage.Open(t.TempDir(), storage.Options{MemoryBytes: 64 << 20})
+	engine, err := storage.Open(t.TempDir(), storage.Options{MemoryBytes: 64 << 20, GetExpiry: record.GetExpiry})
 	if err != nil {
 		t.Fatal(err)
 	}

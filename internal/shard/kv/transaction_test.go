@@ -9,10 +9,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 func TestEscrowDecidesAtOnceWhenAllCasesAgree(t *testing.T) {
@@ -124,6 +126,58 @@ func TestWriteThatACancellationResumesStoresItsEvidence(t *testing.T) {
 	p.apply(EncodeCancelCommand(waiting.Number))
 	p.expectResumed("conflict", "committed")
 	p.commit(1)
+}
+
+// A former leader reports the results of its waiters. It can apply an entry of the next term before
+// that leader does, so it must never report one that has an effect.
+func TestWaitersRunOnlyInTheirOwnTerm(t *testing.T) {
+	p := newReplicaPair(t)
+	p.act("prepared", 1, ActionPrepare, "SET a 1")
+	p.expect("waiting", newIncrement("a", 1))
+	p.act("waiting", 2, ActionWrite, "INCRBY a 1")
+	p.term++
+	p.commit(1)
+	p.expectResumed("conflict", "conflict")
+	p.expect("1", newGet("a"))
+}
+
+// preemptedStore runs preempt once, after a reader has opened a view and checked its index, unless
+// the reader excludes Apply at that moment.
+type preemptedStore struct {
+	*replicaPair
+	isViewOpen bool
+	preempt    func()
+}
+
+func (s *preemptedStore) View(read func(storage.Reader) error) error {
+	s.isViewOpen = true
+	defer func() { s.isViewOpen = false }()
+	return read(maps.Clone(s.records))
+}
+
+func (s *preemptedStore) GetApplied() storage.Applied {
+	applied := s.replicaPair.GetApplied()
+	if s.isViewOpen && s.leader.mutex.TryLock() {
+		s.leader.mutex.Unlock()
+		s.preempt()
+	}
+	return applied
+}
+
+func TestReadSessionNoticesACommitDuringItsRead(t *testing.T) {
+	p := newReplicaPair(t)
+	store := &preemptedStore{replicaPair: p, preempt: sync.OnceFunc(func() {
+		p.act("prepared", 1, ActionPrepare, "INCRBY a 1")
+		p.replica.StoreOutcome(getTestAttempt(1), true)
+	})}
+	p.expect("1", newIncrement("a", 1))
+	session := NewReplica(p.leader, store).OpenReadSession([][]byte{[]byte("a")})
+	first, firstErr := session.Read(0, 100)
+	store.preempt()
+	second, secondErr := session.Read(0, 100)
+	if firstErr != nil || secondErr != nil || formatReplies(first.Values) != "1" || formatReplies(second.Values) != "2" || !second.IsChanged {
+		t.Errorf("reads = %+v, %v and %+v, %v, expected a change from 1 to 2", first, firstErr, second, secondErr)
+	}
 }
 
 func TestVoteFollowsItsPredecessors(t *testing.T) {

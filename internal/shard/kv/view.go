@@ -60,7 +60,7 @@ func (r *Replica) View(view *View, selection *Selection, read func(*View) error)
 			*view = View{Reader: reader, startSlot: r.startSlot}
 			isConsistent := r.grantedCount.Load() == unlinkedCount
 			if hasIntents {
-				isConsistent = r.GetAppliedIndex() == index && r.captureIntents(view, selection, index)
+				isConsistent = r.captureIntents(view, selection, index)
 			}
 			if !isConsistent {
 				return errOutdatedView
@@ -73,11 +73,12 @@ func (r *Replica) View(view *View, selection *Selection, read func(*View) error)
 	}
 }
 
-// captureIntents adds the intents of the state at index to view. It fails if some are already unlinked.
+// captureIntents adds the intents of the state at index to view. It fails unless that is still the
+// latest state, so that the records and the outcomes in memory are those of one instant.
 func (r *Replica) captureIntents(view *View, selection *Selection, index uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.unlinkedIndex > index {
+	if r.GetAppliedIndex() != index {
 		return false
 	}
 	if selection.IsRange {

@@ -177,11 +177,12 @@ func (m *Machine) resumeAllWaiters() {
 
 func (m *Machine) cancelWaiter(sequence uint64) { m.refuseWaiters([]uint64{sequence}, StatusConflict) }
 
-// refuseWaitersOfLostGroup ends the waiters from before a `shard recover`. The lost entries may have
-// refused them, and a client or a coordinator may have acted on that.
-func (m *Machine) refuseWaitersOfLostGroup() {
+// refuseInheritedWaiters ends the waiters of earlier terms. Their former leader reports their results,
+// possibly before the current one has applied them. After a `shard recover`, lost entries may also
+// have refused them already.
+func (m *Machine) refuseInheritedWaiters() {
 	m.refuseWaiters(slices.DeleteFunc(slices.Sorted(maps.Keys(m.waiters)), func(sequence uint64) bool {
-		return m.term < m.waiters[sequence].term+ReformedTermGap
+		return m.term <= m.waiters[sequence].term
 	}), StatusConflict)
 }
 

@@ -77,7 +77,7 @@ type call struct {
 	watchedKeys  [][]byte
 	transaction  txn.Request
 	predecessors []predecessor
-	// started is the running transaction. pipeline.mutex guards it.
+	// started is the transaction, while the call is in pipeline.ring. pipeline.mutex guards it.
 	started *txn.Transaction
 }
 

@@ -166,13 +166,14 @@ func (c *call) copyArguments() {
 	}
 }
 
-// resolvePredecessors passes the unfinished predecessors of successor to its request.
+// resolvePredecessors passes the predecessors of successor to its request. One that was answered early
+// is included, because successor follows the earlier transactions on the key only through it.
 func (p *pipeline) resolvePredecessors(successor *call) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	request := &successor.transaction
 	for _, earlier := range successor.predecessors {
-		if pending := p.findUnfinished(earlier.sequence); pending != nil && pending.started != nil {
+		if pending := p.findInRing(earlier.sequence); pending != nil && pending.started != nil {
 			request.Predecessors = append(request.Predecessors, txn.Predecessor{Transaction: pending.started, Slot: earlier.slot})
 		}
 	}
@@ -181,7 +182,7 @@ func (p *pipeline) resolvePredecessors(successor *call) {
 func (p *pipeline) recordStarted(sequence uint64, started *txn.Transaction) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if pending := p.findUnfinished(sequence); pending != nil {
+	if pending := p.findInRing(sequence); pending != nil {
 		pending.started = started
 	}
 }

@@ -92,6 +92,24 @@ func TestBoundsAndIncrementsListTheirPredecessors(t *testing.T) {
 	})
 }
 
+// The first debit is answered early, as by TRYAGAIN. Only it links the second debit to the credit.
+func TestAnsweredTransactionStaysAPredecessorUntilEarlierOnesFinish(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		client := f.connect().send("TXN 1 INCRBY a 1", "TXN 2 IFGE a 1 INCRBY a -1")
+		f.expectHeld(2)
+		f.store.update(func() {
+			f.store.held[1].apply()
+			f.store.held = f.store.held[:1]
+		})
+		client.send("TXN 3 IFGE a 1 INCRBY a -1")
+		f.expectHeld(2)
+		if actual, expected := fmt.Sprint(f.store.predecessorIDs), "map[2:[1] 3:[2]]"; actual != expected {
+			t.Fatalf("predecessors = %s, expected %s", actual, expected)
+		}
+	})
+}
+
 // TestRandomPipelineHasTheRepliesOfRequestOrder finishes transactions in random order, and logged
 // requests in the order of their submission, as the services do.
 func TestRandomPipelineHasTheRepliesOfRequestOrder(t *testing.T) {

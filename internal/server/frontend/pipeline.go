@@ -45,9 +45,17 @@ func (p *pipeline) getRingElement(sequence uint64) **call {
 	return &p.ring[sequence&uint64(len(p.ring)-1)]
 }
 
+// findInRing returns the call with sequence, or nil if it and all earlier calls have finished.
+func (p *pipeline) findInRing(sequence uint64) *call {
+	if sequence <= p.finishedSequence.Load() {
+		return nil
+	}
+	return *p.getRingElement(sequence)
+}
+
 // findUnfinished returns the call with sequence, or nil if it has finished.
 func (p *pipeline) findUnfinished(sequence uint64) *call {
-	if call := *p.getRingElement(sequence); sequence > p.finishedSequence.Load() && !call.isFinished {
+	if call := p.findInRing(sequence); call != nil && !call.isFinished {
 		return call
 	}
 	return nil
@@ -115,6 +123,9 @@ func (p *pipeline) skipFinishedCalls() {
 		last, p.firstUnfinished = p.firstUnfinished, p.firstUnfinished.next
 		*p.getRingElement(last.sequence) = nil
 		p.unchargedBytes -= last.reservedBytes
+		if last.kind == callTransaction {
+			last.started = nil
+		}
 	}
 	if last != nil {
 		p.finishedSequence.Store(last.sequence)
@@ -153,9 +164,6 @@ func (p *pipeline) finish(call *call, replyBytes int) {
 	if isUnreserved && p.connection.server.Memory.IsFull() {
 		call.discardReply()
 		replyBytes = 0
-	}
-	if call.kind == callTransaction {
-		call.started = nil
 	}
 	call.isFinished = true
 	call.byteCount += replyBytes

@@ -41,6 +41,8 @@ type Snapshot struct {
 	// intentBytes is the size of the pending intents in lazyShards.
 	intentBytes  atomic.Int64
 	lookupTokens chan struct{}
+	// delegate is nil unless DelegateQueries has set it.
+	delegate QueryFunc
 }
 
 // Entry is one key of a snapshot. In a callback, its slices are valid during the call only.

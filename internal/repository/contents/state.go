@@ -61,11 +61,11 @@ func (c cutReader) Get(recordKey []byte) ([]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	shard, err := c.snapshot.ReadShard(c.ctx, c.snapshot.findShard(slot))
-	if err != nil {
+	records, err := c.snapshot.sendQuery(c.ctx, Query{Slot: slot, RecordKey: recordKey})
+	if err != nil || len(records) == 0 {
 		return nil, false, err
 	}
-	return c.snapshot.repository.LookUpRecord(c.ctx, shard.Pieces, recordKey)
+	return records[0].Data, true, nil
 }
 
 func (c cutReader) GetShardState(slot base.Slot) (*record.ShardState, error) {
@@ -81,29 +81,17 @@ func (s *Snapshot) getState(ctx context.Context, id base.ShardID) (*record.Shard
 }
 
 func (s *Snapshot) loadState(ctx context.Context, id base.ShardID) (*record.ShardState, error) {
-	shard, err := s.ReadShard(ctx, id)
+	records, err := s.sendQuery(ctx, Query{Slot: s.getSlotRange(id).start})
 	if err != nil {
 		return nil, err
 	}
-	state, firstSlot := &record.ShardState{IsSalvaged: s.Manifest.IsSalvageCopy()}, s.getSlotRange(id).start
-	upperBound := record.AppendKey(nil, firstSlot, record.KindValue, nil)
-	iterator := s.repository.NewLookupIterator(ctx, shard.Pieces)
-	for iterator.Next() && bytes.Compare(iterator.Key(), upperBound) < 0 {
-		slot, kind, name, err := record.ParseKey(iterator.Key())
-		switch {
-		case err != nil || iterator.IsTombstone():
-		case slot != firstSlot:
-			err = fmt.Errorf("a record of slot %d precedes the first slot %d: %w", slot, firstSlot, base.ErrCorrupt)
-		case kind == record.KindHeader && len(name) > 0:
-			err = fmt.Errorf("the header has a name of %d bytes: %w", len(name), base.ErrCorrupt)
-		default:
-			err = s.addShardRecord(state, kind, iterator.Value())
-		}
-		if err != nil {
+	state := &record.ShardState{IsSalvaged: s.Manifest.IsSalvageCopy()}
+	for _, stored := range records {
+		if err := s.addShardRecord(state, stored.Kind, stored.Data); err != nil {
 			return nil, err
 		}
 	}
-	return state, iterator.Err()
+	return state, nil
 }
 
 func (s *Snapshot) addShardRecord(state *record.ShardState, kind record.Kind, data []byte) error {

@@ -6,7 +6,7 @@ import (
 )
 
 // cacheBlockBytes makes one request cover many small pieces of a pack.
-const cacheBlockBytes = 1 << 20
+const cacheBlockBytes = 256 << 10
 
 type cacheKey struct {
 	name   string

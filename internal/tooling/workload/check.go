@@ -95,9 +95,22 @@ func (c Config) mergeChecks(instances []instanceReport, selectCheck func(instanc
 	return merged
 }
 
+// openSnapshot returns once every instance answers the queries about its share of the snapshot.
+func (r *runner) openSnapshot(id string) (ScanFunc, error) {
+	if r.group.size == 1 || r.target.OpenSharedSnapshot == nil {
+		return r.target.OpenSnapshot(r.ctx, id)
+	}
+	scan, answer, err := r.target.OpenSharedSnapshot(r.ctx, id, r.group.sendQuery)
+	if err != nil {
+		return nil, err
+	}
+	r.group.answerQuery.Store(&answer)
+	return scan, r.group.synchronize()
+}
+
 // scanSnapshot returns an observation for each instance.
 func (r *runner) scanSnapshot(id string) ([]Observation, error) {
-	scan, err := r.target.OpenSnapshot(r.ctx, id)
+	scan, err := r.openSnapshot(id)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/tooling/history"
 	"github.com/lirawell/stillpoint/internal/tooling/workload/clusterclient"
 )
@@ -212,6 +213,9 @@ type Target struct {
 	TakeSnapshot func(context.Context) (Snapshot, error)
 	// OpenSnapshot returns a reader of a COMPLETE snapshot. If it is nil, snapshots are not checked.
 	OpenSnapshot func(ctx context.Context, id string) (ScanFunc, error)
+	// OpenSharedSnapshot, if not nil, replaces OpenSnapshot in a run with several instances. scan sends its
+	// queries to delegate, and answer serves those of all instances.
+	OpenSharedSnapshot func(ctx context.Context, id string, delegate contents.QueryFunc) (scan ScanFunc, answer contents.QueryFunc, err error)
 	// ListRecoveryPoints returns the points in a period, oldest first, for OpenSnapshot. It may be nil.
 	ListRecoveryPoints func(ctx context.Context, from, to time.Time) ([]RecoveryPoint, error)
 	// ReadCoveredTime returns the time up to which the repository has all writes, or zero. It may be nil.

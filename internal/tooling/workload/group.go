@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
 const (
@@ -56,12 +58,16 @@ type group struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	isFinishing atomic.Bool
+	// answerQuery reads the snapshot that the instances are checking.
+	answerQuery atomic.Pointer[contents.QueryFunc]
+	queries     pendingQueries
 }
 
 type link struct {
-	encoder *gob.Encoder
-	decoder *gob.Decoder
-	inbox   chan envelope // closed when the connection ends
+	encoder   *gob.Encoder
+	decoder   *gob.Decoder
+	inbox     chan envelope // closed when the connection ends
+	sendMutex sync.Mutex
 }
 
 // greeting is the first message of the instance that dials, which has the higher index.
@@ -70,17 +76,25 @@ type greeting struct {
 	ListenAddress        string
 }
 
-// envelope carries one step of exchangeParts from one instance to another.
+// envelope carries one step of exchangeParts from one instance to another, or else Query or Answer.
 type envelope struct {
 	SendTime    time.Duration
 	Part        []byte
+	Query       *queryMessage
+	Answer      *answerMessage
 	arrivalTime time.Time
 }
 
 // newLink closes socket when ctx ends.
 func newLink(ctx context.Context, socket net.Conn) *link {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	return &link{gob.NewEncoder(socket), gob.NewDecoder(socket), make(chan envelope, 1)}
+	return &link{encoder: gob.NewEncoder(socket), decoder: gob.NewDecoder(socket), inbox: make(chan envelope, 1)}
+}
+
+func (l *link) sendEnvelope(sent envelope) error {
+	l.sendMutex.Lock()
+	defer l.sendMutex.Unlock()
+	return l.encoder.Encode(sent)
 }
 
 // joinGroup returns once all instances are connected. The connections close when ctx ends, and
@@ -213,7 +227,7 @@ func (g *group) exchangeParts(parts [][]byte) ([]envelope, error) {
 	received := make([]envelope, g.size)
 	received[g.index].Part = parts[g.index]
 	return received, g.visitLinks(func(index int, peer *link) error {
-		if err := peer.encoder.Encode(envelope{SendTime: time.Since(g.start), Part: parts[index]}); err != nil {
+		if err := peer.sendEnvelope(envelope{SendTime: time.Since(g.start), Part: parts[index]}); err != nil {
 			return fmt.Errorf("instance %d left the run: %w", index, err)
 		}
 		next, isOpen := <-peer.inbox
@@ -234,6 +248,14 @@ func (g *group) readEnvelopes(index int, source *link) {
 				g.cancel(fmt.Errorf("instance %d left the run: %w", index, err))
 			}
 			return
+		}
+		if received.Query != nil {
+			go g.serveQuery(source, received.Query)
+			continue
+		}
+		if received.Answer != nil {
+			g.queries.deliverAnswer(received.Answer)
+			continue
 		}
 		received.arrivalTime = time.Now()
 		select {

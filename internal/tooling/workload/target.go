@@ -35,6 +35,14 @@ func NewTarget(client *clusterclient.Client, adminClient *admin.Client, source *
 	if source != nil {
 		cached := source.WithCache(checkCacheBytes)
 		target.OpenSnapshot = func(ctx context.Context, id string) (ScanFunc, error) { return OpenSnapshot(ctx, cached, id) }
+		target.OpenSharedSnapshot = func(ctx context.Context, id string, delegate contents.QueryFunc) (ScanFunc, contents.QueryFunc, error) {
+			opened, err := contents.Open(ctx, cached, id)
+			if err != nil {
+				return nil, nil, err
+			}
+			opened.DelegateQueries(delegate)
+			return newScanFunc(opened), opened.AnswerQuery, nil
+		}
 		target.ListRecoveryPoints = func(ctx context.Context, from, to time.Time) ([]RecoveryPoint, error) {
 			return readRecoveryPoints(ctx, adminClient, source, from, to)
 		}
@@ -70,6 +78,10 @@ func OpenSnapshot(ctx context.Context, source *repository.Repository, id string)
 	if err != nil {
 		return nil, err
 	}
+	return newScanFunc(opened), nil
+}
+
+func newScanFunc(opened *contents.Snapshot) ScanFunc {
 	return func(ctx context.Context, start, end base.Slot, visit func(key, value []byte)) error {
 		return opened.ScanRecords(ctx, start, end, func(recordKey, encoded []byte) error {
 			_, kind, key, err := record.ParseKey(recordKey)
@@ -82,7 +94,7 @@ func OpenSnapshot(ctx context.Context, source *repository.Repository, id string)
 			}
 			return err
 		})
-	}, nil
+	}
 }
 
 // CompareWithCluster checks P5: an otherwise idle cluster holds exactly the keys and values that

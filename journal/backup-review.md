@@ -33,6 +33,8 @@ they are calculated, not measured on S3.
   that is archived for an hour would cost a day of points. The periods are therefore only an annotation.
 - **Letting `@TIME` skip damaged points.** It would silently restore older data, and hide the shards that are intact.
 - **Following a cluster into its newest series.** A drill from copied disks is such a series too.
+- **Failing every scrub while damaged points exist.** That was the first version, and `TestLifecycleAndRestoresUnderFaults` failed.
+  A day of failing passes would hide new damage, so only the pass that finds it fails, as for a snapshot.
 
 ## Suspicions that proved wrong
 

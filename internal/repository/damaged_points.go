@@ -134,8 +134,15 @@ func (s *Statement) updateDamagedPoints(previous Statement) {
 }
 
 // SelectUnexpired returns those of gaps in which s still has a recovery point.
-func (s Statement) SelectUnexpired(gaps []Gap) []Gap {
-	return slices.DeleteFunc(slices.Clone(gaps), func(gap Gap) bool { return !slices.ContainsFunc(s.Runs, gap.overlapsRun) })
+func (s Statement) SelectUnexpired(gaps []Gap) []Gap { return selectOverlapping(gaps, s.Runs) }
+
+// SelectUnrecorded returns those of gaps in which s has a recovery point that it takes for intact.
+func (s Statement) SelectUnrecorded(gaps []Gap) []Gap {
+	return selectOverlapping(gaps, s.listIntactRuns())
+}
+
+func selectOverlapping(gaps []Gap, runs []Run) []Gap {
+	return slices.DeleteFunc(slices.Clone(gaps), func(gap Gap) bool { return !slices.ContainsFunc(runs, gap.overlapsRun) })
 }
 
 func (g Gap) overlapsRun(run Run) bool {

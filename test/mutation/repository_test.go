@@ -6,7 +6,7 @@ func init() {
 		{"search for a higher statement", "sequence.go", "return r.checkHeadNumber(ctx, clusterID, number, number)", "return nil", "FreedNumberLoses"},
 		{"check of the repository's identity", "sequence.go", "case number < lowest:", "case false:", "SnapshotExistsOnlyAfterPublish"},
 		{"continuity of a chain", "chain.go", "entry.AfterIndex > appliedIndex ||", "", "DoesNotContinue"},
-		{"references of the earlier cut", "collection.go", "if err == nil && next > 0 {", "if false {", "CollectionKeepsEvery"},
+		{"references of the earlier cut", "collection.go", "if next > 0 {", "if false {", "CollectionKeepsEvery"},
 		{"references of the later cut", "collection.go", "if err == nil && next < len(retained) {", "if false {", "CollectionKeepsEvery"},
 		{"protection of a deleted snapshot's point", "collection.go", "if !isPoint && (", "if (isPoint || true) && (", "CollectionKeepsEvery"},
 		{"protection of a pending table merge", "collection.go", "if isLater {", "if false {", "CollectionKeepsEvery"},

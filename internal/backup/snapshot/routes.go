@@ -208,7 +208,7 @@ type ScrubReport struct {
 	// RepairedIDs lists those that were damaged, and that this pass found intact.
 	RepairedIDs []string `json:"repaired_ids,omitempty"`
 	PointCount  int      `json:"point_count"`
-	// DamagedPoints lists the periods whose recovery points are damaged.
+	// DamagedPoints lists the periods whose recovery points this pass took out of the window.
 	DamagedPoints []repository.Gap `json:"damaged_points,omitempty"`
 	// Damage describes the first damaged object.
 	Damage string `json:"damage,omitempty"`

@@ -85,7 +85,7 @@ func (s *scrubber) recordDamagedPoints(ctx context.Context, gaps []repository.Ga
 	if len(gaps) == 0 {
 		damage = ""
 	}
-	s.report.DamagedPoints, s.report.Damage = gaps, cmp.Or(s.report.Damage, damage)
+	s.report.DamagedPoints, s.report.Damage = head.SelectUnrecorded(gaps), cmp.Or(s.report.Damage, damage)
 	if err != nil || slices.Equal(gaps, head.DamagedPoints) {
 		return err
 	}

@@ -27,6 +27,9 @@ const (
 	minCompactionConcurrency = 3
 	maxCompactionConcurrency = 8
 	sublevelsPerCompaction   = 4
+	// Each compaction of level 0 rewrites the level below it. That level must be small even on a large node,
+	// because the flushes that bound the replay time are.
+	minBaseLevelBytes, maxBaseLevelBytes = 64 << 20, 256 << 20
 	// deletionBytesPerSecond paces the deletion of obsolete files. Pebble exceeds it when they
 	// accumulate or the disk is nearly full.
 	deletionBytesPerSecond = 128 << 20
@@ -57,7 +60,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		L0CompactionThreshold:      6 + rand.IntN(5),
 		L0StopWritesThreshold:      1000,
 		L0CompactionFileThreshold:  maxSeparateGroupCount * unpacedSublevelCount,
-		LBaseMaxBytes:              max(2*e.flusher.budgetBytes, 64<<20),
+		LBaseMaxBytes:              min(max(2*e.flusher.budgetBytes, minBaseLevelBytes), maxBaseLevelBytes),
 		CompactionConcurrencyRange: e.getCompactionConcurrency,
 		TargetByteDeletionRate:     deletionBytesPerSecond,
 		Logger:                     pebbleLogger{},

@@ -84,6 +84,9 @@ func appendRun(runs []changeRun, run changeRun) []changeRun {
 
 func (g *Group) setRunsLocked(runs []changeRun) {
 	if excessCount := len(runs) - maxRunCount; excessCount > 0 {
+		if runs[excessCount-1].lastIndex > g.changeFloor.Load() {
+			changeLogOverflowsCounter.Inc()
+		}
 		g.descriptor.changeLogStart, runs = max(g.descriptor.changeLogStart, runs[excessCount-1].lastIndex), runs[excessCount:]
 	}
 	previous := g.runs

@@ -13,8 +13,9 @@ const (
 	// DefaultChangeRetention applies until SetChangeRetention is called.
 	DefaultChangeRetention = 30 * time.Minute
 	noChangeFloor          = math.MaxUint64
-	// maxRunCount bounds a descriptor, and the files that reading a group's changes opens.
-	maxRunCount = 200
+	// maxRunCount bounds a descriptor, and the files that reading a group's changes opens. It covers
+	// DefaultChangeRetention with a flush every 3 s.
+	maxRunCount = 600
 	// The change logs take at most 1/changeLogDiskDivisor of the disk.
 	changeLogDiskDivisor = 10
 	// minUsefulChangeBytes is the size up to which changes are retained even if the state is smaller.

@@ -40,7 +40,7 @@ var (
 		Name: "stillpoint_storage_change_log_bytes", Help: "Size of the retained changes of all replicas.",
 	})
 	changeLogOverflowsCounter = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "stillpoint_storage_change_log_overflows_total", Help: "Flushed changes that backup still needed, and that were dropped for lack of disk space.",
+		Name: "stillpoint_storage_change_log_overflows_total", Help: "Flushed changes that backup still needed, and that a limit of the change log has dropped.",
 	})
 	damagedGroupsCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_storage_damaged_replicas_total", Help: "Replicas in which a read, a compaction or the scrub found damage.",

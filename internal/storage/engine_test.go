@@ -336,3 +336,18 @@ func FuzzDecodeDescriptor(f *testing.F) {
 		}
 	})
 }
+
+func TestWriterResumesWhenALoadOfLargeValuesTakesItsMemory(t *testing.T) {
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem(), MemoryBytes: 16 << 20})
+	group := mustOpenGroup(t, engine, 1)
+	for number := 0; engine.flusher.usedBytes.Load() <= engine.flusher.budgetBytes/2; number++ { // No flush starts yet.
+		requireNoError(t, writeRange(group, number, number+1, make([]byte, 1000)))
+	}
+	loader, err := engine.NewLoader(2)
+	requireNoError(t, errors.Join(err, loader.Add(nil, make([]byte, 4<<20))))
+	defer loader.Discard()
+	result := make(chan error, 1)
+	go func() { result <- writeRange(group, 0, 1, nil) }()
+	testkit.WaitUntil(t, "the write is committed", func() bool { return len(result) > 0 })
+	requireNoError(t, <-result)
+}

@@ -91,6 +91,7 @@ func (f *flusher) waitForMemory() {
 	f.memoryMutex.Lock()
 	defer f.memoryMutex.Unlock()
 	for f.getChargedBytes() >= f.budgetBytes && f.engine.lifetime.Err() == nil {
+		syncutil.Wake(f.wakeups) // The borrowed bytes can grow without a commit.
 		f.memoryFreed.Wait()
 	}
 	stallSecondsCounter.Add(time.Since(start).Seconds())
@@ -116,6 +117,7 @@ func (f *flusher) run() {
 	for lifetime.Err() == nil {
 		isRequested := f.isSweepRequested.Load()
 		if !isRequested && f.getChargedBytes() < f.startBytes {
+			f.release(0) // The borrowed bytes can shrink without a flush.
 			select {
 			case <-lifetime.Done():
 			case <-f.wakeups:

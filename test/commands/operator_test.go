@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -73,4 +74,40 @@ func TestScanOfAWipedNodeReturnsTheKeysThatItLed(t *testing.T) {
 			t.Fatalf("the scan after the wipe returned %d keys without %s", len(keysAfter), key)
 		}
 	}
+}
+
+func TestRestoreIntoAnotherShardCountKeepsTheIDsOfAllBuckets(t *testing.T) {
+	t.Parallel()
+	const retention = 8 * time.Second
+	source := clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 5, ServerArguments: func(int) []string { return []string{"--transaction-retention", retention.String()} }})
+	target := clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 3})
+	sendPayment := func(client *connection, number int) {
+		clustertest.WaitUntil(t, func() error {
+			return client.checkReply(fmt.Sprintf("TXN pay:%d INCRBY a 1 INCRBY b -1", number), "+OK")
+		})
+	}
+	var sendTimes []time.Time
+	client := dialNode(t, source.Nodes()[0])
+	clustertest.WaitUntil(t, func() error {
+		for range 10 {
+			sendTimes = append(sendTimes, time.Now())
+			sendPayment(client, len(sendTimes)-1)
+		}
+		if source.MustReadMetric(source.Nodes()[0], "stillpoint_transaction_id_buckets_retired_total") == 0 {
+			return errors.New("no bucket has been retired")
+		}
+		return nil
+	})
+	snapshot := source.MustCreateSnapshot()
+	oldestTime := time.Now().Add(-retention)
+	target.MustRunAdmin("restore", snapshot.ID, "--repository", source.Repository)
+	client = dialNode(t, target.Nodes()[0])
+	for number, sendTime := range sendTimes {
+		if sendTime.After(oldestTime) {
+			sendPayment(client, number)
+		}
+	}
+	clustertest.WaitUntil(t, func() error {
+		return client.checkReply("TXN id GET a GET b", fmt.Sprintf(`*["%d" "-%[1]d"]`, len(sendTimes)))
+	})
 }

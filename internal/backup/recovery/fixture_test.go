@@ -1,0 +1,180 @@
+package recovery
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// shardTags has a hash tag for each shard of a testCluster.
+var shardTags = []string{"{b}", "{c}", "{d}", "{a}"}
+
+// testCluster runs the commit protocol on one unreplicated shard per node. It implements searchEnvironment.
+type testCluster struct {
+	t       *testing.T
+	random  *rand.Rand
+	search  suspectSearch
+	nodes   []*testNode
+	now     time.Duration
+	packets []func()
+	// lookupDelay is the simulated time that each lookup takes.
+	lookupDelay time.Duration
+}
+
+// testNode implements txn.Environment and kv.Store. Its id is that of its shard.
+type testNode struct {
+	*testCluster
+	id        base.NodeID
+	core      *txn.Core
+	replica   *kv.Replica
+	records   testkit.MapStore
+	log       []multiraft.Command
+	term      uint64
+	isLost    bool
+	proposals []func()
+}
+
+func newTestCluster(t *testing.T, seed uint64) *testCluster {
+	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), nodes: make([]*testNode, len(shardTags))}
+	c.search = suspectSearch{c}
+	for index := range c.nodes {
+		c.startNode(base.NodeID(index+1), 1, nil)
+	}
+	return c
+}
+
+func (c *testCluster) mustSucceed(err error) {
+	if err != nil {
+		c.t.Helper()
+		c.t.Fatal(err)
+	}
+}
+
+// startNode replaces the node with id by one that has applied log.
+func (c *testCluster) startNode(id base.NodeID, term uint64, log []multiraft.Command) *testNode {
+	n := &testNode{testCluster: c, id: id, records: testkit.MapStore{}, term: term}
+	machine, err := kv.OpenMachine(base.NewGroupID(1, base.ShardID(id)), len(c.nodes), n.records)
+	c.mustSucceed(err)
+	n.replica, n.core, c.nodes[id-1] = kv.NewReplica(machine, n), txn.NewCore(id, n, txn.DefaultRetention), n
+	for _, command := range log {
+		n.applyCommand(command)
+	}
+	machine.HandleEvents = n.core.HandleEvents
+	return n
+}
+
+func (n *testNode) applyCommand(command multiraft.Command) (reply []byte) {
+	reply, err := n.replica.Apply(n.records, command)
+	n.mustSucceed(err)
+	n.log = append(n.log, command)
+	n.replica.Publish()
+	return reply
+}
+
+// runEvents delivers packets in any order and applies the proposals of each shard in theirs.
+func (c *testCluster) runEvents(maxCount int) {
+	for range maxCount {
+		busyNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return len(n.proposals) == 0 })
+		if len(busyNodes)+len(c.packets) == 0 {
+			return
+		}
+		queue, index := &c.packets, c.random.IntN(len(busyNodes)+len(c.packets))
+		if index >= len(c.packets) {
+			queue, index = &busyNodes[index-len(c.packets)].proposals, 0
+		}
+		event := (*queue)[index]
+		*queue = slices.Delete(*queue, index, index+1)
+		event()
+	}
+}
+
+func (c *testCluster) tickNodes() {
+	c.now += txn.TickInterval
+	for _, n := range c.nodes {
+		n.runInput(func() { n.core.Tick() })
+	}
+}
+
+func (c *testCluster) runFor(duration time.Duration) {
+	for end := c.now + duration; c.now < end; c.tickNodes() {
+		c.runEvents(10_000)
+	}
+}
+
+func (n *testNode) runInput(input func()) {
+	if !n.isLost {
+		input()
+		n.core.Flush()
+	}
+}
+
+func (n *testNode) queueInput(queue *[]func(), input func()) {
+	*queue = append(*queue, func() { n.runInput(input) })
+}
+
+func (c *testCluster) getShardCount() int { return len(c.nodes) }
+
+func (c *testCluster) readShard(group base.GroupID, read func(record.Scanner) error) error {
+	return read(c.nodes[group.Shard()-1].records)
+}
+
+func (c *testCluster) callSearch(ctx context.Context, _ base.NodeID, request searchRequest) (searchResult, error) {
+	return c.search.handleSearch(ctx, request)
+}
+
+func (c *testCluster) callLookup(ctx context.Context, _ base.NodeID, request lookupRequest) ([]record.Outcome, error) {
+	c.runFor(c.lookupDelay)
+	return c.search.handleLookup(ctx, request)
+}
+
+func (n *testNode) GetElapsed() time.Duration                  { return n.now }
+func (n *testNode) GetWallTime() time.Time                     { return time.Unix(1000, 0).Add(n.now) }
+func (n *testNode) GetTimeMillis(base.GroupID) int64           { return n.GetWallTime().UnixMilli() }
+func (n *testNode) GetShardCount() int                         { return len(n.nodes) }
+func (n *testNode) GetLeader(group base.GroupID) base.NodeID   { return base.NodeID(group.Shard()) }
+func (n *testNode) ListServingReplicas() []*kv.Replica         { return []*kv.Replica{n.replica} }
+func (n *testNode) GetReplica(base.GroupID) *kv.Replica        { return n.replica }
+func (n *testNode) PrefersLinearSchedule() bool                { return n.random.IntN(2) == 0 }
+func (n *testNode) HasRecentBarrier() bool                     { return false }
+func (n *testNode) TryAdmit() (pace.Admission, bool)           { return pace.Admission{}, true }
+func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isLost }
+func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }
+func (n *testNode) RunRead(_, _ func())                        { n.t.Fatal("unexpected read-only transaction") }
+
+func (n *testNode) GetApplied() storage.Applied {
+	return storage.Applied{Index: uint64(len(n.log)), Term: n.term}
+}
+
+func (n *testNode) GetServingTerm(group base.GroupID) (uint64, bool) {
+	return n.term, n.GetLeader(group) == n.id
+}
+
+func (n *testNode) ListReplicaNodes(group base.GroupID) []base.NodeID {
+	return []base.NodeID{n.GetLeader(group)}
+}
+
+func (n *testNode) ConfirmLeadership(_ base.GroupID, _ uint64, done func(error)) {
+	n.queueInput(&n.packets, func() { done(nil) })
+}
+
+func (n *testNode) Propose(_ base.GroupID, command []byte, _ bool, done func(kv.Result, error)) {
+	n.queueInput(&n.proposals, func() {
+		done(kv.DecodeResult(n.applyCommand(multiraft.Command{Data: command, Index: uint64(len(n.log) + 1), Term: n.term, NeedsReply: true})))
+	})
+}
+
+func (n *testNode) Send(to base.NodeID, packet []byte) {
+	receiver, packet := n.nodes[to-1], slices.Clone(packet)
+	receiver.queueInput(&n.packets, func() { n.mustSucceed(receiver.core.Receive(n.id, packet)) })
+}

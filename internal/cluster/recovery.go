@@ -17,7 +17,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
-// absenceTimeout is how long a node must be silent before a recovery plans without it.
+// absenceTimeout is how long a node must be silent before a recovery plans without it. The report is
+// complete only if package txn has given up its waiters and unacknowledged commits by then, which takes 4 s.
 const absenceTimeout = 5 * time.Second
 
 var (

@@ -1,0 +1,11 @@
+package mutation
+
+func init() {
+	replayTest := []string{"./internal/backup/recovery", "-run", "TestReplayAppliesEveryUnreportedTransactionOnce"}
+	mutants = append(mutants,
+		mutant{"search of re-formed shards", "internal/backup/recovery/suspects.go", "Shards: report.listShardIDs(), ", "", replayTest},
+		mutant{"search of attempts that commit after a recovery", "internal/backup/recovery/suspects.go", "slices.Sorted(maps.Keys(attempts))", "nil", replayTest},
+		mutant{"votes on attempts of a healthy home", "internal/backup/recovery/evidence.go", "return storedVotes[sequence]", "return false", replayTest},
+		mutant{"second collection of lost grants", "internal/shard/txn/timeouts.go", "|| c.mayHaveLostAllGrants(job)", "", replayTest},
+	)
+}

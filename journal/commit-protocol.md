@@ -43,10 +43,10 @@ behind it would fail for good. I did not build that. The gap between the two row
 
 **A contended key goes last and is written directly.** With intents, each debit that the balance does not clearly cover costs a round.
 I considered failing such a debit at once, ordered before the pending credits. That is not strictly serializable. Without intents there is
-nothing to wait for, so a coordinator that has seen a wait on a slot puts that slot last for five seconds.
+nothing to wait for, so a coordinator that has seen a wait on a slot puts that slot last for five seconds, or for a minute if it is busy.
 
 **Deadlock is broken by timeouts of 2 or 3 ticks**, and after two of them the transaction goes in ascending order. Priorities would need
-synchronized clocks, and on a hot key arrivals are inverted all the time.
+synchronized clocks, and on a hot key arrivals are inverted all the time. A direct write to its only contended key waits 25 ticks.
 
 **Ids are retired by bucket, after a check of all shards.** A participant can acknowledge a commit from memory, crash, and stay away for
 longer than the retention. So a node asks every shard for its oldest vote before it drops a bucket. That replaces a scan and three
@@ -100,6 +100,10 @@ runs on 100 servers showed latency rising steeply with packets. That threshold i
 - **Limits per shard do not add up to a limit per node.** With 500 shards a node, an overload timed out everything. `admission.go` bounds the node.
 - **Three restarts made a transaction wait for all predecessors.** A backlog on one connection then took a round per transfer, and
   replies came after 22 s. Restarts now shorten the chain of undecided transactions, down to 64.
+- **One slow node stalled 100 servers.** Its intents on a hot account near zero made the debits time out. They retried in ascending
+  order, which put more intents on that account. Such debits now keep waiting, and keep their direct write.
+- **The home of a hot account was refused at normal load.** Its write limit fell because of delays that other nodes caused. The limits
+  now apply to transactions only when a node has 384 in progress.
 - **A salvage copy lost acknowledged transfers** whose other grant was on the lost shard. A missing vote there now counts as a grant. I
   first treated a missing record alike, which put refused transfers into the copy.
 

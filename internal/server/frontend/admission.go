@@ -29,7 +29,7 @@ func (c *connection) admitWrite(call *call) (admission pace.Admission, err error
 		return admission, nil
 	}
 	admission, isAdmitted := c.server.pacer.TryAdmitWrite(group)
-	if !isAdmitted {
+	if !isAdmitted && (call.kind != callTransaction || c.server.transactions.IsBusy()) {
 		c.submitBatch()
 		admission, err = c.server.pacer.AdmitWrite(group, timeout-time.Since(c.resumeTime))
 	}

@@ -226,6 +226,8 @@ func (f *fakeStore) ScanKeys(scan kv.KeyScan) (page kv.KeyPage, err error) {
 // fakeTransactions applies the SET steps of a transaction.
 type fakeTransactions struct{ *fakeStore }
 
+func (fakeTransactions) IsBusy() bool { return true }
+
 func (f fakeTransactions) Begin(request *txn.Request) *txn.Transaction {
 	started := &txn.Transaction{}
 	f.update(func() {

@@ -14,6 +14,9 @@ const (
 	// keeps a burst from queueing more work than its timeouts allow.
 	minRunningCount  = 512
 	historyTickCount = 16
+	// The limits that follow the measured delay apply only above this count. The home of a hot account needs
+	// a few hundred transactions in flight, and refusing them does not reduce a delay that other nodes cause.
+	unlimitedCount = 384
 )
 
 // admission bounds the transactions that a node coordinates at once. The front end limits
@@ -43,12 +46,13 @@ func (c *coordinator) admitQueued() {
 		if a.runningCount >= minRunningCount+a.finishedSum {
 			return
 		}
-		job.admission, job.isCounted = c.TryAdmit()
-		if !job.isCounted {
+		var isWithinLimit bool
+		job.admission, isWithinLimit = c.TryAdmit()
+		if !isWithinLimit && a.runningCount >= unlimitedCount {
 			return
 		}
 		a.runningCount++
-		job.isAdmitted = true
+		job.isAdmitted, job.isCounted = true, true
 		c.markRunnable(job)
 	}
 }

@@ -296,3 +296,33 @@ func TestExcessOfABurstIsRefusedBeforeItsFirstEntry(t *testing.T) {
 		t.Errorf("balance = %d, expected %d", balance, minRunningCount)
 	}
 }
+
+// The intent of a slow credit keeps the debits of an empty account waiting for 400 ms.
+func TestDebitsBehindASlowIntentDoNotMultiplyTheirWork(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	slow := c.findNode([]byte("b"))
+	c.credit("{d}slow", "a", "b")
+	var debits []*Transaction
+	var delayed []func()
+	for ; c.now < 400*time.Millisecond; c.tick() {
+		debit, home := &testTransfer{from: 0, to: 2, amount: 1}, c.findNode([]byte("{d}"))
+		transaction := NewTransaction(home.machine.GetGroup(), len(c.nodes), fmt.Append(nil, "{d}", c.now), debit.listSteps())
+		transaction.Done, debits = debit.finish, append(debits, transaction)
+		home.core.Begin(transaction)
+		home.core.Flush()
+		for range 10 {
+			for ; len(c.packets) > 0; c.packets = c.packets[1:] {
+				c.packets[0]()
+			}
+			delayed, slow.proposals = append(delayed, slow.proposals...), nil
+			c.runRound()
+		}
+	}
+	slow.proposals = delayed
+	c.runFor(0)
+	for _, debit := range debits {
+		if !debit.isAnswered || debit.attemptCount > 2 || debit.schedule != scheduleContendedLast {
+			t.Fatalf("%s took %d attempts, the last with schedule %d, expected a direct write within 2", debit.id, debit.attemptCount, debit.schedule)
+		}
+	}
+}

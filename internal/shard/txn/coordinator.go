@@ -279,7 +279,7 @@ func (c *coordinator) recordVote(job *Transaction, source *part, result kv.Resul
 			_ = fault.Inject("txn.decide")
 		}
 	case kv.StatusWaiting:
-		source.state, source.resendTime = partWaiting, c.now+resendTimeout
+		source.state, source.resendTime = partWaiting, c.now+2*resendTimeout
 		c.admission.releasePermit(job, false)
 		if entry := c.contended.addSlot(result.Slot, c.now); job.schedule == scheduleAscending {
 			entry.deadlockExpiryTime = c.now + deadlockTimeout

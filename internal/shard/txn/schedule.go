@@ -29,7 +29,10 @@ const (
 
 const (
 	// contentionTimeout is how long a slot counts as contended after a transaction waited on it.
-	contentionTimeout = 5 * time.Second
+	// A slot that has had busyUseCount transactions since then stays contended for busyContentionTimeout.
+	contentionTimeout     = 5 * time.Second
+	busyContentionTimeout = time.Minute
+	busyUseCount          = 20
 	// deadlockTimeout is how long a slot counts as prone to deadlock.
 	deadlockTimeout = time.Second
 	// maxWaitTimeoutCount is the number of withdrawn attempts after which a transaction uses scheduleAscending.
@@ -56,27 +59,36 @@ func (t contentionTable) addSlot(slot base.Slot, now time.Duration) *contention 
 }
 
 func (t contentionTable) removeExpired(now time.Duration) {
-	maps.DeleteFunc(t, func(_ base.Slot, entry *contention) bool { return now >= entry.expiryTime })
+	maps.DeleteFunc(t, func(_ base.Slot, entry *contention) bool {
+		return now >= entry.expiryTime && (entry.useCount < busyUseCount || now >= entry.expiryTime+busyContentionTimeout)
+	})
 }
 
 // findContendedPart returns the part of job with the most used contended slot, or nil. isDeadlockProne
 // means that another part is contended too, and that such transactions have recently blocked each other.
+// With one contended part, scheduleAscending would only put more intents on its key.
 func (c *coordinator) findContendedPart(job *Transaction) (hottest *part, isDeadlockProne bool) {
-	highestCount, hasSeveralParts := -1, false
+	// A key with a small fraction of the hottest one's transactions does not count as contended beside it.
+	const maxUseRatio = 8
+	highestCount, secondCount := 0, 0
+	isDeadlockProne = job.waitTimeoutCount >= maxWaitTimeoutCount
 	for index := 0; index < len(job.slots) && len(c.contended) > 0; index++ {
 		entry := c.contended[job.slots[index]]
 		if entry == nil {
 			continue
 		}
 		contended := job.findPart(findGroup(job.group, job.slots[index], c.GetShardCount()))
-		hasSeveralParts = hasSeveralParts || (hottest != nil && hottest != contended)
 		isDeadlockProne = isDeadlockProne || c.now < entry.deadlockExpiryTime
 		entry.useCount++
+		if contended != hottest {
+			secondCount = max(secondCount, min(entry.useCount, highestCount))
+		}
 		if entry.useCount > highestCount {
 			hottest, highestCount = contended, entry.useCount
 		}
 	}
-	return hottest, isDeadlockProne && hasSeveralParts
+	job.hasSeveralContendedParts = secondCount*maxUseRatio > highestCount
+	return hottest, isDeadlockProne && (job.hasSeveralContendedParts || job.waitTimeoutCount >= 2*maxWaitTimeoutCount)
 }
 
 // planAttempt selects the schedule of the next attempt of job, and ranks its parts.
@@ -89,10 +101,10 @@ func (c *coordinator) planAttempt(job *Transaction) {
 	contended, isDeadlockProne := c.findContendedPart(job)
 	job.attempt = attempt{key: job.key}
 	switch {
-	case hasSilentShard:
+	case hasSilentShard && contended == nil:
 		job.schedule = scheduleStageLast
 	case job.needsAllVotes:
-	case isDeadlockProne || job.waitTimeoutCount >= maxWaitTimeoutCount:
+	case isDeadlockProne:
 		job.schedule = scheduleAscending
 		for index := range job.parts {
 			job.parts[index].rank, job.parts[index].isDirect = int16(index), index == len(job.parts)-1

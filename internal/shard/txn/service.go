@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -63,6 +64,8 @@ type Request struct {
 	Reply kv.Reply
 	// Err is as in kv.Request.
 	Err error
+
+	service *Service
 }
 
 // Service runs a Core on one goroutine. It is safe for concurrent use.
@@ -75,6 +78,8 @@ type Service struct {
 	background  sync.WaitGroup
 	wakeups     chan struct{}
 	readPermits *semaphore.Weighted
+	// pendingCount is the number of requests that have no reply yet.
+	pendingCount atomic.Int64
 
 	mutex    sync.Mutex
 	inputs   []input
@@ -109,6 +114,8 @@ func (s *Service) Close() {
 // Begin starts request, which fails with multiraft.ErrNotLeader unless this node serves request.Group.
 // The result is for the Predecessors of later requests, and is nil for a read-only one.
 func (s *Service) Begin(request *Request) (transaction *Transaction) {
+	request.service = s
+	s.pendingCount.Add(1)
 	var next input
 	if shardCount := s.config.GetTopology().GetShardCount(); request.IsReadOnly {
 		read := NewRead(request.Group, shardCount, request.Steps)
@@ -123,7 +130,11 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 	return transaction
 }
 
+// IsBusy reports whether enough requests are in progress for the write limit of a home to apply to the next.
+func (s *Service) IsBusy() bool { return s.pendingCount.Load() >= unlimitedCount }
+
 func (r *Request) finish(reply kv.Reply, err error) {
+	r.service.pendingCount.Add(-1)
 	switch {
 	case errors.Is(err, multiraft.ErrUnknown):
 		unknownCounter.Inc()

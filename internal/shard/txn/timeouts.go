@@ -17,10 +17,12 @@ const (
 	// outlasts one that stays undecided.
 	backlogTimeout = 2 * multiraft.DecisionTimeout
 	// An attempt that holds intents while it waits may be part of a deadlock, and is withdrawn after
-	// this many ticks. A direct write and the wait for a predecessor are less likely to be, but must
-	// still end before a plain write gives up on those intents.
-	intentWaitTickCount = 2
-	commitWaitTickCount = 3
+	// this many ticks. A direct write to its only contended key is rarely part of one, and its
+	// next attempt would only join the same queue again. The wait for a predecessor ends before a
+	// plain write times out on those intents.
+	intentWaitTickCount      = 2
+	predecessorWaitTickCount = 3
+	writeWaitTickCount       = 25
 	// silenceTimeout is how long a shard leaves a request unanswered before scheduleStageLast is used.
 	silenceTimeout = 2 * resendTimeout
 	// announcementTimeout is below the time for which `shard recover` waits for an absent node.
@@ -161,12 +163,12 @@ func (c *coordinator) checkBlocked(job *Transaction) {
 	if job.isWithdrawn || job.schedule == scheduleAscending {
 		return
 	}
-	isWaiting, limit := false, int32(commitWaitTickCount)
+	isWaiting, limit := false, int32(predecessorWaitTickCount)
 	for index := range job.parts {
 		if waiting := &job.parts[index]; waiting.state == partWaiting {
-			isWaiting = true
-			if !waiting.isDirect {
-				limit = intentWaitTickCount
+			isWaiting, limit = true, intentWaitTickCount
+			if waiting.isDirect && !job.hasSeveralContendedParts {
+				limit = writeWaitTickCount
 			}
 		}
 	}
@@ -185,6 +187,10 @@ func (c *coordinator) checkBlocked(job *Transaction) {
 	switch {
 	case job.blockedTickCount < limit:
 		return
+	case isWaiting && limit == writeWaitTickCount:
+		// Two of these lead to scheduleAscending, which must start well before prepareTimeout.
+		conflictCounter.Inc()
+		job.waitTimeoutCount += maxWaitTimeoutCount
 	case isWaiting:
 		conflictCounter.Inc()
 		job.waitTimeoutCount++

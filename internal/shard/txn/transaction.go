@@ -49,7 +49,8 @@ type Transaction struct {
 	// isRecovered marks an attempt that another request has staged. It has no client and no operations.
 	isRecovered bool
 	// isIDChecked means that the log has shown that the id has no final record.
-	isIDChecked bool
+	isIDChecked              bool
+	hasSeveralContendedParts bool
 	// needsAllVotes rules out the schedules that stop at the first refusal.
 	needsAllVotes bool
 	// startTime is valid if hasStarted is set. The timeouts count from it.

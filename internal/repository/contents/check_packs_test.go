@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -29,15 +28,15 @@ func TestBoundedCheckReportsMissingPacksButNoTimeout(t *testing.T) {
 	builder := contentstest.NewBuilder(t, source, "c", 1)
 	builder.Set("key", "value", 0)
 	manifest := mustOpen(t, source, builder.Publish()).Manifest
-	for latency, expected := range map[time.Duration]error{time.Second: base.ErrCorrupt, time.Hour: nil} {
-		snapshot, err := OpenManifest(t.Context(), repository.New(emptyListingDriver{store, latency}, repository.Options{}), manifest)
+	// A simulated clock would tie the channels of the pooled decoders to its bubble.
+	for _, test := range []struct {
+		latency, timeout time.Duration
+		expected         error
+	}{{0, time.Hour, base.ErrCorrupt}, {time.Hour, 50 * time.Millisecond, nil}} {
+		snapshot, err := OpenManifest(t.Context(), repository.New(emptyListingDriver{store, test.latency}, repository.Options{}), manifest)
 		mustSucceed(t, err)
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			if err := snapshot.CheckPacksWithin(ctx, 10*time.Second); !errors.Is(err, expected) {
-				t.Errorf("with listings that take %v, error = %v, expected %v", latency, err, expected)
-			}
-		})
+		if err := snapshot.CheckPacksWithin(t.Context(), test.timeout); !errors.Is(err, test.expected) {
+			t.Errorf("with listings that take %v, error = %v, expected %v", test.latency, err, test.expected)
+		}
 	}
 }

@@ -341,7 +341,9 @@ func (m *Manager) endRun(attempt *Attempt) {
 	m.closeUpload(attempt.ID)
 	m.planNextStart(attempt)
 	m.finishPointAttempt(attempt)
-	if attempt.State != StateFailed {
+	// Merges after a cut that only adopts others would call for another such cut, without end.
+	isOnlyAdoption := m.point != nil && len(m.adopted) > 0 && m.catalog.Settings.RecoveryInterval == 0
+	if attempt.State != StateFailed && !isOnlyAdoption {
 		m.planTime = 0
 	}
 	m.run = run{}

@@ -152,3 +152,15 @@ func TestReplacedLogStartsANewChain(t *testing.T) {
 		})
 	}
 }
+
+func TestCutsEndWhileBothIntervalsAreOff(t *testing.T) {
+	c := newDefaultCluster(t, workloadModel{initialBytes: 1e6, overwriteRate: 1e6, hotBytes: 1e6})
+	c.updateSettings(func(settings *Settings) { settings.RecoveryInterval, settings.Interval = 0, 0 })
+	for range 2 {
+		c.takeSnapshot()
+		c.runFor(time.Minute)
+	}
+	if count := len(c.listCuts()); count != 3 {
+		t.Errorf("%d cuts, expected 2 snapshots and one cut that adopts their merges", count)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -32,6 +33,8 @@ type cluster struct {
 	// s3 is nil if the servers use repository directly.
 	s3         *s3Server
 	mountMutex sync.Mutex
+	// wrongClockPeriod is when the fault wrong-clock was last in force.
+	wrongClockPeriod atomic.Pointer[[2]time.Duration]
 	// isRestoreCanceled is set when "restore cancel" succeeds.
 	isRestoreCanceled bool
 }

@@ -186,9 +186,12 @@ func offsetClock(c *cluster, faultedNode, _ *server) {
 			c.t.Fatalf("POST /debug/faults: status %d: %s, %v", code, body, err)
 		}
 	}
+	start := getTime()
+	c.wrongClockPeriod.Store(&[2]time.Duration{start, infiniteTime})
 	setOffset([]time.Duration{wrongClockOffset, -wrongClockOffset}[rand.N(2)])
 	waitDuringFault()
 	setOffset(0)
+	c.wrongClockPeriod.Store(&[2]time.Duration{start, getTime()})
 }
 
 // removeNode removes faulted node for good, and lets it join as a new node. It needs more nodes than replicas.

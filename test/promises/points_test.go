@@ -98,6 +98,10 @@ func (c *cluster) collectPoints(r *record) (stop func()) {
 		manifest := decoded.Manifest
 		cutTime := manifest.CutTime.Sub(processStart)
 		point := snapshot{ID: manifest.ID, Start: cutTime - *clockError, End: cutTime + *clockError, Statement: decoded}
+		// A coordinator whose clock is wrong estimates the time from its peers.
+		if period := c.wrongClockPeriod.Load(); period != nil && cutTime+time.Second > period[0] && cutTime < period[1] {
+			point.Start, point.End = cutTime-time.Second, cutTime+time.Second
+		}
 		if cutTime.Abs() > wrongClockOffset/2 {
 			point.Start, point.End = start, getTime()
 		}

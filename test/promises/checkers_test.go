@@ -88,10 +88,7 @@ var registerModel = porcupine.Model{
 func (r *record) checkRegister(key string, operations []operation) {
 	read := []string{"GET", key}
 	operations = append(slices.Clone(operations), operation{Command: read, Start: infiniteTime - 2, End: infiniteTime - 1, Reply: reply{Text: r.Final[key]}})
-	for _, current := range r.Snapshots {
-		operations = append(operations, operation{Command: read, Start: current.Start, End: current.End, Reply: reply{Text: current.Contents[key]}})
-	}
-	for _, point := range r.listDistinctPoints(key) {
+	for _, point := range slices.Concat(r.Snapshots, r.listDistinctPoints(key)) {
 		value := point.Contents[key]
 		writes := slices.DeleteFunc(slices.Clone(operations), func(sent operation) bool { return sent.Command[len(sent.Command)-1] != value })
 		operations = append(operations, operation{Command: read, Start: point.Start, End: findVisibleTime(point, writes), Reply: reply{Text: value}})

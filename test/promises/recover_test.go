@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // recoveryReport is the output of "shard recover".
@@ -113,6 +115,34 @@ func (c *combinations) recoverLostShards(*workload) {
 	stopCollection()
 	during.excuseReportedLosses(lossTime)
 	during.checkLightLoad()
+	if len(during.Violations) == 0 && *transactionRetention > settleTimeout {
+		c.replayIncrements(during, lossTime+time.Second)
+	}
+}
+
+// replayIncrements resends the unlisted transactions from before endTime, as the operator must. Each is then applied once.
+func (c *cluster) replayIncrements(w *workload, endTime time.Duration) {
+	var senders errgroup.Group
+	senders.SetLimit(16)
+	for _, group := range w.Bitmasks {
+		senders.Go(func() error {
+			sender, useCounts := c.createClient(10*time.Second), map[string]int{}
+			defer sender.closeConnections()
+			for _, current := range group.Increments {
+				useCounts[current.Send.Command[1]]++
+			}
+			for _, current := range group.Increments {
+				if send := &current.Send; send.Start < endTime && !current.MayBePartial && useCounts[send.Command[1]] == 1 {
+					send.Reply = sender.sendUntilFinal(send.Command...)
+					send.End = getTime()
+				}
+			}
+			return nil
+		})
+	}
+	requireNoError(c.t, senders.Wait())
+	w.Final = c.readKeys(w.listKeys())
+	w.checkBitmasks()
 }
 
 // excuseReportedLosses makes unknown the outcome of each request that r.Report permits to be lost. All other promises stay in force.

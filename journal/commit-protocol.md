@@ -46,7 +46,7 @@ I considered failing such a debit at once, ordered before the pending credits. T
 nothing to wait for, so a coordinator that has seen a wait on a slot puts that slot last for five seconds, or for a minute if it is busy.
 
 **Deadlock is broken by timeouts of 2 or 3 ticks**, and after two of them the transaction goes in ascending order. Priorities would need
-synchronized clocks, and on a hot key arrivals are inverted all the time. A direct write to its only contended key waits 25 ticks.
+synchronized clocks, and on a hot key arrivals are inverted all the time. A direct write to its only contended key waits 12 or 24 ticks.
 
 **Ids are retired by bucket, after a check of all shards.** A participant can acknowledge a commit from memory, crash, and stay away for
 longer than the retention. So a node asks every shard for its oldest vote before it drops a bucket. That replaces a scan and three
@@ -103,7 +103,9 @@ runs on 100 servers showed latency rising steeply with packets. That threshold i
 - **One slow node stalled 100 servers.** Its intents on a hot account near zero made the debits time out. They retried in ascending
   order, which put more intents on that account. Such debits now keep waiting, and keep their direct write.
 - **The home of a hot account was refused at normal load.** Its write limit fell because of delays that other nodes caused. The limits
-  now apply to transactions only when a node has 384 in progress.
+  now apply to transactions only when a node has 1,024 in progress.
+- **Successors gave up on a predecessor whose shard was only slow.** The wait now follows the slowest recent grant. With 40 ms of link delay
+  on one of 8 local nodes and `bench --workload payment --rate 4000 --hot-fraction 0.5`, p99 went from 4.0 s to 0.53 s (one run each).
 - **A salvage copy lost acknowledged transfers** whose other grant was on the lost shard. A missing vote there now counts as a grant. I
   first treated a missing record alike, which put refused transfers into the copy.
 

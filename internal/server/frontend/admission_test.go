@@ -32,6 +32,14 @@ func TestOverloadedShardRefusesOnlyItsWritesWithin100Milliseconds(t *testing.T) 
 	})
 }
 
+func TestWriteLimitDoesNotApplyToFewTransactions(t *testing.T) {
+	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+		f.saturateShard()
+		f.store.hasFewTransactions.Store(true)
+		f.connect().send("TXN b SET c 1", "SET b 1").expect("+OK", "-TRYAGAIN")
+	})
+}
+
 func TestPauseRefusesNewAndDeferredWrites(t *testing.T) {
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
 		setPause := func(document []byte) {

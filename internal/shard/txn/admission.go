@@ -15,8 +15,8 @@ const (
 	minRunningCount  = 512
 	historyTickCount = 16
 	// The limits that follow the measured delay apply only above this count. The home of a hot account needs
-	// a few hundred transactions in flight, and refusing them does not reduce a delay that other nodes cause.
-	unlimitedCount = 384
+	// hundreds of transactions in flight, and refusing them does not reduce a delay that other nodes cause.
+	unlimitedCount = 1024
 )
 
 // admission bounds the transactions that a node coordinates at once. The front end limits

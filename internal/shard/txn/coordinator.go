@@ -36,6 +36,8 @@ type coordinator struct {
 
 	contended     contentionTable
 	nextPruneTime time.Duration
+	// slowVoteTickCounts has the longest time to a grant in this second and in the previous one.
+	slowVoteTickCounts [2]int32
 	// silentShards has the shards that left a request unanswered, until their next answer.
 	silentShards map[base.GroupID]bool
 	admission    admission
@@ -274,6 +276,9 @@ func (c *coordinator) handleVote(from base.NodeID, reply *message) {
 func (c *coordinator) recordVote(job *Transaction, source *part, result kv.Result) {
 	switch result.Status {
 	case kv.StatusPrepared, kv.StatusCommitted:
+		if job.blockedTickCount == 0 {
+			c.slowVoteTickCounts[0] = max(c.slowVoteTickCounts[0], min(job.votingTickCount, maxSlowVoteTickCount))
+		}
 		source.state, source.sequence, source.isAcknowledged = partGranted, result.Number, result.Status == kv.StatusCommitted
 		if fault.IsEnabled && job.hasAllGrants() && !job.isRecovered {
 			_ = fault.Inject("txn.decide")

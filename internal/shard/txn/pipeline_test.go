@@ -256,3 +256,33 @@ func TestBacklogOfOneConnectionDrainsAlthoughSomeShardsAreSlow(t *testing.T) {
 		t.Errorf("transfer %d = %+v after %v, expected it to be applied", index, transfers[index], c.now)
 	}
 }
+
+func TestSuccessorKeepsItsAttemptBehindAShardThatIsKnownToBeSlow(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	runPipeline(c, "open", []*testTransfer{{from: -1, to: 0, amount: 4}})
+	slow, payee := c.findNode([]byte(testAccounts[1])), c.findNode([]byte(testAccounts[2]))
+	for pass, expectedIntentCount := range []int{0, 1} {
+		var connection testConnection
+		first, second := &testTransfer{from: 0, to: 1, amount: 1}, &testTransfer{from: 0, to: 2, amount: 1}
+		c.begin(&connection, fmt.Sprint("{d}first", pass), first.listSteps(), first.finish)
+		c.begin(&connection, fmt.Sprint("{d}second", pass), second.listSteps(), second.finish)
+		var delayed []func()
+		for range 8 {
+			for range 10 {
+				for ; len(c.packets) > 0; c.packets = c.packets[1:] {
+					c.packets[0]()
+				}
+				delayed, slow.proposals = append(delayed, slow.proposals...), nil
+				c.runRound()
+			}
+			c.tick()
+		}
+		if intentCount, _ := payee.countPending(); intentCount != expectedIntentCount {
+			t.Fatalf("pass %d: intents of the successor = %d, expected %d", pass, intentCount, expectedIntentCount)
+		}
+		slow.proposals = append(delayed, slow.proposals...)
+		if c.runFor(100 * time.Millisecond); !first.isApplied || !second.isApplied {
+			t.Fatalf("pass %d: transfers = %+v and %+v, expected both to be applied", pass, first, second)
+		}
+	}
+}

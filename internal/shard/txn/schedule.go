@@ -32,7 +32,7 @@ const (
 	// A slot that has had busyUseCount transactions since then stays contended for busyContentionTimeout.
 	contentionTimeout     = 5 * time.Second
 	busyContentionTimeout = time.Minute
-	busyUseCount          = 20
+	busyUseCount          = 12
 	// deadlockTimeout is how long a slot counts as prone to deadlock.
 	deadlockTimeout = time.Second
 	// maxWaitTimeoutCount is the number of withdrawn attempts after which a transaction uses scheduleAscending.
@@ -88,7 +88,8 @@ func (c *coordinator) findContendedPart(job *Transaction) (hottest *part, isDead
 		}
 	}
 	job.hasSeveralContendedParts = secondCount*maxUseRatio > highestCount
-	return hottest, isDeadlockProne && (job.hasSeveralContendedParts || job.waitTimeoutCount >= 2*maxWaitTimeoutCount)
+	isStarving := job.waitTimeoutCount >= 2*maxWaitTimeoutCount && highestCount < busyUseCount
+	return hottest, isDeadlockProne && (job.hasSeveralContendedParts || isStarving)
 }
 
 // planAttempt selects the schedule of the next attempt of job, and ranks its parts.

@@ -22,7 +22,9 @@ const (
 	// plain write times out on those intents.
 	intentWaitTickCount      = 2
 	predecessorWaitTickCount = 3
-	writeWaitTickCount       = 25
+	writeWaitTickCount       = 12
+	// maxSlowVoteTickCount bounds the delay of a slow shard that successors wait for with their intents.
+	maxSlowVoteTickCount = 12
 	// silenceTimeout is how long a shard leaves a request unanswered before scheduleStageLast is used.
 	silenceTimeout = 2 * resendTimeout
 	// announcementTimeout is below the time for which `shard recover` waits for an absent node.
@@ -66,6 +68,7 @@ func (c *coordinator) tick() (isActive bool) {
 	if c.now >= c.nextPruneTime {
 		c.nextPruneTime = c.now + time.Second
 		c.contended.removeExpired(c.now)
+		c.slowVoteTickCounts = [2]int32{0, c.slowVoteTickCounts[0]}
 	}
 	return isActive || len(c.jobList)+len(c.releaser.votes) > 0
 }
@@ -168,7 +171,7 @@ func (c *coordinator) checkBlocked(job *Transaction) {
 		if waiting := &job.parts[index]; waiting.state == partWaiting {
 			isWaiting, limit = true, intentWaitTickCount
 			if waiting.isDirect && !job.hasSeveralContendedParts {
-				limit = writeWaitTickCount
+				limit = c.getWriteWaitTickCount(job)
 			}
 		}
 	}
@@ -177,8 +180,8 @@ func (c *coordinator) checkBlocked(job *Transaction) {
 	if lacksVote {
 		job.votingTickCount++
 	} else {
-		// When all votes are slow, a restart would only add to the load.
-		limit += 4 * job.votingTickCount
+		// When votes are slow but do arrive, a restart would only add to the load.
+		limit += max(4*job.votingTickCount, 2*slices.Max(c.slowVoteTickCounts[:]))
 	}
 	if (!isWaiting && !followsPredecessor) || (len(job.parts) == 1 && job.parts[0].isDirect) {
 		return
@@ -187,7 +190,7 @@ func (c *coordinator) checkBlocked(job *Transaction) {
 	switch {
 	case job.blockedTickCount < limit:
 		return
-	case isWaiting && limit == writeWaitTickCount:
+	case isWaiting && limit >= writeWaitTickCount:
 		// Two of these lead to scheduleAscending, which must start well before prepareTimeout.
 		conflictCounter.Inc()
 		job.waitTimeoutCount += maxWaitTimeoutCount
@@ -199,6 +202,16 @@ func (c *coordinator) checkBlocked(job *Transaction) {
 		job.hasStarted, job.suspensionTime = false, c.now
 	}
 	c.withdraw(job, nil)
+}
+
+// getWriteWaitTickCount doubles the wait on a busy slot, whose whole queue would restart.
+func (c *coordinator) getWriteWaitTickCount(job *Transaction) int32 {
+	for _, slot := range job.slots {
+		if entry := c.contended[slot]; entry != nil && entry.useCount >= busyUseCount {
+			return 2 * writeWaitTickCount
+		}
+	}
+	return writeWaitTickCount
 }
 
 func (t *Transaction) explainTimeout() error {

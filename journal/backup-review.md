@@ -14,6 +14,8 @@ they are calculated, not measured on S3.
 | After a shard was emptied, a bulk load or a running merge stopped all backups for good | The shard lost its chain but kept its merge index, so the merge was no base. The repository refused the cut, and every later cut adopted the same merge. `chain.pml` has no state without a chain. | Dropping a chain clears it and abandons its merges | `TestBulkLoadIntoAnEmptiedShardUploadsABase`, `TestMergeOfAShardThatIsEmptiedMeanwhileIsAbandoned`, `TestBackupContinuesAfterABulkLoadIntoAnEmptiedShard` |
 | `latest --source-cluster ID` chose a cut that was months old | The cluster had continued in a new series, and an exact id won | Refuse if the continuation has a newer cut | `TestSourceClusterDoesNotSelectASeriesThatTheClusterHasLeft` |
 | A second `shard recover` of the system group could use an outdated backup | When the new series had no cut, it fell back to the cluster's first series | The catalog names the previous series | `TestPreviousSeriesIsTheLastOneWithACut`, which covers only the catalog |
+| After a change of series, `shard recover` found no backup | Its preview has no catalog, and read the cluster's first series. The review took that for a cosmetic difference; a fault run showed that the command stops there. | The preview reads the series with the newest cut | `TestRecoveryFindsTheBackupOfALaterSeries` |
+| With both intervals off, cuts went on under load: 22 instead of 3 | Each cut that adopted merges planned others. A run on 100 servers showed it. | Such a cut plans none | `TestCutsEndWhileBothIntervalsAreOff` |
 | One corrupt manifest made every earlier `@TIME` fail | The search read all later snapshots | Inside a run of points it reads none | `TestUnreadableLaterSnapshotHidesNoRecoveryPoint` |
 | A safety snapshot of 0.1 could be `latest` | Its manifest has no kind | Its first shard is fenced, so the selector reads that header | `TestSafetySnapshotOfFormat1IsNotLatest` |
 | The last snapshots of 0.1 could be removed without `verify` noticing | The first later snapshot named no predecessor | It names the last one of 0.1 | `TestClusterKilledUnderLoadUpgrades` |

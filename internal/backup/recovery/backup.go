@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
@@ -25,7 +26,7 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (b
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
 	// Only the coordinator's plan is carried out. Another node's is a preview, which lacks the catalog.
-	series, previousSeries, keys := current.ClusterID, "", s.Keys
+	series, previousSeries, keys := "", "", s.Keys
 	if s.Member.GetCoordinator() != nil {
 		status, statusErr := s.Snapshots.GetStatus(ctx)
 		settings, settingsErr := s.Snapshots.GetSettings(ctx)
@@ -40,6 +41,12 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (b
 		return backup, err
 	}
 	defer func() { _ = source.Close() }()
+	if series == "" {
+		series, err = findNewestSeries(ctx, source, current.ClusterID)
+		if err != nil {
+			return backup, err
+		}
+	}
 	manifest, err := source.ResolveInSeries(ctx, "@now", series)
 	if errors.Is(err, repository.ErrNotFound) && current.GetShard(topology.SystemShard).RecoveredReplica != 0 {
 		// A re-formed system group that lacks the last decisions starts a new series.
@@ -57,6 +64,22 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (b
 		backup.Positions[shard.ID] = cluster.LogPosition{Term: shard.Term, Index: shard.AppliedIndex}
 	}
 	return backup, err
+}
+
+// findNewestSeries returns clusterID, or the continuation of it that has the newest cut.
+func findNewestSeries(ctx context.Context, source *repository.Repository, clusterID string) (string, error) {
+	ids, err := source.ListClusters(ctx, clusterID)
+	if errors.Is(err, repository.ErrNotFound) {
+		err = nil
+	}
+	newest, newestTime := clusterID, time.Time{}
+	for _, id := range ids {
+		// A series that the cluster has left may be unreadable, or signed with a former key.
+		if head, _ := source.ReadHead(ctx, id); head.Manifest != nil && head.Manifest.CutTime.After(newestTime) {
+			newest, newestTime = id, head.Manifest.CutTime
+		}
+	}
+	return newest, err
 }
 
 // loadShard is a cluster.ShardLoader. Unlike a restore, it keeps the intents, because the other shards decide them.

@@ -9,10 +9,15 @@ import (
 
 func TestRecoveryFindsTheBackupOfALaterSeries(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 5, ShardCount: 15}, "faults")
-	c.MustRunAdmin("snapshot", "settings", "--repository", directory)
-	c.Repository = directory
+	// A statement by another writer ends the first series, and the restore makes its cuts unusable.
+	first := c.MustCreateSnapshot().ID
+	clustertest.WaitUntil(t, func() error {
+		_, err := c.RunOnRepository(t.Context(), "repository", "hold", first, "--force")
+		return err
+	})
+	c.MustCreateSnapshot()
+	c.MustRunAdmin("restore", first, "--replace")
 	load, lostIDs := startTransfers(t, c), c.MustListShards()[0].Replicas
 	c.MustCreateSnapshot()
 	killNodes(c, lostIDs...)

@@ -50,6 +50,25 @@ cut with a name, so there is one mechanism, and each hourly snapshot has been re
 
 A deletion counts as the bytes of the record that it removes. Counted by its tombstone, no policy can keep both bounds.
 
+## Measurements
+
+One run on 6 virtual servers of 4 cores with 6 GB each, under 7,500 transfers/s, to one SeaweedFS server. The load alone gave
+them a median of 22 ms, which hides small costs. No cut of this run was checked.
+
+| Measure | Result |
+|---|---|
+| Write p99 without backup; with points | 74 and 70 ms; 58 and 63 ms |
+| Writes not yet in the repository, p99 | 5.4 s |
+| Request to COMPLETE, 29 snapshots, 8 of them during a scrub | 0.5 to 1.6 s |
+| The same, directly after a bulk load of 3 GB | 8.0 s |
+| First copy of 12.2 GB | 55 s, or 37 MB/s a node, with a p99 of 79 to 94 ms |
+
+**The first copy misses its 150 MB/s.** The nodes' own limit was about 120 MB/s, so the single S3 server is the likely cause, but that
+was not isolated. On one quiet machine, a node with 10 GB had a p99 of 1.7 to 2.0 times quiet during its first copy, against a goal of 1.5.
+
+Peak SETs on 3 nodes of one machine were 553, 626 and 646 thousand a second with points, and 569 to 656 thousand without.
+In a soak of 55 minutes at 500 SETs/s on 220 MB, a snapshot took 0.2 to 1.0 s throughout, and the chains cycled between 1.1 and 1.55 times the data.
+
 ## Wrong guesses
 
 - The estimate of a shard's size took the key of a tombstone for live data. Under pure deletions the chain reached 2.15 times the live bytes.

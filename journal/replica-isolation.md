@@ -44,3 +44,27 @@ My first scripted test passed without the fix: the case needs a leader whose own
 
 The median of the voters' clocks is not enough with one voter down: the lower of two is then one node's clock. A group's time
 moves only as far as a majority demands, and otherwise follows the local monotonic clock.
+
+## Leaders and nodes that return
+
+Keeping a leader through overload, by counting every follower whose node is up, caused a deadlock. A leader that had missed a move
+counted a node whose replica was erased, and ignored the only candidate. It now steps down on a pre-vote from a later term.
+
+On four VMs, a wiped node received 65 MB/s while the transfers' p99 rose from about 80 ms to between 340 and 1,229. On 24 servers, a returning
+zone caused a p99 of 4.3 s. In both, leaderships could return while the node still received or applied other shards, and a replica
+counted as current with up to 16 MiB unapplied. Leaderships now wait for the whole node. Neither run has been repeated for this entry.
+
+## Figures
+
+Commit fe61ef0, three nodes on one idle 32-core machine, three runs.
+
+| Measure | Result | Goal |
+|---|---|---|
+| Rebuild of a wiped node: 20 M keys (4.5 GB), 30 shards, 3,750 transfers/s for the first 30 s | 18.9, 37.0 and 38.6 s: 238, 122 and 117 MB/s | 200 MB/s: missed |
+| Worst p99 of 2 s during it, after the kill's own interval, against the 10 s before | 14 against 18 to 28; 38 against 6 to 10; 21 against 6 to 13 ms | 1.5 times: missed |
+| 2,048 small replicas, join included | 16.9, 12.6 and 14.3 s: 121, 163 and 143 a second | 200: missed |
+| Other shards' SET p99 while one shard is flooded with APPENDs to 100 KB | 3.3 to 12.1, 1.0 to 7.0 and 1.3 to 7.8 ms; no error, no election | Twice quiet: missed |
+| SIGKILL of all nodes after 30 s at 62,000 transfers/s, with 960 MB of log | Every shard serves after 5.3 s (one run) | 15 s |
+
+In an earlier profile, a rebuild left both nodes' processors mostly idle while the sender's pacer allowed 46 to 67 MB/s. I did not
+find where the other shards' delay beside a flooded one comes from. Waking another apply worker sooner did not visibly change it.

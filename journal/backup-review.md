@@ -23,7 +23,7 @@ they are calculated, not measured on S3.
 | Damaged recovery points stayed in the window, with no alert | Only a log line reported them. The scrub also skipped merged tables and what the oldest point inherits, and stopped at a damaged statement. | Statements carry the damaged periods | `TestWindowHasExactlyTheRecoveryPointsThatCanBeRead` removes each object in turn |
 | A new coordinator uploaded the whole first copy again, and so did one missing pack | Finished merges were in memory only | The catalog stores them | `TestNewCoordinatorKeepsTheFinishedPartOfAFirstCopy`, `TestMissingPackCostsOnlyItsOwnMerge` |
 | Abandoning a full copy leaked all but 4,096 of its uploads | The bound of the list was below the shard count | A higher bound, and reclaims of 1,024 | `TestAbandonedFullCopyOfTheLargestClusterIsReclaimed` |
-| The first cut made 12,000 listings, 12 s of its 20 | One for each adopted upload | It checks the newest 1,024 | `TestStagingListsABoundedNumberOfUploads` |
+| The first cut made 12,000 listings, 12 s of its 20. On 100 servers, COMMIT grew from 0.6 s to about 0.9 s with 200 merges between snapshots. | One for each adopted upload | Each merge is checked when it ends, and a cut checks 8 uploads | `TestStagingListsABoundedNumberOfUploads`, `TestMergeWhosePackTheCoordinatorDoesNotSeeIsRepeatedBeforeTheCut` |
 | No restore of a large cluster could start | Its plan listed up to 270,000 merges, 270 s, under a timeout of 60 s | The check ends after 10 s, since staging reads every byte anyway | `TestBoundedCheckReportsMissingPacksButNoTimeout`, which covers only the check |
 | A collection held every expired pack in memory: 120,799 entries for 300 points, 7 million for a day | It listed first and deleted afterwards | It deletes as it lists, and holds under 50,000 | `TestCollectionDoesNotListAllExpiredPacksIntoMemory` |
 | Each adopted merge rewrote all chains in the system group | They were one document | One each: 6 KB of a catalog of 2.2 MB | `TestAdoptingAMergeRewritesOnlyItsChains` |
@@ -54,4 +54,4 @@ No way was found for a COMPLETE cut to lack or resurrect a key, or for a collect
 - A full scrub reads the tables of every snapshot on the coordinator, and checks the newest cut only after them. Without
   retention, a pass of the largest cluster outlasts its day after about 50 days.
 - Outside the recovery window, `@TIME` reads the manifest of every newer snapshot, and fails if one of them is unreadable.
-- A group keeps a bounded number of flushes in its change log. If it flushes more often than that between two merges, each merge is a base.
+- A group keeps 600 flushes in its change log. If it flushes more often than that between two merges, each merge is a base, and an alert fires.

@@ -81,7 +81,7 @@ func TestStagingListsABoundedNumberOfUploads(t *testing.T) {
 		shards = append(shards, Shard{ID: base.ShardID(index + 1), Pieces: []Piece{{Pack: Pack{SnapshotID: c.newID(), Name: "n1", Size: 1}}}})
 	}
 	c.publish(Change{Cut: &Cut{Manifest: Manifest{ID: c.newID(), Kind: KindPoint, ShardCount: shardCount}, Shards: shards}})
-	if count := store.listingCount.Load(); count > 2000 {
-		t.Errorf("%d uploads were listed, expected at most 2000", count)
+	if count := store.listingCount.Load(); count > requestParallelism {
+		t.Errorf("%d uploads were listed, expected at most %d", count, requestParallelism)
 	}
 }

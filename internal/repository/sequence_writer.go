@@ -16,8 +16,8 @@ import (
 var ErrChainDamaged = errors.New("the previous cut cannot be extended")
 
 // maxCheckedUploadCount bounds the listings with which Stage checks that it sees what the nodes have stored.
-// A full copy of a large cluster has one upload for each shard, which would take longer than a decision may.
-const maxCheckedUploadCount = 1024
+// A cut can adopt one merge for each shard, so the caller checks each merge when it ends.
+const maxCheckedUploadCount = 8
 
 // MissingPacksError means that the caller of Stage does not see packs that the cut adds.
 type MissingPacksError struct{ Packs []Pack }

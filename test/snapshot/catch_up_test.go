@@ -1,7 +1,10 @@
 package snapshot_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
@@ -62,4 +65,23 @@ func TestFirstCopySurvivesARestartOfTheCoordinator(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestMergeWhosePackTheCoordinatorDoesNotSeeIsRepeatedBeforeTheCut(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
+	c.writeKeys(0, 100, "value")
+	c.SetFaultPoints(c.Nodes()[0], deferExport, fault.Point{Name: snapshot.PointMemberMerge, Action: fault.ActionSleep})
+	wait := c.startSnapshot(0)
+	clustertest.WaitUntil(t, func() error {
+		paths, _ := filepath.Glob(filepath.Join(c.Repository, "data", "*", "n1-????????"))
+		if len(paths) == 0 {
+			return errors.New("the merge has not stored its pack")
+		}
+		return os.Remove(paths[0])
+	})
+	c.SetFaultPoints(c.Nodes()[0])
+	if outcome := wait(); len(outcome.Attempts) != 2 || c.MustVerifySnapshot(outcome.ID).KeyCount != 100 {
+		t.Errorf("attempts = %+v, expected the second to complete with 100 keys", outcome.Attempts)
+	}
 }

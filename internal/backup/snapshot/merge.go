@@ -18,6 +18,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/window"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -125,10 +126,32 @@ func (c *coordinator) runMerge(action catalog.Merge) ([]export.Result, error) {
 		switch {
 		case status.Failure != "":
 			return nil, fmt.Errorf("node %d: %s", action.Node, status.Failure)
-		case status.IsFinished || !isNeeded:
-			return status.Results, nil
+		case !isNeeded:
+			return nil, nil
+		case status.IsFinished:
+			return status.Results, c.checkMergedPacks(action, status.Results)
 		}
 	}
+}
+
+// checkMergedPacks returns an error unless the coordinator sees the packs of results. The cut that adopts
+// the merge has no time to check them all.
+func (c *coordinator) checkMergedPacks(action catalog.Merge, results []export.Result) error {
+	ctx, cancel := context.WithTimeout(c.ctx, barrier.StallTimeout)
+	defer cancel()
+	store, err := c.openRepository(ctx, action.Repository)
+	if err != nil {
+		return err
+	}
+	var shards []repository.Shard
+	for _, result := range results {
+		shards = append(shards, result.Shard)
+	}
+	missing, err := store.FindMissingPacks(ctx, repository.ListPacks(shards))
+	if len(missing) > 0 {
+		return &repository.MissingPacksError{Packs: missing}
+	}
+	return err
 }
 
 // callNode calls method with mergeCallTimeout.

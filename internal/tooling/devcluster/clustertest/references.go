@@ -71,6 +71,9 @@ func (c *Cluster) listUnexpiredCuts() (cuts []repository.Manifest, err error) {
 	paths, err := filepath.Glob(filepath.Join(c.Repository, "sequence", "*", "*", "[0-9][0-9][0-9]"))
 	for _, statementPath := range paths {
 		envelope, err := os.ReadFile(statementPath)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // A collection has deleted it since the listing.
+		}
 		if err != nil {
 			return nil, err
 		}

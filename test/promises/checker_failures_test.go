@@ -185,6 +185,10 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		{"serializability", "wrong guard outcome", func(r *record) { r.Tuples[0].Operations[0].Command[7] = "-1" }},
 		{"serializability", "PEXPIRE ends early", func(r *record) { r.Tuples[0].Operations[0].Command[16] = "9000" }},
 		{"cut-serializability", "expired key returns", func(r *record) { r.Points[0].Contents["t1"] = "5" }},
+		{"transaction-order", "a read passes a RENAME", func(r *record) {
+			r.checkTuplePipeline([]operation{newOperation("SET t0 1", 1, 2, reply{Text: "OK"}), newOperation("RENAME t0 t1", 1, 2, reply{Text: "OK"}),
+				newOperation("TXN x GET t1", 1, 2, reply{Elements: []reply{{IsNull: true}}})})
+		}},
 		{"prefix-scan", "entry omitted", func(r *record) { r.checkPrefixScan(r.Bitmasks[0], 0, 3, []string{"{a}counter", "{a}entry:00"}) }},
 		{"cluster-scan", "key omitted", func(r *record) { r.checkClusterScan("SCAN", 0, []string{"key"}, nil) }},
 		{"cluster-scan", "key repeated", func(r *record) { r.checkClusterScan("CLUSTERSCAN", 0, []string{"key"}, map[string]int{"key": 2}) }},

@@ -17,7 +17,7 @@ const (
 	maxUnknownCount = 4
 )
 
-// tuple is a few keys of different slots that get every kind of TXN operation, plain writes and short TTLs.
+// tuple is a few keys that get every kind of TXN operation, plain writes and short TTLs.
 // Each key ends with its index.
 type tuple struct {
 	Keys         [tupleKeyCount]string
@@ -29,6 +29,13 @@ type tuple struct {
 type tupleState struct {
 	values    [tupleKeyCount]string
 	deadlines [tupleKeyCount]time.Duration
+}
+
+// createTuple puts the first two keys into one slot in a third of its calls.
+func createTuple(prefix string) *tuple {
+	first := prefix + createHashTag()
+	second := []string{prefix + createHashTag(), first}[rand.N(3)/2]
+	return &tuple{Keys: [tupleKeyCount]string{first + "0", second + "1", prefix + createHashTag() + "2"}}
 }
 
 func (t *tuple) buildRead() []string {
@@ -48,7 +55,11 @@ func (t *tuple) buildRandomCommand(token string) []string {
 	case 0:
 		return t.buildRead()
 	case 1:
-		return chooseOperation("SET key value", "PSETEX key ttl value", "INCRBY key delta", "GETDEL key")
+		return chooseOperation("SET key value", "PSETEX key ttl value", "INCRBY key delta", "GETDEL key", "GETEX key PX ttl", "PERSIST key")
+	case 2:
+		if source := rand.N(2); computeSlot(t.Keys[0]) == computeSlot(t.Keys[1]) {
+			return [][]string{{"RENAME", t.Keys[source], t.Keys[1-source]}, {"COPY", t.Keys[source], t.Keys[1-source], "REPLACE"}}[rand.N(2)]
+		}
 	}
 	command := []string{"TXN", []string{createHashTag(), t.Keys[rand.N(tupleKeyCount)]}[rand.N(2)] + token}
 	for range 1 + rand.N(3) {
@@ -65,11 +76,7 @@ func (t *tuple) buildRandomCommand(token string) []string {
 func (w *workload) stepTuple(c *client) {
 	w.mutex.Lock()
 	if count := len(w.Tuples); count == 0 || len(w.Tuples[count-1].Operations) >= maxTupleOperationCount || w.Tuples[count-1].unknownCount >= maxUnknownCount {
-		created := &tuple{}
-		for index := range created.Keys {
-			created.Keys[index] = w.Prefix + createHashTag() + strconv.Itoa(index)
-		}
-		w.Tuples = append(w.Tuples, created)
+		w.Tuples = append(w.Tuples, createTuple(w.Prefix))
 	}
 	current := w.Tuples[len(w.Tuples)-1]
 	w.mutex.Unlock()
@@ -83,6 +90,37 @@ func (w *workload) stepTuple(c *client) {
 	current.Operations = append(current.Operations, sent)
 	if sent.Reply.isUnknown() {
 		current.unknownCount++
+	}
+}
+
+// stepTuplePipeline pipelines commands on a tuple that no other client uses.
+func (w *workload) stepTuplePipeline(c *client) {
+	current, commands := createTuple("mixed:"+w.Prefix), make([][]string, 16)
+	for index := range commands {
+		commands[index] = current.buildRandomCommand("")
+		if commands[index][0] == "TXN" {
+			commands[index][1] = current.Keys[0] + w.createToken()
+		}
+	}
+	w.checkTuplePipeline(w.sendPipeline(c, current.Keys[0], commands...))
+}
+
+// checkTuplePipeline compares the replies with a sequential execution, up to the first unknown one.
+func (r *record) checkTuplePipeline(operations []operation) {
+	state := tupleModel.Init()
+	for index, current := range operations {
+		if current.Reply.isUnknown() {
+			return
+		}
+		if current.Reply.isRefused() {
+			continue
+		}
+		isLegal, next := tupleModel.Step(state, current, nil)
+		if !isLegal {
+			r.addViolation("transaction-order", "reply %d at %s is not that of request order: %v, after %v", index, formatTime(current.End), current, operations[:index])
+			return
+		}
+		state = next
 	}
 }
 
@@ -120,6 +158,27 @@ func applyTupleCommand(before tupleState, current operation) (after tupleState, 
 			after.values[index], after.deadlines[index], wordCount = "", 0, 2
 		case "GETDEL":
 			after.values[index], after.deadlines[index], wordCount, expected = "", 0, 2, oldValue
+		case "GETEX":
+			milliseconds, _ := strconv.Atoi(words[3])
+			expected, wordCount = oldValue, 4
+			if oldValue != "" {
+				after.deadlines[index] = deadline + time.Duration(milliseconds)*time.Millisecond
+			}
+		case "PERSIST":
+			after.deadlines[index], wordCount, expected = 0, 2, "0"
+			if before.deadlines[index] != 0 {
+				expected = "1"
+			}
+		case "RENAME", "COPY":
+			target := argument[len(argument)-1] - '0'
+			if oldValue == "" {
+				return before, map[string]string{"RENAME": "ERR", "COPY": "0"}[name]
+			}
+			after.values[target], after.deadlines[target] = oldValue, before.deadlines[index]
+			if name == "COPY" {
+				return after, "1"
+			}
+			after.values[index], after.deadlines[index] = "", 0
 		case "INCRBY":
 			number, _ := strconv.Atoi(after.values[index])
 			after.values[index] = strconv.Itoa(number + amount)

@@ -78,6 +78,7 @@ func (w *workload) startAll(ctx context.Context) {
 	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepIncrement)
 	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepBitmaskRead)
 	w.startClients(ctx, min(6, 3**clientScale), 8*time.Millisecond, w.stepTuple)
+	w.startClients(ctx, *clientScale, 40*time.Millisecond, w.stepTuplePipeline)
 	w.startClients(ctx, 2, 300*time.Millisecond, w.stepClusterScan)
 	w.startClients(ctx, *bulkWriterCount, 10*time.Millisecond, writeBulkValue)
 	// Consecutive names have related slots, so each probe searches for one in its own range of slots.
@@ -128,7 +129,7 @@ func (w *workload) sendPipeline(c *client, key string, commands ...[]string) []o
 
 func isExpectedReply(result reply) bool {
 	code := result.getErrorCode()
-	return code == "" || code == "GUARDFAILED" || code == "EXECABORT" || result.isRefused() || result.isUnknown()
+	return code == "" || code == "GUARDFAILED" || code == "EXECABORT" || result.Error == "ERR no such key" || result.isRefused() || result.isUnknown()
 }
 
 func (w *workload) stepRegister(c *client) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -175,10 +176,13 @@ func (r *reconciler) loadReplica(group base.GroupID, shard *topology.Shard) erro
 	if latest := r.findLoadedPlacement(group); latest == nil || latest.RecoveredReplica != shard.RecoveredReplica {
 		return nil
 	}
-	if err := r.host.RemoveReplica(group, shard.RecoveredReplica-1); err != nil {
+	if err := r.host.ClearGroup(group, shard.RecoveredReplica-1); err != nil {
 		return err
 	}
 	if err := loader.Install(); err != nil {
+		return err
+	}
+	if err := fault.Inject("recovery.installed"); err != nil {
 		return err
 	}
 	if err := r.host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm); err != nil {
@@ -188,8 +192,19 @@ func (r *reconciler) loadReplica(group base.GroupID, shard *topology.Shard) erro
 	return nil
 }
 
-// eraseQuarantine erases each state whose node has left the topology, which happens only after all
-// of its groups have a majority without it. It returns the remaining states.
+// mayHaveLastCopy reports whether a recovery or a restore may have replaced groups of state, whose node has
+// left the topology, without their last writes.
+func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState) bool {
+	data, readErr := state.ReadTopology()
+	cached, err := decodeTopology(data)
+	if readErr != nil || err != nil || cached.FindToken(state.Identity.Token) == nil {
+		return len(current.LostNodes) > 0 || current.Generation.IsRestored()
+	}
+	return slices.Contains(current.LostNodes, cached.FindToken(state.Identity.Token).ID) || cached.Generation != current.Generation
+}
+
+// eraseQuarantine erases each state whose node has left the topology after all of its groups had a
+// majority without it. It returns the states whose nodes have not left yet.
 func (r *reconciler) eraseQuarantine(current *topology.Topology, states []datadir.QuarantinedState) []datadir.QuarantinedState {
 	return slices.DeleteFunc(states, func(state datadir.QuarantinedState) bool {
 		isNeeded := slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
@@ -198,6 +213,10 @@ func (r *reconciler) eraseQuarantine(current *topology.Topology, states []datadi
 		})
 		if isNeeded {
 			return false
+		}
+		if mayHaveLastCopy(current, state) {
+			r.logger.Warn("keeping quarantined state, which may have writes that a recovery or a restore has dropped; delete it when they are not needed", "path", state.Path)
+			return true
 		}
 		r.routines.Go(func() {
 			r.logger.Info("erasing quarantined state, because its shards are rebuilt", "path", state.Path)

@@ -8,11 +8,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // recoveryGap is added to the terms and the topology version after a recovery, so that they exceed any
 // that only the lost nodes know.
-const recoveryGap = 1 << 20
+const recoveryGap = 2 * kv.ReformedTermGap
 
 // ReplicaLog describes one replica for PlanRecovery.
 type ReplicaLog struct {
@@ -22,11 +23,13 @@ type ReplicaLog struct {
 	Voters  []base.ReplicaID
 	// IsActive is set if the replica knows a leader, or is being loaded from the repository.
 	IsActive bool
+	// VoterSets is that of multiraft.ReplicaStatus.
+	VoterSets [2][]base.ReplicaID
 }
 
 // NewReplicaLog describes a replica that exists.
 func NewReplicaLog(status multiraft.ReplicaStatus, description multiraft.LogDescription) ReplicaLog {
-	return ReplicaLog{description, status.Group, status.Replica, status.Voters, status.Leader != 0}
+	return ReplicaLog{description, status.Group, status.Replica, status.Voters, status.Leader != 0, status.VoterSets}
 }
 
 // Backup is the newest snapshot or recovery point of the current generation.
@@ -140,8 +143,12 @@ func isMajorityLost(shard *topology.Shard, survivors []ReplicaLog, absentNodes [
 	if slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsActive }) || len(absentNodes) == 0 && !hasDamage && shard.RecoverySource == "" {
 		return false
 	}
-	voters := findBestLog(survivors).Voters
-	return 2*countSurvivingVoters(survivors, voters) <= len(voters)
+	lacksMajority := func(voters []base.ReplicaID) bool { return 2*countSurvivingVoters(survivors, voters) <= len(voters) }
+	best := findBestLog(survivors)
+	if incoming, outgoing := best.VoterSets[0], best.VoterSets[1]; len(outgoing) > 0 {
+		return lacksMajority(incoming) || lacksMajority(outgoing)
+	}
+	return lacksMajority(best.Voters)
 }
 
 func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors []ReplicaLog, backup Backup) ShardRecovery {

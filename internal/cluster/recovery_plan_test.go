@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -28,12 +29,30 @@ func TestRecoveryChoosesTheMostRecentState(t *testing.T) {
 		logs := map[base.NodeID][]ReplicaLog{}
 		for index, last := range test.survivors {
 			description := multiraft.LogDescription{Term: last.Term, LastTerm: last.Term, LastIndex: last.Index}
-			logs[voters[index].Node()] = []ReplicaLog{{Group: base.SystemGroup, IsActive: true}, {description, editor.GetGroupID(1), voters[index], voters, false}}
+			logs[voters[index].Node()] = []ReplicaLog{{Group: base.SystemGroup, IsActive: true}, {LogDescription: description, Group: editor.GetGroupID(1), Replica: voters[index], Voters: voters}}
 		}
 		plan, err := PlanRecovery(editor.Topology, logs, Backup{ID: "point", Positions: map[base.ShardID]LogPosition{1: test.saved}})
 		actual := append(plan.Shards, ShardRecovery{})[0]
 		if err != nil || actual.Node != test.expectedNode || actual.Source != test.expectedSource || actual.IsComplete {
 			t.Errorf("%s: recovery = %+v, %v; expected node %d and source %q, without a proof", name, actual, err, test.expectedNode, test.expectedSource)
 		}
+	}
+}
+
+// A move that supersedes another replaces two voters in one change.
+func TestRecoveryNeedsAMajorityInBothVoterSetsOfAJointMembership(t *testing.T) {
+	editor := newTestTopology(5).Edit()
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3}}})
+	outgoing := editor.GetShard(1).Replicas
+	editor.MoveReplica(1, 2, 4)
+	editor.MoveReplica(1, 3, 5)
+	incoming, logs := editor.GetShard(1).Replicas, map[base.NodeID][]ReplicaLog{}
+	for _, replica := range incoming {
+		status := multiraft.ReplicaStatus{Group: editor.GetGroupID(1), Replica: replica,
+			Voters: slices.Concat(incoming, outgoing[1:]), VoterSets: [2][]base.ReplicaID{incoming, outgoing}}
+		logs[replica.Node()] = []ReplicaLog{{Group: base.SystemGroup, IsActive: true}, NewReplicaLog(status, multiraft.LogDescription{LastTerm: 1, LastIndex: 9})}
+	}
+	if plan, err := PlanRecovery(editor.Topology, logs, Backup{}); err != nil || len(plan.Shards) != 1 {
+		t.Errorf("plan = %+v, %v; expected shard 1, which cannot elect a leader without nodes 2 and 3", plan, err)
 	}
 }

@@ -77,7 +77,7 @@ func (g *gossiper) handlePoll(ctx context.Context, _ base.NodeID, cursor pollCur
 // to the coordinator, and skips it for a while.
 func (g *gossiper) followRing(ring uint64) {
 	var cursor pollCursor
-	var invitationTime time.Time
+	var invitationTime, seedInvitationTime time.Time
 	retryTimes := make(map[base.NodeID]time.Time)
 	limiter := rate.NewLimiter(rate.Inf, pollBurst)
 	for limiter.Wait(g.ctx) == nil {
@@ -90,9 +90,15 @@ func (g *gossiper) followRing(ring uint64) {
 		}
 		successor := findSuccessor(current, ring, g.GetID(), retryTimes)
 		if time.Since(invitationTime) >= minInvitationInterval && !g.isClusterForming(current) {
-			if skipped := listSkippedNodes(current, ring, g.GetID(), successor); len(skipped) > 0 {
+			if skipped := listSkippedAddresses(current, ring, g.GetID(), successor); len(skipped) > 0 {
 				invitationTime = time.Now()
 				g.inviteServers(skipped)
+			}
+		}
+		if ring == 0 && time.Since(seedInvitationTime) >= scaleInterval(minInvitationInterval, seedInvitationIntervalPerNode, len(current.Nodes)) {
+			seedInvitationTime = time.Now()
+			if seeds := g.config.listSeeds(); hasLostAllSeeds(current, seeds) {
+				g.inviteServers(seeds)
 			}
 		}
 		if successor == nil {

@@ -14,6 +14,8 @@ import (
 // another one even while the system group has no majority.
 const (
 	minInvitationInterval = pollWait / 2
+	// seedInvitationIntervalPerNode bounds the invitations that all nodes together send to a join address.
+	seedInvitationIntervalPerNode = 100 * time.Millisecond
 	// maxInvitationCount bounds the addresses that a node invites at a time, per ring.
 	maxInvitationCount = 4
 	// invitationWait is how long a server listens before it forms a cluster. Invitations are repeated
@@ -23,22 +25,30 @@ const (
 	invitationLifetime = 30 * time.Second
 )
 
-// listSkippedNodes returns the nodes between self and successor on ring, or all others if successor is nil.
-func listSkippedNodes(current *topology.Topology, ring uint64, self base.NodeID, successor *topology.Node) (skipped []*topology.Node) {
+// listSkippedAddresses returns those of the nodes between self and successor on ring, or of all others if successor is nil.
+func listSkippedAddresses(current *topology.Topology, ring uint64, self base.NodeID, successor *topology.Node) (skipped []string) {
 	for _, node := range current.Nodes {
 		if node.ID != self && !node.Mode.IsLeaving() &&
 			(successor == nil || successor.IsDown || computeRingDistance(ring, self, node.ID) < computeRingDistance(ring, self, successor.ID)) {
-			skipped = append(skipped, node)
+			skipped = append(skipped, node.PeerAddress)
 		}
 	}
 	return skipped
 }
 
-func (g *gossiper) inviteServers(nodes []*topology.Node) {
-	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxInvitationCount)] {
+// hasLostAllSeeds reports whether no member is left at a join address after a recovery. Lost nodes
+// leave the topology and its rings by themselves, so their replacements could otherwise not find the cluster.
+func hasLostAllSeeds(current *topology.Topology, seeds []string) bool {
+	return len(current.LostNodes) > 0 && !slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
+		return !node.Mode.IsLeaving() && slices.Contains(seeds, node.PeerAddress)
+	})
+}
+
+func (g *gossiper) inviteServers(addresses []string) {
+	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxInvitationCount)] {
 		g.routines.Go(func() {
 			// The address is usually silent.
-			_, _ = g.describeServer(g.ctx, nodes[index].PeerAddress, describeRequest{
+			_, _ = g.describeServer(g.ctx, addresses[index], describeRequest{
 				InviterAddress: g.config.Endpoint.PeerAddress, ClusterID: g.GetTopology().ClusterID, Seeds: g.config.listSeeds(),
 			})
 		})

@@ -36,7 +36,7 @@ My first test of the wiped server scanned all nodes and passed, so the test now 
 
 A re-formed home can hold a staged attempt whose votes were released. It commits it from evidence, but backups omit evidence, so by reading, a cut before that
 decision drops the home's part and the id. If the home has no key, nothing asks about the attempt; it stays staged, and is listed although it is whole.
-Delaying cuts until the report is final would close the first case.
+Cuts now wait for the final report, which closes the first case ([replication-review.md](replication-review.md)).
 
 ## Suspicions that were wrong
 

@@ -15,11 +15,21 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
 
-// absenceTimeout is how long a node must be silent before a recovery plans without it. The report is
-// complete only if package txn has given up its waiters and unacknowledged commits by then, which takes 4 s.
-const absenceTimeout = 5 * time.Second
+// absenceTimeout is how long a node must be silent before a recovery plans without it.
+const absenceTimeout = txn.AbandonmentTimeout + time.Second
+
+// PendingRecoveryKey names a document that exists from the re-forming of shards until they have decided
+// their pending transactions.
+const PendingRecoveryKey = "recovery/pending"
+
+// IsRecovering reports whether PendingRecoveryKey may exist.
+func (c *Coordinator) IsRecovering() bool {
+	_, isFound, err := c.member.readDocument(PendingRecoveryKey)
+	return isFound || err != nil
+}
 
 var (
 	inventoryMethod = transport.Method[uint64, inventory]{Name: "cluster.inventory"}

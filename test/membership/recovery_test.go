@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -132,6 +133,21 @@ func mustRecover(t *testing.T, c *clustertest.Cluster) recovery.Report {
 	return clustertest.DecodeJSON[recovery.Report](t, c.MustRunAdmin("shard", "recover", "--yes", "--json"))
 }
 
+// startRecovery runs `shard recover` in the background, and delivers its error.
+func startRecovery(t *testing.T, c *clustertest.Cluster) <-chan error {
+	recovered := make(chan error, 1)
+	go func() {
+		_, err := c.RunAdmin(t.Context(), "shard", "recover", "--yes")
+		recovered <- err
+	}()
+	return recovered
+}
+
+func mustReadLastReport(t *testing.T, c *clustertest.Cluster) recovery.Report {
+	t.Helper()
+	return clustertest.DecodeJSON[recovery.Report](t, c.MustRunAdmin("shard", "recover", "--last-report", "--json"))
+}
+
 func killNodes(c *clustertest.Cluster, ids ...base.NodeID) {
 	for _, id := range ids {
 		c.FindNode(id).Pause()
@@ -196,7 +212,7 @@ func TestRecoveryReformsTheSystemGroupAndLoadsShardsFromTheRepository(t *testing
 	c.Must(c.FindCoordinator().Restart())
 	waitUntilChecked(t, c)
 	load.checkReport(t, c, report)
-	if last := clustertest.DecodeJSON[recovery.Report](t, c.MustRunAdmin("shard", "recover", "--last-report", "--json")); last.RequestID != report.RequestID {
+	if last := mustReadLastReport(t, c); last.RequestID != report.RequestID {
 		t.Errorf("last report = %+v, expected that of request %s", last, report.RequestID)
 	}
 }
@@ -239,4 +255,84 @@ func TestRecoveryPrefersTheRepositoryToALaggingSurvivor(t *testing.T) {
 		t.Fatalf("plan = %+v, expected the system group, and all 8 shards from the repository", report.RecoveryPlan)
 	}
 	load.checkReport(t, c, report)
+}
+
+func TestSnapshotsWaitForTheReportAndReplacementsOfAllSeedsJoin(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 6}, "faults")
+	load, seeds, survivors := startTransfers(t, c), c.Nodes()[:3], c.Nodes()[3:]
+	c.MustCreateSnapshot()
+	killNodes(c, seeds[0].ID(), seeds[1].ID(), seeds[2].ID())
+	for _, node := range survivors {
+		c.SetFaultPoints(node, fault.Point{Name: "recovery.finalize", Action: fault.ActionFail})
+	}
+	recovered := startRecovery(t, c)
+	// The lost nodes leave the topology once the three survivors have all of their replicas.
+	waitForStatus(t, c, func(status cluster.Status) bool { return len(status.Nodes) == len(survivors) })
+	_, err := c.RunAdmin(t.Context(), "snapshot", "create", "--max-attempts", "2")
+	requireFailure(t, err, 1, "has not finished its report")
+	for _, node := range survivors {
+		c.SetFaultPoints(node)
+	}
+	c.Must(<-recovered)
+
+	for _, seed := range seeds {
+		c.Must(seed.Wipe())
+	}
+	c.Must(c.StartNodes())
+	waitForStatus(t, c, func(status cluster.Status) bool { return len(status.Nodes) == len(c.Nodes()) })
+	waitUntilChecked(t, c)
+	load.checkReport(t, c, mustReadLastReport(t, c))
+}
+
+func TestRecoveryKeepsTheQuarantinedStateOfALostNode(t *testing.T) {
+	expectQuarantineToOutlast(t, "shard", "recover", "--yes")
+}
+
+func TestRestoreKeepsTheQuarantinedStateOfAnUnavailableShard(t *testing.T) {
+	expectQuarantineToOutlast(t, "restore", "latest", "--replace")
+}
+
+// expectQuarantineToOutlast runs an admin command that replaces the shards whose only replicas are quarantined.
+func expectQuarantineToOutlast(t *testing.T, command ...string) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
+	c.MustCreateSnapshot()
+	load, node := startTransfers(t, c), c.Nodes()[2]
+	load.cancel()
+	c.Must(node.Terminate())
+	c.Must(os.RemoveAll(filepath.Join(node.DataDirectory, "current", "engine")))
+	c.Must(node.Start())
+	waitForStatus(t, c, func(status cluster.Status) bool { return slices.Contains(status.SystemVoters, 4) })
+	c.MustRunAdmin(command...)
+	waitUntilChecked(t, c)
+	// A start also reconciles the quarantine with the topology, and a stop waits for its erasure.
+	c.Must(node.Restart())
+	waitUntilChecked(t, c)
+	c.Must(node.Terminate())
+	if paths := listQuarantine(node); len(paths) != 1 || !hasFileWithText(t, paths[0], "second:") {
+		t.Errorf("quarantine = %v, expected it to keep the only copy of the writes after the snapshot", paths)
+	}
+}
+
+func TestNodeSurvivesACrashWhileItLoadsAShardFromTheRepository(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1}, "faults")
+	load, receiver := startTransfers(t, c), c.FindNode(2)
+	c.MustCreateSnapshot()
+	killNodes(c, 3)
+	c.SetFaultPoints(receiver, fault.Point{Name: "recovery.installed", Action: fault.ActionKill})
+	receiver.ExpectExit()
+	recovered := startRecovery(t, c)
+	waitForExit(t, receiver)
+	c.Must(receiver.Start())
+	testkit.WaitUntil(t, "the recovery to end", func() bool {
+		if paths := listQuarantine(receiver); len(paths) > 0 {
+			t.Fatalf("quarantine = %v, expected none for an intact disk", paths)
+		}
+		return len(recovered) > 0
+	})
+	c.Must(<-recovered)
+	load.checkReport(t, c, mustReadLastReport(t, c))
 }

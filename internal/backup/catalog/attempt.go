@@ -17,6 +17,8 @@ const (
 	CauseDamaged barrier.Cause = "damaged"
 	// CauseCatchingUp means that shards had too much to upload, so merges precede the next attempt.
 	CauseCatchingUp barrier.Cause = "catching_up"
+	// CauseRecovering means that Cluster.IsRecovering was set.
+	CauseRecovering barrier.Cause = "recovering"
 )
 
 // maxPointDelay is how long a running recovery point may delay a request.
@@ -141,7 +143,18 @@ func (m *Manager) recordAttempt() {
 	}
 }
 
+// failIfRecovering reports whether it has failed the attempt.
+func (m *Manager) failIfRecovering() bool {
+	if m.cluster.IsRecovering {
+		m.failAttempt(barrier.Failure{Cause: CauseRecovering, Detail: "`shard recover` has not finished its report"})
+	}
+	return m.cluster.IsRecovering
+}
+
 func (m *Manager) startBarrier() {
+	if m.failIfRecovering() {
+		return
+	}
 	settings := &m.catalog.Settings
 	m.adopted = m.listFinishedMerges()
 	m.afterIndexes = m.listAfterIndexes()
@@ -182,7 +195,7 @@ func (m *Manager) handleBarrierResult(sends []barrier.Send) {
 func (m *Manager) finishExport() {
 	isReplaced := m.cluster.IsReplacing
 	m.refreshCluster()
-	if m.step == stepIdle {
+	if m.step == stepIdle || m.failIfRecovering() {
 		return
 	}
 	pieces := m.coordinator.ListPieces()

@@ -46,6 +46,9 @@ type Cluster struct {
 	Epochs []uint64
 	// IsReplacing is set while a restore is replacing the data.
 	IsReplacing bool
+	// IsRecovering is set until re-formed shards have decided their pending transactions. They do so from
+	// evidence, which backups omit, so an earlier cut could split one.
+	IsRecovering bool
 	// ListReplicas returns the nodes that store a shard.
 	ListReplicas func(base.ShardID) []base.NodeID
 }

@@ -114,6 +114,11 @@ func storeReport(coordinator *cluster.Coordinator, report Report, update cluster
 		return err
 	}
 	update.Puts = []cluster.Put{{Key: reportKey, Value: value}}
+	if report.IsFinal {
+		update.Deletes = []string{cluster.PendingRecoveryKey}
+	} else {
+		update.Puts = append(update.Puts, cluster.Put{Key: cluster.PendingRecoveryKey})
+	}
 	return coordinator.Update(update)
 }
 
@@ -249,6 +254,9 @@ func (s *Service) finalizeReports(ctx context.Context, coordinator *cluster.Coor
 
 // finalizeReport does nothing until the recovered shards serve.
 func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coordinator, report Report) error {
+	if err := fault.Inject("recovery.finalize"); err != nil {
+		return err
+	}
 	if report.Generation == coordinator.GetTopology().Generation {
 		readers := make(map[base.ShardID]base.NodeID)
 		for _, shard := range coordinator.ListShards() {

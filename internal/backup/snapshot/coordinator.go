@@ -102,7 +102,8 @@ func (c *coordinator) readClock() catalog.Clock {
 // describeCluster includes the nodes that are marked down, last: one of them may still lead shards.
 func (c *coordinator) describeCluster() catalog.Cluster {
 	topology := c.system.GetTopology()
-	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing}
+	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
+		IsRecovering: c.system.IsRecovering()}
 	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
 		for _, replica := range topology.GetShard(shard).Replicas {
 			nodes = append(nodes, replica.Node())

@@ -6,7 +6,7 @@ SOAK_DURATION ?= 1h
 VERSION ?= 0.2.0
 NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build test test-race test-external lint simulate fuzz soak bench bench-peers plots release clean
+.PHONY: build test test-race test-race-all test-external lint simulate fuzz soak bench bench-peers plots release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/stillpoint ./cmd/stillpoint
@@ -16,13 +16,19 @@ test:
 	$(GO_TEST) ./...
 	$(GO_TEST) -tags faults ./internal/base/fault ./internal/network/transport
 
-# The variable also reaches the build of the servers. A race in a server's log fails its test.
+# GOFLAGS also reaches the build of the servers. A race in a server's log fails its test.
 test-race:
-	GOFLAGS=-race go test -p 1 -parallel 4 -timeout 30m ./test/faults ./test/membership ./test/restore ./test/snapshot ./test/transactions
+	CGO_ENABLED=1 GOFLAGS=-race $(GO_TEST) ./test/faults ./internal/network/... ./internal/replication/... ./internal/shard/... ./internal/server/...
 
-# Runs the packages with tests that need other programs. CONTRIBUTING.md lists the programs.
+test-race-all:
+	CGO_ENABLED=1 GOFLAGS=-race go test -p 2 -parallel 4 -timeout 60m $$(go list ./internal/... | grep -v /simulator) \
+		./test/commands ./test/faults ./test/membership ./test/restore ./test/snapshot ./test/transactions
+
+# Runs the tests that need other programs. CONTRIBUTING.md lists the programs.
 test-external:
-	$(GO_TEST) -tags external $$(grep -rl --include='*_test.go' '^//go:build.*external' . | xargs -n 1 dirname | sort -u)
+	files=$$(grep -rl --include='*_test.go' '^//go:build.*external' .) && \
+		$(GO_TEST) -tags external -run "^($$(grep -hoE '^func Test[A-Za-z0-9_]+' $$files | cut -c6- | paste -sd '|' -))\$$" \
+		$$(dirname $$files | sort -u)
 
 # A cache that is shared with a deleted checkout reports issues that //nolint suppresses.
 lint:

@@ -53,7 +53,7 @@ func TestConnectionLimit(t *testing.T) {
 	runSimulated(t, Limits{MaxConnectionCount: 1}, func(t *testing.T, f *fixture) {
 		first := f.connect()
 		first.send("PING").expect("+PONG")
-		f.connect().send("PING").expect("-ERR max number of clients reached")
+		f.connect().expect("-ERR max number of clients reached")
 		_ = first.socket.Close()
 		synctest.Wait()
 		f.connect().send("PING").expect("+PONG")

@@ -152,8 +152,8 @@ func (r growthRun) measureSoakAndRestart(s system) error {
 			return err
 		}
 	}
-	// These leave as many transfers to replay as a much longer run would.
-	if _, err := r.runCommands(s, 8*transfersPerServer, 3**phaseDuration, r.data.newPayment); err != nil {
+	// The node bounds its replay by time, so a longer run would leave no more to replay.
+	if _, err := r.runCommands(s, transfersPerServer, 3**phaseDuration, r.data.newPayment); err != nil {
 		return err
 	}
 	s.KillNodes()

@@ -61,6 +61,11 @@ func TestPublicKeyDetectsTampering(t *testing.T) {
 	forged := bytes.Replace(files[manifestPath][:len(files[manifestPath])-65], []byte(`"generation":1`), []byte(`"generation":2`), 1)
 	forged = fmt.Appendf(forged, "%x\n", sha256.Sum256(forged))
 
+	// Tables hold random names, so either one can be the shorter.
+	olderTable, olderTableText := files["data/"+ids[2]+"/shards"], "checksum mismatch"
+	if len(olderTable) < len(files[tablePath]) {
+		olderTableText = "is truncated"
+	}
 	for name, test := range map[string]struct {
 		// replacements maps a path to its new contents, or to nil for a removal.
 		replacements map[string][]byte
@@ -71,7 +76,7 @@ func TestPublicKeyDetectsTampering(t *testing.T) {
 		"swapped packs":           {map[string][]byte{packs[0]: files[packs[1]], packs[1]: files[packs[0]]}, "corrupt data", false},
 		"extended pack":           {map[string][]byte{packs[0]: append(bytes.Clone(files[packs[0]]), 0)}, "expected size", false},
 		"removed pack":            {map[string][]byte{packs[0]: nil}, packs[0], false},
-		"older shard table":       {map[string][]byte{tablePath: files["data/"+ids[2]+"/shards"]}, "checksum mismatch", false},
+		"older shard table":       {map[string][]byte{tablePath: olderTable}, olderTableText, false},
 		"older manifest":          {map[string][]byte{manifestPath: files["snapshots/"+ids[2]+".manifest"]}, "is a copy of", false},
 		"forged manifest":         {map[string][]byte{manifestPath: forged}, "forged", true},
 		"removed snapshot":        {map[string][]byte{"snapshots/" + ids[2] + ".manifest": nil}, ids[2] + ", the predecessor", true},

@@ -75,6 +75,8 @@ I had expected fewer rounds to mean much less work. But a vote is still visited 
 CPU cache: apply takes about 24 µs per transfer and replica, and no function has over a tenth of it. At the peak, the one goroutine of
 `txn.Core` is 80 to 92% busy. Splitting it by home shard is the next step; at this cost per transfer, 32 cores would then allow about 170,000.
 Pooling intents and locks removed the machine's allocations; I have no quiet measurement of that change by itself.
+A later comparison of e5f93ee and de2efea, on a noisier host, gave 111; 112; 102 and 107; 95; 100 thousand a second with 8,192 in flight.
+Offered 200,000 a second with `--timeout 1s`, de2efea served 112; 98; 98.
 
 24 four-core servers, 720 shards, the payment load at 30,000/s from four generators, 4d76343, one run each:
 
@@ -105,7 +107,7 @@ runs on 100 servers showed latency rising steeply with packets. That threshold i
 - **The home of a hot account was refused at normal load.** Its write limit fell because of delays that other nodes caused. The limits
   now apply to transactions only when a node has 1,024 in progress.
 - **Successors gave up on a predecessor whose shard was only slow.** The wait now follows the slowest recent grant. With 40 ms of link delay
-  on one of 8 local nodes and `bench --workload payment --rate 4000 --hot-fraction 0.5`, p99 went from 4.0 s to 0.53 s (one run each).
+  on one of 8 local nodes and `bench --workload payment --rate 4000 --hot-fraction 0.5`, p99 went from 4.0 and 7.4 s to 0.5, 0.8 and 1.1 s, on a busy machine.
 - **A salvage copy lost acknowledged transfers** whose other grant was on the lost shard. A missing vote there now counts as a grant. I
   first treated a missing record alike, which put refused transfers into the copy.
 

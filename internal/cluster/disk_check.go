@@ -25,7 +25,8 @@ func (m checkedMember) CheckMembership(callErr error) error {
 
 func (m checkedMember) HasEmptyDisk(ctx context.Context, node *topology.Node) bool {
 	server, err := m.describeServer(ctx, node.PeerAddress, describeRequest{})
-	return err == nil && !server.IsMember
+	// An unmounted volume still has what its node has seen.
+	return err == nil && !server.IsMember && !isProperAncestor(server.Endpoint.MountPoint, node.MountPoint)
 }
 
 func (m checkedMember) ReportAwaited(_ context.Context, nodes []base.NodeID) {

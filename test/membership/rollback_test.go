@@ -112,10 +112,14 @@ func TestCopiedDiskWaitsForThePeerThatSawMore(t *testing.T) {
 	r.expectKeys("new")
 }
 
-// The volume snapshot is taken after rolledBack has lost contact with lagging, which so cannot vouch for it.
 func TestRolledBackVolumeWaitsForThePeerThatSawMore(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{})
+	prepareVolumeRollback(t, clustertest.Start(t, devcluster.Options{})).expectWaitForHolder()
+}
+
+// prepareVolumeRollback leaves all nodes stopped. The volume snapshot is taken after rolledBack has lost
+// contact with lagging, which so cannot vouch for it.
+func prepareVolumeRollback(t *testing.T, c *clustertest.Cluster) rollback {
 	r := rollback{c, t, c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]}
 	r.writeKeys("old")
 	r.lagging.Kill()
@@ -129,11 +133,16 @@ func TestRolledBackVolumeWaitsForThePeerThatSawMore(t *testing.T) {
 	r.holder.Kill()
 	c.Must(r.rolledBack.RollBackDisk(backup))
 	r.hideCopy()
-	r.expectWaitForHolder()
+	return r
 }
 
 // expectWaitForHolder requires that rolledBack waits for holder although lagging has answered.
 func (r rollback) expectWaitForHolder() {
+	r.t.Helper()
+	r.expectWaitUntil(r.holder.Start)
+}
+
+func (r rollback) expectWaitUntil(startHolder func() error) {
 	r.t.Helper()
 	r.Must(r.lagging.Start())
 	r.Must(r.rolledBack.Start())
@@ -144,7 +153,7 @@ func (r rollback) expectWaitForHolder() {
 		}
 		return nil
 	})
-	r.Must(r.holder.Start())
+	r.Must(startHolder())
 	waitUntilReplaced(r.t, r.Cluster, 2, 3)
 	r.expectKeys("new")
 }

@@ -63,7 +63,7 @@ type Cluster interface {
 	// CheckMembership returns an error if the topology, or the error of a call, shows that this node
 	// is no member any more.
 	CheckMembership(callErr error) error
-	// HasEmptyDisk reports whether a server without a cluster answers at the address of node.
+	// HasEmptyDisk reports whether a server without a cluster answers at the address of node, with its volume mounted.
 	HasEmptyDisk(ctx context.Context, node *topology.Node) bool
 	// ReportAwaited is called before each repetition of the check.
 	ReportAwaited(ctx context.Context, nodes []base.NodeID)

@@ -12,6 +12,7 @@ recovery meets the data directory, which the simulator does not run.
 | A node that stopped between installing a shard from the repository and logging its replica took the state for a damaged log. It quarantined its whole directory, just when it holds the only copy of other shards. | `TestNodeSurvivesACrashWhileItLoadsAShardFromTheRepository` | A removal of the group is logged first, so the next start erases the state and loads it again. | Accepting any state that the log lacks, which hides a truncated log. |
 | Quarantined state was erased once its node had left the topology. After a recovery or a restore that does not mean that its shards were rebuilt, and it may be the only copy of acknowledged writes. | `TestRecoveryKeepsTheQuarantinedStateOfALostNode`, `TestRestoreKeepsTheQuarantinedStateOfAnUnavailableShard` | The state stays if its cached topology shows a lost node or another generation, or cannot exclude them. | Keeping every state after any recovery, which fills disks. |
 | A peer that ran without its volume was excused as a witness. A rolled-back volume and a lagging node then served without writes that the unmounted volume had. | `TestRolledBackVolumeWaitsForAPeerWhoseVolumeIsUnmounted` | The mount points are compared, as for a registration. | Excusing no empty peer: an intact node would then need an operator whenever its last contact is wiped. |
+| A black-box check copied all disks seconds after a wiped node had been replaced. Every cached topology still had that node as a peer, so all nodes waited for it. | `TestCopiesOfAllDisksStartRightAfterANodeWasReplaced` | The cache is saved as soon as an absent node stops being a peer. | Excusing a replaced node for a copy: an outdated copy would then serve when its only witness is wiped. |
 | `shard recover` counted a majority in the union of a joint membership. With two voters replaced at once and both lost, it found nothing to recover in a group that could not elect. | `TestRecoveryNeedsAMajorityInBothVoterSetsOfAJointMembership` | It counts each voter set. | |
 | Empty replacements of lost nodes waited for ever if those had been the whole `--join` list. | `TestSnapshotsWaitForTheReportAndReplacementsOfAllSeedsJoin` | After a recovery, a member invites its join addresses while no member has one. | Inviting lost nodes on the rings: they can leave the topology within a second. Storing their addresses, which nothing would ever clear. |
 | A cut between re-forming a home and its decision could split an unlisted transaction. | The split is by reading. The same test and `TestNoCutIsTakenUntilARecoveryIsFinal` check that no such cut is taken. | A document is written with the recovery and deleted with the final report. Attempts fail while it exists. | Queueing requests: a recovery that cannot finish would block them without an error. A flag in the topology, which a re-formed system group can have without the report. |

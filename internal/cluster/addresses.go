@@ -78,18 +78,23 @@ func (b *addressBook) verifyClaim(id base.NodeID, address string) {
 	}
 }
 
+// findNeededNodes returns the other nodes of the system group and of the groups of self.
+func findNeededNodes(current *topology.Topology, self base.NodeID) map[base.NodeID]bool {
+	needed := make(map[base.NodeID]bool)
+	for id, shard := range current.Groups {
+		if id == topology.SystemShard || shard.FindReplica(self) != 0 {
+			for _, replica := range slices.Concat(shard.Replicas, shard.Departing) {
+				needed[replica.Node()] = replica.Node() != self
+			}
+		}
+	}
+	return needed
+}
+
 // exchangeAddresses runs while this node has not registered, which normally ends before the first round.
 func (b *addressBook) exchangeAddresses() {
 	for syncutil.Sleep(b.ctx, retryInterval+computeSpread(b.GetTopology())) == nil && !b.isRegistered.Load() {
-		current := b.GetTopology()
-		needed := make(map[base.NodeID]bool)
-		for id, shard := range current.Groups {
-			if id == topology.SystemShard || shard.FindReplica(b.GetID()) != 0 {
-				for _, replica := range slices.Concat(shard.Replicas, shard.Departing) {
-					needed[replica.Node()] = replica.Node() != b.GetID()
-				}
-			}
-		}
+		needed := findNeededNodes(b.GetTopology(), b.GetID())
 		addresses := slices.Clone(b.config.JoinAddresses)
 		for id := range needed {
 			addresses = append(addresses, b.resolveAddress(id))

@@ -89,7 +89,7 @@ func (r *reconciler) reconcileVersion(current *topology.Topology) error {
 		}
 	}
 	changes := PlanReplicaChanges(current, r.GetID(), replicas, storedGroups)
-	if len(changes) == 0 && !current.IsReplacing {
+	if len(changes) == 0 && !current.IsReplacing && !r.hasObsoleteWitness(current) {
 		return nil
 	}
 	// After a restart, an older cached topology would undo the changes below, or a restore's fence.

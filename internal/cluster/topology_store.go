@@ -102,5 +102,20 @@ func (s *topologyStore) saveTopology(current *topology.Topology) error {
 	return nil
 }
 
+// hasObsoleteWitness reports whether the cache would make a start wait for an absent node that current no
+// longer needs. If all nodes wait, none applies the system group's log, which has the later topology.
+func (s *topologyStore) hasObsoleteWitness(current *topology.Topology) bool {
+	s.saveMutex.Lock()
+	saved := s.savedTopology
+	s.saveMutex.Unlock()
+	needed := findNeededNodes(current, s.GetID())
+	for node, wasNeeded := range findNeededNodes(saved, s.GetID()) {
+		if wasNeeded && !needed[node] && (!current.IsUp(node) || current.GetNode(node).Mode != topology.ModeActive) {
+			return true
+		}
+	}
+	return false
+}
+
 // SaveTopology makes the current topology survive a restart.
 func (s *topologyStore) SaveTopology() error { return s.saveTopology(s.GetTopology()) }

@@ -339,3 +339,20 @@ func TestDumpHasTheLastWriteAndLeavesTheDirectoryUsable(t *testing.T) {
 	c.Must(node.Start())
 	writes.verify()
 }
+
+func TestCopiesOfAllDisksStartRightAfterANodeWasReplaced(t *testing.T) {
+	t.Parallel()
+	r := rollback{Cluster: clustertest.Start(t, devcluster.Options{}), t: t}
+	r.writeKeys("new")
+	r.Must(errors.Join(r.Nodes()[2].Wipe(), r.Nodes()[2].Start()))
+	waitUntilReplaced(t, r.Cluster, 3, 3)
+	r.MustCreateSnapshot()
+	r.KillNodes()
+	for _, node := range r.Nodes() {
+		backup := filepath.Join(t.TempDir(), "backup")
+		r.Must(errors.Join(node.SaveDisk(backup), node.RollBackDisk(backup)))
+	}
+	r.Must(r.StartNodes())
+	waitUntilChecked(t, r.Cluster)
+	r.expectKeys("new")
+}

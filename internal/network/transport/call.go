@@ -44,7 +44,7 @@ type callHandler func(ctx context.Context, from base.NodeID, request []byte) ([]
 // RemoteError is an error that the handler of a call returned.
 type RemoteError struct {
 	Message string `json:"message"`
-	// Causes identifies every error in the handler's error tree.
+	// Causes has the code of every base.CodedError in the handler's error tree.
 	Causes []string `json:"causes"`
 }
 
@@ -54,26 +54,17 @@ func newRemoteError(err error) *RemoteError {
 
 func (e *RemoteError) Error() string { return e.Message }
 
-// Is makes errors.Is find the handler's sentinel errors. ErrUnreachable never matches, because the
-// request did arrive.
+// Is makes errors.Is find the handler's coded errors. No other error matches: a release may reword it,
+// and ErrUnreachable or base.ErrCorrupt would be taken for the caller's own.
 func (e *RemoteError) Is(target error) bool {
-	return target.Error() != ErrUnreachable.Error() && slices.Contains(e.Causes, identifyError(target))
+	coded, isCoded := target.(*base.CodedError)
+	return isCoded && slices.Contains(e.Causes, coded.Code)
 }
 
-// identifyError returns the code of a base.CodedError, and the text of any other error.
-func identifyError(err error) string {
-	if coded, isCoded := err.(*base.CodedError); isCoded { //nolint:errorlint // A wrapper is another error.
-		return coded.Code
-	}
-	return err.Error()
-}
-
-func listCauses(err error) []string {
-	if err == nil {
-		return nil
-	}
-	causes := []string{identifyError(err)}
+func listCauses(err error) (causes []string) {
 	switch wrapper := err.(type) { //nolint:errorlint // This walks the tree one level at a time.
+	case *base.CodedError:
+		causes = append(causes, wrapper.Code)
 	case *RemoteError:
 		causes = append(causes, wrapper.Causes...)
 	case interface{ Unwrap() error }:

@@ -236,13 +236,13 @@ func TestPeerDownIsReportedForAClosedPeerButNotForAnIdleConnection(t *testing.T)
 
 var (
 	echoMethod   = Method[string, string]{Name: "test.echo"}
-	errTestCause = errors.New("test cause")
+	errTestCause = base.NewError("test_cause", "test cause")
 )
 
 func handleEcho(transport *Transport) {
 	echoMethod.Handle(transport, func(_ context.Context, from base.NodeID, request string) (string, error) {
 		if request == "fail" {
-			return "", fmt.Errorf("handler: %w: %w", errTestCause, ErrUnreachable)
+			return "", fmt.Errorf("handler: %w: %w: %w", errTestCause, ErrUnreachable, base.ErrCorrupt)
 		}
 		return fmt.Sprintf("%s from %d", request, from), nil
 	})
@@ -261,8 +261,8 @@ func TestCallReturnsResponsesAndSentinelErrors(t *testing.T) {
 			if response, err := echoMethod.Call(t.Context(), first, to, "hello"); response != "hello from 1" {
 				t.Fatalf("call to node %d = %q, %v", to, response, err)
 			}
-			if _, err := echoMethod.Call(t.Context(), first, to, "fail"); !errors.Is(err, errTestCause) || errors.Is(err, ErrUnreachable) {
-				t.Fatalf("failing call to node %d = %v, expected errTestCause and not ErrUnreachable", to, err)
+			if _, err := echoMethod.Call(t.Context(), first, to, "fail"); !errors.Is(err, errTestCause) || errors.Is(err, ErrUnreachable) || errors.Is(err, base.ErrCorrupt) {
+				t.Fatalf("failing call to node %d = %v, expected to match only errTestCause", to, err)
 			}
 		}
 		for _, pair := range [][2]*Transport{{joining, first}, {first, joining}} {

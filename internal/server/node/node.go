@@ -105,6 +105,7 @@ func (n *Node) AddStatusSection(name string, section cluster.StatusSection) {
 // Run runs a server until ctx ends or the server fails. It may be called once per process.
 func Run(ctx context.Context, config Config) error {
 	setMemoryLimit(config.MemoryBytes)
+	go adjustGCPercent(ctx)
 	n := &Node{Config: config, Budget: newBudget(config.MemoryBytes), Logger: slog.Default(), failures: make(chan error, 1)}
 	securityContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()

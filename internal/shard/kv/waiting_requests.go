@@ -37,6 +37,10 @@ type waitingRequests struct {
 	transactionHandler atomic.Pointer[TransactionHandler]
 	waitingMutex       sync.Mutex
 	waiting            map[waiterKey]*waitingRequest
+	// checks has the keys to check, by their deadline since checkOrigin. They share a timer, because each
+	// timer starts a goroutine, and those of a full queue would delay every shard of the node.
+	checks      map[time.Duration][]waiterKey
+	checkOrigin time.Time
 }
 
 type waiterKey struct {
@@ -49,7 +53,6 @@ type waiterKey struct {
 type waitingRequest struct {
 	request *Request
 	result  Result
-	timer   *time.Timer
 }
 
 // SetTransactionHandler must be called before the first shard serves.
@@ -65,14 +68,23 @@ func (s *Service) takeOrAddWaiting(key waiterKey, added *waitingRequest, timeout
 	defer s.waitingMutex.Unlock()
 	if existing := s.waiting[key]; existing != nil {
 		delete(s.waiting, key)
-		existing.timer.Stop()
 		return existing
 	}
 	if s.waiting == nil {
-		s.waiting = map[waiterKey]*waitingRequest{}
+		s.waiting, s.checks, s.checkOrigin = map[waiterKey]*waitingRequest{}, map[time.Duration][]waiterKey{}, time.Now()
 	}
-	s.waiting[key], added.timer = added, time.AfterFunc(timeout, func() { s.checkWaitingRequest(key) })
+	s.waiting[key] = added
+	s.scheduleCheckLocked(key, timeout)
 	return nil
+}
+
+func (s *Service) scheduleCheckLocked(key waiterKey, timeout time.Duration) {
+	now := time.Since(s.checkOrigin)
+	deadline := (now + max(timeout, 0) + time.Millisecond - 1).Truncate(time.Millisecond)
+	if s.checks[deadline] == nil {
+		time.AfterFunc(deadline-now, func() { s.checkWaitingRequests(deadline) })
+	}
+	s.checks[deadline] = append(s.checks[deadline], key)
 }
 
 func (s *Service) addWaitingRequest(request *Request, sequence uint64) {
@@ -83,24 +95,33 @@ func (s *Service) addWaitingRequest(request *Request, sequence uint64) {
 	}
 }
 
-// checkWaitingRequest cancels the command through the log, so that a refusal is certain.
-func (s *Service) checkWaitingRequest(key waiterKey) {
+// checkWaitingRequests cancels the commands through the log, so that a refusal is certain.
+func (s *Service) checkWaitingRequests(deadline time.Duration) {
+	var cancellations []*multiraft.Proposal
+	var undecided []*Request
 	s.waitingMutex.Lock()
-	var remaining time.Duration
-	entry := s.waiting[key]
-	if entry != nil && entry.request != nil {
-		remaining = multiraft.DecisionTimeout - time.Since(entry.request.submitTime)
-	}
-	if remaining > 0 {
-		entry.timer.Reset(min(2*conflictTimeout, remaining))
-	} else {
-		delete(s.waiting, key)
+	keys := s.checks[deadline]
+	delete(s.checks, deadline)
+	for _, key := range keys {
+		entry := s.waiting[key]
+		if entry == nil || entry.request == nil {
+			delete(s.waiting, key)
+		} else if remaining := multiraft.DecisionTimeout - time.Since(entry.request.submitTime); remaining > 0 {
+			s.scheduleCheckLocked(key, min(2*conflictTimeout, remaining))
+			cancellations = append(cancellations, &multiraft.Proposal{
+				Group: key.group, Command: EncodeCancelCommand(key.sequence), IsEssential: true, Done: multiraft.CompleterFunc(func() {}),
+			})
+		} else {
+			delete(s.waiting, key)
+			undecided = append(undecided, entry.request)
+		}
 	}
 	s.waitingMutex.Unlock()
-	if remaining > 0 {
-		s.proposeAndIgnore(key.group, EncodeCancelCommand(key.sequence))
-	} else if entry != nil && entry.request != nil {
-		entry.request.finish(multiraft.ErrUnknown)
+	for _, request := range undecided {
+		request.finish(multiraft.ErrUnknown)
+	}
+	if len(cancellations) > 0 {
+		s.host.Propose(cancellations...)
 	}
 }
 

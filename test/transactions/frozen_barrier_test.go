@@ -3,6 +3,7 @@ package transactions
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 )
 
@@ -33,7 +35,7 @@ func TestPlainWriteIsAnsweredWhileAMemberIsFrozenAtTheBarrier(t *testing.T) {
 	}
 	defer stopClients()
 	// The tag of an id selects the shard that coordinates the transaction.
-	for _, tag := range []string{key, key, frozenKey, frozenKey, frozenKey, frozenKey} {
+	for _, tag := range slices.Repeat([]string{key, frozenKey, frozenKey, frozenKey}, 8) {
 		clients.Go(func() {
 			for !isStopped.Load() {
 				command := fmt.Sprintf("TXN {%s}%d INCRBY %s -1 INCRBY %s 1", tag, transferCount.Add(1), frozenKey, key)
@@ -55,6 +57,7 @@ func TestPlainWriteIsAnsweredWhileAMemberIsFrozenAtTheBarrier(t *testing.T) {
 			replyCounts[kind]++
 		}
 	})
+	testkit.WaitUntil(t, "transfers complete", func() bool { return transferCount.Load() > 100 })
 	c.SetFaultPoints(frozen, fault.Point{Name: snapshot.PointMemberAcquire, Action: fault.ActionFreeze, Duration: 2 * time.Second, TriggerLimit: 1})
 	c.MustCreateSnapshot()
 	c.waitForTrigger(frozen, snapshot.PointMemberAcquire)

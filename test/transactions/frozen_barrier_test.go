@@ -4,11 +4,12 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -22,9 +23,13 @@ func TestPlainWriteIsAnsweredWhileAMemberIsFrozenAtTheBarrier(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	frozenKey := c.findKey("frozen", c.FindCoordinator())
 	frozen := c.FindLeader(frozenKey)
-	key := c.findKey("healthy", frozen)
-	connection := c.connect(c.FindLeader(key))
-	c.expect("SET "+key+" 0", "OK")
+	// The last shard of a transaction holds no intent, so it takes two healthy keys for one to be locked.
+	keys := []string{c.findKey("healthy", frozen)}
+	for number := 0; len(keys) < 2; number++ {
+		if key := c.findKey(fmt.Sprint("healthy", number), frozen); c.FindLeader(key) != c.FindLeader(keys[0]) {
+			keys = append(keys, key)
+		}
+	}
 
 	var clients sync.WaitGroup
 	var isStopped atomic.Bool
@@ -35,49 +40,60 @@ func TestPlainWriteIsAnsweredWhileAMemberIsFrozenAtTheBarrier(t *testing.T) {
 	}
 	defer stopClients()
 	// The tag of an id selects the shard that coordinates the transaction.
-	for _, tag := range slices.Repeat([]string{key, frozenKey, frozenKey, frozenKey}, 8) {
+	for _, tag := range slices.Repeat([]string{keys[0], keys[1], frozenKey}, 3) {
 		clients.Go(func() {
 			for !isStopped.Load() {
-				command := fmt.Sprintf("TXN {%s}%d INCRBY %s -1 INCRBY %s 1", tag, transferCount.Add(1), frozenKey, key)
+				command := fmt.Sprintf("TXN {%s}%d INCRBY %s -2 INCRBY %s 1 INCRBY %s 1", tag, transferCount.Add(1), frozenKey, keys[0], keys[1])
 				if reply := c.send(command); reply != "OK" {
 					t.Errorf("%s = %q, expected OK", command, reply)
 				}
 			}
 		})
 	}
-	replyCounts := map[string]int64{}
-	var maxDelay time.Duration
-	clients.Go(func() {
-		for !isStopped.Load() {
-			startTime, kind := time.Now(), "OK"
-			if err := connection.IncrBy(t.Context(), key, 1).Err(); err != nil {
-				kind, _, _ = strings.Cut(err.Error(), " ")
+	results := make([]incrementResults, len(keys))
+	for index, key := range keys {
+		connection := c.connect(c.FindLeader(key))
+		clients.Go(func() {
+			for !isStopped.Load() {
+				startTime := time.Now()
+				results[index].addReply(connection.IncrBy(t.Context(), key, 1).Err(), startTime)
 			}
-			maxDelay = max(maxDelay, time.Since(startTime))
-			replyCounts[kind]++
-		}
-	})
-	testkit.WaitUntil(t, "transfers complete", func() bool { return transferCount.Load() > 100 })
+		})
+	}
+	testkit.WaitUntil(t, "transfers complete", func() bool { return transferCount.Load() > 30 })
 	c.SetFaultPoints(frozen, fault.Point{Name: snapshot.PointMemberAcquire, Action: fault.ActionFreeze, Duration: 2 * time.Second, TriggerLimit: 1})
 	c.MustCreateSnapshot()
 	c.waitForTrigger(frozen, snapshot.PointMemberAcquire)
 	stopClients()
 
-	t.Logf("slowest INCRBY: %v; replies: %v; transfers: %d", maxDelay, replyCounts, transferCount.Load())
-	if *maxWriteDelay > 0 && maxDelay > *maxWriteDelay {
-		t.Errorf("slowest INCRBY = %v, expected at most %v", maxDelay, *maxWriteDelay)
-	}
-	minTotal, unknownCount := transferCount.Load()+replyCounts["OK"], int64(0)
-	for kind, count := range replyCounts {
-		if kind != "OK" && kind != "TRYAGAIN" && kind != "MOVED" {
-			unknownCount += count
+	for index, result := range results {
+		t.Logf("INCRBY %s: %+v", keys[index], result)
+		if *maxWriteDelay > 0 && result.MaxDelay > *maxWriteDelay {
+			t.Errorf("slowest INCRBY = %v, expected at most %v", result.MaxDelay, *maxWriteDelay)
+		}
+		var total int64
+		_, err := fmt.Sscan(c.send("GET "+keys[index]), &total)
+		c.Must(err)
+		if minTotal := transferCount.Load() + result.AppliedCount; total < minTotal || total > minTotal+result.UnknownCount {
+			t.Errorf("GET %s = %d, expected %d plus at most %d unknown writes", keys[index], total, minTotal, result.UnknownCount)
 		}
 	}
-	var total int64
-	_, err := fmt.Sscan(c.send("GET "+key), &total)
-	c.Must(err)
-	if total < minTotal || total > minTotal+unknownCount {
-		t.Errorf("GET %s = %d, expected %d plus at most %d writes with an unknown outcome", key, total, minTotal, unknownCount)
+	c.expect("GET "+frozenKey, fmt.Sprint(-2*transferCount.Load()))
+}
+
+type incrementResults struct {
+	AppliedCount, RefusedCount, UnknownCount int64
+	MaxDelay                                 time.Duration
+}
+
+func (r *incrementResults) addReply(err error, startTime time.Time) {
+	r.MaxDelay = max(r.MaxDelay, time.Since(startTime))
+	switch {
+	case err == nil:
+		r.AppliedCount++
+	case redis.HasErrorPrefix(err, "TRYAGAIN"), redis.HasErrorPrefix(err, "MOVED"):
+		r.RefusedCount++
+	default:
+		r.UnknownCount++
 	}
-	c.expect("GET "+frozenKey, fmt.Sprint(-transferCount.Load()))
 }

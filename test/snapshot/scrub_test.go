@@ -87,3 +87,33 @@ func TestScrubRunsOnAllNodesAndFindsADamagedRecoveryPoint(t *testing.T) {
 	c.MustRunAdmin("snapshot", "scrub")
 	expectWindow(points[0], 0)
 }
+
+// A pass over many snapshots takes days. Here the oldest one ends it instead, with an error that is not damage.
+func TestScrubChecksTheNewestCutFirst(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
+	var ids []string
+	for range 4 {
+		c.writeKeys(0, 200, rand.Text())
+		ids = append(ids, c.MustCreateSnapshot().ID)
+	}
+	c.writeKeys(200, 210, rand.Text())
+	oldestPath, newestPath := c.findPack(ids[0]), c.findPack(c.MustCreateSnapshot().ID)
+	c.MustRunAdmin("snapshot", "scrub")
+	var packBytes int64
+	sizes := listFiles(filepath.Join(c.Repository, "data"))
+	for _, path := range c.listReferencedFiles() {
+		if strings.Contains(path, "/n") {
+			packBytes += sizes[path]
+		}
+	}
+	if readBytes := int64(c.MustReadMetric(c.Nodes()[0], "stillpoint_snapshot_scrubbed_bytes_total")); readBytes != packBytes {
+		t.Errorf("the scrub read %d bytes, expected each of the %d once", readBytes, packBytes)
+	}
+
+	c.Must(os.Remove(oldestPath))
+	c.Must(os.Symlink(filepath.Base(oldestPath), oldestPath))
+	c.flipByte(newestPath)
+	c.expectCommandError(1, "symbolic links", "snapshot", "scrub")
+	c.MustVerifySnapshot(c.MustCreateSnapshot().ID)
+}

@@ -97,17 +97,18 @@ type scrubScope struct {
 	packs map[repository.Pack]bool
 }
 
-// scrubber is one pass. A piece that has left a chain never returns, so the pass goes through the cuts
-// in order, and reads only the pieces that the previous cut lacks.
+// scrubber is one pass. A piece that has left a chain never returns, so after the newest cut the pass goes
+// through the cuts in order, and reads only the pieces that both that cut and the previous one lack.
 type scrubber struct {
 	*coordinator
 	scrubScope
 	target  catalog.Target
 	store   *repository.Repository
 	checker *pieceChecker
-	// previousKeys holds the sorted keys of each shard's pieces in the previous cut.
-	previousKeys map[base.ShardID][]pieceKey
-	report       ScrubReport
+	// previousKeys holds the sorted keys of each shard's pieces in the previous cut, and initialKeys
+	// those in the cut that was the newest when the pass started.
+	previousKeys, initialKeys map[base.ShardID][]pieceKey
+	report                    ScrubReport
 }
 
 func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
@@ -127,7 +128,7 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 		return err
 	}
 	// A snapshot that was decided before the newest cut was checked can share its damage.
-	steps := []func(context.Context) error{s.checkMounted, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints}
+	steps := []func(context.Context) error{s.checkMounted, s.checkInitialCut, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
@@ -142,6 +143,17 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 
 func (s *scrubber) checkMounted(ctx context.Context) error {
 	return s.store.CheckCluster(ctx, s.target.Series)
+}
+
+// checkInitialCut checks the newest cut before the snapshots, which can take days, because every later
+// cut inherits its damage. A resumed pass has already done so.
+func (s *scrubber) checkInitialCut(ctx context.Context) error {
+	if s.checkedNumber != 0 {
+		return nil
+	}
+	err := s.checkNewestCut(ctx)
+	s.initialKeys, s.previousKeys = s.previousKeys, map[base.ShardID][]pieceKey{}
+	return err
 }
 
 func (s *scrubber) checkSnapshots(ctx context.Context) error {
@@ -248,7 +260,9 @@ func (s *scrubber) checkCut(ctx context.Context, readManifest func() (repository
 		keys := make([]pieceKey, len(shard.Pieces))
 		for index, piece := range shard.Pieces {
 			keys[index] = computePieceKey(&piece)
-			if _, isChecked := slices.BinarySearch(s.previousKeys[shard.ID], keys[index]); isChecked || s.packs != nil && !s.packs[piece.Pack] {
+			_, isInPrevious := slices.BinarySearch(s.previousKeys[shard.ID], keys[index])
+			_, isInInitial := slices.BinarySearch(s.initialKeys[shard.ID], keys[index])
+			if isInPrevious || isInInitial || s.packs != nil && !s.packs[piece.Pack] {
 				continue
 			}
 			isCounted[piece.Pack] = true

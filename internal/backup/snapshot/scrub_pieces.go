@@ -134,7 +134,10 @@ func (p *pieceChecker) addPiece(ctx context.Context, piece repository.Piece) err
 
 // waitForBatches returns when all added pieces are checked. Until the next addPiece, damages needs no lock.
 func (p *pieceChecker) waitForBatches(ctx context.Context) error {
-	if len(p.batch.Pieces) > 0 {
+	// The idle nodes share the last batch, which is the only one of a small cut. Each part has its whole timeout.
+	pieces, byteCount := p.batch.Pieces, p.batchBytes
+	for part := range slices.Chunk(pieces, len(pieces)/max(len(p.idleNodes), 1)+1) {
+		p.batch.Pieces, p.batchBytes = part, byteCount
 		p.sendBatch(ctx)
 	}
 	p.calls.Wait()

@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 )
@@ -85,8 +86,9 @@ func (s *simulation) collectGarbage(collect catalog.Collect) {
 }
 
 // isReclaimed reports whether no pin is left, and no piece that neither a snapshot nor an unexpired
-// statement refers to. checkLateUploads covers the late ones.
-func (s *simulation) isReclaimed() bool {
+// statement refers to. checkLateUploads covers the late ones. While shards keep changing, each cut adopts
+// merges and plans others, so a merge that started after startTime may still await its cut.
+func (s *simulation) isReclaimed(startTime time.Duration, finishedMerges []*catalog.FinishedMerge) bool {
 	r := &s.repository
 	live := r.listNeededPieces()
 	for _, published := range r.sequence[max(r.oldestNumber, 1)-1:] {
@@ -95,7 +97,9 @@ func (s *simulation) isReclaimed() bool {
 		}
 	}
 	hasGarbage := slices.ContainsFunc(r.pieces, func(stored *piece) bool {
-		return !stored.isDeleted && !stored.isLate && !slices.Contains(live, stored)
+		awaitsCut := r.startTimes[stored.uploadID] > startTime &&
+			slices.ContainsFunc(finishedMerges, func(merge *catalog.FinishedMerge) bool { return merge.ID == stored.uploadID })
+		return !stored.isDeleted && !stored.isLate && !awaitsCut && !slices.Contains(live, stored)
 	})
 	return !hasGarbage && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && n.process.member.pin != nil })
 }

@@ -153,7 +153,8 @@ func (s *simulation) checkRecovery() {
 	s.runUntil(recoveryTimeout, "the clients to finish", s.workload.isSettled)
 	s.runUntil(recoveryTimeout, "the replicas to agree", s.haveReplicasConverged)
 	s.runUntil(20*time.Second, "expired snapshots to be deleted", s.isRetentionApplied)
-	s.runUntil(20*time.Second, "pins and failed attempts to be reclaimed", s.isReclaimed)
+	startTime := s.now
+	s.runUntil(20*time.Second, "pins and failed attempts to be reclaimed", func() bool { return s.isReclaimed(startTime, s.getCatalog().Merges) })
 	s.checkLateUploads()
 	if s.err == nil {
 		var shards []records

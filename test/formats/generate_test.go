@@ -67,6 +67,7 @@ func TestGenerateFixture(t *testing.T) {
 	cluster.Kill()
 
 	writeArchive(t, filepath.Join(output, archiveName), cluster.Nodes()[0].DataDirectory)
+	removeReserve(t, generatorRepository)
 	mustSucceed(t, os.CopyFS(filepath.Join(output, "repository"), os.DirFS(generatorRepository)))
 	publicKey, err := os.ReadFile(filepath.Join(keys, "signing.pub"))
 	mustSucceed(t, err)
@@ -114,6 +115,11 @@ func writeRound(t *testing.T, cluster *clustertest.Cluster, round int, current *
 	}
 	current.Entries["acct:payer"] = entry{Value: strconv.Itoa(openingBalance - current.TransferCount)}
 	current.Entries["acct:payee"] = entry{Value: strconv.Itoa(current.TransferCount)}
+}
+
+// removeReserve keeps a directory repository's 1 MiB of incompressible reserved space out of a fixture.
+func removeReserve(t *testing.T, repositoryDirectory string) {
+	mustSucceed(t, os.RemoveAll(filepath.Join(repositoryDirectory, "reserve")))
 }
 
 // writeArchive compresses a data directory, whose preallocated log segments are mostly zeros.

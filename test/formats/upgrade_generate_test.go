@@ -96,6 +96,7 @@ func crashClusterUnderLoad(t *testing.T, binary string) {
 	stopLoad()
 	transfers.Wait()
 
+	removeReserve(t, cluster.Repository)
 	// These files name the machine's paths.
 	mustSucceed(t, os.Remove(filepath.Join(crashDirectory, devcluster.DescriptionFileName)))
 	for _, node := range cluster.Nodes() {

@@ -28,6 +28,8 @@ they are calculated, not measured on S3.
 | A collection held every expired pack in memory: 120,799 entries for 300 points, 7 million for a day | It listed first and deleted afterwards | It deletes as it lists, and holds under 50,000 | `TestCollectionDoesNotListAllExpiredPacksIntoMemory` |
 | Each adopted merge rewrote all chains in the system group | They were one document | One each: 6 KB of a catalog of 2.2 MB | `TestAdoptingAMergeRewritesOnlyItsChains` |
 | 1,000 holds of the snapshot role blocked every restore | The restore's own hold counted toward the limit | It is exempt | `TestUsersHoldsCannotBlockARestore` |
+| New cuts built on a corrupt piece until the scrub had read all older snapshots | A pass went from the oldest cut to the newest | It reads the newest first, and skips those pieces later | `TestScrubChecksTheNewestCutFirst` |
+| No point expired after a `shard recover` that failed before it started | Only its report released its hold | It records the ids first, and the coordinator releases them whenever no recovery runs. Releasing by reason could remove a user's hold. | `TestOnlyARunningRecoveryHoldsItsBackup` |
 
 ## Options that were rejected
 
@@ -35,6 +37,10 @@ they are calculated, not measured on S3.
   that is archived for an hour would cost a day of points. The periods are therefore only an annotation.
 - **Letting `@TIME` skip damaged points.** It would silently restore older data, and hide the shards that are intact.
 - **Following a cluster into its newest series.** A drill from copied disks is such a series too.
+- **Recovery points while a restore stages.** Points are selected by time, and `@TIME` must skip data that a restore was replacing, so
+  nothing could select them. Snapshots go on, and are named by id. The cost is that a site lost during staging loses the writes since the last one.
+- **Scrubbing the newest cut first, and nothing else.** A small repository then had two batches, and one of three nodes read nothing.
+  The idle nodes now share the last batch of each cut.
 - **Failing every scrub while damaged points exist.** That was the first version, and `TestLifecycleAndRestoresUnderFaults` failed.
   A day of failing passes would hide new damage, so only the pass that finds it fails, as for a snapshot.
 
@@ -47,11 +53,14 @@ No way was found for a COMPLETE cut to lack or resurrect a key, or for a collect
 - Discarded ranges leave no tombstone. Only id buckets and evidence use them, and readers omit both by the header.
 - 0.1 built snapshots on packs of failed attempts, and the upgrade reclaims 0.1's garbage. 0.1 never listed a reused attempt there.
 - A deposed coordinator's late write could look like a fork. It can publish only a decision that its successor also has.
+- Ledger seed 128 of the simulator once waited in vain for all uploads to be reclaimed. Its trace showed no leak: each merge was adopted within 6.2 s.
+  The id retention clock kept the shards changing, so each cut planned new merges, and at no instant was every piece referenced. The check
+  now exempts a finished merge that started after the check did.
 
 ## What still grows
 
 - Each cut writes the decided indexes of all shards as one document, about 100 KB at 12,000 shards.
-- A full scrub reads the tables of every snapshot on the coordinator, and checks the newest cut only after them. Without
+- A full scrub reads the tables of every snapshot on the coordinator, and the presence check pauses meanwhile. Without
   retention, a pass of the largest cluster outlasts its day after about 50 days.
 - Outside the recovery window, `@TIME` reads the manifest of every newer snapshot, and fails if one of them is unreadable.
 - A group keeps 600 flushes in its change log. If it flushes more often than that between two merges, each merge is a base, and an alert fires.

@@ -25,9 +25,7 @@ import (
 )
 
 const (
-	reportKey = "recovery/report"
-	// holdReason names the hold on the cut that shards are loaded from.
-	holdReason        = "shard recover"
+	reportKey         = "recovery/report"
 	repositoryTimeout = time.Minute
 	pollInterval      = 200 * time.Millisecond
 	// decisionTimeout is how long a report waits for the recovered shards' pending transactions.
@@ -49,7 +47,7 @@ type Config struct {
 type Service struct {
 	Config
 	search suspectSearch
-	// mutex serializes the changes of the stored report, and changes is notified when a recovery starts.
+	// mutex serializes the changes of the stored report, and changes is notified when a recovery starts or fails to.
 	mutex   sync.Mutex
 	changes syncutil.Notifier
 }
@@ -198,18 +196,18 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	if !previous.IsFinal && previous.Generation == report.Generation {
 		report.addUnfinished(previous)
 	}
-	for _, source := range report.listSources() {
-		if err := s.Snapshots.Hold(ctx, source, holdReason); err != nil {
-			return report, fmt.Errorf("protect %s from deletion: %w", source, err)
-		}
+	defer s.changes.Notify()
+	if err := s.holdSources(ctx, coordinator, report.listSources()); err != nil {
+		return report, err
 	}
 	if err := storeReport(coordinator, report, cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}); err != nil {
 		return report, err
 	}
 	s.Logger.Warn("re-forming shards that have lost their majority", "shard_count", len(planned.Shards), "lost_nodes", planned.LostNodes, "user", report.User)
-	s.changes.Notify()
 	return report, fault.Inject("recovery.started")
 }
+
+func (r *Report) isPending() bool { return !r.IsFinal && !r.StartTime.IsZero() }
 
 // addUnfinished takes over what an earlier recovery had not reported yet.
 func (r *Report) addUnfinished(earlier Report) {
@@ -235,7 +233,10 @@ func (s *Service) finalizeReports(ctx context.Context, coordinator *cluster.Coor
 	for ctx.Err() == nil {
 		changed := s.changes.Changes()
 		report, err := loadReport(coordinator)
-		if err == nil && (report.IsFinal || report.StartTime.IsZero()) {
+		if err == nil {
+			err = s.releaseAbandonedHolds(ctx, coordinator)
+		}
+		if err == nil && !report.isPending() {
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -277,10 +278,8 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	if stored, err := loadReport(coordinator); err != nil || !stored.StartTime.Equal(report.StartTime) {
 		return err
 	}
-	for _, source := range report.listSources() {
-		if err := s.Snapshots.ReleaseHold(ctx, source, holdReason); err != nil {
-			return err
-		}
+	if err := s.releaseHolds(ctx, coordinator); err != nil {
+		return err
 	}
 	return storeReport(coordinator, report, cluster.Update{})
 }

@@ -18,6 +18,7 @@ func init() {
 		{"reclaim after publication", "internal/backup/catalog/sequence.go", "m.catalog.AbandonedUploads = appendBounded(m.catalog.AbandonedUploads,", "m.catalog.Garbage = appendBounded(m.catalog.Garbage,", simulatorTests},
 		{"collection after publication", "internal/backup/catalog/cleanup.go", "add(deletion.Link, deletion.IsPublished)", "add(deletion.Link, true)", catalogTests},
 		{"adoption closes an upload", "internal/backup/catalog/merge.go", "\tm.closeUpload(job.ID)\n", "", simulatorTests},
+		{"reclaim of an abandoned merge", "internal/backup/catalog/merge.go", "\t\tm.abandonUpload(job.ID)\n", "", simulatorTests},
 		{"hold on an expired point", "internal/backup/catalog/commands.go", " || point.SequenceNumber < c.Window.OldestNumber", "", catalogTests},
 		{"new chain after a recovery", "internal/backup/catalog/chain.go", ".Epoch != m.cluster.getEpoch(index) })", ".Epoch > m.cluster.getEpoch(index) })", catalogTests},
 		{"hold check of a deletion", "internal/backup/catalog/commands.go", "m.catalog.IsHeld); index >= 0", "m.catalog.IsHeld); index >= len(ids)", simulatorTests},

@@ -59,6 +59,7 @@ func computeAllocatableBytes(memoryBytes int64) int64 {
 // setMemoryLimit sets the Go runtime's soft limit such that the resident size stays within
 // memoryBytes, unless the environment has set GOMEMLIMIT.
 func setMemoryLimit(memoryBytes int64) {
+	configureMalloc()
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

@@ -38,7 +38,7 @@ type Engine struct {
 	fileSetWakeups  chan struct{}
 
 	largeValues largeValueTracker
-	scanMemory  *memory.Account
+	scanMemory  scanMemory
 
 	changeFiles     changeFiles
 	changeRetention atomic.Int64
@@ -87,7 +87,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		options: options, directory: directory, groups: map[base.GroupID]*Group{},
 		disk:   diskMonitor{fileSystem: options.FileSystem, directory: directory},
 		failed: make(chan struct{}), fileSetWakeups: make(chan struct{}, 1),
-		scanMemory:      memory.NewAccount(options.MemoryBytes / workDivisor),
+		scanMemory:      scanMemory{account: memory.NewAccount(options.MemoryBytes / workDivisor)},
 		prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
 	}
 	e.lifetime, e.stop = context.WithCancel(context.Background())

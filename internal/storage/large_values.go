@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -20,8 +19,6 @@ const (
 	// minStopSublevelCount is above the count at which compactions start.
 	minStopSublevelCount = urgentSublevelCount
 	compactionCopyCount  = writerCopyCount + minStopSublevelCount*readerCopyCount
-	// scanMemoryTimeout ends the wait of a scan for memory, because the visitor of another may be waiting for it.
-	scanMemoryTimeout = 2 * time.Second
 )
 
 // largeValueTracker remembers the largest value of about the last largeValueTimeout. Concurrent updates may be lost.
@@ -98,10 +95,6 @@ func (e *Engine) reserveScanMemory(space keyspace) (byteCount int64) {
 	}
 	size := e.sizes.Load().byKeyspace[space]
 	byteCount = min(size.sortedRunCount*valueBytes, size.rawValueBytes)
-	ctx, cancel := context.WithTimeout(e.lifetime, scanMemoryTimeout)
-	defer cancel()
-	if e.scanMemory.ReserveBytes(ctx, byteCount) != nil {
-		e.scanMemory.ChargeBytes(byteCount)
-	}
+	e.scanMemory.reserveBytes(e.lifetime, byteCount)
 	return byteCount
 }

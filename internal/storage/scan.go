@@ -42,9 +42,9 @@ func (v *view) scanBelow(overlay memtableView, request scanRequest) (resumeKey [
 	if request.upper != nil && bytes.Compare(request.lower, request.upper) >= 0 {
 		return nil, nil
 	}
-	if v.isTransient { // The scans of pins are few and long, and those of batches must not wait.
+	if v.isTransient && !v.skipsScanQueue { // The scans of pins are few and long, and those of batches must not wait.
 		e := v.group.engine
-		defer e.scanMemory.ReleaseBytes(e.reserveScanMemory(v.space))
+		defer e.scanMemory.releaseBytes(e.reserveScanMemory(v.space))
 	}
 	var stored pebbleutil.BoundedIterator
 	lower, upper := v.space.encodeBounds(sectionRecords, request.lower, request.upper)

@@ -33,6 +33,8 @@ type view struct {
 	memtableBytes                int64
 	// isTransient marks the views of Group.View, which serve clients.
 	isTransient bool
+	// skipsScanQueue is set by SkipScanQueue.
+	skipsScanQueue bool
 	// references counts the owner and each read in progress, because memtable memory is recycled.
 	references syncutil.ReferenceCount
 	isClosed   atomic.Bool
@@ -86,12 +88,6 @@ func (v *view) release() {
 
 // Get implements Reader.
 func (v *view) Get(key []byte) ([]byte, bool, error) {
-	value, found, err := v.readValue(key)
-	memory.WaitForCollection(int64(len(value)))
-	return value, found, err
-}
-
-func (v *view) readValue(key []byte) ([]byte, bool, error) {
 	if !v.references.TryAcquire() {
 		return nil, false, ErrClosed
 	}
@@ -110,6 +106,8 @@ func (v *view) readValue(key []byte) ([]byte, bool, error) {
 	}
 	g.mutex.Unlock()
 	if version != nil {
+		// A reader waits before it copies, so that it holds no copy meanwhile. Reads from disk wait in their reservation.
+		memory.WaitForCollection(int64(len(version.getValue())))
 		return version.copyValue() // The view keeps it immutable.
 	}
 	value, result, err := v.snapshot.getRecord(v.space, key)

@@ -132,6 +132,7 @@ func (h *Host) openReplica(group base.GroupID, id base.ReplicaID) (*hostedReplic
 
 func (h *Host) openStateMachine(hosted *hostedReplica) error {
 	return hosted.storage.View(func(reader storage.Reader) (err error) {
+		storage.SkipScanQueue(reader)
 		hosted.machine, err = h.config.OpenStateMachine(hosted.group, reader)
 		if err != nil {
 			return fmt.Errorf("open the state machine of %s: %w", hosted.group, err)

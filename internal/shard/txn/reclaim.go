@@ -100,6 +100,7 @@ func (r *reclaimer) visitShards() {
 		r.shards[group] = shard
 		// The next pass repeats a visit that fails.
 		_ = replica.ViewRecords(func(reader storage.Reader) error {
+			storage.SkipScanQueue(reader)
 			startSlot, endSlot := base.GetSlotRange(group.Shard(), r.GetShardCount())
 			header, err := record.ReadHeader(reader, startSlot)
 			if err != nil || header.IsFenced {

@@ -138,7 +138,9 @@ func TestReadOnlyTransactionSeesConsistentTotalsOfBusyAccounts(t *testing.T) {
 				})
 			}
 			states := map[string]bool{}
-			for read := range 200 {
+			// Reads need no sync, so on a slow disk more than 200 of them overlap 20 transfers.
+			ctx := clustertest.NewContext(t)
+			for read := 0; read < 200 || len(states) < 20 && ctx.Err() == nil; read++ {
 				if read == 150 {
 					c.Nodes()[1].Kill()
 				}

@@ -145,6 +145,7 @@ func (n *testNode) GetShardCount() int                         { return len(n.no
 func (n *testNode) GetLeader(group base.GroupID) base.NodeID   { return base.NodeID(group.Shard()) }
 func (n *testNode) ListServingReplicas() []*kv.Replica         { return []*kv.Replica{n.replica} }
 func (n *testNode) GetReplica(base.GroupID) *kv.Replica        { return n.replica }
+func (n *testNode) GetNodeCount() int                          { return n.GetShardCount() }
 func (n *testNode) PrefersLinearSchedule() bool                { return n.random.IntN(2) == 0 }
 func (n *testNode) HasRecentBarrier() bool                     { return false }
 func (n *testNode) TryAdmit() (pace.Admission, bool)           { return pace.Admission{}, true }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -41,6 +42,7 @@ type coordinator struct {
 	// silentShards has the shards that left a request unanswered, until their next answer.
 	silentShards map[base.GroupID]bool
 	admission    admission
+	limits       participantLimits
 	releaser     releaser
 	participants []record.Participant
 }
@@ -48,7 +50,7 @@ type coordinator struct {
 func newCoordinator(n *network, proposer *proposer) *coordinator {
 	return &coordinator{
 		network: n, proposer: proposer, jobs: map[kv.AttemptKey]*Transaction{}, jobsByID: map[uint64]*Transaction{},
-		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{},
+		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{}, limits: participantLimits{},
 	}
 }
 
@@ -112,6 +114,10 @@ func (c *coordinator) tryStart(job *Transaction) {
 			c.refuse(job, errUnavailable)
 			return
 		}
+	}
+	if job.attemptCount == 0 && !isExecuted && !c.limits.tryAdmit(job) {
+		c.refuse(job, pace.ErrOverloaded)
+		return
 	}
 	c.startTimeouts(job)
 	job.attemptCount, job.attemptTime = job.attemptCount+1, c.now

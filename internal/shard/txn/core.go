@@ -29,6 +29,7 @@ type Environment interface {
 	// GetTimeMillis returns the time to put in a command for group, or 0 if this node does not lead it.
 	GetTimeMillis(group base.GroupID) int64
 	GetShardCount() int
+	GetNodeCount() int
 	// PrefersLinearSchedule reports whether packets between nodes cost more than rounds of replication.
 	PrefersLinearSchedule() bool
 	// HasRecentBarrier reports whether a snapshot's barrier may be what delays transactions.

@@ -39,9 +39,11 @@ func (e *nodeEnvironment) GetTimeMillis(group base.GroupID) int64 {
 
 func (e *nodeEnvironment) GetShardCount() int { return e.GetTopology().GetShardCount() }
 
+func (e *nodeEnvironment) GetNodeCount() int { return len(e.GetTopology().Nodes) }
+
 // PrefersLinearSchedule lets a fault point invert its answer, for tests and comparisons.
 func (e *nodeEnvironment) PrefersLinearSchedule() bool {
-	return (len(e.GetTopology().Nodes) >= minLinearNodeCount) != (fault.Inject("txn.other-schedule") != nil)
+	return (e.GetNodeCount() >= minLinearNodeCount) != (fault.Inject("txn.other-schedule") != nil)
 }
 
 func (e *nodeEnvironment) HasRecentBarrier() bool {

@@ -40,6 +40,9 @@ type testNode struct {
 	records             testkit.MapStore
 	index, term         uint64
 	proposals           []func()
+	// If isThrottled is set, packets to the node stay in inbox until the test delivers them.
+	isThrottled bool
+	inbox       []queuedPacket
 }
 
 func newTestCluster(t *testing.T, seed uint64, shardCount int) *testCluster {
@@ -180,6 +183,7 @@ func (n *testNode) GetElapsed() time.Duration        { return n.now }
 func (n *testNode) GetTimeMillis(base.GroupID) int64 { return n.GetWallTime().UnixMilli() }
 func (n *testNode) GetWallTime() time.Time           { return time.Unix(1000, 0).Add(n.now) }
 func (n *testNode) GetShardCount() int               { return len(n.nodes) }
+func (n *testNode) GetNodeCount() int                { return len(n.nodes) }
 func (n *testNode) GetServingTerm(g base.GroupID) (uint64, bool) {
 	return n.term, n.GetLeader(g) == n.id
 }
@@ -231,6 +235,10 @@ func (n *testNode) Propose(group base.GroupID, command []byte, _ bool, done func
 func (n *testNode) Send(to base.NodeID, packet []byte) {
 	packet = slices.Clone(packet)
 	n.packetCount++
+	if receiver := n.nodes[to-1]; receiver.isThrottled {
+		receiver.inbox = append(receiver.inbox, queuedPacket{n.id, packet})
+		return
+	}
 	n.packets = append(n.packets, func() {
 		if n.nodes[to-1].isSilent || n.isSilent {
 			return

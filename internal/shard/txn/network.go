@@ -43,7 +43,9 @@ type network struct {
 	// suspects has the nodes that were suspected when last checked, and have sent nothing since,
 	// with the last time at which a request needed them.
 	suspects map[base.NodeID]time.Duration
-	outboxes map[base.NodeID]*outbox
+	// lateAnswers has the shards whose last answer was recent and slow.
+	lateAnswers map[base.GroupID]lateAnswer
+	outboxes    map[base.NodeID]*outbox
 	// localPacket has the messages to this node. unsent and deferring list outboxes.
 	localPacket       []byte
 	unsent, deferring []*outbox
@@ -51,6 +53,9 @@ type network struct {
 
 // leaderHint overrides Environment.GetLeader for as long as that returns outdated.
 type leaderHint struct{ leader, outdated base.NodeID }
+
+// lateAnswer arrived at answerTime, for a request that was first sent at sendTime.
+type lateAnswer struct{ sendTime, answerTime time.Duration }
 
 type outbox struct {
 	node base.NodeID
@@ -64,6 +69,7 @@ func newNetwork(node base.NodeID, environment Environment) *network {
 	return &network{
 		Environment: environment, node: node, lastSequence: uint64(max(environment.GetWallTime().UnixMilli(), 0)) << 12,
 		leaderHints: map[base.GroupID]leaderHint{}, suspects: map[base.NodeID]time.Duration{}, outboxes: map[base.NodeID]*outbox{},
+		lateAnswers: map[base.GroupID]lateAnswer{},
 	}
 }
 
@@ -164,6 +170,7 @@ func (n *network) tick() (isActive bool) {
 		box.isDeferring = len(box.deferred) > 0
 		return !box.isDeferring
 	})
+	maps.DeleteFunc(n.lateAnswers, func(_ base.GroupID, late lateAnswer) bool { return n.now-late.answerTime >= resendTimeout })
 	for _, node := range slices.Sorted(maps.Keys(n.suspects)) {
 		if n.now-n.suspects[node] >= suspectRetention || !n.IsSuspected(node) {
 			delete(n.suspects, node)
@@ -224,9 +231,9 @@ func (n *network) noteLeader(group base.GroupID, leader base.NodeID) {
 type delivery struct {
 	sendCount int32
 	// target is the leader that was known at the last send, or 0.
-	target                    base.NodeID
-	firstSendTime, resendTime time.Duration
-	isTargetSuspected         bool
+	target                       base.NodeID
+	firstSendTime, resendTime    time.Duration
+	isTargetSuspected, isRefused bool
 }
 
 // deliver sends a request for the first time or again.
@@ -244,7 +251,7 @@ func (n *network) deliver(d *delivery, sent *message) {
 	if d.target == 0 && n.now-d.firstSendTime < prepareTimeout {
 		timeout = electionResendTimeout
 	}
-	d.sendCount++
+	d.sendCount, d.isRefused = d.sendCount+1, false
 	d.resendTime = n.now + timeout + time.Duration(len(sent.operations)+len(sent.forward.operations))*resendTimePerByte
 }
 
@@ -260,12 +267,20 @@ func (n *network) checkDelivery(d *delivery, group base.GroupID) (needsResend, i
 	if d.isTargetSuspected {
 		n.suspects[leader] = n.now
 	}
-	return n.now >= d.resendTime || leader != d.target || (d.isTargetSuspected && !wasSuspected),
+	return (n.now >= d.resendTime && !n.isQueued(d, group)) || leader != d.target || (d.isTargetSuspected && !wasSuspected),
 		d.isTargetSuspected && (wasSuspected || n.now-d.firstSendTime >= 4*suspicionDelay)
+}
+
+// isQueued reports whether group is still answering requests that were sent before that of d. It is
+// then probably not lost, and a resend would only lengthen the queue.
+func (n *network) isQueued(d *delivery, group base.GroupID) bool {
+	late, found := n.lateAnswers[group]
+	return found && !d.isRefused && late.sendTime <= d.firstSendTime && n.now-late.answerTime < resendTimeout
 }
 
 // handleRefusal schedules a refused request again. It reports whether that is due at once.
 func (n *network) handleRefusal(d *delivery, reply *message) (needsResend bool) {
+	d.isRefused = true
 	if reply.refusal == refusalNotLeader {
 		delete(n.leaderHints, reply.group)
 	}
@@ -277,6 +292,11 @@ func (n *network) handleRefusal(d *delivery, reply *message) (needsResend bool) 
 
 // noteAnswer learns the leader of group from the answer to a request.
 func (n *network) noteAnswer(d *delivery, group base.GroupID, from base.NodeID) {
+	if n.now-d.firstSendTime >= resendTimeout/2 && from == d.target {
+		n.lateAnswers[group] = lateAnswer{d.firstSendTime, n.now}
+	} else {
+		delete(n.lateAnswers, group)
+	}
 	if from != d.target {
 		d.target = from
 		n.noteLeader(group, from)

@@ -83,6 +83,9 @@ func (n *ledgerNode) GetTimeMillis(base.GroupID) int64 { return n.GetWallTime().
 // GetShardCount implements txn.Environment.
 func (n *ledgerNode) GetShardCount() int { return n.simulation.shardCount }
 
+// GetNodeCount implements txn.Environment.
+func (n *ledgerNode) GetNodeCount() int { return len(n.simulation.nodes) }
+
 // GetLeader implements txn.Environment.
 func (n *ledgerNode) GetLeader(group base.GroupID) base.NodeID {
 	if n.replicas[group] != nil {

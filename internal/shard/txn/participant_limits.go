@@ -1,0 +1,94 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const (
+	// minParticipantLimit applies in a cluster so large that its share of minRunningCount would be lower.
+	minParticipantLimit = 2
+	// limitIncreaseInterval spaces the increases of a limit that refuses transactions.
+	limitIncreaseInterval = 100 * time.Millisecond
+	// limitRetention is how long a limit outlasts its last refusal and its last overdue request.
+	limitRetention = time.Second
+)
+
+// participantLimits bounds the attempts that await an answer of each overloaded shard. All nodes send to
+// the shard of a hot account, each too little for its own admission to notice. Every late answer causes
+// resends, so without this bound that shard stays overloaded after the cause has gone.
+type participantLimits map[base.GroupID]*participantLimit
+
+type participantLimit struct {
+	// limit is 0 until the end of the tick that creates it. awaitingCount is exact after each tick, and
+	// does not fall between ticks.
+	limit, awaitingCount                   int
+	needsDecrease, hasRefused, hasOverdue  bool
+	decreaseTime, increaseTime, expiryTime time.Duration
+}
+
+// noteUnanswered is called, during a tick, for each request that a responsive leader has not answered.
+// A delay of silenceTimeout creates a limit, which then aims at a delay that causes no resend.
+func (l participantLimits) noteUnanswered(job *Transaction, awaited *part, now time.Duration) {
+	delay := now - awaited.firstSendTime - time.Duration(len(awaited.operations))*resendTimePerByte
+	if delay < resendTimeout {
+		return
+	}
+	entry := l[awaited.group]
+	if entry == nil && delay >= silenceTimeout {
+		entry = &participantLimit{needsDecrease: true}
+		l[awaited.group] = entry
+	}
+	if entry != nil {
+		// An attempt from before the last decrease says nothing about the current limit.
+		entry.hasOverdue, entry.needsDecrease = true, entry.needsDecrease || job.attemptTime > entry.decreaseTime
+	}
+}
+
+// updateLimits ends a tick.
+func (l participantLimits) updateLimits(jobs []*Transaction, nodeCount int, now time.Duration) {
+	for _, entry := range l {
+		entry.awaitingCount = 0
+	}
+	for _, job := range jobs {
+		for index := range job.parts {
+			awaited := &job.parts[index]
+			isAwaited := (job.phase == phaseVoting && awaited.state <= partRequested) || (job.phase == phaseAnnouncing && !awaited.isAcknowledged)
+			if entry := l[awaited.group]; entry != nil && isAwaited {
+				entry.awaitingCount++
+			}
+		}
+	}
+	minLimit := max(minRunningCount/nodeCount, minParticipantLimit)
+	for group, entry := range l {
+		if entry.hasOverdue || entry.hasRefused {
+			entry.expiryTime = now + limitRetention
+		}
+		switch {
+		case now >= entry.expiryTime:
+			delete(l, group)
+		case entry.needsDecrease:
+			entry.limit, entry.decreaseTime = max(entry.awaitingCount/2, minLimit), now
+		case entry.hasRefused && !entry.hasOverdue && now >= entry.increaseTime+limitIncreaseInterval:
+			entry.limit, entry.increaseTime = entry.limit+entry.limit/8+1, now
+		}
+		entry.needsDecrease, entry.hasRefused, entry.hasOverdue = false, false, false
+	}
+}
+
+// tryAdmit reports whether every shard of job has room for another attempt, and if so counts it.
+func (l participantLimits) tryAdmit(job *Transaction) bool {
+	for index := 0; index < len(job.parts) && len(l) > 0; index++ {
+		if entry := l[job.parts[index].group]; entry != nil && entry.awaitingCount >= entry.limit {
+			entry.hasRefused = true
+			return false
+		}
+	}
+	for index := 0; index < len(job.parts) && len(l) > 0; index++ {
+		if entry := l[job.parts[index].group]; entry != nil {
+			entry.awaitingCount++
+		}
+	}
+	return true
+}

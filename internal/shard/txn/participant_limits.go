@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// overdueDelay is the delay of an answer that means overload. A lower one would also limit shards that
+	// are only slow, whose throughput rises with the attempts in flight.
+	overdueDelay = 500 * time.Millisecond
 	// minParticipantLimit applies in a cluster so large that its share of minRunningCount would be lower.
 	minParticipantLimit = 2
 	// limitIncreaseInterval spaces the increases of a limit that refuses transactions.
@@ -29,21 +32,18 @@ type participantLimit struct {
 }
 
 // noteUnanswered is called, during a tick, for each request that a responsive leader has not answered.
-// A delay of silenceTimeout creates a limit, which then aims at a delay that causes no resend.
 func (l participantLimits) noteUnanswered(job *Transaction, awaited *part, now time.Duration) {
 	delay := now - awaited.firstSendTime - time.Duration(len(awaited.operations))*resendTimePerByte
-	if delay < resendTimeout {
+	if delay < overdueDelay {
 		return
 	}
 	entry := l[awaited.group]
-	if entry == nil && delay >= silenceTimeout {
+	if entry == nil {
 		entry = &participantLimit{needsDecrease: true}
 		l[awaited.group] = entry
 	}
-	if entry != nil {
-		// An attempt from before the last decrease says nothing about the current limit.
-		entry.hasOverdue, entry.needsDecrease = true, entry.needsDecrease || job.attemptTime > entry.decreaseTime
-	}
+	// An attempt from before the last decrease says nothing about the current limit.
+	entry.hasOverdue, entry.needsDecrease = true, entry.needsDecrease || job.attemptTime > entry.decreaseTime
 }
 
 // updateLimits ends a tick.
@@ -69,7 +69,7 @@ func (l participantLimits) updateLimits(jobs []*Transaction, nodeCount int, now 
 		case now >= entry.expiryTime:
 			delete(l, group)
 		case entry.needsDecrease:
-			entry.limit, entry.decreaseTime = max(entry.awaitingCount/2, minLimit), now
+			entry.limit, entry.decreaseTime = max(entry.awaitingCount*2/3, minLimit), now
 		case entry.hasRefused && !entry.hasOverdue && now >= entry.increaseTime+limitIncreaseInterval:
 			entry.limit, entry.increaseTime = entry.limit+entry.limit/8+1, now
 		}

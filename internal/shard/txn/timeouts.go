@@ -151,7 +151,7 @@ func (c *coordinator) repeatDueRequests(job *Transaction) (hasUnavailableShard b
 		}
 		needsResend, isUnavailable := c.checkDelivery(&awaited.delivery, awaited.group)
 		hasUnavailableShard = hasUnavailableShard || isUnavailable
-		if awaited.state == partRequested && c.now-awaited.firstSendTime >= silenceTimeout {
+		if awaited.state == partRequested && c.now-awaited.firstSendTime >= silenceTimeout && !c.isQueued(&awaited.delivery, awaited.group) {
 			c.silentShards[awaited.group] = true
 		}
 		if (awaited.state == partRequested || job.phase == phaseAnnouncing) && awaited.target != 0 && !awaited.isTargetSuspected {

@@ -44,7 +44,8 @@ func appendCompressed(buffer, data []byte) []byte { return appendFrame(&encoderP
 func appendFrame(pool *sync.Pool, buffer, data []byte) []byte {
 	encoder := pool.Get().(*zstd.Encoder)
 	defer pool.Put(encoder)
-	return encoder.EncodeAll(data, buffer)
+	// The encoder would grow buffer in many steps, which allocates five times the size of a large frame.
+	return encoder.EncodeAll(data, slices.Grow(buffer, encoder.MaxEncodedSize(len(data))))
 }
 
 // matchOnlyBlockCount blocks omit entropy coding after a large one that shrank by less than a tenth.

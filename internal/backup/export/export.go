@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -184,6 +185,7 @@ func (e *exporter) wrapSource(source base.Source) base.Source {
 				header, err = record.DecodeHeader(stored.Value)
 			}
 			if err == nil && !header.IsOmitted(stored.Key) {
+				memory.WaitForCollection(int64(len(stored.Value)))
 				err = visit(stored)
 			}
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 )
 
 const (
@@ -137,6 +138,7 @@ func (r *CommandReader) prepareBuffer() {
 func (r *CommandReader) moveRequest(capacity int) {
 	unread := r.buffer[r.requestStart:]
 	if capacity != cap(r.buffer) {
+		memory.WaitForCollection(int64(capacity))
 		r.buffer = append(make([]byte, 0, capacity), unread...)
 		clear(r.arguments[:cap(r.arguments)])
 	} else if r.requestStart > 0 {

@@ -15,11 +15,11 @@ const (
 	// The Go memory limit is soft, so 1/overshootDivisor of the budget stays free for an excess.
 	// Requests of the largest size need minOvershootBytes, which is taken from the budget above smallBudgetBytes.
 	overshootDivisor  = 32
-	minOvershootBytes = 56 << 20
+	minOvershootBytes = 80 << 20
 	smallBudgetBytes  = 512<<20 - minOvershootBytes
 	// maxFixedHeapBytes covers the runtime's metadata, and the copies of one request of the largest size at each
-	// stage of the write path. A budget below 512 MiB cannot spare that much.
-	maxFixedHeapBytes = 128 << 20
+	// stage of the write path. A small budget cannot spare that much.
+	maxFixedHeapBytes = 104 << 20
 )
 
 // Budget divides Config.MemoryBytes. The remainder is for the memtables that pins retain, and

@@ -12,8 +12,13 @@ import (
 const (
 	// maxPacketBytes is the size at which a packet takes no more messages.
 	maxPacketBytes = 1 << 20
-	// maxRetainedPacketBytes bounds the buffer that is kept for each peer.
-	maxRetainedPacketBytes = 32 << 10
+	// A buffer of an outbox is reused if its capacity is at most maxRetainedPacketBytes, or at most its
+	// peer's share of sharedRetainedBytes.
+	maxRetainedPacketBytes, sharedRetainedBytes = 32 << 10, 1 << 20
+	// localChunkBytes is the size of an allocation that consecutive local packets share.
+	localChunkBytes = 16 << 10
+	// typicalMessageBytes is the free capacity below which the local packet moves to a new allocation.
+	typicalMessageBytes = 256
 	// deferredSendTimeout is how long a message that nobody waits for stays queued for another packet.
 	deferredSendTimeout = time.Second
 
@@ -101,8 +106,11 @@ func (n *network) getOutbox(node base.NodeID) *outbox {
 
 func (n *network) send(to base.NodeID, sent *message) {
 	if to == n.node {
-		if n.localPacket == nil {
-			n.localPacket = append(make([]byte, 0, 512), packetVersion)
+		if cap(n.localPacket)-len(n.localPacket) < typicalMessageBytes {
+			n.localPacket = slices.Grow(n.localPacket, max(len(n.localPacket), localChunkBytes))
+		}
+		if len(n.localPacket) == 0 {
+			n.localPacket = append(n.localPacket, packetVersion)
 		}
 		n.localPacket = appendMessage(n.localPacket, sent)
 		return
@@ -133,7 +141,7 @@ func (n *network) sendDeferred(to base.NodeID, sent *message) {
 
 func (n *network) openPacket(box *outbox) {
 	if len(box.packet) == 0 {
-		box.packet, box.deferred = append(append(box.packet, packetVersion), box.deferred...), nil
+		box.packet, box.deferred = append(append(box.packet, packetVersion), box.deferred...), resetBuffer(box.deferred, sharedRetainedBytes/len(n.outboxes))
 		n.unsent = append(n.unsent, box)
 	}
 }
@@ -142,17 +150,26 @@ func (n *network) sendPacket(box *outbox) {
 	if len(box.packet) > 0 {
 		n.Send(box.node, box.packet)
 	}
-	box.packet = box.packet[:0]
-	if cap(box.packet) > maxRetainedPacketBytes {
-		box.packet = nil
-	}
+	box.packet = resetBuffer(box.packet, max(maxRetainedPacketBytes, sharedRetainedBytes/len(n.outboxes)))
 }
 
-func (n *network) hasLocalPacket() bool { return n.localPacket != nil }
+// resetBuffer returns buffer with length 0, or nil if its capacity exceeds maxCapacity.
+func resetBuffer[Element byte | request](buffer []Element, maxCapacity int) []Element {
+	if cap(buffer) > maxCapacity {
+		return nil
+	}
+	return buffer[:0]
+}
 
+func (n *network) hasLocalPacket() bool { return len(n.localPacket) > 0 }
+
+// takeLocalPacket transfers the ownership of the packet's bytes. The next packet follows them in memory.
 func (n *network) takeLocalPacket() (packet []byte) {
 	packet, n.localPacket = n.localPacket, nil
-	return packet
+	if cap(packet) <= 4*localChunkBytes {
+		n.localPacket = packet[len(packet):]
+	}
+	return slices.Clip(packet)
 }
 
 func (n *network) flush() {

@@ -15,6 +15,8 @@ const (
 	releaseLogDelay = time.Second
 	// maxBatchBytes is the size at which a command takes no more actions.
 	maxBatchBytes = 256 << 10
+	// These bound the buffers that a batch keeps for its next command, until its queue is idle.
+	maxRetainedCommandBytes, maxRetainedRequestCount = 16 << 10, 128
 )
 
 // request is a proposed action whose result is needed.
@@ -38,8 +40,6 @@ type batch struct {
 	requests []request
 	// holdNumber is the newest read hold that was on a key of the command when it was complete.
 	holdNumber uint64
-	// byteCapacity and requestCapacity are the sizes of the previous command.
-	byteCapacity, requestCapacity int
 }
 
 // proposalQueue collects the actions for the next entry of one local shard.
@@ -75,9 +75,6 @@ func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed req
 	target := &queue.finishing
 	if isStarting {
 		target = &queue.starting
-	}
-	if target.command == nil {
-		target.command, target.requests = make([]byte, 0, target.byteCapacity+128), make([]request, 0, target.requestCapacity)
 	}
 	target.command = kv.AppendAction(target.command, action)
 	if action.Kind.HasResult() {
@@ -134,8 +131,11 @@ func (p *proposer) flushQueue(queue *proposalQueue) {
 	queue.delayed = slices.Delete(queue.delayed, 0, count)
 }
 
-func (b *batch) take() (taken batch) {
-	taken, *b = *b, batch{byteCapacity: min(len(b.command), maxBatchBytes), requestCapacity: len(b.requests)}
+// take empties b, and returns a copy that shares no memory with it.
+func (b *batch) take() batch {
+	taken := batch{command: slices.Clone(b.command), requests: slices.Clone(b.requests), holdNumber: b.holdNumber}
+	clear(b.requests)
+	*b = batch{command: resetBuffer(b.command, maxRetainedCommandBytes), requests: resetBuffer(b.requests, maxRetainedRequestCount)}
 	return taken
 }
 

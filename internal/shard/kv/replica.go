@@ -82,7 +82,7 @@ func (r *Replica) StoreOutcome(key AttemptKey, isCommitted bool) StoredOutcome {
 		return StoredOutcome{HasVoted: found || isReleased}
 	}
 	r.setOutcomeLocked(decided, isCommitted)
-	hasWaiters := slices.ContainsFunc(decided.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
+	hasWaiters := len(r.waiters) > 0 && slices.ContainsFunc(decided.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
 	return StoredOutcome{HasVoted: true, HasIntent: true, HasWaiters: hasWaiters}
 }
 

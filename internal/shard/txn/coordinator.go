@@ -27,7 +27,7 @@ type coordinator struct {
 	*network
 	proposer *proposer
 	// jobs holds each transaction that has an attempt. jobsByID indexes them by Transaction.idHash.
-	jobs     map[kv.AttemptKey]*Transaction
+	jobs     jobTable
 	jobsByID map[uint64]*Transaction
 	// jobList is in order of arrival, and includes finished jobs until the next tick.
 	jobList  []*Transaction
@@ -49,7 +49,7 @@ type coordinator struct {
 
 func newCoordinator(n *network, proposer *proposer) *coordinator {
 	return &coordinator{
-		network: n, proposer: proposer, jobs: map[kv.AttemptKey]*Transaction{}, jobsByID: map[uint64]*Transaction{},
+		network: n, proposer: proposer, jobsByID: map[uint64]*Transaction{},
 		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{}, limits: participantLimits{},
 	}
 }
@@ -122,7 +122,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 	c.startTimeouts(job)
 	job.attemptCount, job.attemptTime = job.attemptCount+1, c.now
 	job.key.Sequence, job.key.Term, job.key.Coordinator, job.term = c.allocateSequence(), term, c.node, term
-	c.jobs[job.key] = job
+	c.jobs.addJob(job)
 	if isExecuted {
 		job.phase = phaseExecuting
 		action := kv.Action{Kind: kv.ActionExecute, Key: job.key, ID: job.id, Digest: job.digest, Operations: job.parts[0].operations}
@@ -250,7 +250,7 @@ func (c *coordinator) requestVote(job *Transaction, target *part) {
 }
 
 func (c *coordinator) handleVote(from base.NodeID, reply *message) {
-	job := c.jobs[reply.key]
+	job := c.jobs.findJob(reply.key)
 	if job != nil && job.phase == phaseExecuting {
 		c.handleExecution(job, reply.result, nil)
 	}
@@ -362,7 +362,7 @@ func (c *coordinator) withdraw(job *Transaction, cause error) {
 
 // handleResult receives the result of an action of the home.
 func (c *coordinator) handleResult(proposed *request, result kv.Result, err error) {
-	switch job := c.jobs[proposed.key]; {
+	switch job := c.jobs.findJob(proposed.key); {
 	case job == nil:
 	case proposed.kind == kv.ActionExecute:
 		c.handleExecution(job, result, err)

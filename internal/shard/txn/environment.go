@@ -64,6 +64,9 @@ func (e *nodeEnvironment) GetServingTerm(group base.GroupID) (uint64, bool) {
 }
 
 func (e *nodeEnvironment) GetLeader(group base.GroupID) base.NodeID {
+	if leader := e.Host.GetLeader(group); leader != 0 {
+		return leader
+	}
 	if status, isLocal := e.Host.GetStatus(group); isLocal && (status.Leader != 0 || len(status.Voters) > 0) {
 		return status.Leader
 	}

@@ -137,7 +137,7 @@ func (c *coordinator) endAttempt(job *Transaction) {
 
 // dropAttempt leaves whatever remains of the attempt of job to recovery.
 func (c *coordinator) dropAttempt(job *Transaction) {
-	delete(c.jobs, job.key)
+	c.jobs.removeJob(job.key)
 	if job.phase != phaseExecuting && c.jobsByID[job.idHash] == job {
 		delete(c.jobsByID, job.idHash)
 	}

@@ -20,7 +20,7 @@ func (c *coordinator) findAttempt(home base.GroupID, id []byte, key kv.AttemptKe
 	if replica == nil || term < key.Term {
 		return nil, recorded, false
 	}
-	if running := c.jobs[key]; running != nil {
+	if running := c.jobs.findJob(key); running != nil {
 		if running.term == term {
 			return running, recorded, true
 		}
@@ -39,7 +39,8 @@ func (c *coordinator) findAttempt(home base.GroupID, id []byte, key kv.AttemptKe
 	for _, participant := range recorded.Participants {
 		job.parts = append(job.parts, part{group: findGroup(home, participant.Slot, c.GetShardCount()), partAttempt: partAttempt{state: partRequested}})
 	}
-	c.jobs[key], c.jobsByID[job.idHash], c.jobList = job, job, append(c.jobList, job)
+	c.jobs.addJob(job)
+	c.jobsByID[job.idHash], c.jobList = job, append(c.jobList, job)
 	c.withdraw(job, nil)
 	return job, recorded, true
 }

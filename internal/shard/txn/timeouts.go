@@ -32,7 +32,7 @@ const (
 )
 
 func (c *coordinator) handleAcknowledgement(from base.NodeID, reply *message) {
-	job := c.jobs[reply.key]
+	job := c.jobs.findJob(reply.key)
 	if job == nil || job.phase != phaseAnnouncing {
 		return
 	}

@@ -29,6 +29,9 @@ const (
 	idleTickInterval = 500 * time.Millisecond
 	// maxReadCount bounds the reads of read-only transactions in progress, and so their memory.
 	maxReadCount = 4
+	// maxInlineReplyCount is the number of replies of one flush that the Core's goroutine delivers itself.
+	// Each locks a connection and may wake its goroutines, so another goroutine delivers the rest.
+	maxInlineReplyCount = 4
 )
 
 // Config configures a Service.
@@ -80,10 +83,19 @@ type Service struct {
 	readPermits *semaphore.Weighted
 	// pendingCount is the number of requests that have no reply yet.
 	pendingCount atomic.Int64
+	// inlineReplyCount and answered describe the current flush, and belong to the Core's goroutine.
+	inlineReplyCount int
+	answered         []answeredRequest
 
 	mutex    sync.Mutex
 	inputs   []input
 	isClosed bool
+}
+
+type answeredRequest struct {
+	request *Request
+	reply   kv.Reply
+	err     error
 }
 
 // input is a transaction to begin, or else a function to run.
@@ -122,7 +134,7 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 		read.Done, next.run = request.finish, func() { s.core.BeginRead(read) }
 	} else {
 		transaction = NewTransaction(request.Group, shardCount, request.ID, request.Steps)
-		transaction.Predecessors, transaction.Done, next.transaction = slices.Clone(request.Predecessors), request.finish, transaction
+		transaction.Predecessors, transaction.Done, next.transaction = slices.Clone(request.Predecessors), request.queueReply, transaction
 	}
 	if !s.enqueue(next) {
 		request.finish(kv.Reply{}, multiraft.ErrNotProposed)
@@ -132,6 +144,33 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 
 // IsBusy reports whether enough requests are in progress for the write limit of a home to apply to the next.
 func (s *Service) IsBusy() bool { return s.pendingCount.Load() >= unlimitedCount }
+
+// queueReply finishes r now or after the current flush. It runs on the Core's goroutine.
+func (r *Request) queueReply(reply kv.Reply, err error) {
+	s := r.service
+	if s.inlineReplyCount < maxInlineReplyCount {
+		s.inlineReplyCount++
+		r.finish(reply, err)
+	} else {
+		s.answered = append(s.answered, answeredRequest{r, reply, err})
+	}
+}
+
+// deliverReplies finishes the queued requests on a goroutine that Close waits for.
+func (s *Service) deliverReplies() {
+	s.inlineReplyCount = 0
+	if len(s.answered) == 0 {
+		return
+	}
+	answered := slices.Clone(s.answered)
+	clear(s.answered)
+	s.answered = s.answered[:0]
+	s.background.Go(func() {
+		for _, next := range answered {
+			next.request.finish(next.reply, next.err)
+		}
+	})
+}
 
 func (r *Request) finish(reply kv.Reply, err error) {
 	r.service.pendingCount.Add(-1)
@@ -179,12 +218,14 @@ func (s *Service) receive(from base.NodeID, packet []byte) {
 // enqueue passes next to the Core's goroutine. It returns false after Close.
 func (s *Service) enqueue(next input) bool {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.isClosed {
+		s.mutex.Unlock()
 		return false
 	}
 	s.inputs = append(s.inputs, next)
-	if len(s.inputs) == 1 {
+	isFirst := len(s.inputs) == 1
+	s.mutex.Unlock()
+	if isFirst {
 		syncutil.Wake(s.wakeups)
 	}
 	return true
@@ -219,6 +260,7 @@ func (s *Service) runCore() {
 			s.core.coordinator.abandonJobs()
 			s.core.prober.abandonProbes()
 			s.core.reader.abandonReads()
+			s.deliverReplies()
 			return
 		case <-timer.C:
 			// Answers that have already arrived must not count as missing.
@@ -249,4 +291,5 @@ func (s *Service) runCore() {
 func (s *Service) flush() {
 	s.core.Flush()
 	s.environment.submitRequests()
+	s.deliverReplies()
 }

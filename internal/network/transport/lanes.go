@@ -33,7 +33,13 @@ func newLaneCounters(name, help string) (counters [laneCount]prometheus.Counter)
 // arrive in order and at most once, but any of them may be lost. The result is false if payload
 // was dropped: the node was just unreachable, its queue is full, or payload exceeds MaxPayloadBytes.
 func (t *Transport) Send(lane Lane, to base.NodeID, payload []byte) bool {
-	if len(payload) > MaxPayloadBytes || !t.getLink(lane, to).send(frame{frameMessage, payload}) {
+	return t.SendWithInlineLimit(lane, to, payload, maxBufferedBytes)
+}
+
+// SendWithInlineLimit is Send for a caller whose own time is scarce. Another goroutine encrypts and
+// writes a payload of more than maxInlineBytes, at the cost of a copy and a wake-up.
+func (t *Transport) SendWithInlineLimit(lane Lane, to base.NodeID, payload []byte, maxInlineBytes int) bool {
+	if len(payload) > MaxPayloadBytes || !t.getLink(lane, to).sendWithInlineLimit(frame{frameMessage, payload}, min(maxInlineBytes, maxBufferedBytes)) {
 		droppedMessages[lane].Inc()
 		return false
 	}

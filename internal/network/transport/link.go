@@ -66,20 +66,23 @@ func (t *Transport) getLink(lane Lane, peer base.NodeID) *link {
 	return value.(*link)
 }
 
-func (l *link) send(f frame) bool {
+func (l *link) send(f frame) bool { return l.sendWithInlineLimit(f, maxBufferedBytes) }
+
+// sendWithInlineLimit leaves a payload of more than maxInlineBytes to the goroutine of drainQueue.
+func (l *link) sendWithInlineLimit(f frame, maxInlineBytes int) bool {
 	if fault.IsEnabled && !l.isLocal {
 		delayed := frame{f.kind, bytes.Clone(f.payload)}
-		if fault.InterceptMessage(l.peer, fault.Outbound, func() { l.write(delayed) }) {
+		if fault.InterceptMessage(l.peer, fault.Outbound, func() { l.write(delayed, maxInlineBytes) }) {
 			return true
 		}
 	}
-	return l.write(f)
+	return l.write(f, maxInlineBytes)
 }
 
-func (l *link) write(f frame) bool {
+func (l *link) write(f frame, maxInlineBytes int) bool {
 	l.mu.Lock()
 	connection := l.current
-	if connection == nil || l.isWriting || len(f.payload) > maxBufferedBytes {
+	if connection == nil || l.isWriting || len(f.payload) > maxInlineBytes {
 		defer l.mu.Unlock()
 		if l.queuedBytes >= maxQueuedBytes || (connection == nil && time.Since(l.dialFailedAt) < l.dialBackoff) {
 			return false

@@ -17,6 +17,9 @@ const (
 	minLinearNodeCount = 16
 	// barrierBacklogTime is how long after a barrier the transactions that it delayed may still be running.
 	barrierBacklogTime = 20 * time.Millisecond
+	// maxInlinePacketBytes is the largest packet that the Core's goroutine writes to a socket itself.
+	// Larger ones have dozens of messages, which means that inputs are queueing for that goroutine.
+	maxInlinePacketBytes = 1 << 10
 )
 
 // nodeEnvironment implements Environment on a real node.
@@ -154,5 +157,5 @@ func (e *nodeEnvironment) submitRequests() {
 // Send starts the log write first, because it may write to the socket from this goroutine.
 func (e *nodeEnvironment) Send(to base.NodeID, packet []byte) {
 	e.submitRequests()
-	e.Transport.Send(transport.LaneTransaction, to, packet)
+	e.Transport.SendWithInlineLimit(transport.LaneTransaction, to, packet, maxInlinePacketBytes)
 }

@@ -16,10 +16,10 @@ test:
 	$(GO_TEST) ./...
 	$(GO_TEST) -tags faults ./internal/base/fault ./internal/network/transport
 
-# GOFLAGS also reaches the build of the servers. A race in a server's log fails its test.
 test-race:
-	CGO_ENABLED=1 GOFLAGS=-race $(GO_TEST) ./test/faults ./internal/network/... ./internal/replication/... ./internal/shard/... ./internal/server/...
+	CGO_ENABLED=1 GOFLAGS=-race $(GO_TEST) ./internal/network/... ./internal/replication/... ./internal/shard/... ./internal/server/...
 
+# GOFLAGS also reaches the build of the servers. A race in a server's log fails its test.
 test-race-all:
 	CGO_ENABLED=1 GOFLAGS=-race go test -p 2 -parallel 4 -timeout 60m $$(go list ./internal/... | grep -v /simulator) \
 		./test/commands ./test/faults ./test/membership ./test/restore ./test/snapshot ./test/transactions

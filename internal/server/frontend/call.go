@@ -50,6 +50,8 @@ type call struct {
 	pendingValueBytes int
 	// byteCount is the memory charged for the call: its arguments, and later also its reply.
 	byteCount int
+	// largeTransactionBytes is its reservation in Server.largeTransactions.
+	largeTransactionBytes int64
 
 	// These fields are guarded by pipeline.mutex.
 	pipeline   *pipeline
@@ -179,6 +181,7 @@ func (c *call) countRequestKeys() int {
 // Complete implements multiraft.Completer.
 func (c *call) Complete() {
 	c.admission.Finish()
+	c.pipeline.connection.server.releaseLargeTransaction(c)
 	replies := c.request.Replies
 	if c.kind == callTransaction {
 		replies = c.transaction.Reply.Elements

@@ -192,9 +192,12 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 // neither finished nor deferred is submitted at the latest before the reader next blocks.
 func (c *connection) enqueue(call *call) {
 	if call.kind != callLocal && call.isWrite {
-		var err error
-		call.admission, err = c.admitWrite(call)
+		err := c.reserveLargeTransaction(call)
+		if err == nil {
+			call.admission, err = c.admitWrite(call)
+		}
 		if err != nil {
+			c.server.releaseLargeTransaction(call)
 			c.server.store.Unwatch(call.request.Watches)
 			call.setError(err)
 		}

@@ -116,11 +116,13 @@ type Server struct {
 
 	// overdraft is held by the one connection whose request may exceed Memory.
 	overdraft, refusals, handshakePermits *semaphore.Weighted
-	memoryWaiterCount, connectionCount    atomic.Int64
-	isEvictionScheduled                   atomic.Bool
-	writePause                            atomic.Pointer[cachedWritePause]
-	load                                  loadSampler
-	slowLog                               slowLog
+	// largeTransactions bounds the bytes of the large TXNs in progress, which Memory counts too.
+	largeTransactions                  *memory.Account
+	memoryWaiterCount, connectionCount atomic.Int64
+	isEvictionScheduled                atomic.Bool
+	writePause                         atomic.Pointer[cachedWritePause]
+	load                               loadSampler
+	slowLog                            slowLog
 
 	mutex            sync.Mutex
 	connections      map[*connection]struct{}
@@ -136,14 +138,15 @@ func NewServer(config Config) *Server {
 	limits.IdleTimeout = cmp.Or(limits.IdleTimeout, DefaultLimits.IdleTimeout)
 	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, DefaultLimits.WriteTimeout)
 	server := &Server{
-		Config:           config,
-		router:           router{membership: config.Membership, coverage: scanCoverage{origin: time.Now()}},
-		startTime:        time.Now(),
-		tlsConfig:        config.Security.Certificates.NewServerConfig(),
-		overdraft:        semaphore.NewWeighted(1),
-		refusals:         semaphore.NewWeighted(maxRefusalCount),
-		handshakePermits: newHandshakePermits(),
-		connections:      map[*connection]struct{}{},
+		Config:            config,
+		router:            router{membership: config.Membership, coverage: scanCoverage{origin: time.Now()}},
+		startTime:         time.Now(),
+		tlsConfig:         config.Security.Certificates.NewServerConfig(),
+		overdraft:         semaphore.NewWeighted(1),
+		largeTransactions: memory.NewAccount(config.Memory.GetLimitBytes() / largeTransactionDivisor),
+		refusals:          semaphore.NewWeighted(maxRefusalCount),
+		handshakePermits:  newHandshakePermits(),
+		connections:       map[*connection]struct{}{},
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.limitConnections()

@@ -8,16 +8,18 @@ const SlotCount = 16384
 // Slot is a hash slot, from 0 to SlotCount-1.
 type Slot uint16
 
-// crc16Table is the lookup table of CRC-16/XMODEM.
-var crc16Table = func() (table [256]uint16) {
-	for index := range table {
-		checksum := uint16(index) << 8
-		for range 8 {
-			checksum = checksum<<1 ^ 0x1021*(checksum>>15)
+// crc16Tables[n][value] is the CRC-16/XMODEM of the byte value followed by n zero bytes.
+var crc16Tables = func() (tables [4][256]uint16) {
+	for value := range 256 {
+		checksum := uint16(value) << 8
+		for zeroCount := range tables {
+			for range 8 {
+				checksum = checksum<<1 ^ 0x1021*(checksum>>15)
+			}
+			tables[zeroCount][value] = checksum
 		}
-		table[index] = checksum
 	}
-	return table
+	return tables
 }()
 
 // ComputeSlot returns the slot of key. If key has a non-empty {hash tag}, only the tag is hashed.
@@ -28,8 +30,11 @@ func ComputeSlot(key []byte) Slot {
 		}
 	}
 	var checksum uint16
+	for ; len(key) >= 4; key = key[4:] {
+		checksum = crc16Tables[3][byte(checksum>>8)^key[0]] ^ crc16Tables[2][byte(checksum)^key[1]] ^ crc16Tables[1][key[2]] ^ crc16Tables[0][key[3]]
+	}
 	for _, value := range key {
-		checksum = checksum<<8 ^ crc16Table[byte(checksum>>8)^value]
+		checksum = checksum<<8 ^ crc16Tables[0][byte(checksum>>8)^value]
 	}
 	return Slot(checksum % SlotCount)
 }

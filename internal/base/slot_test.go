@@ -28,3 +28,21 @@ func TestShardsPartitionTheSlots(t *testing.T) {
 		}
 	}
 }
+
+func TestComputeSlotMatchesTheBitwiseChecksumAtEveryLength(t *testing.T) {
+	var key []byte
+	var checksum uint16
+	for index := range 1000 {
+		value := byte(index * 37)
+		if value == '{' {
+			continue
+		}
+		key, checksum = append(key, value), checksum^uint16(value)<<8
+		for range 8 {
+			checksum = checksum<<1 ^ 0x1021*(checksum>>15)
+		}
+		if actual, expected := ComputeSlot(key), Slot(checksum%SlotCount); actual != expected {
+			t.Fatalf("ComputeSlot(%x) = %d, expected %d", key, actual, expected)
+		}
+	}
+}

@@ -36,6 +36,8 @@ repository, state transfer and restore were replaced. This check was written by 
 - One run expected an exact `cut_time` from a coordinator whose clock was a year off. It had used its peers' time, which was about 10 ms behind.
 - Under a partition, a snapshot held a transaction that had got `UNKNOWN`, while `GET` returned the old value for another 1.1 s. The commit rule
   permits that, and so did 0.1's. The old register check was wrong, and its correction was reviewed separately.
+- A healthy shard showed an acknowledged transaction from memory, and lost it when the shard of its id was recovered. The report listed it, and
+  the docs permit it. The check excused the transaction, but not the earlier read. Reads after the report are still not excused.
 - The S3 server omitted `LastModified`, on which 0.1 panics. One run named a transition that its test binary lacked.
 - A load of only increments and reads did not reproduce the torn read in 24 faults, so it was dropped. The race seems to need a descheduled goroutine.
 

@@ -62,7 +62,7 @@ func addValidGroups(r *record) {
 func loseShard(r *record, key string, completeUntil time.Duration, partialIDs ...struct{ ID string }) {
 	r.Snapshots, r.Points = nil, nil
 	r.Report = recoveryReport{Shards: []recoveredShard{{ID: computeShardID(key), CompleteUntil: processStart.Add(completeUntil)}}, Transactions: partialIDs}
-	r.excuseReportedLosses(20 * time.Second)
+	r.excuseReportedLosses(20*time.Second, 20*time.Second)
 }
 
 func TestPermittedLossesAreNoViolations(t *testing.T) {
@@ -172,6 +172,11 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		{"partial-transaction", "not reported by shard recover", func(r *record) { delete(r.Final, "{b}counter"); loseShard(r, "{b}", 0) }},
 		{"lost-write", "before complete_until", func(r *record) { r.Final["list"] = "a,"; loseShard(r, "list", 7*time.Second) }},
 		{"lost-write", "on a shard that was not recovered", func(r *record) { r.Final["list"] = "a,"; loseShard(r, "{b}", 0) }},
+		{"uncommitted-transaction", "a lost transaction is read after shard recover", func(r *record) {
+			r.Bitmasks[0].Reads[0].Start, r.Bitmasks[0].Reads[0].End = time.Minute, time.Minute
+			delete(r.Final, "{b}counter")
+			loseShard(r, "{b}", 0, struct{ ID string }{"x"})
+		}},
 		{"missing-transaction", "stale read", func(r *record) { r.Bitmasks[0].Reads[1].Values[0] = 0 }},
 		{"uncommitted-transaction", "dirty read", func(r *record) { r.Bitmasks[0].Reads[1].Values[2] = 4 }},
 		{"read-order", "an UNKNOWN transaction disappears", func(r *record) { r.Bitmasks[0].Reads[0].Values[0] = 3 }},

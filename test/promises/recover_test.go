@@ -87,7 +87,7 @@ func (c *combinations) recoverLostShards(*workload) {
 	if len(requireOutput[recoveryReport](c.t, result).Shards) == 0 && hasRestart {
 		result = c.retryAdmin("shard", "recover", "--last-report") // An interrupted run has done the work.
 	}
-	report := requireOutput[recoveryReport](c.t, result)
+	report, reportTime := requireOutput[recoveryReport](c.t, result), getTime()
 	during.Report, c.maxForkCount = report, c.maxForkCount+1
 	for _, recovered := range report.Shards {
 		c.statistics.recordEvent(fmt.Sprint("recovered shard, from the repository: ", recovered.Source != ""), 0)
@@ -113,7 +113,7 @@ func (c *combinations) recoverLostShards(*workload) {
 	stopLoad()
 	c.readFinalState(during)
 	stopCollection()
-	during.excuseReportedLosses(lossTime)
+	during.excuseReportedLosses(lossTime, reportTime)
 	during.checkLightLoad()
 	if len(during.Violations) == 0 && *transactionRetention > settleTimeout {
 		c.replayIncrements(during, lossTime+time.Second)
@@ -145,8 +145,20 @@ func (c *cluster) replayIncrements(w *workload, endTime time.Duration) {
 	w.checkBitmasks()
 }
 
+// clearLostBit removes bit from the reads before reportTime of each counter that lacks it in final. A healthy
+// shard shows an outcome from memory, and can lose it together with the shard of the id.
+func (g *bitmaskGroup) clearLostBit(bit int, final map[string]string, reportTime time.Duration) {
+	for _, read := range g.Reads {
+		for keyIndex := range read.Values {
+			if read.Start < reportTime && parseBitmask(final[g.getCounterKey(keyIndex)])>>bit&1 == 0 {
+				read.Values[keyIndex] &^= 1 << bit
+			}
+		}
+	}
+}
+
 // excuseReportedLosses makes unknown the outcome of each request that r.Report permits to be lost. All other promises stay in force.
-func (r *record) excuseReportedLosses(lossTime time.Duration) {
+func (r *record) excuseReportedLosses(lossTime, reportTime time.Duration) {
 	mayBeLost := func(start, end time.Duration, keys ...string) bool {
 		return start < lossTime && slices.ContainsFunc(r.Report.Shards, func(recovered recoveredShard) bool {
 			return !recovered.IsComplete && processStart.Add(end+*clockError).After(recovered.CompleteUntil) &&
@@ -175,6 +187,7 @@ func (r *record) excuseReportedLosses(lossTime time.Duration) {
 			}
 			if !send.Reply.isRefused() && mayBeLost(send.Start, send.End, keys...) {
 				send.Reply, isUncertain = reply{Error: "UNKNOWN after the reply " + send.Reply.Text + send.Reply.Error}, true
+				group.clearLostBit(bit, r.Final, reportTime)
 			}
 		}
 		group.Reads = slices.DeleteFunc(group.Reads, func(read bitmaskRead) bool {

@@ -88,6 +88,9 @@ func (w *workload) stepIncrement(c *client) {
 	for _, keyIndex := range current.KeyIndexes {
 		command = append(command, "INCRBY", group.getCounterKey(keyIndex), strconv.Itoa(1<<bit))
 	}
+	if rand.N(200) == 0 { // Large transactions have a queue of their own. This guard is always true.
+		command = append(command, "IFNE", group.Prefixes[current.KeyIndexes[0]]+"absent", strings.Repeat(bulkValue, 5))
+	}
 	start := getTime()
 	result := c.send(current.ID, command)[0]
 	current.Send = operation{Command: command, Start: start, End: getTime(), Reply: result}

@@ -30,8 +30,8 @@ repository, state transfer and restore were replaced. This check was written by 
 
 ## Faults of the check
 
-- Five runs timed out in Porcupine: after one unknown transaction, every later point was a read without an end. Two earlier ones did too, without
-  keeping a record. A point is now bounded by the transaction that wrote its value. The four kept records then passed in under 0.5 s each.
+- Six runs timed out in Porcupine: after one unknown transaction, every later point was a read without an end. A point is now bounded by
+  the transaction that wrote its value. Four records then passed in under 0.5 s each. The other two were not kept, so six histories stayed undecided.
 - Three runs treated a snapshot as a recovery point although points were off.
 - One run expected an exact `cut_time` from a coordinator whose clock was a year off. It had used its peers' time, which was about 10 ms behind.
 - Under a partition, a snapshot held a transaction that had got `UNKNOWN`, while `GET` returned the old value for another 1.1 s. The commit rule
@@ -43,4 +43,17 @@ repository, state transfer and restore were replaced. This check was written by 
 
 ## Results
 
-RESULTS
+All runs were on one busy machine, with 4 to 16 servers for the recorded workload.
+
+| Commits | Runs | Failed | Requests | Faults | Cuts checked | Restores (complete) | Shard recoveries | Forks |
+|---|---|---|---|---|---|---|---|---|
+| All, 314436c to 2d57fcd | 76 | 20 | 80.6 M | 1,008 | 6,099 | 121 (94) | 87 | 17 |
+| From 32660ad, after the fixes | 17 | 1 | 18.6 M | 197 | 1,263 | 27 (20) | 21 | 5 |
+| 2d57fcd | 7 | 0 | 6.5 M | 77 | 450 | 9 (5) | 11 | 3 |
+
+The product caused 8 of the failed runs and the check 12, all listed above. The one failure after the fixes was the unexcused read. A restore
+that did not complete was cancelled or failed during its fault, and the cluster was checked for its old contents. The runs covered 484 of the
+592 pairs of 37 faults and 16 activities. Sixteen dumps found their cut already expired.
+
+Not checked: separate machines, large shards, the 100 ms of P4 (the delay probe needs idle cores), retention over real months, and a copy that
+runs at the same time as its original.

@@ -7,13 +7,13 @@ separated by semicolons are single runs. "Busy" is a 32-core machine that also r
 
 | Goal | Measured | Commit | Result |
 |---|---|---|---|
-| Barrier-window p99 at most 1.25 times the floor, 400 servers, 500,000 transfers/s | 400 servers not measured. 24 servers: 1.6; 1.2 times. 100 servers: 1.7 times. | 314436c, 1ee528f | Missed at a smaller size |
+| Barrier-window p99 at most 1.25 times the floor, 400 servers, 500,000 transfers/s | 400 servers not measured. 24 servers: 1.6 times. 100 servers: 1.7 times. One adjacent pair each ([payment-load-at-scale.md](payment-load-at-scale.md)). | 314436c, 1ee528f | Missed at a smaller size |
 | Packets per server at most 1.1 times the floor | 0.97 on 24 servers, 1.03 on 100 | 314436c, 1ee528f | Met at a smaller size |
 | Offered three times the peak for a minute: 85% of the peak | 107; 97; 101%, but for 4 s only | caa0af4 | Partly measured |
 | There, the excess refused within 100 ms | Most of it timed out after 2 s or more: 840,000 failures against at most 190,000 resends | caa0af4 | Missed |
-| There, no leader lost, snapshots complete, normal 2 s later; the same behind a capped network, and after a client's pause | Not measured | | |
-| 3 nodes, 512 in flight: 110,000/s, p99 12 ms | 55,200/s, 18.3 ms | caa0af4 | Missed |
-| 3 nodes, peak: 400,000/s, 18,000 per CPU-second | 125,000/s, 5,900 | caa0af4 | Missed |
+| There, no leader lost, snapshots complete, normal 2 s later; the same behind a capped network, and after a client's pause | Not measured as stated. On 24 servers, with the hot leader capped at 50 Mbit/s and a zone down, 42,098 transfers failed. | A variant of b5ac559 | |
+| 3 nodes, 512 in flight: 110,000/s, p99 12 ms | 54,200/s, 17.4 ms; 2.3 times PostgreSQL 15 | 22ab970 | Missed |
+| 3 nodes, peak: 400,000/s, 18,000 per CPU-second | 148,000/s, 6,230 | 22ab970 | Missed |
 | p99 twice a SET's at 2,000/s | 2.05; 2.14; 2.16 times | caa0af4 | Missed narrowly |
 | Hot account near zero: p99 1.5 times that with an ample balance | 1.26; 1.28; 1.18 times | caa0af4 | Met |
 | A frozen or killed node: p99 of other transfers 250 ms on a shared connection, twice quiet elsewhere | Not measured under load. One affected request was answered after 234 ms (busy). | | |
@@ -30,7 +30,7 @@ The goals are for dense nodes under the payment load, to S3. No run had all thre
 | Request to COMPLETE in 10 s at p99, also during a rebuild, merge or scrub, and after a bulk load | Six VMs: at most 1.6 s of 29, 8 of them during a scrub; 8.0 s after a bulk load. Not measured during a rebuild. | 8d76672 | Met at a smaller size |
 | The hourly cut within 1 s after the hour | Not measured | | |
 | A lost site loses the last 10 s, at p99 | 5.4 s on six VMs; 6.3 s on 100 servers | 8d76672, e759173 | Met at a smaller size |
-| Write p99 1.1 times that without backup | Six VMs: 58; 63 against 74; 70 ms. | 8d76672 | Met at a smaller size |
+| Write p99 1.1 times that without backup | Six VMs: 58; 63 against 74; 70 ms. 100 servers: 228 ms in the barrier window against 169 without backup. | 8d76672, e759173 | Met on six VMs only |
 | First copy at 150 MB/s a node | 37 MB/s on six VMs with one S3 server | 8d76672 | Missed |
 | Its p99 within 1.5 times quiet | 1.7; 2.0; 1.8 times with 10 GB on one machine | a5ad399 | Missed |
 | Peak within 10% with recovery points | 553; 626; 646 against 593; 605; 651 thousand SETs/s | 3d9f369 | Met |
@@ -83,3 +83,32 @@ of 697fce8 and 13 s in the second of caa0af4, and under 6 s otherwise.
 - The overload run does not separate the builds: 0.1 also keeps its peak for 4 s without a hot account. Its collapses needed a hot account or a saturated network.
 - The goals were set against figures of 0.1 from another day: 98,600 transfers/s, and 4,700 SETs per CPU-second. Side by side, 0.1 gave 128,000 and 3,450.
   Against the old figures, 0.2 would have shown a gain at the peak and a loss for SETs, and neither is real.
+
+## 22ab970, every run
+
+Another idle machine of that size. The CPUs waited for their host for at most 12 s in a round. No operation failed.
+
+| Transfers, 8,192 in flight, in turn | caa0af4 | 22ab970 |
+|---|---|---|
+| Per second | 93,307; 113,462; 123,291 | 154,081; 141,618; 147,823 |
+| Per CPU-second | 4,800; 5,342; 5,766 | 6,467; 5,979; 6,225 |
+| p99 | 246; 203; 119 | 92; 104; 97 |
+| Resends | 14,349; 11,516; 3,965 | 774; 1,307; 711 |
+
+The commits between them include those of [transaction-cpu-cost.md](transaction-cpu-cost.md) and a change to garbage collection, which were not
+measured apart. caa0af4 was slower here than on the first machine, so the gain is 30% by this table and 18% against that one.
+
+| Scenario | Figure | Runs |
+|---|---|---|
+| `payments/mix` | Quiet p99 | 8.09; 7.38; 6.92 |
+| | Barrier-window p99 | 9.00; 7.85; 7.29 |
+| | Writes per CPU-second | 639; 670; 723 |
+| `peers/transfers` | Stillpoint, per second | 56,501; 54,174; 53,470 |
+| | PostgreSQL | 24,263; 23,489; 22,908 |
+| `peers/pipelined` | Stillpoint, thousands a second | 2,144; 2,097; 2,028 |
+| | Valkey | 997; 993; 987 |
+| `windows/writes` | p99: quiet, barrier, export, between | 5.64, 5.48, 5.86, 5.43 |
+| `restore/90-shards`, 3 GB | MB/s, and the disk's | 1,453 and 2,251 |
+
+`windows/writes`, `failures/failover`, `peers/unpipelined`, `workloads/get`, `workloads/mget` and the restore ran once. For lack of time,
+`backup/dense`, etcd, the peers' snapshots, the peers with a merchant account and the plots were not run on this commit.

@@ -11,9 +11,9 @@ NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 build:
 	CGO_ENABLED=0 go build -o bin/stillpoint ./cmd/stillpoint
 
-# Needs only Go.
+# Needs only Go. The longest package starts first.
 test:
-	$(GO_TEST) ./...
+	$(GO_TEST) ./test/mutation ./...
 	$(GO_TEST) -tags faults ./internal/base/fault ./internal/network/transport
 
 test-race:

@@ -1,4 +1,4 @@
-# The payment load on 24 and 100 servers
+# The payment load on 24 to 100 servers
 
 Each server and each generator has a 4-core cloud VM (AMD EPYC, 2 to 3 ms round trip), with one generator for four servers. Traffic
 passes through user-space tunnels on the same cores, and single VMs lost up to 2.2 cores to other tenants. A server leads 30 shards and
@@ -94,6 +94,30 @@ On 24 servers with 5,000 hot transfers a second, the failed payments were:
 A paused node is slow but has capacity, so a low target only costs throughput there, and the first row shows no gain. In the second, the failures
 begin when the zone returns. The entries for returning followers are not paced, and that link has no room for them. This is not fixed.
 
+## 64 servers, with all of these changes (2d57fcd)
+
+Machines for 100 servers were not available, so the collapse above was not retested at its size.
+
+80,000 transfers a second on 1,920 shards, one cluster throughout. Each run has 10 snapshots and directly follows its floor of 32 s.
+The run with backup off came first: p50 28, p99 80, slowest write 251.
+
+| Pair | Floor's barrier p99 | Barrier p99 | Ratio | Quiet p99 | Slowest write | Packets/s per server (floor) | Request to COMPLETE | Backup lag p99 |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 48.3 | 80.4 | 1.66 | 66 | 236 | 9,620 (9,670) | 1.6 to 2.7 s | 6.1 s |
+| 2 | 91.4 | 194.7 | 2.13 | 255 | 921 | 9,630 (9,520) | 2.0 to 3.4 s | 6.2 s |
+| 3 | 91.8 | 184.2 | 2.01 | 108 | 568 | 9,150 (9,380) | 1.6 to 3.1 s | 5.8 s |
+
+**The median ratio is 2.0, and the goal was 1.25.** In pairs 2 and 3, one VM lost 1.2 to 2.0 cores. All 30 snapshots completed and passed the
+checker, 29 at the first attempt, as did the 3 of 22 recovery points that were checked. No payment failed.
+
+Between pairs 2 and 3, a run of 74 s had a member frozen for 2 s, the coordinator killed during an export, and a zone killed for 15 s. That zone had
+the hot account's leader. No payment failed, and 18 of 18 snapshots completed, in 22 attempts. The p99 of the worst second was 1.3 s at the freeze,
+0.7 s at the zone's loss and 2.5 s at its return. The slowest write took 4.5 s, and the backup lag had a p99 of 7.2 s.
+
+**That run failed the checker with 20 violations.** All are in the one snapshot cut while the zone returned. The 10 that the report lists are journal
+keys still present 0.5 to 0.9 s after their expiry. Every total was right. A cut judges expiry by each shard's replicated clock, which stands still while
+the shard applies nothing. That is the likely cause; it is neither confirmed nor fixed.
+
 ## Restores
 
 | Recovery point of | Into | Keys | Time | Check |
@@ -105,3 +129,7 @@ begin when the zone returns. The entries for returning followers are not paced, 
 
 100 processes with 12,000 shards served after 88 s, on 32 cores with a load average of 118 to 249 from other work. At 500 transfers a second,
 5 snapshots completed in 22 attempts. They and 2 recovery points passed the checker, and no write failed.
+
+**1,000 processes with 16,384 shards did not start** (2d57fcd). `dev` gave up after three minutes, with the cluster initialized but not every shard
+served. The load average reached 1,700, and the logs had 13,680 refused peer connections. They ran at nice 15 beside other work, and release 0.1 was not
+tried, so this does not show whether it is a regression.

@@ -186,7 +186,7 @@ func normalizeReply(commandName string, reply *resp.Reply) {
 func startValkey(t *testing.T) (address string) {
 	port := clustertest.ReservePorts(t, 2)
 	command := exec.Command("valkey-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--cluster-port", strconv.Itoa(port+1),
-		"--cluster-enabled", "yes", "--save", "", "--dir", t.TempDir())
+		"--cluster-enabled", "yes", "--save", "", "--slowlog-log-slower-than", "-1", "--dir", t.TempDir())
 	if err := devcluster.StartProcess(command); err != nil {
 		t.Fatal(err)
 	}
@@ -214,7 +214,9 @@ func compareWithValkey(t *testing.T, shardCount int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	addresses := []string{clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: shardCount}).ListClientAddresses()[0], startValkey(t)}
+	// Both slow logs stay empty, because their entries would depend on timing.
+	options := devcluster.Options{NodeCount: 1, ShardCount: shardCount, Environment: []string{"STILLPOINT_SLOWLOG_THRESHOLD=1h"}}
+	addresses := []string{clustertest.Start(t, options).ListClientAddresses()[0], startValkey(t)}
 	// Two sessions take turns, so that one changes the keys that the other watches.
 	var sessions [2][2]serverConnection
 	for session := range sessions {

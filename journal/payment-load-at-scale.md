@@ -133,3 +133,16 @@ the shard applies nothing. That is the likely cause; it is neither confirmed nor
 **1,000 processes with 16,384 shards did not start** (2d57fcd). `dev` gave up after three minutes, with the cluster initialized but not every shard
 served. The load average reached 1,700, and the logs had 13,680 refused peer connections. They ran at nice 15 beside other work, and release 0.1 was not
 tried, so this does not show whether it is a regression.
+
+## The start of 1,000 processes is a regression
+
+The first guess was that the busy machine had caused that failure. It had not. One run each on the idle 32-core machine, with the data on a tmpfs:
+
+| `stillpoint dev` | Build | Until every shard serves |
+|---|---|---|
+| 1,000 nodes, 16,384 shards | 697fce8 | 8 s |
+| 1,000 nodes, 16,384 shards | 5c55e2a | Not within 90 s |
+| 400 nodes, 12,000 shards | 5c55e2a | 5 s; three snapshots then completed at the first attempt, with holds of 3.7 to 9.6 ms |
+
+All 1,000 nodes joined, and all cores stayed busy. The logs had 6,628 refused peer connections, of which the two that I read were timeouts, and
+1,803 failures to reach the coordinator. No profile was taken, and the cause is unknown.

@@ -62,6 +62,20 @@ func (s system) listEngineFiles() (paths []string) {
 	return paths
 }
 
+// evictDataDirectories removes all files of the stopped nodes from the page cache, as a reboot does.
+func (s system) evictDataDirectories() (err error) {
+	syscall.Sync()
+	for _, node := range s.Nodes() {
+		err = errors.Join(err, filepath.WalkDir(node.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return err
+			}
+			return evictFile(path)
+		}))
+	}
+	return err
+}
+
 // withoutPageCache calls run, and meanwhile keeps the engines' files out of the page cache.
 func (s system) withoutPageCache(ctx context.Context, run func() error) error {
 	ctx, cancel := context.WithCancel(ctx)

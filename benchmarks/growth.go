@@ -49,18 +49,21 @@ func (t *trial) measureGrowth(name string, data *growingData, keyCount float64) 
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(r.options.Repository)) }()
+	// The node takes long to fill, so a failed stage after that does not cancel the later ones.
+	var lateErr error
 	err = t.withStillpoint(r.options, clusterclient.Options{}, func(s system) error {
 		for _, percentage := range growthPercentages {
 			if err := r.measureSize(s, formatStage(percentage), keyCount*float64(percentage)/100); err != nil {
 				return err
 			}
 		}
-		return errors.Join(t.plotGrowth(name, keyCount), r.measureSoakAndRestart(s))
+		lateErr = errors.Join(t.plotGrowth(name, keyCount), r.measureSoak(s), r.measureRestarts(s), r.measureSnapshot(s, "last_snapshot"))
+		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = t.withStillpoint(r.options, clusterclient.Options{}, r.measureRestore)
 	}
-	return t.withStillpoint(r.options, clusterclient.Options{}, r.measureRestore)
+	return errors.Join(lateErr, err)
 }
 
 func formatStage(percentage int) string { return strconv.Itoa(percentage) + "%_" }
@@ -124,6 +127,7 @@ func (r growthRun) measurePayments(s system, stage string, duration time.Duratio
 		latency, err := r.runCommands(s, transfersPerServer, duration, r.data.newPayment)
 		err = errors.Join(err, reads.Wait())
 		r.recordLatency(stage+"transfer", latency)
+		r.record(stage+"transfer_max_ms", float64(latency.Max))
 		r.recordLatency(stage+"get", readLatency)
 		return err
 	})
@@ -144,24 +148,22 @@ func (r growthRun) recordResources(s system, stage string) (err error) {
 	return errors.Join(err, r.recordPeakMemory(s, stage+"peak_rss_MiB"))
 }
 
-func (r growthRun) measureSoakAndRestart(s system) error {
-	const partCount = 3
+func (r growthRun) measureSoak(s system) (err error) {
+	const partCount = 6
 	for part := 1; part <= partCount && *soakDuration > 0; part++ {
 		stage := fmt.Sprintf("soak_%d_", part)
-		if err := errors.Join(r.measurePayments(s, stage, *soakDuration/partCount), r.recordResources(s, stage)); err != nil {
-			return err
-		}
+		err = errors.Join(err, r.measurePayments(s, stage, *soakDuration/partCount), r.recordResources(s, stage))
 	}
-	// The node bounds its replay by time, so a longer run would leave no more to replay.
-	if _, err := r.runCommands(s, transfersPerServer, 3**phaseDuration, r.data.newPayment); err != nil {
-		return err
-	}
+	return err
+}
+
+// measureRestarts kills the node twice. The first restart finds none of its files in the page cache.
+func (r growthRun) measureRestarts(s system) error {
 	s.KillNodes()
-	err := s.withoutPageCache(r.ctx, func() error { return r.measureRestart(s, r.data.newPayment) })
-	if err != nil {
-		return err
-	}
-	return r.measureSnapshot(s, "last_snapshot")
+	err := errors.Join(s.evictDataDirectories(), s.withoutPageCache(r.ctx, func() error { return r.measureRestart(s, "cold_restart_s", r.data.newPayment) }))
+	_, loadErr := r.runCommands(s, transfersPerServer, 3**phaseDuration, r.data.newPayment)
+	s.KillNodes()
+	return errors.Join(err, loadErr, r.measureRestart(s, "restart_s", r.data.newPayment))
 }
 
 // measureRestore audits the last snapshot, and restores it into the empty node of s.

@@ -148,7 +148,7 @@ func (t *trial) measureLargeNode(s system) error {
 		return err
 	}
 	s.KillNodes()
-	return s.withoutPageCache(t.ctx, func() error { return t.measureRestart(s, counters.newIncrement) })
+	return s.withoutPageCache(t.ctx, func() error { return t.measureRestart(s, "restart_s", counters.newIncrement) })
 }
 
 // measureSustainedWrites overwrites uniform keys in a closed loop for six phases, and reports the last.
@@ -189,7 +189,7 @@ func (t *trial) measureSustainedWrites(s system) error {
 }
 
 // measureRestart starts the killed nodes, and records the time until every shard serves.
-func (t *trial) measureRestart(s system, newWrite func() []string) error {
+func (t *trial) measureRestart(s system, name string, newWrite func() []string) error {
 	startTime := time.Now()
 	if err := s.StartNodes(); err != nil {
 		return err
@@ -199,7 +199,7 @@ func (t *trial) measureRestart(s system, newWrite func() []string) error {
 	}
 	// A write is acknowledged only after its shard has applied the replayed log.
 	_, err := t.runCommands(s, 100_000, 10*time.Millisecond, newWrite)
-	t.record("restart_s", time.Since(startTime).Seconds())
+	t.record(name, time.Since(startTime).Seconds())
 	return err
 }
 

@@ -20,9 +20,13 @@ func init() {
 		{"commit notice in elections", "internal/replication/multiraft/election.go", "if e.membership.targetVersion != 0 &&", "if false &&", selectCoreTests("AnyStepOfAMove")},
 		{"clock quorum", "internal/replication/multiraft/clock.go", "candidate != 0 && members.hasQuorum(isDemanded)", "candidate > offset && isDemanded(voter)", selectCoreTests("MinorityOfClocks")},
 		{"fetch of a moved entry", "internal/replication/multiraft/fetch.go", "case location != f.log.getLocation(index):", "case false:", selectCoreTests("MovedEntry")},
-		{"bound of catch-up", "internal/replication/multiraft/fetch.go", "c.fetchedBytes < c.QueueBytes/2", "true", selectCoreTests("ReturningNodeLags")},
+		{"bound of catch-up", "internal/replication/multiraft/catch_up.go", "c.fetchedBytes < c.QueueBytes/2", "true", selectCoreTests("ReturningNodeLags")},
+		{"pacing of catch-up", "internal/replication/multiraft/catch_up.go", "if !s.isUrgent {", "if false {", selectCoreTests("CatchUpLeaves")},
+		{"catch-up for a quorum", "internal/replication/multiraft/catch_up.go", "|| !hasQuorum &&", "|| !hasQuorum && false &&", selectCoreTests("CatchUpThatAQuorum")},
+		{"guaranteed rate of catch-up", "internal/replication/multiraft/catch_up_window.go", "committedBytes*5/4", "committedBytes*0", selectCoreTests("CatchUpEnds")},
+		{"last chunk of catch-up", "internal/replication/multiraft/replica.go", "if !r.catchUp.isReadingTail() {", "if true {", selectCoreTests("CatchUpEnds")},
 		{"share of the apply queue", "internal/replication/multiraft/apply_backlog.go", "if totalBytes < limitBytes {", "if groupBytes = totalBytes; true {", selectCoreTests("ApplyBacklog")},
 		{"leader under overload", "internal/replication/multiraft/leader.go", "!progress.RecentActive && progress.Match > 0", "false", selectCoreTests("SlowResponses")},
-		{"lag of a returning replica", "internal/replication/multiraft/catch_up.go", "t.log.appliedIndex < t.query.round ||", "", selectCoreTests("ReturningNodeLags")},
+		{"lag of a returning replica", "internal/replication/multiraft/lag.go", "t.log.appliedIndex < t.query.round ||", "", selectCoreTests("ReturningNodeLags")},
 	}...)
 }

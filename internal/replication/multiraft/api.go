@@ -6,7 +6,7 @@
 //
 // A Core consists of a peerTable, a logWriter and one replica per group. A replica wraps a Raft node,
 // and has one part for each job: proposals, quorum checks, elections, leading, lag, the apply
-// backlog, reading old entries, and receiving states.
+// backlog, reading old entries, sending them, and receiving states.
 package multiraft
 
 import (

@@ -87,6 +87,7 @@ func (b *applyBacklog) queueApply(entries []raftpb.Entry) {
 		task.Applied.Index, task.Applied.Term = entry.Index, entry.Term
 	}
 	b.log.appliedIndex = task.Applied.Index
+	b.catchUp.observeCommit(task.byteCount)
 	b.submitTask(task)
 }
 

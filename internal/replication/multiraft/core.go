@@ -79,9 +79,10 @@ type Core struct {
 	removed map[base.GroupID]base.ReplicaID
 	// dirty replicas may have Raft output. proposing replicas have queued proposals.
 	dirty, proposing []*replica
-	// These replicas wait to acknowledge entries, to read old ones, and to receive a state.
-	withholding, fetchQueue, transferQueue []*replica
-	completed                              []Completer
+	// These replicas wait to acknowledge entries, and to receive a state.
+	withholding, transferQueue []*replica
+	catchUpQueue               []*catchUpStream
+	completed                  []Completer
 
 	peerTable
 	logWriter
@@ -159,7 +160,7 @@ func (c *Core) Flush() {
 	c.proposeQueued()
 	c.processDirty()
 	c.withholding = slices.DeleteFunc(c.withholding, func(r *replica) bool { return r.backlog.sendWithheld() })
-	c.startFetches()
+	c.startChunks()
 	c.startTransfers()
 	c.sendBatches()
 }
@@ -207,11 +208,10 @@ func (c *Core) runTick() {
 		if haveClocksChanged {
 			r.clock.update(&r.membership, c.getClockOffset)
 		}
-		if r.lag.isCatchingUp && r.leader != 0 && !r.isDamaged && !c.isExpired(c.startTime, rebuildStartWindow) {
+		if r.lag.isReturning() {
 			c.rebuildingUntil = c.now + maxRebuildPause
 		}
 		r.proposals.expireProposals()
-		r.fetcher.dropUnusedWindow()
 		if r.install != nil {
 			continue
 		}

@@ -5,22 +5,16 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// A leader reads old entries for a lagging follower one window at a time. The windows of all groups
-// share half of QueueBytes, so that a returning node cannot crowd out current writes.
-
-// fetcher loads the window of one replica's log.
+// fetcher reads the entries of one replica that are no longer in memory.
 type fetcher struct {
 	*replica
-	isFetching, isFetchQueued bool
-	// windowBytes is the replica's part of fetchedBytes.
-	windowBytes int64
+	// movingBytes is the size of the entries that are being read to be logged again, or 0.
+	movingBytes int64
 	// damagedIndex is the last entry that failed its checksum. A follower that needs it gets a state instead.
 	damagedIndex uint64
 }
@@ -32,8 +26,8 @@ type Fetch struct {
 	locations  []entryLocation
 	entries    []raftpb.Entry
 	err        error
-	// isMove means that the entries are to be logged again.
-	isMove bool
+	// stream receives the entries. If it is nil, they are logged again.
+	stream *catchUpStream
 }
 
 // Read loads and verifies the entries. It is safe to call concurrently with the Core.
@@ -49,110 +43,51 @@ func (f *Fetch) Read(readLog ReadLogFunc) {
 	}
 }
 
-// queueFetch runs after Raft has missed an entry. It waits for the follower to acknowledge part of
-// the previous window, which bounds the bytes in flight. Each acknowledgement repeats the miss.
-func (f *fetcher) queueFetch() {
-	if f.log.missedIndex == 0 || f.isFetchQueued {
-		return
-	}
-	isBusy := f.isFetching
-	f.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if window := f.log.window; len(window) > 0 && progress.State == tracker.StateReplicate && progress.Next == f.log.missedIndex {
-			isBusy = isBusy || progress.Match < window[0].Index && progress.Next == window[len(window)-1].Index+1
-		}
-	})
-	if isBusy {
-		f.log.missedIndex = 0
-		return
-	}
-	f.dropWindow()
-	f.isFetchQueued, f.core.fetchQueue = true, append(f.core.fetchQueue, f.replica)
-}
-
-func (f *fetcher) dropWindow() {
-	f.core.fetchedBytes -= f.windowBytes
-	f.log.window, f.windowBytes = nil, 0
-}
-
-func (f *fetcher) dropUnusedWindow() {
-	if !f.log.isWindowUsed && !f.isFetching {
-		f.dropWindow()
-	}
-	f.log.isWindowUsed = false
-}
-
-func (c *Core) startFetches() {
-	for len(c.fetchQueue) > 0 && c.fetchedBytes < c.QueueBytes/2 {
-		r := c.fetchQueue[0]
-		c.fetchQueue = c.fetchQueue[1:]
-		r.fetcher.startFetch()
-	}
-}
-
-func (f *fetcher) startFetch() {
-	firstIndex := f.log.missedIndex
-	f.log.missedIndex, f.isFetchQueued = 0, false
-	if f.isRemoved || firstIndex <= max(f.log.compactedIndex, f.damagedIndex) || firstIndex > f.log.appliedIndex {
-		return
-	}
-	locations, byteCount := f.log.sliceLocations(firstIndex, f.log.appliedIndex, min(f.core.QueueBytes/8, 2*maxEntryBytes))
-	f.submitFetch(&Fetch{firstIndex: firstIndex, locations: locations}, byteCount)
-}
-
 // startMove reads all committed entries, unless they exceed a frame. They then keep their segments.
 func (f *fetcher) startMove() {
 	firstIndex := f.log.compactedIndex + 1
 	locations, byteCount := f.log.sliceLocations(firstIndex, f.log.appliedIndex, f.core.QueueBytes)
-	if f.isFetching || f.isFetchQueued || len(locations) == 0 || byteCount >= f.core.QueueBytes || f.core.fetchedBytes >= f.core.QueueBytes/2 {
+	if f.movingBytes > 0 || len(locations) == 0 || byteCount >= f.core.QueueBytes || f.core.fetchedBytes >= f.core.QueueBytes/2 {
 		return
 	}
-	f.dropWindow()
-	f.submitFetch(&Fetch{firstIndex: firstIndex, locations: locations, isMove: true}, byteCount)
+	f.movingBytes = byteCount
+	f.core.fetchedBytes += byteCount
+	f.core.Environment.FetchEntries(&Fetch{replica: f.replica, firstIndex: firstIndex, locations: slices.Clone(locations)})
 }
 
 func (f *fetcher) finishMove(entries []raftpb.Entry) {
 	if f.isDamaged && f.install == nil && entries[len(entries)-1].Index == f.log.appliedIndex && f.lastWrite <= f.core.finishedWriteCount {
-		f.core.writeEntries(f.replica, append(entries, f.log.unapplied...), true, nil)
+		f.core.writeEntries(f.replica, append(entries, f.log.listUncommitted()...), true, nil)
 	}
-}
-
-func (f *fetcher) submitFetch(fetch *Fetch, byteCount int64) {
-	fetch.replica, fetch.locations = f.replica, slices.Clone(fetch.locations)
-	f.isFetching, f.windowBytes = true, byteCount
-	f.core.fetchedBytes += byteCount
-	f.core.Environment.FetchEntries(fetch)
 }
 
 // FinishFetch resumes replication to the followers that wait for the entries of fetch. An error
 // means that the log cannot be read and that the node must stop.
 func (c *Core) FinishFetch(fetch *Fetch) error {
+	c.now = c.Environment.GetElapsed()
 	return fetch.replica.fetcher.finishFetch(fetch)
 }
 
-func (f *fetcher) finishFetch(fetch *Fetch) error {
-	f.isFetching = false
-	if f.isRemoved || !f.isLeader() && !fetch.isMove || fetch.firstIndex <= f.log.compactedIndex {
-		return nil // The segment may have been removed during the read.
+func (f *fetcher) finishFetch(fetch *Fetch) (err error) {
+	var entries []raftpb.Entry
+	switch {
+	case f.isRemoved || !f.isLeader() && fetch.stream != nil || fetch.firstIndex <= f.log.compactedIndex:
+		// The segment may have been removed during the read.
+	case fetch.err != nil:
+		err = f.handleFetchError(fetch)
+	default:
+		entries = fetch.entries
 	}
-	if fetch.err != nil {
-		return f.handleFetchError(fetch)
+	if fetch.stream != nil {
+		fetch.stream.sendChunk(entries)
+		return err
 	}
-	if fetch.isMove {
-		f.finishMove(fetch.entries)
-		return nil
+	f.core.fetchedBytes -= f.movingBytes
+	f.movingBytes = 0
+	if entries != nil {
+		f.finishMove(entries)
 	}
-	f.log.window, f.log.isWindowUsed = fetch.entries, true
-	var waiting []uint64
-	f.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.Next == fetch.firstIndex && f.core.isUp(base.ReplicaID(id)) {
-			waiting = append(waiting, id)
-		}
-	})
-	for _, id := range waiting {
-		// A heartbeat response is what makes Raft try a stalled follower again.
-		f.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: id, To: uint64(f.id), Term: f.hardState.Term})
-	}
-	return nil
+	return err
 }
 
 func (f *fetcher) handleFetchError(fetch *Fetch) error {

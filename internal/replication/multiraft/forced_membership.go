@@ -64,7 +64,7 @@ func (c *Core) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uin
 	// Until the frame is durable, r only keeps the group in the log's checkpoints.
 	r.isRemoved, r.install, r.role, r.leader = true, &Offer{isAccepted: true}, raft.StateFollower, 0
 	r.proposals.abandonRequests(ErrNotLeader)
-	r.fetcher.dropWindow()
+	r.catchUp.closeStreams()
 	r.publishStatus()
 	r.id, r.hardState = id, raftpb.HardState{Term: entry.Term, Commit: entry.Index}
 	c.writeEntries(r, []raftpb.Entry{entry}, true, nil)

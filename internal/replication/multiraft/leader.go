@@ -149,13 +149,7 @@ func (l *leadership) settleMembership() {
 
 // isCurrent reports whether follower is live and lags by no more than one tick.
 func (l *leadership) isCurrent(follower base.ReplicaID) bool {
-	isCurrent := false
-	l.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == uint64(follower) {
-			isCurrent = progress.Match >= max(l.previousCommit, 1)
-		}
-	})
-	return isCurrent && l.core.isUp(follower)
+	return l.getProgress(follower).Match >= max(l.previousCommit, 1) && l.core.isUp(follower)
 }
 
 // hasUsableTarget reports whether r.target is set and not older than the membership.

@@ -69,7 +69,7 @@ func (w *logWriter) truncateLog() {
 		}
 		if lastOldIndex > r.log.appliedIndex && r.lastWrite <= w.finishedWriteCount {
 			// Uncommitted entries of a group without a quorum would keep the segment forever.
-			w.writeEntries(r, slices.Clone(r.log.unapplied), true, nil)
+			w.writeEntries(r, slices.Clone(r.log.listUncommitted()), true, nil)
 		}
 		if retainedIndex := r.getRetainedIndex(); retainedIndex > r.log.compactedIndex && totalBytes < laggingRetentionFactor*w.core.RetainedLogBytes {
 			removableIndex = min(removableIndex, retainedIndex-1)

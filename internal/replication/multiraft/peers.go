@@ -37,7 +37,7 @@ const (
 	flagHandingOver
 	// flagNeedsPeer asks the receiver for heartbeats.
 	flagNeedsPeer
-	// flagRebuilding means that the sender is receiving or applying what it lacked at its start.
+	// flagRebuilding means that the sender is receiving or applying what it missed while it was down.
 	flagRebuilding
 	knownPeerFlags = 1<<iota - 1
 )
@@ -56,6 +56,7 @@ type peer struct {
 	// contactUntil is when the peer stops counting as a witness of this node's log.
 	contactUntil time.Duration
 	clock        clockEstimate
+	catchUp      catchUpWindow
 
 	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
 	batch []byte
@@ -257,6 +258,7 @@ func (t *peerTable) tickPeers() {
 	}
 	t.updateAvailability()
 	for _, p := range t.orderedPeers {
+		p.catchUp.resetIfIdle(t.core.now)
 		p.isHeard = p.isHeard && !t.core.isExpired(p.heardTime, peerTimeout)
 		t.updatePeer(p)
 		if (p.isNeeded || t.core.now < p.requestUntil) && t.core.isExpired(p.sentTime, heartbeatInterval-tickInterval/2) {

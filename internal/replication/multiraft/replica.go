@@ -52,6 +52,7 @@ type replica struct {
 	lag          lagTracker
 	backlog      applyBacklog
 	fetcher      fetcher
+	catchUp      catchUpSender
 	receiver     stateReceiver
 	clock        groupClock
 	// install is set while a received state replaces the replica, which then ignores messages.
@@ -110,7 +111,6 @@ func (c *Core) RemoveReplica(group base.GroupID, id base.ReplicaID, done Complet
 		}
 		c.deleteReplica(r)
 		r.proposals.abandonRequests(ErrNotLeader)
-		r.fetcher.dropWindow()
 	}
 	c.removed[group] = max(c.removed[group], id)
 	c.writeRemoval(group)
@@ -119,6 +119,7 @@ func (c *Core) RemoveReplica(group base.GroupID, id base.ReplicaID, done Complet
 
 func (c *Core) deleteReplica(r *replica) {
 	r.isRemoved, c.arePeersStale = true, true
+	r.catchUp.closeStreams()
 	delete(c.replicas, r.group)
 	index := c.findOrderedIndex(r.group)
 	c.ordered = slices.Delete(c.ordered, index, index+1)
@@ -131,7 +132,7 @@ func (c *Core) addReplica(group base.GroupID, stored *storedReplica, members mem
 		initialVoters: stored.initialVoters, lastIndex: stored.log.getLastIndex(), isDamaged: stored.isDamaged, isHalted: stored.isHalted,
 	}
 	r.proposals.replica, r.quorumChecks.replica, r.election.replica, r.leadership.replica = r, r, r, r
-	r.lag.replica, r.backlog.replica, r.fetcher.replica, r.receiver.replica = r, r, r, r
+	r.lag.replica, r.backlog.replica, r.fetcher.replica, r.catchUp.replica, r.receiver.replica = r, r, r, r, r
 	r.lag.isCatchingUp = true
 	c.replicas[group] = r
 	c.ordered = slices.Insert(c.ordered, c.findOrderedIndex(group), r)
@@ -219,7 +220,7 @@ func (r *replica) processOutput() {
 		return
 	}
 	r.leadership.allowsEmptyAppend = false
-	r.fetcher.queueFetch()
+	r.catchUp.updateStreams()
 	r.lag.answerCatchUpQuery()
 	r.quorumChecks.sendConfirmationRequests()
 }
@@ -253,7 +254,9 @@ func (r *replica) processReady(offer *Offer) {
 			r.sendMessage(message)
 		}
 	}
-	r.log.evictApplied()
+	if !r.catchUp.isReadingTail() {
+		r.log.evictApplied()
+	}
 }
 
 func (r *replica) deliverResponses(responses []raftpb.Message) {

@@ -37,16 +37,24 @@ type replicaLog struct {
 	// unapplied holds the last entries, including all above appliedIndex.
 	unapplied []raftpb.Entry
 
-	// window holds fetched entries. missedIndex is the first entry that Raft lacked, or 0.
-	window       []raftpb.Entry
-	missedIndex  uint64
-	isWindowUsed bool
+	// chunk holds fetched entries while Raft sends them.
+	chunk []raftpb.Entry
+	// hasMissedEntry is set when Raft asks for an entry that is not in memory.
+	hasMissedEntry bool
 
 	initialHardState raftpb.HardState
 	initialConfState raftpb.ConfState
 }
 
 func (l *replicaLog) getLastIndex() uint64 { return l.compactedIndex + uint64(len(l.locations)) }
+
+// getLastEvictedIndex returns the index before the entries in memory.
+func (l *replicaLog) getLastEvictedIndex() uint64 { return l.getLastIndex() - uint64(len(l.unapplied)) }
+
+// listUncommitted returns the entries above appliedIndex. The result must not be modified.
+func (l *replicaLog) listUncommitted() []raftpb.Entry {
+	return l.unapplied[l.appliedIndex-l.getLastEvictedIndex():]
+}
 
 func (l *replicaLog) getLocation(index uint64) entryLocation {
 	return l.locations[index-l.compactedIndex-1]
@@ -86,11 +94,10 @@ func (l *replicaLog) Snapshot() (raftpb.Snapshot, error) {
 func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) {
 	entries := sliceEntries(l.unapplied, low, high, maxBytes)
 	if entries == nil {
-		entries = sliceEntries(l.window, low, high, maxBytes)
-		l.isWindowUsed = l.isWindowUsed || entries != nil
+		entries = sliceEntries(l.chunk, low, high, maxBytes)
 	}
 	if entries == nil {
-		l.missedIndex = low
+		l.hasMissedEntry = true
 		return nil, raft.ErrCompacted
 	}
 	return entries, nil
@@ -121,7 +128,7 @@ func (l *replicaLog) append(entry raftpb.Entry, location entryLocation) {
 		// Unsent messages may refer to the old array, so it is not overwritten.
 		l.unapplied = slices.Clone(l.unapplied[:max(entry.Index, l.unapplied[0].Index)-l.unapplied[0].Index])
 	}
-	if entry.Index > l.appliedIndex {
+	if entry.Index > l.appliedIndex || len(l.unapplied) > 0 {
 		l.unapplied = append(l.unapplied, entry)
 	}
 }
@@ -151,7 +158,7 @@ func (l *replicaLog) compact(index uint64) {
 // reset discards all entries and continues after index.
 func (l *replicaLog) reset(index, term uint64) {
 	l.compactedIndex, l.compactedTerm = index, term
-	l.locations, l.unapplied, l.window = nil, nil, nil
+	l.locations, l.unapplied = nil, nil
 }
 
 // sliceLocations returns the locations from firstIndex on, up to lastIndex and about maxBytes, and

@@ -27,6 +27,14 @@ type scriptedCluster struct {
 	nodes []*scriptedNode
 	// isCut, unless nil, drops batches.
 	isCut func(from, to base.NodeID) bool
+	// getDelay, unless nil, returns the propagation delay of a batch that has left a capped link.
+	getDelay func(from, to base.NodeID) time.Duration
+}
+
+// scriptedBatch is in transit until arrivalTime.
+type scriptedBatch struct {
+	payload     []byte
+	arrivalTime time.Duration
 }
 
 // scriptedState is the state of a counterMachine.
@@ -52,6 +60,11 @@ type scriptedNode struct {
 	// The tasks of blockedGroup, and blocked fetches and log writes, wait for the test.
 	blockedGroup                    base.GroupID
 	areFetchesBlocked, isLogBlocked bool
+	// linkBytesPerSecond, unless 0, caps what the node sends. Its link has a queue until linkIdleTime.
+	linkBytesPerSecond, sentBytes int
+	linkIdleTime                  time.Duration
+	// arriving has the batches from each capped link, in order.
+	arriving [4][]scriptedBatch
 }
 
 const scriptedQueueBytes, scriptedLogBytes = 16 << 10, 1 << 20
@@ -112,8 +125,19 @@ func (n *scriptedNode) UpdateStatus(status ReplicaStatus) { n.statuses[status.Gr
 func (n *scriptedNode) BreakHold()                        {}
 
 func (n *scriptedNode) Send(to base.NodeID, payload []byte) []byte {
-	if receiver := n.cluster.nodes[to-1]; n.cluster.isCut == nil || !n.cluster.isCut(n.id, to) {
-		receiver.inputs = append(receiver.inputs, func() { must(n.cluster.t, receiver.Receive(n.id, payload)) })
+	c, receiver := n.cluster, n.cluster.nodes[to-1]
+	n.sentBytes += len(payload)
+	switch {
+	case c.isCut != nil && c.isCut(n.id, to):
+	case n.linkBytesPerSecond == 0:
+		receiver.inputs = append(receiver.inputs, func() { must(c.t, receiver.Receive(n.id, payload)) })
+	default:
+		n.linkIdleTime = max(n.linkIdleTime, c.now) + time.Duration(len(payload))*time.Second/time.Duration(n.linkBytesPerSecond)
+		batch := scriptedBatch{payload, n.linkIdleTime}
+		if c.getDelay != nil {
+			batch.arrivalTime += c.getDelay(n.id, to)
+		}
+		receiver.arriving[n.id-1] = append(receiver.arriving[n.id-1], batch)
 	}
 	return nil
 }
@@ -163,6 +187,12 @@ func (n *scriptedNode) runStep() {
 	n.inputs = nil
 	for _, input := range inputs {
 		input()
+	}
+	for index, batches := range n.arriving {
+		for ; len(batches) > 0 && batches[0].arrivalTime <= n.cluster.now; batches = batches[1:] {
+			must(n.cluster.t, n.Receive(base.NodeID(index+1), batches[0].payload))
+		}
+		n.arriving[index] = batches
 	}
 	for ; len(n.fetches) > 0 && !n.areFetchesBlocked; n.fetches = n.fetches[1:] {
 		n.fetches[0].Read(n.readLog)

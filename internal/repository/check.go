@@ -11,8 +11,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// scrubReadBytes is the size of one read of a check. It is a whole number of age chunks.
-const scrubReadBytes = 16 * ageChunkBytes
+// CheckBufferBytes is the size of one read of a check. It is a whole number of age chunks.
+const CheckBufferBytes = 16 * ageChunkBytes
 
 // FindMissingPacks returns those of packs that are absent or have the wrong size. It makes one
 // listing per attempt that wrote them. An unmounted directory makes all packs appear missing, so the
@@ -50,7 +50,7 @@ func (r *Repository) CheckPack(ctx context.Context, pack Pack, wait Pacer) error
 		return err
 	}
 	// The last read asks for more than remains, which detects appended data.
-	buffer := make([]byte, min(pack.Size+1, scrubReadBytes))
+	buffer := make([]byte, min(pack.Size+1, CheckBufferBytes))
 	var checksum uint32
 	var size int64
 	for count := len(buffer); count == len(buffer) && size <= pack.Size; size += int64(count) {
@@ -142,11 +142,11 @@ func (r *Repository) computeEncryptedChecksum(ctx context.Context, piece Piece, 
 	return checksum, nil
 }
 
-// readStoredRange passes the bytes [start, end) of pack to visit, scrubReadBytes at a time.
+// readStoredRange passes the bytes [start, end) of pack to visit, CheckBufferBytes at a time.
 func (r *Repository) readStoredRange(ctx context.Context, pack Pack, start, end int64, wait Pacer, visit func([]byte)) error {
-	buffer := make([]byte, min(max(end-start, 0), scrubReadBytes))
-	for offset := start; offset < end; offset += scrubReadBytes {
-		data := buffer[:min(end-offset, scrubReadBytes)]
+	buffer := make([]byte, min(max(end-start, 0), CheckBufferBytes))
+	for offset := start; offset < end; offset += CheckBufferBytes {
+		data := buffer[:min(end-offset, CheckBufferBytes)]
 		if err := wait.waitForBytes(ctx, len(data)); err != nil {
 			return err
 		}

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
@@ -56,7 +57,7 @@ func IsDamage(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, base.ErrCorrupt) || errors.Is(err, ErrArchived)
 }
 
-// Options holds the keys of a repository client. The zero value has none.
+// Options configures a repository client. The zero value has no keys.
 type Options struct {
 	// Identities decrypt packs.
 	Identities []age.Identity
@@ -66,6 +67,8 @@ type Options struct {
 	PublicKeys []ed25519.PublicKey
 	// GetClusterKeys, if set, returns keys that count as PublicKeys for the records of one cluster.
 	GetClusterKeys func(clusterID string) []ed25519.PublicKey
+	// UploadMemory, if set, bounds the buffers of uploads, and so their parallelism.
+	UploadMemory *memory.Account
 }
 
 // getPublicKeys returns the keys of which one must have signed the records of a cluster.
@@ -97,7 +100,7 @@ type Repository struct {
 // Open returns a client of the repository at location, which is a directory path, a file:// URL or
 // an s3:// URL. It does not contact the repository.
 func Open(ctx context.Context, location string, options Options) (*Repository, error) {
-	store, err := driver.Open(ctx, location)
+	store, err := driver.OpenWithAccount(ctx, location, options.UploadMemory)
 	if err != nil {
 		return nil, err
 	}

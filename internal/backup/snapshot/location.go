@@ -31,7 +31,7 @@ func (s *Service) openRepository(ctx context.Context, location string) (*reposit
 	defer s.repositoryMutex.Unlock()
 	if s.repositories[location] == nil {
 		options := s.config.Keys
-		options.PublicKeys, options.GetClusterKeys = nil, nil
+		options.PublicKeys, options.GetClusterKeys, options.UploadMemory = nil, nil, s.config.Memory
 		opened, err := repository.Open(context.WithoutCancel(ctx), location, options)
 		if err != nil {
 			return nil, err

@@ -64,6 +64,10 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 			}
 			damages[index] = ""
 			readers.Go(func() error {
+				if err := s.scrubMemory.ReserveBytes(ctx, repository.CheckBufferBytes); err != nil {
+					return err
+				}
+				defer s.scrubMemory.ReleaseBytes(repository.CheckBufferBytes)
 				err := store.CheckPiece(ctx, piece, wait)
 				// A bad sector under one file must not end every pass.
 				if repository.IsDamage(err) || errors.Is(err, syscall.EIO) {

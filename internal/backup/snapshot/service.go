@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/transport"
@@ -31,8 +32,10 @@ type Config struct {
 	Engine    *storage.Engine
 	Transport *transport.Transport
 	Pacer     *pace.Pacer
-	Keys      repository.Options
-	Logger    *slog.Logger
+	// Memory holds the buffers of uploads and of the scrub.
+	Memory *memory.Account
+	Keys   repository.Options
+	Logger *slog.Logger
 }
 
 // Service is the snapshot runtime of one node.
@@ -40,6 +43,8 @@ type Service struct {
 	config    Config
 	startTime time.Time
 	member    *member
+	// scrubMemory is half of config.Memory, because a check holds its buffer for a whole piece.
+	scrubMemory *memory.Account
 	// coordinator is nil unless this node is the coordinator.
 	coordinator atomic.Pointer[coordinator]
 
@@ -59,7 +64,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := &Service{config: config, startTime: time.Now(), repositories: map[string]*repository.Repository{}, merges: map[string]*runningMerge{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.member = newMember(s)
+	s.member, s.scrubMemory = newMember(s), config.Memory.NewChild(config.Memory.GetLimitBytes()/2)
 	config.Transport.Receive(transport.LaneBarrier, s.receive)
 	handleMethod(s, startMergeMethod, s.startMerge)
 	handleMethod(s, pollMergeMethod, s.pollMerge)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+
+	"github.com/lirawell/stillpoint/internal/base/memory"
 )
 
 var (
@@ -59,12 +61,17 @@ type Writer interface {
 
 // Open returns the driver for location. It does not contact the store.
 func Open(ctx context.Context, location string) (Driver, error) {
+	return OpenWithAccount(ctx, location, nil)
+}
+
+// OpenWithAccount is Open for a driver whose upload buffers are charged to uploadMemory, unless that is nil.
+func OpenWithAccount(ctx context.Context, location string, uploadMemory *memory.Account) (Driver, error) {
 	location, err := Normalize(location)
 	if err != nil {
 		return nil, err
 	}
 	if IsS3(location) {
-		return openS3(ctx, location)
+		return openS3(ctx, location, uploadMemory)
 	}
 	return newCancellable(directory{path: location}), nil
 }

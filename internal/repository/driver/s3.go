@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/s3blob" // Registers the s3 scheme.
+
+	"github.com/lirawell/stillpoint/internal/base/memory"
 )
 
 const (
@@ -42,9 +45,10 @@ type s3Bucket struct {
 	bucketName, keyPrefix string
 	encryption            types.ServerSideEncryption
 	kmsKeyID              *string
+	uploadMemory          *memory.Account
 }
 
-func openS3(ctx context.Context, location string) (Driver, error) {
+func openS3(ctx context.Context, location string, uploadMemory *memory.Account) (Driver, error) {
 	parsed, err := url.Parse(location)
 	if err != nil {
 		return nil, err
@@ -53,7 +57,7 @@ func openS3(ctx context.Context, location string) (Driver, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open repository: %w", err)
 	}
-	s := &s3Bucket{bucketName: parsed.Host, keyPrefix: getKeyPrefix(parsed)}
+	s := &s3Bucket{bucketName: parsed.Host, keyPrefix: getKeyPrefix(parsed), uploadMemory: cmp.Or(uploadMemory, memory.NewAccount(defaultUploadMemoryBytes))}
 	for _, encryption := range s.encryption.Values() {
 		if strings.EqualFold(string(encryption), parsed.Query().Get("ssetype")) {
 			s.encryption = encryption

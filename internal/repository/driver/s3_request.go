@@ -28,6 +28,10 @@ const (
 	stallTimeout = 4 * time.Second
 	// stallCheckInterval is the resolution of those two.
 	stallCheckInterval = 100 * time.Millisecond
+	// uploadStepBytes of a request body are sent without a pause.
+	uploadStepBytes = 128 << 10
+	// A request body of up to maxUnobservedBytes fits in the socket buffer, so reading it shows no progress.
+	maxUnobservedBytes = 64 << 10
 )
 
 var (
@@ -97,8 +101,8 @@ func (r *request[Output]) runTries(ctx context.Context) (Output, error) {
 	}
 	var tries sync.WaitGroup
 	defer tries.Wait()
-	progress := new(transferProgress)
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, transferProgressKey{}, progress))
+	hasProgress := new(atomic.Bool)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, transferProgressKey{}, hasProgress))
 	defer cancel()
 	results, runningCount := make(chan result, maxTryCount), 0
 	startTry := func() {
@@ -123,7 +127,7 @@ func (r *request[Output]) runTries(ctx context.Context) (Output, error) {
 			}
 		case <-ticker.C:
 			idleTime += stallCheckInterval
-			if progress.takeProgress() {
+			if hasProgress.Swap(false) {
 				idleTime = 0
 			}
 			if r.order == hedged && idleTime >= r.hedgeDelay && r.tryCount < maxTryCount && idleTime < r.stallTimeout {
@@ -137,71 +141,63 @@ func (r *request[Output]) runTries(ctx context.Context) (Output, error) {
 	return zero, fmt.Errorf("%w for %s", errStalled, idleTime)
 }
 
+// transferProgressKey is the context key of an *atomic.Bool that is set when a try moves bytes.
 type transferProgressKey struct{}
 
-// transferProgress records whether the tries of a request move bytes.
-type transferProgress struct {
-	hasMoved atomic.Bool
-	// pacedCount is the number of tries that wait for their UploadPacer, which is no stall.
-	pacedCount atomic.Int32
-}
+// sendRateKey is the context key of the limit on a request body, a float64 in bytes per second.
+type sendRateKey struct{}
 
-// takeProgress reports whether there was progress since the previous call.
-func (p *transferProgress) takeProgress() bool {
-	return p.hasMoved.Swap(false) || p.pacedCount.Load() > 0
-}
-
-// observedClient reports the progress of a request and of its response to the transferProgress of its
-// context, and applies its UploadPacer.
+// observedClient reports the progress of a request and of its response, and limits its send rate.
 type observedClient struct{ s3.HTTPClient }
 
 func (c observedClient) Do(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
-	progress, isObserved := ctx.Value(transferProgressKey{}).(*transferProgress)
+	hasProgress, isObserved := ctx.Value(transferProgressKey{}).(*atomic.Bool)
 	if !isObserved {
 		return c.HTTPClient.Do(request)
 	}
 	request.Header.Set("Accept-Encoding", "identity")
-	if request.ContentLength > uploadStepBytes {
-		wait, _ := ctx.Value(uploadPacerKey{}).(UploadPacer)
-		request.Body = &observedBody{ReadCloser: request.Body, ctx: ctx, progress: progress, wait: wait}
+	if request.ContentLength > maxUnobservedBytes {
+		request.Body = observedBody{request.Body, hasProgress}
+		if bytesPerSecond, isLimited := ctx.Value(sendRateKey{}).(float64); isLimited {
+			request.Body = &pacedBody{ReadCloser: request.Body, bytesPerSecond: bytesPerSecond}
+		}
 	}
 	response, err := c.HTTPClient.Do(request)
 	if err == nil && response.StatusCode < http.StatusMultipleChoices {
-		response.Body = &observedBody{ReadCloser: response.Body, progress: progress}
+		response.Body = observedBody{response.Body, hasProgress}
 	}
 	return response, err
 }
 
 type observedBody struct {
 	io.ReadCloser
-	progress *transferProgress
-	// The remaining fields are used only if wait is not nil.
-	wait         UploadPacer
-	ctx          context.Context
-	unpacedBytes int
+	hasProgress *atomic.Bool
 }
 
-func (b *observedBody) Read(buffer []byte) (int, error) {
-	if b.wait != nil {
-		if err := b.waitForPacer(); err != nil {
-			return 0, err
-		}
-		buffer = buffer[:min(len(buffer), uploadStepBytes)]
+func (b observedBody) Read(buffer []byte) (int, error) {
+	defer b.hasProgress.Store(true)
+	return b.ReadCloser.Read(buffer)
+}
+
+// pacedBody limits the mean rate since its first read to bytesPerSecond.
+type pacedBody struct {
+	io.ReadCloser
+	bytesPerSecond float64
+	nextStepTime   time.Time
+	unpacedBytes   int
+}
+
+func (b *pacedBody) Read(buffer []byte) (int, error) {
+	if b.nextStepTime.IsZero() {
+		b.nextStepTime = time.Now()
 	}
-	count, err := b.ReadCloser.Read(buffer)
+	if b.unpacedBytes >= uploadStepBytes {
+		b.nextStepTime = b.nextStepTime.Add(time.Duration(float64(b.unpacedBytes) / b.bytesPerSecond * float64(time.Second)))
+		b.unpacedBytes = 0
+		time.Sleep(time.Until(b.nextStepTime))
+	}
+	count, err := b.ReadCloser.Read(buffer[:min(len(buffer), uploadStepBytes)])
 	b.unpacedBytes += count
-	b.progress.hasMoved.Store(true)
 	return count, err
-}
-
-func (b *observedBody) waitForPacer() error {
-	if b.unpacedBytes < uploadStepBytes {
-		return nil
-	}
-	b.progress.pacedCount.Add(1)
-	defer b.progress.pacedCount.Add(-1)
-	byteCount := b.unpacedBytes
-	b.unpacedBytes = 0
-	return b.wait(b.ctx, byteCount)
 }

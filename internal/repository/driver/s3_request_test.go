@@ -37,7 +37,7 @@ func TestSlowRequestThatMovesBytesIsNotRepeated(t *testing.T) {
 		_, tryCount, err := runRequest(t.Context(), &s3Bucket{}, hedged, func(ctx context.Context) (bool, error) {
 			for range 1000 {
 				time.Sleep(hedgeDelay / 2)
-				ctx.Value(transferProgressKey{}).(*transferProgress).hasMoved.Store(true)
+				ctx.Value(transferProgressKey{}).(*atomic.Bool).Store(true)
 			}
 			return true, ctx.Err()
 		})

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -12,14 +11,15 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// s3PartBytes and s3PartConcurrency bound the memory of one upload. S3 allows 10,000 parts, so
-	// an object can have 78 GiB.
-	s3PartBytes       = 8 << 20
-	s3PartConcurrency = 3
+	// S3 allows 10,000 parts, so an object can have 78 GiB.
+	s3PartBytes = 8 << 20
+	// maxPartConcurrency bounds the parts that one upload has in flight.
+	maxPartConcurrency = 8
+	// defaultUploadMemoryBytes applies to a client without a memory account.
+	defaultUploadMemoryBytes = 4 * s3PartBytes
 	// s3CleanupTimeout bounds the removal of the parts of an aborted upload.
 	s3CleanupTimeout = 15 * time.Second
 )
@@ -34,21 +34,22 @@ type s3Writer struct {
 	bucket *s3Bucket
 	name   string
 
-	buffer   []byte
+	part     *s3Part
 	size     int64
 	checksum uint32
 
 	// uploadID is set while a multipart upload exists.
-	uploadID    *string
-	partUploads errgroup.Group
-	partsMutex  sync.Mutex
-	parts       []types.CompletedPart
+	uploadID *string
+	// partEnds receives a value at the end of each part's upload. pendingPartCount of them are not yet received.
+	partEnds         chan struct{}
+	pendingPartCount int
+	partsMutex       sync.Mutex
+	parts            []types.CompletedPart
 }
 
 func (s *s3Bucket) Create(ctx context.Context, name string) (Writer, error) {
-	writer := &s3Writer{bucket: s, name: name}
+	writer := &s3Writer{bucket: s, name: name, part: &s3Part{account: s.uploadMemory}, partEnds: make(chan struct{}, maxPartConcurrency)}
 	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
-	writer.partUploads.SetLimit(s3PartConcurrency)
 	return writer, nil
 }
 
@@ -57,17 +58,32 @@ func (w *s3Writer) getError() error { return translateS3Error("upload "+w.name, 
 func (w *s3Writer) Write(data []byte) (int, error) {
 	w.size, w.checksum = w.size+int64(len(data)), crc32.Update(w.checksum, castagnoliTable, data)
 	for rest := data; len(rest) > 0 && w.ctx.Err() == nil; {
-		if len(w.buffer) == s3PartBytes {
+		if w.part.size == s3PartBytes {
 			w.startPart()
-			w.buffer = make([]byte, 0, s3PartBytes)
+			w.waitForPartMemory()
 		}
-		length := min(len(rest), s3PartBytes-len(w.buffer))
-		w.buffer, rest = append(w.buffer, rest[:length]...), rest[length:]
+		rest = w.part.appendBytes(rest)
 	}
 	if err := w.getError(); err != nil {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+// waitForPartMemory blocks until the account has room for another part. It waits only for this upload's own
+// parts, so a stalled merge cannot block a recovery point, and each upload may hold one part above the limit.
+func (w *s3Writer) waitForPartMemory() {
+	account := w.bucket.uploadMemory
+	for w.pendingPartCount == maxPartConcurrency || w.pendingPartCount > 0 && account.GetUsedBytes()+s3PartBytes > account.GetLimitBytes() {
+		w.waitForParts(1)
+	}
+}
+
+func (w *s3Writer) waitForParts(partCount int) {
+	for range partCount {
+		<-w.partEnds
+		w.pendingPartCount--
+	}
 }
 
 // getChecksumAlgorithm returns the algorithm for a multipart upload, where the SDK chooses none. A bucket
@@ -97,7 +113,7 @@ func (w *s3Writer) startUpload() error {
 	return nil
 }
 
-// startPart sends the buffer in the background. It blocks while s3PartConcurrency parts are in flight.
+// startPart sends w.part in the background, and replaces it with an empty one.
 func (w *s3Writer) startPart() {
 	if w.uploadID == nil {
 		if err := w.startUpload(); err != nil {
@@ -109,30 +125,35 @@ func (w *s3Writer) startPart() {
 	w.parts = append(w.parts, types.CompletedPart{})
 	number := int32(len(w.parts))
 	w.partsMutex.Unlock()
-	s, data, uploadID := w.bucket, w.buffer, w.uploadID
-	w.partUploads.Go(func() error {
+	s, part, uploadID, ctx := w.bucket, w.part, w.uploadID, w.part.limitSendRate(w.ctx)
+	w.part = &s3Part{account: s.uploadMemory}
+	w.pendingPartCount++
+	go func() {
+		defer func() {
+			part.releaseChunks()
+			w.partEnds <- struct{}{}
+		}()
 		// With SSE-KMS each try gives the part another ETag, so a parallel one could invalidate the result.
-		output, _, err := runRequest(w.ctx, s, sequential, func(ctx context.Context) (*s3.UploadPartOutput, error) {
+		output, _, err := runRequest(ctx, s, sequential, func(ctx context.Context) (*s3.UploadPartOutput, error) {
 			return s.client.UploadPart(ctx, &s3.UploadPartInput{
-				Bucket: &s.bucketName, Key: s.getKey(w.name), UploadId: uploadID, PartNumber: &number, ChecksumAlgorithm: w.getChecksumAlgorithm(), Body: bytes.NewReader(data),
+				Bucket: &s.bucketName, Key: s.getKey(w.name), UploadId: uploadID, PartNumber: &number, ChecksumAlgorithm: w.getChecksumAlgorithm(), Body: part.newReader(),
 			})
 		})
 		if err != nil {
 			w.cancel(err)
-			return nil
+			return
 		}
 		w.partsMutex.Lock()
 		defer w.partsMutex.Unlock()
 		w.parts[number-1] = types.CompletedPart{PartNumber: &number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32}
-		return nil
-	})
+	}()
 }
 
 func (w *s3Writer) Commit() error {
 	defer w.Abort()
 	if w.uploadID != nil && w.ctx.Err() == nil {
 		w.startPart()
-		_ = w.partUploads.Wait() // A failed part cancels w.ctx.
+		w.waitForParts(w.pendingPartCount) // A failed part cancels w.ctx.
 	}
 	if err := w.getError(); err != nil {
 		return err
@@ -153,9 +174,9 @@ func (w *s3Writer) Commit() error {
 func (w *s3Writer) createObject() (tryCount int, err error) {
 	s := w.bucket
 	if w.uploadID == nil {
-		_, tryCount, err = runRequest(w.ctx, s, hedged, func(ctx context.Context) (*s3.PutObjectOutput, error) {
+		_, tryCount, err = runRequest(w.part.limitSendRate(w.ctx), s, hedged, func(ctx context.Context) (*s3.PutObjectOutput, error) {
 			return s.client.PutObject(ctx, &s3.PutObjectInput{
-				Bucket: &s.bucketName, Key: s.getKey(w.name), IfNoneMatch: new("*"), ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID, Body: bytes.NewReader(w.buffer),
+				Bucket: &s.bucketName, Key: s.getKey(w.name), IfNoneMatch: new("*"), ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID, Body: w.part.newReader(),
 			})
 		})
 		return tryCount, err
@@ -170,7 +191,10 @@ func (w *s3Writer) createObject() (tryCount int, err error) {
 
 // isStored reports whether the object has the size and the checksum of what was written.
 func (w *s3Writer) isStored() (bool, error) {
+	w.part.releaseChunks()
 	buffer := make([]byte, min(w.size+1, s3PartBytes))
+	w.bucket.uploadMemory.ChargeBytes(int64(len(buffer)))
+	defer w.bucket.uploadMemory.ReleaseBytes(int64(len(buffer)))
 	var size int64
 	var checksum uint32
 	for count := len(buffer); count == len(buffer) && size <= w.size; size += int64(count) {
@@ -188,7 +212,8 @@ func (w *s3Writer) isStored() (bool, error) {
 func (w *s3Writer) Abort() {
 	w.cancel(fs.ErrClosed)
 	uploadID := w.uploadID
-	w.buffer, w.uploadID = nil, nil
+	w.uploadID = nil
+	w.part.releaseChunks()
 	if uploadID == nil {
 		return
 	}
@@ -196,7 +221,7 @@ func (w *s3Writer) Abort() {
 	go func() {
 		defer close(done)
 		// A part that is still in flight would outlive the abort.
-		_ = w.partUploads.Wait()
+		w.waitForParts(w.pendingPartCount)
 		ctx, cancel := context.WithTimeout(context.Background(), s3CleanupTimeout)
 		defer cancel()
 		_ = w.bucket.abortUpload(ctx, w.name, uploadID)

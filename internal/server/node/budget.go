@@ -37,6 +37,8 @@ type Budget struct {
 	Transactions *memory.Account
 	// Transfers holds the buffers of replica transfers and restores.
 	Transfers *memory.Account
+	// Backup holds the buffers of uploads to the repository and of its scrub.
+	Backup *memory.Account
 }
 
 func newBudget(memoryBytes int64) Budget {
@@ -46,6 +48,7 @@ func newBudget(memoryBytes int64) Budget {
 		Replication:  memory.NewAccount(memoryBytes / 8),
 		Apply:        memory.NewAccount(memoryBytes / 16),
 		Transactions: memory.NewAccount(memoryBytes / 32),
+		Backup:       memory.NewAccount(memoryBytes / 16),
 		Transfers:    memory.NewAccount(memoryBytes / 32),
 	}
 }

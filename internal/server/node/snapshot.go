@@ -12,7 +12,8 @@ import (
 // leads the system group.
 func (n *Node) startSnapshots() {
 	n.Snapshots = snapshot.NewService(snapshot.Config{
-		Member: n.Member, Host: n.Host, Engine: n.Engine, Transport: n.Transport, Pacer: n.Pacer, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
+		Member: n.Member, Host: n.Host, Engine: n.Engine, Transport: n.Transport, Pacer: n.Pacer, Memory: n.Budget.Backup,
+		Keys: n.Config.SnapshotKeys, Logger: n.Logger,
 	})
 	n.OnStop(n.Snapshots.Close)
 	n.Snapshots.RegisterRoutes(n.Admin)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -51,6 +52,13 @@ func getMergeOutputKey(inputs []TableReference, variant int) objectKey {
 // getPendingMergeKey returns the name of the table that a cut after m may adopt, or zero.
 func (m Manifest) getPendingMergeKey() objectKey {
 	return getMergeOutputKey(selectMergeInputs(m.Tables), 0)
+}
+
+// GetPendingTablePath returns the path, below the data directory, of the merged shard table that a cut
+// after m may adopt, or "".
+func (m Manifest) GetPendingTablePath() string {
+	key := m.getPendingMergeKey()
+	return path.Join(key.snapshotID, key.name)
 }
 
 // startTableMerge returns nil if manifest has no tables to merge.

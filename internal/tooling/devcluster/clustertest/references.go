@@ -24,8 +24,6 @@ func (c *Cluster) CheckReferences(ctx context.Context) error {
 	}
 	return fs.WalkDir(os.DirFS(c.Repository), ".", func(name string, entry fs.DirEntry, err error) error {
 		dataPath, isData := strings.CutPrefix(name, "data/")
-		// A merged shard table waits for the next cut.
-		isData = isData && !strings.HasPrefix(path.Base(name), repository.ShardTableName+"-")
 		if err == nil && !entry.IsDir() && (strings.HasSuffix(name, ".tmp") || isData && !isReferenced[dataPath]) {
 			return fmt.Errorf("no snapshot refers to %s", name)
 		}
@@ -34,7 +32,7 @@ func (c *Cluster) CheckReferences(ctx context.Context) error {
 }
 
 // ListReferences returns the paths, below the repository's data directory, that COMPLETE snapshots and
-// the cuts of unexpired statements need.
+// the cuts of unexpired statements need, or that the next cut may adopt.
 func (c *Cluster) ListReferences(ctx context.Context) (isReferenced map[string]bool, err error) {
 	store, err := repository.Open(ctx, c.Repository, repository.Options{})
 	if err != nil {
@@ -57,6 +55,7 @@ func (c *Cluster) ListReferences(ctx context.Context) (isReferenced map[string]b
 		if err := errors.Join(referenceErr, err); err != nil && index < len(listing.Manifests) {
 			return nil, err
 		}
+		isReferenced[manifest.GetPendingTablePath()] = true
 		for _, piece := range added {
 			isReferenced[path.Join(piece.Pack.SnapshotID, piece.Pack.Name)] = true
 		}

@@ -136,6 +136,8 @@ def find_recovery_point(repository, time, cluster_id):
     require(len(directories) == 1, f"{len(directories)} clusters match, expected 1; give --source-cluster")
     head = read_envelope(min(directories[0].glob("[0-9]" * 9 + "/" + "[0-9]" * 3)), "statement")
     for run in reversed(head.get("runs", [])):
+        if run.get("is_replaced"):
+            continue
         for number in range(run["last"]["number"], run["first"]["number"] - 1, -1):
             name = f"{999_999_999_999 - number:012}"
             manifest = read_envelope(directories[0] / name[:9] / name[9:], "statement")["manifest"]

@@ -19,7 +19,10 @@ func newSnapshotWindowCommand() *cobra.Command {
 		Long: `Show the cut times of the oldest and the newest restorable recovery point, and the gaps between
 them. A time inside a gap selects the start of that gap. Points that the scrub has found damaged are left
 out too, but a time among them selects a damaged point, whose restore fails. The exit status is 1 if there
-is no intact recovery point.`,
+is no intact recovery point.
+
+No time selects the points that were made while a restore was replacing the data. Each such period is shown
+with the id of its last point.`,
 		Example: `  stillpoint snapshot window --repository /backups/payments`,
 	}
 	flags := addRepositoryFlags(command)
@@ -36,6 +39,9 @@ is no intact recovery point.`,
 				}
 				for _, gap := range window.Damaged {
 					fmt.Fprintf(output, "Damaged:\t%s\n", describeDamagedPeriod(gap))
+				}
+				for _, period := range window.Replaced {
+					fmt.Fprintf(output, "During a restore:\t%s to %s, last point %s\n", period.From.Format(time.RFC3339Nano), period.To.Format(time.RFC3339Nano), period.LastID)
 				}
 			})
 		})

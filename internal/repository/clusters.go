@@ -107,7 +107,7 @@ func (r *Repository) ReadRecoveryWindow(ctx context.Context, sourceCluster strin
 			return nil, err
 		}
 		window := head.GetRecoveryWindow()
-		if window.LatestTime.IsZero() {
+		if window.LatestTime.IsZero() && len(window.Damaged) > 0 {
 			return nil, fmt.Errorf("the scrub has found every recovery point of cluster %s damaged: %w", clusterID, ErrNotFound)
 		}
 		return &window, nil

@@ -23,6 +23,8 @@ type Run struct {
 	Last  RunEnd `json:"last"`
 	// FollowsPoint is true if the cut before First was the Last of the previous run.
 	FollowsPoint bool `json:"follows_point,omitempty"`
+	// IsReplaced is true if a restore was replacing the data of these points, so that only their ids select them.
+	IsReplaced bool `json:"is_replaced,omitempty"`
 }
 
 // RunEnd is a statement, and the id and cut time of its manifest.
@@ -34,18 +36,25 @@ type RunEnd struct {
 
 func (s Statement) getRunEnd() RunEnd { return RunEnd{s.Number, s.Manifest.ID, s.Manifest.CutTime} }
 
+// withoutReplacedRuns returns s with only the recovery points that a time can select.
+func (s Statement) withoutReplacedRuns() Statement {
+	s.Runs = slices.DeleteFunc(slices.Clone(s.Runs), func(run Run) bool { return run.IsReplaced })
+	return s
+}
+
 // addPoint adds the cut that s decides to Runs. s.Manifest is still the previous cut.
 func (s *Statement) addPoint(manifest Manifest, followsGap bool) {
 	end := RunEnd{s.Number, manifest.ID, manifest.CutTime}
 	followsPoint := len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].Last.ID == s.Manifest.ID
-	if followsPoint && !followsGap && !end.CutTime.Before(s.Manifest.CutTime) {
+	if followsPoint && !followsGap && !end.CutTime.Before(s.Manifest.CutTime) && manifest.isSelectable() == s.Manifest.isSelectable() {
 		s.Runs[len(s.Runs)-1].Last = end
 		return
 	}
-	s.Runs = append(s.Runs, Run{First: end, Last: end, FollowsPoint: followsPoint})
+	s.Runs = append(s.Runs, Run{First: end, Last: end, FollowsPoint: followsPoint, IsReplaced: !manifest.isSelectable()})
 	for index := 1; index < len(s.Runs) && len(s.Runs) > maxRunCount; index++ {
-		if run := s.Runs[index]; run.FollowsPoint && !run.First.CutTime.Before(s.Runs[index-1].Last.CutTime) {
-			s.Runs[index-1].Last = run.Last
+		previous, run := &s.Runs[index-1], s.Runs[index]
+		if run.FollowsPoint && run.IsReplaced == previous.IsReplaced && !run.First.CutTime.Before(previous.Last.CutTime) {
+			previous.Last = run.Last
 			s.Runs = slices.Delete(s.Runs, index, index+1)
 		}
 	}
@@ -167,7 +176,7 @@ func (r *Repository) FindOldestNumber(ctx context.Context, head Statement, befor
 }
 
 // VisitPoints calls visit, oldest first, for each recovery point of a cluster whose cut time is from
-// from to to. A zero to means no limit. An error from visit is returned unchanged.
+// from to to, except those of replaced data. A zero to means no limit. An error from visit is returned unchanged.
 func (r *Repository) VisitPoints(ctx context.Context, clusterID string, from, to time.Time, visit func(Manifest) error) error {
 	head, err := r.ReadHead(ctx, clusterID)
 	if err != nil {
@@ -176,7 +185,7 @@ func (r *Repository) VisitPoints(ctx context.Context, clusterID string, from, to
 	if to.IsZero() {
 		to = maxTime
 	}
-	for _, run := range head.Runs {
+	for _, run := range head.withoutReplacedRuns().Runs {
 		if run.First.CutTime.After(to) || run.Last.CutTime.Before(from) {
 			continue
 		}
@@ -236,6 +245,15 @@ type RecoveryWindow struct {
 	Gaps         []Gap     `json:"gaps"`
 	// Damaged has the periods that the other fields leave out because the scrub found their points damaged.
 	Damaged []Gap `json:"damaged,omitempty"`
+	// Replaced has the periods that they leave out because a restore was replacing the data.
+	Replaced []ReplacedPeriod `json:"replaced,omitempty"`
+}
+
+// ReplacedPeriod has the cut times of the first and the last recovery point of a replaced run.
+type ReplacedPeriod struct {
+	From   time.Time `json:"from"`
+	To     time.Time `json:"to"`
+	LastID string    `json:"last_id"`
 }
 
 // Gap is the time between two recovery points in which others were due and were not taken, or are damaged.
@@ -248,8 +266,13 @@ type Gap struct {
 // GetRecoveryWindow returns the window after s. Its times are zero if there is no intact recovery point.
 func (s Statement) GetRecoveryWindow() RecoveryWindow {
 	window := RecoveryWindow{ClusterID: s.ClusterID, Gaps: []Gap{}, Damaged: s.DamagedPoints}
+	for _, run := range s.Runs {
+		if run.IsReplaced {
+			window.Replaced = append(window.Replaced, ReplacedPeriod{run.First.CutTime, run.Last.CutTime, run.Last.ID})
+		}
+	}
 	// Runs overlap in time if the coordinator's clock stepped back.
-	for index, run := range slices.SortedFunc(slices.Values(s.listIntactRuns()), func(a, b Run) int { return a.First.CutTime.Compare(b.First.CutTime) }) {
+	for index, run := range slices.SortedFunc(slices.Values(s.withoutReplacedRuns().listIntactRuns()), func(a, b Run) int { return a.First.CutTime.Compare(b.First.CutTime) }) {
 		if index == 0 {
 			window.EarliestTime = run.First.CutTime
 		} else if run.First.CutTime.After(window.LatestTime) {

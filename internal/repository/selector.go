@@ -134,7 +134,7 @@ func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Ma
 		err = ignoreError(s.repository.checkEndNotHidden(ctx, clusterID, head.Number), ErrAccessDenied)
 	}
 	if err == nil && s.includesPoints {
-		newest, err = s.repository.readPoint(ctx, head, acceptUntil(s.limit))
+		newest, err = s.repository.readPoint(ctx, head.withoutReplacedRuns(), acceptUntil(s.limit))
 	}
 	// Inside a run, the next cut is a recovery point after the limit.
 	if err == nil && (newest == nil || slices.ContainsFunc(head.Runs, func(run Run) bool { return run.Last.ID == newest.ID })) {

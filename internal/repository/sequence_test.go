@@ -146,11 +146,14 @@ func TestMetadataOfAPointDoesNotGrowWithTheSequence(t *testing.T) {
 func TestLatestAndTimeSkipDataThatARestoreReplaced(t *testing.T) {
 	cluster := newModelCluster(t, New(newMapDriver(), Options{}), "c", 1)
 	snapshot, point := cluster.publishCut(KindScheduled), cluster.publishCut(KindPoint)
+	var replaced []Manifest
 	for _, kind := range []Kind{KindPoint, KindScheduled} {
 		cut := cluster.prepareCut(kind)
 		cut.Manifest.IsReplaced = true
 		cluster.publish(Change{Cut: cut})
+		replaced = append(replaced, *cluster.head.Manifest)
 	}
+	cluster.expectResolved(replaced[0].ID, replaced[0])
 	safety := cluster.publishCut(KindSafety)
 	cluster.expectResolved(Latest, snapshot)
 	cluster.expectResolved("@now", point)
@@ -165,6 +168,10 @@ func TestLatestAndTimeSkipDataThatARestoreReplaced(t *testing.T) {
 	if err != nil || window.EarliestTime != snapshot.CutTime || window.LatestTime != after.CutTime || !slices.Equal(window.Gaps, []Gap{{point.CutTime, after.CutTime}}) {
 		t.Errorf("window = %+v with error %v, expected one gap around the restore", window, err)
 	}
+	if expected := []ReplacedPeriod{{replaced[0].CutTime, safety.CutTime, safety.ID}}; !slices.Equal(window.Replaced, expected) {
+		t.Errorf("replaced periods = %v, expected %v", window.Replaced, expected)
+	}
+	cluster.expectResolved(formatTimeSelector(safety.CutTime), point)
 }
 
 func TestDeletedSnapshotStaysARecoveryPointUntilItExpires(t *testing.T) {

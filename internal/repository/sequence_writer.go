@@ -37,8 +37,7 @@ type Cut struct {
 	// most the shard's index in the previous cut, or 0 to discard that chain. All pieces of one pack
 	// must be added by the same cut, whose number is at least the pack's.
 	Shards []Shard
-	// IsRecoveryPoint keeps the cut restorable until it expires, even if it is deleted as a snapshot. It
-	// has no effect on a cut whose data a restore is replacing.
+	// IsRecoveryPoint keeps the cut restorable until it expires, even if it is deleted as a snapshot.
 	IsRecoveryPoint bool
 	// FollowsGap is true if recovery points were due since the previous cut, and were not taken.
 	FollowsGap bool
@@ -168,7 +167,7 @@ func (w *SequenceWriter) checkRepository(ctx context.Context, previous Statement
 
 // addCut makes manifest the newest cut of s.
 func (s *Statement) addCut(manifest Manifest, cut Cut) {
-	if cut.IsRecoveryPoint && manifest.isSelectable() {
+	if cut.IsRecoveryPoint {
 		s.addPoint(manifest, cut.FollowsGap)
 	}
 	s.Manifest = &manifest

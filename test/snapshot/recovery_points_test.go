@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -215,4 +216,30 @@ func TestPointsContinueWhenOneNodeCannotWriteToTheRepository(t *testing.T) {
 		c.waitForPoint()
 		c.waitForPoint()
 	})
+}
+
+func TestSiteThatIsLostDuringARestoreKeepsItsRecentWrites(t *testing.T) {
+	t.Parallel()
+	const pointName = "restore.member.install"
+	c := startClusterWithFastPoints(t, devcluster.Options{NodeCount: 1})
+	node, client := c.Nodes()[0], c.NewClient()
+	c.Must(client.Set(t.Context(), "key", "before", 0).Err())
+	c.SetFaultPoints(node, fault.Point{Name: pointName, Action: fault.ActionSleep})
+	_, err := restore.Start(t.Context(), c.newAdminClient(), restore.Request{SnapshotID: c.MustCreateSnapshot().ID, Replace: true})
+	c.Must(err)
+	c.waitUntilTriggered(node, pointName)
+	c.Must(client.Set(t.Context(), "key", "during", 0).Err())
+	c.waitForPoint()
+	c.KillNodes()
+
+	c.expectValue("@now", "key", "before")
+	window := clustertest.DecodeJSON[repository.RecoveryWindow](t, c.MustRun("snapshot", "window", "--repository", c.Repository, "--json"))
+	if len(window.Replaced) == 0 {
+		t.Fatalf("window = %+v, expected a replaced period", window)
+	}
+	replacement := startCluster(t, devcluster.Options{NodeCount: 1})
+	replacement.MustRunAdmin("restore", window.Replaced[len(window.Replaced)-1].LastID, "--repository", c.Repository)
+	if value, err := replacement.NewClient().Get(t.Context(), "key").Result(); value != "during" {
+		t.Errorf("restored value = %q with error %v, expected the write during the restore", value, err)
+	}
 }

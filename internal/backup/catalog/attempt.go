@@ -251,7 +251,6 @@ func (m *Manager) describeCut(shards []repository.Shard, isReplaced, hasChanges 
 			cut.Manifest.Kind, cut.User = repository.KindManual, request.User
 		}
 	}
-	cut.IsRecoveryPoint = cut.IsRecoveryPoint && !cut.Manifest.IsReplaced
 	return cut
 }
 
@@ -260,7 +259,7 @@ func (m *Manager) decideCut(decision *Decision) {
 	attempt.State, attempt.UploadedBytes = StateCommitting, m.extendChains()
 	c.UploadedBytes += attempt.UploadedBytes
 	m.closeUpload(attempt.ID)
-	c.Window.IsOutdated = !m.cut.IsRecoveryPoint && (c.hasChain() || !c.Window.LatestTime.IsZero())
+	c.Window.IsOutdated = (!m.cut.IsRecoveryPoint || manifest.IsReplaced) && (c.hasChain() || !c.Window.LatestTime.IsZero())
 	if m.cut.IsRecoveryPoint {
 		decision.PointTime = attempt.CutTime
 	}

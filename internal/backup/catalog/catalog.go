@@ -139,8 +139,8 @@ type WindowState struct {
 	// CoveredTime is the last time at which the cluster had the contents of its newest point.
 	// Before the first one, it is the start of the series.
 	CoveredTime time.Time `json:"covered_time,omitzero"`
-	// IsOutdated is set while the chains do not end at the newest point, so that an attempt without
-	// changes does not show that this point is current.
+	// IsOutdated is set while the chains do not end at the newest point that a time can select, so that an attempt
+	// without changes does not show that this point is current.
 	IsOutdated bool `json:"is_outdated,omitempty"`
 }
 

@@ -71,9 +71,13 @@ func (m *Manager) getPointDeadline() time.Duration {
 	}
 }
 
-// wouldDelaySchedule reports whether the retry of a point could still run when a snapshot is due.
+// wouldDelaySchedule reports whether a retried or late point could still run when a snapshot is due.
 func (m *Manager) wouldDelaySchedule() bool {
-	return m.pointAttemptCount > 0 && m.catalog.Settings.Interval != 0 && m.catalog.Schedule.NextTime.Sub(m.now.Wall) < maxPointDelay
+	minLeadTime := maxPointDelay
+	if m.pointAttemptCount == 0 {
+		minLeadTime = min(minLeadTime, time.Duration(m.catalog.Settings.RecoveryInterval)*3/4)
+	}
+	return m.catalog.Settings.Interval != 0 && m.catalog.Schedule.NextTime.Sub(m.now.Wall) < minLeadTime
 }
 
 func (m *Manager) finishPointAttempt(attempt *Attempt) {

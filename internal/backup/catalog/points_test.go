@@ -142,6 +142,20 @@ func TestRetryOfAPointDoesNotDelayTheHour(t *testing.T) {
 	}
 }
 
+func TestLatePointDoesNotDelayTheHour(t *testing.T) {
+	c := newDefaultCluster(t, overwrites)
+	c.runFor(time.Hour - 11*time.Second)
+	c.intercept = interceptAll[Publish]
+	c.runFor(10900 * time.Millisecond)
+	c.intercept = nil
+	publishes := listActions[Publish](c)
+	c.run([]Action{publishes[len(publishes)-1]}, nil)
+	c.runFor(5 * time.Second)
+	if len(c.holdTimes) != 1 || c.holdTimes[0] != time.Hour {
+		t.Errorf("snapshots at %v, expected one at 1h", c.holdTimes)
+	}
+}
+
 // In each case the attempt uploads nothing, although the newest point is not the cluster's state.
 func TestOutdatedPointIsReplacedAtOnce(t *testing.T) {
 	for name, change := range map[string]func(*testCluster){
@@ -155,11 +169,12 @@ func TestOutdatedPointIsReplacedAtOnce(t *testing.T) {
 		c := newDefaultCluster(t, overwrites)
 		c.runFor(6 * time.Second)
 		change(c)
-		coveredTime := c.stored.Window.CoveredTime
+		coveredTime, earlierCount := c.stored.Window.CoveredTime, len(c.listCuts())
 		c.runFor(5 * time.Second)
 		cuts := c.listCuts()
-		if last := cuts[len(cuts)-1]; !coveredTime.Equal(cuts[0].Manifest.CutTime) || !last.IsRecoveryPoint || c.now.Wall.Sub(last.Manifest.CutTime) > time.Second {
-			t.Errorf("%s: covered time was %v and the last cut is %+v, expected the first point's time and a new point", name, coveredTime, last.Manifest)
+		if last := cuts[len(cuts)-1]; !coveredTime.Equal(cuts[earlierCount-1].Manifest.CutTime) || !last.IsRecoveryPoint || last.Manifest.IsReplaced ||
+			c.now.Wall.Sub(last.Manifest.CutTime) > time.Second {
+			t.Errorf("%s: covered time was %v and the last cut is %+v, expected the previous point's time and a new point", name, coveredTime, last.Manifest)
 		}
 	}
 }

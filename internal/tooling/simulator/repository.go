@@ -193,7 +193,7 @@ func (s *simulation) stageStatement(stage catalog.Stage) (result catalog.StageRe
 }
 
 func (s *simulation) extendCut(previous *cut, described *productionrepository.Cut) *cut {
-	next := &cut{manifest: described.Manifest, isPoint: described.IsRecoveryPoint && !described.Manifest.IsReplaced}
+	next := &cut{manifest: described.Manifest, isPoint: described.IsRecoveryPoint}
 	for index, shard := range described.Shards {
 		var chain []*piece
 		if shard.AfterIndex != 0 {

@@ -41,6 +41,13 @@ func decodeKeyspace(key []byte) keyspace {
 	return keyspace(binary.BigEndian.Uint32(padded[:]))
 }
 
+// isTransactionIDKey reports whether a Pebble key has the layout of the record of a transaction id. The filters
+// of sstables depend on it, so it is a stored format. If records change their layout, only speed is lost.
+func isTransactionIDKey(key []byte) bool {
+	const kindOffset, lowestKind, highestKind = prefixBytes + 2, 0x11, 0x12
+	return len(key) > kindOffset && key[keyspaceBytes] == sectionRecords && lowestKind <= key[kindOffset] && key[kindOffset] <= highestKind
+}
+
 func (k keyspace) appendKey(buffer []byte, section byte, key []byte) []byte {
 	return append(append(binary.BigEndian.AppendUint32(buffer, uint32(k)), section), key...)
 }

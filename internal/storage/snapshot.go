@@ -11,8 +11,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
-// fileSetTimeout is how long after the last point read new snapshots still get a FileSet.
-const fileSetTimeout = time.Minute
+const (
+	// fileSetTimeout is how long after the last point read new snapshots still get a FileSet.
+	fileSetTimeout = time.Minute
+	// fileSetReleaseDelay lets the views that are open at an ingestion finish without Pebble's Get, which would
+	// open every file again and read its whole filter.
+	fileSetReleaseDelay = 50 * time.Millisecond
+)
 
 // sharedSnapshot is Pebble's state between two ingestions, which are its only changes. All views of
 // that interval share it, so that opening a view takes no Pebble lock.
@@ -21,7 +26,7 @@ type sharedSnapshot struct {
 	engine     *Engine
 	number     uint64
 	references syncutil.ReferenceCount
-	// files is nil once the snapshot is not the latest, so that a pin keeps no obsolete file.
+	// files is nil from fileSetReleaseDelay after the next snapshot, so that a pin keeps no obsolete file.
 	files atomic.Pointer[pebbleutil.FileSet]
 }
 
@@ -49,8 +54,14 @@ func (e *Engine) newSnapshot() *sharedSnapshot {
 
 // publishSnapshot makes new views use snapshot. The caller releases the result.
 func (e *Engine) publishSnapshot(snapshot *sharedSnapshot) (previous *sharedSnapshot) {
-	if previous = e.snapshot.Swap(snapshot); previous != nil {
-		previous.files.Swap(nil).Release()
+	previous = e.snapshot.Swap(snapshot)
+	if previous == nil || previous.files.Load() == nil {
+		return previous
+	}
+	if releaseFiles := func() { previous.files.Swap(nil).Release() }; snapshot == nil {
+		releaseFiles()
+	} else {
+		time.AfterFunc(fileSetReleaseDelay, releaseFiles)
 	}
 	return previous
 }

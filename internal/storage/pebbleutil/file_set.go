@@ -35,16 +35,20 @@ type FileCache struct {
 	directory     string
 	options       *pebble.Options
 	readerOptions sstable.ReaderOptions
+	policy        *FilterPolicy
+	// filterLoads has an element for each filter that is being loaded in the background.
+	filterLoads chan struct{}
 	// largeReads bounds the memory of concurrent reads of large blocks.
 	largeReads *memory.Account
 
 	setCount, openFileCount, filterBytes atomic.Int64
 }
 
-// NewFileCache returns the cache of the database that was opened in directory with options.
+// NewFileCache returns the cache of the database that was opened in directory with options, which have a FilterPolicy.
 func NewFileCache(fileSystem vfs.FS, directory string, options *pebble.Options) *FileCache {
 	cache := &FileCache{fileSystem: fileSystem, directory: directory, options: options, readerOptions: options.MakeReaderOptions()}
 	cache.readerOptions.CacheOpts.CacheHandle = options.Cache.NewHandle()
+	cache.policy, cache.filterLoads = options.Levels[0].FilterPolicy.(*FilterPolicy), make(chan struct{}, maxFilterLoadCount)
 	cache.largeReads = memory.NewAccount(options.Cache.MaxSize() / 3)
 	return cache
 }
@@ -178,9 +182,7 @@ func (s *FileSet) Release() {
 	go func() {
 		defer s.cache.setCount.Add(-1)
 		for _, file := range s.byNumber {
-			if file.references.Release() {
-				file.close()
-			}
+			file.release()
 		}
 	}()
 }

@@ -11,10 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -26,12 +24,6 @@ const (
 	cacheFillInterval = 16
 	// A block of over largeBlockBytes is neither cached nor kept in a pooled buffer.
 	largeBlockBytes = 64 << 10
-
-	// FilterPolicy has 10 bits per key, and 1% false positives.
-	FilterPolicy = bloom.FilterPolicy(10)
-	// A file without a loaded filter tries to load it after every filterMissInterval reads of absent keys.
-	filterMissInterval = 16
-	bottomLevel        = 6
 )
 
 var errUnsupportedFile = errors.New("only Pebble can read the file")
@@ -50,7 +42,7 @@ type sstableFile struct {
 	info  pebble.SSTableInfo
 	// level changes when a compaction moves the file.
 	level atomic.Int32
-	// references counts the FileSets.
+	// references counts the FileSets, and the loads of filters in the background.
 	references syncutil.ReferenceCount
 
 	openOnce sync.Once
@@ -61,23 +53,20 @@ type sstableFile struct {
 	// blockBytes estimates the size of the largest data block.
 	blockBytes atomic.Int64
 
-	// The memory of filter is taken from the block cache until releaseFilter is called.
-	filter        atomic.Pointer[[]byte]
-	releaseFilter func()
-	// isFilterClaimed is set by the goroutine that loads the filter.
-	isFilterClaimed atomic.Bool
-	missCount       atomic.Uint32
+	filters [classCount]residentFilter
+	// filterLoadCount is the number of filters that are being read.
+	filterLoadCount atomic.Int32
 }
 
-// measuredFile records the size of its largest read.
+// measuredFile records the size of its largest read, other than that of a filter, in owner.blockBytes.
 type measuredFile struct {
 	vfs.File
-	largestReadBytes *atomic.Int64
+	owner *sstableFile
 }
 
 func (f measuredFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if int64(len(buffer)) > f.largestReadBytes.Load() {
-		f.largestReadBytes.Store(int64(len(buffer)))
+	if int64(len(buffer)) > f.owner.blockBytes.Load() && f.owner.filterLoadCount.Load() == 0 {
+		f.owner.blockBytes.Store(int64(len(buffer)))
 	}
 	return f.File.ReadAt(buffer, offset)
 }
@@ -106,7 +95,7 @@ func (f *sstableFile) open() error {
 	}
 	options := cache.readerOptions
 	options.CacheOpts.FileNum = f.info.BackingSSTNum
-	reader, err := openReader(measuredFile{file, &f.blockBytes}, options)
+	reader, err := openReader(measuredFile{file, f}, options)
 	if err != nil {
 		return err
 	}
@@ -118,7 +107,7 @@ func (f *sstableFile) open() error {
 	f.blockBytes.Store(int64(properties.RawValueSize / max(properties.NumDataBlocks, 1)))
 	// The filters of the bottom level take ten times the memory of all others, and help only with absent keys.
 	if f.level.Load() != bottomLevel {
-		f.loadFilter()
+		f.requestFilter(classOther)
 	}
 	return nil
 }
@@ -141,58 +130,15 @@ func (f *sstableFile) isInDeletedRange(key []byte) bool {
 	return isStart || index > 0 && bytes.Compare(key, f.deletedRanges[index-1].End) < 0
 }
 
-// getFilterLimitBytes returns the total size of filters up to which the file may load its own. A higher
-// level has a higher limit, because its filters save more reads per byte.
-func (f *sstableFile) getFilterLimitBytes() int64 {
-	const denominator = 4 * bottomLevel // The limits range from 3/4 to 1/2 of the block cache.
-	return f.cache.options.Cache.MaxSize() / denominator * int64(3*bottomLevel-f.level.Load())
-}
-
-// loadFilter loads the filter if there is memory for it. Without one, a read costs a data block.
-func (f *sstableFile) loadFilter() {
-	if f.cache.filterBytes.Load() >= f.getFilterLimitBytes() || f.isFilterClaimed.Swap(true) {
-		return
-	}
-	defer f.blockBytes.Store(f.blockBytes.Load()) // The filter is no data block.
-	filter, err := readFilter(f.reader)
-	if err != nil || filter == nil {
-		return // The scrub reports a damaged filter.
-	}
-	f.releaseFilter = f.cache.options.Cache.Reserve(len(filter))
-	f.cache.filterBytes.Add(int64(len(filter)))
-	f.filter.Store(&filter)
-}
-
-// readFilter returns nil if the file has no filter.
-func readFilter(reader *sstable.Reader) ([]byte, error) {
-	layout, err := reader.Layout()
-	if err != nil || len(layout.Filter) == 0 {
-		return nil, err
-	}
-	var buffers block.BufferPool
-	buffers.Init(1)
-	defer buffers.Release()
-	contents, err := reader.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: &buffers}, nil, layout.Filter[0].Handle, blockkind.Filter,
-		func(*block.Metadata, []byte) error { return nil })
-	if err != nil {
-		return nil, err
-	}
-	defer contents.Release()
-	return bytes.Clone(contents.BlockData()), nil
-}
-
-// close is called once no FileSet has f.
-func (f *sstableFile) close() {
-	if f.reader == nil {
+// release ends one reference, and closes f after the last one.
+func (f *sstableFile) release() {
+	if !f.references.Release() || f.reader == nil {
 		return
 	}
 	_ = f.reader.Close() // The file was only read.
 	f.cache.readerOptions.CacheOpts.CacheHandle.EvictFile(f.info.BackingSSTNum)
 	f.cache.openFileCount.Add(-1)
-	if filter := f.filter.Load(); filter != nil {
-		f.releaseFilter()
-		f.cache.filterBytes.Add(-int64(len(*filter)))
-	}
+	f.releaseFilters()
 }
 
 // get looks up the newest version of key in the file. The value is a copy.
@@ -205,13 +151,14 @@ func (f *sstableFile) get(key []byte) ([]byte, LookupResult) {
 	if f.reader == nil || f.isInDeletedRange(key) {
 		return nil, LookupUnknown
 	}
-	filter := f.filter.Load()
-	if filter != nil && !FilterPolicy.MayContain(pebble.TableFilter, *filter, key) {
+	class := f.cache.policy.classifyKey(key)
+	part := f.filters[class].part.Load()
+	if part != nil && !mayPartContain(*part, key) {
 		return nil, LookupExcluded
 	}
 	value, result := f.seekKey(key)
-	if result == LookupAbsent && filter == nil && f.missCount.Add(1)%filterMissInterval == 0 {
-		f.loadFilter()
+	if result == LookupAbsent && part == nil && (class == classID || f.filters[class].missCount.Add(1)%filterMissInterval == 0) {
+		f.requestFilter(class)
 	}
 	return value, result
 }

@@ -1,0 +1,191 @@
+package pebbleutil
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+)
+
+const (
+	// UndividedFilterPolicy is that of the sstables of version 0.1. It has 1% false positives.
+	UndividedFilterPolicy = bloom.FilterPolicy(10)
+	// idFilterPolicy has 0.2% false positives, because a new id is looked up in several buckets in every level.
+	idFilterPolicy = bloom.FilterPolicy(16)
+
+	// A file tries to load its filter of other keys after every filterMissInterval reads of absent ones.
+	filterMissInterval = 16
+	// A read waits for the filter of a file of up to smallFileBytes. That of a larger one can take 50 ms to load.
+	smallFileBytes     = 1 << 20
+	maxFilterLoadCount = 4
+	bottomLevel        = 6
+)
+
+// keyClass selects the part of a filter that covers a key.
+type keyClass uint8
+
+const (
+	classID keyClass = iota
+	classOther
+	classCount
+)
+
+// FilterPolicy divides the filter of an sstable into one Bloom filter for transaction ids and one for all other keys.
+// Nearly every lookup of an id is for an absent key, and nearly no other lookup is, so a node with little memory
+// can keep the first part alone. A filter block is:
+//
+//	size of the id part(4, little-endian) | id part | other part
+type FilterPolicy struct {
+	// IsID is part of the stored format: its result for a key must never change.
+	IsID func(key []byte) bool
+}
+
+const partSizeBytes = 4
+
+// Name implements pebble.FilterPolicy.
+func (*FilterPolicy) Name() string { return "stillpoint.DividedBloomFilter" }
+
+func (p *FilterPolicy) classifyKey(key []byte) keyClass {
+	if p.IsID(key) {
+		return classID
+	}
+	return classOther
+}
+
+func selectFilterPart(filter []byte, class keyClass) []byte {
+	if len(filter) == 0 {
+		return filter // The file has only range tombstones.
+	}
+	idEnd := partSizeBytes + binary.LittleEndian.Uint32(filter)
+	if class == classID {
+		return filter[partSizeBytes:idEnd]
+	}
+	return filter[idEnd:]
+}
+
+// MayContain implements pebble.FilterPolicy.
+func (p *FilterPolicy) MayContain(_ pebble.FilterType, filter, key []byte) bool {
+	return mayPartContain(selectFilterPart(filter, p.classifyKey(key)), key)
+}
+
+// mayPartContain works for any bits per key, because a part stores its own parameters.
+func mayPartContain(part, key []byte) bool {
+	return UndividedFilterPolicy.MayContain(pebble.TableFilter, part, key)
+}
+
+// NewWriter implements pebble.FilterPolicy.
+func (p *FilterPolicy) NewWriter(filterType pebble.FilterType) pebble.FilterWriter {
+	return &filterWriter{p, [classCount]pebble.FilterWriter{
+		classID: idFilterPolicy.NewWriter(filterType), classOther: UndividedFilterPolicy.NewWriter(filterType),
+	}}
+}
+
+type filterWriter struct {
+	policy *FilterPolicy
+	parts  [classCount]pebble.FilterWriter
+}
+
+func (w *filterWriter) AddKey(key []byte) { w.parts[w.policy.classifyKey(key)].AddKey(key) }
+
+func (w *filterWriter) Finish(buffer []byte) []byte {
+	idPart := w.parts[classID].Finish(nil)
+	return w.parts[classOther].Finish(append(binary.LittleEndian.AppendUint32(buffer, uint32(len(idPart))), idPart...))
+}
+
+// residentFilter is one part of a file's filter. Its memory is taken from the block cache until release is called.
+type residentFilter struct {
+	part    atomic.Pointer[[]byte]
+	release func()
+	// isClaimed is set while the part is loaded or being loaded, and after an error.
+	isClaimed atomic.Bool
+	missCount atomic.Uint32
+}
+
+// hasFilterMemory reports whether the file may load the part class. Ids and higher levels have a higher limit,
+// because their filters save more reads per byte.
+func (f *sstableFile) hasFilterMemory(class keyClass) bool {
+	const denominator = 4 * bottomLevel // The limits range from 3/4 to 1/2 of the block cache.
+	numerator := int64(3 * bottomLevel)
+	if class != classID {
+		numerator -= int64(f.level.Load())
+	}
+	return f.cache.filterBytes.Load() < f.cache.options.Cache.MaxSize()/denominator*numerator
+}
+
+// requestFilter starts to load the part class if there is memory for it. Without it, a read costs a data block.
+func (f *sstableFile) requestFilter(class keyClass) {
+	if !f.hasFilterMemory(class) || f.filters[class].isClaimed.Swap(true) {
+		return
+	}
+	if f.info.Size <= smallFileBytes {
+		f.loadFilter(class)
+		return
+	}
+	go func() {
+		f.cache.filterLoads <- struct{}{}
+		defer func() { <-f.cache.filterLoads }()
+		if !f.references.TryAcquire() {
+			return
+		}
+		defer f.release()
+		if f.hasFilterMemory(class) {
+			f.loadFilter(class)
+		} else {
+			f.filters[class].isClaimed.Store(false)
+		}
+	}()
+}
+
+func (f *sstableFile) loadFilter(class keyClass) {
+	f.filterLoadCount.Add(1)
+	defer f.filterLoadCount.Add(-1)
+	part, err := f.cache.policy.readFilterPart(f.reader, class)
+	if err != nil || part == nil {
+		return // The scrub reports a damaged filter.
+	}
+	filter := &f.filters[class]
+	filter.release = f.cache.options.Cache.Reserve(len(part))
+	f.cache.filterBytes.Add(int64(len(part)))
+	filter.part.Store(&part)
+}
+
+func (f *sstableFile) releaseFilters() {
+	for class := range f.filters {
+		if part := f.filters[class].part.Load(); part != nil {
+			f.filters[class].release()
+			f.cache.filterBytes.Add(-int64(len(*part)))
+		}
+	}
+}
+
+// readFilterPart returns nil if the file has no known filter, and all of an undivided one.
+func (p *FilterPolicy) readFilterPart(reader *sstable.Reader, class keyClass) ([]byte, error) {
+	layout, err := reader.Layout()
+	if err != nil || len(layout.Filter) == 0 {
+		return nil, err
+	}
+	var buffers block.BufferPool
+	buffers.Init(1)
+	defer buffers.Release()
+	contents, err := reader.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: &buffers}, nil, layout.Filter[0].Handle, blockkind.Filter,
+		func(*block.Metadata, []byte) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	defer contents.Release()
+	switch strings.TrimPrefix(layout.Filter[0].Name, "fullfilter.") {
+	case p.Name():
+		return bytes.Clone(selectFilterPart(contents.BlockData(), class)), nil
+	case UndividedFilterPolicy.Name():
+		return bytes.Clone(contents.BlockData()), nil
+	default:
+		return nil, nil
+	}
+}

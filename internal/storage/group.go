@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
@@ -94,6 +95,7 @@ type Batch struct {
 	writes *memtable
 	// space identifies the state on which the batch is based.
 	space keyspace
+	reads batchReads
 }
 
 // NewBatch returns an empty batch. A group has one batch at a time: the call invalidates the
@@ -103,7 +105,7 @@ func (g *Group) NewBatch() *Batch {
 	g.engine.flusher.waitForMemory()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.batch.group, g.batch.space, g.batch.ReadObserver = g, g.space, nil
+	g.batch.group, g.batch.space, g.batch.ReadObserver, g.batch.reads = g, g.space, nil, batchReads{}
 	return &g.batch
 }
 
@@ -153,7 +155,7 @@ func (b *Batch) Get(key []byte) ([]byte, bool, error) {
 		return version.copyValue()
 	}
 	// Only this batch can change the group, so the latest state needs no view.
-	value, found, err := b.group.getLatest(tag, key, b.ReadObserver)
+	value, found, err := b.group.getLatest(tag, key, b)
 	memory.WaitForCollection(int64(len(value)))
 	return value, found, err
 }
@@ -170,11 +172,14 @@ func (g *Group) findLatestLocked(tag uint64, key []byte) entry {
 	return version
 }
 
-// getLatest reads key without a view, and fills the row cache. observer may be nil.
-func (g *Group) getLatest(tag uint64, key []byte, observer ReadObserver) ([]byte, bool, error) {
+// getLatest reads key without a view, and fills the row cache. batch may be nil.
+func (g *Group) getLatest(tag uint64, key []byte, batch *Batch) ([]byte, bool, error) {
 	g.mutex.Lock()
 	if version := g.findLatestLocked(tag, key); version != nil {
 		defer g.mutex.Unlock()
+		if version.getIndex() == 0 { // It is a cached row.
+			batch.noteStoredRead()
+		}
 		return version.copyValue()
 	}
 	if g.isDescriptorLost {
@@ -187,12 +192,11 @@ func (g *Group) getLatest(tag uint64, key []byte, observer ReadObserver) ([]byte
 		return nil, false, ErrClosed
 	}
 	defer snapshot.release()
-	if observer != nil {
-		observer.BeginRead()
-		defer observer.EndRead()
-	}
+	batch.beginDiskRead()
+	defer batch.endDiskRead(time.Now())
 	value, result, err := snapshot.getRecord(space, key)
-	if err == nil {
+	if err == nil && result != pebbleutil.LookupExcluded {
+		batch.noteStoredRead()
 		g.cacheRow(cacheVersion, tag, key, value, result)
 	}
 	return value, result == pebbleutil.LookupFound, err

@@ -12,11 +12,11 @@ import (
 const (
 	// unreservedBatchBytes of each batch need no reservation, which spares small batches a lock.
 	unreservedBatchBytes = 32 << 10
-	// maxReplayTime is how long the entries that a crash would replay may have taken to apply: those
+	// maxReplayTime is how long the entries that a crash would replay may take to apply again: those
 	// of one group, and those of all groups divided among up to replayCoreCount cores.
 	maxReplayTime   = 3 * time.Second
 	replayCoreCount = 4
-	// minFlushInterval keeps a node whose applies wait for a slow disk from flushing back to back.
+	// minFlushInterval keeps a saturated node from flushing back to back.
 	minFlushInterval = 10 * time.Second
 )
 
@@ -130,7 +130,7 @@ func (w *applyWorker) executeTasks(tasks []*ApplyTask) error {
 
 // commit makes the executed entries of tasks visible, and acknowledges them.
 func (w *applyWorker) commit(tasks []*ApplyTask) error {
-	hosted, applied, duration := w.hosted, tasks[len(tasks)-1].getExecuted(), time.Since(w.startTime)
+	hosted, applied, duration := w.hosted, tasks[len(tasks)-1].getExecuted(), w.EstimateReplayDuration(time.Since(w.startTime))
 	w.pool.gate.enter()
 	err := w.Commit(applied)
 	w.pool.gate.exit()
@@ -150,7 +150,7 @@ func (w *applyWorker) commit(tasks []*ApplyTask) error {
 	return nil
 }
 
-// replayCost is the time that a replica has spent applying since the engine flushed durableIndex.
+// replayCost is the time to replay what a replica has applied since the engine flushed durableIndex.
 type replayCost struct {
 	durableIndex, flushCount uint64
 	duration                 time.Duration

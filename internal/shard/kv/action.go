@@ -117,6 +117,9 @@ func AppendAction(command []byte, action *Action) []byte {
 	}
 }
 
+// AppendActions appends the actions of the actions command other to command, which must not be empty.
+func AppendActions(command, other []byte) []byte { return append(command, other[actionsOffset:]...) }
+
 // SetActionsTime stores the proposer's estimate of the shard's time in an actions command. Without
 // one, no operation is evaluated, because it could miss an expiry or set a wrong one.
 func SetActionsTime(command []byte, timeMillis int64) {

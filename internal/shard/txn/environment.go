@@ -27,6 +27,7 @@ type nodeEnvironment struct {
 	*Config
 	service   *Service
 	startTime time.Time
+	replicas  replicaCache
 	// proposals and confirmations are submitted together, so that they share a log write and packets.
 	proposals     []*multiraft.Proposal
 	confirmations []*multiraft.Confirmation
@@ -63,15 +64,13 @@ func (e *nodeEnvironment) IsSuspected(node base.NodeID) bool {
 }
 
 func (e *nodeEnvironment) GetServingTerm(group base.GroupID) (uint64, bool) {
-	return e.Host.GetServingTerm(group)
+	local := e.findLocalReplica(group)
+	return local.term, local.serving != nil
 }
 
 func (e *nodeEnvironment) GetLeader(group base.GroupID) base.NodeID {
-	if leader := e.Host.GetLeader(group); leader != 0 {
-		return leader
-	}
-	if status, isLocal := e.Host.GetStatus(group); isLocal && (status.Leader != 0 || len(status.Voters) > 0) {
-		return status.Leader
+	if local := e.findLocalReplica(group); local.hasMembership {
+		return local.leader
 	}
 	if current := e.GetTopology(); current.HasGroup(group) {
 		return current.GetLeader(group.Shard())
@@ -93,6 +92,9 @@ func (e *nodeEnvironment) ListReplicaNodes(group base.GroupID) []base.NodeID {
 }
 
 func (e *nodeEnvironment) GetReplica(group base.GroupID) *kv.Replica {
+	if serving := e.findLocalReplica(group).serving; serving != nil {
+		return serving
+	}
 	return e.Store.GetReplica(group)
 }
 

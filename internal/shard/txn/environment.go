@@ -17,9 +17,8 @@ const (
 	minLinearNodeCount = 16
 	// barrierBacklogTime is how long after a barrier the transactions that it delayed may still be running.
 	barrierBacklogTime = 20 * time.Millisecond
-	// maxInlinePacketBytes is the largest packet that the Core's goroutine writes to a socket itself.
-	// Larger ones have dozens of messages, which means that inputs are queueing for that goroutine.
-	maxInlinePacketBytes = 1 << 10
+	// maxInlinePacketBytes is the largest packet that the Core's owner writes to a socket itself while inputs wait.
+	maxInlinePacketBytes = 256
 )
 
 // nodeEnvironment implements Environment on a real node.
@@ -28,6 +27,8 @@ type nodeEnvironment struct {
 	service   *Service
 	startTime time.Time
 	replicas  replicaCache
+	// unchargedBytes is the change of the current batch to Config.Memory, which all goroutines share.
+	unchargedBytes int64
 	// proposals and confirmations are submitted together, so that they share a log write and packets.
 	proposals     []*multiraft.Proposal
 	confirmations []*multiraft.Confirmation
@@ -100,28 +101,37 @@ func (e *nodeEnvironment) GetReplica(group base.GroupID) *kv.Replica {
 
 func (e *nodeEnvironment) ListServingReplicas() []*kv.Replica { return e.Store.ListServingReplicas() }
 
-// proposal passes its outcome to the Core's goroutine.
+// proposal passes its outcome to the Core.
 type proposal struct {
 	multiraft.Proposal
 	service *Service
 	done    func(kv.Result, error)
 }
 
-func (p *proposal) Complete() { p.service.enqueue(input{run: p.finish}) }
+func (p *proposal) Complete() { p.service.enqueue(input{proposal: p}) }
 
-func (p *proposal) finish() {
-	p.service.config.Memory.ReleaseBytes(int64(len(p.Command)))
-	if p.Err != nil {
-		p.done(kv.Result{}, p.Err)
+func (e *nodeEnvironment) finishProposal(completed *proposal) {
+	e.unchargedBytes -= int64(len(completed.Command))
+	if completed.Err != nil {
+		completed.done(kv.Result{}, completed.Err)
 	} else {
-		p.done(kv.DecodeResult(p.Reply))
+		completed.done(kv.DecodeResult(completed.Reply))
 	}
 }
 
 func (e *nodeEnvironment) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
 	added := &proposal{Proposal: multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}, service: e.service, done: done}
-	e.Memory.ChargeBytes(int64(len(command)))
+	e.unchargedBytes += int64(len(command))
 	added.Done, e.proposals = added, append(e.proposals, &added.Proposal)
+}
+
+func (e *nodeEnvironment) updateMemory() {
+	if e.unchargedBytes > 0 {
+		e.Memory.ChargeBytes(e.unchargedBytes)
+	} else if e.unchargedBytes < 0 {
+		e.Memory.ReleaseBytes(-e.unchargedBytes)
+	}
+	e.unchargedBytes = 0
 }
 
 func (e *nodeEnvironment) ConfirmLeadership(group base.GroupID, term uint64, done func(error)) {
@@ -159,5 +169,9 @@ func (e *nodeEnvironment) submitRequests() {
 // Send starts the log write first, because it may write to the socket from this goroutine.
 func (e *nodeEnvironment) Send(to base.NodeID, packet []byte) {
 	e.submitRequests()
-	e.Transport.SendWithInlineLimit(transport.LaneTransaction, to, packet, maxInlinePacketBytes)
+	if e.service.executor.hasQueued.Load() {
+		e.Transport.SendWithInlineLimit(transport.LaneTransaction, to, packet, maxInlinePacketBytes)
+	} else {
+		e.Transport.Send(transport.LaneTransaction, to, packet)
+	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
-	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -29,9 +28,13 @@ const (
 	idleTickInterval = 500 * time.Millisecond
 	// maxReadCount bounds the reads of read-only transactions in progress, and so their memory.
 	maxReadCount = 4
-	// maxInlineReplyCount is the number of replies of one flush that the Core's goroutine delivers itself.
-	// Each locks a connection and may wake its goroutines, so another goroutine delivers the rest.
+	// maxInlineReplyCount is the most replies that the Core's owner delivers itself while inputs wait.
+	// Each locks a connection and may wake its goroutines.
 	maxInlineReplyCount = 4
+	// maxInlineBeginCount and maxInlineReceiveBytes bound the work for which the reader of a connection runs
+	// the Core. With more, it is faster to continue reading meanwhile.
+	maxInlineBeginCount   = 64
+	maxInlineReceiveBytes = 4 << 10
 )
 
 // Config configures a Service.
@@ -71,25 +74,25 @@ type Request struct {
 	service *Service
 }
 
-// Service runs a Core on one goroutine. It is safe for concurrent use.
+// Service runs a Core on a node. It is safe for concurrent use.
 type Service struct {
 	config      Config
-	core        *Core
-	environment nodeEnvironment
+	executor    *executor
+	timer       *time.Timer
 	lifetime    context.Context
 	stop        context.CancelFunc
 	background  sync.WaitGroup
-	wakeups     chan struct{}
 	readPermits *semaphore.Weighted
 	// pendingCount is the number of requests that have no reply yet.
 	pendingCount atomic.Int64
-	// inlineReplyCount and answered describe the current flush, and belong to the Core's goroutine.
-	inlineReplyCount int
-	answered         []answeredRequest
 
-	mutex    sync.Mutex
-	inputs   []input
-	isClosed bool
+	// The remaining fields belong to the owner of executor.
+	core        *Core
+	environment nodeEnvironment
+	// answered lists the requests that the current batch has answered.
+	answered []answeredRequest
+	// isTicking means that timer fires within TickInterval.
+	isTicking, isTickDue bool
 }
 
 type answeredRequest struct {
@@ -98,16 +101,11 @@ type answeredRequest struct {
 	err     error
 }
 
-// input is a transaction to begin, or else a function to run.
-type input struct {
-	transaction *Transaction
-	run         func()
-}
-
 // NewService starts coordinating transactions, recovering orphans and reclaiming old ids.
 func NewService(config Config) *Service {
 	config.Logger, config.Retention = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Retention, DefaultRetention)
-	s := &Service{config: config, wakeups: make(chan struct{}, 1), readPermits: semaphore.NewWeighted(maxReadCount)}
+	s := &Service{config: config, timer: time.NewTimer(idleTickInterval), readPermits: semaphore.NewWeighted(maxReadCount)}
+	s.executor = newExecutor(s.runBatch)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.environment = nodeEnvironment{Config: &s.config, service: s, startTime: time.Now()}
 	s.core = NewCore(config.Node, &s.environment, config.Retention)
@@ -124,7 +122,8 @@ func (s *Service) Close() {
 }
 
 // Begin starts request, which fails with multiraft.ErrNotLeader unless this node serves request.Group.
-// The result is for the Predecessors of later requests, and is nil for a read-only one.
+// The result is for the Predecessors of later requests, and is nil for a read-only one. Call Flush after
+// the last request of a batch.
 func (s *Service) Begin(request *Request) (transaction *Transaction) {
 	request.service = s
 	s.pendingCount.Add(1)
@@ -136,40 +135,39 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 		transaction = NewTransaction(request.Group, shardCount, request.ID, request.Steps)
 		transaction.Predecessors, transaction.Done, next.transaction = slices.Clone(request.Predecessors), request.queueReply, transaction
 	}
-	if !s.enqueue(next) {
+	if !s.executor.addInput(next, 1) {
 		request.finish(kv.Reply{}, multiraft.ErrNotProposed)
 	}
 	return transaction
 }
 
+// Flush starts the requests of the preceding calls of Begin. It may call Done of any request.
+func (s *Service) Flush() { s.executor.runIfIdle() }
+
 // IsBusy reports whether enough requests are in progress for the write limit of a home to apply to the next.
 func (s *Service) IsBusy() bool { return s.pendingCount.Load() >= unlimitedCount }
 
-// queueReply finishes r now or after the current flush. It runs on the Core's goroutine.
+// queueReply finishes r after the current batch. Only the Core calls it.
 func (r *Request) queueReply(reply kv.Reply, err error) {
-	s := r.service
-	if s.inlineReplyCount < maxInlineReplyCount {
-		s.inlineReplyCount++
-		r.finish(reply, err)
-	} else {
-		s.answered = append(s.answered, answeredRequest{r, reply, err})
-	}
+	r.service.answered = append(r.service.answered, answeredRequest{r, reply, err})
 }
 
-// deliverReplies finishes the queued requests on a goroutine that Close waits for.
+// deliverReplies finishes the answered requests, if necessary on a goroutine that Close waits for.
 func (s *Service) deliverReplies() {
-	s.inlineReplyCount = 0
-	if len(s.answered) == 0 {
-		return
+	if len(s.answered) > maxInlineReplyCount && s.executor.hasQueued.Load() {
+		answered := slices.Clone(s.answered)
+		s.background.Go(func() { finishRequests(answered) })
+	} else {
+		finishRequests(s.answered)
 	}
-	answered := slices.Clone(s.answered)
 	clear(s.answered)
 	s.answered = s.answered[:0]
-	s.background.Go(func() {
-		for _, next := range answered {
-			next.request.finish(next.reply, next.err)
-		}
-	})
+}
+
+func finishRequests(answered []answeredRequest) {
+	for index := range answered {
+		answered[index].request.finish(answered[index].reply, answered[index].err)
+	}
 }
 
 func (r *Request) finish(reply kv.Reply, err error) {
@@ -207,89 +205,80 @@ func (s *Service) receive(from base.NodeID, packet []byte) {
 	if s.config.Memory.ReserveBytes(s.lifetime, int64(len(packet))) != nil {
 		return
 	}
-	s.enqueue(input{run: func() {
-		defer s.config.Memory.ReleaseBytes(int64(len(packet)))
-		if err := s.core.Receive(from, packet); err != nil {
-			s.config.Logger.Warn("dropped a malformed transaction packet", "from", from, "error", err)
-		}
-	}})
+	if len(packet) > maxInlineReceiveBytes {
+		s.enqueue(input{from: from, packet: packet})
+	} else if s.executor.addInput(input{from: from, packet: packet}, maxInlineBeginCount) {
+		s.executor.runIfIdle()
+	}
 }
 
-// enqueue passes next to the Core's goroutine. It returns false after Close.
-func (s *Service) enqueue(next input) bool {
-	s.mutex.Lock()
-	if s.isClosed {
-		s.mutex.Unlock()
-		return false
-	}
-	s.inputs = append(s.inputs, next)
-	isFirst := len(s.inputs) == 1
-	s.mutex.Unlock()
-	if isFirst {
-		syncutil.Wake(s.wakeups)
-	}
-	return true
-}
+// enqueue makes another goroutine pass next to the Core. It returns false after Close.
+func (s *Service) enqueue(next input) bool { return s.executor.addInput(next, 1) }
 
-// runInputs runs the queued inputs, and gives the queue the buffer spare. It returns the next spare.
-func (s *Service) runInputs(spare []input, isClosing bool) []input {
-	s.mutex.Lock()
-	inputs := s.inputs
-	s.inputs, s.isClosed = spare[:0], isClosing
-	s.mutex.Unlock()
-	for _, next := range inputs {
-		if next.transaction != nil {
-			s.core.Begin(next.transaction)
-		} else {
-			next.run()
-		}
-	}
-	clear(inputs)
-	return inputs
-}
-
+// runCore runs the batches that no other goroutine does.
 func (s *Service) runCore() {
-	timer := time.NewTimer(idleTickInterval)
-	defer timer.Stop()
-	var spare []input
-	changes, isActive := s.config.Host.Changes(), false
-	for {
+	defer s.timer.Stop()
+	markTickDue := func() { s.isTickDue = true }
+	for changes := s.config.Host.Changes(); ; {
 		select {
 		case <-s.lifetime.Done():
-			s.runInputs(nil, true)
+			s.executor.close()
 			s.core.coordinator.abandonJobs()
 			s.core.prober.abandonProbes()
 			s.core.reader.abandonReads()
 			s.deliverReplies()
 			return
-		case <-timer.C:
-			// Answers that have already arrived must not count as missing.
-			spare = s.runInputs(spare, false)
-			s.core.Flush()
-			isActive = s.core.Tick()
-			s.flush()
-			if isActive {
-				timer.Reset(TickInterval)
-			} else {
-				timer.Reset(idleTickInterval)
-			}
-			continue
+		case <-s.timer.C:
+			s.enqueue(input{run: markTickDue})
 		case <-changes:
 			changes = s.config.Host.Changes()
-			s.core.HandleLeadershipChange()
-		case <-s.wakeups:
-			spare = s.runInputs(spare, false)
-		}
-		s.flush()
-		if !isActive {
-			isActive = true
-			timer.Reset(TickInterval)
+			s.enqueue(input{run: s.core.HandleLeadershipChange})
+		case <-s.executor.wakeups:
+			s.executor.runOwned()
 		}
 	}
 }
 
-func (s *Service) flush() {
+func (s *Service) runBatch(inputs []input) {
+	for index := range inputs {
+		switch next := &inputs[index]; {
+		case next.transaction != nil:
+			s.core.Begin(next.transaction)
+		case next.proposal != nil:
+			s.environment.finishProposal(next.proposal)
+		case next.run != nil:
+			next.run()
+		default:
+			if err := s.core.Receive(next.from, next.packet); err != nil {
+				s.config.Logger.Warn("dropped a malformed transaction packet", "from", next.from, "error", err)
+			}
+			s.environment.unchargedBytes -= int64(len(next.packet))
+		}
+	}
+	s.flushCore()
+	// The tick comes last, because answers that have already arrived must not count as missing.
+	switch {
+	case s.isTickDue:
+		s.isTicking, s.isTickDue = s.core.Tick(), false
+		s.flushCore()
+		s.resetTimer()
+	case !s.isTicking:
+		s.isTicking = true
+		s.resetTimer()
+	}
+}
+
+func (s *Service) resetTimer() {
+	if s.isTicking {
+		s.timer.Reset(TickInterval)
+	} else {
+		s.timer.Reset(idleTickInterval)
+	}
+}
+
+func (s *Service) flushCore() {
 	s.core.Flush()
 	s.environment.submitRequests()
+	s.environment.updateMemory()
 	s.deliverReplies()
 }

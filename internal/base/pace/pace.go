@@ -61,7 +61,7 @@ var (
 	})
 	refusedWritesCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stillpoint_overload_refusals_total",
-		Help: "Transactions and batches of writes that found their shard at its limit of writes in progress.",
+		Help: "Transactions and batches of writes that were refused because their node or shard was at its limit of writes in progress.",
 	})
 )
 
@@ -78,8 +78,9 @@ type Pacer struct {
 	controller controller
 	queues     [priorityCount]queue
 
-	gate   gateClock
-	shards [base.SlotCount]atomic.Pointer[groupAdmission]
+	gate         gateClock
+	transactions transactionAdmission
+	shards       [base.SlotCount]atomic.Pointer[groupAdmission]
 	// nextSampleTime is a reading of gate.
 	nextSampleTime atomic.Int64
 }

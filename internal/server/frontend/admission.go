@@ -3,38 +3,34 @@ package frontend
 import (
 	"slices"
 	"time"
-
-	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
-// The reader waits this long for a shard to admit a write, which slows its client down. After that
-// it refuses all writes that it has read for such shards. The requests behind them wait in the
-// socket meanwhile, so the timeout of TXN, whose clients resend safely, is under half of the 100 ms
-// within which a write is refused.
-const (
-	writeAdmissionTimeout       = 90 * time.Millisecond
-	transactionAdmissionTimeout = 40 * time.Millisecond
-)
+// writeAdmissionTimeout is how long the reader waits for a shard to admit plain writes, which slows
+// its client down. After that it refuses all writes that it has read for such shards.
+const writeAdmissionTimeout = 90 * time.Millisecond
 
-// admitWrite decides whether call may start. Nothing refuses it for load after that, so overload
-// wastes no work. One admission covers a TXN, or the plain writes of one batch to one shard.
-func (c *connection) admitWrite(call *call) (admission pace.Admission, err error) {
+// admitWrite decides whether call may start. It precedes all other work, so a refusal costs little
+// more than parsing. A TXN counts toward the node's limit, and the plain writes of one batch to one
+// shard count once toward that shard's.
+func (c *connection) admitWrite(call *call) (err error) {
 	if err := c.server.checkWritePause(c.user); err != nil {
-		return admission, err
+		return err
 	}
-	group, timeout := call.request.Group, writeAdmissionTimeout
 	if call.kind == callTransaction {
-		group, timeout = call.transaction.Group, transactionAdmissionTimeout
-	} else if slices.Contains(c.admittedGroups, group) {
-		return admission, nil
+		call.permit, err = c.server.pacer.AdmitTransaction(c.pipeline.countRingCalls() > 0, c.submitBatch)
+		return err
+	}
+	group := call.request.Group
+	if slices.Contains(c.admittedGroups, group) {
+		return nil
 	}
 	admission, isAdmitted := c.server.pacer.TryAdmitWrite(group)
-	if !isAdmitted && (call.kind != callTransaction || c.server.transactions.IsBusy()) {
+	if !isAdmitted {
 		c.submitBatch()
-		admission, err = c.server.pacer.AdmitWrite(group, timeout-time.Since(c.resumeTime))
+		admission, err = c.server.pacer.AdmitWrite(group, writeAdmissionTimeout-time.Since(c.resumeTime))
 	}
-	if err == nil && call.kind != callTransaction {
-		c.admittedGroups = append(c.admittedGroups, group)
+	if err == nil {
+		call.admission, c.admittedGroups = admission, append(c.admittedGroups, group)
 	}
-	return admission, err
+	return err
 }

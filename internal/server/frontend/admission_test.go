@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,21 +24,56 @@ func (f *fixture) saturateShard() (last pace.Admission) {
 func TestOverloadedShardRefusesOnlyItsWritesWithin100Milliseconds(t *testing.T) {
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
 		admission, client, startTime := f.saturateShard(), f.connect(), time.Now()
-		client.send("TXN b SET c 1", "SET b 1", "SET b 2", "SET a 1", "GET b", "GET c").expect("-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", "+OK", `""`, `""`)
+		client.send("SET b 1", "SET b 2", "SET a 1", "GET b").expect("-TRYAGAIN", "-TRYAGAIN", "+OK", `""`)
 		if elapsed := time.Since(startTime); elapsed > 100*time.Millisecond {
 			t.Errorf("the refusals took %v, expected at most 100 ms", elapsed)
 		}
 		// One free admission serves any number of writes in turn.
 		time.AfterFunc(10*time.Millisecond, admission.Cancel)
-		client.send("TXN {b}1 SET c 1", "TXN {b}2 SET c 2", "SET b 1", "TXN {b}3 SET d 3").expect("+OK", "+OK", "+OK", "+OK")
+		client.send("SET b 1", "SET b 2", "SET b 3").expect("+OK", "+OK", "+OK")
 	})
 }
 
-func TestWriteLimitDoesNotApplyToFewTransactions(t *testing.T) {
+// startTransactions sends count transactions on distinct keys.
+func (f *fixture) startTransactions(prefix string, count int) *testClient {
+	commands := make([]string, count)
+	for index := range commands {
+		commands[index] = fmt.Sprintf("TXN %s%d SET %[1]s%[2]d 1", prefix, index)
+	}
+	return f.connect().send(commands...)
+}
+
+func TestSaturatedNodeRefusesAWholeBacklogOfTransactionsWithin100Milliseconds(t *testing.T) {
 	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
-		f.saturateShard()
-		f.store.hasFewTransactions.Store(true)
-		f.connect().send("TXN b SET c 1", "SET b 1").expect("+OK", "-TRYAGAIN")
+		depth := DefaultLimits.MaxPipelineDepth
+		f.store.hold()
+		const burstLimit = 3072
+		f.startTransactions("a", burstLimit/2)
+		f.startTransactions("e", burstLimit/2-1)
+		f.expectHeld(burstLimit - 1)
+		client := f.startTransactions("b", 2*depth)
+		time.Sleep(100 * time.Millisecond)
+		unpipelined := f.startTransactions("c", 1)
+		f.expectHeld(burstLimit + 1)
+		// Any request that were still in the socket would now succeed.
+		f.store.release()
+		unpipelined.expect("+OK")
+		client.expect(append([]string{"+OK"}, slices.Repeat([]string{"-TRYAGAIN"}, 2*depth-1)...)...)
+		f.store.hold()
+		f.startTransactions("d", depth)
+		f.expectHeld(depth)
+		f.store.release()
+	})
+}
+
+func TestOneDeepPipelineOfTransactionsIsSlowedDownAndNotRefused(t *testing.T) {
+	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+		count := DefaultLimits.MaxPipelineDepth + 500
+		f.store.hold()
+		client := f.startTransactions("a", count)
+		time.Sleep(time.Second)
+		f.store.release()
+		client.expect(slices.Repeat([]string{"+OK"}, count)...)
 	})
 }
 

@@ -28,8 +28,6 @@ func (immediateStore) Begin(request *txn.Request) *txn.Transaction {
 	return nil
 }
 
-func (immediateStore) IsBusy() bool { return true }
-
 func BenchmarkCommand(b *testing.B) {
 	value := strings.Repeat("x", 100)
 	for _, format := range []string{

@@ -78,6 +78,7 @@ type call struct {
 	// watchedKeys are those of request.Watches.
 	watchedKeys  [][]byte
 	transaction  txn.Request
+	permit       pace.Permit
 	predecessors []predecessor
 	// started is the transaction, while the call is in pipeline.ring. pipeline.mutex guards it.
 	started *txn.Transaction
@@ -184,6 +185,7 @@ func (c *call) Complete() {
 	c.pipeline.connection.server.releaseLargeTransaction(c)
 	replies := c.request.Replies
 	if c.kind == callTransaction {
+		c.permit.Finish(c.transaction.Err == nil)
 		replies = c.transaction.Reply.Elements
 	}
 	c.pipeline.finish(c, measureReplies(replies))

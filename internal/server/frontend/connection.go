@@ -194,7 +194,7 @@ func (c *connection) enqueue(call *call) {
 	if call.kind != callLocal && call.isWrite {
 		err := c.reserveLargeTransaction(call)
 		if err == nil {
-			call.admission, err = c.admitWrite(call)
+			err = c.admitWrite(call)
 		}
 		if err != nil {
 			c.server.releaseLargeTransaction(call)
@@ -202,7 +202,7 @@ func (c *connection) enqueue(call *call) {
 			call.setError(err)
 		}
 	}
-	var isFull bool
+	isFull, isTransaction := false, call.kind == callTransaction
 	if call.kind == callLocal {
 		isFull = c.pipeline.add(call)
 	} else {
@@ -212,6 +212,9 @@ func (c *connection) enqueue(call *call) {
 		c.submitBatch()
 	}
 	if isFull {
+		if isTransaction {
+			c.server.pacer.ObserveFullPipeline()
+		}
 		c.releaseCopyReservation()
 		c.pipeline.waitForCapacity()
 		c.resumeTime = time.Now()
@@ -236,6 +239,7 @@ func (c *connection) startCall(call *call) (isFull bool) {
 	}
 	// The wait for an earlier call says nothing about the load of the shard.
 	call.admission.Cancel()
+	call.permit.Cancel()
 	call.admission, call.user = pace.Admission{}, c.user
 	c.submitBatch()
 	c.pipeline.deferCall(call, dependencies)

@@ -105,7 +105,11 @@ func (p *pipeline) submitDeferred() {
 		sequences = sequences[:0]
 		for _, call := range ready {
 			sequences = append(sequences, call.sequence)
-			if err := c.checkDeferred(call); err != nil {
+			err := c.checkDeferred(call)
+			if err == nil && call.kind == callTransaction && call.isWrite {
+				call.permit, err = c.server.pacer.AdmitTransaction(true, batch.flush)
+			}
+			if err != nil {
 				batch.flush() // A dependent of call may be submitted as soon as it has failed.
 				c.failCall(call, err)
 			} else {

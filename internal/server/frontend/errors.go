@@ -40,6 +40,12 @@ const (
 	errUnknown    = replyError("UNKNOWN The write was proposed but is undecided; it may or may not take effect")
 )
 
+// An overloaded node sends more refusals than other replies, so their encoding and counter are cached.
+var (
+	overloadReply   = resp.AppendError(nil, translateError(pace.ErrOverloaded, true).Error())
+	tryAgainCounter = errorCounter.WithLabelValues("TRYAGAIN")
+)
+
 func newArityError(name string) error {
 	return newReplyError("ERR wrong number of arguments for '%s' command", name)
 }
@@ -71,6 +77,10 @@ func translateError(err error, isWrite bool) error {
 
 // appendErrorReply encodes and counts err. An error of a service is treated as that of a read.
 func appendErrorReply(buffer []byte, err error) []byte {
+	if errors.Is(err, pace.ErrOverloaded) {
+		tryAgainCounter.Inc()
+		return append(buffer, overloadReply...)
+	}
 	text := translateError(err, false).Error()
 	code, _, _ := strings.Cut(text, " ")
 	errorCounter.WithLabelValues(code).Inc()

@@ -104,8 +104,6 @@ func (f *fakeCluster) setLeader(shard base.ShardID, leader, downPeer base.NodeID
 // fakeStore implements GET and SET. While isHeld is set, it keeps logged requests and transactions
 // unfinished, like a closed apply gate.
 type fakeStore struct {
-	hasFewTransactions atomic.Bool
-
 	mutex     sync.Mutex
 	values    map[string][]byte
 	err       error
@@ -227,8 +225,6 @@ func (f *fakeStore) ScanKeys(scan kv.KeyScan) (page kv.KeyPage, err error) {
 
 // fakeTransactions applies the SET steps of a transaction.
 type fakeTransactions struct{ *fakeStore }
-
-func (f fakeTransactions) IsBusy() bool { return !f.hasFewTransactions.Load() }
 
 func (f fakeTransactions) Begin(request *txn.Request) *txn.Transaction {
 	started := &txn.Transaction{}

@@ -11,6 +11,9 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxUnchargedBytes is the amount that a pipeline accumulates before it updates the shared account.
 	maxUnchargedBytes = 16 << 10
+	// The ring holds up to ringDepthFactor times Limits.MaxPipelineDepth calls. Refusals and other finished
+	// calls behind a slow one must not stop the reader, or later requests would wait in the socket.
+	ringDepthFactor = 8
 )
 
 // pipeline is the queue of a connection's calls, in request order:
@@ -25,9 +28,10 @@ type pipeline struct {
 	readerWakeup, writerWakeup  sync.Cond
 	head, firstUnfinished, tail *call
 	// ring holds the calls after finishedSequence, by sequence number modulo its length, which is a power of two.
-	ring         []*call
-	lastSequence uint64 // written only by the reader
-	queuedBytes  int
+	ring            []*call
+	lastSequence    uint64 // written only by the reader
+	unfinishedCount int
+	queuedBytes     int
 	// unchargedBytes is the change of the calls' memory that the account does not reflect yet.
 	unchargedBytes int
 	// readyCalls are deferred calls whose dependencies are satisfied.
@@ -61,7 +65,7 @@ func (p *pipeline) findUnfinished(sequence uint64) *call {
 	return nil
 }
 
-func (p *pipeline) countUnfinished() int { return int(p.lastSequence - p.finishedSequence.Load()) }
+func (p *pipeline) countRingCalls() int { return int(p.lastSequence - p.finishedSequence.Load()) }
 
 // add appends added and reports whether the reader must call waitForCapacity. It does not wake the
 // writer; flush does.
@@ -71,7 +75,7 @@ func (p *pipeline) add(added *call) (isFull bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.countUnfinished() == len(p.ring) {
+	if p.countRingCalls() == len(p.ring) {
 		p.ring = make([]*call, 2*len(p.ring))
 		for call := p.firstUnfinished; call != nil; call = call.next {
 			*p.getRingElement(call.sequence) = call
@@ -80,6 +84,9 @@ func (p *pipeline) add(added *call) (isFull bool) {
 	p.lastSequence++
 	added.pipeline, added.sequence, added.isFinished = p, p.lastSequence, added.kind == callLocal
 	*p.getRingElement(added.sequence) = added
+	if !added.isFinished {
+		p.unfinishedCount++
+	}
 	if p.head == nil {
 		p.head = added
 	} else {
@@ -114,7 +121,8 @@ func (p *pipeline) hasCapacity(percent int) bool {
 	if p.queuedBytes > minShareBytes/4 && server.usesMemoryFraction(2) {
 		byteLimit = server.getShareBytes() / 2
 	}
-	return 100*p.countUnfinished() < percent*server.Limits.MaxPipelineDepth && p.queuedBytes/percent < byteLimit/100
+	depth := max(p.unfinishedCount, p.countRingCalls()/ringDepthFactor)
+	return 100*depth < percent*server.Limits.MaxPipelineDepth && p.queuedBytes/percent < byteLimit/100
 }
 
 func (p *pipeline) skipFinishedCalls() {
@@ -166,6 +174,7 @@ func (p *pipeline) finish(call *call, replyBytes int) {
 		replyBytes = 0
 	}
 	call.isFinished = true
+	p.unfinishedCount--
 	call.byteCount += replyBytes
 	p.signalEvent(call, eventSubmitted)
 	p.signalEvent(call, eventFinished)

@@ -83,7 +83,6 @@ type Store interface {
 // Transactions executes TXN. *txn.Service implements it.
 type Transactions interface {
 	Begin(*txn.Request) *txn.Transaction
-	IsBusy() bool
 }
 
 // Config holds what a Server needs to accept connections.

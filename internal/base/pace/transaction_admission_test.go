@@ -1,0 +1,106 @@
+package pace
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// nodeModel finishes capacity transactions in each millisecond, in order, each baseDelay or more after its
+// admission. Its backlog stands for the sockets: a request in it is not read while an earlier one waits.
+type nodeModel struct {
+	baseDelay time.Duration
+	capacity  int
+
+	limit   transactionLimit
+	now     time.Duration
+	backlog []time.Duration
+	running []modelTransaction
+}
+
+type modelTransaction struct{ arrivalTime, startTime time.Duration }
+
+// runLoad adds countArrivals() requests in each millisecond. The delays count from arrival.
+func (n *nodeModel) runLoad(duration time.Duration, countArrivals func() int) (result loadResult) {
+	for range duration.Milliseconds() {
+		for range countArrivals() {
+			n.backlog = append(n.backlog, n.now)
+		}
+		for ; len(n.backlog) > 0; n.backlog = n.backlog[1:] {
+			if n.limit.tryStart(n.now, true) {
+				n.running = append(n.running, modelTransaction{n.backlog[0], n.now})
+			} else if n.limit.mayWait(n.now) {
+				break
+			} else {
+				result.refusedCount++
+			}
+		}
+		n.now += time.Millisecond
+		for count := 0; count < n.capacity && len(n.running) > 0 && n.now-n.running[0].startTime >= n.baseDelay; count++ {
+			n.limit.finish()
+			n.limit.observeDelay(n.now, n.now-n.running[0].startTime, true)
+			result.delays, n.running = append(result.delays, n.now-n.running[0].arrivalTime), n.running[1:]
+		}
+	}
+	return result
+}
+
+func (n *nodeModel) runOpenLoop(perMillisecond int, duration time.Duration) loadResult {
+	return n.runLoad(duration, func() int { return perMillisecond })
+}
+
+func (n *nodeModel) runClosedLoop(concurrency int, duration time.Duration) loadResult {
+	return n.runLoad(duration, func() int { return concurrency - len(n.backlog) - len(n.running) })
+}
+
+func TestExcessTransactionsAreRefusedAndTheOthersStayFast(t *testing.T) {
+	for _, node := range []nodeModel{
+		{baseDelay: 5 * time.Millisecond, capacity: 2},
+		{baseDelay: 5 * time.Millisecond, capacity: 100},
+		{baseDelay: 150 * time.Millisecond, capacity: 10},
+	} {
+		node.runOpenLoop(3*node.capacity, 3*time.Second)
+		overload := node.runOpenLoop(3*node.capacity, 20*time.Second)
+		maxDelay := max(baseDelayFactor*node.baseDelay, 70*time.Millisecond)
+		if len(overload.delays) < node.capacity*20_000*95/100 || overload.getP99() > maxDelay {
+			t.Errorf("capacity %d/ms: served %d in 20 s at a p99 of %v, expected 95%% of the capacity within %v", node.capacity, len(overload.delays), overload.getP99(), maxDelay)
+		}
+		node.runOpenLoop(node.capacity*4/5, time.Second)
+		if after := node.runOpenLoop(node.capacity*4/5, 5*time.Second); after.refusedCount > 0 {
+			t.Errorf("capacity %d/ms: %d refusals after the overload, expected none", node.capacity, after.refusedCount)
+		}
+	}
+}
+
+func TestClosedLoopIsNotRefusedFromAColdStartOrAfterAStall(t *testing.T) {
+	node := nodeModel{baseDelay: 5 * time.Millisecond}
+	for _, capacity := range []int{50, 50, 0, 50, 50} {
+		node.capacity = capacity
+		if result := node.runClosedLoop(8192, 300*time.Millisecond); result.refusedCount > 0 {
+			t.Fatalf("%d refusals until %v, expected none", result.refusedCount, node.now)
+		}
+	}
+}
+
+func TestOverloadEndsAlthoughTheBaseDelayHasRisen(t *testing.T) {
+	node := nodeModel{baseDelay: 20 * time.Millisecond, capacity: 10}
+	node.runOpenLoop(30, 3*time.Second)
+	node.baseDelay = 200 * time.Millisecond
+	node.runOpenLoop(5, 4*time.Second)
+	if result := node.runOpenLoop(5, 10*time.Second); result.refusedCount > 0 {
+		t.Errorf("%d refusals at half of the capacity, expected none", result.refusedCount)
+	}
+}
+
+func TestClosedGateCausesNoRefusalOfTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := New(Options{})
+		// The gate closes while a transaction waits at the limit.
+		time.AfterFunc(saturationWaitTimeout/2, func() { pacer.SetGateClosed(true) })
+		for index := range 10 * minBurstCount {
+			if _, err := pacer.AdmitTransaction(true, func() {}); err != nil {
+				t.Fatalf("transaction %d: %v", index, err)
+			}
+		}
+	})
+}

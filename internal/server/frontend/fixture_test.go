@@ -176,6 +176,8 @@ func (f *fakeStore) schedule(kind callKind, isLogged bool, apply func()) {
 
 func (f *fakeStore) update(change func()) { f.schedule(callLocal, false, change) }
 
+func (*fakeStore) Flush() {}
+
 func (f *fakeStore) hold() { f.update(func() { f.isHeld = true }) }
 
 func (f *fakeStore) release() {

@@ -83,6 +83,8 @@ type Store interface {
 // Transactions executes TXN. *txn.Service implements it.
 type Transactions interface {
 	Begin(*txn.Request) *txn.Transaction
+	// Flush must follow Begin before the caller blocks. It can complete any request on the calling goroutine.
+	Flush()
 }
 
 // Config holds what a Server needs to accept connections.

@@ -18,6 +18,8 @@ type submitter struct {
 	batch      []*kv.Request
 	// readReservation is what the latest plain reads needed, or 0 if they were small.
 	readReservation int
+	// hasUnflushedTransactions is set from a Transactions.Begin until the next flush.
+	hasUnflushedTransactions bool
 }
 
 // add submits call, at the latest in the next flush.
@@ -51,6 +53,7 @@ func (s *submitter) beginTransaction(call *call) {
 	if len(call.predecessors) > 0 {
 		pipeline.resolvePredecessors(call)
 	}
+	s.hasUnflushedTransactions = true
 	pipeline.recordStarted(sequence, s.connection.server.transactions.Begin(&call.transaction))
 }
 
@@ -71,6 +74,10 @@ func (s *submitter) reserveLoggedReply(call *call) error {
 
 // flush submits the added calls, and wakes the writer if a reply is ready.
 func (s *submitter) flush() {
+	if s.hasUnflushedTransactions {
+		s.hasUnflushedTransactions = false
+		s.connection.server.transactions.Flush()
+	}
 	for pending := s.batch; len(pending) > 0; {
 		count := s.submitReads(pending[0].Done.(*call), func(maxReadBytes int) (count, readBytes int) {
 			return s.connection.server.store.SubmitWithin(maxReadBytes, pending...)

@@ -96,6 +96,9 @@ func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout, 
 			ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 			defer cancel()
 			<-headStart.Done()
+			if ctx.Err() != nil {
+				return
+			}
 			if _, err := getRelayMethod(pingMethod).Call(ctx, l.node.transport, intermediary, relayedRequest[struct{}]{To: peer}); err == nil {
 				hasAnswered.Store(true)
 			}
@@ -111,27 +114,44 @@ func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout, 
 }
 
 func (l *linkMonitor) watchLinks() {
+	var sampler suspectSampler
 	for syncutil.Sleep(l.node.ctx, linkCheckInterval) == nil {
 		l.mutex.Lock()
-		peers := slices.AppendSeq(l.node.transport.TakeSuspects(), maps.Keys(l.links))
+		tracked := slices.Collect(maps.Keys(l.links))
 		l.mutex.Unlock()
-		for _, replica := range l.node.host.ListReplicas() {
-			for _, voter := range replica.LaggingVoters {
-				if voter != replica.Replica && !l.node.host.IsPeerUp(voter.Node()) {
-					peers = append(peers, voter.Node())
-				}
-			}
-		}
-		slices.Sort(peers)
+		sample := sampler.chooseSample(l.takeSuspects(tracked))
 		var probes sync.WaitGroup
-		for _, peer := range slices.Compact(peers) {
-			probes.Go(func() { l.checkLink(peer) })
+		var hasSilentPeer atomic.Bool
+		for _, peer := range slices.Concat(tracked, sample) {
+			probes.Go(func() {
+				if hasAnswered := l.checkLink(peer); !hasAnswered {
+					hasSilentPeer.Store(true)
+				}
+			})
 		}
 		probes.Wait()
+		if len(sample) > 0 {
+			sampler.recordResult(hasSilentPeer.Load())
+		}
 	}
 }
 
-func (l *linkMonitor) checkLink(peer base.NodeID) {
+// takeSuspects returns the working nodes with which an exchange has failed, except those in tracked.
+func (l *linkMonitor) takeSuspects(tracked []base.NodeID) []base.NodeID {
+	peers, current := l.node.transport.TakeSuspects(), l.node.GetTopology()
+	for _, replica := range l.node.host.ListReplicas() {
+		for _, voter := range replica.LaggingVoters {
+			if voter != replica.Replica && !l.node.host.IsPeerUp(voter.Node()) {
+				peers = append(peers, voter.Node())
+			}
+		}
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(peer base.NodeID) bool { return !current.IsUp(peer) || slices.Contains(tracked, peer) })
+}
+
+// checkLink updates the state of the link to peer, and reports whether peer answered any node.
+func (l *linkMonitor) checkLink(peer base.NodeID) (hasAnswered bool) {
 	var isDirect, isIndirect bool
 	if l.node.GetTopology().IsUp(peer) {
 		isDirect, isIndirect = l.probeNode(l.node.ctx, peer, linkProbeTimeout, relayedProbeTimeout)
@@ -150,4 +170,5 @@ func (l *linkMonitor) checkLink(peer base.NodeID) {
 	case isDirect || !link.isDead || !l.node.GetTopology().IsUp(peer):
 		delete(l.links, peer)
 	}
+	return isDirect || isIndirect
 }

@@ -37,3 +37,17 @@ brings all nodes up before each power loss.
 An intact node declared itself diverged because a rolled-back peer, which had never served, had compacted its log past the node's
 and had a later term. A rolled-back disk that does serve first skips to a term that equals its start time, and its history
 records that time. Only an entry of that term or later now counts as a replacement.
+
+## An empty disk excuses no witness
+
+The excuse above left a second undetected case. A is on a volume snapshot, C was down, and B alone has the lost writes, but B's directory was
+moved aside or quarantined. A and C then served without those writes, although they still existed.
+
+| Option | Outcome |
+|---|---|
+| Require a confirmation from every peer, with no exception | Five tests hung. After B has exposed A's rollback, A is quarantined, and B's only contact was A. The one intact disk then waited for ever. |
+| Excuse a wiped peer, but not a quarantined one | The same hang, and a directory that was moved aside looks wiped. Not built. |
+| **A quarantined state keeps the sequences that its log had seen, and its server answers with them** | Chosen. It can also expose a rollback, which the excuse never could. |
+
+The file is written after the rename, so a crash between the two leaves no evidence instead of stale evidence. A wiped peer, or one whose log is
+unreadable, now makes the node wait for `node accept-disk`. That only happens if no other peer was in contact with the node when it stopped.

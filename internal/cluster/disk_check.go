@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 // checkedMember implements rollback.Cluster.
@@ -21,12 +20,6 @@ func (m checkedMember) CheckMembership(callErr error) error {
 		return m.recordRemoval(current)
 	}
 	return m.checkRefusal(callErr)
-}
-
-func (m checkedMember) HasEmptyDisk(ctx context.Context, node *topology.Node) bool {
-	server, err := m.describeServer(ctx, node.PeerAddress, describeRequest{})
-	// An unmounted volume still has what its node has seen.
-	return err == nil && !server.IsMember && !isProperAncestor(server.Endpoint.MountPoint, node.MountPoint)
 }
 
 func (m checkedMember) ReportAwaited(_ context.Context, nodes []base.NodeID) {

@@ -117,6 +117,27 @@ func TestRolledBackVolumeWaitsForThePeerThatSawMore(t *testing.T) {
 	prepareVolumeRollback(t, clustertest.Start(t, devcluster.Options{})).expectWaitForHolder()
 }
 
+// An empty server answers at the holder's address, as it does after a wipe or a quarantine for an unreadable log.
+func TestRolledBackVolumeWaitsForAPeerWhoseStateWasMovedAside(t *testing.T) {
+	t.Parallel()
+	r := prepareVolumeRollback(t, clustertest.Start(t, devcluster.Options{}))
+	savedDirectory := r.holder.DataDirectory + ".saved"
+	r.Must(os.Rename(r.holder.DataDirectory, savedDirectory))
+	r.Must(r.holder.Start())
+	r.expectWaitUntil(func() error {
+		// The warning repeats only if the wait has outlasted many answers of the empty server.
+		clustertest.WaitUntil(t, func() error {
+			log, err := os.ReadFile(r.rolledBack.LogPath)
+			if count := bytes.Count(log, []byte("no node that saw this one stop has answered")); count < 2 {
+				return errors.Join(err, fmt.Errorf("%d warnings of the waiting node, expected 2", count))
+			}
+			return nil
+		})
+		r.holder.Kill()
+		return errors.Join(os.RemoveAll(r.holder.DataDirectory), os.Rename(savedDirectory, r.holder.DataDirectory), r.holder.Start())
+	})
+}
+
 // prepareVolumeRollback leaves all nodes stopped. The volume snapshot is taken after rolledBack has lost
 // contact with lagging, which so cannot vouch for it.
 func prepareVolumeRollback(t *testing.T, c *clustertest.Cluster) rollback {

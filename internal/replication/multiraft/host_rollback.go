@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"maps"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
 )
@@ -26,6 +28,13 @@ func (h *Host) GetSeenSequence(node base.NodeID) uint64 {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
 	return h.core.seenSequences[node]
+}
+
+// ListSeenSequences implements rollback.Log.
+func (h *Host) ListSeenSequences() map[base.NodeID]uint64 {
+	h.coreMutex.Lock()
+	defer h.coreMutex.Unlock()
+	return maps.Clone(h.core.seenSequences)
 }
 
 // GetContacts implements rollback.Log.

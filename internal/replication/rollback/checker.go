@@ -63,8 +63,6 @@ type Cluster interface {
 	// CheckMembership returns an error if the topology, or the error of a call, shows that this node
 	// is no member any more.
 	CheckMembership(callErr error) error
-	// HasEmptyDisk reports whether a server without a cluster answers at the address of node, with its volume mounted.
-	HasEmptyDisk(ctx context.Context, node *topology.Node) bool
 	// ReportAwaited is called before each repetition of the check.
 	ReportAwaited(ctx context.Context, nodes []base.NodeID)
 }
@@ -86,6 +84,7 @@ type Checker struct {
 func (c *Checker) Listen(peers *transport.Transport) {
 	c.transport = peers
 	checkMethod.Handle(peers, c.handleCheck)
+	quarantineMethod.Handle(peers, c.handleQuarantineCheck)
 }
 
 // SetLog makes the node's answers count. It must precede CheckDisk.
@@ -202,7 +201,13 @@ func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testi
 		calls.Go(func() {
 			// An error leaves the response zero, which passes and confirms nothing.
 			response, callErr := checkMethod.Call(ctx, c.transport, witness, request)
-			result := c.classifyResponse(ctx, cached.GetNode(witness), response, callErr)
+			result := classifyResponse(response)
+			if node := cached.GetNode(witness); callErr != nil && node != nil {
+				sequence, err := quarantineMethod.CallAddress(ctx, c.transport, node.PeerAddress, quarantineRequest{node.Token, c.Cluster.GetID()})
+				if err == nil {
+					response.SeenSequence, result = sequence, testimonyNoObjection
+				}
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			testimonies[witness], callErrs = max(testimonies[witness], result), errors.Join(callErrs, callErr)
@@ -219,14 +224,12 @@ func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testi
 	return cmp.Or(c.Cluster.CheckMembership(callErrs), checkErr)
 }
 
-func (c *Checker) classifyResponse(ctx context.Context, witness *topology.Node, response checkResponse, callErr error) testimony {
+func classifyResponse(response checkResponse) testimony {
 	switch {
 	case response.IsRolledBack:
-		return testimonyRolledBack
+		return testimonyNoObjection
 	case response.IsOpen:
 		return testimonyConfirmed
-	case callErr != nil && (witness == nil || witness.IsDown && witness.Mode.IsLeaving() || c.Cluster.HasEmptyDisk(ctx, witness)):
-		return testimonyDiskGone
 	}
 	return testimonyNone
 }

@@ -29,6 +29,8 @@ type Log interface {
 	GetHistory() History
 	// GetSeenSequence returns the highest log sequence that node has reported to this one.
 	GetSeenSequence(node base.NodeID) uint64
+	// ListSeenSequences returns GetSeenSequence of every node that has reported one.
+	ListSeenSequences() map[base.NodeID]uint64
 	GetContacts() Contacts
 	// SetContacts names the peers that count as in contact when replication starts.
 	SetContacts(nodes []base.NodeID)

@@ -81,11 +81,11 @@ func TestAwaitedWitnesses(t *testing.T) {
 		"nobody answers":          {false, onlySecond, nil, []base.NodeID{2, 3}},
 		"a contact confirms":      {false, onlySecond, testimonies{2: testimonyConfirmed}, nil},
 		"another peer confirms":   {false, onlySecond, testimonies{3: testimonyConfirmed}, []base.NodeID{2}},
-		"the contact lost writes": {false, onlySecond, testimonies{2: testimonyRolledBack}, []base.NodeID{3}},
-		"the contact is wiped":    {false, onlySecond, testimonies{2: testimonyDiskGone, 3: testimonyConfirmed}, nil},
+		"the contact lost writes": {false, onlySecond, testimonies{2: testimonyNoObjection}, []base.NodeID{3}},
+		"quarantined contact":     {false, onlySecond, testimonies{2: testimonyNoObjection, 3: testimonyConfirmed}, nil},
 		"log of release 0.1":      {false, Contacts{}, nil, nil},
 		"copy without voters":     {true, onlySecond, testimonies{2: testimonyConfirmed, 3: testimonyConfirmed, 4: testimonyConfirmed}, []base.NodeID{5, 6}},
-		"copy with a wiped peer":  {true, onlySecond, testimonies{2: testimonyConfirmed, 3: testimonyDiskGone, 4: testimonyConfirmed, 5: testimonyConfirmed}, []base.NodeID{3}},
+		"copy with a wiped peer":  {true, onlySecond, testimonies{2: testimonyConfirmed, 4: testimonyConfirmed, 5: testimonyConfirmed}, []base.NodeID{3}},
 	} {
 		if awaited := witnesses.listAwaited(test.isCopy, test.contacts, test.testimonies); !slices.Equal(awaited, test.expected) {
 			t.Errorf("%s: awaited = %v, expected %v", name, awaited, test.expected)

@@ -20,16 +20,15 @@ type testimony uint8
 
 const (
 	testimonyNone testimony = iota
-	// testimonyDiskGone means that the witness has lost its disk, and will never answer.
-	testimonyDiskGone
-	// testimonyRolledBack means that the witness has no objection, but has lost writes itself.
-	testimonyRolledBack
+	// testimonyNoObjection means that the witness knows of no lost write, but is rolled back or quarantined itself.
+	testimonyNoObjection
 	testimonyConfirmed
 )
 
 // listAwaited returns the witnesses for which a disk still waits, or nothing if it may be used.
 //
-// An original needs one peer that was in contact to the end of its log, or else all of them. A copy
+// An original needs one peer that was in contact to the end of its log, or else all of them. A peer
+// with an empty disk is no exception, since its former disk may have the lost writes. A copy
 // is likely to be outdated, so it needs each peer, which may alone hold a write that it acknowledged,
 // and a majority of the system group, which knows whether those are still its peers.
 func (w Witnesses) listAwaited(isCopy bool, contacts Contacts, testimonies map[base.NodeID]testimony) []base.NodeID {
@@ -37,7 +36,7 @@ func (w Witnesses) listAwaited(isCopy bool, contacts Contacts, testimonies map[b
 		return slices.DeleteFunc(slices.Clone(nodes), func(node base.NodeID) bool { return testimonies[node] >= least })
 	}
 	if isCopy {
-		awaited, silentVoters := listBelow(w.Peers, testimonyRolledBack), listBelow(w.Voters, testimonyRolledBack)
+		awaited, silentVoters := listBelow(w.Peers, testimonyNoObjection), listBelow(w.Voters, testimonyNoObjection)
 		if len(w.Voters)-len(silentVoters) < w.VoterQuorum {
 			awaited = append(awaited, silentVoters...)
 		}
@@ -47,5 +46,5 @@ func (w Witnesses) listAwaited(isCopy bool, contacts Contacts, testimonies map[b
 	if !contacts.IsRecorded || len(listBelow(contacts.Nodes, testimonyConfirmed)) < len(contacts.Nodes) {
 		return nil
 	}
-	return listBelow(w.Peers, testimonyDiskGone)
+	return listBelow(w.Peers, testimonyNoObjection)
 }

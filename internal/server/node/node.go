@@ -19,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
@@ -130,6 +131,11 @@ func Run(ctx context.Context, config Config) error {
 		path, quarantineErr := n.Directory.Quarantine()
 		if quarantineErr != nil {
 			return errors.Join(err, fmt.Errorf("quarantine the data directory: %w", quarantineErr))
+		}
+		if n.Host != nil {
+			if saveErr := rollback.SaveEvidence(datadir.QuarantinedState{Path: path}, n.Host); saveErr != nil {
+				n.Logger.Warn("the quarantined state cannot confirm the disks of restarting peers", "error", saveErr)
+			}
 		}
 		n.Logger.Error("quarantined this node's state; it restarts as a new node and its shards are rebuilt from their other replicas", "cause", err, "path", path)
 		return ErrQuarantined

@@ -36,6 +36,7 @@ type Engine struct {
 	prefetchHelpers *semaphore.Weighted
 	files           *pebbleutil.FileCache
 	fileSetWakeups  chan struct{}
+	sortWakeups     chan struct{}
 
 	largeValues largeValueTracker
 	scanMemory  scanMemory
@@ -86,7 +87,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	e := &Engine{
 		options: options, directory: directory, groups: map[base.GroupID]*Group{},
 		disk:   diskMonitor{fileSystem: options.FileSystem, directory: directory},
-		failed: make(chan struct{}), fileSetWakeups: make(chan struct{}, 1),
+		failed: make(chan struct{}), fileSetWakeups: make(chan struct{}, 1), sortWakeups: make(chan struct{}, 1),
 		scanMemory:      scanMemory{account: memory.NewAccount(options.MemoryBytes / workDivisor)},
 		prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
 	}
@@ -102,6 +103,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.refreshSnapshot()
 	e.background.Go(e.flusher.run)
 	e.background.Go(e.refreshFileSets)
+	e.startSorting()
 	e.startMaintenance()
 	return e, nil
 }

@@ -67,7 +67,9 @@ func (f *flusher) reserve(byteCount int64) {
 		return
 	}
 	memtableBytesGauge.Add(float64(byteCount))
-	f.usedBytes.Add(byteCount)
+	if usedBytes := f.usedBytes.Add(byteCount); usedBytes/sortIntervalBytes != (usedBytes-byteCount)/sortIntervalBytes {
+		syncutil.Wake(f.engine.sortWakeups)
+	}
 	if f.getChargedBytes() >= f.startBytes {
 		syncutil.Wake(f.wakeups)
 	}

@@ -73,6 +73,7 @@ func (f *groupFlush) write(files *stagedFiles) error {
 // writeRecords stages the records and the discarded ranges. It returns the index in files.numbers of the
 // file with the first record, and the age list.
 func (f *groupFlush) writeRecords(files *stagedFiles) (firstFileIndex int, ages []byte, err error) {
+	f.frozen.memtable.order.mergeLongRuns()
 	var key, lower []byte
 	writeUpTo := func(upper []byte) (err error) {
 		versions := newMemtableIterator([]memtableView{f.frozen}, lower, upper, false)

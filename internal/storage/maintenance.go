@@ -20,7 +20,6 @@ func (e *Engine) startMaintenance() {
 		err := e.refreshSizes()
 		e.trimChangeLogs()
 		e.resizeBlockCache()
-		e.sortMemtables()
 		filterBytesGauge.Set(float64(e.files.GetFilterBytes()))
 		return errors.Join(err, e.exciseDamagedFiles())
 	})

@@ -4,17 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 )
 
 const (
 	orderItemBytes = 16
 	// runSizeRatio is the least ratio of the lengths of two adjacent runs.
-	runSizeRatio = 8
+	runSizeRatio = 3
 	// maxUnsortedCount entries take about a millisecond to sort.
 	maxUnsortedCount = 4096
+	// maxShortMergeCount is the length of the longest run that a scan merges.
+	maxShortMergeCount = 2 * maxUnsortedCount
 )
 
 // orderItem refers to an entry. abbreviation holds the key's first 8 bytes.
@@ -24,7 +28,7 @@ type orderItem struct {
 }
 
 // memtableOrder sorts a memtable's entries by key, newest version first. It is extended by scans, flushes and
-// sortMemtables, without the group's mutex, so a write never pays for it or waits for it.
+// startSorting, without the group's mutex, so a write never pays for it or waits for it.
 type memtableOrder struct {
 	mutex sync.Mutex
 	// runs covers the entries up to end, oldest run first. The list and its runs are immutable.
@@ -32,6 +36,13 @@ type memtableOrder struct {
 	end  address
 	// chunks includes every entry of runs.
 	chunks arena
+	// reservedCount is the number of runs, from the oldest, that only mergeLongRuns may replace.
+	reservedCount int
+
+	mergeMutex sync.Mutex
+	// itemCount is the total length of runs. needsMerge means that they may violate runSizeRatio.
+	itemCount  atomic.Int64
+	needsMerge atomic.Bool
 }
 
 func abbreviateKey(key []byte) uint64 {
@@ -80,35 +91,49 @@ func (o *memtableOrder) extend(view memtableView) ([][]orderItem, arena) {
 		run = append(run, orderItem{abbreviateKey(o.chunks.getEntry(o.end).getKey()), o.end})
 	}
 	slices.SortFunc(run, o.chunks.compareItems)
+	o.itemCount.Add(int64(len(run)))
 	runs := o.runs
 	for ; len(runs) > 0 && len(runs[len(runs)-1]) < runSizeRatio*len(run); runs = runs[:len(runs)-1] {
+		if len(runs) == o.reservedCount || len(runs[len(runs)-1])+len(run) > maxShortMergeCount {
+			o.needsMerge.Store(true)
+			break
+		}
 		run = o.chunks.mergeRuns(runs[len(runs)-1], run)
 	}
 	o.runs = append(slices.Clip(runs), run)
 	return o.runs, o.chunks
 }
 
-// sortMemtables sorts ahead of scans, whose latency would otherwise follow the writes since the last one. The
-// flush reuses the order. A memtable that still grows fast is skipped, because merging would cost throughput.
-func (e *Engine) sortMemtables() {
-	for _, listed := range e.listByKeyspace() {
-		g := listed.group
-		var unsorted memtableView
-		g.mutex.Lock()
-		if t := g.active; t != nil {
-			if t.entryCount-t.sortedCount > max(maxUnsortedCount, 4*(t.entryCount-t.previousCount)) {
-				unsorted, t.sortedCount = t.openView(), t.entryCount
-			}
-			t.previousCount = t.entryCount
+// mergeLongRuns restores runSizeRatio without delaying scans. The caller keeps the memtable from being freed.
+func (o *memtableOrder) mergeLongRuns() {
+	o.mergeMutex.Lock()
+	defer o.mergeMutex.Unlock()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	// The bound on the merges keeps a memtable that grows fast from starving the others.
+	for range len(o.runs) {
+		runs, chunks, index := o.runs, o.chunks, findShortestMerge(o.runs)
+		if index < 0 {
+			o.needsMerge.Store(false)
+			return
 		}
-		g.mutex.Unlock()
-		if unsorted.memtable != nil {
-			unsorted.memtable.order.extend(unsorted)
-			g.mutex.Lock()
-			unsorted.close()
-			g.mutex.Unlock()
+		o.reservedCount = index + 2
+		o.mutex.Unlock()
+		merged := chunks.mergeRuns(runs[index], runs[index+1])
+		o.mutex.Lock()
+		o.runs, o.reservedCount = slices.Replace(slices.Clone(o.runs), index, index+2, merged), 0
+	}
+}
+
+// findShortestMerge returns the index of the first of the shortest two adjacent runs that violate runSizeRatio, or -1.
+func findShortestMerge(runs [][]orderItem) int {
+	shortestIndex, shortestCount := -1, math.MaxInt
+	for index := range len(runs) - 1 {
+		if count := len(runs[index]) + len(runs[index+1]); count < shortestCount && len(runs[index]) < runSizeRatio*len(runs[index+1]) {
+			shortestIndex, shortestCount = index, count
 		}
 	}
+	return shortestIndex
 }
 
 func (a arena) mergeRuns(first, second []orderItem) []orderItem {

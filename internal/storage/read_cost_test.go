@@ -1,13 +1,15 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
@@ -69,15 +71,45 @@ func TestBoundedScanStopsAmongTombstones(t *testing.T) {
 	}
 }
 
-func TestIdleMemtableIsSortedBeforeAScan(t *testing.T) {
-	t.Parallel()
-	group := mustOpenGroup(t, mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()}), 1)
-	requireNoError(t, writeRange(group, 0, 2*maxUnsortedCount, nil))
-	testkit.WaitUntil(t, "the order covers the memtable", func() bool {
-		group.active.order.mutex.Lock()
-		defer group.active.order.mutex.Unlock()
-		return group.active.order.end == group.active.lastAddress
+func TestGrowingMemtableIsSortedBeforeAScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepCount = 30
+		group := mustOpenGroup(t, mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()}), 1)
+		for step := stepCount - 1; step >= 0; step-- {
+			requireNoError(t, writeRange(group, step*maxUnsortedCount, (step+1)*maxUnsortedCount, nil))
+			time.Sleep(time.Millisecond)
+			synctest.Wait()
+			if order := &group.active.order; order.end != group.active.lastAddress || len(order.runs) > 4 {
+				t.Fatalf("step %d: %d runs end at %d, expected at most 4 that end at %d", step, len(order.runs), order.end, group.active.lastAddress)
+			}
+		}
 	})
+}
+
+func TestScansSeeEveryKeyWhileRunsAreMerged(t *testing.T) {
+	t.Parallel()
+	const stepCount, keysPerStep = 100, 1500
+	group := mustOpenGroup(t, mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()}), 1)
+	for step := range stepCount {
+		batch := group.NewBatch()
+		for number := range keysPerStep {
+			batch.Set(formatKey(number*stepCount+step), nil)
+		}
+		batch.Set(formatKey(0), formatKey(step))
+		requireNoError(t, batch.Commit(Applied{Index: uint64(step + 1)}))
+		count := 0
+		requireNoError(t, group.View(func(reader Reader) error {
+			return reader.Scan(nil, formatKey(stepCount), func(key, value []byte) bool {
+				if bytes.Equal(key, formatKey(count)) && (count > 0 || bytes.Equal(value, formatKey(step))) {
+					count++
+				}
+				return true
+			})
+		}))
+		if count != step+1 {
+			t.Fatalf("the scan returned %d correct records, expected %d", count, step+1)
+		}
+	}
 }
 
 func TestReadsBeyondTheFilterLimitDoNotFallBackToPebble(t *testing.T) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 	"sync"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -16,6 +17,8 @@ const (
 	maxPageKeyBytes    = 512 << 10
 	// maxPageCost counts the bytes read and the steps of pattern matching.
 	maxPageCost = 16 << 20
+	// After maxPageDuration no further shard is visited, since each may have thousands of deleted keys.
+	maxPageDuration = 2 * time.Millisecond
 )
 
 // ScanPosition is a position in the order of keys, which is by slot and then by bytes.
@@ -72,7 +75,7 @@ func (c *keyCollector) visit(key []byte, value record.Value, isExpired bool) boo
 // that this node leads each shard that it visited, since a deposed leader can lack keys.
 func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
 	collector := keyCollector{pattern: scan.Pattern, remainingCount: min(max(scan.Count, 1), maxPageRecordCount)}
-	next := scan.Start
+	next, startTime := scan.Start, time.Now()
 	var confirmations []*multiraft.Confirmation
 	for _, group := range scan.Groups {
 		local, term, err := s.getServingShard(group)
@@ -95,6 +98,9 @@ func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
 			break
 		}
 		next = ScanPosition{Slot: selection.EndSlot}
+		if time.Since(startTime) > maxPageDuration {
+			break
+		}
 	}
 	if err := s.confirmTerms(confirmations); err != nil {
 		return KeyPage{}, err

@@ -29,12 +29,16 @@ type RecordRange struct {
 	IsBounded bool
 	// ResumeKey, if not nil, is the lowest record key to visit. With IsReverse, only lower keys are visited.
 	ResumeKey []byte
+	// EndKey, if not nil, is a record key below EndSlot before which the range ends. It excludes NamePrefix.
+	EndKey []byte
 }
 
 // getBounds returns the record keys [lower, upper) that contain the range.
 func (r RecordRange) getBounds() (lower, upper []byte) {
 	lower, upper = record.AppendKey(nil, r.StartSlot, r.Kind, r.NamePrefix), record.AppendKey(nil, r.EndSlot, 0, nil)
-	if len(r.NamePrefix) > 0 {
+	if r.EndKey != nil {
+		upper = r.EndKey
+	} else if len(r.NamePrefix) > 0 {
 		upper = bytes.Clone(lower)
 		for upper[len(upper)-1] == 0xff { // The byte of the kind ends this loop at the latest.
 			upper = upper[:len(upper)-1]

@@ -33,7 +33,7 @@ func DecodeShards(encoded []byte) ([]Shard, error) {
 }
 
 func appendEntry(data []byte, shard Shard) []byte {
-	data = base.AppendUvarints(data, uint64(shard.ID), shard.AfterIndex, shard.AppliedIndex, shard.Term, uint64(shard.Node), uint64(len(shard.Pieces)))
+	data = base.AppendUvarints(data, uint64(shard.ID), shard.AfterIndex, shard.AppliedIndex, shard.Term, uint64(shard.Node), uint64(shard.ClockMillis), uint64(len(shard.Pieces)))
 	for _, piece := range shard.Pieces {
 		pack := piece.Pack
 		for _, field := range []string{pack.SnapshotID, pack.Name, pack.KeyID} {
@@ -61,6 +61,7 @@ func readEntry(decoder *base.Decoder, ids idSet) Shard {
 		AppliedIndex: decoder.ReadUvarint(),
 		Term:         decoder.ReadUvarint(),
 		Node:         base.NodeID(readBounded(decoder, "node id", math.MaxUint32)),
+		ClockMillis:  readBounded(decoder, "clock", math.MaxInt64),
 	}
 	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
 		pack := decodePack(decoder, ids)

@@ -61,6 +61,8 @@ type Shard struct {
 	// Node led the shard in Term.
 	Term uint64      `json:"term"`
 	Node base.NodeID `json:"node"`
+	// ClockMillis replaces a lower ClockMillis in the shard's header, for this cut only.
+	ClockMillis int64 `json:"clock_ms,omitempty"`
 	// Pieces is the chain, oldest first. It may be empty if the shard has no records.
 	Pieces []Piece `json:"pieces"`
 }

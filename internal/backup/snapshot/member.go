@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/window"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -30,6 +31,8 @@ type member struct {
 	// pin passes to the export goroutine when that starts.
 	pin          *storage.Pin
 	cancelExport context.CancelFunc
+	// clocks belongs to the last hold.
+	clocks kv.CutClocks
 }
 
 func newMember(service *Service) *member {
@@ -92,6 +95,7 @@ func (h timedHold) Release() {
 }
 
 func (m *member) CloseGate(timeout time.Duration) (barrier.Hold, error) {
+	m.clocks = m.config.Store.StartCutClocks()
 	startTime := time.Now()
 	hold, err := m.config.Host.Hold(timeout)
 	if err != nil {

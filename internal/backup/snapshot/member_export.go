@@ -15,7 +15,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/base/window"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -36,14 +38,18 @@ var errDiskFull = errors.New("the disk is filling up, and the export keeps space
 
 func (m *member) StartExport(action barrier.Export) {
 	ctx, cancel := context.WithCancel(m.ctx)
-	pin := m.pin
+	pin, clocks := m.pin, m.clocks
 	m.pin, m.cancelExport = nil, cancel
 	m.routines.Go(func() {
-		err := m.runExport(ctx, action, pin)
+		err := m.runExport(ctx, action, pin, clocks)
 		pin.Close()
 		cause := barrier.CauseRepository
 		if errors.Is(err, errDiskFull) || errors.Is(err, storage.ErrUnreadable) || m.config.Engine.Err() != nil {
 			cause = barrier.CauseStorage
+		} else if errors.Is(err, multiraft.ErrNotLeader) {
+			cause = barrier.CauseLeadershipChanged
+		} else if errors.Is(err, kv.ErrClockBehind) {
+			cause = barrier.CauseSlowMember
 		} else if err != nil {
 			err = fmt.Errorf("export to the repository: %w", err)
 		}
@@ -53,7 +59,7 @@ func (m *member) StartExport(action barrier.Export) {
 	})
 }
 
-func (m *member) runExport(ctx context.Context, action barrier.Export, pin *storage.Pin) (err error) {
+func (m *member) runExport(ctx context.Context, action barrier.Export, pin *storage.Pin, clocks kv.CutClocks) (err error) {
 	defer window.BeginExport()()
 	var plan catalog.UploadPlan
 	if err := json.Unmarshal(action.Plan, &plan); err != nil {
@@ -89,6 +95,10 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 		return err
 	}
 	for _, result := range results {
+		result.ClockMillis, err = clocks.WaitForTime(ctx, base.NewGroupID(action.Generation, result.ID))
+		if err != nil {
+			return err
+		}
 		pieces = append(pieces, barrier.Piece{Shard: result.ID, Term: result.Term, Descriptor: repository.EncodeDescriptor(result.Shard)})
 	}
 	report(pieces)

@@ -19,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -30,6 +31,7 @@ type Config struct {
 	Member    *cluster.Member
 	Host      *multiraft.Host
 	Engine    *storage.Engine
+	Store     *kv.Service
 	Transport *transport.Transport
 	Pacer     *pace.Pacer
 	// Memory holds the buffers of uploads and of the scrub.

@@ -73,6 +73,11 @@ func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shar
 			err = fmt.Errorf("the header has a name of %d bytes: %w", len(name), base.ErrCorrupt)
 		case byteCount > maxIntentBytes:
 			err = fmt.Errorf("the votes of the shard exceed the limit of %d bytes", maxIntentBytes)
+		case kind == record.KindHeader && shard.ClockMillis != 0:
+			var header record.Header
+			header, err = record.DecodeHeader(iterator.Value())
+			header.ClockMillis = max(header.ClockMillis, shard.ClockMillis)
+			records = append(records, StoredRecord{kind, record.AppendHeader(nil, header)})
 		case kind == record.KindHeader || kind == record.KindIntent:
 			records, byteCount = append(records, StoredRecord{kind, bytes.Clone(iterator.Value())}), byteCount+len(iterator.Key())+len(iterator.Value())
 		}

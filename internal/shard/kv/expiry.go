@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// noExpiry is the earliest expiry time of no keys.
+	noExpiry = math.MaxInt64
 	// reclaimInterval is the least time between two rounds of a shard, so that a command deletes many keys.
 	reclaimInterval = 100 * time.Millisecond
 	// minTimerInterval bounds the rate of the timer when many shards write expiries.
@@ -39,25 +41,30 @@ var reclaimedKeyCounter = promauto.NewCounter(prometheus.CounterOpts{
 type expiryState struct {
 	// earliestMillis is a lower bound of the stored expiry times, unless a round is running.
 	earliestMillis atomic.Int64
-	isRoundRunning atomic.Bool
+	// roundMillis is the earliestMillis that started the running round, or noExpiry between rounds.
+	roundMillis atomic.Int64
 	// lastRoundTime and lastSeenTime belong to the expiry timer.
 	lastRoundTime, lastSeenTime time.Time
 }
 
+// findEarliestMillis returns a lower bound of the stored expiry times. It reads roundMillis twice,
+// because a round may start or end meanwhile.
+func (e *expiryState) findEarliestMillis() int64 {
+	return min(e.roundMillis.Load(), e.earliestMillis.Load(), e.roundMillis.Load())
+}
+
 func (s *shard) initializeExpiry() {
+	s.expiry.roundMillis.Store(noExpiry)
 	s.expiry.lastSeenTime = time.Now()
 	if !s.header.HasExpiries {
-		s.expiry.earliestMillis.Store(math.MaxInt64)
+		s.expiry.earliestMillis.Store(noExpiry)
 	}
 }
 
 // noteExpiry records that a visible value expires at expiresAtMillis.
 func (s *shard) noteExpiry(expiresAtMillis int64) {
-	earliest := &s.expiry.earliestMillis
-	for current := earliest.Load(); expiresAtMillis < current; current = earliest.Load() {
-		if earliest.CompareAndSwap(current, expiresAtMillis) {
-			syncutil.Wake(s.service.expiryWakeups)
-		}
+	if storeMinimum(&s.expiry.earliestMillis, expiresAtMillis) {
+		syncutil.Wake(s.service.expiryWakeups)
 	}
 }
 
@@ -93,7 +100,7 @@ func (s *Service) runExpiryTimer(ctx context.Context) {
 func (s *Service) startRoundIfDue(ctx context.Context, local *shard, backlogPermits *semaphore.Weighted) time.Duration {
 	expiry := &local.expiry
 	earliestMillis := expiry.earliestMillis.Load()
-	if earliestMillis == math.MaxInt64 || local.isFenced.Load() || expiry.isRoundRunning.Load() {
+	if earliestMillis == noExpiry || local.isFenced.Load() || expiry.roundMillis.Load() != noExpiry {
 		return idleTimerInterval
 	}
 	dueDelay := time.Duration(min(earliestMillis-s.EstimateTimeMillis(local.group), idleTimerInterval.Milliseconds())) * time.Millisecond
@@ -101,15 +108,15 @@ func (s *Service) startRoundIfDue(ctx context.Context, local *shard, backlogPerm
 		return delay
 	}
 	expiry.lastRoundTime = time.Now()
-	expiry.isRoundRunning.Store(true)
-	expiry.earliestMillis.Store(math.MaxInt64)
+	expiry.roundMillis.Store(earliestMillis)
+	expiry.earliestMillis.Store(noExpiry)
 	s.background.Go(func() {
 		nextMillis, err := s.reclaimDueKeys(ctx, local, backlogPermits)
 		if err != nil {
 			s.config.Logger.Debug("cannot delete expired keys", "group", local.group, "error", err)
 		}
 		local.noteExpiry(nextMillis)
-		expiry.isRoundRunning.Store(false)
+		expiry.roundMillis.Store(noExpiry)
 		syncutil.Wake(s.expiryWakeups)
 	})
 	return idleTimerInterval

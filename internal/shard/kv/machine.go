@@ -50,6 +50,8 @@ type Machine struct {
 	// grantedCount equals unlinkedCount while those lists are empty.
 	grantedCount, unlinkedCount atomic.Uint64
 	isFenced                    atomic.Bool
+	// cutClock belongs to the last cut that found overdue keys, or is nil.
+	cutClock atomic.Pointer[cutClock]
 	// readCount counts the reads that this replica served, and writeCount the keys that it wrote.
 	readCount, writeCount atomic.Int64
 
@@ -59,6 +61,8 @@ type Machine struct {
 	events                Events
 	// earliestWrittenExpiry is the lowest expiry time written since takeEarliestExpiry.
 	earliestWrittenExpiry int64
+	// earliestLiveExpiry is the lowest expiry time of a value that a command has used, or 0.
+	earliestLiveExpiry int64
 
 	// These fields describe the executing entry.
 	term, index      uint64
@@ -153,6 +157,10 @@ func (m *Machine) dropInheritedCommands(writer storage.Writer) {
 func (m *Machine) Publish() {
 	if len(m.unpublished) > 0 {
 		m.unlinkResolved()
+	}
+	if m.earliestLiveExpiry != 0 {
+		m.cutClock.Load().noteLiveExpiry(m.earliestLiveExpiry)
+		m.earliestLiveExpiry = 0
 	}
 	m.writeCount.Add(m.unpublishedWriteCount)
 	events := m.events

@@ -91,6 +91,7 @@ func (m *Machine) exceedsOutputLimit(operations []Operation) bool {
 		trial.executeOperation(&operations[index])
 	}
 	m.fail(trial.err)
+	m.noteLiveExpiry(trial.earliestLiveExpiry)
 	m.entryOutputBytes += trial.entryOutputBytes
 	return trial.entryOutputBytes > maxRequestOutputBytes
 }

@@ -16,8 +16,8 @@ import (
 // ErrUndecided means that a read could not learn the outcome of a transaction on one of its keys.
 var ErrUndecided = fmt.Errorf("%w whose other shards are unavailable", ErrConflict)
 
-// errClockBehind interrupts a read that has met a due key.
-var errClockBehind = errors.New("the replicated clock is behind")
+// errKeyIsDue interrupts a read that has met a due key.
+var errKeyIsDue = errors.New("the replicated clock is behind")
 
 // viewSource reads a View for one request. Only the replicated clock expires a value.
 type viewSource struct {
@@ -72,7 +72,7 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 		local.readCount.Add(1)
 		err = s.takeValues(local, term, request, batch, budget, !batch.isReplicationSlow)
 	}
-	if errors.Is(err, errClockBehind) {
+	if errors.Is(err, errKeyIsDue) {
 		s.flushSubmission(batch)
 		batch.isReplicationSlow = !s.expireKeys(local, &batch.source, request.submitTime)
 		err = s.takeValues(local, term, request, batch, budget, false)
@@ -113,7 +113,7 @@ func (s *Service) takeValues(local *shard, term uint64, request *Request, batch 
 			request.Replies = append(request.Replies, executeRead(source, &request.Operations[index], &source.budget))
 		}
 		if source.err == nil && len(source.dueKeys) > 0 && mayExpire && !s.hasHeldSince(request.submitTime) {
-			return errClockBehind
+			return errKeyIsDue
 		}
 		return source.err
 	})

@@ -53,6 +53,7 @@ type Config struct {
 type Service struct {
 	config     Config
 	host       Host
+	lifetime   context.Context
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
@@ -96,10 +97,9 @@ func (s *Service) OpenStateMachine(group base.GroupID, reader storage.Reader) (m
 
 // Start connects the service to host, and starts expiring keys.
 func (s *Service) Start(host Host) {
-	var ctx context.Context
-	ctx, s.stop = context.WithCancel(context.Background())
+	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.host = host
-	s.background.Go(func() { s.runExpiryTimer(ctx) })
+	s.background.Go(func() { s.runExpiryTimer(s.lifetime) })
 }
 
 // Close stops the background work. Call it before closing the engine.

@@ -3,6 +3,7 @@ package kv
 import (
 	"math"
 
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -33,12 +34,20 @@ func (m *Machine) getTimeMillis() int64 { return m.nowMillis }
 // the stored clock has passed it too, so the key never reappears.
 func (m *Machine) observeExpiry(expiresAtMillis int64) bool {
 	if expiresAtMillis == 0 || expiresAtMillis > m.nowMillis {
+		m.noteLiveExpiry(expiresAtMillis)
 		return false
 	}
 	if expiresAtMillis > m.header.ClockMillis {
 		m.advanceClock()
 	}
 	return true
+}
+
+// noteLiveExpiry ignores an expiresAtMillis of 0.
+func (m *Machine) noteLiveExpiry(expiresAtMillis int64) {
+	if expiresAtMillis != 0 && (m.earliestLiveExpiry == 0 || expiresAtMillis < m.earliestLiveExpiry) {
+		m.earliestLiveExpiry = expiresAtMillis
+	}
 }
 
 func (m *Machine) advanceClock() {
@@ -82,6 +91,7 @@ func (m *Machine) deleteValueRecord(key []byte) {
 
 // reclaimExpired keeps the record of a key with an intent, which does not expire.
 func (m *Machine) reclaimExpired(keys [][]byte) {
+	_ = fault.Inject("kv.reclaim") // Only a delay is meaningful here.
 	m.advanceClock()
 	for _, key := range keys {
 		value, found := m.loadValue(key)

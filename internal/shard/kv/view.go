@@ -40,6 +40,8 @@ type View struct {
 	startSlot base.Slot
 	// patches is indexed by record key.
 	patches map[string]patch
+	// cutClock, unless nil, receives the expiry times of the values that are read.
+	cutClock *cutClock
 }
 
 // patch is the combined effect of the intents on one key.
@@ -56,17 +58,25 @@ func (r *Replica) View(view *View, selection *Selection, read func(*View) error)
 		if hasIntents {
 			index = r.GetAppliedIndex()
 		}
+		clock := r.cutClock.Load()
+		reportsExpiries := clock.beginView()
 		err := r.store.View(func(reader storage.Reader) error {
 			*view = View{Reader: reader, startSlot: r.startSlot}
 			isConsistent := r.grantedCount.Load() == unlinkedCount
 			if hasIntents {
 				isConsistent = r.captureIntents(view, selection, index)
 			}
-			if !isConsistent {
+			if !isConsistent || r.cutClock.Load() != clock {
 				return errOutdatedView
+			}
+			if reportsExpiries {
+				view.cutClock = clock
 			}
 			return read(view)
 		})
+		if reportsExpiries {
+			clock.views.RUnlock()
+		}
 		if !errors.Is(err, errOutdatedView) {
 			return err
 		}
@@ -133,9 +143,16 @@ func (v *View) addPatch(keyLock *lock, index, term uint64) {
 	v.patches[recordKey] = added
 }
 
+func (v *View) noteRead(recordKey, data []byte) {
+	if v.cutClock != nil && data != nil {
+		v.cutClock.noteLiveExpiry(record.GetExpiry(recordKey, data))
+	}
+}
+
 // Get implements storage.Reader.
 func (v *View) Get(recordKey []byte) ([]byte, bool, error) {
 	data, found, err := v.Reader.Get(recordKey)
+	v.noteRead(recordKey, data)
 	applied, isPatched := v.patches[string(recordKey)]
 	if !isPatched || err != nil {
 		return data, found, err
@@ -226,6 +243,7 @@ func (p *patchMerger) visitStored(key, data []byte) bool {
 	case len(p.keys) > 0 && p.keys[0] == string(key):
 		p.visitNextPatch()
 	default:
+		p.view.noteRead(key, data)
 		p.isStopped = !p.visit(key, data)
 	}
 	return !p.isStopped

@@ -177,7 +177,8 @@ func (r *round) checkLifecycle(heldID string, heldState map[string]string) {
 	r.cluster.MustRunAdmin("snapshot", "delete", damagedID)
 	var ids []string
 	clustertest.WaitUntil(r.t, func() error {
-		if ids = r.listSnapshots(); len(ids) > keepCount+1 {
+		ids = r.listSnapshots()
+		if len(ids) > keepCount+1 {
 			return fmt.Errorf("listed snapshots = %v, expected retention to leave %s and at most %d more", ids, heldID, keepCount)
 		}
 		return nil
@@ -208,7 +209,8 @@ func (s *suite) checkSequences(description string, state, initialState map[strin
 		isRequired := isComplete
 		for _, write := range slices.Backward(sequence) {
 			_, isPresent := state[write.key]
-			if isRequired = isRequired || isPresent; write.isAcknowledged && isRequired || write.isAmbiguous && isPresent {
+			isRequired = isRequired || isPresent
+			if write.isAcknowledged && isRequired || write.isAmbiguous && isPresent {
 				expected[write.key] = write.key
 			}
 		}

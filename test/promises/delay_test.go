@@ -112,7 +112,8 @@ func (c *cluster) startBackgroundLoad() {
 		"--rate", strconv.Itoa(*backgroundRate), "--keys", "100000", "--duration", "1h"}, c.secrets.listConnectionFlags("admin"))...)
 	requireNoError(c.t, load.Start())
 	c.t.Cleanup(func() {
-		if _ = load.Wait(); load.ProcessState.Exited() { // The end of the test's context kills it.
+		_ = load.Wait()
+		if load.ProcessState.Exited() { // The end of the test's context kills it.
 			c.t.Errorf("the background load ended early: %v", load.ProcessState)
 		}
 	})

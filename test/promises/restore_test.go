@@ -22,7 +22,8 @@ func (c *cluster) getLastRestore() (last restoreOutcome) {
 		if err != nil || len(history) == 0 {
 			return err
 		}
-		if last = history[len(history)-1]; last.State != "COMPLETE" && last.State != "FAILED" {
+		last = history[len(history)-1]
+		if last.State != "COMPLETE" && last.State != "FAILED" {
 			return fmt.Errorf("the newest restore is %+v", last)
 		}
 		return nil
@@ -119,7 +120,8 @@ func (c *cluster) resendTransfers(w *workload) {
 		if result := sender.sendUntilFinal(current.buildCommand()...); result.Text != "OK" {
 			w.addViolation("transfer-outcome", "%s is in the restored state, and its resend got %+v", current.ID, result)
 		}
-		if resendCount++; resendCount == 200 {
+		resendCount++
+		if resendCount == 200 {
 			break
 		}
 	}

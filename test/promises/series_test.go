@@ -107,7 +107,8 @@ func (s *series) takeSnapshot() (string, int) {
 	for range changesPerStep {
 		key, value := s.chooseKey(), createValue()
 		command := []string{"TXN", value[:26], "SET", key, value}
-		if s.contents[key] = value; rand.N(3) == 0 {
+		s.contents[key] = value
+		if rand.N(3) == 0 {
 			command = []string{"TXN", value[:26], "DEL", key}
 			delete(s.contents, key)
 		}

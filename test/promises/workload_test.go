@@ -420,7 +420,8 @@ func (w *workload) startProbe(ctx context.Context, key string) {
 				if !isLeader && getTime()-time.Duration(lastSuccess.Load()) < outageThreshold/2 {
 					continue
 				}
-				if isLeader = c.sendTo(address, key, []string{"SET", key, "probe"})[0].Error == ""; isLeader {
+				isLeader = c.sendTo(address, key, []string{"SET", key, "probe"})[0].Error == ""
+				if isLeader {
 					now := getTime()
 					if previous := time.Duration(lastSuccess.Swap(int64(now))); now-previous > outageThreshold+probeInterval {
 						w.cluster.statistics.recordOutage(previous, now)

@@ -58,7 +58,8 @@ func (c testCluster) waitUntilTriggered(node *devcluster.Node, pointName string,
 		ctx, cancel := context.WithTimeout(c.t.Context(), 200*time.Millisecond)
 		defer cancel()
 		report, err := admin.GetFaults.Call(ctx, client, admin.Empty{})
-		if isTriggered = !node.IsRunning() || report.TriggerCounts[pointName] > 0; isTriggered || isOver && err == nil {
+		isTriggered = !node.IsRunning() || report.TriggerCounts[pointName] > 0
+		if isTriggered || isOver && err == nil {
 			return nil
 		}
 		return errors.Join(fmt.Errorf("node %d has not reached %s", node.ID(), pointName), err)

@@ -54,7 +54,8 @@ func (c testCluster) newLoad(snapshotCount int) *load {
 }
 
 func (l *load) startSnapshot() {
-	if l.remainingCount--; l.remainingCount < 0 {
+	l.remainingCount--
+	if l.remainingCount < 0 {
 		l.cluster.t.Fatal("the test needs more snapshots than its workload takes")
 	}
 	if l.run != nil {

@@ -73,7 +73,8 @@ func (c testCluster) partition(faultedNode *devcluster.Node, direction fault.Dir
 func (c testCluster) findRole(role string) *devcluster.Node {
 	var members []*devcluster.Node
 	clustertest.WaitUntil(c.t, func() error {
-		if members = c.listMembers(); len(members) < 3 {
+		members = c.listMembers()
+		if len(members) < 3 {
 			return fmt.Errorf("%d nodes besides the coordinator lead shards, expected 3", len(members))
 		}
 		return nil

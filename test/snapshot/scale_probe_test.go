@@ -18,7 +18,8 @@ import (
 func probeLeader(ctx context.Context, node *devcluster.Node, shards []devcluster.Shard) string {
 	var key string
 	for index := 0; key == "" || shards[base.FindShard(base.ComputeSlot([]byte(key)), len(shards))-1].Leader != node.ID(); index++ {
-		if key = fmt.Sprint("probe:", index); index > 100*base.SlotCount {
+		key = fmt.Sprint("probe:", index)
+		if index > 100*base.SlotCount {
 			return fmt.Sprintf("node %d leads no shard", node.ID())
 		}
 	}

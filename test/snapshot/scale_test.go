@@ -145,7 +145,8 @@ func describeAttempts(attempts []catalog.Attempt) string {
 		}
 		uploadedBytes = append(uploadedBytes, attempt.UploadedBytes)
 		for _, timing := range attempt.Phases {
-			if durations[timing.Phase] = append(durations[timing.Phase], timing.DurationMillis); len(durations[timing.Phase]) == 1 {
+			durations[timing.Phase] = append(durations[timing.Phase], timing.DurationMillis)
+			if len(durations[timing.Phase]) == 1 {
 				phases = append(phases, timing.Phase)
 			}
 		}

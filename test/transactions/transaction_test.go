@@ -169,7 +169,8 @@ func TestPipelinedWritesKeepTheirOrderBehindIntents(t *testing.T) {
 		for _, command := range commands {
 			written, _ := command.Args()[2].(int)
 			if previous, err := command.(interface{ Int() (int, error) }).Int(); err == nil {
-				if appliedCount++; previous >= written {
+				appliedCount++
+				if previous >= written {
 					t.Fatalf("write %d replaced the later write %d", written, previous)
 				}
 			}

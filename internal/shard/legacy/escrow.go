@@ -166,7 +166,8 @@ func evaluateExactly(steps []Step, effect *record.Effect, before record.Value, e
 		case StepIfAbsent:
 			isTrue = !existed
 		case StepIfAtLeast:
-			if isTrue = !isInteger || counter >= step.Integer; !isInteger {
+			isTrue = !isInteger || counter >= step.Integer
+			if !isInteger {
 				outcome.addError(step, replyNotInteger)
 			}
 		case StepSet:
@@ -175,7 +176,8 @@ func evaluateExactly(steps []Step, effect *record.Effect, before record.Value, e
 			after, exists = record.Value{}, false
 		case StepIncrement:
 			var reply Reply
-			if after, reply = incrementValue(after, exists, step.Integer); reply.Kind == ReplyError {
+			after, reply = incrementValue(after, exists, step.Integer)
+			if reply.Kind == ReplyError {
 				outcome.addError(step, reply)
 			}
 			exists = true
@@ -185,7 +187,8 @@ func evaluateExactly(steps []Step, effect *record.Effect, before record.Value, e
 		}
 	}
 	if effect.Kind == record.EffectSet || (effect.Kind == record.EffectIncrement && !isRangeRepresentable(counter, counter, effect)) {
-		if effect.Kind, effect.Value = record.EffectSet, after; !exists {
+		effect.Kind, effect.Value = record.EffectSet, after
+		if !exists {
 			effect.Kind = record.EffectDelete
 		}
 	}

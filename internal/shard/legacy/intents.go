@@ -44,7 +44,8 @@ func (m *Machine) tryPrepare(c *command, self *waiter) (result Result, isBlocked
 		return Result{Status: StatusFailed, Number: outcome.failureRank, Payload: outcome.failure}, outcome.isBlocked
 	}
 	intent := record.Intent{ID: c.prepare.ID, Attempt: c.prepare.Attempt, Effects: outcome.effects}
-	if intent.Participant.Slot = m.startSlot; self != nil {
+	intent.Participant.Slot = m.startSlot
+	if self != nil {
 		intent.Participant.Sequence = self.sequence
 	} else {
 		intent.Participant.Sequence = m.allocateSequence()

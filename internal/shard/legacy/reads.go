@@ -30,7 +30,8 @@ func executeRead(source valueSource, operation *Operation, budget *replyBudget) 
 		elements := make([]Reply, len(operation.Keys))
 		for index, key := range operation.Keys {
 			value, found := source.getValue(key)
-			if elements[index] = budget.newValueReply(value.Data, found); elements[index].Kind == ReplyError {
+			elements[index] = budget.newValueReply(value.Data, found)
+			if elements[index].Kind == ReplyError {
 				return elements[index]
 			}
 		}
@@ -84,7 +85,8 @@ func sliceRange(data []byte, start, end int64) []byte {
 	if end < 0 {
 		end = max(end+length, 0)
 	}
-	if end = min(end, length-1); start > end {
+	end = min(end, length-1)
+	if start > end {
 		return nil
 	}
 	return data[start : end+1]

@@ -206,7 +206,8 @@ func incrementValue(value record.Value, found bool, delta int64) (record.Value, 
 	if !ok {
 		return value, replyNotInteger
 	}
-	if counter, ok = base.AddIntegers(counter, delta); !ok {
+	counter, ok = base.AddIntegers(counter, delta)
+	if !ok {
 		return value, replyOverflow
 	}
 	value.Data = strconv.AppendInt(make([]byte, 0, 20), counter, 10)

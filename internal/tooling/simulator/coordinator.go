@@ -268,7 +268,8 @@ func (s *simulation) pollRequest(request *snapshotRequest) {
 		s.fail(err)
 		c.runActions(actions)
 		outcome := c.manager.GetOutcome(p.readClock(), request.id)
-		if request.state, request.reason = outcome.State, outcome.Reason; outcome.State == catalog.StateComplete {
+		request.state, request.reason = outcome.State, outcome.Reason
+		if outcome.State == catalog.StateComplete {
 			s.checkCompleteSnapshot(outcome.ID, request.startTime)
 		}
 	})

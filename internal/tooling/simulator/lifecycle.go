@@ -60,7 +60,8 @@ func (s *simulation) startLifecycle() {
 			s.lifecycle.firstScheduledTime = s.lifecycle.firstScheduledTime.Add(-s.lifecycle.interval)
 		}
 	}
-	if s.lifecycle.isScrubbed = s.drawChance(40); s.lifecycle.isScrubbed {
+	s.lifecycle.isScrubbed = s.drawChance(40)
+	if s.lifecycle.isScrubbed {
 		s.runOnCoordinator(func(c *coordinator) { c.process.Go(c.runScrubs) })
 	}
 }

@@ -87,7 +87,8 @@ func (p *process) checkTermIsDurable(status multiraft.ReplicaStatus) {
 }
 
 func (p *process) queueStep(r *replica, step func(finish func())) {
-	if r.steps = append(r.steps, step); len(r.steps) == 1 {
+	r.steps = append(r.steps, step)
+	if len(r.steps) == 1 {
 		p.startStep(r)
 	}
 }
@@ -95,7 +96,8 @@ func (p *process) queueStep(r *replica, step func(finish func())) {
 func (p *process) startStep(r *replica) {
 	p.schedule(p.simulation.drawDuration(10*time.Microsecond, 300*time.Microsecond+p.node.applyDelay), func() {
 		r.steps[0](func() {
-			if r.steps = r.steps[1:]; len(r.steps) > 0 {
+			r.steps = r.steps[1:]
+			if len(r.steps) > 0 {
 				p.startStep(r)
 			}
 		})
@@ -157,7 +159,8 @@ func (p *process) installState(offer *multiraft.Offer, state groupState) {
 		return
 	}
 	offer.Done = multiraft.CompleterFunc(func() {
-		if r.isChanging = offer.IsAccepted(); !r.isChanging {
+		r.isChanging = offer.IsAccepted()
+		if !r.isChanging {
 			return
 		}
 		p.queueStep(r, func(finish func()) {

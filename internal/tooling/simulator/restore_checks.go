@@ -78,7 +78,8 @@ func (w *restoreWorkload) observeCommit(committed clusterState) {
 
 // checkRefusal checks a LOADING answer.
 func (w *restoreWorkload) checkRefusal(group base.GroupID) {
-	if w.LoadingCount++; !w.generations[group.Generation()].wasFenced {
+	w.LoadingCount++
+	if !w.generations[group.Generation()].wasFenced {
 		w.fail(fmt.Errorf("%s answers LOADING, although no restore has reached FENCING", group))
 	}
 }

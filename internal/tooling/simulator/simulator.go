@@ -203,7 +203,8 @@ func (s *simulation) runFor(duration time.Duration) {
 		next, _ := heap.Pop(&s.events).(*event)
 		s.now = next.time
 		s.Digest = s.Digest*1099511628211 ^ uint64(next.time) ^ next.sequence<<40
-		if s.EventCount++; s.EventCount > 5_000_000 {
+		s.EventCount++
+		if s.EventCount > 5_000_000 {
 			s.fail(errors.New("the run does not end"))
 		}
 		next.run()

@@ -19,8 +19,11 @@ type Group struct {
 	id           base.GroupID
 	durableIndex atomic.Uint64
 	changeFloor  atomic.Uint64
-	batch        Batch
-	expiry       expiryIndex
+	// replayDuration is the sum of Batch.RecordReplayCost since the last freeze.
+	replayDuration atomic.Int64
+
+	batch  Batch
+	expiry expiryIndex
 	// indexSizes has the size of the keyspace when buildExpiryIndexes last checked it, and that of the
 	// expiry index that it last built. Nothing else uses them.
 	indexSizes struct{ checkedTotalBytes, builtBytes int64 }
@@ -61,6 +64,7 @@ func (g *Group) resetLocked(space keyspace, stored descriptor, runs []changeRun)
 	g.setRunsLocked(runs)
 	g.invalidateCachedRowsLocked()
 	g.expiry.rewindLocked(0)
+	g.replayDuration.Store(0)
 	g.durableIndex.Store(stored.applied.Index)
 }
 

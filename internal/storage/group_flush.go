@@ -35,6 +35,7 @@ func (l listedGroup) freeze() *groupFlush {
 		g.frozen, g.frozenApplied, g.active, g.isDirty = g.active, g.descriptor.applied, nil, false
 		g.frozenWriteIndex = g.lastWriteIndex
 		g.cacheVersion++
+		g.replayDuration.Store(0)
 	}
 	l.runs = g.runs.getRuns()
 	flush := &groupFlush{listedGroup: l, frozen: g.frozen.peek(), next: g.descriptor, staleExpiryEnd: g.expiry.getStaleEndLocked()}

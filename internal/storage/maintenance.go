@@ -16,7 +16,9 @@ const (
 
 // startMaintenance starts the periodic tasks. Those that can take long have a goroutine each.
 func (e *Engine) startMaintenance() {
+	replays := replayLimiter{engine: e}
 	e.repeatTask(maintenanceInterval, func() error {
+		replays.limitReplay()
 		err := e.refreshSizes()
 		e.trimChangeLogs()
 		e.resizeBlockCache()

@@ -122,8 +122,7 @@ type memtable struct {
 	// chargedCache is set if the memtable had views when it was retired.
 	chargedCache *rowCache
 	order        memtableOrder
-	// sortedCount and previousCount are the entryCount when sortMemtables last sorted and last saw the memtable.
-	entryCount, sortedCount, previousCount int
+	entryCount   int
 }
 
 func computeTag(key []byte) uint64 { return maphash.Bytes(hashSeed, key) >> addressBits }

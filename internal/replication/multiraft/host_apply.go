@@ -3,7 +3,6 @@ package multiraft
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -42,11 +41,6 @@ type applyPool struct {
 	wakeups     chan struct{}
 	// overdraft is held by the one worker whose batch may exceed Config.ApplyMemory.
 	overdraft sync.Mutex
-	// unflushedTime is the sum of the replicas' replayCost.
-	unflushedTime    atomic.Int64
-	flushRequestTime atomic.Int64
-	flushCount       atomic.Uint64
-	replayCoreCount  int
 
 	mutex      sync.Mutex
 	ready      []*hostedReplica
@@ -64,7 +58,7 @@ type applyPool struct {
 }
 
 func newApplyPool(host *Host, gate *gate, workerCount int) *applyPool {
-	return &applyPool{host: host, gate: gate, workerCount: workerCount, replayCoreCount: min(runtime.GOMAXPROCS(0), replayCoreCount), wakeups: make(chan struct{}, workerCount+maxReadingWorkerCount)}
+	return &applyPool{host: host, gate: gate, workerCount: workerCount, wakeups: make(chan struct{}, workerCount+maxReadingWorkerCount)}
 }
 
 func (p *applyPool) start() {

@@ -121,13 +121,3 @@ func TestLongTurnOfOneGroupWakesAWorkerForTheNext(t *testing.T) {
 		}
 	})
 }
-
-func TestLongReplayIsFlushedAway(t *testing.T) {
-	c := newTestCluster(t)
-	_, leader := c.write(1)
-	host := c.nodes[leader]
-	pool := newApplyPool(&Host{config: host.config, startTime: time.Now().Add(-minFlushInterval)}, newGate(), 1)
-	hosted := &hostedReplica{storage: host.replicas.get(testGroup).storage}
-	pool.boundReplay(hosted, maxReplayTime)
-	c.waitUntil("a flush", func() bool { return hosted.storage.GetDurableIndex() > bootstrapIndex })
-}

@@ -9,16 +9,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-const (
-	// unreservedBatchBytes of each batch need no reservation, which spares small batches a lock.
-	unreservedBatchBytes = 32 << 10
-	// maxReplayTime is how long the entries that a crash would replay may take to apply again: those
-	// of one group, and those of all groups divided among up to replayCoreCount cores.
-	maxReplayTime   = 3 * time.Second
-	replayCoreCount = 4
-	// minFlushInterval keeps a saturated node from flushing back to back.
-	minFlushInterval = 10 * time.Second
-)
+// unreservedBatchBytes of each batch need no reservation, which spares small batches a lock.
+const unreservedBatchBytes = 32 << 10
 
 // applyWorker executes one replica's tasks outside the gate, where it may read the disk, and commits
 // inside it. It is the storage.Writer of the state machine, and reserves memory before each write.
@@ -130,7 +122,8 @@ func (w *applyWorker) executeTasks(tasks []*ApplyTask) error {
 
 // commit makes the executed entries of tasks visible, and acknowledges them.
 func (w *applyWorker) commit(tasks []*ApplyTask) error {
-	hosted, applied, duration := w.hosted, tasks[len(tasks)-1].getExecuted(), w.EstimateReplayDuration(time.Since(w.startTime))
+	hosted, applied := w.hosted, tasks[len(tasks)-1].getExecuted()
+	w.RecordReplayCost(time.Since(w.startTime))
 	w.pool.gate.enter()
 	err := w.Commit(applied)
 	w.pool.gate.exit()
@@ -146,35 +139,5 @@ func (w *applyWorker) commit(tasks []*ApplyTask) error {
 	for _, task := range tasks {
 		task.completeExecuted()
 	}
-	w.pool.boundReplay(hosted, duration)
 	return nil
-}
-
-// replayCost is the time to replay what a replica has applied since the engine flushed durableIndex.
-type replayCost struct {
-	durableIndex, flushCount uint64
-	duration                 time.Duration
-}
-
-// boundReplay asks the engine to flush once a replay would take too long. Overwrites of a few keys
-// fill no memtable, so nothing else would flush them before the log is truncated.
-func (p *applyPool) boundReplay(hosted *hostedReplica, duration time.Duration) {
-	cost := &hosted.replayCost
-	if durableIndex := hosted.storage.GetDurableIndex(); durableIndex != cost.durableIndex {
-		// A flush covers all groups, so the first group to notice one restarts the sum.
-		if cost.flushCount == p.flushCount.Load() {
-			p.flushCount.Add(1)
-			p.unflushedTime.Store(0)
-		}
-		*cost = replayCost{durableIndex: durableIndex}
-	}
-	cost.duration, cost.flushCount = cost.duration+duration, p.flushCount.Load()
-	total, totalLimit := time.Duration(p.unflushedTime.Add(int64(duration))), maxReplayTime*time.Duration(p.replayCoreCount)
-	if cost.duration < maxReplayTime && total < totalLimit {
-		return
-	}
-	now, previous := time.Since(p.host.startTime), p.flushRequestTime.Load()
-	if now-time.Duration(previous) >= minFlushInterval && p.flushRequestTime.CompareAndSwap(previous, int64(now)) {
-		p.host.config.Engine.RequestFlush()
-	}
 }

@@ -33,8 +33,7 @@ type hostedReplica struct {
 	// machine belongs to the apply worker that runs the replica, or to an installation.
 	machine StateMachine
 	// isHalted has the same owner. It makes the worker discard the replica's tasks.
-	isHalted   bool
-	replayCost replayCost
+	isHalted bool
 	applyQueue
 }
 

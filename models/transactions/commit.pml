@@ -8,14 +8,14 @@
  *
  * An attempt is committed if and only if STAGED and every grant are applied. The parallel schedule
  * sends STAGE and the prepares at once. The linear schedule (home, middle, last) adds these rules:
- * 1. A shard forwards only when its own grant of that attempt is APPLIED; the home's is STAGED.
+ * 1. STAGE and the middle's prepare are sent at once. The home forwards when STAGED is APPLIED, and until
+ *    then it may abort alone. The middle forwards when it has that message and its own grant is APPLIED.
  * 2. The last shard's grant is a direct write: one entry applies the writes and stores the vote.
  * 3. A forward is checked against the vote and the watermark when it is evaluated, in the apply.
  *    Below the watermark it changes nothing, and the answer "reclaimed" is not an outcome.
  * 4. The last shard's applied vote is the outcome. A shard that has granted never aborts alone.
- * With the contended schedule, STAGE and the middle's prepare are sent at once. The coordinator sends
- * the direct write when it has both, and until then it may abort alone. Withholding STAGE instead is
- * the same as a STAGE that is slow or dropped.
+ * The contended schedule differs only in that the coordinator sends the direct write, under the same
+ * condition. Withholding STAGE instead is the same as a STAGE that is slow or dropped.
  *
  * A WATERMARK entry is the release of a vote. The release of a later attempt of the same coordinator
  * also bars an attempt that has no vote yet, even a staged one. The answer "reclaimed" does not tell
@@ -89,7 +89,6 @@
 #define MIDDLE 0
 #define LAST 1
 #define HOME 2
-#define AFTER_HOME (TWO_SHARDS -> LAST : MIDDLE)
 #define AT(shard, attempt) ((shard) * ATTEMPT_COUNT + (attempt))
 #define FOR_EACH(loop_index, count) for (loop_index : 0 .. (count) - 1)
 
@@ -115,7 +114,7 @@ bit digest[ATTEMPT_COUNT];
 bool is_stage_proposed[ATTEMPT_COUNT];       /* not committed yet; an election can drop it */
 bool was_staged[ATTEMPT_COUNT];
 bool is_linear[ATTEMPT_COUNT];               /* the last shard writes directly */
-bool is_contended[ATTEMPT_COUNT];            /* and the coordinator asks it to */
+bool has_home_forwarded[ATTEMPT_COUNT];      /* to the middle shard */
 bool is_barred[2 * ATTEMPT_COUNT];
 bool is_prepare_sent[2 * ATTEMPT_COUNT];     /* a prepare or a forward */
 #if BUG_CHECK_ON_ARRIVAL
@@ -206,6 +205,13 @@ inline apply_failure() {
   finish_apply(HOME)
 }
 
+inline forward_from_home() {
+  if
+  :: TWO_SHARDS -> is_prepare_sent[AT(LAST, attempt)] = true
+  :: else -> has_home_forwarded[attempt] = has_home_forwarded[attempt] || !is_abort_sent[attempt]
+  fi
+}
+
 /* is_delivered: a forward or outcome of the linear schedule is sent and not lost. */
 inline apply_stage(is_delivered) {
   if
@@ -213,7 +219,7 @@ inline apply_stage(is_delivered) {
   :: else
   fi;
   if
-  :: is_delivered && (was_staged[attempt] || BUG_FORWARD_REJECTED_STAGE) -> is_prepare_sent[AT(AFTER_HOME, attempt)] = true
+  :: is_delivered && (was_staged[attempt] || BUG_FORWARD_REJECTED_STAGE) -> forward_from_home()
   :: else
   fi;
   has_replied_idconflict[1 - digest[attempt]] = has_replied_idconflict[1 - digest[attempt]] || (BUG_EARLY_IDCONFLICT && was_staged[attempt]);
@@ -229,8 +235,7 @@ end:
        started_count++;
        is_stage_proposed[attempt] = true;
        if
-       :: is_linear[attempt] = true
-       :: !ONLY_LINEAR && !TWO_SHARDS && attempt == 0 -> is_linear[attempt] = true; is_contended[attempt] = true; is_prepare_sent[AT(MIDDLE, attempt)] = true
+       :: is_linear[attempt] = true; is_prepare_sent[AT(MIDDLE, attempt)] = !TWO_SHARDS
        :: !ONLY_LINEAR -> is_prepare_sent[AT(MIDDLE, attempt)] = !TWO_SHARDS; is_prepare_sent[AT(LAST, attempt)] = true
        :: !ONLY_LINEAR -> is_prepare_sent[AT(LAST, attempt)] = !TWO_SHARDS    /* One prepare is lost. */
        fi }
@@ -239,16 +244,16 @@ end:
        printf("an election drops STAGE of attempt %d\n", attempt) }
   :: d_step { is_stage_proposed[attempt] && entry_kind[HOME] == 0 && !is_retention_over ->
        is_stage_proposed[attempt] = false;
-       if :: BUG_FORWARD_BEFORE_STAGED && is_linear[attempt] -> is_prepare_sent[AT(AFTER_HOME, attempt)] = true :: else fi;
+       if :: BUG_FORWARD_BEFORE_STAGED && is_linear[attempt] -> forward_from_home() :: else fi;
        commit_entry(HOME, STAGE) }
   :: d_step { IS_NEXT(HOME, STAGE) -> apply_stage(false) }
-  :: d_step { IS_NEXT(HOME, STAGE) && is_linear[attempt] && !is_contended[attempt] -> apply_stage(true) }
+  :: d_step { IS_NEXT(HOME, STAGE) && is_linear[attempt] -> apply_stage(true) }
   /* A false guard on a key of the home stores FAILED. A conflict there equals a dropped STAGE. */
   :: d_step { IS_NEXT(HOME, STAGE) && record_state == 0 -> is_refusal_sent[attempt] = true; apply_failure() }
 
-  :: d_step { is_contended[attempt] && was_staged[attempt] && is_grant_sent[AT(MIDDLE, attempt)] &&
-              !is_abort_sent[attempt] && !is_prepare_sent[AT(LAST, attempt)] -> is_prepare_sent[AT(LAST, attempt)] = true }
-  :: d_step { is_contended[attempt] && !is_abort_sent[attempt] && (!is_prepare_sent[AT(LAST, attempt)] || BUG_WITHDRAW_AFTER_WRITE) -> send_abort() }
+  :: d_step { has_home_forwarded[attempt] && is_grant_sent[AT(MIDDLE, attempt)] && !is_prepare_sent[AT(LAST, attempt)] ->
+       is_prepare_sent[AT(LAST, attempt)] = true }
+  :: d_step { is_linear[attempt] && !TWO_SHARDS && !is_abort_sent[attempt] && (!has_home_forwarded[attempt] || BUG_WITHDRAW_AFTER_WRITE) -> send_abort() }
 
   /* The coordinator and recovery decide by the same two rules. */
   :: d_step { !is_commit_sent[attempt] && (was_staged[attempt] || BUG_NO_HOME_VOTE) &&
@@ -304,13 +309,12 @@ inline refuse_attempt(reason, is_stored) {
 }
 
 #define IS_DIRECT (is_linear[attempt] && shard == LAST)
-#define IS_RELAY (is_linear[attempt] && !is_contended[attempt] && shard == MIDDLE)
+#define IS_RELAY (has_home_forwarded[attempt] && shard == MIDDLE)
 #define CAN_REFUSE (!BUG_VOTE_BEFORE_APPLY && !BUG_FORWARD_BEFORE_GRANT)
 
-inline grant_intent(is_delivered) {
+inline grant_intent() {
   vote[SELF] = INTENT;
   is_grant_sent[SELF] = true;
-  is_prepare_sent[AT(LAST, attempt)] = is_prepare_sent[AT(LAST, attempt)] || is_delivered;
   finish_apply(shard)
 }
 
@@ -331,8 +335,7 @@ end:
        if :: BUG_FORWARD_BEFORE_GRANT && IS_RELAY -> is_prepare_sent[AT(LAST, attempt)] = true :: else fi;
        is_grant_sent[SELF] = is_grant_sent[SELF] || BUG_VOTE_BEFORE_APPLY;
        commit_entry(shard, PREPARE) }
-  :: d_step { IS_NEXT(shard, PREPARE) && !IS_DIRECT -> grant_intent(false) }
-  :: d_step { IS_NEXT(shard, PREPARE) && IS_RELAY -> grant_intent(true) }
+  :: d_step { IS_NEXT(shard, PREPARE) && !IS_DIRECT -> grant_intent() }
   :: d_step { IS_NEXT(shard, PREPARE) && IS_DIRECT -> apply_direct_write(false) }
   :: d_step { IS_NEXT(shard, PREPARE) && IS_DIRECT -> apply_direct_write(true) }
   :: d_step { IS_NEXT(shard, PREPARE) && CAN_REFUSE -> refuse_attempt(REFUSED, !BUG_REFUSAL_NOT_STORED) }
@@ -396,7 +399,7 @@ inline restore_cut() {
   FOR_EACH(loop_index, ATTEMPT_COUNT) {
     was_staged[loop_index] = HAS_RECORD(STAGED, loop_index);
     has_replied_ok[digest[loop_index]] = has_replied_ok[digest[loop_index]] || HAS_RECORD(COMMITTED, loop_index);
-    is_stage_proposed[loop_index] = false; is_contended[loop_index] = false;
+    is_stage_proposed[loop_index] = false; is_linear[loop_index] = false; has_home_forwarded[loop_index] = false;
     is_refusal_sent[loop_index] = false; is_guard_false_sent[loop_index] = false;
     is_commit_sent[loop_index] = false; is_abort_sent[loop_index] = false
   }

@@ -55,7 +55,8 @@ func TestRoundsAndPacketsBeforeTheReply(t *testing.T) {
 		{false, []string{"{d}", "a"}, 1, 4},
 		{false, []string{"a", "b", "c"}, 1, 12},
 		{true, []string{"{d}", "a"}, 2, 2},
-		{true, []string{"{d}", "a", "b"}, 3, 4},
+		{true, []string{"{d}", "a", "b"}, 2, 5},
+		{true, []string{"a", "b"}, 2, 5},
 		{true, []string{"a", "b", "c"}, 1, 12},
 	} {
 		c := newTestCluster(t, 0, 4)
@@ -233,14 +234,16 @@ func TestReadOnlyTransactionFinishesOnBusyKeys(t *testing.T) {
 	}
 }
 
-// No shard applies anything after the first two steps of the transfer, as during a barrier.
+// No shard applies anything after the staged record and the middle shard's grant, as during a barrier.
 func TestReadOnlyTransactionNeedsNoLogEntry(t *testing.T) {
 	c := newTestCluster(t, 0, 4)
 	c.prefersLinear = true
 	c.expectReply(c.credit("{d}1", "a", "c"), 0, "OK", nil)
 	c.credit("{d}2", "a", "c")
 	c.runRound()
-	c.runRound()
+	if attempt := c.findNode([]byte("{d}")).core.coordinator.jobList; attempt[len(attempt)-1].countParts(partForwarded, partForwarded) != 1 {
+		t.Fatal("the write of the last shard is not forwarded after one round")
+	}
 	read := c.readKeys("a", "c")
 	for ; len(c.packets) > 0; c.packets = c.packets[1:] {
 		c.packets[0]()

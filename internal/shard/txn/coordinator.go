@@ -153,6 +153,9 @@ func (c *coordinator) waitForID(job, owner *Transaction) {
 
 // advanceAttempt decides the attempt of job, or sends the requests that are due.
 func (c *coordinator) advanceAttempt(job *Transaction) {
+	if job.isForwardAwaited {
+		c.sendForward(job)
+	}
 	switch {
 	case job.failure != nil:
 		c.advanceFailure(job)
@@ -239,10 +242,10 @@ func (c *coordinator) requestVote(job *Transaction, target *part) {
 			sent.kind = messageWrite
 		}
 	}
-	for index := 0; index < len(job.parts) && job.schedule == scheduleLinear && target.rank == 1 && sent.kind == messagePrepare; index++ {
-		if last := &job.parts[index]; last.isDirect && last.state == partUnsent {
-			sent.forward, last.state = forward{last.group, last.operations}, partForwarded
-			last.delivery = delivery{target: c.findLeader(last.group), firstSendTime: c.now, resendTime: math.MaxInt64}
+	if target.isMiddle {
+		job.isForwardAwaited = target.state == partUnsent && c.findLeader(target.group) != 0
+		if job.isForwardAwaited {
+			sent.flags |= flagAwaitsForward
 		}
 	}
 	target.state = max(target.state, partRequested)

@@ -79,7 +79,7 @@ func NewCore(node base.NodeID, environment Environment, retention time.Duration)
 	n := newNetwork(node, environment)
 	c := &Core{network: n, proposer: &proposer{network: n, queues: map[base.GroupID]*proposalQueue{}}}
 	c.coordinator = newCoordinator(n, c.proposer)
-	c.participant = &participant{network: n, proposer: c.proposer}
+	c.participant = &participant{network: n, proposer: c.proposer, forwarder: forwarder{network: n, pending: map[kv.AttemptKey]pendingForward{}}}
 	c.prober = &prober{network: n, participant: c.participant, probes: map[uint64]*probe{}}
 	c.reader = &reader{network: n, reads: map[uint64]*Read{}}
 	c.readServer = &readServer{network: n, prober: c.prober, proposer: c.proposer, sessions: map[sessionKey]*readSession{}}
@@ -125,7 +125,8 @@ func (c *Core) Receive(from base.NodeID, packet []byte) error {
 func (c *Core) Tick() (isActive bool) {
 	c.network.updateTime()
 	for _, tick := range []func() bool{
-		c.coordinator.tick, c.participant.tick, c.prober.tick, c.reader.tick, c.readServer.tick, c.orphans.tick, c.reclaimer.tick, c.proposer.tick, c.network.tick,
+		c.coordinator.tick, c.participant.tick, c.participant.forwarder.tick,
+		c.prober.tick, c.reader.tick, c.readServer.tick, c.orphans.tick, c.reclaimer.tick, c.proposer.tick, c.network.tick,
 	} {
 		isActive = tick() || isActive
 	}
@@ -149,6 +150,8 @@ func (c *Core) handleMessage(from base.NodeID, received *message) {
 	switch received.kind {
 	case messagePrepare, messageWrite, messageRefuse:
 		c.participant.handleVoteRequest(from, received)
+	case messageForward:
+		c.participant.forwarder.handleForward(received)
 	case messageCommit, messageAbort, messageRelease:
 		c.participant.handleOutcome(from, received)
 	case messageQuery:

@@ -18,6 +18,8 @@ const (
 	// The coordinator, or the middle shard of a linear attempt, asks for a vote.
 	messagePrepare messageKind = iota + 1
 	messageWrite
+	// messageForward has the fields of the messageWrite that the middle shard sends after its own grant.
+	messageForward
 	messageRefuse
 	messageVote
 	// The coordinator announces the outcome, and later releases the vote. Only a commit is acknowledged.
@@ -47,7 +49,6 @@ const (
 	fieldKey field = 1 << iota
 	fieldID
 	fieldOperations
-	fieldForward
 	fieldMiddle
 	fieldResult
 	fieldInquiry
@@ -55,7 +56,8 @@ const (
 )
 
 var fieldsByKind = [messageKindLimit]field{
-	messagePrepare:          fieldKey | fieldID | fieldOperations | fieldForward,
+	messagePrepare:          fieldKey | fieldID | fieldOperations,
+	messageForward:          fieldKey | fieldID | fieldOperations,
 	messageWrite:            fieldKey | fieldID | fieldOperations | fieldMiddle,
 	messageRefuse:           fieldKey | fieldID,
 	messageVote:             fieldKey | fieldResult | fieldMiddle,
@@ -90,7 +92,9 @@ const (
 	flagUnchanged
 	// flagReformedHome marks a request of a home that `shard recover` may have set back to an older state.
 	flagReformedHome
-	flagLimit
+	// flagAwaitsForward marks a messagePrepare whose grant is forwarded instead of reported.
+	flagAwaitsForward
+	knownFlags = 1<<iota - 1
 )
 
 // refusal says why a request has no result.
@@ -124,12 +128,6 @@ func classifyError(err error) refusal {
 	}
 }
 
-// forward is the last part of a linear attempt, which the middle shard passes on after its own grant.
-type forward struct {
-	group      base.GroupID
-	operations []byte
-}
-
 // grant names a vote of a participant.
 type grant struct {
 	group    base.GroupID
@@ -158,7 +156,6 @@ type message struct {
 	key            kv.AttemptKey
 	id, operations []byte
 	predecessors   []kv.AttemptKey
-	forward        forward
 	// middle is set if the middle shard of a linear attempt has sent the request, and receives the vote.
 	middle  grant
 	result  kv.Result
@@ -177,9 +174,6 @@ func appendMessage(buffer []byte, sent *message) []byte {
 	}
 	if fields&fieldOperations != 0 {
 		buffer = kv.AppendAttemptKeys(base.AppendBytes(buffer, sent.operations), sent.predecessors)
-	}
-	if fields&fieldForward != 0 {
-		buffer = base.AppendBytes(binary.AppendUvarint(buffer, uint64(sent.forward.group)), sent.forward.operations)
 	}
 	if fields&fieldMiddle != 0 {
 		buffer = base.AppendUvarints(buffer, uint64(sent.middle.group), sent.middle.sequence)
@@ -213,7 +207,7 @@ func decodePacket(packet []byte, handle func(*message)) error {
 
 func (m *message) read(decoder *base.Decoder) {
 	*m = message{
-		kind: messageKind(decoder.ReadUint8()), flags: messageFlags(decoder.ReadFlags("transaction message flag", uint8(flagLimit-1))),
+		kind: messageKind(decoder.ReadUint8()), flags: messageFlags(decoder.ReadFlags("transaction message flag", knownFlags)),
 		refusal: refusal(decoder.ReadUint8()), group: base.GroupID(decoder.ReadUvarint()),
 	}
 	if m.kind == 0 || m.kind >= messageKindLimit || m.refusal >= refusalLimit {
@@ -229,9 +223,6 @@ func (m *message) read(decoder *base.Decoder) {
 	}
 	if fields&fieldOperations != 0 {
 		m.operations, m.predecessors = decoder.ReadBytes(), kv.ReadAttemptKeys(decoder)
-	}
-	if fields&fieldForward != 0 {
-		m.forward = forward{group: base.GroupID(decoder.ReadUvarint()), operations: decoder.ReadBytes()}
 	}
 	if fields&fieldMiddle != 0 {
 		m.middle = readGrant(decoder)
@@ -262,7 +253,7 @@ func (m *message) validate(decoder *base.Decoder) {
 	if (m.kind <= messageRefuse && m.key.Coordinator == 0) || (fieldsByKind[m.kind]&fieldID != 0 && m.key.Slot != base.ComputeSlot(m.id)) {
 		decoder.Fail("attempt key")
 	}
-	if m.kind <= messageWrite {
+	if m.kind <= messageForward {
 		if err := kv.ValidateOperations(m.operations); err != nil {
 			decoder.FailWith(err)
 		}

@@ -269,7 +269,7 @@ func (n *network) deliver(d *delivery, sent *message) {
 		timeout = electionResendTimeout
 	}
 	d.sendCount, d.isRefused = d.sendCount+1, false
-	d.resendTime = n.now + timeout + time.Duration(len(sent.operations)+len(sent.forward.operations))*resendTimePerByte
+	d.resendTime = n.now + timeout + time.Duration(len(sent.operations))*resendTimePerByte
 }
 
 // checkDelivery reports whether an unanswered request must be sent again, and whether its shard seems

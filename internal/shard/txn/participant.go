@@ -11,8 +11,9 @@ import (
 // outside their logs can be lost: a new leader asks the homes again.
 type participant struct {
 	*network
-	proposer *proposer
-	evidence evidenceCache
+	proposer  *proposer
+	forwarder forwarder
+	evidence  evidenceCache
 }
 
 var actionsByMessage = [...]kv.ActionKind{messagePrepare: kv.ActionPrepare, messageWrite: kv.ActionWrite, messageRefuse: kv.ActionRefuse}
@@ -45,10 +46,7 @@ func (p *participant) handleVoteRequest(from base.NodeID, received *message) {
 			return
 		}
 	}
-	proposed := request{from: from}
-	if received.forward.group != 0 || received.middle.group != 0 {
-		proposed.hop = &hop{id: received.id, forward: received.forward, middle: received.middle}
-	}
+	proposed := request{from: from, awaitsForward: received.flags&flagAwaitsForward != 0, middle: received.middle}
 	action := kv.Action{Kind: actionsByMessage[received.kind], Key: received.key, ID: received.id, Predecessors: received.predecessors, Operations: received.operations}
 	p.proposer.addAction(received.group, &action, proposed, received.kind != messageRefuse, 0)
 }
@@ -56,20 +54,11 @@ func (p *participant) handleVoteRequest(from base.NodeID, received *message) {
 // handleResult reports an applied vote. The middle shard of a linear attempt reports its grant
 // together with the vote of the last shard instead.
 func (p *participant) handleResult(group base.GroupID, proposed *request, result kv.Result, err error) {
-	reply := message{kind: messageVote, group: group, key: proposed.key, refusal: classifyError(err), result: result}
-	if path := proposed.hop; path != nil {
-		reply.middle = path.middle
-		if path.forward.group != 0 && result.Status == kv.StatusPrepared {
-			if leader := p.findLeader(path.forward.group); leader != 0 {
-				p.send(leader, &message{
-					kind: messageWrite, group: path.forward.group, key: proposed.key, id: path.id,
-					operations: path.forward.operations, middle: grant{group, result.Number},
-				})
-				return
-			}
-		}
+	if proposed.awaitsForward && result.Status == kv.StatusPrepared {
+		p.forwarder.addGrant(proposed.key, grant{group, result.Number})
+		return
 	}
-	p.send(proposed.from, &reply)
+	p.send(proposed.from, &message{kind: messageVote, group: group, key: proposed.key, refusal: classifyError(err), result: result, middle: proposed.middle})
 }
 
 // relayVote stores the outcome that the vote of the last shard implies, and passes both votes on.

@@ -24,14 +24,9 @@ type request struct {
 	kind kv.ActionKind
 	from base.NodeID
 	key  kv.AttemptKey
-	// hop is set for the middle and the last shard of a linear attempt.
-	hop *hop
-}
-
-type hop struct {
-	id      []byte
-	forward forward
-	middle  grant
+	// awaitsForward is set on the middle shard of a linear attempt, and middle on the last.
+	awaitsForward bool
+	middle        grant
 }
 
 // batch is one actions command.

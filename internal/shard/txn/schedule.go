@@ -15,7 +15,7 @@ const (
 	// replication, and four messages for each other shard.
 	scheduleParallel schedule = iota
 	// scheduleLinear goes from the home through at most two other shards, and the last one writes
-	// directly. It takes a round and two messages for each.
+	// directly. It takes two rounds, and two messages for one other shard or five for two.
 	scheduleLinear
 	// scheduleContendedLast is parallel, except that the shard of a contended key then writes directly.
 	// That key gets no intents, so all of its guards are decided on arrival.
@@ -136,9 +136,9 @@ func planLinearPath(job *Transaction, contended *part) bool {
 		return false
 	}
 	if middle != nil {
-		middle.rank = 1
+		middle.isMiddle = true
 	}
-	last.rank, last.isDirect = 2, true
+	last.rank, last.isDirect = 1, true
 	return true
 }
 

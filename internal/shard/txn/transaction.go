@@ -77,6 +77,8 @@ type attempt struct {
 	isStageUncertain bool
 	// isWithdrawn means that the missing votes are requested as refusals.
 	isWithdrawn, isConfirming bool
+	// isForwardAwaited means that the middle shard reports no grant until it gets messageForward.
+	isForwardAwaited bool
 	// isStalled means that the attempt will not be decided in time for a client.
 	isStalled bool
 	// needsProposal makes the next tick repeat the ActionStage or the ActionFinalize.
@@ -119,6 +121,8 @@ type partAttempt struct {
 	rank int16
 	// isDirect means that its grant commits the attempt, and so needs no intent.
 	isDirect bool
+	// isMiddle means that its shard requests the direct write of a linear attempt.
+	isMiddle bool
 	// isSpeculative means that it was requested behind an undecided predecessor on the same shard.
 	isSpeculative  bool
 	isAcknowledged bool

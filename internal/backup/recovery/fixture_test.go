@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -148,7 +147,6 @@ func (n *testNode) GetReplica(base.GroupID) *kv.Replica        { return n.replic
 func (n *testNode) GetNodeCount() int                          { return n.GetShardCount() }
 func (n *testNode) PrefersLinearSchedule() bool                { return n.random.IntN(2) == 0 }
 func (n *testNode) HasRecentBarrier() bool                     { return false }
-func (n *testNode) TryAdmit() (pace.Admission, bool)           { return pace.Admission{}, true }
 func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isLost }
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }
 func (n *testNode) RunRead(_, _ func())                        { n.t.Fatal("unexpected read-only transaction") }

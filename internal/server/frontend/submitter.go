@@ -53,7 +53,7 @@ func (s *submitter) beginTransaction(call *call) {
 	if len(call.predecessors) > 0 {
 		pipeline.resolvePredecessors(call)
 	}
-	s.hasUnflushedTransactions = true
+	s.hasUnflushedTransactions, call.transaction.Permit = true, &call.permit
 	pipeline.recordStarted(sequence, s.connection.server.transactions.Begin(&call.transaction))
 }
 

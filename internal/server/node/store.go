@@ -20,7 +20,7 @@ func (n *Node) startStore() {
 	n.OnStop(n.Store.Close)
 	n.Transactions = txn.NewService(txn.Config{
 		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport,
-		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Memory: n.Budget.Transactions, Pacer: n.Pacer, Logger: n.Logger,
+		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Memory: n.Budget.Transactions, Logger: n.Logger,
 	})
 	n.OnStop(n.Transactions.Close)
 }

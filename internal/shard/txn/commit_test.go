@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -277,27 +276,6 @@ func TestLargeReadsTakeTurns(t *testing.T) {
 		}
 	}
 	c.expectReply(c.readKeys("a", "b", "c", "a", "b", "c"), 0, string(replyReadTooLarge.Bytes), nil)
-}
-
-// The shards apply nothing for the first 100 ms of a burst.
-func TestExcessOfABurstIsRefusedBeforeItsFirstEntry(t *testing.T) {
-	c := newTestCluster(t, 0, 4)
-	var replies []*testReply
-	for index := range 3 * minRunningCount {
-		replies = append(replies, c.credit(fmt.Sprint("{d}", index), "a"))
-	}
-	for c.now < 100*time.Millisecond {
-		c.tick()
-	}
-	for _, reply := range replies[minRunningCount:] {
-		if !errors.Is(reply.err, pace.ErrOverloaded) {
-			t.Fatalf("reply after %v = %+v, expected a refusal", c.now, reply)
-		}
-	}
-	c.expectReply(replies[minRunningCount-1], 0, "OK", nil)
-	if balance := c.getBalance("a"); balance != minRunningCount {
-		t.Errorf("balance = %d, expected %d", balance, minRunningCount)
-	}
 }
 
 // The intent of a slow credit keeps the debits of an empty account waiting for 400 ms.

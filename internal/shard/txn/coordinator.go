@@ -41,7 +41,6 @@ type coordinator struct {
 	slowVoteTickCounts [2]int32
 	// silentShards has the shards that left a request unanswered, until their next answer.
 	silentShards map[base.GroupID]bool
-	admission    admission
 	limits       participantLimits
 	releaser     releaser
 	participants []record.Participant
@@ -57,7 +56,8 @@ func newCoordinator(n *network, proposer *proposer) *coordinator {
 func (c *coordinator) addTransaction(job *Transaction) {
 	linkPredecessors(job)
 	job.arrivalTime = c.GetElapsed()
-	c.jobList, c.admission.queue = append(c.jobList, job), append(c.admission.queue, job)
+	c.jobList = append(c.jobList, job)
+	c.markRunnable(job)
 }
 
 // markRunnable makes the next flush take whatever step job is ready for.
@@ -68,23 +68,16 @@ func (c *coordinator) markRunnable(job *Transaction) {
 }
 
 func (c *coordinator) advanceRunnable() {
-	c.admitQueued()
 	for index := 0; index < len(c.runnable); index++ {
 		job := c.runnable[index]
 		job.isRunnable = false
-		if job.phase == phaseQueued && job.isAdmitted {
-			c.tryStart(job)
-		}
 		if job.phase == phaseQueued {
-			c.admission.releasePermit(job, false)
+			c.tryStart(job)
 		}
 		if job.phase == phaseVoting {
 			c.advanceAttempt(job)
 		}
 		c.updateOrder(job)
-		if index == len(c.runnable)-1 {
-			c.admitQueued()
-		}
 	}
 	clear(c.runnable)
 	c.runnable = c.runnable[:0]
@@ -294,7 +287,9 @@ func (c *coordinator) recordVote(job *Transaction, source *part, result kv.Resul
 		}
 	case kv.StatusWaiting:
 		source.state, source.resendTime = partWaiting, c.now+2*resendTimeout
-		c.admission.releasePermit(job, false)
+		if !job.isAnswered {
+			job.Permit.Cancel()
+		}
 		if entry := c.contended.addSlot(result.Slot, c.now); job.schedule == scheduleAscending {
 			entry.deadlockExpiryTime = c.now + deadlockTimeout
 		}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -34,8 +33,6 @@ type Environment interface {
 	PrefersLinearSchedule() bool
 	// HasRecentBarrier reports whether a snapshot's barrier may be what delays transactions.
 	HasRecentBarrier() bool
-	// TryAdmit reports whether the measured delay of transactions allows another one.
-	TryAdmit() (pace.Admission, bool)
 	// IsSuspected reports whether node is probably dead, frozen or cut off. It may start a ping.
 	IsSuspected(node base.NodeID) bool
 

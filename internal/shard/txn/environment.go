@@ -5,7 +5,6 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -53,11 +52,6 @@ func (e *nodeEnvironment) PrefersLinearSchedule() bool {
 
 func (e *nodeEnvironment) HasRecentBarrier() bool {
 	return time.Since(e.Host.GetLastHoldTime()) < barrierBacklogTime
-}
-
-// TryAdmit uses the limit of the system group, which no client write counts toward.
-func (e *nodeEnvironment) TryAdmit() (pace.Admission, bool) {
-	return e.Pacer.TryAdmitWrite(base.SystemGroup)
 }
 
 func (e *nodeEnvironment) IsSuspected(node base.NodeID) bool {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -195,8 +194,6 @@ func (n *testNode) HasRecentBarrier() bool                     { return false }
 func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isSilent }
 func (n *testNode) GetApplied() storage.Applied                { return storage.Applied{Index: n.index, Term: n.term} }
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }
-
-func (n *testNode) TryAdmit() (pace.Admission, bool) { return pace.Admission{}, true }
 
 func (n *testNode) RunRead(read, done func()) {
 	n.packets = append(n.packets, func() {

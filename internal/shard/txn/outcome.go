@@ -191,8 +191,6 @@ func (c *coordinator) answer(job *Transaction, reply kv.Reply, err error) {
 		return
 	}
 	job.isAnswered = true
-	// An immediate refusal says nothing about the delay of the work in progress.
-	c.admission.releasePermit(job, job.attemptCount > 0)
 	c.updateOrder(job)
 	if err == nil || job.isIDChecked || errors.Is(err, pace.ErrOverloaded) || errors.Is(err, kv.ErrLoading) || errors.Is(err, multiraft.ErrUnknown) || !c.answerFromRecord(job, err) {
 		job.Done(reply, err)

@@ -10,7 +10,9 @@ const (
 	// overdueDelay is the delay of an answer that means overload. A lower one would also limit shards that
 	// are only slow, whose throughput rises with the attempts in flight.
 	overdueDelay = 500 * time.Millisecond
-	// minParticipantLimit applies in a cluster so large that its share of minRunningCount would be lower.
+	// clusterParticipantLimit is the lowest sum of all nodes' limits for one shard.
+	clusterParticipantLimit = 512
+	// minParticipantLimit applies in a cluster so large that its share of clusterParticipantLimit would be lower.
 	minParticipantLimit = 2
 	// limitIncreaseInterval spaces the increases of a limit that refuses transactions.
 	limitIncreaseInterval = 100 * time.Millisecond
@@ -60,7 +62,7 @@ func (l participantLimits) updateLimits(jobs []*Transaction, nodeCount int, now 
 			}
 		}
 	}
-	minLimit := max(minRunningCount/nodeCount, minParticipantLimit)
+	minLimit := max(clusterParticipantLimit/nodeCount, minParticipantLimit)
 	for group, entry := range l {
 		if entry.hasOverdue || entry.hasRefused {
 			entry.expiryTime = now + limitRetention

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -48,8 +47,6 @@ type Config struct {
 	Retention time.Duration
 	// Memory bounds the received packets that wait for the Core, and its commands in flight. Nil means no bound.
 	Memory *memory.Account
-	// Pacer limits the transactions in progress. It may be nil.
-	Pacer *pace.Pacer
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -65,6 +62,8 @@ type Request struct {
 	// IsReadOnly means that all of Steps have kv.CodeGet.
 	IsReadOnly bool
 	Done       multiraft.Completer
+	// Permit, which may be nil, is cancelled if the transaction waits for a locked key. It is not used after Done.
+	Permit *pace.Permit
 
 	// Reply is the final outcome of the id or the array of values, if Err is nil.
 	Reply kv.Reply
@@ -83,8 +82,6 @@ type Service struct {
 	stop        context.CancelFunc
 	background  sync.WaitGroup
 	readPermits *semaphore.Weighted
-	// pendingCount is the number of requests that have no reply yet.
-	pendingCount atomic.Int64
 
 	// The remaining fields belong to the owner of executor.
 	core        *Core
@@ -126,13 +123,13 @@ func (s *Service) Close() {
 // the last request of a batch.
 func (s *Service) Begin(request *Request) (transaction *Transaction) {
 	request.service = s
-	s.pendingCount.Add(1)
 	var next input
 	if shardCount := s.config.GetTopology().GetShardCount(); request.IsReadOnly {
 		read := NewRead(request.Group, shardCount, request.Steps)
 		read.Done, next.run = request.finish, func() { s.core.BeginRead(read) }
 	} else {
 		transaction = NewTransaction(request.Group, shardCount, request.ID, request.Steps)
+		transaction.Permit = request.Permit
 		transaction.Predecessors, transaction.Done, next.transaction = slices.Clone(request.Predecessors), request.queueReply, transaction
 	}
 	if !s.executor.addInput(next, 1) {
@@ -143,9 +140,6 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 
 // Flush starts the requests of the preceding calls of Begin. It may call Done of any request.
 func (s *Service) Flush() { s.executor.runIfIdle() }
-
-// IsBusy reports whether enough requests are in progress for the write limit of a home to apply to the next.
-func (s *Service) IsBusy() bool { return s.pendingCount.Load() >= unlimitedCount }
 
 // queueReply finishes r after the current batch. Only the Core calls it.
 func (r *Request) queueReply(reply kv.Reply, err error) {
@@ -171,7 +165,6 @@ func finishRequests(answered []answeredRequest) {
 }
 
 func (r *Request) finish(reply kv.Reply, err error) {
-	r.service.pendingCount.Add(-1)
 	switch {
 	case errors.Is(err, multiraft.ErrUnknown):
 		unknownCounter.Inc()

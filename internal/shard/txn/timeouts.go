@@ -50,7 +50,6 @@ func (c *coordinator) handleAcknowledgement(from base.NodeID, reply *message) {
 
 func (c *coordinator) tick() (isActive bool) {
 	hasRecentBarrier := len(c.jobList) > 0 && c.HasRecentBarrier()
-	isActive = c.tickAdmission(hasRecentBarrier)
 	for _, job := range c.jobList {
 		switch job.phase {
 		case phaseQueued:
@@ -73,7 +72,7 @@ func (c *coordinator) tick() (isActive bool) {
 		c.contended.removeExpired(c.now)
 		c.slowVoteTickCounts = [2]int32{0, c.slowVoteTickCounts[0]}
 	}
-	return isActive || len(c.jobList)+len(c.releaser.votes) > 0
+	return len(c.jobList)+len(c.releaser.votes) > 0
 }
 
 func (c *coordinator) hasRunFor(job *Transaction, duration time.Duration) bool {
@@ -91,7 +90,7 @@ func (c *coordinator) tickQueued(job *Transaction) {
 		c.refuse(job, errIDPending)
 	case c.hasRunFor(job, prepareTimeout):
 		c.refuse(job, kv.ErrConflict)
-	case job.isAdmitted && c.now-job.arrivalTime >= backlogTimeout:
+	case c.now-job.arrivalTime >= backlogTimeout:
 		c.refuse(job, pace.ErrOverloaded)
 	}
 }

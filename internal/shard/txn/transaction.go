@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -35,6 +36,8 @@ type Transaction struct {
 	Predecessors []Predecessor
 	// Done is called once, by the Core.
 	Done func(kv.Reply, error)
+	// Permit is as in Request.
+	Permit *pace.Permit
 
 	group  base.GroupID
 	id     []byte
@@ -58,9 +61,9 @@ type Transaction struct {
 	startTime                      time.Duration
 	attemptCount, waitTimeoutCount int32
 	// resends wait for the attempt of this transaction, which is their idOwner.
-	resends []*Transaction
-	idOwner *Transaction
-	permit
+	resends     []*Transaction
+	idOwner     *Transaction
+	arrivalTime time.Duration
 	attempt
 	order
 }

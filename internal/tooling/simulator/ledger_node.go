@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
@@ -114,9 +113,6 @@ func (n *ledgerNode) PrefersLinearSchedule() bool { return n.simulation.drawChan
 
 // HasRecentBarrier implements txn.Environment.
 func (n *ledgerNode) HasRecentBarrier() bool { return n.gate.isClosed }
-
-// TryAdmit implements txn.Environment.
-func (n *ledgerNode) TryAdmit() (pace.Admission, bool) { return pace.Admission{}, true }
 
 // IsSuspected implements txn.Environment. During chaos it also suspects healthy nodes.
 func (n *ledgerNode) IsSuspected(node base.NodeID) bool {

@@ -169,7 +169,7 @@ func (n *testNode) ConfirmLeadership(_ base.GroupID, _ uint64, done func(error))
 
 func (n *testNode) Propose(_ base.GroupID, command []byte, _ bool, done func(kv.Result, error)) {
 	n.queueInput(&n.proposals, func() {
-		done(kv.DecodeResult(n.applyCommand(multiraft.Command{Data: command, Index: uint64(len(n.log) + 1), Term: n.term, NeedsReply: true})))
+		done(kv.DecodeResult(n.applyCommand(multiraft.Command{Data: slices.Clone(command), Index: uint64(len(n.log) + 1), Term: n.term, NeedsReply: true})))
 	})
 }
 

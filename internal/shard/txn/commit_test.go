@@ -307,3 +307,21 @@ func TestDebitsBehindASlowIntentDoNotMultiplyTheirWork(t *testing.T) {
 		}
 	}
 }
+
+// The outcomes of the first transfer share their commands with the start of the second.
+func TestFullDiskRefusesNewTransactionsAndStillLogsOutcomes(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	c.expectReply(c.credit("{d}1", "{d}", "a"), 0, "OK", nil)
+	for _, n := range c.nodes {
+		n.isDiskFull = true
+	}
+	c.expectReply(c.credit("{d}2", "{d}", "a"), 0, "", multiraft.ErrDiskFull)
+	for _, n := range c.nodes {
+		if count, _ := n.countPending(); count != 0 {
+			t.Errorf("node %d has %d intents, expected 0", n.id, count)
+		}
+	}
+	if recorded, err := c.findNode([]byte("{d}")).machine.ReadTransaction([]byte("{d}1")); err != nil || recorded.Outcome != committed {
+		t.Errorf("record = %+v, %v, expected a committed one", recorded, err)
+	}
+}

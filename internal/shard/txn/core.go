@@ -46,7 +46,8 @@ type Environment interface {
 	// ListServingReplicas returns the shards that this node serves, in ascending order.
 	ListServingReplicas() []*kv.Replica
 
-	// Propose replicates command. The commands of one group are applied in the order of the calls.
+	// Propose replicates command, which it may use until done. The commands of one group are applied in
+	// the order of the calls.
 	Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error))
 	// ConfirmLeadership checks with a quorum that no term after term had a leader at the time of the call.
 	ConfirmLeadership(group base.GroupID, term uint64, done func(error))

@@ -35,10 +35,10 @@ type testNode struct {
 	core    *Core
 	machine *kv.Replica
 	// isSilent drops all packets to and from the node. isDeposed fails its quorum checks and proposals.
-	isSilent, isDeposed bool
-	records             testkit.MapStore
-	index, term         uint64
-	proposals           []func()
+	isSilent, isDeposed, isDiskFull bool
+	records                         testkit.MapStore
+	index, term                     uint64
+	proposals                       []func()
 	// If isThrottled is set, packets to the node stay in inbox until the test delivers them.
 	isThrottled bool
 	inbox       []queuedPacket
@@ -214,11 +214,15 @@ func (n *testNode) ListReplicaNodes(group base.GroupID) []base.NodeID {
 	return []base.NodeID{n.GetLeader(group)}
 }
 
-func (n *testNode) Propose(group base.GroupID, command []byte, _ bool, done func(kv.Result, error)) {
+func (n *testNode) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
 	n.proposals = append(n.proposals, func() {
 		defer n.core.Flush()
 		if n.isDeposed {
 			done(kv.Result{}, multiraft.ErrNotProposed)
+			return
+		}
+		if n.isDiskFull && !isEssential {
+			done(kv.Result{}, multiraft.ErrDiskFull)
 			return
 		}
 		n.index++

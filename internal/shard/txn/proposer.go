@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -15,8 +17,8 @@ const (
 	releaseLogDelay = time.Second
 	// maxBatchBytes is the size at which a command takes no more actions.
 	maxBatchBytes = 256 << 10
-	// These bound the buffers that a batch keeps for its next command, until its queue is idle.
-	maxRetainedCommandBytes, maxRetainedRequestCount = 16 << 10, 128
+	// These bound the completed batches that are kept for reuse, until the node is idle.
+	maxRetainedBatchCount, maxRetainedCommandBytes, maxRetainedRequestCount = 256, 8 << 10, 64
 )
 
 // request is a proposed action whose result is needed.
@@ -31,19 +33,23 @@ type request struct {
 
 // batch is one actions command.
 type batch struct {
+	group    base.GroupID
 	command  []byte
 	requests []request
+	// The actions that end started work are in this prefix of command and requests.
+	finishingBytes, finishingRequestCount int
 	// holdNumber is the newest read hold that was on a key of the command when it was complete.
 	holdNumber uint64
+	done       func(kv.Result, error)
 }
 
 // proposalQueue collects the actions for the next entry of one local shard.
 type proposalQueue struct {
 	group base.GroupID
 	// finishing has the actions that end started work. They precede those of starting, which a full
-	// disk refuses and a read hold delays.
-	finishing, starting batch
-	delayed             []batch
+	// disk refuses and a read hold delays. Each is nil without an action.
+	finishing, starting *batch
+	delayed             []*batch
 	deadline            time.Duration
 	isDue               bool
 }
@@ -55,6 +61,7 @@ type proposer struct {
 	queues       map[base.GroupID]*proposalQueue
 	// due lists the queues for the next flush, and listed all that exist.
 	due, listed []*proposalQueue
+	freeBatches []*batch
 }
 
 // addAction queues action for at most delay. If the action has a result, handleResult gets it with proposed.
@@ -64,13 +71,17 @@ func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed req
 		queue = &proposalQueue{group: group}
 		p.queues[group], p.listed = queue, append(p.listed, queue)
 	}
-	if len(queue.finishing.command) == 0 || p.now+delay < queue.deadline {
+	if queue.finishing == nil || p.now+delay < queue.deadline {
 		queue.deadline = p.now + delay
 	}
-	target := &queue.finishing
+	field := &queue.finishing
 	if isStarting {
-		target = &queue.starting
+		field = &queue.starting
 	}
+	if *field == nil {
+		*field = p.allocateBatch(group)
+	}
+	target := *field
 	target.command = kv.AppendAction(target.command, action)
 	if action.Kind.HasResult() {
 		proposed.kind, proposed.key = action.Kind, action.Key
@@ -80,6 +91,24 @@ func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed req
 		p.flushQueue(queue)
 	} else if delay == 0 {
 		p.markDue(queue)
+	}
+}
+
+func (p *proposer) allocateBatch(group base.GroupID) *batch {
+	if len(p.freeBatches) == 0 {
+		added := &batch{group: group}
+		added.done = func(results kv.Result, err error) { p.finishBatch(added, results, err) }
+		return added
+	}
+	reused := p.freeBatches[len(p.freeBatches)-1]
+	reused.group, p.freeBatches = group, p.freeBatches[:len(p.freeBatches)-1]
+	return reused
+}
+
+func (p *proposer) freeBatch(unused *batch) {
+	*unused = batch{command: resetBuffer(unused.command, maxRetainedCommandBytes), requests: resetBuffer(unused.requests, maxRetainedRequestCount), done: unused.done}
+	if len(p.freeBatches) < maxRetainedBatchCount {
+		p.freeBatches = append(p.freeBatches, unused)
 	}
 }
 
@@ -100,19 +129,25 @@ func (p *proposer) flush() {
 	p.due = p.due[:0]
 }
 
+// flushQueue proposes one command, unless a read hold separates the actions.
 func (p *proposer) flushQueue(queue *proposalQueue) {
-	if len(queue.finishing.command) > 0 {
-		p.proposeBatch(queue.group, queue.finishing.take(), true)
-	}
-	if len(queue.starting.command) == 0 && len(queue.delayed) == 0 {
-		return
-	}
+	finishing, starting := queue.finishing, queue.starting
+	queue.finishing, queue.starting = nil, nil
 	replica := p.GetReplica(queue.group)
-	if len(queue.starting.command) > 0 {
-		if replica != nil {
-			queue.starting.holdNumber = replica.FindReadHold(queue.starting.command)
+	if starting != nil && replica != nil {
+		starting.holdNumber = replica.FindReadHold(starting.command)
+	}
+	if finishing != nil {
+		finishing.finishingBytes, finishing.finishingRequestCount = len(finishing.command), len(finishing.requests)
+		if starting != nil && starting.holdNumber == 0 && len(queue.delayed) == 0 && len(starting.command) < maxBatchBytes {
+			finishing.command, finishing.requests = kv.AppendActions(finishing.command, starting.command), append(finishing.requests, starting.requests...)
+			p.freeBatch(starting)
+			starting = nil
 		}
-		queue.delayed = append(queue.delayed, queue.starting.take())
+		p.proposeBatch(finishing)
+	}
+	if starting != nil {
+		queue.delayed = append(queue.delayed, starting)
 	}
 	// No batch overtakes a delayed one, because a connection's transactions rely on their order.
 	count := 0
@@ -120,42 +155,48 @@ func (p *proposer) flushQueue(queue *proposalQueue) {
 		if next.holdNumber != 0 && replica != nil && replica.HasReadHold(next.holdNumber) {
 			break
 		}
-		p.proposeBatch(queue.group, next, false)
+		p.proposeBatch(next)
 		count++
 	}
 	queue.delayed = slices.Delete(queue.delayed, 0, count)
 }
 
-// take empties b, and returns a copy that shares no memory with it.
-func (b *batch) take() batch {
-	taken := batch{command: slices.Clone(b.command), requests: slices.Clone(b.requests), holdNumber: b.holdNumber}
-	clear(b.requests)
-	*b = batch{command: resetBuffer(b.command, maxRetainedCommandBytes), requests: resetBuffer(b.requests, maxRetainedRequestCount)}
-	return taken
+func (b *batch) isEssential() bool { return b.finishingBytes == len(b.command) }
+
+func (p *proposer) proposeBatch(proposed *batch) {
+	kv.SetActionsTime(proposed.command, p.GetTimeMillis(proposed.group))
+	p.Propose(proposed.group, proposed.command, proposed.isEssential(), proposed.done)
 }
 
-func (p *proposer) proposeBatch(group base.GroupID, proposed batch, isEssential bool) {
-	kv.SetActionsTime(proposed.command, p.GetTimeMillis(group))
+func (p *proposer) finishBatch(proposed *batch, results kv.Result, err error) {
+	p.updateTime()
 	requests := proposed.requests
-	p.Propose(group, proposed.command, isEssential, func(results kv.Result, err error) {
-		p.updateTime()
-		decoder := base.NewDecoder(results.Payload)
-		for index := range requests {
-			var result kv.Result
-			if err == nil {
-				result = kv.ReadResult(&decoder)
-			}
-			if decoder.Err() != nil {
-				panic("decode the results of a local command: " + decoder.Err().Error())
-			}
-			p.handleResult(group, &requests[index], result, err)
+	needsProposal := errors.Is(err, multiraft.ErrDiskFull) && proposed.finishingBytes > 0 && !proposed.isEssential()
+	if needsProposal {
+		requests = requests[proposed.finishingRequestCount:]
+	}
+	decoder := base.NewDecoder(results.Payload)
+	for index := range requests {
+		var result kv.Result
+		if err == nil {
+			result = kv.ReadResult(&decoder)
 		}
-	})
+		if decoder.Err() != nil {
+			panic("decode the results of a local command: " + decoder.Err().Error())
+		}
+		p.handleResult(proposed.group, &requests[index], result, err)
+	}
+	if needsProposal {
+		proposed.command, proposed.requests = proposed.command[:proposed.finishingBytes], proposed.requests[:proposed.finishingRequestCount]
+		p.proposeBatch(proposed)
+	} else {
+		p.freeBatch(proposed)
+	}
 }
 
 func (p *proposer) tick() (isActive bool) {
 	p.listed = slices.DeleteFunc(p.listed, func(queue *proposalQueue) bool {
-		isEmpty := len(queue.finishing.command)+len(queue.starting.command)+len(queue.delayed) == 0
+		isEmpty := queue.finishing == nil && queue.starting == nil && len(queue.delayed) == 0
 		if !isEmpty && (p.now >= queue.deadline || len(queue.delayed) > 0) {
 			p.markDue(queue)
 		}
@@ -166,5 +207,8 @@ func (p *proposer) tick() (isActive bool) {
 		isActive = isActive || !isEmpty
 		return isIdle
 	})
+	if len(p.listed) == 0 {
+		p.freeBatches = nil
+	}
 	return isActive
 }

@@ -132,7 +132,7 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 		transaction.Permit = request.Permit
 		transaction.Predecessors, transaction.Done, next.transaction = slices.Clone(request.Predecessors), request.queueReply, transaction
 	}
-	if !s.executor.addInput(next, 1) {
+	if !s.executor.addInput(next, maxInlineBeginCount) {
 		request.finish(kv.Reply{}, multiraft.ErrNotProposed)
 	}
 	return transaction

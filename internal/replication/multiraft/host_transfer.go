@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/replication/transfer"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -86,6 +87,9 @@ func (h *Host) receiveState(requested Transfer) error {
 }
 
 func (h *Host) offerState(offer *Offer, loader *storage.Loader) (isAccepted bool, err error) {
+	if offer.IsRepair {
+		_ = fault.Inject("multiraft.repair.offer")
+	}
 	defer h.replicas.lockLifecycle(offer.Group)()
 	err = h.runDurably(func(core *Core, done Completer) error {
 		offer.Done = done
@@ -107,22 +111,26 @@ func (h *Host) installState(offer *Offer, loader *storage.Loader) (err error) {
 	if err := hosted.pool.waitUntilIdle(hosted); err != nil {
 		return err
 	}
-	if err := loader.Install(); err != nil {
-		return err
+	if offer.IsPartial && offer.Group != base.SystemGroup {
+		_ = fault.Inject("multiraft.changes.install")
 	}
-	if !offer.IsPartial {
-		hosted.isHalted = false
+	// Changes cannot be added to a damaged state, but a complete state can still replace it.
+	damage := loader.Install()
+	if damage != nil && (!offer.IsPartial || hosted.storage.GetDamage() == nil && !errors.Is(damage, base.ErrCorrupt)) {
+		return damage
 	}
-	openErr := h.openStateMachine(hosted)
-	if openErr != nil && !errors.Is(openErr, base.ErrCorrupt) {
-		return openErr
+	if damage == nil {
+		damage = h.openStateMachine(hosted)
+		if damage != nil && !errors.Is(damage, base.ErrCorrupt) {
+			return damage
+		}
 	}
 	h.run(func(core *Core) {
-		hosted.isHalted = hosted.isHalted || openErr != nil
+		offer.IsStateUnusable = damage != nil
+		hosted.isHalted = hosted.isHalted && offer.IsPartial || offer.IsStateUnusable
 		err = core.FinishInstall(offer)
-		if openErr != nil {
-			h.logDamage(offer.Group, openErr)
-			core.ReportDamage(offer.Group, true)
+		if damage != nil {
+			h.logDamage(offer.Group, damage)
 		} else if offer.IsRepair {
 			h.config.Logger.Info("repaired a damaged replica", "group", offer.Group, "peer", offer.From.Node())
 		}

@@ -156,6 +156,9 @@ type Offer struct {
 	// Done is completed once the Core has decided. If IsAccepted, the environment then finishes the
 	// group's apply tasks, installs the state durably and calls FinishInstall.
 	Done Completer
+	// IsStateUnusable is set before FinishInstall if damage has kept the state from being installed or opened.
+	// The log continues from Applied all the same, because Raft has discarded it, and the replica awaits a repair.
+	IsStateUnusable bool
 
 	isAccepted bool
 	// keepsLog is set for a repair whose state lies within the log.
@@ -239,7 +242,10 @@ func (c *Core) FinishInstall(offer *Offer) error {
 
 func (s *stateReceiver) finishInstall(offer *Offer) error {
 	s.transferDelay = 0
-	if !offer.IsPartial {
+	if offer.IsStateUnusable {
+		// The records below carry the flag, so a restart accepts a log that does not continue the state.
+		s.markDamaged(true)
+	} else if !offer.IsPartial {
 		s.isDamaged, s.isHalted = false, false
 	}
 	if offer.keepsLog {

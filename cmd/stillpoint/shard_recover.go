@@ -121,6 +121,12 @@ func printRecoveredShards(output io.Writer, report recovery.Report) {
 		source, _, _ := strings.Cut(shard.Source, "#")
 		_, _ = fmt.Fprintf(output, "%s\t%d\t%s\t%s\n", name, shard.Node, cmp.Or(source, "its replica"), loss)
 	}
+	for _, shard := range report.Shards {
+		if len(shard.DamagedNodes) > 0 {
+			_, _ = fmt.Fprintf(output, "\nThe damaged replicas of shard %d may have later writes. Nodes %v save their readable keys under %s/ in the data directory.\n",
+				shard.ID, shard.DamagedNodes, recovery.DumpDirectoryName)
+		}
+	}
 	_, _ = fmt.Fprintf(output, "\nPossibly partial transactions: %d\n", len(report.Transactions))
 	if !report.UnlistedUntil.IsZero() {
 		_, _ = fmt.Fprintf(output, "The list is incomplete: others up to %s may be partial too.\n", report.UnlistedUntil.Format(time.RFC3339))

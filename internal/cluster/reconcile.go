@@ -25,13 +25,19 @@ const reconcileConcurrency = 256
 // ShardLoader returns a finished loader with the state that group has in a snapshot or recovery point.
 type ShardLoader func(ctx context.Context, group base.GroupID, sourceID string) (*storage.Loader, error)
 
-// SetShardLoader sets the source of groups that are recovered from the repository. Call it before Start.
-func (m *Member) SetShardLoader(load ShardLoader) { m.reconciler.loadShard = load }
+// ReplicaDumper durably saves what is readable in a damaged local replica.
+type ReplicaDumper func(ctx context.Context, group base.GroupID, replica base.ReplicaID) error
+
+// SetRecoveryHandlers sets the steps of a recovery that depend on a shard's records. Call it before Start.
+func (m *Member) SetRecoveryHandlers(load ShardLoader, dump ReplicaDumper) {
+	m.reconciler.loadShard, m.reconciler.dumpReplica = load, dump
+}
 
 // reconciler creates and erases the local replicas.
 type reconciler struct {
 	*localNode
-	loadShard ShardLoader
+	loadShard   ShardLoader
+	dumpReplica ReplicaDumper
 	// loading holds the groups that are being recovered from the repository, and whether that has failed before.
 	loading sync.Map
 }
@@ -110,9 +116,22 @@ func (r *reconciler) reconcileVersion(current *topology.Topology) error {
 	return err
 }
 
+// saveDamagedReplica must precede the removal of the local replica of group. A recovery never chooses a
+// damaged replica, although it may have the only copy of acknowledged writes.
+func (r *reconciler) saveDamagedReplica(current *topology.Topology, group base.GroupID) error {
+	status, _ := r.host.GetStatus(group)
+	if !status.IsDamaged || group == base.SystemGroup || !current.HasGroup(group) || status.Replica >= current.GetShard(group.Shard()).RecoveredReplica {
+		return nil
+	}
+	return r.dumpReplica(r.ctx, group, status.Replica)
+}
+
 func (r *reconciler) applyChange(current *topology.Topology, change ReplicaChange) (err error) {
 	group := change.Group
 	if change.Removed != 0 {
+		err = r.saveDamagedReplica(current, group)
+	}
+	if err == nil && change.Removed != 0 {
 		err = r.host.RemoveReplica(group, change.Removed)
 	}
 	if err == nil && change.DropsState {
@@ -175,6 +194,9 @@ func (r *reconciler) loadReplica(group base.GroupID, shard *topology.Shard) erro
 	defer loader.Discard()
 	if latest := r.findLoadedPlacement(group); latest == nil || latest.RecoveredReplica != shard.RecoveredReplica {
 		return nil
+	}
+	if err := r.saveDamagedReplica(r.GetTopology(), group); err != nil {
+		return err
 	}
 	if err := r.host.ClearGroup(group, shard.RecoveredReplica-1); err != nil {
 		return err

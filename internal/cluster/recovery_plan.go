@@ -25,11 +25,14 @@ type ReplicaLog struct {
 	IsActive bool
 	// VoterSets is that of multiraft.ReplicaStatus.
 	VoterSets [2][]base.ReplicaID
+	// IsHaltedLeader is set if the replica leads, but its damage keeps it from serving.
+	IsHaltedLeader bool
 }
 
 // NewReplicaLog describes a replica that exists.
 func NewReplicaLog(status multiraft.ReplicaStatus, description multiraft.LogDescription) ReplicaLog {
-	return ReplicaLog{description, status.Group, status.Replica, status.Voters, status.Leader != 0, status.VoterSets}
+	isHaltedLeader := description.IsDamaged && status.Leader == status.Replica.Node() && !status.IsServing
+	return ReplicaLog{description, status.Group, status.Replica, status.Voters, status.Leader != 0, status.VoterSets, isHaltedLeader}
 }
 
 // Backup is the newest snapshot or recovery point of the current generation.
@@ -72,6 +75,8 @@ type ShardRecovery struct {
 	CommitIndex uint64 `json:"commit_index"`
 	LastIndex   uint64 `json:"last_index"`
 	Term        uint64 `json:"term"`
+	// DamagedNodes have a damaged replica, whose readable keys they save before they erase it.
+	DamagedNodes []base.NodeID `json:"damaged_nodes,omitempty"`
 }
 
 // PlanRecovery finds the lost groups of current. logs has an entry for each node that responds.
@@ -139,6 +144,9 @@ func countSurvivingVoters(survivors []ReplicaLog, voters []base.ReplicaID) (coun
 
 // isMajorityLost tells a group that cannot elect a leader from one that is about to.
 func isMajorityLost(shard *topology.Shard, survivors []ReplicaLog, absentNodes []base.NodeID) bool {
+	if !slices.ContainsFunc(survivors, ReplicaLog.hasState) && slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsHaltedLeader && slices.Contains(shard.Replicas, log.Replica) }) {
+		return true // No replica can repair the leader.
+	}
 	hasDamage := slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsDamaged })
 	if slices.ContainsFunc(survivors, func(log ReplicaLog) bool { return log.IsActive }) || len(absentNodes) == 0 && !hasDamage && shard.RecoverySource == "" {
 		return false
@@ -156,10 +164,14 @@ func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors
 	saved, isSaved := backup.Positions[id]
 	lastLeaderTerm := max(current.GetLeaderTerm(id), saved.Term)
 	maxTerm := max(lastLeaderTerm, shard.RecoveryTerm)
+	var damagedNodes []base.NodeID
 	for _, log := range survivors {
 		maxTerm = max(maxTerm, log.Term)
+		if log.IsDamaged && id != topology.SystemShard {
+			damagedNodes = append(damagedNodes, log.Replica.Node())
+		}
 	}
-	recovery := ShardRecovery{ID: id, Node: best.Replica.Node(), Term: maxTerm + recoveryGap}
+	recovery := ShardRecovery{ID: id, Node: best.Replica.Node(), Term: maxTerm + recoveryGap, DamagedNodes: damagedNodes}
 	if isSaved && (best.Replica == 0 || saved.compare(best.getPosition()) > 0) {
 		recovery.Source, recovery.CompleteTime, recovery.CompleteIndex, recovery.LastIndex = backup.ID, backup.CutTime, saved.Index, saved.Index
 		return recovery

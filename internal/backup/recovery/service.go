@@ -19,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -34,13 +35,15 @@ const (
 
 // Config connects a Service to its node.
 type Config struct {
-	Member    *cluster.Member
-	Engine    *storage.Engine
-	Transport *transport.Transport
-	Admin     *admin.Server
-	Snapshots *snapshot.Service
-	Keys      repository.Options
-	Logger    *slog.Logger
+	Member        *cluster.Member
+	Host          *multiraft.Host
+	Engine        *storage.Engine
+	DataDirectory string
+	Transport     *transport.Transport
+	Admin         *admin.Server
+	Snapshots     *snapshot.Service
+	Keys          repository.Options
+	Logger        *slog.Logger
 }
 
 // Service serves `shard recover` on one node.
@@ -58,7 +61,7 @@ func Register(config Config) {
 	s.search = suspectSearch{s}
 	cluster.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
 	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
-	s.Member.SetShardLoader(s.loadShard)
+	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.Member.RunAsCoordinator(s.finalizeReports)
 	PlanRoute.Handle(s.Admin, s.planRecovery)
 	SystemGroupRoute.Handle(s.Admin, s.recoverSystemGroup)

@@ -13,6 +13,7 @@ func (n *Node) startRestores() {
 	})
 	n.Go(service.Run)
 	recovery.Register(recovery.Config{
-		Member: n.Member, Engine: n.Engine, Transport: n.Transport, Admin: n.Admin, Snapshots: n.Snapshots, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
+		Member: n.Member, Host: n.Host, Engine: n.Engine, DataDirectory: n.Config.DataDirectory, Transport: n.Transport, Admin: n.Admin,
+		Snapshots: n.Snapshots, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
 	})
 }

@@ -1,0 +1,37 @@
+package multiraft
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// HaltReplica stops applying entries to the damaged replica of group. It returns the logged entries,
+// committed or not, that continue the replica's state, up to the first one that cannot be read.
+func (h *Host) HaltReplica(group base.GroupID) (*ApplyTask, error) {
+	defer h.replicas.lockLifecycle(group)()
+	hosted, task := h.replicas.get(group), &ApplyTask{Group: group}
+	if hosted == nil {
+		return nil, storage.ErrNoGroup
+	}
+	h.run(func(core *Core) { core.ReportDamage(group, true) })
+	if err := hosted.pool.waitUntilIdle(hosted); err != nil {
+		return nil, err
+	}
+	appliedIndex := max(hosted.storage.GetApplied().Index, bootstrapIndex)
+	isRunning := h.run(func(core *Core) {
+		if log := core.replicas[group].log; log.compactedIndex <= appliedIndex && appliedIndex < log.getLastIndex() {
+			locations, _ := log.sliceLocations(appliedIndex+1, log.getLastIndex(), math.MaxInt64)
+			task.locations, task.Applied.Index = slices.Clone(locations), log.getLastIndex()
+		}
+	})
+	if !isRunning {
+		return nil, ErrStopped
+	}
+	if err := task.Load(h.log.ReadAt); err != nil {
+		h.config.Logger.Error("the log of a damaged replica is unreadable too", "group", group, "error", err)
+	}
+	return task, h.lifetime.Err()
+}

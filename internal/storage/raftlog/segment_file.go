@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"sync"
-	"syscall"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,8 +53,7 @@ func (s *segmentFile) writeHeader() error {
 
 // checkIsLinked fails for a deleted file, whose writes and syncs succeed but do not outlast the process.
 func (s *segmentFile) checkIsLinked() error {
-	var status syscall.Stat_t
-	if descriptor := s.file.Fd(); descriptor != vfs.InvalidFd && syscall.Fstat(int(descriptor), &status) == nil && status.Nlink == 0 {
+	if descriptor := s.file.Fd(); descriptor != vfs.InvalidFd && isUnlinked(int(descriptor)) {
 		return fmt.Errorf("the files of the running node are gone: %w", fs.ErrNotExist)
 	}
 	return nil

@@ -31,3 +31,10 @@ func allocateHugePages(byteCount int) []byte {
 	_ = unix.Madvise(memory, unix.MADV_DONTNEED)
 	return memory
 }
+
+// isUnlinked asks for the link count alone. Since Linux 6.13, a query of the file's times makes the
+// next write update them, and so adds the inode to every sync (journal/cpu-per-write.md).
+func isUnlinked(descriptor int) bool {
+	var status unix.Statx_t
+	return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status) == nil && status.Nlink == 0
+}

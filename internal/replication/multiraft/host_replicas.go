@@ -5,20 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
-	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // hostedReplica is the part of a replica that lives outside the Core.
 type hostedReplica struct {
-	group   base.GroupID
+	group base.GroupID
+	// next is the following replica in its bucket of the replicaTable.
+	next    atomic.Pointer[hostedReplica]
 	id      base.ReplicaID
 	storage *storage.Group
 	pool    *applyPool
@@ -43,35 +43,18 @@ func (r *hostedReplica) prefetchCommands(task *ApplyTask) {
 	}
 }
 
-// replicaTable is the registry of hosted replicas. Lookups take no lock.
-type replicaTable struct {
-	byGroup sync.Map
-	// lifecycle holds a *sync.Mutex per group, which orders creation, installation and removal.
-	lifecycle sync.Map
-	changes   syncutil.Notifier
-}
-
-func (t *replicaTable) get(group base.GroupID) *hostedReplica {
-	value, _ := t.byGroup.Load(group)
-	hosted, _ := value.(*hostedReplica)
-	return hosted
-}
-
-func (t *replicaTable) lockLifecycle(group base.GroupID) (unlock func()) {
-	value, _ := t.lifecycle.LoadOrStore(group, &sync.Mutex{})
-	mutex, _ := value.(*sync.Mutex)
-	mutex.Lock()
-	return mutex.Unlock
-}
-
 // Changes returns a channel that is closed at the next change of any replica's status. Call it
 // before reading the status.
 func (h *Host) Changes() <-chan struct{} { return h.replicas.changes.Changes() }
 
 func (h *Host) describeReplica(hosted *hostedReplica) ReplicaStatus {
 	status := *hosted.status.Load()
-	status.IsServing = status.Leader == h.config.Node && status.Term == hosted.appliedTerm.Load()
+	status.IsServing = h.isServing(hosted, &status)
 	return status
+}
+
+func (h *Host) isServing(hosted *hostedReplica, status *ReplicaStatus) bool {
+	return status.Leader == h.config.Node && status.Term == hosted.appliedTerm.Load()
 }
 
 // GetStatus returns the status of the local replica of group, if there is one.
@@ -86,22 +69,26 @@ func (h *Host) GetStatus(group base.GroupID) (ReplicaStatus, bool) {
 // GetServingTerm returns the term in which this node leads group, if it has applied an entry of that
 // term. State read after this call is current if a later Confirmation of the term succeeds.
 func (h *Host) GetServingTerm(group base.GroupID) (uint64, bool) {
-	status, _ := h.GetStatus(group)
-	return status.Term, status.IsServing
+	hosted := h.replicas.get(group)
+	if hosted == nil {
+		return 0, false
+	}
+	status := hosted.status.Load()
+	return status.Term, h.isServing(hosted, status)
 }
 
 // GetLeader returns the leader that the local replica of group knows, or 0.
 func (h *Host) GetLeader(group base.GroupID) base.NodeID {
-	status, _ := h.GetStatus(group)
-	return status.Leader
+	if hosted := h.replicas.get(group); hosted != nil {
+		return hosted.status.Load().Leader
+	}
+	return 0
 }
 
 // ListReplicas returns the status of all local replicas, by ascending group.
 func (h *Host) ListReplicas() (statuses []ReplicaStatus) {
-	for _, value := range h.replicas.byGroup.Range {
-		if hosted, isReplica := value.(*hostedReplica); isReplica {
-			statuses = append(statuses, h.describeReplica(hosted))
-		}
+	for _, hosted := range h.replicas.listReplicas() {
+		statuses = append(statuses, h.describeReplica(hosted))
 	}
 	slices.SortFunc(statuses, func(a, b ReplicaStatus) int { return cmp.Compare(a.Group, b.Group) })
 	return statuses
@@ -184,7 +171,7 @@ func (h *Host) openNewReplica(group base.GroupID, id base.ReplicaID) error {
 	}
 	hosted, err := h.openReplica(group, id)
 	if err == nil {
-		h.replicas.byGroup.Store(group, hosted)
+		h.replicas.put(hosted)
 	}
 	return err
 }
@@ -201,7 +188,7 @@ func (h *Host) openStoredReplica(group base.GroupID, stored *storedReplica) erro
 		h.logDamage(group, cause)
 		stored.isDamaged = true
 	}
-	h.replicas.byGroup.Store(group, hosted)
+	h.replicas.put(hosted)
 	return nil
 }
 
@@ -227,7 +214,7 @@ func (h *Host) RemoveReplica(group base.GroupID, id base.ReplicaID) error {
 	}
 	err := h.runDurably(func(core *Core, done Completer) error {
 		core.RemoveReplica(group, id, done)
-		h.replicas.byGroup.Delete(group)
+		h.replicas.delete(group)
 		return nil
 	})
 	h.replicas.changes.Notify()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -76,6 +77,7 @@ type Host struct {
 	unsent []*outbox
 
 	frameSpace    frameSpace
+	isBusy        atomic.Bool
 	proposals     inbox[*Proposal]
 	confirmations inbox[*Confirmation]
 	// drainMutex is held from taking proposals until the Core has them, which keeps their order.
@@ -233,7 +235,7 @@ func (h *Host) stop() {
 
 // run passes input to the Core and flushes it. It reports false if the host has stopped.
 func (h *Host) run(input func(*Core)) bool {
-	h.coreMutex.Lock()
+	h.lockCore()
 	if h.lifetime.Err() != nil {
 		h.coreMutex.Unlock()
 		return false
@@ -258,7 +260,9 @@ func (h *Host) flushLocked() []Completer {
 		h.timerDeadline = deadline
 		h.timer.Reset(deadline - time.Since(h.startTime))
 	}
-	h.shardPool.dispatch(h.core.now)
+	if xEarly == 0 {
+		h.shardPool.dispatch(h.core.now)
+	}
 	h.systemPool.dispatch(h.core.now)
 	return h.core.TakeCompleted()
 }
@@ -294,15 +298,22 @@ func (h *Host) runLogWriter() {
 	var position raftlog.Position
 	var frame []byte
 	for {
-		h.coreMutex.Lock()
+		h.lockCore()
 		if h.lifetime.Err() != nil {
 			h.coreMutex.Unlock()
 			return
 		}
+		isBusy := xPipe > 0 && frame != nil && len(h.core.current.appends)+len(h.core.next.appends) >= xPipe && h.core.rounds.interval == 0 && !h.isInRound
 		if frame != nil {
+			h.isBusy.Store(isBusy)
+			if isBusy {
+				syncutil.Wake(h.backlogSignal)
+			}
 			h.core.FinishLogWrite(position)
 		}
-		h.takeRequestsLocked(frame != nil)
+		if !isBusy {
+			h.takeRequestsLocked(frame != nil)
+		}
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()
 		h.frameSpace.setFull(h.core.IsFrameFull())
@@ -427,4 +438,16 @@ func (h *Host) IsPeerUp(node base.NodeID) bool {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
 	return h.core.IsPeerUp(node)
+}
+
+func (h *Host) lockCore() {
+	if h.coreMutex.TryLock() {
+		return
+	}
+	for start := time.Now(); time.Since(start) < time.Duration(xSpin)*time.Microsecond; {
+		if h.coreMutex.TryLock() {
+			return
+		}
+	}
+	h.coreMutex.Lock()
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -29,8 +30,10 @@ type applyQueue struct {
 	tasks []*ApplyTask
 	// isScheduled is set while the replica is in the ready list or being applied.
 	isScheduled bool
-	readyTime   time.Time
-	idleWaiters []chan struct{}
+	// isInBackground is set while the replica is in the background list.
+	isInBackground bool
+	readyTime      time.Time
+	idleWaiters    []chan struct{}
 }
 
 // applyPool applies committed entries. Groups run in parallel, and each group's tasks in order.
@@ -45,6 +48,8 @@ type applyPool struct {
 	mutex      sync.Mutex
 	ready      []*hostedReplica
 	readyBytes int64
+	// background holds the scheduled replicas for which no proposer waits. They run after those in ready.
+	background []*hostedReplica
 	// deferred replicas have had tasks since deferralTime, but are not scheduled yet. They may repeat.
 	deferred      []*hostedReplica
 	deferredBytes int64
@@ -73,6 +78,10 @@ func (p *applyPool) add(hosted *hostedReplica, task *ApplyTask, isAwaited bool) 
 	defer p.mutex.Unlock()
 	hosted.tasks = append(hosted.tasks, task)
 	p.readyBytes += task.byteCount
+	if isAwaited && hosted.isInBackground {
+		hosted.isScheduled, hosted.isInBackground = false, false
+		p.background = slices.DeleteFunc(p.background, func(other *hostedReplica) bool { return other == hosted })
+	}
 	if isAwaited || hosted.isScheduled {
 		p.scheduleLocked(hosted)
 	} else {
@@ -90,9 +99,14 @@ func (p *applyPool) scheduleLocked(hosted *hostedReplica) {
 func (p *applyPool) dispatch(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.deferredBytes >= maxDeferredBytes || now-p.deferralTime >= maxDeferral {
+	if p.deferredBytes >= int64(max(xPrio, 1)*maxDeferredBytes) || now-p.deferralTime >= maxDeferral {
 		for _, hosted := range p.deferred {
-			p.scheduleLocked(hosted)
+			if xPrio == 0 {
+				p.scheduleLocked(hosted)
+			} else if !hosted.isScheduled && len(hosted.tasks) > 0 {
+				hosted.isScheduled, hosted.isInBackground, hosted.readyTime = true, true, p.host.startTime.Add(now)
+				p.background = append(p.background, hosted)
+			}
 		}
 		clear(p.deferred)
 		p.deferred, p.deferredBytes, p.deferralTime = p.deferred[:0], 0, now
@@ -101,11 +115,11 @@ func (p *applyPool) dispatch(now time.Duration) {
 }
 
 func (p *applyPool) dispatchLocked() {
-	if len(p.ready) == 0 || p.activeCount >= p.workerCount || p.activeCount+p.readingCount == p.workerCount+p.addedCount {
+	if len(p.ready)+len(p.background) == 0 || p.activeCount >= p.workerCount || p.activeCount+p.readingCount == p.workerCount+p.addedCount {
 		return
 	}
 	now := time.Now()
-	if p.readyBytes >= int64(p.activeCount)*bytesPerApplyWorker || now.Sub(p.ready[0].readyTime) > time.Duration(p.activeCount)*maxApplyDelay ||
+	if p.activeCount == 0 || p.readyBytes-p.deferredBytes >= int64(p.activeCount)*bytesPerApplyWorker || len(p.ready) > 0 && now.Sub(p.ready[0].readyTime) > time.Duration(p.activeCount)*maxApplyDelay ||
 		now.Sub(p.turnTime) > maxApplyDelay {
 		p.turnTime = now
 		p.activeCount++
@@ -171,12 +185,17 @@ func (p *applyPool) takeNext(finished *hostedReplica, tasks []*ApplyTask) (*host
 		}
 		finished.isScheduled, finished.idleWaiters = false, nil
 	}
-	if len(p.ready) == 0 || p.activeCount > p.workerCount || p.host.lifetime.Err() != nil {
+	if len(p.ready)+len(p.background) == 0 || p.activeCount > p.workerCount || p.host.lifetime.Err() != nil {
 		p.activeCount--
 		return nil, tasks
 	}
-	hosted := p.ready[0]
-	p.ready, p.turnTime = p.ready[1:], time.Now()
+	p.turnTime = time.Now()
+	list := &p.ready
+	if len(p.ready) == 0 || len(p.background) > 0 && p.ready[0].readyTime.Sub(p.background[0].readyTime) > maxDeferral {
+		list = &p.background
+	}
+	hosted := (*list)[0]
+	*list, hosted.isInBackground = (*list)[1:], false
 	for byteCount := int64(0); len(tasks) < len(hosted.tasks) && byteCount < maxApplyBatchBytes; {
 		task := hosted.tasks[len(tasks)]
 		tasks, byteCount = append(tasks, task), byteCount+task.byteCount

@@ -82,7 +82,11 @@ func (h *Host) queueBatch(to base.NodeID, batch []byte) (spare []byte) {
 func (h *Host) unlockAndSend() {
 	unsent := append(make([]*outbox, 0, 16), h.unsent...)
 	h.unsent = h.unsent[:0]
+	now, isRunning := h.core.now, h.isRunning
 	h.coreMutex.Unlock()
+	if xEarly > 0 && isRunning {
+		h.shardPool.dispatch(now)
+	}
 	for _, queue := range unsent {
 		queue.send(true)
 	}

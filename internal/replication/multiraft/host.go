@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,7 +76,6 @@ type Host struct {
 	unsent []*outbox
 
 	frameSpace    frameSpace
-	isBusy        atomic.Bool
 	proposals     inbox[*Proposal]
 	confirmations inbox[*Confirmation]
 	// drainMutex is held from taking proposals until the Core has them, which keeps their order.
@@ -235,7 +233,7 @@ func (h *Host) stop() {
 
 // run passes input to the Core and flushes it. It reports false if the host has stopped.
 func (h *Host) run(input func(*Core)) bool {
-	h.lockCore()
+	h.coreMutex.Lock()
 	if h.lifetime.Err() != nil {
 		h.coreMutex.Unlock()
 		return false
@@ -259,9 +257,6 @@ func (h *Host) flushLocked() []Completer {
 	if deadline := h.core.GetDeadline(); deadline != h.timerDeadline {
 		h.timerDeadline = deadline
 		h.timer.Reset(deadline - time.Since(h.startTime))
-	}
-	if xEarly == 0 {
-		h.shardPool.dispatch(h.core.now)
 	}
 	h.systemPool.dispatch(h.core.now)
 	return h.core.TakeCompleted()
@@ -298,22 +293,15 @@ func (h *Host) runLogWriter() {
 	var position raftlog.Position
 	var frame []byte
 	for {
-		h.lockCore()
+		h.coreMutex.Lock()
 		if h.lifetime.Err() != nil {
 			h.coreMutex.Unlock()
 			return
 		}
-		isBusy := xPipe > 0 && frame != nil && len(h.core.current.appends)+len(h.core.next.appends) >= xPipe && h.core.rounds.interval == 0 && !h.isInRound
 		if frame != nil {
-			h.isBusy.Store(isBusy)
-			if isBusy {
-				syncutil.Wake(h.backlogSignal)
-			}
 			h.core.FinishLogWrite(position)
 		}
-		if !isBusy {
-			h.takeRequestsLocked(frame != nil)
-		}
+		h.takeRequestsLocked(frame != nil)
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()
 		h.frameSpace.setFull(h.core.IsFrameFull())
@@ -438,16 +426,4 @@ func (h *Host) IsPeerUp(node base.NodeID) bool {
 	h.coreMutex.Lock()
 	defer h.coreMutex.Unlock()
 	return h.core.IsPeerUp(node)
-}
-
-func (h *Host) lockCore() {
-	if h.coreMutex.TryLock() {
-		return
-	}
-	for start := time.Now(); time.Since(start) < time.Duration(xSpin)*time.Microsecond; {
-		if h.coreMutex.TryLock() {
-			return
-		}
-	}
-	h.coreMutex.Lock()
 }

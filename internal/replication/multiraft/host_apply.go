@@ -28,7 +28,7 @@ func getApplyWorkerCount() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
 // applyQueue is a replica's state in its applyPool, guarded by the pool's mutex.
 type applyQueue struct {
 	tasks []*ApplyTask
-	// isScheduled is set while the replica is in the ready list or being applied.
+	// isScheduled is set while the replica is in the ready or the background list, or being applied.
 	isScheduled bool
 	// isInBackground is set while the replica is in the background list.
 	isInBackground bool
@@ -48,7 +48,8 @@ type applyPool struct {
 	mutex      sync.Mutex
 	ready      []*hostedReplica
 	readyBytes int64
-	// background holds the scheduled replicas for which no proposer waits. They run after those in ready.
+	// background holds the scheduled replicas for which no proposer waits. Those in ready overtake
+	// them for up to maxDeferral.
 	background []*hostedReplica
 	// deferred replicas have had tasks since deferralTime, but are not scheduled yet. They may repeat.
 	deferred      []*hostedReplica
@@ -99,11 +100,9 @@ func (p *applyPool) scheduleLocked(hosted *hostedReplica) {
 func (p *applyPool) dispatch(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.deferredBytes >= int64(max(xPrio, 1)*maxDeferredBytes) || now-p.deferralTime >= maxDeferral {
+	if p.deferredBytes >= maxDeferredBytes || now-p.deferralTime >= maxDeferral {
 		for _, hosted := range p.deferred {
-			if xPrio == 0 {
-				p.scheduleLocked(hosted)
-			} else if !hosted.isScheduled && len(hosted.tasks) > 0 {
+			if !hosted.isScheduled && len(hosted.tasks) > 0 {
 				hosted.isScheduled, hosted.isInBackground, hosted.readyTime = true, true, p.host.startTime.Add(now)
 				p.background = append(p.background, hosted)
 			}
@@ -119,8 +118,8 @@ func (p *applyPool) dispatchLocked() {
 		return
 	}
 	now := time.Now()
-	if p.activeCount == 0 || p.readyBytes-p.deferredBytes >= int64(p.activeCount)*bytesPerApplyWorker || len(p.ready) > 0 && now.Sub(p.ready[0].readyTime) > time.Duration(p.activeCount)*maxApplyDelay ||
-		now.Sub(p.turnTime) > maxApplyDelay {
+	isOverdue := len(p.ready) > 0 && now.Sub(p.ready[0].readyTime) > time.Duration(p.activeCount)*maxApplyDelay
+	if p.activeCount == 0 || isOverdue || p.readyBytes-p.deferredBytes >= int64(p.activeCount)*bytesPerApplyWorker || now.Sub(p.turnTime) > maxApplyDelay {
 		p.turnTime = now
 		p.activeCount++
 		p.wakeups <- struct{}{}

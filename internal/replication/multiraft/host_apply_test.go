@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -118,6 +119,27 @@ func TestLongTurnOfOneGroupWakesAWorkerForTheNext(t *testing.T) {
 		pool.dispatch(0)
 		if len(pool.wakeups) != 1 {
 			t.Fatal("no worker was woken, so the second group waits for the first")
+		}
+	})
+}
+
+func TestAwaitedTasksOvertakeThoseOfFollowersForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newApplyPool(&Host{lifetime: t.Context(), startTime: time.Now()}, newGate(), 1)
+		follower, elected, leader, lateLeader := &hostedReplica{group: 1}, &hostedReplica{group: 2}, &hostedReplica{group: 3}, &hostedReplica{group: 4}
+		pool.add(follower, &ApplyTask{byteCount: maxDeferredBytes}, false)
+		pool.add(elected, &ApplyTask{byteCount: 1}, false)
+		pool.dispatch(0)
+		pool.add(leader, &ApplyTask{byteCount: 1}, true)
+		pool.add(elected, &ApplyTask{byteCount: 1}, true)
+		time.Sleep(2 * maxDeferral)
+		pool.add(lateLeader, &ApplyTask{byteCount: 1}, true)
+		var groups []base.GroupID
+		for hosted, _ := pool.takeNext(nil, nil); hosted != nil; hosted, _ = pool.takeNext(hosted, nil) {
+			groups = append(groups, hosted.group)
+		}
+		if expected := []base.GroupID{leader.group, elected.group, follower.group, lateLeader.group}; !slices.Equal(groups, expected) {
+			t.Fatalf("order of turns = %v, expected %v", groups, expected)
 		}
 	})
 }

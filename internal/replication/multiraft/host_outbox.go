@@ -78,15 +78,13 @@ func (h *Host) queueBatch(to base.NodeID, batch []byte) (spare []byte) {
 	return spare
 }
 
-// unlockAndSend releases coreMutex after a Flush, and sends the batches that it queued.
+// unlockAndSend releases coreMutex after a Flush, and then starts the tasks and sends the batches that it queued.
 func (h *Host) unlockAndSend() {
 	unsent := append(make([]*outbox, 0, 16), h.unsent...)
 	h.unsent = h.unsent[:0]
-	now, isRunning := h.core.now, h.isRunning
+	now := h.core.now
 	h.coreMutex.Unlock()
-	if xEarly > 0 && isRunning {
-		h.shardPool.dispatch(now)
-	}
+	h.shardPool.dispatch(now)
 	for _, queue := range unsent {
 		queue.send(true)
 	}

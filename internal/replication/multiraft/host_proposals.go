@@ -17,11 +17,6 @@ func (h *Host) Propose(proposals ...*Proposal) {
 	if !h.proposals.add(proposals, byteCount) {
 		refuseProposals(proposals)
 	}
-	if xOnce > 0 && h.isBusy.Load() {
-		if n, _ := h.proposals.getSize(); n >= xOnce {
-			syncutil.Wake(h.backlogSignal)
-		}
-	}
 }
 
 func refuseProposals(proposals []*Proposal) {

@@ -35,10 +35,6 @@ func allocateHugePages(byteCount int) []byte {
 // isUnlinked asks for the link count alone. Since Linux 6.13, a query of the file's times makes the
 // next write update them, and so adds the inode to every sync (journal/cpu-per-write.md).
 func isUnlinked(descriptor int) bool {
-	if os.Getenv("XSTAT") != "" {
-		var s unix.Stat_t
-		return unix.Fstat(descriptor, &s) != nil
-	}
 	var status unix.Statx_t
 	return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status) == nil && status.Nlink == 0
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
@@ -198,7 +197,7 @@ func allocateWriteBuffer(minBytes int) []byte {
 func (l *Log) startPreparation() {
 	ctx, cancel := context.WithCancel(context.Background())
 	fill := zeroFill{
-		isEnabled: l.offset < int64(1+len(os.Getenv("XZ"))*7)*maxZeroFillFrameBytes*l.segmentFrameCount || l.segmentFrameCount == 0,
+		isEnabled: l.offset < maxZeroFillFrameBytes*l.segmentFrameCount || l.segmentFrameCount == 0,
 		stepDelay: min(time.Duration(float64(time.Since(l.segmentStartTime))*zeroFillStepBytes/float64(4*l.offset)), maxZeroFillStepDelay),
 		isNeeded:  ctx.Done(),
 	}

@@ -278,7 +278,8 @@ func TestLastLeaderReturnsAfterItsFollowersStalledAlthoughItIsLate(t *testing.T)
 	}
 }
 
-func TestCoordinatorWinsAgainDespiteASlowSync(t *testing.T) {
+// stallSystemFollowers returns a cluster whose system group has lost its leader, node 1, because the other logs are blocked.
+func stallSystemFollowers(t *testing.T) *scriptedCluster {
 	c, voters := newScriptedCluster(t, 0), listTestVoters(1, 2, 3)
 	for index, id := range voters {
 		must(t, c.nodes[index].CreateReplica(base.SystemGroup, id, voters, CompleterFunc(func() {})))
@@ -286,6 +287,24 @@ func TestCoordinatorWinsAgainDespiteASlowSync(t *testing.T) {
 	c.runFor(2 * time.Second)
 	c.nodes[1].isLogBlocked, c.nodes[2].isLogBlocked = true, true
 	c.runFor(6 * time.Second)
+	return c
+}
+
+func TestCoordinatorWinsAgainAfterAPauseBelowThePeerTimeout(t *testing.T) {
+	c := stallSystemFollowers(t)
+	c.nodes[1].isLogBlocked, c.nodes[2].isLogBlocked = false, false
+	c.runUntil(time.Second, "the followers to return", func() bool { return c.nodes[1].isAvailable })
+	c.nodes[0].isDead = true
+	c.runFor(peerTimeout - heartbeatInterval - tickInterval)
+	c.nodes[0].isDead = false
+	c.runFor(time.Second)
+	if status := c.nodes[1].statuses[base.SystemGroup]; status.Leader != 1 {
+		t.Fatalf("status = %+v, expected node 1 to lead", status)
+	}
+}
+
+func TestCoordinatorWinsAgainDespiteASlowSync(t *testing.T) {
+	c := stallSystemFollowers(t)
 	c.nodes[0].isLogBlocked, c.nodes[1].isLogBlocked, c.nodes[2].isLogBlocked = true, false, false
 	c.runFor(400 * time.Millisecond)
 	c.nodes[0].isLogBlocked = false

@@ -220,8 +220,12 @@ func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
 			}
 		case !isUp && r.leader.Node() == node:
 			r.election.forgetLeader()
+		case !isUp && r.leader == 0 && id != 0 && id == r.lastLeader && r.election.stagger == peerTimeout:
+			r.election.armElectionTimer(electionStagger)
+		case isUp && r.leader == 0 && id != 0 && id == r.lastLeader && r.group == base.SystemGroup:
+			// A new coordinator aborts the running snapshot, so the last one has as long as it counts as up.
+			r.election.armElectionTimer(peerTimeout)
 		case isUp && r.leader == 0 && id != 0 && id == r.lastLeader:
-			// The last leader is alive and gets more time, because a new coordinator aborts the running snapshot.
 			r.election.armElectionTimer(initialElectionStagger)
 		case isUp && r.leader == 0 && id != 0:
 			r.election.armElectionTimer(max(r.election.stagger, electionStagger))

@@ -6,9 +6,11 @@ import "time"
 // takes milliseconds anyway, a node then replicates in rounds: it takes its proposals and quorum
 // checks at intervals, which halves its packets (journal/replication-rounds.md).
 const (
-	// The interval is two thirds of the fastest commit. Go's timers cannot keep a shorter one than the minimum.
+	// The interval is two thirds of the mean commit latency. Go's timers cannot keep a shorter one than the minimum.
 	minRoundInterval = 1200 * time.Microsecond
 	maxRoundInterval = 2 * time.Millisecond
+	// maxCountedLatency keeps a stall from raising that mean much.
+	maxCountedLatency = 2 * maxRoundInterval
 	// Below minRoundRate proposals a second a round has little to share, and above maxRoundRate the
 	// running sync collects enough.
 	minRoundRate = 1500
@@ -18,29 +20,33 @@ const (
 	// rateWindow is the period over which the rate of proposals is measured.
 	rateWindow = 200 * time.Millisecond
 	// Rounds last for roundsDuration before the rate is measured without them again. If they lowered
-	// it, they pause for roundsPause.
-	roundsDuration = 10 * time.Second
-	roundsPause    = 2 * time.Second
+	// it in maxSlowWindowCount consecutive windows, they pause for roundsPause.
+	roundsDuration     = 30 * time.Second
+	roundsPause        = 6 * time.Second
+	maxSlowWindowCount = 3
 )
 
 // roundPolicy decides whether a node uses rounds. Clients that wait for each reply would lose
 // throughput to them, so it keeps them only if the rate of proposals stays what it was without.
+// No decision rests on one window, because a stall lowers the rate of one and raises that of the next.
 type roundPolicy struct {
 	// interval is 0 without rounds.
 	interval time.Duration
-	// windowCount proposals have committed since windowStart, the fastest in minLatency.
-	windowStart, minLatency time.Duration
+	// windowCount proposals have committed since windowStart, with latencies that add up to latencySum.
+	windowStart, latencySum time.Duration
 	windowCount             int
-	// freeRate is the rate of the last window without rounds.
-	freeRate float64
+	// previousRate and previousLatency describe the last window.
+	previousRate    float64
+	previousLatency time.Duration
+	// freeRate was measured without rounds. The last slowWindowCount windows were well below it.
+	freeRate        float64
+	slowWindowCount int
 	// endTime is when the present decision ends.
 	endTime time.Duration
 }
 
 func (p *roundPolicy) observeCommit(proposalCount int, latency time.Duration) {
-	if p.windowCount == 0 || latency < p.minLatency {
-		p.minLatency = latency
-	}
+	p.latencySum += time.Duration(proposalCount) * min(latency, maxCountedLatency)
 	p.windowCount += proposalCount
 }
 
@@ -48,17 +54,24 @@ func (p *roundPolicy) update(now time.Duration) {
 	if now-p.windowStart < rateWindow {
 		return
 	}
-	rate, interval := float64(p.windowCount)/(now-p.windowStart).Seconds(), min(p.minLatency*2/3, maxRoundInterval)
-	p.windowStart, p.windowCount = now, 0
+	rate, latency := float64(p.windowCount)/(now-p.windowStart).Seconds(), p.latencySum/time.Duration(max(p.windowCount, 1))
+	steadyRate, interval := min(rate, p.previousRate), min(latency*2/3, p.previousLatency*2/3, maxRoundInterval)
+	p.windowStart, p.windowCount, p.latencySum, p.previousRate, p.previousLatency = now, 0, 0, rate, latency
+	p.slowWindowCount++
+	if p.interval == 0 || rate >= 0.8*p.freeRate {
+		p.slowWindowCount = 0
+	}
 	switch {
 	case p.interval == 0:
-		if now >= p.endTime && rate >= minRoundRate && rate <= maxRoundRate && interval >= minRoundInterval {
-			p.interval, p.freeRate, p.endTime = interval, rate, now+roundsDuration
+		if now >= p.endTime && steadyRate >= minRoundRate && steadyRate <= maxRoundRate && interval >= minRoundInterval {
+			p.interval, p.freeRate, p.endTime = interval, steadyRate, now+roundsDuration
 		}
-	case rate < 0.8*p.freeRate:
+	case p.slowWindowCount >= maxSlowWindowCount:
 		p.interval, p.endTime = 0, now+roundsPause
-	case now >= p.endTime || rate > maxRoundRate:
-		p.interval, p.endTime = 0, now
+	case now >= p.endTime || steadyRate > maxRoundRate || latency > 0 && latency < minRoundInterval:
+		p.interval, p.endTime = 0, now+2*rateWindow
+	default:
+		p.interval = max(interval, minRoundInterval)
 	}
 }
 

@@ -33,6 +33,29 @@ func TestRoundsAreUsedOnlyWhereTheyCostLittle(t *testing.T) {
 	}
 }
 
+func TestStallsNeitherEndNorStartRounds(t *testing.T) {
+	for latency, expected := range map[time.Duration]time.Duration{time.Millisecond: 0, 4 * time.Millisecond: maxRoundInterval} {
+		var policy roundPolicy
+		for window := range roundsDuration / rateWindow {
+			// Half of the proposals of every fifth window commit in the next one.
+			switch window % 5 {
+			case 0:
+				policy.observeCommit(400, latency)
+			case 1:
+				policy.observeCommit(400, 50*time.Millisecond)
+				policy.observeCommit(800, latency)
+			default:
+				policy.observeCommit(799, latency)
+				policy.observeCommit(1, time.Millisecond)
+			}
+			policy.update((window + 1) * rateWindow)
+			if window > 1 && policy.interval != expected {
+				t.Fatalf("interval in window %d with commits of %v = %v, expected %v", window, latency, policy.interval, expected)
+			}
+		}
+	}
+}
+
 func TestDelayedReplyWaitsForTheNextRoundAtMost(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	leader, isConfirmed := c.nodes[0], false

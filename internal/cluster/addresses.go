@@ -81,11 +81,10 @@ func (b *addressBook) verifyClaim(id base.NodeID, address string) {
 // findNeededNodes returns the other nodes of the system group and of the groups of self.
 func findNeededNodes(current *topology.Topology, self base.NodeID) map[base.NodeID]bool {
 	needed := make(map[base.NodeID]bool)
-	for id, shard := range current.Groups {
-		if id == topology.SystemShard || shard.FindReplica(self) != 0 {
-			for _, replica := range slices.Concat(shard.Replicas, shard.Departing) {
-				needed[replica.Node()] = replica.Node() != self
-			}
+	for _, id := range append([]base.ShardID{topology.SystemShard}, current.ListNodeGroups(self)...) {
+		shard := current.GetShard(id)
+		for _, replica := range slices.Concat(shard.Replicas, shard.Departing) {
+			needed[replica.Node()] = replica.Node() != self
 		}
 	}
 	return needed

@@ -28,10 +28,8 @@ type ReplicaChange struct {
 // listAssignedReplicas returns the replicas that node must have.
 func listAssignedReplicas(current *topology.Topology, node base.NodeID) map[base.GroupID]base.ReplicaID {
 	assigned := make(map[base.GroupID]base.ReplicaID)
-	for id, shard := range current.Groups {
-		if replica := shard.FindReplica(node); replica != 0 {
-			assigned[current.GetGroupID(id)] = replica
-		}
+	for _, id := range current.ListNodeGroups(node) {
+		assigned[current.GetGroupID(id)] = current.GetShard(id).FindReplica(node)
 	}
 	return assigned
 }

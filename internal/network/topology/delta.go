@@ -54,6 +54,9 @@ func (t *Topology) EncodeDelta(sinceVersion uint64) []byte {
 		}
 	}
 	buffer = append(buffer, 0) // Node id 0 ends the list.
+	if t.shardsVersion <= sinceVersion {
+		return buffer
+	}
 	for id, shard := range t.shards {
 		if shard.Version > sinceVersion {
 			buffer = appendShard(base.AppendUvarints(buffer, uint64(id)), shard)
@@ -110,7 +113,7 @@ func (t *Topology) ApplyDelta(data []byte) (*Topology, error) {
 	}
 	for decoder.Len() > 0 {
 		if id := decoder.ReadUvarint(); id < uint64(len(next.shards)) {
-			next.shards[id] = readShard(&decoder)
+			next.storeShard(base.ShardID(id), readShard(&decoder))
 		} else {
 			decoder.Fail("shard id")
 		}

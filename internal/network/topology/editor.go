@@ -88,7 +88,7 @@ func (e *Editor) MarkAsLost(id base.NodeID) {
 // SetShard replaces the placement of id with shard, of which it takes ownership.
 func (e *Editor) SetShard(id base.ShardID, shard *Shard) {
 	shard.Version = e.Version
-	e.shards[id] = shard
+	e.storeShard(id, shard)
 	e.IsChanged = true
 }
 

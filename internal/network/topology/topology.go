@@ -5,6 +5,7 @@ package topology
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -218,8 +219,12 @@ type Topology struct {
 	Documents map[string][]byte
 
 	// shards is indexed by shard id, including SystemShard.
-	shards  []*Shard
-	leaders leaderTable
+	shards []*Shard
+	// shardsVersion is the highest version in shards.
+	shardsVersion uint64
+	// nodeGroups caches the last result of ListNodeGroups. Versions with the same shards share it.
+	nodeGroups *atomic.Pointer[nodeGroups]
+	leaders    leaderTable
 	// leaderStamp counts the calls of MergeLeaders that changed an entry, in this process.
 	leaderStamp uint32
 	// removalVersion and documentsVersion are the versions that last removed a node and last

@@ -41,11 +41,32 @@ func decodeKeyspace(key []byte) keyspace {
 	return keyspace(binary.BigEndian.Uint32(padded[:]))
 }
 
-// isTransactionIDKey reports whether a Pebble key has the layout of the record of a transaction id. The filters
-// of sstables depend on it, so it is a stored format. If records change their layout, only speed is lost.
-func isTransactionIDKey(key []byte) bool {
-	const kindOffset, lowestKind, highestKind = prefixBytes + 2, 0x11, 0x12
-	return len(key) > kindOffset && key[keyspaceBytes] == sectionRecords && lowestKind <= key[kindOffset] && key[kindOffset] <= highestKind
+// The record key of a transaction id is slot(2) | kind(1) | bucket(4, only for kindBucketedID) | id. The
+// filters of sstables depend on that, so it is a stored format.
+const (
+	idKindOffset               = 2
+	kindID, kindBucketedID     = 0x11, 0x12
+	idOffset, bucketedIDOffset = 3, 7
+)
+
+// parseTransactionID returns the id in the record key of a transaction id.
+func parseTransactionID(key []byte) (id []byte, isID bool) {
+	switch {
+	case len(key) >= idOffset && key[idKindOffset] == kindID:
+		return key[idOffset:], true
+	case len(key) >= bucketedIDOffset && key[idKindOffset] == kindBucketedID:
+		return key[bucketedIDOffset:], true
+	default:
+		return nil, false
+	}
+}
+
+// parseStoredTransactionID is parseTransactionID for a Pebble key.
+func parseStoredTransactionID(key []byte) (id []byte, isID bool) {
+	if len(key) < prefixBytes || key[keyspaceBytes] != sectionRecords {
+		return nil, false
+	}
+	return parseTransactionID(key[prefixBytes:])
 }
 
 func (k keyspace) appendKey(buffer []byte, section byte, key []byte) []byte {

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 )
 
 const (
@@ -15,12 +17,14 @@ const (
 	addressMask = 1<<addressBits - 1
 	// chunkBytes is the size of a pooled chunk. A memtable's first chunks are smaller, and an entry of
 	// more than maxSharedEntryBytes has a chunk of its own.
-	chunkBytes          = 1 << offsetBits
-	minChunkBytes       = 256
-	maxSharedEntryBytes = chunkBytes / 4
-	cacheLineBytes      = 64
-	minSlotCount        = 8
-	maxKeyBytes         = 1<<(64-addressBits) - 1
+	chunkBytes           = 1 << offsetBits
+	minChunkBytes        = 256
+	maxSharedEntryBytes  = chunkBytes / 4
+	prefetchedEntryBytes = 96
+	// prefetchStepCount is the number of keys whose cache misses putAll overlaps.
+	prefetchStepCount = 64
+	minSlotCount      = 8
+	maxKeyBytes       = 1<<(64-addressBits) - 1
 )
 
 var (
@@ -111,8 +115,6 @@ type memtable struct {
 	// expiries has the entries of the expiry index that ListDueKeys has not taken.
 	expiries        minHeap[expiringVersion]
 	discardedRanges []keyRange
-	// prefetchSum keeps the compiler from removing the loads of prefetch.
-	prefetchSum uint64
 
 	// viewEnds has the lastAddress seen by each open view, in ascending order. Entries up to the
 	// last of them are immutable.
@@ -125,7 +127,26 @@ type memtable struct {
 	entryCount   int
 }
 
-func computeTag(key []byte) uint64 { return maphash.Bytes(hashSeed, key) >> addressBits }
+// computeTag gives the records of a transaction id one tag in all buckets, so that one probe excludes them all.
+func computeTag(key []byte) uint64 {
+	if id, isID := parseTransactionID(key); isID {
+		return maphash.Bytes(hashSeed, id)>>addressBits ^ uint64(binary.BigEndian.Uint16(key))
+	}
+	return maphash.Bytes(hashSeed, key) >> addressBits
+}
+
+// findTag returns the address of some entry whose key has tag, or 0. It reads no entry. t may be nil.
+func (t *memtable) findTag(tag uint64) address {
+	if t == nil || t.keyCount == 0 {
+		return 0
+	}
+	mask := uint64(len(t.slots) - 1)
+	for index := tag; ; index++ {
+		if slot := t.slots[index&mask]; slot == 0 || slot>>addressBits == tag {
+			return address(slot & addressMask)
+		}
+	}
+}
 
 // findSlot returns the slot of key, or the empty slot that would receive it.
 func (t *memtable) findSlot(tag uint64, key []byte) *uint64 {
@@ -185,24 +206,43 @@ func (t *memtable) put(tag uint64, key, value []byte, isTombstone bool, index ui
 
 // putAll stores the newest version of every key of source, and its discarded ranges. source must then be reset.
 func (t *memtable) putAll(source *memtable, index uint64, getExpiry func(entry) int64) {
-	t.prefetch(source.slots)
+	usedCount := 0
 	for _, slot := range source.slots {
-		if slot == 0 {
-			continue
+		source.slots[usedCount] = slot
+		usedCount += int(min(slot, 1))
+	}
+	var tags [prefetchStepCount]uint64
+	for slots := range slices.Chunk(source.slots[:usedCount], prefetchStepCount) {
+		for position, slot := range slots {
+			tags[position] = slot >> addressBits
 		}
-		version := source.chunks.getEntry(address(slot & addressMask))
-		if version.getSize() > maxSharedEntryBytes {
-			t.donatedChunk = version
+		t.prefetchSlots(tags[:len(slots)])
+		newBytes := 0
+		for _, slot := range slots {
+			if !t.prefetchEntry(slot >> addressBits) {
+				newBytes += min(source.chunks.getEntry(address(slot&addressMask)).getSize(), minChunkBytes)
+			}
 		}
-		expiryMillis := getExpiry(version)
-		location := t.put(slot>>addressBits, version.getKey(), version.getValue(), version.isTombstone(), index)
-		t.donatedChunk = nil
-		if expiryMillis != 0 {
-			t.expiries.insert(expiringVersion{expiryMillis, location})
-			t.byteCount += expiringVersionBytes
+		cpucache.PrefetchElements(t.free, newBytes)
+		for _, slot := range slots {
+			version := source.chunks.getEntry(address(slot & addressMask))
+			t.putVersion(slot>>addressBits, version, index, getExpiry(version))
 		}
 	}
 	t.addDiscardedRanges(source.discardedRanges...)
+}
+
+// putVersion stores an entry of a batch, which expires at expiryMillis unless that is 0.
+func (t *memtable) putVersion(tag uint64, version entry, index uint64, expiryMillis int64) {
+	if version.getSize() > maxSharedEntryBytes {
+		t.donatedChunk = version
+	}
+	location := t.put(tag, version.getKey(), version.getValue(), version.isTombstone(), index)
+	t.donatedChunk = nil
+	if expiryMillis != 0 {
+		t.expiries.insert(expiringVersion{expiryMillis, location})
+		t.byteCount += expiringVersionBytes
+	}
 }
 
 func (t *memtable) addDiscardedRanges(ranges ...keyRange) {
@@ -220,26 +260,23 @@ func (t *memtable) getByteCount() int64 {
 	return t.byteCount
 }
 
-// prefetch loads the slots, and then the entries, that have the tags of sourceSlots. Go has no
-// prefetch instruction, but no branch depends on these loads, so their cache misses overlap.
-func (t *memtable) prefetch(sourceSlots []uint64) {
-	if t.keyCount == 0 {
+// prefetchSlots starts to load the first slot of each of tags. t may be nil.
+func (t *memtable) prefetchSlots(tags []uint64) {
+	if t == nil || t.keyCount == 0 {
 		return
 	}
-	mask, sum := uint64(len(t.slots)-1), uint64(0)
-	for _, slot := range sourceSlots {
-		sum += t.slots[slot>>addressBits&mask]
+	for _, tag := range tags {
+		cpucache.PrefetchObject(&t.slots[tag&uint64(len(t.slots)-1)])
 	}
-	for _, slot := range sourceSlots {
-		for index := slot >> addressBits; slot != 0 && t.slots[index&mask] != 0; index++ {
-			if candidate := t.slots[index&mask]; candidate>>addressBits == slot>>addressBits {
-				version := t.chunks.getEntry(address(candidate & addressMask))
-				sum += uint64(version[0]) + uint64(version[min(cacheLineBytes, len(version)-1)])
-				break
-			}
-		}
+}
+
+// prefetchEntry starts to load the entry with tag, and reports whether there is one. t may be nil.
+func (t *memtable) prefetchEntry(tag uint64) bool {
+	location := t.findTag(tag)
+	if location != 0 {
+		cpucache.PrefetchElements(t.chunks.getEntry(location), prefetchedEntryBytes)
 	}
-	t.prefetchSum = sum
+	return location != 0
 }
 
 func (t *memtable) growSlots() {

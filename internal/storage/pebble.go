@@ -94,7 +94,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Experimental.L0CompactionConcurrency = sublevelsPerCompaction
 	// The scans of an export must not start compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.Levels[0].FilterPolicy = &pebbleutil.FilterPolicy{IsID: isTransactionIDKey}
+	options.Levels[0].FilterPolicy = &pebbleutil.FilterPolicy{ParseID: parseStoredTransactionID}
 	options.Filters = map[string]pebble.FilterPolicy{pebbleutil.UndividedFilterPolicy.Name(): pebbleutil.UndividedFilterPolicy}
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()

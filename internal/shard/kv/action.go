@@ -173,23 +173,26 @@ func (a *Action) read(decoder *base.Decoder) {
 
 // executeActions runs the actions of c in order. The Payload of the result lists their results.
 func (m *Machine) executeActions(c *command) Result {
+	m.lookahead = acquireLookahead(m.writer)
+	defer m.releaseLookahead()
 	var results []byte
 	decoder, timeMillis := base.NewDecoder(c.actions), c.timeMillis
 	if m.needsReply {
 		results = make([]byte, 0, min(len(c.actions)/3, 4096)+resultTrailerLength)
 	}
 	for decoder.Len() > 0 && m.err == nil {
-		c.readAction(&decoder)
-		if decoder.Err() != nil {
-			break
-		}
-		m.beginRequest(timeMillis)
-		result := Result{Status: StatusOutOfOrder}
-		if timeMillis != 0 || len(c.operations) == 0 {
-			result = m.executeAction(c)
-		}
-		if m.needsReply && c.action.Kind.HasResult() {
-			results = AppendResult(results, result)
+		actions := m.lookahead.decodeActions(&decoder, timeMillis)
+		m.prefetchActions(actions)
+		for index := 0; index < len(actions) && m.err == nil; index++ {
+			next := &actions[index]
+			m.beginRequest(timeMillis)
+			result := Result{Status: StatusOutOfOrder}
+			if timeMillis != 0 || len(next.operations) == 0 {
+				result = m.executeAction(next)
+			}
+			if m.needsReply && next.action.Kind.HasResult() {
+				results = AppendResult(results, result)
+			}
 		}
 	}
 	m.fail(decoder.Err())

@@ -63,7 +63,7 @@ func formatArgument(argument []byte) string {
 // transaction of the same connection.
 func (m *Machine) evaluateOperations(operations []Operation, self *waiter) evaluation {
 	for index := 0; index < len(operations) && len(m.waiters) > 0; index++ {
-		if keyLock := m.locks[string(operations[index].Key)]; keyLock != nil && keyLock.hasEarlierWaiter(self) {
+		if keyLock := m.locks.find(operations[index].Key); keyLock != nil && keyLock.hasEarlierWaiter(self) {
 			return evaluation{isBlocked: true}
 		}
 	}
@@ -86,7 +86,7 @@ func (m *Machine) evaluateOperations(operations []Operation, self *waiter) evalu
 
 func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
 	effect, needsValue := summarizeOperations(operations)
-	keyLock := m.locks[string(effect.Key)]
+	keyLock := m.locks.find(effect.Key)
 	hasHolders := keyLock != nil && keyLock.holderCount > 0
 	if hasHolders && !canShareKey(keyLock.kind, effect.Kind) {
 		outcome.isBlocked = true

@@ -161,7 +161,7 @@ func (s *Service) reclaimBatch(local *shard) (hasBacklog bool, nextMillis int64,
 func (s *shard) hasUnlockedKey(keys [][]byte) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(keys, func(key []byte) bool { return s.locks[string(key)] == nil })
+	return slices.ContainsFunc(keys, func(key []byte) bool { return s.locks.find(key) == nil })
 }
 
 func (s *Service) dropIfRemoved(local *shard) {

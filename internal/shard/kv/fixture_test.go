@@ -102,12 +102,12 @@ func (p *replicaPair) expectResumed(expected ...string) {
 func (p *replicaPair) expectNothingPending() {
 	p.t.Helper()
 	m := p.leader
-	if count := len(m.locks) + len(m.waiters) + len(m.waitingAttempts) + m.intentCount + len(m.watches) + len(m.watchesByKey) + m.waiterBytes + m.watchBytes; count != 0 {
+	if count := m.locks.count + len(m.waiters) + len(m.waitingAttempts) + m.intentCount + len(m.watches) + len(m.watchesByKey) + m.waiterBytes + m.watchBytes; count != 0 {
 		p.t.Fatalf("machine = %+v, expected no locks, waiters, intents or watches", m)
 	}
 	var release []byte
-	for key := range m.votes {
-		release = AppendAction(release, &Action{Kind: ActionRelease, Key: key})
+	for voted := range m.votes.all() {
+		release = AppendAction(release, &Action{Kind: ActionRelease, Key: voted.key})
 	}
 	if release != nil {
 		p.apply(release)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -131,12 +130,6 @@ func (s *Service) invalidateWrittenRanges(ctx context.Context, local *shard, pin
 		defer func() { unpacedBytes = 0 }()
 		return s.config.Pacer.WaitForBytes(ctx, pace.PriorityBulk, unpacedBytes)
 	})
-}
-
-func (s *shard) listLockedKeys() []string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.locks))
 }
 
 // countInvalidRanges keeps what it has counted before an error, so that a client that times out can repeat its call.

@@ -13,7 +13,8 @@ import (
 
 // lock exists for each key that has an intent or a waiting command.
 type lock struct {
-	key string
+	key  []byte
+	hash uint64
 	// firstHolder starts the list that readers use, which keeps a resolved intent until Publish.
 	firstHolder *holder
 
@@ -29,6 +30,9 @@ type lock struct {
 	// queue is in log order. A command runs only when it is first in the queues of all its keys,
 	// so nothing overtakes or starves it.
 	queue []*waiter
+	// These arrays back a short key, and the usual floor.
+	firstFloor [1]multisetElement
+	inlineKey  [40]byte
 }
 
 var lockPool = sync.Pool{New: func() any { return new(lock) }}
@@ -93,11 +97,12 @@ func (s *multiset) addCount(value, count int64) {
 
 // getOrAddLock needs m.mutex.
 func (m *Machine) getOrAddLock(key []byte) *lock {
-	keyLock := m.locks[string(key)]
+	hash := computeKeyHash(key)
+	keyLock := m.locks.findHashed(hash, key)
 	if keyLock == nil {
 		keyLock, _ = lockPool.Get().(*lock)
-		keyLock.key = string(key)
-		m.locks[keyLock.key] = keyLock
+		keyLock.key, keyLock.hash, keyLock.floors = append(keyLock.inlineKey[:0], key...), hash, keyLock.firstFloor[:0]
+		*m.locks.insert(hash) = keyLock
 	}
 	return keyLock
 }
@@ -106,7 +111,7 @@ func (m *Machine) getOrAddLock(key []byte) *lock {
 func (m *Machine) dropLockIfUnused(keyLock *lock) (isDropped bool) {
 	isDropped = keyLock.firstHolder == nil && len(keyLock.queue) == 0
 	if isDropped {
-		delete(m.locks, keyLock.key)
+		m.locks.removeLock(keyLock)
 	}
 	return isDropped
 }
@@ -130,6 +135,11 @@ func (m *Machine) acquireLocks(granted *intent) {
 
 // unlinkResolved removes the intents that no new view contains from the lists of their keys.
 func (m *Machine) unlinkResolved() {
+	for _, resolved := range m.unpublished {
+		for index := range resolved.holders {
+			m.locks.prefetch(resolved.holders[index].lock.hash)
+		}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, resolved := range m.unpublished {
@@ -144,7 +154,7 @@ func (m *Machine) unlinkResolved() {
 				removed.lock.firstHolder = removed.next
 			}
 			if m.dropLockIfUnused(removed.lock) {
-				*removed.lock = lock{floors: removed.lock.floors}
+				*removed.lock = lock{}
 				lockPool.Put(removed.lock)
 			}
 		}
@@ -154,4 +164,13 @@ func (m *Machine) unlinkResolved() {
 	m.unlinkedCount.Add(uint64(len(m.unpublished)))
 	clear(m.unpublished)
 	m.unpublished = m.unpublished[:0]
+}
+
+func (m *Machine) listLockedKeys() (keys []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for keyLock := range m.locks.all() {
+		keys = append(keys, string((*keyLock).key))
+	}
+	return keys
 }

@@ -40,10 +40,12 @@ type Machine struct {
 	// mutex guards what Replica reads: these maps, the holders and queues of the locks, and the
 	// votes. Apply is their only writer, so it reads them without the mutex. It is never held during I/O.
 	mutex           sync.Mutex
-	locks           map[string]*lock
+	locks           lockTable
 	waiters         map[uint64]*waiter
 	waitingAttempts map[AttemptKey]*waiter
-	votes           map[AttemptKey]vote
+	votes           voteTable
+	// failures has the result of each vote with record.VoteFailed.
+	failures map[AttemptKey]Result
 	// watermarks has the lowest sequence of each coordinator that can still get a vote.
 	watermarks map[base.NodeID]uint64
 	readSessions
@@ -69,7 +71,9 @@ type Machine struct {
 	entryOutputBytes int
 
 	// The remaining fields are valid during one call of Apply.
-	writer     storage.Writer
+	writer storage.Writer
+	// lookahead is nil unless the command is a list of actions.
+	lookahead  *lookahead
 	err        error
 	needsReply bool
 	// nowMillis is the time of the executing request: at least header.ClockMillis.
@@ -97,8 +101,8 @@ func OpenMachine(group base.GroupID, shardCount int, reader storage.Reader) (*Ma
 	}
 	m := &Machine{
 		group: group, shardCount: shardCount, earliestWrittenExpiry: math.MaxInt64,
-		locks: map[string]*lock{}, waiters: map[uint64]*waiter{}, waitingAttempts: map[AttemptKey]*waiter{},
-		votes: map[AttemptKey]vote{}, watermarks: map[base.NodeID]uint64{},
+		waiters: map[uint64]*waiter{}, waitingAttempts: map[AttemptKey]*waiter{},
+		failures: map[AttemptKey]Result{}, watermarks: map[base.NodeID]uint64{},
 		watches: map[uint64]*watch{}, watchesByKey: map[string]map[uint64]*watch{},
 		readSessions: readSessions{sessionsByKey: map[string][]*ReadSession{}, readHoldCount: new(atomic.Int32)},
 	}
@@ -180,7 +184,7 @@ func (m *Machine) applyUncontendedSet(writer storage.Writer, data []byte) bool {
 	if decoder.Err() != nil || m.watchesByKey[string(operation.Key)] != nil {
 		return false
 	}
-	if keyLock := m.locks[string(operation.Key)]; keyLock != nil && keyLock.holderCount+len(keyLock.queue) > 0 {
+	if keyLock := m.locks.find(operation.Key); keyLock != nil && keyLock.holderCount+len(keyLock.queue) > 0 {
 		return false
 	}
 	writer.Set(recordKey, encodedValue)

@@ -36,9 +36,9 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 		m.removeWatches(c.watches)
 		return Result{Status: StatusWatchFailed}, false
 	}
-	if len(m.locks) > 0 {
+	if m.locks.count > 0 {
 		c.visitKeys(func(key []byte) {
-			if keyLock := m.locks[string(key)]; keyLock != nil {
+			if keyLock := m.locks.find(key); keyLock != nil {
 				isBlocked = isBlocked || keyLock.holderCount > 0 || keyLock.hasEarlierWaiter(self)
 			}
 		})

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-
-	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // MaxTransactionReplyBytes bounds the values that a read-only TXN returns.
@@ -54,8 +52,12 @@ func (m *Machine) noteWrite(key []byte) {
 	}
 }
 
-func (m *Machine) noteCommitLocked(effects []record.Effect) {
-	for index := 0; index < len(effects) && len(m.sessionsByKey) > 0; index++ {
+func (m *Machine) noteCommitLocked(committed *intent) {
+	if m.sessionCount.Load() == 0 {
+		return
+	}
+	effects := committed.Effects
+	for index := range effects {
 		for _, session := range m.sessionsByKey[string(effects[index].Key)] {
 			session.hasNewCommit = session.hasNewCommit || effects[index].IsWrite()
 		}

@@ -56,8 +56,8 @@ func (r *Replica) FindVote(key AttemptKey) (result Result, found bool) {
 	appliedIndex := r.GetAppliedIndex()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if existing, found := r.votes[key]; found && existing.index <= appliedIndex {
-		return existing.getResult(), true
+	if existing := r.votes.find(key); existing != nil && existing.index <= appliedIndex {
+		return r.getVoteResult(existing), true
 	}
 	return Result{}, false
 }
@@ -74,15 +74,14 @@ type StoredOutcome struct {
 func (r *Replica) StoreOutcome(key AttemptKey, isCommitted bool) StoredOutcome {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	voted, found := r.votes[key]
-	decided := voted.intent
-	if decided == nil {
+	voted := r.votes.find(key)
+	if voted == nil || voted.intent == nil {
 		// The watermark can pass a waiting attempt, which then still gets its vote.
 		isReleased := key.Sequence < r.watermarks[key.Coordinator] && r.waitingAttempts[key] == nil
-		return StoredOutcome{HasVoted: found || isReleased}
+		return StoredOutcome{HasVoted: voted != nil || isReleased}
 	}
-	r.setOutcomeLocked(decided, isCommitted)
-	hasWaiters := len(r.waiters) > 0 && slices.ContainsFunc(decided.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
+	r.setOutcomeLocked(voted, isCommitted)
+	hasWaiters := len(r.waiters) > 0 && slices.ContainsFunc(voted.intent.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
 	return StoredOutcome{HasVoted: true, HasIntent: true, HasWaiters: hasWaiters}
 }
 
@@ -91,12 +90,12 @@ func (r *Replica) encodeKnownOutcomes(keys [][]byte) (command []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, key := range keys {
-		keyLock := r.locks[string(key)]
+		keyLock := r.locks.find(key)
 		if keyLock == nil {
 			continue
 		}
 		for held := keyLock.firstHolder; held != nil; held = held.next {
-			switch held.intent.outcome {
+			switch r.getOutcomeLocked(held.intent) {
 			case record.OutcomeCommitted:
 				command = AppendAction(command, &Action{Kind: ActionCommit, Key: held.intent.key})
 			case record.OutcomeAborted:
@@ -145,9 +144,9 @@ var AllPending = PendingSelection{MaxIndex: math.MaxUint64, MaxSettledIndex: mat
 // ListPending returns the selected votes and waiters, oldest first, and the number of all of them.
 func (r *Replica) ListPending(selection PendingSelection) (list []Pending, totalCount int) {
 	r.mutex.Lock()
-	for key, stored := range r.votes {
+	for stored := range r.votes.all() {
 		if stored.intent == nil && stored.index <= selection.MaxSettledIndex {
-			list = append(list, Pending{Key: key, Sequence: stored.sequence, IsSettled: true, number: stored.number})
+			list = append(list, Pending{Key: stored.key, Sequence: stored.sequence, IsSettled: true, number: stored.number})
 		} else if stored.intent != nil && (stored.index <= selection.MaxIndex || stored.intent.term < selection.Term) {
 			list = append(list, stored.intent.describe())
 		}
@@ -157,7 +156,7 @@ func (r *Replica) ListPending(selection PendingSelection) (list []Pending, total
 			list = append(list, Pending{Key: queued.command.action.Key, ID: queued.command.action.ID, Sequence: queued.sequence, IsWaiting: true})
 		}
 	}
-	totalCount = len(r.votes) + len(r.waiters)
+	totalCount = r.votes.count + len(r.waiters)
 	r.mutex.Unlock()
 	slices.SortFunc(list, func(left, right Pending) int { return cmp.Compare(left.Sequence, right.Sequence) })
 	return list, totalCount
@@ -168,7 +167,7 @@ func (r *Replica) FindOldestVoteIndex() uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	oldest := uint64(math.MaxUint64)
-	for _, stored := range r.votes {
+	for stored := range r.votes.all() {
 		oldest = min(oldest, stored.index)
 	}
 	return oldest

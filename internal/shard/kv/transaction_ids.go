@@ -73,6 +73,9 @@ func (m *Machine) finalizeAttempt(action *Action) Result {
 // claimID returns the record of the id of action with its encoding, which is nil if the id is free.
 // It deletes an aborted record of version 1, so that an id is never in two buckets.
 func (m *Machine) claimID(action *Action) (transaction record.Transaction, data []byte, bucket record.Bucket) {
+	if action.Kind != ActionFinalize && m.isIDAbsent(action) {
+		return record.Transaction{}, nil, 0
+	}
 	m.keyBuffer = slices.Grow(m.keyBuffer[:0], len(action.ID)+8)
 	data, bucket, err := m.header.FindTransaction(m.writer, m.keyBuffer, action.ID)
 	if data != nil {
@@ -84,6 +87,22 @@ func (m *Machine) claimID(action *Action) (transaction record.Transaction, data 
 		return record.Transaction{}, nil, 0
 	}
 	return transaction, data, bucket
+}
+
+// isIDAbsent spares a new id the lookups in all buckets. It may report false for any id.
+func (m *Machine) isIDAbsent(action *Action) bool {
+	if m.lookahead == nil || m.lookahead.reader == nil {
+		return false
+	}
+	firstKey, lastKey := m.formatIDBounds(action)
+	return m.lookahead.reader.IsIDAbsent(&m.lookahead.hints, firstKey, lastKey)
+}
+
+// formatIDBounds returns the record keys of the id of action in the oldest and in the open bucket.
+func (m *Machine) formatIDBounds(action *Action) (firstKey, lastKey []byte) {
+	firstKey = m.header.GetOldestBucket().AppendKey(m.keyBuffer[:0], action.Key.Slot, action.ID)
+	m.keyBuffer = m.header.OpenBucket.AppendKey(firstKey, action.Key.Slot, action.ID)
+	return firstKey, m.keyBuffer[len(firstKey):]
 }
 
 func (m *Machine) storeTransaction(action *Action, transaction *record.Transaction) {

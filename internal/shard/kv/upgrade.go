@@ -74,7 +74,7 @@ func (w legacyWriter) Delete(key []byte) {
 	m.recordNumbers.release(number)
 	if key, isIntent := m.legacy.intents[number]; isIntent {
 		// No client reads before the replay has ended, so the outcome does not matter.
-		m.endIntent(m.votes[key], false)
+		m.endIntent(m.votes.find(key), false)
 	}
 	delete(m.legacy.intents, number)
 	delete(m.legacy.clientRecords, number)

@@ -98,7 +98,7 @@ func (m *Machine) reclaimExpired(keys [][]byte) {
 		if !found || value.ExpiresAtMillis == 0 {
 			continue
 		}
-		if keyLock := m.locks[string(key)]; value.IsExpired(m.header.ClockMillis) && (keyLock == nil || keyLock.holderCount == 0) {
+		if keyLock := m.locks.find(key); value.IsExpired(m.header.ClockMillis) && (keyLock == nil || keyLock.holderCount == 0) {
 			m.deleteValueRecord(key)
 		} else {
 			m.noteWrittenExpiry(value.ExpiresAtMillis)

@@ -92,17 +92,16 @@ func (r *Replica) captureIntents(view *View, selection *Selection, index uint64)
 		return false
 	}
 	if selection.IsRange {
-		prefix := string(selection.KeyPrefix)
-		for key, keyLock := range r.locks {
-			if strings.HasPrefix(key, prefix) {
-				view.addPatch(keyLock, index, selection.Term)
+		for keyLock := range r.locks.all() {
+			if bytes.HasPrefix((*keyLock).key, selection.KeyPrefix) {
+				r.addPatch(view, *keyLock, index, selection.Term)
 			}
 		}
 	}
 	for position := range selection.Operations {
 		selection.Operations[position].VisitKeys(func(key []byte) {
-			if keyLock := r.locks[string(key)]; keyLock != nil {
-				view.addPatch(keyLock, index, selection.Term)
+			if keyLock := r.locks.find(key); keyLock != nil {
+				r.addPatch(view, keyLock, index, selection.Term)
 			}
 		})
 	}
@@ -112,8 +111,8 @@ func (r *Replica) captureIntents(view *View, selection *Selection, index uint64)
 	return true
 }
 
-func (v *View) addPatch(keyLock *lock, index, term uint64) {
-	recordKey := string(record.AppendValueKey(nil, []byte(keyLock.key)))
+func (r *Replica) addPatch(v *View, keyLock *lock, index, term uint64) {
+	recordKey := string(record.AppendValueKey(nil, keyLock.key))
 	if _, exists := v.patches[recordKey]; exists {
 		return
 	}
@@ -124,16 +123,16 @@ func (v *View) addPatch(keyLock *lock, index, term uint64) {
 			continue
 		}
 		added.clockMillis = min(added.clockMillis, granted.ClockMillis)
-		switch {
+		switch outcome := r.getOutcomeLocked(granted); {
 		case !held.effect.IsWrite():
-		case granted.outcome == record.OutcomeCommitted:
+		case outcome == record.OutcomeCommitted:
 			// Only increments share a key. Their sum can exceed int64, but not after adding the value.
 			sum := added.effect.Credit + held.effect.Credit + held.effect.Debit
 			added.effect = record.Effect{Kind: held.effect.Kind, Value: held.effect.Value, Credit: sum}
 			if len(added.effect.Value.Data) <= len(granted.inlineData) {
 				added.effect.Value.Data = bytes.Clone(added.effect.Value.Data)
 			}
-		case granted.outcome == 0 && granted.term < term:
+		case outcome == 0 && granted.term < term:
 			v.Undecided = append(v.Undecided, granted.describe())
 		}
 	}

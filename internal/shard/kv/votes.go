@@ -10,23 +10,23 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// vote is the stored vote of this shard on one attempt.
+// vote is the stored vote of this shard on one attempt. With its hash, it fills one cache line.
 type vote struct {
-	// intent is set for record.VotePending, and failure for record.VoteFailed.
-	intent  *intent
-	failure *Result
+	key AttemptKey
+	// intent is set for record.VotePending.
+	intent *intent
 	// index is that of the entry that voted, or 0 if it was applied before OpenMachine.
 	index, sequence uint64
 	number          uint32
 	state           record.VoteState
+	// outcome is that of the intent, or 0. It can be known before it is logged, so no record depends on it.
+	outcome record.Outcome
 }
 
 // intent is a grant that holds its keys. It is reused once it is resolved and unlinked.
 type intent struct {
 	record.Intent
 	key AttemptKey
-	// outcome is 0 until it is known. It can be known before it is logged, so Apply never reads it.
-	outcome record.Outcome
 	// term and index are those of the entry that granted it, as in vote.
 	term, index uint64
 	// resolveIndex is the index of the entry that resolved it, or 0.
@@ -40,14 +40,14 @@ type intent struct {
 
 var intentPool = sync.Pool{New: func() any { return new(intent) }}
 
-func (v *vote) getResult() Result {
+func (m *Machine) getVoteResult(v *vote) Result {
 	switch v.state {
 	case record.VotePending:
 		return Result{Status: StatusPrepared, Number: v.sequence}
 	case record.VoteCommitted:
 		return Result{Status: StatusCommitted, Number: v.sequence}
 	case record.VoteFailed:
-		return *v.failure
+		return m.failures[v.key]
 	default:
 		return Result{Status: StatusConflict}
 	}
@@ -55,8 +55,8 @@ func (v *vote) getResult() Result {
 
 // findVote returns the result of every further request to vote on key, if there is one.
 func (m *Machine) findVote(key AttemptKey) (result Result, found bool) {
-	if existing, found := m.votes[key]; found {
-		return existing.getResult(), true
+	if existing := m.votes.find(key); existing != nil {
+		return m.getVoteResult(existing), true
 	}
 	if watermark := m.watermarks[key.Coordinator]; key.Sequence < watermark {
 		return Result{Status: StatusReclaimed, Number: watermark}, true
@@ -74,7 +74,7 @@ func (m *Machine) requestVote(c *command) Result {
 		return result
 	}
 	for _, key := range action.Predecessors {
-		if earlier, found := m.votes[key]; m.waitingAttempts[key] == nil && (!found || earlier.state == record.VoteRefused) {
+		if earlier := m.votes.find(key); m.waitingAttempts[key] == nil && (earlier == nil || earlier.state == record.VoteRefused) {
 			return Result{Status: StatusOutOfOrder}
 		}
 	}
@@ -123,8 +123,7 @@ func (m *Machine) storeVote(action *Action, stored *record.Intent) Result {
 	stored.Participant = record.Participant{Slot: m.startSlot, Sequence: m.allocateSequence()}
 	number := m.recordNumbers.allocate()
 	m.writeVote(number, stored)
-	added := m.indexVote(action.Key, number, stored)
-	return added.getResult()
+	return m.getVoteResult(m.indexVote(action.Key, number, stored))
 }
 
 func (m *Machine) writeVote(number uint32, stored *record.Intent) {
@@ -137,26 +136,35 @@ func (m *Machine) writeVote(number uint32, stored *record.Intent) {
 }
 
 // indexVote copies what it needs from stored.
-func (m *Machine) indexVote(key AttemptKey, number uint32, stored *record.Intent) vote {
-	added := vote{index: m.index, sequence: stored.Participant.Sequence, number: number, state: stored.State}
-	switch stored.State {
-	case record.VotePending:
-		added.intent = copyIntent(stored)
-		added.intent.key, added.intent.term, added.intent.index = key, m.term, m.index
-	case record.VoteFailed:
-		added.failure = &Result{Status: StatusFailed, Number: stored.FailureRank, Payload: bytes.Clone(stored.Failure)}
+func (m *Machine) indexVote(key AttemptKey, number uint32, stored *record.Intent) *vote {
+	if m.votes.find(key) != nil {
+		panic(fmt.Sprintf("%s has two votes on the attempt %+v", m.group, key))
+	}
+	var granted *intent
+	if stored.State == record.VotePending {
+		granted = copyIntent(stored)
+		granted.key, granted.term, granted.index = key, m.term, m.index
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	voteCount := len(m.votes)
-	m.votes[key] = added
-	if len(m.votes) == voteCount {
-		panic(fmt.Sprintf("%s has two votes on the attempt %+v", m.group, key))
-	}
-	if added.intent != nil {
-		m.acquireLocks(added.intent)
+	added := m.votes.insert(key.computeHash())
+	*added = vote{key: key, intent: granted, index: m.index, sequence: stored.Participant.Sequence, number: number, state: stored.State}
+	switch stored.State {
+	case record.VotePending:
+		m.acquireLocks(granted)
+	case record.VoteFailed:
+		m.failures[key] = Result{Status: StatusFailed, Number: stored.FailureRank, Payload: bytes.Clone(stored.Failure)}
 	}
 	return added
+}
+
+// removeVoteLocked removes the vote on key, which exists.
+func (m *Machine) removeVoteLocked(key AttemptKey) {
+	removed, position := m.votes.findPosition(key)
+	if removed.state == record.VoteFailed {
+		delete(m.failures, key)
+	}
+	m.votes.remove(position)
 }
 
 func copyIntent(source *record.Intent) *intent {
@@ -204,19 +212,19 @@ func (m *Machine) applyEffects(effects []record.Effect) {
 
 // resolveIntent applies or discards the intent of key. It reports false if there is none.
 func (m *Machine) resolveIntent(key AttemptKey, isCommitted bool) bool {
-	voted := m.votes[key]
-	resolved := voted.intent
-	if resolved == nil {
+	voted := m.votes.find(key)
+	if voted == nil || voted.intent == nil {
 		return false
 	}
+	resolved, number := voted.intent, voted.number
 	if isCommitted {
 		m.applyEffects(resolved.Effects)
 	}
 	m.endIntent(voted, isCommitted)
 	if resolved.IsLegacy() {
-		m.deleteNumbered(record.KindIntent, voted.number)
+		m.deleteNumbered(record.KindIntent, number)
 	} else {
-		m.writeVote(voted.number, &resolved.Intent)
+		m.writeVote(number, &resolved.Intent)
 	}
 	var changed []*lock
 	for index := range resolved.holders {
@@ -230,18 +238,17 @@ func (m *Machine) resolveIntent(key AttemptKey, isCommitted bool) bool {
 
 // endIntent unlocks the keys of an intent for later commands. Readers see it until Publish. An intent
 // of version 1 leaves no vote.
-func (m *Machine) endIntent(voted vote, isCommitted bool) {
+func (m *Machine) endIntent(voted *vote, isCommitted bool) {
 	resolved := voted.intent
 	m.mutex.Lock()
 	resolved.State, resolved.resolveIndex = record.VoteRefused, m.index
 	if isCommitted {
 		resolved.State = record.VoteCommitted
 	}
-	m.setOutcomeLocked(resolved, isCommitted)
+	m.setOutcomeLocked(voted, isCommitted)
 	voted.intent, voted.state = nil, resolved.State
-	m.votes[resolved.key] = voted
 	if resolved.IsLegacy() {
-		delete(m.votes, resolved.key)
+		m.removeVoteLocked(resolved.key)
 	}
 	m.mutex.Unlock()
 	for index := range resolved.holders {
@@ -251,22 +258,34 @@ func (m *Machine) endIntent(voted vote, isCommitted bool) {
 	m.unpublished = append(m.unpublished, resolved)
 }
 
-func (m *Machine) setOutcomeLocked(decided *intent, isCommitted bool) {
+func (m *Machine) setOutcomeLocked(decided *vote, isCommitted bool) {
 	if decided.outcome != 0 {
 		return
 	}
 	decided.outcome = record.OutcomeAborted
 	if isCommitted {
 		decided.outcome = record.OutcomeCommitted
-		m.noteCommitLocked(decided.Effects)
+		m.noteCommitLocked(decided.intent)
+	}
+}
+
+// getOutcomeLocked returns the outcome of granted, or 0 if it is not known yet.
+func (m *Machine) getOutcomeLocked(granted *intent) record.Outcome {
+	switch granted.State {
+	case record.VotePending:
+		return m.votes.find(granted.key).outcome
+	case record.VoteCommitted:
+		return record.OutcomeCommitted
+	default:
+		return record.OutcomeAborted
 	}
 }
 
 // releaseVote executes an ActionRelease. The watermark takes over from the vote: it keeps a late
 // duplicate of the request from being evaluated.
 func (m *Machine) releaseVote(key AttemptKey) {
-	released, found := m.votes[key]
-	if !found || released.intent != nil {
+	released := m.votes.find(key)
+	if released == nil || released.intent != nil {
 		return
 	}
 	m.deleteNumbered(record.KindIntent, released.number)
@@ -275,7 +294,7 @@ func (m *Machine) releaseVote(key AttemptKey) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	delete(m.votes, key)
+	m.removeVoteLocked(key)
 	m.watermarks[key.Coordinator] = max(m.watermarks[key.Coordinator], key.Sequence+1)
 }
 

@@ -57,7 +57,7 @@ func (w *waiter) findContendedSlot() base.Slot {
 	contended := slices.MaxFunc(w.locks, func(left, right *lock) int {
 		return cmp.Compare(left.holderCount+len(left.queue), right.holderCount+len(right.queue))
 	})
-	return base.ComputeSlot([]byte(contended.key))
+	return base.ComputeSlot(contended.key)
 }
 
 func (m *Machine) tryCommand(c *command, self *waiter) (result Result, isBlocked bool) {

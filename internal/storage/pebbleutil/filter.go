@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -17,8 +18,6 @@ import (
 const (
 	// UndividedFilterPolicy is that of the sstables of version 0.1. It has 1% false positives.
 	UndividedFilterPolicy = bloom.FilterPolicy(10)
-	// idFilterPolicy has 0.2% false positives, because a new id is looked up in several buckets in every level.
-	idFilterPolicy = bloom.FilterPolicy(16)
 
 	// A file tries to load its filter of other keys after every filterMissInterval reads of absent ones.
 	filterMissInterval = 16
@@ -41,67 +40,82 @@ const (
 // Nearly every lookup of an id is for an absent key, and nearly no other lookup is, so a node with little memory
 // can keep the first part alone. A filter block is:
 //
-//	size of the id part(4, little-endian) | id part | other part
+//	size of the id part(4, little-endian) | idFilter | other part
 type FilterPolicy struct {
-	// IsID is part of the stored format: its result for a key must never change.
-	IsID func(key []byte) bool
+	// ParseID is part of the stored format: its result for a key must never change.
+	ParseID func(key []byte) (id []byte, isID bool)
 }
 
 const partSizeBytes = 4
 
 // Name implements pebble.FilterPolicy.
-func (*FilterPolicy) Name() string { return "stillpoint.DividedBloomFilter" }
+func (*FilterPolicy) Name() string { return "stillpoint.DividedFilter" }
 
 func (p *FilterPolicy) classifyKey(key []byte) keyClass {
-	if p.IsID(key) {
+	if _, isID := p.ParseID(key); isID {
 		return classID
 	}
 	return classOther
 }
 
-func selectFilterPart(filter []byte, class keyClass) []byte {
+// filterPart is an idFilter, or else a filter of UndividedFilterPolicy.
+type filterPart struct {
+	data       []byte
+	isIDFilter bool
+}
+
+func selectFilterPart(filter []byte, class keyClass) filterPart {
 	if len(filter) == 0 {
-		return filter // The file has only range tombstones.
+		return filterPart{isIDFilter: class == classID} // The file has only range tombstones.
 	}
 	idEnd := partSizeBytes + binary.LittleEndian.Uint32(filter)
 	if class == classID {
-		return filter[partSizeBytes:idEnd]
+		return filterPart{data: filter[partSizeBytes:idEnd], isIDFilter: true}
 	}
-	return filter[idEnd:]
+	return filterPart{data: filter[idEnd:]}
 }
 
 // MayContain implements pebble.FilterPolicy.
 func (p *FilterPolicy) MayContain(_ pebble.FilterType, filter, key []byte) bool {
-	return mayPartContain(selectFilterPart(filter, p.classifyKey(key)), key)
+	return p.mayPartContain(selectFilterPart(filter, p.classifyKey(key)), key)
 }
 
-// mayPartContain works for any bits per key, because a part stores its own parameters.
-func mayPartContain(part, key []byte) bool {
-	return UndividedFilterPolicy.MayContain(pebble.TableFilter, part, key)
+func (p *FilterPolicy) mayPartContain(part filterPart, key []byte) bool {
+	if part.isIDFilter {
+		id, _ := p.ParseID(key)
+		return idFilter(part.data).mayContain(xxhash.Sum64(id))
+	}
+	return UndividedFilterPolicy.MayContain(pebble.TableFilter, part.data, key)
 }
 
 // NewWriter implements pebble.FilterPolicy.
 func (p *FilterPolicy) NewWriter(filterType pebble.FilterType) pebble.FilterWriter {
-	return &filterWriter{p, [classCount]pebble.FilterWriter{
-		classID: idFilterPolicy.NewWriter(filterType), classOther: UndividedFilterPolicy.NewWriter(filterType),
-	}}
+	return &filterWriter{policy: p, otherPart: UndividedFilterPolicy.NewWriter(filterType)}
 }
 
 type filterWriter struct {
-	policy *FilterPolicy
-	parts  [classCount]pebble.FilterWriter
+	policy    *FilterPolicy
+	idHashes  []uint64
+	otherPart pebble.FilterWriter
 }
 
-func (w *filterWriter) AddKey(key []byte) { w.parts[w.policy.classifyKey(key)].AddKey(key) }
+func (w *filterWriter) AddKey(key []byte) {
+	if id, isID := w.policy.ParseID(key); isID {
+		w.idHashes = append(w.idHashes, xxhash.Sum64(id))
+	} else {
+		w.otherPart.AddKey(key)
+	}
+}
 
 func (w *filterWriter) Finish(buffer []byte) []byte {
-	idPart := w.parts[classID].Finish(nil)
-	return w.parts[classOther].Finish(append(binary.LittleEndian.AppendUint32(buffer, uint32(len(idPart))), idPart...))
+	idPart := buildIDFilter(w.idHashes)
+	w.idHashes = w.idHashes[:0]
+	return w.otherPart.Finish(append(binary.LittleEndian.AppendUint32(buffer, uint32(len(idPart))), idPart...))
 }
 
 // residentFilter is one part of a file's filter. Its memory is taken from the block cache until release is called.
 type residentFilter struct {
-	part    atomic.Pointer[[]byte]
+	part    atomic.Pointer[filterPart]
 	release func()
 	// isClaimed is set while the part is loaded or being loaded, and after an error.
 	isClaimed atomic.Bool
@@ -151,22 +165,22 @@ func (f *sstableFile) loadFilter(class keyClass) {
 		return // The scrub reports a damaged filter.
 	}
 	filter := &f.filters[class]
-	filter.release = f.cache.options.Cache.Reserve(len(part))
-	f.cache.filterBytes.Add(int64(len(part)))
-	filter.part.Store(&part)
+	filter.release = f.cache.options.Cache.Reserve(len(part.data))
+	f.cache.filterBytes.Add(int64(len(part.data)))
+	filter.part.Store(part)
 }
 
 func (f *sstableFile) releaseFilters() {
 	for class := range f.filters {
 		if part := f.filters[class].part.Load(); part != nil {
 			f.filters[class].release()
-			f.cache.filterBytes.Add(-int64(len(*part)))
+			f.cache.filterBytes.Add(-int64(len(part.data)))
 		}
 	}
 }
 
 // readFilterPart returns nil if the file has no known filter, and all of an undivided one.
-func (p *FilterPolicy) readFilterPart(reader *sstable.Reader, class keyClass) ([]byte, error) {
+func (p *FilterPolicy) readFilterPart(reader *sstable.Reader, class keyClass) (*filterPart, error) {
 	layout, err := reader.Layout()
 	if err != nil || len(layout.Filter) == 0 {
 		return nil, err
@@ -182,9 +196,10 @@ func (p *FilterPolicy) readFilterPart(reader *sstable.Reader, class keyClass) ([
 	defer contents.Release()
 	switch strings.TrimPrefix(layout.Filter[0].Name, "fullfilter.") {
 	case p.Name():
-		return bytes.Clone(selectFilterPart(contents.BlockData(), class)), nil
+		part := selectFilterPart(contents.BlockData(), class)
+		return &filterPart{bytes.Clone(part.data), part.isIDFilter}, nil
 	case UndividedFilterPolicy.Name():
-		return bytes.Clone(contents.BlockData()), nil
+		return &filterPart{data: bytes.Clone(contents.BlockData())}, nil
 	default:
 		return nil, nil
 	}

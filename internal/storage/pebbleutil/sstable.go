@@ -153,7 +153,7 @@ func (f *sstableFile) get(key []byte) ([]byte, LookupResult) {
 	}
 	class := f.cache.policy.classifyKey(key)
 	part := f.filters[class].part.Load()
-	if part != nil && !mayPartContain(*part, key) {
+	if part != nil && !f.cache.policy.mayPartContain(*part, key) {
 		return nil, LookupExcluded
 	}
 	value, result := f.seekKey(key)

@@ -1,0 +1,129 @@
+package kv
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+const (
+	// lookaheadCount is the number of actions whose cache misses overlap. Their data fits in the L1 cache.
+	lookaheadCount = 32
+	// maxRetainedListLength bounds the lists that a decoded command keeps for the next one.
+	maxRetainedListLength = 8
+)
+
+// lookahead decodes the actions of a command in groups, and loads what each group will use into the CPU
+// cache. A vote is visited three times, milliseconds apart and on any core, so each visit would otherwise
+// wait for a chain of misses. The state of a Machine does not depend on it.
+type lookahead struct {
+	actions [lookaheadCount]command
+	// reader is nil unless the writer of the command implements it.
+	reader storage.HintedReader
+	hints  storage.ReadHints
+	// keyHashes and resolved are what the stages of prefetchActions pass on.
+	keyHashes []uint64
+	resolved  []*intent
+}
+
+var lookaheadPool = sync.Pool{New: func() any { return new(lookahead) }}
+
+func acquireLookahead(writer storage.Writer) *lookahead {
+	acquired, _ := lookaheadPool.Get().(*lookahead)
+	acquired.reader, _ = writer.(storage.HintedReader)
+	return acquired
+}
+
+func (m *Machine) releaseLookahead() {
+	m.lookahead.reader = nil
+	lookaheadPool.Put(m.lookahead)
+	m.lookahead = nil
+}
+
+// decodeActions returns the next actions, up to the first invalid one. They are valid until the next call.
+func (l *lookahead) decodeActions(decoder *base.Decoder, timeMillis int64) []command {
+	count := 0
+	for operationCount := 0; count < lookaheadCount && operationCount < 4*lookaheadCount && decoder.Len() > 0; count++ {
+		next := &l.actions[count]
+		if max(cap(next.operations), cap(next.action.Participants)) > maxRetainedListLength {
+			*next = command{}
+		}
+		next.kind, next.timeMillis = commandActions, timeMillis
+		next.readAction(decoder)
+		if decoder.Err() != nil {
+			break
+		}
+		operationCount += len(next.operations)
+	}
+	return l.actions[:count]
+}
+
+// prefetchActions has one stage for each pointer that the actions follow.
+func (m *Machine) prefetchActions(actions []command) {
+	l := m.lookahead
+	l.keyHashes, l.resolved = l.keyHashes[:0], l.resolved[:0]
+	for index := range actions {
+		m.prefetchSlots(&actions[index])
+	}
+	for _, hash := range l.keyHashes {
+		cpucache.PrefetchObject(m.locks.findCandidate(hash))
+	}
+	for index := range actions {
+		if action := &actions[index].action; action.Kind == ActionCommit {
+			if voted := m.votes.find(action.Key); voted != nil && voted.intent != nil {
+				cpucache.PrefetchObject(voted.intent)
+				l.resolved = append(l.resolved, voted.intent)
+			}
+		}
+	}
+	for _, resolved := range l.resolved {
+		for index := range min(len(resolved.holders), maxRetainedListLength) {
+			held := &resolved.holders[index]
+			cpucache.PrefetchObject(held.lock)
+			if held.effect.Kind == record.EffectIncrement {
+				m.hintValue(held.effect.Key)
+			}
+		}
+	}
+	if l.reader != nil {
+		l.reader.LoadHints(&l.hints)
+	}
+}
+
+func (m *Machine) prefetchSlots(c *command) {
+	l := m.lookahead
+	switch action := &c.action; {
+	case action.Kind > ActionFinalize:
+		m.votes.prefetch(action.Key.computeHash())
+	case l.reader == nil:
+	case action.Kind == ActionFinalize:
+		m.keyBuffer = m.header.OpenBucket.AppendKey(m.keyBuffer[:0], action.Key.Slot, action.ID)
+		l.hints.AddKey(m.keyBuffer)
+	default:
+		firstKey, lastKey := m.formatIDBounds(action)
+		l.reader.HintID(&l.hints, firstKey, lastKey)
+	}
+	for index := range c.operations {
+		operation := &c.operations[index]
+		if index > 0 && bytes.Equal(operation.Key, c.operations[index-1].Key) {
+			continue
+		}
+		hash := computeKeyHash(operation.Key)
+		m.locks.prefetch(hash)
+		l.keyHashes = append(l.keyHashes, hash)
+		if operation.Code != CodeSet {
+			m.hintValue(operation.Key)
+		}
+	}
+}
+
+func (m *Machine) hintValue(key []byte) {
+	if m.lookahead.reader != nil {
+		m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
+		m.lookahead.hints.AddKey(m.keyBuffer)
+	}
+}

@@ -49,6 +49,9 @@ type Machine struct {
 	// watermarks has the lowest sequence of each coordinator that can still get a vote.
 	watermarks map[base.NodeID]uint64
 	readSessions
+	// publishedHeader is header as of the last Publish.
+	publishedHeader record.Header
+	evidenceLog     evidenceLog
 	// grantedCount equals unlinkedCount while those lists are empty.
 	grantedCount, unlinkedCount atomic.Uint64
 	isFenced                    atomic.Bool
@@ -61,6 +64,7 @@ type Machine struct {
 	unpublished           []*intent
 	unpublishedWriteCount int64
 	events                Events
+	isHeaderChanged       bool
 	// earliestWrittenExpiry is the lowest expiry time written since takeEarliestExpiry.
 	earliestWrittenExpiry int64
 	// earliestLiveExpiry is the lowest expiry time of a value that a command has used, or 0.
@@ -166,6 +170,9 @@ func (m *Machine) Publish() {
 		m.cutClock.Load().noteLiveExpiry(m.earliestLiveExpiry)
 		m.earliestLiveExpiry = 0
 	}
+	if m.isHeaderChanged {
+		m.publishHeader()
+	}
 	m.writeCount.Add(m.unpublishedWriteCount)
 	events := m.events
 	m.events, m.unpublishedWriteCount = Events{}, 0
@@ -254,6 +261,7 @@ func (m *Machine) storeHeader() {
 	m.valueBuffer = record.AppendHeader(m.valueBuffer[:0], m.header)
 	m.writer.Set(m.keyBuffer, m.valueBuffer)
 	m.isFenced.Store(m.header.IsFenced)
+	m.isHeaderChanged = true
 }
 
 // fence refuses all further client commands. Number is 1 if the shard holds keys.

@@ -89,7 +89,8 @@ func (m *Machine) loadShardRecords(reader storage.Reader) error {
 	for _, loaded := range waiters {
 		m.indexWaiter(loaded)
 	}
-	return nil
+	m.publishHeader()
+	return m.loadLastEvidenceSequence(reader)
 }
 
 // loadShardRecord takes ownership of data and indexes it, except that it returns a waiter.
@@ -101,6 +102,7 @@ func (m *Machine) loadShardRecord(key, data []byte) (loaded *waiter, err error) 
 	if kind == record.KindHeader {
 		m.header, err = record.DecodeHeader(data)
 		m.isFenced.Store(m.header.IsFenced)
+		m.isHeaderChanged = true
 		return nil, err
 	}
 	if len(name) != 4 || (kind != record.KindWatermark && binary.BigEndian.Uint32(name) >= maxRecordNumber) {

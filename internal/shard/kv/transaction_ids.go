@@ -109,8 +109,8 @@ func (m *Machine) storeTransaction(action *Action, transaction *record.Transacti
 	m.keyBuffer = m.header.OpenBucket.AppendKey(m.keyBuffer[:0], action.Key.Slot, action.ID)
 	m.valueBuffer = record.AppendTransaction(m.valueBuffer[:0], transaction)
 	m.writer.Set(m.keyBuffer, m.valueBuffer)
-	if m.header.IsOpenBucketEmpty {
-		m.header.IsOpenBucketEmpty = false
+	if m.header.IsOpenBucketEmpty || !m.header.HasIDs {
+		m.header.IsOpenBucketEmpty, m.header.HasIDs = false, true
 		m.storeHeader()
 	}
 }

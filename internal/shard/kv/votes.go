@@ -305,19 +305,3 @@ func (m *Machine) storeWatermarks() {
 	}
 	m.changedWatermarks = m.changedWatermarks[:0]
 }
-
-// beginEvidence returns the evidence record of the executing command, for the caller to extend.
-func (m *Machine) beginEvidence() []byte {
-	if len(m.evidence) == 0 {
-		return record.AppendEvidenceHeader(m.evidence, m.nowMillis)
-	}
-	return m.evidence
-}
-
-func (m *Machine) storeEvidence() {
-	if len(m.evidence) > 0 {
-		m.keyBuffer = record.AppendEvidenceKey(m.keyBuffer[:0], m.startSlot, m.allocateSequence())
-		m.writer.Set(m.keyBuffer, m.evidence)
-		m.evidence = m.evidence[:0]
-	}
-}

@@ -91,7 +91,7 @@ func (h *Header) IsOmitted(recordKey []byte) bool {
 // records of the shard with the header source. The retention of all ids starts again. source may
 // itself be a result of this method.
 func (h *Header) AddRestoreSource(source Header) {
-	h.HasExpiries = h.HasExpiries || source.HasExpiries
+	h.HasExpiries, h.HasIDs = h.HasExpiries || source.HasExpiries, h.HasIDs || source.HasStoredIDs()
 	closed := append(slices.Clone(h.ClosedBuckets), ClosedBucket{Bucket: h.OpenBucket}, ClosedBucket{Bucket: source.OpenBucket})
 	for _, added := range source.ClosedBuckets {
 		closed = append(closed, ClosedBucket{Bucket: added.Bucket})

@@ -16,6 +16,7 @@ const (
 	headerHasExpiries = 1 << iota
 	headerIsFenced
 	headerIsOpenBucketEmpty
+	headerHasIDs
 	headerFlagLimit
 )
 
@@ -36,10 +37,18 @@ type Header struct {
 
 	// The remaining fields need version 2, which is written only if one of them is set.
 	Buckets
+	// HasIDs is set by the first transaction id that this release stores in the shard.
+	HasIDs bool
 	// Records of KindEvidence below EvidenceStartSequence are retired. They were all written before
 	// the Unix time EvidenceStartMillis.
 	EvidenceStartSequence uint64
 	EvidenceStartMillis   int64
+}
+
+// HasStoredIDs reports whether the shard has ever stored a transaction id. Release 0.1 shows that only by
+// the start of the retention clock.
+func (h *Header) HasStoredIDs() bool {
+	return h.HasIDs || h.Retention.NextMillis != 0 || h.OpenBucket != 0
 }
 
 // AppendHeader appends the encoding of header to buffer.
@@ -54,7 +63,10 @@ func AppendHeader(buffer []byte, header Header) []byte {
 	if header.IsOpenBucketEmpty {
 		flags |= headerIsOpenBucketEmpty
 	}
-	isLegacy := !header.IsOpenBucketEmpty && header.OpenBucket == 0 && header.OpenedMillis == 0 && len(header.ClosedBuckets) == 0 &&
+	if header.HasIDs {
+		flags |= headerHasIDs
+	}
+	isLegacy := !header.HasIDs && !header.IsOpenBucketEmpty && header.OpenBucket == 0 && header.OpenedMillis == 0 && len(header.ClosedBuckets) == 0 &&
 		header.EvidenceStartSequence == 0 && header.EvidenceStartMillis == 0
 	buffer = binary.AppendVarint(append(buffer, selectVersion(isLegacy), flags), header.ClockMillis)
 	buffer = AppendAttempt(binary.AppendUvarint(buffer, header.FenceEpoch), header.ReclaimedAttempt)
@@ -78,6 +90,7 @@ func DecodeHeader(data []byte) (Header, error) {
 	header := Header{
 		HasExpiries:      flags&headerHasExpiries != 0,
 		IsFenced:         flags&headerIsFenced != 0,
+		HasIDs:           flags&headerHasIDs != 0,
 		ClockMillis:      decoder.ReadVarint(),
 		FenceEpoch:       decoder.ReadUvarint(),
 		ReclaimedAttempt: ReadAttempt(&decoder),

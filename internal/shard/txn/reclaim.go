@@ -7,7 +7,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
-	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 const (
@@ -98,19 +97,18 @@ func (r *reclaimer) visitShards() {
 			r.markEvidenceEnd(replica, shard)
 		}
 		r.shards[group] = shard
-		// The next pass repeats a visit that fails.
-		_ = replica.ViewRecords(func(reader storage.Reader) error {
-			storage.SkipScanQueue(reader)
-			startSlot, endSlot := base.GetSlotRange(group.Shard(), r.GetShardCount())
-			header, err := record.ReadHeader(reader, startSlot)
-			if err != nil || header.IsFenced {
-				return err
-			}
-			if retirement, isDue := r.findRetirement(replica, shard, reader, &header, startSlot); isDue && (len(due) == 0 || due[0].group.Generation() == group.Generation()) {
-				due = append(due, dueRetirement{group, retirement})
-			}
-			return r.advanceClock(group, shard, reader, &header, kv.RecordRange{Kind: record.KindTransaction, StartSlot: startSlot, EndSlot: endSlot})
-		})
+		state := replica.GetRetentionState()
+		if state.Header.IsFenced {
+			continue
+		}
+		if state.Excess != nil {
+			// It waits for no other shard, because an unavailable one is what lets evidence accumulate.
+			r.Propose(group, state.Excess.Encode(), true, ignoreResult)
+		}
+		if retirement, isDue := r.findRetirement(replica, shard, &state); isDue && (len(due) == 0 || due[0].group.Generation() == group.Generation()) {
+			due = append(due, dueRetirement{group, retirement})
+		}
+		r.advanceClock(group, shard, &state.Header)
 	}
 	if len(due) > 0 && r.check == nil && r.now >= r.nextCheckTime {
 		shardCount := r.GetShardCount()
@@ -124,19 +122,13 @@ func (r *reclaimer) visitShards() {
 
 // advanceClock ends the current interval of the retention clock once this process has seen it for its
 // whole length, by its monotonic clock. A shard without ids logs nothing.
-func (r *reclaimer) advanceClock(group base.GroupID, shard *reclaimedShard, reader storage.Reader, header *record.Header, firstBucket kv.RecordRange) error {
+func (r *reclaimer) advanceClock(group base.GroupID, shard *reclaimedShard, header *record.Header) {
 	clock := header.Retention
 	if clock != shard.clock {
 		shard.clock, shard.clockTime = clock, r.GetElapsed()
 	}
-	if (r.now-shard.clockTime).Milliseconds() < clock.NextMillis-clock.NowMillis || (header.IsOpenBucketEmpty && len(header.ClosedBuckets) == 0) {
-		return nil
-	}
-	if header.OpenBucket == 0 && clock.NextMillis == 0 {
-		firstKey, err := kv.ScanRecords(reader, firstBucket, func(_, _ []byte) (bool, error) { return false, nil })
-		if firstKey == nil {
-			return err
-		}
+	if (r.now-shard.clockTime).Milliseconds() < clock.NextMillis-clock.NowMillis || !header.HasStoredIDs() || (header.IsOpenBucketEmpty && len(header.ClosedBuckets) == 0) {
+		return
 	}
 	advance := kv.Advance{EndMillis: clock.NextMillis, NextIntervalMillis: r.getClockInterval().Milliseconds()}
 	if bucketSeconds := max(int64(r.retention/bucketsPerRetention/time.Second), 1); clock.NextMillis-header.OpenedMillis >= bucketSeconds*1000 {
@@ -147,7 +139,6 @@ func (r *reclaimer) advanceClock(group base.GroupID, shard *reclaimedShard, read
 	}
 	r.Propose(group, advance.Encode(), true, func(kv.Result, error) { r.nextPassTime = 0 })
 	shard.clockTime = r.now
-	return nil
 }
 
 func (r *reclaimer) markEvidenceEnd(replica *kv.Replica, shard *reclaimedShard) {
@@ -155,14 +146,13 @@ func (r *reclaimer) markEvidenceEnd(replica *kv.Replica, shard *reclaimedShard) 
 	shard.evidenceTime = r.now
 }
 
-func (r *reclaimer) findRetirement(replica *kv.Replica, shard *reclaimedShard, reader storage.Reader, header *record.Header, startSlot base.Slot) (retirement kv.Retirement, isDue bool) {
+func (r *reclaimer) findRetirement(replica *kv.Replica, shard *reclaimedShard, state *kv.RetentionState) (retirement kv.Retirement, isDue bool) {
+	header := &state.Header
 	if r.now-shard.evidenceTime >= evidenceRetention {
-		lower, upper := record.AppendEvidenceKey(nil, startSlot, header.EvidenceStartSequence), record.AppendEvidenceKey(nil, startSlot, shard.evidenceEnd.EvidenceStartSequence)
-		_ = reader.Scan(lower, upper, func(_, _ []byte) bool {
+		hasEvidence := state.LastEvidenceSequence >= max(header.EvidenceStartSequence, 1)
+		if hasEvidence && shard.evidenceEnd.EvidenceStartSequence > header.EvidenceStartSequence {
 			retirement, isDue = shard.evidenceEnd, true
-			return false
-		})
-		if !isDue {
+		} else {
 			r.markEvidenceEnd(replica, shard)
 		}
 	}

@@ -25,6 +25,7 @@ func PlanLayout(nodes []*topology.Node, generation base.Generation, shardCount, 
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.ID, b.ID))
 	})
 	ends := computeShares(nodes, replicationFactor)
+	alignShares(nodes, ends, replicationFactor)
 	for index := 1; index < len(ends); index++ {
 		ends[index] += ends[index-1]
 	}
@@ -40,6 +41,36 @@ func PlanLayout(nodes []*topology.Node, generation base.Generation, shardCount, 
 	}
 	assignLeaders(layout.Shards)
 	return layout
+}
+
+// alignShares gives most nodes of a slightly larger zone the share of those in the smallest zone. Their
+// ranges then coincide, so each has one peer per zone and sends half as many Raft packets. The zone's last
+// nodes make up for it, within half of DefaultTolerance. nodes must be sorted by zone.
+func alignShares(nodes []*topology.Node, shares []float64, replicationFactor int) {
+	var zones [][]float64
+	start, minSize := 0, len(nodes)
+	for end := 1; end <= len(nodes); end++ {
+		if end == len(nodes) || getZone(nodes[end]) != getZone(nodes[start]) {
+			zones, minSize, start = append(zones, shares[start:end]), min(minSize, end-start), end
+		}
+	}
+	if len(zones) != replicationFactor {
+		return
+	}
+	const maxDeviation = DefaultTolerance / 2
+	for _, zone := range zones {
+		sizeRatio, extraCount := float64(len(zone))/float64(minSize), len(zone)-minSize
+		if extraCount == 0 || sizeRatio > 1+maxDeviation {
+			continue
+		}
+		unalignedCount := min(int(math.Ceil(float64(extraCount)/(1-(1-maxDeviation)/sizeRatio))), len(zone))
+		for index := range zone {
+			zone[index] = 1 / float64(minSize)
+			if index >= len(zone)-unalignedCount {
+				zone[index] *= 1 - float64(extraCount)/float64(unalignedCount)
+			}
+		}
+	}
 }
 
 // PlanSystemGroup returns the initial voters of the system group, spread over zones.
@@ -152,12 +183,16 @@ func assignLeaders(shards [][]base.NodeID) {
 	for index, nodes := range shards {
 		slotCount := float64(countSlots(base.ShardID(index+1), len(shards)))
 		if !slices.Contains(runs[index], leader) || leader.quota < slotCount/2 {
-			leader = slices.MinFunc(runs[index], func(a, b *run) int {
+			next := slices.MinFunc(runs[index], func(a, b *run) int {
 				if a.quota < slotCount/2 || b.quota < slotCount/2 {
 					return cmp.Compare(b.quota, a.quota)
 				}
 				return a.lastIndex - b.lastIndex
 			})
+			// A remainder of rounding is not worth another range.
+			if !slices.Contains(runs[index], leader) || next.quota >= slotCount/2 || next.quota-leader.quota >= slotCount/2 {
+				leader = next
+			}
 		}
 		leader.quota -= slotCount
 		copyIndex := slices.Index(runs[index], leader)

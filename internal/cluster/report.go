@@ -71,6 +71,8 @@ type ShardLoad struct {
 	WritesPerSecond int64 `json:"writes_per_second"`
 }
 
+func (l ShardLoad) sumRates() int64 { return l.ReadsPerSecond + l.WritesPerSecond }
+
 // ShardUsage is what the leader of a shard measures.
 type ShardUsage struct {
 	StoredBytes int64 `json:"stored_bytes"`
@@ -172,7 +174,8 @@ func (r *reporter) sendReports() {
 			Node: self.ID, Incarnation: r.incarnation, Number: sent.Number + 1, LogSequence: sent.LogSequence,
 			Groups: ListGroupReports(current, r.host.ListReplicas()), Health: r.measureHealth(),
 		}
-		isUsageDue := time.Since(sendTime) >= scaleInterval(time.Second/2, sequenceIntervalPerNode, len(current.Nodes))
+		isUsageDue := time.Since(sendTime) >= scaleInterval(time.Second/2, sequenceIntervalPerNode, len(current.Nodes)) ||
+			(time.Since(sendTime) >= loadSampleInterval && mayHaveHotShard(r.loads.sampleLoads(report.Groups, time.Now()), sent.Usage))
 		if mustRegister || isUsageDue || key != sentKey || !report.hasSameState(sent) {
 			if key != sentKey || r.isSequenceReportDue(current, sent.LogSequence) {
 				report.LogSequence = r.host.GetLogSequence()

@@ -55,7 +55,7 @@ func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base
 		return node.IsDown && node.Mode == topology.ModeActive && !isDead(node.ID)
 	})
 	for id, shard := range editor.Shards {
-		b.ledSlots[shard.PreferredLeader] += countSlots(id, editor.GetShardCount())
+		b.ledSlots[shard.PreferredLeader] += b.computeWeight(id)
 	}
 	leaderCount, totalSlots := 0, 0
 	for _, node := range editor.Nodes {
@@ -72,6 +72,16 @@ func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base
 			return
 		}
 	}
+}
+
+// computeWeight returns the number of slots as which shard id counts. A hot one counts as one and a half
+// nodes' shares, which is what its two followers lead each once they have taken its leader's other shards.
+func (b *leaderBalancer) computeWeight(id base.ShardID) int {
+	slotCount := countSlots(id, b.editor.GetShardCount())
+	if b.editor.GetShard(id).IsHot {
+		return max(slotCount, base.SlotCount*3/2/len(b.editor.Nodes))
+	}
+	return slotCount
 }
 
 // sweep makes every useful change that adds at most maxAddedRanges ranges to the slot map, and
@@ -105,7 +115,7 @@ func (b *leaderBalancer) isUseful(id base.ShardID, to base.NodeID) bool {
 	if from == 0 {
 		return true
 	}
-	return !b.isFrozen && b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= 2*countSlots(id, b.editor.GetShardCount()) &&
+	return !b.isFrozen && b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= 2*b.computeWeight(id) &&
 		(float64(b.ledSlots[from]) > b.highSlots || float64(b.ledSlots[to]) < b.lowSlots)
 }
 
@@ -125,7 +135,7 @@ func (b *leaderBalancer) countAddedRanges(id base.ShardID, to base.NodeID) (coun
 }
 
 func (b *leaderBalancer) setLeader(id base.ShardID, to base.NodeID) {
-	slotCount := countSlots(id, b.editor.GetShardCount())
+	slotCount := b.computeWeight(id)
 	b.editor.UpdateShard(id, func(shard *topology.Shard) {
 		b.ledSlots[shard.PreferredLeader] -= slotCount
 		b.ledSlots[to] += slotCount

@@ -230,7 +230,7 @@ func readNode(decoder *deltaDecoder, id base.NodeID) *Node {
 func appendShard(buffer []byte, shard *Shard) []byte {
 	isExtended := shard.Reinstated != 0 || shard.RecoveredReplica != 0
 	buffer = base.AppendUvarints(buffer, shard.Version, uint64(shard.LastSerial), uint64(shard.InitialCount),
-		uint64(shard.InitialLeader), uint64(shard.PreferredLeader), encodeFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended))
+		uint64(shard.InitialLeader), uint64(shard.PreferredLeader), encodeFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended, &shard.IsHot))
 	if isExtended {
 		buffer = base.AppendUvarints(buffer, uint64(shard.Reinstated), uint64(shard.RecoveredReplica), shard.RecoveryTerm)
 		buffer = base.AppendBytes(buffer, []byte(shard.RecoverySource))
@@ -253,7 +253,7 @@ func readShard(decoder *deltaDecoder) *Shard {
 		PreferredLeader: base.NodeID(decoder.ReadUvarint()),
 	}
 	var isExtended bool
-	decoder.readFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended)
+	decoder.readFlags(&shard.IsMoving, &shard.IsPinned, &shard.IsFenced, &isExtended, &shard.IsHot)
 	if isExtended {
 		shard.Reinstated, shard.RecoveredReplica = base.ReplicaID(decoder.ReadUvarint()), base.ReplicaID(decoder.ReadUvarint())
 		shard.RecoveryTerm, shard.RecoverySource = decoder.ReadUvarint(), string(decoder.ReadBytes())

@@ -102,6 +102,8 @@ type Shard struct {
 	IsMoving bool
 	// IsPinned exempts a shard that an operator moved from balancing.
 	IsPinned bool
+	// IsHot marks a shard that takes so many requests that its leader should lead no other.
+	IsHot bool
 	// IsFenced makes every node refuse the shard's commands. A restore sets it for a shard that has no
 	// majority, and so cannot log a fence.
 	IsFenced bool

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -53,7 +55,31 @@ const (
 
 // entryPrefetcher decides whether to load the keys of log entries ahead of apply. That decodes each
 // command twice, so it pays only while reads wait for the disk. Concurrent updates of score may be lost.
-type entryPrefetcher struct{ activeCount, score atomic.Int32 }
+type entryPrefetcher struct {
+	activeCount, score atomic.Int32
+	// inputBlockCount is the result of countInputBlocks after the last slow prefetch.
+	inputBlockCount atomic.Int64
+}
+
+// countInputBlocks returns the number of blocks that the process has read from storage, past the page cache.
+func countInputBlocks() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return usage.Inblock
+}
+
+// estimateDiskWait returns duration, or 0 if nothing was read from storage. A prefetch is also slow on
+// a busy processor, where more of them would only add to the load.
+func (p *entryPrefetcher) estimateDiskWait(duration time.Duration, countBlocks func() int64) time.Duration {
+	if duration <= diskReadDuration {
+		return duration
+	}
+	blockCount := countBlocks()
+	if p.inputBlockCount.Swap(blockCount) == blockCount {
+		return 0
+	}
+	return duration
+}
 
 func (p *entryPrefetcher) tryStart() bool {
 	if p.score.Load() < minUsefulScore && rand.N(prefetchSampleInterval) != 0 || p.activeCount.Load() >= maxEntryPrefetchCount {
@@ -84,7 +110,7 @@ func (s *shard) Prefetch(commands iter.Seq[[]byte]) {
 		visitReadKeys(commands, func(key []byte) { recordKeys = append(recordKeys, record.AppendValueKey(nil, key)) })
 		startTime := time.Now()
 		s.loadRecords(recordKeys)
-		prefetcher.finish(len(recordKeys), time.Since(startTime))
+		prefetcher.finish(len(recordKeys), prefetcher.estimateDiskWait(time.Since(startTime), countInputBlocks))
 	}()
 }
 

@@ -13,6 +13,8 @@ import (
 const (
 	defaultGCPercent = 100
 	gcSampleInterval = 250 * time.Millisecond
+	// gcTargetInterval keeps collections, of some 30 ms each, out of the p99 of requests that visit several nodes.
+	gcTargetInterval = 15 * time.Second
 )
 
 // adjustGCPercent lets a small heap grow while the node allocates fast, unless the environment has set GOGC.
@@ -26,8 +28,8 @@ func adjustGCPercent(ctx context.Context) {
 	for percent := defaultGCPercent; syncutil.Sleep(ctx, gcSampleInterval) == nil; {
 		metrics.Read(samples)
 		allocatedBytes := samples[0].Value.Uint64()
-		// recentBytes approximates the allocations of the last second.
-		previousBytes, recentBytes = allocatedBytes, recentBytes*3/4+allocatedBytes-previousBytes
+		// recentBytes approximates the allocations of the last gcTargetInterval.
+		previousBytes, recentBytes = allocatedBytes, recentBytes-recentBytes/uint64(gcTargetInterval/gcSampleInterval)+allocatedBytes-previousBytes
 		if next := computeGCPercent(percent, recentBytes, samples[1].Value.Uint64()+samples[2].Value.Uint64(), samples[3].Value.Uint64()); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)

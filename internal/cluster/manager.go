@@ -24,7 +24,7 @@ type Manager struct {
 	rebuildDelay time.Duration
 	// rebuildTimes holds, for each node that does not work, the elapsed time at which it counts as dead.
 	rebuildTimes map[base.NodeID]time.Duration
-	hotShards    hotShardDetector
+	loads        loadDetector
 }
 
 // NewManager returns a Manager that rebuilds the replicas of a node that has not worked for rebuildDelay.
@@ -55,7 +55,7 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed Observations, el
 	for node, space := range observed.DiskSpace {
 		conditions.FreeBytes[node] = max(0, space.FreeBytes-space.ReserveBytes)
 	}
-	m.hotShards.updateShards(editor, observed.ShardUsage, elapsed)
+	m.loads.updateFlags(editor, observed, elapsed)
 	placement.PlanMoves(editor, conditions)
 	for _, node := range slices.Clone(editor.Nodes) {
 		if node.Mode.IsLeaving() && len(listAssignedReplicas(editor.Topology, node.ID)) == 0 {
@@ -96,9 +96,6 @@ func (m *Manager) GetDeadline(elapsed time.Duration) time.Duration {
 		if rebuildTime > elapsed {
 			deadline = min(deadline, rebuildTime)
 		}
-	}
-	for _, changeTime := range m.hotShards.changeTimes {
-		deadline = min(deadline, changeTime)
 	}
 	return deadline
 }

@@ -16,10 +16,12 @@ type Observations struct {
 	// Health holds the latest report of each node. A node that has sent none in this term is absent.
 	Health map[base.NodeID]NodeHealth
 	// ShardUsage is indexed by shard id. If it is nil, sizes are unknown.
-	ShardUsage  []ShardUsage
-	DiskSpace   map[base.NodeID]DiskSpace
-	Coordinator base.NodeID
-	WallTime    time.Time
+	ShardUsage []ShardUsage
+	DiskSpace  map[base.NodeID]DiskSpace
+	// SchedulerDelays holds the mean time for which the goroutines of each node wait for a processor.
+	SchedulerDelays map[base.NodeID]time.Duration
+	Coordinator     base.NodeID
+	WallTime        time.Time
 }
 
 // Leadership is the report of the node that serves a group. Node is 0 if none does.
@@ -44,7 +46,7 @@ func (l Leadership) isPlausible(current *topology.Topology) bool {
 func NewObservations(current *topology.Topology, coordinator base.NodeID, wallTime time.Time) Observations {
 	return Observations{
 		Leaderships: make([]Leadership, current.GetShardCount()+1), Health: make(map[base.NodeID]NodeHealth),
-		DiskSpace: make(map[base.NodeID]DiskSpace), Coordinator: coordinator, WallTime: wallTime,
+		DiskSpace: make(map[base.NodeID]DiskSpace), SchedulerDelays: make(map[base.NodeID]time.Duration), Coordinator: coordinator, WallTime: wallTime,
 	}
 }
 

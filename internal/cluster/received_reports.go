@@ -49,7 +49,7 @@ func (c *Coordinator) observe(current *topology.Topology) Observations {
 	defer c.observations.mutex.Unlock()
 	for node, report := range c.observations.reports {
 		observed.AddLeaderships(current, node, report.Groups)
-		observed.Health[node] = report.Health
+		observed.Health[node], observed.SchedulerDelays[node] = report.Health, report.SchedulerDelay
 		if report.DiskSpace != (DiskSpace{}) {
 			observed.DiskSpace[node] = report.DiskSpace
 		}

@@ -20,6 +20,9 @@ func computeReportInterval(current *topology.Topology) time.Duration {
 	return scaleInterval(10*time.Millisecond, 500*time.Microsecond, len(current.Nodes))
 }
 
+// usageIntervalPerNode paces the periodic reports, so that the coordinator gets at most 100 a second.
+const usageIntervalPerNode = 10 * time.Millisecond
+
 var reportMethod = transport.Method[nodeReport, struct{}]{Name: "cluster.report"}
 
 // nodeReport replaces the previous report of Node, which sends one when Groups or Health change, and
@@ -27,12 +30,13 @@ var reportMethod = transport.Method[nodeReport, struct{}]{Name: "cluster.report"
 type nodeReport struct {
 	Node base.NodeID
 	// Incarnation and Number order the reports of one process.
-	Incarnation uint64
-	Number      uint64
-	Groups      []GroupReport
-	Health      NodeHealth
-	LogSequence uint64
-	DiskSpace   DiskSpace
+	Incarnation    uint64
+	Number         uint64
+	Groups         []GroupReport
+	Health         NodeHealth
+	LogSequence    uint64
+	DiskSpace      DiskSpace
+	SchedulerDelay time.Duration
 	// Usage has the order of Groups.
 	Usage []ShardUsage
 }
@@ -136,6 +140,7 @@ func (s *loadSampler) sampleLoads(groups []GroupReport, now time.Time) map[base.
 type reporter struct {
 	*localNode
 	loads               loadSampler
+	scheduler           schedulerSampler
 	isSequenceReportDue func(current *topology.Topology, reportedSequence uint64) bool
 }
 
@@ -152,7 +157,7 @@ func (r *reporter) sendReports() {
 	}
 	var sent nodeReport
 	var sentKey reportKey
-	var sendTime time.Time
+	var sendTime, sequenceTime time.Time
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for r.ctx.Err() == nil {
@@ -174,11 +179,11 @@ func (r *reporter) sendReports() {
 			Node: self.ID, Incarnation: r.incarnation, Number: sent.Number + 1, LogSequence: sent.LogSequence,
 			Groups: ListGroupReports(current, r.host.ListReplicas()), Health: r.measureHealth(),
 		}
-		isUsageDue := time.Since(sendTime) >= scaleInterval(time.Second/2, sequenceIntervalPerNode, len(current.Nodes)) ||
-			(time.Since(sendTime) >= loadSampleInterval && mayHaveHotShard(r.loads.sampleLoads(report.Groups, time.Now()), sent.Usage))
+		isUsageDue := time.Since(sendTime) >= scaleInterval(time.Second/2, usageIntervalPerNode, len(current.Nodes))
 		if mustRegister || isUsageDue || key != sentKey || !report.hasSameState(sent) {
-			if key != sentKey || r.isSequenceReportDue(current, sent.LogSequence) {
-				report.LogSequence = r.host.GetLogSequence()
+			isSequenceOld := time.Since(sequenceTime) >= scaleInterval(0, sequenceIntervalPerNode, len(current.Nodes)) || !report.hasSameState(sent)
+			if key != sentKey || (isSequenceOld && r.isSequenceReportDue(current, sent.LogSequence)) {
+				report.LogSequence, sequenceTime = r.host.GetLogSequence(), time.Now()
 			}
 			r.measureUsage(&report)
 			sent, sentKey, sendTime = report, key, time.Now()
@@ -213,6 +218,7 @@ func (r *reporter) measureUsage(report *nodeReport) {
 	engine := r.engine.Load()
 	space := engine.GetDiskSpace()
 	report.DiskSpace = DiskSpace{FreeBytes: space.FreeBytes, ReserveBytes: space.ReserveBytes}
+	report.SchedulerDelay = r.scheduler.sampleDelay(time.Now())
 	loads := r.loads.sampleLoads(report.Groups, time.Now())
 	for _, led := range report.Groups {
 		report.Usage = append(report.Usage, ShardUsage{StoredBytes: engine.EstimateGroupBytes(led.Group), ShardLoad: loads[led.Group]})

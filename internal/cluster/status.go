@@ -86,8 +86,12 @@ type NodeStatus struct {
 	IsSlow        bool        `json:"is_slow"`
 	// IsPartitioned is set while the node leads nothing because of a dead link.
 	IsPartitioned bool `json:"is_partitioned"`
-	LeaderCount   int  `json:"leader_count"`
-	ReplicaCount  int  `json:"replica_count"`
+	// IsCPUBound is set while the node leads fewer shards because it is short of CPU time.
+	IsCPUBound bool `json:"is_cpu_bound"`
+	// SchedulerDelayMicros is the mean time for which its goroutines wait for a processor.
+	SchedulerDelayMicros int64 `json:"scheduler_delay_us"`
+	LeaderCount          int   `json:"leader_count"`
+	ReplicaCount         int   `json:"replica_count"`
 	// LaggingReplicaCount counts the replicas that cannot take writes.
 	LaggingReplicaCount int `json:"lagging_replica_count"`
 	// StoredBytes sums the sizes of the node's shards, as their leaders measure them.
@@ -134,6 +138,7 @@ func (c *Coordinator) GetStatus() Status {
 		status.Nodes[index] = NodeStatus{
 			ID: node.ID, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress, AdminAddress: node.AdminAddress,
 			Zone: node.Zone, Version: node.Release, State: StateDown, Mode: node.Mode.String(), IsSlow: node.IsSlow, IsPartitioned: node.IsPartitioned,
+			IsCPUBound: node.IsCPUBound, SchedulerDelayMicros: observed.SchedulerDelays[node.ID].Microseconds(),
 			DiskFreeBytes: observed.DiskSpace[node.ID].FreeBytes, NodeHealth: observed.Health[node.ID],
 		}
 		if !node.IsDown {

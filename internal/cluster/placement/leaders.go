@@ -37,9 +37,9 @@ func ChooseLeader(current *topology.Topology, id base.ShardID, self base.NodeID)
 // leaderBalancer evens the number of slots for which each node is the preferred leader.
 type leaderBalancer struct {
 	editor *topology.Editor
-	// ledSlots and canLead are indexed by node id.
+	// ledSlots, canLead and isCPUBound are indexed by node id.
 	ledSlots            []int
-	canLead             []bool
+	canLead, isCPUBound []bool
 	lowSlots, highSlots float64
 	// isFrozen limits the changes to shards without a preferred leader.
 	isFrozen bool
@@ -50,12 +50,16 @@ type leaderBalancer struct {
 // new ranges as possible, which keeps the slot map small.
 func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base.NodeID) bool) {
 	b := &leaderBalancer{editor: editor, ledSlots: make([]int, editor.LastNodeID+1), canLead: make([]bool, editor.LastNodeID+1)}
+	b.isCPUBound = make([]bool, editor.LastNodeID+1)
+	for _, node := range editor.Nodes {
+		b.isCPUBound[node.ID] = node.IsCPUBound
+	}
 	// Some clients answer a redirect by asking every node for the slot map, and hang on a silent one.
 	b.isFrozen = slices.ContainsFunc(editor.Nodes, func(node *topology.Node) bool {
 		return node.IsDown && node.Mode == topology.ModeActive && !isDead(node.ID)
 	})
 	for id, shard := range editor.Shards {
-		b.ledSlots[shard.PreferredLeader] += b.computeWeight(id)
+		b.ledSlots[shard.PreferredLeader] += b.computeWeight(id, shard.PreferredLeader)
 	}
 	leaderCount, totalSlots := 0, 0
 	for _, node := range editor.Nodes {
@@ -74,14 +78,17 @@ func BalanceLeaders(editor *topology.Editor, tolerance float64, isDead func(base
 	}
 }
 
-// computeWeight returns the number of slots as which shard id counts. A hot one counts as one and a half
-// nodes' shares, which is what its two followers lead each once they have taken its leader's other shards.
-func (b *leaderBalancer) computeWeight(id base.ShardID) int {
-	slotCount := countSlots(id, b.editor.GetShardCount())
+// computeWeight returns the number of slots as which shard id counts on leader. A hot one counts as one and
+// a half nodes' shares, which is what its two followers lead each once they have taken its leader's other shards.
+func (b *leaderBalancer) computeWeight(id base.ShardID, leader base.NodeID) int {
+	weight := countSlots(id, b.editor.GetShardCount())
 	if b.editor.GetShard(id).IsHot {
-		return max(slotCount, base.SlotCount*3/2/len(b.editor.Nodes))
+		weight = max(weight, base.SlotCount*3/2/len(b.editor.Nodes))
 	}
-	return slotCount
+	if b.isCPUBound[leader] {
+		weight *= 2
+	}
+	return weight
 }
 
 // sweep makes every useful change that adds at most maxAddedRanges ranges to the slot map, and
@@ -115,7 +122,7 @@ func (b *leaderBalancer) isUseful(id base.ShardID, to base.NodeID) bool {
 	if from == 0 {
 		return true
 	}
-	return !b.isFrozen && b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= 2*b.computeWeight(id) &&
+	return !b.isFrozen && b.canLead[from] && !shard.IsPinned && b.ledSlots[from]-b.ledSlots[to] >= b.computeWeight(id, from)+b.computeWeight(id, to) &&
 		(float64(b.ledSlots[from]) > b.highSlots || float64(b.ledSlots[to]) < b.lowSlots)
 }
 
@@ -135,10 +142,9 @@ func (b *leaderBalancer) countAddedRanges(id base.ShardID, to base.NodeID) (coun
 }
 
 func (b *leaderBalancer) setLeader(id base.ShardID, to base.NodeID) {
-	slotCount := b.computeWeight(id)
 	b.editor.UpdateShard(id, func(shard *topology.Shard) {
-		b.ledSlots[shard.PreferredLeader] -= slotCount
-		b.ledSlots[to] += slotCount
+		b.ledSlots[shard.PreferredLeader] -= b.computeWeight(id, shard.PreferredLeader)
+		b.ledSlots[to] += b.computeWeight(id, to)
 		shard.PreferredLeader = to
 	})
 }

@@ -191,7 +191,7 @@ func readNodeIDs(decoder *deltaDecoder) (ids []base.NodeID) {
 
 // listFlags returns the flags of the node in encoding order.
 func (n *Node) listFlags() []*bool {
-	return []*bool{&n.IsDown, &n.IsSlow, &n.IsFaulty, &n.IsPartitioned}
+	return []*bool{&n.IsDown, &n.IsSlow, &n.IsFaulty, &n.IsPartitioned, &n.IsCPUBound}
 }
 
 // listStrings returns the text fields of the node in encoding order.

@@ -23,12 +23,7 @@ func TestLeaderOfAHotShardPassesItsOtherLeadershipsOn(t *testing.T) {
 				changeCount++
 			}
 		}
-		for _, shard := range m.Shards {
-			if shard.PreferredLeader == leader {
-				ledCount++
-			}
-		}
-		return ledCount, changeCount
+		return m.countLedShards(leader), changeCount
 	}
 	runLoad(shardRate, time.Second)
 	runLoad(hotRate, 2*time.Second)
@@ -44,7 +39,7 @@ func TestLeaderOfAHotShardPassesItsOtherLeadershipsOn(t *testing.T) {
 			t.Errorf("a new coordinator changed the topology %d times at a rate of %d", changeCount, rate)
 		}
 	}
-	if ledCount, _ := runLoad(shardRate, coolDelay+10*time.Second); ledCount < 27 {
+	if ledCount, _ := runLoad(shardRate, flagClearDelay+10*time.Second); ledCount < 27 {
 		t.Errorf("the node leads %d shards after the load has ended, expected at least 27", ledCount)
 	}
 }
@@ -52,7 +47,7 @@ func TestLeaderOfAHotShardPassesItsOtherLeadershipsOn(t *testing.T) {
 func TestEvenLoadMakesNoShardHot(t *testing.T) {
 	for _, shardCount := range []int{1, 3, 6, 180} {
 		m := newManagerModel(6, shardCount)
-		for ; m.elapsed < 2*hotDelay; m.elapsed += time.Second {
+		for ; m.elapsed < 2*flagSetDelay; m.elapsed += time.Second {
 			observed := m.observeTargets()
 			for id := range m.Shards {
 				observed.ShardUsage[id].ReadsPerSecond = 100_000 + int64(id)
@@ -63,4 +58,43 @@ func TestEvenLoadMakesNoShardHot(t *testing.T) {
 			t.Errorf("the busiest of %d shards is hot", shardCount)
 		}
 	}
+}
+
+func TestNodeThatIsShortOfCPULeadsFewerShards(t *testing.T) {
+	const slowNode = 5
+	for name, test := range map[string]struct {
+		shardRate                int64
+		typicalDelay, slowDelay  time.Duration
+		minLedCount, maxLedCount int
+	}{
+		"one slow node":       {170, 100 * time.Microsecond, 500 * time.Microsecond, 16, 20},
+		"all nodes slow":      {170, 400 * time.Microsecond, 500 * time.Microsecond, 30, 30},
+		"negligible delays":   {170, 10 * time.Microsecond, 100 * time.Microsecond, 30, 30},
+		"hardly any requests": {10, 100 * time.Microsecond, 500 * time.Microsecond, 30, 30},
+	} {
+		m := newManagerModel(12, 360)
+		for ; m.elapsed < time.Minute; m.elapsed += time.Second {
+			observed := m.observeTargets()
+			for id, shard := range m.Shards {
+				observed.ShardUsage[id].WritesPerSecond, observed.Leaderships[id].Node = test.shardRate, shard.PreferredLeader
+				observed.SchedulerDelays[shard.PreferredLeader] = test.typicalDelay
+			}
+			observed.SchedulerDelays[slowNode] = test.slowDelay
+			if m.planChanges(observed) && m.elapsed > 2*flagSetDelay {
+				t.Errorf("%s: the topology still changes at %v", name, m.elapsed)
+			}
+		}
+		if ledCount := m.countLedShards(slowNode); ledCount < test.minLedCount || ledCount > test.maxLedCount {
+			t.Errorf("%s: the node leads %d shards, expected %d to %d", name, ledCount, test.minLedCount, test.maxLedCount)
+		}
+	}
+}
+
+func (m *managerModel) countLedShards(node base.NodeID) (count int) {
+	for _, shard := range m.Shards {
+		if shard.PreferredLeader == node {
+			count++
+		}
+	}
+	return count
 }

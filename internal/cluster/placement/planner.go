@@ -260,6 +260,9 @@ func (p *planner) chooseReceiver(shard base.ShardID, from *nodeLoad) (best *node
 		if !p.hasSpace(node, shard, maxBalancingUsage) {
 			cost += 500
 		}
+		if node.getRatio(0) >= 1-p.Tolerance {
+			cost += 50 // Balancing would move the replica again, to a node that stores too little.
+		}
 		if best != nil && cost >= bestCost {
 			continue
 		}

@@ -74,5 +74,20 @@ func PlanReplicaChanges(current *topology.Topology, node base.NodeID, replicas [
 // BuildTarget returns the target of a group of current, for its replica on node.
 func BuildTarget(current *topology.Topology, group base.GroupID, node base.NodeID) multiraft.Target {
 	shard := current.GetShard(group.Shard())
-	return multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Leader: placement.ChooseLeader(current, group.Shard(), node)}
+	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Leader: placement.ChooseLeader(current, group.Shard(), node)}
+	// A node that is being drained stops leading at once, and then sends its state without delaying a client.
+	for _, replica := range shard.Departing {
+		if source := current.GetNode(replica.Node()); source.IsWorking() && source.Mode != topology.ModeActive && !source.IsSlow && !source.IsPartitioned {
+			target.StateSource = replica
+		}
+	}
+	if target.StateSource.Node() == node && target.Leader != 0 && shard.IsArriving(shard.FindReplica(target.Leader)) {
+		successors := slices.DeleteFunc(slices.Clone(shard.Replicas), func(replica base.ReplicaID) bool {
+			return shard.IsArriving(replica) || !current.GetNode(replica.Node()).CanLead()
+		})
+		if len(successors) > 0 {
+			target.Leader = successors[int(group.Shard())%len(successors)].Node()
+		}
+	}
+	return target
 }

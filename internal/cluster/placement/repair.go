@@ -27,13 +27,35 @@ func (p *planner) getExpectedCount(shard base.ShardID) int {
 	return p.editor.ReplicationFactor
 }
 
+// listRepairs returns the groups that may need a repair. Adjacent shards have the same leader, so
+// it alternates between the senders, and begins with those that have the fewest moves running.
+func (p *planner) listRepairs() (ids []base.ShardID) {
+	moveCounts, ranks := make([]int, len(p.nodes)), make([]int, len(p.targets))
+	for _, isMoving := range [...]bool{true, false} {
+		for id, shard := range p.editor.Groups {
+			if shard.IsMoving != isMoving || !p.IsAvailable(id) {
+				continue
+			}
+			if isMoving || shard.Reinstated != 0 || slices.ContainsFunc(p.targets[id], p.mustEvict) || len(shard.Replicas) < p.getExpectedCount(id) {
+				sender := p.getSender(id).ID
+				ids, ranks[id] = append(ids, id), moveCounts[sender]
+				moveCounts[sender]++
+			}
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b base.ShardID) int { return ranks[a] - ranks[b] })
+	return ids
+}
+
 // repairGroups replaces replicas on dead, drained and departing nodes, and adds missing ones.
 // Groups that have lost a copy go first.
 func (p *planner) repairGroups() {
+	ids := p.listRepairs()
 	for _, needsDownNode := range [...]bool{true, false} {
-		for id, shard := range p.editor.Groups {
+		for _, id := range ids {
+			shard := p.editor.GetShard(id)
 			// Only a replica that is down can block a move, so only that supersedes one.
-			if p.isPlanned[id] || !p.IsAvailable(id) || (shard.IsMoving && !needsDownNode) {
+			if p.isPlanned[id] || (shard.IsMoving && !needsDownNode) {
 				continue
 			}
 			if shard.Reinstated != 0 && !p.IsVoter(id, shard.Reinstated.Node()) {

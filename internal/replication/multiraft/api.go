@@ -121,6 +121,8 @@ type Target struct {
 	Voters  []base.ReplicaID
 	// Leader is the preferred leader, or 0 for no preference.
 	Leader base.NodeID
+	// StateSource, unless 0, is a follower that sends its state to a new replica in place of the leader.
+	StateSource base.ReplicaID
 }
 
 // ReplicaStatus describes one local replica.

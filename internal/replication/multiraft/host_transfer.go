@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -29,7 +30,14 @@ func (h *Host) startTransfers() {
 			status, _ := h.GetStatus(group)
 			return status.Term
 		},
+		LeadsAnyShard: h.leadsAnyShard,
 	}, h.serveState)
+}
+
+func (h *Host) leadsAnyShard() bool {
+	return slices.ContainsFunc(h.replicas.listReplicas(), func(hosted *hostedReplica) bool {
+		return hosted.group != base.SystemGroup && hosted.status.Load().Leader == h.config.Node
+	})
 }
 
 // watchPeer returns a context that ends when the host stops or peer is down. A silent peer would

@@ -50,8 +50,8 @@ type stateReceiver struct {
 	requestTime                     time.Duration
 	isTransferQueued, isReceiving   bool
 	nextTransferTime, transferDelay time.Duration
-	// repairCount rotates the source of a repair.
-	repairCount int
+	// attemptCount rotates the source of a transfer.
+	attemptCount int
 }
 
 func (s *stateReceiver) handleStateNeeded(from base.ReplicaID, item signal) {
@@ -62,6 +62,10 @@ func (s *stateReceiver) handleStateNeeded(from base.ReplicaID, item signal) {
 		s.stepRaft(&raftpb.Message{Type: raftpb.MsgApp, From: uint64(from), To: uint64(s.id), Term: item.term})
 	default:
 		s.lag.setCatchingUp(true)
+		// The follower may lag or be damaged, so every second attempt asks the leader.
+		if source := s.target.StateSource; source != 0 && source != s.id && s.core.isUp(source) && s.attemptCount%2 == 0 {
+			from = source
+		}
 		s.requestTransfer(Transfer{From: from, MinIndex: item.round})
 	}
 }
@@ -72,7 +76,7 @@ func (s *stateReceiver) requestRepair() {
 	if len(sources) == 0 {
 		return
 	}
-	source := sources[(max(slices.Index(sources, s.leader), 0)+s.repairCount)%len(sources)]
+	source := sources[(max(slices.Index(sources, s.leader), 0)+s.attemptCount)%len(sources)]
 	s.requestTransfer(Transfer{From: source, MinIndex: s.log.compactedIndex})
 }
 
@@ -120,7 +124,7 @@ func (c *Core) FinishTransfer(transfer Transfer) {
 func (s *stateReceiver) delayTransfer() {
 	s.transferDelay = min(max(2*s.transferDelay, minTransferDelay), maxTransferDelay)
 	s.isReceiving, s.nextTransferTime = false, s.core.Environment.GetElapsed()+s.transferDelay
-	s.repairCount++
+	s.attemptCount++
 }
 
 // ReportDamage starts the repair of a replica whose stored state is corrupt. The replica keeps its
@@ -139,7 +143,7 @@ func (s *stateReceiver) markDamaged(isHalted bool) {
 		s.proposals.abandonRequests(ErrNotProposed)
 	}
 	if !s.isDamaged {
-		s.isDamaged, s.lag.isCatchingUp, s.repairCount = true, true, 0
+		s.isDamaged, s.lag.isCatchingUp, s.attemptCount = true, true, 0
 		s.core.writeApplyState(s.replica)
 		s.publishStatus()
 	}

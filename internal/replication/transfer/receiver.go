@@ -49,7 +49,7 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 	if err != nil {
 		return err
 	}
-	release, err := s.admit(ctx, s.receiving, size.ByteCount)
+	release, err := s.receiving.admitTransfer(ctx, request.From, size.ByteCount)
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	stream := NewStream(connection, s.Pacer)
+	stream := s.newStream(connection)
 	description, err := requestSelection(stream, size.Selection)
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ func (s *Service) estimateState(requested selection) (estimate, error) {
 	return estimate{selection{Group: requested.Group}, stateBytes + min(changeBytes, stateBytes)}, nil
 }
 
-func (s *Service) sendState(ctx context.Context, stream *Stream) error {
+func (s *Service) sendState(ctx context.Context, to base.NodeID, stream *Stream) error {
 	request, err := stream.ReadChunk()
 	if err != nil {
 		return err
@@ -65,7 +65,7 @@ func (s *Service) sendState(ctx context.Context, stream *Stream) error {
 	if err != nil || decoder.Err() != nil {
 		return errors.Join(decoder.Err(), err)
 	}
-	release, err := s.admit(ctx, s.sending, size.ByteCount)
+	release, err := s.sending.admitTransfer(ctx, to, size.ByteCount)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"time"
 
@@ -37,12 +38,22 @@ var (
 type Stream struct {
 	connection net.Conn
 	pacer      *pace.Pacer
-	buffer     []byte
+	// isPaced may be nil, which means always.
+	isPaced func() bool
+	buffer  []byte
 }
 
 // NewStream returns a stream on connection, which the caller closes.
 func NewStream(connection net.Conn, pacer *pace.Pacer) *Stream {
 	return &Stream{connection: connection, pacer: pacer}
+}
+
+func (s *Stream) waitForBytes(ctx context.Context, byteCount int) error {
+	if s.isPaced != nil && !s.isPaced() {
+		runtime.Gosched()
+		return ctx.Err()
+	}
+	return s.pacer.WaitForBytes(ctx, pace.PriorityRedundancy, byteCount)
 }
 
 // WriteChunk sends one message.
@@ -83,7 +94,7 @@ func (s *Stream) ReadChunk() ([]byte, error) {
 func (s *Stream) SendRecords(ctx context.Context, source base.Source) error {
 	var chunk []byte
 	sendChunk := func() error {
-		err := s.pacer.WaitForBytes(ctx, pace.PriorityRedundancy, len(chunk))
+		err := s.waitForBytes(ctx, len(chunk))
 		if err == nil {
 			err = s.WriteChunk(chunk)
 		}
@@ -114,7 +125,7 @@ func (s *Stream) ReceiveRecords(ctx context.Context, visit func(base.Record) err
 		if err != nil || len(chunk) == 0 {
 			return err
 		}
-		err = s.pacer.WaitForBytes(ctx, pace.PriorityRedundancy, len(chunk))
+		err = s.waitForBytes(ctx, len(chunk))
 		for decoder := base.NewDecoder(chunk); decoder.Len() > 0 && err == nil; {
 			record := readRecord(&decoder)
 			err = decoder.Err()

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -66,6 +68,36 @@ func TestStagedStatesStayOutOfTheDiskReserve(t *testing.T) {
 		time.AfterFunc(time.Hour, func() { ledger.release(200) })
 		if err := errors.Join(ledger.reserve(t.Context(), 200), ledger.reserve(t.Context(), 200)); err != nil || time.Since(start) < time.Hour+spaceReportDelay {
 			t.Fatalf("the second state was admitted after %v with error %v, expected it to wait for the first", time.Since(start), err)
+		}
+	})
+}
+
+func TestSlowPeerDoesNotDelayTheTransfersOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transfers := newLimiter(memory.NewAccount(1))
+		for range 2 * maxLargeCount {
+			go func() { _, _ = transfers.admitTransfer(t.Context(), 1, largeBytes) }()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if _, err := transfers.admitTransfer(ctx, 2, largeBytes); err != nil {
+			t.Fatalf("the transfer of the second peer was not admitted: %v", err)
+		}
+	})
+}
+
+func TestStreamIsPacedOnlyWhileTheNodeLeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isLeading bool
+		service := Service{Config: Config{Pacer: pace.New(pace.Options{}), LeadsAnyShard: func() bool { return isLeading }}}
+		stream := service.newStream(nil)
+		for _, isLeading = range []bool{false, true} {
+			start := time.Now()
+			err := errors.Join(stream.waitForBytes(t.Context(), 64<<20), stream.waitForBytes(t.Context(), 64<<20))
+			if delay := time.Since(start); err != nil || (delay > 0) != isLeading {
+				t.Errorf("delay = %v with error %v, while the node leads: %t", delay, err, isLeading)
+			}
 		}
 	})
 }

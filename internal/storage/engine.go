@@ -50,6 +50,7 @@ type Engine struct {
 	// ingestMutex serializes the changes of Pebble's contents, which are all ingestions.
 	ingestMutex       sync.Mutex
 	ingestWaiterCount atomic.Int32
+	replacements      replacementQueue
 	// snapshot is nil while the database is not open.
 	snapshot atomic.Pointer[sharedSnapshot]
 	// snapshotCount includes the earlier snapshots that views still use.

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -64,68 +65,133 @@ func (l *Loader) installChanges() error {
 	})
 }
 
+// replacement is one call of replaceGroup. space is 0 if it drops the group.
+type replacement struct {
+	space   keyspace
+	next    descriptor
+	runs    []changeRun
+	outputs []*stagedFiles
+	// ingestMutex guards the result.
+	isDone bool
+	err    error
+}
+
+// replacementQueue holds the replacements that wait for ingestMutex.
+type replacementQueue struct {
+	mutex   sync.Mutex
+	waiting []*replacement
+}
+
 // replaceGroup atomically and durably deletes the keyspace of the group id, if there is one, and
 // adds the files of loader, unless it is nil.
 func (e *Engine) replaceGroup(id base.GroupID, loader *Loader) error {
-	next, space := descriptor{group: id}, keyspace(0)
-	var runs []changeRun
-	deletion, addition := &stagedFiles{engine: e, fileBytes: maxFileBytes}, &stagedFiles{engine: e, fileBytes: maxFileBytes}
-	defer deletion.discard()
-	defer addition.discard()
-	outputs := []*stagedFiles{deletion, addition}
+	own := &replacement{next: descriptor{group: id}}
 	if loader != nil {
-		space, next.applied, next.changeLogStart = loader.space, loader.applied, loader.applied.Index
+		addition := &stagedFiles{engine: e, fileBytes: maxFileBytes}
+		defer addition.discard()
+		own.space, own.next.applied, own.next.changeLogStart = loader.space, loader.applied, loader.applied.Index
 		if loader.changePart != nil {
 			defer loader.changePart.files.discard() // They are only linked, not ingested.
-			runs, next.changeLogStart = appendRun(nil, loader.describeRun(loader.changePart)), min(loader.afterIndex, loader.applied.Index)
+			own.runs, own.next.changeLogStart = appendRun(nil, loader.describeRun(loader.changePart)), min(loader.afterIndex, loader.applied.Index)
 		}
-		outputs = append(outputs, loader.listOutputs()...)
-		if err := addition.set(space.encodeKey(sectionDescriptor, nil), next.encode(runs)); err != nil {
+		own.outputs = append(loader.listOutputs(), addition)
+		if err := addition.set(own.space.encodeKey(sectionDescriptor, nil), own.next.encode(own.runs)); err != nil {
 			return err
 		}
 		if err := addition.finishFile(); err != nil {
 			return err
 		}
 	}
+	e.replacements.mutex.Lock()
+	e.replacements.waiting = append(e.replacements.waiting, own)
+	e.replacements.mutex.Unlock()
 
 	e.lockIngestion()
 	defer e.ingestMutex.Unlock()
+	if !own.isDone {
+		batch := e.takeReplacements(own)
+		err := e.ingestReplacements(batch)
+		for _, finished := range batch {
+			finished.isDone, finished.err = true, err
+		}
+	}
+	return own.err
+}
+
+// findStoredKeyspace returns 0 if Pebble has no keys of the group id. The caller holds ingestMutex.
+func (e *Engine) findStoredKeyspace(id base.GroupID) keyspace {
+	// Only holders of ingestMutex change space and isStored.
+	if group := e.findGroup(id); group != nil && group.isStored {
+		return group.space
+	}
+	return 0
+}
+
+// takeReplacements dequeues first, and the replacements that can share its ingestion. Those delete nothing,
+// so a view of their groups is right with either snapshot.
+func (e *Engine) takeReplacements(first *replacement) []*replacement {
+	batch, isTaken := []*replacement{first}, map[base.GroupID]bool{first.next.group: true}
+	e.replacements.mutex.Lock()
+	defer e.replacements.mutex.Unlock()
+	e.replacements.waiting = slices.DeleteFunc(e.replacements.waiting, func(other *replacement) bool {
+		id := other.next.group
+		if other.space == 0 || isTaken[id] || e.findStoredKeyspace(id) != 0 {
+			return other == first
+		}
+		batch, isTaken[id] = append(batch, other), true
+		return true
+	})
+	return batch
+}
+
+// ingestReplacements carries out the result of takeReplacements.
+func (e *Engine) ingestReplacements(batch []*replacement) error {
+	first := batch[0]
 	if e.snapshot.Load() == nil {
 		return ErrClosed
 	}
-	group := e.findGroup(id)
-	if group == nil && loader == nil {
+	if len(batch) == 1 && first.space == 0 && e.findGroup(first.next.group) == nil {
 		return nil
 	}
-	// Only holders of ingestMutex change space and isStored.
-	var previousSpace keyspace
-	if group != nil && group.isStored {
-		previousSpace = group.space
+	deletion, previousSpace := &stagedFiles{engine: e, fileBytes: maxFileBytes}, e.findStoredKeyspace(first.next.group)
+	defer deletion.discard()
+	if previousSpace != 0 {
 		if err := deletion.deleteRange(keyspaceRange{previousSpace, previousSpace}.encodeBounds()); err != nil {
 			return err
 		}
 	}
+	var runs []changeRun
+	outputs := []*stagedFiles{deletion}
+	for _, added := range batch {
+		outputs, runs = append(outputs, added.outputs...), append(runs, added.runs...)
+	}
 	return e.ingest(outputs, runs, func() {
-		e.switchKeyspace(space, next, runs)
-		e.removeKeyspaceLabel(previousSpace, id)
-		e.createKeyspaceLabel(space, id)
+		e.switchKeyspace(first, e.newSnapshot())
+		e.removeKeyspaceLabel(previousSpace, first.next.group)
+		for _, added := range batch[1:] {
+			e.switchKeyspace(added, nil)
+		}
+		for _, added := range batch {
+			e.createKeyspaceLabel(added.space, added.next.group)
+		}
 	})
 }
 
-// switchKeyspace publishes the ingestion that has moved a group to space, or dropped it if space is 0.
-func (e *Engine) switchKeyspace(space keyspace, stored descriptor, runs []changeRun) {
-	snapshot := e.newSnapshot()
+// switchKeyspace publishes an ingested replacement together with snapshot, which is nil if the current one includes it.
+func (e *Engine) switchKeyspace(ingested *replacement, snapshot *sharedSnapshot) {
 	e.mutex.Lock()
-	group := e.openGroupLocked(stored.group)
-	if space == 0 {
-		delete(e.groups, stored.group)
+	group := e.openGroupLocked(ingested.next.group)
+	if ingested.space == 0 {
+		delete(e.groups, ingested.next.group)
 		e.groupCount.Add(-1)
 	}
 	// A view must get the old keyspace with the old snapshot, or the new with the new.
 	group.mutex.Lock()
-	snapshot = e.publishSnapshot(snapshot)
-	group.resetLocked(space, stored, runs)
-	group.isDropped, group.damage, group.isFlushBlocked, group.isDescriptorLost = space == 0, nil, false, false
+	if snapshot != nil {
+		snapshot = e.publishSnapshot(snapshot)
+	}
+	group.resetLocked(ingested.space, ingested.next, ingested.runs)
+	group.isDropped, group.damage, group.isFlushBlocked, group.isDescriptorLost = ingested.space == 0, nil, false, false
 	group.mutex.Unlock()
 	e.mutex.Unlock()
 	snapshot.release()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,19 +31,19 @@ const (
 	refusalDeadline                    = 100 * time.Millisecond
 	recoveryInterval                   = 100 * time.Millisecond
 	// cappedNetworkRate is shared by all traffic between the nodes.
-	cappedNetworkRate = "200mbit"
+	cappedNetworkRate = "100mbit"
 )
 
 var (
 	overloadDuration    = flag.Duration("overload-duration", time.Minute, "duration of the excess load in the overload/ scenarios")
-	overloadThreadCount = flag.Int("overload-threads", 2, "GOMAXPROCS of each server in the overload/ scenarios")
+	overloadThreadCount = flag.Int("overload-threads", max(runtime.NumCPU()/4, 1), "GOMAXPROCS of each server in the overload/ and isolation/flooded scenarios")
 )
 
 func listOverloadScenarios() []scenario {
 	return []scenario{
 		{"overload/three-times-peak", overloadRun{concurrency: 8192, normalLoad: 0.5}.measure},
 		{"overload/three-times-peak-merchant", overloadRun{concurrency: 8192, normalLoad: 0.5, merchantFraction: 0.5}.measure},
-		{"overload/capped-network", overloadRun{concurrency: 2048, normalLoad: 3, isCapped: true}.measure},
+		{"overload/capped-network", overloadRun{concurrency: 2048, normalLoad: 1.5, isCapped: true}.measure},
 		{"overload/client-pause", func(t *trial) error { return t.withConfinedCluster(t.measureClientPause) }},
 	}
 }
@@ -107,7 +108,7 @@ func (r overloadRun) measure(t *trial) error {
 func setNetworkCap(ctx context.Context, s system, isCapped bool) error {
 	script := "qdisc del dev lo root\n"
 	if isCapped {
-		script = "qdisc add dev lo root handle 1: prio bands 4\nqdisc add dev lo parent 1:4 tbf rate " + cappedNetworkRate + " burst 128kb latency 100ms\n"
+		script = "qdisc add dev lo root handle 1: htb\nclass add dev lo parent 1: classid 1:4 htb rate " + cappedNetworkRate + " burst 128kb cburst 128kb quantum 65536\n"
 		for _, node := range s.Nodes() {
 			_, port, _ := net.SplitHostPort(node.PeerAddress)
 			for _, field := range []string{"sport", "dport"} {

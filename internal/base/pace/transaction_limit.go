@@ -173,7 +173,7 @@ func (l *transactionLimit) updateOverloadLimit() {
 		s.referenceLimit, s.referenceDelay = s.overloadLimit, l.lastDelay
 	} else if s.overloadLimit <= s.referenceLimit/3 {
 		if standingDelay >= s.referenceDelay*4/5 { // A slow disk or peer causes this delay, and refusals do not reduce it.
-			s.raisedTarget, target = baseDelayFactor*standingDelay, baseDelayFactor*standingDelay
+			s.raisedTarget, target = 2*standingDelay, 2*standingDelay
 		}
 		s.referenceLimit, s.referenceDelay = s.overloadLimit, l.lastDelay
 	}

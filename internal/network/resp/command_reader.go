@@ -17,8 +17,9 @@ const (
 	// MaxArgumentCount limits the number of arguments of one request.
 	MaxArgumentCount = 1 << 20
 
-	maxInlineBytes = 64 << 10
-	maxHeaderBytes = 32
+	maxInlineBytes       = 64 << 10
+	maxHeaderBytes       = 32
+	maxShortHeaderDigits = 5
 	// maxDiscardedBytes limits a bulk string that is skipped. A longer one is a protocol error.
 	maxDiscardedBytes = 512 << 20
 
@@ -158,6 +159,9 @@ func (r *CommandReader) Next() ([][]byte, error) {
 			if r.position == len(r.buffer) {
 				return nil, nil
 			}
+			if r.parseSmallRequest() {
+				return r.arguments, nil
+			}
 			if r.buffer[r.position] != byte(KindArray) {
 				if isComplete, err := r.parseInlineRequest(); !isComplete {
 					return nil, err
@@ -175,6 +179,43 @@ func (r *CommandReader) Next() ([][]byte, error) {
 			return r.finishRequest(), nil
 		}
 	}
+}
+
+// parseSmallRequest consumes the next request in one pass, if it is complete, valid and small. Otherwise it
+// consumes nothing, and leaves the request to the incremental parser.
+func (r *CommandReader) parseSmallRequest() bool {
+	input := r.buffer[r.position:min(len(r.buffer), r.position+r.MaxRequestBytes)]
+	count, offset := parseShortHeader(input, KindArray)
+	if count == 0 || count > cap(r.arguments) {
+		return false
+	}
+	arguments := r.arguments[:count]
+	for index := range arguments {
+		length, headerBytes := parseShortHeader(input[offset:], KindBulkString)
+		end := offset + headerBytes + length
+		if headerBytes == 0 || end+2 > len(input) || input[end] != '\r' || input[end+1] != '\n' {
+			return false
+		}
+		arguments[index], offset = input[end-length:end:end], end+2
+	}
+	r.position += offset
+	r.arguments, r.requestStart = arguments, r.position
+	return true
+}
+
+// parseShortHeader returns zeros unless input starts with a line of kind and up to maxShortHeaderDigits digits.
+func parseShortHeader(input []byte, kind Kind) (number, headerBytes int) {
+	if len(input) < len("$0\r\n") || input[0] != byte(kind) {
+		return 0, 0
+	}
+	end := 1
+	for ; end <= maxShortHeaderDigits && end+2 < len(input) && input[end]-'0' <= 9; end++ {
+		number = 10*number + int(input[end]-'0')
+	}
+	if end == 1 || input[1] == '0' && end > 2 || input[end] != '\r' || input[end+1] != '\n' {
+		return 0, 0
+	}
+	return number, end + 2
 }
 
 func (r *CommandReader) finishRequest() [][]byte {

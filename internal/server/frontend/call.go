@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -55,7 +56,6 @@ type call struct {
 
 	// These fields are guarded by pipeline.mutex.
 	pipeline   *pipeline
-	next       *call
 	sequence   uint64
 	isFinished bool
 	deferral
@@ -84,32 +84,53 @@ type call struct {
 	started *txn.Transaction
 }
 
-// callPool holds lists of calls that are linked by next and not yet reset. The reader resets a whole
-// list at once, so that the cache misses overlap, and the writer does not modify its calls.
-var callPool sync.Pool
+// callList is a stack of unused calls.
+type callList struct {
+	count   int
+	isReset bool
+	calls   [maxRecycledCount]*call
+}
+
+// callPool holds lists of calls. The reader resets a whole list at once, so that
+// the cache misses overlap, and the writer does not modify its calls.
+var (
+	callPool      sync.Pool
+	emptyListPool = sync.Pool{New: func() any { return new(callList) }}
+)
 
 func (c *connection) newCall() *call {
 	if c.spareCalls == nil {
 		c.spareCalls = takeCalls()
 	}
-	call := c.spareCalls
-	c.spareCalls, call.next = call.next, nil
+	list := c.spareCalls
+	list.count--
+	call := list.calls[list.count]
+	list.calls[list.count] = nil
+	if list.count == 0 {
+		emptyListPool.Put(list)
+		c.spareCalls = nil
+	}
 	call.version, call.arrivalTime, call.byteCount = c.version, c.arrivalTime, callOverheadBytes
 	return call
 }
 
 // takeCalls returns a list of at least one unused call.
-func takeCalls() *call {
-	first, _ := callPool.Get().(*call)
-	if first == nil {
-		first = &call{}
-		first.request.Done, first.transaction.Done = first, first
-		first.request.Operations, first.request.Replies = first.firstOperation[:0], first.firstReply[:0]
+func takeCalls() *callList {
+	list, _ := callPool.Get().(*callList)
+	if list == nil {
+		added := &call{}
+		added.request.Done, added.transaction.Done = added, added
+		added.request.Operations, added.request.Replies = added.firstOperation[:0], added.firstReply[:0]
+		list = emptyListPool.Get().(*callList)
+		list.calls[0], list.count = added, 1
 	}
-	for current := first; current != nil; current = current.next {
-		current.reset()
+	if !list.isReset {
+		for _, call := range list.calls[:list.count] {
+			call.reset()
+		}
 	}
-	return first
+	list.isReset = true
+	return list
 }
 
 // releaseSpareCalls keeps a connection that waits for a request from holding unused calls.
@@ -137,33 +158,18 @@ func (c *call) reset() {
 	c.pipeline, c.isFinished, c.deferral, c.reservedBytes = nil, false, deferral{}, 0
 }
 
-// recycledCalls collects the calls whose replies are encoded into lists for callPool.
-type recycledCalls struct {
-	first, last *call
-	count       int
+func (c *call) isRecyclable() bool {
+	return c.byteCount <= maxRecycledBytes && !c.isReplyShared && (c.summary.command == nil || c.summary.command.name != "exec")
 }
 
-func (r *recycledCalls) add(finished *call) {
-	if finished.byteCount > maxRecycledBytes || finished.isReplyShared || finished.summary.command != nil && finished.summary.command.name == "exec" {
-		r.flush()
-		return
-	}
-	// Consecutive calls of a pipeline are already linked.
-	r.count++
-	if r.first == nil {
-		r.first = finished
-	}
-	r.last = finished
-	if r.count == maxRecycledCount {
-		r.flush()
-	}
-}
-
-func (r *recycledCalls) flush() {
-	if r.first != nil {
-		r.last.next = nil
-		callPool.Put(r.first)
-		*r = recycledCalls{}
+// recycleCalls moves the elements of calls that are not nil, at most maxRecycledCount, to callPool.
+func recycleCalls(calls []*call) {
+	calls = slices.DeleteFunc(calls, func(call *call) bool { return call == nil })
+	if len(calls) > 0 {
+		list := emptyListPool.Get().(*callList)
+		list.count, list.isReset = copy(list.calls[:], calls), false
+		clear(calls)
+		callPool.Put(list)
 	}
 }
 

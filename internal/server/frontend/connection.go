@@ -58,7 +58,7 @@ type connection struct {
 	admittedGroups []base.GroupID
 	// pendingValueBytes is the size of the largest write since all calls were last finished.
 	pendingValueBytes int
-	spareCalls        *call
+	spareCalls        *callList
 	order             orderTracker
 	multi             multiState
 }

@@ -16,17 +16,16 @@ const (
 	ringDepthFactor = 8
 )
 
-// pipeline is the queue of a connection's calls, in request order:
-//
-//	head ... (finished, waiting for the writer) ... firstUnfinished ... tail
+// pipeline is the queue of a connection's calls, in request order: first those in finished, which wait for
+// the writer, and then those in ring. Both are arrays, so that the cache misses of consecutive calls overlap.
 type pipeline struct {
 	connection *connection
 	// finishedSequence is the sequence number up to which all calls have finished.
 	finishedSequence atomic.Uint64
 
-	mutex                       sync.Mutex
-	readerWakeup, writerWakeup  sync.Cond
-	head, firstUnfinished, tail *call
+	mutex                      sync.Mutex
+	readerWakeup, writerWakeup sync.Cond
+	finished                   []*call
 	// ring holds the calls after finishedSequence, by sequence number modulo its length, which is a power of two.
 	ring            []*call
 	lastSequence    uint64 // written only by the reader
@@ -76,8 +75,9 @@ func (p *pipeline) add(added *call) (isFull bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.countRingCalls() == len(p.ring) {
-		p.ring = make([]*call, 2*len(p.ring))
-		for call := p.firstUnfinished; call != nil; call = call.next {
+		calls := p.ring
+		p.ring = make([]*call, 2*len(calls))
+		for _, call := range calls {
 			*p.getRingElement(call.sequence) = call
 		}
 	}
@@ -86,15 +86,7 @@ func (p *pipeline) add(added *call) (isFull bool) {
 	*p.getRingElement(added.sequence) = added
 	if !added.isFinished {
 		p.unfinishedCount++
-	}
-	if p.head == nil {
-		p.head = added
-	} else {
-		p.tail.next = added
-	}
-	p.tail = added
-	if p.firstUnfinished == nil {
-		p.firstUnfinished = added
+	} else if p.countRingCalls() == 1 {
 		p.skipFinishedCalls()
 	}
 	p.addBytes(added.byteCount)
@@ -126,18 +118,20 @@ func (p *pipeline) hasCapacity(percent int) bool {
 }
 
 func (p *pipeline) skipFinishedCalls() {
-	var last *call
-	for p.firstUnfinished != nil && p.firstUnfinished.isFinished {
-		last, p.firstUnfinished = p.firstUnfinished, p.firstUnfinished.next
-		*p.getRingElement(last.sequence) = nil
-		p.unchargedBytes -= last.reservedBytes
-		if last.kind == callTransaction {
-			last.started = nil
+	sequence := p.finishedSequence.Load()
+	for ; sequence < p.lastSequence; sequence++ {
+		element := p.getRingElement(sequence + 1)
+		call := *element
+		if !call.isFinished {
+			break
+		}
+		*element, p.finished = nil, append(p.finished, call)
+		p.unchargedBytes -= call.reservedBytes
+		if call.kind == callTransaction {
+			call.started = nil
 		}
 	}
-	if last != nil {
-		p.finishedSequence.Store(last.sequence)
-	}
+	p.finishedSequence.Store(sequence)
 }
 
 // replaceReservation releases releasedBytes, and holds heldBytes until the calls up to sequence have finished.
@@ -157,7 +151,7 @@ func (p *pipeline) replaceReservation(releasedBytes, heldBytes int, sequence uin
 func (p *pipeline) flush() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.head != p.firstUnfinished {
+	if len(p.finished) > 0 {
 		p.writerWakeup.Signal()
 	}
 	p.updateAccount()
@@ -178,7 +172,7 @@ func (p *pipeline) finish(call *call, replyBytes int) {
 	call.byteCount += replyBytes
 	p.signalEvent(call, eventSubmitted)
 	p.signalEvent(call, eventFinished)
-	if call == p.firstUnfinished {
+	if call.sequence == p.finishedSequence.Load()+1 {
 		p.skipFinishedCalls()
 		p.writerWakeup.Signal()
 		p.readerWakeup.Signal()
@@ -203,21 +197,16 @@ func (p *pipeline) waitUntilFinished(sequence uint64) {
 	}
 }
 
-// takeFinished blocks until the oldest call has finished, and removes it and the finished calls
-// behind it. They are linked from first up to, but excluding, end. first is nil once the pipeline
-// is closed and empty.
-func (p *pipeline) takeFinished() (first, end *call) {
+// takeFinished blocks until the oldest call has finished, and removes it and the finished calls behind it.
+// It takes ownership of the buffer spare. The result is empty once the pipeline is closed and empty.
+func (p *pipeline) takeFinished(spare []*call) (calls []*call) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.head == p.firstUnfinished && (p.head != nil || !p.isClosed || p.isSubmittingDeferred) {
+	for len(p.finished) == 0 && (p.countRingCalls() > 0 || !p.isClosed || p.isSubmittingDeferred) {
 		p.writerWakeup.Wait()
 	}
-	first, end = p.head, p.firstUnfinished
-	p.head = end
-	if end == nil {
-		p.tail = nil
-	}
-	return first, end
+	calls, p.finished = p.finished, spare[:0]
+	return calls
 }
 
 // release frees the memory of calls whose replies were written.

@@ -16,6 +16,9 @@ import (
 // flushBytes is the amount of encoded replies at which the writer stops coalescing.
 const flushBytes = 64 << 10
 
+// maxRetainedCallCount bounds the capacity of the two lists of finished calls that an idle connection keeps.
+const maxRetainedCallCount = 2048
+
 // bufferPool keeps idle connections from holding reply buffers.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -33,27 +36,35 @@ type replyWriter struct {
 
 // run returns when the pipeline is closed and empty. After a write error it discards replies.
 func (w *replyWriter) run() {
+	var calls []*call
 	for {
-		first, end := w.connection.pipeline.takeFinished()
-		if first == nil {
+		calls = w.connection.pipeline.takeFinished(calls)
+		if len(calls) == 0 {
 			return
 		}
-		w.checkDuration(first)
+		w.checkDuration(calls[0])
 		pooled := bufferPool.Get().(*[]byte)
 		w.buffer = *pooled
-		var recycled recycledCalls
-		for next := first; next != end; {
-			call := next
-			next = call.next
-			w.encodeReply(call)
-			w.countCall(call)
-			w.encodedBytes += call.byteCount
-			recycled.add(call)
-			if len(w.buffer) >= flushBytes || next == end {
-				w.flush()
+		for chunk := range slices.Chunk(calls, maxRecycledCount) {
+			for _, call := range chunk { // This short loop takes the cache misses of the chunk together.
+				w.countCall(call)
 			}
+			for index, call := range chunk {
+				w.encodeReply(call)
+				w.encodedBytes += call.byteCount
+				if !call.isRecyclable() {
+					chunk[index] = nil
+				}
+				if len(w.buffer) >= flushBytes {
+					w.flush()
+				}
+			}
+			recycleCalls(chunk)
 		}
-		recycled.flush()
+		w.flush()
+		if cap(calls) > maxRetainedCallCount {
+			calls = nil
+		}
 		*pooled, w.buffer = w.buffer, nil
 		bufferPool.Put(pooled)
 		w.updateMetrics()

@@ -188,9 +188,9 @@ func TestIDLastsForTheRetentionAndThenTheShardIsIdle(t *testing.T) {
 func TestCoordinatorWithASlowerClockPassesItsOldWatermark(t *testing.T) {
 	c := newTestCluster(t, 0, 4)
 	home := c.findNode([]byte("{d}"))
-	home.core.network.lastSequence = 1 << 50
+	home.core.coordinator.lastSequence = 1 << 50
 	c.expectReply(c.credit("{d}1", "a"), 3*time.Second, "OK", nil)
-	home.core.network.lastSequence = 0
+	home.core.coordinator.lastSequence = 0
 	c.expectReply(c.credit("{d}2", "a"), 0, "OK", nil)
 }
 

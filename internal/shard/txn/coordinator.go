@@ -25,7 +25,6 @@ var (
 // coordinator runs the attempts of the transactions whose homes this node leads.
 type coordinator struct {
 	*network
-	proposer *proposer
 	// jobs holds each transaction that has an attempt. jobsByID indexes them by Transaction.idHash.
 	jobs     jobTable
 	jobsByID map[uint64]*Transaction
@@ -46,9 +45,9 @@ type coordinator struct {
 	participants []record.Participant
 }
 
-func newCoordinator(n *network, proposer *proposer) *coordinator {
+func newCoordinator(n *network) *coordinator {
 	return &coordinator{
-		network: n, proposer: proposer, jobsByID: map[uint64]*Transaction{},
+		network: n, jobsByID: map[uint64]*Transaction{},
 		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{}, limits: participantLimits{},
 	}
 }
@@ -119,7 +118,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 	if isExecuted {
 		job.phase = phaseExecuting
 		action := kv.Action{Kind: kv.ActionExecute, Key: job.key, ID: job.id, Digest: job.digest, Operations: job.parts[0].operations}
-		c.proposer.addAction(job.group, &action, request{}, true, 0)
+		c.handover.addAction(job.group, &action, true, 0)
 	} else {
 		job.phase, c.jobsByID[job.idHash] = phaseVoting, job
 		attemptCounters[job.schedule].Inc()
@@ -141,7 +140,7 @@ func (c *coordinator) waitForID(job, owner *Transaction) {
 	}
 	c.startTimeouts(job)
 	job.idOwner, owner.resends = owner, append(owner.resends, job)
-	c.proposer.expedite(job.group)
+	c.handover.expediteActions(job.group)
 }
 
 // advanceAttempt decides the attempt of job, or sends the requests that are due.
@@ -202,7 +201,7 @@ func (c *coordinator) sendDueRequests(job *Transaction) {
 func (c *coordinator) proposeStage(job *Transaction) {
 	job.stage, job.needsProposal = stageProposed, false
 	action := kv.Action{Kind: kv.ActionStage, Key: job.key, ID: job.id, Digest: job.digest, Participants: c.listParticipants(job, false)}
-	c.proposer.addAction(job.group, &action, request{}, true, 0)
+	c.handover.addAction(job.group, &action, true, 0)
 }
 
 // listParticipants returns a list that is valid until the next call.
@@ -359,7 +358,8 @@ func (c *coordinator) withdraw(job *Transaction, cause error) {
 }
 
 // handleResult receives the result of an action of the home.
-func (c *coordinator) handleResult(proposed *request, result kv.Result, err error) {
+func (c *coordinator) handleResult(proposed *homeResult) {
+	result, err := proposed.result, proposed.err
 	switch job := c.jobs.findJob(proposed.key); {
 	case job == nil:
 	case proposed.kind == kv.ActionExecute:

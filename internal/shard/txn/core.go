@@ -61,30 +61,13 @@ type Environment interface {
 // Core is the coordinator and the participant of one node. It is not safe for concurrent use.
 // Call Flush after each batch of inputs.
 type Core struct {
-	network     *network
-	coordinator *coordinator
-	participant *participant
-	proposer    *proposer
-	prober      *prober
-	reader      *reader
-	readServer  *readServer
-	orphans     *orphanSearch
-	reclaimer   *reclaimer
+	*coordinatorRole
+	*participantRole
 }
 
 // NewCore returns the Core of node. It remembers each transaction id for at least retention.
 func NewCore(node base.NodeID, environment Environment, retention time.Duration) *Core {
-	n := newNetwork(node, environment)
-	c := &Core{network: n, proposer: &proposer{network: n, queues: map[base.GroupID]*proposalQueue{}}}
-	c.coordinator = newCoordinator(n, c.proposer)
-	c.participant = &participant{network: n, proposer: c.proposer, forwarder: forwarder{network: n, pending: map[kv.AttemptKey]pendingForward{}}}
-	c.prober = &prober{network: n, participant: c.participant, probes: map[uint64]*probe{}}
-	c.reader = &reader{network: n, reads: map[uint64]*Read{}}
-	c.readServer = &readServer{network: n, prober: c.prober, proposer: c.proposer, sessions: map[sessionKey]*readSession{}}
-	c.orphans = &orphanSearch{network: n}
-	c.reclaimer = &reclaimer{network: n, retention: retention}
-	c.proposer.handleResult = c.handleResult
-	return c
+	return &Core{newCoordinatorRole(node, environment), newParticipantRole(node, environment, retention)}
 }
 
 // Begin starts coordinating transaction.
@@ -92,19 +75,19 @@ func (c *Core) Begin(transaction *Transaction) { c.coordinator.addTransaction(tr
 
 // BeginRead starts a read-only transaction.
 func (c *Core) BeginRead(read *Read) {
-	c.network.updateTime()
+	c.reader.updateTime()
 	c.reader.addRead(read)
 }
 
 // Probe is that of kv.TransactionHandler.
 func (c *Core) Probe(group base.GroupID, intents []kv.Pending, done func(hasCommit bool, err error)) {
-	c.network.updateTime()
+	c.prober.updateTime()
 	c.prober.startProbe(group, intents, done)
 }
 
 // HandleEvents is that of kv.TransactionHandler.
 func (c *Core) HandleEvents(group base.GroupID, events kv.Events) {
-	c.network.updateTime()
+	c.participant.updateTime()
 	c.participant.handleEvents(group, events)
 }
 
@@ -113,76 +96,27 @@ func (c *Core) HandleLeadershipChange() { c.orphans.hasLeadershipChanged = true 
 
 // Receive handles a packet of another Core, and takes ownership of it.
 func (c *Core) Receive(from base.NodeID, packet []byte) error {
-	c.network.updateTime()
-	delete(c.network.suspects, from)
-	return decodePacket(packet, func(received *message) { c.handleMessage(from, received) })
+	if findPacketRole(packet) == roleCoordinator {
+		return c.coordinatorRole.receivePacket(from, packet)
+	}
+	return c.participantRole.receivePacket(from, packet)
 }
 
 // Tick handles timeouts and background work. While it returns true, it must be called every
 // TickInterval; otherwise after the next input, and at least once a second.
 func (c *Core) Tick() (isActive bool) {
-	c.network.updateTime()
-	for _, tick := range []func() bool{
-		c.coordinator.tick, c.participant.tick, c.participant.forwarder.tick,
-		c.prober.tick, c.reader.tick, c.readServer.tick, c.orphans.tick, c.reclaimer.tick, c.proposer.tick, c.network.tick,
-	} {
-		isActive = tick() || isActive
-	}
-	return isActive
+	isActive = c.coordinatorRole.tick()
+	return c.participantRole.tick() || isActive
 }
 
-// Flush proposes the commands and sends the messages that the preceding inputs produced: one entry
-// for each shard, and one packet for each node.
+// Flush proposes the commands and sends the messages that the preceding inputs produced.
 func (c *Core) Flush() {
-	c.network.updateTime()
-	for c.coordinator.advanceRunnable(); c.network.hasLocalPacket(); c.coordinator.advanceRunnable() {
-		if err := c.Receive(c.network.node, c.network.takeLocalPacket()); err != nil {
-			panic("decode a packet of this node: " + err.Error())
-		}
-	}
-	c.proposer.flush()
-	c.network.flush()
-}
-
-func (c *Core) handleMessage(from base.NodeID, received *message) {
-	switch received.kind {
-	case messagePrepare, messageWrite, messageRefuse:
-		c.participant.handleVoteRequest(from, received)
-	case messageForward:
-		c.participant.forwarder.handleForward(received)
-	case messageCommit, messageAbort, messageRelease:
-		c.participant.handleOutcome(from, received)
-	case messageQuery:
-		c.participant.handleQuery(from, received)
-	case messageVote:
-		if received.middle.group != 0 {
-			c.participant.relayVote(received)
-		} else {
-			c.coordinator.handleVote(from, received)
-		}
-	case messageAcknowledge:
-		c.coordinator.handleAcknowledgement(from, received)
-	case messageInquire:
-		c.coordinator.handleInquiry(received)
-	case messageQueryResult:
-		c.coordinator.handleQueryResult(from, received)
-	case messageAnswer:
-		c.prober.handleAnswer(received)
-	case messageRead, messageEndRead:
-		c.readServer.handleRequest(from, received)
-	case messageReadResult:
-		c.reader.handleResult(from, received)
-	case messageVoteIndexRequest:
-		c.reclaimer.handleRequest(from, received)
-	case messageVoteIndex:
-		c.reclaimer.handleVoteIndex(received)
-	}
-}
-
-func (c *Core) handleResult(group base.GroupID, request *request, result kv.Result, err error) {
-	if request.kind >= kv.ActionPrepare {
-		c.participant.handleResult(group, request, result, err)
-	} else {
-		c.coordinator.handleResult(request, result, err)
+	for hasInput := true; hasInput; {
+		hasInput = false
+		c.coordinatorRole.flush(func(passed handover) { c.participantRole.receiveHandover(&passed) })
+		c.participantRole.flush(func(passed handover) {
+			hasInput = true
+			c.coordinatorRole.receiveHandover(&passed)
+		})
 	}
 }

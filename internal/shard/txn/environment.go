@@ -16,14 +16,15 @@ const (
 	minLinearNodeCount = 16
 	// barrierBacklogTime is how long after a barrier the transactions that it delayed may still be running.
 	barrierBacklogTime = 20 * time.Millisecond
-	// maxInlinePacketBytes is the largest packet that the Core's owner writes to a socket itself while inputs wait.
+	// maxInlinePacketBytes is the largest packet that a role's owner writes to a socket itself while inputs wait.
 	maxInlinePacketBytes = 256
 )
 
-// nodeEnvironment implements Environment on a real node.
+// nodeEnvironment implements Environment for one role on a real node.
 type nodeEnvironment struct {
 	*Config
 	service   *Service
+	runner    *roleRunner
 	startTime time.Time
 	replicas  replicaCache
 	// unchargedBytes is the change of the current batch to Config.Memory, which all goroutines share.
@@ -98,11 +99,11 @@ func (e *nodeEnvironment) ListServingReplicas() []*kv.Replica { return e.Store.L
 // proposal passes its outcome to the Core.
 type proposal struct {
 	multiraft.Proposal
-	service *Service
-	done    func(kv.Result, error)
+	runner *roleRunner
+	done   func(kv.Result, error)
 }
 
-func (p *proposal) Complete() { p.service.enqueue(input{proposal: p}) }
+func (p *proposal) Complete() { p.runner.enqueue(input{proposal: p}) }
 
 func (e *nodeEnvironment) finishProposal(completed *proposal) {
 	e.unchargedBytes -= int64(len(completed.Command))
@@ -114,7 +115,7 @@ func (e *nodeEnvironment) finishProposal(completed *proposal) {
 }
 
 func (e *nodeEnvironment) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
-	added := &proposal{Proposal: multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}, service: e.service, done: done}
+	added := &proposal{Proposal: multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}, runner: e.runner, done: done}
 	e.unchargedBytes += int64(len(command))
 	added.Done, e.proposals = added, append(e.proposals, &added.Proposal)
 }
@@ -130,7 +131,7 @@ func (e *nodeEnvironment) updateMemory() {
 
 func (e *nodeEnvironment) ConfirmLeadership(group base.GroupID, term uint64, done func(error)) {
 	added := &multiraft.Confirmation{Group: group, Term: term}
-	added.Done = multiraft.CompleterFunc(func() { e.service.enqueue(input{run: func() { done(added.Err) }}) })
+	added.Done = multiraft.CompleterFunc(func() { e.runner.enqueue(input{run: func() { done(added.Err) }}) })
 	e.confirmations = append(e.confirmations, added)
 }
 
@@ -141,7 +142,7 @@ func (e *nodeEnvironment) RunRead(read, done func()) {
 			return
 		}
 		read()
-		s.enqueue(input{run: func() {
+		e.runner.enqueue(input{run: func() {
 			defer s.readPermits.Release(1)
 			done()
 		}})
@@ -163,7 +164,7 @@ func (e *nodeEnvironment) submitRequests() {
 // Send starts the log write first, because it may write to the socket from this goroutine.
 func (e *nodeEnvironment) Send(to base.NodeID, packet []byte) {
 	e.submitRequests()
-	if e.service.executor.hasQueued.Load() {
+	if e.runner.executor.hasQueued.Load() {
 		e.Transport.SendWithInlineLimit(transport.LaneTransaction, to, packet, maxInlinePacketBytes)
 	} else {
 		e.Transport.Send(transport.LaneTransaction, to, packet)

@@ -1,17 +1,25 @@
 package txn
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
-// input has exactly one of transaction, proposal, packet and run.
+const (
+	// maxChainedBatchCount bounds the batches that a goroutine runs before it returns to its own work.
+	maxChainedBatchCount = 4
+	// noWakeup is the wakeCount of a caller that makes sure itself that its input runs.
+	noWakeup = math.MaxInt
+)
+
+// input has exactly one of transaction, proposal, handover, packet and run.
 type input struct {
 	transaction *Transaction
 	proposal    *proposal
+	handover    *handover
 	from        base.NodeID
 	packet      []byte
 	run         func()
@@ -21,8 +29,11 @@ type input struct {
 // goroutine costs more than handling a few messages, so a goroutine that has an input can run it itself.
 type executor struct {
 	runBatch func([]input)
-	// A value in wakeups passes the ownership to its receiver, which must call runOwned.
-	wakeups chan struct{}
+	// runBatch may add inputs to sibling with noWakeup.
+	sibling *executor
+	// Sending an executor to wakeups passes its ownership to serveWakeups. The channel has capacity, and a
+	// receiver, for each executor.
+	wakeups chan *executor
 	// spare belongs to the owner.
 	spare     []input
 	hasQueued atomic.Bool
@@ -31,14 +42,35 @@ type executor struct {
 	queued []input
 	// isOwned is set while one goroutine may call runBatch.
 	isOwned, isClosed bool
+	// released is closed when the owner passes its ownership to close.
+	released chan struct{}
 }
 
-func newExecutor(runBatch func([]input)) *executor {
-	return &executor{runBatch: runBatch, wakeups: make(chan struct{}, 1)}
+// newExecutors returns siblings. Each needs a goroutine that calls serveWakeups.
+func newExecutors(runFirst, runSecond func([]input)) (first, second *executor) {
+	wakeups := make(chan *executor, 2)
+	first = &executor{runBatch: runFirst, wakeups: wakeups, released: make(chan struct{})}
+	second = &executor{runBatch: runSecond, wakeups: wakeups, released: make(chan struct{}), sibling: first}
+	first.sibling = second
+	return first, second
 }
 
-// addInput queues next, and wakes the receiver of wakeups if at least wakeCount inputs then wait without an
-// owner. It never calls runBatch. It returns false after close.
+// serveWakeups runs the batches of e and its sibling that no other goroutine does, until wakeups is closed.
+func (e *executor) serveWakeups() {
+	for owned := range e.wakeups {
+		for isOwner := true; isOwner; {
+			if !owned.runOwned() {
+				owned = owned.sibling
+				isOwner = owned.tryAcquire()
+			} else if owned.sibling.tryAcquire() {
+				e.wakeups <- owned.sibling
+			}
+		}
+	}
+}
+
+// addInput queues next, and wakes a goroutine if at least wakeCount inputs then wait without an owner. It
+// never calls runBatch. It returns false after close.
 func (e *executor) addInput(next input, wakeCount int) (isAdded bool) {
 	e.mutex.Lock()
 	if e.isClosed {
@@ -53,32 +85,47 @@ func (e *executor) addInput(next input, wakeCount int) (isAdded bool) {
 	e.isOwned = e.isOwned || needsWakeup
 	e.mutex.Unlock()
 	if needsWakeup {
-		syncutil.Wake(e.wakeups)
+		e.wakeups <- e
 	}
 	return true
 }
 
-// runIfIdle runs one batch on the calling goroutine, unless an owner is responsible for the queued inputs.
+// runIfIdle runs the queued inputs on the calling goroutine, unless an owner is responsible for them.
 func (e *executor) runIfIdle() {
-	e.mutex.Lock()
-	isAcquired := !e.isOwned && len(e.queued) > 0
-	e.isOwned = e.isOwned || isAcquired
-	e.mutex.Unlock()
-	if isAcquired {
-		e.runOwned()
+	for next, batchCount := e, 0; next.tryAcquire(); next, batchCount = next.sibling, batchCount+1 {
+		if batchCount == maxChainedBatchCount {
+			e.wakeups <- next
+			return
+		}
+		if next.runOwned() {
+			e.wakeups <- next
+		}
 	}
 }
 
-// runOwned runs one batch. It then ends the ownership, or passes it to the receiver of wakeups.
-func (e *executor) runOwned() {
+// tryAcquire makes the caller the owner if inputs wait without one.
+func (e *executor) tryAcquire() bool {
+	if !e.hasQueued.Load() {
+		return false
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isAcquired := !e.isOwned && len(e.queued) > 0
+	e.isOwned = e.isOwned || isAcquired
+	return isAcquired
+}
+
+// runOwned runs one batch. The caller stays the owner if more inputs have arrived.
+func (e *executor) runOwned() (isStillOwner bool) {
 	e.runQueued()
 	e.mutex.Lock()
-	e.isOwned = len(e.queued) > 0 || e.isClosed
-	needsWakeup := e.isOwned
-	e.mutex.Unlock()
-	if needsWakeup {
-		syncutil.Wake(e.wakeups)
+	defer e.mutex.Unlock()
+	if e.isClosed {
+		close(e.released)
+		return false
 	}
+	e.isOwned = len(e.queued) > 0
+	return e.isOwned
 }
 
 func (e *executor) runQueued() {
@@ -92,14 +139,14 @@ func (e *executor) runQueued() {
 	e.spare = inputs[:0]
 }
 
-// close runs the last batch. Only the receiver of wakeups may call it, and then stays the owner.
+// close runs the last batch. The caller then stays the owner.
 func (e *executor) close() {
 	e.mutex.Lock()
 	wasOwned := e.isOwned
 	e.isOwned, e.isClosed = true, true
 	e.mutex.Unlock()
 	if wasOwned {
-		<-e.wakeups
+		<-e.released
 	}
 	e.runQueued()
 }

@@ -7,34 +7,39 @@ import (
 	"testing/synctest"
 )
 
-func TestExecutorRunsEachInputOnceInOrderOnOneGoroutineAtATime(t *testing.T) {
+// Each input of the first executor adds one to its sibling, as a handover does.
+func TestExecutorsRunEachInputOnceInOrderOnOneGoroutineAtATime(t *testing.T) {
 	const producerCount, inputCount = 8, 2000
 	for _, isClosedEarly := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			var ownerCount, addedCount, runCount atomic.Int64
-			e := newExecutor(func(inputs []input) {
-				if count := ownerCount.Add(1); count != 1 {
-					t.Errorf("%d goroutines run a batch, expected 1", count)
-				}
-				for _, next := range inputs {
-					next.run()
-				}
-				runCount.Add(int64(len(inputs)))
-				ownerCount.Add(-1)
-			})
-			stopped := make(chan struct{})
-			stop := sync.OnceFunc(func() { close(stopped) })
-			go func() {
-				for {
-					select {
-					case <-e.wakeups:
-						e.runOwned()
-					case <-stopped:
-						e.close()
-						return
+			var addedCount, runCount atomic.Int64
+			newBatchFunction := func() func([]input) {
+				var ownerCount atomic.Int64
+				return func(inputs []input) {
+					if count := ownerCount.Add(1); count != 1 {
+						t.Errorf("%d goroutines run a batch, expected 1", count)
 					}
+					for _, next := range inputs {
+						next.run()
+					}
+					runCount.Add(int64(len(inputs)))
+					ownerCount.Add(-1)
 				}
-			}()
+			}
+			addInput := func(target *executor, wakeCount int, run func()) {
+				if target.addInput(input{run: run}, wakeCount) {
+					addedCount.Add(1)
+				}
+			}
+			first, second := newExecutors(newBatchFunction(), newBatchFunction())
+			go first.serveWakeups()
+			go second.serveWakeups()
+			closeExecutors := sync.OnceFunc(func() {
+				first.close()
+				second.close()
+				close(first.wakeups)
+			})
+			defer closeExecutors()
 			for producer := range producerCount {
 				go func() {
 					expectedIndex, isInline := 0, producer%2 == 0
@@ -44,24 +49,21 @@ func TestExecutorRunsEachInputOnceInOrderOnOneGoroutineAtATime(t *testing.T) {
 								t.Errorf("input %d ran, expected %d", index, expectedIndex)
 							}
 							expectedIndex++
-							if isClosedEarly && index == inputCount/2 {
-								stop()
-							}
 						}
-						if e.addInput(input{run: checkOrder}, map[bool]int{false: 1, true: inputCount}[isInline]) {
-							addedCount.Add(1)
-						}
+						addInput(first, map[bool]int{false: 1, true: noWakeup}[isInline], func() { addInput(second, noWakeup, checkOrder) })
 						if isInline {
-							e.runIfIdle()
+							first.runIfIdle()
+						}
+						if isClosedEarly && producer == 0 && index == inputCount/2 {
+							closeExecutors()
 						}
 					}
 				}()
 			}
 			synctest.Wait()
-			if runCount.Load() != addedCount.Load() || (!isClosedEarly && runCount.Load() != producerCount*inputCount) {
+			if runCount.Load() != addedCount.Load() || (!isClosedEarly && runCount.Load() != 2*producerCount*inputCount) {
 				t.Errorf("isClosedEarly = %t: %d of %d added inputs ran", isClosedEarly, runCount.Load(), addedCount.Load())
 			}
-			stop()
 		})
 	}
 }

@@ -22,6 +22,8 @@ const (
 	messageForward
 	messageRefuse
 	messageVote
+	// messageLastVote answers the messageWrite of a middle shard.
+	messageLastVote
 	// The coordinator announces the outcome, and later releases the vote. Only a commit is acknowledged.
 	messageCommit
 	messageAcknowledge
@@ -42,6 +44,24 @@ const (
 	messageKindLimit
 )
 
+// getRole returns the role that receives the messages of kind k.
+func (k messageKind) getRole() roleIndex {
+	switch k {
+	case messageVote, messageAcknowledge, messageInquire, messageQueryResult, messageReadResult:
+		return roleCoordinator
+	default:
+		return roleParticipant
+	}
+}
+
+// findPacketRole returns the role that receives all messages of packet.
+func findPacketRole(packet []byte) roleIndex {
+	if len(packet) < 2 {
+		return roleParticipant
+	}
+	return messageKind(packet[1]).getRole()
+}
+
 // field is a set of the optional fields of a message.
 type field uint16
 
@@ -60,7 +80,8 @@ var fieldsByKind = [messageKindLimit]field{
 	messageForward:          fieldKey | fieldID | fieldOperations,
 	messageWrite:            fieldKey | fieldID | fieldOperations | fieldMiddle,
 	messageRefuse:           fieldKey | fieldID,
-	messageVote:             fieldKey | fieldResult | fieldMiddle,
+	messageVote:             fieldKey | fieldResult,
+	messageLastVote:         fieldKey | fieldResult | fieldMiddle,
 	messageCommit:           fieldKey | fieldID,
 	messageAcknowledge:      fieldKey,
 	messageAbort:            fieldKey | fieldID,
@@ -198,6 +219,9 @@ func decodePacket(packet []byte, handle func(*message)) error {
 	var received message
 	for decoder.Len() > 0 {
 		received.read(&decoder)
+		if received.kind.getRole() != findPacketRole(packet) {
+			decoder.Fail("receiving role")
+		}
 		if decoder.Err() == nil {
 			handle(&received)
 		}

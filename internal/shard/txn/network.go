@@ -15,10 +15,6 @@ const (
 	// A buffer of an outbox is reused if its capacity is at most maxRetainedPacketBytes, or at most its
 	// peer's share of sharedRetainedBytes.
 	maxRetainedPacketBytes, sharedRetainedBytes = 32 << 10, 1 << 20
-	// localChunkBytes is the size of an allocation that consecutive local packets share.
-	localChunkBytes = 16 << 10
-	// typicalMessageBytes is the free capacity below which the local packet moves to a new allocation.
-	typicalMessageBytes = 256
 	// deferredSendTimeout is how long a message that nobody waits for stays queued for another packet.
 	deferredSendTimeout = time.Second
 
@@ -36,10 +32,11 @@ const (
 )
 
 // network finds the leaders of shards, and collects the messages to each node into packets. All parts
-// of a Core share one.
+// of a role share one.
 type network struct {
 	Environment
 	node base.NodeID
+	role roleIndex
 	// now is the time of the current input.
 	now time.Duration
 
@@ -49,11 +46,12 @@ type network struct {
 	// with the last time at which a request needed them.
 	suspects map[base.NodeID]time.Duration
 	// lateAnswers has the shards whose last answer was recent and slow.
-	lateAnswers map[base.GroupID]lateAnswer
-	outboxes    map[base.NodeID]*outbox
-	// localPacket has the messages to this node. unsent and deferring list outboxes.
-	localPacket       []byte
+	lateAnswers       map[base.GroupID]lateAnswer
+	outboxes          map[outboxKey]*outbox
 	unsent, deferring []*outbox
+	// ownPacket has the messages of the role to itself, and handover those to the other role of this node.
+	ownPacket []byte
+	handover  handover
 }
 
 // leaderHint overrides Environment.GetLeader for as long as that returns outdated.
@@ -61,6 +59,9 @@ type leaderHint struct{ leader, outdated base.NodeID }
 
 // lateAnswer arrived at answerTime, for a request that was first sent at sendTime.
 type lateAnswer struct{ sendTime, answerTime time.Duration }
+
+// outboxKey is a node id followed by one byte for the receiving role.
+type outboxKey uint64
 
 type outbox struct {
 	node base.NodeID
@@ -70,10 +71,10 @@ type outbox struct {
 	isDeferring      bool
 }
 
-func newNetwork(node base.NodeID, environment Environment) *network {
+func newNetwork(node base.NodeID, role roleIndex, environment Environment) *network {
 	return &network{
-		Environment: environment, node: node, lastSequence: uint64(max(environment.GetWallTime().UnixMilli(), 0)) << 12,
-		leaderHints: map[base.GroupID]leaderHint{}, suspects: map[base.NodeID]time.Duration{}, outboxes: map[base.NodeID]*outbox{},
+		Environment: environment, node: node, role: role, lastSequence: uint64(max(environment.GetWallTime().UnixMilli(), 0)) << 12,
+		leaderHints: map[base.GroupID]leaderHint{}, suspects: map[base.NodeID]time.Duration{}, outboxes: map[outboxKey]*outbox{},
 		lateAnswers: map[base.GroupID]lateAnswer{},
 	}
 }
@@ -95,31 +96,29 @@ func (n *network) getServingReplica(group base.GroupID) (replica *kv.Replica, te
 	return nil, 0
 }
 
-func (n *network) getOutbox(node base.NodeID) *outbox {
-	box := n.outboxes[node]
+func (n *network) getOutbox(node base.NodeID, receiver roleIndex) *outbox {
+	key := outboxKey(node)<<8 | outboxKey(receiver)
+	box := n.outboxes[key]
 	if box == nil {
 		box = &outbox{node: node}
-		n.outboxes[node] = box
+		n.outboxes[key] = box
 	}
 	return box
 }
 
 func (n *network) send(to base.NodeID, sent *message) {
-	if to == n.node {
-		if cap(n.localPacket)-len(n.localPacket) < typicalMessageBytes {
-			n.localPacket = slices.Grow(n.localPacket, max(len(n.localPacket), localChunkBytes))
+	switch receiver := sent.kind.getRole(); {
+	case to != n.node:
+		box := n.getOutbox(to, receiver)
+		n.openPacket(box)
+		box.packet = appendMessage(box.packet, sent)
+		if len(box.packet) >= maxPacketBytes {
+			n.sendPacket(box)
 		}
-		if len(n.localPacket) == 0 {
-			n.localPacket = append(n.localPacket, packetVersion)
-		}
-		n.localPacket = appendMessage(n.localPacket, sent)
-		return
-	}
-	box := n.getOutbox(to)
-	n.openPacket(box)
-	box.packet = appendMessage(box.packet, sent)
-	if len(box.packet) >= maxPacketBytes {
-		n.sendPacket(box)
+	case receiver == n.role:
+		n.ownPacket = appendLocalMessage(n.ownPacket, sent)
+	default:
+		n.handover.packet = appendLocalMessage(n.handover.packet, sent)
 	}
 }
 
@@ -129,7 +128,7 @@ func (n *network) sendDeferred(to base.NodeID, sent *message) {
 		n.send(to, sent)
 		return
 	}
-	box := n.getOutbox(to)
+	box := n.getOutbox(to, sent.kind.getRole())
 	if len(box.deferred) == 0 {
 		box.deferredDeadline = n.now + deferredSendTimeout
 	}
@@ -161,25 +160,22 @@ func resetBuffer[Element byte | request](buffer []Element, maxCapacity int) []El
 	return buffer[:0]
 }
 
-func (n *network) hasLocalPacket() bool { return len(n.localPacket) > 0 }
-
-// takeLocalPacket transfers the ownership of the packet's bytes. The next packet follows them in memory.
-func (n *network) takeLocalPacket() (packet []byte) {
-	packet, n.localPacket = n.localPacket, nil
-	if cap(packet) <= 4*localChunkBytes {
-		n.localPacket = packet[len(packet):]
+func (n *network) flush(passHandover func(handover)) {
+	if !n.handover.isEmpty() {
+		passHandover(n.handover.takeContents())
 	}
-	return slices.Clip(packet)
-}
-
-func (n *network) flush() {
 	for _, box := range n.unsent {
 		n.sendPacket(box)
 	}
 	n.unsent = n.unsent[:0]
 }
 
-func (n *network) tick() (isActive bool) {
+// runTicks calls the tick methods of the parts of a role, and then sends the deferred messages that are due.
+func (n *network) runTicks(ticks ...func() (isActive bool)) (isActive bool) {
+	n.updateTime()
+	for _, tick := range ticks {
+		isActive = tick() || isActive
+	}
 	n.deferring = slices.DeleteFunc(n.deferring, func(box *outbox) bool {
 		if len(box.deferred) > 0 && n.now >= box.deferredDeadline {
 			n.openPacket(box)
@@ -193,7 +189,7 @@ func (n *network) tick() (isActive bool) {
 			delete(n.suspects, node)
 		}
 	}
-	return len(n.deferring)+len(n.suspects) > 0 || n.hasLocalPacket()
+	return isActive || len(n.deferring)+len(n.suspects)+len(n.ownPacket) > 0 || !n.handover.isEmpty()
 }
 
 // isKnownSuspect reports whether the leader of group is suspected, without checking it again.
@@ -231,16 +227,28 @@ func (n *network) findLeader(group base.GroupID) base.NodeID {
 		if hint.outdated == leader {
 			return hint.leader
 		}
-		delete(n.leaderHints, group)
+		n.setLeaderHint(group, leaderHint{})
 	}
 	return leader
 }
 
 func (n *network) noteLeader(group base.GroupID, leader base.NodeID) {
 	if known := n.GetLeader(group); known != leader {
-		n.leaderHints[group] = leaderHint{leader: leader, outdated: known}
+		n.setLeaderHint(group, leaderHint{leader: leader, outdated: known})
 	} else {
+		n.setLeaderHint(group, leaderHint{})
+	}
+}
+
+// setLeaderHint removes the hint of group if hint is zero. Only the coordinator learns hints, and passes them on.
+func (n *network) setLeaderHint(group base.GroupID, hint leaderHint) {
+	if n.role == roleCoordinator && hint != n.leaderHints[group] {
+		n.handover.leaderHints = append(n.handover.leaderHints, groupLeaderHint{group, hint})
+	}
+	if hint.leader == 0 {
 		delete(n.leaderHints, group)
+	} else {
+		n.leaderHints[group] = hint
 	}
 }
 
@@ -299,7 +307,7 @@ func (n *network) isQueued(d *delivery, group base.GroupID) bool {
 func (n *network) handleRefusal(d *delivery, reply *message) (needsResend bool) {
 	d.isRefused = true
 	if reply.refusal == refusalNotLeader {
-		delete(n.leaderHints, reply.group)
+		n.setLeaderHint(reply.group, leaderHint{})
 	}
 	if n.now-d.firstSendTime < prepareTimeout {
 		d.resendTime = min(d.resendTime, n.now+TickInterval*time.Duration(d.sendCount)/2)

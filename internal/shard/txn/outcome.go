@@ -107,7 +107,7 @@ func (c *coordinator) proposeFinalization(job *Transaction) {
 		delay = 0
 	}
 	// It must not overtake its ActionStage.
-	c.proposer.addAction(job.group, &action, request{}, job.stage == stageProposed, delay)
+	c.handover.addAction(job.group, &action, job.stage == stageProposed, delay)
 }
 
 func (c *coordinator) handleFinalization(job *Transaction, result kv.Result, err error) {

@@ -51,14 +51,21 @@ func (p *participant) handleVoteRequest(from base.NodeID, received *message) {
 	p.proposer.addAction(received.group, &action, proposed, received.kind != messageRefuse, 0)
 }
 
-// handleResult reports an applied vote. The middle shard of a linear attempt reports its grant
+// handleResult reports the result of an action. The middle shard of a linear attempt reports its grant
 // together with the vote of the last shard instead.
 func (p *participant) handleResult(group base.GroupID, proposed *request, result kv.Result, err error) {
-	if proposed.awaitsForward && result.Status == kv.StatusPrepared {
+	switch {
+	case proposed.kind < kv.ActionPrepare:
+		p.handover.addResult(homeResult{proposed.kind, proposed.key, result, err})
+	case proposed.awaitsForward && result.Status == kv.StatusPrepared:
 		p.forwarder.addGrant(proposed.key, grant{group, result.Number})
-		return
+	default:
+		reply := message{kind: messageVote, group: group, key: proposed.key, refusal: classifyError(err), result: result, middle: proposed.middle}
+		if proposed.middle.group != 0 {
+			reply.kind = messageLastVote
+		}
+		p.send(proposed.from, &reply)
 	}
-	p.send(proposed.from, &message{kind: messageVote, group: group, key: proposed.key, refusal: classifyError(err), result: result, middle: proposed.middle})
 }
 
 // relayVote stores the outcome that the vote of the last shard implies, and passes both votes on.
@@ -68,7 +75,7 @@ func (p *participant) relayVote(last *message) {
 	if last.refusal == refusalNone && last.result.Status == kv.StatusCommitted && p.storeOutcome(own.group, own.key, nil, true) {
 		own.result.Status = kv.StatusCommitted
 	}
-	last.flags, last.middle = flagRelayed, grant{}
+	last.kind, last.flags, last.middle = messageVote, flagRelayed, grant{}
 	p.send(own.key.Coordinator, &own)
 	p.send(own.key.Coordinator, last)
 }

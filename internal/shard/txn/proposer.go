@@ -66,6 +66,30 @@ type proposer struct {
 
 // addAction queues action for at most delay. If the action has a result, handleResult gets it with proposed.
 func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed request, isStarting bool, delay time.Duration) {
+	queue, target := p.openBatch(group, isStarting, delay)
+	target.command = kv.AppendAction(target.command, action)
+	if action.Kind.HasResult() {
+		proposed.kind, proposed.key = action.Kind, action.Key
+		target.requests = append(target.requests, proposed)
+	}
+	p.scheduleQueue(queue, target, delay)
+}
+
+// addEncodedAction is addAction for the coordinator. command has only that action.
+func (p *proposer) addEncodedAction(action *homeAction, command []byte) {
+	queue, target := p.openBatch(action.group, action.isStarting, action.delay)
+	if len(target.command) == 0 {
+		target.command = append(target.command, command...)
+	} else {
+		target.command = kv.AppendActions(target.command, command)
+	}
+	if action.kind.HasResult() {
+		target.requests = append(target.requests, request{kind: action.kind, key: action.key})
+	}
+	p.scheduleQueue(queue, target, action.delay)
+}
+
+func (p *proposer) openBatch(group base.GroupID, isStarting bool, delay time.Duration) (*proposalQueue, *batch) {
 	queue := p.queues[group]
 	if queue == nil {
 		queue = &proposalQueue{group: group}
@@ -74,20 +98,18 @@ func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed req
 	if queue.finishing == nil || p.now+delay < queue.deadline {
 		queue.deadline = p.now + delay
 	}
-	field := &queue.finishing
+	target := &queue.finishing
 	if isStarting {
-		field = &queue.starting
+		target = &queue.starting
 	}
-	if *field == nil {
-		*field = p.allocateBatch(group)
+	if *target == nil {
+		*target = p.allocateBatch(group)
 	}
-	target := *field
-	target.command = kv.AppendAction(target.command, action)
-	if action.Kind.HasResult() {
-		proposed.kind, proposed.key = action.Kind, action.Key
-		target.requests = append(target.requests, proposed)
-	}
-	if len(target.command) >= maxBatchBytes {
+	return queue, *target
+}
+
+func (p *proposer) scheduleQueue(queue *proposalQueue, extended *batch, delay time.Duration) {
+	if len(extended.command) >= maxBatchBytes {
 		p.flushQueue(queue)
 	} else if delay == 0 {
 		p.markDue(queue)

@@ -23,13 +23,8 @@ import (
 const (
 	// DefaultRetention is the default of Config.Retention.
 	DefaultRetention = 24 * time.Hour
-	// idleTickInterval is a fallback: inputs and changes of leadership also start the ticks.
-	idleTickInterval = 500 * time.Millisecond
 	// maxReadCount bounds the reads of read-only transactions in progress, and so their memory.
 	maxReadCount = 4
-	// maxInlineReplyCount is the most replies that the Core's owner delivers itself while inputs wait.
-	// Each locks a connection and may wake its goroutines.
-	maxInlineReplyCount = 4
 	// maxInlineBeginCount and maxInlineReceiveBytes bound the work for which the reader of a connection runs
 	// the Core. With more, it is faster to continue reading meanwhile.
 	maxInlineBeginCount   = 64
@@ -73,42 +68,33 @@ type Request struct {
 	service *Service
 }
 
-// Service runs a Core on a node. It is safe for concurrent use.
+// Service runs a Core on a node, with its two roles in parallel. It is safe for concurrent use.
 type Service struct {
-	config      Config
-	executor    *executor
-	timer       *time.Timer
+	config Config
+	// Only the owner of a role's executor may call the methods of core that concern that role.
+	core        *Core
+	runners     [roleCount]*roleRunner
 	lifetime    context.Context
 	stop        context.CancelFunc
 	background  sync.WaitGroup
 	readPermits *semaphore.Weighted
-
-	// The remaining fields belong to the owner of executor.
-	core        *Core
-	environment nodeEnvironment
-	// answered lists the requests that the current batch has answered.
-	answered []answeredRequest
-	// isTicking means that timer fires within TickInterval.
-	isTicking, isTickDue bool
-}
-
-type answeredRequest struct {
-	request *Request
-	reply   kv.Reply
-	err     error
 }
 
 // NewService starts coordinating transactions, recovering orphans and reclaiming old ids.
 func NewService(config Config) *Service {
 	config.Logger, config.Retention = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Retention, DefaultRetention)
-	s := &Service{config: config, timer: time.NewTimer(idleTickInterval), readPermits: semaphore.NewWeighted(maxReadCount)}
-	s.executor = newExecutor(s.runBatch)
+	s := &Service{config: config, readPermits: semaphore.NewWeighted(maxReadCount)}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
-	s.environment = nodeEnvironment{Config: &s.config, service: s, startTime: time.Now()}
-	s.core = NewCore(config.Node, &s.environment, config.Retention)
+	coordinating, participating := newRoleRunner(s), newRoleRunner(s)
+	s.core = &Core{newCoordinatorRole(config.Node, &coordinating.environment), newParticipantRole(config.Node, &participating.environment, config.Retention)}
+	coordinating.role, participating.role = s.core.coordinatorRole, s.core.participantRole
+	coordinating.executor, participating.executor = newExecutors(coordinating.runBatch, participating.runBatch)
+	s.runners = [roleCount]*roleRunner{roleCoordinator: coordinating, roleParticipant: participating}
 	config.Transport.Receive(transport.LaneTransaction, s.receive)
 	config.Store.SetTransactionHandler(s)
-	s.background.Go(s.runCore)
+	s.background.Go(coordinating.executor.serveWakeups)
+	s.background.Go(participating.executor.serveWakeups)
+	s.background.Go(s.runTimers)
 	return s
 }
 
@@ -132,36 +118,19 @@ func (s *Service) Begin(request *Request) (transaction *Transaction) {
 		transaction.Permit = request.Permit
 		transaction.Predecessors, transaction.Done, next.transaction = slices.Clone(request.Predecessors), request.queueReply, transaction
 	}
-	if !s.executor.addInput(next, maxInlineBeginCount) {
+	if !s.runners[roleCoordinator].executor.addInput(next, maxInlineBeginCount) {
 		request.finish(kv.Reply{}, multiraft.ErrNotProposed)
 	}
 	return transaction
 }
 
 // Flush starts the requests of the preceding calls of Begin. It may call Done of any request.
-func (s *Service) Flush() { s.executor.runIfIdle() }
+func (s *Service) Flush() { s.runners[roleCoordinator].executor.runIfIdle() }
 
 // queueReply finishes r after the current batch. Only the Core calls it.
 func (r *Request) queueReply(reply kv.Reply, err error) {
-	r.service.answered = append(r.service.answered, answeredRequest{r, reply, err})
-}
-
-// deliverReplies finishes the answered requests, if necessary on a goroutine that Close waits for.
-func (s *Service) deliverReplies() {
-	if len(s.answered) > maxInlineReplyCount && s.executor.hasQueued.Load() {
-		answered := slices.Clone(s.answered)
-		s.background.Go(func() { finishRequests(answered) })
-	} else {
-		finishRequests(s.answered)
-	}
-	clear(s.answered)
-	s.answered = s.answered[:0]
-}
-
-func finishRequests(answered []answeredRequest) {
-	for index := range answered {
-		answered[index].request.finish(answered[index].reply, answered[index].err)
-	}
+	runner := r.service.runners[roleCoordinator]
+	runner.answered = append(runner.answered, answeredRequest{r, reply, err})
 }
 
 func (r *Request) finish(reply kv.Reply, err error) {
@@ -183,12 +152,12 @@ func (r *Request) finish(reply kv.Reply, err error) {
 
 // HandleEvents implements kv.TransactionHandler.
 func (s *Service) HandleEvents(group base.GroupID, events kv.Events) {
-	s.enqueue(input{run: func() { s.core.HandleEvents(group, events) }})
+	s.runners[roleParticipant].enqueue(input{run: func() { s.core.HandleEvents(group, events) }})
 }
 
 // Probe implements kv.TransactionHandler.
 func (s *Service) Probe(group base.GroupID, intents []kv.Pending, done func(hasCommit bool, err error)) {
-	if !s.enqueue(input{run: func() { s.core.Probe(group, intents, done) }}) {
+	if !s.runners[roleParticipant].enqueue(input{run: func() { s.core.Probe(group, intents, done) }}) {
 		done(false, kv.ErrUndecided)
 	}
 }
@@ -198,80 +167,34 @@ func (s *Service) receive(from base.NodeID, packet []byte) {
 	if s.config.Memory.ReserveBytes(s.lifetime, int64(len(packet))) != nil {
 		return
 	}
+	runner, received := s.runners[findPacketRole(packet)], input{from: from, packet: packet}
 	if len(packet) > maxInlineReceiveBytes {
-		s.enqueue(input{from: from, packet: packet})
-	} else if s.executor.addInput(input{from: from, packet: packet}, maxInlineBeginCount) {
-		s.executor.runIfIdle()
+		runner.enqueue(received)
+	} else if runner.executor.addInput(received, noWakeup) {
+		runner.executor.runIfIdle()
 	}
 }
 
-// enqueue makes another goroutine pass next to the Core. It returns false after Close.
-func (s *Service) enqueue(next input) bool { return s.executor.addInput(next, 1) }
-
-// runCore runs the batches that no other goroutine does.
-func (s *Service) runCore() {
-	defer s.timer.Stop()
-	markTickDue := func() { s.isTickDue = true }
+func (s *Service) runTimers() {
+	coordinating, participating := s.runners[roleCoordinator], s.runners[roleParticipant]
 	for changes := s.config.Host.Changes(); ; {
 		select {
+		case <-coordinating.timer.C:
+			coordinating.requestTick()
+		case <-participating.timer.C:
+			participating.requestTick()
+		case <-changes:
+			changes = s.config.Host.Changes()
+			participating.enqueue(input{run: s.core.HandleLeadershipChange})
 		case <-s.lifetime.Done():
-			s.executor.close()
+			participating.executor.close()
+			coordinating.executor.close()
+			close(coordinating.executor.wakeups)
 			s.core.coordinator.abandonJobs()
 			s.core.prober.abandonProbes()
 			s.core.reader.abandonReads()
-			s.deliverReplies()
+			coordinating.deliverReplies()
 			return
-		case <-s.timer.C:
-			s.enqueue(input{run: markTickDue})
-		case <-changes:
-			changes = s.config.Host.Changes()
-			s.enqueue(input{run: s.core.HandleLeadershipChange})
-		case <-s.executor.wakeups:
-			s.executor.runOwned()
 		}
 	}
-}
-
-func (s *Service) runBatch(inputs []input) {
-	for index := range inputs {
-		switch next := &inputs[index]; {
-		case next.transaction != nil:
-			s.core.Begin(next.transaction)
-		case next.proposal != nil:
-			s.environment.finishProposal(next.proposal)
-		case next.run != nil:
-			next.run()
-		default:
-			if err := s.core.Receive(next.from, next.packet); err != nil {
-				s.config.Logger.Warn("dropped a malformed transaction packet", "from", next.from, "error", err)
-			}
-			s.environment.unchargedBytes -= int64(len(next.packet))
-		}
-	}
-	s.flushCore()
-	// The tick comes last, because answers that have already arrived must not count as missing.
-	switch {
-	case s.isTickDue:
-		s.isTicking, s.isTickDue = s.core.Tick(), false
-		s.flushCore()
-		s.resetTimer()
-	case !s.isTicking:
-		s.isTicking = true
-		s.resetTimer()
-	}
-}
-
-func (s *Service) resetTimer() {
-	if s.isTicking {
-		s.timer.Reset(TickInterval)
-	} else {
-		s.timer.Reset(idleTickInterval)
-	}
-}
-
-func (s *Service) flushCore() {
-	s.core.Flush()
-	s.environment.submitRequests()
-	s.environment.updateMemory()
-	s.deliverReplies()
 }

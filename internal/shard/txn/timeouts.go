@@ -102,7 +102,7 @@ func (c *coordinator) tickExecution(job *Transaction) {
 		c.dropAttempt(job)
 	case c.hasRunFor(job, prepareTimeout) && !job.isWithdrawn:
 		job.isWithdrawn = true
-		c.proposer.addAction(job.group, &kv.Action{Kind: kv.ActionAbort, Key: job.key, ID: job.id}, request{}, false, 0)
+		c.handover.addAction(job.group, &kv.Action{Kind: kv.ActionAbort, Key: job.key, ID: job.id}, false, 0)
 	}
 }
 

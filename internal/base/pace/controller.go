@@ -2,6 +2,7 @@ package pace
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -29,6 +30,9 @@ const (
 	// After congestion, and every probePeriod intervals, the rate is at the floor for
 	// probeIntervalCount intervals: queues drain, and then the quiet latency is measured.
 	probePeriod, probeIntervalCount = 40, 2
+	// The quiet latency jumps to a new level, as after a failover, once levelShiftCount consecutive
+	// measurements are beyond the budget on the same side. A probe continues until that is decided.
+	levelShiftCount = 3
 	// minSampleCount is the number of samples below which an interval has no usable mean.
 	minSampleCount = 3
 	// averageWeight is the weight of one interval in the moving averages.
@@ -41,6 +45,8 @@ type latencySignal struct {
 	quietMean, quietDeviation float64
 	// recentMean is the average over the intervals with background work.
 	recentMean float64
+	// outliers holds the consecutive quiet measurements that suggest a new level.
+	outliers []float64
 
 	sampleCount int
 	total       time.Duration
@@ -71,12 +77,39 @@ func (s *latencySignal) updateQuietMean() {
 	case s.sampleCount < minSampleCount:
 	case s.quietMean == 0:
 		s.quietMean, s.recentMean = s.getMean(), s.getMean()
+	case s.detectLevelShift():
 	default:
 		// The bound keeps one stall from permitting a long period of congestion.
 		difference := min(s.getMean()-s.quietMean, 2*s.quietMean)
 		s.quietMean += averageWeight * difference
 		s.quietDeviation += averageWeight * (math.Abs(difference) - s.quietDeviation)
 	}
+}
+
+// detectLevelShift reports whether the interval's mean is an outlier that the average must not follow.
+func (s *latencySignal) detectLevelShift() bool {
+	mean, hadOutliers := s.getMean(), len(s.outliers) > 0
+	isOutlier := max(mean/s.quietMean, s.quietMean/mean) > 1+latencyBudgetFraction && math.Abs(mean-s.quietMean) > 2*s.quietDeviation
+	if hadOutliers && (!isOutlier || (mean > s.quietMean) != (s.outliers[0] > s.quietMean)) {
+		// They were noise.
+		s.quietDeviation += averageWeight * (min(math.Abs(s.outliers[0]-s.quietMean), 2*s.quietMean) - s.quietDeviation)
+		s.outliers = s.outliers[:0]
+		return false
+	}
+	if isOutlier {
+		s.outliers = append(s.outliers, mean)
+	}
+	if len(s.outliers) == levelShiftCount {
+		// The new level is the measurement that is closest to the old one.
+		s.quietMean = min(max(s.quietMean, slices.Min(s.outliers)), slices.Max(s.outliers))
+		s.recentMean, s.outliers = min(s.recentMean, s.quietMean), s.outliers[:0]
+	}
+	return isOutlier
+}
+
+// isLevelUndecided reports whether another quiet interval is needed, and likely to have samples.
+func (s *latencySignal) isLevelUndecided() bool {
+	return len(s.outliers) > 0 && s.sampleCount >= minSampleCount
 }
 
 // updateRecentMean reports whether the average exceeds the budget.
@@ -98,6 +131,7 @@ type controller struct {
 	isIdle                  bool
 	congestedRate           float64
 	plateauIntervalCount    int
+	probeExtensionCount     int
 	// These count intervals down to 0.
 	remainingProbeCount, remainingConfirmationCount, remainingPlateauCount, countUntilProbe int
 
@@ -179,7 +213,11 @@ func (c *controller) adjustTargetRate(usedRate float64) {
 		c.writes.updateQuietMean()
 		if c.remainingProbeCount == 0 {
 			c.decayUnusedRate()
+		} else if c.probeExtensionCount < levelShiftCount-1 && (c.syncs.isLevelUndecided() || c.writes.isLevelUndecided()) {
+			c.probeExtensionCount++
+			return
 		}
+		c.probeExtensionCount = 0
 		c.remainingProbeCount, c.countUntilProbe = 0, probePeriod
 		return
 	}

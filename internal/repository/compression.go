@@ -10,15 +10,19 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// decodeSlackBytes is spare capacity that lets the zstd decoder use its fast, overlapping copies.
-const decodeSlackBytes = 64
+const (
+	// decodeSlackBytes is spare capacity that lets the zstd decoder use its fast, overlapping copies.
+	decodeSlackBytes  = 64
+	maxZstdBlockBytes = 128 << 10
+	// A block of at least minSampleBytes predicts whether the next maxSkipBytes are compressible.
+	minSampleBytes = targetBlockBytes / 2
+	maxSkipBytes   = 32 * targetBlockBytes
+)
 
 // The pools let an idle node release the buffers of its encoders and decoders.
 var (
-	// Entropy coding of literals halves hexadecimal values, which have no matches.
-	encoderPool          = sync.Pool{New: func() any { return newEncoder(zstd.WithAllLitEntropyCompression(true)) }}
-	matchOnlyEncoderPool = sync.Pool{New: func() any { return newEncoder(zstd.WithNoEntropyCompression(true)) }}
-	decoderPool          = sync.Pool{New: func() any {
+	encoderPool = sync.Pool{New: func() any { return newEncoder() }}
+	decoderPool = sync.Pool{New: func() any {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
 			zstd.WithDecoderMaxMemory(max(maxRootBytes, maxShardTableBytes)))
 		if err != nil {
@@ -29,9 +33,10 @@ var (
 )
 
 // newEncoder returns an encoder of single-segment frames, which state their content size.
-func newEncoder(entropyOption zstd.EOption) *zstd.Encoder {
+// Entropy coding of literals halves hexadecimal values, which have no matches.
+func newEncoder() *zstd.Encoder {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true), zstd.WithWindowSize(256<<10), entropyOption)
+		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true), zstd.WithWindowSize(256<<10), zstd.WithAllLitEntropyCompression(true))
 	if err != nil {
 		panic(err)
 	}
@@ -39,30 +44,46 @@ func newEncoder(entropyOption zstd.EOption) *zstd.Encoder {
 }
 
 // appendCompressed appends data to buffer as one zstd frame.
-func appendCompressed(buffer, data []byte) []byte { return appendFrame(&encoderPool, buffer, data) }
-
-func appendFrame(pool *sync.Pool, buffer, data []byte) []byte {
-	encoder := pool.Get().(*zstd.Encoder)
-	defer pool.Put(encoder)
+func appendCompressed(buffer, data []byte) []byte {
+	encoder := encoderPool.Get().(*zstd.Encoder)
+	defer encoderPool.Put(encoder)
 	// The encoder would grow buffer in many steps, which allocates five times the size of a large frame.
 	return encoder.EncodeAll(data, slices.Grow(buffer, encoder.MaxEncodedSize(len(data))))
 }
 
-// matchOnlyBlockCount blocks omit entropy coding after a large one that shrank by less than a tenth.
-// On such data it takes a third of an export's CPU time and saves almost nothing.
-const matchOnlyBlockCount = 15
+// appendUncompressed appends data, which is not empty, as one zstd frame of raw blocks (RFC 8878, section 3.1.1.2).
+func appendUncompressed(buffer, data []byte) []byte {
+	header := zstd.Header{SingleSegment: true, FrameContentSize: uint64(len(data))}
+	buffer, _ = header.AppendTo(slices.Grow(buffer, int(computeFrameLimit(int64(len(data)))))) // It never returns an error.
+	for len(data) > 0 {
+		length := min(len(data), maxZstdBlockBytes)
+		blockHeader := length << 3
+		if length == len(data) {
+			blockHeader |= 1 // Last_Block
+		}
+		buffer = append(append(buffer, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), data[:length]...)
+		data = data[length:]
+	}
+	return buffer
+}
 
-// blockCompressor compresses a sequence of similar blocks.
-type blockCompressor struct{ remainingMatchOnlyCount int }
+// blockCompressor compresses a sequence of similar blocks. After a large one that shrank by less than a tenth,
+// it stores some blocks uncompressed, and twice as many each time that this recurs. On such data, compression
+// takes over half of an export's CPU time (journal/first-copy.md).
+type blockCompressor struct{ skipBytes, remainingSkipBytes int }
 
 func (c *blockCompressor) appendCompressed(buffer, data []byte) []byte {
-	if c.remainingMatchOnlyCount > 0 {
-		c.remainingMatchOnlyCount--
-		return appendFrame(&matchOnlyEncoderPool, buffer, data)
+	if len(data) >= minSampleBytes && len(data) <= c.remainingSkipBytes {
+		c.remainingSkipBytes -= len(data)
+		return appendUncompressed(buffer, data)
 	}
 	result := appendCompressed(buffer, data)
-	if len(data) >= targetBlockBytes/2 && 10*(len(result)-len(buffer)) > 9*len(data) {
-		c.remainingMatchOnlyCount = matchOnlyBlockCount
+	switch {
+	case len(data) < minSampleBytes:
+	case 10*(len(result)-len(buffer)) > 9*len(data):
+		c.remainingSkipBytes, c.skipBytes = c.skipBytes, min(max(2*c.skipBytes, targetBlockBytes), maxSkipBytes)
+	default:
+		*c = blockCompressor{}
 	}
 	return result
 }

@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
@@ -66,58 +69,81 @@ type Request struct {
 	Pacer      *pace.Pacer
 	Priority   pace.Priority
 	Ranges     []Range
+	// WorkerCount ranges are exported at once. The default is 1.
+	WorkerCount int
 	// PackBytes is the size from which a pack takes no further piece. The default is 256 MiB.
 	PackBytes int64
 	// MaxBytes, unless 0, is the work after which no further range is started.
 	MaxBytes int64
 	// CheckRepository, unless nil, is called before the first pack.
 	CheckRepository func(context.Context) error
-	// OnProgress, unless nil, receives the bytes of work done since its previous call.
+	// OnProgress, unless nil, receives the bytes of work done since its previous call. Each worker calls it.
 	OnProgress func(byteCount int)
 }
 
-// exporter is the state of one WriteRanges.
-type exporter struct {
+// job is the state that the workers of one WriteRanges share.
+type job struct {
 	Request
+	// results[i] belongs to the worker that started Ranges[i].
 	results []Result
-	writer  *repository.PackWriter
-	// pendingIndexes has the indexes of the results whose pieces are in writer, in order.
-	pendingIndexes          []int
-	doneBytes, unpacedBytes int64
+	// startedCount can exceed the number of ranges.
+	startedCount, doneBytes atomic.Int64
+	checkRepositoryOnce     func() error
 }
 
-// WriteRanges exports in the calling goroutine, which also runs the callbacks. It returns one result
-// for each range that it started, once all their pieces are durable.
+// exporter is one worker of a job. It writes its own packs.
+type exporter struct {
+	*job
+	writer *repository.PackWriter
+	// pendingIndexes has the indexes of the results whose pieces are in writer, in order.
+	pendingIndexes []int
+	unpacedBytes   int
+}
+
+// WriteRanges returns one result for each range that it started, once all their pieces are durable.
 func WriteRanges(ctx context.Context, request Request) ([]Result, error) {
 	if request.PackBytes <= 0 {
 		request.PackBytes = defaultPackBytes
 	}
-	e := &exporter{Request: request}
+	workers, ctx := errgroup.WithContext(ctx)
+	shared := &job{Request: request, results: make([]Result, len(request.Ranges))}
+	if request.CheckRepository != nil {
+		shared.checkRepositoryOnce = sync.OnceValue(func() error { return request.CheckRepository(ctx) })
+	}
+	for range max(request.WorkerCount, 1) {
+		workers.Go(func() error { return (&exporter{job: shared}).exportRanges(ctx) })
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	return shared.results[:min(int(shared.startedCount.Load()), len(shared.results))], nil
+}
+
+func (e *exporter) exportRanges(ctx context.Context) error {
 	defer func() {
 		if e.writer != nil {
 			e.writer.Abort()
 		}
 	}()
-	for _, planned := range request.Ranges {
-		if e.MaxBytes > 0 && e.doneBytes >= e.MaxBytes {
+	for e.MaxBytes == 0 || e.doneBytes.Load()+int64(e.unpacedBytes) < e.MaxBytes {
+		index := int(e.startedCount.Add(1)) - 1
+		if index >= len(e.Ranges) {
 			break
 		}
-		if err := e.exportShard(ctx, planned); err != nil {
-			return nil, fmt.Errorf("export shard %d: %w", planned.Shard, err)
+		if err := e.exportShard(ctx, index); err != nil {
+			return fmt.Errorf("export shard %d: %w", e.Ranges[index].Shard, err)
 		}
 		if e.writer != nil && e.writer.Size() >= e.PackBytes {
 			if err := e.commitPack(); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	if err := e.commitPack(); err != nil {
-		return nil, err
-	}
-	return e.results, nil
+	return e.commitPack()
 }
 
-func (e *exporter) exportShard(ctx context.Context, planned Range) (err error) {
+func (e *exporter) exportShard(ctx context.Context, index int) (err error) {
+	planned := e.Ranges[index]
 	group, pin := base.NewGroupID(e.Generation, planned.Shard), e.Pin
 	if pin == nil {
 		pin, err = e.Engine.Pin([]base.GroupID{group})
@@ -141,11 +167,11 @@ func (e *exporter) exportShard(ctx context.Context, planned Range) (err error) {
 	}
 	hasPiece, err := e.writePiece(ctx, source, &result, result.AfterIndex == 0 && max(planned.AfterIndex, planned.MinIndex) > 0)
 	if hasPiece {
-		e.pendingIndexes = append(e.pendingIndexes, len(e.results))
+		e.pendingIndexes = append(e.pendingIndexes, index)
 	} else {
 		kind = "unchanged"
 	}
-	e.results = append(e.results, result)
+	e.results[index] = result
 	exportedShards.WithLabelValues(kind).Inc()
 	return err
 }
@@ -214,8 +240,8 @@ func (e *exporter) writePiece(ctx context.Context, source base.Source, result *R
 }
 
 func (e *exporter) openPack(ctx context.Context) (err error) {
-	if e.CheckRepository != nil {
-		err, e.CheckRepository = e.CheckRepository(ctx), nil
+	if e.checkRepositoryOnce != nil {
+		err = e.checkRepositoryOnce()
 	}
 	if err == nil && e.writer == nil {
 		e.writer, err = e.Repository.NewPackWriter(ctx, e.SnapshotID, repository.NewPackName(e.Node), e.Recipients)
@@ -242,12 +268,12 @@ func (e *exporter) commitPack() error {
 
 // recordWork accounts for byteCount bytes of work, and waits for the pacer at the end of a step.
 func (e *exporter) recordWork(ctx context.Context, byteCount int) error {
-	e.doneBytes += int64(byteCount)
-	e.unpacedBytes += int64(byteCount)
+	e.unpacedBytes += byteCount
 	if e.unpacedBytes < stepBytes {
 		return nil
 	}
-	byteCount, e.unpacedBytes = int(e.unpacedBytes), 0
+	byteCount, e.unpacedBytes = e.unpacedBytes, 0
+	e.doneBytes.Add(int64(byteCount))
 	if e.OnProgress != nil {
 		e.OnProgress(byteCount)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"filippo.io/age"
@@ -150,4 +151,31 @@ func TestCanceledExportReportsNoShard(t *testing.T) {
 		t.Fatalf("error = %v, expected context.Canceled", err)
 	}
 	f.requireChainLength(0)
+}
+
+func TestWorkersExportAPrefixOfTheRanges(t *testing.T) {
+	const shardCount, workerCount = 10, 3
+	f := newFixture(t, shardCount, openMemoryEngine(t, vfs.NewMem()))
+	f.write(listRange(0, 2000), valueBytes)
+	pin := f.pinReplica(0)
+	defer pin.Close()
+	request := f.newRequest(pin)
+	request.WorkerCount, request.MaxBytes = workerCount, 1<<20
+	// The first step of each worker ends only when all workers are running.
+	var stepCount atomic.Int32
+	allRunning := make(chan struct{})
+	request.OnProgress = func(int) {
+		if stepCount.Add(1) == workerCount {
+			close(allRunning)
+		}
+		<-allRunning
+	}
+	requireNoError(t, f.export(t.Context(), request))
+	exportedCount := slices.IndexFunc(f.shards, func(shard repository.Shard) bool { return len(shard.Pieces) == 0 })
+	if exportedCount < workerCount {
+		t.Fatalf("the first shard without a piece has index %d, expected %d to %d", exportedCount, workerCount, shardCount-1)
+	}
+	request.MaxBytes, request.Ranges = 0, request.Ranges[exportedCount:]
+	requireNoError(t, f.export(t.Context(), request))
+	f.checkSnapshot()
 }

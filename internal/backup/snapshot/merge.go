@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,9 @@ import (
 const (
 	// maxMergeBytes bounds the work that the failure of one merge wastes.
 	maxMergeBytes = 1 << 30
+	// A merge that cuts wait for has up to maxWorkerCount workers, with workerMemoryBytes of buffers each.
+	maxWorkerCount    = 4
+	workerMemoryBytes = 32 << 20
 	// A node answers a poll when its merge ends, or after mergePollDuration.
 	mergePollDuration = time.Second
 	mergeCallTimeout  = 3 * time.Second
@@ -79,6 +83,9 @@ func (s *Service) startMerge(_ context.Context, action catalog.Merge) (admin.Emp
 			stallTimer.Reset(barrier.StallTimeout)
 			merge.processedBytes.Add(int64(byteCount))
 		}}
+		if action.IsUrgent {
+			request.WorkerCount = min(runtime.GOMAXPROCS(0)/2, int(s.config.Memory.GetLimitBytes()/workerMemoryBytes), maxWorkerCount)
+		}
 		merge.results, merge.err = s.upload(ctx, action.UploadPlan, request)
 		merge.err = errors.Join(merge.err, fault.Inject(PointMemberMerge))
 	})

@@ -142,11 +142,13 @@ func (m *Manager) resetChains(reason string, isSelected func(index int) bool) {
 		m.catalog.Window.IsOutdated = m.catalog.Window.IsOutdated || m.catalog.DecidedIndexes[index] != 0
 		m.catalog.Chains[index], m.catalog.DecidedIndexes[index] = Chain{Epoch: m.cluster.getEpoch(index)}, 0
 		m.shards[index].unmerged = pieceTotals{}
+		m.endDeferral(&m.shards[index])
 	}
 	if len(isReset) == 0 {
 		return
 	}
 	m.markChanged()
+	m.hasDeferred = false // The new bases may be too large for an attempt.
 	m.cancelAttempt(reason)
 	m.abandonMergesOf(isReset)
 }

@@ -101,6 +101,26 @@ func TestRequestEndsAlthoughEveryMergeFails(t *testing.T) {
 	}
 }
 
+func TestChangeOfRepositoryDuringAFirstCopyDefersAllShardsAgain(t *testing.T) {
+	c := newDefaultCluster(t, denseOverwrites)
+	c.intercept = func(action Action) bool {
+		merge, isMerge := action.(Merge)
+		return isMerge && merge.Node == 3
+	}
+	c.runFor(time.Minute)
+	c.intercept = interceptAll[Publish]
+	c.run(c.manager.SetRepository(c.now, "/other", false), nil)
+	c.runFor(5 * time.Second)
+	if count := len(listActions[Merge](c)) - testNodeCount; count != 0 {
+		t.Errorf("%d merges started before the repository had the new series, expected 0", count)
+	}
+	c.intercept = nil
+	c.runFor(time.Minute)
+	if count := len(listActions[Merge](c)) - testNodeCount; count != testNodeCount || len(c.listCuts()) == 0 {
+		t.Errorf("%d merges preceded %d cuts, expected each of %d bases to be uploaded without a pin", count, len(c.listCuts()), testNodeCount)
+	}
+}
+
 func TestOnlyAttemptOfARequestIsNotDeferred(t *testing.T) {
 	c := newDefaultCluster(t, denseOverwrites)
 	c.takeSnapshot()

@@ -35,7 +35,7 @@ type Environment interface {
 	// FetchEntries runs fetch.Read in the background and then calls Core.FinishFetch.
 	FetchEntries(fetch *Fetch)
 	RemoveLogBefore(segment uint32)
-	// PrefetchEntries announces entries that are being logged. It must not retain the slice.
+	// PrefetchEntries announces entries that are being logged. The slice is immutable.
 	PrefetchEntries(group base.GroupID, entries []raftpb.Entry)
 	// Apply queues task. The tasks of one group run in order.
 	Apply(task *ApplyTask)

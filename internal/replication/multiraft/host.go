@@ -74,6 +74,8 @@ type Host struct {
 	outboxes   map[base.NodeID]*outbox
 	// unsent lists the outboxes that the holder of coreMutex must send.
 	unsent []*outbox
+	// announced lists the entries that it must pass to prefetchEntries.
+	announced []announcedEntries
 
 	frameSpace    frameSpace
 	proposals     inbox[*Proposal]

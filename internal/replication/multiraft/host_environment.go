@@ -45,14 +45,7 @@ func (e hostEnvironment) RemoveLogBefore(segment uint32) {
 }
 
 func (e hostEnvironment) PrefetchEntries(group base.GroupID, entries []raftpb.Entry) {
-	if !e.host.config.Engine.IsPrefetchUseful() {
-		return
-	}
-	var task ApplyTask
-	for index := range entries {
-		task.addEntry(&entries[index], nil)
-	}
-	e.host.replicas.get(group).prefetchCommands(&task)
+	e.host.announced = append(e.host.announced, announcedEntries{group, entries})
 }
 
 func (e hostEnvironment) Apply(task *ApplyTask) {

@@ -13,7 +13,7 @@ const (
 	maxCountedLatency = 2 * maxRoundInterval
 	// Below minRoundRate proposals a second a round has little to share, and above maxRoundRate the
 	// running sync collects enough.
-	minRoundRate = 1500
+	minRoundRate = 1000
 	maxRoundRate = 16000
 	// maxRoundCount waiting requests start a round early.
 	maxRoundCount = 64

@@ -113,10 +113,10 @@ func (c *Core) Tick() (isActive bool) {
 func (c *Core) Flush() {
 	for hasInput := true; hasInput; {
 		hasInput = false
-		c.coordinatorRole.flush(func(passed handover) { c.participantRole.receiveHandover(&passed) })
-		c.participantRole.flush(func(passed handover) {
+		c.coordinatorRole.flush(func(passed *handover) { c.participantRole.receiveHandover(passed) })
+		c.participantRole.flush(func(passed *handover) {
 			hasInput = true
-			c.coordinatorRole.receiveHandover(&passed)
+			c.coordinatorRole.receiveHandover(passed)
 		})
 	}
 }

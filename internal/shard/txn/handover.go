@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -9,9 +10,11 @@ import (
 )
 
 const (
-	// Consecutive handovers share allocations of at least these lengths.
-	chunkBytes, chunkElementCount = 16 << 10, 128
-	// typicalMessageBytes is the free capacity below which encoded bytes move to a new allocation.
+	// localChunkBytes is the size of an allocation that consecutive local packets share.
+	localChunkBytes = 16 << 10
+	// maxRetainedActionBytes bounds a reused buffer of encoded actions.
+	maxRetainedActionBytes = 256 << 10
+	// typicalMessageBytes is the free capacity below which a local packet moves to a new allocation.
 	typicalMessageBytes = 256
 )
 
@@ -25,6 +28,8 @@ type handover struct {
 	leaderHints    []groupLeaderHint
 	results        []homeResult
 }
+
+var handoverPool = sync.Pool{New: func() any { return new(handover) }}
 
 // homeAction is an action of the coordinator, whose command is the next byteCount of encodedActions.
 // With kind 0, it only expedites the queued actions of group.
@@ -51,10 +56,9 @@ type groupLeaderHint struct {
 
 // addAction makes the participant's proposer queue action for at most delay, and return its result.
 func (h *handover) addAction(group base.GroupID, action *kv.Action, isStarting bool, delay time.Duration) {
-	h.encodedActions = growChunk(h.encodedActions, typicalMessageBytes, chunkBytes)
 	command := kv.AppendAction(h.encodedActions[len(h.encodedActions):], action)
 	h.encodedActions = append(h.encodedActions, command...)
-	h.actions = append(growChunk(h.actions, 1, chunkElementCount), homeAction{group, action.Key, delay, int32(len(command)), action.Kind, isStarting})
+	h.actions = append(h.actions, homeAction{group, action.Key, delay, int32(len(command)), action.Kind, isStarting})
 }
 
 func (h *handover) expediteActions(group base.GroupID) {
@@ -62,43 +66,45 @@ func (h *handover) expediteActions(group base.GroupID) {
 }
 
 func (h *handover) addResult(result homeResult) {
-	h.results = append(growChunk(h.results, 1, chunkElementCount), result)
+	h.results = append(h.results, result)
 }
 
 func (h *handover) isEmpty() bool {
 	return len(h.packet)+len(h.actions)+len(h.leaderHints)+len(h.results) == 0
 }
 
-// takeContents empties h, and returns what it had.
-func (h *handover) takeContents() handover {
-	return handover{
-		packet: takeChunk(&h.packet, chunkBytes), actions: takeChunk(&h.actions, chunkElementCount), encodedActions: takeChunk(&h.encodedActions, chunkBytes),
-		leaderHints: takeChunk(&h.leaderHints, chunkElementCount), results: takeChunk(&h.results, chunkElementCount),
-	}
+// takeContents empties h, and returns what it had. The receiver may recycle the result.
+func (h *handover) takeContents() *handover {
+	taken, _ := handoverPool.Get().(*handover)
+	*taken, *h = *h, *taken
+	h.packet = taken.packet
+	taken.packet = takeLocalPacket(&h.packet)
+	return taken
+}
+
+// recycle reuses the buffers of h, except its packet, to which the receiver may still refer.
+func (h *handover) recycle() {
+	clear(h.results)
+	*h = handover{actions: h.actions[:0], encodedActions: resetBuffer(h.encodedActions, maxRetainedActionBytes), results: h.results[:0]}
+	handoverPool.Put(h)
 }
 
 // appendLocalMessage appends sent to a packet that stays on this node.
 func appendLocalMessage(packet []byte, sent *message) []byte {
-	packet = growChunk(packet, typicalMessageBytes, chunkBytes)
+	if cap(packet)-len(packet) < typicalMessageBytes {
+		packet = slices.Grow(packet, max(len(packet), localChunkBytes))
+	}
 	if len(packet) == 0 {
 		packet = append(packet, packetVersion)
 	}
 	return appendMessage(packet, sent)
 }
 
-// growChunk returns elements with at least freeCount of unused capacity.
-func growChunk[Element byte | homeAction | homeResult](elements []Element, freeCount, chunkLength int) []Element {
-	if cap(elements)-len(elements) >= freeCount {
-		return elements
-	}
-	return slices.Grow(elements, max(len(elements), chunkLength))
-}
-
-// takeChunk transfers the ownership of elements. The next ones follow them in memory.
-func takeChunk[Element byte | homeAction | homeResult | groupLeaderHint](elements *[]Element, chunkLength int) (taken []Element) {
-	taken, *elements = *elements, nil
-	if cap(taken) <= 4*chunkLength {
-		*elements = taken[len(taken):]
+// takeLocalPacket transfers the ownership of the packet's bytes. The next packet follows them in memory.
+func takeLocalPacket(packet *[]byte) (taken []byte) {
+	taken, *packet = *packet, nil
+	if cap(taken) <= 4*localChunkBytes {
+		*packet = taken[len(taken):]
 	}
 	return slices.Clip(taken)
 }

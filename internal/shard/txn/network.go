@@ -160,7 +160,7 @@ func resetBuffer[Element byte | request](buffer []Element, maxCapacity int) []El
 	return buffer[:0]
 }
 
-func (n *network) flush(passHandover func(handover)) {
+func (n *network) flush(passHandover func(*handover)) {
 	if !n.handover.isEmpty() {
 		passHandover(n.handover.takeContents())
 	}

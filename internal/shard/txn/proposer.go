@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -18,7 +19,7 @@ const (
 	// maxBatchBytes is the size at which a command takes no more actions.
 	maxBatchBytes = 256 << 10
 	// These bound the completed batches that are kept for reuse, until the node is idle.
-	maxRetainedBatchCount, maxRetainedCommandBytes, maxRetainedRequestCount = 256, 8 << 10, 64
+	maxRetainedBatchBytes, maxRetainedCommandBytes, maxRetainedRequestCount = 4 << 20, 32 << 10, 256
 )
 
 // request is a proposed action whose result is needed.
@@ -62,6 +63,7 @@ type proposer struct {
 	// due lists the queues for the next flush, and listed all that exist.
 	due, listed []*proposalQueue
 	freeBatches []*batch
+	freeBytes   int
 }
 
 // addAction queues action for at most delay. If the action has a result, handleResult gets it with proposed.
@@ -124,14 +126,19 @@ func (p *proposer) allocateBatch(group base.GroupID) *batch {
 	}
 	reused := p.freeBatches[len(p.freeBatches)-1]
 	reused.group, p.freeBatches = group, p.freeBatches[:len(p.freeBatches)-1]
+	p.freeBytes -= reused.countMemoryBytes()
 	return reused
 }
 
 func (p *proposer) freeBatch(unused *batch) {
 	*unused = batch{command: resetBuffer(unused.command, maxRetainedCommandBytes), requests: resetBuffer(unused.requests, maxRetainedRequestCount), done: unused.done}
-	if len(p.freeBatches) < maxRetainedBatchCount {
-		p.freeBatches = append(p.freeBatches, unused)
+	if p.freeBytes < maxRetainedBatchBytes {
+		p.freeBatches, p.freeBytes = append(p.freeBatches, unused), p.freeBytes+unused.countMemoryBytes()
 	}
+}
+
+func (b *batch) countMemoryBytes() int {
+	return int(unsafe.Sizeof(*b)) + cap(b.command) + cap(b.requests)*int(unsafe.Sizeof(request{}))
 }
 
 func (p *proposer) markDue(queue *proposalQueue) {

@@ -54,8 +54,8 @@ func (r *roleRunner) runBatch(inputs []input) {
 		case next.proposal != nil:
 			r.environment.finishProposal(next.proposal)
 		case next.handover != nil:
-			r.role.receiveHandover(next.handover)
 			r.environment.unchargedBytes -= next.handover.countChargedBytes()
+			r.role.receiveHandover(next.handover)
 		case next.run != nil:
 			next.run()
 		default:
@@ -93,7 +93,7 @@ func (r *roleRunner) flushRole() {
 	r.deliverReplies()
 }
 
-func (r *roleRunner) passHandover(passed handover) {
+func (r *roleRunner) passHandover(passed *handover) {
 	wakeCount, chargedBytes := noWakeup, passed.countChargedBytes()
 	if chargedBytes > 0 {
 		r.environment.Memory.ChargeBytes(chargedBytes)
@@ -101,7 +101,7 @@ func (r *roleRunner) passHandover(passed handover) {
 	if chargedBytes > 0 || r.executor.hasQueued.Load() {
 		wakeCount = 1
 	}
-	r.executor.sibling.addInput(input{handover: &passed}, wakeCount)
+	r.executor.sibling.addInput(input{handover: passed}, wakeCount)
 }
 
 // countChargedBytes returns 0 for a small handover.

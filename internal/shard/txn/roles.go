@@ -12,11 +12,12 @@ import (
 type role interface {
 	// receivePacket takes ownership of packet.
 	receivePacket(from base.NodeID, packet []byte) error
+	// receiveHandover takes ownership of received.
 	receiveHandover(received *handover)
 	// tick is like Core.Tick.
 	tick() (isActive bool)
 	// flush calls passHandover if the other role has an input, and then sends the packets.
-	flush(passHandover func(handover))
+	flush(passHandover func(*handover))
 }
 
 type roleIndex uint8
@@ -64,13 +65,14 @@ func (r *coordinatorRole) receiveHandover(received *handover) {
 		r.coordinator.handleResult(&received.results[index])
 	}
 	receiveLocalPacket(r, r.network.node, received.packet)
+	received.recycle()
 }
 
 func (r *coordinatorRole) tick() (isActive bool) {
 	return r.network.runTicks(r.coordinator.tick, r.reader.tick)
 }
 
-func (r *coordinatorRole) flush(passHandover func(handover)) {
+func (r *coordinatorRole) flush(passHandover func(*handover)) {
 	r.network.updateTime()
 	r.coordinator.advanceRunnable()
 	r.network.flush(passHandover)
@@ -138,6 +140,7 @@ func (r *participantRole) receiveHandover(received *handover) {
 		commands = commands[action.byteCount:]
 	}
 	receiveLocalPacket(r, r.network.node, received.packet)
+	received.recycle()
 }
 
 func (r *participantRole) proposeHomeAction(action *homeAction, command []byte) {
@@ -159,9 +162,9 @@ func (r *participantRole) tick() (isActive bool) {
 	return r.network.runTicks(r.participant.tick, r.participant.forwarder.tick, r.prober.tick, r.readServer.tick, r.orphans.tick, r.reclaimer.tick, r.proposer.tick)
 }
 
-func (r *participantRole) flush(passHandover func(handover)) {
+func (r *participantRole) flush(passHandover func(*handover)) {
 	for len(r.network.ownPacket) > 0 {
-		receiveLocalPacket(r, r.network.node, takeChunk(&r.network.ownPacket, chunkBytes))
+		receiveLocalPacket(r, r.network.node, takeLocalPacket(&r.network.ownPacket))
 	}
 	r.proposer.flush()
 	r.network.flush(passHandover)

@@ -22,9 +22,9 @@ func TestSingleShardTransactionIsNotProposedInALaterTerm(t *testing.T) {
 	transaction := NewTransaction(n.machine.GetGroup(), 1, []byte("id"), []kv.Operation{{Code: kv.CodeIncrement, Key: []byte("a"), Integer: 1}})
 	transaction.Done = reply.finish
 	n.core.Begin(transaction)
-	n.core.coordinatorRole.flush(func(passed handover) {
+	n.core.coordinatorRole.flush(func(passed *handover) {
 		n.term += 2
-		n.core.participantRole.receiveHandover(&passed)
+		n.core.participantRole.receiveHandover(passed)
 	})
 	n.core.Flush()
 	c.expectReply(reply, 0, "", multiraft.ErrNotLeader)

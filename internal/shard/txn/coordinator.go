@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -53,6 +54,8 @@ func newCoordinator(n *network) *coordinator {
 }
 
 func (c *coordinator) addTransaction(job *Transaction) {
+	cpucache.PrefetchElements(job.parts[0].operations[:cap(job.parts[0].operations)], typicalMessageBytes)
+	cpucache.PrefetchElements(job.id, 1)
 	linkPredecessors(job)
 	job.arrivalTime = c.GetElapsed()
 	c.jobList = append(c.jobList, job)

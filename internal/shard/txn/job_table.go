@@ -1,6 +1,9 @@
 package txn
 
-import "github.com/lirawell/stillpoint/internal/shard/kv"
+import (
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
 
 // jobRingLength exceeds the number of attempts that a node usually has at its peak rate.
 const jobRingLength = 1 << 13
@@ -22,6 +25,11 @@ func (t *jobTable) findJob(key kv.AttemptKey) *Transaction {
 		return job
 	}
 	return t.overflow[key]
+}
+
+// prefetchJob prepares a call of findJob.
+func (t *jobTable) prefetchJob(key kv.AttemptKey) {
+	cpucache.PrefetchObject(t.ring[key.Sequence%jobRingLength])
 }
 
 // addJob replaces any job with the same key.

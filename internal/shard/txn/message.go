@@ -5,12 +5,16 @@ import (
 	"errors"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // packetVersion is the first byte of a packet. Messages follow it up to the end.
 const packetVersion = 2
+
+// maxPrefetchBytes is the length of a sequential read after which the processor prefetches by itself.
+const maxPrefetchBytes = 1 << 10
 
 type messageKind uint8
 
@@ -211,20 +215,31 @@ func appendMessage(buffer []byte, sent *message) []byte {
 	return buffer
 }
 
-// decodePacket calls handle for each message, up to the first malformed one. The message is valid
-// during the call, and its byte slices alias packet.
-func decodePacket(packet []byte, handle func(*message)) error {
-	decoder := base.NewDecoder(packet)
+// messageWindow holds consecutive messages of a packet, so that the cache misses of their handlers can overlap.
+type messageWindow [16]message
+
+// decodePacket calls handle for each message, up to the first malformed one, and prefetch a little
+// earlier. The message is valid during the call, and its byte slices alias packet.
+func (w *messageWindow) decodePacket(packet []byte, prefetch, handle func(*message)) error {
+	cpucache.PrefetchElements(packet, maxPrefetchBytes)
+	decoder, receiver := base.NewDecoder(packet), findPacketRole(packet)
 	decoder.ReadVersion("transaction packet", packetVersion)
-	var received message
 	for decoder.Len() > 0 {
-		received.read(&decoder)
-		if received.kind.getRole() != findPacketRole(packet) {
-			decoder.Fail("receiving role")
+		count := 0
+		for ; count < len(w) && decoder.Len() > 0; count++ {
+			w[count].read(&decoder)
+			if w[count].kind.getRole() != receiver {
+				decoder.Fail("receiving role")
+			}
+			if decoder.Err() != nil {
+				break
+			}
+			prefetch(&w[count])
 		}
-		if decoder.Err() == nil {
-			handle(&received)
+		for index := range count {
+			handle(&w[index])
 		}
+		clear(w[:count])
 	}
 	return decoder.Err()
 }

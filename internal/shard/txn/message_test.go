@@ -12,6 +12,10 @@ import (
 
 // The protocol itself is tested by the ledger of internal/tooling/simulator and by test/transactions.
 
+func visitMessages(packet []byte, visit func(*message)) error {
+	return new(messageWindow).decodePacket(packet, func(*message) {}, visit)
+}
+
 func FuzzPacket(f *testing.F) {
 	operations := kv.AppendTransactionOperation(nil, &kv.Operation{Code: kv.CodeIncrement, Key: []byte("a"), Integer: 1}, 0)
 	for kind := messagePrepare; kind < messageKindLimit; kind++ {
@@ -19,9 +23,9 @@ func FuzzPacket(f *testing.F) {
 		f.Add(appendMessage([]byte{packetVersion}, &sent))
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		_ = decodePacket(packet, func(first *message) {
+		_ = visitMessages(packet, func(first *message) {
 			encoded, count := appendMessage([]byte{packetVersion}, first), 0
-			err := decodePacket(encoded, func(second *message) {
+			err := visitMessages(encoded, func(second *message) {
 				if bytes.Equal(appendMessage([]byte{packetVersion}, second), encoded) {
 					count++
 				}

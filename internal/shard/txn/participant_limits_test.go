@@ -19,7 +19,7 @@ type queuedPacket struct {
 // receiveMessages delivers the oldest packets in the inbox, until they have had messageCount messages.
 func (n *testNode) receiveMessages(messageCount int) {
 	for ; messageCount > 0 && len(n.inbox) > 0; n.inbox = n.inbox[1:] {
-		n.mustSucceed(decodePacket(n.inbox[0].data, func(*message) { messageCount-- }))
+		n.mustSucceed(visitMessages(n.inbox[0].data, func(*message) { messageCount-- }))
 		n.mustSucceed(n.core.Receive(n.inbox[0].from, n.inbox[0].data))
 	}
 	n.core.Flush()

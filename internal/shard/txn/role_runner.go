@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -15,6 +16,7 @@ const (
 	maxInlineReplyCount = 4
 	// maxInlineHandoverBytes is the largest handover that waits for the socket writes of its sender.
 	maxInlineHandoverBytes = 1 << 10
+	prefetchedInputCount   = 8
 )
 
 // roleRunner drives one role of the Core. Its fields belong to the owner of executor.
@@ -48,6 +50,9 @@ func (r *roleRunner) requestTick() { r.enqueue(input{run: func() { r.isTickDue =
 
 func (r *roleRunner) runBatch(inputs []input) {
 	for index := range inputs {
+		if index%prefetchedInputCount == 0 {
+			prefetchInputs(inputs[index:min(index+prefetchedInputCount, len(inputs))])
+		}
 		switch next := &inputs[index]; {
 		case next.transaction != nil:
 			r.environment.service.core.Begin(next.transaction)
@@ -75,6 +80,19 @@ func (r *roleRunner) runBatch(inputs []input) {
 	case !r.isTicking:
 		r.isTicking = true
 		r.resetTimer()
+	}
+}
+
+// prefetchInputs overlaps the cache misses of inputs, which other cores have written.
+func prefetchInputs(inputs []input) {
+	for index := range inputs {
+		cpucache.PrefetchObject(inputs[index].transaction)
+		cpucache.PrefetchObject(inputs[index].proposal)
+	}
+	for index := range inputs {
+		if completed := inputs[index].proposal; completed != nil {
+			cpucache.PrefetchElements(completed.Reply, maxPrefetchBytes)
+		}
 	}
 }
 

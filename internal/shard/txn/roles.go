@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -33,6 +34,7 @@ type coordinatorRole struct {
 	network     *network
 	coordinator *coordinator
 	reader      *reader
+	window      messageWindow
 }
 
 func newCoordinatorRole(node base.NodeID, environment Environment) *coordinatorRole {
@@ -43,7 +45,8 @@ func newCoordinatorRole(node base.NodeID, environment Environment) *coordinatorR
 func (r *coordinatorRole) receivePacket(from base.NodeID, packet []byte) error {
 	r.network.updateTime()
 	delete(r.network.suspects, from)
-	return decodePacket(packet, func(received *message) {
+	prefetch := func(received *message) { r.coordinator.jobs.prefetchJob(received.key) }
+	return r.window.decodePacket(packet, prefetch, func(received *message) {
 		switch received.kind {
 		case messageVote:
 			r.coordinator.handleVote(from, received)
@@ -61,8 +64,13 @@ func (r *coordinatorRole) receivePacket(from base.NodeID, packet []byte) error {
 
 func (r *coordinatorRole) receiveHandover(received *handover) {
 	r.network.updateTime()
-	for index := range received.results {
-		r.coordinator.handleResult(&received.results[index])
+	for results := range slices.Chunk(received.results, len(r.window)) {
+		for index := range results {
+			r.coordinator.jobs.prefetchJob(results[index].key)
+		}
+		for index := range results {
+			r.coordinator.handleResult(&results[index])
+		}
 	}
 	receiveLocalPacket(r, r.network.node, received.packet)
 	received.recycle()
@@ -87,6 +95,7 @@ type participantRole struct {
 	readServer  *readServer
 	orphans     *orphanSearch
 	reclaimer   *reclaimer
+	window      messageWindow
 }
 
 func newParticipantRole(node base.NodeID, environment Environment, retention time.Duration) *participantRole {
@@ -103,7 +112,7 @@ func newParticipantRole(node base.NodeID, environment Environment, retention tim
 
 func (r *participantRole) receivePacket(from base.NodeID, packet []byte) error {
 	r.network.updateTime()
-	return decodePacket(packet, func(received *message) {
+	return r.window.decodePacket(packet, func(*message) {}, func(received *message) {
 		switch received.kind {
 		case messagePrepare, messageWrite, messageRefuse:
 			r.participant.handleVoteRequest(from, received)

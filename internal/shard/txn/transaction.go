@@ -66,6 +66,9 @@ type Transaction struct {
 	arrivalTime time.Duration
 	attempt
 	order
+	// These arrays back parts and slots in a small transaction.
+	firstParts [3]part
+	firstSlots [4]base.Slot
 }
 
 // attempt is the state of one try of a transaction.
@@ -161,14 +164,9 @@ func NewTransaction(group base.GroupID, shardCount int, id []byte, operations []
 	}
 	slices.SortStableFunc(locations, func(left, right location) int { return cmp.Compare(left.slot, right.slot) })
 	hash, data := sha256.Sum256(encoded), append(make([]byte, 0, len(id)+len(encoded)), id...)
-	allocation := &struct {
-		Transaction
-		parts [3]part
-		slots [4]base.Slot
-	}{}
-	t := &allocation.Transaction
+	t := new(Transaction)
 	t.group, t.id, t.idHash, t.digest = group, data[:len(id):len(id)], maphash.Bytes(idSeed, id), record.Digest(hash[:len(record.Digest{})])
-	t.parts, t.slots, t.key.Slot = allocation.parts[:0], allocation.slots[:0], base.ComputeSlot(id)
+	t.parts, t.slots, t.key.Slot = t.firstParts[:0], t.firstSlots[:0], base.ComputeSlot(id)
 	partStart := 0
 	for index, next := range locations {
 		if index == 0 || next.slot != locations[index-1].slot {

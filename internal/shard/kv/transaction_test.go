@@ -97,11 +97,11 @@ func TestShardVotesOnceOnAnAttempt(t *testing.T) {
 	p.expect("2", newGet("a"))
 	var ids []string
 	err := record.VisitEvidence(p.records, 0, func(evidence *record.Evidence) error {
-		ids = append(ids, fmt.Sprintf("%s %+d", evidence.ID, evidence.Effects[0].Credit))
+		ids = append(ids, fmt.Sprintf("%s %d", evidence.ID, evidence.Attempt.Sequence))
 		return nil
 	})
 	slices.Sort(ids)
-	if err != nil || !slices.Equal(ids, []string{"t1 +1", "t2 +1"}) {
+	if err != nil || !slices.Equal(ids, []string{"t1 1", "t2 2"}) {
 		t.Errorf("evidence = %q, %v, expected the two commits", ids, err)
 	}
 }

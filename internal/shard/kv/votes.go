@@ -95,7 +95,7 @@ func (m *Machine) tryVote(c *command, self *waiter) (result Result, isBlocked bo
 	case outcome.failure != nil:
 		stored = record.Intent{State: record.VoteFailed, FailureRank: outcome.failureRank, Failure: outcome.failure}
 	case c.action.Kind == ActionWrite:
-		stored.State = record.VoteCommitted
+		stored = record.Intent{State: record.VoteCommitted}
 		m.applyEffects(outcome.effects)
 	case m.header.HasExpiries:
 		stored.ClockMillis = m.header.ClockMillis
@@ -131,7 +131,7 @@ func (m *Machine) writeVote(number uint32, stored *record.Intent) {
 	m.entryOutputBytes += len(m.valueBuffer)
 	m.writer.Set(m.formatNumberedKey(record.KindIntent, number), m.valueBuffer)
 	if stored.State == record.VoteCommitted {
-		m.evidence = record.AppendParticipantEvidence(m.beginEvidence(), m.valueBuffer)
+		m.evidence = record.AppendParticipantEvidence(m.beginEvidence(), stored.ID, stored.Attempt, stored.Participant.Sequence)
 	}
 }
 
@@ -224,7 +224,9 @@ func (m *Machine) resolveIntent(key AttemptKey, isCommitted bool) bool {
 	if resolved.IsLegacy() {
 		m.deleteNumbered(record.KindIntent, number)
 	} else {
-		m.writeVote(number, &resolved.Intent)
+		m.writeVote(number, &record.Intent{
+			State: resolved.State, Coordinator: key.Coordinator, ID: resolved.ID, Attempt: resolved.Attempt, Participant: resolved.Participant,
+		})
 	}
 	var changed []*lock
 	for index := range resolved.holders {

@@ -9,8 +9,8 @@ import (
 
 // The first byte of an entry in a record of KindEvidence.
 const (
-	evidenceOfParticipant = 1
 	evidenceOfHome        = 2
+	evidenceOfParticipant = 3
 )
 
 // Evidence is what one shard knows about a recent transaction with other shards. It shows which
@@ -24,9 +24,8 @@ type Evidence struct {
 	Sequence uint64
 	// IsPending is set for an intent whose outcome this shard has not logged.
 	IsPending bool
-	// Participants is set on the home, and Effects, without their values, on a participant.
+	// Participants is set on the home.
 	Participants []Participant
-	Effects      []Effect
 }
 
 // AppendEvidenceKey appends the key of a record of KindEvidence to buffer.
@@ -39,9 +38,9 @@ func AppendEvidenceHeader(buffer []byte, timeMillis int64) []byte {
 	return binary.AppendVarint(append(buffer, formatVersion), timeMillis)
 }
 
-// AppendParticipantEvidence appends the entry of an encoded Intent with VoteCommitted.
-func AppendParticipantEvidence(buffer, intent []byte) []byte {
-	return base.AppendBytes(append(buffer, evidenceOfParticipant), intent)
+// AppendParticipantEvidence appends the entry of a committed grant with sequence.
+func AppendParticipantEvidence(buffer, id []byte, attempt Attempt, sequence uint64) []byte {
+	return binary.AppendUvarint(AppendAttempt(base.AppendBytes(append(buffer, evidenceOfParticipant), id), attempt), sequence)
 }
 
 // AppendHomeEvidence appends the entry of a committed attempt whose id this shard owns.
@@ -64,7 +63,7 @@ func VisitEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence) e
 		return err
 	}
 	scanErr := records.Scan(AppendKey(nil, startSlot, KindIntent, nil), AppendKey(nil, startSlot, KindIntent+1, nil), func(_, data []byte) bool {
-		err = visitGrant(data, VotePending, 0, visit)
+		err = visitIntent(data, visit)
 		return err == nil
 	})
 	if err != nil || scanErr != nil {
@@ -77,15 +76,12 @@ func VisitEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence) e
 	return cmp.Or(scanErr, err)
 }
 
-func visitGrant(data []byte, state VoteState, timeMillis int64, visit func(*Evidence) error) error {
+func visitIntent(data []byte, visit func(*Evidence) error) error {
 	intent, err := DecodeIntent(data)
-	if err != nil || intent.State != state {
+	if err != nil || intent.State != VotePending {
 		return err
 	}
-	return visit(&Evidence{
-		ID: intent.ID, Attempt: intent.Attempt, TimeMillis: timeMillis, Sequence: intent.Participant.Sequence,
-		IsPending: intent.State == VotePending, Effects: intent.Effects,
-	})
+	return visit(&Evidence{ID: intent.ID, Attempt: intent.Attempt, Sequence: intent.Participant.Sequence, IsPending: true})
 }
 
 func visitEntries(name, data []byte, visit func(*Evidence) error) (err error) {
@@ -96,19 +92,18 @@ func visitEntries(name, data []byte, visit func(*Evidence) error) (err error) {
 	}
 	timeMillis := decoder.ReadVarint()
 	for decoder.Len() > 0 && err == nil {
+		evidence := Evidence{TimeMillis: timeMillis}
 		switch entryKind := decoder.ReadUint8(); entryKind {
 		case evidenceOfParticipant:
-			err = visitGrant(decoder.ReadBytes(), VoteCommitted, timeMillis, visit)
+			evidence.ID, evidence.Attempt, evidence.Sequence = decoder.ReadBytes(), ReadAttempt(&decoder), decoder.ReadUvarint()
 		case evidenceOfHome:
-			evidence := Evidence{
-				ID: decoder.ReadBytes(), Attempt: ReadAttempt(&decoder), Participants: ReadParticipants(&decoder, nil),
-				TimeMillis: timeMillis, Sequence: binary.BigEndian.Uint64(name),
-			}
-			if decoder.Err() == nil {
-				err = visit(&evidence)
-			}
+			evidence.ID, evidence.Attempt, evidence.Sequence = decoder.ReadBytes(), ReadAttempt(&decoder), binary.BigEndian.Uint64(name)
+			evidence.Participants = ReadParticipants(&decoder, nil)
 		default:
 			decoder.FailUnknown("evidence entry", uint64(entryKind))
+		}
+		if decoder.Err() == nil {
+			err = visit(&evidence)
 		}
 	}
 	return cmp.Or(decoder.Err(), err)

@@ -79,7 +79,7 @@ type VoteState uint8
 const (
 	// VotePending is a grant whose effects are not applied yet, and lock their keys.
 	VotePending VoteState = 0
-	// VoteCommitted is a grant whose effects are applied. Its effects have no values.
+	// VoteCommitted is a grant whose effects are applied.
 	VoteCommitted VoteState = 1
 	// VoteFailed is a refusal because a guard or an increment failed.
 	VoteFailed VoteState = 2
@@ -100,7 +100,7 @@ type Intent struct {
 	// ClockMillis is the shard's clock at the grant. While the intent is pending, that value decides
 	// the expiry of its keys. It is math.MaxInt64 in version 1.
 	ClockMillis int64
-	// Effects has one element for each distinct key.
+	// Effects has one element for each distinct key, and is empty unless State is VotePending.
 	Effects []Effect
 	// Failure is the error reply of VoteFailed. Among several, the one with the lowest FailureRank is sent.
 	FailureRank uint64

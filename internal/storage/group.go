@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
@@ -105,11 +106,14 @@ type Batch struct {
 // NewBatch returns an empty batch. A group has one batch at a time: the call invalidates the
 // previous one, committed or not. It blocks while the engine's memtables exceed their budget.
 func (g *Group) NewBatch() *Batch {
+	cpucache.PrefetchObject(g)
 	g.batch.reset()
 	g.engine.flusher.waitForMemory()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.batch.group, g.batch.space, g.batch.ReadObserver, g.batch.reads = g, g.space, nil, batchReads{}
+	cpucache.PrefetchObject(g.active)
+	cpucache.PrefetchObject(g.cachedRows)
 	return &g.batch
 }
 

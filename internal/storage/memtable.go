@@ -21,6 +21,8 @@ const (
 	minChunkBytes        = 256
 	maxSharedEntryBytes  = chunkBytes / 4
 	prefetchedEntryBytes = 96
+	// The order of chargedEntryCount entries is charged at once, so that few commits write the engine's counters.
+	chargedEntryCount = 32
 	// prefetchStepCount is the number of keys whose cache misses putAll overlaps.
 	prefetchStepCount = 64
 	minSlotCount      = 8
@@ -317,7 +319,9 @@ func (t *memtable) allocateEntry(size int) (allocated entry) {
 		allocated, t.lastAddress = t.free, t.freeAddress
 		t.free, t.freeAddress = t.free[size:], t.freeAddress+address(size)
 	}
-	t.byteCount += orderItemBytes
+	if t.entryCount%chargedEntryCount == 0 {
+		t.byteCount += chargedEntryCount * orderItemBytes
+	}
 	t.entryCount++
 	binary.LittleEndian.PutUint32(allocated, uint32(size))
 	return allocated

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -173,7 +174,7 @@ func (a *Action) read(decoder *base.Decoder) {
 
 // executeActions runs the actions of c in order. The Payload of the result lists their results.
 func (m *Machine) executeActions(c *command) Result {
-	m.lookahead = acquireLookahead(m.writer)
+	m.acquireLookahead()
 	defer m.releaseLookahead()
 	var results []byte
 	decoder, timeMillis := base.NewDecoder(c.actions), c.timeMillis
@@ -181,6 +182,7 @@ func (m *Machine) executeActions(c *command) Result {
 		results = make([]byte, 0, min(len(c.actions)/3, 4096)+resultTrailerLength)
 	}
 	for decoder.Len() > 0 && m.err == nil {
+		cpucache.PrefetchElements(c.actions[len(c.actions)-decoder.Len():], prefetchedCommandBytes)
 		actions := m.lookahead.decodeActions(&decoder, timeMillis)
 		m.prefetchActions(actions)
 		for index := 0; index < len(actions) && m.err == nil; index++ {
@@ -197,6 +199,7 @@ func (m *Machine) executeActions(c *command) Result {
 	}
 	m.fail(decoder.Err())
 	m.storeWatermarks()
+	m.storeEvidence()
 	return Result{Payload: results}
 }
 

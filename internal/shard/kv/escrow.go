@@ -62,7 +62,7 @@ func formatArgument(argument []byte) string {
 // the outcome even if another key has intents. It never overtakes a waiter, which may be an earlier
 // transaction of the same connection.
 func (m *Machine) evaluateOperations(operations []Operation, self *waiter) evaluation {
-	for index := 0; index < len(operations) && len(m.waiters) > 0; index++ {
+	for index := 0; index < len(operations) && m.waiterBytes > 0; index++ {
 		if keyLock := m.locks.find(operations[index].Key); keyLock != nil && keyLock.hasEarlierWaiter(self) {
 			return evaluation{isBlocked: true}
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -40,9 +41,16 @@ var lockPool = sync.Pool{New: func() any { return new(lock) }}
 // holder is the claim of one intent on one key.
 type holder struct {
 	intent         *intent
-	effect         *record.Effect
+	effect         record.Effect
 	lock           *lock
 	previous, next *holder
+}
+
+// prefetchLinks does nothing if h is nil.
+func (h *holder) prefetchLinks() {
+	if h != nil {
+		cpucache.PrefetchObject(&h.previous)
+	}
 }
 
 // hasEarlierWaiter reports whether a command is queued before self, which is nil on arrival.
@@ -100,7 +108,7 @@ func (m *Machine) getOrAddLock(key []byte) *lock {
 	hash := computeKeyHash(key)
 	keyLock := m.locks.findHashed(hash, key)
 	if keyLock == nil {
-		keyLock, _ = lockPool.Get().(*lock)
+		keyLock = m.lookahead.takeLock()
 		keyLock.key, keyLock.hash, keyLock.floors = append(keyLock.inlineKey[:0], key...), hash, keyLock.firstFloor[:0]
 		*m.locks.insert(hash) = keyLock
 	}
@@ -118,18 +126,18 @@ func (m *Machine) dropLockIfUnused(keyLock *lock) (isDropped bool) {
 
 // acquireLocks makes granted a holder of its keys. It needs m.mutex.
 func (m *Machine) acquireLocks(granted *intent) {
-	granted.holders = slices.Grow(granted.firstHolder[:0], len(granted.Effects))[:len(granted.Effects)]
-	for index := range granted.Effects {
-		effect, added := &granted.Effects[index], &granted.holders[index]
-		keyLock := m.getOrAddLock(effect.Key)
-		keyLock.addEffect(effect)
-		*added = holder{intent: granted, effect: effect, lock: keyLock, next: keyLock.firstHolder}
+	for index := range granted.holders {
+		added := &granted.holders[index]
+		keyLock := m.getOrAddLock(added.effect.Key)
+		keyLock.addEffect(&added.effect)
+		added.intent, added.effect.Key, added.lock, added.next = granted, keyLock.key, keyLock, keyLock.firstHolder
 		if added.next != nil {
 			added.next.previous = added
 		}
 		keyLock.firstHolder = added
 	}
 	m.intentCount++
+	m.intentBytes += granted.measureBytes()
 	m.grantedCount.Add(1)
 }
 
@@ -137,12 +145,16 @@ func (m *Machine) acquireLocks(granted *intent) {
 func (m *Machine) unlinkResolved() {
 	for _, resolved := range m.unpublished {
 		for index := range resolved.holders {
-			m.locks.prefetch(resolved.holders[index].lock.hash)
+			held := &resolved.holders[index]
+			m.locks.prefetch(held.lock.hash)
+			held.previous.prefetchLinks()
+			held.next.prefetchLinks()
 		}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, resolved := range m.unpublished {
+		m.intentBytes -= resolved.measureBytes()
 		for index := range resolved.holders {
 			removed := &resolved.holders[index]
 			if removed.next != nil {

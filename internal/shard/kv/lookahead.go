@@ -13,6 +13,8 @@ import (
 const (
 	// lookaheadCount is the number of actions whose cache misses overlap. Their data fits in the L1 cache.
 	lookaheadCount = 32
+	// prefetchedCommandBytes covers about that many actions.
+	prefetchedCommandBytes = 2 << 10
 	// maxRetainedListLength bounds the lists that a decoded command keeps for the next one.
 	maxRetainedListLength = 8
 )
@@ -22,24 +24,30 @@ const (
 // wait for a chain of misses. The state of a Machine does not depend on it.
 type lookahead struct {
 	actions [lookaheadCount]command
+	// buffers replaces those of the Machine during a command, because it is in this core's cache.
+	buffers commandBuffers
 	// reader is nil unless the writer of the command implements it.
 	reader storage.HintedReader
 	hints  storage.ReadHints
 	// keyHashes and resolved are what the stages of prefetchActions pass on.
 	keyHashes []uint64
 	resolved  []*intent
+	// spareIntents and spareLocks were taken from their pools early, and prefetched.
+	spareIntents []*intent
+	spareLocks   []*lock
 }
 
 var lookaheadPool = sync.Pool{New: func() any { return new(lookahead) }}
 
-func acquireLookahead(writer storage.Writer) *lookahead {
-	acquired, _ := lookaheadPool.Get().(*lookahead)
-	acquired.reader, _ = writer.(storage.HintedReader)
-	return acquired
+func (m *Machine) acquireLookahead() {
+	l, _ := lookaheadPool.Get().(*lookahead)
+	l.reader, _ = m.writer.(storage.HintedReader)
+	m.lookahead, m.commandBuffers, l.buffers = l, l.buffers, m.commandBuffers
 }
 
 func (m *Machine) releaseLookahead() {
-	m.lookahead.reader = nil
+	m.trim()
+	m.lookahead.reader, m.commandBuffers, m.lookahead.buffers = nil, m.lookahead.buffers, m.commandBuffers
 	lookaheadPool.Put(m.lookahead)
 	m.lookahead = nil
 }
@@ -69,6 +77,8 @@ func (m *Machine) prefetchActions(actions []command) {
 	for index := range actions {
 		m.prefetchSlots(&actions[index])
 	}
+	l.spareIntents = fillSpares(l.spareIntents, &intentPool, len(l.keyHashes))
+	l.spareLocks = fillSpares(l.spareLocks, &lockPool, len(l.keyHashes))
 	for _, hash := range l.keyHashes {
 		cpucache.PrefetchObject(m.locks.findCandidate(hash))
 	}
@@ -87,6 +97,11 @@ func (m *Machine) prefetchActions(actions []command) {
 			if held.effect.Kind == record.EffectIncrement {
 				m.hintValue(held.effect.Key)
 			}
+		}
+	}
+	for _, hash := range l.keyHashes {
+		if keyLock := m.locks.findCandidate(hash); keyLock != nil {
+			keyLock.firstHolder.prefetchLinks()
 		}
 	}
 	if l.reader != nil {
@@ -126,4 +141,35 @@ func (m *Machine) hintValue(key []byte) {
 		m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
 		m.lookahead.hints.AddKey(m.keyBuffer)
 	}
+}
+
+func fillSpares[T any](spares []*T, pool *sync.Pool, count int) []*T {
+	for len(spares) < min(count, lookaheadCount) {
+		spare, _ := pool.Get().(*T)
+		cpucache.PrefetchObject(spare)
+		spares = append(spares, spare)
+	}
+	return spares
+}
+
+func popSpare[T any](spares *[]*T) (spare *T) {
+	last := len(*spares) - 1
+	spare, (*spares)[last], *spares = (*spares)[last], nil, (*spares)[:last]
+	return spare
+}
+
+// takeIntent returns a zero intent. l may be nil.
+func (l *lookahead) takeIntent() *intent {
+	if l != nil && len(l.spareIntents) > 0 {
+		return popSpare(&l.spareIntents)
+	}
+	return intentPool.Get().(*intent)
+}
+
+// takeLock returns a zero lock. l may be nil.
+func (l *lookahead) takeLock() *lock {
+	if l != nil && len(l.spareLocks) > 0 {
+		return popSpare(&l.spareLocks)
+	}
+	return lockPool.Get().(*lock)
 }

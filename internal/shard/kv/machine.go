@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/legacy"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -31,6 +32,7 @@ type Machine struct {
 	watches                 map[uint64]*watch
 	watchesByKey            map[string]map[uint64]*watch
 	intentCount             int
+	intentBytes             int64
 	recordNumbers           numberAllocator
 	lastSequence            uint64
 	legacy                  *legacyState
@@ -81,12 +83,32 @@ type Machine struct {
 	err        error
 	needsReply bool
 	// nowMillis is the time of the executing request: at least header.ClockMillis.
-	nowMillis                        int64
-	budget                           replyBudget
-	command                          command
+	nowMillis int64
+	budget    replyBudget
+	command   command
+	commandBuffers
+}
+
+// commandBuffers is the scratch space of one command.
+type commandBuffers struct {
 	effects                          []record.Effect
 	changedWatermarks                []base.NodeID
 	keyBuffer, valueBuffer, evidence []byte
+}
+
+// trim drops the references to log buffers, and what a node with many shards cannot afford to keep for each.
+func (b *commandBuffers) trim() {
+	const maxBufferBytes = 1 << 10
+	if cap(b.effects) > maxRetainedListLength {
+		b.effects = nil
+	}
+	clear(b.effects[:cap(b.effects)])
+	if max(cap(b.keyBuffer), cap(b.valueBuffer)) > maxBufferBytes {
+		b.keyBuffer, b.valueBuffer = nil, nil
+	}
+	if cap(b.evidence) > 16*maxBufferBytes {
+		b.evidence = nil
+	}
 }
 
 // Events is what happened to the waiting commands of a shard since the last Publish.
@@ -123,6 +145,8 @@ func (m *Machine) GetGroup() base.GroupID { return m.group }
 // Apply implements multiraft.StateMachine. DecodeResult decodes the reply.
 func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte, error) {
 	if input.Index != m.index {
+		cpucache.PrefetchObject(m)
+		cpucache.PrefetchElements(m.recordNumbers.used, 16)
 		m.term, m.index, m.entryOutputBytes = input.Term, input.Index, 0
 		m.executingIndex.Store(input.Index)
 	}
@@ -188,7 +212,7 @@ func (m *Machine) applyUncontendedSet(writer storage.Writer, data []byte) bool {
 	}
 	decoder := base.NewDecoder(data[2:])
 	recordKey, encodedValue, operation := readSetRecord(&decoder)
-	if decoder.Err() != nil || m.watchesByKey[string(operation.Key)] != nil {
+	if decoder.Err() != nil || (m.watchBytes > 0 && m.watchesByKey[string(operation.Key)] != nil) {
 		return false
 	}
 	if keyLock := m.locks.find(operation.Key); keyLock != nil && keyLock.holderCount+len(keyLock.queue) > 0 {
@@ -199,23 +223,15 @@ func (m *Machine) applyUncontendedSet(writer storage.Writer, data []byte) bool {
 	return true
 }
 
-// releaseBuffers drops the references to log buffers, and scratch space that a node with many
-// shards cannot afford to keep for each.
+// releaseBuffers ends a command.
 func (m *Machine) releaseBuffers() {
-	const maxListLength, maxBufferBytes = 8, 1 << 10
-	operations, participants := m.command.operations, m.command.action.Participants
-	if max(cap(operations), cap(participants), cap(m.effects)) > maxListLength {
-		operations, participants, m.effects = nil, nil, nil
+	operations := m.command.operations
+	clear(operations)
+	if cap(operations) > maxRetainedListLength {
+		operations = nil
 	}
-	clear(operations[:cap(operations)])
-	clear(m.effects[:cap(m.effects)])
-	if max(cap(m.keyBuffer), cap(m.valueBuffer)) > maxBufferBytes {
-		m.keyBuffer, m.valueBuffer = nil, nil
-	}
-	if cap(m.evidence) > 16*maxBufferBytes {
-		m.evidence = nil
-	}
-	m.command, m.writer = command{operations: operations, action: Action{Participants: participants}}, nil
+	m.trim()
+	m.command, m.writer = command{operations: operations[:0]}, nil
 }
 
 // execute runs the decoded form c of data.

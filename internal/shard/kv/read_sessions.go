@@ -56,10 +56,10 @@ func (m *Machine) noteCommitLocked(committed *intent) {
 	if m.sessionCount.Load() == 0 {
 		return
 	}
-	effects := committed.Effects
-	for index := range effects {
-		for _, session := range m.sessionsByKey[string(effects[index].Key)] {
-			session.hasNewCommit = session.hasNewCommit || effects[index].IsWrite()
+	for index := range committed.holders {
+		effect := &committed.holders[index].effect
+		for _, session := range m.sessionsByKey[string(effect.Key)] {
+			session.hasNewCommit = session.hasNewCommit || effect.IsWrite()
 		}
 	}
 }

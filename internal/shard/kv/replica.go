@@ -36,9 +36,6 @@ func (r *Replica) GetAppliedIndex() uint64 { return r.store.GetApplied().Index }
 // IsFenced reports whether a restore keeps clients out of the shard.
 func (r *Replica) IsFenced() bool { return r.isFenced.Load() }
 
-// HasIntents reports whether the shard has an intent, so that reads can change without a new entry.
-func (r *Replica) HasIntents() bool { return r.unlinkedCount.Load() != r.grantedCount.Load() }
-
 // ViewRecords calls read with the applied records, without any outcome that is only in memory.
 func (r *Replica) ViewRecords(read func(storage.Reader) error) error { return r.store.View(read) }
 
@@ -81,7 +78,7 @@ func (r *Replica) StoreOutcome(key AttemptKey, isCommitted bool) StoredOutcome {
 		return StoredOutcome{HasVoted: voted != nil || isReleased}
 	}
 	r.setOutcomeLocked(voted, isCommitted)
-	hasWaiters := len(r.waiters) > 0 && slices.ContainsFunc(voted.intent.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
+	hasWaiters := r.waiterBytes > 0 && slices.ContainsFunc(voted.intent.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
 	return StoredOutcome{HasVoted: true, HasIntent: true, HasWaiters: hasWaiters}
 }
 
@@ -99,7 +96,7 @@ func (r *Replica) encodeKnownOutcomes(keys [][]byte) (command []byte) {
 			case record.OutcomeCommitted:
 				command = AppendAction(command, &Action{Kind: ActionCommit, Key: held.intent.key})
 			case record.OutcomeAborted:
-				command = AppendAction(command, &Action{Kind: ActionAbort, Key: held.intent.key, ID: held.intent.ID})
+				command = AppendAction(command, &Action{Kind: ActionAbort, Key: held.intent.key, ID: held.intent.id})
 			}
 		}
 	}
@@ -120,7 +117,7 @@ type Pending struct {
 }
 
 func (i *intent) describe() Pending {
-	return Pending{Key: i.key, ID: bytes.Clone(i.ID), Sequence: i.Participant.Sequence}
+	return Pending{Key: i.key, ID: bytes.Clone(i.id), Sequence: i.sequence}
 }
 
 // LoadID sets the ID of a settled vote from its record. It fails if the vote is not in the applied state.

@@ -119,10 +119,10 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index, term uint64) {
 	added := patch{effect: record.Effect{Kind: record.EffectRead}, clockMillis: math.MaxInt64}
 	for held := keyLock.firstHolder; held != nil; held = held.next {
 		granted := held.intent
-		if granted.index > index || (granted.State != record.VotePending && granted.resolveIndex <= index) {
+		if granted.index > index || (granted.state != record.VotePending && granted.resolveIndex <= index) {
 			continue
 		}
-		added.clockMillis = min(added.clockMillis, granted.ClockMillis)
+		added.clockMillis = min(added.clockMillis, granted.clockMillis)
 		switch outcome := r.getOutcomeLocked(granted); {
 		case !held.effect.IsWrite():
 		case outcome == record.OutcomeCommitted:

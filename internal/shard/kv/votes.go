@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -22,23 +21,6 @@ type vote struct {
 	// outcome is that of the intent, or 0. It can be known before it is logged, so no record depends on it.
 	outcome record.Outcome
 }
-
-// intent is a grant that holds its keys. It is reused once it is resolved and unlinked.
-type intent struct {
-	record.Intent
-	key AttemptKey
-	// term and index are those of the entry that granted it, as in vote.
-	term, index uint64
-	// resolveIndex is the index of the entry that resolved it, or 0.
-	resolveIndex uint64
-	holders      []holder
-	// These arrays back a small intent with one key.
-	firstEffect [1]record.Effect
-	firstHolder [1]holder
-	inlineData  [128]byte
-}
-
-var intentPool = sync.Pool{New: func() any { return new(intent) }}
 
 func (m *Machine) getVoteResult(v *vote) Result {
 	switch v.state {
@@ -67,14 +49,14 @@ func (m *Machine) findVote(key AttemptKey) (result Result, found bool) {
 // requestVote executes an ActionPrepare or an ActionWrite.
 func (m *Machine) requestVote(c *command) Result {
 	action := &c.action
-	if queued := m.waitingAttempts[action.Key]; queued != nil {
+	if queued := m.findWaiter(action.Key); queued != nil {
 		return Result{Status: StatusWaiting, Number: queued.sequence, Slot: queued.findContendedSlot()}
 	}
 	if result, found := m.findVote(action.Key); found {
 		return result
 	}
 	for _, key := range action.Predecessors {
-		if earlier := m.votes.find(key); m.waitingAttempts[key] == nil && (earlier == nil || earlier.state == record.VoteRefused) {
+		if earlier := m.votes.find(key); m.findWaiter(key) == nil && (earlier == nil || earlier.state == record.VoteRefused) {
 			return Result{Status: StatusOutOfOrder}
 		}
 	}
@@ -107,7 +89,7 @@ func (m *Machine) tryVote(c *command, self *waiter) (result Result, isBlocked bo
 
 // refuseAttempt votes against an attempt that has no vote, and returns the vote in force.
 func (m *Machine) refuseAttempt(action *Action) Result {
-	if queued := m.waitingAttempts[action.Key]; queued != nil {
+	if queued := m.findWaiter(action.Key); queued != nil {
 		m.cancelWaiter(queued.sequence)
 		return Result{Status: StatusConflict}
 	}
@@ -142,8 +124,7 @@ func (m *Machine) indexVote(key AttemptKey, number uint32, stored *record.Intent
 	}
 	var granted *intent
 	if stored.State == record.VotePending {
-		granted = copyIntent(stored)
-		granted.key, granted.term, granted.index = key, m.term, m.index
+		granted = m.newIntent(key, stored)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -167,46 +148,27 @@ func (m *Machine) removeVoteLocked(key AttemptKey) {
 	m.votes.remove(position)
 }
 
-func copyIntent(source *record.Intent) *intent {
-	copied, _ := intentPool.Get().(*intent)
-	byteCount := len(source.ID)
-	for index := range source.Effects {
-		byteCount += len(source.Effects[index].Key) + len(source.Effects[index].Value.Data)
-	}
-	data := slices.Grow(copied.inlineData[:0], byteCount)
-	copyBytes := func(field []byte) []byte {
-		data = append(data, field...)
-		return data[len(data)-len(field):]
-	}
-	copied.Intent = record.Intent{
-		Coordinator: source.Coordinator, ID: copyBytes(source.ID), Attempt: source.Attempt, Participant: source.Participant,
-		ClockMillis: source.ClockMillis, Effects: append(copied.firstEffect[:0], source.Effects...),
-	}
-	for index := range copied.Effects {
-		effect := &copied.Effects[index]
-		effect.Key, effect.Value.Data = copyBytes(effect.Key), copyBytes(effect.Value.Data)
-	}
-	return copied
-}
-
 func (m *Machine) applyEffects(effects []record.Effect) {
 	for index := range effects {
-		effect := &effects[index]
-		if !effect.IsWrite() {
-			continue
-		}
-		var stored record.Value
-		var found bool
-		if effect.Kind != record.EffectSet {
-			stored, found = m.loadValue(effect.Key)
-		}
-		value, exists, err := effect.Apply(stored, found)
-		m.fail(err)
-		if exists {
-			m.setValue(effect.Key, value)
-		} else if found {
-			m.deleteValue(effect.Key)
-		}
+		m.applyEffect(&effects[index])
+	}
+}
+
+func (m *Machine) applyEffect(effect *record.Effect) {
+	if !effect.IsWrite() {
+		return
+	}
+	var stored record.Value
+	var found bool
+	if effect.Kind != record.EffectSet {
+		stored, found = m.loadValue(effect.Key)
+	}
+	value, exists, err := effect.Apply(stored, found)
+	m.fail(err)
+	if exists {
+		m.setValue(effect.Key, value)
+	} else if found {
+		m.deleteValue(effect.Key)
 	}
 }
 
@@ -217,15 +179,16 @@ func (m *Machine) resolveIntent(key AttemptKey, isCommitted bool) bool {
 		return false
 	}
 	resolved, number := voted.intent, voted.number
-	if isCommitted {
-		m.applyEffects(resolved.Effects)
+	for index := 0; isCommitted && index < len(resolved.holders); index++ {
+		m.applyEffect(&resolved.holders[index].effect)
 	}
 	m.endIntent(voted, isCommitted)
-	if resolved.IsLegacy() {
+	if resolved.key.Coordinator == 0 {
 		m.deleteNumbered(record.KindIntent, number)
 	} else {
 		m.writeVote(number, &record.Intent{
-			State: resolved.State, Coordinator: key.Coordinator, ID: resolved.ID, Attempt: resolved.Attempt, Participant: resolved.Participant,
+			State: resolved.state, Coordinator: key.Coordinator, ID: resolved.id, Attempt: key.GetAttempt(m.group),
+			Participant: record.Participant{Slot: m.startSlot, Sequence: resolved.sequence},
 		})
 	}
 	var changed []*lock
@@ -243,18 +206,18 @@ func (m *Machine) resolveIntent(key AttemptKey, isCommitted bool) bool {
 func (m *Machine) endIntent(voted *vote, isCommitted bool) {
 	resolved := voted.intent
 	m.mutex.Lock()
-	resolved.State, resolved.resolveIndex = record.VoteRefused, m.index
+	resolved.state, resolved.resolveIndex = record.VoteRefused, m.index
 	if isCommitted {
-		resolved.State = record.VoteCommitted
+		resolved.state = record.VoteCommitted
 	}
 	m.setOutcomeLocked(voted, isCommitted)
-	voted.intent, voted.state = nil, resolved.State
-	if resolved.IsLegacy() {
+	voted.intent, voted.state = nil, resolved.state
+	if resolved.key.Coordinator == 0 {
 		m.removeVoteLocked(resolved.key)
 	}
 	m.mutex.Unlock()
 	for index := range resolved.holders {
-		resolved.holders[index].lock.removeEffect(resolved.holders[index].effect)
+		resolved.holders[index].lock.removeEffect(&resolved.holders[index].effect)
 	}
 	m.intentCount--
 	m.unpublished = append(m.unpublished, resolved)
@@ -273,7 +236,7 @@ func (m *Machine) setOutcomeLocked(decided *vote, isCommitted bool) {
 
 // getOutcomeLocked returns the outcome of granted, or 0 if it is not known yet.
 func (m *Machine) getOutcomeLocked(granted *intent) record.Outcome {
-	switch granted.State {
+	switch granted.state {
 	case record.VotePending:
 		return m.votes.find(granted.key).outcome
 	case record.VoteCommitted:

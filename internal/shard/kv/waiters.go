@@ -60,6 +60,14 @@ func (w *waiter) findContendedSlot() base.Slot {
 	return base.ComputeSlot(contended.key)
 }
 
+// findWaiter returns the waiter of an attempt, or nil. Even an empty map would cost a cache miss.
+func (m *Machine) findWaiter(key AttemptKey) *waiter {
+	if m.waiterBytes == 0 {
+		return nil
+	}
+	return m.waitingAttempts[key]
+}
+
 func (m *Machine) tryCommand(c *command, self *waiter) (result Result, isBlocked bool) {
 	switch {
 	case m.entryOutputBytes >= maxEntryOutputBytes && len(c.operations) > 0:

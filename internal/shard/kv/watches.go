@@ -105,6 +105,9 @@ func (m *Machine) removeWatches(references []Watch) {
 }
 
 func (m *Machine) invalidateWatches(key []byte) {
+	if m.watchBytes == 0 {
+		return
+	}
 	for _, invalid := range m.watchesByKey[string(key)] {
 		m.removeWatch(invalid)
 	}

@@ -1,0 +1,57 @@
+package kv
+
+import (
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// intent is a grant that holds its keys. It is reused once it is resolved and unlinked.
+type intent struct {
+	key AttemptKey
+	id  []byte
+	// These fields are those of its record.
+	state       record.VoteState
+	sequence    uint64
+	clockMillis int64
+	// term and index are those of the entry that granted it, as in vote.
+	term, index uint64
+	// resolveIndex is the index of the entry that resolved it, or 0.
+	resolveIndex uint64
+	holders      []holder
+	// These arrays back a small intent with one key.
+	firstHolder [1]holder
+	inlineData  [72]byte
+}
+
+var intentPool = sync.Pool{New: func() any { return new(intent) }}
+
+// newIntent copies stored, except for the keys of its effects, which acquireLocks replaces.
+func (m *Machine) newIntent(key AttemptKey, stored *record.Intent) *intent {
+	added, byteCount := m.lookahead.takeIntent(), len(stored.ID)
+	for index := range stored.Effects {
+		byteCount += len(stored.Effects[index].Value.Data)
+	}
+	data := append(slices.Grow(added.inlineData[:0], byteCount), stored.ID...)
+	added.key, added.id, added.sequence, added.clockMillis = key, data, stored.Participant.Sequence, stored.ClockMillis
+	added.term, added.index = m.term, m.index
+	added.holders = slices.Grow(added.firstHolder[:0], len(stored.Effects))[:len(stored.Effects)]
+	for index := range stored.Effects {
+		effect, start := &added.holders[index].effect, len(data)
+		*effect, data = stored.Effects[index], append(data, stored.Effects[index].Value.Data...)
+		effect.Value.Data = data[start:]
+	}
+	return added
+}
+
+// measureBytes returns about the memory of i, with a lock for each of its keys.
+func (i *intent) measureBytes() int64 {
+	byteCount := int(unsafe.Sizeof(*i)) + len(i.id)
+	for index := range i.holders {
+		effect := &i.holders[index].effect
+		byteCount += int(unsafe.Sizeof(lock{})+unsafe.Sizeof(holder{})) + len(effect.Key) + len(effect.Value.Data)
+	}
+	return int64(byteCount)
+}

@@ -9,7 +9,7 @@ const SlotCount = 16384
 type Slot uint16
 
 // crc16Tables[n][value] is the CRC-16/XMODEM of the byte value followed by n zero bytes.
-var crc16Tables = func() (tables [4][256]uint16) {
+var crc16Tables = func() (tables [8][256]uint16) {
 	for value := range 256 {
 		checksum := uint16(value) << 8
 		for zeroCount := range tables {
@@ -30,6 +30,10 @@ func ComputeSlot(key []byte) Slot {
 		}
 	}
 	var checksum uint16
+	for ; len(key) >= 8; key = key[8:] {
+		rest := crc16Tables[5][key[2]] ^ crc16Tables[4][key[3]] ^ crc16Tables[3][key[4]] ^ crc16Tables[2][key[5]] ^ crc16Tables[1][key[6]] ^ crc16Tables[0][key[7]]
+		checksum = crc16Tables[7][byte(checksum>>8)^key[0]] ^ crc16Tables[6][byte(checksum)^key[1]] ^ rest
+	}
 	for ; len(key) >= 4; key = key[4:] {
 		checksum = crc16Tables[3][byte(checksum>>8)^key[0]] ^ crc16Tables[2][byte(checksum)^key[1]] ^ crc16Tables[1][key[2]] ^ crc16Tables[0][key[3]]
 	}

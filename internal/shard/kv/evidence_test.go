@@ -18,7 +18,8 @@ func TestEvidenceOverItsLimitIsRetiredOldestFirst(t *testing.T) {
 		}
 		p.leader.Publish()
 	}
-	action, writtenBytes := newTestAction(1, ActionWrite, "SET "+strings.Repeat("k", MaxKeyBytes)+" v"), 0
+	action, writtenBytes := newTestAction(1, ActionWrite, "SET k v"), 0
+	action.ID = []byte("{t1}" + strings.Repeat("i", MaxKeyBytes-4))
 	for ; p.replica.GetRetentionState().Excess == nil && writtenBytes < 1<<30; writtenBytes += MaxKeyBytes {
 		action.Key.Sequence++
 		command := AppendAction(nil, action)

@@ -175,6 +175,7 @@ func (s *Service) dropIfRemoved(local *shard) {
 	s.shardsMutex.Lock()
 	defer s.shardsMutex.Unlock()
 	if s.shards[local.group] == local {
+		local.releaseIntentMemory()
 		delete(s.shards, local.group)
 	}
 }

@@ -86,6 +86,7 @@ type Machine struct {
 	nowMillis int64
 	budget    replyBudget
 	command   command
+	digits    [20]byte
 	commandBuffers
 }
 
@@ -94,6 +95,8 @@ type commandBuffers struct {
 	effects                          []record.Effect
 	changedWatermarks                []base.NodeID
 	keyBuffer, valueBuffer, evidence []byte
+	// valueKey is the last result of formatValueKey.
+	valueKey []byte
 }
 
 // trim drops the references to log buffers, and what a node with many shards cannot afford to keep for each.
@@ -103,8 +106,8 @@ func (b *commandBuffers) trim() {
 		b.effects = nil
 	}
 	clear(b.effects[:cap(b.effects)])
-	if max(cap(b.keyBuffer), cap(b.valueBuffer)) > maxBufferBytes {
-		b.keyBuffer, b.valueBuffer = nil, nil
+	if max(cap(b.keyBuffer), cap(b.valueBuffer), cap(b.valueKey)) > maxBufferBytes {
+		b.keyBuffer, b.valueBuffer, b.valueKey = nil, nil, nil
 	}
 	if cap(b.evidence) > 16*maxBufferBytes {
 		b.evidence = nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -43,6 +44,8 @@ type Config struct {
 	Engine *storage.Engine
 	// GetShardCount must be valid whenever a state machine is opened.
 	GetShardCount func() int
+	// IntentMemory is charged for the intents of all replicas. Nil means no bound.
+	IntentMemory *memory.Account
 	// Pacer paces DBSIZE. It may be nil.
 	Pacer *pace.Pacer
 	// Logger defaults to slog.Default.
@@ -91,6 +94,7 @@ func (s *Service) OpenStateMachine(group base.GroupID, reader storage.Reader) (m
 	opened := newShard(s, machine, stored)
 	s.shardsMutex.Lock()
 	defer s.shardsMutex.Unlock()
+	s.shards[group].releaseIntentMemory()
 	s.shards[group] = opened
 	return opened, nil
 }

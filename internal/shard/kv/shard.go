@@ -19,6 +19,8 @@ type shard struct {
 	service  *Service
 	expiry   expiryState
 	keyCount cachedKeyCount
+	// chargedIntentBytes is its part of Config.IntentMemory.
+	chargedIntentBytes atomic.Int64
 	// publishedClockMillis is the replicated clock as of the last Publish.
 	publishedClockMillis atomic.Int64
 
@@ -39,6 +41,7 @@ func newShard(service *Service, machine *Machine, stored *storage.Group) *shard 
 // Publish implements multiraft.StateMachine.
 func (s *shard) Publish() {
 	s.Machine.Publish()
+	s.chargeIntentMemory(s.intentBytes &^ (intentChargeBytes - 1))
 	if clockMillis := s.header.ClockMillis; clockMillis != s.publishedClockMillis.Load() {
 		s.publishedClockMillis.Store(clockMillis)
 		s.clockMutex.Lock()

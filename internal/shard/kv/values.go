@@ -1,16 +1,25 @@
 package kv
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
+// formatValueKey returns the record key of key, which is valid until the next call. A write usually follows
+// a read of its key, and then needs no second checksum.
+func (m *Machine) formatValueKey(key []byte) []byte {
+	if len(m.valueKey) == 0 || !bytes.Equal(m.valueKey[record.PrefixLength:], key) {
+		m.valueKey = record.AppendValueKey(m.valueKey[:0], key)
+	}
+	return m.valueKey
+}
+
 // loadValue returns the stored value of key, even if it has expired.
 func (m *Machine) loadValue(key []byte) (record.Value, bool) {
-	m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
-	data, found, err := m.writer.Get(m.keyBuffer)
+	data, found, err := m.writer.Get(m.formatValueKey(key))
 	if err != nil || !found {
 		m.fail(err)
 		return record.Value{}, false
@@ -58,9 +67,8 @@ func (m *Machine) advanceClock() {
 }
 
 func (m *Machine) setValue(key []byte, value record.Value) {
-	m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
 	m.valueBuffer = record.AppendValue(m.valueBuffer[:0], value)
-	m.writer.Set(m.keyBuffer, m.valueBuffer)
+	m.writer.Set(m.formatValueKey(key), m.valueBuffer)
 	m.entryOutputBytes += len(value.Data)
 	if value.ExpiresAtMillis != 0 {
 		m.noteWrittenExpiry(value.ExpiresAtMillis)
@@ -85,8 +93,7 @@ func (m *Machine) deleteValue(key []byte) {
 
 // deleteValueRecord is invisible to clients if the value has expired.
 func (m *Machine) deleteValueRecord(key []byte) {
-	m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
-	m.writer.Delete(m.keyBuffer)
+	m.writer.Delete(m.formatValueKey(key))
 }
 
 // reclaimExpired keeps the record of a key with an intent, which does not expire.

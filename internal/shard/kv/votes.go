@@ -163,7 +163,7 @@ func (m *Machine) applyEffect(effect *record.Effect) {
 	if effect.Kind != record.EffectSet {
 		stored, found = m.loadValue(effect.Key)
 	}
-	value, exists, err := effect.Apply(stored, found)
+	value, exists, err := effect.ApplyWithBuffer(m.digits[:0], stored, found)
 	m.fail(err)
 	if exists {
 		m.setValue(effect.Key, value)

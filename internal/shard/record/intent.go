@@ -50,6 +50,11 @@ func (e *Effect) IsWrite() bool { return e.Kind != EffectRead && e.Kind != Effec
 // true, even if it has expired: an increment is ordered before an expiry that passed while it was
 // pending. The caller applies expiry to the result.
 func (e *Effect) Apply(stored Value, found bool) (result Value, exists bool, err error) {
+	return e.ApplyWithBuffer(nil, stored, found)
+}
+
+// ApplyWithBuffer is like Apply, but appends the data of an incremented value to buffer.
+func (e *Effect) ApplyWithBuffer(buffer []byte, stored Value, found bool) (result Value, exists bool, err error) {
 	switch e.Kind {
 	case EffectSet:
 		return e.Value, true, nil
@@ -65,7 +70,7 @@ func (e *Effect) Apply(stored Value, found bool) (result Value, exists bool, err
 		if !isInteger || !isInRange {
 			return Value{}, false, fmt.Errorf("increment by %d does not apply to the stored value: %w", e.Credit+e.Debit, base.ErrCorrupt)
 		}
-		result.Data = strconv.AppendInt(make([]byte, 0, 20), sum, 10)
+		result.Data = strconv.AppendInt(buffer, sum, 10)
 		return result, true, nil
 	default:
 		return stored, found, nil

@@ -76,11 +76,13 @@ func (p *Permit) Finish(isDecided bool) {
 	pacer, a := p.pacer, &p.pacer.transactions
 	p.pacer = nil
 	now, _ := pacer.gate.read()
+	wallTime := time.Duration(time.Now().UnixNano())
 	delay, hasMetBarrier := now-p.startTime, pacer.gate.holdCount.Load() != p.holdCount
 	a.mutex.Lock()
 	if hasMetBarrier {
 		delay = max(delay, a.limit.lastDelay) // Replication continues behind the gate, while its clock stands still.
 	}
+	a.limit.wallTime = wallTime
 	a.limit.finish()
 	a.limit.observeDelay(now, delay, isDecided)
 	a.mutex.Unlock()

@@ -11,6 +11,8 @@ import (
 type nodeModel struct {
 	baseDelay time.Duration
 	capacity  int
+	// isBatching adds the service time of all running transactions to baseDelay, so that the rate only approaches capacity.
+	isBatching bool
 
 	limit   transactionLimit
 	now     time.Duration
@@ -36,7 +38,12 @@ func (n *nodeModel) runLoad(duration time.Duration, countArrivals func() int) (r
 			}
 		}
 		n.now += time.Millisecond
-		for count := 0; count < n.capacity && len(n.running) > 0 && n.now-n.running[0].startTime >= n.baseDelay; count++ {
+		n.limit.wallTime = n.now
+		minDelay := n.baseDelay
+		if n.isBatching {
+			minDelay += time.Duration(len(n.running)/n.capacity) * time.Millisecond
+		}
+		for count := 0; count < n.capacity && len(n.running) > 0 && n.now-n.running[0].startTime >= minDelay; count++ {
 			n.limit.finish()
 			n.limit.observeDelay(n.now, n.now-n.running[0].startTime, true)
 			result.delays, n.running = append(result.delays, n.now-n.running[0].arrivalTime), n.running[1:]
@@ -61,7 +68,7 @@ func TestExcessTransactionsAreRefusedAndTheOthersStayFast(t *testing.T) {
 	} {
 		node.runOpenLoop(3*node.capacity, 3*time.Second)
 		overload := node.runOpenLoop(3*node.capacity, 20*time.Second)
-		maxDelay := max(baseDelayFactor*node.baseDelay, 70*time.Millisecond)
+		maxDelay := max(3*node.baseDelay, 70*time.Millisecond)
 		if len(overload.delays) < node.capacity*20_000*95/100 || overload.getP99() > maxDelay {
 			t.Errorf("capacity %d/ms: served %d in 20 s at a p99 of %v, expected 95%% of the capacity within %v", node.capacity, len(overload.delays), overload.getP99(), maxDelay)
 		}
@@ -69,6 +76,30 @@ func TestExcessTransactionsAreRefusedAndTheOthersStayFast(t *testing.T) {
 		if after := node.runOpenLoop(node.capacity*4/5, 5*time.Second); after.refusedCount > 0 {
 			t.Errorf("capacity %d/ms: %d refusals after the overload, expected none", node.capacity, after.refusedCount)
 		}
+	}
+}
+
+func TestNodeThatNeedsLargeBatchesKeepsItsPeakAndLeavesOverload(t *testing.T) {
+	node := nodeModel{baseDelay: 20 * time.Millisecond, capacity: 14, isBatching: true}
+	node.runOpenLoop(1, time.Second)
+	peakCount := len(node.runClosedLoop(2730, 20*time.Second).delays)
+	if count := len(node.runOpenLoop(39, 20*time.Second).delays); count < peakCount*85/100 {
+		t.Errorf("served %d during overload, expected 85%% of %d", count, peakCount)
+	}
+	node.runOpenLoop(10, 2*time.Second)
+	if result := node.runOpenLoop(10, 5*time.Second); result.refusedCount > 0 {
+		t.Errorf("%d refusals at 80%% of the peak, expected none", result.refusedCount)
+	}
+}
+
+func TestOverloadEndsWhenTheCapacityHasRisen(t *testing.T) {
+	node := nodeModel{baseDelay: 5 * time.Millisecond, capacity: 3}
+	node.runOpenLoop(1, time.Second)
+	node.runOpenLoop(10, 10*time.Second)
+	node.baseDelay, node.capacity, node.isBatching = 20*time.Millisecond, 14, true
+	node.runOpenLoop(10, 6*time.Second)
+	if result := node.runOpenLoop(10, 5*time.Second); result.refusedCount > 0 {
+		t.Errorf("%d refusals below the new capacity, expected none", result.refusedCount)
 	}
 }
 

@@ -5,27 +5,35 @@ import (
 )
 
 const (
-	// Without overload, a node runs burstMargin transactions more than it finishes in burstDuration, and at
-	// least minBurstCount, which exceeds one full pipeline. That minimum does not apply while the mean delay
-	// exceeds slowDelay, because a node with a low rate would reach the timeouts before the limit.
-	burstMargin, minBurstCount = 512, 3072
-	burstDuration              = 200 * time.Millisecond
-	slowDelay                  = 500 * time.Millisecond
+	// Without overload, a node runs burstMargin transactions more than it finishes in burstDuration.
+	burstMargin   = 512
+	burstDuration = 200 * time.Millisecond
+	// It runs at least one full pipeline, and more while its rate is unknown. Neither applies while the mean
+	// delay exceeds slowDelay, because a node with a low rate would reach the timeouts before the limit.
+	minBurstCount, initialBurstCount = 2048, 3072
+	slowDelay                        = 500 * time.Millisecond
 	// unpipelinedReserve is added to the limit for a connection with no request in progress, so that
 	// deep pipelines cannot starve it.
 	unpipelinedReserve = 512
 	// saturationWaitTimeout is the start of a saturation, during which the excess waits and is not refused.
 	saturationWaitTimeout = 90 * time.Millisecond
 
-	// overloadTargetDelay is the mean delay during overload. A refusal is sent after the earlier replies of
-	// its connection, so the slowest of those must take under 100 ms.
-	overloadTargetDelay = 45 * time.Millisecond
-	// The target is at least baseDelayFactor times the delay without a queue, which batching needs.
-	baseDelayFactor = 3
-	// overloadMargin makes nodes that share a bottleneck converge to similar limits.
-	overloadMargin = 16
-	// The burst limit uses the highest rate of historyRoundCount rounds, and the overload limit the mean of rateRoundCount.
-	historyRoundCount, rateRoundCount = 16, 3
+	// A refusal is sent after the earlier replies of its connection. At a mean delay of overloadTargetDelay,
+	// nearly all of those take under 100 ms.
+	overloadTargetDelay = 30 * time.Millisecond
+	minOverloadCount    = 64
+	// A slow node needs a longer delay for batching, and gets up to batchingCount transactions.
+	batchingCount = 1536
+	// The overload limit falls by 1/limitStepDivisor per minRoundDuration that has minRateFraction of the reference
+	// rate, and otherwise rises as much.
+	minRateFraction  = 0.93
+	limitStepDivisor = 12
+	// For probeDuration in every probeInterval of the wall clock, the limit rises until the delay has doubled, and the
+	// reference rate is measured again. Nodes that probed at different times would take each other's
+	// share for spare capacity, so wrong clocks make refusals slower.
+	probeInterval, probeDuration = 2 * time.Second, 400 * time.Millisecond
+	// The burst limit uses the highest rate of historyRoundCount rounds, and the overload limit the mean of rateDuration.
+	historyRoundCount, rateDuration = 16, 150 * time.Millisecond
 )
 
 // transactionRound sums the transactions that finished in one interval.
@@ -38,17 +46,18 @@ func (r transactionRound) getMeanDelay() time.Duration {
 	return r.delaySum / time.Duration(max(r.sampleCount, 1))
 }
 
+func (r transactionRound) getRate() float64 { return float64(r.decidedCount) / r.duration.Seconds() }
+
 // saturation is a period in which transactions find the limit reached, without a gap of two rounds.
 type saturation struct {
 	startTime, endTime time.Duration
 	finishedCount      int
 	// overloadLimit is 0 until the saturation has outlasted the transactions that it began with.
 	overloadLimit int
-	// referenceLimit is overloadLimit at the start of its current decline, and referenceDelay the highest delay since.
-	referenceLimit int
-	referenceDelay time.Duration
-	// raisedTarget is set when a decline has not reduced the delay. It decays with each round.
-	raisedTarget time.Duration
+	// referenceRate estimates the rate at a higher limit, from meanRate, which is a moving average.
+	referenceRate, meanRate float64
+	// probeDelay is the delay that the current probe aims at, or 0.
+	probeDelay time.Duration
 }
 
 // transactionLimit bounds the transactions that one node coordinates. It reads no clock.
@@ -58,7 +67,9 @@ type saturation struct {
 // the measurements.
 type transactionLimit struct {
 	activeCount int
-	saturation  saturation
+	// wallTime is the Unix time, which the caller sets before observeDelay.
+	wallTime   time.Duration
+	saturation saturation
 	// baseDelay is the lowest mean delay of a round. It rises slowly, but not during a saturation.
 	baseDelay time.Duration
 
@@ -79,13 +90,16 @@ func (l *transactionLimit) mayWait(now time.Duration) bool {
 }
 
 func (l *transactionLimit) getRoundDuration() time.Duration {
-	return min(max(minRoundDuration, l.lastDelay), slowDelay)
+	return min(max(minRoundDuration, l.lastDelay), slowDelay/2)
 }
 
 func (l *transactionLimit) getBurstLimit() int {
 	count := max(int(l.peakRate*burstDuration.Seconds()), l.round.decidedCount) + burstMargin
 	if l.lastDelay > slowDelay {
 		return count
+	}
+	if l.history[historyRoundCount-1].duration == 0 {
+		return max(count, initialBurstCount)
 	}
 	return max(count, minBurstCount)
 }
@@ -131,6 +145,9 @@ func (l *transactionLimit) observeDelay(now, delay time.Duration, isDecided bool
 	} else if delay < slowDelay {
 		return
 	}
+	if l.baseDelay == 0 {
+		l.baseDelay = delay // The mean of the first round may already include a queue.
+	}
 	l.round.sampleCount++
 	l.round.delaySum += delay
 	l.saturation.finishedCount++
@@ -146,11 +163,8 @@ func (l *transactionLimit) endRound(now time.Duration) {
 	l.round, l.roundStart, l.peakRate = transactionRound{}, now, 0
 	for _, round := range l.history {
 		if round.duration > 0 {
-			l.peakRate = max(l.peakRate, float64(round.decidedCount)/round.duration.Seconds())
+			l.peakRate = max(l.peakRate, round.getRate())
 		}
-	}
-	if l.baseDelay == 0 {
-		l.baseDelay = l.lastDelay
 	}
 	s := &l.saturation
 	if now >= s.endTime {
@@ -162,25 +176,35 @@ func (l *transactionLimit) endRound(now time.Duration) {
 	}
 }
 
-// updateOverloadLimit applies Little's law to the recent rate and the target delay.
+// updateOverloadLimit approaches the lowest limit that keeps the throughput. A fixed target delay would keep
+// a slow node refusing at a load that it can serve.
 func (l *transactionLimit) updateOverloadLimit() {
-	s := &l.saturation
-	s.raisedTarget -= s.raisedTarget / 32
-	target := max(overloadTargetDelay, baseDelayFactor*l.baseDelay, s.raisedTarget)
-	standingDelay := min(l.lastDelay, l.history[1].getMeanDelay())
-	s.referenceDelay = max(s.referenceDelay, l.lastDelay)
-	if standingDelay <= target || s.referenceLimit == 0 {
-		s.referenceLimit, s.referenceDelay = s.overloadLimit, l.lastDelay
-	} else if s.overloadLimit <= s.referenceLimit/3 {
-		if standingDelay >= s.referenceDelay*4/5 { // A slow disk or peer causes this delay, and refusals do not reduce it.
-			s.raisedTarget, target = 2*standingDelay, 2*standingDelay
-		}
-		s.referenceLimit, s.referenceDelay = s.overloadLimit, l.lastDelay
-	}
 	var recent transactionRound
-	for _, round := range l.history[:rateRoundCount] {
-		recent.duration += round.duration
-		recent.decidedCount += round.decidedCount
+	for index := 0; index < historyRoundCount && recent.duration < rateDuration; index++ {
+		recent.duration += l.history[index].duration
+		recent.decidedCount += l.history[index].decidedCount
 	}
-	s.overloadLimit = int(float64(recent.decidedCount)*float64(target)/float64(recent.duration)) + overloadMargin
+	s, rate := &l.saturation, recent.getRate()
+	lowestLimit := max(int(rate*max(overloadTargetDelay, 2*l.baseDelay).Seconds()), minOverloadCount)
+	highestLimit := max(lowestLimit, min(batchingCount, int(rate*burstDuration.Seconds())+burstMargin))
+	if s.overloadLimit == 0 {
+		s.overloadLimit, s.referenceRate, s.meanRate = int(rate*burstDuration.Seconds()/2), rate, rate
+	}
+	s.meanRate += (rate - s.meanRate) / 2
+	if s.probeDelay > 0 || s.overloadLimit >= highestLimit {
+		s.referenceRate = s.meanRate
+	}
+	step := min(s.overloadLimit*int(l.history[0].duration/minRoundDuration)/limitStepDivisor, s.overloadLimit/4)
+	if rate >= minRateFraction*s.referenceRate {
+		step = -step
+	}
+	if l.wallTime%probeInterval >= probeDuration {
+		s.overloadLimit, s.probeDelay = s.overloadLimit+step, 0
+	} else {
+		if s.probeDelay == 0 {
+			s.probeDelay = time.Duration(2 * float64(s.overloadLimit) / max(s.meanRate, 1) * float64(time.Second))
+		}
+		s.overloadLimit = int(rate * s.probeDelay.Seconds())
+	}
+	s.overloadLimit = min(max(s.overloadLimit, lowestLimit), highestLimit)
 }

@@ -71,7 +71,7 @@ type Admission struct {
 	holdCount uint32
 }
 
-// AdmitWrite admits one transaction, or one batch of writes, before its first log entry. If group has
+// AdmitWrite admits one batch of plain writes before its first log entry. If group has
 // its limit of writes in progress, it waits up to maxWait and then returns ErrOverloaded. The caller
 // calls Finish once, when it has the reply.
 func (p *Pacer) AdmitWrite(group base.GroupID, maxWait time.Duration) (Admission, error) {

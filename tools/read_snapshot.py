@@ -204,7 +204,7 @@ def read_format_1_chains(repository, manifest):
     bases, shards = read_format_1_table(repository, manifest["id"], bytes.fromhex(manifest["shard_table_hash"]))
     require(len(shards) == manifest["shard_count"], "the shard table and the manifest differ in shard count")
     tables = [shards] + [read_format_1_table(repository, base_id, base_hash)[1] for base_id, _, base_hash in bases]
-    return [build_format_1_chain(tables, shard_index) for shard_index in range(len(shards))]
+    return [(build_format_1_chain(tables, shard_index), 0) for shard_index in range(len(shards))]
 
 
 def reduce_chain(pieces):
@@ -216,13 +216,15 @@ def reduce_chain(pieces):
 
 
 def read_chains(repository, manifest):
+    """Returns the chain of each shard, and the clock in its newest entry."""
+    clocks = [0] * manifest["shard_count"]
     chains, applied_indexes = [[] for _ in range(manifest["shard_count"])], [0] * manifest["shard_count"]
     for table in manifest["tables"]:
         location = Piece(None, 0, table["size"], table["root_length"], bytes.fromhex(table["root_hash"]), 0, 0)
         entries = [Decoder(value) for _, value in read_piece(read_object(repository, table["id"], table["name"]), location)]
         require(len(entries) == len(chains), "a shard table and the manifest differ in shard count")
         for index, entry in enumerate(entries):
-            shard_id, after_index, applied_index, _, _ = entry.read_uvarints(5)
+            shard_id, after_index, applied_index, _, _, clocks[index] = entry.read_uvarints(6)
             require(shard_id == index + 1 and after_index <= applied_indexes[index], f"the chain of shard {index + 1} has a gap")
             applied_indexes[index] = applied_index
             if after_index == 0:
@@ -231,11 +233,11 @@ def read_chains(repository, manifest):
                 pack = read_pack_fields(entry)
                 entry.read_uvarint()  # header bytes
                 chains[index].append(read_piece_fields(entry, pack)._replace(after_index=entry.read_uvarints(2)[0]))
-    return [reduce_chain(pieces) for pieces in chains]
+    return [(reduce_chain(pieces), clock) for pieces, clock in zip(chains, clocks)]
 
 
 def read_shards(repository, manifest, identity_path):
-    """Yields the merged records of each shard, in order."""
+    """Yields the merged records of each shard and the clock of its entry, in order."""
 
     @functools.cache
     def load_pack(snapshot_id, name, key_id):
@@ -245,11 +247,11 @@ def read_shards(repository, manifest, identity_path):
         require(identity_path, f"pack {snapshot_id}/{name} is encrypted; give --identity")
         return subprocess.run(["age", "--decrypt", "--identity", identity_path], input=data, stdout=subprocess.PIPE, check=True).stdout
 
-    for chain in read_chains(repository, manifest) if "tables" in manifest else read_format_1_chains(repository, manifest):
+    for chain, entry_clock in read_chains(repository, manifest) if "tables" in manifest else read_format_1_chains(repository, manifest):
         records = {}
         for piece in chain:
             records.update(read_piece(load_pack(*piece.pack), piece))
-        yield {key: value for key, value in records.items() if value is not None}
+        yield {key: value for key, value in records.items() if value is not None}, entry_clock
 
 
 def read_header(decoder):
@@ -317,7 +319,7 @@ def apply_effect(values, kind, key, argument):
 def resolve_contents(shards, is_salvage_copy, statistics):
     """Returns a dictionary from key to (expiry time, data)."""
     values, transactions, intents, grants, shard_clocks, key_clocks, incomplete_shards = {}, {}, [], {}, [], {}, []
-    for records in shards:
+    for records, entry_clock in shards:
         is_fenced, clock, oldest_bucket = False, 0, 0
         for record_key, record_value in sorted(records.items()):
             kind, name, decoder = record_key[2], record_key[3:], Decoder(record_value)
@@ -338,7 +340,7 @@ def resolve_contents(shards, is_salvage_copy, statistics):
                     transactions[name[bucket_length:]] = read_transaction(decoder)
             else:
                 require(kind in IGNORED_RECORDS, f"unknown record kind {kind:#x}")
-        shard_clocks.append(clock)
+        shard_clocks.append(max(clock, entry_clock))
         incomplete_shards.append(is_salvage_copy and not is_fenced)
 
     def get_shard_index(slot):

@@ -134,6 +134,8 @@ func TestPythonReaderAgreesOnFormat1AndOnEachCaseOfTheRecoveryRule(t *testing.T)
 	for index := range 20 {
 		builder.CutTime = time.Date(2027, 1, 1, 0, 0, 0, index, time.UTC)
 		builder.Set("counter", fmt.Sprint(index), 0)
+		builder.Set("overdue", "v", 1<<60)
+		builder.SetCutClock(int64(index/18) << 60)
 		builder.Publish()
 	}
 	salvageDirectory := t.TempDir()

@@ -62,10 +62,6 @@ func (s *stateReceiver) handleStateNeeded(from base.ReplicaID, item signal) {
 		s.stepRaft(&raftpb.Message{Type: raftpb.MsgApp, From: uint64(from), To: uint64(s.id), Term: item.term})
 	default:
 		s.lag.setCatchingUp(true)
-		// The follower may lag or be damaged, so every second attempt asks the leader.
-		if source := s.target.StateSource; source != 0 && source != s.id && s.core.isUp(source) && s.attemptCount%2 == 0 {
-			from = source
-		}
 		s.requestTransfer(Transfer{From: from, MinIndex: item.round})
 	}
 }
@@ -107,10 +103,35 @@ func (c *Core) startTransfers() {
 func (s *stateReceiver) startTransfer() {
 	s.isTransferQueued = false
 	if !s.isRemoved && !s.core.isExpired(s.requestTime, peerTimeout) {
+		// A follower may lag or be damaged, so every second attempt asks the leader.
+		if s.lastIndex == 0 && s.attemptCount%2 == 0 {
+			s.requested.From = s.chooseSource(s.requested.From)
+		}
 		s.isReceiving, s.requested.IsRepair = true, s.isDamaged
 		s.core.transferCount++
 		s.core.Environment.ReceiveState(s.requested)
 	}
+}
+
+// chooseSource returns the sender of a new replica's first state: the target's source, or else the voter whose
+// node has the fewest unfinished transfers to this one.
+func (s *stateReceiver) chooseSource(leader base.ReplicaID) base.ReplicaID {
+	if source := s.target.StateSource; source != 0 && source != s.id && s.core.isUp(source) {
+		return source
+	}
+	transferCounts := map[base.NodeID]int{}
+	for _, other := range s.core.ordered {
+		if other.receiver.isReceiving {
+			transferCounts[other.receiver.requested.From.Node()]++
+		}
+	}
+	source := leader
+	for _, id := range s.target.Voters {
+		if id < s.id && s.core.isUpWithout(id, flagRebuilding|flagHandingOver) && transferCounts[id.Node()] < transferCounts[source.Node()] {
+			source = id
+		}
+	}
+	return source
 }
 
 // FinishTransfer reports that a transfer ended, whether or not it succeeded.

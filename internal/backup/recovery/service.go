@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -103,8 +105,12 @@ func loadReport(coordinator *cluster.Coordinator) (report Report, err error) {
 		return report, cluster.ErrNotCoordinator
 	}
 	document, isFound, err := coordinator.Get(reportKey)
-	if isFound && err == nil {
-		err = json.Unmarshal(document.Value, &report)
+	if !isFound || err != nil {
+		return report, err
+	}
+	value, err := s2.Decode(nil, document.Value)
+	if err == nil {
+		err = json.Unmarshal(value, &report)
 	}
 	return report, err
 }
@@ -114,7 +120,7 @@ func storeReport(coordinator *cluster.Coordinator, report Report, update cluster
 	if err != nil {
 		return err
 	}
-	update.Puts = []cluster.Put{{Key: reportKey, Value: value}}
+	update.Puts = []cluster.Put{{Key: reportKey, Value: s2.EncodeBetter(nil, value)}}
 	if report.IsFinal {
 		update.Deletes = []string{cluster.PendingRecoveryKey}
 	} else {

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// maxSuspectCount bounds the transactions in a report, which is one document of the system group.
-	maxSuspectCount = 20_000
+	// maxSuspectCount and maxIDBytes bound the transactions in a report, which is one document of the system group.
+	maxSuspectCount = 100_000
+	maxIDBytes      = 8 << 20
 	lookupBatchSize = 2000
 	// searchTimeout bounds one search of all nodes.
 	searchTimeout = 10 * time.Minute
@@ -77,8 +78,13 @@ func (r *searchResult) addResult(other searchResult) {
 	r.Suspects = append(r.Suspects, other.Suspects...)
 	slices.SortFunc(r.Suspects, compareSuspects)
 	r.Suspects = slices.CompactFunc(r.Suspects, func(a, b Suspect) bool { return compareSuspects(a, b) == 0 })
-	if len(r.Suspects) > maxSuspectCount {
-		r.Suspects, other.UnlistedUntil = r.Suspects[:maxSuspectCount], fault.Now()
+	idBytes := 0
+	for index, suspect := range r.Suspects {
+		idBytes += len(suspect.ID)
+		if index == maxSuspectCount || idBytes > maxIDBytes {
+			r.Suspects, other.UnlistedUntil = r.Suspects[:index], fault.Now()
+			break
+		}
 	}
 	if other.UnlistedUntil.After(r.UnlistedUntil) {
 		r.UnlistedUntil = other.UnlistedUntil

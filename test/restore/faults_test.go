@@ -68,7 +68,16 @@ func TestRestoreResumesAfterAMemberRestarts(t *testing.T) {
 		t.Run(point.Name, func(t *testing.T) {
 			cluster, snapshotID := startWithSnapshot(t, 3)
 			cluster.watchForMixedContents()
-			member := cluster.listOtherNodes(cluster.FindCoordinator())[0]
+			// Only a leader fences, and the snapshot's attempts can move the leaderships off a slow node.
+			var member *devcluster.Node
+			cluster.Must(cluster.WaitForStatus(clustertest.NewContext(t), func(status devcluster.Status) bool {
+				for _, node := range status.Nodes {
+					if node.ID != status.Coordinator && node.LeaderCount >= 2 {
+						member = cluster.FindNode(node.ID)
+					}
+				}
+				return member != nil
+			}))
 			waitUntilBlocked := cluster.blockAt(member, point)
 			operation := cluster.startRestore(snapshotID)
 			waitUntilBlocked()

@@ -75,9 +75,8 @@ func TestDamageDuringTheInstallationOfChangesCostsOneReplica(t *testing.T) {
 	returning.Environment = environment
 	c.Must(returning.Restart())
 	waitUntilReady(t, returning)
-	waitForStatus(t, c, isSettled)
-	if paths := listQuarantine(returning); len(paths) > 0 {
-		t.Fatalf("quarantine = %v, expected none for one damaged replica", paths)
+	if status := waitForStatus(t, c, isSettled); findNode(status, 4).ID != 0 {
+		t.Fatal("the node has quarantined its state and joined as node 4, expected it to repair one replica")
 	}
 	expectValuesOnNode(t, c, returning, values)
 }

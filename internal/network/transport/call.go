@@ -147,7 +147,8 @@ func (t *Transport) call(ctx context.Context, host, method string, body []byte) 
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, MaxPayloadBytes)); err != nil {
+	body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, MaxPayloadBytes))
+	if err != nil {
 		return nil, err
 	}
 	switch response.StatusCode {

@@ -61,7 +61,8 @@ func (t *socketTransfer) initialize(transfer func(descriptor uintptr, data []byt
 func (t *socketTransfer) run(poll func(func(uintptr) bool) error, data []byte, mayBlock bool) (int, error) {
 	t.data, t.mayBlock = data[:min(len(data), 2*maxBufferedBytes)], mayBlock
 	err := poll(t.callback)
-	if t.data = nil; err != nil {
+	t.data = nil
+	if err != nil {
 		return 0, err
 	}
 	return t.count, t.err

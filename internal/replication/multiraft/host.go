@@ -153,7 +153,8 @@ func (h *Host) replayLog(segmentBytes int64) (*Recovery, error) {
 		appliedByGroup[id] = group.GetApplied()
 	}
 	recovery := NewRecovery(func(group base.GroupID) storage.Applied { return appliedByGroup[group] })
-	if h.log, err = raftlog.Open(h.config.LogDirectory, raftlog.Options{SegmentBytes: segmentBytes, FileSystem: h.config.logFileSystem, Stopping: h.lifetime.Done()}, recovery.Replay); err != nil {
+	h.log, err = raftlog.Open(h.config.LogDirectory, raftlog.Options{SegmentBytes: segmentBytes, FileSystem: h.config.logFileSystem, Stopping: h.lifetime.Done()}, recovery.Replay)
+	if err != nil {
 		return nil, fmt.Errorf("open the Raft log: %w", err)
 	}
 	recovery.Finish()
@@ -319,7 +320,8 @@ func (h *Host) runLogWriter() {
 		start := time.Now()
 		_ = fault.Inject("multiraft.log.append") // Only a delay is meaningful here.
 		var err error
-		if position, err = h.log.Append(frame); err != nil {
+		position, err = h.log.Append(frame)
+		if err != nil {
 			h.fail(fmt.Errorf("write the Raft log: %w", err))
 			return
 		}

@@ -159,7 +159,8 @@ func (p *applyPool) runWorker() {
 		}
 		var hosted *hostedReplica
 		for {
-			if hosted, tasks = p.takeNext(hosted, tasks[:0]); hosted == nil {
+			hosted, tasks = p.takeNext(hosted, tasks[:0])
+			if hosted == nil {
 				break
 			}
 			if err := worker.applyTasks(hosted, tasks); err != nil {

@@ -141,7 +141,8 @@ func TestRestartedNodeCatchesUpFromLogAndFromState(t *testing.T) {
 		c.stopNode(leader)
 		for range 40 {
 			previous := count
-			if count, _ = c.write(byteCount); count <= previous {
+			count, _ = c.write(byteCount)
+			if count <= previous {
 				t.Fatalf("count = %d after %d, expected it to grow", count, previous)
 			}
 		}
@@ -240,7 +241,8 @@ func TestRestoredGroupWithoutItsStagedStateIsCorrupt(t *testing.T) {
 	config.Engine, err = storage.Open(t.TempDir(), storage.Options{})
 	must(t, err)
 	defer func() { must(t, config.Engine.Close()) }()
-	if host, err = Open(config); err == nil {
+	host, err = Open(config)
+	if err == nil {
 		must(t, host.Close())
 	}
 	if !errors.Is(err, base.ErrCorrupt) {

@@ -126,7 +126,8 @@ func (y *Recovery) Replay(payload []byte, position raftlog.Position) error {
 		case recordRemoval:
 			group, id := base.GroupID(decoder.ReadUvarint()), base.ReplicaID(decoder.ReadUvarint())
 			// A replica whose id is not known yet may be a later one, whose checkpoint follows.
-			if y.removed[group] = id; y.groups[group] != nil && y.groups[group].id != 0 && y.groups[group].id <= id {
+			y.removed[group] = id
+			if y.groups[group] != nil && y.groups[group].id != 0 && y.groups[group].id <= id {
 				delete(y.groups, group)
 			}
 		case recordSeenSequence:
@@ -221,7 +222,8 @@ func (s *storedReplica) replayState(decoder *base.Decoder, isReset bool) {
 // reconcile checks that the log continues the applied state. It reports whether it had to finish
 // a state installation that a crash interrupted.
 func (s *storedReplica) reconcile(group base.GroupID) (wasInstalled bool, err error) {
-	if wasInstalled = s.installIndex != 0 && s.installIndex == s.applied.Index; wasInstalled {
+	wasInstalled = s.installIndex != 0 && s.installIndex == s.applied.Index
+	if wasInstalled {
 		s.log.reset(s.installIndex, s.installTerm)
 		s.hasGap = false
 	}

@@ -217,11 +217,7 @@ func (w *logWriter) TakeLogWrite() []byte {
 func (w *logWriter) FinishLogWrite(position raftlog.Position) {
 	w.core.now = w.core.Environment.GetElapsed()
 	write := w.current
-	if !w.core.isExpired(w.progressTime, slowWriteDuration) {
-		w.slowWriteCount = 0
-	} else if w.slowWriteCount++; w.slowWriteCount >= slowWriteLimit {
-		w.slowDiskUntil = w.core.now + slowDiskPenalty
-	}
+	w.detectSlowDisk()
 	w.isWriting, w.progressTime, w.sequences.Durable = false, w.core.now, write.sequence
 	w.finishedWriteCount++
 	w.segments = recordFrame(w.segments, position, len(write.payload), len(write.locations))
@@ -251,6 +247,21 @@ func (w *logWriter) FinishLogWrite(position raftlog.Position) {
 	if !w.core.isAvailable {
 		w.core.scheduleWait(0)
 	}
+}
+
+func (w *logWriter) detectSlowDisk() {
+	if !w.core.isExpired(w.progressTime, slowWriteDuration) {
+		w.slowWriteCount = 0
+		return
+	}
+	w.slowWriteCount++
+	if w.slowWriteCount < slowWriteLimit {
+		return
+	}
+	if w.core.now >= w.slowDiskUntil {
+		w.core.Logger.Info("passing leaderships on, because the log is slow", "sync_duration", w.core.now-w.progressTime)
+	}
+	w.slowDiskUntil = w.core.now + slowDiskPenalty
 }
 
 func (w *logWriter) isLogStalled() bool {

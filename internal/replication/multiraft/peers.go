@@ -195,12 +195,28 @@ func (t *peerTable) ReportPeerDown(node base.NodeID) {
 func (t *peerTable) updatePeer(p *peer) {
 	if isUp := t.isAvailable && p.isHeard && p.flags&(flagNotHearing|flagUnavailable) == 0; isUp != p.isUp {
 		p.isUp, p.upTime = isUp, t.core.now
-		t.core.Logger.Debug("peer state changed", "peer", p.id, "is_up", isUp)
+		if isUp {
+			t.core.Logger.Debug("replication with a peer started", "peer", p.id)
+		} else {
+			t.core.Logger.Info("replication with a peer stopped", "peer", p.id, "cause", t.explainPeerDown(p))
+		}
 		t.core.handlePeerChange(p.id, isUp)
 	}
 	if t.getFlagsFor(p) != p.sentFlags && (p.isNeeded || t.core.now < p.requestUntil) {
 		t.openBatch(p)
 	}
+}
+
+func (t *peerTable) explainPeerDown(p *peer) string {
+	switch {
+	case !t.isAvailable:
+		return "the local log is stalled"
+	case !p.isHeard:
+		return "the peer is silent"
+	case p.flags&flagUnavailable != 0:
+		return "the peer is starting or its log is stalled"
+	}
+	return "the peer does not hear this node"
 }
 
 // updateAvailability decides whether this node takes part in its groups. A restarted node does not

@@ -111,7 +111,8 @@ func sliceEntries(entries []raftpb.Entry, low, high, maxBytes uint64) []raftpb.E
 	entries = entries[low-entries[0].Index:]
 	count, byteCount := 1, uint64(len(entries[0].Data))
 	for ; count < len(entries) && entries[count].Index < high; count++ {
-		if byteCount += uint64(len(entries[count].Data)); byteCount > maxBytes {
+		byteCount += uint64(len(entries[count].Data))
+		if byteCount > maxBytes {
 			break
 		}
 	}

@@ -72,7 +72,8 @@ func testUnsyncedFrame(t *testing.T, isLeaderStopped, isBlocked bool) {
 	// firstUnsynced is a lower bound of the sequences that the faulted node's disk lacks.
 	var firstUnsynced uint64
 	faultedNode.coreMutex.Lock()
-	if firstUnsynced = faultedNode.core.current.sequence; !faultedNode.core.current.isSignificant {
+	firstUnsynced = faultedNode.core.current.sequence
+	if !faultedNode.core.current.isSignificant {
 		firstUnsynced++
 	}
 	faultedNode.coreMutex.Unlock()

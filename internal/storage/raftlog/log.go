@@ -231,7 +231,8 @@ func (l *Log) rotateIfFull(frameBytes int64) error {
 		if !mustRotate {
 			return nil // The next Append retries the preparation.
 		}
-		if next.segment, next.err = l.directory.prepareSegment(l.current.number+1, zeroFill{}); next.err != nil {
+		next.segment, next.err = l.directory.prepareSegment(l.current.number+1, zeroFill{})
+		if next.err != nil {
 			return next.err
 		}
 	}

@@ -69,7 +69,8 @@ func openSegmentDirectory(fileSystem vfs.FS, path string, segmentBytes int64) (*
 		}
 	}
 	slices.Sort(numbers)
-	if directory.handle, err = fileSystem.OpenDir(path); err != nil {
+	directory.handle, err = fileSystem.OpenDir(path)
+	if err != nil {
 		return nil, nil, err
 	}
 	return directory, numbers, nil

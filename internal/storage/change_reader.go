@@ -29,7 +29,7 @@ func newMemtableChanges(view memtableView, afterIndex uint64) *memtableChanges {
 			items = append(items, orderItem{abbreviateKey(version.getKey()), location})
 		}
 	}
-	slices.SortFunc(items, view.chunks.compareItems)
+	view.chunks.sortItems(items)
 	return &memtableChanges{chunks: view.chunks, items: slices.CompactFunc(items, view.chunks.haveEqualKeys)}
 }
 
@@ -37,6 +37,7 @@ func (c *memtableChanges) Advance() (bool, error) {
 	if len(c.items) == 0 {
 		return false, nil
 	}
+	c.chunks.prefetchAhead(c.items)
 	c.current, c.items = c.chunks.getEntry(c.items[0].location), c.items[1:]
 	return true, nil
 }

@@ -23,6 +23,8 @@ const (
 	prefetchedEntryBytes = 96
 	// The order of chargedEntryCount entries is charged at once, so that few commits write the engine's counters.
 	chargedEntryCount = 32
+	// prefetchDistanceBytes is how far ahead findNext loads a chunk.
+	prefetchDistanceBytes = 1 << 10
 	// prefetchStepCount is the number of keys whose cache misses putAll overlaps.
 	prefetchStepCount = 64
 	minSlotCount      = 8
@@ -90,6 +92,7 @@ func (a arena) getEntry(location address) entry {
 func (a arena) findNext(location address) address {
 	if location != 0 {
 		current := a.getEntry(location)
+		cpucache.PrefetchElements(current[min(len(current), prefetchDistanceBytes):], min(current.getSize(), prefetchDistanceBytes))
 		if rest := current[current.getSize():]; len(rest) >= entryHeaderBytes && rest.getSize() != 0 {
 			return location + address(current.getSize())
 		}

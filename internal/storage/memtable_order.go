@@ -9,6 +9,8 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"github.com/lirawell/stillpoint/internal/base/cpucache"
 )
 
 const (
@@ -64,6 +66,27 @@ func (a arena) compareItems(first, second orderItem) int {
 	return cmp.Compare(second.location, first.location)
 }
 
+// sortItems loads the entries that share an abbreviation together, before it compares their keys.
+func (a arena) sortItems(items []orderItem) {
+	slices.SortFunc(items, func(first, second orderItem) int { return cmp.Compare(first.abbreviation, second.abbreviation) })
+	for start, end := 0, 0; start < len(items); start = end {
+		for ; end < len(items) && items[end].abbreviation == items[start].abbreviation; end++ {
+			a.prefetchAhead(items[end:])
+		}
+		if end-start > 1 {
+			slices.SortFunc(items[start:end], a.compareItems)
+		}
+	}
+}
+
+// prefetchAhead starts to load an entry that a pass over items will soon reach.
+func (a arena) prefetchAhead(items []orderItem) {
+	const distance = 8
+	if len(items) > distance {
+		cpucache.PrefetchElements(a.getEntry(items[distance].location), prefetchedEntryBytes)
+	}
+}
+
 func (a arena) haveEqualKeys(first, second orderItem) bool {
 	return first.abbreviation == second.abbreviation && bytes.Equal(a.getEntry(first.location).getKey(), a.getEntry(second.location).getKey())
 }
@@ -90,7 +113,7 @@ func (o *memtableOrder) extend(view memtableView) ([][]orderItem, arena) {
 		o.end = o.chunks.findNext(o.end)
 		run = append(run, orderItem{abbreviateKey(o.chunks.getEntry(o.end).getKey()), o.end})
 	}
-	slices.SortFunc(run, o.chunks.compareItems)
+	o.chunks.sortItems(run)
 	o.itemCount.Add(int64(len(run)))
 	runs := o.runs
 	for ; len(runs) > 0 && len(runs[len(runs)-1]) < runSizeRatio*len(run); runs = runs[:len(runs)-1] {
@@ -140,8 +163,10 @@ func (a arena) mergeRuns(first, second []orderItem) []orderItem {
 	merged := make([]orderItem, 0, len(first)+len(second))
 	for len(first) > 0 && len(second) > 0 {
 		if a.compareItems(first[0], second[0]) < 0 {
+			a.prefetchAhead(first)
 			merged, first = append(merged, first[0]), first[1:]
 		} else {
+			a.prefetchAhead(second)
 			merged, second = append(merged, second[0]), second[1:]
 		}
 	}
@@ -163,6 +188,7 @@ func (c *runCursor) advance() {
 		c.retreat()
 		return
 	}
+	c.chunks.prefetchAhead(c.items)
 	for index, item := range c.items {
 		if item.location <= c.end {
 			c.current, c.items = c.chunks.getEntry(item.location), c.items[index+1:]

@@ -35,6 +35,8 @@ type Budget struct {
 	Apply *memory.Account
 	// Transactions holds the state of transactions in progress.
 	Transactions *memory.Account
+	// Intents holds the intents of all replicas.
+	Intents *memory.Account
 	// Transfers holds the buffers of replica transfers and restores.
 	Transfers *memory.Account
 	// Backup holds the buffers of uploads to the repository and of its scrub.
@@ -47,6 +49,7 @@ func newBudget(memoryBytes int64) Budget {
 		Clients:      memory.NewAccount(memoryBytes / 8),
 		Replication:  memory.NewAccount(memoryBytes / 8),
 		Apply:        memory.NewAccount(memoryBytes / 16),
+		Intents:      memory.NewAccount(memoryBytes / 16),
 		Transactions: memory.NewAccount(memoryBytes / 32),
 		Backup:       memory.NewAccount(memoryBytes / 16),
 		Transfers:    memory.NewAccount(memoryBytes / 32),

@@ -8,7 +8,7 @@ import (
 // openStore makes the key-value state machine that of every shard.
 func (n *Node) openStore() {
 	n.Store = kv.NewService(kv.Config{
-		Engine: n.Engine, Pacer: n.Pacer, Logger: n.Logger,
+		Engine: n.Engine, IntentMemory: n.Budget.Intents, Pacer: n.Pacer, Logger: n.Logger,
 		GetShardCount: func() int { return n.Member.GetTopology().GetShardCount() },
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine

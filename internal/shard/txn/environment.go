@@ -117,6 +117,11 @@ func (e *nodeEnvironment) finishProposal(completed *proposal) {
 func (e *nodeEnvironment) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
 	added := &proposal{Proposal: multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}, runner: e.runner, done: done}
 	e.unchargedBytes += int64(len(command))
+	if !isEssential && !e.Store.HasIntentMemory(group) {
+		added.Err = errIntentMemoryFull
+		added.Complete()
+		return
+	}
 	added.Done, e.proposals = added, append(e.proposals, &added.Proposal)
 }
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 	"unsafe"
@@ -190,6 +191,9 @@ func (p *proposer) flushQueue(queue *proposalQueue) {
 	queue.delayed = slices.Delete(queue.delayed, 0, count)
 }
 
+// errIntentMemoryFull refuses a command that is not essential, until earlier intents have ended.
+var errIntentMemoryFull = fmt.Errorf("%w: pending transactions fill their share of --memory", multiraft.ErrNotProposed)
+
 func (b *batch) isEssential() bool { return b.finishingBytes == len(b.command) }
 
 func (p *proposer) proposeBatch(proposed *batch) {
@@ -200,7 +204,7 @@ func (p *proposer) proposeBatch(proposed *batch) {
 func (p *proposer) finishBatch(proposed *batch, results kv.Result, err error) {
 	p.updateTime()
 	requests := proposed.requests
-	needsProposal := errors.Is(err, multiraft.ErrDiskFull) && proposed.finishingBytes > 0 && !proposed.isEssential()
+	needsProposal := (errors.Is(err, multiraft.ErrDiskFull) || errors.Is(err, errIntentMemoryFull)) && proposed.finishingBytes > 0 && !proposed.isEssential()
 	if needsProposal {
 		requests = requests[proposed.finishingRequestCount:]
 	}

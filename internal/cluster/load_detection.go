@@ -19,6 +19,8 @@ const (
 	minCPUBoundDelay   = 200 * time.Microsecond
 	minLoadedNodeCount = 8
 	minLoadedRate      = 1000
+	// Only the slowest of each nodesPerCPUBound nodes can become CPU-bound at one time.
+	nodesPerCPUBound = 20
 	// A flag is set after flagSetDelay above its threshold, and cleared after flagClearDelay below half of it.
 	// Each change moves leaderships, which redirects clients.
 	flagSetDelay   = 5 * time.Second
@@ -98,7 +100,7 @@ func (d *loadDetector) updateNodes(editor *topology.Editor, observed Observation
 	isComparable := len(delays) >= minLoadedNodeCount && !slices.ContainsFunc(editor.Nodes, func(node *topology.Node) bool { return node.IsDown })
 	for _, node := range editor.Nodes {
 		ratio := 0.0
-		if isComparable && rates[node.ID] >= minLoadedRate {
+		if isComparable && rates[node.ID] >= minLoadedRate && (node.IsCPUBound || observed.SchedulerDelays[node.ID] >= delays[len(delays)-max(len(delays)/nodesPerCPUBound, 1)]) {
 			ratio = float64(observed.SchedulerDelays[node.ID]) / max(cpuBoundRatio*float64(delays[len(delays)/2]), float64(minCPUBoundDelay))
 		}
 		if isCPUBound := d.nodes.computeFlag(node.ID, node.IsCPUBound, ratio, elapsed); isCPUBound != node.IsCPUBound {

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// delayAverageDuration keeps a flush, an export or a collection from looking like a slow machine.
+const delayAverageDuration = 10 * time.Second
+
 // schedulerSampler measures how long runnable goroutines wait for a processor. The zero value is ready to use.
 type schedulerSampler struct {
 	sampleTime   time.Time
@@ -13,19 +16,25 @@ type schedulerSampler struct {
 	meanDelay    time.Duration
 }
 
-// sampleDelay returns the mean wait since the previous sample, or the previous result if that is recent.
+// sampleDelay returns a moving average of the wait.
 func (s *schedulerSampler) sampleDelay(now time.Time) time.Duration {
 	if now.Sub(s.sampleTime) < loadSampleInterval {
 		return s.meanDelay
 	}
 	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	metrics.Read(samples)
-	histogram, next := samples[0].Value.Float64Histogram(), schedulerSampler{sampleTime: now}
+	histogram, waitCount, totalSeconds := samples[0].Value.Float64Histogram(), uint64(0), 0.0
 	for index, count := range histogram.Counts {
-		next.waitCount += count
-		next.totalSeconds += float64(count) * max(histogram.Buckets[index], 0)
+		waitCount += count
+		totalSeconds += float64(count) * max(histogram.Buckets[index], 0)
 	}
-	next.meanDelay = time.Duration((next.totalSeconds - s.totalSeconds) / float64(max(next.waitCount-s.waitCount, 1)) * float64(time.Second))
-	*s = next
+	s.addSample(now, waitCount, totalSeconds)
 	return s.meanDelay
+}
+
+// addSample takes the totals since the start of the process.
+func (s *schedulerSampler) addSample(now time.Time, waitCount uint64, totalSeconds float64) {
+	delay := (totalSeconds - s.totalSeconds) / float64(max(waitCount-s.waitCount, 1)) * float64(time.Second)
+	weight := min(now.Sub(s.sampleTime).Seconds()/delayAverageDuration.Seconds(), 1)
+	*s = schedulerSampler{now, waitCount, totalSeconds, s.meanDelay + time.Duration(weight*(delay-float64(s.meanDelay)))}
 }

@@ -265,7 +265,6 @@ func (c *coordinator) handleVote(from base.NodeID, reply *message) {
 	case reply.refusal != refusalNone || reply.result.Status == kv.StatusOutOfOrder:
 		if source.state >= partRequested && c.handleRefusal(&source.delivery, reply) {
 			c.repeatRequest(job, source)
-			source.resendTime = min(source.resendTime, c.now+electionResendTimeout)
 		}
 	default:
 		if reply.flags&flagRelayed == 0 {

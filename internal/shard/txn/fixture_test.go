@@ -42,6 +42,8 @@ type testNode struct {
 	// If isThrottled is set, packets to the node stay in inbox until the test delivers them.
 	isThrottled bool
 	inbox       []queuedPacket
+	// outdatedLeaders overrides the leaders that this node knows.
+	outdatedLeaders map[base.GroupID]base.NodeID
 }
 
 func newTestCluster(t *testing.T, seed uint64, shardCount int) *testCluster {
@@ -186,7 +188,6 @@ func (n *testNode) GetNodeCount() int                { return len(n.nodes) }
 func (n *testNode) GetServingTerm(g base.GroupID) (uint64, bool) {
 	return n.term, n.GetLeader(g) == n.id
 }
-func (n *testNode) GetLeader(group base.GroupID) base.NodeID   { return base.NodeID(group.Shard()) }
 func (n *testNode) ListServingReplicas() []*kv.Replica         { return []*kv.Replica{n.machine} }
 func (n *testNode) GetReplica(base.GroupID) *kv.Replica        { return n.machine }
 func (n *testNode) PrefersLinearSchedule() bool                { return n.prefersLinear }
@@ -194,6 +195,13 @@ func (n *testNode) HasRecentBarrier() bool                     { return false }
 func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isSilent }
 func (n *testNode) GetApplied() storage.Applied                { return storage.Applied{Index: n.index, Term: n.term} }
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }
+
+func (n *testNode) GetLeader(group base.GroupID) base.NodeID {
+	if leader, found := n.outdatedLeaders[group]; found {
+		return leader
+	}
+	return base.NodeID(group.Shard())
+}
 
 func (n *testNode) RunRead(read, done func()) {
 	n.packets = append(n.packets, func() {
@@ -211,7 +219,7 @@ func (n *testNode) ConfirmLeadership(_ base.GroupID, _ uint64, done func(error))
 }
 
 func (n *testNode) ListReplicaNodes(group base.GroupID) []base.NodeID {
-	return []base.NodeID{n.GetLeader(group)}
+	return []base.NodeID{base.NodeID(group.Shard())}
 }
 
 func (n *testNode) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {

@@ -259,6 +259,8 @@ type delivery struct {
 	target                       base.NodeID
 	firstSendTime, resendTime    time.Duration
 	isTargetSuspected, isRefused bool
+	// isLeaderChanging means that a former leader has refused the request, and no later one has answered.
+	isLeaderChanging bool
 }
 
 // deliver sends a request for the first time or again.
@@ -275,6 +277,8 @@ func (n *network) deliver(d *delivery, sent *message) {
 	}
 	if d.target == 0 && n.now-d.firstSendTime < prepareTimeout {
 		timeout = electionResendTimeout
+	} else if d.isLeaderChanging {
+		timeout = electionResendTimeout << min(max(d.sendCount-2, 0), 3)
 	}
 	d.sendCount, d.isRefused = d.sendCount+1, false
 	d.resendTime = n.now + timeout + time.Duration(len(sent.operations))*resendTimePerByte
@@ -307,6 +311,7 @@ func (n *network) isQueued(d *delivery, group base.GroupID) bool {
 func (n *network) handleRefusal(d *delivery, reply *message) (needsResend bool) {
 	d.isRefused = true
 	if reply.refusal == refusalNotLeader {
+		d.isLeaderChanging = true
 		n.setLeaderHint(reply.group, leaderHint{})
 	}
 	if n.now-d.firstSendTime < prepareTimeout {
@@ -317,6 +322,7 @@ func (n *network) handleRefusal(d *delivery, reply *message) (needsResend bool) 
 
 // noteAnswer learns the leader of group from the answer to a request.
 func (n *network) noteAnswer(d *delivery, group base.GroupID, from base.NodeID) {
+	d.isLeaderChanging = false
 	if n.now-d.firstSendTime >= resendTimeout/2 && from == d.target {
 		n.lateAnswers[group] = lateAnswer{d.firstSendTime, n.now}
 	} else {

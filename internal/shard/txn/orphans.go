@@ -86,7 +86,8 @@ func (o *orphanSearch) searchShard(replica *kv.Replica, shard *searchedShard) {
 			// until `shard recover` has re-formed its home without the staged record.
 			o.Propose(group, kv.EncodeCancelCommand(pending.Sequence), true, ignoreResult)
 		} else if !pending.IsSettled || replica.LoadID(pending) {
-			o.sendInquiry(group, pending, inquiry{}, pending.IsSettled || shard.searchCount%2 == 0)
+			// Leaderships often change together, so the first search of a term trusts no known leader.
+			o.sendInquiry(group, pending, inquiry{}, pending.IsSettled || shard.searchCount%2 == 1)
 		}
 	}
 }

@@ -137,7 +137,6 @@ func (r *reader) handleResult(from base.NodeID, reply *message) {
 	default:
 		if r.handleRefusal(&source.delivery, reply) {
 			r.sendRequest(read, source)
-			source.resendTime = min(source.resendTime, r.now+electionResendTimeout)
 		}
 	}
 }

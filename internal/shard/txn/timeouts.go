@@ -44,7 +44,6 @@ func (c *coordinator) handleAcknowledgement(from base.NodeID, reply *message) {
 		c.finishAnnouncement(job)
 	case c.handleRefusal(&source.delivery, reply):
 		c.repeatRequest(job, source)
-		source.resendTime = min(source.resendTime, c.now+electionResendTimeout)
 	}
 }
 

@@ -290,7 +290,13 @@ func (w *restoreWorkload) runRestoreOverLostMajority(lostNodes []*node) {
 		}
 	}
 	if w.drawChance(30) {
-		w.requireCompletion(w.startRestore(w.drawRequest()), lostShardCount)
+		returnTime, command := w.now+duration, w.startRestore(w.drawRequest())
+		w.runUntil(restoreTimeout, "the restore to be planned", func() bool { return command.operationID != 0 || command.refusal != nil })
+		if kind != 0 && w.now >= returnTime {
+			// A resent request is planned again, and by then the nodes can have returned.
+			lostShardCount = min(lostShardCount, w.waitForOutcome(command).UnavailableShardCount)
+		}
+		w.requireCompletion(command, lostShardCount)
 	} else {
 		command := w.startRestore(w.drawRequest())
 		w.runFor(7 * time.Second) // Planning waits this long for the lost shards.

@@ -15,10 +15,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// A replica copies a staged shard over one stream. It sends the group id. The source answers with
+// A replica copies a staged shard over one stream. It sends the group id and flags. The source answers with
 // statusPending once a second, until it has staged the group, and then with statusStaged and the records.
 const (
 	copyMethod = "restore.copy"
+	flagPaced  = 1
 
 	statusPending = "pending"
 	statusStaged  = "staged"
@@ -28,18 +29,22 @@ const (
 )
 
 func (s *Service) serveCopy(ctx context.Context, from base.NodeID, connection net.Conn) {
-	if err := s.sendStagedGroup(ctx, transfer.NewStream(connection, s.Pacer)); err != nil {
+	if err := s.sendStagedGroup(ctx, connection); err != nil {
 		s.Logger.Debug("cannot send a staged shard", "node", from, "error", err)
 	}
 }
 
-func (s *Service) sendStagedGroup(ctx context.Context, stream *transfer.Stream) error {
-	request, err := stream.ReadChunk()
+func (s *Service) sendStagedGroup(ctx context.Context, connection net.Conn) error {
+	request, err := transfer.NewStream(connection, nil).ReadChunk()
 	if err != nil {
 		return err
 	}
 	decoder := base.NewDecoder(request)
 	group := base.GroupID(decoder.ReadUvarint())
+	stream := transfer.NewStream(connection, s.selectPacer(decoder.ReadFlags("copy flag", flagPaced) != 0))
+	if err := decoder.Err(); err != nil {
+		return err
+	}
 	for {
 		installed := s.installations.Changes()
 		groups, err := s.Engine.ListGroups()
@@ -91,9 +96,13 @@ func (s *stagedShard) receiveGroup(ctx context.Context, source base.NodeID) erro
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	stream := transfer.NewStream(connection, s.job.service.Pacer)
+	stream := transfer.NewStream(connection, s.job.getPacer())
+	var flags byte
+	if s.job.request.IsPaced {
+		flags = flagPaced
+	}
 	var status []byte
-	err = stream.WriteChunk(base.AppendUvarints(nil, uint64(s.group)))
+	err = stream.WriteChunk(append(base.AppendUvarints(nil, uint64(s.group)), flags))
 	for err == nil && string(status) != statusStaged {
 		status, err = stream.ReadChunk()
 	}

@@ -99,6 +99,13 @@ func NewService(config Config) *Service {
 	return s
 }
 
+func (s *Service) selectPacer(isPaced bool) *pace.Pacer {
+	if isPaced {
+		return s.Pacer
+	}
+	return nil
+}
+
 // Run is Core.Run.
 func (s *Service) Run(ctx context.Context) { s.core.Run(ctx) }
 

@@ -114,7 +114,7 @@ func (s *stagedShard) readPart(ctx context.Context, start, end base.Slot, part *
 	})
 	counter := recordCounter{shard: s, slot: start}
 	err := stream.visitChunks(ctx, func(chunk []byte) error {
-		err := s.job.service.Pacer.WaitForBytes(ctx, pace.PriorityRedundancy, len(chunk))
+		err := s.job.getPacer().WaitForBytes(ctx, pace.PriorityRedundancy, len(chunk))
 		readBytes.Add(float64(len(chunk)))
 		if part == nil {
 			s.estimateDiskBytes(chunk)
@@ -159,7 +159,7 @@ func (s *stagedShard) recountGroup(ctx context.Context) error {
 	defer counter.publishCounts(s.end)
 	return pin.OpenState(s.group)(ctx, func(record base.Record) error {
 		if counter.addRecord(record.Key, record.Value) {
-			return s.job.service.Pacer.WaitForBytes(ctx, pace.PriorityRedundancy, chunkBytes)
+			return s.job.getPacer().WaitForBytes(ctx, pace.PriorityRedundancy, chunkBytes)
 		}
 		return nil
 	})

@@ -29,6 +29,8 @@ type StageRequest struct {
 	ManifestHash repository.Hash
 	ShardCount   int
 	Shards       []AssignedShard
+	// IsPaced is set if the cluster has keys, and so clients whose latency matters.
+	IsPaced bool
 }
 
 // StagingCounts measures what a node has staged. KeyCount covers only the shards without a Source.

@@ -59,7 +59,7 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 	shardsByNode, responses := listShardsByNode(layout), map[base.NodeID]StageResponse{}
 	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
 		request := StageRequest{
-			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository,
+			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys,
 			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node],
 		}
 		return c.followStaging(ctx, node, request, func(response StageResponse) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
@@ -70,6 +71,8 @@ type stagingJob struct {
 	err         error
 	isCancelled bool
 }
+
+func (j *stagingJob) getPacer() *pace.Pacer { return j.service.selectPacer(j.request.IsPaced) }
 
 func (j *stagingJob) run(ctx context.Context) error {
 	source, err := repository.Open(ctx, j.request.Repository, j.service.Keys)

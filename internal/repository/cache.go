@@ -1,6 +1,10 @@
 package repository
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
 
 // cacheEntryBytes approximates the memory of a cache entry apart from its data.
 const cacheEntryBytes = 512
@@ -12,6 +16,9 @@ type readerCaches struct {
 	blocks *Cache[Hash, []byte]
 	// chunks has the ciphertext that several reads of an encrypted pack need.
 	chunks *Cache[chunkKey, []byte]
+	// smallPieces reads packs in cached blocks, with room for maxSmallPieceCount pieces of a chain.
+	smallPieces        driver.Driver
+	maxSmallPieceCount int
 }
 
 // WithReaderCaches returns a client that shares the connections of r, and keeps up to capacityBytes of
@@ -22,11 +29,13 @@ func (r *Repository) WithReaderCaches(capacityBytes int64) *Repository {
 		return r
 	}
 	measureBytes := func(data []byte) int64 { return int64(cap(data)) }
-	cached := *r
+	cached, smallPieceBytes := *r, min(capacityBytes/3, maxSmallPieceCacheBytes)
+	capacityBytes -= smallPieceBytes
 	cached.caches = readerCaches{
-		roots:  NewCache[Piece](capacityBytes/2, func(cached *root) int64 { return cached.size + int64(len(cached.blocks))*blockEntryBytes }),
-		blocks: NewCache[Hash](capacityBytes/4, measureBytes),
-		chunks: NewCache[chunkKey](capacityBytes/4, measureBytes),
+		roots:       NewCache[Piece](capacityBytes/2, func(cached *root) int64 { return cached.size + int64(len(cached.blocks))*blockEntryBytes }),
+		blocks:      NewCache[Hash](capacityBytes/4, measureBytes),
+		chunks:      NewCache[chunkKey](capacityBytes/4, measureBytes),
+		smallPieces: driver.WithCache(r.driver, smallPieceBytes), maxSmallPieceCount: int(smallPieceBytes / driver.CacheBlockBytes / 2),
 	}
 	return &cached
 }

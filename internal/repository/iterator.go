@@ -54,6 +54,7 @@ func (r *Repository) NewScanIterator(ctx context.Context, pieces []Piece, upperB
 	for index, windowBytes := range divideBuffer(pieces, bufferBytes/2) {
 		iterator.heap[index].frames = frameReader{maxWindowBytes: windowBytes, isScan: true, upperBound: upperBound}
 	}
+	r.shareSmallReads(iterator.heap)
 	return iterator
 }
 

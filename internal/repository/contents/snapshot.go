@@ -18,7 +18,7 @@ import (
 
 const (
 	// readerCacheBytes is the default for repository.WithReaderCaches.
-	readerCacheBytes = 128 << 20
+	readerCacheBytes = 192 << 20
 	chainCacheBytes  = 16 << 20
 	// pieceBytes approximates the memory of a repository.Piece.
 	pieceBytes = 256

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// cacheBlockBytes makes one request cover many small pieces of a pack.
-const cacheBlockBytes = 256 << 10
+// CacheBlockBytes makes one request cover many small pieces of a pack.
+const CacheBlockBytes = 256 << 10
 
 type cacheKey struct {
 	name   string
@@ -39,7 +39,7 @@ func WithCache(store Driver, capacityBytes int64) Driver {
 func (c *cachedDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (count int, err error) {
 	for count < len(buffer) {
 		position := offset + int64(count)
-		start := position % cacheBlockBytes
+		start := position % CacheBlockBytes
 		data, err := c.getBlock(ctx, cacheKey{name, position - start})
 		if err != nil || start >= int64(len(data)) {
 			return count, err
@@ -58,7 +58,7 @@ func (c *cachedDriver) getBlock(ctx context.Context, key cacheKey) ([]byte, erro
 	}
 	c.mutex.Unlock()
 	block.load.Do(func() {
-		buffer := make([]byte, cacheBlockBytes)
+		buffer := make([]byte, CacheBlockBytes)
 		count, err := c.Driver.ReadAt(ctx, key.name, buffer, key.offset)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

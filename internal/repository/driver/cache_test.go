@@ -20,11 +20,11 @@ func (d *readCountingDriver) ReadAt(ctx context.Context, name string, buffer []b
 
 func TestCacheReturnsTheStoredBytesWithOneRequestPerBlock(t *testing.T) {
 	store := &readCountingDriver{Driver: directory{path: t.TempDir()}}
-	cached := WithCache(store, 2*cacheBlockBytes)
+	cached := WithCache(store, 2*CacheBlockBytes)
 	if _, err := cached.ReadAt(t.Context(), "object", make([]byte, 1), 0); !errors.Is(err, ErrNotFound) {
 		t.Fatalf("error = %v, expected ErrNotFound", err)
 	}
-	data := make([]byte, 5*cacheBlockBytes/2)
+	data := make([]byte, 5*CacheBlockBytes/2)
 	_, _ = rand.Read(data)
 	if err := WriteObject(t.Context(), store, "object", data); err != nil {
 		t.Fatal(err)

@@ -1,0 +1,27 @@
+package repository
+
+const (
+	maxSmallPieceBytes      = 64 << 10
+	minSmallPieceCount      = 8
+	maxSmallPieceCacheBytes = 64 << 20
+)
+
+// shareSmallReads makes a scan read the small pieces of a long chain through a block cache. Each recovery
+// point adds such a piece, and its pack has those of the adjacent shards, which a pass reads next.
+// Otherwise a pass takes one request for every shard and point.
+func (r *Repository) shareSmallReads(chain []*pieceIterator) {
+	var small []*pieceIterator
+	for _, opened := range chain {
+		if opened.piece.Length <= maxSmallPieceBytes && len(small) < r.caches.maxSmallPieceCount {
+			small = append(small, opened)
+		}
+	}
+	if len(small) < minSmallPieceCount {
+		return
+	}
+	sharing := *r
+	sharing.driver = r.caches.smallPieces
+	for _, opened := range small {
+		opened.reader.repository = &sharing
+	}
+}

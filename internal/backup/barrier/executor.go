@@ -29,7 +29,7 @@ type Server interface {
 	SendMessage(Send)
 	SuspendChanges(timeout time.Duration)
 	ResumeChanges()
-	// ListGroups returns the groups that have a replica on this node.
+	// ListGroups returns the groups that have a replica on this node, unless it is handing their leadership over.
 	ListGroups() ([]base.GroupID, error)
 	// GetServingTerm reports whether this node leads group and has applied an entry of its term.
 	GetServingTerm(group base.GroupID) (term uint64, isServing bool)

@@ -74,10 +74,7 @@ func (m *member) ListGroups() (groups []base.GroupID, err error) {
 	if err := m.injectFault(PointMemberPrepare); err != nil {
 		return nil, err
 	}
-	for _, replica := range m.config.Host.ListReplicas() {
-		groups = append(groups, replica.Group)
-	}
-	return groups, nil
+	return m.config.Host.ListStableGroups(), nil
 }
 
 // timedHold reports the duration of a hold when it is released.

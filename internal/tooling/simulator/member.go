@@ -80,7 +80,7 @@ func (b barrierServer) StartExport(action barrier.Export) {
 }
 
 func (b barrierServer) ListGroups() ([]base.GroupID, error) {
-	return slices.Sorted(maps.Keys(b.replicas)), nil
+	return b.core.ListStableGroups(), nil
 }
 
 // listLeaderships returns the shards of generation that this node believes it leads.

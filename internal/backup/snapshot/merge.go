@@ -25,7 +25,9 @@ import (
 const (
 	// maxMergeBytes bounds the work that the failure of one merge wastes.
 	maxMergeBytes = 1 << 30
-	// A merge that cuts wait for has up to maxWorkerCount workers, with workerMemoryBytes of buffers each.
+	// A merge that cuts wait for has up to maxWorkerCount workers, each with coresPerWorker and
+	// workerMemoryBytes of buffers. More workers per core delay writes (journal/first-copy.md).
+	coresPerWorker    = 4
 	maxWorkerCount    = 4
 	workerMemoryBytes = 32 << 20
 	// A node answers a poll when its merge ends, or after mergePollDuration.
@@ -84,7 +86,7 @@ func (s *Service) startMerge(_ context.Context, action catalog.Merge) (admin.Emp
 			merge.processedBytes.Add(int64(byteCount))
 		}}
 		if action.IsUrgent {
-			request.WorkerCount = min(runtime.GOMAXPROCS(0)/2, int(s.config.Memory.GetLimitBytes()/workerMemoryBytes), maxWorkerCount)
+			request.WorkerCount = min(runtime.GOMAXPROCS(0)/coresPerWorker, int(s.config.Memory.GetLimitBytes()/workerMemoryBytes), maxWorkerCount)
 		}
 		merge.results, merge.err = s.upload(ctx, action.UploadPlan, request)
 		merge.err = errors.Join(merge.err, fault.Inject(PointMemberMerge))

@@ -99,7 +99,7 @@ func (c *coordinator) readClock() catalog.Clock {
 	return catalog.Clock{Monotonic: c.getMonotonicTime(), Wall: wallTime.UTC()}
 }
 
-// describeCluster includes the nodes that are marked down, last: one of them may still lead shards.
+// describeCluster lists the nodes that are down, slow or short of CPU last, so that they are no relays. They may still lead shards.
 func (c *coordinator) describeCluster() catalog.Cluster {
 	topology := c.system.GetTopology()
 	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
@@ -112,7 +112,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	}
 	var down []base.NodeID
 	for _, node := range topology.Nodes {
-		if node.IsDown || node.IsSlow {
+		if node.IsDown || node.IsSlow || node.IsCPUBound {
 			down = append(down, node.ID)
 		} else {
 			description.Candidates = append(description.Candidates, node.ID)

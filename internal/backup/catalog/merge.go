@@ -33,6 +33,8 @@ type merging struct {
 
 	catchUpStartTime time.Duration
 	catchUp          barrier.Progress
+	// finishedCatchUp is the part of catchUp whose merges have ended.
+	finishedCatchUp barrier.Progress
 }
 
 type shardState struct {
@@ -83,8 +85,13 @@ func (m *Manager) GetCatchUp(now Clock) *CatchUp {
 	if m.deferredCount == 0 {
 		return nil
 	}
-	return &CatchUp{m.deferredCount, m.catchUp.ProcessedBytes, max(m.catchUp.TotalBytes, m.catchUp.ProcessedBytes),
-		estimateRemainingSeconds(m.catchUp, now.Monotonic-m.catchUpStartTime)}
+	// Nodes estimate compressed sizes and report uncompressed bytes, so the finished merges correct the total.
+	progress := m.catchUp
+	if finished := m.finishedCatchUp; finished.TotalBytes > 0 && finished.ProcessedBytes > 0 {
+		progress.TotalBytes = int64(float64(progress.TotalBytes) * float64(finished.ProcessedBytes) / float64(finished.TotalBytes))
+	}
+	return &CatchUp{m.deferredCount, progress.ProcessedBytes, max(progress.TotalBytes, progress.ProcessedBytes),
+		estimateRemainingSeconds(progress, now.Monotonic-m.catchUpStartTime)}
 }
 
 func estimateRemainingSeconds(progress barrier.Progress, elapsed time.Duration) float64 {
@@ -97,7 +104,8 @@ func estimateRemainingSeconds(progress barrier.Progress, elapsed time.Duration) 
 // deferShards makes attempts wait for merges of the shards that members deferred. A shard whose
 // merge is already uploaded cannot have another before a cut, so the next attempt exports it.
 func (m *Manager) deferShards(pieces []barrier.Piece) {
-	m.catchUp, m.catchUpStartTime, m.planTime = barrier.Progress{}, m.now.Monotonic, 0
+	m.catchUp, m.finishedCatchUp = barrier.Progress{}, barrier.Progress{}
+	m.catchUpStartTime, m.planTime = m.now.Monotonic, 0
 	for _, piece := range pieces {
 		if shard := &m.shards[piece.Shard-1]; piece.DeferredBytes > 0 && shard.uploadedIndex == 0 {
 			shard.deferredBytes, shard.failureCount, shard.retryTime = piece.DeferredBytes, 0, 0
@@ -224,8 +232,10 @@ func (m *Manager) OnMerged(now Clock, id string, results []export.Result, err er
 
 func (m *Manager) finishMerge(job *mergeJob, finished *FinishedMerge) {
 	job.Ranges, job.finished, m.isMergeListOutdated = finished.Ranges, finished, true
+	m.finishedCatchUp.ProcessedBytes += job.processedBytes
 	for _, result := range finished.Results {
 		shard := &m.shards[result.ID-1]
+		m.finishedCatchUp.TotalBytes += shard.deferredBytes
 		shard.isMerging, shard.failureCount, shard.uploadedIndex = true, 0, result.AppliedIndex
 		m.endDeferral(shard)
 	}

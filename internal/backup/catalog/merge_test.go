@@ -85,6 +85,19 @@ func TestFirstCopyOfLargeShardsSurvivesAFailedNode(t *testing.T) {
 	}
 }
 
+func TestCatchUpTotalAllowsForCompression(t *testing.T) {
+	const compressionRatio = 4
+	c := newDefaultCluster(t, denseOverwrites)
+	c.intercept = interceptAll[Merge]
+	c.runFor(time.Minute)
+	merge, compressedBytes := listActions[Merge](c)[0], c.manager.GetCatchUp(c.now).TotalBytes
+	c.manager.OnMergeProgress(merge.ID, compressionRatio*compressedBytes/testNodeCount)
+	c.run(c.manager.OnMerged(c.now, merge.ID, c.mergeShards(merge), nil), nil)
+	if catchUp := c.manager.GetCatchUp(c.now); catchUp.TotalBytes != compressionRatio*compressedBytes {
+		t.Errorf("catch-up = %+v, expected a total of %d bytes", catchUp, compressionRatio*compressedBytes)
+	}
+}
+
 func TestRequestEndsAlthoughEveryMergeFails(t *testing.T) {
 	c := newDefaultCluster(t, denseOverwrites)
 	c.intercept = func(action Action) bool {

@@ -39,6 +39,7 @@ they are calculated, not measured on S3.
 - **Following a cluster into its newest series.** A drill from copied disks is such a series too.
 - **Recovery points while a restore stages.** Points are selected by time, and `@TIME` must skip data that a restore was replacing, so
   nothing could select them. Snapshots go on, and are named by id. The cost is that a site lost during staging loses the writes since the last one.
+  [backup-on-dense-nodes.md](backup-on-dense-nodes.md) reverses this.
 - **Scrubbing the newest cut first, and nothing else.** A small repository then had two batches, and one of three nodes read nothing.
   The idle nodes now share the last batch of each cut.
 - **Failing every scrub while damaged points exist.** That was the first version, and `TestLifecycleAndRestoresUnderFaults` failed.

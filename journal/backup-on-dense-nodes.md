@@ -25,7 +25,7 @@ command. Site loss is the age of `covered_time`, polled twice a second; the requ
 - Points were switched off and on eight times, for 15 s each. The p99 of a second averaged 96 ms without them and 84 ms with them. Compactions make it vary
   from 30 to 250 ms, so a cost of a tenth could hide in that. Over the run, the p99 was 196 ms around recovery points, and 212 ms overall.
 - Peak transfers a second, in turn: 13,047; 14,093; 17,064 without points, and 13,720; 14,996; 14,537 with them.
-- The newest cut had 15.0 GB, and at most 54 pieces a shard. The first copy and the bulk load alone were about 14.9 GB.
+- The newest cut had 15.0 GB, and at most 54 pieces a shard. The first copy and the bulk load alone were about 14.8 GB.
 
 [first-copy.md](first-copy.md) has the full copies.
 

@@ -25,7 +25,7 @@ machines were only 17 to 27% idle.
 
 | Change | Effect by itself |
 |---|---|
-| Blocks that shrink by less than a tenth are stored as raw zstd frames, and one in 33 is tried again | Writing frames fell from 65% of the export's profile to 21%. Such data can be up to a ninth larger; the copy grew from 12.0 to 12.7 GB, which includes a few minutes of journal keys. Compressible data gains nothing. |
+| Blocks that shrink by less than a tenth are stored as raw zstd frames, and one in 33 is tried again | Writing frames fell from 65% of the export's profile to 21%. Such data can be up to a ninth larger; the copy grew from 12.0 to 12.7 GB, mostly for that reason. Compressible data gains nothing. |
 | Parts use pooled chunks, charged to a memory account, which also sets how many are in flight | One allocated byte less for each uploaded one. Not timed by itself. |
 | A part is sent at 1.25 times the rate at which it was written | The rewrite for continuous backup had lost the call that paced uploads, so parts left in bursts of 8 MiB again ([background-pacing.md](background-pacing.md) has their cost). The driver now needs no caller for it. Not timed by itself. |
 | One worker for every 4 cores | See below |
@@ -33,7 +33,7 @@ machines were only 17 to 27% idle.
 | Dense virtual machines | MB/s a node | p99 before and during the copy, ms |
 |---|---|---|
 | With pooled and paced parts (c3a6654) | 28 | 33, 147 |
-| Also raw frames and two workers | 34 | 198, 200 |
+| Also raw frames and two workers | 33 | 198, 200 |
 
 Neither ratio means much. The first quiet period followed a restore, and apparently preceded the first flush. In a run that switched the export between
 1 MB/s and up to 160 every 4 s, the p99 of a second was 27 to 418 ms at 1 MB/s. Flushes and compactions set the p99 on these machines, with or without backup.

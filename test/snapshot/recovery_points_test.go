@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -241,5 +242,17 @@ func TestSiteThatIsLostDuringARestoreKeepsItsRecentWrites(t *testing.T) {
 	replacement.MustRunAdmin("restore", window.Replaced[len(window.Replaced)-1].LastID, "--repository", c.Repository)
 	if value, err := replacement.NewClient().Get(t.Context(), "key").Result(); value != "during" {
 		t.Errorf("restored value = %q with error %v, expected the write during the restore", value, err)
+	}
+}
+
+func TestReferenceCheckFindsALeakedMergedTable(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
+	c.writeKeys(0, 10, "value")
+	leakedPath := filepath.Join("data", c.MustCreateSnapshot().ID, repository.ShardTableName+"-1-0")
+	c.waitUntilNoGarbage()
+	c.Must(os.WriteFile(filepath.Join(c.Repository, leakedPath), nil, 0o600))
+	if err := c.CheckReferences(t.Context()); err == nil || !strings.Contains(err.Error(), leakedPath) {
+		t.Errorf("error = %v, expected it to name %s", err, leakedPath)
 	}
 }

@@ -23,7 +23,7 @@ const (
 	urgentSublevelCount  = 6
 	unpacedSublevelCount = 12
 	stopSublevelCount    = 24
-	// Pebble adds a compaction for every sublevelsPerCompaction, up to half of the cores.
+	// Compactions take a quarter of the cores. Pebble adds one for every sublevelsPerCompaction, up to half of the cores.
 	minCompactionConcurrency = 3
 	maxCompactionConcurrency = 8
 	sublevelsPerCompaction   = 4
@@ -106,7 +106,7 @@ func (e *Engine) getCompactionConcurrency() (lower, upper int) {
 		return 1, 1 // Each compaction needs room for its output.
 	}
 	upper = min(max(runtime.GOMAXPROCS(0)/2, minCompactionConcurrency), maxCompactionConcurrency, e.limitConcurrency(compactionCopyCount))
-	return min(minCompactionConcurrency, upper), upper
+	return min(max(runtime.GOMAXPROCS(0)/4, 1), minCompactionConcurrency, upper), upper
 }
 
 // getStopSublevelCount is lower for large values, because a compaction reads all sublevels at once.

@@ -109,7 +109,7 @@ func (v *view) readChanges(ctx context.Context, afterIndex uint64, visit func(ba
 	}
 	var visitErr error
 	err := mergeCursors(cursors, func(record base.Record) error {
-		visitErr = cmp.Or(visit(record), ctx.Err())
+		visitErr = visitUnlessDone(ctx, visit, record)
 		return visitErr
 	})
 	if visitErr == nil && (isCorruption(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)) {

@@ -77,11 +77,19 @@ func (p *Pin) OpenState(id base.GroupID) base.Source {
 	return func(ctx context.Context, visit func(base.Record) error) error {
 		var visitErr error
 		err := p.GetReader(id).Scan(nil, nil, func(key, value []byte) bool {
-			visitErr = cmp.Or(visit(base.Record{Key: key, Value: value}), ctx.Err())
+			visitErr = visitUnlessDone(ctx, visit, base.Record{Key: key, Value: value})
 			return visitErr == nil
 		})
 		return cmp.Or(visitErr, err)
 	}
+}
+
+// visitUnlessDone does not use cmp.Or, which would allocate for each record.
+func visitUnlessDone(ctx context.Context, visit func(base.Record) error, record base.Record) error {
+	if err := visit(record); err != nil {
+		return err
+	}
+	return ctx.Err()
 }
 
 // OpenChanges returns the pinned value, or a tombstone, of each key of the group id that was set or deleted

@@ -72,6 +72,7 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int
 		start := len(flushes)
 		for byteCount := int64(0); count < len(groups) && byteCount < maxBytes; count++ {
 			if flush := groups[count].freeze(); flush != nil {
+				flush.defersDiscards = getUrgency != nil && e.flusher.defersDiscards(flush)
 				flushes = append(flushes, flush)
 				byteCount += max(flush.frozen.memtable.byteCount, minGroupCostBytes)
 			}

@@ -21,7 +21,10 @@ const (
 	maxStepBytes        = 16 << 20
 	maxFlushWriterCount = 4
 	borrowedDivisor     = 2
-	retryDelay          = time.Second
+	// Background flushes write the discarded ranges of a group at most every minDiscardInterval. They empty its row
+	// cache, and Pebble counts a block in each lower level as freed by each of them, and compacts for that.
+	minDiscardInterval = 5 * time.Minute
+	retryDelay         = time.Second
 	// compactionPollInterval is used only while flushes wait for compactions.
 	compactionPollInterval = 20 * time.Millisecond
 )
@@ -40,6 +43,8 @@ type flusher struct {
 	wakeups          chan struct{}
 	// cursor is the keyspace at which the next step starts. Only run uses it.
 	cursor keyspace
+	// discardTimes has the time from which the discarded ranges of a keyspace may be written again. ingestMutex guards it.
+	discardTimes map[keyspace]time.Time
 
 	memoryMutex sync.Mutex
 	memoryFreed sync.Cond
@@ -49,7 +54,7 @@ func (f *flusher) initialize(engine *Engine, budgetBytes int64) {
 	f.engine, f.budgetBytes = engine, min(budgetBytes, maxMemtableBudgetBytes)
 	f.startBytes = int64(float64(f.budgetBytes) * (0.6 + 0.15*rand.Float64()))
 	f.stepBytes = min(max(f.budgetBytes/16, minStepBytes), maxStepBytes)
-	f.wakeups = make(chan struct{}, 1)
+	f.wakeups, f.discardTimes = make(chan struct{}, 1), map[keyspace]time.Time{}
 	f.memoryFreed.L = &f.memoryMutex
 }
 
@@ -167,6 +172,18 @@ func (f *flusher) sweep(isComplete bool) error {
 		}
 	}
 	return nil
+}
+
+// defersDiscards reports whether flush must leave its discarded ranges to a later one. The caller holds ingestMutex.
+func (f *flusher) defersDiscards(flush *groupFlush) bool {
+	if len(flush.frozen.memtable.discardedRanges) == 0 || f.engine.isSpaceShort() {
+		return false
+	}
+	if time.Now().Before(f.discardTimes[flush.space]) {
+		return true
+	}
+	f.discardTimes[flush.space] = time.Now().Add(minDiscardInterval + rand.N(minDiscardInterval))
+	return false
 }
 
 // listedGroup is a group with the keyspace and the runs that it had when it was listed.

@@ -17,6 +17,8 @@ type groupFlush struct {
 	staleExpiryEnd []byte
 	// expiries has the written records that expire.
 	expiries []expiringEntry
+	// defersDiscards moves the discarded ranges to the next memtable.
+	defersDiscards bool
 }
 
 // freeze makes the active memtable the frozen one, unless a failed flush has left one. It returns nil
@@ -97,6 +99,9 @@ func (f *groupFlush) writeRecords(files *stagedFiles) (firstFileIndex int, ages 
 		return err
 	}
 	for _, discarded := range mergeRanges(f.frozen.memtable.discardedRanges) {
+		if f.defersDiscards {
+			break
+		}
 		err = writeUpTo(discarded.lower)
 		if err == nil {
 			err = files.deleteRange(f.space.encodeBounds(sectionRecords, discarded.lower, discarded.upper))
@@ -130,7 +135,15 @@ func (f *groupFlush) finish() (freedBytes int64) {
 	g := f.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.frozen.discardedRanges) > 0 {
+	if f.defersDiscards {
+		if g.active == nil {
+			g.active = &memtable{}
+		}
+		previousBytes := g.active.byteCount
+		g.active.addDiscardedRanges(mergeRanges(g.frozen.discardedRanges)...)
+		g.engine.flusher.reserve(g.active.byteCount - previousBytes)
+		g.isDirty = true
+	} else if len(g.frozen.discardedRanges) > 0 {
 		g.invalidateCachedRowsLocked()
 	}
 	if len(f.expiries) > 0 {

@@ -130,3 +130,31 @@ func TestReadsBeyondTheFilterLimitDoNotFallBackToPebble(t *testing.T) {
 		t.Errorf("filters take %d bytes, expected those of at most two files", filterBytes)
 	}
 }
+
+func TestFrequentDiscardsAreDeferredButNotLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
+		group := mustOpenGroup(t, engine, 1)
+		requireNoError(t, writeRange(group, 0, 4, nil))
+		requireKeyCountAfterFlush := func(expected int) {
+			t.Helper()
+			engine.RequestFlush()
+			time.Sleep(time.Second)
+			count := 0
+			requireNoError(t, group.View(func(reader Reader) error {
+				return reader.Scan(nil, nil, func(_, _ []byte) bool { count++; return true })
+			}))
+			if count != expected || group.GetDurableIndex() != group.GetApplied().Index {
+				t.Fatalf("%d keys at the durable index %d, expected %d at %d", count, group.GetDurableIndex(), expected, group.GetApplied().Index)
+			}
+		}
+		for number := range 3 {
+			batch := group.NewBatch()
+			batch.DiscardRange(formatKey(number), formatKey(number+1))
+			requireNoError(t, batch.Commit(Applied{Index: uint64(2 + number)}))
+			requireKeyCountAfterFlush(3)
+		}
+		time.Sleep(2 * minDiscardInterval)
+		requireKeyCountAfterFlush(1)
+	})
+}

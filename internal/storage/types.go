@@ -48,7 +48,7 @@ type Writer interface {
 	Set(key, value []byte)
 	Delete(key []byte)
 	// DiscardRange frees the keys in [lower, upper), at a cost that does not depend on their number. It is for keys
-	// that no longer matter: they may stay readable until the group's next flush, the change log does not record
+	// that no longer matter: they may stay readable for some minutes or until Engine.Flush, the change log does not record
 	// their removal, and they must not be written again. upper must not be nil.
 	DiscardRange(lower, upper []byte)
 }

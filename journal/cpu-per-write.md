@@ -84,6 +84,21 @@ Two changes are too small for these runs, so their figures are shares of a profi
 Replication, the log and the transport took 2,313 of 9,455 samples in 697fce8, and 2,185 of 10,320 in 76b6926, at the same rate. So the extra CPU of 0.2 is not
 in these layers. Saving one of the transport's two copies without TLS gave 642 to 725 MB/s against 677 to 714 in its benchmark, and was dropped.
 
+## Against release 0.1
+
+An idle 32-core machine, three nodes and 90 shards, the builds in turn under the newer generator, 3 to 5 s for each load. 31eac5f includes
+changes to transactions, apply and the front end.
+
+| Load | Figure | 697fce8 | 31eac5f |
+|---|---|---|---|
+| SET, 2,000/s | p99, ms | 1.79; 1.86; 1.95 | 1.73; 1.92; 1.84 |
+| SET, 11,250/s | Per CPU-second | 3,345; 3,295; 3,285 | 3,458; 3,437; 3,483 |
+| | p99, ms | 2.96; 2.92; 2.93 | 2.78; 2.70; 2.55 |
+| 512 transfers in flight, 50,000 accounts, no id reclaimed | Per second | 32,145; 32,090; 31,185 | 70,159; 66,492; 68,590 |
+| | p99, ms | 23.4; 23.1; 23.6 | 13.7; 16.2; 13.6 |
+| Pipelined SET | Thousands a second | 1,742; 2,098; 2,188 | 2,107; 2,015; 2,116 |
+| | Thousands per CPU-second | 112; 122; 125 | 116; 115; 119 |
+
 ## Not built
 
 Estimated from the profile, each under 1% of a server:

@@ -40,3 +40,14 @@ A key that is in use holds back the clock of its whole shard for that one cut, a
 that, but it has no bound, and a shard's keys would no longer expire in order.
 
 `TestCutOfASlowShardHasNoOverdueKey` and `TestCutClockPassesOnlyKeysThatNoClientSeesAgain` cover the two directions.
+
+## Under load
+
+Three nodes and six shards, `bench --workload payment --rate 300 --journal-ttl 1s --snapshots 8`, one run each:
+
+| Fault | Violations without the change; with it | Failed payments |
+|---|---|---|
+| Every entry that advances the clock takes 700 ms to apply | 1; 0 | 1; 443 |
+| Only those that delete keys do, and half of the journal keys expire | 18; 0 | 0; 0 |
+
+In the first row the fault also hits the added entry, so that a stall doubles and passes the timeout of a transaction. The second row separates that.

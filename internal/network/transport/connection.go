@@ -44,6 +44,8 @@ type frameReader struct {
 	// partial has a nil payload between frames. filledBytes counts the part of it that has been read.
 	partial     frame
 	filledBytes int
+	// onPartialRead, unless nil, is called after each read that leaves a frame incomplete.
+	onPartialRead func()
 }
 
 func (r *frameReader) readFrame() (frame, error) {
@@ -63,10 +65,15 @@ func (r *frameReader) readFrame() (frame, error) {
 		memory.WaitForCollection(int64(length))
 		r.partial, r.filledBytes = frame{kind, make([]byte, length)}, 0
 	}
-	count, err := io.ReadFull(r.source, r.partial.payload[r.filledBytes:])
-	r.filledBytes += count
-	if err != nil {
-		return frame{}, err
+	for length := len(r.partial.payload); r.filledBytes < length; {
+		count, err := io.ReadAtLeast(r.source, r.partial.payload[r.filledBytes:], 1)
+		r.filledBytes += count
+		if err != nil {
+			return frame{}, err
+		}
+		if r.filledBytes < length && r.onPartialRead != nil {
+			r.onPartialRead()
+		}
 	}
 	complete := r.partial
 	r.partial = frame{}

@@ -50,6 +50,8 @@ type link struct {
 	silence      silenceDetector
 
 	receivedFrameCount atomic.Uint64
+	// activityCount counts the received messages and parts of messages.
+	activityCount atomic.Uint64
 	// receiveMutex serializes the handler between an old and a new connection.
 	receiveMutex               sync.Mutex
 	peerIncarnation, peerEpoch uint64
@@ -207,6 +209,11 @@ func (l *link) failPings(err error) {
 func (l *link) runReader(connection *connection) {
 	l.closeWhenIdle(connection)
 	connection.reader.source = bufio.NewReaderSize(connection, readBufferBytes)
+	connection.reader.onPartialRead = func() {
+		if !fault.IsPartitioned(l.peer) {
+			l.activityCount.Add(1)
+		}
+	}
 	if l.lane == LaneBarrier {
 		// This goroutine waits without readMutex, so that the poller can read in its place.
 		connection.socket.isReadNonblocking = true
@@ -267,6 +274,7 @@ func (l *link) handleFrame(f frame) {
 	l.receivedFrameCount.Add(1)
 	switch f.kind {
 	case frameMessage:
+		l.activityCount.Add(1)
 		if handler := l.transport.receivers[l.lane].Load(); handler != nil {
 			(*handler)(l.peer, f.payload)
 		}

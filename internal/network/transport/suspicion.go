@@ -61,6 +61,14 @@ func (t *Transport) IsSuspected(lane Lane, node base.NodeID) bool {
 	return isSuspected || hasDialFailed
 }
 
+// GetActivityCount returns a number that grows whenever a message from node, or a part of one, arrives on any lane.
+func (t *Transport) GetActivityCount(node base.NodeID) (count uint64) {
+	for lane := range laneCount {
+		count += t.getLink(lane, node).activityCount.Load()
+	}
+	return count
+}
+
 func (t *Transport) recordFailure(node base.NodeID, err error) {
 	if err != nil && !errors.Is(err, context.Canceled) {
 		t.mu.Lock()

@@ -57,6 +57,8 @@ type CoreConfig struct {
 	Environment Environment
 	Random      *rand.Rand
 	Logger      *slog.Logger
+	// GetActivityCount, unless nil, is transport.Transport.GetActivityCount.
+	GetActivityCount func(base.NodeID) uint64
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
 	// MinEntryBytes is the least that an entry counts towards that size, which bounds the log's index.

@@ -314,6 +314,21 @@ func TestCoordinatorWinsAgainDespiteASlowSync(t *testing.T) {
 	}
 }
 
+func TestStalledConnectionToAnActivePeerDeposesNoLeaderForALimitedTime(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	for _, n := range c.nodes {
+		n.GetActivityCount = func(base.NodeID) uint64 { return uint64(c.now) }
+	}
+	c.isCut = isolateNode(1)
+	c.runFor(congestedPeerTimeout - 2*heartbeatInterval)
+	for _, n := range c.nodes[:3] {
+		if status := n.statuses[testGroup]; status.Leader != 1 {
+			t.Fatalf("status on node %d = %+v, expected node 1 to lead", n.id, status)
+		}
+	}
+	c.runUntil(time.Second, "another leader", func() bool { return c.nodes[1].statuses[testGroup].Leader > 1 })
+}
+
 func TestSlowResponsesDeposeNoLeader(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	expected := c.nodes[0].statuses[testGroup]

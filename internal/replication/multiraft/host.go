@@ -121,7 +121,7 @@ func Open(config Config) (*Host, error) {
 		}
 	}
 	h.core, err = NewCore(CoreConfig{
-		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger,
+		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, GetActivityCount: config.Transport.GetActivityCount,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes),
 	}, recovery)

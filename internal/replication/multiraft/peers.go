@@ -12,6 +12,9 @@ import (
 const (
 	// peerTimeout is the silence after which a peer is down.
 	peerTimeout = 800 * time.Millisecond
+	// congestedPeerTimeout replaces it while other data arrives from the peer. On a congested network, one
+	// connection can stall for seconds, and an election would only add to the load.
+	congestedPeerTimeout = 4 * time.Second
 	// peerIdleTimeout is how long a node keeps answering a peer with which it shares no group.
 	peerIdleTimeout = 3 * time.Second
 	// startupTimeout bounds how long a restarted node waits for all peers to check its disk.
@@ -53,6 +56,9 @@ type peer struct {
 	isNeeded                                  bool
 	flags, sentFlags                          peerFlags
 	heardTime, sentTime, upTime, requestUntil time.Duration
+	// activityCount was read at pollTime. It last grew after activityTime.
+	activityCount          uint64
+	pollTime, activityTime time.Duration
 	// contactUntil is when the peer stops counting as a witness of this node's log.
 	contactUntil time.Duration
 	clock        clockEstimate
@@ -275,12 +281,24 @@ func (t *peerTable) tickPeers() {
 	t.updateAvailability()
 	for _, p := range t.orderedPeers {
 		p.catchUp.resetIfIdle(t.core.now)
-		p.isHeard = p.isHeard && !t.core.isExpired(p.heardTime, peerTimeout)
+		t.pollActivity(p)
+		p.isHeard = p.isHeard && !t.core.isExpired(max(p.heardTime, p.activityTime), peerTimeout) && !t.core.isExpired(p.heardTime, congestedPeerTimeout)
 		t.updatePeer(p)
 		if (p.isNeeded || t.core.now < p.requestUntil) && t.core.isExpired(p.sentTime, heartbeatInterval-tickInterval/2) {
 			t.openBatch(p)
 		}
 	}
+}
+
+func (t *peerTable) pollActivity(p *peer) {
+	if t.core.GetActivityCount == nil {
+		return
+	}
+	count := t.core.GetActivityCount(p.id)
+	if count != p.activityCount {
+		p.activityTime = p.pollTime
+	}
+	p.activityCount, p.pollTime = count, t.core.now
 }
 
 // openBatch makes the current Flush send a batch to p, and returns the batch.

@@ -150,7 +150,7 @@ func (s *Service) countInvalidRanges(ctx context.Context, local *shard) error {
 			remaining[1].start, remaining = remaining[0].start, remaining[1:]
 		}
 		selection := local.selectValues(remaining[0].start)
-		selection.IsBounded = true
+		selection.TombstoneLimit = maxTombstoneCount
 		if len(remaining) > 1 {
 			selection.EndKey = remaining[1].start
 		}

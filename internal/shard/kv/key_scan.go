@@ -3,7 +3,6 @@ package kv
 import (
 	"encoding/binary"
 	"sync"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -17,8 +16,6 @@ const (
 	maxPageKeyBytes    = 512 << 10
 	// maxPageCost counts the bytes read and the steps of pattern matching.
 	maxPageCost = 16 << 20
-	// After maxPageDuration no further shard is visited, since each may have thousands of deleted keys.
-	maxPageDuration = 2 * time.Millisecond
 )
 
 // ScanPosition is a position in the order of keys, which is by slot and then by bytes.
@@ -75,16 +72,16 @@ func (c *keyCollector) visit(key []byte, value record.Value, isExpired bool) boo
 // that this node leads each shard that it visited, since a deposed leader can lack keys.
 func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
 	collector := keyCollector{pattern: scan.Pattern, remainingCount: min(max(scan.Count, 1), maxPageRecordCount)}
-	next, startTime := scan.Start, time.Now()
+	next := scan.Start
 	var confirmations []*multiraft.Confirmation
-	for _, group := range scan.Groups {
+	for index, group := range scan.Groups {
 		local, term, err := s.getServingShard(group)
 		if err != nil {
 			return KeyPage{}, err
 		}
 		selection := local.selectValues(record.AppendKey(nil, scan.Start.Slot, record.KindValue, scan.Start.Key))
 		selection.StartSlot, selection.EndSlot = max(selection.StartSlot, scan.Start.Slot), min(selection.EndSlot, scan.EndSlot)
-		selection.IsBounded = true
+		selection.TombstoneLimit = computeTombstoneLimit(index, len(scan.Groups))
 		if selection.StartSlot+1 == selection.EndSlot {
 			selection.NamePrefix = FindLiteralPrefix(scan.Pattern)
 		}
@@ -98,14 +95,19 @@ func (s *Service) ScanKeys(scan KeyScan) (KeyPage, error) {
 			break
 		}
 		next = ScanPosition{Slot: selection.EndSlot}
-		if time.Since(startTime) > maxPageDuration {
-			break
-		}
 	}
 	if err := s.confirmTerms(confirmations); err != nil {
 		return KeyPage{}, err
 	}
 	return KeyPage{Keys: collector.keys, Next: next}, nil
+}
+
+// computeTombstoneLimit lets the shards of a page after the first skip as many deleted records together as the first.
+func computeTombstoneLimit(shardIndex, shardCount int) int {
+	if shardIndex == 0 {
+		return maxTombstoneCount
+	}
+	return max(maxTombstoneCount/(shardCount-1), 1)
 }
 
 // findScanPosition returns the position of the first value that can be at or after recordKey.

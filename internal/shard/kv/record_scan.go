@@ -12,7 +12,7 @@ import (
 const (
 	// maxSkippedCount is about the number of iterator steps that cost as much as one seek.
 	maxSkippedCount = 32
-	// A scan with IsBounded stops after about this many consecutive deleted records, or this many seeks.
+	// A scan with a TombstoneLimit stops after at most this many deleted records, or this many seeks.
 	maxTombstoneCount = 4096
 	maxSeekCount      = 64
 )
@@ -25,8 +25,8 @@ type RecordRange struct {
 	NamePrefix []byte
 	// IsReverse selects descending order. It requires NamePrefix.
 	IsReverse bool
-	// IsBounded lets an ascending scan stop early, so that deleted records cannot make it slow.
-	IsBounded bool
+	// TombstoneLimit, unless it is 0, lets an ascending scan stop after about that many deleted records.
+	TombstoneLimit int
 	// ResumeKey, if not nil, is the lowest record key to visit. With IsReverse, only lower keys are visited.
 	ResumeKey []byte
 	// EndKey, if not nil, is a record key below EndSlot before which the range ends. It excludes NamePrefix.
@@ -66,12 +66,12 @@ func ScanRecords(reader storage.Reader, selection RecordRange, visit func(name, 
 		switch {
 		case selection.IsReverse:
 			err = reader.ScanReverse(lower, upper, scanner.visitRecord)
-		case !selection.IsBounded:
+		case selection.TombstoneLimit == 0:
 			err = reader.Scan(lower, upper, scanner.visitRecord)
 		case seekCount == maxSeekCount:
 			return lower, nil
 		default:
-			resumeKey, err = reader.ScanBounded(lower, upper, maxTombstoneCount, scanner.visitRecord)
+			resumeKey, err = reader.ScanBounded(lower, upper, selection.TombstoneLimit, scanner.visitRecord)
 		}
 		if err := cmp.Or(err, scanner.err); err != nil {
 			return nil, err

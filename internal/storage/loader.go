@@ -26,6 +26,8 @@ type Loader struct {
 	afterIndex uint64
 	applied    Applied
 	isFinished bool
+	// minWritebackBytes is that of pacedFile.
+	minWritebackBytes int64
 	// err is the first failure, or ErrClosed after Install or Discard.
 	err error
 }
@@ -67,6 +69,12 @@ func (e *Engine) NewChangeLoader(id base.GroupID, afterIndex uint64) (*Loader, e
 	return loader, nil
 }
 
+// UseLargeWritebacks raises the loader's throughput, and delays the node's log syncs. Call it before NewPart.
+func (l *Loader) UseLargeWritebacks() {
+	l.minWritebackBytes = 2 << 20
+	l.parts[0].files.minWritebackBytes = l.minWritebackBytes
+}
+
 // NewPart returns a part whose keys must be greater than those of all earlier parts and of Loader.Add.
 func (l *Loader) NewPart() *LoaderPart {
 	part := l.newPart()
@@ -87,7 +95,7 @@ func (l *Loader) NewChangePart(afterIndex uint64) *LoaderPart {
 
 func (l *Loader) newPart() *LoaderPart {
 	return &LoaderPart{
-		loader: l, files: stagedFiles{engine: l.engine, isBulkLoad: true, fileBytes: maxFileBytes},
+		loader: l, files: stagedFiles{engine: l.engine, isBulkLoad: true, minWritebackBytes: l.minWritebackBytes, fileBytes: maxFileBytes},
 		expiries: expirySorter{engine: l.engine, space: l.space},
 	}
 }

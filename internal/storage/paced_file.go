@@ -33,6 +33,8 @@ type pacedFile struct {
 	writtenBytes  int64
 	unpacedBytes  int
 	evictsOnClose bool
+	// A writeback starts once minWritebackBytes follow writebackOffset.
+	minWritebackBytes, writebackOffset int64
 }
 
 // stepWriter receives the full buffers of a pacedFile.
@@ -60,7 +62,8 @@ func (w stepWriter) Write(data []byte) (int, error) {
 	count, err := w.File.Write(data)
 	w.writtenBytes += int64(count)
 	writtenBytesCounter.Add(float64(count))
-	if err == nil {
+	if err == nil && w.writtenBytes-w.writebackOffset >= w.minWritebackBytes {
+		w.writebackOffset = w.writtenBytes
 		err = durable.StartWriteback(w.File, w.writtenBytes)
 	}
 	return count, err

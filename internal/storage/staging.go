@@ -35,6 +35,8 @@ type stagedFiles struct {
 	engine *Engine
 	// isBulkLoad makes the files leave the page cache, where they would displace the live data.
 	isBulkLoad bool
+	// minWritebackBytes is that of pacedFile.
+	minWritebackBytes int64
 	// fileBytes is the uncompressed size at which a new file starts.
 	fileBytes int64
 	// getUrgency is that of pacedFile.
@@ -106,7 +108,7 @@ func (s *stagedFiles) createFile(space keyspace) error {
 	}
 	s.numbers = append(s.numbers, number)
 	paced := e.newPacedFile(file, s.getUrgency)
-	paced.evictsOnClose = s.isBulkLoad
+	paced.evictsOnClose, paced.minWritebackBytes = s.isBulkLoad, s.minWritebackBytes
 	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), e.pebbleOptions.MakeWriterOptions(0, e.database.TableFormat()))
 	s.boundary, s.endBytes = e.findFileBoundary(space), s.addedBytes+s.fileBytes
 	return nil

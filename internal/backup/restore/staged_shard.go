@@ -58,6 +58,9 @@ func (s *stagedShard) loadGroup(fill func(*storage.Loader) error) error {
 		return err
 	}
 	defer loader.Discard()
+	if !s.job.request.IsPaced {
+		loader.UseLargeWritebacks()
+	}
 	if err := fill(loader); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ My first test of the join list had two survivors, and waited for the lost nodes 
 
 ## What remains
 
-These are by reading, without a test.
+These are by reading, without a test. Those about damage have since been [fixed](shard-recovery.md#a-damaged-survivor).
 
 - Damage that is first found between accepting an incremental transfer and installing it quarantines the node instead of repairing the replica.
   Raft has by then discarded the log.

@@ -45,3 +45,26 @@ shard is listed, and is removed only if the home's evidence later shows that all
 
 Every partial one was reported. The simulator's check was wrong at first in one respect: it required an acknowledged transaction to stay on its healthy shard. But
 one that is only staged there, and whose grant the lost shard no longer has, is aborted as a whole.
+
+## Every payment, with varied timing
+
+`go test ./test/membership -run TestRecoveryAccountsForEveryPayment -recovery-runs 30` loses two of five nodes, or three and with them the system group.
+They fail at once, in turn, behind a frozen or partitioned survivor, or in a power loss. Some runs add empty replacements or a restart during the
+recovery. The test checks every journal key and balance, replays the payments, and checks again. Seeds 0 to 41 found no unreported loss.
+
+With two nodes lost and a current survivor, no acknowledged payment was missing. With three, 355 to 4,056 were, all after the reported times.
+Up to 7,758 ids were listed. A hot account would exceed the limit of 20,000, so that is now 100,000.
+
+## A damaged survivor
+
+A recovery erased it, although it can have the only copy of later writes.
+
+| Option | Why not |
+|---|---|
+| Repair it from the repository, and replay its log | The log need not reach back to the cut, so another way is needed too. Not built. |
+| Keep its files | They and the log are shared with other replicas. Not built. |
+| **Apply its log in memory, and dump the readable keys** (chosen) | |
+
+Its test first passed by a race. A sole replica that has halted on damage still wins its election, and the command then found nothing to recover.
+
+The test of damage during an incremental transfer also passed without its fix at first: it looked for a quarantine, which was erased within a second.

@@ -50,9 +50,9 @@ one that is only staged there, and whose grant the lost shard no longer has, is 
 
 `go test ./test/membership -run TestRecoveryAccountsForEveryPayment -recovery-runs 30` loses two of five nodes, or three and with them the system group.
 They fail at once, in turn, behind a frozen or partitioned survivor, or in a power loss. Some runs add empty replacements or a restart during the
-recovery. The test checks every journal key and balance, replays the payments, and checks again. Seeds 0 to 41 found no unreported loss.
+recovery. The test checks every journal key and balance, replays the payments, and checks again. Seeds 0 to 47 found no unreported loss.
 
-With two nodes lost and a current survivor, no acknowledged payment was missing. With three, 355 to 4,056 were, all after the reported times.
+With two nodes lost, most runs missed no acknowledged payment, and the worst 686. With three, 355 to 4,056 were missing, all after the reported times.
 Up to 7,758 ids were listed. A hot account would exceed the limit of 20,000, so that is now 100,000.
 
 ## A damaged survivor

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -68,4 +69,12 @@ func TestLinearAttemptCommitsOnceAfterAnyLostPacket(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Time stands still, so the refusal of a former leader must reach the coordinator through the middle shard.
+func TestLinearAttemptNeedsNoTimeoutAfterTheLastShardHasChangedItsLeader(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	c.prefersLinear = true
+	c.findNode([]byte("a")).outdatedLeaders = map[base.GroupID]base.NodeID{c.findNode([]byte("c")).machine.GetGroup(): c.findNode([]byte("b")).id}
+	c.expectReply(c.credit("{d}1", "a", "c"), 0, "OK", nil)
 }

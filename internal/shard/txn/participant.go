@@ -18,8 +18,16 @@ type participant struct {
 
 var actionsByMessage = [...]kv.ActionKind{messagePrepare: kv.ActionPrepare, messageWrite: kv.ActionWrite, messageRefuse: kv.ActionRefuse}
 
+// selectVoteKind returns the kind of the reply to a request whose field middle is middle.
+func selectVoteKind(middle grant) messageKind {
+	if middle.group != 0 {
+		return messageLastVote
+	}
+	return messageVote
+}
+
 func (p *participant) handleVoteRequest(from base.NodeID, received *message) {
-	reply := message{kind: messageVote, group: received.group, key: received.key, middle: received.middle}
+	reply := message{kind: selectVoteKind(received.middle), group: received.group, key: received.key, middle: received.middle}
 	isBroadcast := received.flags&flagBroadcast != 0
 	if p.GetLeader(received.group) != p.node {
 		if !isBroadcast {
@@ -60,10 +68,7 @@ func (p *participant) handleResult(group base.GroupID, proposed *request, result
 	case proposed.awaitsForward && result.Status == kv.StatusPrepared:
 		p.forwarder.addGrant(proposed.key, grant{group, result.Number})
 	default:
-		reply := message{kind: messageVote, group: group, key: proposed.key, refusal: classifyError(err), result: result, middle: proposed.middle}
-		if proposed.middle.group != 0 {
-			reply.kind = messageLastVote
-		}
+		reply := message{kind: selectVoteKind(proposed.middle), group: group, key: proposed.key, refusal: classifyError(err), result: result, middle: proposed.middle}
 		p.send(proposed.from, &reply)
 	}
 }

@@ -129,9 +129,10 @@ inline record_piece(node, shard) {
 
 proctype run_member(byte node) {
   do
-  :: d_step { phase == PREPARE && member_step[node] == IDLE ->
-       is_reported[REPLICA(node, SHARD_A)] = leader_term[REPLICA(node, SHARD_A)] != 0;
-       is_reported[REPLICA(node, SHARD_B)] = leader_term[REPLICA(node, SHARD_B)] != 0;
+  /* A leader omits a shard that it does not serve yet, or is handing over. */
+  :: atomic { phase == PREPARE && member_step[node] == IDLE ->
+       if :: is_reported[REPLICA(node, SHARD_A)] = leader_term[REPLICA(node, SHARD_A)] != 0 :: skip fi;
+       if :: is_reported[REPLICA(node, SHARD_B)] = leader_term[REPLICA(node, SHARD_B)] != 0 :: skip fi;
        member_step[node] = PREPARE }
   :: d_step { phase == ACQUIRE && member_step[node] == PREPARE && IS_MEMBER(node) ->
        is_holding[node] = true;

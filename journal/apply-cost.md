@@ -47,6 +47,22 @@ machine would be faster in a benchmark of seconds, but could not be rebuilt at a
 
 **Evidence** held the effects of each grant, but `shard recover` reports only ids, and nothing read them.
 
+## Result
+
+On an idle 32-core machine, 9a94996 takes 13.8; 12.6; 14.0; 17.5 µs for apply, and 3.3 to 3.8 for the flush. It makes 7 allocations a transfer
+instead of 16. **That misses the 8 µs.** The start, 29 to 31 µs, was measured only on the busy machine.
+
+Pipelined SETs on that idle machine, three nodes, the builds in turn
+(`bench --chains 0 --warmup 1s --duration 10s --preload --connections 16 --peak --concurrency 65536`):
+
+| | 697fce8 | 9a94996 |
+|---|---|---|
+| Thousands a second | 1,997; 2,341; 2,185; 2,174 | 2,210; 2,275; 2,013; 2,243 |
+| Thousands per CPU-second | 117.8; 130.2; 122.7; 122.7 | 121.2; 121.8; 110.9; 122.9 |
+
+The medians per CPU-second now differ by 1% instead of 11%, within the spread. Replication changed between the commits too, and I did not
+measure which change closed the gap.
+
 ## Tried without a gain, or not built
 
 | Option | Result |

@@ -195,6 +195,7 @@ func (m *Machine) executeActions(c *command) Result {
 			if m.needsReply && next.action.Kind.HasResult() {
 				results = AppendResult(results, result)
 			}
+			next.clearReferences()
 		}
 	}
 	m.fail(decoder.Err())

@@ -70,6 +70,12 @@ func (l *lookahead) decodeActions(decoder *base.Decoder, timeMillis int64) []com
 	return l.actions[:count]
 }
 
+// clearReferences keeps a pooled action from retaining the log buffer that it was decoded from.
+func (c *command) clearReferences() {
+	clear(c.operations)
+	c.action.ID, c.action.Failure, c.action.Operations = nil, nil, nil
+}
+
 // prefetchActions has one stage for each pointer that the actions follow.
 func (m *Machine) prefetchActions(actions []command) {
 	l := m.lookahead

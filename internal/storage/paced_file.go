@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,7 +20,11 @@ import (
 // file would queue megabytes in front of the Raft log's syncs.
 const writeStepBytes = 256 << 10
 
-const maxPacingDelay = 100 * time.Millisecond
+const (
+	maxPacingDelay = 100 * time.Millisecond
+	// Beside writes, work that is not urgent alternates between running and sleeping for timeSlice.
+	timeSlice = time.Millisecond
+)
 
 var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeStepBytes) }}
 
@@ -35,6 +40,10 @@ type pacedFile struct {
 	evictsOnClose bool
 	// A writeback starts once minWritebackBytes follow writebackOffset.
 	minWritebackBytes, writebackOffset int64
+	// sliceStart is when the current time slice began, and memtableBytes the size of the memtables then.
+	// lastWriteTime is when that size last changed.
+	sliceStart, lastWriteTime time.Time
+	memtableBytes             int64
 }
 
 // stepWriter receives the full buffers of a pacedFile.
@@ -43,6 +52,7 @@ type stepWriter struct{ *pacedFile }
 func (e *Engine) newPacedFile(file vfs.File, getUrgency func() float64) *pacedFile {
 	paced := &pacedFile{File: file, engine: e, getUrgency: getUrgency, buffer: writeBufferPool.Get().(*bufio.Writer)}
 	paced.buffer.Reset(stepWriter{paced})
+	paced.sliceStart, paced.memtableBytes = time.Now(), e.flusher.usedBytes.Load()
 	return paced
 }
 
@@ -71,7 +81,23 @@ func (w stepWriter) Write(data []byte) (int, error) {
 
 func (f *pacedFile) Write(data []byte) (int, error) {
 	memory.WaitForCollection(int64(len(data)))
+	f.shareProcessor()
 	return f.buffer.Write(data)
+}
+
+// shareProcessor ends a time slice. The pacer counts bytes, and one step of small records can take over 10 ms to compute.
+func (f *pacedFile) shareProcessor() {
+	if f.getUrgency == nil || f.engine.options.Pacer == nil || time.Since(f.sliceStart) < timeSlice {
+		return
+	}
+	memtableBytes := f.engine.flusher.usedBytes.Load()
+	if memtableBytes != f.memtableBytes {
+		f.lastWriteTime = time.Now()
+	}
+	if time.Since(f.lastWriteTime) < time.Second && rand.Float64() >= f.getUrgency() {
+		time.Sleep(timeSlice)
+	}
+	f.sliceStart, f.memtableBytes = time.Now(), memtableBytes
 }
 
 // SyncTo does nothing, because each step starts its own writeback.

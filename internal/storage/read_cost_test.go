@@ -50,11 +50,24 @@ func TestBottomLevelLoadsItsFilterForAbsentKeys(t *testing.T) {
 	}
 }
 
+// uncompactedFileSystem blocks compactions until done is closed.
+type uncompactedFileSystem struct {
+	vfs.FS
+	done <-chan struct{}
+}
+
+func (s uncompactedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory {
+		<-s.done
+	}
+	return s.FS.Create(name, category)
+}
+
 func TestBoundedScanStopsAmongTombstones(t *testing.T) {
-	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: vfs.NewMem()})
+	// After a compaction, Pebble would skip the deleted keys by whole blocks, even those that a pin retains.
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: uncompactedFileSystem{vfs.NewMem(), t.Context().Done()}})
 	group := mustOpenGroup(t, engine, 1)
 	requireNoError(t, errors.Join(writeRange(group, 0, 1000, nil), engine.Flush()))
-	mustPin(t, engine, 1) // It keeps compactions from dropping the tombstones.
 	batch := group.NewBatch()
 	for number := 300; number < 1000; number++ {
 		batch.Delete(formatKey(number))

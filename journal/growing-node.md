@@ -13,6 +13,8 @@ cores and a shared disk. **The counts mean something, and the latencies little.*
 | First copy; next snapshot, s | 3.0; 0.20 | 21; 0.54 | 132; 0.13 |
 | p99 of transfers; of GETs, ms | 31; 12 | 31; 16 | 103; 66 |
 
+The plots show the later runs of [billion-keys.md](billion-keys.md).
+
 ![Small values](../docs/images/growth-small-values.svg)
 
 ## The soak went badly

@@ -90,7 +90,8 @@ func (s *benchmarkStore) write(b *testing.B, writeCount, valueBytes int, nextNum
 		}
 		requireNoError(b, batch.Commit(Applied{Index: uint64(s.batchCount), Term: 1}))
 		durations = append(durations, time.Since(start))
-		if unflushedBytes += benchmarkBatchSize * (valueBytes + 32); unflushedBytes >= flushIntervalBytes {
+		unflushedBytes += benchmarkBatchSize * (valueBytes + 32)
+		if unflushedBytes >= flushIntervalBytes {
 			unflushedBytes = 0
 			s.engine.RequestFlush()
 		}

@@ -71,7 +71,8 @@ func TestFileSetAgreesWithPebble(t *testing.T) {
 			isStored := expectedResult == pebbleutil.LookupFound
 			requireNoError(t, err)
 			value, result := files.Get(key)
-			if resultCounts[result]++; result != pebbleutil.LookupUnknown && (isStored != (result == pebbleutil.LookupFound) || !bytes.Equal(value, expected)) {
+			resultCounts[result]++
+			if result != pebbleutil.LookupUnknown && (isStored != (result == pebbleutil.LookupFound) || !bytes.Equal(value, expected)) {
 				t.Fatalf("seed %d, round %d: key %q has result %d and value %.20q, expected %v and %.20q", seed, round, key, result, value, isStored, expected)
 			}
 		}

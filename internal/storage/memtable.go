@@ -392,7 +392,8 @@ func (t *memtable) retire(cache *rowCache) (byteCount int64) {
 	if t == nil {
 		return 0
 	}
-	if t.isRetired = true; len(t.viewEnds) > 0 {
+	t.isRetired = true
+	if len(t.viewEnds) > 0 {
 		t.chargedCache = cache
 		cache.addRetainedBytes(t.byteCount)
 	}

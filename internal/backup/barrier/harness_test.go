@@ -116,7 +116,8 @@ func (c *testCluster) send(from base.NodeID, send Send) {
 	c.sent = append(c.sent, send)
 	delay := time.Duration(0)
 	if c.intercept != nil {
-		if delay = c.intercept(from, send); delay == Never {
+		delay = c.intercept(from, send)
+		if delay == Never {
 			return
 		}
 	}

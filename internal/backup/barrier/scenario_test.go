@@ -281,7 +281,8 @@ func TestLostProgressIsResent(t *testing.T) {
 	progressCount := 0
 	c.intercept = func(from base.NodeID, send Send) time.Duration {
 		if send.Message.Kind == KindProgress && from == 2 {
-			if progressCount++; progressCount == 2 {
+			progressCount++
+			if progressCount == 2 {
 				return Never
 			}
 		}

@@ -136,7 +136,8 @@ func TestStalledReceiverBlocksNeitherSenderNorOtherLanes(t *testing.T) {
 		const payloadBytes = 100_000
 		var acceptedCount uint64
 		for sender.Send(LaneRaft, 2, binary.BigEndian.AppendUint64(make([]byte, payloadBytes, payloadBytes+8), acceptedCount)) {
-			if acceptedCount++; acceptedCount*payloadBytes > 4*maxQueuedBytes {
+			acceptedCount++
+			if acceptedCount*payloadBytes > 4*maxQueuedBytes {
 				t.Fatalf("%d messages were accepted, expected the queue to be bounded", acceptedCount)
 			}
 		}

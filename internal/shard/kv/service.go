@@ -168,7 +168,8 @@ func (s *Service) View(group base.GroupID, read func(storage.Reader) error) (ter
 
 func (s *Service) getServingShard(group base.GroupID) (local *shard, term uint64, err error) {
 	term, isServing := s.host.GetServingTerm(group)
-	if local = s.getShard(group); local == nil || !isServing {
+	local = s.getShard(group)
+	if local == nil || !isServing {
 		return nil, 0, multiraft.ErrNotLeader
 	}
 	if local.isFenced.Load() {

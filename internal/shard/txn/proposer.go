@@ -241,7 +241,7 @@ func (p *proposer) tick() (isActive bool) {
 		return isIdle
 	})
 	if len(p.listed) == 0 {
-		p.freeBatches = nil
+		p.freeBatches, p.freeBytes = nil, 0
 	}
 	return isActive
 }

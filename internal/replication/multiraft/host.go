@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,6 +84,8 @@ type Host struct {
 	// drainMutex is held from taking proposals until the Core has them, which keeps their order.
 	drainMutex    sync.Mutex
 	backlogSignal chan struct{}
+	// extensionCount counts the extended proposals that the policy of rounds has not seen yet.
+	extensionCount atomic.Int64
 
 	// lifetime ends when the host stops. background counts the goroutines that Close waits for.
 	lifetime   context.Context
@@ -364,7 +367,7 @@ func (h *Host) runTimers() {
 
 // Confirm submits quorum checks.
 func (h *Host) Confirm(confirmations ...*Confirmation) {
-	if !h.confirmations.add(confirmations, 0) {
+	if h.confirmations.add(confirmations, 0) == 0 {
 		for _, confirmation := range confirmations {
 			confirmation.Err = ErrNotProposed
 			confirmation.Done.Complete()

@@ -14,12 +14,16 @@ type inbox[Request interface{ *Proposal | *Confirmation }] struct {
 	// isPolled means that rounds drain the inbox, so that only a full one needs a signal.
 	isClosed, isPolled bool
 	signal             chan struct{}
+	// drainCount identifies the contents of queued.
+	drainCount uint64
 }
 
-func (b *inbox[Request]) add(requests []Request, byteCount int) bool {
+// add returns 0 if the inbox is closed.
+func (b *inbox[Request]) add(requests []Request, byteCount int) (number SubmissionNumber) {
 	b.mutex.Lock()
 	previousCount, isClosed := len(b.queued), b.isClosed
 	if !isClosed {
+		number = SubmissionNumber(b.drainCount + 1)
 		b.queued, b.byteCount = append(b.queued, requests...), b.byteCount+byteCount
 	}
 	needsSignal := previousCount == 0 && !b.isPolled || b.isPolled && previousCount < maxRoundCount && len(b.queued) >= maxRoundCount
@@ -27,7 +31,7 @@ func (b *inbox[Request]) add(requests []Request, byteCount int) bool {
 	if needsSignal {
 		syncutil.Wake(b.signal)
 	}
-	return !isClosed
+	return number
 }
 
 func (b *inbox[Request]) getSize() (count, byteCount int) {
@@ -46,6 +50,7 @@ func (b *inbox[Request]) setPolled(isPolled bool) {
 // drain must not be called concurrently.
 func (b *inbox[Request]) drain(submit func(...Request)) {
 	b.mutex.Lock()
+	b.drainCount++
 	b.queued, b.spare, b.byteCount = b.spare[:0], b.queued, 0
 	b.mutex.Unlock()
 	if len(b.spare) > 0 {

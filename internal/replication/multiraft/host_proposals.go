@@ -8,15 +8,38 @@ import (
 // maxInlineProposalBytes is the most that the log writer encodes itself.
 const maxInlineProposalBytes = 128 << 10
 
+// SubmissionNumber identifies the proposals that wait for the same entries.
+type SubmissionNumber uint64
+
 // Propose submits proposals. Those of one group are applied, and completed, in submission order.
-func (h *Host) Propose(proposals ...*Proposal) {
+func (h *Host) Propose(proposals ...*Proposal) { h.ProposeExtensible(proposals...) }
+
+// ProposeExtensible is Propose with a result for TryExtendProposal.
+func (h *Host) ProposeExtensible(proposals ...*Proposal) SubmissionNumber {
 	byteCount := 0
 	for _, proposal := range proposals {
 		byteCount += len(proposal.Command) + entryOverheadBytes
 	}
-	if !h.proposals.add(proposals, byteCount) {
+	number := h.proposals.add(proposals, byteCount)
+	if number == 0 {
 		refuseProposals(proposals)
 	}
+	return number
+}
+
+// TryExtendProposal replaces the command of proposal with the result of extend, if it still waits for the
+// running sync. Only during that call may the old command be modified. Rounds count their proposals, and allow no extension.
+func (h *Host) TryExtendProposal(proposal *Proposal, number SubmissionNumber, extend func() []byte) (isExtended bool) {
+	waiting := &h.proposals
+	waiting.mutex.Lock()
+	defer waiting.mutex.Unlock()
+	if waiting.isClosed || waiting.isPolled || number != SubmissionNumber(waiting.drainCount+1) {
+		return false
+	}
+	command := extend()
+	proposal.Command, waiting.byteCount = command, waiting.byteCount+len(command)-len(proposal.Command)
+	h.extensionCount.Add(1)
+	return true
 }
 
 func refuseProposals(proposals []*Proposal) {
@@ -37,6 +60,7 @@ func (h *Host) Execute(group base.GroupID, command []byte) ([]byte, error) {
 
 // takeProposalsLocked passes a few waiting proposals to the Core. It leaves more to runProposer.
 func (h *Host) takeProposalsLocked() {
+	h.core.rounds.observeCommit(int(h.extensionCount.Swap(0)), h.core.rounds.previousLatency)
 	switch _, byteCount := h.proposals.getSize(); {
 	case byteCount == 0:
 	case byteCount <= maxInlineProposalBytes && h.drainMutex.TryLock():

@@ -29,6 +29,8 @@ type nodeEnvironment struct {
 	replicas  replicaCache
 	// unchargedBytes is the change of the current batch to Config.Memory, which all goroutines share.
 	unchargedBytes int64
+	// latestProposals has the last proposal of each group, until its result.
+	latestProposals map[base.GroupID]*proposal
 	// proposals and confirmations are submitted together, so that they share a log write and packets.
 	proposals     []*multiraft.Proposal
 	confirmations []*multiraft.Confirmation
@@ -99,14 +101,18 @@ func (e *nodeEnvironment) ListServingReplicas() []*kv.Replica { return e.Store.L
 // proposal passes its outcome to the Core.
 type proposal struct {
 	multiraft.Proposal
-	runner *roleRunner
-	done   func(kv.Result, error)
+	submissionNumber multiraft.SubmissionNumber
+	runner           *roleRunner
+	done             func(kv.Result, error)
 }
 
 func (p *proposal) Complete() { p.runner.enqueue(input{proposal: p}) }
 
 func (e *nodeEnvironment) finishProposal(completed *proposal) {
 	e.unchargedBytes -= int64(len(completed.Command))
+	if e.latestProposals[completed.Group] == completed {
+		delete(e.latestProposals, completed.Group)
+	}
 	if completed.Err != nil {
 		completed.done(kv.Result{}, completed.Err)
 	} else {
@@ -123,6 +129,17 @@ func (e *nodeEnvironment) Propose(group base.GroupID, command []byte, isEssentia
 		return
 	}
 	added.Done, e.proposals = added, append(e.proposals, &added.Proposal)
+	e.latestProposals[group] = added
+}
+
+// TryExtendProposal implements proposalExtender.
+func (e *nodeEnvironment) TryExtendProposal(group base.GroupID, command []byte, extend func() []byte) (isExtended bool) {
+	latest := e.latestProposals[group]
+	if latest == nil || &latest.Command[0] != &command[0] || !e.Host.TryExtendProposal(&latest.Proposal, latest.submissionNumber, extend) {
+		return false
+	}
+	e.unchargedBytes += int64(len(latest.Command) - len(command))
+	return true
 }
 
 func (e *nodeEnvironment) updateMemory() {
@@ -156,7 +173,10 @@ func (e *nodeEnvironment) RunRead(read, done func()) {
 
 func (e *nodeEnvironment) submitRequests() {
 	if len(e.proposals) > 0 {
-		e.Host.Propose(e.proposals...)
+		number := e.Host.ProposeExtensible(e.proposals...)
+		for _, submitted := range e.proposals {
+			e.latestProposals[submitted.Group].submissionNumber = number
+		}
 	}
 	if len(e.confirmations) > 0 {
 		e.Host.Confirm(e.confirmations...)

@@ -39,6 +39,9 @@ type testNode struct {
 	records                         testkit.MapStore
 	index, term                     uint64
 	proposals                       []func()
+	// waitingCommand is that of the last element of proposals, or nil.
+	waitingCommand     *[]byte
+	extensionCallCount int
 	// If isThrottled is set, packets to the node stay in inbox until the test delivers them.
 	isThrottled bool
 	inbox       []queuedPacket
@@ -223,7 +226,11 @@ func (n *testNode) ListReplicaNodes(group base.GroupID) []base.NodeID {
 }
 
 func (n *testNode) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
+	n.waitingCommand = &command
 	n.proposals = append(n.proposals, func() {
+		if n.waitingCommand == &command {
+			n.waitingCommand = nil
+		}
 		defer n.core.Flush()
 		if n.isDeposed {
 			done(kv.Result{}, multiraft.ErrNotProposed)
@@ -239,6 +246,16 @@ func (n *testNode) Propose(group base.GroupID, command []byte, isEssential bool,
 		n.machine.Publish()
 		done(kv.DecodeResult(reply))
 	})
+}
+
+// TryExtendProposal refuses every third call, as if a sync had ended.
+func (n *testNode) TryExtendProposal(_ base.GroupID, command []byte, extend func() []byte) bool {
+	n.extensionCallCount++
+	if n.waitingCommand == nil || &(*n.waitingCommand)[0] != &command[0] || n.extensionCallCount%3 == 0 {
+		return false
+	}
+	*n.waitingCommand = extend()
+	return true
 }
 
 func (n *testNode) Send(to base.NodeID, packet []byte) {

@@ -52,8 +52,10 @@ type proposalQueue struct {
 	// disk refuses and a read hold delays. Each is nil without an action.
 	finishing, starting *batch
 	delayed             []*batch
-	deadline            time.Duration
-	isDue               bool
+	// last is the latest proposed batch until its result, or nil.
+	last     *batch
+	deadline time.Duration
+	isDue    bool
 }
 
 // proposer proposes the actions of the coordinator and the participant.
@@ -167,6 +169,9 @@ func (p *proposer) flushQueue(queue *proposalQueue) {
 	if starting != nil && replica != nil {
 		starting.holdNumber = replica.FindReadHold(starting.command)
 	}
+	if p.tryExtendLast(queue, finishing, starting) {
+		return
+	}
 	if finishing != nil {
 		finishing.finishingBytes, finishing.finishingRequestCount = len(finishing.command), len(finishing.requests)
 		if starting != nil && starting.holdNumber == 0 && len(queue.delayed) == 0 && len(starting.command) < maxBatchBytes {
@@ -197,12 +202,18 @@ var errIntentMemoryFull = fmt.Errorf("%w: pending transactions fill their share 
 func (b *batch) isEssential() bool { return b.finishingBytes == len(b.command) }
 
 func (p *proposer) proposeBatch(proposed *batch) {
+	if queue := p.queues[proposed.group]; queue != nil {
+		queue.last = proposed
+	}
 	kv.SetActionsTime(proposed.command, p.GetTimeMillis(proposed.group))
 	p.Propose(proposed.group, proposed.command, proposed.isEssential(), proposed.done)
 }
 
 func (p *proposer) finishBatch(proposed *batch, results kv.Result, err error) {
 	p.updateTime()
+	if queue := p.queues[proposed.group]; queue != nil && queue.last == proposed {
+		queue.last = nil
+	}
 	requests := proposed.requests
 	needsProposal := (errors.Is(err, multiraft.ErrDiskFull) || errors.Is(err, errIntentMemoryFull)) && proposed.finishingBytes > 0 && !proposed.isEssential()
 	if needsProposal {

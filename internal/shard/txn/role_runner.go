@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/cpucache"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -39,7 +40,7 @@ type answeredRequest struct {
 
 func newRoleRunner(service *Service) *roleRunner {
 	r := &roleRunner{timer: time.NewTimer(idleTickInterval)}
-	r.environment = nodeEnvironment{Config: &service.config, service: service, runner: r, startTime: time.Now()}
+	r.environment = nodeEnvironment{Config: &service.config, service: service, runner: r, startTime: time.Now(), latestProposals: map[base.GroupID]*proposal{}}
 	return r
 }
 

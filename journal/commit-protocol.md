@@ -74,7 +74,7 @@ Latency halved, and the nearly empty account no longer matters. **The throughput
 I had expected fewer rounds to mean much less work. But a vote is still visited three times, milliseconds apart, and each visit misses the
 CPU cache: apply takes about 24 µs per transfer and replica, and no function has over a tenth of it. At the peak, the one goroutine of
 `txn.Core` is 80 to 92% busy. Splitting it by home shard is the next step; at this cost per transfer, 32 cores would then allow about 170,000.
-Pooling intents and locks removed the machine's allocations; I have no quiet measurement of that change by itself.
+Pooling intents and locks removed the machine's allocations; I did not measure that change by itself on an idle machine.
 A later comparison of e5f93ee and de2efea, on a noisier host, gave 111; 112; 102 and 107; 95; 100 thousand a second with 8,192 in flight.
 Offered 200,000 a second with `--timeout 1s`, de2efea served 112; 98; 98.
 

@@ -1,7 +1,7 @@
 # Independent promise check
 
-Done by a model helper that wrote none of the product and did not read `internal/` or `cmd/`, apart from the test diffs reviewed
-below. The promises come from the design, the interface and `docs/`; [docs/guarantees.md](../docs/guarantees.md) lists them with their
+Done by a model that wrote none of the product and did not read `internal/` or `cmd/`, apart from the test diffs reviewed
+below. The promises come from the product's requirements and `docs/`; [docs/guarantees.md](../docs/guarantees.md) lists them with their
 edges. The harness is `test/promises`.
 
 ## Method
@@ -254,5 +254,5 @@ on a secured node's interface had no key or value; the harness does not repeat t
 | cfa0543 | The simulator adds late uploads, with their own 60 s bound; two unit tests expect the repeated sweeps | Stricter: the 20 s bound skips only the added objects. Each seed now means another run. |
 | e691544 | Tests of shard tables follow the new staging, and compare a stored summary with its draft | As strict. Not fault tests |
 
-Another model helper reviewed the corrections of the harness itself: 20eeede and e0e0b8d are as strict, and de6fc4c and 760cb03 are looser than before
+Another model reviewed the corrections of the harness itself: 20eeede and e0e0b8d are as strict, and de6fc4c and 760cb03 are looser than before
 but match the documented promises.

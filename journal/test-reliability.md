@@ -71,7 +71,7 @@ The mutant "sync before a sequence report" is detected, but parts of its test th
 | `TestDemoAuditsTheRestoredCluster` | Every key matched, but the sum of `DBSIZE` over the nodes was 26,647 for a snapshot of 23,691 keys. | The count is repeated until two results agree, and a difference is logged. |
 
 The second looked like a wrong restore. But the excess of 2,956 is one shard of eight, and the load had written at most 26,421 keys by the cut, so no restore could have had that many.
-A shard whose leader changes between two calls is counted twice. That is an inference: 223 further demos did not show it again. Another model helper found the new count as strict for
+A shard whose leader changes between two calls is counted twice. That is an inference: 223 further demos did not show it again. Another model found the new count as strict for
 lasting extra keys; it would miss ones that vanish within 200 ms.
 
 Those demos ran four at a time on each VM, partly beside the test suite. Another 34 ran out of time or left transfers undecided, on nine VMs. The one whose log I read, at a load average of 60 to 80, completed no snapshot.

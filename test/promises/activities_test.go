@@ -27,6 +27,7 @@ var activities = map[string]activity{
 	}),
 	"mistakes":     repeatActivity(runMistakenCommand),
 	"pause-writes": pauseWrites,
+	"overload":     overloadNode,
 	"drain-leaders": func(c *cluster, _ *workload) {
 		if status, err := c.getStatus(); err == nil {
 			id := strconv.Itoa(status.Nodes[rand.N(len(status.Nodes))].ID)

@@ -141,6 +141,19 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		{"expired-key", "in a read", func(r *record) {
 			r.addOperations(r.Expiries, "expiry", newOperation("GET expiry", 3, 4, reply{Text: "v"}))
 		}},
+		{"early-expiry", "a cut lacks a key that is not due", func(r *record) {
+			r.Expiries["key"] = []operation{newOperation("SET key v PX 9000", 0, 0, reply{Text: "OK"})}
+		}},
+		{"early-expiry", "a cut lacks a due key that is read later", func(r *record) { r.Expiries["expiry"][1] = newOperation("GET expiry", 5, 6, reply{Text: "v"}) }},
+		{"overdue-key", "in a recovery point", func(r *record) { r.UsesNoDueKeys, r.Points[0].Contents["expiry"] = true, "v" }},
+		{"extended-key", "missing in a cut", func(r *record) {
+			r.Extensions["key"], r.Final["key"] = []operation{r.Expiries["expiry"][0], {Reply: reply{Error: "UNKNOWN"}}}, "v"
+		}},
+		{"extended-key", "expired", func(r *record) { r.Extensions["key"] = []operation{r.Expiries["expiry"][0], {Reply: reply{Text: "1"}}} }},
+		{"overload", "refused transaction applied", func(r *record) { r.checkCounters(drained, reply{Elements: []reply{{Text: "2"}, {Text: "2"}}}) }},
+		{"overload", "half applied", func(r *record) { r.checkCounters(drained, reply{Elements: []reply{{Text: "1"}, {IsNull: true}}}) }},
+		{"snapshot-instant", "a point during a restore lacks a write", func(r *record) { r.checkReplacedPoint(snapshot{Start: time.Minute, End: time.Minute}, r.Final) }},
+		{"missing-transaction", "in a point during a restore", func(r *record) { r.checkReplacedPoint(snapshot{Start: time.Minute, End: time.Minute}, r.Final) }},
 		{"restore-contents", "old value", func(r *record) { r.checkContents("", []string{"register"}, before, after) }},
 		{"restore-partial", "third value", func(r *record) { r.checkSwitch(before, after) }},
 		{"restore-switch", "old after new", func(r *record) {

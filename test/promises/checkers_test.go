@@ -22,6 +22,9 @@ func (r *record) checkAll() {
 	for key, operations := range r.Drains {
 		r.checkDrain(key, operations)
 	}
+	for key, operations := range r.Extensions {
+		r.checkExtension(key, operations[0], operations[1])
+	}
 	r.checkPairs()
 	r.checkTransferOutcomes()
 	r.checkState("the final state", r.Final)
@@ -406,6 +409,7 @@ func (r *record) checkExpiry(key string, operations []operation) {
 		}
 	}
 	milliseconds, _ := strconv.Atoi(write.Command[4])
+	r.checkExpiryInCuts(write, time.Duration(milliseconds)*time.Millisecond, operations)
 	if lifetime := expiredTime - write.Start; lifetime < time.Duration(milliseconds)*time.Millisecond-*clockError {
 		r.addViolation("early-expiry", "%v at %s was gone after %v", write.Command, formatTime(write.Start), lifetime)
 	}

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -27,7 +28,7 @@ var (
 // combinations draws the activities for each fault without replacement, so that enough rounds cover every pair.
 type combinations struct {
 	*cluster
-	remainingActivities map[string][]string // by fault
+	remainingActivities map[string][]string // by fault and excluded activities
 	// previous is the last round whose keys the cluster holds.
 	previous *workload
 	// maxForkCount is the number of transitions after which the cluster may have started a new series.
@@ -110,20 +111,23 @@ func (c *combinations) runRounds() {
 	}
 }
 
-// drawActivities returns two activities, of which the first has not yet run with the fault faultName.
+// drawActivities returns up to two activities that have not yet run with the fault faultName.
 func (c *combinations) drawActivities(faultName string, excluded []string) []string {
 	names := slices.Collect(maps.Keys(activities))
 	if *activityNames != "" {
 		names = strings.Split(*activityNames, ",")
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "dead-link" && !*isIsolated })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == "dead-link" && !*isIsolated || name == "overload" && !*hasHeavyLoad
+	})
 	rand.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
-	remaining := c.remainingActivities[faultName]
-	if len(remaining) == 0 {
-		remaining = names
+	key := fmt.Sprint(faultName, excluded)
+	remaining := c.remainingActivities[key]
+	for len(remaining) < 2 {
+		remaining = slices.Concat(remaining, names)
 	}
-	c.remainingActivities[faultName] = remaining[1:]
-	return slices.DeleteFunc(slices.Compact([]string{remaining[0], names[len(names)-1]}), func(name string) bool { return slices.Contains(excluded, name) })
+	c.remainingActivities[key] = remaining[2:]
+	return slices.DeleteFunc(slices.Compact([]string{remaining[0], remaining[1]}), func(name string) bool { return slices.Contains(excluded, name) })
 }
 
 func (c *combinations) injectWithActivities(w *workload, faultName string, status clusterStatus, excluded ...string) {
@@ -242,8 +246,8 @@ func (c *combinations) restoreRecentCut(w *workload) {
 		c.t.Fatal("all recovery points of the round have expired; list the transition restore before fork")
 	}
 	c.runRestore(w, points[rand.N(len(points))], true, func(during *workload, status clusterStatus) {
-		// The excluded activities run restores of their own.
-		c.injectWithActivities(during, names[rand.N(len(names))], status, "mistakes", "dry-run", "delete")
+		// The excluded activities run restores of their own, or check keys that the restore replaces.
+		c.injectWithActivities(during, names[rand.N(len(names))], status, "mistakes", "dry-run", "delete", "overload")
 	})
 }
 

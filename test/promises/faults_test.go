@@ -42,8 +42,10 @@ var faults = map[string]fault{
 			time.Sleep(rand.N(50 * time.Millisecond))
 		}
 	},
-	"wipe":     wipeDisk,
-	"rollback": func(c *cluster, faultedNode, _ *server) { rollBackDisk(c, faultedNode, func() {}) },
+	"stutter-two": slowDownFollowers,
+	"slow-syncs":  slowDownSyncs,
+	"wipe":        wipeDisk,
+	"rollback":    func(c *cluster, faultedNode, _ *server) { rollBackDisk(c, faultedNode, func() {}) },
 	"rollback-and-kill": func(c *cluster, faultedNode, other *server) {
 		rollBackDisk(c, faultedNode, func() { other.stopProcess(syscall.SIGKILL) }, other)
 	},
@@ -52,6 +54,7 @@ var faults = map[string]fault{
 		rollBackDisk(c, faultedNode, func() { killServers(others) }, others...)
 	},
 	"rollback-without-witnesses": rollBackWithoutWitnesses,
+	"lose-witness":               loseWitness,
 	"lose-log-tail-and-kill-all": loseLogTail,
 	"long-kill": func(_ *cluster, faultedNode, _ *server) {
 		faultedNode.stopProcess(syscall.SIGKILL)
@@ -203,6 +206,12 @@ func removeNode(c *cluster, faultedNode, _ *server) {
 	case <-time.After(settleTimeout):
 		c.t.Fatalf("server %s still runs after its removal", faultedNode.volume)
 	}
+	// The removal has revoked a certificate that no other server shares.
+	if c.secrets != nil && faultedNode.namespace != "" {
+		path := c.secrets.getPath("certs/" + faultedNode.host)
+		requireNoError(c.t, errors.Join(os.Remove(path+".crt"), os.Remove(path+".key")))
+		expectExitCode(c.t, 0, "certs", runCommand("certs", "--dir", c.secrets.getPath("certs"), faultedNode.host))
+	}
 	requireNoError(c.t, os.RemoveAll(faultedNode.getDataDirectory()))
 	faultedNode.startProcess()
 }
@@ -324,6 +333,60 @@ func rollBackWithoutWitnesses(c *cluster, faultedNode, lagging *server) {
 	for _, s := range witnesses {
 		s.startProcess()
 	}
+}
+
+// loseWitness wipes the only server that saw the last writes of faultedNode, which must then wait for "node accept-disk".
+func loseWitness(c *cluster, faultedNode, witness *server) {
+	killServers(slices.DeleteFunc(c.listOtherServers(faultedNode), func(s *server) bool { return s == witness }))
+	time.Sleep(3 * time.Second)
+	writer, hasWritten := c.createClient(time.Second), false
+	defer writer.closeConnections()
+	for index := 0; index < 32 && !hasWritten; index++ {
+		key := "mixed:" + createHashTag()
+		hasWritten = writer.sendTo([]*server{faultedNode, witness}[index%2].clientAddress, key, []string{"SET", key, "1"})[0].Text == "OK"
+	}
+	killServers([]*server{faultedNode, witness})
+	requireNoError(c.t, os.RemoveAll(witness.getDataDirectory()))
+	for _, s := range c.servers {
+		s.startProcess()
+	}
+	time.Sleep(4 * time.Second)
+	var code int
+	c.waitUntil(faultedNode.volume+" responds", func() (err error) {
+		code, _, err = sendHTTP(c.getCredentials(""), http.MethodGet, faultedNode.adminAddress+"/readyz", "")
+		return err
+	})
+	c.statistics.recordEvent(fmt.Sprintf("node without a witness, has written: %t, /readyz: %d", hasWritten, code), 0)
+	if code != http.StatusOK {
+		expectExitCode(c.t, 0, "node accept-disk", runCommand("node", "accept-disk", "--data-dir", faultedNode.getDataDirectory()))
+	} else if hasWritten {
+		c.t.Errorf("%s is ready at %s, although its only witness was wiped", faultedNode.volume, formatTime(getTime()))
+	}
+}
+
+// slowDownFollowers freezes two servers for less than the peer timeout each time, so that their shards commit slowly under the same leaders.
+func slowDownFollowers(_ *cluster, faultedNode, other *server) {
+	for range 12 {
+		faultedNode.sendSignal(syscall.SIGSTOP)
+		other.sendSignal(syscall.SIGSTOP)
+		time.Sleep(250*time.Millisecond + rand.N(400*time.Millisecond))
+		faultedNode.sendSignal(syscall.SIGCONT)
+		other.sendSignal(syscall.SIGCONT)
+		time.Sleep(rand.N(150 * time.Millisecond))
+	}
+}
+
+// slowDownSyncs delays every fdatasync of two servers. Their shards commit slowly, while barriers succeed.
+func slowDownSyncs(c *cluster, faultedNode, other *server) {
+	for _, s := range []*server{faultedNode, other} {
+		tracer := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=400ms", "-p", strconv.Itoa(s.process.Process.Pid))
+		requireNoError(c.t, tracer.Start())
+		defer func() {
+			requireNoError(c.t, tracer.Process.Signal(syscall.SIGTERM))
+			_ = tracer.Wait() // It reports the signal.
+		}()
+	}
+	time.Sleep(6 * time.Second)
 }
 
 // rollBackDisk removes the file by which a server recognizes a copy, so the rollback looks like that of a block device.

@@ -42,13 +42,17 @@ func enterPrivateNamespaces() {
 	panic(err)
 }
 
-// isolate connects a new network namespace to the bridge, and mounts a new ext4 image on the volume.
-func (s *server) isolate(index int) {
+// createNamespace connects a new network namespace to the bridge.
+func (s *server) createNamespace(index int) {
 	s.namespace, s.host = fmt.Sprint("server", index), fmt.Sprint("192.0.2.", index+1)
 	for _, arguments := range []string{"netns add NAME", "link add name NAME type veth peer name eth0 netns NAME", "link set NAME master servers up",
 		"-n NAME address add " + s.host + "/24 dev eth0", "-n NAME link set eth0 up", "-n NAME link set lo up"} {
 		requireProgram(s.t, "ip", strings.Fields(strings.ReplaceAll(arguments, "NAME", s.namespace))...)
 	}
+}
+
+// createFileSystem mounts a new ext4 image on the volume.
+func (s *server) createFileSystem() {
 	requireProgram(s.t, "mkfs.ext4", "-q", s.volume+".img", volumeSize)
 	s.mountVolume()
 	s.t.Cleanup(s.unmountVolume)

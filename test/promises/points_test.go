@@ -82,6 +82,22 @@ func (c *cluster) dumpPoint(r *record, point snapshot, offset time.Duration) map
 	return nil
 }
 
+// readPoint returns the cut of the statement at path, without its contents. isNew is set if that statement published it after start.
+func (c *cluster) readPoint(path string, start time.Duration) (point snapshot, isNew bool) {
+	decoded, err := readStatement(path)
+	manifest := decoded.Manifest
+	cutTime := manifest.CutTime.Sub(processStart)
+	point = snapshot{ID: manifest.ID, Start: cutTime - *clockError, End: cutTime + *clockError, Statement: decoded}
+	// A coordinator whose clock is wrong estimates the time from its peers.
+	if period := c.wrongClockPeriod.Load(); period != nil && cutTime+time.Second > period[0] && cutTime < period[1] {
+		point.Start, point.End = cutTime-time.Second, cutTime+time.Second
+	}
+	if cutTime.Abs() > wrongClockOffset/2 {
+		point.Start, point.End = start, getTime()
+	}
+	return point, err == nil && manifest.SequenceNumber == decoded.Number && point.Start >= start
+}
+
 // collectPoints adds every cut from now on to r.Points as soon as it is published, because it may soon expire.
 // It finds none in a repository that is not a directory.
 func (c *cluster) collectPoints(r *record) (stop func()) {
@@ -94,18 +110,9 @@ func (c *cluster) collectPoints(r *record) (stop func()) {
 		isSeen[path] = true
 	}
 	collect := func(path string) {
-		decoded, err := readStatement(path)
-		manifest := decoded.Manifest
-		cutTime := manifest.CutTime.Sub(processStart)
-		point := snapshot{ID: manifest.ID, Start: cutTime - *clockError, End: cutTime + *clockError, Statement: decoded}
-		// A coordinator whose clock is wrong estimates the time from its peers.
-		if period := c.wrongClockPeriod.Load(); period != nil && cutTime+time.Second > period[0] && cutTime < period[1] {
-			point.Start, point.End = cutTime-time.Second, cutTime+time.Second
-		}
-		if cutTime.Abs() > wrongClockOffset/2 {
-			point.Start, point.End = start, getTime()
-		}
-		if err != nil || manifest.SequenceNumber != decoded.Number || manifest.IsReplaced || manifest.Kind == "safety" || point.Start < start {
+		point, isNew := c.readPoint(path, start)
+		manifest := point.Statement.Manifest
+		if !isNew || manifest.IsReplaced || manifest.Kind == "safety" {
 			return
 		}
 		point.Contents = c.dumpPoint(r, point, 0)
@@ -223,7 +230,7 @@ func (r *record) updateOperations(update func(*operation)) {
 			update(&operations[index])
 		}
 	}
-	for _, table := range []map[string][]operation{r.Registers, r.Lists, r.Pairs, r.Drains} {
+	for _, table := range []map[string][]operation{r.Registers, r.Lists, r.Pairs, r.Drains, r.Extensions} {
 		for _, operations := range table {
 			updateAll(operations)
 		}

@@ -224,7 +224,7 @@ func (c *cluster) runRound(w *workload, faultNames []string, inject func(name st
 
 // readFinalState takes the first state that two passes agree on, because orphaned transactions can still be resolving.
 func (c *cluster) readFinalState(w *workload) {
-	keys := w.listKeys()
+	keys := slices.AppendSeq(w.listKeys(), maps.Keys(w.Extensions))
 	for _, current := range w.Tuples {
 		keys = append(keys, current.Keys[:]...)
 	}

@@ -58,10 +58,14 @@ type record struct {
 	Pairs     map[string][]operation
 	Expiries  map[string][]operation
 	Drains    map[string][]operation
-	Transfers []*transfer
-	Bitmasks  []*bitmaskGroup
-	Tuples    []*tuple
-	Snapshots []snapshot
+	// Extensions has a SET and the command that extends its TTL.
+	Extensions map[string][]operation
+	// UsesNoDueKeys is set if no command can have kept an overdue key in a cut.
+	UsesNoDueKeys bool
+	Transfers     []*transfer
+	Bitmasks      []*bitmaskGroup
+	Tuples        []*tuple
+	Snapshots     []snapshot
 	// Points has every recovery point, including those that are snapshots, oldest first.
 	Points []snapshot
 	// HeldIDs, DeletedIDs, Pauses and Report come from the admin commands that succeeded.
@@ -74,7 +78,7 @@ type record struct {
 
 func newRecord(prefix string) *record {
 	return &record{Prefix: prefix, Registers: map[string][]operation{}, Lists: map[string][]operation{},
-		Pairs: map[string][]operation{}, Expiries: map[string][]operation{}, Drains: map[string][]operation{}}
+		Pairs: map[string][]operation{}, Expiries: map[string][]operation{}, Drains: map[string][]operation{}, Extensions: map[string][]operation{}}
 }
 
 func (r *record) addOperations(table map[string][]operation, key string, operations ...operation) {

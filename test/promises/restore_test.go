@@ -38,6 +38,7 @@ func (c *cluster) runRestore(w *workload, target snapshot, isLast bool, inject f
 	during := c.createWorkload()
 	defer c.reportViolations(during.record)
 	c.isRestoreCanceled = false
+	start := getTime()
 	result := c.restoreUnderLoad(w, during, target, func() { inject(during, status) })
 	outcome := c.getLastRestore()
 	isComplete := outcome.ID != previous.ID && outcome.State == "COMPLETE"
@@ -66,6 +67,7 @@ func (c *cluster) runRestore(w *workload, target snapshot, isLast bool, inject f
 		requireNoError(c.t, err)
 		during.checkFencedWrites(replaced)
 		during.checkFencedIncrements(replaced)
+		c.checkReplacedPoints(w, during, start, replaced)
 		replaced, err = c.dumpSnapshot(outcome.SafetySnapshotID, w.Prefix)
 		requireNoError(c.t, err)
 		w.checkContents("safety snapshot "+outcome.SafetySnapshotID, keys, replaced, w.Final)
@@ -74,6 +76,38 @@ func (c *cluster) runRestore(w *workload, target snapshot, isLast bool, inject f
 	w.Final = actual
 	if isLast {
 		c.resendTransfers(w)
+	}
+}
+
+// checkReplacedPoints reads the last recovery points that were made during a restore, whose safety snapshot has replaced.
+func (c *cluster) checkReplacedPoints(w, during *workload, start time.Duration, replaced map[string]string) {
+	remainingCount := 3
+	for _, path := range c.listStatementPaths("*") {
+		point, isNew := c.readPoint(path, start)
+		if manifest := point.Statement.Manifest; !isNew || !manifest.IsReplaced || manifest.Kind == "safety" || remainingCount == 0 || c.isExpired(point) {
+			continue
+		}
+		remainingCount--
+		contents, err := c.dumpSnapshot(point.ID, w.Prefix)
+		requireNoError(c.t, err)
+		w.checkContents("the replaced recovery point "+point.ID, w.listKeys(), contents, w.Final)
+		point.Contents, err = c.dumpSnapshot(point.ID, during.Prefix)
+		requireNoError(c.t, err)
+		during.checkReplacedPoint(point, replaced)
+		c.statistics.recordEvent("checked cut during a restore", 0)
+	}
+}
+
+// checkReplacedPoint compares point with the writes of the light load. It omits the reads, which may be of the restored contents.
+func (r *record) checkReplacedPoint(point snapshot, replaced map[string]string) {
+	writes := &record{Lists: map[string][]operation{}, Final: replaced}
+	for key, operations := range r.Lists {
+		writes.Lists[key] = slices.DeleteFunc(slices.Clone(operations), func(sent operation) bool { return sent.Command[0] == "GET" })
+	}
+	writes.checkInstant(point)
+	r.Violations = append(r.Violations, writes.Violations...)
+	for _, group := range r.Bitmasks {
+		r.checkBitmaskRead(group, group.readContents("cut "+point.ID, point.Start, point.End, point.Contents), group.readContents("", 0, 0, replaced))
 	}
 }
 

@@ -139,10 +139,13 @@ func startLocalCluster(t *testing.T, options clusterOptions) *cluster {
 		s := &server{t: t, host: "127.0.0.1", volume: filepath.Join(directory, "server"+strconv.Itoa(index))}
 		requireNoError(t, os.Mkdir(s.volume, 0o700))
 		if options.isIsolated {
-			s.isolate(index)
-		} else if *tmpfsSize != "" {
+			s.createNamespace(index)
+		}
+		if *tmpfsSize != "" {
 			requireProgram(t, "mount", "-t", "tmpfs", "-o", "size="+*tmpfsSize, "tmpfs", s.volume)
 			t.Cleanup(func() { requireProgram(t, "umount", s.volume) })
+		} else if options.isIsolated {
+			s.createFileSystem()
 		}
 		formatPort := func(offset int) string { return net.JoinHostPort(s.host, strconv.Itoa(port+3*index+offset)) }
 		s.clientAddress, s.peerAddress, s.adminAddress = formatPort(0), formatPort(1), formatPort(2)

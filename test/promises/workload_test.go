@@ -67,20 +67,29 @@ func (w *workload) startAll(ctx context.Context) {
 	w.startClients(ctx, 4**clientScale, 4*time.Millisecond, w.stepList)
 	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepTransfer)
 	w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepPair)
-	w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepExpiry)
 	w.startClients(ctx, *clientScale, 30*time.Millisecond, w.stepMixedPipeline)
 	w.startClients(ctx, *clientScale, 40*time.Millisecond, w.stepTransferPipeline)
 	w.startClients(ctx, 2**clientScale, 40*time.Millisecond, w.stepDrain)
-	w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
 	w.startClients(ctx, *clientScale, 20*time.Millisecond, w.stepLastingRegister)
 	w.startClients(ctx, 2**clientScale, 20*time.Millisecond, w.stepPayment)
 	w.startClients(ctx, *clientScale, 100*time.Millisecond, w.stepLedgerRead)
 	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepIncrement)
 	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepBitmaskRead)
-	w.startClients(ctx, min(6, 3**clientScale), 8*time.Millisecond, w.stepTuple)
-	w.startClients(ctx, *clientScale, 40*time.Millisecond, w.stepTuplePipeline)
-	w.startClients(ctx, 2, 300*time.Millisecond, w.stepClusterScan)
 	w.startClients(ctx, *bulkWriterCount, 10*time.Millisecond, writeBulkValue)
+	w.UsesNoDueKeys = *checksOverdueKeys
+	if w.UsesNoDueKeys {
+		w.startClients(ctx, 2**clientScale, 20*time.Millisecond, w.stepUnreadExpiry)
+	} else {
+		w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepExpiry)
+		w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
+		w.startClients(ctx, min(6, 3**clientScale), 8*time.Millisecond, w.stepTuple)
+		w.startClients(ctx, *clientScale, 40*time.Millisecond, w.stepTuplePipeline)
+		w.startClients(ctx, 2, 300*time.Millisecond, w.stepClusterScan)
+		w.startClients(ctx, 12**clientScale, 8*time.Millisecond, w.stepExtension)
+	}
+	if *hasHeavyLoad {
+		w.startClients(ctx, 1, 30*time.Millisecond, writeHotKey)
+	}
 	// Consecutive names have related slots, so each probe searches for one in its own range of slots.
 	for index, startedCount := 0, 0; startedCount < probeCount; index++ {
 		if key := w.formatKey("probe", index); computeSlot(key)*probeCount/16384 == startedCount {

@@ -22,6 +22,9 @@ const (
 	// A repeated campaign waits between one and two times a delay that doubles within these bounds.
 	minElectionRetry = 80 * time.Millisecond
 	maxElectionRetry = 640 * time.Millisecond
+	// voteTimeout is how long a candidate waits for votes that may only be late. A vote needs a sync,
+	// and another campaign discards it. A voter with a slower log declares itself unavailable.
+	voteTimeout = stallTimeout
 	// leaderQueryInterval is how often an idle follower asks whether its leader still leads. The
 	// question repairs a lost resignation or commit notice, and shares a batch with node heartbeats.
 	leaderQueryInterval = 5 * time.Second
@@ -36,6 +39,8 @@ type electionTimer struct {
 	// retryTime is the earliest time of another campaign, and retryDelay is 0 before the first.
 	retryTime, retryDelay time.Duration
 	leaderQueryTime       time.Duration
+	// voteDeadline is when a candidate stops waiting for votes, or 0 once it should campaign again.
+	voteDeadline time.Duration
 }
 
 func (e *electionTimer) handleRoleChange(state *raft.SoftState, previousTerm uint64) {
@@ -70,6 +75,7 @@ func (e *electionTimer) handleRoleChange(state *raft.SoftState, previousTerm uin
 		if e.group == base.SystemGroup && e.lastLeader != 0 && e.hardState.Vote == uint64(e.lastLeader) {
 			e.retryDelay = maxElectionRetry // One slow sync must not cost the coordinator its role.
 		}
+		e.voteDeadline = e.core.now + voteTimeout
 		e.delayCampaign()
 	case previousLeader != 0:
 		e.armElectionTimer(electionStagger)
@@ -108,8 +114,9 @@ func (e *electionTimer) runElectionTimer() {
 		e.core.scheduleWait(max(campaignTime-e.core.now, waitInterval))
 		return
 	}
-	if e.lastWrite <= e.core.finishedWriteCount {
-		// Otherwise the previous vote is still being synced, and a new campaign would discard it.
+	isAwaitingVotes := e.role == raft.StateCandidate && e.core.now < e.voteDeadline
+	if e.lastWrite <= e.core.finishedWriteCount && !isAwaitingVotes {
+		// Otherwise a vote is still being synced or sent, and a new campaign would discard it.
 		for _, id := range e.membership.voters {
 			e.sendCommitNotice(id, e.log.appliedIndex)
 		}
@@ -152,8 +159,12 @@ func (e *electionTimer) forgetLeader() {
 }
 
 // handlePreVote runs before Raft sees the request, which it ignores while it has a leader.
-func (e *electionTimer) handlePreVote(from base.ReplicaID, lastIndex uint64) {
+func (e *electionTimer) handlePreVote(from base.ReplicaID, lastIndex, lastTerm uint64) {
 	e.sendCommitNotice(from, min(e.log.appliedIndex, lastIndex))
+	localIndex := e.log.getLastIndex()
+	if cmp.Or(cmp.Compare(lastTerm, e.getTermBound(localIndex)), cmp.Compare(lastIndex, localIndex)) < 0 {
+		e.voteDeadline = 0 // The sender's vote would have arrived first, and it cannot win with its older log.
+	}
 	switch {
 	case e.isLeader():
 		e.leadership.isQuiescent = false
@@ -210,6 +221,9 @@ func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
 		id := r.membership.findReplica(node)
 		if isUp && id != 0 {
 			r.clock.update(&r.membership, c.getClockOffset)
+		}
+		if id != 0 {
+			r.election.voteDeadline = 0
 		}
 		switch {
 		case r.isLeader() && id != 0:

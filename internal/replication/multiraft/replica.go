@@ -288,18 +288,22 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	switch {
 	case !r.screenMessage(message):
 		return
+	case message.Type == raftpb.MsgPreVote && r.role == raft.StateCandidate && r.lastWrite > r.core.finishedWriteCount:
+		return // The response would wait for the sync that elects this replica, and then depose it.
 	case message.Type == raftpb.MsgPreVote:
 		if senderTerm := message.Term - 1; r.isLeader() && message.Term > r.hardState.Term+1 {
 			// A leader that missed a membership change may know no live replica that could depose it.
 			r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(r.id), To: uint64(r.id), Term: senderTerm})
 			r.processOutput()
 		}
-		r.election.handlePreVote(from, message.Index)
+		r.election.handlePreVote(from, message.Index, message.LogTerm)
 	case message.Type == raftpb.MsgVoteResp && !message.Reject:
 		// Raft lets the other voters elect a candidate whose own term is not durable yet. After a crash,
 		// it could win that term again and give an index other contents, so votes wait for its log.
 		r.core.writeEntries(r, nil, false, []raftpb.Message{*message})
 		return
+	case message.Type == raftpb.MsgVoteResp && r.id < from:
+		r.election.voteDeadline = 0 // After a split vote, only one of the two candidates campaigns again.
 	case len(message.Entries) > 0 && r.backlog.mustDropEntries():
 		return // The leader sends the entries again after its next heartbeat or rejected append.
 	case message.Type == raftpb.MsgHeartbeatResp, message.Type == raftpb.MsgAppResp && message.Reject:

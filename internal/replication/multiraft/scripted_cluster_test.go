@@ -60,6 +60,8 @@ type scriptedNode struct {
 	// The tasks of blockedGroup, and blocked fetches and log writes, wait for the test.
 	blockedGroup                    base.GroupID
 	areFetchesBlocked, isLogBlocked bool
+	// Each log write takes syncDuration. The current one ends at syncEndTime.
+	syncDuration, syncEndTime time.Duration
 	// linkBytesPerSecond, unless 0, caps what the node sends. Its link has a queue until linkIdleTime.
 	linkBytesPerSecond, sentBytes int
 	linkIdleTime                  time.Duration
@@ -201,6 +203,9 @@ func (n *scriptedNode) runStep() {
 	n.Flush()
 	if n.HasLogWrite() && !n.isLogBlocked {
 		n.frames = append(n.frames, slices.Clone(n.TakeLogWrite()))
+		n.syncEndTime = n.cluster.now + n.syncDuration
+	}
+	if n.isWriting && !n.isLogBlocked && n.cluster.now >= n.syncEndTime {
 		n.FinishLogWrite(raftlog.Position(len(n.frames)-1) << 32)
 	}
 	n.tasks = slices.DeleteFunc(n.tasks, n.applyTask)

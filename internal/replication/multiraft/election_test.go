@@ -1,0 +1,83 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+const electionGroupCount = 16
+
+// waitForSuccessors waits until node 2 or 3 leads each group, and has applied an entry of its term.
+func (c *scriptedCluster) waitForSuccessors(timeout time.Duration) {
+	c.t.Helper()
+	c.runUntil(timeout, "a new leader of every group", func() bool {
+		return !slices.ContainsFunc(c.nodes[0].ordered, func(old *replica) bool {
+			return !slices.ContainsFunc(c.nodes[1:3], func(n *scriptedNode) bool {
+				r := n.replicas[old.group]
+				return r.isLeader() && r.getTermBound(r.log.appliedIndex) == r.hardState.Term
+			})
+		})
+	})
+}
+
+func (c *scriptedCluster) killNode(id base.NodeID) {
+	c.nodes[id-1].isDead = true
+	for _, n := range c.nodes {
+		n.inputs = append(n.inputs, func() { n.ReportPeerDown(id) })
+	}
+}
+
+func TestSlowSyncsDoNotRestartAnElection(t *testing.T) {
+	for _, syncDuration := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 700 * time.Millisecond} {
+		for _, isHandOver := range []bool{true, false} {
+			if isHandOver && syncDuration >= slowWriteDuration {
+				continue // The successor would find its own disk slow, and start a second hand-over.
+			}
+			t.Run(fmt.Sprintf("sync=%v,hand_over=%t", syncDuration, isHandOver), func(t *testing.T) {
+				c := newScriptedCluster(t, electionGroupCount)
+				for _, n := range c.nodes {
+					n.syncDuration = syncDuration
+				}
+				if isHandOver {
+					c.nodes[0].BeginHandOver()
+				} else {
+					c.killNode(1)
+				}
+				// The vote and the first entry each wait for a write in progress, and then for their own.
+				c.waitForSuccessors(4*syncDuration + 2*waitInterval)
+			})
+		}
+	}
+}
+
+func TestSlowCandidateIsNotDeposedByItsOnlyVoter(t *testing.T) {
+	const syncDuration = 200 * time.Millisecond
+	c := newScriptedCluster(t, electionGroupCount)
+	c.nodes[2].syncDuration = syncDuration
+	c.killNode(1)
+	c.waitForSuccessors(4*syncDuration + 2*waitInterval)
+}
+
+func TestSlowMessagesSplitAVoteAtMostOnce(t *testing.T) {
+	for _, delay := range []time.Duration{45 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := newScriptedCluster(t, electionGroupCount)
+			maxTerm := c.nodes[0].statuses[testGroup].Term + 2
+			c.getDelay = func(_, _ base.NodeID) time.Duration { return delay }
+			for _, n := range c.nodes {
+				n.linkBytesPerSecond = 1 << 30
+			}
+			c.killNode(1)
+			c.waitForSuccessors(time.Minute)
+			for group, status := range c.nodes[1].statuses {
+				if status.Term > maxTerm {
+					t.Errorf("term of %s = %d, expected at most %d", group, status.Term, maxTerm)
+				}
+			}
+		})
+	}
+}

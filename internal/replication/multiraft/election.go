@@ -231,6 +231,9 @@ func (c *Core) handlePeerChange(node base.NodeID, isUp bool) {
 			if !isUp {
 				r.node.ReportUnreachable(uint64(id))
 				r.lag.setCurrent(id, false)
+				if r.node.BasicStatus().LeadTransferee == uint64(id) {
+					r.node.TransferLeader(uint64(r.id)) // This aborts the transfer, which blocks proposals.
+				}
 			}
 		case !isUp && r.leader.Node() == node:
 			r.election.forgetLeader()

@@ -81,3 +81,13 @@ func TestSlowMessagesSplitAVoteAtMostOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderResumesWritesWhenItsSuccessorStops(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	leader := c.nodes[0]
+	c.isCut = isolateNode(2)
+	leader.SetTarget(testGroup, Target{Version: 1, Voters: listTestVoters(1, 2, 3), Leader: 2})
+	c.runUntil(time.Second, "the start of the hand-over", func() bool { return len(leader.ListStableGroups()) == 0 })
+	c.killNode(2)
+	c.mustWrite(leader, testGroup, 1)
+}

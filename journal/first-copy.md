@@ -51,6 +51,16 @@ rate by the clock, for 4 s at a time. The figures are medians over the seconds.
 On loopback, 1.5 times the quiet p99 is reached at about 70 MB/s. With the real pacer, that copy had not ended after 65 s, so it ran below 50 MB/s.
 **The goal is missed there, and no setting of the pacer would meet both halves.**
 
+Loopback makes the quiet latency unusually short. The same set-up therefore ran again with one worker (e379b2a), on another such machine, built with
+`-tags faults` and with every message between servers delayed by 1 ms. The rate is 12.7 GB over the time from request to COMPLETE.
+
+| Limit | MB/s a node | p99 before and during the copy, ms | Ratio |
+|---|---|---|---|
+| Fixed at 170 MB/s | 139 | 16.4, 21.2 | 1.29 |
+| The real pacer | 110 | 17.0, 23.6 | 1.39 |
+
+On the sampled node, the pacer's limit passed 150 MB/s after 4 s, and then mostly stayed above 200. Why the copy ran at half of that was not isolated.
+
 ## What else was tried
 
 These runs used a busy machine, 0.7 GB a node in memory, an export in a loop and a server that discards uploads. The limit alternated between 1 and 160 MB/s.

@@ -129,7 +129,10 @@ func (w *sequenceWorkload) sendWrite(p *process, group base.GroupID, isDone *boo
 				w.fail(fmt.Errorf("write %d got the reply of write %d", sent.id, shard.writes[count-1].id))
 			}
 			w.observe(shard, int(count))
-		} else if sent.isRefused = !errors.Is(proposal.Err, multiraft.ErrUnknown); sent.isRefused && sent.applyTime != never {
+			return
+		}
+		sent.isRefused = !errors.Is(proposal.Err, multiraft.ErrUnknown)
+		if sent.isRefused && sent.applyTime != never {
 			w.fail(fmt.Errorf("write %d was applied, and refused with: %w", sent.id, proposal.Err))
 		}
 	})
@@ -155,7 +158,8 @@ func (w *sequenceWorkload) sendRead(p *process, group base.GroupID, isDone *bool
 	expectedCount, count := shard.observedCount, readCount(p.getRecords(group))
 	confirmation := &multiraft.Confirmation{Group: group, Term: term}
 	confirmation.Done = multiraft.CompleterFunc(func() {
-		if *isDone = confirmation.Err == nil; !*isDone {
+		*isDone = confirmation.Err == nil
+		if !*isDone {
 			return
 		}
 		w.ReadCount++

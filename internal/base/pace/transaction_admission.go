@@ -21,9 +21,10 @@ type transactionAdmission struct {
 // Permit is one admitted transaction. Its methods do nothing for nil, for the zero value, and after the
 // first call. They must not be called concurrently.
 type Permit struct {
-	pacer     *Pacer
-	startTime time.Duration
-	holdCount uint32
+	pacer       *Pacer
+	startTime   time.Duration
+	holdCount   uint32
+	isPipelined bool
 }
 
 // AdmitTransaction admits one transaction before any work is done for it, or returns ErrOverloaded.
@@ -44,7 +45,7 @@ func (p *Pacer) AdmitTransaction(isPipelined bool, beforeWait func()) (Permit, e
 		case isExempt:
 			return Permit{}, nil
 		case isCounted:
-			return Permit{pacer: p, startTime: now, holdCount: p.gate.holdCount.Load()}, nil
+			return Permit{pacer: p, startTime: now, holdCount: p.gate.holdCount.Load(), isPipelined: isPipelined}, nil
 		case !mayWait:
 			refusedWritesCounter.Inc()
 			return Permit{}, ErrOverloaded
@@ -83,7 +84,7 @@ func (p *Permit) Finish(isDecided bool) {
 		delay = max(delay, a.limit.lastDelay) // Replication continues behind the gate, while its clock stands still.
 	}
 	a.limit.wallTime = wallTime
-	a.limit.finish()
+	a.limit.finish(p.isPipelined)
 	a.limit.observeDelay(now, delay, isDecided)
 	a.mutex.Unlock()
 	if isDecided && !hasMetBarrier {
@@ -100,5 +101,5 @@ func (p *Permit) Cancel() {
 	p.pacer = nil
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.limit.finish()
+	a.limit.finish(p.isPipelined)
 }

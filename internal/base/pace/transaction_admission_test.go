@@ -44,7 +44,7 @@ func (n *nodeModel) runLoad(duration time.Duration, countArrivals func() int) (r
 			minDelay += time.Duration(len(n.running)/n.capacity) * time.Millisecond
 		}
 		for count := 0; count < n.capacity && len(n.running) > 0 && n.now-n.running[0].startTime >= minDelay; count++ {
-			n.limit.finish()
+			n.limit.finish(true)
 			n.limit.observeDelay(n.now, n.now-n.running[0].startTime, true)
 			result.delays, n.running = append(result.delays, n.now-n.running[0].arrivalTime), n.running[1:]
 		}
@@ -134,4 +134,23 @@ func TestClosedGateCausesNoRefusalOfTransactions(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestUnpipelinedReserveOutlastsAFallingLimit(t *testing.T) {
+	var limit transactionLimit
+	for range initialBurstCount {
+		limit.tryStart(0, true)
+	}
+	limit.saturation = saturation{endTime: time.Second, overloadLimit: minOverloadCount}
+	admittedCount := 0
+	for limit.tryStart(0, false) {
+		admittedCount++
+	}
+	if admittedCount != unpipelinedReserve {
+		t.Errorf("%d admitted beside stalled pipelines, expected %d", admittedCount, unpipelinedReserve)
+	}
+	limit.finish(false)
+	if !limit.tryStart(0, false) {
+		t.Error("a finished transaction did not return its share of the reserve")
+	}
 }

@@ -12,8 +12,8 @@ const (
 	// delay exceeds slowDelay, because a node with a low rate would reach the timeouts before the limit.
 	minBurstCount, initialBurstCount = 2048, 3072
 	slowDelay                        = 500 * time.Millisecond
-	// unpipelinedReserve is added to the limit for a connection with no request in progress, so that
-	// deep pipelines cannot starve it.
+	// Connections with no request in progress can always run unpipelinedReserve transactions, so that deep
+	// pipelines cannot starve them, even after the limit has fallen below the count of stalled transactions.
 	unpipelinedReserve = 512
 	// saturationWaitTimeout is the start of a saturation, during which the excess waits and is not refused.
 	saturationWaitTimeout = 90 * time.Millisecond
@@ -66,7 +66,8 @@ type saturation struct {
 // limit is overload, and the lower overload limit applies until the refusals end. journal/overload.md has
 // the measurements.
 type transactionLimit struct {
-	activeCount int
+	// activeCount includes unpipelinedCount.
+	activeCount, unpipelinedCount int
 	// wallTime is the Unix time, which the caller sets before observeDelay.
 	wallTime   time.Duration
 	saturation saturation
@@ -112,7 +113,7 @@ func (l *transactionLimit) tryStart(now time.Duration, isPipelined bool) bool {
 	if !isPipelined {
 		limit += unpipelinedReserve
 	}
-	if l.activeCount >= limit {
+	if l.activeCount >= limit && (isPipelined || l.unpipelinedCount >= unpipelinedReserve) {
 		l.extendSaturation(now)
 		return false
 	}
@@ -120,6 +121,9 @@ func (l *transactionLimit) tryStart(now time.Duration, isPipelined bool) bool {
 		l.round, l.roundStart = transactionRound{}, now // Idle time is not part of a rate.
 	}
 	l.activeCount++
+	if !isPipelined {
+		l.unpipelinedCount++
+	}
 	return true
 }
 
@@ -130,11 +134,14 @@ func (l *transactionLimit) extendSaturation(now time.Duration) {
 	l.saturation.endTime = now + 2*l.getRoundDuration()
 }
 
-func (l *transactionLimit) finish() {
+func (l *transactionLimit) finish(isPipelined bool) {
 	if l.activeCount == 0 {
 		panic("a permit was released twice")
 	}
 	l.activeCount--
+	if !isPipelined {
+		l.unpipelinedCount--
+	}
 }
 
 // observeDelay records a transaction that finished at now. One that was not decided has timed out or

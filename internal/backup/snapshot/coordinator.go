@@ -89,14 +89,18 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	c.runScrubSchedule()
 }
 
-// readClock uses the time of the system group's majority if this node's is far from it. Otherwise one
-// wrong clock could misdate cuts, and expire every recovery point.
 func (c *coordinator) readClock() catalog.Clock {
+	return readClockPair(c.getMonotonicTime, c.readWallTime)
+}
+
+// readWallTime uses the time of the system group's majority if this node's is far from it. Otherwise one
+// wrong clock could misdate cuts, and expire every recovery point.
+func (c *coordinator) readWallTime() time.Time {
 	wallTime := fault.Now()
 	if millis, isKnown := c.config.Host.GetTimeMillis(base.SystemGroup); isKnown && wallTime.Sub(time.UnixMilli(millis)).Abs() > maxClockError {
 		wallTime = time.UnixMilli(millis)
 	}
-	return catalog.Clock{Monotonic: c.getMonotonicTime(), Wall: wallTime.UTC()}
+	return wallTime.UTC()
 }
 
 // describeCluster lists the nodes that are down, slow or short of CPU last, so that they are no relays. They may still lead shards.

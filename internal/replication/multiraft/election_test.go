@@ -91,3 +91,33 @@ func TestLeaderResumesWritesWhenItsSuccessorStops(t *testing.T) {
 	c.killNode(2)
 	c.mustWrite(leader, testGroup, 1)
 }
+
+func TestDepartingLeaderHandsOverAlthoughEveryDiskIsSlow(t *testing.T) {
+	startSlowCluster := func(t *testing.T) *scriptedCluster {
+		c := newScriptedCluster(t, 1)
+		for _, n := range slices.Backward(c.nodes) {
+			n.syncDuration = 2 * slowWriteDuration
+			c.runFor(5 * time.Second)
+		}
+		if leader := c.nodes[0].statuses[testGroup].Leader; leader != 1 {
+			t.Fatalf("leader = %d, expected 1", leader)
+		}
+		return c
+	}
+	t.Run("stop", func(t *testing.T) {
+		c := startSlowCluster(t)
+		c.nodes[0].BeginHandOver()
+		c.runUntil(3*time.Second, "the end of the hand-over", c.nodes[0].IsHandOverDone)
+		if leader := c.nodes[0].statuses[testGroup].Leader; leader < 2 {
+			t.Fatalf("leader after the hand-over = %d, expected 2 or 3", leader)
+		}
+	})
+	t.Run("drain", func(t *testing.T) {
+		c, voters := startSlowCluster(t), listTestVoters(2, 3, 4)
+		must(t, c.nodes[3].CreateReplica(testGroup, voters[2], nil, CompleterFunc(func() {})))
+		for _, n := range c.nodes {
+			n.SetTarget(testGroup, Target{Version: 1, Voters: voters, Leader: 2})
+		}
+		c.runUntil(time.Minute, "the removal of node 1", func() bool { return slices.Equal(c.nodes[1].statuses[testGroup].Voters, voters) })
+	})
+}

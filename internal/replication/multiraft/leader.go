@@ -67,7 +67,7 @@ func (c *Core) BeginHandOver() {
 // another voter that could lead.
 func (c *Core) IsHandOverDone() bool {
 	return !slices.ContainsFunc(c.ordered, func(r *replica) bool {
-		hasSuccessor := slices.ContainsFunc(r.membership.voters, c.canLead) && r.membership.hasQuorum(c.isUp)
+		hasSuccessor := slices.ContainsFunc(r.membership.voters, c.canLeadAsFallback) && r.membership.hasQuorum(c.isUp)
 		return hasSuccessor && (r.isLeader() || r.leader == 0 || r.proposals.hasUndecidedProposal())
 	})
 }
@@ -238,9 +238,14 @@ func (l *leadership) transferLeadership(budget *int) bool {
 	}
 	var successor base.ReplicaID
 	voters := l.membership.voters
+	canLead := l.core.canLead
+	hasFastSuccessor := slices.ContainsFunc(voters, func(id base.ReplicaID) bool { return isTargeted(id) && l.core.canLead(id) })
+	if (l.core.isHandingOver || isReplaced) && !hasFastSuccessor {
+		canLead = l.core.canLeadAsFallback
+	}
 	for offset := range voters {
 		id := voters[(offset+l.getSuccessorOffset())%len(voters)]
-		if id == l.id || !l.core.canLead(id) || !isIneligible && !isTargeted(id) || !l.isCurrent(id) || !slices.Contains(l.lag.currentVoters, id) {
+		if id == l.id || !canLead(id) || !isIneligible && !isTargeted(id) || !l.isCurrent(id) || !slices.Contains(l.lag.currentVoters, id) {
 			continue
 		}
 		// The network and the disk of a rebuilding node are busy. As a follower it delays no commit.

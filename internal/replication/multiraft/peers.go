@@ -36,12 +36,14 @@ const (
 	// flagUnavailable means that the sender is starting, or that its disk is stalled.
 	flagUnavailable
 	flagDiskFull
-	// flagHandingOver means that the sender is stopping, or that its disk is too slow to lead.
+	// flagHandingOver means that the sender is stopping.
 	flagHandingOver
 	// flagNeedsPeer asks the receiver for heartbeats.
 	flagNeedsPeer
 	// flagRebuilding means that the sender is receiving or applying what it missed while it was down.
 	flagRebuilding
+	// flagSlowDisk means that the sender should lead only where no voter has a faster disk.
+	flagSlowDisk
 	knownPeerFlags = 1<<iota - 1
 )
 
@@ -124,6 +126,10 @@ func (t *peerTable) isUpWithout(id base.ReplicaID, excluded peerFlags) bool {
 func (t *peerTable) isWritable(id base.ReplicaID) bool { return t.isUpWithout(id, flagDiskFull) }
 
 func (t *peerTable) canLead(id base.ReplicaID) bool {
+	return t.isUpWithout(id, flagDiskFull|flagHandingOver|flagSlowDisk)
+}
+
+func (t *peerTable) canLeadAsFallback(id base.ReplicaID) bool {
 	return t.isUpWithout(id, flagDiskFull|flagHandingOver)
 }
 
@@ -134,8 +140,11 @@ func (t *peerTable) getLocalFlags() (flags peerFlags) {
 	if t.core.isDiskFull {
 		flags |= flagDiskFull
 	}
-	if t.core.isHandingOver || t.core.now < t.core.slowDiskUntil {
+	if t.core.isHandingOver {
 		flags |= flagHandingOver
+	}
+	if t.core.now < t.core.slowDiskUntil {
+		flags |= flagSlowDisk
 	}
 	if t.core.now < t.core.rebuildingUntil {
 		flags |= flagRebuilding

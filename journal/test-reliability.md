@@ -76,3 +76,54 @@ lasting extra keys; it would miss ones that vanish within 200 ms.
 
 Those demos ran four at a time on each VM, partly beside the test suite. Another 34 ran out of time or left transfers undecided, on nine VMs. The one whose log I read, at a load average of 60 to 80, completed no snapshot.
 That is the known weakness on [saturated cores](barrier-under-saturation.md).
+
+## Elections on a stalled machine
+
+Four failures looked like a busy machine: "shard has no leader" in a rolling restart and in a test without any node fault, restores that
+outlasted their 90 s, and a drain that kept two leaderships for 90 s. The first two logs came from the same eight seconds, while a
+benchmark had priority. I first suspected paced catch-up and `/readyz`, but a restarted replica counts as catching up until its leader finds it current.
+
+The scripted cluster, with a duration for each sync, showed that elections multiplied a stall. These are the longest times without a
+serving leader among 16 groups under writes, in ms of simulated time, with the number of terms:
+
+| Case | Before | After |
+|---|---|---|
+| Hand-over, syncs of 45 ms | 184 (1) | 184 (1) |
+| Hand-over, syncs of 100 ms | 3,065 (8) | 404 (1) |
+| Hand-over, syncs of 700 ms | 12,618 (8) | 2,804 (1) |
+| Hand-over, messages take 100 ms | 1,587 (4) | 507 (1) |
+| Crash, one survivor syncs in 400 ms | 7,129 (8) | 2,314 (2) |
+| Crash, messages take 45 ms | 1,366 (4) | 710 (2) |
+| Crash, messages take 200 ms | 8,244 (7) | 3,165 (3) |
+| Either, messages take 700 ms | None in 15 s | **None in 9 s** |
+
+| Fault | Fix | Test |
+|---|---|---|
+| A candidate campaigned again after 80 to 160 ms, and so discarded votes that were being synced. | It waits for up to 2 s. | `TestSlowSyncsDoNotRestartAnElection` |
+| It granted a pre-vote while its own vote was being synced, which deposed it once it had won. | It ignores that request. | `TestSlowCandidateIsNotDeposedByItsOnlyVoter` |
+| Two candidates split the vote repeatedly. With only the first two fixes, the crash with 45 ms messages took 3,582 ms. | The one with the lower id campaigns again. | `TestSlowMessagesSplitAVoteAtMostOnce` |
+| A hand-over to a node that went down blocked proposals until Raft's timeout of 1 s. Found by reading. | The leader aborts it. | `TestLeaderResumesWritesWhenItsSuccessorStops` |
+| A node with a slow log declined leaderships like a stopping one. With every disk slow, a drain waited, and SIGTERM handed nothing over. | A slow disk has its own flag, and such a node is the last choice. | `TestDepartingLeaderHandsOverAlthoughEveryDiskIsSlow` |
+
+On real processes with 500 ms added to each sync, two drains had not ended after 90 s. With the last fix, two took 22 and 24 s.
+
+### The restores were slow
+
+With 14 clusters on one core, 84 of 84 restores passed. With 32, syncs took about a second, and four restores outlasted the test in
+SAFETY_SNAPSHOT or STARTING. Three of those had reached STARTING in their last half minute, and the restores that were still running when the
+load fell completed. Seven rolled back, because a shard could not be fenced in 10 s. No restore was seen to hang, and the code bounds
+both the attempts of the safety snapshot and the wait for the new leaders. With syncs of 1 to 2 s, restores still roll back after the election fixes.
+
+The starved processes probably slowed the disk themselves: an unrelated `fsync` took 0.8 to 1.5 s, and 0.2 to 0.4 s just after they got more cores.
+Such runs belong on tmpfs.
+
+### What remains
+
+- A hand-over takes up to four syncs, and a waiting write is refused after 100 ms. A client with four attempts therefore fails a write if
+  the hand-over takes about 400 ms. With 20 clusters on five busy cores and 30 ms added to each sync, writes failed in 8 of 10 rolling restarts before
+  the first three fixes and in **5 of 10** after them. Processes were up to 330 ms late there. A longer wait would break the bound of 100 ms.
+- In three of the four failures that I traced, a voter deposed a candidate that was 200 ms or more late. A longer wait of voters was not
+  tried: the short one replaces a successor with a stalled disk in 96 ms.
+- With a round trip of over a second, a new leader probably fails its first quorum check.
+- In 5 of 32 starved rolling restarts, with and without the fixes, nodes stayed marked slow and leaderships did not even out within 90 s.
+  In one, three of four nodes were marked. The limit of a third is kept in the memory of one coordinator term, which is the likely cause.

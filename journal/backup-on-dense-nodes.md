@@ -53,3 +53,28 @@ Four nodes with 12,000 shards of one replica, counted by SeaweedFS for a minute 
 | Idle, both intervals off | 0 | 24 | 23 | 0 |
 
 The idle barriers cost the coordinator about 0.3 CPU-seconds a minute.
+
+## The soak (2823af6)
+
+One node with one replica, 10.3 GB and `--memory 1GiB` ran for two hours, with its sstables evicted from the page cache. It took 1,250 transfers and about
+1,600 overwrites a second, and a snapshot every 23 s, to SeaweedFS. The recovery window and the retention of ids were 5 minutes, and six snapshots were kept.
+The machine also ran other work. Each cell is the maximum of its period, except that the uploads are cumulative and the load average is a mean.
+
+| Minutes | To COMPLETE, s (median) | RSS, MiB | Longest chain | Chain / live | Disk / live | Repository / live | Objects | Uploaded / changed | Load average |
+|---|---|---|---|---|---|---|---|---|---|
+| 0-10 | 4.1 (0.5) | 894 | 87 | 1.08 | 1.27 | 1.08 | 352 | 1.03 | 77 |
+| 10-20 | 2.9 (0.4) | 893 | 177 | 1.18 | 1.51 | 1.36 | 604 | 1.88 | 52 |
+| 20-30 | 1.3 (0.4) | 924 | 109 | 1.27 | 1.68 | 1.37 | 637 | 1.87 | 75 |
+| 30-40 | 1.0 (0.4) | 923 | 124 | 1.36 | 1.64 | 1.45 | 747 | 1.89 | 51 |
+| 40-50 | 0.8 (0.5) | 889 | 115 | 1.45 | 1.61 | 1.54 | 848 | 1.92 | 106 |
+| 50-60 | 3.3 (0.5) | 920 | 118 | 1.54 | 1.62 | 1.64 | 952 | 1.93 | 82 |
+| 60-70 | 2.4 (0.4) | 912 | 119 | 1.55 | 1.61 | 2.33 | 1038 | 3.17 | 139 |
+| 70-80 | 1.2 (0.5) | 886 | 195 | 1.11 | 1.59 | 1.97 | 1073 | 3.08 | 67 |
+| 80-90 | 15.6 (0.7) | 909 | 193 | 1.20 | 1.57 | 1.28 | 1145 | 2.94 | 229 |
+| 90-100 | 12.5 (1.4) | 923 | 119 | 1.29 | 1.58 | 1.40 | 1195 | 2.85 | 580 |
+| 100-110 | 2.0 (0.7) | 920 | 122 | 1.38 | 1.58 | 1.48 | 1283 | 2.78 | 196 |
+| 110-120 | 6.7 (0.8) | 924 | 142 | 1.47 | 1.57 | 1.57 | 1385 | 2.70 | 380 |
+
+Memory and disk use are level, and the chains went through one cycle of new bases. **The number of objects did not level off**; I did not list which
+kinds grew. No snapshot of 307 failed. Their p99 of 12.2 s misses the goal of 10: the slowest fell into the minutes in which other work made a log sync take
+0.5 s or more. Nine were verified. The run predates the changes in this file.

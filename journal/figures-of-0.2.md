@@ -28,7 +28,7 @@ Four dense VMs under the payment load, to S3, in one run ([backup-on-dense-nodes
 |---|---|---|
 | Request to COMPLETE in 10 s at p99, also during a rebuild, merge or scrub, and after a bulk load | At most 1.8 s. During the bulk load itself 11.4 s. In the soak 12.2 s at p99, on an overloaded machine. | Met on the VMs |
 | The hourly cut within 1 s | 18 ms | Met |
-| A lost site loses the last 10 s, at p99 | 5.3 s; 21 s during the bulk load | Met |
+| A lost site loses the last 10 s, at p99 | 5.3 s; 21 s during the bulk load. On 400 servers at 300,000 transfers/s, 11.1 s. | Met on the dense nodes |
 | Write p99 1.1 times that without backup | 84 against 96 ms, with much noise | Met |
 | First copy at 150 MB/s a node, with p99 within 1.5 times | 33 MB/s on the VMs, which lack CPU time. 110 MB/s at 1.39 times on one machine with a 2 ms round trip ([first-copy.md](first-copy.md)). | Missed |
 | Peak within 10% with recovery points | 2% lower on the mean of three pairs, and 15% in the worst | Met on the mean |

@@ -12,8 +12,12 @@ import (
 )
 
 const (
-	// pingDelay is the silence after which IsSuspected pings a node, and the period of further pings.
+	// pingDelay is the silence after which IsSuspected pings a node, and the period of further pings
+	// while they have to dial.
 	pingDelay = 40 * time.Millisecond
+	// connectedPingInterval is that period on an open connection, which loses none. Hundreds of nodes can
+	// be waiting for one that is overloaded.
+	connectedPingInterval = time.Second
 	// suspicionDelay is how long a node may stay silent after the first ping.
 	suspicionDelay = 120 * time.Millisecond
 	// suspicionExpiry is the gap between calls after which earlier silence no longer counts.
@@ -25,6 +29,8 @@ type silenceDetector struct {
 	frameCount uint64
 	// firstPingTime is zero until a ping was sent in the current silence.
 	pollTime, nextPingTime, firstPingTime time.Time
+	// sendTime is when the last ping of the current silence was sent on an open connection.
+	sendTime time.Time
 }
 
 // poll takes the number of frames that the peer has sent so far.
@@ -40,6 +46,19 @@ func (d *silenceDetector) poll(now time.Time, frameCount uint64) (mustPing, isSu
 	return mustPing, !d.firstPingTime.IsZero() && now.Sub(d.firstPingTime) >= suspicionDelay
 }
 
+// takeSend reports whether a due ping must be sent.
+func (d *silenceDetector) takeSend(now time.Time, isConnected bool) bool {
+	switch {
+	case !isConnected:
+		d.sendTime = time.Time{}
+	case now.Sub(d.sendTime) < connectedPingInterval:
+		return false
+	default:
+		d.sendTime = now
+	}
+	return true
+}
+
 // IsSuspected reports whether node is probably dead, frozen or cut off: the last dial failed, or
 // it sends nothing on lane although it was pinged. It never blocks. Call it every 10 to 25 ms while
 // waiting for node, because only these calls send the pings.
@@ -50,9 +69,10 @@ func (t *Transport) IsSuspected(lane Lane, node base.NodeID) bool {
 	}
 	link.mu.Lock()
 	mustPing, isSuspected := link.silence.poll(now, link.receivedFrameCount.Load())
+	mustSend := mustPing && link.silence.takeSend(now, link.current != nil)
 	hasDialFailed := link.current == nil && link.dialBackoff > 0 && now.Sub(link.dialFailedAt) < link.dialBackoff+pingDelay
 	link.mu.Unlock()
-	if mustPing {
+	if mustSend {
 		link.send(frame{framePing, make([]byte, 8)}) // No Warm waits for sequence 0.
 	}
 	if isSuspected && mustPing {

@@ -23,10 +23,10 @@ const (
 	// replyTimeout exceeds the 1.5 s after which a live server answers UNKNOWN.
 	replyTimeout     = 2500 * time.Millisecond
 	watchdogInterval = 250 * time.Millisecond
-	backoffStep      = 5 * time.Millisecond
-	maxBackoff       = 50 * time.Millisecond
-	// The backoff of a request that an overloaded server refuses doubles up to maxOverloadBackoff.
-	maxOverloadBackoff = time.Second
+	// The delay before a resend doubles from minBackoff to maxBackoff. With a constant one, an open loop
+	// sends a shard without a leader a hundred times its load.
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = time.Second
 	// defaultConnectionCount is divided between the nodes if ConnectionsPerNode is 0.
 	defaultConnectionCount = 48
 )
@@ -171,9 +171,7 @@ func (c *Client) handleReply(batch *Batch, request *Request, reply resp.Reply) {
 		request.IsAmbiguous = true
 		c.requestLazyRefresh()
 	case fields[0] == "TRYAGAIN" && strings.Contains(text, pace.ErrOverloaded.Error()):
-		limit := min(4*backoffStep<<min(request.RetryCount, 10), maxOverloadBackoff)
-		c.retryAfter(limit/2+rand.N(limit/2), request, errors.New(text))
-		return
+		// The leader is right.
 	case fields[0] == "TRYAGAIN" || fields[0] == "LOADING":
 		c.requestLazyRefresh()
 	case fields[0] == "CLUSTERDOWN":
@@ -185,15 +183,12 @@ func (c *Client) handleReply(batch *Batch, request *Request, reply resp.Reply) {
 	c.retry(request, errors.New(text))
 }
 
-func (c *Client) retry(request *Request, cause error) {
-	c.retryAfter(min(time.Duration(request.RetryCount+1)*backoffStep, maxBackoff), request, cause)
-}
-
-// retryAfter resends request after backoff, or ends it with cause. It does both in another
+// retry resends request after a backoff, or ends it with cause. It does both in another
 // goroutine, because an OnDone that sends again would otherwise recurse without limit.
-func (c *Client) retryAfter(backoff time.Duration, request *Request, cause error) {
+func (c *Client) retry(request *Request, cause error) {
+	limit := min(minBackoff<<min(request.RetryCount, 10), maxBackoff)
 	request.RetryCount++
-	time.AfterFunc(backoff, func() {
+	time.AfterFunc(limit/2+rand.N(limit/2), func() {
 		var batch Batch
 		switch {
 		case c.ctx.Err() != nil:

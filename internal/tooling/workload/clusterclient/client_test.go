@@ -150,3 +150,10 @@ func TestKeyCountSurvivesAChangeOfLeader(t *testing.T) {
 		t.Errorf("key count = %d, %v, expected 7", keyCount, err)
 	}
 }
+
+func TestUnavailableShardCausesFewResends(t *testing.T) {
+	address := startCountingServer(t, new(atomic.Int64), func([]byte) string { return "-TRYAGAIN Not applied: no leader\r\n" })
+	if _, request := sendWrite(t, Options{Addresses: []string{address}}, time.Second); request.RetryCount > 7 {
+		t.Errorf("%d resends in 1 s, expected at most 7", request.RetryCount)
+	}
+}

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -20,12 +22,24 @@ const (
 	minLoadedNodeCount = 8
 	minLoadedRate      = 1000
 	// Only the slowest of each nodesPerCPUBound nodes can become CPU-bound at one time.
+	// At most twice as many are CPU-bound in all, because each adds to the load of its followers.
 	nodesPerCPUBound = 20
+	// A node is saturated if its goroutines wait saturatedRatio times as long, and at least minSaturatedDelay.
+	saturatedRatio    = 5
+	minSaturatedDelay = time.Millisecond
 	// A flag is set after flagSetDelay above its threshold, and cleared after flagClearDelay below half of it.
 	// Each change moves leaderships, which redirects clients.
 	flagSetDelay   = 5 * time.Second
 	flagClearDelay = 10 * time.Minute
 )
+
+// computeSaturatedDelay returns the scheduler delay from which a node counts as saturated.
+func computeSaturatedDelay(delays map[base.NodeID]time.Duration) time.Duration {
+	if len(delays) < minLoadedNodeCount {
+		return math.MaxInt64
+	}
+	return max(saturatedRatio*slices.Sorted(maps.Values(delays))[len(delays)/2], minSaturatedDelay)
+}
 
 // flagTimers holds, for each flag that the measurements contradict, the elapsed time at which it changes.
 type flagTimers[Key comparable] struct{ current, previous map[Key]time.Duration }
@@ -98,13 +112,24 @@ func (d *loadDetector) updateNodes(editor *topology.Editor, observed Observation
 	slices.Sort(delays)
 	// The followers of a node that is down carry its load only until it returns.
 	isComparable := len(delays) >= minLoadedNodeCount && !slices.ContainsFunc(editor.Nodes, func(node *topology.Node) bool { return node.IsDown })
+	freeCount := max(2*len(editor.Nodes)/nodesPerCPUBound, 1)
+	for _, node := range editor.Nodes {
+		if node.IsCPUBound {
+			freeCount--
+		}
+	}
 	for _, node := range editor.Nodes {
 		ratio := 0.0
 		if isComparable && rates[node.ID] >= minLoadedRate && (node.IsCPUBound || observed.SchedulerDelays[node.ID] >= delays[len(delays)-max(len(delays)/nodesPerCPUBound, 1)]) {
 			ratio = float64(observed.SchedulerDelays[node.ID]) / max(cpuBoundRatio*float64(delays[len(delays)/2]), float64(minCPUBoundDelay))
 		}
-		if isCPUBound := d.nodes.computeFlag(node.ID, node.IsCPUBound, ratio, elapsed); isCPUBound != node.IsCPUBound {
-			editor.UpdateNode(node.ID, func(node *topology.Node) { node.IsCPUBound = isCPUBound })
+		isCPUBound := d.nodes.computeFlag(node.ID, node.IsCPUBound, ratio, elapsed) && (node.IsCPUBound || freeCount > 0)
+		if isCPUBound == node.IsCPUBound {
+			continue
 		}
+		if isCPUBound {
+			freeCount--
+		}
+		editor.UpdateNode(node.ID, func(node *topology.Node) { node.IsCPUBound = isCPUBound })
 	}
 }

@@ -115,3 +115,41 @@ func TestBurstOfBackgroundWorkIsNoShortageOfCPU(t *testing.T) {
 		}
 	}
 }
+
+func TestSaturatedNodeKeepsItsLeadershipsWhenProbesTimeOut(t *testing.T) {
+	for delay, isExcluded := range map[time.Duration]bool{200 * time.Microsecond: true, 4 * time.Millisecond: false} {
+		m := newManagerModel(12, 360)
+		observed := m.observeTargets()
+		for _, node := range m.Nodes {
+			observed.SchedulerDelays[node.ID] = 150 * time.Microsecond
+		}
+		observed.SchedulerDelays[5] = delay
+		observed.Health[2], observed.Health[3] = NodeHealth{UnreachableNodes: []base.NodeID{5}}, NodeHealth{UnreachableNodes: []base.NodeID{5}}
+		m.planChanges(observed)
+		if m.GetNode(5).IsPartitioned != isExcluded {
+			t.Errorf("IsPartitioned = %t with a scheduler delay of %v", !isExcluded, delay)
+		}
+	}
+}
+
+func TestAtMostATenthOfTheNodesAreCPUBound(t *testing.T) {
+	m := newManagerModel(30, 900)
+	for ; m.elapsed < 5*time.Minute; m.elapsed += 5 * time.Second {
+		observed := m.observeTargets()
+		for id, shard := range m.Shards {
+			observed.ShardUsage[id].WritesPerSecond, observed.Leaderships[id].Node = 170, shard.PreferredLeader
+			observed.SchedulerDelays[shard.PreferredLeader] = 100 * time.Microsecond
+		}
+		observed.SchedulerDelays[base.NodeID(1+m.elapsed/(20*time.Second))] = time.Millisecond
+		m.planChanges(observed)
+	}
+	count := 0
+	for _, node := range m.Nodes {
+		if node.IsCPUBound {
+			count++
+		}
+	}
+	if count != 3 {
+		t.Errorf("%d of 30 nodes are CPU-bound after 15 were slow in turn, expected 3", count)
+	}
+}

@@ -59,11 +59,13 @@ func (o Observations) AddLeaderships(current *topology.Topology, node base.NodeI
 	}
 }
 
-// listDeadLinks returns the pairs of nodes that are up and cannot reach each other, sorted.
+// listDeadLinks returns the pairs of nodes that are up and cannot reach each other, sorted. It omits
+// saturated nodes: their probes time out by chance, and their leaderships would saturate their followers.
 func (o Observations) listDeadLinks(current *topology.Topology) (links []topology.Link) {
+	saturatedDelay := computeSaturatedDelay(o.SchedulerDelays)
 	for node, health := range o.Health {
 		for _, peer := range health.UnreachableNodes {
-			if current.IsUp(node) && current.IsUp(peer) {
+			if current.IsUp(node) && current.IsUp(peer) && max(o.SchedulerDelays[node], o.SchedulerDelays[peer]) < saturatedDelay {
 				links = append(links, topology.NewLink(node, peer))
 			}
 		}

@@ -5,7 +5,7 @@ passes through user-space tunnels on the same cores, and single VMs lost up to 2
 takes 1,250 transfers and 1,250 GETs a second, with `--memory 8GiB`, `--transaction-retention 15s`, three zones and no TLS. The data fits in
 memory. The repository is SeaweedFS. Packets are counted at the tunnel, and latencies are in ms. Each row is one run.
 
-**400 servers were not run.** One such run could be paid for, and it was kept for code that is clean on 100.
+The later runs on 100 and 400 servers are in [collapse-at-400-servers.md](collapse-at-400-servers.md).
 
 ## 24 servers (314436c)
 

@@ -24,6 +24,8 @@ type testCluster struct {
 	now           time.Duration
 	packets       []func()
 	prefersLinear bool
+	// hasReplicaSets makes a broadcast reach three consecutive nodes.
+	hasReplicaSets bool
 	// packetCount counts the packets that were sent.
 	packetCount int
 }
@@ -45,6 +47,9 @@ type testNode struct {
 	// If isThrottled is set, packets to the node stay in inbox until the test delivers them.
 	isThrottled bool
 	inbox       []queuedPacket
+	// isLeaderless stops the node from serving its shard.
+	isLeaderless    bool
+	sentPacketCount int
 	// outdatedLeaders overrides the leaders that this node knows.
 	outdatedLeaders map[base.GroupID]base.NodeID
 }
@@ -200,6 +205,9 @@ func (n *testNode) GetApplied() storage.Applied                { return storage.
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }
 
 func (n *testNode) GetLeader(group base.GroupID) base.NodeID {
+	if n.isLeaderless && base.NodeID(group.Shard()) == n.id {
+		return 0
+	}
 	if leader, found := n.outdatedLeaders[group]; found {
 		return leader
 	}
@@ -222,6 +230,9 @@ func (n *testNode) ConfirmLeadership(_ base.GroupID, _ uint64, done func(error))
 }
 
 func (n *testNode) ListReplicaNodes(group base.GroupID) []base.NodeID {
+	if first := base.NodeID((group.Shard()-1)/3*3 + 1); n.hasReplicaSets && int(first)+2 <= len(n.nodes) {
+		return []base.NodeID{first, first + 1, first + 2}
+	}
 	return []base.NodeID{base.NodeID(group.Shard())}
 }
 
@@ -261,6 +272,7 @@ func (n *testNode) TryExtendProposal(_ base.GroupID, command []byte, extend func
 func (n *testNode) Send(to base.NodeID, packet []byte) {
 	packet = slices.Clone(packet)
 	n.packetCount++
+	n.sentPacketCount++
 	if receiver := n.nodes[to-1]; receiver.isThrottled {
 		receiver.inbox = append(receiver.inbox, queuedPacket{n.id, packet})
 		return

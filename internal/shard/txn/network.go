@@ -19,7 +19,7 @@ const (
 	deferredSendTimeout = time.Second
 
 	// resendTimeout is how long a request stays unanswered before it is repeated to all replicas. It
-	// doubles once, so that overload creates little work.
+	// doubles once, and getBackoff extends it in a large cluster.
 	resendTimeout = 250 * time.Millisecond
 	// electionResendTimeout replaces resendTimeout while a shard seems to have no leader.
 	electionResendTimeout = 60 * time.Millisecond
@@ -63,12 +63,20 @@ type lateAnswer struct{ sendTime, answerTime time.Duration }
 // outboxKey is a node id followed by one byte for the receiving role.
 type outboxKey uint64
 
+func newOutboxKey(node base.NodeID, receiver roleIndex) outboxKey {
+	return outboxKey(node)<<8 | outboxKey(receiver)
+}
+
 type outbox struct {
 	node base.NodeID
 	// deferred has the messages that join the next packet, or are sent at deferredDeadline.
 	packet, deferred []byte
 	deferredDeadline time.Duration
 	isDeferring      bool
+	// hasReservedToken means that a token of sendRateLimited is taken for the packet at deferredDeadline.
+	hasReservedToken bool
+	// bucketFullTime is when the token bucket has resendBurstCount tokens again.
+	bucketFullTime time.Duration
 }
 
 func newNetwork(node base.NodeID, role roleIndex, environment Environment) *network {
@@ -97,7 +105,7 @@ func (n *network) getServingReplica(group base.GroupID) (replica *kv.Replica, te
 }
 
 func (n *network) getOutbox(node base.NodeID, receiver roleIndex) *outbox {
-	key := outboxKey(node)<<8 | outboxKey(receiver)
+	key := newOutboxKey(node, receiver)
 	box := n.outboxes[key]
 	if box == nil {
 		box = &outbox{node: node}
@@ -142,6 +150,10 @@ func (n *network) openPacket(box *outbox) {
 	if len(box.packet) == 0 {
 		box.packet, box.deferred = append(append(box.packet, packetVersion), box.deferred...), resetBuffer(box.deferred, sharedRetainedBytes/len(n.outboxes))
 		n.unsent = append(n.unsent, box)
+		if box.hasReservedToken && n.now < box.deferredDeadline {
+			box.bucketFullTime -= n.getResendInterval() // The messages join another packet.
+		}
+		box.hasReservedToken = false
 	}
 }
 
@@ -205,12 +217,16 @@ func (n *network) isKnownSuspect(group base.GroupID) bool {
 	return isSuspect
 }
 
-// broadcast reaches the leader of a group without knowing it.
-func (n *network) broadcast(sent *message) {
+// broadcast reaches the leader of a group without knowing it. Some replica is sent the message within delay.
+func (n *network) broadcast(sent *message) (delay time.Duration) {
 	sent.flags |= flagBroadcast
-	for _, to := range n.ListReplicaNodes(sent.group) {
-		n.send(to, sent)
+	for index, to := range n.ListReplicaNodes(sent.group) {
+		replicaDelay := n.sendRateLimited(to, sent)
+		if index == 0 || replicaDelay < delay {
+			delay = replicaDelay
+		}
 	}
+	return delay
 }
 
 func (n *network) sendToLeader(sent *message) {
@@ -270,8 +286,9 @@ func (n *network) deliver(d *delivery, sent *message) {
 	if d.sendCount == 0 {
 		d.firstSendTime = n.now
 	}
+	var sendDelay time.Duration
 	if d.target == 0 || (d.sendCount > 0 && d.target == previousTarget) {
-		n.broadcast(sent)
+		sendDelay = n.broadcast(sent)
 	} else {
 		n.send(d.target, sent)
 	}
@@ -280,6 +297,7 @@ func (n *network) deliver(d *delivery, sent *message) {
 	} else if d.isLeaderChanging {
 		timeout = electionResendTimeout << min(max(d.sendCount-2, 0), 3)
 	}
+	timeout = max(sendDelay+timeout, n.getBackoff(d))
 	d.sendCount, d.isRefused = d.sendCount+1, false
 	d.resendTime = n.now + timeout + time.Duration(len(sent.operations))*resendTimePerByte
 }
@@ -323,6 +341,9 @@ func (n *network) handleRefusal(d *delivery, reply *message) (needsResend bool) 
 // noteAnswer learns the leader of group from the answer to a request.
 func (n *network) noteAnswer(d *delivery, group base.GroupID, from base.NodeID) {
 	d.isLeaderChanging = false
+	if d.sendCount > 1 || d.target == 0 {
+		n.refundResendToken(from, roleParticipant)
+	}
 	if n.now-d.firstSendTime >= resendTimeout/2 && from == d.target {
 		n.lateAnswers[group] = lateAnswer{d.firstSendTime, n.now}
 	} else {

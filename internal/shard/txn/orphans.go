@@ -96,9 +96,12 @@ func (o *orphanSearch) searchShard(replica *kv.Replica, shard *searchedShard) {
 func (n *network) sendInquiry(group base.GroupID, pending *kv.Pending, probeFields inquiry, isBroadcast bool) {
 	probeFields.node, probeFields.vote = n.node, grant{group, pending.Sequence}
 	sent := message{kind: messageInquire, group: findGroup(group, pending.Key.Slot, n.GetShardCount()), key: pending.Key, id: pending.ID, inquiry: probeFields}
-	if isBroadcast {
+	switch {
+	case isBroadcast:
 		n.broadcast(&sent)
-	} else {
+	case probeFields.probeNumber == 0:
+		n.sendToLeaderRateLimited(&sent)
+	default:
 		n.sendToLeader(&sent)
 	}
 }

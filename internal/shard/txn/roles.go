@@ -125,6 +125,7 @@ func (r *participantRole) receivePacket(from base.NodeID, packet []byte) error {
 		case messageQuery:
 			r.participant.handleQuery(from, received)
 		case messageAnswer:
+			r.network.refundResendToken(from, roleCoordinator)
 			r.prober.handleAnswer(received)
 		case messageRead, messageEndRead:
 			r.readServer.handleRequest(from, received)

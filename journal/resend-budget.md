@@ -44,3 +44,15 @@ All with 2 ms for each node:
 - The peak is still up to 1.8 times the normal rate.
 - On 400 nodes, a request that has used both tokens during an election finds the new leader up to 1 s later, unless the topology names it first. After a long outage, an old attempt can keep its intents for about 3 s more.
 - A shard that was silent still costs each coordinator one attempt with the stage-last schedule.
+
+## Real processes
+
+48 local nodes with 1,440 shards took 3,000 payments a second, and two replicas of one set were frozen for about 30 s. The table has the transaction packets a
+second that the other 45 nodes sent, in one run each. At this size a bucket gains a token every 120 ms, so it limits little.
+
+| | Normal | 5 s after the freeze | 20 s after | Clients stopped | 3 s after the thaw |
+|---|---|---|---|---|---|
+| a993e70 | 9,417 | 13,015 | 15,084 | 4,759 | 0 |
+| 7903ee0, which also has the load generator's backoff | 9,364 | 10,953 | 12,129 | 2,995 | 8 |
+
+Both builds then completed a snapshot with the right total, so this run does not reproduce the collapse.

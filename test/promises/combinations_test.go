@@ -94,7 +94,7 @@ func startCombinations(t *testing.T) *combinations {
 
 func (c *combinations) runRounds() {
 	t, transitions := c.t, map[string]func(*workload){"restore": c.restoreRecentCut, "recover": c.recoverLostShards, "fork": c.startFromCopies,
-		"drill": c.restoreIntoAnotherCluster, "replicas": c.checkReplicas}
+		"drill": c.restoreIntoAnotherCluster, "replicas": c.checkReplicas, "dbsize": c.checkKeyCount}
 	for round := 0; round < *roundCount && !t.Failed(); round++ {
 		w := c.runCombinedRound(strings.Split(*faultNames, ","))
 		c.previous = w

@@ -81,6 +81,7 @@ var faults = map[string]fault{
 	"partition-link": func(_ *cluster, faultedNode, other *server) {
 		partitionServers([]*server{faultedNode}, []*server{other})
 	},
+	"congested-link":    congestLink,
 	"partition-one-way": partitionOneWay,
 	"partition-random":  partitionRandomly,
 	"power-loss":        func(_ *cluster, faultedNode, _ *server) { cutPower(faultedNode) },

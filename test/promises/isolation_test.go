@@ -132,6 +132,16 @@ func partitionRandomly(c *cluster, _, _ *server) {
 	}
 }
 
+// congestLink limits the rate at which faultedNode sends, while other restarts and catches up.
+func congestLink(c *cluster, faultedNode, other *server) {
+	faultedNode.requireIsolation()
+	rate := fmt.Sprint(2+rand.N(20), "mbit")
+	requireProgram(c.t, "tc", "-n", faultedNode.namespace, "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", rate, "burst", "64k", "latency", "1s")
+	defer requireProgram(c.t, "tc", "-n", faultedNode.namespace, "qdisc", "delete", "dev", "eth0", "root")
+	restartServers(syscall.SIGKILL, other)
+	waitDuringFault()
+}
+
 // shutDownVolume stops the file system without flushing its journal. What was not synced is lost, and every later write and sync fails with EIO.
 func (s *server) shutDownVolume() {
 	s.requireIsolation()

@@ -115,7 +115,7 @@ func (s *statistics) recordEvent(name string, latency time.Duration) {
 func (s *statistics) recordReply(command string, result reply, latency time.Duration) {
 	class, outcome := "write", "success"
 	switch command {
-	case "GET", "MGET", "PTTL", "SCAN", "CLUSTERSCAN", "PREFIXSCAN":
+	case "GET", "MGET", "PTTL", "SCAN", "CLUSTERSCAN", "PREFIXSCAN", "DBSIZE":
 		class = "read"
 	case "TXN":
 		class = "TXN"

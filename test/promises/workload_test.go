@@ -86,6 +86,7 @@ func (w *workload) startAll(ctx context.Context) {
 		w.startClients(ctx, *clientScale, 40*time.Millisecond, w.stepTuplePipeline)
 		w.startClients(ctx, 2, 300*time.Millisecond, w.stepClusterScan)
 		w.startClients(ctx, 12**clientScale, 8*time.Millisecond, w.stepExtension)
+		w.startClients(ctx, 1, time.Second, func(c *client) { sumKeyCounts(c) })
 	}
 	if *hasHeavyLoad {
 		w.startClients(ctx, 1, 30*time.Millisecond, writeHotKey)

@@ -67,7 +67,7 @@ tenants. Once one is late by 40 ms or more, every other node and every client se
 |---|---|---|
 | Each node pinged a silent peer every 40 ms | By the code, up to 10,000 a second | One a second on an open connection |
 | The generator resent every 50 ms for 10 s | 14.6 million resends | Exponential backoff. The table above is from after this change: an open loop still multiplies the load. |
-| Undecided attempts and their intents are asked about without a limit | The doubled packets of healthy nodes. 104 shards still had no leader 8 s after the clients had stopped. | Not part of the patched build |
+| Undecided attempts and their intents are asked about without a limit | The doubled packets of healthy nodes. 104 shards still had no leader 8 s after the clients had stopped. | A token bucket for each destination, added later ([resend-budget.md](resend-budget.md)) |
 | Probes of a saturated node timed out, and counted as dead links | 29 and 46 dead links, and nodes that led 57 to 67 shards | Links of a saturated node are ignored. |
 | Nodes were marked CPU-bound in turn | 84 of 400 | At most a tenth |
 

@@ -32,6 +32,16 @@ The three SET loads shared a cluster with the default retention, and the three o
 
 The median of the pipelined SETs is 10% below that of 697fce8, inside its range. Four pairs of 10 s at 9a94996 had a ratio of 0.99 per CPU-second.
 
+## Scenarios
+
+Another VM of that size. Its CPUs waited for their host for at most 12 s in a round. Scenarios that are not listed ran once, and the page has their figures.
+
+| Scenario | Figure | Stillpoint | Peer |
+|---|---|---|---|
+| `peers/transfers` | Per second | 65,411; 73,556; 68,523 | 25,115; 24,728; 23,982 |
+| | Per CPU-second | 4,507; 4,661; 4,477 | 1,600; 1,565; 1,549 |
+| | p99, ms | 14.3; 12.9; 13.4 | 55.0; 55.6; 58.3 |
+
 ## A discarded series
 
 The same series first ran on 2020797, on a VM whose CPUs waited for their host for 421 to 1,749 s a round. A SET at 2,000 a second had a p99 of 15 to 43 ms in both

@@ -13,7 +13,19 @@ Unless a row says otherwise, figures are from an idle 32-core VM with one disk, 
 
 ## Result
 
-**All three goals are missed.** At b3bb3ea, without reclaiming ids, 512 in flight gave 61,100; 58,700 a second. The peak was 195,000 at 7,930 per CPU-second, and the ratio of the p99s 2.18.
+**All three goals are missed.** These runs of 373704a reclaim ids, which the earlier figures did not, and include the changes to apply and replication
+([runs-of-0.2.md](runs-of-0.2.md)).
+
+| | Before | 373704a | Goal |
+|---|---|---|---|
+| 512 in flight, thousands a second | 55 | 64.7; 60.0; 66.5 | 110 |
+| Its p99, ms | 18 | 15.0; 15.8; 15.3 | 12 |
+| 8,192 in flight, thousands a second | 148 | 206; 181; 140 | 400 |
+| Per CPU-second | 6,200 | 8,370; 7,230; 6,370 | 18,000 |
+| p99 over a SET's | 2.14 | 2.68; 2.03; 2.06 | 2 |
+
+The Core is no longer the limit of the peak. The servers then use 22 to 25 of the 32 cores, beside the generator. In a profile of fa06237, apply had 55% of a node's CPU time,
+the two roles 12%, flushing and sorting memtables 11%, the front end 5% and the readers of peers 4%.
 
 ## Limits
 
@@ -63,6 +75,7 @@ be late, so they did not change. They leave out the order of a connection, which
 | Actions join the command that still waits: a prototype, on a busy machine with a tmpfs | 512, 50,000 accounts | 56.3; 56.3; 54.1 and 61.8; 59.6; 59.4 | 5,410; 5,600; 5,560 and 6,410; 6,160; 6,210 |
 | The same as committed (da32b5b), on that machine | 512, 20,000 accounts | 48.1; 54.3 and 44.2; 54.6 | 5,300; 5,500 and 5,450; 5,950 |
 | | And half on a merchant | 43.9; 40.8 and 41.1; 41.4 | 4,990; 4,650 and 4,610; 4,770 |
+| 373704a without and with da32b5b, on the idle machine, reclaiming ids | 512 | 51.5; 60.2; 62.8 and 64.7; 60.0; 66.5 | 3,830; 4,080; 4,060 and 4,520; 3,970; 4,440 |
 
 An entry had three commands, because a role flushes several times during one sync. I estimated their cost at 5% and almost did not try to merge them.
 
@@ -79,7 +92,7 @@ dozens of functions. That is why I split it.
 |---|---|---|
 | Huge pages for the heap, by `MADV_COLLAPSE` of resident regions four times a second | A random load fell from 320 to 195 ns in a C program | With 512 in flight: 43.7; 59.3 thousand a second against 61.1; 58.7, at 2 to 5% more per CPU-second. With 8,192: 102; 171 against 131; 195. A huge page that the host has not backed yet took 6 ms to touch, which probably stalls the node. |
 | Write the payer's shard directly and last, which saves one intent of three | An eighth less work in apply | 137; 173 thousand a second against 131; 195, at 6,460; 7,200 per CPU-second against 6,090; 7,930. The first of each pair had a disturbed host. |
-| No resends on a timer, behind a capped network | Less work during an overload | 58% of the peak and 992 `UNKNOWN`, against 65% and 80. Without withdrawals too: 49% and 1,599. One run each of `overload/capped-network` for 7 s, on a busy machine. |
+| No resends on a timer, behind a capped network | Less work during an overload | 58% of the peak and 992 `UNKNOWN`, against 65% and 80. Without withdrawals too: 49% and 1,599. One run each of `overload/capped-network` for 7 s, on a busy machine. Three nodes hid the cost of resends in a large cluster ([resend-budget.md](resend-budget.md)). |
 
 ## What was not built
 
@@ -95,3 +108,4 @@ dozens of functions. That is why I split it.
 An orderly change of leader delayed a few transfers by up to 950 ms on VMs. On a quiet machine with 18 nodes I saw only 54 ms, but reading found two timers, and each has a
 test that failed. A request whose second resend also found no leader waited 500 ms; the waits are now 60, 60, 120, 240 and 480 ms. A new leader's first inquiry about an
 inherited intent went only to the home's last known leader, and the next followed after 300 ms; it now goes to all replicas. The runs on VMs were not repeated.
+Both changes send more broadcasts while leaders change. They were in the build that [collapsed on 400 servers](collapse-at-400-servers.md), and their share in that is unknown.

@@ -26,6 +26,7 @@ func init() {
 		mutant{"staging waits for predecessors", txn + "coordinator.go", "(job.unorderedCount == 0 && (job.schedule", "(true && (job.schedule", pipelineTests},
 		mutant{"speculative failure is repeated", txn + "coordinator.go", "if source.isSpeculative || job.isRecovered {", "if job.isRecovered {", pipelineTests},
 		mutant{"vote follows its predecessors", txn + "order.go", "if group == target && earlier.phase == phaseVoting {", "if false {", pipelineTests},
+		mutant{"increment cannot overtake across an expiry", kv + "votes.go", "case outcome.isExpiring:", "case false:", pipelineTests},
 		mutant{"single-shard transaction stays in its term", txn + "roles.go", "term != action.key.Term {", "term == 0 {", pipelineTests},
 		mutant{"full disk still logs outcomes", txn + "proposer.go", "proposed.finishingBytes > 0 &&", "false &&", pipelineTests},
 		mutant{"guard follows waiters", kv + "escrow.go", "keyLock != nil && keyLock.hasEarlierWaiter(self)", "keyLock != nil && false", pipelineTests},

@@ -178,7 +178,7 @@ func (p *pipeline) resolvePredecessors(successor *call) {
 	request := &successor.transaction
 	for _, earlier := range successor.predecessors {
 		if pending := p.findInRing(earlier.sequence); pending != nil && pending.started != nil {
-			request.Predecessors = append(request.Predecessors, txn.Predecessor{Transaction: pending.started, Slot: earlier.slot})
+			request.Predecessors = append(request.Predecessors, txn.Predecessor{Transaction: pending.started, Slot: earlier.slot, IsCommutative: earlier.isCommutative})
 		}
 	}
 }

@@ -113,7 +113,9 @@ type fakeStore struct {
 	// transactionIDs and predecessorIDs describe the transactions that have begun.
 	transactionIDs map[*txn.Transaction]string
 	predecessorIDs map[string][]string
-	shardCount     int
+	// overtakingEvents describes their commutative predecessors, and their operations with MayOvertake.
+	overtakingEvents []string
+	shardCount       int
 }
 
 type heldCall struct {
@@ -237,7 +239,16 @@ func (f fakeTransactions) Begin(request *txn.Request) *txn.Transaction {
 		id := string(request.ID)
 		f.transactionIDs[started] = id
 		for _, predecessor := range request.Predecessors {
-			f.predecessorIDs[id] = append(f.predecessorIDs[id], f.transactionIDs[predecessor.Transaction])
+			if predecessor.IsCommutative {
+				f.overtakingEvents = append(f.overtakingEvents, id+" follows "+f.transactionIDs[predecessor.Transaction])
+			} else {
+				f.predecessorIDs[id] = append(f.predecessorIDs[id], f.transactionIDs[predecessor.Transaction])
+			}
+		}
+		for _, step := range request.Steps {
+			if step.MayOvertake {
+				f.overtakingEvents = append(f.overtakingEvents, id+" flags "+string(step.Key))
+			}
 		}
 	})
 	writes := map[string]string{}

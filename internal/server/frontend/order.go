@@ -62,6 +62,8 @@ type unrecordedWrite struct{ hash, sequence uint64 }
 type predecessor struct {
 	sequence uint64
 	slot     base.Slot
+	// isCommutative is as in txn.Predecessor.
+	isCommutative bool
 }
 
 // orderTracker makes the pipelined commands of one connection take effect on each key in request
@@ -164,11 +166,17 @@ func (t *orderTracker) followRun(call *call, use keyUse, run keyRun, finishedSeq
 		return
 	}
 	slot := base.ComputeSlot(call.transaction.Steps[use.operationIndex].Key)
-	addPredecessor := func(sequence uint64) { call.predecessors = append(call.predecessors, predecessor{sequence, slot}) }
+	addPredecessor := func(sequence uint64) {
+		call.predecessors = append(call.predecessors, predecessor{sequence, slot, false})
+	}
 	if use.access == accessBound {
 		visitCalls(max(run.lastOrdered, finishedSequence+1), addPredecessor)
 	} else if run.lastOrdered > finishedSequence {
 		addPredecessor(run.lastOrdered)
+	}
+	if use.access == accessIncrement && run.access == accessIncrement {
+		call.transaction.Steps[use.operationIndex].MayOvertake = true
+		call.predecessors = append(call.predecessors, predecessor{run.last, slot, true})
 	}
 }
 

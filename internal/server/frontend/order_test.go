@@ -92,6 +92,17 @@ func TestBoundsAndIncrementsListTheirPredecessors(t *testing.T) {
 	})
 }
 
+func TestIncrementAfterAnIncrementMayOvertake(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		f.connect().send("TXN 1 INCRBY a 1", "TXN 2 INCRBY b 1 INCRBY a 1", "TXN 3 INCRBY a 1", "TXN 4 IFGE a 1 INCRBY a -1", "TXN 5 INCRBY a 1")
+		f.expectHeld(5)
+		if actual, expected := fmt.Sprintf("%q", f.store.overtakingEvents), `["2 follows 1" "2 flags a" "3 follows 2" "3 flags a"]`; actual != expected {
+			t.Fatalf("overtakingEvents = %s, expected %s", actual, expected)
+		}
+	})
+}
+
 // The first debit is answered early, as by TRYAGAIN. Only it links the second debit to the credit.
 func TestAnsweredTransactionStaysAPredecessorUntilEarlierOnesFinish(t *testing.T) {
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {

@@ -17,6 +17,8 @@ type evaluation struct {
 	effects []record.Effect
 	// isBlocked means that the outcome depends on pending intents or on earlier waiters.
 	isBlocked bool
+	// isExpiring means that the key of an operation with MayOvertake has an expiry in the future.
+	isExpiring bool
 	// failure is the error reply with the lowest rank, or nil. See StatusFailed.
 	failure     []byte
 	failureRank uint64
@@ -105,6 +107,9 @@ func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
 		}
 		m.deleteValueRecord(effect.Key)
 		value, found = record.Value{}, false
+	}
+	if found && value.ExpiresAtMillis != 0 && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.MayOvertake }) {
+		outcome.isExpiring = true
 	}
 	if hasHolders && effect.Kind.IsEscrow() {
 		counter, _ := parseCounter(value, found)

@@ -196,7 +196,7 @@ func formatResult(result Result) string {
 		recorded, _ := record.DecodeTransaction(result.Payload)
 		return fmt.Sprintf("%s %d%s", [...]string{"none", "aborted", "committed", "failed", "staged"}[recorded.Outcome], recorded.Attempt.Sequence, recorded.Failure)
 	default:
-		return [...]string{"", "waiting", "conflict", "fenced", "watch failed", "prepared", "committed", "", "", "reclaimed", "out of order", "too large"}[result.Status]
+		return [...]string{"", "waiting", "conflict", "fenced", "watch failed", "prepared", "committed", "", "", "reclaimed", "out of order", "too large", "expiring"}[result.Status]
 	}
 }
 

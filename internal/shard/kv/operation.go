@@ -86,8 +86,11 @@ const (
 
 // Operation is one parsed and validated command. All of its keys are in one slot.
 type Operation struct {
-	Code  Code
-	Flags Flags
+	Code Code
+	// MayOvertake marks an increment of a TXN that can reach its shard before an earlier increment of
+	// Key from the same connection. A vote on it is StatusExpiring if Key has an expiry.
+	MayOvertake bool
+	Flags       Flags
 	// position is the index of a decoded TXN operation in its TXN.
 	position     uint16
 	Key          []byte

@@ -41,6 +41,9 @@ const (
 	StatusOutOfOrder
 	// StatusTooLarge means that the operations would write too much, and were not applied.
 	StatusTooLarge
+	// StatusExpiring is like StatusConflict, because the key of an operation with MayOvertake has an
+	// expiry. A repeated request gets StatusConflict.
+	StatusExpiring
 )
 
 // Result is the outcome of one command or action.
@@ -74,7 +77,7 @@ func ReadResult(decoder *base.Decoder) Result {
 		Status: Status(decoder.ReadUint8()), Slot: base.Slot(decoder.ReadUvarint() % base.SlotCount),
 		Number: decoder.ReadUvarint(), Payload: decoder.ReadBytes(),
 	}
-	if result.Status > StatusTooLarge {
+	if result.Status > StatusExpiring {
 		decoder.FailUnknown("result status", uint64(result.Status))
 	}
 	return result

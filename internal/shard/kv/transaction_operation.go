@@ -65,10 +65,34 @@ func AppendTransactionOperation(buffer []byte, operation *Operation, position in
 	return binary.AppendVarint(base.AppendBytes(base.AppendBytes(buffer, operation.Key), operation.Value), operation.Integer)
 }
 
+// overtakeFlag stores Operation.MayOvertake in the first byte of an encoded TXN operation.
+const overtakeFlag = 0x80
+
+// AppendFlaggedOperation is like AppendTransactionOperation, and also encodes operation.MayOvertake.
+func AppendFlaggedOperation(buffer []byte, operation *Operation, position int) []byte {
+	start := len(buffer)
+	buffer = AppendTransactionOperation(buffer, operation, position)
+	if operation.MayOvertake {
+		buffer[start] |= overtakeFlag
+	}
+	return buffer
+}
+
+// RemoveOvertakeFlags returns a copy of the valid operations in encoded without Operation.MayOvertake.
+func RemoveOvertakeFlags(encoded []byte) []byte {
+	decoder, result := base.NewDecoder(encoded), make([]byte, 0, len(encoded))
+	operations := readTransactionOperations(&decoder, make([]Operation, 0, 4))
+	for index := range operations {
+		result = AppendTransactionOperation(result, &operations[index], int(operations[index].position))
+	}
+	return result
+}
+
 // readTransactionOperations appends the operations up to the end of the input to operations.
 func readTransactionOperations(decoder *base.Decoder, operations []Operation) []Operation {
 	for count := 0; decoder.Len() > 0; count++ {
-		number, position := decoder.ReadUint8(), decoder.ReadUvarint()
+		firstByte, position := decoder.ReadUint8(), decoder.ReadUvarint()
+		number := firstByte &^ overtakeFlag
 		if number == 0 || int(number) > len(TransactionSyntaxes) {
 			decoder.FailUnknown("transaction operation", uint64(number))
 			break
@@ -78,6 +102,7 @@ func readTransactionOperations(decoder *base.Decoder, operations []Operation) []
 		}
 		operations = append(operations, Operation{
 			Code: TransactionSyntaxes[number-1].Code, position: uint16(position), Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Integer: decoder.ReadVarint(),
+			MayOvertake: firstByte&overtakeFlag != 0,
 		})
 	}
 	return operations

@@ -198,6 +198,34 @@ func TestVoteFollowsItsPredecessors(t *testing.T) {
 	follow("committed", 4, 1)
 }
 
+func TestOvertakingIncrementIsRefusedOnlyBeforeAnExpiry(t *testing.T) {
+	p := newReplicaPair(t)
+	applyFlagged := func(expected string, number int, text string) {
+		t.Helper()
+		action := newTestAction(number, ActionWrite, text)
+		action.Operations[0] |= overtakeFlag
+		p.expectResult(expected, p.applyAction(action))
+	}
+	p.expect("OK", newSet("a", "6", FlagExpireAfter, 50))
+	applyFlagged("expiring", 1, "INCRBY a 1")
+	applyFlagged("committed", 2, "INCRBY b 1 INCRBY a 1")
+
+	// A waiter that is refused cancels its successor.
+	p.act("prepared", 3, ActionPrepare, "IFEQ a 7")
+	applyFlagged("waiting", 4, "INCRBY a 1")
+	successor := newTestAction(5, ActionWrite, "IFGE a 8")
+	successor.Predecessors = []AttemptKey{getTestAttempt(4)}
+	p.expectResult("waiting", p.applyAction(successor))
+	p.commit(3)
+	p.expectResumed("expiring", "conflict")
+
+	p.timeMillis += 50
+	applyFlagged("conflict", 1, "INCRBY a 1")
+	applyFlagged("committed", 6, "INCRBY a 1")
+	p.expectRead("1 1", "a b")
+	p.expectNothingPending()
+}
+
 func TestOutcomeChangesOnlyItsOwnStagedRecord(t *testing.T) {
 	p := newReplicaPair(t)
 	act := func(expected string, kind ActionKind, sequence uint64, outcome record.Outcome) {

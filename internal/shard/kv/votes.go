@@ -72,6 +72,9 @@ func (m *Machine) tryVote(c *command, self *waiter) (result Result, isBlocked bo
 	outcome := m.evaluateOperations(c.operations, self)
 	stored := record.Intent{Effects: outcome.effects}
 	switch {
+	case outcome.isExpiring:
+		m.storeVote(&c.action, &record.Intent{State: record.VoteRefused})
+		return Result{Status: StatusExpiring}, false
 	case outcome.isBlocked:
 		return Result{}, true
 	case outcome.failure != nil:

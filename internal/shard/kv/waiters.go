@@ -169,7 +169,17 @@ func (m *Machine) resumeWaiters(changed []*lock) {
 			m.removeWaiter(first, result)
 			changed = append(changed, first.locks...)
 		}
+		if result.Status == StatusExpiring {
+			m.refuseWaiters(first.appendSuccessorSequences(nil), StatusConflict)
+		}
 	}
+}
+
+func (w *waiter) appendSuccessorSequences(sequences []uint64) []uint64 {
+	for _, successor := range w.successors {
+		sequences = append(sequences, successor.sequence)
+	}
+	return sequences
 }
 
 // resumeAllWaiters continues the commands that an earlier entry left for lack of output space.
@@ -206,9 +216,7 @@ func (m *Machine) refuseWaiters(sequences []uint64, status Status) {
 		if action := &refused.command.action; action.Kind == ActionPrepare || action.Kind == ActionWrite {
 			m.storeVote(action, &record.Intent{State: record.VoteRefused})
 		}
-		for _, successor := range refused.successors {
-			sequences = append(sequences, successor.sequence)
-		}
+		sequences = refused.appendSuccessorSequences(sequences)
 		changed = append(changed, refused.locks...)
 	}
 	m.resumeWaiters(changed)

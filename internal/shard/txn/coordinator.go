@@ -90,6 +90,10 @@ func (c *coordinator) tryStart(job *Transaction) {
 	if job.idOwner != nil {
 		return
 	}
+	if job.hasExpiringKey && job.pendingIncrementCount > 0 {
+		job.hasStarted = false // Only backlogTimeout bounds this wait.
+		return
+	}
 	term, isServing := c.GetServingTerm(job.group)
 	if !isServing {
 		c.refuse(job, multiraft.ErrNotLeader)
@@ -100,6 +104,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 		return
 	}
 	isExecuted := job.isSingleShard() && c.visitPredecessors(job, func(earlier *Transaction, _ base.GroupID) bool { return earlier.phase == phaseExecuting })
+	isExecuted = isExecuted && job.canFollowIncrementsInLog()
 	c.planAttempt(job)
 	if !isExecuted && !c.mayStart(job) {
 		return
@@ -118,6 +123,9 @@ func (c *coordinator) tryStart(job *Transaction) {
 	job.attemptCount, job.attemptTime = job.attemptCount+1, c.now
 	job.key.Sequence, job.key.Term, job.key.Coordinator, job.term = c.allocateSequence(), term, c.node, term
 	c.jobs.addJob(job)
+	if isExecuted || job.pendingIncrementCount == 0 {
+		job.disableOvertaking()
+	}
 	if isExecuted {
 		job.phase = phaseExecuting
 		action := kv.Action{Kind: kv.ActionExecute, Key: job.key, ID: job.id, Digest: job.digest, Operations: job.parts[0].operations}
@@ -306,6 +314,9 @@ func (c *coordinator) recordVote(job *Transaction, source *part, result kv.Resul
 		} else if job.failure == nil || result.Number < job.failure.Number {
 			job.failure = new(result)
 		}
+	case kv.StatusExpiring:
+		source.state, job.hasExpiringKey = partRefused, true
+		job.conflictCount++
 	case kv.StatusFenced:
 		job.cause = kv.ErrLoading
 		fallthrough

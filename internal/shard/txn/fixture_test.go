@@ -83,6 +83,18 @@ type testConnection struct {
 	increments map[string][]*Transaction
 }
 
+// followIncrements sets MayOvertake in operations, and returns the commutative predecessors.
+func (c *testConnection) followIncrements(operations []kv.Operation) (predecessors []Predecessor) {
+	for index, operation := range operations {
+		isGuarded := slices.ContainsFunc(operations, func(other kv.Operation) bool { return other.Code.IsGuard() && slices.Equal(other.Key, operation.Key) })
+		if earlier := c.increments[string(operation.Key)]; operation.Code == kv.CodeIncrement && !isGuarded && len(earlier) > 0 {
+			operations[index].MayOvertake = true
+			predecessors = append(predecessors, Predecessor{earlier[len(earlier)-1], base.ComputeSlot(operation.Key), true})
+		}
+	}
+	return predecessors
+}
+
 func (c *testConnection) orderTransaction(transaction *Transaction, operations []kv.Operation) {
 	if c.lastGuards == nil {
 		c.lastGuards, c.increments = map[string]*Transaction{}, map[string][]*Transaction{}
@@ -97,7 +109,7 @@ func (c *testConnection) orderTransaction(transaction *Transaction, operations [
 		}
 		for _, predecessor := range earlier {
 			if predecessor != transaction {
-				transaction.Predecessors = append(transaction.Predecessors, Predecessor{predecessor, base.ComputeSlot(operation.Key)})
+				transaction.Predecessors = append(transaction.Predecessors, Predecessor{predecessor, base.ComputeSlot(operation.Key), false})
 			}
 		}
 	}
@@ -105,8 +117,10 @@ func (c *testConnection) orderTransaction(transaction *Transaction, operations [
 
 func (c *testCluster) begin(connection *testConnection, id string, operations []kv.Operation, done func(kv.Reply, error)) {
 	n := c.findNode([]byte(id))
+	operations = slices.Clone(operations)
+	predecessors := connection.followIncrements(operations)
 	transaction := NewTransaction(n.machine.GetGroup(), len(c.nodes), []byte(id), operations)
-	transaction.Done = done
+	transaction.Done, transaction.Predecessors = done, predecessors
 	connection.orderTransaction(transaction, operations)
 	n.core.Begin(transaction)
 	n.core.Flush()

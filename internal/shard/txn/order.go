@@ -23,6 +23,9 @@ import (
 type Predecessor struct {
 	Transaction *Transaction
 	Slot        base.Slot
+	// IsCommutative means instead that both only increment the key. The increment of the successor
+	// must have kv.Operation.MayOvertake. See incrementOrder.
+	IsCommutative bool
 }
 
 // order is the position of a Transaction among those of its connection.
@@ -46,6 +49,10 @@ func linkPredecessors(job *Transaction) {
 		if earlier == nil {
 			return true
 		}
+		if predecessor.IsCommutative {
+			linkIncrements(earlier, job)
+			return true
+		}
 		earlier.hasSuccessors = true
 		if !earlier.isOrdered {
 			earlier.successors = append(earlier.successors, job)
@@ -57,6 +64,7 @@ func linkPredecessors(job *Transaction) {
 
 // updateOrder marks job as ordered if it is.
 func (c *coordinator) updateOrder(job *Transaction) {
+	c.releaseLaterIncrements(job)
 	if job.isOrdered || job.unorderedCount > 0 {
 		return
 	}

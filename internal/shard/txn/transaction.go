@@ -66,6 +66,7 @@ type Transaction struct {
 	arrivalTime time.Duration
 	attempt
 	order
+	incrementOrder
 	// These arrays back parts and slots in a small transaction.
 	firstParts [3]part
 	firstSlots [4]base.Slot
@@ -117,6 +118,8 @@ type part struct {
 	group                  base.GroupID
 	operations             []byte
 	hasGuard, hasIncrement bool
+	// mayOvertake means that one of operations has kv.Operation.MayOvertake.
+	mayOvertake bool
 	partAttempt
 }
 
@@ -176,8 +179,8 @@ func NewTransaction(group base.GroupID, shardCount int, id []byte, operations []
 			t.parts, partStart = append(t.parts, part{group: owner}), len(data)
 		}
 		operation, last := &operations[next.index], &t.parts[len(t.parts)-1]
-		data = kv.AppendTransactionOperation(data, operation, next.index)
-		last.operations = data[partStart:]
+		data = kv.AppendFlaggedOperation(data, operation, next.index)
+		last.operations, last.mayOvertake = data[partStart:], last.mayOvertake || operation.MayOvertake
 		last.hasGuard, last.hasIncrement = last.hasGuard || operation.Code.IsGuard(), last.hasIncrement || operation.Code == kv.CodeIncrement
 	}
 	return t

@@ -1,6 +1,8 @@
 # The single runs of 373704a
 
 [docs/performance.md](../docs/performance.md) has the methods. Semicolons separate runs, in the order in which they were made.
+Later changes are not in these figures: the [resend budget](resend-budget.md), the other fixes after [the collapse](collapse-at-400-servers.md), and
+[the order of increments](increments-across-an-expiry.md) (a98de6b).
 
 ## 697fce8 against 373704a
 
@@ -41,6 +43,19 @@ Another VM of that size. Its CPUs waited for their host for at most 12 s in a ro
 | `peers/transfers` | Per second | 65,411; 73,556; 68,523 | 25,115; 24,728; 23,982 |
 | | Per CPU-second | 4,507; 4,661; 4,477 | 1,600; 1,565; 1,549 |
 | | p99, ms | 14.3; 12.9; 13.4 | 55.0; 55.6; 58.3 |
+
+`peers/pipelined` and `restore/90-shards` were far below their earlier figures there, so each ran three more times on a third VM. The page reports all four runs.
+
+| Scenario | Figure | First run | Repetitions |
+|---|---|---|---|
+| `peers/pipelined/stillpoint` | Thousands a second | 721 | 2,004; 300; 1,793 |
+| | Seconds that the CPUs waited for their host, with Valkey's run | 12 | 7; 482; 68 |
+| `restore/90-shards` | MB/s | 898 | 1,258; 1,183; 1,053 |
+| | The disk's MB/s | 2,784 | 1,607; 1,620; 1,644 |
+| | Seconds that the CPUs waited | 0.3 | 43; 14; 75 |
+
+The first pipelined run directly followed the builds and Valkey's installation, without a `sync`. Their writeback may have slowed the log, but I did not confirm that.
+The restores are slower than the 1,507 to 1,776 MB/s of [dense-rebuild.md](dense-rebuild.md), for an unknown reason.
 
 ## A discarded series
 

@@ -17,7 +17,7 @@ their commits. [figures-of-0.1.md](figures-of-0.1.md) keeps the page of 0.1. The
 | Hot account near zero: 1.5 times the p99 with an ample balance | 8.2 against 7.2 ms | Met |
 | A frozen or killed node: 250 ms on a shared connection, twice quiet elsewhere | 179 and 20 ms; unchanged elsewhere | Met |
 | Four dense nodes, 15,000 transfers/s: 2.5 times a SET's p99 | 5.3 to 6.6 times ([dense-transfers.md](dense-transfers.md)) | Missed |
-| Pipelined SET peak no worse than 0.1 | 1.89 [1.86-2.11] against 2.09 [1.58-2.15] M/s. An earlier comparison gave 2.11 against 2.10. | Within the spread |
+| Pipelined SET peak no worse than 0.1 | 1.89 [1.86-2.11] against 2.09 [1.58-2.15] M/s. An earlier comparison gave 2.11 against 2.10. Two of four runs beside Valkey were far slower, one without a known cause. | Within the spread |
 | 9,000 SETs per CPU-second at 3,750/s a server | 3,510, against 3,380 for 0.1 ([cpu-per-write.md](cpu-per-write.md)) | Missed |
 
 ## Backup

@@ -38,3 +38,20 @@ Three nodes and 16 shards on one shared machine, one run each. The old build is 
 | The same on a key with an expiry | 48 ms | 2,458 ms |
 
 The last row is the cost. As with other waits for predecessors, a transaction that is still queued after 3 s gets `TRYAGAIN`.
+
+## The cost to transfers
+
+The ledger workload, whose keys have no expiry, ran on three nodes and 90 shards for 4 s a load, with the builds in turn. a98de6b also has the resend budget.
+No run had a failure, a resend or a violation.
+
+| Machine | Load | Figure | 373704a | a98de6b |
+|---|---|---|---|---|
+| 32 cores, which lost a fifth to a third of their time to the host | 8,000/s, 30% on a merchant | p99, ms | 9.7; 6.9; 10.0 | 15.0; 19.2; 15.1 |
+| | 8,192 in flight, half on a merchant | Thousands a second | 97; 128; 113 | 98; 106; 97 |
+| | 512 in flight, no merchant | Thousands a second | 36; 41; 38 | 59; 39; 51 |
+| 24 cores of a shared machine, with priority | 8,000/s, 30% on a merchant | p99, ms | 6.7; 7.2; 7.6 | 7.6; 6.6; 8.0 |
+| | 8,192 in flight, half on a merchant | Thousands a second | 144; 130; 135 | 143; 134; 140 |
+| | | Per CPU-second | 7,590; 7,150; 7,410 | 7,660; 7,120; 7,470 |
+
+On the first machine, the new build was worse with a merchant, and better without one, which the change cannot cause. The loads with a merchant were therefore repeated
+on the second, where the builds do not differ beyond their spread.

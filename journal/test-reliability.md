@@ -127,3 +127,9 @@ Such runs belong on tmpfs.
 - With a round trip of over a second, a new leader probably fails its first quorum check.
 - In 5 of 32 starved rolling restarts, with and without the fixes, nodes stayed marked slow and leaderships did not even out within 90 s.
   In one, three of four nodes were marked. The limit of a third is kept in the memory of one coordinator term, which is the likely cause.
+
+## A temporary file of a merged table
+
+The fault suite found `shards-2-0.XXXXXXXX.tmp` under `data/` once its reference check covered merged tables. A coordinator had been killed, presumably while it wrote
+that table, and a successor removed temporary files only outside `data/`, which is too large to list. The successor repeats the same merge, so it now
+first deletes the temporary files of that one name (`TestMergeDeletesTheTemporaryFileOfAKilledCoordinator`).

@@ -75,6 +75,8 @@ func (r *Repository) startTableMerge(manifest Manifest) *tableMerge {
 		// A name is taken by other bytes if they are damaged, or if another release compressed them.
 		for variant := 0; errors.Is(merge.err, driver.ErrExists); variant++ {
 			key := getMergeOutputKey(inputs, variant)
+			// A coordinator that was killed during this merge has left its file. A failure only keeps that file.
+			_ = r.deleteTemporaryFiles(ctx, 0, dataPrefix+path.Join(key.snapshotID, key.name))
 			merge.output, merge.err = r.writeTable(ctx, key.snapshotID, key.name, func(add func(Shard) error) error {
 				return r.visitEntries(ctx, inputs, 1, base.ShardID(manifest.ShardCount), add)
 			})

@@ -11,11 +11,15 @@ import (
 // DeleteTemporaryFiles removes what a killed coordinator of the cluster began to write outside its
 // uploads, if it is still there after gracePeriod. A write that loses its file fails, and is repeated.
 func (r *Repository) DeleteTemporaryFiles(ctx context.Context, clusterID string, gracePeriod time.Duration) error {
-	var names []string
 	prefixes := []string{probePrefix}
 	for _, directory := range []string{snapshotPrefix, deletionPrefix, failurePrefix, sequencePrefix, historyPrefix, clusterPrefix, reservePrefix, signedPrefix} {
 		prefixes = append(prefixes, directory+clusterID)
 	}
+	return r.deleteTemporaryFiles(ctx, gracePeriod, prefixes...)
+}
+
+func (r *Repository) deleteTemporaryFiles(ctx context.Context, gracePeriod time.Duration, prefixes ...string) error {
+	var names []string
 	for _, prefix := range prefixes {
 		err := r.driver.List(ctx, prefix, func(name string, _ int64) error {
 			if strings.HasSuffix(name, ".tmp") {

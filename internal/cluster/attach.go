@@ -28,6 +28,11 @@ func (m *Member) inspectDirectory() (err error) {
 	if err != nil {
 		return fmt.Errorf("check the origin of the data directory: %w", err)
 	}
+	if m.diskChecker.IsCopy {
+		if err := m.config.Directory.SyncState(); err != nil {
+			return fmt.Errorf("sync the copied data directory: %w", err)
+		}
+	}
 	m.isChecking.Store(m.identity.ClusterID != "")
 	return m.config.Directory.Bind(m.identity)
 }

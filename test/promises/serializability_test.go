@@ -105,6 +105,25 @@ func (w *workload) stepTuplePipeline(c *client) {
 	w.checkTuplePipeline(w.sendPipeline(c, current.Keys[0], commands...))
 }
 
+// stepExpiringIncrements pipelines increments of a key that expires meanwhile. Each adds its own bit, so the value shows which followed the expiry.
+func (w *workload) stepExpiringIncrements(c *client) {
+	current := createTuple("mixed:" + w.Prefix)
+	key := current.Keys[rand.N(tupleKeyCount)]
+	commands := [][]string{{"TXN", "", "SET", key, "1", "PEXPIRE", key, strconv.Itoa(1 + rand.N(15))}}
+	for index := range 2 + rand.N(4) {
+		command := []string{"TXN", "", "INCRBY", key, strconv.Itoa(2 << index)}
+		for range rand.N(3) {
+			command = append(command, []string{"IFGE", "INCRBY"}[rand.N(2)], current.Keys[rand.N(tupleKeyCount)], "0")
+		}
+		commands = append(commands, command)
+	}
+	commands = append(commands, current.buildRead())
+	for _, command := range commands {
+		command[1] = current.Keys[0] + w.createToken()
+	}
+	w.checkTuplePipeline(w.sendPipeline(c, current.Keys[0], commands...))
+}
+
 // checkTuplePipeline compares the replies with a sequential execution, up to the first unknown one.
 func (r *record) checkTuplePipeline(operations []operation) {
 	state := tupleModel.Init()

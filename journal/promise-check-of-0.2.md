@@ -28,6 +28,12 @@ All ran on one machine with 3 to 20 servers, whose disks were in memory (with `-
 | 5aa849b to adce54d | 19 | 1 | 48.9 M | 337 | 2,042 | 24 (15) | 9 | 3 | 491 |
 | 2020797, 590851c | 18 | 1 | 48.5 M | 445 | 3,011 | 25 (15) | 9 | 3 | 786 |
 | 373704a | 25 | 1 | 49.4 M | 520 | 3,358 | 34 (23) | 10 | 4 | 833 |
+| efdf6fe | 2 | 0 | 2.1 M | 22 | 116 | 2 (1) | 1 | 0 | 42 |
+| a98de6b | 11 | 1 | 20.7 M | 123 | 649 | 13 (12) | 3 | 1 | 156 |
+| 835775b | 4 | 0 | 0.7 M | 16 | 79 | 3 (3) | 0 | 2 | 19 |
+
+The table omits four runs of new checks against older binaries, and one that reproduced the last failure below. Five runs on a98de6b and one on
+835775b had 16 or more nodes, and one on each upgraded from 0.1.
 
 On 373704a, 19 runs with `-isolate -heavy-load` crossed the 49 faults with the 17 activities: four with 16 nodes, and three with `-secure`. The others were two
 upgrades from 0.1, three runs of `TestPromisesHoldForClients` and the delay probe. Each incomplete restore there was cancelled or lost a node, and left the old
@@ -42,10 +48,15 @@ four trials are known to have stalled a barrier. Four kills stopped no shard for
 |---|---|---|---|
 | 823305c | With `-secure -isolate`, a removed node did not join again. | The check reused the certificate that `node remove` had revoked. | It now issues another. The record was checked up to its newest point. |
 | 2020797 | A snapshot had writes that were sent 67 ms after its `cut_time`, so `@TIME` could restore later data. | The coordinator read the wall and the monotonic clock 127 ms apart. That attempt's phases and wall times differed by so much, and those of 37 others by at most 1 ms. | Fixed in 07b6849. |
-| 373704a | The pipeline `SET k 6 PX 5`, `TXN b INCRBY k 1 IFGE o 0`, `TXN c INCRBY k -2`, `GET k` can return 1. | Increments overlap because they commute, but they do not commute with expiry: c took effect, then the expiry, then b. | Open at 373704a. |
+| 373704a | The pipeline `SET k 6 PX 5`, `TXN b INCRBY k 1 IFGE o 0`, `TXN c INCRBY k -2`, `GET k` can return 1. | Increments overlap because they commute, but they do not commute with expiry: c took effect, then the expiry, then b. | Fixed in a98de6b. |
+| a98de6b | A cluster started from copies of its disks, served, and lost all unsynced data 4 s later. All five nodes then quarantined their state. | The nodes did not sync the copied files. No earlier fork had drawn such a fault. `-isolate -faults power-loss-all -transitions fork` reproduces it in 32 s. | Fixed in 835775b, where that command passes. |
 
-The last one needs no fault, and 0.1 has it too. Freezing the shard of `o`, or holding an intent on it, did not reproduce it. Sixteen connections with
-TTLs of 1 to 15 ms did, in 4% of their pipelines.
+The reordering needs no fault, and 0.1 has it too. Freezing the shard of `o`, or holding an intent on it, did not reproduce it. Sixteen connections with
+TTLs of 1 to 15 ms did, in 4% of their pipelines, and in none of 52,000 after the fix. A new client now pipelines such increments. It finds the
+fault in 373704a with 16 nodes, but did not with four.
+
+One of those runs on 373704a also had a search for an order of writes and cuts that timed out, even after 200 s. Its 36 operations had five unknown outcomes.
+With the clients' reads added as constraints, the search found an order in 0.35 s. The checker does not yet try that itself, so such a history fails a run.
 
 ## Changed tests
 
@@ -53,5 +64,5 @@ Every test that changed since 2823af6 was compared with its predecessor. Two rep
 burst and had no cancellation (7097eea), and none showed that a stalled shard leaves other transactions admitted (ba15f91). The load generator's exponential
 backoff (e334b8a) changes no assertion, but the fault suite now resends about 7 times in the first second of an outage instead of 24. The clients of this check do not back off.
 
-Not checked: separate machines, real disks, large shards, retention over real months, a copy that runs beside its original, and whether the hot
+Not checked: every fault with every transition (each draws one fault, which is how the unsynced copy stayed hidden), separate machines, real disks, large shards, retention over real months, a copy that runs beside its original, and whether the hot
 shard did move leaderships.

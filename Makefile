@@ -3,7 +3,7 @@ GO_TEST = go test -p 4 -timeout 20m
 SIMULATOR_SEEDS ?= 100000
 FUZZ_TIME ?= 10s
 SOAK_DURATION ?= 1h
-VERSION ?= 0.2.0
+VERSION ?= 0.2.1
 NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 .PHONY: build test test-race test-race-all test-external lint simulate fuzz soak bench bench-peers plots release clean

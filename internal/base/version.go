@@ -11,6 +11,10 @@ type ClusterVersion uint8
 // version 1, which release 0.1 wrote, is converted to version 2 on reading.
 const MinClusterVersion ClusterVersion = 2
 
+// ClusterVersion3 is the lowest version in which a node may write the commands, formats and messages
+// that release 0.2.0 cannot read or would apply differently.
+const ClusterVersion3 ClusterVersion = 3
+
 // CheckSupport returns an error that wraps ErrUnknownVersion unless this build supports v.
 func (v ClusterVersion) CheckSupport() error {
 	if v < MinClusterVersion || v > MaxClusterVersion {

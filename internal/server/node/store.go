@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
 )
@@ -9,7 +10,8 @@ import (
 func (n *Node) openStore() {
 	n.Store = kv.NewService(kv.Config{
 		Engine: n.Engine, IntentMemory: n.Budget.Intents, Pacer: n.Pacer, Logger: n.Logger,
-		GetShardCount: func() int { return n.Member.GetTopology().GetShardCount() },
+		GetShardCount:     func() int { return n.Member.GetTopology().GetShardCount() },
+		GetClusterVersion: func() base.ClusterVersion { return n.Member.GetTopology().ClusterVersion },
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine
 }

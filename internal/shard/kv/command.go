@@ -7,8 +7,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
-// commandVersion is the first byte of every command in the log, and of waiter and watch records.
-// Package legacy applies version 1.
+// commandVersion is the first byte of an encoded command until SetCommandVersion, and of waiter and
+// watch records. Package legacy applies version 1.
 const commandVersion = 2
 
 // commandKind is the second byte of a command. The numbers are a stored format.
@@ -98,7 +98,8 @@ func EncodeResumeCommand() []byte { return appendCommandKind(nil, commandResume)
 
 // decode replaces c with the command in data, and reuses the capacity of its lists.
 func (c *command) decode(data []byte) error {
-	decoder := newVersionedDecoder(data)
+	decoder := base.NewDecoder(data)
+	decoder.ReadVersionInRange("shard command", commandVersion, commandVersion3)
 	*c = command{kind: commandKind(decoder.ReadUint8()), operations: c.operations[:0], action: Action{Participants: c.action.Participants}}
 	switch c.kind {
 	case commandSet:

@@ -82,6 +82,8 @@ type Machine struct {
 	lookahead  *lookahead
 	err        error
 	needsReply bool
+	// isVersion3 means that the command has commandVersion3.
+	isVersion3 bool
 	// nowMillis is the time of the executing request: at least header.ClockMillis.
 	nowMillis int64
 	budget    replyBudget
@@ -156,6 +158,7 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	if legacy.IsLegacy(input.Data) {
 		return nil, m.applyLegacyCommand(writer, input.Data)
 	}
+	m.isVersion3 = len(input.Data) > 0 && input.Data[0] == commandVersion3
 	if m.legacy != nil || m.term != m.checkedTerm {
 		m.dropInheritedCommands(writer)
 	}
@@ -210,7 +213,7 @@ func (m *Machine) Publish() {
 
 // applyUncontendedSet is the hot path: no read, no allocation, and no copy but the writer's.
 func (m *Machine) applyUncontendedSet(writer storage.Writer, data []byte) bool {
-	if len(data) < 2 || data[0] != commandVersion || commandKind(data[1]) != commandSet || m.header.IsFenced {
+	if len(data) < 2 || (data[0] != commandVersion && !m.isVersion3) || commandKind(data[1]) != commandSet || m.header.IsFenced {
 		return false
 	}
 	decoder := base.NewDecoder(data[2:])

@@ -138,6 +138,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 		IsEssential: !slices.ContainsFunc(request.Operations, needsDiskSpace),
 		Done:        (*proposedRequest)(request),
 	}
+	SetCommandVersion(request.proposal.Command, s.getClusterVersion())
 	batch.proposals = append(batch.proposals, &request.proposal)
 }
 

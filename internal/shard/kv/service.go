@@ -44,6 +44,8 @@ type Config struct {
 	Engine *storage.Engine
 	// GetShardCount must be valid whenever a state machine is opened.
 	GetShardCount func() int
+	// GetClusterVersion must be valid after Start. Nil means base.MinClusterVersion.
+	GetClusterVersion func() base.ClusterVersion
 	// IntentMemory is charged for the intents of all replicas. Nil means no bound.
 	IntentMemory *memory.Account
 	// Pacer paces DBSIZE. It may be nil.
@@ -188,7 +190,7 @@ func (s *Service) EstimateTimeMillis(group base.GroupID) int64 {
 
 // Propose replicates command, and calls done with its result. done must not block.
 func (s *Service) Propose(group base.GroupID, command []byte, isEssential bool, done func(Result, error)) {
-	proposal := &multiraft.Proposal{Group: group, Command: command, IsEssential: isEssential}
+	proposal := &multiraft.Proposal{Group: group, Command: SetCommandVersion(command, s.getClusterVersion()), IsEssential: isEssential}
 	proposal.Done = multiraft.CompleterFunc(func() { done(takeResult(proposal)) })
 	s.host.Propose(proposal)
 }

@@ -37,6 +37,8 @@ type network struct {
 	Environment
 	node base.NodeID
 	role roleIndex
+	// getClusterVersion bounds the commands and messages of the role.
+	getClusterVersion func() base.ClusterVersion
 	// now is the time of the current input.
 	now time.Duration
 
@@ -83,7 +85,7 @@ func newNetwork(node base.NodeID, role roleIndex, environment Environment) *netw
 	return &network{
 		Environment: environment, node: node, role: role, lastSequence: uint64(max(environment.GetWallTime().UnixMilli(), 0)) << 12,
 		leaderHints: map[base.GroupID]leaderHint{}, suspects: map[base.NodeID]time.Duration{}, outboxes: map[outboxKey]*outbox{},
-		lateAnswers: map[base.GroupID]lateAnswer{},
+		lateAnswers: map[base.GroupID]lateAnswer{}, getClusterVersion: func() base.ClusterVersion { return base.MaxClusterVersion },
 	}
 }
 

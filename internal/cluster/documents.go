@@ -136,6 +136,9 @@ func (u Update) EditTopology(editor *topology.Editor) error {
 		}
 	}
 	if u.Recovery != nil {
+		if editor.IsReplacing {
+			return ErrRestoreRunning
+		}
 		if slices.ContainsFunc(u.Recovery.Shards, func(shard ShardRecovery) bool { return editor.GetShard(shard.ID).Version > u.RecoveryVersion }) {
 			return fmt.Errorf("a lost shard has changed since its recovery was planned: %w", ErrConflict)
 		}

@@ -193,9 +193,10 @@ func (j *joiner) handleAnnounce(ctx context.Context, _ base.NodeID, address stri
 	return j.GetTopology() != nil, nil
 }
 
-func (j *joiner) handleDescribe(_ context.Context, _ base.NodeID, request describeRequest) (description, error) {
+func (j *joiner) handleDescribe(_ context.Context, from base.NodeID, request describeRequest) (description, error) {
 	result := description{Endpoint: j.config.Endpoint, IsMember: j.GetTopology() != nil, Incarnation: j.incarnation}
 	if result.IsMember {
+		j.recordInviter(from, request.InviterAddress)
 		return result, nil
 	}
 	j.mutex.Lock()

@@ -25,6 +25,10 @@ const absenceTimeout = txn.AbandonmentTimeout + time.Second
 // their pending transactions.
 const PendingRecoveryKey = "recovery/pending"
 
+// ErrRestoreRunning refuses to re-form shards during a restore. Their states may lack its fence, so they
+// would acknowledge writes that the restore then discards.
+var ErrRestoreRunning = admin.Errorf(admin.ErrConflict, "a restore is running; wait until it has ended, or run `stillpoint restore cancel`, and then run the command again")
+
 // IsRecovering reports whether PendingRecoveryKey may exist.
 func (c *Coordinator) IsRecovering() bool {
 	_, isFound, err := c.member.readDocument(PendingRecoveryKey)
@@ -52,13 +56,54 @@ type reformRequest struct {
 	Plan     RecoveryPlan
 }
 
-func (r *reconciler) handleInventory(_ context.Context, from base.NodeID, knownVersion uint64) (inventory, error) {
+// unlistedInviter is a running member that this node's topology lacks, or has at another address.
+type unlistedInviter struct {
+	node           base.NodeID
+	address        string
+	invitationTime time.Time
+}
+
+func (i *unlistedInviter) isUnlistedIn(current *topology.Topology) bool {
+	node := current.GetNode(i.node)
+	return i.node > current.LastNodeID || node != nil && node.PeerAddress != i.address
+}
+
+// recordInviter takes the caller of a describeRequest to this member. A node whose known peers are all
+// lost hears of the rest of its cluster in no other way.
+func (n *localNode) recordInviter(node base.NodeID, address string) {
+	if inviter := (&unlistedInviter{node, address, time.Now()}); address != "" && inviter.isUnlistedIn(n.GetTopology()) {
+		n.unlistedInviter.Store(inviter)
+	}
+}
+
+// checkInviter fails if a plan for current would leave out a running member, and so could re-form groups
+// that have a majority.
+func (n *localNode) checkInviter(ctx context.Context, current *topology.Topology) error {
+	inviter := n.unlistedInviter.Load()
+	if inviter == nil || !inviter.isUnlistedIn(current) || time.Since(inviter.invitationTime) > invitationLifetime {
+		return nil
+	}
+	if current.GetNode(inviter.node) != nil {
+		if isDirect, isIndirect := n.links.probeNode(ctx, inviter.node, callTimeout, callTimeout); isDirect || isIndirect {
+			return nil
+		}
+	}
+	return newInvalidRequestError("node %d has an outdated topology, which lacks the running node %d at the peer address %s; give --admin only the address of node %[2]d",
+		n.GetID(), inviter.node, inviter.address)
+}
+
+func (r *reconciler) handleInventory(ctx context.Context, from base.NodeID, knownVersion uint64) (inventory, error) {
 	current := r.GetTopology()
 	if from == 0 || current == nil {
 		return inventory{}, errCallerNotMember
 	}
 	if r.engine.Load() == nil || r.isChecking.Load() {
 		return inventory{IsStarting: true, AwaitedNodes: r.listAwaitedNodes()}, nil
+	}
+	if knownVersion <= current.Version {
+		if err := r.checkInviter(ctx, current); err != nil {
+			return inventory{}, err
+		}
 	}
 	result := inventory{Delta: current.EncodeDelta(knownVersion)}
 	for _, replica := range r.host.ListReplicas() {
@@ -103,6 +148,8 @@ func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog,
 		calls.Go(func() error {
 			result, err := inventoryMethod.Call(ctx, m.transport, node, current.Version)
 			switch {
+			case errors.Is(err, ErrInvalidRequest):
+				return err
 			case err != nil:
 				return fmt.Errorf("node %d is running, but does not list its replicas: %w", node, err)
 			case len(result.AwaitedNodes) > 0:
@@ -119,8 +166,10 @@ func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog,
 	if err := cmp.Or(calls.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	if m.GetTopology().LastNodeID != current.LastNodeID {
-		return nil, admin.Errorf(admin.ErrUnavailable, "a node has joined")
+	for _, node := range m.GetTopology().Nodes {
+		if probed := current.GetNode(node.ID); probed == nil || probed.PeerAddress != node.PeerAddress {
+			return nil, admin.Errorf(admin.ErrUnavailable, "node %d has joined or moved", node.ID)
+		}
 	}
 	return logs, nil
 }
@@ -142,6 +191,7 @@ func (r *reconciler) handleReform(_ context.Context, from base.NodeID, request r
 	}
 	editor := planned.Edit()
 	request.Plan.EditTopology(editor)
+	excludeUnknownNodes(editor)
 	r.topologyMutex.Lock()
 	defer r.topologyMutex.Unlock()
 	if status, _ := r.host.GetStatus(base.SystemGroup); status.Leader != 0 || r.GetTopology().Version > planned.Version {

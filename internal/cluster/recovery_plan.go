@@ -11,9 +11,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-// recoveryGap is added to the terms and the topology version after a recovery, so that they exceed any
-// that only the lost nodes know.
-const recoveryGap = 2 * kv.ReformedTermGap
+// A recovery skips the numbers that only the lost nodes may have used.
+const (
+	// recoveryGap is added to the terms and the topology version.
+	recoveryGap = 2 * kv.ReformedTermGap
+	// unknownNodeCount is added to the node ids, and unknownReplicaCount to the serial numbers of each
+	// group, when the system group is re-formed.
+	unknownNodeCount    = 2000
+	unknownReplicaCount = 1 << 12
+)
 
 // ReplicaLog describes one replica for PlanRecovery.
 type ReplicaLog struct {
@@ -41,6 +47,34 @@ type Backup struct {
 	CutTime time.Time
 	// Positions holds the last entry that the backup has of each shard.
 	Positions map[base.ShardID]LogPosition
+	// LastGeneration and LastNodeID are the highest that the repository shows the cluster to have had.
+	LastGeneration base.Generation
+	LastNodeID     base.NodeID
+}
+
+// checkTopology fails if b shows that the survivors have missed a change that no plan can make up for.
+func (b Backup) checkTopology(current *topology.Topology) error {
+	const advice = "give the address of a node that was running then, or else restore the newest cut into a new cluster"
+	switch {
+	case b.LastGeneration > current.Generation:
+		return newInvalidRequestError("a restore has replaced the data of the surviving nodes: they have generation %d, and the repository has the newer generation %d; %s",
+			current.Generation, b.LastGeneration, advice)
+	case b.LastNodeID > current.LastNodeID:
+		return newInvalidRequestError("node %d has joined without the knowledge of the surviving nodes, and may still serve their shards; %s", b.LastNodeID, advice)
+	}
+	return nil
+}
+
+// checkServingGroup fails if b shows that an earlier recovery has re-formed group without survivors.
+func (b Backup) checkServingGroup(group base.GroupID, survivors []ReplicaLog) error {
+	isCurrent := func(log ReplicaLog) bool {
+		return log.Replica == 0 || log.Term+kv.ReformedTermGap > b.Positions[group.Shard()].Term
+	}
+	if len(survivors) == 0 || slices.ContainsFunc(survivors, isCurrent) {
+		return nil
+	}
+	return newInvalidRequestError("the repository has a newer history of %s than its majority around node %d; if an earlier recovery has excluded those nodes, stop them, and run the command again",
+		group, survivors[0].Replica.Node())
 }
 
 // LogPosition identifies a Raft entry.
@@ -52,7 +86,8 @@ func (p LogPosition) compare(other LogPosition) int {
 
 // RecoveryPlan re-forms the groups that have lost their majority.
 type RecoveryPlan struct {
-	// LostNodes are excluded for good, because each has a replica of one of Shards.
+	// LostNodes are excluded for good, because each has a replica of one of Shards. If those include the
+	// system group, any absent node may have one.
 	LostNodes []base.NodeID `json:"lost_nodes"`
 	// Shards is ordered by id. Id 0 is the system group.
 	Shards []ShardRecovery `json:"shards"`
@@ -80,13 +115,19 @@ type ShardRecovery struct {
 }
 
 // PlanRecovery finds the lost groups of current. logs has an entry for each node that responds.
-func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog, backup Backup) (RecoveryPlan, error) {
+func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog, backup Backup, now time.Time) (RecoveryPlan, error) {
+	if err := backup.checkTopology(current); err != nil {
+		return RecoveryPlan{}, err
+	}
 	survivors := make([][]ReplicaLog, current.GetShardCount()+1)
-	var receivers []base.NodeID
+	var receivers, absentMembers []base.NodeID
 	for _, node := range current.Nodes {
 		nodeLogs, isResponsive := logs[node.ID]
 		if isResponsive && node.Mode == topology.ModeActive && !node.IsFaulty {
 			receivers = append(receivers, node.ID)
+		}
+		if !isResponsive && node.Mode != topology.ModeLost {
+			absentMembers = append(absentMembers, node.ID)
 		}
 		for _, log := range nodeLogs {
 			if current.HasGroup(log.Group) && current.GetShard(log.Group.Shard()).FindReplica(node.ID) != 0 {
@@ -101,9 +142,14 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 			return isResponsive
 		})
 		if !isMajorityLost(shard, survivors[id], absentNodes) {
+			if err := backup.checkServingGroup(current.GetGroupID(id), survivors[id]); err != nil {
+				return plan, err
+			}
 			continue
 		}
 		recovery := chooseRecoverySource(current, id, survivors[id], backup)
+		// A node that restarts can raise its terms to the Unix time in milliseconds.
+		recovery.Term = max(recovery.Term, uint64(max(now.UnixMilli(), 0)))
 		if recovery.Node == 0 && (recovery.Source == "" || len(receivers) == 0) {
 			return plan, newInvalidRequestError("%s has neither a surviving replica, nor a backup and a node to load it; start one of its nodes %v, "+
 				"or restore a snapshot (into a new cluster, for the system group)", current.GetGroupID(id), absentNodes)
@@ -112,6 +158,9 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 			recovery.Node = receivers[len(plan.Shards)%len(receivers)]
 		}
 		plan.Shards, plan.LostNodes = append(plan.Shards, recovery), append(plan.LostNodes, absentNodes...)
+	}
+	if _, isLost := plan.SelectSystemGroup(); isLost {
+		plan.LostNodes = append(plan.LostNodes, absentMembers...)
 	}
 	slices.Sort(plan.LostNodes)
 	plan.LostNodes = slices.Compact(plan.LostNodes)
@@ -162,8 +211,7 @@ func isMajorityLost(shard *topology.Shard, survivors []ReplicaLog, absentNodes [
 func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors []ReplicaLog, backup Backup) ShardRecovery {
 	shard, best := current.GetShard(id), findBestLog(survivors)
 	saved, isSaved := backup.Positions[id]
-	lastLeaderTerm := max(current.GetLeaderTerm(id), saved.Term)
-	maxTerm := max(lastLeaderTerm, shard.RecoveryTerm)
+	maxTerm := max(current.GetLeaderTerm(id), saved.Term, shard.RecoveryTerm)
 	var damagedNodes []base.NodeID
 	for _, log := range survivors {
 		maxTerm = max(maxTerm, log.Term)
@@ -172,28 +220,35 @@ func chooseRecoverySource(current *topology.Topology, id base.ShardID, survivors
 		}
 	}
 	recovery := ShardRecovery{ID: id, Node: best.Replica.Node(), Term: maxTerm + recoveryGap, DamagedNodes: damagedNodes}
+	// An earlier recovery may have started from less than the backup, and so have reused its last indexes.
+	isContinued := isSaved && (saved.Term >= shard.RecoveryTerm || shard.RecoverySource == backup.ID)
+	if isContinued {
+		recovery.CompleteIndex = saved.Index
+	}
 	if isSaved && (best.Replica == 0 || saved.compare(best.getPosition()) > 0) {
-		recovery.Source, recovery.CompleteTime, recovery.CompleteIndex, recovery.LastIndex = backup.ID, backup.CutTime, saved.Index, saved.Index
+		recovery.Source, recovery.CompleteTime, recovery.LastIndex = backup.ID, backup.CutTime, saved.Index
 		return recovery
 	}
-	recovery.CompleteTime, recovery.CompleteIndex = best.LastContactTime, best.LastIndex
+	// A later leader, of which no survivor need know, may have replaced the entries after CommitIndex.
+	recovery.CompleteTime, recovery.CompleteIndex = best.LastContactTime, max(recovery.CompleteIndex, best.CommitIndex)
 	recovery.CommitIndex, recovery.LastIndex = best.CommitIndex, best.LastIndex
 	if isSaved && backup.CutTime.After(recovery.CompleteTime) {
 		recovery.CompleteTime = backup.CutTime
 	}
-	if best.LastTerm < max(lastLeaderTerm, best.Term) {
-		// A later leader may have replaced the entries that are not known to be committed.
-		recovery.CompleteIndex = best.CommitIndex
-	}
-	// Half of the voters include one of every majority.
-	recovery.IsComplete = !shard.IsMoving && 2*countSurvivingVoters(survivors, shard.Replicas) >= len(shard.Replicas)
+	// Half of the voters include one of every majority, unless the topology has missed a move.
+	hasListedVoters := slices.Equal(slices.Sorted(slices.Values(best.Voters)), slices.Sorted(slices.Values(shard.Replicas)))
+	recovery.IsComplete = hasListedVoters && !shard.IsMoving && 2*countSurvivingVoters(survivors, shard.Replicas) >= len(shard.Replicas)
 	return recovery
 }
 
 // EditTopology excludes the lost nodes, and gives each lost group one voter. The planner adds the others.
 func (p RecoveryPlan) EditTopology(editor *topology.Editor) {
-	if len(p.Shards) > 0 && p.Shards[0].ID == topology.SystemShard {
-		editor.Version += recoveryGap
+	if _, isLost := p.SelectSystemGroup(); isLost {
+		// The term follows the clock, so the version also exceeds that of a recovery from other survivors.
+		editor.Version = max(editor.Version+recoveryGap, p.Shards[0].Term)
+		for id := range editor.Groups {
+			editor.UpdateShard(id, func(shard *topology.Shard) { shard.LastSerial += unknownReplicaCount })
+		}
 	}
 	for _, node := range p.LostNodes {
 		editor.MarkAsLost(node)
@@ -208,6 +263,14 @@ func (p RecoveryPlan) EditTopology(editor *topology.Editor) {
 			}
 		})
 		editor.FinishMove(recovery.ID)
+	}
+}
+
+// excludeUnknownNodes marks the ids as lost that the lost system group may have given to further nodes.
+func excludeUnknownNodes(editor *topology.Editor) {
+	for range unknownNodeCount {
+		editor.LastNodeID++
+		editor.MarkAsLost(editor.LastNodeID)
 	}
 }
 

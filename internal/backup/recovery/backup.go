@@ -1,14 +1,10 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
-	"time"
 
-	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -21,65 +17,32 @@ import (
 // hash, a node loads the very cut whose signature the coordinator has checked.
 const sourceSeparator = "#"
 
-// readBackup returns the cluster's newest cut, or the zero value if it has none of the current generation.
+// readBackup describes the cluster's newest cut. The result has no positions if that is not of the current generation.
 func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (backup cluster.Backup, err error) {
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
-	// Only the coordinator's plan is carried out. Another node's is a preview, which lacks the catalog.
-	series, previousSeries, keys := "", "", s.Keys
-	if s.Member.GetCoordinator() != nil {
-		status, statusErr := s.Snapshots.GetStatus(ctx)
-		settings, settingsErr := s.Snapshots.GetSettings(ctx)
-		previousSeries, err = s.Snapshots.GetPreviousSeries(ctx)
-		if err := cmp.Or(statusErr, settingsErr, err); err != nil {
-			return backup, err
-		}
-		series, keys.PublicKeys = status.Series, slices.Concat(keys.PublicKeys, snapshot.ListTrustedKeys(&settings))
-	}
-	source, err := repository.Open(ctx, current.RepositoryURL, keys)
+	series, err := s.openSeries(ctx, current)
 	if err != nil {
 		return backup, err
 	}
-	defer func() { _ = source.Close() }()
-	if series == "" {
-		series, err = findNewestSeries(ctx, source, current.ClusterID)
-		if err != nil {
-			return backup, err
-		}
-	}
-	manifest, err := source.ResolveInSeries(ctx, "@now", series)
-	if errors.Is(err, repository.ErrNotFound) && current.GetShard(topology.SystemShard).RecoveredReplica != 0 {
-		// A re-formed system group that lacks the last decisions starts a new series.
-		manifest, err = source.ResolveInSeries(ctx, "@now", cmp.Or(previousSeries, current.ClusterID))
-	}
-	if errors.Is(err, repository.ErrNotFound) || err == nil && manifest.Generation != current.Generation {
-		return backup, nil
-	} else if err != nil {
+	defer series.close()
+	manifest, err := series.readNewestCut(ctx)
+	if err != nil && !errors.Is(err, repository.ErrNoCandidate) {
 		return backup, err
 	}
-	positions, err := source.ReadPositions(ctx, manifest)
+	backup.LastGeneration, err = series.readRestoredGeneration(ctx)
+	backup.LastGeneration = max(backup.LastGeneration, manifest.Generation)
+	if err != nil || manifest.Generation != current.Generation {
+		return backup, err
+	}
+	positions, err := series.source.ReadPositions(ctx, manifest)
 	hash, _ := manifest.GetLink().Hash.MarshalText()
-	backup = cluster.Backup{ID: manifest.ID + sourceSeparator + string(hash), CutTime: manifest.CutStartTime, Positions: make(map[base.ShardID]cluster.LogPosition)}
+	backup.ID, backup.CutTime, backup.Positions = manifest.ID+sourceSeparator+string(hash), manifest.CutStartTime, make(map[base.ShardID]cluster.LogPosition)
 	for _, shard := range positions {
 		backup.Positions[shard.ID] = cluster.LogPosition{Term: shard.Term, Index: shard.AppliedIndex}
+		backup.LastNodeID = max(backup.LastNodeID, shard.Node)
 	}
 	return backup, err
-}
-
-// findNewestSeries returns clusterID, or the continuation of it that has the newest cut.
-func findNewestSeries(ctx context.Context, source *repository.Repository, clusterID string) (string, error) {
-	ids, err := source.ListClusters(ctx, clusterID)
-	if errors.Is(err, repository.ErrNotFound) {
-		err = nil
-	}
-	newest, newestTime := clusterID, time.Time{}
-	for _, id := range ids {
-		// A series that the cluster has left may be unreadable, or signed with a former key.
-		if head, _ := source.ReadHead(ctx, id); head.Manifest != nil && head.Manifest.CutTime.After(newestTime) {
-			newest, newestTime = id, head.Manifest.CutTime
-		}
-	}
-	return newest, err
 }
 
 // loadShard is a cluster.ShardLoader. Unlike a restore, it keeps the intents, because the other shards decide them.

@@ -91,8 +91,8 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 	if len(lost) == 0 {
 		return nil, unlistedUntil, nil
 	}
-	storedVotes, err := listVoteSequences(records, startSlot)
-	if err != nil {
+	storedVotes := make(map[uint64]bool)
+	if err := visitVotes(records, startSlot, func(vote record.Intent) { storedVotes[vote.Participant.Sequence] = true }); err != nil {
 		return nil, unlistedUntil, err
 	}
 	// A vote stays stored until its home has logged the outcome. Those in the end of a survivor's log can
@@ -128,16 +128,31 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 	return suspects, unlistedUntil, err
 }
 
-// listVoteSequences returns the sequences of the votes that the shard at startSlot has not released.
-func listVoteSequences(records record.Scanner, startSlot base.Slot) (sequences map[uint64]bool, err error) {
-	sequences = make(map[uint64]bool)
+// visitVotes visits the votes that the shard at startSlot has not released.
+func visitVotes(records record.Scanner, startSlot base.Slot, visit func(record.Intent)) (err error) {
 	scanErr := records.Scan(record.AppendKey(nil, startSlot, record.KindIntent, nil), record.AppendKey(nil, startSlot, record.KindIntent+1, nil), func(_, data []byte) bool {
 		var vote record.Intent
-		vote, err = record.DecodeIntent(data)
-		sequences[vote.Participant.Sequence] = true
+		if vote, err = record.DecodeIntent(data); err == nil {
+			visit(vote)
+		}
 		return err == nil
 	})
-	return sequences, cmp.Or(scanErr, err)
+	return cmp.Or(scanErr, err)
+}
+
+// visitAttemptTerms visits each attempt of which records, a state of shard, has a vote or evidence.
+func visitAttemptTerms(records record.Scanner, shard base.ShardID, shardCount int, visit func(home base.ShardID, term uint64)) error {
+	startSlot, _ := base.GetSlotRange(shard, shardCount)
+	visitAttempt := func(id []byte, attempt record.Attempt) {
+		visit(base.FindShard(base.ComputeSlot(id), shardCount), attempt.Term)
+	}
+	if err := visitVotes(records, startSlot, func(vote record.Intent) { visitAttempt(vote.ID, vote.Attempt) }); err != nil {
+		return err
+	}
+	return record.VisitEvidence(records, startSlot, func(evidence *record.Evidence) error {
+		visitAttempt(evidence.ID, evidence.Attempt)
+		return nil
+	})
 }
 
 // ReadOutcome returns what records, a state of the id's shard, holds for the attempt of suspect. It is

@@ -177,3 +177,5 @@ func (n *testNode) Send(to base.NodeID, packet []byte) {
 	receiver, packet := n.nodes[to-1], slices.Clone(packet)
 	receiver.queueInput(&n.packets, func() { n.mustSucceed(receiver.core.Receive(n.id, packet)) })
 }
+
+func (c *testCluster) getClusterVersion() base.ClusterVersion { return base.MaxClusterVersion }

@@ -33,6 +33,8 @@ const (
 	pollInterval      = 200 * time.Millisecond
 	// decisionTimeout is how long a report waits for the recovered shards' pending transactions.
 	decisionTimeout = 15 * time.Second
+	// restoreEndTimeout is how long a recovery waits for a restore to end, as one does after the system group is re-formed.
+	restoreEndTimeout = 5 * time.Second
 )
 
 // Config connects a Service to its node.
@@ -82,6 +84,10 @@ func Register(config Config) {
 }
 
 func (s *Service) getShardCount() int { return s.Member.GetTopology().GetShardCount() }
+
+func (s *Service) getClusterVersion() base.ClusterVersion {
+	return s.Member.GetTopology().ClusterVersion
+}
 
 func (s *Service) readShard(group base.GroupID, read func(record.Scanner) error) error {
 	pin, err := s.Engine.Pin([]base.GroupID{group})
@@ -144,13 +150,13 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 	}
 	current := s.Member.GetTopology()
 	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID)}
-	planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, cluster.Backup{})
+	planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, cluster.Backup{}, fault.Now())
 	if !options.IgnoresRepository && (err != nil || len(planned.Shards) > 0) {
 		backup, readErr := s.readBackup(ctx, current)
 		if readErr != nil {
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
 		}
-		planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, backup)
+		planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, backup, fault.Now())
 	}
 	commitIndexes := make(map[base.ShardID]uint64)
 	for node, nodeLogs := range logs {
@@ -190,6 +196,11 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	if err != nil || request.RequestID != "" && previous.RequestID == request.RequestID {
 		return previous, err
 	}
+	for deadline := time.Now().Add(restoreEndTimeout); coordinator.GetTopology().IsReplacing; {
+		if time.Now().After(deadline) || syncutil.Sleep(ctx, pollInterval) != nil {
+			return Report{}, cluster.ErrRestoreRunning
+		}
+	}
 	planned, err := s.planGroups(ctx, request.Options)
 	if err == nil {
 		err = request.checkPlan(planned.RecoveryPlan)
@@ -220,8 +231,8 @@ func (r *Report) isPending() bool { return !r.IsFinal && !r.StartTime.IsZero() }
 
 // addUnfinished takes over what an earlier recovery had not reported yet.
 func (r *Report) addUnfinished(earlier Report) {
-	result := searchResult{r.Transactions, r.UnlistedUntil}
-	result.addResult(searchResult{earlier.Transactions, earlier.UnlistedUntil})
+	result := searchResult{Suspects: r.Transactions, UnlistedUntil: r.UnlistedUntil}
+	result.addResult(searchResult{Suspects: earlier.Transactions, UnlistedUntil: earlier.UnlistedUntil})
 	r.Transactions, r.UnlistedUntil = result.Suspects, result.UnlistedUntil
 	r.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.LostNodes, earlier.LostNodes))))
 	r.Shards = slices.Concat(r.Shards, earlier.Shards)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -37,6 +39,7 @@ var (
 // searchEnvironment gives a suspectSearch the local replicas and the other nodes.
 type searchEnvironment interface {
 	getShardCount() int
+	getClusterVersion() base.ClusterVersion
 	readShard(group base.GroupID, read func(record.Scanner) error) error
 	callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error)
 	callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error)
@@ -56,11 +59,22 @@ type searchRequest struct {
 	IsReformed bool
 	// Attempts, unless empty, limits the result to the recorded suspects among these attempts of each home.
 	Attempts map[base.ShardID][]record.Attempt
+	// NeedsTerms asks for searchResult.AttemptTerms. It needs base.ClusterVersion3.
+	NeedsTerms bool `json:",omitempty"`
 }
 
 type searchResult struct {
 	Suspects      []Suspect
 	UnlistedUntil time.Time
+	// AttemptTerms holds the highest term of each home's attempts.
+	AttemptTerms map[base.ShardID]uint64 `json:",omitempty"`
+}
+
+func (r *searchResult) addAttemptTerm(home base.ShardID, term uint64) {
+	if r.AttemptTerms == nil {
+		r.AttemptTerms = make(map[base.ShardID]uint64)
+	}
+	r.AttemptTerms[home] = max(r.AttemptTerms[home], term)
 }
 
 // lookupRequest asks for the outcomes of Suspects, which have the same MissingShard.
@@ -86,17 +100,21 @@ func (r *searchResult) addResult(other searchResult) {
 			break
 		}
 	}
+	for home, term := range other.AttemptTerms {
+		r.addAttemptTerm(home, term)
+	}
 	if other.UnlistedUntil.After(r.UnlistedUntil) {
 		r.UnlistedUntil = other.UnlistedUntil
 	}
 }
 
 // searchAllShards precedes the recovery, after which evidence expires and the lost log indexes are reused.
+// It raises the terms of report above those of the lost attempts, which follow the clocks of the lost nodes.
 func (s *suspectSearch) searchAllShards(ctx context.Context, report *Report, readers map[base.ShardID]base.NodeID) error {
 	if len(report.Shards) == 0 {
 		return nil
 	}
-	return s.searchShards(ctx, report, searchRequest{Shards: slices.Sorted(maps.Keys(readers)), Readers: readers})
+	return s.searchShards(ctx, report, searchRequest{Shards: slices.Sorted(maps.Keys(readers)), Readers: readers, NeedsTerms: s.getClusterVersion() >= base.ClusterVersion3})
 }
 
 // searchReformedShards completes report once its shards serve. They have then applied their whole logs,
@@ -111,6 +129,13 @@ func (s *suspectSearch) searchReformedShards(ctx context.Context, report *Report
 // searchShards adds the suspects of request.Shards to report, from which it takes Plan and Generation.
 func (s *suspectSearch) searchShards(ctx context.Context, report *Report, request searchRequest) error {
 	request.Plan, request.Generation = report.RecoveryPlan, report.Generation
+	if !request.IsReformed {
+		// No attempt is that of a re-formed shard yet, whatever its term.
+		request.Plan.Shards = slices.Clone(report.Shards)
+		for index := range request.Plan.Shards {
+			request.Plan.Shards[index].Term = math.MaxUint64
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	shardsByNode := make(map[base.NodeID][]base.ShardID)
@@ -119,7 +144,7 @@ func (s *suspectSearch) searchShards(ctx context.Context, report *Report, reques
 		shardsByNode[node] = append(shardsByNode[node], shard)
 	}
 	var mutex sync.Mutex
-	total := searchResult{report.Transactions, report.UnlistedUntil}
+	total := searchResult{Suspects: report.Transactions, UnlistedUntil: report.UnlistedUntil}
 	calls, ctx := errgroup.WithContext(ctx)
 	for node, shards := range shardsByNode {
 		calls.Go(func() error {
@@ -136,6 +161,11 @@ func (s *suspectSearch) searchShards(ctx context.Context, report *Report, reques
 		return fmt.Errorf("search for partial transactions: %w", err)
 	}
 	report.Transactions, report.UnlistedUntil = total.Suspects, total.UnlistedUntil
+	for index, shard := range report.Shards {
+		if term := total.AttemptTerms[shard.ID]; term >= shard.Term {
+			report.Shards[index].Term = term + kv.ReformedTermGap
+		}
+	}
 	return nil
 }
 
@@ -144,6 +174,9 @@ func (s *suspectSearch) handleSearch(ctx context.Context, request searchRequest)
 		var result searchResult
 		err := s.readShard(base.NewGroupID(request.Generation, shard), func(reader record.Scanner) (err error) {
 			result.Suspects, result.UnlistedUntil, err = ListSuspects(reader, shard, s.getShardCount(), request.Plan)
+			if err == nil && request.NeedsTerms {
+				err = visitAttemptTerms(reader, shard, s.getShardCount(), result.addAttemptTerm)
+			}
 			return err
 		})
 		if len(request.Attempts) > 0 {

@@ -20,6 +20,8 @@ import (
 const (
 	copyMethod = "restore.copy"
 	flagPaced  = 1
+	// flagHasSource is followed by StageRequest.encodeSource. It needs base.ClusterVersion3.
+	flagHasSource = 2
 
 	statusPending = "pending"
 	statusStaged  = "staged"
@@ -41,17 +43,19 @@ func (s *Service) sendStagedGroup(ctx context.Context, connection net.Conn) erro
 	}
 	decoder := base.NewDecoder(request)
 	group := base.GroupID(decoder.ReadUvarint())
-	stream := transfer.NewStream(connection, s.selectPacer(decoder.ReadFlags("copy flag", flagPaced) != 0))
+	flags := decoder.ReadFlags("copy flag", flagPaced|flagHasSource)
+	source, stream := decoder.ReadRest(), transfer.NewStream(connection, s.selectPacer(flags&flagPaced != 0))
 	if err := decoder.Err(); err != nil {
 		return err
 	}
 	for {
 		installed := s.installations.Changes()
+		hasSource, sourceErr := hasStagedSource(s.Directory, source)
 		groups, err := s.Engine.ListGroups()
-		if err != nil {
+		if err := cmp.Or(sourceErr, err); err != nil {
 			return err
 		}
-		if slices.Contains(groups, group) {
+		if slices.Contains(groups, group) && (hasSource || flags&flagHasSource == 0) {
 			break
 		}
 		if err := stream.WriteChunk([]byte(statusPending)); err != nil {
@@ -101,8 +105,11 @@ func (s *stagedShard) receiveGroup(ctx context.Context, source base.NodeID) erro
 	if s.job.request.IsPaced {
 		flags = flagPaced
 	}
-	var status []byte
-	err = stream.WriteChunk(append(base.AppendUvarints(nil, uint64(s.group)), flags))
+	var status, stagedSource []byte
+	if s.job.service.Member.GetTopology().ClusterVersion >= base.ClusterVersion3 {
+		flags, stagedSource = flags|flagHasSource, s.job.request.encodeSource()
+	}
+	err = stream.WriteChunk(slices.Concat(base.AppendUvarints(nil, uint64(s.group)), []byte{flags}, stagedSource))
 	for err == nil && string(status) != statusStaged {
 		status, err = stream.ReadChunk()
 	}

@@ -5,34 +5,31 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// unknownGenerationCount exceeds the generation of any restore that the stored state has missed.
-const unknownGenerationCount = 1 << 16
+// These exceed the generations and the ids that the restores which the stored state has missed have used.
+const (
+	unknownGenerationCount = 1 << 16
+	unknownOperationCount  = 1000
+)
 
 func (c *Coordinator) isMisaligned(state storedState) bool {
 	return state.RecoveryTerm != c.term.GetTopology().GetShard(topology.SystemShard).RecoveryTerm
 }
 
 // realignState ends whatever restore was running when the system group lost its majority. After `shard
-// recover`, the topology is current, but the stored state may be older, or hold an uncommitted step.
+// recover`, the stored state may be older than the topology, or hold an uncommitted step. Both may lack whole
+// restores, which have staged shards, and fenced the states that shards are re-formed from.
 func (s *stateChange) realignState(current *topology.Topology) {
 	s.RecoveryTerm = current.GetShard(topology.SystemShard).RecoveryTerm
 	s.discardRetained()
 	running := s.getRunning()
 	switch {
-	case running == nil && !current.IsReplacing:
-		return
 	case running == nil:
 	case running.Generation == current.Generation:
 		running.State = StateStarting
 	default:
 		running.State, running.Reason, running.IsResumable = StateRollingBack, "the system group was recovered", false
 	}
-	lastID := max(s.getLast().ID, s.notice.EndedID)
-	if current.IsReplacing {
-		// That restore may be a later one, which has staged and fenced shards.
-		lastID++
-		s.LastGeneration = max(s.LastGeneration, current.Generation) + unknownGenerationCount
-		s.notice.UnfenceEpoch, s.notice.AbandonedGeneration, s.update.Replacement = lastID, s.LastGeneration, &cluster.Replacement{}
-	}
-	s.notice.EndedID = lastID
+	s.notice.EndedID = max(s.getLast().ID, s.notice.EndedID) + unknownOperationCount
+	s.LastGeneration = max(s.LastGeneration, s.notice.AbandonedGeneration, current.Generation) + unknownGenerationCount
+	s.notice.UnfenceEpoch, s.notice.AbandonedGeneration, s.update.Replacement = s.notice.EndedID, s.LastGeneration, &cluster.Replacement{}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -97,12 +98,14 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 }
 
 // selectSources returns the replica to copy for each shard, which is zero if none is reachable.
-// It waits for the leader of each fenced shard, because a follower can lag behind the fence.
+// It waits for the leader of each fenced shard, because a follower can lag behind the fence, and for
+// each node that is up and has a replica of another shard, because that may be the most recent one.
 func (c *Coordinator) selectSources(ctx context.Context, planned storedPlacement) ([]ReplicaState, error) {
 	for deadline := c.GetElapsed() + fenceTimeout; ctx.Err() == nil; sleep(ctx, c, retryDelay) {
 		sources := make([]ReplicaState, len(planned.Layout.Shards))
 		hasLeader := make([]bool, len(sources))
-		for _, replica := range c.locateReplicas(ctx, planned.ReplacedGeneration) {
+		replicas, locateErr := c.locateReplicas(ctx, planned)
+		for _, replica := range replicas {
 			index := replica.Shard - 1
 			if source := sources[index]; source.Node == 0 || replica.AppliedIndex > source.AppliedIndex ||
 				replica.AppliedIndex == source.AppliedIndex && replica.IsLeader {
@@ -111,31 +114,42 @@ func (c *Coordinator) selectSources(ctx context.Context, planned storedPlacement
 			hasLeader[index] = hasLeader[index] || replica.IsLeader
 		}
 		shard := (&shardQueryResult{isSeen: hasLeader}).findUnseenShard(planned.UnavailableShards)
-		if shard == 0 {
+		switch {
+		case shard == 0 && locateErr == nil:
 			return sources, nil
-		}
-		if c.GetElapsed() > deadline {
+		case c.GetElapsed() <= deadline:
+		case shard == 0:
+			return nil, locateErr
+		default:
 			return nil, fmt.Errorf("shard %d has had no leader for %v; run the restore again", shard, fenceTimeout)
 		}
 	}
 	return nil, ctx.Err()
 }
 
-// locateReplicas returns the replicas of generation on the nodes that respond.
-func (c *Coordinator) locateReplicas(ctx context.Context, generation base.Generation) (replicas []ReplicaState) {
+// locateReplicas returns the replaced replicas on the nodes that respond. It also returns an error if a
+// node that is up, and has a replica of an unavailable shard, does not.
+func (c *Coordinator) locateReplicas(ctx context.Context, planned storedPlacement) (replicas []ReplicaState, locateErr error) {
 	ctx, cancel := c.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	_ = runForEach(ctx, c, c.term.GetTopology().Nodes, func(ctx context.Context, node *topology.Node) error {
-		if !node.IsDown {
-			located, _ := c.Peers.Locate(ctx, node.ID, generation)
-			mutex.Lock()
-			defer mutex.Unlock()
-			replicas = append(replicas, located...)
+	current := c.term.GetTopology()
+	_ = runForEach(ctx, c, current.Nodes, func(ctx context.Context, node *topology.Node) error {
+		isNeeded := slices.ContainsFunc(planned.UnavailableShards, func(shard base.ShardID) bool { return current.GetShard(shard).FindReplica(node.ID) != 0 })
+		// A node that has just returned is still marked as down.
+		if node.IsDown && !isNeeded {
+			return nil
+		}
+		located, err := c.Peers.Locate(ctx, node.ID, planned.ReplacedGeneration)
+		mutex.Lock()
+		defer mutex.Unlock()
+		replicas = append(replicas, located...)
+		if err != nil && isNeeded && !node.IsDown {
+			locateErr = fmt.Errorf("node %d is up and may have the last copy of a shard, but does not list its replicas; run the restore again: %w", node.ID, err)
 		}
 		return nil
 	})
-	return replicas
+	return replicas, locateErr
 }
 
 func (c *Coordinator) exportShards(ctx context.Context, request SalvageRequest, sourcesByNode map[base.NodeID][]ReplicaState) (exports [][]byte, err error) {
@@ -177,6 +191,9 @@ func (c *Coordinator) waitForSilence(ctx context.Context, node base.NodeID) erro
 
 // HandleLocate lists this node's replicas of generation.
 func (c *Core) HandleLocate(ctx context.Context, generation base.Generation) ([]ReplicaState, error) {
+	if err := fault.Inject("restore.member.locate"); err != nil {
+		return nil, err
+	}
 	var mutex sync.Mutex
 	isLeader := map[base.ShardID]bool{}
 	_ = runForEach(ctx, c, c.listLedShards(generation), func(_ context.Context, replica multiraft.ReplicaStatus) error {

@@ -22,6 +22,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/storage"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 var (
@@ -51,6 +52,7 @@ type Config struct {
 	Member    *cluster.Member
 	Host      *multiraft.Host
 	Engine    *storage.Engine
+	Directory *datadir.Directory
 	Pacer     *pace.Pacer
 	Transport *transport.Transport
 	Admin     *admin.Server

@@ -85,7 +85,7 @@ func (j *stagingJob) run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read repository %s: %w", j.request.Repository, err)
 	}
-	storedGroups, err := j.service.Engine.ListGroups()
+	storedGroups, err := j.listStagedGroups(ctx)
 	if err != nil {
 		return err
 	}
@@ -122,6 +122,21 @@ func (j *stagingJob) run(ctx context.Context) error {
 		err = fmt.Errorf("%w; every server needs the key in its --identity-file", err)
 	}
 	return err
+}
+
+// listStagedGroups returns the stored groups. Those of the job's generation have the job's source.
+func (j *stagingJob) listStagedGroups(ctx context.Context) ([]base.GroupID, error) {
+	j.engineMutex.RLock()
+	defer j.engineMutex.RUnlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if j.request.Generation > j.service.Member.GetTopology().Generation {
+		if err := recordStagedSource(j.service.Directory, engineStorage{j.service}, j.request); err != nil {
+			return nil, err
+		}
+	}
+	return j.service.Engine.ListGroups()
 }
 
 func (j *stagingJob) stageShard(ctx context.Context, assigned AssignedShard, isStaged bool) error {

@@ -223,7 +223,7 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 				change.notice.AbandonedGeneration = max(change.notice.AbandonedGeneration, next.Generation)
 			}
 			if !next.FenceTime.IsZero() {
-				change.notice.UnfenceEpoch = next.ID
+				change.notice.UnfenceEpoch = max(change.notice.UnfenceEpoch, next.ID)
 			}
 		case StateComplete, StateFailed:
 			change.update.Deletes = []string{placementKey}
@@ -231,7 +231,7 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 				change.update.Deletes = append(change.update.Deletes, formatDelaysKey(node))
 			}
 		}
-		change.notice.EndedID = next.ID
+		change.notice.EndedID = max(change.notice.EndedID, next.ID)
 		return nil
 	})
 	if err != nil {

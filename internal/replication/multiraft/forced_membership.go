@@ -31,9 +31,9 @@ func (c *Core) DescribeLog(group base.GroupID) (description LogDescription, exis
 	description = LogDescription{
 		Term: r.hardState.Term, LastIndex: lastIndex, LastTerm: r.getTermBound(lastIndex), CommitIndex: r.getCommittedIndex(), IsDamaged: r.isDamaged,
 	}
-	if r.lag.currentTime != 0 {
+	if r.lag.currentMillis != 0 {
 		// A lag is noticed after up to twice maxLag, and a silent leader after peerTimeout.
-		description.LastContactTime = time.UnixMilli(r.clock.offset.Load()).Add(r.lag.currentTime - 2*maxLag - peerTimeout).UTC()
+		description.LastContactTime = time.UnixMilli(r.lag.currentMillis).Add(-2*maxLag - peerTimeout).UTC()
 	}
 	return description, true
 }

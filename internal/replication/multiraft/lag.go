@@ -30,8 +30,8 @@ type lagTracker struct {
 	isCatchingUp bool
 	// currentTerm is the term whose leader found this replica current, or 0.
 	currentTerm uint64
-	// currentTime is the last tick at which the replica was current and its group had a leader, or 0.
-	currentTime time.Duration
+	// currentMillis is the last Unix time at which the replica was current and its group had a leader, or 0.
+	currentMillis int64
 }
 
 // appliesPromptly reports whether the replica could serve soon after it won an election.
@@ -98,8 +98,25 @@ func (t *lagTracker) checkVoters() {
 		}
 	}
 	if 2*len(t.currentVoters) > len(t.membership.voters) {
-		t.currentTime = t.core.now
+		t.advanceCurrentTime(t.currentVoters...)
 	}
+}
+
+// advanceCurrentTime takes the voters whose batches show that the replica is current. A batch shows
+// that only for the time at which it was sent, which can be long before it is read.
+func (t *lagTracker) advanceCurrentTime(voters ...base.ReplicaID) {
+	offset := t.clock.offset.Load()
+	// After a pause, dead peers count as up for peerTimeout, and their clocks may have been ahead.
+	if offset == 0 || t.core.resumeTime != 0 && !t.core.isExpired(t.core.resumeTime, 2*peerTimeout) {
+		return
+	}
+	millis := t.core.now.Milliseconds() + offset
+	for _, voter := range voters {
+		if voter != t.id {
+			millis = min(millis, t.core.getPeer(voter.Node()).sentMillis)
+		}
+	}
+	t.currentMillis = millis
 }
 
 func (t *lagTracker) handleCatchUpQuery(from base.ReplicaID, query signal) {
@@ -130,7 +147,10 @@ func (t *lagTracker) checkSelf() {
 	t.answerCatchUpQuery()
 	switch {
 	case t.currentTerm == t.hardState.Term && !t.isCatchingUp:
-		t.currentTime = t.core.now
+		// After an interruption, the leader's new query may still be on its way.
+		if upTime := t.core.getPeer(t.leader.Node()).upTime; t.queryTime >= upTime || t.core.isExpired(upTime, 2*maxLag) {
+			t.advanceCurrentTime(t.leader)
+		}
 	case t.query.term != t.hardState.Term:
 		t.core.sendSignal(t.leader, signal{kind: itemCatchUpReply, group: t.group, term: t.hardState.Term})
 	}

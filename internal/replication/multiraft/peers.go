@@ -58,6 +58,8 @@ type peer struct {
 	isNeeded                                  bool
 	flags, sentFlags                          peerFlags
 	heardTime, sentTime, upTime, requestUntil time.Duration
+	// sentMillis is the peer's wall time when it sent the last batch that has arrived.
+	sentMillis int64
 	// activityCount was read at pollTime. It last grew after activityTime.
 	activityCount          uint64
 	pollTime, activityTime time.Duration
@@ -88,6 +90,9 @@ type peerTable struct {
 	localClock    clockEstimate
 	// initialContacts have checked the disk before the first Flush.
 	initialContacts []base.NodeID
+
+	// resumeTime is the end of this process's last pause that outlasted peerTimeout, or 0.
+	resumeTime time.Duration
 
 	startTime               time.Duration
 	hasStarted, isAvailable bool
@@ -170,6 +175,7 @@ func (t *peerTable) recordHeader(from base.NodeID, header batchHeader) *peer {
 		p.clock = clockEstimate{offset: header.wallMillis - t.core.now.Milliseconds()}
 	}
 	p.clock.addSample(header.wallMillis, t.core.now)
+	p.sentMillis = header.wallMillis
 	p.hasChecked, p.isHeard, p.heardTime, p.flags = true, true, t.core.now, header.flags
 	if header.flags&flagNeedsPeer != 0 {
 		p.requestUntil = t.core.now + peerIdleTimeout
@@ -286,6 +292,9 @@ func (t *peerTable) tickPeers() {
 			p.heardTime = min(p.heardTime+pause, t.core.now)
 		}
 		t.core.progressTime = min(t.core.progressTime+pause, t.core.now)
+		if pause > peerTimeout {
+			t.resumeTime = t.core.now
+		}
 	}
 	t.updateAvailability()
 	for _, p := range t.orderedPeers {

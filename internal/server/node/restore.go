@@ -8,7 +8,7 @@ import (
 // startRestores lets the node stage, fence and coordinate restores, and recover lost shards.
 func (n *Node) startRestores() {
 	service := restore.NewService(restore.Config{
-		Member: n.Member, Host: n.Host, Engine: n.Engine, Pacer: n.Pacer, Transport: n.Transport, Admin: n.Admin,
+		Member: n.Member, Host: n.Host, Engine: n.Engine, Directory: n.Directory, Pacer: n.Pacer, Transport: n.Transport, Admin: n.Admin,
 		Store: n.Store, Snapshots: n.Snapshots, Keys: n.Config.SnapshotKeys, MemoryBytes: n.Config.MemoryBytes / 10, Logger: n.Logger,
 	})
 	n.Go(service.Run)

@@ -84,7 +84,7 @@ func (s *simulation) planRecovery() cluster.RecoveryPlan {
 			logs[n.id] = append(logs[n.id], cluster.NewReplicaLog(status, description))
 		}
 	}
-	plan, err := cluster.PlanRecovery(s.findNewestTopology().MergeLeaders(leaders), logs, cluster.Backup{})
+	plan, err := cluster.PlanRecovery(s.findNewestTopology().MergeLeaders(leaders), logs, cluster.Backup{}, startWallTime.Add(s.now))
 	s.fail(err)
 	s.log(func() string { return fmt.Sprintf("recovery plan: %+v", plan) })
 	return plan

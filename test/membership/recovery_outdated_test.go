@@ -1,0 +1,130 @@
+package membership
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+const paymentKey = "payment:1"
+
+func setPayment(t *testing.T, c *clustertest.Cluster, value string) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error { return c.NewClient().Set(t.Context(), paymentKey, value, 0).Err() })
+}
+
+func expectPayment(t *testing.T, c *clustertest.Cluster, expected string) {
+	t.Helper()
+	var actual []any
+	clustertest.WaitUntil(t, func() (err error) {
+		actual, err = c.NewClient().MGet(t.Context(), paymentKey).Result()
+		return err
+	})
+	if actual[0] != expected {
+		t.Fatalf("%s = %v, expected %q", paymentKey, actual[0], expected)
+	}
+}
+
+func acceptDiskIfWaiting(t *testing.T, c *clustertest.Cluster, node *devcluster.Node) {
+	_, _ = c.Run(t.Context(), "node", "accept-disk", "--data-dir", node.DataDirectory)
+}
+
+// recoverFromReturnedNode starts survivor, accepts its disk, and runs `shard recover` on its address.
+func recoverFromReturnedNode(t *testing.T, c *clustertest.Cluster, survivor *devcluster.Node) (err error) {
+	t.Helper()
+	c.Must(survivor.Start())
+	clustertest.WaitUntil(t, func() error {
+		acceptDiskIfWaiting(t, c, survivor)
+		_, err = c.Run(t.Context(), "shard", "recover", "--yes", "--admin", survivor.AdminAddress)
+		if err != nil && strings.Contains(err.Error(), "accept-disk") {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
+// growWithoutThirdNode adds nodes 4 and 5 while node 3 is down. No cut shows them.
+func growWithoutThirdNode(t *testing.T) *clustertest.Cluster {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ServerArguments: rebuildAfter("1s")})
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
+	killNodes(c, 3)
+	c.MustAddNode()
+	c.MustAddNode()
+	waitForStatus(t, c, func(status cluster.Status) bool {
+		return isSettled(status) && len(status.Nodes) == 5 && !slices.Contains(status.SystemVoters, 3)
+	})
+	return c
+}
+
+func TestRecoveryIsRefusedOnANodeThatLacksRunningMembers(t *testing.T) {
+	c := growWithoutThirdNode(t)
+	killNodes(c, 1, 2)
+	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(3)), 1, "has an outdated topology")
+}
+
+func TestRecoveryExcludesNodesThatItsSurvivorNeverKnew(t *testing.T) {
+	c := growWithoutThirdNode(t)
+	former := c.FindNode(4)
+	killNodes(c, 1, 2, 4, 5)
+	c.Must(recoverFromReturnedNode(t, c, c.FindNode(3)))
+	if id := c.MustAddNode().ID(); id <= 5 {
+		t.Errorf("the added node has the used id %d", id)
+	}
+	c.Must(former.Start())
+	former.ExpectExit()
+	// The node asks no member of the recovered cluster while it waits for its lost witnesses.
+	testkit.WaitUntil(t, "the former node to exit", func() bool {
+		acceptDiskIfWaiting(t, c, former)
+		return !former.IsRunning()
+	})
+	waitForLog(t, former, "has excluded the node for good")
+}
+
+func TestRecoveryIsRefusedIfItsSurvivorMissedARestore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
+	snapshotID := c.MustCreateSnapshot().ID
+	setPayment(t, c, "replaced")
+	killNodes(c, 3)
+	c.MustRunAdmin("restore", snapshotID, "--replace")
+	c.MustCreateSnapshot()
+	killNodes(c, 1, 2)
+	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(3)), 1, "a restore has replaced the data")
+}
+
+func TestRecoveryIsRefusedWithAnUnmountedRepository(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	c.MustCreateSnapshot()
+	killNodes(c, 1, 2, 3)
+	c.Must(os.Rename(c.Repository, c.Repository+"-volume"))
+	c.Must(os.Mkdir(c.Repository, 0o700))
+	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(3)), 1, "the repository is not mounted")
+}
+
+func TestRecoveryUsesTheCutsOfAFailedRestore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1}, "faults")
+	snapshotID, lost := c.MustCreateSnapshot().ID, c.FindLeader(paymentKey)
+	c.SetFaultPoints(lost, fault.Point{Name: "restore.member.install", Action: fault.ActionSleep, Duration: time.Hour})
+	_, err := restore.StartRoute.Call(t.Context(), newAdminClient(t, c), restore.Request{SnapshotID: snapshotID, Replace: true})
+	c.Must(err)
+	setPayment(t, c, "acknowledged")
+	c.MustCreateSnapshot()
+	lost.Kill()
+	c.MustRunAdmin("restore", "cancel")
+	mustRecover(t, c)
+	expectPayment(t, c, "acknowledged")
+}

@@ -37,6 +37,8 @@ type Server interface {
 	CloseGate(timeout time.Duration) (Hold, error)
 	PinShards(Pin) error
 	GetPinnedIndex(group base.GroupID) uint64
+	// GetLastIndex returns the end of the log of group.
+	GetLastIndex(group base.GroupID) uint64
 	// ReleasePin cancels the export, if one runs, and releases the pin, if there is one.
 	ReleasePin()
 	// StartValidation confirms each leadership with a quorum. The answer is Node.OnValidated.
@@ -140,8 +142,10 @@ func (e *Executor) openGate() {
 func (e *Executor) pinShards(action Pin) []Action {
 	err := e.server.PinShards(action)
 	for _, leadership := range action.Leaderships {
-		// A follower's merge can end at an entry that the leader has yet to apply.
-		if err == nil && e.server.GetPinnedIndex(base.NewGroupID(action.Generation, leadership.Shard)) < leadership.AfterIndex {
+		// A follower's merge can end at an entry that the leader has yet to apply. If the log lacks
+		// that entry, it was rolled back, which the coordinator learns from the export.
+		group := base.NewGroupID(action.Generation, leadership.Shard)
+		if err == nil && e.server.GetPinnedIndex(group) < leadership.AfterIndex && e.server.GetLastIndex(group) >= leadership.AfterIndex {
 			err = fmt.Errorf("%w: shard %d has not applied index %d", errBehindChain, leadership.Shard, leadership.AfterIndex)
 		}
 	}

@@ -21,6 +21,7 @@ func (*scriptedServer) ResumeChanges()                             {}
 func (*scriptedServer) ListGroups() ([]base.GroupID, error)        { return nil, nil }
 func (*scriptedServer) GetServingTerm(base.GroupID) (uint64, bool) { return 1, true }
 func (*scriptedServer) StartValidation(AttemptID, []GroupTerm)     {}
+func (*scriptedServer) GetLastIndex(base.GroupID) uint64           { return 7 }
 func (*scriptedServer) StartExport(Export)                         {}
 func (s *scriptedServer) SendMessage(send Send)                    { s.failure = send.Message.Failure }
 func (s *scriptedServer) GetPinnedIndex(base.GroupID) uint64       { return s.appliedIndex }

@@ -25,6 +25,8 @@ type UploadPlan struct {
 	Recipients []string
 	// MaxBytes, unless 0, limits what one member exports in an attempt. It defers further shards.
 	MaxBytes int64
+	// NeedsTermEnds asks the members of an attempt for the extended form of EncodeExport.
+	NeedsTermEnds bool `json:",omitempty"`
 }
 
 // Send transmits a barrier message, possibly to the coordinator's own node.

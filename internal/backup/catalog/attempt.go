@@ -2,12 +2,14 @@ package catalog
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -115,6 +117,7 @@ func (m *Manager) recordAttempt() {
 	c := &m.catalog
 	m.refreshCluster()
 	plan := m.openUpload()
+	plan.NeedsTermEnds = true
 	if !m.hasDeferred {
 		plan.MaxBytes = m.config.MaxAttemptBytes
 	}
@@ -209,6 +212,9 @@ func (m *Manager) finishExport() {
 	shards, err := m.decodeExports(pieces)
 	if err != nil {
 		m.failAttempt(barrier.Failure{Cause: barrier.CauseCoverage, Detail: err.Error()})
+		if diverged, isDiverged := errors.AsType[*divergedChainsError](err); isDiverged {
+			m.resetChains(err.Error(), diverged.hasIndex)
+		}
 		return
 	}
 	hasChanges := slices.ContainsFunc(shards, func(shard repository.Shard) bool {
@@ -221,14 +227,17 @@ func (m *Manager) finishExport() {
 	}
 }
 
-func (m *Manager) decodeExports(pieces []barrier.Piece) ([]repository.Shard, error) {
+func (m *Manager) decodeExports(pieces []barrier.Piece) (_ []repository.Shard, err error) {
 	m.exported = make([]repository.Shard, len(pieces))
+	termEnds := make([][]base.TermEnd, len(pieces))
 	for index, piece := range pieces {
-		shard, err := repository.DecodeDescriptor(piece.Descriptor)
+		m.exported[index], termEnds[index], err = decodeExport(piece.Descriptor)
 		if err != nil {
 			return nil, err
 		}
-		m.exported[index] = shard
+	}
+	if err := m.checkChainHistories(termEnds); err != nil {
+		return nil, err
 	}
 	return m.listCutShards()
 }
@@ -258,6 +267,7 @@ func (m *Manager) decideCut(decision *Decision) {
 	c, attempt, manifest := &m.catalog, m.getAttempt(), &m.cut.Manifest
 	attempt.State, attempt.UploadedBytes = StateCommitting, m.extendChains()
 	c.UploadedBytes += attempt.UploadedBytes
+	m.recordChainTerms()
 	m.closeUpload(attempt.ID)
 	c.Window.IsOutdated = (!m.cut.IsRecoveryPoint || manifest.IsReplaced) && (c.hasChain() || !c.Window.LatestTime.IsZero())
 	if m.cut.IsRecoveryPoint {

@@ -76,6 +76,8 @@ type Header struct {
 	Repository string `json:"repository"`
 	// Generation is that of the chains.
 	Generation base.Generation `json:"generation"`
+	// HasChainTerms is set while Chain.Term is current. A coordinator of release 0.2.0 drops it, and updates no term.
+	HasChainTerms bool `json:"has_chain_terms,omitempty"`
 	// ForkTime is when the cluster last found that a copy of itself had continued its sequence.
 	ForkTime time.Time `json:"fork_time,omitzero"`
 	// Head is the statement that was published last, and Decision the next one, once it is decided.

@@ -32,6 +32,8 @@ const (
 type Chain struct {
 	// Epoch is Cluster.Epochs of the shard when its chain began.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Term is that of the entry at Catalog.DecidedIndexes, or 0 if it is unknown.
+	Term uint64 `json:"term,omitempty"`
 	// MergeIndex is where the next merge starts. Replicas retain the changes after it.
 	MergeIndex uint64 `json:"merge_index,omitempty"`
 	MergeTime  int64  `json:"merge_time,omitempty"`

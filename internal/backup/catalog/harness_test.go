@@ -37,6 +37,9 @@ type testCluster struct {
 	isReplacing bool
 	epochs      []uint64
 	workload    workloadModel
+	// earlierTerms and lostEntryCount describe the log of every shard, whose current term follows those terms.
+	earlierTerms   []base.TermEnd
+	lostEntryCount uint64
 	// staged holds the changes that Statement.Encoded indexes, and published those of the sequence.
 	staged, published []repository.Change
 	// chains holds the published chain of shard i+1 at index i.

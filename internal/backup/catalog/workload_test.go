@@ -26,10 +26,14 @@ func (c *testCluster) getLiveBytes() float64 {
 	return c.workload.initialBytes + (c.workload.insertRate-c.workload.deleteRate)*c.now.Monotonic.Seconds()
 }
 
+func (c *testCluster) getAppliedIndex() uint64 {
+	return uint64(c.now.Monotonic/time.Second) + 1 - c.lostEntryCount
+}
+
 // exportRange stands in for export.WriteRanges.
 func (c *testCluster) exportRange(id string, planned export.Range) (result export.Result) {
 	w, liveBytes := c.workload, c.getLiveBytes()
-	result.Shard = repository.Shard{ID: planned.Shard, AfterIndex: planned.AfterIndex, AppliedIndex: uint64(c.now.Monotonic/time.Second) + 1, Term: 1}
+	result.Shard = repository.Shard{ID: planned.Shard, AfterIndex: planned.AfterIndex, AppliedIndex: c.getAppliedIndex(), Term: uint64(len(c.earlierTerms)) + 1}
 	if planned.MaxBaseBytes > 0 {
 		result.LiveBytes, result.LiveRecordCount = int64(liveBytes), int64(liveBytes/modelRecordBytes)
 		if result.LiveBytes <= planned.MaxBaseBytes {
@@ -53,11 +57,11 @@ func (c *testCluster) exportShard(action barrier.Export) barrier.Piece {
 	if err := json.Unmarshal(action.Plan, &plan); err != nil {
 		c.t.Fatal(err)
 	}
-	result := c.exportRange(plan.ID, export.Range{Shard: action.Leaderships[0].Shard, AfterIndex: action.Leaderships[0].AfterIndex})
+	result := c.exportRange(plan.ID, export.Range{Shard: action.Leaderships[0].Shard, AfterIndex: min(action.Leaderships[0].AfterIndex, c.getAppliedIndex())})
 	if byteCount := sumBytes(result.Pieces); plan.MaxBytes > 0 && byteCount > plan.MaxBytes {
 		return barrier.Piece{Shard: result.ID, Term: 1, DeferredBytes: byteCount}
 	}
-	return barrier.Piece{Shard: result.ID, Term: 1, Descriptor: repository.EncodeDescriptor(result.Shard)}
+	return barrier.Piece{Shard: result.ID, Term: 1, Descriptor: plan.EncodeExport(result.Shard, c.earlierTerms)}
 }
 
 func (c *testCluster) mergeShards(action Merge) (results []export.Result) {

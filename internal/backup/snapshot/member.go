@@ -133,6 +133,8 @@ func (m *member) GetPinnedIndex(group base.GroupID) uint64 {
 	return applied.Index
 }
 
+func (m *member) GetLastIndex(group base.GroupID) uint64 { return m.config.Host.GetLastIndex(group) }
+
 func (m *member) ReleasePin() {
 	if m.pin != nil {
 		m.pin.Close()

@@ -65,6 +65,10 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 	if err := json.Unmarshal(action.Plan, &plan); err != nil {
 		return fmt.Errorf("decode the export plan: %w", err)
 	}
+	termEnds := map[base.GroupID][]base.TermEnd{}
+	for _, group := range barrier.ListGroups(action.Generation, action.Leaderships) {
+		termEnds[group] = m.config.Host.ListTermEnds(group) // The replica can move away during the upload.
+	}
 	stagger := min(staggerPerNode*time.Duration(len(m.config.Member.GetTopology().Nodes)), maxStagger)
 	if err := syncutil.Sleep(ctx, rand.N(stagger+1)); err != nil {
 		return err
@@ -95,11 +99,12 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 		return err
 	}
 	for _, result := range results {
-		result.ClockMillis, err = clocks.WaitForTime(ctx, base.NewGroupID(action.Generation, result.ID))
+		group := base.NewGroupID(action.Generation, result.ID)
+		result.ClockMillis, err = clocks.WaitForTime(ctx, group)
 		if err != nil {
 			return err
 		}
-		pieces = append(pieces, barrier.Piece{Shard: result.ID, Term: result.Term, Descriptor: repository.EncodeDescriptor(result.Shard)})
+		pieces = append(pieces, barrier.Piece{Shard: result.ID, Term: result.Term, Descriptor: plan.EncodeExport(result.Shard, termEnds[group])})
 	}
 	report(pieces)
 	return injectFault(action.Attempt.IsRecoveryPoint, PointMemberPack)
@@ -128,7 +133,9 @@ func (m *member) selectRanges(action barrier.Export, pin *storage.Pin, maxBytes 
 		if isDeferred && sizes[index] > 0 {
 			deferred = append(deferred, barrier.Piece{Shard: leadership.Shard, Term: leadership.Term, DeferredBytes: sizes[index]})
 		} else {
-			ranges = append(ranges, export.Range{Shard: leadership.Shard, AfterIndex: leadership.AfterIndex})
+			// A shard that was rolled back to before its chain's end reports only its position.
+			applied, _ := pin.GetApplied(base.NewGroupID(action.Generation, leadership.Shard)) // PinShards has pinned it.
+			ranges = append(ranges, export.Range{Shard: leadership.Shard, AfterIndex: min(leadership.AfterIndex, applied.Index)})
 		}
 	}
 	return ranges, deferred, totalBytes

@@ -54,14 +54,15 @@ func newDivergenceError(entry EntryID, localTerm uint64) error {
 // skipUntrustedTerms precedes an election. If the voters that have not checked this disk form a
 // majority with it, they may have used terms that it has forgotten, and entries of a reused term
 // would be indistinguishable. The replica then moves to the time of this run's start, in Unix
-// milliseconds, which is above those terms.
+// milliseconds, which is above those terms. Disks that were rolled back together pass each other's
+// checks, so it also does so if it has had no leader in this run.
 func (r *replica) skipUntrustedTerms(from uint64) {
 	firstTerm := r.core.sequences.GetFirstTerm()
 	isUnchecked := func(id base.ReplicaID) bool {
 		p := r.core.peers[id.Node()]
 		return p == nil || !p.hasChecked
 	}
-	if r.leader == 0 && r.hardState.Term < firstTerm && r.membership.hasQuorum(isUnchecked) {
+	if r.leader == 0 && r.hardState.Term < firstTerm && (r.lastLeader == 0 || r.membership.hasQuorum(isUnchecked)) {
 		// Any message with a higher term makes Raft a follower in that term.
 		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp, From: from, To: uint64(r.id), Term: firstTerm})
 	}

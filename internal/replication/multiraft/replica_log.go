@@ -30,6 +30,8 @@ func locateEntry(encoded []byte, position raftlog.Position, term uint64) entryLo
 // follower needs, are fetched in the background.
 type replicaLog struct {
 	compactedIndex, compactedTerm uint64
+	// compactedTermEnds has the last entry of each recent term that was compacted in this run.
+	compactedTermEnds []base.TermEnd
 	// locations describes the entries from compactedIndex+1.
 	locations []entryLocation
 	// appliedIndex is the last index passed to an apply task.
@@ -147,7 +149,8 @@ func (l *replicaLog) evictApplied() {
 
 func (l *replicaLog) compact(index uint64) {
 	if index > l.compactedIndex {
-		term := l.getLocation(index).term
+		term, ends := l.getLocation(index).term, l.listTermEnds(index)
+		l.compactedTermEnds = ends[:len(ends)-1]
 		l.locations = l.locations[index-l.compactedIndex:]
 		if len(l.locations) == 0 {
 			l.locations = nil
@@ -159,7 +162,7 @@ func (l *replicaLog) compact(index uint64) {
 // reset discards all entries and continues after index.
 func (l *replicaLog) reset(index, term uint64) {
 	l.compactedIndex, l.compactedTerm = index, term
-	l.locations, l.unapplied = nil, nil
+	l.locations, l.unapplied, l.compactedTermEnds = nil, nil, nil
 }
 
 // sliceLocations returns the locations from firstIndex on, up to lastIndex and about maxBytes, and

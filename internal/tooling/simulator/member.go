@@ -13,7 +13,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
-	productionrepository "github.com/lirawell/stillpoint/internal/repository"
 )
 
 // member runs the production barrier.Node and barrier.Executor.
@@ -136,6 +135,8 @@ func (b barrierServer) GetPinnedIndex(group base.GroupID) uint64 {
 	return b.member.pin[group.Shard()].applied.Index
 }
 
+func (b barrierServer) GetLastIndex(group base.GroupID) uint64 { return b.core.GetLastIndex(group) }
+
 func (b barrierServer) ReleasePin() {
 	b.member.pin = nil
 	b.member.pinCount++
@@ -183,7 +184,7 @@ func (p *process) exportShard(action barrier.Export, index, pinCount int) {
 			if err != nil {
 				s.fail(fmt.Errorf("P2: %w", err))
 			}
-			exported.Descriptor, exported.DeferredBytes = productionrepository.EncodeDescriptor(result.Shard), 0
+			exported.Descriptor, exported.DeferredBytes = plan.EncodeExport(result.Shard, p.core.ListTermEnds(base.NewGroupID(action.Generation, leadership.Shard))), 0
 		}
 		m.machine.OnExportProgress(p.GetElapsed(), action.Attempt, barrier.Progress{ProcessedBytes: int64(index + 1)}, []barrier.Piece{exported})
 		p.exportShard(action, index+1, pinCount)

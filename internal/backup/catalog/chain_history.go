@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// A shard whose replicas were rolled back together reuses Raft indexes, so an index does not identify the
+// end of a chain. An index and its term do. A cut continues a chain only if the leader's log has that entry.
+
+const (
+	// termEndsMarker starts a descriptor with term ends. One without them starts with a shard id, which is not 0.
+	termEndsMarker = 0
+	// earlierTermCount is the number of terms before an export's start that a member reports. The chain
+	// ends in one of them if the export follows a merge of a later term.
+	earlierTermCount = 4
+)
+
+// EncodeExport returns the barrier.Piece.Descriptor of shard. termEnds describes the log of its leader.
+func (p *UploadPlan) EncodeExport(shard repository.Shard, termEnds []base.TermEnd) []byte {
+	if !p.NeedsTermEnds {
+		return repository.EncodeDescriptor(shard)
+	}
+	start := sort.Search(len(termEnds), func(index int) bool { return termEnds[index].Index >= shard.AfterIndex })
+	termEnds = termEnds[max(start-earlierTermCount, 0):]
+	descriptor := base.AppendUvarints([]byte{termEndsMarker}, uint64(len(termEnds)))
+	for _, end := range termEnds {
+		descriptor = base.AppendUvarints(descriptor, end.Term, end.Index)
+	}
+	return append(descriptor, repository.EncodeDescriptor(shard)...)
+}
+
+// decodeExport adds the shard's own position to termEnds, which is nil for a member of release 0.2.0.
+func decodeExport(descriptor []byte) (shard repository.Shard, termEnds []base.TermEnd, err error) {
+	if len(descriptor) == 0 || descriptor[0] != termEndsMarker {
+		shard, err = repository.DecodeDescriptor(descriptor)
+		return shard, nil, err
+	}
+	decoder := base.NewDecoder(descriptor[1:])
+	for range decoder.ReadCount() {
+		termEnds = append(termEnds, base.TermEnd{Term: decoder.ReadUvarint(), Index: decoder.ReadUvarint()})
+	}
+	shard, err = repository.DecodeDescriptor(decoder.ReadRest())
+	return shard, append(termEnds, base.TermEnd{Term: shard.Term, Index: shard.AppliedIndex}), cmp.Or(decoder.Err(), err)
+}
+
+// divergedChainsError lists the indexes of the shards that need new chains, in ascending order.
+type divergedChainsError struct{ indexes []int }
+
+func (e *divergedChainsError) Error() string {
+	return fmt.Sprintf("%d shards, such as shard %d, need a full copy: their logs do not show the entry at which their last upload ended", len(e.indexes), e.indexes[0]+1)
+}
+
+func (e *divergedChainsError) hasIndex(index int) bool {
+	_, isFound := slices.BinarySearch(e.indexes, index)
+	return isFound
+}
+
+// checkChainHistories returns a *divergedChainsError unless each leader's log has the ends of the pieces that
+// its export builds on. termEnds describes the log of shard i+1 at index i.
+func (m *Manager) checkChainHistories(termEnds [][]base.TermEnd) error {
+	merges := map[base.ShardID]repository.Shard{}
+	for _, job := range m.adopted {
+		for _, result := range job.finished.Results {
+			merges[result.ID] = result.Shard
+		}
+	}
+	var diverged divergedChainsError
+	for index, exported := range m.exported {
+		hasEntry := func(term, entryIndex uint64) bool {
+			return termEnds[index] == nil || slices.ContainsFunc(termEnds[index], func(end base.TermEnd) bool { return end.Term == term && end.Index >= entryIndex })
+		}
+		chainTerm, decidedIndex := m.catalog.Chains[index].Term, m.catalog.DecidedIndexes[index]
+		isContinued := !m.catalog.HasChainTerms || chainTerm == 0 || hasEntry(chainTerm, decidedIndex)
+		if merge, isMerged := merges[exported.ID]; isMerged {
+			isContinued = hasEntry(merge.Term, merge.AppliedIndex) && (isContinued || merge.AfterIndex == 0 && merge.AppliedIndex >= decidedIndex)
+		}
+		// A base replaces all pieces up to its index, whatever their history.
+		if exported.AppliedIndex < m.afterIndexes[index] || exported.AfterIndex != 0 && !isContinued {
+			diverged.indexes = append(diverged.indexes, index)
+		}
+	}
+	if len(diverged.indexes) > 0 {
+		return &diverged
+	}
+	return nil
+}
+
+// recordChainTerms follows extendChains.
+func (m *Manager) recordChainTerms() {
+	c, isCloned := &m.catalog, false
+	for index, shard := range m.exported {
+		if c.DecidedIndexes[index] == 0 || c.Chains[index].Term == shard.Term {
+			continue
+		}
+		if !isCloned {
+			c.Chains, isCloned = slices.Clone(c.Chains), true
+		}
+		c.Chains[index].Term = shard.Term
+	}
+	c.HasChainTerms = true
+}

@@ -34,9 +34,8 @@ type parquetRow struct {
 // DumpParquet is Dump in Parquet, with one optional column for each field. The metadata of the file has
 // the snapshot's id, cut time and manifest hash, and the row count.
 func (s *Snapshot) DumpParquet(ctx context.Context, options ScanOptions, output io.Writer) (rowCount int64, err error) {
-	// Statistics would copy whole values into the footer, and the rows are in no useful order.
-	file := parquet.NewWriter(output, parquet.SchemaOf(parquetRow{}), parquet.Compression(&parquet.Snappy),
-		parquet.SkipPageBounds("value"), parquet.SkipPageBounds("value_base64"), parquet.DataPageStatistics(false))
+	schema := parquet.SchemaOf(parquetRow{})
+	file := parquet.NewWriter(output, parquet.NewSchema(schema.Name(), shortBoundsNode{schema}), parquet.Compression(&parquet.Snappy), parquet.DataPageStatistics(false))
 	fileMutex := new(sync.Mutex)
 	rowCount, err = s.dumpEntries(ctx, options, func() entryEncoder {
 		fileMutex.Lock()

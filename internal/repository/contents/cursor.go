@@ -52,9 +52,11 @@ const (
 func (s *Snapshot) newCursor(ctx context.Context, slots slotRange, pattern readPattern) *cursor {
 	id := s.findShard(slots.start)
 	c := &cursor{snapshot: s, slots: slots, slot: slots.start, cut: cutReader{ctx, s}}
-	c.state, c.err = s.getState(ctx, id)
+	var pending *pendingState
+	pending, c.err = s.getPendingState(ctx, id)
 	if c.err == nil {
-		c.effects, c.err = s.getEffects(ctx, id, c.state)
+		c.state = &pending.ShardState
+		c.effects, c.err = s.getEffects(ctx, id, pending)
 	}
 	if c.err == nil {
 		c.shard, c.err = s.ReadShard(ctx, id)

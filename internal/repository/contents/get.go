@@ -13,7 +13,7 @@ import (
 // shard, and what decides the transactions that are pending on key.
 func (s *Snapshot) Get(ctx context.Context, key []byte) (entry Entry, found bool, err error) {
 	id := s.findShard(base.ComputeSlot(key))
-	state, err := s.getState(ctx, id)
+	state, err := s.getPendingState(ctx, id)
 	if err != nil {
 		return Entry{}, false, err
 	}
@@ -33,7 +33,7 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) (entry Entry, found bool
 			value, found, err = pending.effect.Apply(value, found)
 		}
 	}
-	if err != nil || !found || isExpired(state, key, value) {
+	if err != nil || !found || isExpired(&state.ShardState, key, value) {
 		return Entry{}, false, s.wrapError(id, err)
 	}
 	return Entry{Key: bytes.Clone(key), Value: bytes.Clone(value.Data), ExpiresAtMillis: value.ExpiresAtMillis}, true, nil

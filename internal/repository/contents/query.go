@@ -60,7 +60,7 @@ func (s *Snapshot) AnswerQuery(ctx context.Context, query Query) ([]StoredRecord
 }
 
 func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shard) (records []StoredRecord, err error) {
-	firstSlot, byteCount := s.getSlotRange(shard.ID).start, 0
+	firstSlot, byteCount := s.getSlotRange(shard.ID).start, int64(0)
 	upperBound := record.AppendKey(nil, firstSlot, record.KindValue, nil)
 	iterator := s.repository.NewLookupIterator(ctx, shard.Pieces)
 	for iterator.Next() && bytes.Compare(iterator.Key(), upperBound) < 0 {
@@ -79,7 +79,7 @@ func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shar
 			header.ClockMillis = max(header.ClockMillis, shard.ClockMillis)
 			records = append(records, StoredRecord{kind, record.AppendHeader(nil, header)})
 		case kind == record.KindHeader || kind == record.KindIntent:
-			records, byteCount = append(records, StoredRecord{kind, bytes.Clone(iterator.Value())}), byteCount+len(iterator.Key())+len(iterator.Value())
+			records, byteCount = append(records, StoredRecord{kind, bytes.Clone(iterator.Value())}), byteCount+int64(len(iterator.Key())+len(iterator.Value()))
 		}
 		if err != nil {
 			return nil, err

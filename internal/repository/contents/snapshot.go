@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -35,12 +34,11 @@ type Snapshot struct {
 	// repository is source with caches.
 	source, repository *repository.Repository
 	chains             *repository.Cache[base.ShardID, repository.Shard]
-	lazyShards         []lazyShard
+	states             []lazyValue[*record.ShardState]
+	pendingStates      *repository.Cache[base.ShardID, *pendingState]
 	// format1Shards has all shards of format 1, whose tables can only be read whole.
 	format1Shards []repository.Shard
-	// intentBytes is the size of the pending intents in lazyShards.
-	intentBytes  atomic.Int64
-	lookupTokens chan struct{}
+	lookupTokens  chan struct{}
 	// delegate is nil unless DelegateQueries has set it.
 	delegate QueryFunc
 }
@@ -75,8 +73,9 @@ func OpenLink(ctx context.Context, source *repository.Repository, link repositor
 func OpenManifest(ctx context.Context, source *repository.Repository, manifest repository.Manifest) (*Snapshot, error) {
 	snapshot := &Snapshot{
 		Manifest: manifest, source: source, repository: source.WithReaderCaches(readerCacheBytes),
-		chains:     repository.NewCache[base.ShardID](chainCacheBytes, func(shard repository.Shard) int64 { return pieceBytes * int64(len(shard.Pieces)) }),
-		lazyShards: make([]lazyShard, manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),
+		chains:        repository.NewCache[base.ShardID](chainCacheBytes, func(shard repository.Shard) int64 { return pieceBytes * int64(len(shard.Pieces)) }),
+		pendingStates: repository.NewCache[base.ShardID](intentCacheBytes, func(state *pendingState) int64 { return state.byteCount }),
+		states:        make([]lazyValue[*record.ShardState], manifest.ShardCount), lookupTokens: make(chan struct{}, lookupParallelism),
 	}
 	if len(manifest.Tables) > 0 {
 		return snapshot, nil

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// maxIntentBytes bounds the memory of the pending intents of a snapshot. They exist only for the few
-	// milliseconds between a grant and its outcome.
-	maxIntentBytes = 1 << 30
+	// maxIntentBytes bounds the votes of one shard. A cut has no such limit, because a reader keeps the
+	// intents of only the shards that it has open, and intentCacheBytes of others.
+	maxIntentBytes   = 16 << 30
+	intentCacheBytes = 128 << 20
 	// effectBytes approximates the memory of an effect apart from its key and value.
 	effectBytes = 256
 )
@@ -43,11 +44,12 @@ func (l *lazyValue[Value]) loadValue(load func() (Value, error)) (value Value, e
 	return l.value, err
 }
 
-// lazyShard is what the shard-level records of one shard say. Loading effects needs the states of other
-// shards, but loading a state needs nothing else, so the two locks cannot deadlock.
-type lazyShard struct {
-	state   lazyValue[*record.ShardState]
-	effects lazyValue[[]pendingEffect]
+// pendingState is what the shard-level records of one shard say. Loading effects needs the votes of other
+// shards, but loading those needs nothing else, so the locks cannot deadlock.
+type pendingState struct {
+	record.ShardState
+	effects   lazyValue[[]pendingEffect]
+	byteCount int64
 }
 
 // cutReader implements record.Cut.
@@ -72,40 +74,47 @@ func (c cutReader) GetShardState(slot base.Slot) (*record.ShardState, error) {
 	return c.snapshot.getState(c.ctx, c.snapshot.findShard(slot))
 }
 
-// getState returns the header and the votes of a shard, which it loads on first use.
+// getState returns the header and the votes of a shard, without its intents. It loads them on first use.
 func (s *Snapshot) getState(ctx context.Context, id base.ShardID) (*record.ShardState, error) {
-	return s.lazyShards[id-1].state.loadValue(func() (*record.ShardState, error) {
+	return s.states[id-1].loadValue(func() (*record.ShardState, error) {
+		pending, err := s.getPendingState(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		return pending.WithoutIntents(), nil
+	})
+}
+
+// getPendingState returns the state of a shard with its intents.
+func (s *Snapshot) getPendingState(ctx context.Context, id base.ShardID) (*pendingState, error) {
+	return s.pendingStates.LoadValue(id, func() (*pendingState, error) {
 		state, err := s.loadState(ctx, id)
 		return state, s.wrapError(id, err)
 	})
 }
 
-func (s *Snapshot) loadState(ctx context.Context, id base.ShardID) (*record.ShardState, error) {
+func (s *Snapshot) loadState(ctx context.Context, id base.ShardID) (*pendingState, error) {
 	records, err := s.sendQuery(ctx, Query{Slot: s.getSlotRange(id).start})
 	if err != nil {
 		return nil, err
 	}
-	state := &record.ShardState{IsSalvaged: s.Manifest.IsSalvageCopy()}
-	for _, stored := range records {
-		if err := s.addShardRecord(state, stored.Kind, stored.Data); err != nil {
+	state := &pendingState{ShardState: record.ShardState{IsSalvaged: s.Manifest.IsSalvageCopy()}}
+	for index, stored := range records {
+		if err := state.AddRecord(stored.Kind, stored.Data); err != nil {
 			return nil, err
 		}
+		state.byteCount += int64(len(stored.Data))
+		records[index].Data = nil // AddRecord has copied it.
+	}
+	for index := range state.Intents {
+		state.byteCount += int64(effectBytes * len(state.Intents[index].Effects))
 	}
 	return state, nil
 }
 
-func (s *Snapshot) addShardRecord(state *record.ShardState, kind record.Kind, data []byte) error {
-	intentCount := len(state.Intents)
-	err := state.AddRecord(kind, data)
-	if len(state.Intents) > intentCount && s.intentBytes.Add(int64(2*len(data)+effectBytes*len(state.Intents[intentCount].Effects))) > maxIntentBytes {
-		return fmt.Errorf("pending intents exceed the limit of %d bytes", maxIntentBytes)
-	}
-	return err
-}
-
 // getEffects returns the writes of the committed intents of a shard, which it resolves on first use.
-func (s *Snapshot) getEffects(ctx context.Context, id base.ShardID, state *record.ShardState) ([]pendingEffect, error) {
-	return s.lazyShards[id-1].effects.loadValue(func() ([]pendingEffect, error) { return s.resolveIntents(ctx, id, state.Intents) })
+func (s *Snapshot) getEffects(ctx context.Context, id base.ShardID, state *pendingState) ([]pendingEffect, error) {
+	return state.effects.loadValue(func() ([]pendingEffect, error) { return s.resolveIntents(ctx, id, state.Intents) })
 }
 
 // resolveIntents returns the writes of those intents that the recovery rule commits, ordered by record key.

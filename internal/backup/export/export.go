@@ -16,6 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -77,7 +78,8 @@ type Request struct {
 	MaxBytes int64
 	// CheckRepository, unless nil, is called before the first pack.
 	CheckRepository func(context.Context) error
-	// OnProgress, unless nil, receives the bytes of work done since its previous call. Each worker calls it.
+	// OnProgress, unless nil, receives the bytes of work done since its previous call. Each worker calls it, and
+	// so does the repository's driver, with 0, while it sends buffered bytes.
 	OnProgress func(byteCount int)
 }
 
@@ -104,6 +106,9 @@ type exporter struct {
 func WriteRanges(ctx context.Context, request Request) ([]Result, error) {
 	if request.PackBytes <= 0 {
 		request.PackBytes = defaultPackBytes
+	}
+	if request.OnProgress != nil {
+		ctx = driver.WithUploadProgress(ctx, func() { request.OnProgress(0) })
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	shared := &job{Request: request, results: make([]Result, len(request.Ranges))}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
@@ -82,17 +83,17 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 		defer pin.Close()
 	}
 	ranges, pieces, totalBytes := m.selectRanges(action, pin, plan.MaxBytes)
-	progress := barrier.Progress{TotalBytes: totalBytes}
+	var processedBytes atomic.Int64
 	report := func(pieces []barrier.Piece) {
 		m.handle(func(now time.Duration) []barrier.Action {
-			return m.node.OnExportProgress(now, action.Attempt, progress, pieces)
+			return m.node.OnExportProgress(now, action.Attempt, barrier.Progress{ProcessedBytes: processedBytes.Load(), TotalBytes: totalBytes}, pieces)
 		})
 	}
 	if err := injectFault(action.Attempt.IsRecoveryPoint, PointMemberExport); err != nil {
 		return err
 	}
 	results, err := m.upload(ctx, plan, export.Request{Pin: pin, Generation: action.Generation, Priority: pace.PriorityChanges, Ranges: ranges, OnProgress: func(byteCount int) {
-		progress.ProcessedBytes += int64(byteCount)
+		processedBytes.Add(int64(byteCount))
 		report(nil)
 	}})
 	if err != nil {

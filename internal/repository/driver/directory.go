@@ -216,7 +216,7 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 	count, err := w.file.Write(data)
 	w.size += int64(count)
 	if length := w.size - w.writebackOffset; err == nil && length >= writebackBytes {
-		startWriteback(w.file, w.writebackOffset, length)
+		err = startWriteback(w.file, w.writebackOffset, length)
 		w.writebackOffset = w.size
 	}
 	return count, err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -158,25 +159,29 @@ func (c observedClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	request.Header.Set("Accept-Encoding", "identity")
 	if request.ContentLength > maxUnobservedBytes {
-		request.Body = observedBody{request.Body, hasProgress}
+		request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: limitUnsentBytes}))
+		request.Body = observedBody{request.Body, func() {
+			hasProgress.Store(true)
+			reportUploadProgress(ctx)
+		}}
 		if bytesPerSecond, isLimited := ctx.Value(sendRateKey{}).(float64); isLimited {
 			request.Body = &pacedBody{ReadCloser: request.Body, bytesPerSecond: bytesPerSecond}
 		}
 	}
 	response, err := c.HTTPClient.Do(request)
 	if err == nil && response.StatusCode < http.StatusMultipleChoices {
-		response.Body = observedBody{response.Body, hasProgress}
+		response.Body = observedBody{response.Body, func() { hasProgress.Store(true) }}
 	}
 	return response, err
 }
 
 type observedBody struct {
 	io.ReadCloser
-	hasProgress *atomic.Bool
+	onRead func()
 }
 
 func (b observedBody) Read(buffer []byte) (int, error) {
-	defer b.hasProgress.Store(true)
+	defer b.onRead()
 	return b.ReadCloser.Read(buffer)
 }
 

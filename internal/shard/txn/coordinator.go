@@ -41,14 +41,16 @@ type coordinator struct {
 	slowVoteTickCounts [2]int32
 	// silentShards has the shards that left a request unanswered, until their next answer.
 	silentShards map[base.GroupID]bool
-	limits       participantLimits
-	releaser     releaser
-	participants []record.Participant
+	// undecidedSlots is rebuilt by each tick. See addUndecidedSlots.
+	undecidedSlots map[base.Slot]bool
+	limits         participantLimits
+	releaser       releaser
+	participants   []record.Participant
 }
 
 func newCoordinator(n *network) *coordinator {
 	return &coordinator{
-		network: n, jobsByID: map[uint64]*Transaction{},
+		network: n, jobsByID: map[uint64]*Transaction{}, undecidedSlots: map[base.Slot]bool{},
 		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{}, limits: participantLimits{},
 	}
 }
@@ -115,6 +117,11 @@ func (c *coordinator) tryStart(job *Transaction) {
 			return
 		}
 	}
+	if c.usesUndecidedSlot(job) {
+		c.startTimeouts(job)
+		job.awaitsUndecidedSlot = true
+		return
+	}
 	if job.attemptCount == 0 && !isExecuted && !c.limits.tryAdmit(job) {
 		c.refuse(job, pace.ErrOverloaded)
 		return
@@ -156,6 +163,9 @@ func (c *coordinator) waitForID(job, owner *Transaction) {
 
 // advanceAttempt decides the attempt of job, or sends the requests that are due.
 func (c *coordinator) advanceAttempt(job *Transaction) {
+	if job.hasPredecessors && !job.mayCommit() && c.usesUndecidedSlot(job) {
+		c.withdraw(job, nil)
+	}
 	if job.isForwardAwaited {
 		c.sendForward(job)
 	}

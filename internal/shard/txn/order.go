@@ -34,6 +34,8 @@ type order struct {
 	isOrdered bool
 	// hasSuccessors stays set. Such a transaction makes no new attempt once it is ordered.
 	hasSuccessors bool
+	// hasPredecessors stays set. awaitsUndecidedSlot makes the next tick try to start the transaction again.
+	hasPredecessors, awaitsUndecidedSlot bool
 	// hasFailedSpeculatively keeps the transaction from taking an intent beside a predecessor again.
 	hasFailedSpeculatively bool
 	// unorderedCount counts the elements of Predecessors that are not ordered.
@@ -59,7 +61,7 @@ func linkPredecessors(job *Transaction) {
 		}
 		return earlier.isOrdered
 	})
-	job.unorderedCount = int32(len(job.Predecessors))
+	job.unorderedCount, job.hasPredecessors = int32(len(job.Predecessors)), len(job.Predecessors) > 0
 }
 
 // updateOrder marks job as ordered if it is.

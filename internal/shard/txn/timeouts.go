@@ -49,6 +49,7 @@ func (c *coordinator) handleAcknowledgement(from base.NodeID, reply *message) {
 
 func (c *coordinator) tick() (isActive bool) {
 	hasRecentBarrier := len(c.jobList) > 0 && c.HasRecentBarrier()
+	clear(c.undecidedSlots)
 	for _, job := range c.jobList {
 		switch job.phase {
 		case phaseQueued:
@@ -91,6 +92,9 @@ func (c *coordinator) tickQueued(job *Transaction) {
 		c.refuse(job, kv.ErrConflict)
 	case c.now-job.arrivalTime >= backlogTimeout:
 		c.refuse(job, pace.ErrOverloaded)
+	case job.awaitsUndecidedSlot:
+		job.awaitsUndecidedSlot = false
+		c.markRunnable(job)
 	}
 }
 
@@ -128,6 +132,7 @@ func (c *coordinator) tickAttempt(job *Transaction, hasRecentBarrier bool) {
 	}
 	if job.isStalled && job.mayCommit() {
 		c.answer(job, kv.Reply{}, multiraft.ErrUnknown)
+		c.addUndecidedSlots(job)
 	}
 	if job.isAnswered && (!c.isServingHome(job) || c.mayHaveLostAllGrants(job)) {
 		c.dropAttempt(job)

@@ -77,6 +77,15 @@ func (r *CommandReader) GetAnnouncedBytes() int {
 	return max(r.position+r.remainingBulkBytes, len(r.buffer)) - r.requestStart + argumentCount*argumentOverheadBytes
 }
 
+// PeekName returns the first argument of an incomplete request. hasName is false until it has arrived,
+// unless its header shows that it is too long for a command name.
+func (r *CommandReader) PeekName() (name []byte, hasName bool) {
+	if len(r.spans) == 0 || r.isDiscarding || r.remainingArgumentCount == 0 {
+		return nil, r.remainingBulkBytes > maxHeaderBytes
+	}
+	return r.buffer[r.requestStart:][r.spans[0].start:r.spans[0].end], true
+}
+
 // DiscardRequest makes the reader skip the rest of an incomplete request. It returns false if there
 // is none, or if it is an inline request.
 func (r *CommandReader) DiscardRequest() bool {

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -44,7 +45,9 @@ type call struct {
 	isReplyShared bool
 	slot          base.Slot
 	arrivalTime   time.Time
-	admission     pace.Admission
+	// readNumber counts the socket reads up to the one that completed the request.
+	readNumber uint64
+	admission  pace.Admission
 	// valueCount is the number of stored values that the reply can contain.
 	valueCount int
 	// pendingValueBytes bounds the values that this call and the unfinished ones before it write.
@@ -70,13 +73,19 @@ type call struct {
 	firstReply     [1]kv.Reply
 	request        kv.Request
 	firstOperation [1]kv.Operation
+	// keyUses is empty until collectKeyUses. It stays valid after the reader has reused its buffer.
+	keyUses []keyUse
+	// failure is set if the call was refused or is undecided, and later ones may depend on it.
+	failure *failure
 
 	// user is set if the call is deferred.
 	user *auth.User
 	// execReplies has one element per queued command: its encoded reply, or nil for an operation.
 	execReplies [][]byte
 	// watchedKeys are those of request.Watches.
-	watchedKeys  [][]byte
+	watchedKeys [][]byte
+	// isWatched marks an EXEC that follows a WATCH.
+	isWatched    bool
 	transaction  txn.Request
 	permit       pace.Permit
 	predecessors []predecessor
@@ -110,7 +119,7 @@ func (c *connection) newCall() *call {
 		emptyListPool.Put(list)
 		c.spareCalls = nil
 	}
-	call.version, call.arrivalTime, call.byteCount = c.version, c.arrivalTime, callOverheadBytes
+	call.version, call.arrivalTime, call.readNumber, call.byteCount = c.version, c.arrivalTime, c.readCount.Load(), callOverheadBytes
 	return call
 }
 
@@ -154,7 +163,7 @@ func (c *call) reset() {
 		c.predecessors = c.predecessors[:0]
 	}
 	c.kind, c.isWrite, c.valueCount, c.pendingValueBytes, c.reply = callLocal, false, 0, 0, c.reply[:0]
-	c.summary.command, c.admission, c.prefixScan = nil, pace.Admission{}, nil
+	c.summary.command, c.admission, c.prefixScan, c.keyUses, c.failure = nil, pace.Admission{}, nil, c.keyUses[:0], nil
 	c.pipeline, c.isFinished, c.deferral, c.reservedBytes = nil, false, deferral{}, 0
 }
 
@@ -185,6 +194,11 @@ func (c *call) countRequestKeys() int {
 	return count
 }
 
+// runsAlone reports whether the call has too many keys to track them.
+func (c *call) runsAlone() bool {
+	return c.byteCount > maxOrderedKeyCount && c.countRequestKeys() > maxOrderedKeyCount
+}
+
 // Complete implements multiraft.Completer.
 func (c *call) Complete() {
 	c.admission.Finish()
@@ -195,6 +209,13 @@ func (c *call) Complete() {
 		replies = c.transaction.Reply.Elements
 	}
 	c.pipeline.finish(c, measureReplies(replies))
+}
+
+// cancelAdmission releases the call's admission without a measurement of its delay.
+func (c *call) cancelAdmission() {
+	c.admission.Cancel()
+	c.permit.Cancel()
+	c.admission = pace.Admission{}
 }
 
 // setFailure gives the call's request the result err, in place of any reply.
@@ -218,7 +239,26 @@ func (c *call) discardReply() {
 
 // setError makes the call a local one that replies with err.
 func (c *call) setError(err error) {
-	c.kind, c.valueCount, c.reply = callLocal, 0, appendErrorReply(c.reply[:0], err)
+	c.kind, c.valueCount = callLocal, 0
+	if c.isWatchFailure(err) {
+		c.reply = resp.AppendNullArray(c.reply[:0], c.version)
+	} else {
+		c.reply = appendErrorReply(c.reply[:0], err)
+	}
+}
+
+// isWatchFailure reports whether the reply for err is null. A watched EXEC also gets null in place of
+// a refusal, after which clients would resend it without its WATCH.
+func (c *call) isWatchFailure(err error) bool {
+	return c.isWatched && (errors.Is(err, kv.ErrWatchFailed) || isRefusal(err, c.isWrite))
+}
+
+// getServiceError returns the error of a finished call that is not local.
+func (c *call) getServiceError() error {
+	if c.kind == callTransaction {
+		return c.transaction.Err
+	}
+	return c.request.Err
 }
 
 func (c *call) setOK() { c.reply = resp.AppendSimpleString(c.reply, "OK") }

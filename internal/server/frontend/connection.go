@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 )
 
@@ -20,6 +20,9 @@ const (
 	maxBatchCount = 256
 	// maxOrderedKeyCount is the number of keys above which a call runs alone, so that they need not be tracked.
 	maxOrderedKeyCount = 16 << 10
+	// maxControlRequestBytes exceeds the memory of MULTI, EXEC, DISCARD and UNWATCH. A request of that size
+	// is never discarded unparsed, because the commands behind it would run in the wrong state.
+	maxControlRequestBytes = 256
 	// lingerTimeout is how long a client gets to read a final error.
 	lingerTimeout = time.Second
 	// deadlineGranularity is the least time between two updates of a socket deadline.
@@ -36,6 +39,7 @@ type connection struct {
 	cancel                context.CancelFunc
 	pipeline              pipeline
 	memoryBytes           atomic.Int64
+	readCount             atomic.Uint64 // socket reads that have returned
 	isAborted             atomic.Bool
 	readStall, writeStall stallTimer
 	// publishedSession is a recent copy of session, guarded by sessionMutex.
@@ -148,8 +152,16 @@ func (c *connection) fillReader() error {
 	c.publishSession()
 	if err := c.reserveInput(); err != nil {
 		c.multi.discardQueue(err)
-		if c.reader.DiscardRequest() {
-			c.enqueue(c.reject(c.newCall(), err))
+		name, hasName := c.reader.PeekName()
+		if hasName && c.reader.GetAnnouncedBytes() > maxControlRequestBytes && c.reader.DiscardRequest() {
+			call := c.reject(c.newCall(), err)
+			if !c.multi.isOpen && bytes.EqualFold(name, []byte("watch")) {
+				c.multi.recordRefusedWatch(call)
+			} else {
+				call.isWrite, call.keyUses = true, append(call.keyUses, keyUse{hash: untrackedKeysHash})
+				c.pipeline.recordLocalRefusal(call, err)
+			}
+			c.enqueue(call)
 			return nil
 		}
 	}
@@ -167,6 +179,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	count, err := c.readSocket(buffer)
+	c.readCount.Add(1)
 	c.arrivalTime = time.Now()
 	c.resumeTime = c.arrivalTime
 	return count, err
@@ -199,6 +212,7 @@ func (c *connection) enqueue(call *call) {
 		if err != nil {
 			c.server.releaseLargeTransaction(call)
 			c.server.store.Unwatch(call.request.Watches)
+			c.pipeline.recordLocalRefusal(call, err)
 			call.setError(err)
 		}
 	}
@@ -228,7 +242,7 @@ func (c *connection) startCall(call *call) (isFull bool) {
 	c.pendingValueBytes = max(c.pendingValueBytes, call.pendingValueBytes)
 	call.pendingValueBytes = c.pendingValueBytes
 	c.server.load.sampleCall(call)
-	if call.byteCount > maxOrderedKeyCount && call.countRequestKeys() > maxOrderedKeyCount {
+	if call.runsAlone() {
 		return c.runAlone(call)
 	}
 	dependencies := c.order.orderCall(call, &c.pipeline)
@@ -238,9 +252,8 @@ func (c *connection) startCall(call *call) (isFull bool) {
 		return isFull
 	}
 	// The wait for an earlier call says nothing about the load of the shard.
-	call.admission.Cancel()
-	call.permit.Cancel()
-	call.admission, call.user = pace.Admission{}, c.user
+	call.cancelAdmission()
+	call.user = c.user
 	c.submitBatch()
 	c.pipeline.deferCall(call, dependencies)
 	return isFull

@@ -110,8 +110,7 @@ func (p *pipeline) submitDeferred() {
 				call.permit, err = c.server.pacer.AdmitTransaction(true, batch.flush)
 			}
 			if err != nil {
-				batch.flush() // A dependent of call may be submitted as soon as it has failed.
-				c.failCall(call, err)
+				batch.refuseCall(call, err)
 			} else {
 				batch.add(call)
 			}
@@ -171,14 +170,30 @@ func (c *call) copyArguments() {
 }
 
 // resolvePredecessors passes the predecessors of successor to its request. One that was answered early
-// is included, because successor follows the earlier transactions on the key only through it.
+// is included, because successor follows the earlier transactions on the key only through it. One that
+// was refused before it started is replaced by its own predecessors.
 func (p *pipeline) resolvePredecessors(successor *call) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	request := &successor.transaction
+	var inherited map[txn.Predecessor]bool
 	for _, earlier := range successor.predecessors {
-		if pending := p.findInRing(earlier.sequence); pending != nil && pending.started != nil {
+		pending := p.findInRing(earlier.sequence)
+		if pending == nil {
+			continue
+		}
+		if pending.started != nil {
 			request.Predecessors = append(request.Predecessors, txn.Predecessor{Transaction: pending.started, Slot: earlier.slot, IsCommutative: earlier.isCommutative})
+			continue
+		}
+		if inherited == nil {
+			inherited = map[txn.Predecessor]bool{}
+		}
+		for _, indirect := range pending.transaction.Predecessors {
+			indirect.IsCommutative = indirect.IsCommutative && earlier.isCommutative
+			if indirect.Slot == earlier.slot && !inherited[indirect] {
+				inherited[indirect], request.Predecessors = true, append(request.Predecessors, indirect)
+			}
 		}
 	}
 }

@@ -100,6 +100,7 @@ func (c *connection) dispatch(arguments [][]byte) {
 		}
 	default:
 		if err := c.execute(call, command, arguments); err != nil {
+			c.pipeline.recordLocalRefusal(call, err)
 			call.setError(err)
 		}
 	}

@@ -34,6 +34,7 @@ const (
 
 const (
 	errNoCluster  = replyError("CLUSTERDOWN This node has not joined a cluster; run stillpoint init")
+	errCutOff     = replyError("CLUSTERDOWN This node reaches no majority of any of its shards; ask another node")
 	errStarting   = replyError("LOADING This node is starting")
 	errClosing    = replyError("TRYAGAIN Not applied: this node is closing the connection")
 	errUnreadable = replyError("TRYAGAIN Not applied: this node could not read its data")
@@ -73,6 +74,15 @@ func translateError(err error, isWrite bool) error {
 	default:
 		return replyError("ERR " + err.Error())
 	}
+}
+
+// isRefusal reports whether err means that the request was not applied, and may succeed if it is resent.
+func isRefusal(err error, isWrite bool) bool {
+	if errors.Is(err, pace.ErrOverloaded) {
+		return true
+	}
+	code, _, _ := strings.Cut(translateError(err, isWrite).Error(), " ")
+	return code == "TRYAGAIN" || code == "MOVED" || code == "CLUSTERDOWN" || code == "LOADING"
 }
 
 // appendErrorReply encodes and counts err. An error of a service is treated as that of a read.

@@ -26,7 +26,7 @@ type multiState struct {
 	isOpen bool
 	// hasError is set once a command was rejected instead of queued.
 	hasError bool
-	// refusal is the reply to EXEC if the queue was discarded for lack of memory.
+	// refusal is the reply to EXEC if the queue was discarded.
 	refusal      error
 	queue        []queuedCommand
 	queuedSlots  slotSet
@@ -35,10 +35,19 @@ type multiState struct {
 	watchedKeys  [][]byte
 	watchedSlots slotSet // the first slot of each watched shard
 	watchedBytes int
+	// refusedWatch is the last WATCH that was refused. It fails an EXEC that was pipelined behind it.
+	refusedWatch *failure
 }
 
 func (m *multiState) getMemoryBytes() int {
 	return m.queuedBytes + len(m.queue)*queuedCommandOverheadBytes + m.watchedBytes
+}
+
+func (m *multiState) isWatched() bool { return len(m.watches) > 0 || m.refusedWatch != nil }
+
+func (m *multiState) recordRefusedWatch(watch *call) {
+	watch.failure = newFailure()
+	m.refusedWatch = watch.failure
 }
 
 // discardQueue makes an open MULTI fail with refusal.
@@ -68,6 +77,7 @@ func (c *connection) selectShard(slot base.Slot) slotSet {
 }
 
 func (c *connection) releaseWatches() {
+	c.multi.refusedWatch = nil
 	if len(c.multi.watches) > 0 {
 		c.server.store.Unwatch(c.multi.watches)
 	}
@@ -81,6 +91,9 @@ func (c *connection) resetMulti() {
 
 func handleMulti(c *connection, call *call, _ [][]byte) error {
 	c.multi.isOpen = true
+	if !c.multi.refusedWatch.coversRead(call.readNumber) {
+		c.multi.refusedWatch = nil
+	}
 	call.setOK()
 	return nil
 }
@@ -94,7 +107,12 @@ func handleDiscard(c *connection, call *call, _ [][]byte) error {
 	return nil
 }
 
-func handleWatch(c *connection, call *call, arguments [][]byte) error {
+func handleWatch(c *connection, call *call, arguments [][]byte) (err error) {
+	defer func() {
+		if err != nil && isRefusal(err, false) {
+			c.multi.recordRefusedWatch(call)
+		}
+	}()
 	slot, err := commandsByName["watch"].findSlot(arguments)
 	if err != nil {
 		return err
@@ -134,6 +152,17 @@ func handleUnwatch(c *connection, call *call, _ [][]byte) error {
 }
 
 func (c *connection) queueCommand(call *call, command *command, arguments [][]byte) error {
+	if err := c.appendToQueue(command, arguments); err != nil {
+		if !c.multi.isWatched() || !isRefusal(err, false) {
+			return err
+		}
+		c.multi.discardQueue(err) // Only EXEC fails, for the reason that call.isWatchFailure gives.
+	}
+	call.reply = resp.AppendSimpleString(call.reply, "QUEUED")
+	return nil
+}
+
+func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
 	if c.multi.refusal != nil {
 		return c.multi.refusal
 	}
@@ -159,7 +188,6 @@ func (c *connection) queueCommand(call *call, command *command, arguments [][]by
 		queued.arguments[index] = bytes.Clone(argument)
 	}
 	c.multi.queue, c.multi.queuedBytes = append(c.multi.queue, queued), queuedBytes
-	call.reply = resp.AppendSimpleString(call.reply, "QUEUED")
 	return nil
 }
 
@@ -168,6 +196,7 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 		return replyError("ERR EXEC without MULTI")
 	}
 	defer c.resetMulti()
+	call.isWatched = c.multi.isWatched()
 	// As in Valkey, the queued keys share a slot, and watched keys need only be replicated with it.
 	slots, shards := c.multi.queuedSlots, c.multi.watchedSlots
 	if slots.hasSlot {
@@ -180,6 +209,8 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 		return c.multi.refusal
 	case c.multi.hasError:
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
+	case c.multi.refusedWatch != nil:
+		return kv.ErrWatchFailed
 	case slots.isMany && c.multi.watchedSlots.hasSlot && !c.multi.watchedSlots.isMany:
 		// As in Valkey, a failed watch takes precedence, so only the watches are executed.
 		call.slot, call.reply, c.multi.queue = c.multi.watchedSlots.slot, appendErrorReply(call.reply, errCrossSlot), nil

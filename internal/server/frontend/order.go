@@ -96,7 +96,8 @@ func (t *orderTracker) orderCall(call *call, pipeline *pipeline) []dependency {
 	if call.isPlainRead() && t.lastSequence <= finishedSequence {
 		return nil
 	}
-	t.uses, t.dependencies = call.appendKeyUses(t.uses[:0]), t.dependencies[:0]
+	call.collectKeyUses()
+	t.uses, t.dependencies = call.keyUses, t.dependencies[:0]
 	sequence := pipeline.lastSequence + 1
 	if call.kind != callTransaction && call.request.IsOrdered && t.lastBlockingSequence <= finishedSequence {
 		t.appendWrites(sequence, finishedSequence)
@@ -209,6 +210,17 @@ func (t *orderTracker) removeFinishedRuns(finishedSequence uint64) {
 	maps.DeleteFunc(t.runs, func(_ uint64, run keyRun) bool { return run.last <= finishedSequence })
 	// The threshold never falls, because the cost of pruning follows the capacity of the map.
 	t.pruneCount = max(t.pruneCount, minPruneCount, 2*len(t.runs))
+}
+
+// collectKeyUses sets keyUses, unless it is set. The call's arguments must still be valid.
+func (c *call) collectKeyUses() {
+	switch {
+	case len(c.keyUses) > 0:
+	case c.prefixScan != nil || c.runsAlone():
+		c.keyUses = append(c.keyUses, keyUse{hash: untrackedKeysHash})
+	default:
+		c.keyUses = c.appendKeyUses(c.keyUses)
+	}
 }
 
 // appendKeyUses appends the keys of the call. Those of a TXN are distinct.

@@ -37,6 +37,7 @@ type pipeline struct {
 	readyCalls           []*call
 	isSubmittingDeferred bool
 	isClosed             bool
+	failedKeys           failedKeys
 }
 
 func (p *pipeline) initialize(connection *connection) {
@@ -166,6 +167,9 @@ func (p *pipeline) finish(call *call, replyBytes int) {
 	if isUnreserved && p.connection.server.Memory.IsFull() {
 		call.discardReply()
 		replyBytes = 0
+	}
+	if err := call.getServiceError(); err != nil && call.isWrite {
+		p.recordFailureLocked(call, err)
 	}
 	call.isFinished = true
 	p.unfinishedCount--

@@ -127,6 +127,9 @@ func (w *replyWriter) appendEncoded(data []byte) {
 }
 
 func (w *replyWriter) encodeReply(call *call) {
+	if call.failure != nil {
+		call.failure.lastReadNumber.Store(w.connection.readCount.Load())
+	}
 	switch {
 	case w.connection.isAborted.Load():
 	case call.kind == callLocal:
@@ -160,7 +163,7 @@ func (w *replyWriter) appendExecReply(call *call) {
 }
 
 func (w *replyWriter) encodeFailure(call *call, err error) {
-	if errors.Is(err, kv.ErrWatchFailed) {
+	if call.isWatchFailure(err) {
 		w.buffer = resp.AppendNullArray(w.buffer, call.version)
 		return
 	}

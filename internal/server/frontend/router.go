@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,23 +114,50 @@ func (r *router) waitForRoute(slot base.Slot, arrivalTime time.Time) (base.Group
 		case <-leadershipChanges:
 		case <-membershipChanges:
 		case <-timer.C:
-			return 0, newNoLeaderError(r.membership.GetTopology(), slot)
+			return 0, r.newNoLeaderError(r.membership.GetTopology(), slot)
 		}
 	}
 }
 
-func newNoLeaderError(current *topology.Topology, slot base.Slot) error {
+func (r *router) newNoLeaderError(current *topology.Topology, slot base.Slot) error {
 	shard := base.FindShard(slot, current.GetShardCount())
-	replicas, upCount := current.GetShard(shard).Replicas, 0
-	for _, replica := range replicas {
-		if current.IsUp(replica.Node()) {
+	if err := r.checkMajority(current, shard); err != nil {
+		return err
+	}
+	return newReplyError("TRYAGAIN Not applied: shard %d has no leader", shard)
+}
+
+// checkMajority returns CLUSTERDOWN unless a majority of the replicas of shard is up. A node that is
+// cut off receives no new topology, so one with a replica also requires that it reaches them.
+func (r *router) checkMajority(current *topology.Topology, shard base.ShardID) error {
+	placement, upCount := current.GetShard(shard), 0
+	for _, replica := range placement.Replicas {
+		if current.IsUp(replica.Node()) && (!placement.HasTarget(r.self) || r.leadership.IsPeerUp(replica.Node())) {
 			upCount++
 		}
 	}
-	if 2*upCount <= len(replicas) {
-		return newReplyError("CLUSTERDOWN Shard %d has %d of %d replicas up, which is not a majority", shard, upCount, len(replicas))
+	if 2*upCount <= len(placement.Replicas) {
+		return newReplyError("CLUSTERDOWN Shard %d has %d of %d replicas up, which is not a majority", shard, upCount, len(placement.Replicas))
 	}
-	return newReplyError("TRYAGAIN Not applied: shard %d has no leader", shard)
+	return nil
+}
+
+// isCutOff reports whether this node has replicas, reaches the leader or a majority of none of them,
+// and has a topology that does not show why. Its slot map would keep clients from the other nodes.
+func (r *router) isCutOff(current *topology.Topology) bool {
+	isTopologyOutdated := false
+	for shard, placement := range current.Shards {
+		if !placement.HasTarget(r.self) {
+			continue
+		}
+		if r.leadership.GetLeader(current.GetGroupID(shard)) != 0 || r.checkMajority(current, shard) == nil {
+			return false
+		}
+		isTopologyOutdated = isTopologyOutdated || slices.ContainsFunc(placement.ListNodes(), func(node base.NodeID) bool {
+			return current.IsUp(node) && !r.leadership.IsPeerUp(node)
+		})
+	}
+	return isTopologyOutdated
 }
 
 // route returns the local group that serves slot, or the error reply.

@@ -3,6 +3,7 @@ package frontend
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,4 +123,15 @@ func TestShardFencedByTheTopologyAnswersLoading(t *testing.T) {
 	editor.UpdateShard(1, func(shard *topology.Shard) { shard.IsFenced = true })
 	f.cluster.topology.Store(editor.Topology)
 	f.connect().send("GET b", "SET b 1", "TXN b SET b 1", "SCAN 0").expect("-LOADING", "-LOADING", "-LOADING", "-LOADING")
+}
+
+func TestCutOffNodeSendsClientsToOtherNodesAndCountsItsSlotsAsFailed(t *testing.T) {
+	cluster := newFakeCluster(2, 4)
+	cluster.downPeer = 2
+	clear(cluster.leaders)
+	client := newFixture(t, cluster, Limits{}, auth.Security{}).connect()
+	client.send("SET b 1", "CLUSTER SLOTS", "CLUSTER SHARDS").expect("-CLUSTERDOWN", "-CLUSTERDOWN", "-CLUSTERDOWN")
+	if reply, err := client.send("CLUSTER INFO").replies.ReadReply(); err != nil || !strings.Contains(reply.String(), "cluster_slots_fail:16384") {
+		t.Fatalf("CLUSTER INFO = %s, %v, expected 16384 failed slots", reply, err)
+	}
 }

@@ -90,6 +90,9 @@ func (r *router) encodeSlotMap(key encodingKey) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.isCutOff(current) {
+		return nil, errCutOff
+	}
 	changes := r.leadership.Changes()
 	if previous := r.slotMap; previous == nil || previous.topology != current || previous.leadershipChanges != changes {
 		r.slotMap = &slotMap{topology: current, leadershipChanges: changes, encodings: map[encodingKey][]byte{}}
@@ -209,7 +212,7 @@ func handleClusterInfo(c *connection, call *call, _ [][]byte) error {
 	if current, err := c.server.router.getTopology(); err == nil {
 		state, assignedCount, nodeCount, epoch = "ok", base.SlotCount, len(current.Nodes), current.Version
 		for shard := range current.Shards {
-			if leader := c.server.router.findLeader(current, shard); leader != 0 {
+			if leader := c.server.router.findLeader(current, shard); leader != 0 && c.server.router.checkMajority(current, shard) == nil {
 				leaders[leader] = true
 			} else {
 				start, end := base.GetSlotRange(shard, current.GetShardCount())

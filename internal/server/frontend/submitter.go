@@ -24,6 +24,10 @@ type submitter struct {
 
 // add submits call, at the latest in the next flush.
 func (s *submitter) add(call *call) {
+	if err := s.connection.pipeline.checkFailedKeys(call); err != nil {
+		s.refuseCall(call, err)
+		return
+	}
 	if call.kind == callTransaction {
 		s.beginTransaction(call)
 		return
@@ -42,6 +46,16 @@ func (s *submitter) add(call *call) {
 		}
 	}
 	s.batch = append(s.batch, &call.request)
+}
+
+// refuseCall finishes a call that has been ordered, in place of its submission.
+func (s *submitter) refuseCall(call *call, err error) {
+	s.flush() // A dependent of call may be submitted as soon as it has failed.
+	call.cancelAdmission()
+	if len(call.predecessors) > 0 {
+		s.connection.pipeline.resolvePredecessors(call)
+	}
+	s.connection.failCall(call, err)
 }
 
 func (s *submitter) beginTransaction(call *call) {

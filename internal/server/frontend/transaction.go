@@ -26,12 +26,10 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	if transaction.Steps, err = parseSteps(transaction.Steps, arguments[2:]); err != nil {
 		return err
 	}
-	if transaction.Group, err = c.route(call.slot); err != nil {
-		return err
-	}
 	transaction.ID, transaction.IsReadOnly = arguments[1], transaction.Steps[0].Code == kv.CodeGet
 	call.kind, call.isWrite = callTransaction, !transaction.IsReadOnly
-	return nil
+	transaction.Group, err = c.route(call.slot)
+	return err
 }
 
 // parseSteps appends the operations of a TXN to steps.

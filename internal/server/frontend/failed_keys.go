@@ -1,0 +1,157 @@
+package frontend
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"sync/atomic"
+)
+
+// A write that was refused can be resent, and one that is undecided can still take effect. Neither
+// may then follow a command that was pipelined behind it on one of its keys. So the connection refuses
+// those writes, and behind an undecided write those reads too, if it received them before it sent the
+// failure's reply. The increments and bounds of transactions are exempt: package txn orders them.
+
+const errEarlierWriteFailed = replyError("TRYAGAIN Not applied: an earlier pipelined write of one of its keys was refused or is undecided")
+
+// The keys of a PREFIXSCAN and of a call that runs alone are not tracked. Such a call uses
+// untrackedKeysHash, which every call checks, and itself checks anyKeyHash, which every failure sets.
+const (
+	untrackedKeysHash uint64 = iota
+	anyKeyHash
+)
+
+// failure is a call that was refused for a temporary reason, or is undecided.
+type failure struct {
+	// lastReadNumber is the last socket read before the reply. It is math.MaxUint64 until then.
+	lastReadNumber atomic.Uint64
+}
+
+func newFailure() *failure {
+	created := &failure{}
+	created.lastReadNumber.Store(math.MaxUint64)
+	return created
+}
+
+// coversRead reports whether the socket read with readNumber preceded the reply of f, which may be nil.
+func (f *failure) coversRead(readNumber uint64) bool {
+	return f != nil && readNumber <= f.lastReadNumber.Load()
+}
+
+// failedKey describes the failed writes of one key.
+type failedKey struct {
+	// last is the failure that is answered last, and lastSequence is its call.
+	last                        *failure
+	firstSequence, lastSequence uint64
+	isUndecided, isCommutative  bool
+}
+
+// failedKeys is the part of a pipeline that holds the keys of its failed writes. pipeline.mutex guards it.
+type failedKeys struct {
+	// isInUse means that entries is not empty. It may be read without the mutex.
+	isInUse    atomic.Bool
+	entries    map[uint64]failedKey
+	pruneCount int
+}
+
+func (a keyAccess) isCommutative() bool { return a == accessIncrement || a == accessBound }
+
+// getOldestReadNumber returns the socket read of the oldest call that may still be submitted.
+// current is unfinished, or is added next.
+func (p *pipeline) getOldestReadNumber(current *call) uint64 {
+	if p.countRingCalls() > 0 {
+		current = *p.getRingElement(p.finishedSequence.Load() + 1)
+	}
+	return current.readNumber
+}
+
+// recordLocalRefusal records the error of a write that the reader refuses before adding it.
+func (p *pipeline) recordLocalRefusal(refused *call, err error) {
+	// After a redirect, the key's other commands are redirected too.
+	if _, isRedirect := errors.AsType[*redirectError](err); isRedirect || !refused.isWrite {
+		return
+	}
+	refused.collectKeyUses()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	refused.sequence = p.lastSequence + 1
+	p.recordFailureLocked(refused, err)
+}
+
+// recordFailureLocked records the keys of the write failed, unless err is final.
+func (p *pipeline) recordFailureLocked(failed *call, err error) {
+	if errors.Is(err, errEarlierWriteFailed) {
+		return
+	}
+	if isRefused := isRefusal(err, true); isRefused || errors.Is(translateError(err, true), errUnknown) {
+		failed.failure = newFailure()
+		p.addFailedKeys(failed, failedKey{last: failed.failure, lastSequence: failed.sequence, isUndecided: !isRefused})
+	}
+}
+
+func (p *pipeline) addFailedKeys(failed *call, cause failedKey) {
+	keys, oldestReadNumber := &p.failedKeys, p.getOldestReadNumber(failed)
+	if keys.entries == nil {
+		keys.entries = map[uint64]failedKey{}
+		keys.isInUse.Store(true)
+	}
+	if len(keys.entries) >= keys.pruneCount {
+		maps.DeleteFunc(keys.entries, func(_ uint64, entry failedKey) bool { return !entry.last.coversRead(oldestReadNumber) })
+		keys.pruneCount = max(keys.pruneCount, minPruneCount, 2*len(keys.entries))
+	}
+	addKey := func(use keyUse) {
+		added := cause
+		added.firstSequence, added.isCommutative = failed.sequence, use.access.isCommutative()
+		if existing := keys.entries[use.hash]; existing.last.coversRead(oldestReadNumber) {
+			added.firstSequence = min(added.firstSequence, existing.firstSequence)
+			added.isUndecided, added.isCommutative = added.isUndecided || existing.isUndecided, added.isCommutative && existing.isCommutative
+			if existing.lastSequence > added.lastSequence {
+				added.last, added.lastSequence = existing.last, existing.lastSequence
+			}
+		}
+		keys.entries[use.hash] = added
+	}
+	addKey(keyUse{hash: anyKeyHash})
+	for _, use := range failed.keyUses {
+		addKey(use)
+	}
+}
+
+// checkFailedKeys returns errEarlierWriteFailed if next, which is about to be submitted, must be refused.
+func (p *pipeline) checkFailedKeys(next *call) error {
+	keys := &p.failedKeys
+	if !keys.isInUse.Load() {
+		return nil
+	}
+	next.collectKeyUses()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !keys.entries[anyKeyHash].last.coversRead(p.getOldestReadNumber(next)) {
+		keys.entries, keys.pruneCount = nil, 0
+		keys.isInUse.Store(false)
+		return nil
+	}
+	cause, isFound := keys.findCause(next, keyUse{hash: untrackedKeysHash})
+	for index := 0; index < len(next.keyUses) && !isFound; index++ {
+		use := next.keyUses[index]
+		if use.hash == untrackedKeysHash {
+			use.hash = anyKeyHash
+		}
+		cause, isFound = keys.findCause(next, use)
+	}
+	if !isFound {
+		return nil
+	}
+	if next.isWrite {
+		// This refusal ends with its cause. Otherwise those of a busy key would never end.
+		cause.isUndecided = false
+		p.addFailedKeys(next, cause)
+	}
+	return errEarlierWriteFailed
+}
+
+func (k *failedKeys) findCause(next *call, use keyUse) (cause failedKey, isFound bool) {
+	cause = k.entries[use.hash]
+	conflicts := (next.isWrite || cause.isUndecided) && (!cause.isCommutative || !use.access.isCommutative())
+	return cause, conflicts && cause.last.coversRead(next.readNumber) && cause.firstSequence < next.sequence
+}

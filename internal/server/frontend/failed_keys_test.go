@@ -1,0 +1,139 @@
+package frontend
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/network/resp"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+// finishHeld finishes the held call at index with err.
+func (f *fakeStore) finishHeld(index int, err error) {
+	f.update(func() {
+		f.err = err
+		f.held[index].apply()
+		f.err, f.held = nil, append(f.held[:index], f.held[index+1:]...)
+	})
+}
+
+func (f *fixture) setWritePause(isPaused bool) {
+	editor := f.cluster.GetTopology().Edit()
+	editor.SetDocument(writePauseKey, map[bool][]byte{true: []byte(`{"paused":true}`)}[isPaused])
+	f.cluster.topology.Store(editor.Topology)
+}
+
+func TestCommandsBehindAFailedWriteOfTheirKeyAreRefused(t *testing.T) {
+	manyKeys := strings.Repeat(" a", maxOrderedKeyCount+1)
+	for name, test := range map[string]struct {
+		err                error
+		commands, expected []string
+	}{
+		"refused": {
+			kv.ErrConflict,
+			[]string{"SET a 1", "TXN 1 SET a 2 SET b 2", "SET b 3", "GET a", "TXN 2 GET a"},
+			[]string{"-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", `"`, "+OK"},
+		},
+		"undecided": {
+			multiraft.ErrUnknown,
+			[]string{"TXN 1 SET a 1", "GET a", "TXN 2 SET a 2", "SET a 3", "TXN 3 GET a", "SET b 1", "PREFIXSCAN {a}"},
+			[]string{"-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", "+OK", "-TRYAGAIN"},
+		},
+		"before untracked keys": {multiraft.ErrUnknown, []string{"TXN 1 SET a 1", "DEL" + manyKeys}, []string{"-UNKNOWN", "-TRYAGAIN"}},
+		"final error":           {errSyntax, []string{"TXN 1 SET a 1", "SET a 2"}, []string{"-ERR", "+OK"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+				f.store.hold()
+				client := f.connect().send(test.commands...)
+				synctest.Wait()
+				f.store.finishHeld(0, test.err)
+				f.store.release()
+				client.expect(test.expected...)
+				client.send("SET a 4", "TXN 1 SET a 5 SET b 5", "GET a").expect("+OK", "+OK", `"5"`)
+			})
+		})
+	}
+}
+
+func TestWriteBehindOneThatWasNotAdmittedIsRefusedUnlessTheyCommute(t *testing.T) {
+	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+		f.store.hold()
+		client := f.connect().send("SET c 1")
+		f.expectHeld(1)
+		f.setWritePause(true)
+		client.send("SET a 1", "TXN 1 INCRBY b 1")
+		synctest.Wait()
+		f.setWritePause(false)
+		client.send("SET a 2", "TXN 2 INCRBY b 1", "SET b 1")
+		synctest.Wait()
+		f.store.release()
+		client.expect("+OK", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", "+OK", "-TRYAGAIN")
+	})
+}
+
+func TestRefusedDeferredTransactionPassesOnItsPredecessors(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		client := f.connect().send("TXN 1 INCRBY a 9", "SET b open", "TXN 2 IFEQ b open IFGE a 1 INCRBY a -1", "TXN 3 IFGE a 1 INCRBY a -1")
+		f.expectHeld(2)
+		f.setWritePause(true)
+		f.store.finishHeld(1, nil)
+		f.expectHeld(1)
+		f.setWritePause(false)
+		client.send("TXN 4 IFGE a 1 INCRBY a -1")
+		f.expectHeld(2)
+		if actual, expected := fmt.Sprint(f.store.predecessorIDs), "map[4:[1]]"; actual != expected {
+			t.Fatalf("predecessors = %s, expected %s", actual, expected)
+		}
+	})
+}
+
+func TestWatchedExecGetsNullInPlaceOfARefusal(t *testing.T) {
+	f := newFixture(t, newFakeCluster(3, 3), Limits{}, auth.Security{})
+	client, null := f.connect(), resp.Reply{Kind: resp.KindNull}.String()
+	client.send("WATCH b").expect("+OK")
+	f.setWritePause(true)
+	client.send("MULTI", "SET b 1", "EXEC").expect("+OK", "+QUEUED", null)
+	f.setWritePause(false)
+
+	client.send("WATCH b").expect("+OK")
+	f.store.update(func() { f.store.err = multiraft.ErrNotProposed })
+	client.send("MULTI", "SET b 1", "EXEC").expect("+OK", "+QUEUED", null)
+	f.store.update(func() { f.store.err = multiraft.ErrUnknown })
+	client.send("WATCH b", "MULTI", "SET b 1", "EXEC").expect("+OK", "+OK", "+QUEUED", "-UNKNOWN")
+	f.store.update(func() { f.store.err = nil })
+
+	// Node 3 leads the key a. Only a MULTI that was sent before the redirect depends on that WATCH.
+	client.send("WATCH a", "MULTI", "SET b 1", "EXEC").expect("-MOVED", "+OK", "+QUEUED", null)
+	client.send("WATCH a").expect("-MOVED")
+	client.send("MULTI", "SET b 1", "EXEC").expect("+OK", "+QUEUED", "*[+OK]")
+
+	client.send("WATCH b").expect("+OK")
+	f.cluster.setLeader(1, 2, 0)
+	client.send("MULTI", "SET b 1", "SET b 2", "EXEC", "GET b").expect("+OK", "+QUEUED", "+QUEUED", null, "-MOVED")
+}
+
+func TestMultiAndExecAreNotDiscardedForLackOfMemory(t *testing.T) {
+	request := []byte{}
+	for _, command := range []string{"MULTI", "SET a 1", "EXEC"} {
+		request = resp.AppendCommand(request, strings.Fields(command)...)
+	}
+	for _, splitOffset := range []int{len("*1\r\n$5\r\nM"), len(request) - len("XEC\r\n")} {
+		runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+			client := f.connect()
+			client.send("PING").expect("+PONG")
+			connection := f.server.listConnections()[0]
+			connection.addMemory(testMemoryBytes)
+			client.sendBytes(request[:splitOffset])
+			synctest.Wait()
+			client.sendBytes(request[splitOffset:]).expect("+OK", "+QUEUED", "")
+			connection.addMemory(-testMemoryBytes)
+			client.send("PING").expect("+PONG")
+		})
+	}
+}

@@ -20,11 +20,32 @@ func connectGoRedis(addresses []string) *redis.ClusterClient {
 	for _, address := range addresses {
 		seeds = append(seeds, redis.NewClient(&redis.Options{Addr: address, ContextTimeoutEnabled: true}))
 	}
-	return redis.NewClusterClient(&redis.ClusterOptions{
+	client := redis.NewClusterClient(&redis.ClusterOptions{
 		ContextTimeoutEnabled:      true,
 		ClusterStateReloadInterval: 2 * time.Second,
 		ClusterSlots:               func(ctx context.Context) ([]redis.ClusterSlot, error) { return loadSlots(ctx, seeds) },
 	})
+	client.AddHook(noResendHook{})
+	return client
+}
+
+// noResendHook keeps go-redis from resending a whole pipeline, with its applied writes, after one error.
+type noResendHook struct{}
+
+type noRetryCommand struct{ redis.Cmder }
+
+func (noRetryCommand) NoRetry() bool { return true }
+
+func (noResendHook) DialHook(next redis.DialHook) redis.DialHook          { return next }
+func (noResendHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
+func (noResendHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, commands []redis.Cmder) error {
+		var wrapped []redis.Cmder
+		for _, command := range commands {
+			wrapped = append(wrapped, noRetryCommand{command})
+		}
+		return next(ctx, wrapped)
+	}
 }
 
 // loadSlots takes the first answer. go-redis would ask one node at a time, and wait for a frozen one.
@@ -60,7 +81,7 @@ func transferWithGoRedis(ctx context.Context, client *redis.ClusterClient, id, p
 
 func isFinal(err error) bool {
 	code, _, _ := strings.Cut(err.Error(), " ")
-	return slices.Contains([]string{"GUARDFAILED", "IDCONFLICT", "ERR", "NOAUTH", "NOPERM", "WRONGPASS"}, code)
+	return slices.Contains([]string{"GUARDFAILED", "IDCONFLICT", "ERR", "NOAUTH", "NOPERM", "WRONGPASS"}, code) && !redis.IsMaxClientsError(err)
 }
 
 func TestGoRedis(t *testing.T) {

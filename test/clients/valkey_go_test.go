@@ -33,7 +33,8 @@ func transferWithValkeyGo(ctx context.Context, client valkey.Client, id, payer, 
 		cancel()
 		// valkey-go removes the code ERR from a reply, so this lists the codes that are not final.
 		reply, isReply := valkey.IsValkeyErr(err)
-		isFinal := isReply && !reply.IsTryAgain() && !reply.IsClusterDown() && !reply.IsLoading() && !strings.HasPrefix(reply.Error(), "UNKNOWN")
+		isFinal := isReply && !reply.IsTryAgain() && !reply.IsClusterDown() && !reply.IsLoading() &&
+			!strings.HasPrefix(reply.Error(), "UNKNOWN") && !strings.Contains(reply.Error(), "max number of clients")
 		if err == nil || ctx.Err() != nil || isFinal {
 			return err
 		}

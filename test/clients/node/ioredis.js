@@ -7,8 +7,36 @@ class RoutedCommand extends Command {
   }
 }
 
+// ioredis would send or resend MULTI on another connection than its WATCH, where it runs unconditionally.
+class WatchingCluster extends Cluster {
+  #watchedNode;
+
+  async watch(...keys) {
+    if (!this.#watchedNode) await this.exists(...keys); // Updates the slot map.
+    const [address] = this.slots[new Command("watch", keys).getSlot()];
+    const node = this.#takeWatchedNode() ?? this.nodes().find(({ options }) => `${options.host}:${options.port}` === address);
+    const reply = await node.watch(...keys);
+    this.#watchedNode = node;
+    return reply;
+  }
+
+  multi(...args) {
+    return this.#takeWatchedNode()?.multi(...args) ?? super.multi(...args);
+  }
+
+  async unwatch() {
+    return this.#takeWatchedNode()?.unwatch() ?? "OK";
+  }
+
+  #takeWatchedNode() {
+    const node = this.#watchedNode;
+    this.#watchedNode = undefined;
+    return node;
+  }
+}
+
 export async function connect(addresses) {
-  const cluster = new Cluster(addresses, { slotsRefreshTimeout: 700, redisOptions: { commandTimeout: 1800 } });
+  const cluster = new WatchingCluster(addresses, { slotsRefreshTimeout: 700, redisOptions: { commandTimeout: 1800 } });
   async function send(name, ...args) {
     try {
       return await cluster.sendCommand(new RoutedCommand(name, args, { replyEncoding: "utf8" }));

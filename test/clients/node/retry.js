@@ -8,7 +8,7 @@ export async function transfer(client, id, payer, payee, amount, timeoutMillis =
       return await client.send("TXN", id, "IFGE", payer, `${amount}`, "INCRBY", payer, `${-amount}`, "INCRBY", payee, `${amount}`);
     } catch (error) {
       const isFinal = /^(GUARDFAILED|IDCONFLICT|ERR|NOAUTH|NOPERM|WRONGPASS)\b|ResponseError:|PermissionDenied:/.test(error.message);
-      if (isFinal || Date.now() > deadline) throw error;
+      if ((isFinal && !error.message.includes("max number of clients")) || Date.now() > deadline) throw error;
     }
     await sleep(100);
   }

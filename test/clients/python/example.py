@@ -1,15 +1,54 @@
+import contextlib
 import time
 
 import redis
 from redis.backoff import NoBackoff
-from redis.cluster import ClusterNode, RedisCluster
+from redis.cluster import ClusterNode, ClusterPipeline, PipelineStrategy, RedisCluster, TransactionStrategy
 from redis.retry import Retry
+
+
+class SingleAttemptPipeline(PipelineStrategy):
+    """redis-py would resend a failed command after the later ones of its pipeline."""
+
+    def send_cluster_commands(self, stack: list, raise_on_error: bool = True, allow_redirections: bool = True) -> list:
+        try:
+            return super().send_cluster_commands(stack, raise_on_error, allow_redirections=False)
+        finally:
+            if any(isinstance(command.result, ClusterPipeline.ERRORS_ALLOW_RETRY + RedisCluster.ERRORS_ALLOW_RETRY) for command in stack):
+                with contextlib.suppress(redis.exceptions.RedisClusterException):
+                    self._nodes_manager.initialize()
+
+
+class SingleSocketTransaction(TransactionStrategy):
+    """redis-py would send MULTI on another connection than its WATCH, where it runs unconditionally."""
+
+    watched_socket = None
+
+    def _get_client_and_connection_for_transaction(self) -> tuple:
+        node, connection = super()._get_client_and_connection_for_transaction()
+        if self._watching and self.watched_socket not in (None, connection._sock):
+            raise redis.WatchError("The connection of WATCH was replaced")
+        self.watched_socket = connection._sock
+        return node, connection
+
+    def _validate_watch(self) -> None:
+        if not self._watching:
+            self.watched_socket = None
+        super()._validate_watch()
+
+
+class Client(RedisCluster):
+    def pipeline(self, transaction: bool | None = None, shard_hint: None = None) -> ClusterPipeline:
+        pipeline = super().pipeline(transaction, shard_hint)
+        pipeline.retry, pipeline.reinitialize_steps = Retry(NoBackoff(), 0), 1
+        pipeline._execution_strategy = (SingleSocketTransaction if transaction else SingleAttemptPipeline)(pipeline)
+        return pipeline
 
 
 def connect(addresses):
     nodes = [ClusterNode(*address.rsplit(":", 1)) for address in addresses]
     # The default backoff sleeps for seconds between retries.
-    return RedisCluster(startup_nodes=nodes, socket_timeout=2, retry=Retry(NoBackoff(), 3), decode_responses=True)
+    return Client(startup_nodes=nodes, socket_timeout=2, retry=Retry(NoBackoff(), 3), decode_responses=True)
 
 
 def transfer(client, transaction_id, payer, payee, amount, timeout=30):
@@ -19,7 +58,7 @@ def transfer(client, transaction_id, payer, payee, amount, timeout=30):
             return client.execute_command(
                 "TXN", transaction_id, "IFGE", payer, amount, "INCRBY", payer, -amount, "INCRBY", payee, amount
             )
-        except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
+        except Exception as error:  # Threads that share a broken connection also get ValueError and AttributeError.
             is_final = type(error) is redis.ResponseError and not str(error).startswith("UNKNOWN")
             if is_final or time.monotonic() > deadline:
                 raise

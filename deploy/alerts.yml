@@ -1,4 +1,4 @@
-# Alert rules for Prometheus. They assume one scrape job per cluster. Only the first names the job.
+# Alert rules for Prometheus. They assume one scrape job per cluster. Only the first two name the job.
 groups:
   - name: stillpoint
     rules:
@@ -9,7 +9,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes. Check the process and its log."
       - alert: StillpointNoCoordinator
-        expr: max by (job) (stillpoint_cluster_is_coordinator) == 0
+        # A node that is down, empty or waiting for its peers does not export the gauge.
+        expr: max by (job) (stillpoint_cluster_is_coordinator or 0 * up{job="stillpoint"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

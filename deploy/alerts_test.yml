@@ -27,6 +27,19 @@ tests:
               summary: "No node is the coordinator, so snapshots and repairs have stopped. Restart the nodes of the system group."
   - interval: 1m
     input_series:
+      - {series: 'up{job="stillpoint",instance="db1"}', values: 1x19 0x20}
+      - {series: 'up{job="stillpoint",instance="db2"}', values: 1x40}
+      - {series: 'stillpoint_cluster_is_coordinator{job="stillpoint",instance="db1"}', values: 1x19 stale}
+    alert_rule_test:
+      - {alertname: StillpointNoCoordinator, eval_time: 15m, exp_alerts: []}
+      - alertname: StillpointNoCoordinator
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {"job": "stillpoint", "severity": "critical"}
+            exp_annotations:
+              summary: "No node is the coordinator, so snapshots and repairs have stopped. Restart the nodes of the system group."
+  - interval: 1m
+    input_series:
       - {series: 'stillpoint_cluster_shards{job="stillpoint",instance="db1",state="unavailable"}', values: 0x19 3x20}
     alert_rule_test:
       - {alertname: StillpointShardsUnavailable, eval_time: 15m, exp_alerts: []}

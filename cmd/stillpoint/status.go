@@ -49,6 +49,9 @@ func printStatus(output io.Writer, status cluster.Status) {
 	if status.ZoneDependentShardCount > 0 {
 		_, _ = fmt.Fprintf(output, "Zones\t%d shards would not survive the loss of one zone\n", status.ZoneDependentShardCount)
 	}
+	if status.IsSystemGroupZoneDependent {
+		_, _ = fmt.Fprintln(output, "Zones\tthe system group would not survive the loss of one zone")
+	}
 	if status.SupportedClusterVersion > status.ClusterVersion {
 		_, _ = fmt.Fprintln(output, "Upgrade\tevery node runs the new release; run `stillpoint upgrade finalize`")
 	}
@@ -84,6 +87,8 @@ func describeHealth(status cluster.Status) string {
 		return fmt.Sprintf("%d shards are under-replicated", status.UnderReplicatedShardCount)
 	case status.IsSystemGroupUnderReplicated:
 		return "the system group is under-replicated"
+	case !status.HasRedundancy():
+		return fmt.Sprintf("one stopped node costs a majority, because shards have %d replicas and the system group has %d", status.ReplicationFactor, len(status.SystemVoters))
 	}
 	return "every replica can take writes"
 }
@@ -95,6 +100,9 @@ func describeProblems(node cluster.NodeStatus) string {
 	}
 	if node.DiskError != "" {
 		problems = append(problems, fmt.Sprintf("disk: %q", node.DiskError))
+	}
+	if node.IsStopping {
+		problems = append(problems, "is stopping")
 	}
 	if node.IsDiskFull {
 		problems = append(problems, "disk is nearly full")

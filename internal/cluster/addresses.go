@@ -5,6 +5,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -29,6 +33,9 @@ type addressBook struct {
 	// claims holds what callers said about themselves. overrides holds what this node has verified.
 	claims    addressClaims
 	overrides map[base.NodeID]addressOverride
+	// relocation is set while this node is relocating. relocationMutex serializes endRelocation.
+	relocation      atomic.Pointer[pendingRelocation]
+	relocationMutex sync.Mutex
 }
 
 // ResolveAddress returns the peer address of id, or "" if it is unknown.
@@ -42,7 +49,7 @@ func (b *addressBook) resolveAddress(id base.NodeID) string {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	listed := current.GetNode(id).PeerAddress
-	if override := b.overrides[id]; override.listed == listed {
+	if override := b.overrides[id]; override.listed == listed || listed == "" || b.isRelocating() {
 		return override.actual
 	}
 	delete(b.overrides, id)
@@ -64,14 +71,14 @@ func (b *addressBook) handleClaims(_ context.Context, from base.NodeID, claims a
 // The second condition keeps a copy of a data directory from displacing the running original.
 func (b *addressBook) verifyClaim(id base.NodeID, address string) {
 	node, known := b.GetTopology().GetNode(id), b.resolveAddress(id)
-	if node == nil || address == known {
+	if node == nil || address == known || address == "" {
 		return
 	}
 	isNodeAt := func(address string) bool {
 		server, _ := b.describeServer(b.ctx, address, describeRequest{})
 		return server.Endpoint.Token == node.Token
 	}
-	if isNodeAt(address) && !isNodeAt(known) {
+	if isNodeAt(address) && (known == "" || !isNodeAt(known)) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.overrides[id] = addressOverride{listed: node.PeerAddress, actual: address}
@@ -90,28 +97,48 @@ func findNeededNodes(current *topology.Topology, self base.NodeID) map[base.Node
 	return needed
 }
 
-// exchangeAddresses runs while this node has not registered, which normally ends before the first round.
+// needsAddresses reports whether this node may lack the address of another, or others may lack its own.
+func (b *addressBook) needsAddresses() bool {
+	return !b.isRegistered.Load() || b.isRelocating() || slices.ContainsFunc(b.GetTopology().Nodes, func(node *topology.Node) bool { return node.PeerAddress == "" })
+}
+
+// exchangeAddresses runs while needsAddresses holds, which normally ends before the first round.
 func (b *addressBook) exchangeAddresses() {
-	for syncutil.Sleep(b.ctx, retryInterval+computeSpread(b.GetTopology())) == nil && !b.isRegistered.Load() {
-		needed := findNeededNodes(b.GetTopology(), b.GetID())
-		addresses := slices.Clone(b.config.JoinAddresses)
-		for id := range needed {
-			addresses = append(addresses, b.resolveAddress(id))
-		}
-		slices.Sort(addresses)
-		var calls sync.WaitGroup
-		for _, address := range slices.Compact(addresses) {
-			calls.Go(func() {
-				ctx, cancel := context.WithTimeout(b.ctx, callTimeout)
-				defer cancel()
-				claims, _ := addressMethod.CallAddress(ctx, b.transport, address, addressClaims{b.GetID(): b.config.Endpoint.PeerAddress})
-				for id, claimed := range claims {
-					if needed[id] {
-						calls.Go(func() { b.verifyClaim(id, claimed) })
-					}
-				}
-			})
-		}
-		calls.Wait()
+	warning := rate.Sometimes{Interval: 10 * time.Second}
+	if b.isRelocating() {
+		b.exchangeClaims()
 	}
+	for syncutil.Sleep(b.ctx, retryInterval+computeSpread(b.GetTopology())) == nil && b.needsAddresses() {
+		if b.exchangeClaims(); b.isRelocating() {
+			warning.Do(func() { b.logger.Warn(errRelocating.Error(), "join", b.config.JoinAddresses) })
+		}
+	}
+}
+
+func (b *addressBook) exchangeClaims() {
+	needed := findNeededNodes(b.GetTopology(), b.GetID())
+	addresses := slices.Clone(b.config.JoinAddresses)
+	for id, isNeeded := range needed {
+		if address := b.resolveAddress(id); isNeeded && address != "" {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	var calls sync.WaitGroup
+	for _, address := range slices.Compact(addresses) {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(b.ctx, callTimeout)
+			defer cancel()
+			if b.isRelocating() {
+				_ = b.adoptAddresses(ctx, address) // The next round repeats it.
+			}
+			claims, _ := addressMethod.CallAddress(ctx, b.transport, address, addressClaims{b.GetID(): b.config.Endpoint.PeerAddress})
+			for id, claimed := range claims {
+				if needed[id] {
+					calls.Go(func() { b.verifyClaim(id, claimed) })
+				}
+			}
+		})
+	}
+	calls.Wait()
 }

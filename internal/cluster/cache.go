@@ -67,7 +67,7 @@ func decompressTopology(compressed []byte) (*topology.Topology, error) {
 }
 
 // ReadCachedTopology returns the topology in directory and the id of its node, or nil if the node has
-// not joined a cluster.
+// not joined a cluster. With ErrNotMember it returns the topology too.
 func ReadCachedTopology(directory *datadir.Directory, identity datadir.Identity) (*topology.Topology, base.NodeID, error) {
 	data, err := directory.ReadTopology()
 	if data == nil {
@@ -79,7 +79,7 @@ func ReadCachedTopology(directory *datadir.Directory, identity datadir.Identity)
 	}
 	self := cached.FindToken(identity.Token)
 	if self == nil {
-		return nil, 0, ErrNotMember
+		return cached, 0, ErrNotMember
 	}
 	return cached, self.ID, nil
 }

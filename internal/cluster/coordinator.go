@@ -128,6 +128,9 @@ func (c *Coordinator) runTerm() error {
 		return err
 	}
 	c.term = reply.Term
+	if err := c.commitRelocation(); err != nil {
+		return err
+	}
 	m.coordinator.Store(c)
 	m.logger.Info("became the coordinator", "term", c.term)
 	m.routines.Go(c.managePlacement)

@@ -16,8 +16,8 @@ func (m checkedMember) ReadRecordedSequence(node base.NodeID) (uint64, error) {
 }
 
 func (m checkedMember) CheckMembership(callErr error) error {
-	if current := m.GetTopology(); current.GetNode(m.GetID()) == nil {
-		return m.recordRemoval(current)
+	if err := m.checkMembership(m.GetTopology()); err != nil {
+		return err
 	}
 	return m.checkRefusal(callErr)
 }

@@ -114,6 +114,9 @@ func (c *Coordinator) Update(update Update) error {
 
 // EditTopology makes the changes of u that every node sees.
 func (u Update) EditTopology(editor *topology.Editor) error {
+	if u.Layout != nil {
+		recordReplacedGeneration(editor)
+	}
 	for _, key := range u.Deletes {
 		if strings.HasPrefix(key, SharedPrefix) {
 			editor.SetDocument(key, nil)

@@ -28,7 +28,10 @@ const (
 )
 
 // gossiper exchanges the topology and the leader reports with other nodes.
-type gossiper struct{ *localNode }
+type gossiper struct {
+	*localNode
+	addresses *addressBook
+}
 
 var pollMethod = transport.Method[pollCursor, pollResponse]{Name: "cluster.poll"}
 

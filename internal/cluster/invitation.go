@@ -28,7 +28,7 @@ const (
 // listSkippedAddresses returns those of the nodes between self and successor on ring, or of all others if successor is nil.
 func listSkippedAddresses(current *topology.Topology, ring uint64, self base.NodeID, successor *topology.Node) (skipped []string) {
 	for _, node := range current.Nodes {
-		if node.ID != self && !node.Mode.IsLeaving() &&
+		if node.ID != self && !node.Mode.IsLeaving() && node.PeerAddress != "" &&
 			(successor == nil || successor.IsDown || computeRingDistance(ring, self, node.ID) < computeRingDistance(ring, self, successor.ID)) {
 			skipped = append(skipped, node.PeerAddress)
 		}
@@ -45,6 +45,9 @@ func hasLostAllSeeds(current *topology.Topology, seeds []string) bool {
 }
 
 func (g *gossiper) inviteServers(addresses []string) {
+	if g.addresses.isRelocating() {
+		return
+	}
 	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxInvitationCount)] {
 		g.routines.Go(func() {
 			// The address is usually silent.
@@ -70,6 +73,12 @@ func (c Config) listSeeds() []string {
 	return slices.Compact(slices.Sorted(slices.Values(c.JoinAddresses)))
 }
 
+// namesCluster reports whether a flag or a quarantined state connects this server to a cluster. Otherwise
+// it joins only the cluster that init forms with it.
+func (j *joiner) namesCluster() bool {
+	return len(j.config.JoinAddresses) > 0 || j.config.ClusterID != "" || len(j.quarantine) > 0
+}
+
 // receiveInvitation needs j.mutex. An address may have been reused for another cluster, so only the
 // server's own flags show where it belongs.
 func (j *joiner) receiveInvitation(request describeRequest) {
@@ -77,8 +86,8 @@ func (j *joiner) receiveInvitation(request describeRequest) {
 	hasForeignSeed := slices.ContainsFunc(seeds, func(seed string) bool {
 		return seed != j.config.Endpoint.PeerAddress && !slices.Contains(request.Seeds, seed)
 	})
-	switch {
-	case j.config.ClusterID == request.ClusterID, j.config.ClusterID == "" && slices.Equal(seeds, request.Seeds):
+	switch clusterID := j.newRegistration().ClusterID; {
+	case clusterID == request.ClusterID, clusterID == "" && j.namesCluster() && slices.Equal(seeds, request.Seeds):
 		j.inviterAddress = request.InviterAddress
 		j.invitations.Notify()
 	case !hasForeignSeed:
@@ -91,7 +100,9 @@ func (j *joiner) receiveInvitation(request describeRequest) {
 func (j *joiner) checkNotInvited() error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if self := j.GetTopology().GetNode(j.GetID()); j.inviterAddress == "" || self == nil || self.DisplacementTimeMillis == 0 {
+	// A restart forgets the invitation, but a server that is its own only seed has no other way to displace a node.
+	isInvited := j.inviterAddress != "" || slices.Equal(j.config.listSeeds(), []string{j.config.Endpoint.PeerAddress})
+	if self := j.GetTopology().GetNode(j.GetID()); !isInvited || self == nil || self.DisplacementTimeMillis == 0 {
 		return nil
 	}
 	return newInvalidRequestError("this server has the address of a former node of cluster %s, and has joined that cluster in its place", j.GetTopology().ClusterID)

@@ -129,7 +129,9 @@ func (j *joiner) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address str
 		<-ctx.Done()
 		return nil
 	}
-	data, err := joinMethod.CallAddress(ctx, j.transport, address, j.newRegistration())
+	request := j.newRegistration()
+	request.IsMember = !j.namesCluster() // The callee then does not add the server.
+	data, err := joinMethod.CallAddress(ctx, j.transport, address, request)
 	if err != nil {
 		return err
 	}

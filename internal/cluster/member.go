@@ -30,7 +30,7 @@ const (
 
 var (
 	// ErrRemoved means that an operator removed this node from the cluster.
-	ErrRemoved = base.NewError("removed", "this node was removed from the cluster; delete its data directory to join as a new node")
+	ErrRemoved = base.NewError("removed", "this node was removed from the cluster")
 	// ErrLost means that `shard recover` has re-formed groups of the node without it.
 	ErrLost = base.NewError("lost", "`shard recover` has excluded the node for good; its data directory may hold writes that the cluster lacks, so read it with `stillpoint node dump` before deleting it")
 	// ErrRevoked means that a certificate belongs to a node that an operator removed.
@@ -80,7 +80,7 @@ func Open(config Config) (*Member, error) {
 		return nil, err
 	}
 	if identity.IsRemoved {
-		return nil, errors.Join(ErrRemoved, EraseHandedOverData(config.Directory))
+		return nil, ErrRemoved
 	}
 	quarantine, err := config.Directory.ListQuarantine()
 	if err != nil {
@@ -89,10 +89,11 @@ func Open(config Config) (*Member, error) {
 	config.Endpoint.Token, config.Endpoint.MaxClusterVersion = identity.Token, base.MaxClusterVersion
 	n := &localNode{config: config, logger: config.Logger, identity: identity, quarantine: quarantine, incarnation: rand.Uint64(), failures: make(chan error, 1)}
 	m := &Member{
-		localNode: n, joiner: &joiner{localNode: n, openTime: time.Now()}, gossiper: &gossiper{n}, reconciler: &reconciler{localNode: n},
+		localNode: n, joiner: &joiner{localNode: n, openTime: time.Now()}, gossiper: &gossiper{localNode: n}, reconciler: &reconciler{localNode: n},
 		reporter: &reporter{localNode: n}, statusSections: make(map[string]StatusSection),
 	}
 	m.addresses = &addressBook{localNode: n, claims: make(addressClaims), overrides: make(map[base.NodeID]addressOverride)}
+	m.gossiper.addresses = m.addresses
 	n.links.node, n.links.links = n, make(map[base.NodeID]linkState)
 	m.reporter.isSequenceReportDue = m.isSequenceReportDue
 	if err := m.inspectDirectory(); err != nil {
@@ -103,6 +104,9 @@ func Open(config Config) (*Member, error) {
 	}
 	if cached := n.GetTopology(); cached != nil && config.ClusterID != "" && cached.ClusterID != config.ClusterID {
 		return nil, fmt.Errorf("the data directory belongs to cluster %s, but --cluster is %s", cached.ClusterID, config.ClusterID)
+	}
+	if err := m.addresses.loadRelocation(m.diskChecker.IsCopy); err != nil {
+		return nil, err
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return m, nil
@@ -122,7 +126,7 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	announceMethod.Handle(peerTransport, m.joiner.handleAnnounce)
 	describeMethod.Handle(peerTransport, m.joiner.handleDescribe)
 	foundMethod.Handle(peerTransport, m.joiner.handleFound)
-	joinMethod.Handle(peerTransport, m.joiner.handleJoin)
+	joinMethod.Handle(peerTransport, m.handleJoin)
 	pollMethod.Handle(peerTransport, m.gossiper.handlePoll)
 	addressMethod.Handle(peerTransport, m.addresses.handleClaims)
 	pingMethod.Handle(peerTransport, func(context.Context, base.NodeID, struct{}) (struct{}, error) { return struct{}{}, nil })
@@ -164,6 +168,14 @@ func (m *Member) Close() error {
 // Failed delivers ErrRemoved, ErrNotMember or multiraft.ErrOutdatedDisk. The node must then stop.
 func (m *Member) Failed() <-chan error { return m.failures }
 
+// CheckServing returns why this node must not answer clients, or nil.
+func (m *Member) CheckServing() error {
+	if m.addresses.isRelocating() {
+		return errRelocating
+	}
+	return nil
+}
+
 // CheckReady returns nil if every replica of this node has found its leader and can take writes, so that
 // its groups tolerate the stop of another node.
 func (m *Member) CheckReady() error {
@@ -172,6 +184,9 @@ func (m *Member) CheckReady() error {
 	}
 	if !m.hasFoundLeaders.Load() {
 		return errors.New("some replicas of this node have not found their leader yet")
+	}
+	if err := m.CheckServing(); err != nil {
+		return err
 	}
 	switch health := m.reporter.measureHealth(); {
 	case health.DiskError != "":

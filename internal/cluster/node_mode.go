@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -91,9 +90,11 @@ func validateNodeMode(current *topology.Topology, ids []base.NodeID, mode topolo
 			return newInvalidRequestError("removing node %d would leave %d nodes for %d replicas per shard; add a node first", id, len(others), current.ReplicationFactor)
 		case mode != topology.ModeActive && !hasActiveNode:
 			return newInvalidRequestError("node %d is the last active node; undrain or add another node first", id)
-		case (mode == topology.ModeRemoving || mode == topology.ModeDrained) && !isForced && canSurviveZoneLoss(current, members) &&
-			len(listStoringNodes(others)) >= current.ReplicationFactor && !canSurviveZoneLoss(current, others):
-			return newInvalidRequestError("without node %d, one zone would hold the majority of each shard; add a node to zone %q first, or give --force", id, node.Zone)
+		case mode == topology.ModeRemoving && len(listStoringNodes(others)) < current.ReplicationFactor:
+			return newInvalidRequestError("removing node %d would leave %d nodes that are not drained for %d replicas per shard; undrain or add a node first",
+				id, len(listStoringNodes(others)), current.ReplicationFactor)
+		case (mode == topology.ModeRemoving || mode == topology.ModeDrained) && !isForced && costsZoneIndependence(current, id):
+			return newInvalidRequestError("without node %d, one zone would hold the majority of each shard that it stores; start or add a node to zone %q first, or give --force", id, node.Zone)
 		}
 	}
 	return nil
@@ -103,8 +104,24 @@ func listStoringNodes(nodes []*topology.Node) []*topology.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool { return node.Mode == topology.ModeDrained })
 }
 
-func canSurviveZoneLoss(current *topology.Topology, nodes []*topology.Node) bool {
-	return placement.CanSurviveZoneLoss(listStoringNodes(nodes), current.ReplicationFactor)
+// costsZoneIndependence reports whether a shard depends on one zone once its replica on source has moved,
+// whichever node receives it. Only a node that can store now counts as a receiver, as it does for the planner.
+func costsZoneIndependence(current *topology.Topology, source base.NodeID) bool {
+	for _, shard := range current.Shards {
+		voters := shard.ListNodes()
+		index := slices.Index(voters, source)
+		if index < 0 || isZoneDependent(current, voters, len(voters)) {
+			continue
+		}
+		isReceiver := func(node *topology.Node) bool { return node.CanStore() && !shard.HasTarget(node.ID) }
+		if slices.ContainsFunc(current.Nodes, isReceiver) && !slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
+			voters[index] = node.ID
+			return isReceiver(node) && !isZoneDependent(current, voters, len(voters))
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDrain fails if a group would lose its majority once the nodes ids are drained and stopped. Other

@@ -107,6 +107,6 @@ func (o Observations) listVoters(current *topology.Topology, id base.ShardID) []
 // canTakeWrites reports whether the replica of group id on node is up to date and has a usable disk.
 func (o Observations) canTakeWrites(current *topology.Topology, id base.ShardID, node base.NodeID) bool {
 	health := o.Health[node]
-	return current.GetNode(node).IsWorking() && health.DiskError == "" && !health.IsDiskFull && len(health.AwaitedNodes) == 0 &&
+	return current.GetNode(node).IsWorking() && health.DiskError == "" && !health.IsDiskFull && !health.IsStopping && len(health.AwaitedNodes) == 0 &&
 		!slices.Contains(o.Leaderships[id].LaggingVoters, node)
 }

@@ -25,8 +25,11 @@ const reconcileConcurrency = 256
 // ShardLoader returns a finished loader with the state that group has in a snapshot or recovery point.
 type ShardLoader func(ctx context.Context, group base.GroupID, sourceID string) (*storage.Loader, error)
 
-// ReplicaDumper durably saves what is readable in a damaged local replica.
+// ReplicaDumper durably saves what is readable in a damaged or replaced local replica.
 type ReplicaDumper func(ctx context.Context, group base.GroupID, replica base.ReplicaID) error
+
+// SetFenceSource sets the function that reports whether a local replica has applied a restore's fence. Call it before Start.
+func (m *Member) SetFenceSource(hasFence func(base.GroupID) bool) { m.reconciler.hasFence = hasFence }
 
 // SetRecoveryHandlers sets the steps of a recovery that depend on a shard's records. Call it before Start.
 func (m *Member) SetRecoveryHandlers(load ShardLoader, dump ReplicaDumper) {
@@ -38,6 +41,7 @@ type reconciler struct {
 	*localNode
 	loadShard   ShardLoader
 	dumpReplica ReplicaDumper
+	hasFence    func(base.GroupID) bool
 	// loading holds the groups that are being recovered from the repository, and whether that has failed before.
 	loading sync.Map
 }
@@ -48,8 +52,8 @@ func (r *reconciler) reconcileReplicas() {
 	quarantine, hasLog := slices.Clone(r.quarantine), r.identity.HasLog
 	for {
 		changed, current := r.Changes(), r.GetTopology()
-		if current.GetNode(r.GetID()) == nil {
-			r.fail(r.recordRemoval(current))
+		if err := r.checkMembership(current); err != nil {
+			r.fail(err)
 			return
 		}
 		var retry <-chan time.Time
@@ -116,11 +120,10 @@ func (r *reconciler) reconcileVersion(current *topology.Topology) error {
 	return err
 }
 
-// saveDamagedReplica must precede the removal of the local replica of group. A recovery never chooses a
-// damaged replica, although it may have the only copy of acknowledged writes.
-func (r *reconciler) saveDamagedReplica(current *topology.Topology, group base.GroupID) error {
-	status, _ := r.host.GetStatus(group)
-	if !status.IsDamaged || group == base.SystemGroup || !current.HasGroup(group) || status.Replica >= current.GetShard(group.Shard()).RecoveredReplica {
+// saveLastCopy must precede the removal of the local replica of group.
+func (r *reconciler) saveLastCopy(current *topology.Topology, group base.GroupID) error {
+	status, exists := r.host.GetStatus(group)
+	if !exists || !mustSaveReplica(current, status, r.hasFence(group)) {
 		return nil
 	}
 	return r.dumpReplica(r.ctx, group, status.Replica)
@@ -129,7 +132,7 @@ func (r *reconciler) saveDamagedReplica(current *topology.Topology, group base.G
 func (r *reconciler) applyChange(current *topology.Topology, change ReplicaChange) (err error) {
 	group := change.Group
 	if change.Removed != 0 {
-		err = r.saveDamagedReplica(current, group)
+		err = r.saveLastCopy(current, group)
 	}
 	if err == nil && change.Removed != 0 {
 		err = r.host.RemoveReplica(group, change.Removed)
@@ -195,7 +198,7 @@ func (r *reconciler) loadReplica(group base.GroupID, shard *topology.Shard) erro
 	if latest := r.findLoadedPlacement(group); latest == nil || latest.RecoveredReplica != shard.RecoveredReplica {
 		return nil
 	}
-	if err := r.saveDamagedReplica(r.GetTopology(), group); err != nil {
+	if err := r.saveLastCopy(r.GetTopology(), group); err != nil {
 		return err
 	}
 	if err := r.host.ClearGroup(group, shard.RecoveredReplica-1); err != nil {
@@ -222,7 +225,8 @@ func mayHaveLastCopy(current *topology.Topology, state datadir.QuarantinedState)
 	if readErr != nil || err != nil || cached.FindToken(state.Identity.Token) == nil {
 		return len(current.LostNodes) > 0 || current.Generation.IsRestored()
 	}
-	return slices.Contains(current.LostNodes, cached.FindToken(state.Identity.Token).ID) || cached.Generation != current.Generation
+	return slices.Contains(current.LostNodes, cached.FindToken(state.Identity.Token).ID) || cached.Generation != current.Generation ||
+		cached.GetShard(topology.SystemShard).RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm
 }
 
 // eraseQuarantine erases each state whose node has left the topology after all of its groups had a

@@ -3,12 +3,12 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/durable"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
@@ -20,6 +20,17 @@ const handedOverName = "handed-over"
 // newHandOverError tells a removed node that no group of generation needs its replicas.
 func newHandOverError(generation base.Generation) error {
 	return base.NewError(fmt.Sprint("handed_over_", generation), fmt.Sprintf("its replicas of generation %d are handed over", generation))
+}
+
+// checkMembership returns an error unless current lists this node.
+func (n *localNode) checkMembership(current *topology.Topology) error {
+	switch self := current.GetNode(n.GetID()); {
+	case self == nil:
+		return n.recordRemoval(current)
+	case self.Token != n.identity.Token:
+		return ErrLost // Only a re-formed system group can have assigned the id again.
+	}
+	return nil
 }
 
 // recordRemoval returns why current no longer lists this node.
@@ -53,15 +64,21 @@ func (n *localNode) markAsRemoved(isHandedOver func(base.Generation) bool) error
 	})
 	var markerErr error
 	if !hasLastCopy {
-		markerErr = os.WriteFile(n.config.Directory.GetPath(handedOverName), nil, 0o600)
+		markerErr = n.config.Directory.WriteFile(handedOverName, nil)
 	}
 	return errors.Join(ErrRemoved, markerErr, n.updateIdentity(func(identity *datadir.Identity) { identity.IsRemoved = true }))
+}
+
+// IsHandedOver reports whether the removed node of directory has handed over all of its replicas.
+func IsHandedOver(directory *datadir.Directory) bool {
+	_, err := os.Stat(directory.GetPath(handedOverName))
+	return err == nil
 }
 
 // EraseHandedOverData erases the keys and values in directory if its node was removed after handing over
 // all of its replicas. Quarantined states stay. The log and the engine must be closed.
 func EraseHandedOverData(directory *datadir.Directory) error {
-	if _, err := os.Stat(directory.GetPath(handedOverName)); errors.Is(err, fs.ErrNotExist) {
+	if !IsHandedOver(directory) {
 		return nil
 	}
 	identity, err := directory.LoadIdentity()
@@ -75,6 +92,7 @@ func EraseHandedOverData(directory *datadir.Directory) error {
 		for _, entry := range entries {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
 		}
+		err = errors.Join(err, durable.SyncAndClose(os.Open(path)))
 	}
 	return err
 }

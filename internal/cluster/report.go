@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -60,6 +61,8 @@ type GroupReport struct {
 type NodeHealth struct {
 	DiskError  string `json:"disk_error,omitempty"`
 	IsDiskFull bool   `json:"is_disk_full,omitempty"`
+	// IsStopping is set after a stop signal, from cluster version 3 on.
+	IsStopping bool `json:"is_stopping,omitempty"`
 	// UnreachableNodes answer other nodes, but not this one.
 	UnreachableNodes []base.NodeID `json:"unreachable_nodes,omitempty"`
 	// AwaitedNodes must confirm that the node's disk is current before it takes part in its groups.
@@ -142,6 +145,13 @@ type reporter struct {
 	loads               loadSampler
 	scheduler           schedulerSampler
 	isSequenceReportDue func(current *topology.Topology, reportedSequence uint64) bool
+	isStopping          atomic.Bool
+}
+
+// ReportStop tells the coordinator that this node is about to stop, so that it no longer counts on its replicas.
+func (m *Member) ReportStop() {
+	m.reporter.isStopping.Store(true)
+	m.changes.Notify()
 }
 
 // reportKey holds the facts whose change means that the coordinator may lack this node's report.
@@ -205,6 +215,7 @@ func (r *reporter) sendReports() {
 // measureHealth must follow Attach.
 func (r *reporter) measureHealth() NodeHealth {
 	health := NodeHealth{UnreachableNodes: r.links.listUnreachableNodes()}
+	health.IsStopping = r.isStopping.Load() && r.GetTopology().ClusterVersion >= base.ClusterVersion3
 	if engine := r.engine.Load(); engine != nil {
 		health.IsDiskFull = engine.IsNearlyFull()
 		if err := cmp.Or(engine.CheckDiskHealth(), r.host.CheckLogHealth()); err != nil {

@@ -20,7 +20,7 @@ const (
 // Status is the coordinator's view of the cluster.
 type Status struct {
 	ClusterID string `json:"cluster_id"`
-	// IsHealthy is set if every replica of every group can take writes, so that any one node may stop.
+	// IsHealthy is set if every replica of every group can take writes, and every group keeps its majority if any one node stops.
 	IsHealthy    bool            `json:"is_healthy"`
 	Coordinator  base.NodeID     `json:"coordinator"`
 	SystemVoters []base.NodeID   `json:"system_voters"`
@@ -39,6 +39,8 @@ type Status struct {
 	IsSystemGroupUnderReplicated bool `json:"is_system_group_under_replicated"`
 	// ZoneDependentShardCount counts shards that lose their majority with several nodes of one zone.
 	ZoneDependentShardCount int `json:"zone_dependent_shard_count"`
+	// IsSystemGroupZoneDependent is set if the system group does.
+	IsSystemGroupZoneDependent bool `json:"is_system_group_zone_dependent"`
 	// MisplacedLeaderCount counts shards whose leader is about to pass leadership to another node.
 	MisplacedLeaderCount int `json:"misplaced_leader_count"`
 	// MovingShardCount counts groups whose replicas are changing, the system group included.
@@ -154,12 +156,31 @@ func (c *Coordinator) GetStatus() Status {
 			status.countShard(current, observed.describeShard(current, id), nodes)
 		}
 	}
-	status.IsHealthy = status.UnavailableShardCount+status.UnderReplicatedShardCount+len(status.DeadLinks) == 0 && !status.IsSystemGroupUnderReplicated
+	status.IsHealthy = status.UnavailableShardCount+status.UnderReplicatedShardCount+len(status.DeadLinks) == 0 && !status.IsSystemGroupUnderReplicated &&
+		status.HasRedundancy()
+	status.IsSystemGroupZoneDependent = isZoneDependent(current, status.SystemVoters, len(status.SystemVoters))
 	return status
 }
 
-func (s *Status) countShard(current *topology.Topology, shard ShardStatus, nodes map[base.NodeID]*NodeStatus) {
+// HasRedundancy reports whether the shards and the system group have enough voters to lose one.
+func (s Status) HasRedundancy() bool {
+	return min(s.ReplicationFactor, len(s.SystemVoters)) >= placement.MinRedundantVoterCount
+}
+
+// isZoneDependent reports whether a group of voterCount voters loses its majority with several of voters that share a zone.
+func isZoneDependent(current *topology.Topology, voters []base.NodeID, voterCount int) bool {
 	zoneCounts, maxZoneCount := make(map[string]int), 0
+	for _, id := range voters {
+		if zone := current.GetNode(id).Zone; zone != "" {
+			zoneCounts[zone]++
+			maxZoneCount = max(maxZoneCount, zoneCounts[zone])
+		}
+	}
+	return maxZoneCount > 1 && 2*maxZoneCount >= voterCount
+}
+
+func (s *Status) countShard(current *topology.Topology, shard ShardStatus, nodes map[base.NodeID]*NodeStatus) {
+	var targets []base.NodeID
 	for _, id := range shard.Replicas {
 		node := nodes[id]
 		if node == nil {
@@ -173,12 +194,11 @@ func (s *Status) countShard(current *topology.Topology, shard ShardStatus, nodes
 		if slices.Contains(shard.LaggingReplicas, id) {
 			node.LaggingReplicaCount++
 		}
-		if node.Zone != "" && current.GetShard(shard.ID).HasTarget(id) {
-			zoneCounts[node.Zone]++
-			maxZoneCount = max(maxZoneCount, zoneCounts[node.Zone])
+		if current.GetShard(shard.ID).HasTarget(id) {
+			targets = append(targets, id)
 		}
 	}
-	if maxZoneCount > 1 && 2*maxZoneCount >= current.ReplicationFactor {
+	if isZoneDependent(current, targets, current.ReplicationFactor) {
 		s.ZoneDependentShardCount++
 	}
 	if isUnderReplicated(current, shard) {

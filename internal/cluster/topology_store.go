@@ -88,11 +88,11 @@ func (s *topologyStore) waitForNewTerm(ctx context.Context, term uint64, ignored
 	}
 }
 
-// saveTopology makes the cache at least as new as current.
+// saveTopology makes the cache at least as new as current. The cache of a node that has left keeps describing its replicas.
 func (s *topologyStore) saveTopology(current *topology.Topology) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	if saved := s.savedTopology; saved != nil && (saved == current || saved.Version > current.Version) {
+	if saved := s.savedTopology; saved != nil && (saved == current || saved.Version > current.Version || current.GetNode(s.GetID()) == nil) {
 		return nil
 	}
 	if err := s.directory.SaveTopology(encodeTopology(current)); err != nil {

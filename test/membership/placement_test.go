@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"bytes"
+	"os/exec"
 	"slices"
 	"testing"
 
@@ -106,17 +108,22 @@ func TestRemovedNodeExitsAndStaysOut(t *testing.T) {
 	case <-clustertest.NewContext(t).Done():
 		t.Fatal("the removed server did not exit")
 	}
-	_, err := c.Run(clustertest.NewContext(t), running.Command[1:]...)
-	requireFailure(t, err, 1, "was removed from the cluster")
+	// A supervisor would restart the server after any other exit status than 0.
+	expectRefusedStart := func(node *devcluster.Node) {
+		output, err := exec.CommandContext(clustertest.NewContext(t), node.Command[0], node.Command[1:]...).CombinedOutput()
+		if err != nil || !bytes.Contains(output, []byte("was removed from the cluster")) {
+			t.Fatalf("the start of a removed node returned %v and %s, expected exit status 0 and the cause", err, output)
+		}
+	}
+	expectRefusedStart(running)
 
 	dead := c.FindCoordinator()
 	dead.Kill()
 	c.MustRunAdmin("node", "remove", formatID(dead.ID()))
 	status := waitUntilReplaced(t, c, dead.ID(), 3)
 	writes.verify()
-	_, err = c.Run(clustertest.NewContext(t), dead.Command[1:]...)
-	requireFailure(t, err, 1, "was removed from the cluster")
-	_, err = c.RunAdmin(t.Context(), "node", "remove", formatID(status.Nodes[0].ID))
+	expectRefusedStart(dead)
+	_, err := c.RunAdmin(t.Context(), "node", "remove", formatID(status.Nodes[0].ID))
 	requireFailure(t, err, 1, "would leave 2 nodes for 3 replicas")
 }
 

@@ -277,10 +277,14 @@ func (m *Manager) handlePublishTimeout() {
 }
 
 func (m *Manager) handleFork() {
+	m.forkSeries("a copy of this cluster has continued series " + m.catalog.Series)
+}
+
+func (m *Manager) forkSeries(reason string) {
 	oldSeries := m.catalog.Series
-	m.restartSequence("a copy of this cluster has continued series " + oldSeries)
+	m.restartSequence(reason)
 	m.catalog.ForkTime = m.now.Wall
-	m.addEvent(repository.Event{Kind: repository.EventFork, Reason: "a copy of this cluster has continued series " + oldSeries})
+	m.addEvent(repository.Event{Kind: repository.EventFork, Reason: reason})
 	m.reports = append(m.reports, ReportFork{OldSeries: oldSeries, NewSeries: m.catalog.Series})
 }
 

@@ -23,6 +23,9 @@ import (
 // DumpDirectoryName is the subdirectory of a data directory that has the keys of erased damaged replicas.
 const DumpDirectoryName = "damaged"
 
+// replacedDirectoryName is the one that has the keys of replicas that a restore replaced while their shard was unavailable.
+const replacedDirectoryName = "replaced"
+
 func isDamage(err error) bool { return errors.Is(err, base.ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
 func ignoreDamage(err error) error {
@@ -155,6 +158,9 @@ func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica b
 		return err
 	}
 	directory := filepath.Join(s.DataDirectory, DumpDirectoryName)
+	if !s.Member.GetTopology().HasGroup(group) {
+		directory = filepath.Join(s.DataDirectory, replacedDirectoryName)
+	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -169,6 +175,6 @@ func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica b
 	if err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	s.Logger.Warn("saved the readable keys of a damaged replica, which may have writes that the recovered shard lacks", "group", group.String(), "path", path)
+	s.Logger.Warn("saved the readable keys of a replica before discarding it, because it may have writes that the cluster lacks", "group", group.String(), "path", path)
 	return nil
 }

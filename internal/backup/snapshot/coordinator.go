@@ -80,11 +80,13 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	}, stored, c.readClock())
 	c.timer = time.AfterFunc(barrier.Never, func() { c.handle(c.manager.Tick) })
 	defer c.timer.Stop()
+	c.handle(func(now catalog.Clock) []catalog.Action {
+		return c.manager.Start(now, cluster.GetRelocation(topology).CopyTime)
+	})
 	s.coordinator.Store(c)
 	defer s.coordinator.CompareAndSwap(c, nil)
 	reportedCoordinator.Store(c)
 	defer reportedCoordinator.CompareAndSwap(c, nil)
-	c.handle(c.manager.Tick)
 	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
 	c.runScrubSchedule()
 }

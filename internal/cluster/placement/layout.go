@@ -143,16 +143,6 @@ func computeZoneLimit(zoneSizes map[string]int, replicaCount int) int {
 	return replicaCount
 }
 
-// CanSurviveZoneLoss reports whether nodes can store replicaCount replicas so that a majority remains
-// after the loss of any one zone.
-func CanSurviveZoneLoss(nodes []*topology.Node, replicaCount int) bool {
-	zoneSizes := make(map[string]int)
-	for _, node := range nodes {
-		zoneSizes[getZone(node)]++
-	}
-	return 2*computeZoneLimit(zoneSizes, replicaCount) < replicaCount
-}
-
 // countSlots returns the number of slots that shard owns.
 func countSlots(shard base.ShardID, shardCount int) int {
 	start, end := base.GetSlotRange(shard, shardCount)

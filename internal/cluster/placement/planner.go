@@ -77,6 +77,7 @@ type planner struct {
 func PlanMoves(editor *topology.Editor, conditions Conditions) {
 	p := newPlanner(editor, conditions)
 	p.repairGroups()
+	p.shrinkSystemGroup()
 	p.relieveFullDisks()
 	p.separateZones()
 	p.fillUnderloadedNodes()

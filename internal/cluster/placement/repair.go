@@ -7,6 +7,9 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
+// MinRedundantVoterCount is the size of the smallest group that keeps its majority without one voter.
+const MinRedundantVoterCount = 3
+
 // mustEvict reports whether the node's replicas belong elsewhere.
 func (p *planner) mustEvict(node *nodeLoad) bool {
 	switch node.Mode {
@@ -99,9 +102,37 @@ func (p *planner) evictReplica(id base.ShardID, from *nodeLoad) {
 			workingCount++
 		}
 	}
-	if from.Mode.IsLeaving() && (id == topology.SystemShard || index >= 0) && workingCount > (len(shard.Replicas)-1)/2 {
+	canShrink := id == topology.SystemShard && len(shard.Replicas) > min(p.countMembers(), MinRedundantVoterCount)
+	if from.Mode.IsLeaving() && (canShrink || index >= 0) && workingCount > (len(shard.Replicas)-1)/2 {
 		p.dropTarget(id, from)
 	}
+}
+
+// countMembers returns the number of nodes that are not leaving.
+func (p *planner) countMembers() (count int) {
+	for _, node := range p.editor.Nodes {
+		if !node.Mode.IsLeaving() {
+			count++
+		}
+	}
+	return count
+}
+
+// shrinkSystemGroup drops a voter of the fullest zone if removals have left more voters than a new cluster would have.
+// Four voters tolerate no more failures than three, and in three zones they depend on one.
+func (p *planner) shrinkSystemGroup() {
+	const id = topology.SystemShard
+	if len(p.targets[id]) <= max(computeVoterCount(len(p.editor.Nodes)), MinRedundantVoterCount) || !p.isSettled(id) {
+		return
+	}
+	// The coordinator stays, so that its term continues.
+	computeRank := func(node *nodeLoad) int {
+		if node.ID == p.editor.GetLeader(id) {
+			return 0
+		}
+		return p.countInZone(id, node.zone, nil)
+	}
+	p.dropTarget(id, slices.MaxFunc(p.targets[id], func(a, b *nodeLoad) int { return computeRank(a) - computeRank(b) }))
 }
 
 func (p *planner) dropTarget(id base.ShardID, node *nodeLoad) {

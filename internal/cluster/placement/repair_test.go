@@ -36,3 +36,14 @@ func TestRebuildMovesEachReplicaOnce(t *testing.T) {
 		t.Errorf("move count = %d, expected the 90 replicas of the replaced node", m.moveCount)
 	}
 }
+
+func TestSystemGroupKeepsThreeVotersWhileThreeMembersRemain(t *testing.T) {
+	m := newModel(t, 4, 0, 8, 3)
+	m.converge()
+	m.updateNode(4, func(node *topology.Node) { node.Mode = topology.ModeLeadersDrained })
+	m.updateNode(1, func(node *topology.Node) { node.Mode = topology.ModeRemoving })
+	m.converge()
+	if voters := m.current.GetShard(topology.SystemShard).ListNodes(); len(voters) != 3 {
+		t.Errorf("system voters = %v, expected 3", voters)
+	}
+}

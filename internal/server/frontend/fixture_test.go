@@ -384,3 +384,5 @@ func (c *testClient) expectClosed() {
 		c.t.Fatalf("reply = %s, %v, expected a closed connection", reply, err)
 	}
 }
+
+func (*fakeCluster) CheckServing() error { return nil }

@@ -37,6 +37,9 @@ func (r *router) getTopology() (*topology.Topology, error) {
 	case !isAttached:
 		return nil, errStarting
 	default:
+		if err := r.membership.CheckServing(); err != nil {
+			return nil, newReplyError("CLUSTERDOWN Not applied: %v", err)
+		}
 		return current, nil
 	}
 }

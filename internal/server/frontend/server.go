@@ -55,6 +55,8 @@ var DefaultLimits = Limits{
 
 // Membership is the node's view of the cluster. *cluster.Member implements it.
 type Membership interface {
+	// CheckServing returns why the node must not answer clients, or nil. It must be cheap.
+	CheckServing() error
 	GetID() base.NodeID
 	GetTopology() *topology.Topology
 	Changes() <-chan struct{}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
@@ -48,7 +49,7 @@ func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err erro
 	host, err := multiraft.Open(multiraft.Config{
 		Node: self, LogDirectory: directory.GetLogPath(), Engine: n.Engine, MemoryBytes: DefaultMemoryBytes, Logger: n.Logger,
 		OpenStateMachine: func(group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {
-			if group == base.SystemGroup || !cached.HasGroup(group) {
+			if group == base.SystemGroup {
 				return nil, nil //nolint:nilnil // The group is never applied.
 			}
 			return store.OpenStateMachine(group, reader)
@@ -59,8 +60,10 @@ func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err erro
 	}
 	n.closeOnStop("replication", host.Close)
 	lines := bufio.NewWriter(output)
-	for _, replica := range host.ListReplicas() {
-		if err == nil && replica.Group != base.SystemGroup && cached.HasGroup(replica.Group) {
+	replicas := slices.DeleteFunc(host.ListReplicas(), func(replica multiraft.ReplicaStatus) bool { return replica.Group == base.SystemGroup })
+	for _, replica := range replicas {
+		// The cached topology can name a generation that the node has never stored.
+		if err == nil && replica.Group.Generation() == replicas[len(replicas)-1].Group.Generation() {
 			err = host.ViewLoggedState(replica.Group, func(reader storage.Reader) error { return writeValues(ctx, reader, lines) })
 		}
 	}

@@ -27,8 +27,6 @@ func (n *Node) checkReady() error {
 
 // openMember loads the node's identity.
 func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
-	// This runs after the log and the engine have closed.
-	n.closeOnStop("removed data", func() error { return cluster.EraseHandedOverData(n.Directory) })
 	endpoint.Release, endpoint.MountPoint = n.Config.Release, n.Directory.GetMountPoint()
 	n.Member, err = cluster.Open(cluster.Config{
 		Directory:     n.Directory,
@@ -40,4 +38,16 @@ func (n *Node) openMember(endpoint topology.Endpoint) (err error) {
 		Logger:        n.Logger,
 	})
 	return err
+}
+
+// finishRemoval runs after the log and the engine have closed. It returns no error for the removal itself,
+// so that a supervisor does not restart the server.
+func (n *Node) finishRemoval() error {
+	if !cluster.IsHandedOver(n.Directory) {
+		n.Logger.Warn("stopped, because this node was removed from the cluster; its data directory may hold the only copy of writes " +
+			"that a restore replaced, so read it with `stillpoint node dump` before deleting it")
+		return nil
+	}
+	n.Logger.Warn("stopped, because this node was removed from the cluster; to join as a new node, start on an empty data directory")
+	return cluster.EraseHandedOverData(n.Directory)
 }

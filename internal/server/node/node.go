@@ -119,8 +119,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer func() { _ = n.Directory.Close() }()
 	err = n.start(ctx)
-	isStarted := err == nil
-	if isStarted {
+	if err == nil {
 		err = n.waitForStop(ctx)
 	}
 	n.stop()
@@ -139,9 +138,8 @@ func Run(ctx context.Context, config Config) error {
 		}
 		n.Logger.Error("quarantined this node's state; it restarts as a new node and its shards are rebuilt from their other replicas", "cause", err, "path", path)
 		return ErrQuarantined
-	case isStarted && errors.Is(err, cluster.ErrRemoved):
-		n.Logger.Info("stopped, because this node was removed from the cluster")
-		return nil
+	case errors.Is(err, cluster.ErrRemoved):
+		return n.finishRemoval()
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):
 		return nil
 	}
@@ -165,6 +163,7 @@ func (n *Node) waitForStop(ctx context.Context) (err error) {
 	case <-ctx.Done():
 	}
 	n.isStopping.Store(true)
+	n.Member.ReportStop()
 	if err == nil || errors.Is(err, cluster.ErrRemoved) {
 		n.Logger.Info("handing leadership over")
 		handOverContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)

@@ -20,6 +20,10 @@ func (n *Node) openStore() {
 func (n *Node) startStore() {
 	n.Store.Start(n.Host)
 	n.OnStop(n.Store.Close)
+	n.Member.SetFenceSource(func(group base.GroupID) bool {
+		replica := n.Store.GetReplica(group)
+		return replica != nil && replica.IsFenced()
+	})
 	n.Transactions = txn.NewService(txn.Config{
 		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport,
 		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Memory: n.Budget.Transactions, Logger: n.Logger,

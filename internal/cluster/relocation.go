@@ -1,0 +1,147 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// A node that starts at a new peer address may belong to a copy of the cluster, and its topology would then
+// list the original's servers. So it is relocating: it calls only its --join addresses and the nodes that those
+// report, and serves no client. That ends when it finds a member that is not relocating, or when it becomes
+// the coordinator and removes the former addresses from the topology.
+const (
+	// relocationName is the file of a pendingRelocation. It is empty or absent unless the node is relocating.
+	relocationName = "relocation"
+	relocationKey  = SharedPrefix + "relocation"
+)
+
+var errRelocating = errors.New("this node has a new peer address, and has not found its cluster through --join yet")
+
+type pendingRelocation struct {
+	FormerAddress string `json:"former_address"`
+	IsCopy        bool   `json:"is_copy"`
+}
+
+// Relocation describes the last start of the whole cluster at new addresses.
+type Relocation struct {
+	// ID is random, so it differs between a cluster and its copy.
+	ID string `json:"id"`
+	// CopyTime is that of the last such start from copied data directories.
+	CopyTime time.Time `json:"copy_time,omitzero"`
+}
+
+// GetRelocation returns the zero value for a cluster that has never moved as a whole.
+func GetRelocation(current *topology.Topology) (relocation Relocation) {
+	_ = json.Unmarshal(current.Documents[relocationKey], &relocation) // It fails only for an absent document.
+	return relocation
+}
+
+// loadRelocation runs in Open, once the topology is loaded.
+func (b *addressBook) loadRelocation(isCopy bool) error {
+	if b.GetTopology() == nil {
+		return nil
+	}
+	pending := pendingRelocation{FormerAddress: b.GetTopology().GetNode(b.GetID()).PeerAddress}
+	data, err := b.config.Directory.ReadFile(relocationName)
+	if len(data) > 0 {
+		err = json.Unmarshal(data, &pending)
+	}
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case pending.FormerAddress != b.config.Endpoint.PeerAddress:
+		pending.IsCopy = pending.IsCopy || isCopy
+		b.relocation.Store(&pending)
+		data, _ = json.Marshal(pending) // It holds only a string and a flag.
+		return b.config.Directory.WriteFile(relocationName, data)
+	case len(data) > 0:
+		return b.config.Directory.WriteFile(relocationName, nil)
+	}
+	return nil
+}
+
+func (b *addressBook) isRelocating() bool { return b.relocation.Load() != nil }
+
+// endRelocation requires that the topology lists no server of another cluster.
+func (b *addressBook) endRelocation() error {
+	b.relocationMutex.Lock()
+	defer b.relocationMutex.Unlock()
+	if !b.isRelocating() {
+		return nil
+	}
+	if err := b.SaveTopology(); err != nil {
+		return err
+	}
+	if err := b.config.Directory.WriteFile(relocationName, nil); err != nil {
+		return err
+	}
+	b.relocation.Store(nil)
+	return nil
+}
+
+// adoptAddresses ends the relocation if the member at address is not relocating itself.
+func (b *addressBook) adoptAddresses(ctx context.Context, address string) error {
+	data, err := joinMethod.CallAddress(ctx, b.transport, address, b.newRegistration())
+	if err != nil {
+		return err
+	}
+	adopted, err := decompressTopology(data)
+	if err != nil {
+		return err
+	}
+	if err := b.mergeTopology(adopted.EncodeDelta(0), nil); err != nil {
+		return err
+	}
+	return b.endRelocation()
+}
+
+func (m *Member) handleJoin(ctx context.Context, from base.NodeID, request registration) ([]byte, error) {
+	if m.addresses.isRelocating() {
+		return nil, errRelocating
+	}
+	return m.joiner.handleJoin(ctx, from, request)
+}
+
+// commitRelocation precedes all other work of a term. Each node that loses its addresses registers again.
+func (c *Coordinator) commitRelocation() error {
+	m, pending := c.member, c.member.addresses.relocation.Load()
+	if pending == nil {
+		return nil
+	}
+	relocation := GetRelocation(c.GetTopology())
+	relocation.ID = rand.Text()
+	// The copy of a whole volume shows only if its original is running.
+	if original, _ := m.describeServer(c.ctx, pending.FormerAddress, describeRequest{}); pending.IsCopy ||
+		original.Endpoint.Token == m.identity.Token && original.Incarnation != m.incarnation {
+		relocation.CopyTime = fault.Now().UTC()
+	}
+	document, err := json.Marshal(relocation)
+	if err != nil {
+		return err
+	}
+	update := Update{Puts: []Put{{Key: relocationKey, Value: document}}}
+	err = c.commit(&systemCommand{Puts: update.Puts}, func(editor *topology.Editor) error {
+		editor.UpdateNode(m.GetID(), func(node *topology.Node) { node.Endpoint = m.config.Endpoint })
+		for _, listed := range editor.Nodes {
+			if address := m.ResolveAddress(listed.ID); address != listed.PeerAddress && listed.ID != m.GetID() {
+				editor.UpdateNode(listed.ID, func(node *topology.Node) {
+					node.PeerAddress, node.ClientAddress, node.AdminAddress, node.IsDown = address, "", "", true
+				})
+			}
+		}
+		return update.EditTopology(editor)
+	})
+	if err != nil {
+		return err
+	}
+	m.logger.Warn("the cluster has started at new addresses, and no longer calls the former ones", "is_copy", !relocation.CopyTime.IsZero())
+	return m.addresses.endRelocation()
+}

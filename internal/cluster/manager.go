@@ -114,6 +114,7 @@ func endDisplacements(editor *topology.Editor, maxMillis int64) {
 
 // managePlacement runs a Manager whenever one of its inputs has changed.
 func (c *Coordinator) managePlacement() {
+	c.member.routines.Go(c.watchSlowNodes)
 	manager, startTime := NewManager(c.member.config.RebuildDelay), time.Now()
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
@@ -136,7 +137,6 @@ func (c *Coordinator) managePlacement() {
 			plannedVersion = 0
 		case <-ticker.C:
 			c.logFailure("record log sequences", c.saveSequences())
-			c.logFailure("readmit slow nodes", c.readmitSlowNodes())
 		case <-c.ctx.Done():
 		}
 	}

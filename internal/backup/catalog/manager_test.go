@@ -124,7 +124,7 @@ func TestRetriesAreSpacedAndMarkTheSlowMember(t *testing.T) {
 	if marks := listActions[MarkSlow](c); len(marks) != 1 || marks[0].Node != 4 || len(c.holdTimes) != slowBlameCount {
 		t.Fatalf("marks = %v after %d holds, expected node 4 after %d", marks, len(c.holdTimes), slowBlameCount)
 	}
-	c.runFor(5 * time.Minute)
+	c.runFor(10 * time.Minute)
 	gaps := map[time.Duration]bool{}
 	for index := 1; index < len(c.holdTimes); index++ {
 		gap := c.holdTimes[index] - c.holdTimes[index-1]
@@ -133,19 +133,19 @@ func TestRetriesAreSpacedAndMarkTheSlowMember(t *testing.T) {
 		}
 		gaps[gap] = true
 	}
-	if outcome := c.manager.GetOutcome(c.now, "request"); outcome.State != StateFailed || len(outcome.Attempts) != DefaultMaxAttempts || outcome.Attempts[0].Member != 4 {
-		t.Errorf("outcome = %s after %d attempts, expected FAILED after %d that name node 4", outcome.State, len(outcome.Attempts), DefaultMaxAttempts)
+	if outcome := c.manager.GetOutcome(c.now, "request"); outcome.State != StateFailed || len(outcome.Attempts) != MaxAttemptsLimit || outcome.Attempts[0].Member != 4 {
+		t.Errorf("outcome = %s after %d attempts, expected FAILED after %d that name node 4", outcome.State, len(outcome.Attempts), MaxAttemptsLimit)
 	}
 }
 
-func TestAtMostAThirdOfTheNodesAreMarkedSlow(t *testing.T) {
+func TestAbortsThatNameDifferentMembersStartASearchForSlowNodes(t *testing.T) {
 	c := newTestCluster(t)
-	for node := base.NodeID(2); node <= 5; node++ {
+	for node := base.NodeID(2); node < 2+slowBlameCount; node++ {
 		c.intercept = dropMessages(barrier.KindAcquire, node)
-		c.run(c.manager.Submit(c.now, fmt.Sprint(node), slowBlameCount))
+		c.run(c.manager.Submit(c.now, fmt.Sprint(node), 1))
 		c.runFor(time.Minute)
 	}
-	expected := []MarkSlow{{2, slowMarkDuration}, {3, slowMarkDuration}, {2, 0}, {4, slowMarkDuration}, {3, 0}, {5, slowMarkDuration}}
+	expected := []MarkSlow{{Duration: delayMarkDuration}}
 	if marks := listActions[MarkSlow](c); !slices.Equal(marks, expected) {
 		t.Errorf("marks = %v, expected %v", marks, expected)
 	}

@@ -14,9 +14,18 @@ const (
 	// holdIntervalMargin covers differences in clock rate and a late ACQUIRE of an aborted attempt.
 	holdIntervalMargin = 10 * time.Millisecond
 	// slowBlameCount is the number of aborts, with no successful cut between them, that mark a member slow.
-	slowBlameCount   = 3
-	slowMarkDuration = 10 * time.Minute
+	slowBlameCount = 3
+	// delayMarkDuration is short, because a mark adds to the load of the member's followers, and lasts
+	// anyway while the member answers late. slowMarkDuration is for the causes that only an export tests.
+	delayMarkDuration = 10 * time.Second
+	slowMarkDuration  = 10 * time.Minute
 )
+
+// slowMarkDurations holds MarkSlow.Duration for each cause that a member is blamed for.
+var slowMarkDurations = map[barrier.Cause]time.Duration{
+	barrier.CauseSlowMember: delayMarkDuration, barrier.CauseHoldBroken: delayMarkDuration, barrier.CauseMemberLost: delayMarkDuration,
+	barrier.CauseStorage: slowMarkDuration, barrier.CauseRepository: slowMarkDuration,
+}
 
 // retry is the in-memory state that one attempt passes to the next.
 type retry struct {
@@ -27,8 +36,8 @@ type retry struct {
 	// exportFailureCount is the number of exports in a row that have failed on exportFailureNode.
 	exportFailureNode  base.NodeID
 	exportFailureCount int
-	// slowNodes holds the members that were marked slow, oldest first.
-	slowNodes []base.NodeID
+	// unmarkedBlameCount is the number of blames since the last MarkSlow.
+	unmarkedBlameCount int
 	// hasDeferred lifts Config.MaxAttemptBytes until the next cut, or a heavy load could defer every attempt.
 	hasDeferred bool
 }
@@ -57,13 +66,16 @@ func (m *Manager) isExhausted(request *Request) bool {
 	if request.MaxAttempts > 0 {
 		return len(attempts) >= request.MaxAttempts
 	}
-	repositoryFailureCount := 0
+	repositoryFailureCount, delayedCount := 0, 0
 	for index := range attempts {
-		if attempts[index].Cause == barrier.CauseRepository {
+		switch attempt := &attempts[index]; {
+		case attempt.Cause == barrier.CauseRepository:
 			repositoryFailureCount++
+		case attempt.MemberCount > 0 && (attempt.Cause == barrier.CauseSlowMember || attempt.Cause == barrier.CauseHoldBroken):
+			delayedCount++ // Every shard had a leader, so another attempt can succeed without any repair.
 		}
 	}
-	return len(attempts) >= DefaultMaxAttempts || repositoryFailureCount >= defaultMaxRepositoryFailures
+	return len(attempts)-delayedCount >= DefaultMaxAttempts || len(attempts) >= MaxAttemptsLimit || repositoryFailureCount >= defaultMaxRepositoryFailures
 }
 
 // planNextStart applies the jittered backoff, and keeps members from being asked to hold twice
@@ -85,38 +97,37 @@ func (m *Manager) planNextStart(attempt *Attempt) {
 	m.nextStartTime = max(m.nextStartTime, m.now.Monotonic) + m.backoff/2 + time.Duration(m.random.Int64N(int64(m.backoff)))
 }
 
-// blameMember marks a member slow after repeated aborts. At most a third of the nodes are marked
-// at once, so overload of the whole cluster cannot concentrate the leaderships on a few nodes.
+// blameMember marks a member slow after repeated aborts. An abort names only one of many slow members,
+// so repeated aborts that name different ones start a search for all of them.
 func (m *Manager) blameMember(failure barrier.Failure, phase barrier.Phase) {
-	causes := []barrier.Cause{barrier.CauseSlowMember, barrier.CauseHoldBroken, barrier.CauseMemberLost, barrier.CauseStorage, barrier.CauseRepository}
-	if failure.Node == 0 || !slices.Contains(causes, failure.Cause) || len(m.cluster.Candidates) < 2 {
+	duration, isBlamable := slowMarkDurations[failure.Cause]
+	if failure.Node == 0 || !isBlamable || len(m.cluster.Candidates) < 2 {
 		return
 	}
-	isBlamed := func(node base.NodeID) bool { return node == failure.Node }
 	m.blames = append(m.blames[max(len(m.blames)-MaxAttemptsLimit, 0):], failure.Node)
-	others := slices.DeleteFunc(slices.Clone(m.blames), isBlamed)
+	others := slices.DeleteFunc(slices.Clone(m.blames), func(node base.NodeID) bool { return node == failure.Node })
+	m.unmarkedBlameCount = min(m.unmarkedBlameCount+1, len(m.blames))
 	if phase == barrier.PhaseExport {
 		if failure.Node != m.exportFailureNode {
 			m.exportFailureNode, m.exportFailureCount = failure.Node, 0
 		}
 		m.exportFailureCount++
 	}
-	if max(len(m.blames)-len(others), m.exportFailureCount) < slowBlameCount {
-		return
+	switch {
+	case max(len(m.blames)-len(others), m.exportFailureCount) >= slowBlameCount:
+		m.blames, m.exportFailureCount, m.unmarkedBlameCount = others, 0, 0
+		m.actions = append(m.actions, MarkSlow{Node: failure.Node, Duration: duration})
+	case m.unmarkedBlameCount >= slowBlameCount && duration == delayMarkDuration:
+		m.unmarkedBlameCount = 0
+		m.actions = append(m.actions, MarkSlow{Duration: duration})
 	}
-	m.exportFailureCount = 0
-	m.blames, m.slowNodes = others, append(slices.DeleteFunc(m.slowNodes, isBlamed), failure.Node)
-	if len(m.slowNodes) > max(len(m.cluster.Candidates)/3, 1) {
-		m.actions, m.slowNodes = append(m.actions, MarkSlow{Node: m.slowNodes[0]}), m.slowNodes[1:]
-	}
-	m.actions = append(m.actions, MarkSlow{Node: failure.Node, Duration: slowMarkDuration})
 }
 
 // orderCandidates moves suspected nodes to the back, where they are not chosen as relays.
 func (m *Manager) orderCandidates(candidates []base.NodeID) []base.NodeID {
 	var trusted, suspected []base.NodeID
 	for _, node := range candidates {
-		if slices.Contains(m.blames, node) || slices.Contains(m.slowNodes, node) {
+		if slices.Contains(m.blames, node) {
 			suspected = append(suspected, node)
 		} else {
 			trusted = append(trusted, node)

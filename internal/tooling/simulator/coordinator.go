@@ -180,7 +180,7 @@ func (c *coordinator) runActions(actions []catalog.Action) {
 			s.observeAttempt(action.Attempt)
 		case catalog.ReportRequest:
 		case catalog.MarkSlow:
-			if action.Duration > 0 {
+			if action.Node != 0 {
 				s.moveLeadershipsFrom(action.Node)
 			}
 		default:

@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+const testMarkDuration = 10 * time.Second
+
+type slowMarkModel struct {
+	*managerModel
+	marks slowMarks
+}
+
+// blameNode returns the nodes that are marked afterwards.
+func (m *slowMarkModel) blameNode(blamed base.NodeID, lateNodes ...base.NodeID) (slowNodes []base.NodeID) {
+	m.editTopology(func(editor *topology.Editor) {
+		m.marks = m.marks.markNodes(editor, blamed, lateNodes, testMarkDuration, m.getWallTime())
+		for _, node := range editor.Nodes {
+			if node.IsSlow {
+				slowNodes = append(slowNodes, node.ID)
+			}
+		}
+	})
+	return slowNodes
+}
+
+func TestAtMostAThirdOfTheNodesAreMarkedSlow(t *testing.T) {
+	m := slowMarkModel{managerModel: newManagerModel(6, 12)}
+	m.editTopology(func(editor *topology.Editor) { setSlowFlag(editor, 6, true) }) // As by release 0.2.0.
+	for _, step := range []struct {
+		blamed              base.NodeID
+		lateNodes, expected []base.NodeID
+	}{
+		{2, nil, []base.NodeID{2, 6}}, {3, nil, []base.NodeID{2, 3}}, {4, nil, []base.NodeID{3, 4}}, {5, nil, []base.NodeID{4, 5}},
+		{0, []base.NodeID{1, 2, 6}, []base.NodeID{4, 5}}, {0, []base.NodeID{1, 6}, []base.NodeID{1, 6}},
+	} {
+		if actual := m.blameNode(step.blamed, step.lateNodes...); !slices.Equal(actual, step.expected) {
+			t.Fatalf("slow nodes = %v after %+v", actual, step)
+		}
+	}
+}
+
+func TestEveryShardKeepsAnUnmarkedReplica(t *testing.T) {
+	m := slowMarkModel{managerModel: newManagerModel(12, 24)}
+	var nodes []base.NodeID
+	m.editTopology(func(editor *topology.Editor) { nodes = slices.Sorted(slices.Values(editor.GetShard(1).ListNodes())) })
+	m.blameNode(nodes[0])
+	m.blameNode(nodes[1])
+	if actual := m.blameNode(nodes[2]); !slices.Equal(actual, nodes[1:]) {
+		t.Errorf("slow nodes = %v, expected %v", actual, nodes[1:])
+	}
+	m.editTopology(func(editor *topology.Editor) {
+		editor.UpdateNode(nodes[1], func(node *topology.Node) { node.IsDown = true })
+	})
+	if actual := m.blameNode(nodes[0]); !slices.Equal(actual, nodes[:2]) {
+		t.Errorf("slow nodes = %v with node %d down, expected %v", actual, nodes[1], nodes[:2])
+	}
+}
+
+func TestSlowMarkEndsWithItsCauseAndGrowsIfPingsMissIt(t *testing.T) {
+	m := slowMarkModel{managerModel: newManagerModel(6, 12)}
+	for _, expected := range []time.Duration{testMarkDuration, 30 * time.Second, 90 * time.Second, 270 * time.Second} {
+		m.blameNode(2)
+		mark := m.marks.findMark(2)
+		m.elapsed += expected
+		if now := m.getWallTime(); mark.hasEnded(now.Add(-time.Second), true) || !mark.hasEnded(now, true) || mark.hasEnded(now, false) {
+			t.Fatalf("mark = %+v, expected it to end after %v, and only if the node is timely", mark, expected)
+		}
+	}
+	m.blameNode(2, 2)
+	if mark := m.marks.findMark(2); mark.MinDuration != testMarkDuration {
+		t.Errorf("MinDuration = %v for a late node, expected %v", mark.MinDuration, testMarkDuration)
+	}
+}

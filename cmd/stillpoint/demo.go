@@ -25,7 +25,6 @@ const (
 	demoRestoreShardCount = 8
 	demoSnapshotCount     = 5
 	demoKillAfterSnapshot = 3
-	demoMaxAttemptCount   = 100
 	demoKillDelay         = 200 * time.Millisecond
 	demoMaxTransferRate   = 2000
 	demoMinTransferRate   = 20
@@ -124,13 +123,6 @@ func (d *demo) runPayments(ctx context.Context) error {
 		takeSnapshot, snapshotCount := target.TakeSnapshot, 0
 		target.TakeSnapshot = func(ctx context.Context) (workload.Snapshot, error) {
 			snapshot, err := takeSnapshot(ctx)
-			// On a busy machine, a server can be off the processor during every attempt of one request.
-			for err == nil && !snapshot.IsComplete && len(snapshot.Attempts) < demoMaxAttemptCount {
-				aborted := snapshot.Attempts
-				d.display.Printf("%d attempts were aborted; requesting the snapshot again", len(aborted))
-				snapshot, err = takeSnapshot(ctx)
-				snapshot.Attempts = append(aborted, snapshot.Attempts...)
-			}
 			if err != nil || !snapshot.IsComplete {
 				return snapshot, err
 			}

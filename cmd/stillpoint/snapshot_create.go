@@ -27,7 +27,7 @@ Interrupting the command does not cancel the request; "snapshot cancel" does.`,
 	}
 	flags := addAdminFlags(command)
 	maxAttempts := command.Flags().Int("max-attempts", 0,
-		fmt.Sprintf("give up after this many attempts (default %d, or 3 failures of the repository)", catalog.DefaultMaxAttempts))
+		fmt.Sprintf("give up after this many attempts (default %d, %d if nodes are only slow, or 3 failures of the repository)", catalog.DefaultMaxAttempts, catalog.MaxAttemptsLimit))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *maxAttempts < 0 || *maxAttempts > catalog.MaxAttemptsLimit || *maxAttempts == 0 && command.Flags().Changed("max-attempts") {
 			return newUsageError("--max-attempts is %d, expected 1 to %d", *maxAttempts, catalog.MaxAttemptsLimit)

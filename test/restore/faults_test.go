@@ -68,15 +68,10 @@ func TestRestoreResumesAfterAMemberRestarts(t *testing.T) {
 		t.Run(point.Name, func(t *testing.T) {
 			cluster, snapshotID := startWithSnapshot(t, 3)
 			cluster.watchForMixedContents()
-			// Only a leader fences, and the snapshot's attempts can move the leaderships off a slow node.
-			var member *devcluster.Node
+			// Only a leader fences, so a slow mark from the snapshot's attempts must end first.
+			member := cluster.listOtherNodes(cluster.FindCoordinator())[0]
 			cluster.Must(cluster.WaitForStatus(clustertest.NewContext(t), func(status devcluster.Status) bool {
-				for _, node := range status.Nodes {
-					if node.ID != status.Coordinator && node.LeaderCount >= 2 {
-						member = cluster.FindNode(node.ID)
-					}
-				}
-				return member != nil
+				return slices.ContainsFunc(status.Nodes, func(node devcluster.NodeStatus) bool { return node.ID == member.ID() && node.LeaderCount >= 2 })
 			}))
 			waitUntilBlocked := cluster.blockAt(member, point)
 			operation := cluster.startRestore(snapshotID)

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// DefaultMaxAttempts limits a request that sets no limit.
+	// DefaultMaxAttempts limits a request that sets no limit. Attempts that only slow members abort do not count.
 	DefaultMaxAttempts = 20
-	// MaxAttemptsLimit is the highest limit that a request can set.
+	// MaxAttemptsLimit limits every request.
 	MaxAttemptsLimit = 100
 	// defaultMaxRepositoryFailures ends such a request sooner if the repository is at fault.
 	defaultMaxRepositoryFailures = 3

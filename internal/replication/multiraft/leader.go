@@ -112,7 +112,9 @@ func (l *leadership) examineFollowers() {
 		if id == l.id || !l.core.isUp(id) {
 			return
 		}
-		if !progress.RecentActive && progress.Match > 0 {
+		// The first response to a new leader can take longer than Raft's quorum check.
+		mayRespond := progress.Match > 0 || !l.core.isExpired(l.electionTime, congestedPeerTimeout)
+		if !progress.RecentActive && mayRespond {
 			silent = append(silent, raftID)
 		}
 		if progress.Match == l.lastIndex {

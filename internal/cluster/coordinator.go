@@ -48,9 +48,7 @@ type observations struct {
 	unsavedSequences map[base.NodeID]uint64
 	// probing holds the nodes with a probe in flight.
 	probing map[base.NodeID]bool
-	// slowDeadlines holds the times at which exclusions from leadership end.
-	slowDeadlines map[base.NodeID]time.Time
-	changes       syncutil.Notifier
+	changes syncutil.Notifier
 }
 
 // RunAsCoordinator runs task in a goroutine of its own at the start of each of this node's terms
@@ -89,7 +87,6 @@ func (m *Member) runCoordinatorTerms() {
 				released:         make(map[base.GroupID]releasedLeadership),
 				unsavedSequences: make(map[base.NodeID]uint64),
 				probing:          make(map[base.NodeID]bool),
-				slowDeadlines:    make(map[base.NodeID]time.Time),
 			}
 		}
 		coordinator := &Coordinator{member: m, observations: known}

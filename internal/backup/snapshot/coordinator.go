@@ -201,7 +201,6 @@ func (c *coordinator) execute(action catalog.Action) {
 			return c.manager.OnLegacySnapshotsListed(now, snapshots, err)
 		})
 	case catalog.MarkSlow:
-		c.config.Logger.Warn("changing the slow mark of a node that delays snapshots", "slow_node", action.Node, "duration", action.Duration)
 		c.logFailure("cannot mark a node as slow", c.system.SetSlow(action.Node, action.Duration))
 	case catalog.ReportAttempt:
 		reportAttempt(c.config.Logger, &action)

@@ -58,10 +58,17 @@ func checkPeriodCoverage(command *cobra.Command, window repository.RecoveryWindo
 	if from.Before(window.EarliestTime) {
 		command.PrintErrf("stillpoint: warning: the recovery points start at %s\n", earliest)
 	}
-	for _, gap := range window.Gaps {
-		if gap.From.Before(to) && gap.To.After(from) {
-			command.PrintErrf("stillpoint: warning: there is no recovery point between %s and %s\n", gap.From.Format(time.RFC3339Nano), gap.To.Format(time.RFC3339Nano))
+	printWarnings := func(problem string, gaps []repository.Gap) {
+		for _, gap := range gaps {
+			if gap.From.Before(to) && gap.To.After(from) {
+				command.PrintErrf("stillpoint: warning: %s between %s and %s\n", problem, gap.From.Format(time.RFC3339Nano), gap.To.Format(time.RFC3339Nano))
+			}
 		}
+	}
+	printWarnings("there is no recovery point", window.Gaps)
+	printWarnings("the recovery points have short gaps", window.Intermittent)
+	if to.After(window.LatestTime) {
+		command.PrintErrf("stillpoint: warning: the recovery points of series %s end at %s\n", window.ClusterID, window.LatestTime.Format(time.RFC3339Nano))
 	}
 	return nil
 }

@@ -37,6 +37,9 @@ with the id of its last point.`,
 				for _, gap := range window.Gaps {
 					fmt.Fprintf(output, "Gap:\t%s to %s (%s)\n", gap.From.Format(time.RFC3339Nano), gap.To.Format(time.RFC3339Nano), gap.To.Sub(gap.From).Round(time.Second))
 				}
+				for _, period := range window.Intermittent {
+					fmt.Fprintf(output, "Further short gaps:\t%s to %s\n", period.From.Format(time.RFC3339Nano), period.To.Format(time.RFC3339Nano))
+				}
 				for _, gap := range window.Damaged {
 					fmt.Fprintf(output, "Damaged:\t%s\n", describeDamagedPeriod(gap))
 				}

@@ -120,3 +120,30 @@ func (r *Repository) ReadRecoveryWindow(ctx context.Context, sourceCluster strin
 	}
 	return *window, nil
 }
+
+// ListSuccessors returns the ids under which the cluster has continued since it started the series clusterID.
+func (r *Repository) ListSuccessors(ctx context.Context, clusterID string) ([]string, error) {
+	// Every later series extends the id of the cluster, and not that of the series before it.
+	originalID := clusterID[:max(len(clusterID)-len(NewForkID("", 0)), 0)]
+	ids, err := r.listClusters(ctx, nil, "")
+	return slices.DeleteFunc(ids, func(id string) bool {
+		if isOfCluster(id, clusterID) {
+			return id == clusterID
+		}
+		isSibling := originalID != "" && id != originalID && isOfCluster(clusterID, originalID) && isOfCluster(id, originalID)
+		return !isSibling || r.hasStartedBefore(ctx, id, clusterID)
+	}), err
+}
+
+// hasStartedBefore compares the first history records of two series. It returns false if one is unreadable.
+func (r *Repository) hasStartedBefore(ctx context.Context, clusterID, otherID string) bool {
+	readStartTime := func(id string) time.Time {
+		record, _, err := r.withoutSignatureChecks().readHistoryRecord(ctx, id, 1)
+		if err != nil || len(record.Events) == 0 {
+			return time.Time{}
+		}
+		return record.Events[len(record.Events)-1].Time
+	}
+	startTime := readStartTime(clusterID)
+	return !startTime.IsZero() && startTime.Before(readStartTime(otherID))
+}

@@ -104,9 +104,10 @@ func (c *collector) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return runParallel(ctx, len(expired.names), func(ctx context.Context, index int) error {
+	err = runParallel(ctx, len(expired.names), func(ctx context.Context, index int) error {
 		return c.repository.deleteObject(ctx, expired.names[index])
 	})
+	return cmp.Or(err, c.repository.checkHeadNumber(ctx, c.Head.ClusterID, c.Head.Number, maxSequenceNumber))
 }
 
 // addDeletedSnapshots returns the expired and the deleted cuts, ordered by attempt number.
@@ -307,6 +308,7 @@ func (c *collector) keepReferences(ctx context.Context, kept *keptObjects, retai
 	if err == nil {
 		err = c.repository.addReferences(ctx, manifest, kept.references)
 	}
+	c.repository.reportDamage(err)
 	if isLater {
 		kept.references[manifest.getPendingMergeKey()] = Object{}
 	}

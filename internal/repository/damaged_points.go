@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -139,6 +140,15 @@ func (s Statement) SelectUnexpired(gaps []Gap) []Gap { return selectOverlapping(
 // SelectUnrecorded returns those of gaps in which s has a recovery point that it takes for intact.
 func (s Statement) SelectUnrecorded(gaps []Gap) []Gap {
 	return selectOverlapping(gaps, s.listIntactRuns())
+}
+
+// CheckPointIntact returns an error if point lies in one of the damaged periods.
+func CheckPointIntact(point Manifest, damaged []Gap) error {
+	end := RunEnd{CutTime: point.CutTime}
+	if len(selectOverlapping(damaged, []Run{{First: end, Last: end}})) > 0 {
+		return fmt.Errorf("the scrub has found the recovery point %s damaged; see `stillpoint snapshot window`: %w", point.ID, base.ErrCorrupt)
+	}
+	return nil
 }
 
 func selectOverlapping(gaps []Gap, runs []Run) []Gap {

@@ -108,7 +108,7 @@ func (r *Repository) readEnvelope(ctx context.Context, kind, clusterID, name str
 	var data []byte
 	for size := envelopeReadBytes; len(data) == cap(data) && len(data) <= maxEnvelopeBytes; size *= 17 {
 		data = make([]byte, size)
-		length, err := r.driver.ReadAt(ctx, name, data, 0)
+		length, err := r.readObject(ctx, name, data, 0)
 		if err != nil {
 			return envelope{}, err
 		}

@@ -140,7 +140,7 @@ func (s *Statement) linkHistory() error {
 
 // History is the permanent record of one cluster.
 type History struct {
-	// Head is the newest statement. It is zero for a cluster that wrote only format 1.
+	// Head is the newest readable statement. It is zero for a cluster that wrote only format 1.
 	Head Statement
 	// Events is oldest first.
 	Events []Event
@@ -150,54 +150,37 @@ type History struct {
 
 	// The last unpublishedCount events are those of a head that the cluster is still publishing.
 	unpublishedCount int
+	// failureRecords has the id and the number of each failure record that a published statement has stored.
+	failureRecords []failureRecord
 }
 
 // ReadHistory reads the history of a cluster, and checks its chain of hashes from the head. The head's
 // signature thereby covers records from before signing was turned on, or from an earlier key. A record needs
-// a signature of its own only if its successor is unusable.
+// a signature of its own only if its successor, or the head, is unusable.
 func (r *Repository) ReadHistory(ctx context.Context, clusterID string) (History, error) {
-	head, err := r.ReadHead(ctx, clusterID)
+	reader, err := r.openHistory(ctx, clusterID)
+	history := History{Head: reader.head}
+	for err == nil && reader.hasRecords() {
+		var records []historyRecord
+		records, err = reader.readRecords(ctx, maxHistoryBatchSize)
+		for _, record := range records {
+			isPublished := record.SequenceNumber != reader.head.Number || !reader.isHeadUnpublished
+			if !isPublished {
+				history.unpublishedCount = len(record.Events)
+			}
+			for _, event := range slices.Backward(record.Events) {
+				history.Events = append(history.Events, event)
+				if isPublished && (event.Kind == EventDamage || event.Kind == EventRepair) {
+					history.failureRecords = append(history.failureRecords, failureRecord{ID: event.Snapshot.ID, SequenceNumber: record.SequenceNumber})
+				}
+			}
+		}
+	}
 	if err != nil {
 		return History{}, err
 	}
-	history := History{Head: head}
-	expectedHash := head.History.Hash
-	// Reading in batches bounds the memory that a forged number can demand.
-	for end := head.History.Number; end > 0 && len(history.Problems) <= maxSeriesProblemCount; {
-		count := min(end, 8*requestParallelism)
-		records, hashes, errs := make([]historyRecord, count), make([]Hash, count), make([]error, count)
-		err := runParallel(ctx, int(count), func(ctx context.Context, index int) error {
-			records[index], hashes[index], errs[index] = r.withoutSignatureChecks().readHistoryRecord(ctx, clusterID, end-uint64(index))
-			if IsDamage(errs[index]) || isUnverified(errs[index]) {
-				return nil
-			}
-			return errs[index]
-		})
-		if err != nil {
-			return History{}, err
-		}
-		if end == head.History.Number && len(head.Events) > 0 && errors.Is(errs[0], ErrNotFound) {
-			records[0], hashes[0], errs[0] = head.getHistoryRecord(), head.History.Hash, nil
-			history.unpublishedCount = len(head.Events)
-		}
-		for index, err := range errs {
-			if err == nil && expectedHash == (Hash{}) {
-				_, expectedHash, err = r.readHistoryRecord(ctx, clusterID, end-uint64(index))
-			}
-			if err == nil && hashes[index] != expectedHash {
-				err = fmt.Errorf("it has the hash %s, but its successor expects %s: %w", hashes[index], expectedHash, base.ErrCorrupt)
-			}
-			if err != nil {
-				history.Problems = append(history.Problems, fmt.Errorf("history record %d of cluster %s: %w", end-uint64(index), clusterID, err))
-				expectedHash = Hash{}
-				continue
-			}
-			slices.Reverse(records[index].Events)
-			history.Events, expectedHash = append(history.Events, records[index].Events...), records[index].PreviousHash
-		}
-		end -= count
-	}
 	slices.Reverse(history.Events)
+	history.Problems = reader.problems
 	return history, nil
 }
 
@@ -254,25 +237,13 @@ func (s *ClusterState) applyEvents(events []Event) {
 // ReadFullHistory is ReadHistory, preceded by the snapshots and deletions that the cluster recorded in
 // format 1, which has no history.
 func (r *Repository) ReadFullHistory(ctx context.Context, clusterID string) (History, error) {
-	history, err := r.ReadHistory(ctx, clusterID)
+	history, entries, err := r.readHistoryAndEntries(ctx, clusterID)
 	if err != nil {
 		return History{}, err
-	}
-	entries, err := r.readAllSeriesEntries(ctx, clusterID)
-	if err != nil {
-		return History{}, err
-	}
-	type eventKey struct {
-		kind EventKind
-		id   string
-	}
-	isRecorded := make(map[eventKey]bool)
-	for _, event := range history.Events {
-		isRecorded[eventKey{event.Kind, event.Snapshot.ID}] = true
 	}
 	var earlier []Event
-	for _, entry := range entries {
-		if entry.err == nil && entry.event.Kind != "" && !isRecorded[eventKey{entry.event.Kind, entry.link.ID}] {
+	for _, entry := range history.listUnrecorded(entries) {
+		if entry.kind != failureKind {
 			earlier = append(earlier, entry.event)
 		}
 	}
@@ -280,4 +251,38 @@ func (r *Repository) ReadFullHistory(ctx context.Context, clusterID string) (His
 	_, problems := checkSeries(entries, history)
 	history.Events, history.Problems = append(earlier, history.Events...), append(history.Problems, problems...)
 	return history, nil
+}
+
+// listUnrecorded returns the readable entries for which h has no event.
+func (h History) listUnrecorded(entries []seriesEntry) []seriesEntry {
+	type eventKey struct {
+		kind EventKind
+		id   string
+	}
+	isRecorded := make(map[eventKey]bool)
+	for _, event := range h.Events {
+		isRecorded[eventKey{event.Kind, event.Snapshot.ID}] = true
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(entry seriesEntry) bool {
+		return entry.err != nil || entry.event.Kind == "" || isRecorded[eventKey{entry.event.Kind, entry.link.ID}]
+	})
+}
+
+// readHistoryAndEntries reports each entry of format 2 that the history lacks, because the end of the history was then removed.
+func (r *Repository) readHistoryAndEntries(ctx context.Context, clusterID string) (History, []seriesEntry, error) {
+	history, err := r.ReadHistory(ctx, clusterID)
+	if err != nil {
+		return History{}, nil, err
+	}
+	entries, err := r.readAllSeriesEntries(ctx, clusterID)
+	unrecorded := slices.DeleteFunc(history.listUnrecorded(entries), func(entry seriesEntry) bool { return entry.isFormat1 })
+	if err != nil || len(unrecorded) == 0 || len(history.Problems) > 0 {
+		return history, entries, err
+	}
+	// A running cluster may have added them since.
+	later, err := r.ReadHistory(ctx, clusterID)
+	for _, entry := range later.listUnrecorded(unrecorded) {
+		history.Problems = append(history.Problems, fmt.Errorf("the history lacks the %s event of %s, so its end has been removed: %w", entry.event.Kind, entry.link.ID, ErrNotFound))
+	}
+	return history, entries, err
 }

@@ -3,6 +3,7 @@ package repository
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// maxRunCount bounds the size of a statement. Beyond it, the oldest gap is no longer reported.
+	// maxRunCount bounds the size of a statement. Beyond it, the runs around the shortest gap are joined.
 	maxRunCount = 256
 	// maxSkippedStatementCount is how many damaged statements in a row a search steps over.
 	maxSkippedStatementCount = 8
@@ -25,6 +26,16 @@ type Run struct {
 	FollowsPoint bool `json:"follows_point,omitempty"`
 	// IsReplaced is true if a restore was replacing the data of these points, so that only their ids select them.
 	IsReplaced bool `json:"is_replaced,omitempty"`
+	// IsSafety is true if these points are safety snapshots.
+	IsSafety bool `json:"is_safety,omitempty"`
+	// IsAdjacent is true if FollowsPoint is, and no point was due in between.
+	IsAdjacent bool `json:"is_adjacent,omitempty"`
+	// HasGaps is true if the run was joined from several, because there were more than maxRunCount.
+	HasGaps bool `json:"has_gaps,omitempty"`
+}
+
+func (r *Run) joinRun(next Run) {
+	r.Last, r.HasGaps = next.Last, r.HasGaps || next.HasGaps || !next.IsAdjacent
 }
 
 // RunEnd is a statement, and the id and cut time of its manifest.
@@ -45,18 +56,35 @@ func (s Statement) withoutReplacedRuns() Statement {
 // addPoint adds the cut that s decides to Runs. s.Manifest is still the previous cut.
 func (s *Statement) addPoint(manifest Manifest, followsGap bool) {
 	end := RunEnd{s.Number, manifest.ID, manifest.CutTime}
-	followsPoint := len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].Last.ID == s.Manifest.ID
-	if followsPoint && !followsGap && !end.CutTime.Before(s.Manifest.CutTime) && manifest.isSelectable() == s.Manifest.isSelectable() {
-		s.Runs[len(s.Runs)-1].Last = end
-		return
-	}
-	s.Runs = append(s.Runs, Run{First: end, Last: end, FollowsPoint: followsPoint, IsReplaced: !manifest.isSelectable()})
-	for index := 1; index < len(s.Runs) && len(s.Runs) > maxRunCount; index++ {
-		previous, run := &s.Runs[index-1], s.Runs[index]
-		if run.FollowsPoint && run.IsReplaced == previous.IsReplaced && !run.First.CutTime.Before(previous.Last.CutTime) {
-			previous.Last = run.Last
-			s.Runs = slices.Delete(s.Runs, index, index+1)
+	run := Run{First: end, Last: end, IsReplaced: !manifest.isSelectable(), IsSafety: manifest.Kind == KindSafety}
+	run.FollowsPoint = len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].Last.ID == s.Manifest.ID
+	run.IsAdjacent = run.FollowsPoint && !followsGap && !end.CutTime.Before(s.Manifest.CutTime)
+	if run.IsAdjacent {
+		// A failed restore reinstates whole runs, so the replaced points of two generations share none.
+		last := &s.Runs[len(s.Runs)-1]
+		if run.IsReplaced == last.IsReplaced && run.IsSafety == last.IsSafety && (!run.IsReplaced || manifest.Generation == s.Manifest.Generation) {
+			last.joinRun(run)
+			return
 		}
+	}
+	s.Runs = append(s.Runs, run)
+	if len(s.Runs) > maxRunCount {
+		s.joinClosestRuns()
+	}
+}
+
+func (s *Statement) joinClosestRuns() {
+	closestIndex, shortestGap := 0, time.Duration(math.MaxInt64)
+	for index := 1; index < len(s.Runs); index++ {
+		previous, run := s.Runs[index-1], s.Runs[index]
+		gap := run.First.CutTime.Sub(previous.Last.CutTime)
+		if run.FollowsPoint && run.IsReplaced == previous.IsReplaced && run.IsSafety == previous.IsSafety && gap >= 0 && gap < shortestGap {
+			closestIndex, shortestGap = index, gap
+		}
+	}
+	if closestIndex > 0 {
+		s.Runs[closestIndex-1].joinRun(s.Runs[closestIndex])
+		s.Runs = slices.Delete(s.Runs, closestIndex, closestIndex+1)
 	}
 }
 
@@ -247,6 +275,8 @@ type RecoveryWindow struct {
 	Damaged []Gap `json:"damaged,omitempty"`
 	// Replaced has the periods that they leave out because a restore was replacing the data.
 	Replaced []ReplacedPeriod `json:"replaced,omitempty"`
+	// Intermittent has the periods with further short gaps, which are too many to list.
+	Intermittent []Gap `json:"intermittent,omitempty"`
 }
 
 // ReplacedPeriod has the cut times of the first and the last recovery point of a replaced run.
@@ -266,9 +296,14 @@ type Gap struct {
 // GetRecoveryWindow returns the window after s. Its times are zero if there is no intact recovery point.
 func (s Statement) GetRecoveryWindow() RecoveryWindow {
 	window := RecoveryWindow{ClusterID: s.ClusterID, Gaps: []Gap{}, Damaged: s.DamagedPoints}
-	for _, run := range s.Runs {
-		if run.IsReplaced {
+	for index, run := range s.Runs {
+		if run.IsReplaced && run.IsAdjacent && index > 0 && s.Runs[index-1].IsReplaced {
+			period := &window.Replaced[len(window.Replaced)-1]
+			period.To, period.LastID = run.Last.CutTime, run.Last.ID
+		} else if run.IsReplaced {
 			window.Replaced = append(window.Replaced, ReplacedPeriod{run.First.CutTime, run.Last.CutTime, run.Last.ID})
+		} else if run.HasGaps {
+			window.Intermittent = append(window.Intermittent, Gap{run.First.CutTime, run.Last.CutTime})
 		}
 	}
 	// Runs overlap in time if the coordinator's clock stepped back.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
@@ -63,7 +64,7 @@ func (r *Repository) DeleteProbe(ctx context.Context, name string) error {
 // CanDelete reports whether the credentials may delete. If not, it leaves one empty object behind.
 func (r *Repository) CanDelete(ctx context.Context) (bool, error) {
 	const name = probePrefix + "deletion"
-	if err := ignoreError(driver.WriteObject(ctx, r.driver, name, nil), driver.ErrExists); err != nil {
+	if err := ignoreError(driver.WriteObject(ctx, r.driver, name, nil), driver.ErrExists); err != nil && !base.IsDiskFull(err) {
 		return false, err
 	}
 	err := r.deleteObject(ctx, name)

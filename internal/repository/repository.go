@@ -51,10 +51,10 @@ var (
 // requestParallelism is the number of concurrent requests for small objects.
 const requestParallelism = 32
 
-// IsDamage reports whether err proves that stored data is lost, corrupt or archived. Any other error,
+// IsDamage reports whether err proves that stored data is lost, corrupt, unreadable or archived. Any other error,
 // such as an unreachable repository or a wrong key, says nothing about the data.
 func IsDamage(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, base.ErrCorrupt) || errors.Is(err, ErrArchived)
+	return errors.Is(err, ErrNotFound) || errors.Is(err, base.ErrCorrupt) || errors.Is(err, ErrArchived) || errors.Is(err, errUnreadable)
 }
 
 // Options configures a repository client. The zero value has no keys.
@@ -69,6 +69,8 @@ type Options struct {
 	GetClusterKeys func(clusterID string) []ed25519.PublicKey
 	// UploadMemory, if set, bounds the buffers of uploads, and so their parallelism.
 	UploadMemory *memory.Account
+	// OnDamage, if set, receives the damage that a writer or a collection has met and worked around. It must not block.
+	OnDamage func(error)
 }
 
 // getPublicKeys returns the keys of which one must have signed the records of a cluster.
@@ -149,7 +151,7 @@ func (r *Repository) Close() error { return r.driver.Close() }
 
 // readExactly fills buffer from offset in the object name. A shorter object is corrupt.
 func (r *Repository) readExactly(ctx context.Context, name string, buffer []byte, offset int64) error {
-	count, err := r.driver.ReadAt(ctx, name, buffer, offset)
+	count, err := r.readObject(ctx, name, buffer, offset)
 	if err != nil {
 		return r.confirmNotFound(ctx, err)
 	}

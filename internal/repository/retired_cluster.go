@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,8 @@ func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) e
 	events := []Event{{Kind: EventHold, Snapshot: manifest.GetLink(), CutTime: manifest.CutTime, Reason: reason}}
 	_, err = c.repository.ReadFailedManifest(ctx, manifest.ID)
 	if errors.Is(err, ErrNotFound) && !errors.Is(err, errDeleted) {
-		events, err = slices.Insert(events, 0, Event{Kind: EventSnapshot, Point: &manifest}), nil
+		events = slices.Insert(events, 0, Event{Kind: EventSnapshot, Point: &manifest})
+		err = cmp.Or(CheckPointIntact(manifest, c.Head.DamagedPoints), c.repository.CheckObjectsExist(ctx, manifest))
 	}
 	if err != nil {
 		return err

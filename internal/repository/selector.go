@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,14 +56,11 @@ func (r *Repository) Resolve(ctx context.Context, selector, sourceCluster string
 	if err != nil || manifest.ID == selector || getClusterID(manifest.ID) != sourceCluster {
 		return manifest, err
 	}
-	clusterIDs, err := r.listClusters(ctx, nil, sourceCluster)
+	clusterIDs, err := r.ListSuccessors(ctx, sourceCluster)
 	if err != nil {
 		return Manifest{}, err
 	}
 	for _, clusterID := range clusterIDs {
-		if clusterID == sourceCluster {
-			continue
-		}
 		newer, err := r.ResolveInSeries(ctx, selector, clusterID)
 		if err == nil && newer.CutTime.After(manifest.CutTime) {
 			return Manifest{}, fmt.Errorf("resolve %s: %w: cluster %s has continued as %s, which has a newer cut at %s; give --source-cluster %[4]s, or the id %[6]s for the cut at %[7]s",
@@ -122,10 +120,13 @@ type cutSearch struct {
 	mayHaveFailed  map[string]bool
 	limit          time.Time
 	includesPoints bool
+	// head and history belong to the cluster that findNewest searches. history is read back to the best cut so far.
+	head    Statement
+	history *snapshotHistory
 }
 
 func (s cutSearch) isCandidate(manifest Manifest) bool {
-	return manifest.isSelectable() && !manifest.CutTime.After(s.limit)
+	return s.head.canSelect(manifest) && !manifest.CutTime.After(s.limit)
 }
 
 func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Manifest, err error) {
@@ -137,13 +138,18 @@ func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Ma
 		newest, err = s.repository.readPoint(ctx, head.withoutReplacedRuns(), acceptUntil(s.limit))
 	}
 	// Inside a run, the next cut is a recovery point after the limit.
-	if err == nil && (newest == nil || slices.ContainsFunc(head.Runs, func(run Run) bool { return run.Last.ID == newest.ID })) {
-		newest, err = s.findNewerSnapshot(ctx, s.series[clusterID], newest)
+	if err != nil || newest != nil && !slices.ContainsFunc(head.Runs, func(run Run) bool { return run.Last.ID == newest.ID }) {
+		return newest, err
 	}
-	if err == nil && s.limit.Equal(maxTime) {
-		newest, err = s.findUnlistedSnapshot(ctx, head, newest)
+	s.head, s.history = head, newSnapshotHistory(s.repository, head)
+	newest, startID, err := s.findNewerSnapshot(ctx, s.series[clusterID], newest)
+	if err == nil {
+		newest, err = s.findUnlistedSnapshot(ctx, startID, newest)
 	}
-	return newest, err
+	if err != nil {
+		return nil, err
+	}
+	return s.findRecordedSnapshot(ctx, newest)
 }
 
 // readHead returns the head. If that is damaged, an earlier statement serves a search that ends before it.
@@ -162,42 +168,53 @@ func (s cutSearch) readHead(ctx context.Context, clusterID string) (Statement, e
 	return Statement{}, fmt.Errorf("the newest statement is unreadable; choose an earlier time, or an id from `stillpoint snapshot list`: %w", headErr)
 }
 
-// findNewerSnapshot returns the newest candidate among ids that is newer than found, or else found.
-func (s cutSearch) findNewerSnapshot(ctx context.Context, ids []string, found *Manifest) (*Manifest, error) {
+// findNewerSnapshot returns the newest candidate among ids that is newer than found, or else found. No snapshot
+// after startID in the chain of predecessors is a candidate.
+func (s cutSearch) findNewerSnapshot(ctx context.Context, ids []string, found *Manifest) (_ *Manifest, startID string, err error) {
 	if found != nil {
 		ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return compareIDs(id, found.ID) <= 0 })
 	}
+	startID = s.head.NewestSnapshot.ID
+	// unreadableErr is that of a snapshot that may be the one to select.
+	var unreadableErr error
 	for batchSize := 1; len(ids) > 0; batchSize = min(8*batchSize, 4*requestParallelism) {
 		start := max(0, len(ids)-batchSize)
 		manifests, errs, err := s.repository.readListedManifests(ctx, ids[start:], s.mayHaveFailed)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		for index, err := range slices.Backward(errs) {
-			if err == nil && s.isCandidate(manifests[index]) {
-				isSafety, err := s.repository.IsFormat1SafetySnapshot(ctx, manifests[index])
-				if !isSafety {
-					return &manifests[index], err
+			switch manifest := &manifests[index]; {
+			case err == nil && manifest.CutTime.After(s.limit):
+				unreadableErr = nil
+				if manifest.Kind != KindPoint {
+					startID = manifest.Predecessor.ID
 				}
-			}
-			if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrFailed) {
-				return nil, fmt.Errorf("the latest snapshot is unreadable; choose an id from `stillpoint snapshot list`: %w", err)
+			case err == nil && s.isCandidate(*manifest):
+				if isSafety, err := s.repository.IsFormat1SafetySnapshot(ctx, *manifest); !isSafety {
+					return manifest, startID, cmp.Or(unreadableErr, err)
+				}
+			case err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrFailed) && !s.isRuledOut(ctx, ids[start+index]):
+				unreadableErr = fmt.Errorf("the latest snapshot is unreadable; choose an id from `stillpoint snapshot list`: %w", err)
 			}
 		}
 		ids = ids[:start]
 	}
-	return found, nil
+	return found, startID, unreadableErr
 }
 
-// findUnlistedSnapshot follows the series back from the head to found. It returns a candidate that was
+// findUnlistedSnapshot follows the series back from startID to found. It returns a candidate that was
 // published after the listing, or else found. It fails if a manifest was removed without a record.
-func (s cutSearch) findUnlistedSnapshot(ctx context.Context, head Statement, found *Manifest) (*Manifest, error) {
-	for id := head.NewestSnapshot.ID; id != "" && (found == nil || compareIDs(id, found.ID) > 0); {
+func (s cutSearch) findUnlistedSnapshot(ctx context.Context, startID string, found *Manifest) (*Manifest, error) {
+	for id := startID; id != "" && (found == nil || compareIDs(id, found.ID) > 0); {
 		manifest, err := s.repository.readSnapshotManifest(ctx, id)
-		if err == nil && s.isCandidate(manifest) {
+		if err == nil && s.isCandidate(manifest) && !manifest.isFormat1() { // findNewerSnapshot has judged those.
 			return &manifest, nil
 		}
-		predecessor, err := s.findPredecessor(ctx, head, id)
+		predecessor, err := s.findPredecessor(ctx, s.head, id)
+		if err != nil && s.isRuledOut(ctx, id) {
+			break
+		}
 		if err != nil || compareIDs(predecessor.ID, id) >= 0 {
 			return found, err
 		}

@@ -59,6 +59,11 @@ func (r *Repository) CheckCluster(ctx context.Context, clusterID string) error {
 	return err
 }
 
+// RequireCluster returns a context in which no object is stored in a directory that lacks the cluster.
+func RequireCluster(ctx context.Context, clusterID string) context.Context {
+	return driver.WithRequiredObject(ctx, clusterPrefix+clusterID)
+}
+
 // checkHeadNumber returns an error unless the number of the head is from lowest to highest.
 func (r *Repository) checkHeadNumber(ctx context.Context, clusterID string, lowest, highest uint64) error {
 	switch number, err := r.findHeadNumber(ctx, clusterID); {
@@ -72,10 +77,14 @@ func (r *Repository) checkHeadNumber(ctx context.Context, clusterID string, lowe
 	return nil
 }
 
-// checkStatementHash returns ErrForked if the stored statement number has another hash.
+// checkStatementHash returns ErrForked if the stored statement number has another hash. If it is damaged,
+// the error wraps that cause too.
 func (r *Repository) checkStatementHash(ctx context.Context, clusterID string, number uint64, expected Hash) error {
 	stored, err := r.withoutSignatureChecks().readStatement(ctx, clusterID, number)
-	if isUnverified(err) || err == nil && stored.GetHash() != expected {
+	if isUnverified(err) || errors.Is(err, errUnreadable) {
+		return fmt.Errorf("%w, or statement %d is damaged: %w", ErrForked, number, err)
+	}
+	if err == nil && stored.GetHash() != expected {
 		return fmt.Errorf("%w: statement %d of cluster %s has other contents", ErrForked, number, clusterID)
 	}
 	return err
@@ -85,9 +94,12 @@ func (r *Repository) checkStatementHash(ctx context.Context, clusterID string, n
 // that follow from it. It is idempotent, so a successor of the coordinator can repeat it. Only after
 // it has succeeded is a cut COMPLETE, and only then does the statement permit a deletion.
 func (r *Repository) PublishStatement(ctx context.Context, statement Statement) error {
+	if statement.Number > 1 {
+		ctx = RequireCluster(ctx, statement.ClusterID)
+	}
 	err := r.appendStatement(ctx, statement)
 	if err == nil {
-		err = r.applyEvents(ctx, statement)
+		err = r.applyEvents(RequireCluster(ctx, statement.ClusterID), statement)
 	}
 	if err != nil {
 		return fmt.Errorf("publish statement %d: %w", statement.Number, err)
@@ -150,5 +162,9 @@ func (r *Repository) applyEvents(ctx context.Context, statement Statement) error
 	if err != nil {
 		return err
 	}
-	return ignoreError(r.writeDocument(ctx, historyKind, statement.ClusterID, statement.getHistoryRecord()), driver.ErrExists)
+	if err := ignoreError(r.writeDocument(ctx, historyKind, statement.ClusterID, statement.getHistoryRecord()), driver.ErrExists); err != nil {
+		return err
+	}
+	// An unmount can have exposed an outdated copy, in which those objects then are.
+	return r.checkHeadNumber(ctx, statement.ClusterID, statement.Number, maxSequenceNumber)
 }

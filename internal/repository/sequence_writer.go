@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 // ErrChainDamaged means that a shard table of the previous cut is lost. The next cut must start every
@@ -53,6 +55,8 @@ type Change struct {
 	// OldestNumber expires the statements with lower numbers, and the recovery points that only they hold.
 	OldestNumber     uint64
 	AbandonedUploads []string
+	// ReinstatedCuts may repeat those of earlier statements.
+	ReinstatedCuts ReinstatedCuts
 
 	isRetired bool
 	// dropsCuts expires all recovery points, and the newest cut, on which nothing will build.
@@ -60,9 +64,11 @@ type Change struct {
 }
 
 // countRequiredReserve returns the number of objects that the reserve must have before c is decided.
-// Only a deletion may use the last ones.
-func (c Change) countRequiredReserve() int {
+// Only a deletion or an expiry may use the last ones.
+func (c Change) countRequiredReserve(previous Statement) int {
 	switch {
+	case c.Cut == nil && c.OldestNumber > previous.OldestNumber:
+		return 0
 	case c.dropsCuts || slices.ContainsFunc(c.Events, func(event Event) bool { return event.Kind == EventDeletion || event.Kind == EventRelease }):
 		return 0
 	case c.Cut == nil:
@@ -118,6 +124,9 @@ func (w *SequenceWriter) Stage(ctx context.Context, previous Statement, change C
 }
 
 func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change Change) (Statement, error) {
+	if previous.Number > 0 {
+		ctx = RequireCluster(ctx, w.clusterID)
+	}
 	if err := w.checkRepository(ctx, previous, change); err != nil {
 		return Statement{}, err
 	}
@@ -125,7 +134,9 @@ func (w *SequenceWriter) stage(ctx context.Context, previous Statement, change C
 		ClusterID: w.clusterID, Number: previous.Number + 1, PreviousHash: previous.GetHash(), Time: change.Time.UTC(), Nonce: rand.Text(),
 		IsRetired: change.isRetired, Events: slices.Clone(change.Events), AbandonedUploads: change.AbandonedUploads,
 		Manifest: previous.Manifest, NewestSnapshot: previous.NewestSnapshot, Runs: slices.Clone(previous.Runs), History: previous.History,
+		ReinstatedCuts: previous.ReinstatedCuts,
 	}
+	next.reinstateCuts(change.ReinstatedCuts)
 	next.OldestNumber = min(max(1, previous.OldestNumber, change.OldestNumber), next.Number)
 	if change.dropsCuts {
 		next.Manifest, next.OldestNumber = nil, next.Number
@@ -155,14 +166,18 @@ func (w *SequenceWriter) checkRepository(ctx context.Context, previous Statement
 		return err
 	}
 	if previous.Number > 0 {
-		if err := w.repository.checkStatementHash(ctx, w.clusterID, previous.Number, previous.GetHash()); err != nil {
+		// The cluster has published this number, and a copy of it writes only valid statements. So this is no fork.
+		err := w.repository.checkStatementHash(ctx, w.clusterID, previous.Number, previous.GetHash())
+		if errors.Is(err, base.ErrCorrupt) || errors.Is(err, errUnreadable) {
+			w.repository.reportDamage(err)
+		} else if err != nil {
 			return err
 		}
 	}
 	if err := w.repository.enforceSigning(ctx, w.clusterID); err != nil {
 		return err
 	}
-	return w.repository.fillReserve(ctx, w.clusterID, change.countRequiredReserve())
+	return w.repository.fillReserve(ctx, w.clusterID, change.countRequiredReserve(previous))
 }
 
 // addCut makes manifest the newest cut of s.
@@ -248,11 +263,7 @@ func (w *SequenceWriter) checkCut(ctx context.Context, previous *Manifest, cut C
 			return err
 		}
 	}
-	missing, err := w.repository.FindMissingPacks(ctx, selectNewestPacks(packs))
-	if len(missing) > 0 {
-		return &MissingPacksError{missing}
-	}
-	return err
+	return w.repository.checkPacksExist(ctx, selectNewestPacks(packs))
 }
 
 // selectNewestPacks returns the packs of the last maxCheckedUploadCount uploads. It reuses the memory of packs.

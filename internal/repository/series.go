@@ -30,9 +30,11 @@ type SeriesReport struct {
 
 // seriesEntry is what one envelope states about a snapshot.
 type seriesEntry struct {
-	kind                 string
-	link, predecessor    Link
-	isSigned, isRepaired bool
+	kind                            string
+	link, predecessor               Link
+	isSigned, isRepaired, isFormat1 bool
+	// sequenceNumber is that of a failure record.
+	sequenceNumber uint64
 	// event is what the envelope would have added to a history.
 	event Event
 	err   error
@@ -60,11 +62,7 @@ func (r *Repository) VerifySeries(ctx context.Context, id string) (SeriesReport,
 
 // inspectSeries does the checks of VerifySeries. Without public keys it checks only the hashes.
 func (r *Repository) inspectSeries(ctx context.Context, clusterID string) (SeriesReport, History, []error, error) {
-	history, err := r.ReadHistory(ctx, clusterID)
-	if err != nil {
-		return SeriesReport{}, History{}, nil, err
-	}
-	entries, err := r.readAllSeriesEntries(ctx, clusterID)
+	history, entries, err := r.readHistoryAndEntries(ctx, clusterID)
 	if err != nil {
 		return SeriesReport{}, History{}, nil, err
 	}
@@ -74,17 +72,17 @@ func (r *Repository) inspectSeries(ctx context.Context, clusterID string) (Serie
 
 // readAllSeriesEntries returns the manifests and records of a cluster, ordered by attempt number.
 func (r *Repository) readAllSeriesEntries(ctx context.Context, clusterID string) ([]seriesEntry, error) {
-	// A deletion stores its record before it removes the manifest, so reading in the opposite order
-	// finds at least one of the two.
+	// A deletion stores its record before it removes the manifest and the failure records, so reading in
+	// the opposite order finds at least one of the two.
 	manifests, err := r.readSeriesEntries(ctx, snapshotPrefix, clusterID)
 	if err != nil {
 		return nil, err
 	}
-	deletions, err := r.readSeriesEntries(ctx, deletionPrefix, clusterID)
+	failures, err := r.readFailureEntries(ctx, clusterID)
 	if err != nil {
 		return nil, err
 	}
-	failures, err := r.readFailureEntries(ctx, clusterID)
+	deletions, err := r.readSeriesEntries(ctx, deletionPrefix, clusterID)
 	entries := slices.Concat(manifests, deletions, failures)
 	slices.SortStableFunc(entries, func(a, b seriesEntry) int { return compareIDs(a.link.ID, b.link.ID) })
 	return entries, err
@@ -119,12 +117,14 @@ func (r *Repository) readSeriesEntry(ctx context.Context, entry *seriesEntry) {
 		if err == nil {
 			entry.link, entry.event = manifest.GetLink(), Event{Kind: EventSnapshot, Time: manifest.CutEndTime}
 			entry.event.describeSnapshot(manifest)
+			entry.isFormat1 = manifest.isFormat1()
 		}
 	case deletionKind:
 		var deletion Deletion
 		stored, err := r.readEnvelope(ctx, deletionKind, getClusterID(id), Deletion{ID: id}.getObjectName(), &deletion)
 		entry.link.Hash, entry.predecessor, entry.isSigned, entry.err = deletion.ManifestHash, deletion.Predecessor, stored.isSigned, err
 		entry.event = Event{Kind: EventDeletion, Time: deletion.Time, Reason: deletion.Reason, Snapshot: entry.link}
+		entry.isFormat1 = stored.version == 1
 	default:
 		_, entry.err = r.readEnvelope(ctx, failureKind, getClusterID(id), failureRecord{ID: id}.getObjectName(), new(failureRecord))
 	}
@@ -147,7 +147,10 @@ func (r *Repository) readFailureEntries(ctx context.Context, clusterID string) (
 	err = runParallel(ctx, len(names), func(ctx context.Context, index int) error {
 		var record failureRecord
 		_, err := r.readEnvelope(ctx, failureKind, clusterID, names[index], &record)
-		entries[index] = seriesEntry{kind: failureKind, link: Link{ID: record.ID}, isRepaired: record.IsRepaired, err: err}
+		entries[index] = seriesEntry{kind: failureKind, link: Link{ID: record.ID}, isRepaired: record.IsRepaired, sequenceNumber: record.SequenceNumber, event: Event{Kind: EventDamage}, err: err}
+		if record.IsRepaired {
+			entries[index].event.Kind = EventRepair
+		}
 		return nil
 	})
 	return slices.DeleteFunc(entries, func(entry seriesEntry) bool { return errors.Is(entry.err, ErrNotFound) }), err
@@ -158,6 +161,7 @@ func checkSeries(entries []seriesEntry, history History) (report SeriesReport, p
 	report.History = history.Head.History
 	// A zero hash stands for a snapshot that is accounted for, but whose hash is unknown.
 	hashes, isFailed, isDeleted := make(map[string]Hash), make(map[string]bool), make(map[string]bool)
+	isStored := make(map[failureRecord]bool)
 	checkLink := func(link Link, referrer string) {
 		if hash, isPresent := hashes[link.ID]; !isPresent {
 			problems = append(problems, fmt.Errorf("snapshot %s, %s, is missing and has no deletion record: %w", link.ID, referrer, ErrNotFound))
@@ -174,7 +178,7 @@ func checkSeries(entries []seriesEntry, history History) (report SeriesReport, p
 			continue
 		}
 		if entry.kind == failureKind {
-			isFailed[id] = !entry.isRepaired
+			isFailed[id], isStored[failureRecord{ID: id, SequenceNumber: entry.sequenceNumber}] = !entry.isRepaired, true
 			continue
 		}
 		isDeleted[id] = entry.kind == deletionKind
@@ -192,6 +196,11 @@ func checkSeries(entries []seriesEntry, history History) (report SeriesReport, p
 	for _, event := range history.Events[:len(history.Events)-history.unpublishedCount] {
 		if event.Kind == EventSnapshot {
 			checkLink(event.Snapshot, "which the history names")
+		}
+	}
+	for _, record := range history.failureRecords {
+		if !isStored[record] && !isDeleted[record.ID] {
+			problems = append(problems, fmt.Errorf("the record %s, which the history names, is missing: %w", record.getObjectName(), ErrNotFound))
 		}
 	}
 	for id, isDeleted := range isDeleted {

@@ -39,7 +39,8 @@ type Statement struct {
 	// Runs has the unexpired recovery points, oldest first.
 	Runs []Run `json:"runs,omitempty"`
 	// DamagedPoints has the periods of the last EventPointDamage that have not expired.
-	DamagedPoints []Gap `json:"damaged_points,omitempty"`
+	DamagedPoints  []Gap          `json:"damaged_points,omitempty"`
+	ReinstatedCuts ReinstatedCuts `json:"reinstated_cuts,omitempty"`
 	// History is the newest history record. If the statement has Events, that record holds them, and
 	// PreviousHistoryHash is the hash of the record before it.
 	History             HistoryLink `json:"history,omitzero"`

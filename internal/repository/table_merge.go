@@ -67,7 +67,7 @@ func (r *Repository) startTableMerge(manifest Manifest) *tableMerge {
 	if inputs == nil {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(RequireCluster(context.Background(), getClusterID(manifest.ID)))
 	merge := &tableMerge{inputs: inputs, cancel: cancel, done: make(chan struct{}), err: driver.ErrExists}
 	go func() {
 		defer close(merge.done)

@@ -96,6 +96,8 @@ type Header struct {
 	Deletions []Deletion `json:"deleted_snapshots,omitempty"`
 	// NeedsCollection is set while the repository may hold objects that nothing refers to.
 	NeedsCollection bool `json:"needs_collection,omitempty"`
+	// SuspectedPaths lists the objects that a reader could not use, until a scrub has judged them. It is read-only.
+	SuspectedPaths []string `json:"suspected_paths,omitempty"`
 	// IsDeletionDenied is set while the coordinator lacks the permission to delete objects.
 	IsDeletionDenied bool `json:"is_deletion_denied,omitempty"`
 	// UploadedBytes counts the changes that were uploaded since the last snapshot.

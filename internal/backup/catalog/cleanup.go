@@ -43,6 +43,8 @@ type cleanup struct {
 	repeatTime, repeatInterval time.Duration
 
 	expiryTime time.Duration
+	// clearedPaths is that of SetClearedPaths.
+	clearedPaths []string
 
 	isCollecting        bool
 	collectTime         time.Duration

@@ -79,6 +79,7 @@ type Snapshots interface {
 	CreateSafetySnapshot(ctx context.Context, requestID string, maxAttempts int) (catalog.Outcome, error)
 	Hold(ctx context.Context, id, reason string) error
 	ReleaseHold(ctx context.Context, id, reason string) error
+	ReportReadFailure(ctx context.Context, readErr error)
 	AdoptRecipients(ctx context.Context, recipients []string) error
 	GetStatus(ctx context.Context) (snapshot.Status, error)
 	GetSettings(ctx context.Context) (catalog.Settings, error)

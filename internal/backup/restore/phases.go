@@ -90,6 +90,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		}
 		operation.Progress, err = c.stageShards(ctx, *operation, planned.Layout)
 		if err != nil {
+			c.Snapshots.ReportReadFailure(ctx, err)
 			_, isPermanent := errors.AsType[permanentError](err)
 			operation.IsResumable = !isPermanent && !operation.Request.DryRun
 			return err

@@ -60,6 +60,7 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 	var planned storedPlacement
 	operation.Plan, planned, err = c.planRestore(ctx, request)
 	if err != nil && ctx.Err() == nil {
+		c.Snapshots.ReportReadFailure(ctx, err)
 		return Operation{}, cmp.Or(c.forgetRefusedStart(request.RequestID), err)
 	} else if err != nil {
 		return Operation{}, err

@@ -52,7 +52,7 @@ func (c *coordinator) findOldestNumber(action catalog.FindExpired) (uint64, erro
 	if err := store.CheckCluster(ctx, action.Series); err != nil {
 		return 0, err
 	}
-	switch canDelete, err := store.CanDelete(ctx); {
+	switch canDelete, err := store.CanDelete(repository.RequireCluster(ctx, action.Series)); {
 	case err != nil:
 		return 0, err
 	case !canDelete:

@@ -7,15 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
-
-// maxPresenceCheckDuration bounds the check, before a snapshot is decided, that the packs that it
-// builds on exist. In a repository too large for that, only the scrub checks them.
-const maxPresenceCheckDuration = time.Second
 
 // FormatSigningKey returns the form in which the settings hold a public key.
 func FormatSigningKey(key ed25519.PublicKey) string { return base64.StdEncoding.EncodeToString(key) }
@@ -84,42 +80,37 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 		if err := injectFault(cut.Manifest.Kind == repository.KindPoint, PointCoordinatorStage); err != nil {
 			return result, err
 		}
+		if err := c.waitForClearedChains(ctx); err != nil {
+			return result, err
+		}
 	}
 	statement, err := c.getWriter(store, action.Target).Stage(ctx, previous, action.Change)
-	if err == nil && cut != nil && cut.Manifest.Kind != repository.KindPoint {
-		err = c.checkPacksExist(ctx, store, *statement.Manifest)
+	if errors.Is(err, repository.ErrChainDamaged) {
+		err = errors.Join(err, c.addSuspectedPaths(ctx, repository.ListNamedObjects(err.Error(), action.Series)))
+	} else if err == nil && cut != nil && cut.Manifest.Kind != repository.KindPoint {
+		err = c.checkCutObjects(ctx, store, *statement.Manifest, c.resetChains)
 	}
 	if err != nil {
 		return result, err
 	}
 	result.Encoded = statement.Encoded
+	c.lastStaged.Store(&stagedStatement{c.system.GetTerm(), action.Target, statement.GetHash()})
 	if statement.Manifest != nil {
 		result.Cut = statement.Manifest.GetLink()
 	}
 	return result, nil
 }
 
-// checkPacksExist returns an error if the repository lacks a pack of manifest, and starts new chains
-// for the shards that need one.
-func (c *coordinator) checkPacksExist(ctx context.Context, store *repository.Repository, manifest repository.Manifest) error {
-	if c.isPresenceCheckSlow.Load() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxPresenceCheckDuration)
-	defer cancel()
-	missing, err := findMissingPacks(ctx, store, manifest)
-	switch {
-	case ctx.Err() != nil:
-		c.isPresenceCheckSlow.Store(true)
-		return nil
-	case repository.IsDamage(err):
-		return fmt.Errorf("%w: %w", repository.ErrChainDamaged, err)
-	case len(missing.packs) == 0:
-		return err
-	}
-	c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.ResetDamagedChains(now, missing.hasShard) })
-	go func() { c.logFailure("cannot scrub missing packs", c.scrubPacks(missing.packs)) }()
-	return fmt.Errorf("the repository lacks %d packs of earlier cuts, such as %s", len(missing.packs), missing.packs[0].GetPath())
+func (c *coordinator) resetChains(shards map[base.ShardID]bool) {
+	c.handle(func(now catalog.Clock) []catalog.Action {
+		return c.manager.ResetDamagedChains(now, func(shard base.ShardID) bool { return shards[shard] })
+	})
+}
+
+type stagedStatement struct {
+	term   uint64
+	target catalog.Target
+	hash   repository.Hash
 }
 
 func (c *coordinator) publish(action catalog.Publish) error {
@@ -138,8 +129,17 @@ func (c *coordinator) publish(action catalog.Publish) error {
 		}
 		return nil
 	}
+	staged := c.lastStaged.Swap(nil)
 	if err := injectCutFault(PointCoordinatorPublish); err != nil {
 		return err
+	}
+	// Only the first try directly follows the checks of Stage. A later one may reach a copy of the repository.
+	if staged == nil || *staged != (stagedStatement{c.system.GetTerm(), action.Target, statement.GetHash()}) {
+		if err := store.CheckAddedObjects(ctx, statement); repository.IsDamage(err) {
+			return fmt.Errorf("the repository lacks objects of the decided cut; bring them back, or start a new series with `stillpoint snapshot settings --repository`: %w", err)
+		} else if err != nil {
+			return err
+		}
 	}
 	if err := store.PublishStatement(ctx, statement); err != nil {
 		return err

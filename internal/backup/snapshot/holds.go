@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
@@ -19,6 +20,11 @@ func (c *coordinator) handleAddHold(ctx context.Context, request HoldRequest) ([
 	id, point, err := c.resolveHeldCut(ctx, &stored, request.ID)
 	if err != nil {
 		return nil, err
+	}
+	if _, isSnapshot := stored.FindSnapshot(id); point != nil && !isSnapshot {
+		if err := c.checkHeldPoint(ctx, &stored.Header, *point); err != nil {
+			return nil, err
+		}
 	}
 	user := getUserName(ctx)
 	_, err = c.runOnce(ctx, request.RequestID, func(now catalog.Clock, _ *catalog.Command) (err error) {
@@ -62,6 +68,35 @@ func (c *coordinator) resolveHeldCut(ctx context.Context, stored *catalog.Catalo
 		err = admin.Errorf(admin.ErrConflict, "the cut at %s is snapshot %s, which has been deleted; choose another time", selector, manifest.ID)
 	}
 	return manifest.ID, &manifest, err
+}
+
+// checkHeldPoint refuses a point that would become a COMPLETE snapshot that cannot be restored.
+func (c *coordinator) checkHeldPoint(ctx context.Context, header *catalog.Header, point repository.Manifest) error {
+	store, head, err := c.openStatement(ctx, header.GetTarget(), header.Head)
+	if err != nil {
+		return err
+	}
+	damaged := head.DamagedPoints
+	for _, event := range listUnpublishedEvents(header) {
+		damaged = append(damaged, event.Gaps...)
+	}
+	err = repository.CheckPointIntact(point, damaged)
+	if err == nil {
+		err = c.checkCutObjects(ctx, store, point, nil)
+	}
+	if repository.IsDamage(err) {
+		return admin.Errorf(admin.ErrConflict, "the recovery point cannot become a snapshot; choose another time: %v", err)
+	}
+	return err
+}
+
+// listUnpublishedEvents returns the events that the catalog has decided and the repository may lack.
+func listUnpublishedEvents(header *catalog.Header) []repository.Event {
+	if header.Decision == nil {
+		return header.Events
+	}
+	decided, _ := repository.DecodeStatement(header.Decision.Encoded) // It was decoded when it was staged.
+	return slices.Concat(decided.Events, header.Events)
 }
 
 func (c *coordinator) handleRemoveHold(ctx context.Context, request HoldRequest) ([]catalog.Hold, error) {

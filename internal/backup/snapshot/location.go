@@ -1,9 +1,10 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +16,9 @@ import (
 )
 
 const (
-	probeTimeout     = 20 * time.Second
-	probeParallelism = 64
+	probeTimeout      = 20 * time.Second
+	probeParallelism  = 64
+	copyCheckDuration = 5 * time.Second
 )
 
 var probeMethod = transport.Method[probeRequest, admin.Empty]{Name: "snapshot.probe"}
@@ -32,6 +34,7 @@ func (s *Service) openRepository(ctx context.Context, location string) (*reposit
 	if s.repositories[location] == nil {
 		options := s.config.Keys
 		options.PublicKeys, options.GetClusterKeys, options.UploadMemory = nil, nil, s.config.Memory
+		options.OnDamage = s.newDamageReporter()
 		opened, err := repository.Open(context.WithoutCancel(ctx), location, options)
 		if err != nil {
 			return nil, err
@@ -92,11 +95,6 @@ func (c *coordinator) checkRepository(ctx context.Context, location string) erro
 	return nil
 }
 
-// GetPreviousSeries returns catalog.Header.PreviousSeries. It works only on the coordinator.
-func (s *Service) GetPreviousSeries(ctx context.Context) (string, error) {
-	return runOnCoordinator(ctx, s, func(c *coordinator) (string, error) { return c.getHeader().PreviousSeries, nil })
-}
-
 // changeRepository continues the cluster's sequence at location if that has all of it, and otherwise starts another.
 func (c *coordinator) changeRepository(ctx context.Context, location string) error {
 	location, err := repository.NormalizeLocation(location)
@@ -106,28 +104,57 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 	if err := c.checkRepository(ctx, location); err != nil {
 		return err
 	}
-	header := c.getHeader()
-	store, err := c.openRepository(ctx, location)
+	hasSequence, err := c.canContinueSequence(ctx, location)
 	if err != nil {
 		return err
-	}
-	head, err := store.ReadHead(ctx, header.Series)
-	if err != nil && !repository.IsDamage(err) {
-		return err
-	}
-	hasSequence := err == nil && head.Number >= header.Head.Number && header.Upgrade == nil && (head.Number > 0 || header.Decision == nil)
-	if hasSequence && head.Manifest != nil {
-		// A copy that is still being made can have the statements without the packs.
-		missing, err := findMissingPacks(ctx, store, *head.Manifest)
-		if len(missing.packs) > 0 {
-			err = errors.Join(err, &repository.MissingPacksError{Packs: missing.packs})
-		}
-		if err != nil && location != header.Repository {
-			return admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
-		}
 	}
 	_, err = c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
 		return c.manager.SetRepository(now, location, hasSequence), nil
 	})
+	return err
+}
+
+// canContinueSequence reports whether location has the published statements and the objects of the decided one.
+// It refuses a copy that has the statements and lacks objects of their cuts, because that may still be in progress.
+func (c *coordinator) canContinueSequence(ctx context.Context, location string) (bool, error) {
+	stored := c.getCatalog()
+	store, decided, err := c.openStatement(ctx, catalog.Target{Repository: location}, cmp.Or(stored.Decision, &catalog.Decision{}).Statement)
+	if err != nil {
+		return false, err
+	}
+	head, err := store.ReadHead(ctx, stored.Series)
+	if err == nil {
+		err = store.CheckAddedObjects(ctx, decided)
+	}
+	switch {
+	case err != nil && !repository.IsDamage(err):
+		return false, err
+	case err != nil || head.Number < stored.Head.Number || stored.Upgrade != nil || head.Number == 0 && stored.Decision != nil:
+		return false, nil
+	case location == stored.Repository:
+		return true, nil
+	}
+	if err := checkCopy(ctx, store, head, stored.Snapshots); err != nil {
+		return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
+	}
+	return true, nil
+}
+
+// checkCopy checks that the objects of the newest cut exist, and those of as many snapshots as copyCheckDuration allows.
+func checkCopy(ctx context.Context, store *repository.Repository, head repository.Statement, snapshots []catalog.Snapshot) (err error) {
+	if head.Manifest != nil {
+		err = store.CheckObjectsExist(ctx, *head.Manifest)
+	}
+	startTime := time.Now()
+	for _, snapshot := range slices.Backward(snapshots) {
+		if err != nil || snapshot.IsDamaged || time.Since(startTime) > copyCheckDuration {
+			continue
+		}
+		var manifest repository.Manifest
+		manifest, err = store.ReadLinkedManifest(ctx, snapshot.Link)
+		if err == nil {
+			err = store.CheckObjectsExist(ctx, manifest)
+		}
+	}
 	return err
 }

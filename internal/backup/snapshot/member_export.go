@@ -160,7 +160,7 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 		return err
 	}
 	go watchDiskSpace(ctx, s.config.Engine.GetDiskSpace, cancel)
-	results, err = export.WriteRanges(ctx, request)
+	results, err = export.WriteRanges(repository.RequireCluster(ctx, plan.Series), request)
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

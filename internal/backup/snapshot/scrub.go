@@ -25,6 +25,7 @@ const (
 
 // runScrubSchedule returns when the term ends.
 func (c *coordinator) runScrubSchedule() {
+	go c.scrubSuspectedPaths()
 	presenceCheckTime, recheckTime := time.Now(), time.Now()
 	for c.ctx.Err() == nil {
 		interval := c.getHeader().Settings.ScrubInterval
@@ -70,20 +71,16 @@ func (c *coordinator) scrubMissingPacks(stored *catalog.Catalog) error {
 		return err
 	}
 	missing, err := findMissingPacks(ctx, store, *head.Manifest)
-	if len(missing.packs) == 0 && !repository.IsDamage(err) {
+	if repository.IsDamage(err) {
+		missing.paths, err = repository.ListNamedObjects(err.Error(), stored.Series), nil
+	}
+	if err != nil || missing.paths == nil {
 		return err
 	}
-	return c.scrubPacks(missing.packs)
-}
-
-// scrubPacks checks all manifests and tables, and the pieces in packs.
-func (c *coordinator) scrubPacks(packs []repository.Pack) error {
-	scope := scrubScope{packs: map[repository.Pack]bool{}}
-	for _, pack := range packs {
-		scope.packs[pack] = true
+	if err := store.CheckSequence(ctx, stored.Series, head.Number); err != nil {
+		return err
 	}
-	_, err := c.scrub(c.ctx, scope)
-	return err
+	return c.addSuspectedPaths(ctx, missing.paths)
 }
 
 // scrubScope selects what a pass reads.
@@ -93,8 +90,16 @@ type scrubScope struct {
 	checkedNumber uint64
 	// isRecheck selects only the damaged snapshots.
 	isRecheck bool
-	// packs, unless nil, selects the pieces to read.
-	packs map[repository.Pack]bool
+	// suspectedPaths, unless nil, selects the packs to read. It is sorted. All manifests and tables are checked.
+	suspectedPaths []string
+}
+
+func (s *scrubScope) includesPack(pack repository.Pack) bool {
+	if s.suspectedPaths == nil || len(s.suspectedPaths) == catalog.MaxSuspectedPathCount {
+		return true
+	}
+	_, isSuspected := slices.BinarySearch(s.suspectedPaths, pack.GetPath())
+	return isSuspected
 }
 
 // scrubber is one pass. A piece that has left a chain never returns, so after the newest cut the pass goes
@@ -108,13 +113,18 @@ type scrubber struct {
 	// previousKeys holds the sorted keys of each shard's pieces in the previous cut, and initialKeys
 	// those in the cut that was the newest when the pass started.
 	previousKeys, initialKeys map[base.ShardID][]pieceKey
-	report                    ScrubReport
+	// isChecked has the ids of the snapshots of this pass. A hold can add one with a lower number at any time.
+	isChecked map[string]bool
+	report    ScrubReport
 }
 
 func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
 	header := c.getHeader()
-	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header),
+	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
 		previousKeys: map[base.ShardID][]pieceKey{}, report: ScrubReport{FailedIDs: []string{}}}
+	for _, snapshot := range c.getCatalog().Snapshots {
+		s.isChecked[snapshot.ID] = snapshot.Number <= scope.checkedNumber
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
@@ -127,8 +137,9 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	// A snapshot that was decided before the newest cut was checked can share its damage.
-	steps := []func(context.Context) error{s.checkMounted, s.checkInitialCut, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints}
+	// A snapshot that was decided before the newest cut was checked can share its damage, and so can a point that
+	// was held before its period was reported.
+	steps := []func(context.Context) error{s.checkMounted, s.checkInitialCut, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints, s.checkSnapshots}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
@@ -142,7 +153,11 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 }
 
 func (s *scrubber) checkMounted(ctx context.Context) error {
-	return s.store.CheckCluster(ctx, s.target.Series)
+	header := s.getHeader()
+	if header.GetTarget() != s.target {
+		return errors.New("the cluster has changed its repository or its series during the scrub")
+	}
+	return s.store.CheckSequence(ctx, s.target.Series, header.Head.Number)
 }
 
 // checkInitialCut checks the newest cut before the snapshots, which can take days, because every later
@@ -153,19 +168,22 @@ func (s *scrubber) checkInitialCut(ctx context.Context) error {
 	}
 	err := s.checkNewestCut(ctx)
 	s.initialKeys, s.previousKeys = s.previousKeys, map[base.ShardID][]pieceKey{}
+	if err == nil && s.suspectedPaths != nil {
+		s.setClearedPaths(s.suspectedPaths)
+	}
 	return err
 }
 
 func (s *scrubber) checkSnapshots(ctx context.Context) error {
 	recordTime := time.Now()
 	for _, snapshot := range s.getCatalog().Snapshots {
-		if snapshot.Number <= s.checkedNumber || s.isRecheck && !snapshot.IsDamaged {
+		if s.isChecked[snapshot.ID] || s.isRecheck && !snapshot.IsDamaged {
 			continue
 		}
 		if err := s.checkSnapshot(ctx, snapshot); err != nil {
 			return err
 		}
-		s.checkedNumber = snapshot.Number
+		s.checkedNumber, s.isChecked[snapshot.ID] = max(s.checkedNumber, snapshot.Number), true
 		s.report.SnapshotCount++
 		if s.isFull && time.Since(recordTime) > scrubCheckInterval {
 			recordTime = time.Now()
@@ -186,7 +204,7 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 	if err == nil && len(s.checker.damages) > knownDamageCount {
 		err = s.resetDamagedChains(ctx)
 	}
-	if err != nil || (damage != "") == snapshot.IsDamaged || damage == "" && s.packs != nil {
+	if err != nil || (damage != "") == snapshot.IsDamaged || damage == "" && s.suspectedPaths != nil {
 		return err
 	}
 	if damage != "" {
@@ -215,6 +233,11 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 
 // readManifest checks the manifest of a snapshot against link, or its signature if link has no hash.
 func (s *scrubber) readManifest(ctx context.Context, link repository.Link) (manifest repository.Manifest, err error) {
+	for _, event := range listUnpublishedEvents(new(s.getHeader())) {
+		if event.Point != nil && event.Snapshot == link {
+			return *event.Point, nil
+		}
+	}
 	store, hasHash := s.store, link.Hash != (repository.Hash{})
 	if !hasHash {
 		store, err = s.openVerifiedRepository(ctx, s.target.Repository)
@@ -262,7 +285,7 @@ func (s *scrubber) checkCut(ctx context.Context, readManifest func() (repository
 			keys[index] = computePieceKey(&piece)
 			_, isInPrevious := slices.BinarySearch(s.previousKeys[shard.ID], keys[index])
 			_, isInInitial := slices.BinarySearch(s.initialKeys[shard.ID], keys[index])
-			if isInPrevious || isInInitial || s.packs != nil && !s.packs[piece.Pack] {
+			if isInPrevious || isInInitial || !s.includesPack(piece.Pack) {
 				continue
 			}
 			isCounted[piece.Pack] = true
@@ -284,7 +307,10 @@ func (s *scrubber) checkCut(ctx context.Context, readManifest func() (repository
 			damage = cmp.Or(damage, s.checker.damages[key])
 		}
 	}
-	return damage, nil
+	if damage != "" {
+		return damage, s.checkMounted(ctx)
+	}
+	return "", nil
 }
 
 // readHead returns the zero Statement if the series has ended.

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +40,8 @@ type scrubRequest struct {
 	catalog.Target
 	Pieces         []repository.Piece
 	BytesPerSecond int64
+	// IsUrgent is set if a snapshot waits for the result. A node of release 0.2.0 refuses it, and the coordinator reads instead.
+	IsUrgent bool `json:",omitempty"`
 }
 
 func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]string, error) {
@@ -51,8 +51,12 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 	}
 	limiter := rate.NewLimiter(rate.Limit(request.BytesPerSecond), 2<<20)
 	wait := func(ctx context.Context, byteCount int) error {
-		scrubbedBytes.Add(float64(byteCount))
-		return errors.Join(limiter.WaitN(ctx, min(byteCount, limiter.Burst())), s.config.Pacer.WaitForBytes(ctx, pace.PriorityScrub, byteCount))
+		priority := pace.PriorityBulk
+		if !request.IsUrgent {
+			priority = pace.PriorityScrub
+			scrubbedBytes.Add(float64(byteCount))
+		}
+		return errors.Join(syncutil.Sleep(ctx, limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay()), s.config.Pacer.WaitForBytes(ctx, priority, byteCount))
 	}
 	damages := make([]string, len(request.Pieces))
 	readPieces := func(isConfirmation bool) error {
@@ -69,8 +73,7 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 				}
 				defer s.scrubMemory.ReleaseBytes(repository.CheckBufferBytes)
 				err := store.CheckPiece(ctx, piece, wait)
-				// A bad sector under one file must not end every pass.
-				if repository.IsDamage(err) || errors.Is(err, syscall.EIO) {
+				if repository.IsDamage(err) {
 					damages[index], err = err.Error(), nil
 				}
 				return err
@@ -106,18 +109,19 @@ type pieceChecker struct {
 	idleNodes   chan base.NodeID
 	calls       sync.WaitGroup
 
-	mutex   sync.Mutex
-	damages map[pieceKey]string
-	err     error
+	mutex        sync.Mutex
+	damages      map[pieceKey]string
+	checkedBytes int64
+	err          error
 }
 
-func (c *coordinator) newPieceChecker(header *catalog.Header) *pieceChecker {
+func (c *coordinator) newPieceChecker(header *catalog.Header, isUrgent bool) *pieceChecker {
 	nodes := c.system.GetTopology().Nodes
 	checker := &pieceChecker{coordinator: c, idleNodes: make(chan base.NodeID, len(nodes)+1), damages: map[pieceKey]string{},
-		batch: scrubRequest{Target: header.GetTarget(), BytesPerSecond: header.Settings.ScrubBytesPerSecond}}
+		batch: scrubRequest{Target: header.GetTarget(), BytesPerSecond: header.Settings.ScrubBytesPerSecond, IsUrgent: isUrgent}}
 	checker.idleNodes <- c.member.id
 	for _, node := range nodes {
-		if !node.IsDown && node.ID != c.member.id {
+		if !node.IsDown && node.ID != c.member.id && (!isUrgent || !node.IsSlow) {
 			checker.idleNodes <- node.ID
 		}
 	}
@@ -127,7 +131,11 @@ func (c *coordinator) newPieceChecker(header *catalog.Header) *pieceChecker {
 // addPiece may block until a node is idle.
 func (p *pieceChecker) addPiece(ctx context.Context, piece repository.Piece) error {
 	p.batch.Pieces, p.batchBytes = append(p.batch.Pieces, piece), p.batchBytes+piece.Length
-	if len(p.batch.Pieces) < scrubBatchLength && p.batchBytes < scrubBatchBytes {
+	maxLength, maxBytes := scrubBatchLength, int64(scrubBatchBytes)
+	if p.batch.IsUrgent {
+		maxLength, maxBytes = pieceCheckBatchLength, pieceCheckBatchBytes
+	}
+	if len(p.batch.Pieces) < maxLength && p.batchBytes < maxBytes {
 		return nil
 	}
 	p.sendBatch(ctx)
@@ -138,6 +146,9 @@ func (p *pieceChecker) addPiece(ctx context.Context, piece repository.Piece) err
 
 // waitForBatches returns when all added pieces are checked. Until the next addPiece, damages needs no lock.
 func (p *pieceChecker) waitForBatches(ctx context.Context) error {
+	if p.batch.IsUrgent && len(p.batch.Pieces) > 0 {
+		p.sendBatch(ctx) // The first batch is the coordinator's, so a small snapshot waits for no other node.
+	}
 	// The idle nodes share the last batch, which is the only one of a small cut. Each part has its whole timeout.
 	pieces, byteCount := p.batch.Pieces, p.batchBytes
 	for part := range slices.Chunk(pieces, len(pieces)/max(len(p.idleNodes), 1)+1) {
@@ -150,10 +161,18 @@ func (p *pieceChecker) waitForBatches(ctx context.Context) error {
 
 func (p *pieceChecker) sendBatch(ctx context.Context) {
 	request, timeout, node := p.batch, scrubBatchTimeout+time.Duration(p.batchBytes/minScrubBytesPerSecond)*time.Second, <-p.idleNodes
+	byteCount := p.batchBytes
 	p.batch.Pieces, p.batchBytes = nil, 0
 	p.calls.Go(func() {
 		c := p.coordinator
-		damages, err := c.callScrubbingNode(ctx, node, request, timeout)
+		nodeTimeout := timeout
+		if request.IsUrgent && node != c.member.id {
+			nodeTimeout = pieceCheckNodeTimeout + time.Duration(byteCount/request.BytesPerSecond)*time.Second
+		}
+		damages, err := c.callScrubbingNode(ctx, node, request, nodeTimeout)
+		if err == nil && node != c.member.id {
+			err = c.confirmDamages(ctx, request, damages, timeout)
+		}
 		if err == nil || node == c.member.id {
 			p.idleNodes <- node
 		} else {
@@ -165,12 +184,37 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 			p.err = err
 			return
 		}
+		p.checkedBytes += byteCount
 		for index, damage := range damages {
 			if damage != "" {
 				p.damages[computePieceKey(&request.Pieces[index])] = damage
 			}
 		}
 	})
+}
+
+// confirmDamages replaces each damage that another node has reported with what the coordinator finds. That
+// node may see an outdated copy of the repository, or have a fault of its own.
+func (c *coordinator) confirmDamages(ctx context.Context, request scrubRequest, damages []string, timeout time.Duration) error {
+	var indexes []int
+	var pieces []repository.Piece
+	for index, damage := range damages {
+		if damage != "" {
+			indexes, pieces = append(indexes, index), append(pieces, request.Pieces[index])
+		}
+	}
+	if len(pieces) == 0 {
+		return nil
+	}
+	request.Pieces = pieces
+	confirmed, err := c.callScrubbingNode(ctx, c.member.id, request, timeout)
+	if err != nil {
+		return err
+	}
+	for position, index := range indexes {
+		damages[index] = confirmed[position]
+	}
+	return nil
 }
 
 // callScrubbingNode ends early if the node falls silent.
@@ -189,34 +233,4 @@ func (c *coordinator) callScrubbingNode(ctx context.Context, node base.NodeID, r
 		err = fmt.Errorf("node %d checked %d pieces, expected %d", node, len(damages), len(request.Pieces))
 	}
 	return damages, err
-}
-
-// missingPacks lists absent packs, and the shards whose chains need them.
-type missingPacks struct {
-	packs  []repository.Pack
-	shards map[base.ShardID]bool
-}
-
-func (m missingPacks) hasShard(shard base.ShardID) bool { return m.shards[shard] }
-
-// findMissingPacks uses listings alone.
-func findMissingPacks(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (missing missingPacks, err error) {
-	shardsByPack := map[repository.Pack][]base.ShardID{}
-	err = store.VisitShards(ctx, manifest, func(shard repository.Shard) error {
-		for _, piece := range shard.Pieces {
-			shardsByPack[piece.Pack] = append(shardsByPack[piece.Pack], shard.ID)
-		}
-		return nil
-	})
-	if err != nil {
-		return missing, err
-	}
-	missing.shards = map[base.ShardID]bool{}
-	missing.packs, err = store.FindMissingPacks(ctx, slices.Collect(maps.Keys(shardsByPack)))
-	for _, pack := range missing.packs {
-		for _, shard := range shardsByPack[pack] {
-			missing.shards[shard] = true
-		}
-	}
-	return missing, err
 }

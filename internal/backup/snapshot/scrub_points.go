@@ -14,20 +14,15 @@ import (
 // objects have returned.
 func (s *scrubber) checkPoints(ctx context.Context) error {
 	head, err := s.readHead()
-	// While no new point follows known damage, each check of the newest cut finds that damage again.
-	isNewestDamaged := slices.ContainsFunc(head.DamagedPoints, func(gap repository.Gap) bool { return gap.To.IsZero() })
-	if err != nil || s.isRecheck || !s.isFull && isNewestDamaged {
+	if err != nil || s.isRecheck {
 		return err
 	}
-	var damage string
-	if s.isFull {
-		damage, err = s.readPoints(ctx, head)
-		if err != nil {
-			return err
-		}
+	damage, err := s.readPoints(ctx, head)
+	if err != nil {
+		return err
 	}
 	var gaps []repository.Gap
-	if damage != "" || !s.isFull {
+	if damage != "" {
 		gaps, err = s.findDamagedPoints(ctx)
 		if err != nil {
 			return err
@@ -47,8 +42,10 @@ func (s *scrubber) readPoints(ctx context.Context, head repository.Statement) (d
 			}
 		}
 		for index := 0; index < len(pieces) && err == nil; index++ {
-			s.report.CheckedBytes += pieces[index].Length
-			err = s.checker.addPiece(ctx, pieces[index])
+			if s.includesPack(pieces[index].Pack) {
+				s.report.CheckedBytes += pieces[index].Length
+				err = s.checker.addPiece(ctx, pieces[index])
+			}
 		}
 		return err
 	})

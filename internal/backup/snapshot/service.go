@@ -49,6 +49,10 @@ type Service struct {
 	scrubMemory *memory.Account
 	// coordinator is nil unless this node is the coordinator.
 	coordinator atomic.Pointer[coordinator]
+	// checkedShardCount is where the next check of a new snapshot's pieces starts, or 0 for a random shard.
+	checkedShardCount atomic.Int64
+	// lastStaged is nil once its publication has been tried.
+	lastStaged atomic.Pointer[stagedStatement]
 
 	repositoryMutex sync.Mutex
 	repositories    map[string]*repository.Repository

@@ -45,10 +45,7 @@ func (d directory) Close() error { return nil }
 func (d directory) AbortUploads(context.Context, string, func(string) bool) error { return nil }
 
 func (d directory) Create(ctx context.Context, name string) (Writer, error) {
-	if err := CreateDirectory(d.path); err != nil {
-		return nil, err
-	}
-	root, err := d.openRoot(ctx)
+	root, err := d.openRootForWriting(ctx)
 	if err != nil {
 		return nil, err
 	}

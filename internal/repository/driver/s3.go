@@ -202,17 +202,24 @@ func (s *s3Bucket) listPages(ctx context.Context, prefix string, pageSize int32,
 }
 
 func (s *s3Bucket) FindFirst(ctx context.Context, directory string, isAccepted func(string) bool) (first string, err error) {
+	visitedCount := 0
 	err = s.listPages(ctx, directory, s3SearchPageSize, func(name string, _ int64) error {
-		if !isAccepted(name) {
-			return nil
+		if isAccepted(name) {
+			if name < first {
+				return fmt.Errorf("the server lists %s after %s; a repository needs listings in ascending order", name, first)
+			}
+			first = cmp.Or(first, name)
 		}
-		first = name
-		return io.EOF
+		// The rest of the page costs nothing, and shows a server that does not sort.
+		if visitedCount++; first != "" && visitedCount%s3SearchPageSize == 0 {
+			return io.EOF
+		}
+		return nil
 	})
-	if first != "" {
-		return first, nil
+	if err != nil && err != io.EOF { //nolint:errorlint // A broken connection wraps io.EOF.
+		return "", err
 	}
-	return "", err
+	return first, nil
 }
 
 func (s *s3Bucket) ListHidden(ctx context.Context, prefix, limit string) (names []string, err error) {

@@ -216,6 +216,8 @@ func (restoreNode) GetSettings(context.Context) (catalog.Settings, error) {
 	return catalog.NewDefaultSettings(), nil
 }
 
+func (restoreNode) ReportReadFailure(context.Context, error) {}
+
 func (restoreNode) AdoptRecipients(context.Context, []string) error {
 	return errors.New("the simulated repository does not encrypt")
 }

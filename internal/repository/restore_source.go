@@ -1,0 +1,67 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// maxIdleDuration exceeds the time between the recovery points of a cluster without writes.
+	maxIdleDuration = 70 * time.Second
+	// selectorPrecision allows for a cut time that was rounded up to a second.
+	selectorPrecision = time.Second
+)
+
+// ErrTimeInGap means that the writes between a time and the cut before it are in no cut up to that time.
+var ErrTimeInGap = errors.New("the time is in a gap of the recovery points")
+
+// ResolveRestoreSource is Resolve, except that it refuses a time at which a recovery point was due and is missing.
+func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
+	manifest, err := r.Resolve(ctx, selector, sourceCluster)
+	text, isTime := strings.CutPrefix(selector, "@")
+	limit, _ := ParseTime(text) // Resolve has checked it.
+	if err != nil || !isTime || limit.Equal(maxTime) || limit.Sub(manifest.CutTime) <= selectorPrecision {
+		return manifest, err
+	}
+	head, err := cutSearch{repository: r, limit: limit}.readHead(ctx, getClusterID(manifest.ID))
+	if err != nil {
+		return Manifest{}, err
+	}
+	next, isInGap := head.findGap(limit, manifest)
+	if !isInGap {
+		return manifest, nil
+	}
+	later := "no later recovery point exists in this series"
+	if next.ID != "" {
+		later = fmt.Sprintf("the next recovery point is %s, cut at %s", next.ID, next.CutTime.Format(time.RFC3339Nano))
+	}
+	return Manifest{}, fmt.Errorf("resolve %s: %w: the last cut before it is %s, which is %v older, and %s; restore a cut by its id",
+		selector, ErrTimeInGap, manifest.ID, limit.Sub(manifest.CutTime).Round(time.Second), later)
+}
+
+// findGap reports whether recovery points are missing between selected and limit, and returns the next one if that is known.
+// Before the first point there are only snapshots, between which nothing is due.
+func (s Statement) findGap(limit time.Time, selected Manifest) (next RunEnd, isInGap bool) {
+	for index, run := range slices.Backward(s.Runs) {
+		switch {
+		case run.First.CutTime.After(limit):
+			if !run.IsReplaced {
+				next = run.First
+			}
+		case run.IsReplaced:
+			return next, true
+		case run.Last.CutTime.After(limit):
+			return RunEnd{}, run.HasGaps
+		case index+1 < len(s.Runs):
+			return next, !s.Runs[index+1].IsAdjacent
+		default:
+			// A cut after the last point means that points were turned off.
+			return RunEnd{}, s.Manifest.ID == run.Last.ID && limit.Sub(selected.CutTime) > maxIdleDuration
+		}
+	}
+	return RunEnd{}, false
+}

@@ -1,0 +1,139 @@
+package snapshot_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+func TestSnapshotDoesNotBuildOnACorruptPack(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{})
+	c.MustRunAdmin("snapshot", "settings", "--scrub-interval", "0")
+	c.writeKeys(0, 1000, rand.Text())
+	c.flipByte(c.findPack(c.MustCreateSnapshot().ID))
+	next := c.MustCreateSnapshot().ID
+	c.MustVerifySnapshot(next)
+	clustertest.WaitUntil(t, func() error {
+		if listed := c.listSnapshots(); !slices.Equal(listed, []string{next}) {
+			return fmt.Errorf("listed snapshots = %v, expected only %s", listed, next)
+		}
+		return nil
+	})
+}
+
+func TestDamageThatARestoreFindsUnlistsTheSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{})
+	c.writeKeys(0, 1000, rand.Text())
+	id := c.MustCreateSnapshot().ID
+	c.flipByte(c.findPack(id))
+	c.expectCommandError(1, id, "restore", id, "--replace", "--dry-run")
+	clustertest.WaitUntil(t, func() error {
+		if listed := c.listSnapshots(); len(listed) > 0 {
+			return fmt.Errorf("listed snapshots = %v, expected none", listed)
+		}
+		return nil
+	})
+}
+
+func TestDamagedPointCannotBeHeld(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithFastPoints(t, devcluster.Options{NodeCount: 1})
+	c.writeKeys(0, 100, rand.Text())
+	c.waitForPoint()
+	id := c.listPoints()[0].ID
+	c.flipByte(c.findPack(id))
+	c.expectCommandError(1, "need damaged packs", "snapshot", "hold", id)
+	_, _ = c.RunAdmin(t.Context(), "snapshot", "scrub") // It fails unless the scrub that the hold has caused is faster.
+	c.expectCommandError(1, "the scrub has found the recovery point", "snapshot", "hold", id)
+	c.expectListed()
+}
+
+func TestScrubDoesNotFailAHeldPointBeforeItIsPublished(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithFastPoints(t, devcluster.Options{NodeCount: 1})
+	c.writeKeys(0, 100, "value")
+	selector := c.waitForPoint()
+	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: "repository.write", Action: fault.ActionFail})
+	_, _ = c.RunAdmin(t.Context(), "snapshot", "hold", selector) // It is recorded and cannot be published.
+	c.MustRunAdmin("snapshot", "scrub")
+	if status := c.getSnapshotStatus(); status.SnapshotCount != 1 || status.DamagedCount != 0 {
+		t.Errorf("status = %+v, expected one intact snapshot", status)
+	}
+}
+
+func TestDecidedSnapshotIsNotPublishedInACopyWithoutItsObjects(t *testing.T) {
+	t.Parallel()
+	for name, suffix := range map[string]string{"other location": ".copy", "same location": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
+			node := c.Nodes()[0]
+			c.writeKeys(0, 100, "first")
+			first := c.MustCreateSnapshot().ID
+			c.writeKeys(0, 100, "second")
+			c.SetFaultPoints(node, fault.Point{Name: snapshot.PointCoordinatorPublish, Action: fault.ActionFail})
+			wait := c.startSnapshot(1)
+			c.waitUntilTriggered(node, snapshot.PointCoordinatorPublish)
+			c.Must(os.RemoveAll(filepath.Join(c.Repository, "data", c.getSnapshotStatus().RunningID)))
+			if suffix != "" {
+				c.Must(os.Rename(c.Repository, c.Repository+suffix))
+			}
+			c.SetFaultPlan(node, fault.Plan{})
+			clustertest.WaitUntil(t, func() error {
+				if status := c.getSnapshotStatus(); suffix == "" && !strings.Contains(status.PointError, "lacks objects of the decided cut") {
+					return fmt.Errorf("status = %+v, expected a refused publication", status)
+				}
+				return nil
+			})
+			c.Repository += suffix
+			c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository)
+			if outcome := wait(); outcome.State == catalog.StateComplete {
+				t.Fatalf("snapshot %s is COMPLETE without its objects", outcome.ID)
+			}
+			next := c.MustCreateSnapshot().ID
+			c.expectListed(first, next)
+			c.MustVerifySnapshot(next)
+		})
+	}
+}
+
+func TestOutdatedViewOfOneNodeFailsNoSnapshot(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the test needs /proc/self/cwd")
+	}
+	t.Parallel()
+	directory := t.TempDir()
+	wrapper := filepath.Join(directory, "stillpoint")
+	script := fmt.Sprintf("#!/bin/sh\ncd '%s'\n[ -e outdated ] && cd outdated\nexec '%s' \"$@\"\n", directory, clustertest.BuildBinary(t, "faults"))
+	// No child of a parallel test may inherit the open file, or running it fails with ETXTBSY.
+	syscall.ForkLock.RLock()
+	err := os.WriteFile(wrapper, []byte(script), 0o700)
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := startClusterWithoutPoints(t, devcluster.Options{Binary: wrapper, Repository: "/proc/self/cwd/repository"})
+	c.writeKeys(0, 1000, "value")
+	c.MustCreateSnapshot()
+	c.Must(os.CopyFS(filepath.Join(directory, "outdated", "repository", "clusters"), os.DirFS(filepath.Join(directory, "repository", "clusters"))))
+	c.Must(c.listMembers()[0].Restart())
+	c.MustBecomeHealthy()
+	_, err = c.RunAdmin(t.Context(), "snapshot", "scrub") // It fails if the outdated node has become the coordinator.
+	if status := c.getSnapshotStatus(); status.DamagedCount != 0 {
+		t.Errorf("the scrub has failed %d intact snapshots: %v", status.DamagedCount, err)
+	}
+}

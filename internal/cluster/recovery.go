@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"time"
 
@@ -29,10 +30,28 @@ const PendingRecoveryKey = "recovery/pending"
 // would acknowledge writes that the restore then discards.
 var ErrRestoreRunning = admin.Errorf(admin.ErrConflict, "a restore is running; wait until it has ended, or run `stillpoint restore cancel`, and then run the command again")
 
-// IsRecovering reports whether PendingRecoveryKey may exist.
+// adoptedTermKey names a document with the RecoveryTerm of the system group at the last MarkSettingsAsAdopted.
+const adoptedTermKey = "recovery/adopted"
+
+// IsRecovering reports whether PendingRecoveryKey may exist, or MayLackSettings holds.
 func (c *Coordinator) IsRecovering() bool {
 	_, isFound, err := c.member.readDocument(PendingRecoveryKey)
-	return isFound || err != nil
+	return isFound || err != nil || c.MayLackSettings()
+}
+
+func (c *Coordinator) formatRecoveryTerm() string {
+	return strconv.FormatUint(c.GetTopology().GetShard(topology.SystemShard).RecoveryTerm, 10)
+}
+
+// MayLackSettings reports whether the system group has been re-formed since the last MarkSettingsAsAdopted.
+func (c *Coordinator) MayLackSettings() bool {
+	document, _, err := c.member.readDocument(adoptedTermKey)
+	return err != nil || cmp.Or(string(document.Value), "0") != c.formatRecoveryTerm()
+}
+
+// MarkSettingsAsAdopted records that the system group has taken over the settings in the repository.
+func (c *Coordinator) MarkSettingsAsAdopted() error {
+	return c.Update(Update{Puts: []Put{{Key: adoptedTermKey, Value: []byte(c.formatRecoveryTerm())}}})
 }
 
 var (

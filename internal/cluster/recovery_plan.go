@@ -50,6 +50,8 @@ type Backup struct {
 	// LastGeneration and LastNodeID are the highest that the repository shows the cluster to have had.
 	LastGeneration base.Generation
 	LastNodeID     base.NodeID
+	// PrecedesEvidence is set for a cut of release 0.1, which kept no evidence of the transactions after it.
+	PrecedesEvidence bool
 }
 
 // checkTopology fails if b shows that the survivors have missed a change that no plan can make up for.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"regexp"
 	"sync"
 	"time"
 
@@ -67,7 +68,26 @@ func (r *Repository) enforcePolicy(ctx context.Context, policyPrefix string, isP
 	return nil
 }
 
-// enforceSigning fails if the cluster has signed before and r has no signing key.
+// forkSuffix matches what NewForkID appends.
+var forkSuffix = regexp.MustCompile(`\B0[0-9a-f]{8}$`)
+
+// enforceSigning fails if r has no signing key, and the cluster has signed in this series or in one that it may continue.
 func (r *Repository) enforceSigning(ctx context.Context, clusterID string) error {
-	return r.enforcePolicy(ctx, signedPrefix+clusterID+"/", r.options.SigningKey != nil, 0, errUnsignedRefused)
+	prefix, isSigning := clusterID+"/", r.options.SigningKey != nil
+	if !isSigning && forkSuffix.MatchString(clusterID) {
+		prefix = forkSuffix.ReplaceAllString(clusterID, "")
+	}
+	return r.enforcePolicy(ctx, signedPrefix+prefix, isSigning, 0, errUnsignedRefused)
+}
+
+// CheckProtection returns the error with which r would refuse a cut of the series clusterID, for lack of
+// encryption or of a signing key. It writes nothing.
+func (r *Repository) CheckProtection(ctx context.Context, clusterID string, isEncrypted bool) (err error) {
+	if !isEncrypted {
+		err = r.enforcePolicy(ctx, encryptedPrefix, false, 0, errPlaintextRefused)
+	}
+	if err == nil && r.options.SigningKey == nil {
+		err = r.enforceSigning(ctx, clusterID)
+	}
+	return err
 }

@@ -64,6 +64,12 @@ func (e *Engine) GetDiskSpace() DiskSpace {
 	return DiskSpace{}
 }
 
+// MeasureDiskSpace is GetDiskSpace with a current answer. It blocks while the disk hangs.
+func (e *Engine) MeasureDiskSpace() DiskSpace {
+	e.disk.refresh()
+	return e.GetDiskSpace()
+}
+
 // CheckDiskHealth returns an error while the disk hangs or lacks inodes, and shortly after a write to it has
 // failed. It does no I/O.
 func (e *Engine) CheckDiskHealth() error {

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -127,4 +128,42 @@ func TestRecoveryUsesTheCutsOfAFailedRestore(t *testing.T) {
 	c.MustRunAdmin("restore", "cancel")
 	mustRecover(t, c)
 	expectPayment(t, c, "acknowledged")
+}
+
+func TestRecoveryKeepsAKeyRotationThatItsSurvivorMissed(t *testing.T) {
+	t.Parallel()
+	c, oldKeys, newKeys := clustertest.Start(t, devcluster.Options{}), t.TempDir(), t.TempDir()
+	rotateKey := func(directory string) {
+		c.MustRun("key", "generate", "encryption", "--dir", directory)
+		c.MustRunAdmin("snapshot", "settings", "--recipient", filepath.Join(directory, "encryption.pub"))
+		c.MustCreateSnapshot()
+	}
+	setPayment(t, c, "acknowledged")
+	rotateKey(oldKeys)
+	killNodes(c, 3)
+	rotateKey(newKeys)
+	killNodes(c, 1, 2)
+	survivor, identity := c.FindNode(3), []string{"--identity-file", filepath.Join(newKeys, "encryption.key")}
+	survivor.Command = append(survivor.Command, identity...)
+	c.Must(recoverFromReturnedNode(t, c, survivor))
+	c.MustVerifySnapshot(c.MustCreateSnapshot().ID, identity...)
+}
+
+func TestRecoveryDoesNotTurnSigningOff(t *testing.T) {
+	t.Parallel()
+	c, keys := clustertest.Start(t, devcluster.Options{}), t.TempDir()
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
+	c.MustCreateSnapshot()
+	c.MustRun("key", "generate", "signing", "--dir", keys)
+	for _, node := range []*devcluster.Node{c.FindNode(1), c.FindNode(2)} {
+		node.Command = append(node.Command, "--signing-key-file", filepath.Join(keys, "signing.key"))
+		c.Must(node.Restart())
+		c.MustBecomeHealthy()
+	}
+	killNodes(c, 3)
+	c.MustCreateSnapshot()
+	killNodes(c, 1, 2)
+	c.Must(recoverFromReturnedNode(t, c, c.FindNode(3)))
+	_, err := c.RunAdmin(t.Context(), "snapshot", "create", "--max-attempts", "2")
+	requireFailure(t, err, 1, "signing")
 }

@@ -3,6 +3,7 @@
 package restore_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -42,6 +43,9 @@ func TestFullDiskDuringStagingKeepsTheLiveContentsAndFreesTheSpace(t *testing.T)
 	cluster.mustRestore(smallID, "--repository", source.Repository, "--replace", "--dry-run")
 	cluster.expectRefusal("space", largeID, "--repository", source.Repository, "--replace")
 	cluster.expectKeys(liveValue)
+	if log, _ := os.ReadFile(node.LogPath); bytes.Contains(log, []byte("free disk space crossed the reserve")) {
+		t.Error("staging has reached the reserve, at which live writes are refused")
+	}
 	clustertest.WaitUntil(t, func() error {
 		var usage syscall.Statfs_t
 		err := syscall.Statfs(fmt.Sprintf("/proc/%d/root%s", node.ProcessID(), node.DataDirectory), &usage)

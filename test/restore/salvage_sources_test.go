@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,4 +49,19 @@ func TestShardRecoveryIsRefusedDuringARestore(t *testing.T) {
 	cluster.MustRunAdmin("restore", "cancel")
 	cluster.MustRunAdmin("shard", "recover", "--yes")
 	cluster.expectKeys(liveValue)
+}
+
+func TestSalvageCopyNeedsTheSigningKeyOfTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := testCluster{clustertest.Start(t, devcluster.Options{ReplicaCount: 1, IsSecured: true}, "faults"), t}
+	cluster.writeKeys(snapshotValue)
+	snapshotID := cluster.MustCreateSnapshot().ID
+	for _, node := range cluster.Nodes()[:2] {
+		index := slices.Index(node.Command, "--signing-key-file")
+		node.Command = slices.Delete(node.Command, index, index+2)
+		cluster.Must(node.Restart())
+		cluster.MustBecomeHealthy()
+	}
+	cluster.Nodes()[2].Kill()
+	cluster.expectRefusal("no salvage copy is possible", snapshotID, "--replace")
 }

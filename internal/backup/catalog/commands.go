@@ -50,6 +50,7 @@ func (m *Manager) UpdateSettings(now Clock, user string, change func(*Settings))
 	if err := settings.ValidateChange(&previous); err != nil {
 		return nil, fmt.Errorf("%w: %w", err, ErrInvalid)
 	}
+	isRecorded := settings.stampChanges(&previous, now.Wall)
 	m.now, m.catalog.Settings = now, settings
 	m.markChanged()
 	if settings.Interval != previous.Interval {
@@ -58,7 +59,7 @@ func (m *Manager) UpdateSettings(now Clock, user string, change func(*Settings))
 	if settings.RecoveryWindow != previous.RecoveryWindow {
 		m.expiryTime = 0
 	}
-	if settings.Policy != previous.Policy {
+	if isRecorded {
 		m.recordPolicy(user)
 	}
 	if !slices.Equal(settings.Recipients, previous.Recipients) {
@@ -68,7 +69,7 @@ func (m *Manager) UpdateSettings(now Clock, user string, change func(*Settings))
 }
 
 func (m *Manager) recordPolicy(user string) {
-	policy, _ := json.Marshal(m.catalog.Settings.Policy) // It has only durations and counts.
+	policy, _ := json.Marshal(m.catalog.Settings.selectRecorded()) // Its times are readings of the clock.
 	m.addEvent(repository.Event{Kind: repository.EventPolicy, User: user, Policy: policy})
 }
 

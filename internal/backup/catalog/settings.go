@@ -54,6 +54,8 @@ type Settings struct {
 	SigningKeys []string `json:"signing_keys,omitempty"`
 	// UsedSigningKeys are the public keys that have signed for this cluster, which still trusts what they signed.
 	UsedSigningKeys []string `json:"used_signing_keys,omitempty"`
+	// ChangeTimes orders these settings and those that the repository has recorded.
+	ChangeTimes ChangeTimes `json:"change_times,omitzero"`
 }
 
 // NewDefaultSettings returns the settings of a new cluster: hourly snapshots, none ever deleted,

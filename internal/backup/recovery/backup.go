@@ -21,7 +21,8 @@ const sourceSeparator = "#"
 func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (backup cluster.Backup, err error) {
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
-	series, err := s.openSeries(ctx, current)
+	// Only the coordinator's plan re-forms shards. Another node lacks the catalog.
+	series, err := s.openSeries(ctx, current, s.Member.GetCoordinator() != nil)
 	if err != nil {
 		return backup, err
 	}
@@ -38,6 +39,7 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (b
 	positions, err := series.source.ReadPositions(ctx, manifest)
 	hash, _ := manifest.GetLink().Hash.MarshalText()
 	backup.ID, backup.CutTime, backup.Positions = manifest.ID+sourceSeparator+string(hash), manifest.CutStartTime, make(map[base.ShardID]cluster.LogPosition)
+	backup.PrecedesEvidence = manifest.Kind == ""
 	for _, shard := range positions {
 		backup.Positions[shard.ID] = cluster.LogPosition{Term: shard.Term, Index: shard.AppliedIndex}
 		backup.LastNodeID = max(backup.LastNodeID, shard.Node)

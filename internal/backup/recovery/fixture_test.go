@@ -179,3 +179,8 @@ func (n *testNode) Send(to base.NodeID, packet []byte) {
 }
 
 func (c *testCluster) getClusterVersion() base.ClusterVersion { return base.MaxClusterVersion }
+
+func (c *testCluster) decideAttempts(home base.GroupID, ids [][]byte) {
+	node := c.nodes[home.Shard()-1]
+	node.runInput(func() { node.core.DecideAttempts(home, ids) })
+}

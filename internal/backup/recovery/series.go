@@ -29,10 +29,9 @@ type backupSeries struct {
 func (b *backupSeries) close() { _ = b.source.Close() }
 
 // openSeries fails unless the repository has all that the cluster is known to have published.
-func (s *Service) openSeries(ctx context.Context, current *topology.Topology) (series *backupSeries, err error) {
-	// Only the coordinator's plan re-forms shards. Another node lacks the catalog.
+func (s *Service) openSeries(ctx context.Context, current *topology.Topology, hasCatalog bool) (series *backupSeries, err error) {
 	var header catalog.Header
-	if s.Member.GetCoordinator() != nil {
+	if hasCatalog {
 		if header, err = s.Snapshots.GetCatalogHeader(ctx); err != nil {
 			return nil, err
 		}
@@ -43,6 +42,9 @@ func (s *Service) openSeries(ctx context.Context, current *topology.Topology) (s
 	}
 	keys := s.Keys
 	keys.PublicKeys = slices.Concat(keys.PublicKeys, snapshot.ListTrustedKeys(&header.Settings))
+	if ownKey := keys.GetSigningPublicKey(); ownKey != nil && len(keys.PublicKeys) > 0 {
+		keys.PublicKeys = append(keys.PublicKeys, ownKey)
+	}
 	if series.source, err = repository.Open(ctx, current.RepositoryURL, keys); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -46,6 +47,7 @@ type Config struct {
 	Transport     *transport.Transport
 	Admin         *admin.Server
 	Snapshots     *snapshot.Service
+	Transactions  *txn.Service
 	Keys          repository.Options
 	Logger        *slog.Logger
 }
@@ -67,6 +69,7 @@ func Register(config Config) {
 	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.Member.RunAsCoordinator(s.finalizeReports)
+	s.Member.RunAsCoordinator(s.retrySettings)
 	PlanRoute.Handle(s.Admin, s.planRecovery)
 	SystemGroupRoute.Handle(s.Admin, s.recoverSystemGroup)
 	StartRoute.Handle(s.Admin, s.startRecovery)
@@ -96,6 +99,10 @@ func (s *Service) readShard(group base.GroupID, read func(record.Scanner) error)
 	}
 	defer pin.Close()
 	return read(pin.GetReader(group))
+}
+
+func (s *Service) decideAttempts(home base.GroupID, ids [][]byte) {
+	s.Transactions.DecideAttempts(home, ids)
 }
 
 func (s *Service) callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error) {
@@ -157,6 +164,9 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
 		}
 		planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, backup, fault.Now())
+		if backup.PrecedesEvidence && hasLossFrom(planned.RecoveryPlan, backup.CutTime) {
+			planned.UnlistedUntil = fault.Now().UTC()
+		}
 	}
 	commitIndexes := make(map[base.ShardID]uint64)
 	for node, nodeLogs := range logs {
@@ -207,6 +217,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	}
 	if err == nil {
 		err = s.search.searchAllShards(ctx, &planned.Report, planned.readers)
+	}
+	if err == nil && !request.IgnoresRepository {
+		err = s.adoptSettings(ctx, coordinator)
 	}
 	report := planned.Report
 	report.RequestID, report.User, report.StartTime, report.IsFinal = request.RequestID, admin.GetUserName(ctx), fault.Now(), len(report.Shards) == 0

@@ -41,6 +41,7 @@ type searchEnvironment interface {
 	getShardCount() int
 	getClusterVersion() base.ClusterVersion
 	readShard(group base.GroupID, read func(record.Scanner) error) error
+	decideAttempts(home base.GroupID, ids [][]byte)
 	callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error)
 	callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error)
 }
@@ -170,12 +171,24 @@ func (s *suspectSearch) searchShards(ctx context.Context, report *Report, reques
 }
 
 func (s *suspectSearch) handleSearch(ctx context.Context, request searchRequest) (total searchResult, err error) {
+	if request.IsReformed && len(request.Attempts) == 0 {
+		if err := s.decideInheritedAttempts(ctx, request); err != nil {
+			return total, err
+		}
+	}
 	for _, shard := range request.Shards {
 		var result searchResult
 		err := s.readShard(base.NewGroupID(request.Generation, shard), func(reader record.Scanner) (err error) {
 			result.Suspects, result.UnlistedUntil, err = ListSuspects(reader, shard, s.getShardCount(), request.Plan)
 			if err == nil && request.NeedsTerms {
 				err = visitAttemptTerms(reader, shard, s.getShardCount(), result.addAttemptTerm)
+			}
+			if err != nil || !hasLossFrom(request.Plan, time.Time{}) {
+				return err
+			}
+			lacksEvidence, err := hasLegacyCommit(reader, base.NewGroupID(request.Generation, shard), s.getShardCount())
+			if lacksEvidence {
+				result.UnlistedUntil = fault.Now().UTC()
 			}
 			return err
 		})

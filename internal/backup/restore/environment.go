@@ -81,6 +81,7 @@ type Snapshots interface {
 	ReleaseHold(ctx context.Context, id, reason string) error
 	ReportReadFailure(ctx context.Context, readErr error)
 	AdoptRecipients(ctx context.Context, recipients []string) error
+	CheckProtection(ctx context.Context, isEncrypted bool) error
 	GetStatus(ctx context.Context) (snapshot.Status, error)
 	GetSettings(ctx context.Context) (catalog.Settings, error)
 }

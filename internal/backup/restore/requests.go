@@ -95,6 +95,11 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	if err := plan.checkRequest(request); err != nil {
 		return Plan{}, storedPlacement{}, err
 	}
+	if (Operation{Plan: plan, Request: request}).needsSalvage() {
+		if _, err := c.selectSalvageRecipients(ctx, plan); err != nil {
+			return Plan{}, storedPlacement{}, fmt.Errorf("no salvage copy is possible (--safety-snapshot never restores without it): %w", err)
+		}
+	}
 	if plan.UnavailableShardCount > 0 {
 		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so they cannot be fenced, and only a salvage copy "+
 			"of the replaced contents is possible; make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))

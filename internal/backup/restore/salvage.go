@@ -53,9 +53,24 @@ func (c *Coordinator) salvageUntilStable(ctx context.Context, operation Operatio
 	return salvage, ctx.Err()
 }
 
+// selectSalvageRecipients returns the recipients that the cluster has after the restore. It fails if the
+// cluster's repository would refuse such a cut. The copy is a repository of its own, which would not.
+func (c *Coordinator) selectSalvageRecipients(ctx context.Context, plan Plan) ([]string, error) {
+	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
+	defer cancel()
+	settings, err := c.Snapshots.GetSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(settings.Recipients) == 0 {
+		settings.Recipients = plan.Recipients
+	}
+	return settings.Recipients, c.Snapshots.CheckProtection(ctx, len(settings.Recipients) > 0)
+}
+
 // salvageShards copies the most recent reachable replica of each replaced shard.
 func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, round int) (salvage Salvage, err error) {
-	settings, err := c.Snapshots.GetSettings(ctx)
+	recipients, err := c.selectSalvageRecipients(ctx, operation.Plan)
 	if err != nil {
 		return salvage, err
 	}
@@ -69,7 +84,7 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 	salvage.Repository = repository.JoinLocation(current.RepositoryURL, name)
 	request := SalvageRequest{
 		Repository: salvage.Repository, SnapshotID: repository.FormatID(current.ClusterID+repository.SalvageSuffix, operation.ID),
-		Generation: planned.ReplacedGeneration, Recipients: settings.Recipients,
+		Generation: planned.ReplacedGeneration, Recipients: recipients,
 	}
 	var missingShards []base.ShardID
 	sourcesByNode := map[base.NodeID][]ReplicaState{}

@@ -36,6 +36,8 @@ func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (
 	defer func() { _ = source.Close() }()
 	manifest, err = source.Resolve(ctx, request.SnapshotID, request.SourceCluster)
 	switch {
+	case errors.Is(err, repository.ErrBadSignature) && len(r.service.Keys.PublicKeys) > 0:
+		return manifest, fmt.Errorf("%w; the servers restore only what a key of their own --public-key setting has signed, so add the other cluster's key to that setting", err)
 	case errors.Is(err, repository.ErrBadSignature):
 		return manifest, fmt.Errorf("%w; this cluster signs its snapshots, so give --public-key for another cluster's key, or --allow-unsigned", err)
 	case err != nil:

@@ -19,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 const (
@@ -201,10 +202,20 @@ func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end ba
 	return visit(record.AppendKey(nil, start, record.KindHeader, nil), record.AppendHeader(nil, restored))
 }
 
+// computeUsableBytes returns the space that staging may fill, which can be negative. It leaves live writes half
+// as much again as the reserve, below which they are refused.
+func computeUsableBytes(space storage.DiskSpace) int64 {
+	return space.FreeBytes - space.ReserveBytes*3/2
+}
+
+func (j *stagingJob) lacksSpace() bool {
+	return computeUsableBytes(j.service.Engine.MeasureDiskSpace()) < 0 || j.service.Engine.IsNearlyFull()
+}
+
 // waitForSpace fails if the disk stays nearly full. The files of a restore that has just failed are
-// erased in the background, and the engine notices the free space later still.
+// erased in the background.
 func (j *stagingJob) waitForSpace(ctx context.Context) error {
-	for deadline := time.Now().Add(spaceTimeout); j.request.Generation != 0 && j.service.Engine.IsNearlyFull(); _ = syncutil.Sleep(ctx, retryDelay) {
+	for deadline := time.Now().Add(spaceTimeout); j.request.Generation != 0 && j.lacksSpace(); _ = syncutil.Sleep(ctx, retryDelay) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return cmp.Or(ctx.Err(), errNoSpace)
 		}

@@ -10,3 +10,14 @@ import (
 func (s *Service) GetCatalogHeader(ctx context.Context) (catalog.Header, error) {
 	return runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) { return c.getHeader(), nil })
 }
+
+// AdoptSettings durably applies catalog.Settings.AdoptNewer to each of recorded. It works only on the coordinator.
+func (s *Service) AdoptSettings(ctx context.Context, recorded []catalog.RecordedSettings) error {
+	return s.updateCatalog(ctx, func(manager *catalog.Manager, now catalog.Clock) ([]catalog.Action, error) {
+		return manager.UpdateSettings(now, "", func(settings *catalog.Settings) {
+			for _, next := range recorded {
+				settings.AdoptNewer(next)
+			}
+		})
+	})
+}

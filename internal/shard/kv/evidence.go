@@ -10,8 +10,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// A shard keeps at most maxEvidenceSegmentCount full segments of evidence, beside what it had at its last
-// start. At 42 transfers a second and shard, that lasts for about eight hours.
+// While all shards are available, each keeps at most maxEvidenceSegmentCount full segments of evidence, beside
+// what it had at its last start. At 42 transfers a second and shard, that lasts for about eight hours.
 const (
 	evidenceSegmentBytes    = 64 << 20
 	maxEvidenceSegmentCount = 8

@@ -26,6 +26,8 @@ type ShardState struct {
 
 	// grants has false for a refusal.
 	grants map[grantKey]bool
+	// lastGrants has the latest granted attempt of each id.
+	lastGrants map[string]Attempt
 	// clocks has the lowest Intent.ClockMillis of each key with a pending intent.
 	clocks map[string]int64
 }
@@ -48,9 +50,12 @@ func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
 		return err
 	}
 	if s.grants == nil {
-		s.grants, s.clocks = map[grantKey]bool{}, map[string]int64{}
+		s.grants, s.lastGrants, s.clocks = map[grantKey]bool{}, map[string]Attempt{}, map[string]int64{}
 	}
 	s.grants[grantKey{base.ComputeSlot(intent.ID), intent.Attempt}] = intent.State.IsGrant()
+	if intent.State.IsGrant() && s.lastGrants[string(intent.ID)].Compare(intent.Attempt) < 0 {
+		s.lastGrants[string(intent.ID)] = intent.Attempt
+	}
 	if intent.State == VotePending {
 		s.Intents = append(s.Intents, intent)
 		for index := range intent.Effects {
@@ -75,8 +80,8 @@ func (s *ShardState) GetClockMillis(key []byte) int64 {
 }
 
 // IsIntentCommitted is the recovery rule: an attempt is committed if and only if the record of its
-// id says so, or that record is staged for it and every participant has granted it. A vote that an
-// incomplete shard lacks counts as a grant, because the attempt may have been acknowledged.
+// id says so, or that record is staged for it and every participant has granted it. A vote or a staged
+// record that an incomplete shard lacks counts as present, because the attempt may have been acknowledged.
 func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	homeSlot := base.ComputeSlot(intent.ID)
 	home, err := cut.GetShardState(homeSlot)
@@ -84,17 +89,26 @@ func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 		return false, err
 	}
 	data, _, err := home.Header.FindTransaction(cut, nil, intent.ID)
-	if err != nil || data == nil {
-		return false, err
+	var transaction Transaction
+	if data != nil {
+		transaction, err = DecodeTransaction(data)
 	}
-	transaction, err := DecodeTransaction(data)
 	if err != nil {
 		return false, err
+	}
+	if home.isIncomplete() && !transaction.IsFinal() && transaction.Attempt.Compare(intent.Attempt) < 0 {
+		return isLastAttempt(cut, intent)
 	}
 	if transaction.IsStaged(intent.Attempt) {
 		return hasAllGrants(cut, homeSlot, &transaction)
 	}
 	return IsCommitted(intent, &transaction), nil
+}
+
+// isLastAttempt reports whether the shard of intent has no later grant for its id, which would show that intent was aborted.
+func isLastAttempt(cut Cut, intent *Intent) (bool, error) {
+	state, err := cut.GetShardState(intent.Participant.Slot)
+	return err == nil && state.lastGrants[string(intent.ID)].Compare(intent.Attempt) <= 0, err
 }
 
 func hasAllGrants(cut Cut, homeSlot base.Slot, staged *Transaction) (bool, error) {

@@ -32,14 +32,15 @@ func TestStagedAttemptIsCommittedByAllOfItsGrants(t *testing.T) {
 		{OutcomeCommitted, noVote, false, true},
 		{OutcomeFailed, VotePending, false, false},
 		{0, VotePending, false, false},
-		{0, noVote, true, false},
+		{0, noVote, true, true},
+		{OutcomeFailed, noVote, true, false},
 		{OutcomeStaged, noVote, true, true},
 		{OutcomeStaged, VoteRefused, true, false},
 	} {
 		home, own, other := &ShardState{IsSalvaged: test.isSalvaged}, &ShardState{}, &ShardState{IsSalvaged: test.isSalvaged}
 		home.Header.Buckets = Buckets{OpenBucket: 9, ClosedBuckets: []ClosedBucket{{Bucket: 7}}}
 		cut := testCut{testkit.MapStore{}, map[base.Slot]*ShardState{homeSlot: home, 1: own, 2: other}}
-		intent := Intent{ID: id, Attempt: exampleAttempt, Coordinator: 1}
+		intent := Intent{ID: id, Attempt: exampleAttempt, Coordinator: 1, Participant: Participant{Slot: 1}}
 		_ = own.AddRecord(KindIntent, AppendIntent(nil, &intent))
 		if test.otherVote != noVote {
 			_ = other.AddRecord(KindIntent, AppendIntent(nil, &Intent{ID: id, Attempt: exampleAttempt, Coordinator: 1, State: test.otherVote}))
@@ -57,6 +58,20 @@ func TestStagedAttemptIsCommittedByAllOfItsGrants(t *testing.T) {
 		}
 		if actual, err := IsIntentCommitted(cut, &intent); actual != test.expected || err != nil {
 			t.Errorf("%+v: IsIntentCommitted = %t, %v", test, actual, err)
+		}
+	}
+}
+
+func TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks(t *testing.T) {
+	id, own := []byte("t"), &ShardState{IsSalvaged: true}
+	cut := testCut{testkit.MapStore{}, map[base.Slot]*ShardState{base.ComputeSlot(id): {IsSalvaged: true}, 0: own}}
+	intents := []Intent{{ID: id, Attempt: Attempt{1, 1, 1}, Coordinator: 1}, {ID: id, Attempt: Attempt{1, 1, 2}, Coordinator: 1}}
+	for _, intent := range intents {
+		_ = own.AddRecord(KindIntent, AppendIntent(nil, &intent))
+	}
+	for index, expected := range []bool{false, true} {
+		if actual, err := IsIntentCommitted(cut, &intents[index]); actual != expected || err != nil {
+			t.Errorf("attempt %d: IsIntentCommitted = %t, %v, expected %t", index+1, actual, err, expected)
 		}
 	}
 }

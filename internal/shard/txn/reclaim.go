@@ -31,6 +31,7 @@ const (
 // A record must outlive the votes on its attempt: a participant that has lost an outcome from memory
 // may stay unavailable for longer than the retention, and would then find its intent aborted. So a
 // retirement waits until every shard has released all votes that it had when the retirement was due.
+// That also keeps all evidence while a shard is unavailable, because its recovery needs the oldest.
 type reclaimer struct {
 	*network
 	retention                   time.Duration
@@ -101,10 +102,6 @@ func (r *reclaimer) visitShards() {
 		if state.Header.IsFenced {
 			continue
 		}
-		if state.Excess != nil {
-			// It waits for no other shard, because an unavailable one is what lets evidence accumulate.
-			r.Propose(group, state.Excess.Encode(), true, ignoreResult)
-		}
 		if retirement, isDue := r.findRetirement(replica, shard, &state); isDue && (len(due) == 0 || due[0].group.Generation() == group.Generation()) {
 			due = append(due, dueRetirement{group, retirement})
 		}
@@ -155,6 +152,9 @@ func (r *reclaimer) findRetirement(replica *kv.Replica, shard *reclaimedShard, s
 		} else {
 			r.markEvidenceEnd(replica, shard)
 		}
+	}
+	if state.Excess != nil && state.Excess.EvidenceStartSequence > retirement.EvidenceStartSequence {
+		retirement, isDue = *state.Excess, true
 	}
 	retirement.ClosedByMillis = header.Retention.NowMillis - r.retention.Milliseconds()
 	return retirement, isDue || (len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis <= retirement.ClosedByMillis)

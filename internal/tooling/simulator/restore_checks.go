@@ -238,11 +238,6 @@ func (w *restoreWorkload) checkSalvageCopy(description string, generation base.G
 		return
 	}
 	history, values := w.generations[generation], w.ledger.resolveCut(shards, true)
-	for _, written := range history.writes {
-		if len(written.keys) > 1 && written.ackTime != never && slices.Contains(history.lostShards, w.findShard(written.keys[0])) {
-			values[written.keys[1]] = record.Value{Data: []byte(written.keys[1])}
-		}
-	}
 	for shard := base.ShardID(1); int(shard) <= w.shardCount; shard++ {
 		if !slices.Contains(history.lostShards, shard) {
 			w.checkShard(description, base.NewGroupID(generation, shard), values, never)

@@ -167,3 +167,6 @@ func (n restoreNode) PublishSalvage(ctx context.Context, location string, _ prod
 	n.salvageCopies[location] = shards
 	return nil
 }
+
+// CheckProtection refuses nothing, because the simulated repository is neither encrypted nor signed.
+func (restoreNode) CheckProtection(context.Context, bool) error { return nil }

@@ -1,0 +1,69 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+// retrySettings runs until adoptSettings has succeeded. The cluster takes no cut meanwhile.
+func (s *Service) retrySettings(ctx context.Context, coordinator *cluster.Coordinator) {
+	for delay := pollInterval; ; delay = min(2*delay, 5*time.Second) {
+		err := s.adoptSettings(ctx, coordinator)
+		if err == nil || syncutil.Sleep(ctx, delay) != nil {
+			return
+		}
+		s.Logger.Warn("taking no cut until the re-formed system group has read the keys and the retention in the repository; "+
+			"if the signing key was changed, give it to `stillpoint snapshot settings --allowed-signer`", "error", err)
+	}
+}
+
+// adoptSettings gives a re-formed system group the changes of keys, schedule and retention that it has missed.
+func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator) error {
+	if !coordinator.MayLackSettings() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
+	defer cancel()
+	recorded, err := s.readSettings(ctx, coordinator)
+	if errors.Is(err, base.ErrCorrupt) {
+		s.Logger.Error("the settings in the repository are damaged, so check `stillpoint snapshot settings`", "error", err)
+		err = nil
+	}
+	if err == nil {
+		err = s.Snapshots.AdoptSettings(ctx, recorded)
+	}
+	if err != nil {
+		return err
+	}
+	return coordinator.MarkSettingsAsAdopted()
+}
+
+func (s *Service) readSettings(ctx context.Context, coordinator *cluster.Coordinator) ([]catalog.RecordedSettings, error) {
+	series, err := s.openSeries(ctx, coordinator.GetTopology(), true)
+	if err != nil {
+		return nil, err
+	}
+	defer series.close()
+	history, err := series.source.ReadHistory(ctx, series.id)
+	var ofEvent, ofCut catalog.RecordedSettings
+	for _, event := range history.Events {
+		if err == nil && event.Kind == repository.EventPolicy {
+			ofEvent = catalog.RecordedSettings{}
+			err = json.Unmarshal(event.Policy, &ofEvent)
+		}
+	}
+	// Release 0.2.0 records a change of recipients only in the cuts that follow it.
+	header, headerErr := s.Snapshots.GetCatalogHeader(ctx)
+	if cut := series.head.Manifest; cut != nil && cut.ID != header.Head.Cut.ID && (header.Decision == nil || cut.ID != header.Decision.Cut.ID) {
+		ofCut.Recipients, ofCut.ChangeTimes.Recipients = cut.Recipients, cut.CutStartTime
+	}
+	return []catalog.RecordedSettings{ofEvent, ofCut}, errors.Join(err, headerErr)
+}

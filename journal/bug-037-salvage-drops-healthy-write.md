@@ -1,0 +1,14 @@
+# The salvage copy lacked writes of healthy shards
+
+**Found by** an independent model that tested restores, shard recovery and membership.
+
+**Symptom.** The last acknowledged transactions were missing from shards with a majority if their ids belonged to a lost shard.
+
+**Cause.** They were pending intents, and the survivor of the home lacked the staged record, which the reader took for an abort.
+
+**Fix.** A record that an incomplete home lacks counts as committed, as a missing vote already did, unless the shard has granted a later
+attempt of the id. The fix is in the reader, so it covers existing copies. A transaction that was running at the loss can so appear in the
+copy, and a transfer can be incomplete there, as documented.
+
+**Test.** `TestStagedAttemptIsCommittedByAllOfItsGrants`, `TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks`, and the
+simulator, whose `checkSalvageCopy` no longer fills those keys in.

@@ -18,6 +18,13 @@ func isOfCluster(id, clusterID string) bool {
 	return id == clusterID || strings.HasPrefix(id, clusterID+"0") && len(id) == len(NewForkID(clusterID, 0))
 }
 
+// areOfSameCluster reports whether one cluster, or its copies, wrote both series. Every later series extends
+// the id of the cluster, and not that of the series before it.
+func areOfSameCluster(firstID, secondID string) bool {
+	originalID := firstID[:max(len(firstID)-len(NewForkID("", 0)), 0)]
+	return isOfCluster(secondID, firstID) || originalID != "" && isOfCluster(firstID, originalID) && isOfCluster(secondID, originalID)
+}
+
 // ListClusters returns the sorted ids of the clusters that have written to the repository. If sourceCluster
 // is not empty, it returns that one and the ids under which it continued, and fails if there is none.
 func (r *Repository) ListClusters(ctx context.Context, sourceCluster string) ([]string, error) {
@@ -123,15 +130,12 @@ func (r *Repository) ReadRecoveryWindow(ctx context.Context, sourceCluster strin
 
 // ListSuccessors returns the ids under which the cluster has continued since it started the series clusterID.
 func (r *Repository) ListSuccessors(ctx context.Context, clusterID string) ([]string, error) {
-	// Every later series extends the id of the cluster, and not that of the series before it.
-	originalID := clusterID[:max(len(clusterID)-len(NewForkID("", 0)), 0)]
 	ids, err := r.listClusters(ctx, nil, "")
 	return slices.DeleteFunc(ids, func(id string) bool {
 		if isOfCluster(id, clusterID) {
 			return id == clusterID
 		}
-		isSibling := originalID != "" && id != originalID && isOfCluster(clusterID, originalID) && isOfCluster(id, originalID)
-		return !isSibling || r.hasStartedBefore(ctx, id, clusterID)
+		return !areOfSameCluster(id, clusterID) || isOfCluster(clusterID, id) || r.hasStartedBefore(ctx, id, clusterID)
 	}), err
 }
 

@@ -37,3 +37,12 @@ func TestOneUnreadableObjectIsDamageAndAnUnreadableRepositoryIsNot(t *testing.T)
 		}
 	}
 }
+
+func TestDamagedPointCoversNoTime(t *testing.T) {
+	c, _ := newMapCluster(t)
+	intact, damaged := c.publishCut(KindPoint), c.publishCut(KindPoint)
+	c.publish(Change{Events: []Event{{Kind: EventPointDamage, Gaps: []Gap{{From: intact.CutTime}}}}})
+	if coveredTime := c.head.LimitToIntactPoints(damaged.CutTime); !coveredTime.Equal(intact.CutTime) {
+		t.Errorf("covered time = %v, expected %v", coveredTime, intact.CutTime)
+	}
+}

@@ -1,9 +1,11 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -149,6 +151,17 @@ func CheckPointIntact(point Manifest, damaged []Gap) error {
 		return fmt.Errorf("the scrub has found the recovery point %s damaged; see `stillpoint snapshot window`: %w", point.ID, base.ErrCorrupt)
 	}
 	return nil
+}
+
+// LimitToIntactPoints returns coveredTime, unless the newest recovery points are damaged. It then returns the cut
+// time of the last intact one, or if there is none, of the oldest.
+func (s Statement) LimitToIntactPoints(coveredTime time.Time) time.Time {
+	for _, gap := range s.SelectUnexpired(s.DamagedPoints) {
+		if gap.To.IsZero() {
+			return cmp.Or(gap.From, s.Runs[0].First.CutTime)
+		}
+	}
+	return coveredTime
 }
 
 func selectOverlapping(gaps []Gap, runs []Run) []Gap {

@@ -80,7 +80,7 @@ func (r *Repository) VerifyPeriod(ctx context.Context, period Period) (PeriodRep
 		return PeriodReport{}, err
 	}
 	end := roundUp(period.To, period.Interval)
-	manifests := slices.DeleteFunc(listing.Manifests, func(manifest Manifest) bool {
+	manifests := slices.DeleteFunc(slices.Clone(listing.Manifests), func(manifest Manifest) bool {
 		return getClusterID(manifest.ID) != period.ClusterID || manifest.CutTime.Before(period.From) || !manifest.CutTime.Before(end)
 	})
 	verifier := pieceVerifier{repository: r.WithReaderCaches(verifierCacheBytes)}
@@ -97,7 +97,7 @@ func (r *Repository) VerifyPeriod(ctx context.Context, period Period) (PeriodRep
 		report.Snapshots = append(report.Snapshots, result)
 	}
 	report.ReadBytes = verifier.readBytes
-	report.findGaps(period, history.Events)
+	report.findGaps(period, history.Events, listing.Manifests)
 	return report, nil
 }
 
@@ -110,8 +110,14 @@ func roundDown(instant time.Time, interval time.Duration) time.Time {
 	return instant.Add(-time.Duration(instant.UnixNano() % int64(interval))).UTC()
 }
 
-func (p *PeriodReport) findGaps(period Period, events []Event) {
+func (p *PeriodReport) findGaps(period Period, events []Event, listed []Manifest) {
 	isCovered, reasons := make(map[time.Time]bool), make(map[time.Time]string)
+	// Another series covers no interval, because a copy of the cluster may have written it.
+	for _, manifest := range listed {
+		if id := getClusterID(manifest.ID); id != period.ClusterID && areOfSameCluster(id, period.ClusterID) {
+			reasons[roundDown(manifest.CutTime, period.Interval)] = fmt.Sprintf("the cluster, or a copy of it, has snapshots in another series; verify them with --source-cluster %s", id)
+		}
+	}
 	cutTimes := make(map[string]time.Time)
 	for _, event := range events {
 		id, reason := event.Snapshot.ID, "is missing"

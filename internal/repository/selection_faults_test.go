@@ -156,3 +156,14 @@ func TestUnmountDuringAPublicationStoresNothingInTheMountPoint(t *testing.T) {
 		t.Errorf("the publication returns %v and stores %v in the mount point, expected an error and nothing", err, entries)
 	}
 }
+
+func TestGapOfAPeriodNamesTheSeriesThatHasItsSnapshots(t *testing.T) {
+	target, laterID := New(newMapDriver(), Options{}), NewForkID("c", 1)
+	publishSeries(t, target, "c", 0)
+	publishSeries(t, target, laterID, 1, 2)
+	from := firstCutTime.Truncate(time.Hour)
+	report, err := target.VerifyPeriod(t.Context(), Period{ClusterID: "c", From: from, To: maxTime, Now: from.Add(3 * time.Hour), Interval: time.Hour})
+	if err != nil || len(report.Gaps) != 1 || !strings.Contains(report.Gaps[0].Reason, laterID) {
+		t.Errorf("gaps = %v with error %v, expected one that names %s", report.Gaps, err, laterID)
+	}
+}

@@ -68,7 +68,7 @@ func TestScrubDoesNotFailAHeldPointBeforeItIsPublished(t *testing.T) {
 	c.writeKeys(0, 100, "value")
 	selector := c.waitForPoint()
 	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: "repository.write", Action: fault.ActionFail})
-	_, _ = c.RunAdmin(t.Context(), "snapshot", "hold", selector) // It is recorded and cannot be published.
+	c.expectCommandError(1, "the repository has not recorded it", "snapshot", "hold", selector)
 	c.MustRunAdmin("snapshot", "scrub")
 	if status := c.getSnapshotStatus(); status.SnapshotCount != 1 || status.DamagedCount != 0 {
 		t.Errorf("status = %+v, expected one intact snapshot", status)

@@ -52,9 +52,12 @@ type run struct {
 	// adopted holds the merges that ended before the barrier, so that none ends after its shard's mark.
 	adopted []*mergeJob
 	// afterIndexes and exported hold the start and the result of the export of shard i+1 at index i.
-	afterIndexes []uint64
-	exported     []repository.Shard
-	cut          *repository.Cut
+	afterIndexes   []uint64
+	exported       []repository.Shard
+	sizeDeviations []int64
+	cut            *repository.Cut
+	// isCutDuringRestore is read when the cut is validated, because the export can take hours.
+	isCutDuringRestore bool
 }
 
 func (m *Manager) getAttempt() *Attempt {
@@ -187,6 +190,7 @@ func (m *Manager) handleBarrierResult(sends []barrier.Send) {
 		m.finishExport()
 	case status.GetPhase() == barrier.PhaseExport && attempt.Phase != barrier.PhaseExport:
 		m.describeProgress(m.now, attempt)
+		m.isCutDuringRestore = m.config.GetCluster().IsReplacing
 		m.blames = nil
 		if m.point == nil {
 			m.markChanged() // A successor can then report the barrier time. The export does not wait for this write.
@@ -196,7 +200,6 @@ func (m *Manager) handleBarrierResult(sends []barrier.Send) {
 
 // finishExport turns the members' pieces into a cut, unless it ends the attempt.
 func (m *Manager) finishExport() {
-	isReplaced := m.cluster.IsReplacing
 	m.refreshCluster()
 	if m.step == stepIdle || m.failIfRecovering() {
 		return
@@ -220,21 +223,22 @@ func (m *Manager) finishExport() {
 	hasChanges := slices.ContainsFunc(shards, func(shard repository.Shard) bool {
 		return len(shard.Pieces) > 0 || shard.AfterIndex < m.catalog.DecidedIndexes[shard.ID-1] // An emptied shard drops its chain.
 	})
-	m.cut = m.describeCut(shards, isReplaced || m.cluster.IsReplacing, hasChanges)
+	m.cut = m.describeCut(shards, m.isCutDuringRestore && m.cluster.IsReplacing, hasChanges)
 	if m.point != nil && !hasChanges && len(m.adopted) == 0 && !m.isIdlePointDue() {
 		m.coverWindow(m.point.CutTime)
 		m.endRun(m.point)
 	}
 }
 
-func (m *Manager) decodeExports(pieces []barrier.Piece) (_ []repository.Shard, err error) {
-	m.exported = make([]repository.Shard, len(pieces))
+func (m *Manager) decodeExports(pieces []barrier.Piece) ([]repository.Shard, error) {
+	m.exported, m.sizeDeviations = make([]repository.Shard, len(pieces)), make([]int64, len(pieces))
 	termEnds := make([][]base.TermEnd, len(pieces))
 	for index, piece := range pieces {
-		m.exported[index], termEnds[index], err = decodeExport(piece.Descriptor)
+		result, ends, err := decodeExport(piece.Descriptor)
 		if err != nil {
 			return nil, err
 		}
+		m.exported[index], m.sizeDeviations[index], termEnds[index] = result.Shard, result.SizeDeviation, ends
 	}
 	if err := m.checkChainHistories(termEnds); err != nil {
 		return nil, err
@@ -270,6 +274,9 @@ func (m *Manager) decideCut(decision *Decision) {
 	m.recordChainTerms()
 	m.closeUpload(attempt.ID)
 	c.Window.IsOutdated = (!m.cut.IsRecoveryPoint || manifest.IsReplaced) && (c.hasChain() || !c.Window.LatestTime.IsZero())
+	if manifest.IsReplaced {
+		m.addReplacedCut(attempt)
+	}
 	if m.cut.IsRecoveryPoint {
 		decision.PointTime = attempt.CutTime
 	}

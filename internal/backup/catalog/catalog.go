@@ -92,6 +92,9 @@ type Header struct {
 	// gone. Reclaimed lists the most recent ones after that.
 	Garbage   []string `json:"garbage_uploads,omitempty"`
 	Reclaimed []string `json:"reclaimed_uploads,omitempty"`
+	// ReplacedCuts has the cuts of the running restore, and ReinstatedCuts those of the restores that have failed. Both are read-only.
+	ReplacedCuts   ReplacedCuts              `json:"replaced_cuts,omitzero"`
+	ReinstatedCuts repository.ReinstatedCuts `json:"reinstated_cuts,omitempty"`
 	// Deletions lists the snapshots whose deletion is decided and not finished.
 	Deletions []Deletion `json:"deleted_snapshots,omitempty"`
 	// NeedsCollection is set while the repository may hold objects that nothing refers to.
@@ -315,7 +318,8 @@ func (c *Catalog) findSnapshotIndex(id string) int {
 // FindLatest returns the snapshot that "latest" stands for.
 func (c *Catalog) FindLatest() (Snapshot, bool) {
 	for _, snapshot := range slices.Backward(c.Snapshots) {
-		if !snapshot.IsDamaged && !snapshot.IsReplaced {
+		isReinstated := snapshot.Kind != repository.KindSafety && c.ReinstatedCuts.HasNumber(snapshot.Number)
+		if !snapshot.IsDamaged && (!snapshot.IsReplaced || isReinstated) {
 			return snapshot, true
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	DefaultMergeInterval = 15 * time.Minute
 	maxUnmergedCount     = 200
 	// A shard gets a new base at a point between half and all of each of these limits. The age bounds
-	// how long new cuts depend on a pack that holds a deleted value.
+	// how long new cuts depend on a pack that holds a deleted value. Shards share packs, so it applies to idle ones too.
 	maxBaseAge    = 7 * 24 * time.Hour
 	maxMergeCount = 700
 	// A shard is measured when its chain may exceed a multiple of its live bytes, drawn from
@@ -25,6 +26,9 @@ const (
 	rebaseRatio, minChainRatio, maxChainRatio = 1.6, 1.7, 1.95
 	// Up to maxShortChainBytes, the next attempt writes that base, which saves the requests of a merge.
 	maxShortChainBytes = 128 << 10
+	// measuredBytesPerSecond and minMeasureInterval limit the measurements that only mayHaveLostLargeRecords calls for.
+	measuredBytesPerSecond = 1 << 20
+	minMeasureInterval     = 30 * time.Second
 )
 
 // Chain summarizes the pieces of one shard, except those that attempts added since its last merge.
@@ -43,6 +47,10 @@ type Chain struct {
 	// LiveBytes is a low estimate of the shard's size, and RecordBytes the mean size of its records.
 	LiveBytes   int64 `json:"live_bytes,omitempty"`
 	RecordBytes int64 `json:"record_bytes,omitempty"`
+	// SizeDeviation is that of export.Result at MeasureTime. Merges have had ChangedCount records since.
+	SizeDeviation int64 `json:"size_deviation,omitempty"`
+	MeasureTime   int64 `json:"measure_time,omitempty"`
+	ChangedCount  int64 `json:"changed_count,omitempty"`
 }
 
 // pieceTotals sums pieces. Its record count includes tombstones.
@@ -75,6 +83,10 @@ func (c *Chain) addMerge(result *export.Result, mergeIndex uint64, now time.Time
 	if result.LiveRecordCount > 0 {
 		c.LiveBytes, c.RecordBytes = result.LiveBytes, result.LiveBytes/result.LiveRecordCount
 	}
+	c.ChangedCount += totals.recordCount
+	if result.AfterIndex == 0 || result.LiveRecordCount > 0 {
+		c.SizeDeviation, c.MeasureTime, c.ChangedCount = result.SizeDeviation, now.Unix(), 0
+	}
 	c.MergeIndex, c.MergeTime, c.Bytes = mergeIndex, now.Unix(), c.Bytes+totals.bytes
 }
 
@@ -90,11 +102,20 @@ func (c *Chain) mayBeTooLarge(shard base.ShardID, unmerged pieceTotals) bool {
 	return float64(c.Bytes+unmerged.bytes) > ratio*float64(c.estimateLiveBytes(unmerged))
 }
 
+// mayHaveLostLargeRecords is mayBeTooLarge if the changed records were the largest ones. Any k records exceed
+// k of the mean size by at most SizeDeviation times the root of k.
+func (c *Chain) mayHaveLostLargeRecords(shard base.ShardID, unmerged pieceTotals, now time.Time) bool {
+	worst := *c
+	worst.LiveBytes -= int64(float64(c.SizeDeviation) * math.Sqrt(float64(c.ChangedCount+unmerged.recordCount)))
+	interval := max(time.Duration(c.Bytes/measuredBytesPerSecond)*time.Second, minMeasureInterval)
+	return worst.mayBeTooLarge(shard, unmerged) && now.Sub(time.Unix(c.MeasureTime, 0)).Abs() >= interval
+}
+
 // planMerge returns what a merge of the shard at index would upload. The merge is due when urgency reaches 1.
 func (m *Manager) planMerge(index int) (planned export.Range, urgency float64) {
 	chain, unmerged, decidedIndex := &m.catalog.Chains[index], m.shards[index].unmerged, m.catalog.DecidedIndexes[index]
 	planned = export.Range{Shard: base.ShardID(index + 1), AfterIndex: chain.MergeIndex, MinIndex: max(decidedIndex, 1), MinTerm: chain.Epoch}
-	if decidedIndex == 0 || unmerged.pieceCount+chain.MergeCount == 0 {
+	if decidedIndex == 0 {
 		return planned, 0
 	}
 	jitter, chainBytes := chain.computeJitter(planned.Shard), chain.Bytes+unmerged.bytes
@@ -103,7 +124,9 @@ func (m *Manager) planMerge(index int) (planned export.Range, urgency float64) {
 	case max(float64(baseAge)/float64(maxBaseAge), float64(chain.MergeCount)/maxMergeCount) >= (1+jitter)/2:
 		planned.AfterIndex = 0
 		return planned, 1
-	case chainBytes > maxShortChainBytes && chain.mayBeTooLarge(planned.Shard, unmerged):
+	case unmerged.pieceCount+chain.MergeCount == 0:
+		return planned, 0
+	case chainBytes > maxShortChainBytes && (chain.mayBeTooLarge(planned.Shard, unmerged) || chain.mayHaveLostLargeRecords(planned.Shard, unmerged, m.now.Wall)):
 		planned.MaxBaseBytes = int64(float64(chainBytes) / rebaseRatio)
 		return planned, 1
 	case unmerged.pieceCount == 0:
@@ -235,7 +258,7 @@ func (m *Manager) extendChains() (uploadedBytes int64) {
 			m.shards[index].unmerged.addPieces(shard.Pieces)
 		case len(shard.Pieces) > 0:
 			c.DecidedIndexes[index], m.shards[index].unmerged = shard.AppliedIndex, pieceTotals{}
-			c.Chains[index].addMerge(&export.Result{Shard: shard}, shard.AppliedIndex, m.now.Wall)
+			c.Chains[index].addMerge(&export.Result{Shard: shard, SizeDeviation: m.sizeDeviations[index]}, shard.AppliedIndex, m.now.Wall)
 		case isBase(shard):
 			// A shard without records needs no chain, and no merge may continue the one that it had.
 			c.DecidedIndexes[index], m.shards[index].unmerged = 0, pieceTotals{}

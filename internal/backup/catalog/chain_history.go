@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lirawell/stillpoint/internal/backup/export"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -21,32 +22,33 @@ const (
 	earlierTermCount = 4
 )
 
-// EncodeExport returns the barrier.Piece.Descriptor of shard. termEnds describes the log of its leader.
-func (p *UploadPlan) EncodeExport(shard repository.Shard, termEnds []base.TermEnd) []byte {
+// EncodeExport returns the barrier.Piece.Descriptor of result. termEnds describes the log of its leader.
+func (p *UploadPlan) EncodeExport(result export.Result, termEnds []base.TermEnd) []byte {
 	if !p.NeedsTermEnds {
-		return repository.EncodeDescriptor(shard)
+		return repository.EncodeDescriptor(result.Shard)
 	}
-	start := sort.Search(len(termEnds), func(index int) bool { return termEnds[index].Index >= shard.AfterIndex })
+	start := sort.Search(len(termEnds), func(index int) bool { return termEnds[index].Index >= result.AfterIndex })
 	termEnds = termEnds[max(start-earlierTermCount, 0):]
-	descriptor := base.AppendUvarints([]byte{termEndsMarker}, uint64(len(termEnds)))
+	descriptor := base.AppendUvarints([]byte{termEndsMarker}, uint64(result.SizeDeviation), uint64(len(termEnds)))
 	for _, end := range termEnds {
 		descriptor = base.AppendUvarints(descriptor, end.Term, end.Index)
 	}
-	return append(descriptor, repository.EncodeDescriptor(shard)...)
+	return append(descriptor, repository.EncodeDescriptor(result.Shard)...)
 }
 
 // decodeExport adds the shard's own position to termEnds, which is nil for a member of release 0.2.0.
-func decodeExport(descriptor []byte) (shard repository.Shard, termEnds []base.TermEnd, err error) {
+func decodeExport(descriptor []byte) (result export.Result, termEnds []base.TermEnd, err error) {
 	if len(descriptor) == 0 || descriptor[0] != termEndsMarker {
-		shard, err = repository.DecodeDescriptor(descriptor)
-		return shard, nil, err
+		result.Shard, err = repository.DecodeDescriptor(descriptor)
+		return result, nil, err
 	}
 	decoder := base.NewDecoder(descriptor[1:])
+	result.SizeDeviation = int64(decoder.ReadUvarint())
 	for range decoder.ReadCount() {
 		termEnds = append(termEnds, base.TermEnd{Term: decoder.ReadUvarint(), Index: decoder.ReadUvarint()})
 	}
-	shard, err = repository.DecodeDescriptor(decoder.ReadRest())
-	return shard, append(termEnds, base.TermEnd{Term: shard.Term, Index: shard.AppliedIndex}), cmp.Or(decoder.Err(), err)
+	result.Shard, err = repository.DecodeDescriptor(decoder.ReadRest())
+	return result, append(termEnds, base.TermEnd{Term: result.Term, Index: result.AppliedIndex}), cmp.Or(decoder.Err(), err)
 }
 
 // divergedChainsError lists the indexes of the shards that need new chains, in ascending order.

@@ -40,6 +40,7 @@ type testCluster struct {
 	// earlierTerms and lostEntryCount describe the log of every shard, whose current term follows those terms.
 	earlierTerms   []base.TermEnd
 	lostEntryCount uint64
+	sizeDeviation  int64
 	// staged holds the changes that Statement.Encoded indexes, and published those of the sequence.
 	staged, published []repository.Change
 	// chains holds the published chain of shard i+1 at index i.

@@ -147,7 +147,7 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 
 // GetDeadline returns the monotonic time at which Tick must next be called.
 func (m *Manager) GetDeadline() time.Duration {
-	return min(m.getRunDeadline(), m.getSequenceDeadline(), m.planTime, m.getCleanupDeadline(), m.getScheduleDeadline())
+	return min(m.getRunDeadline(), m.getSequenceDeadline(), m.planTime, m.getCleanupDeadline(), m.getScheduleDeadline(), m.getRestoreCheckDeadline())
 }
 
 // Tick handles the timers that have expired.
@@ -249,6 +249,7 @@ func (m *Manager) advance() []Action {
 	}
 	m.advanceSchedule()
 	m.advancePoints()
+	m.advanceReplacedCuts()
 	m.advanceSequence()
 	m.advanceMerges()
 	m.advanceRun()

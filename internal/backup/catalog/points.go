@@ -28,7 +28,8 @@ type points struct {
 	pointAttemptCount int
 	lastAttemptTime   time.Duration
 	// pointFailure is why the last attempt failed, if it did.
-	pointFailure string
+	pointFailure     string
+	restoreCheckTime time.Duration
 }
 
 // GetPointFailure returns why recovery points are lagging, or "".

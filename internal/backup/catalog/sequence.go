@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,6 +31,8 @@ type Statement struct {
 	Cut repository.Link `json:"cut,omitzero"`
 	// OldestNumber is that of the statement's WindowState.
 	OldestNumber uint64 `json:"oldest_number,omitempty"`
+	// ReinstatedNumber is the last number of the statement's Header.ReinstatedCuts.
+	ReinstatedNumber uint64 `json:"reinstated_number,omitempty"`
 }
 
 // Decision is a statement that will be published, with what takes effect when it is. It is read-only.
@@ -40,6 +43,16 @@ type Decision struct {
 	PointTime        time.Time `json:"point_time,omitzero"`
 	AbandonedUploads []string  `json:"abandoned_uploads,omitempty"`
 	DeletedIDs       []string  `json:"deleted_ids,omitempty"`
+	// ClusterEvents has the statement's events for selectClusterEvents.
+	ClusterEvents []repository.Event `json:"cluster_events,omitempty"`
+}
+
+// selectClusterEvents returns the events that concern the cluster and not one series. They have taken effect before
+// they are published, so a new series inherits them.
+func selectClusterEvents(events []repository.Event) []repository.Event {
+	return slices.DeleteFunc(slices.Clone(events), func(event repository.Event) bool {
+		return event.Kind != repository.EventRestore && event.Kind != repository.EventPolicy
+	})
 }
 
 // sequence is the in-memory state of the next statement. One is written at a time: it is staged,
@@ -66,7 +79,8 @@ func (m *Manager) GetRepositoryError() error { return m.statementError }
 func (h *Header) IsPublished() bool { return h.Decision == nil && !h.needsStatement() }
 
 func (h *Header) needsStatement() bool {
-	return h.Head.Number == 0 || len(h.Events)+len(h.AbandonedUploads) > 0 || h.Window.OldestNumber > h.Head.OldestNumber
+	return h.Head.Number == 0 || len(h.Events)+len(h.AbandonedUploads) > 0 || h.Window.OldestNumber > h.Head.OldestNumber ||
+		h.ReinstatedCuts.GetLastNumber() > h.Head.ReinstatedNumber
 }
 
 func (m *Manager) addEvent(event repository.Event) {
@@ -145,7 +159,7 @@ func (m *Manager) advanceSequence() {
 
 func (m *Manager) startStaging() {
 	c := &m.catalog
-	change := repository.Change{Time: m.now.Wall, OldestNumber: c.Window.OldestNumber,
+	change := repository.Change{Time: m.now.Wall, OldestNumber: c.Window.OldestNumber, ReinstatedCuts: c.ReinstatedCuts,
 		Events:           slices.Clone(c.Events[:min(len(c.Events), maxStatementEventCount)]),
 		AbandonedUploads: slices.Clone(c.AbandonedUploads[:min(len(c.AbandonedUploads), maxStatementUploadCount)])}
 	if len(change.Events) < len(c.Events) {
@@ -213,7 +227,8 @@ func (m *Manager) failStaging(err error) {
 func (m *Manager) decide(result StageResult) {
 	c, change := &m.catalog, m.staging.Change
 	c.Settings.addUsedSigningKey(result.SigningKey)
-	decision := &Decision{Statement: Statement{c.Head.Number + 1, result.Encoded, result.Cut, change.OldestNumber}, AbandonedUploads: change.AbandonedUploads}
+	decision := &Decision{Statement: Statement{c.Head.Number + 1, result.Encoded, result.Cut, change.OldestNumber, change.ReinstatedCuts.GetLastNumber()},
+		ClusterEvents: selectClusterEvents(change.Events), AbandonedUploads: change.AbandonedUploads}
 	for _, event := range change.Events {
 		if event.Kind == repository.EventDeletion {
 			decision.DeletedIDs = append(decision.DeletedIDs, event.Snapshot.ID)
@@ -292,6 +307,7 @@ func (m *Manager) forkSeries(reason string) {
 // deletes an object of the old series.
 func (m *Manager) restartSequence(reason string) {
 	c := &m.catalog
+	events := slices.Concat(cmp.Or(c.Decision, &Decision{}).ClusterEvents, selectClusterEvents(c.Events))
 	c.Decision = nil
 	m.resetAllChains(reason)
 	m.cancelAttempt(reason)
@@ -300,7 +316,7 @@ func (m *Manager) restartSequence(reason string) {
 	}
 	c.Header = Header{LastNumber: c.LastNumber, Series: m.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, Generation: c.Generation,
 		PreviousSeries: c.PreviousSeries, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
-	c.Snapshots = nil
+	c.Snapshots, c.Events = nil, events
 	m.sequence, m.cleanup = sequence{lastTicket: m.lastTicket}, cleanup{}
 	m.recordPolicy("")
 }

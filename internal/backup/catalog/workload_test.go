@@ -34,6 +34,7 @@ func (c *testCluster) getAppliedIndex() uint64 {
 func (c *testCluster) exportRange(id string, planned export.Range) (result export.Result) {
 	w, liveBytes := c.workload, c.getLiveBytes()
 	result.Shard = repository.Shard{ID: planned.Shard, AfterIndex: planned.AfterIndex, AppliedIndex: c.getAppliedIndex(), Term: uint64(len(c.earlierTerms)) + 1}
+	result.SizeDeviation = c.sizeDeviation
 	if planned.MaxBaseBytes > 0 {
 		result.LiveBytes, result.LiveRecordCount = int64(liveBytes), int64(liveBytes/modelRecordBytes)
 		if result.LiveBytes <= planned.MaxBaseBytes {
@@ -61,7 +62,7 @@ func (c *testCluster) exportShard(action barrier.Export) barrier.Piece {
 	if byteCount := sumBytes(result.Pieces); plan.MaxBytes > 0 && byteCount > plan.MaxBytes {
 		return barrier.Piece{Shard: result.ID, Term: 1, DeferredBytes: byteCount}
 	}
-	return barrier.Piece{Shard: result.ID, Term: 1, Descriptor: plan.EncodeExport(result.Shard, c.earlierTerms)}
+	return barrier.Piece{Shard: result.ID, Term: 1, Descriptor: plan.EncodeExport(result, c.earlierTerms)}
 }
 
 func (c *testCluster) mergeShards(action Merge) (results []export.Result) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -53,6 +54,9 @@ type Result struct {
 	// LiveBytes and LiveRecordCount are set if the shard was measured.
 	LiveBytes       int64 `json:"live_bytes,omitempty"`
 	LiveRecordCount int64 `json:"live_record_count,omitempty"`
+	// SizeDeviation is the root of the summed squared differences between the records' sizes and their mean.
+	// It is set if Request.ReportsSizeDeviation is, and the whole state was read.
+	SizeDeviation int64 `json:"size_deviation,omitempty"`
 }
 
 // Request describes one node's part of an upload.
@@ -76,6 +80,8 @@ type Request struct {
 	PackBytes int64
 	// MaxBytes, unless 0, is the work after which no further range is started.
 	MaxBytes int64
+	// ReportsSizeDeviation needs base.ClusterVersion3.
+	ReportsSizeDeviation bool
 	// CheckRepository, unless nil, is called before the first pack.
 	CheckRepository func(context.Context) error
 	// OnProgress, unless nil, receives the bytes of work done since its previous call. Each worker calls it, and
@@ -185,7 +191,7 @@ func (e *exporter) exportShard(ctx context.Context, index int) (err error) {
 func (e *exporter) selectSource(ctx context.Context, pin *storage.Pin, planned Range, result *Result) (source base.Source, kind string, err error) {
 	group, kind := base.NewGroupID(e.Generation, planned.Shard), "full"
 	if planned.MaxBaseBytes > 0 {
-		err = e.wrapSource(pin.OpenState(group))(ctx, func(stored base.Record) error {
+		err = e.openState(pin, group, result)(ctx, func(stored base.Record) error {
 			result.LiveBytes += int64(len(stored.Key) + len(stored.Value))
 			result.LiveRecordCount++
 			return nil
@@ -204,7 +210,23 @@ func (e *exporter) selectSource(ctx context.Context, pin *storage.Pin, planned R
 		}
 		result.AfterIndex, kind = 0, "gap"
 	}
-	return e.wrapSource(pin.OpenState(group)), kind, nil
+	return e.openState(pin, group, result), kind, nil
+}
+
+// openState returns all records of group. Reading them sets result.SizeDeviation.
+func (e *exporter) openState(pin *storage.Pin, group base.GroupID, result *Result) base.Source {
+	return func(ctx context.Context, visit func(base.Record) error) error {
+		var count, sum, squareSum float64
+		err := e.wrapSource(pin.OpenState(group))(ctx, func(stored base.Record) error {
+			size := float64(len(stored.Key) + len(stored.Value))
+			count, sum, squareSum = count+1, sum+size, squareSum+size*size
+			return visit(stored)
+		})
+		if e.ReportsSizeDeviation {
+			result.SizeDeviation = int64(math.Sqrt(max(squareSum-sum*sum/max(count, 1), 0)))
+		}
+		return err
+	}
 }
 
 // wrapSource paces source, and leaves out the records that no backup holds. A shard's header sorts first.

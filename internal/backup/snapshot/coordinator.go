@@ -88,6 +88,8 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	reportedCoordinator.Store(c)
 	defer reportedCoordinator.CompareAndSwap(c, nil)
 	go func() { c.logFailure("cannot delete temporary files in the repository", c.deleteTemporaryFiles()) }()
+	go c.scrubSuspectedPaths()
+	go c.watchRepositoryAccess()
 	c.runScrubSchedule()
 }
 
@@ -332,7 +334,7 @@ func (c *coordinator) getStatus() Status {
 	status := Status{LatestID: latest.ID, LatestCutTime: latest.CutTime, Interval: settings.Interval, ScheduleState: stored.Schedule,
 		HoldCount: len(stored.Holds), PendingDeletionCount: len(stored.Deletions), LastScrubTime: stored.Scrub.FinishTime,
 		DamagedCount: len(listDamagedIDs(&stored, nil)), RecoveryInterval: settings.RecoveryInterval, RecoveryWindow: settings.RecoveryWindow,
-		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: stored.Window.CoveredTime, PointError: pointFailure,
+		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: head.LimitToIntactPoints(stored.Window.CoveredTime), PointError: pointFailure,
 		CatchUp: catchUp, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
 	status.SnapshotCount = len(stored.Snapshots) - status.DamagedCount
 	if len(attempts) > 0 && attempts[len(attempts)-1].CompletionTime.IsZero() {

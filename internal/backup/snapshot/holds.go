@@ -6,16 +6,22 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
+// holdPublicationTimeout includes a retry of a statement that has just failed.
+const holdPublicationTimeout = 10 * time.Second
+
 func (c *coordinator) handleAddHold(ctx context.Context, request HoldRequest) ([]catalog.Hold, error) {
 	stored, err := c.waitForSnapshotList(ctx, "")
-	if _, isKnown := stored.FindCommand(request.RequestID); isKnown || err != nil {
-		return stored.Holds, err
+	if _, isKnown := stored.FindCommand(request.RequestID); isKnown {
+		return c.waitForPublishedHolds(ctx, stored.Series)
+	} else if err != nil {
+		return nil, err
 	}
 	id, point, err := c.resolveHeldCut(ctx, &stored, request.ID)
 	if err != nil {
@@ -39,7 +45,29 @@ func (c *coordinator) handleAddHold(ctx context.Context, request HoldRequest) ([
 	if err != nil {
 		return nil, err
 	}
-	return c.waitForPublication(ctx).Holds, nil
+	return c.waitForPublishedHolds(ctx, stored.Series)
+}
+
+// waitForPublishedHolds returns the holds once the history of series has every change of them. Only that
+// protects a snapshot after the cluster has left the series, or is lost.
+func (c *coordinator) waitForPublishedHolds(ctx context.Context, series string) ([]catalog.Hold, error) {
+	ctx, cancel := context.WithTimeout(ctx, holdPublicationTimeout)
+	defer cancel()
+	var header catalog.Header
+	var repositoryErr error
+	err := c.waitUntil(ctx, func() bool {
+		header, repositoryErr = c.manager.GetHeader(), c.manager.GetRepositoryError()
+		return !slices.ContainsFunc(listUnpublishedEvents(&header), func(event repository.Event) bool {
+			return event.Kind == repository.EventHold || event.Kind == repository.EventRelease
+		})
+	})
+	switch {
+	case header.Series != series:
+		return nil, admin.Errorf(admin.ErrConflict, "the cluster has left series %s, which may lack this change; see `stillpoint repository hold --help`", series)
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, admin.Errorf(admin.ErrConflict, "the change applies in the cluster, but the repository has not recorded it; the coordinator keeps retrying, so repeat this command until it succeeds: %v", cmp.Or(repositoryErr, err))
+	}
+	return append([]catalog.Hold{}, header.Holds...), err
 }
 
 // resolveHeldCut returns the id that selector stands for, and its manifest if it is not a snapshot yet.
@@ -100,6 +128,7 @@ func listUnpublishedEvents(header *catalog.Header) []repository.Event {
 }
 
 func (c *coordinator) handleRemoveHold(ctx context.Context, request HoldRequest) ([]catalog.Hold, error) {
+	series := c.getHeader().Series
 	_, err := c.runOnce(ctx, request.RequestID, func(now catalog.Clock, _ *catalog.Command) error {
 		c.manager.RemoveUserHold(now, request.Hold, getUserName(ctx))
 		return nil
@@ -107,7 +136,7 @@ func (c *coordinator) handleRemoveHold(ctx context.Context, request HoldRequest)
 	if err != nil {
 		return nil, err
 	}
-	return append([]catalog.Hold{}, c.waitForPublication(ctx).Holds...), nil
+	return c.waitForPublishedHolds(ctx, series)
 }
 
 // getUserName is never empty.

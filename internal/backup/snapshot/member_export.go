@@ -105,7 +105,7 @@ func (m *member) runExport(ctx context.Context, action barrier.Export, pin *stor
 		if err != nil {
 			return err
 		}
-		pieces = append(pieces, barrier.Piece{Shard: result.ID, Term: result.Term, Descriptor: plan.EncodeExport(result.Shard, termEnds[group])})
+		pieces = append(pieces, barrier.Piece{Shard: result.ID, Term: result.Term, Descriptor: plan.EncodeExport(result, termEnds[group])})
 	}
 	report(pieces)
 	return injectFault(action.Attempt.IsRecoveryPoint, PointMemberPack)
@@ -152,6 +152,7 @@ func (s *Service) upload(ctx context.Context, plan catalog.UploadPlan, request e
 	}
 	request.SnapshotID, request.Recipients = plan.ID, plan.Recipients
 	request.Node, request.Engine, request.Pacer = s.member.id, s.config.Engine, s.config.Pacer
+	request.ReportsSizeDeviation = s.config.Member.GetTopology().ClusterVersion >= base.ClusterVersion3
 	request.CheckRepository = func(ctx context.Context) error {
 		err := request.Repository.CheckCluster(ctx, plan.Series)
 		if errors.Is(err, repository.ErrSequenceMissing) {

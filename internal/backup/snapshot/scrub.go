@@ -25,7 +25,6 @@ const (
 
 // runScrubSchedule returns when the term ends.
 func (c *coordinator) runScrubSchedule() {
-	go c.scrubSuspectedPaths()
 	presenceCheckTime, recheckTime := time.Now(), time.Now()
 	for c.ctx.Err() == nil {
 		interval := c.getHeader().Settings.ScrubInterval

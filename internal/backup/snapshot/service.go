@@ -77,6 +77,7 @@ func NewService(config Config) *Service {
 	handleMethod(s, floorsMethod, s.listChangeFloors)
 	handleMethod(s, scrubMethod, s.scrubPieces)
 	handleMethod(s, probeMethod, s.answerProbe)
+	handleMethod(s, checkAccessMethod, s.checkAccess)
 	s.routines.Go(s.followChangeFloors)
 	config.Member.RunAsCoordinator(s.runCoordinator)
 	return s

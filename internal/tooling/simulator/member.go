@@ -184,7 +184,7 @@ func (p *process) exportShard(action barrier.Export, index, pinCount int) {
 			if err != nil {
 				s.fail(fmt.Errorf("P2: %w", err))
 			}
-			exported.Descriptor, exported.DeferredBytes = plan.EncodeExport(result.Shard, p.core.ListTermEnds(base.NewGroupID(action.Generation, leadership.Shard))), 0
+			exported.Descriptor, exported.DeferredBytes = plan.EncodeExport(result, p.core.ListTermEnds(base.NewGroupID(action.Generation, leadership.Shard))), 0
 		}
 		m.machine.OnExportProgress(p.GetElapsed(), action.Attempt, barrier.Progress{ProcessedBytes: int64(index + 1)}, []barrier.Piece{exported})
 		p.exportShard(action, index+1, pinCount)

@@ -1,0 +1,31 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestIdleShardLeavesItsPackWithinTheMaximumAge(t *testing.T) {
+	c := newDefaultCluster(t, workloadModel{initialBytes: 100e6})
+	c.updateSettings(func(settings *Settings) { settings.RecoveryInterval, settings.Interval = Duration(time.Hour), 0 })
+	firstID := c.takeSnapshot()
+	c.runFor(maxBaseAge + 3*time.Hour)
+	for index, chain := range c.chains {
+		if chain[0].Pack.SnapshotID == firstID {
+			t.Errorf("shard %d still uses its first pack after %v", index+1, maxBaseAge)
+		}
+	}
+}
+
+func TestFewDeletionsMeasureOnlyAShardWithLargeRecords(t *testing.T) {
+	for _, sizeDeviation := range []int64{0, 12e6} {
+		c := newDefaultCluster(t, workloadModel{initialBytes: 42e6, deleteRate: modelRecordBytes})
+		c.sizeDeviation = sizeDeviation
+		c.runFor(time.Minute)
+		isMeasured := slices.ContainsFunc(listActions[Merge](c), func(merge Merge) bool { return merge.Ranges[0].MaxBaseBytes > 0 })
+		if isMeasured != (sizeDeviation > 0) {
+			t.Errorf("isMeasured = %v with a size deviation of %d", isMeasured, sizeDeviation)
+		}
+	}
+}

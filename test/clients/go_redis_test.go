@@ -25,20 +25,33 @@ func connectGoRedis(addresses []string) *redis.ClusterClient {
 		ClusterStateReloadInterval: 2 * time.Second,
 		ClusterSlots:               func(ctx context.Context) ([]redis.ClusterSlot, error) { return loadSlots(ctx, seeds) },
 	})
-	client.AddHook(noResendHook{})
+	client.AddHook(retryHook{client})
+	client.OnNewNode(func(node *redis.Client) { node.AddHook(retryHook{client}) })
 	return client
 }
 
-// noResendHook keeps go-redis from resending a whole pipeline, with its applied writes, after one error.
-type noResendHook struct{}
+type retryHook struct{ client *redis.ClusterClient }
 
 type noRetryCommand struct{ redis.Cmder }
 
 func (noRetryCommand) NoRetry() bool { return true }
 
-func (noResendHook) DialHook(next redis.DialHook) redis.DialHook          { return next }
-func (noResendHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
-func (noResendHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+func (retryHook) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+// ProcessHook fails a redirected WATCH. After its last attempt, Watch would return nil without calling its function.
+func (h retryHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, command redis.Cmder) error {
+		err := next(ctx, command)
+		if command.Name() == "watch" && redis.HasErrorPrefix(err, "MOVED") {
+			h.client.ReloadState(ctx)
+			return redis.TxFailedErr
+		}
+		return err
+	}
+}
+
+// ProcessPipelineHook keeps go-redis from resending a whole pipeline, with its applied writes, after one error.
+func (retryHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
 	return func(ctx context.Context, commands []redis.Cmder) error {
 		var wrapped []redis.Cmder
 		for _, command := range commands {

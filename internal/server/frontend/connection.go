@@ -159,7 +159,7 @@ func (c *connection) fillReader() error {
 				c.multi.recordRefusedWatch(call)
 			} else {
 				call.isWrite, call.keyUses = true, append(call.keyUses, keyUse{hash: untrackedKeysHash})
-				c.pipeline.recordLocalRefusal(call, err)
+				c.pipeline.recordLocalRefusal(call, err, false)
 			}
 			c.enqueue(call)
 			return nil
@@ -212,7 +212,7 @@ func (c *connection) enqueue(call *call) {
 		if err != nil {
 			c.server.releaseLargeTransaction(call)
 			c.server.store.Unwatch(call.request.Watches)
-			c.pipeline.recordLocalRefusal(call, err)
+			c.pipeline.recordLocalRefusal(call, err, false)
 			call.setError(err)
 		}
 	}

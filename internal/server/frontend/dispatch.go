@@ -100,7 +100,7 @@ func (c *connection) dispatch(arguments [][]byte) {
 		}
 	default:
 		if err := c.execute(call, command, arguments); err != nil {
-			c.pipeline.recordLocalRefusal(call, err)
+			c.pipeline.recordLocalRefusal(call, err, true)
 			call.setError(err)
 		}
 	}

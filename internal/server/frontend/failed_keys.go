@@ -5,14 +5,22 @@ import (
 	"maps"
 	"math"
 	"sync/atomic"
+
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // A write that was refused can be resent, and one that is undecided can still take effect. Neither
 // may then follow a command that was pipelined behind it on one of its keys. So the connection refuses
-// those writes, and behind an undecided write those reads too, if it received them before it sent the
-// failure's reply. The increments and bounds of transactions are exempt: package txn orders them.
+// those commands, if it received them before it sent the failure's reply. The increments and bounds of
+// transactions are exempt, because package txn orders them. Reads continue behind a write that was not
+// admitted, because a pause of writes or an overload must not stop them.
 
 const errEarlierWriteFailed = replyError("TRYAGAIN Not applied: an earlier pipelined write of one of its keys was refused or is undecided")
+
+// inheritedError is the refusal of a call because of an earlier failure.
+type inheritedError struct{ error }
+
+func (e inheritedError) Unwrap() error { return e.error }
 
 // The keys of a PREFIXSCAN and of a call that runs alone are not tracked. Such a call uses
 // untrackedKeysHash, which every call checks, and itself checks anyKeyHash, which every failure sets.
@@ -25,6 +33,8 @@ const (
 type failure struct {
 	// lastReadNumber is the last socket read before the reply. It is math.MaxUint64 until then.
 	lastReadNumber atomic.Uint64
+	// isLoading means that a restore was the reason, which later calls report too.
+	isLoading bool
 }
 
 func newFailure() *failure {
@@ -43,7 +53,7 @@ type failedKey struct {
 	// last is the failure that is answered last, and lastSequence is its call.
 	last                        *failure
 	firstSequence, lastSequence uint64
-	isUndecided, isCommutative  bool
+	refusesReads, isCommutative bool
 }
 
 // failedKeys is the part of a pipeline that holds the keys of its failed writes. pipeline.mutex guards it.
@@ -66,26 +76,26 @@ func (p *pipeline) getOldestReadNumber(current *call) uint64 {
 }
 
 // recordLocalRefusal records the error of a write that the reader refuses before adding it.
-func (p *pipeline) recordLocalRefusal(refused *call, err error) {
-	// After a redirect, the key's other commands are redirected too.
-	if _, isRedirect := errors.AsType[*redirectError](err); isRedirect || !refused.isWrite {
+func (p *pipeline) recordLocalRefusal(refused *call, err error, refusesReads bool) {
+	if !refused.isWrite {
 		return
 	}
 	refused.collectKeyUses()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	refused.sequence = p.lastSequence + 1
-	p.recordFailureLocked(refused, err)
+	p.recordFailureLocked(refused, err, refusesReads)
 }
 
 // recordFailureLocked records the keys of the write failed, unless err is final.
-func (p *pipeline) recordFailureLocked(failed *call, err error) {
-	if errors.Is(err, errEarlierWriteFailed) {
+func (p *pipeline) recordFailureLocked(failed *call, err error, refusesReads bool) {
+	if _, isInherited := errors.AsType[inheritedError](err); isInherited {
 		return
 	}
-	if isRefused := isRefusal(err, true); isRefused || errors.Is(translateError(err, true), errUnknown) {
+	if isRefusal(err, true) || errors.Is(translateError(err, true), errUnknown) {
 		failed.failure = newFailure()
-		p.addFailedKeys(failed, failedKey{last: failed.failure, lastSequence: failed.sequence, isUndecided: !isRefused})
+		failed.failure.isLoading = errors.Is(err, kv.ErrLoading)
+		p.addFailedKeys(failed, failedKey{last: failed.failure, lastSequence: failed.sequence, refusesReads: refusesReads})
 	}
 }
 
@@ -104,7 +114,7 @@ func (p *pipeline) addFailedKeys(failed *call, cause failedKey) {
 		added.firstSequence, added.isCommutative = failed.sequence, use.access.isCommutative()
 		if existing := keys.entries[use.hash]; existing.last.coversRead(oldestReadNumber) {
 			added.firstSequence = min(added.firstSequence, existing.firstSequence)
-			added.isUndecided, added.isCommutative = added.isUndecided || existing.isUndecided, added.isCommutative && existing.isCommutative
+			added.refusesReads, added.isCommutative = added.refusesReads || existing.refusesReads, added.isCommutative && existing.isCommutative
 			if existing.lastSequence > added.lastSequence {
 				added.last, added.lastSequence = existing.last, existing.lastSequence
 			}
@@ -117,15 +127,19 @@ func (p *pipeline) addFailedKeys(failed *call, cause failedKey) {
 	}
 }
 
-// checkFailedKeys returns errEarlierWriteFailed if next, which is about to be submitted, must be refused.
+// checkFailedKeys returns an inheritedError if next, which is about to be submitted, must be refused.
 func (p *pipeline) checkFailedKeys(next *call) error {
-	keys := &p.failedKeys
-	if !keys.isInUse.Load() {
+	if !p.failedKeys.isInUse.Load() {
 		return nil
 	}
 	next.collectKeyUses()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.checkFailedKeysLocked(next)
+}
+
+func (p *pipeline) checkFailedKeysLocked(next *call) error {
+	keys := &p.failedKeys
 	if !keys.entries[anyKeyHash].last.coversRead(p.getOldestReadNumber(next)) {
 		keys.entries, keys.pruneCount = nil, 0
 		keys.isInUse.Store(false)
@@ -144,14 +158,16 @@ func (p *pipeline) checkFailedKeys(next *call) error {
 	}
 	if next.isWrite {
 		// This refusal ends with its cause. Otherwise those of a busy key would never end.
-		cause.isUndecided = false
 		p.addFailedKeys(next, cause)
 	}
-	return errEarlierWriteFailed
+	if cause.last.isLoading {
+		return inheritedError{kv.ErrLoading}
+	}
+	return inheritedError{errEarlierWriteFailed}
 }
 
 func (k *failedKeys) findCause(next *call, use keyUse) (cause failedKey, isFound bool) {
 	cause = k.entries[use.hash]
-	conflicts := (next.isWrite || cause.isUndecided) && (!cause.isCommutative || !use.access.isCommutative())
+	conflicts := (next.isWrite || cause.refusesReads) && (!cause.isCommutative || !use.access.isCommutative())
 	return cause, conflicts && cause.last.coversRead(next.readNumber) && cause.firstSequence < next.sequence
 }

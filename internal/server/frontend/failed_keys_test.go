@@ -35,8 +35,8 @@ func TestCommandsBehindAFailedWriteOfTheirKeyAreRefused(t *testing.T) {
 	}{
 		"refused": {
 			kv.ErrConflict,
-			[]string{"SET a 1", "TXN 1 SET a 2 SET b 2", "SET b 3", "GET a", "TXN 2 GET a"},
-			[]string{"-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", `"`, "+OK"},
+			[]string{"SET a 1", "GET a", "TXN 1 SET a 2 SET b 2", "SET b 3", "GET c", "TXN 2 GET a"},
+			[]string{"-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", `""`, "-TRYAGAIN"},
 		},
 		"undecided": {
 			multiraft.ErrUnknown,

@@ -169,7 +169,9 @@ func (p *pipeline) finish(call *call, replyBytes int) {
 		replyBytes = 0
 	}
 	if err := call.getServiceError(); err != nil && call.isWrite {
-		p.recordFailureLocked(call, err)
+		p.recordFailureLocked(call, err, true)
+	} else if err == nil && !call.isWrite && call.request.IsOrdered && p.checkFailedKeysLocked(call) != nil {
+		call.setFailure(errEarlierWriteFailed) // The read had followed the failed write into the log.
 	}
 	call.isFinished = true
 	p.unfinishedCount--

@@ -7,8 +7,18 @@ class RoutedCommand extends Command {
   }
 }
 
-// ioredis would send or resend MULTI on another connection than its WATCH, where it runs unconditionally.
-class WatchingCluster extends Cluster {
+class OrderedCluster extends Cluster {
+  // ioredis would resend a failed command after the later ones of its pipeline.
+  sendCommand(command, ...args) {
+    const { redirection } = command;
+    if (!redirection) return super.sendCommand(command, ...args);
+    this.refreshSlotsCache();
+    command.redirection = undefined;
+    command.reject(redirection.error);
+    return command.promise;
+  }
+
+  // It would also send MULTI on another connection than its WATCH, where it runs unconditionally.
   #watchedNode;
 
   async watch(...keys) {
@@ -36,7 +46,7 @@ class WatchingCluster extends Cluster {
 }
 
 export async function connect(addresses) {
-  const cluster = new WatchingCluster(addresses, { slotsRefreshTimeout: 700, redisOptions: { commandTimeout: 1800 } });
+  const cluster = new OrderedCluster(addresses, { slotsRefreshTimeout: 700, redisOptions: { commandTimeout: 1800 } });
   async function send(name, ...args) {
     try {
       return await cluster.sendCommand(new RoutedCommand(name, args, { replyEncoding: "utf8" }));

@@ -1,0 +1,28 @@
+"""Sends a pipeline, two watched transactions and a transfer. The proxy of resend_test.go fails the first of each kind."""
+
+import contextlib
+import sys
+
+import redis
+from example import connect, transfer
+
+
+def set_watched_key(client: redis.RedisCluster, key: str) -> list:
+    with client.pipeline(transaction=True) as pipeline:
+        pipeline.watch(key)
+        pipeline.get(key)
+        pipeline.multi()
+        return pipeline.set(key, 1).execute()
+
+
+def main() -> None:
+    client = connect(sys.argv[1:])
+    client.pipeline().set("{a}state", "pending").set("{a}state", "paid").execute(raise_on_error=False)
+    with contextlib.suppress(redis.ConnectionError):
+        set_watched_key(client, "watched")
+    assert set_watched_key(client, "other") == ["OK"]
+    transfer(client, "pay", "payer", "payee", 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,28 @@
+//go:build external
+
+package clients
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+func runBehindRefusingProxy(t *testing.T, program string, arguments ...string) *refusingProxy {
+	proxy := startRefusingProxy(t)
+	if output, err := exec.CommandContext(clustertest.NewContext(t), program, append(arguments, proxy.address)...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", program, err, output)
+	}
+	return proxy
+}
+
+func TestRedisPyResendsOnlyTransfers(t *testing.T) {
+	runBehindRefusingProxy(t, findPython(), "-B", "python/resends.py").
+		expectValues(t, map[string]string{"{a}state": "paid", "watched": "<nil>", "payee": "1"}, "set {a}state pending", "multi", "txn pay")
+}
+
+func TestIORedisResendsOnlyTransfers(t *testing.T) {
+	runBehindRefusingProxy(t, "node", "node/resends.js").
+		expectValues(t, map[string]string{"{a}state": "paid", "watched": "<nil>", "payee": "1"}, "set {a}state pending", "multi", "txn pay")
+}

@@ -58,21 +58,21 @@ Running it again is safe. The user needs the write role.`,
 			defer func() { _ = file.Close() }()
 			input = file
 		}
-		var client *redis.ClusterClient
+		var writer *importer.Writer
 		verb := "Checked"
 		if !*isDryRun {
-			client, err = connectForImport(command.Context(), flags)
+			writer, err = connectForImport(command.Context(), flags)
 			if err != nil {
 				return err
 			}
-			defer func() { _ = client.Close() }()
+			defer func() { _ = writer.Close() }()
 			verb = "Imported"
 		}
 		display := newProgress(command)
 		describe := func(result importer.Result) string {
 			return fmt.Sprintf("%s %d records (%s; %d already expired)", verb, result.RecordCount, formatBytes(result.LogicalBytes), result.ExpiredCount)
 		}
-		result, err := importer.Import(command.Context(), client, importer.NewReader(input, timeZone),
+		result, err := importer.Import(command.Context(), writer, importer.NewReader(input, timeZone),
 			func(result importer.Result) { display.Update("%s", describe(result)) },
 			func(err error) { display.Printf("%v", err) })
 		display.Finish()
@@ -88,7 +88,7 @@ Running it again is safe. The user needs the write role.`,
 	return command
 }
 
-func connectForImport(ctx context.Context, flags *adminFlags) (*redis.ClusterClient, error) {
+func connectForImport(ctx context.Context, flags *adminFlags) (*importer.Writer, error) {
 	adminClient, err := flags.newClient()
 	if err != nil {
 		return nil, err
@@ -103,9 +103,9 @@ func connectForImport(ctx context.Context, flags *adminFlags) (*redis.ClusterCli
 	if err != nil {
 		return nil, err
 	}
-	options := &redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
+	options := redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
 	logging.Disable() // Import reports the errors that outlast its retries.
-	return redis.NewClusterClient(options), nil
+	return importer.NewWriter(options, status.ShardCount), nil
 }
 
 // listLiveClientAddresses omits the nodes that are down, whose addresses may now be another cluster's.

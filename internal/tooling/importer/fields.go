@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -69,7 +68,10 @@ func parseExpiryTime(text string, timeZone *time.Location) (int64, error) {
 		return 0, nil
 	}
 	for _, zoneLayout := range []string{"Z07:00", "Z07", "Z0700", "Z07:00:00", ""} {
-		expiry, err := time.ParseInLocation(localLayout+zoneLayout, normalized, cmp.Or(timeZone, time.UTC))
+		expiry, err := time.Parse(localLayout+zoneLayout, normalized)
+		if zoneLayout == "" && timeZone != nil {
+			expiry = resolveLocalTime(expiry, timeZone)
+		}
 		switch {
 		case err != nil:
 		case zoneLayout == "" && timeZone == nil:
@@ -81,6 +83,19 @@ func parseExpiryTime(text string, timeZone *time.Location) (int64, error) {
 		}
 	}
 	return 0, fmt.Errorf("expires_at is %.64q, expected an RFC 3339 or PostgreSQL time, such as 2030-01-31T12:00:00Z", text)
+}
+
+// resolveLocalTime returns the instant at which the clocks of timeZone show the UTC fields of wallTime.
+// As in PostgreSQL, a time that a change of offset repeats or skips is the later of its two readings.
+func resolveLocalTime(wallTime time.Time, timeZone *time.Location) time.Time {
+	readWithOffsetAt := func(instant time.Time) time.Time {
+		_, offsetSeconds := instant.In(timeZone).Zone()
+		return wallTime.Add(-time.Duration(offsetSeconds) * time.Second)
+	}
+	if after := readWithOffsetAt(wallTime.Add(24 * time.Hour)); readWithOffsetAt(after).Equal(after) {
+		return after
+	}
+	return readWithOffsetAt(wallTime.Add(-24 * time.Hour))
 }
 
 // selectBytes returns the content of the field name or name_base64.

@@ -1,23 +1,15 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"slices"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 )
 
 const (
 	maxBatchCount = 8192
 	maxBatchBytes = 8 << 20
-	// retryTimeout is how long one batch may keep failing.
-	retryTimeout = time.Minute
-	retryDelay   = 200 * time.Millisecond
 )
 
 // Result counts the records that were written. They are a prefix of the input.
@@ -61,10 +53,10 @@ func readBatch(reader *Reader, reportUnsupported func(error)) batch {
 	return result
 }
 
-// Import writes the records of reader with SET, up to the first bad one. A later record of a key
-// replaces an earlier one. With a nil client it only validates. It skips the keys that it passes
+// Import writes the records of reader, up to the first bad one. A later record of a key
+// replaces an earlier one. With a nil writer it only validates. It skips the keys that it passes
 // to reportUnsupported.
-func Import(ctx context.Context, client *redis.ClusterClient, reader *Reader, reportProgress func(Result), reportUnsupported func(error)) (result Result, err error) {
+func Import(ctx context.Context, writer *Writer, reader *Reader, reportProgress func(Result), reportUnsupported func(error)) (result Result, err error) {
 	batches := make(chan batch, 1)
 	readNext := func() { batches <- readBatch(reader, reportUnsupported) }
 	go readNext()
@@ -78,8 +70,8 @@ func Import(ctx context.Context, client *redis.ClusterClient, reader *Reader, re
 		if current.err == nil {
 			go readNext()
 		}
-		if client != nil {
-			if err := writeRecords(ctx, client, current.records); err != nil {
+		if writer != nil {
+			if err := writer.writeRecords(ctx, current.records); err != nil {
 				return result, err
 			}
 		}
@@ -94,48 +86,4 @@ func Import(ctx context.Context, client *redis.ClusterClient, reader *Reader, re
 			return result, current.err
 		}
 	}
-}
-
-// writeRecords removes each record from pending once it is acknowledged.
-func writeRecords(ctx context.Context, client *redis.ClusterClient, pending map[string]Record) error {
-	deadline := time.Now().Add(retryTimeout)
-	for {
-		pipeline, commands := client.Pipeline(), make(map[string]*redis.StatusCmd, len(pending))
-		for key, record := range pending {
-			if record.ExpiresAtMillis == 0 {
-				commands[key] = pipeline.Set(ctx, key, record.Value, 0)
-			} else {
-				commands[key] = redis.NewStatusCmd(ctx, "set", key, record.Value, "pxat", record.ExpiresAtMillis)
-				_ = pipeline.Process(ctx, commands[key]) // It only queues the command.
-			}
-		}
-		_, pipelineErr := pipeline.Exec(ctx)
-		for key, command := range commands {
-			if command.Val() == "OK" {
-				delete(pending, key)
-				continue
-			}
-			if err := cmp.Or(command.Err(), pipelineErr); !isRetryable(err) || time.Now().After(deadline) {
-				return fmt.Errorf("%v: write the key: %w", pending[key].Position, err)
-			}
-		}
-		if len(pending) == 0 {
-			return nil
-		}
-		client.ReloadState(ctx)
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// isRetryable includes connection errors and UNKNOWN, because SET is idempotent.
-func isRetryable(err error) bool {
-	if _, isReply := errors.AsType[redis.Error](err); !isReply {
-		return true
-	}
-	return slices.ContainsFunc([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNKNOWN"},
-		func(code string) bool { return redis.HasErrorPrefix(err, code) })
 }

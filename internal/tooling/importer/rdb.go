@@ -16,6 +16,9 @@ const rdbSignatureBytes = 9
 
 var rdbSignaturePattern = regexp.MustCompile(`^(REDIS\d{4}|VALKEY\d{3})$`)
 
+// transferEndPattern is the marker that ends a diskless transfer. `valkey-cli --rdb -` cannot remove it from a pipe.
+var transferEndPattern = regexp.MustCompile(`^[0-9a-f]{40}$`)
+
 // The first byte of an RDB entry is the type of a key's value, or an operation code.
 const (
 	typeString            = 0
@@ -41,6 +44,9 @@ const (
 	typeValkeyHashExpiry  = 22
 	typeRedisHashExpiry   = 24
 	typeRedisHashListpack = 25
+	typeRedisStream4      = 26
+	typeRedisStream5      = 27
+	typeRedisArray        = 28
 
 	codeSlotInfo      = 244
 	codeFunction      = 245
@@ -114,7 +120,7 @@ func (d *rdbDecoder) checkTrailer() {
 			d.fail("the RDB file has checksum %#x, expected %#x, so the records before this may be corrupt", actual, stored)
 		}
 	}
-	if byteCount, _ := io.ReadFull(d.input, make([]byte, 1)); byteCount > 0 {
+	if rest, _ := io.ReadAll(io.LimitReader(d.input, 64)); len(rest) > 0 && !transferEndPattern.Match(rest) {
 		d.fail("data follows the end of the RDB file; an append-only file cannot be imported")
 	}
 }
@@ -170,8 +176,10 @@ func (d *rdbDecoder) skipValue(valueType byte, key string) string {
 	case typeRedisHashListpack:
 		skipWord()
 		d.skipString()
-	case typeStream, typeStream2, typeStream3:
+	case typeStream, typeStream2, typeStream3, typeRedisStream4, typeRedisStream5:
 		d.skipStream(valueType)
+	case typeRedisArray:
+		d.skipArray()
 	case typeModule2:
 		d.skipModuleValue()
 	default:
@@ -187,6 +195,7 @@ var rdbTypeNames = map[byte]string{
 	typeHash: "hash", typeHashZipmap: "hash", typeHashZiplist: "hash", typeHashListpack: "hash",
 	typeValkeyHashExpiry: "hash", typeRedisHashExpiry: "hash", typeRedisHashListpack: "hash",
 	typeStream: "stream", typeStream2: "stream", typeStream3: "stream", typeModule2: "module value",
+	typeRedisStream4: "stream", typeRedisStream5: "stream", typeRedisArray: "sparse array",
 }
 
 func (d *rdbDecoder) skipDecimalScore() {
@@ -202,7 +211,7 @@ func (d *rdbDecoder) skipStream(valueType byte) {
 	switch valueType {
 	case typeStream:
 		streamLengthCount, groupLengthCount = 3, 2
-	case typeStream3:
+	case typeStream3, typeRedisStream4, typeRedisStream5:
 		consumerBytes += timeBytes
 	}
 	d.skipList(d.skipString, d.skipString)
@@ -221,7 +230,31 @@ func (d *rdbDecoder) skipStream(valueType byte) {
 		d.skipLengths(groupLengthCount)
 		d.skipList(skipPendingEntry)
 		d.skipList(skipConsumer)
+		if valueType == typeRedisStream5 {
+			d.skipList(func() { d.skipBytes(idBytes) }) // The entries that XNACK released.
+		}
 	})
+	if valueType >= typeRedisStream4 { // The limits, message ids and counters of idempotent producers.
+		d.skipLengths(2)
+		d.skipList(d.skipString, func() { d.skipList(d.skipString, func() { d.skipLengths(2) }) })
+		d.skipLengths(2)
+	}
+}
+
+func (d *rdbDecoder) skipArray() {
+	const elementInteger, elementFloat = 1, 2
+	count := d.readLength()
+	if hasInsertIndex := d.readLength() != 0; hasInsertIndex {
+		d.skipLengths(1)
+	}
+	for ; count > 0 && d.err == nil; count-- {
+		d.skipLengths(1)
+		if kind := d.readLength(); kind == elementInteger || kind == elementFloat {
+			d.skipBytes(8)
+		} else {
+			d.skipString()
+		}
+	}
 }
 
 func (d *rdbDecoder) skipModuleValue() {

@@ -41,3 +41,27 @@ func TestRDBGivesItsStringsAndNamesTheOtherKeys(t *testing.T) {
 		file[index] ^= 1
 	}
 }
+
+// Redis 8.8 wrote the file after testdata/redis-8.8-commands.txt.
+func TestRDBOfRedis8NamesItsStreamsAndArrays(t *testing.T) {
+	file, err := os.ReadFile("testdata/redis-8.8.rdb")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if records, unsupported, err := readRecords(string(file)); err != nil || len(records) != 2 || len(unsupported) != 3 {
+		t.Fatalf("records = %+v, unsupported keys = %q, %v, expected 2 and 3", records, unsupported, err)
+	}
+}
+
+func TestRDBMayEndWithOnlyTheMarkerOfATransfer(t *testing.T) {
+	file, err := os.ReadFile("testdata/valkey.rdb")
+	if err != nil {
+		t.Fatal(err)
+	}
+	marker := strings.Repeat("0f", 20)
+	for suffix, isValid := range map[string]bool{marker: true, marker + "0": false, "*1\r\n$4\r\nPING\r\n": false} {
+		if _, _, err := readRecords(string(file) + suffix); (err == nil) != isValid {
+			t.Errorf("suffix %q: error = %v, expected validity %t", suffix, err, isValid)
+		}
+	}
+}

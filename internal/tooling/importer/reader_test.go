@@ -125,3 +125,23 @@ func TestMalformedFileIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The expected times are those of PostgreSQL.
+func TestRepeatedOrSkippedLocalTimeIsItsLaterReading(t *testing.T) {
+	for _, test := range []struct{ zone, local, expected string }{
+		{"Europe/Paris", "2036-10-26 01:59:00", "2036-10-25T23:59:00Z"},
+		{"Europe/Paris", "2036-10-26 02:30:00", "2036-10-26T01:30:00Z"},
+		{"America/New_York", "2036-11-02 01:30:00", "2036-11-02T06:30:00Z"},
+		{"America/New_York", "2036-03-09 02:30:00", "2036-03-09T07:30:00Z"},
+		{"America/New_York", "2036-03-09 03:00:00", "2036-03-09T07:00:00Z"},
+	} {
+		zone, err := time.LoadLocation(test.zone)
+		if err != nil {
+			t.Fatal(err)
+		}
+		millis, err := parseExpiryTime(test.local, zone)
+		if actual := time.UnixMilli(millis).UTC().Format(time.RFC3339); err != nil || actual != test.expected {
+			t.Errorf("%s in %s = %s, %v, expected %s", test.local, test.zone, actual, err, test.expected)
+		}
+	}
+}

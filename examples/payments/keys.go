@@ -36,9 +36,10 @@ func formatExpiryBound(queue uint32, expiryTime time.Time) string {
 	return fmt.Sprintf("%s%013d:", formatExpiryKeyPrefix(queue), expiryTime.UnixMilli())
 }
 
-func formatExpiryKey(hold Authorization) string {
-	queue := crc32.ChecksumIEEE([]byte(hold.PaymentID)) % expiryQueueCount
-	return formatExpiryBound(queue, hold.Time.Add(time.Duration(hold.ValidityMillis)*time.Millisecond)) + hold.PaymentID
+// formatExpiryKey names the element of a queue that has the hold of a payment checked at checkTime.
+func formatExpiryKey(paymentID string, checkTime time.Time) string {
+	queue := crc32.ChecksumIEEE([]byte(paymentID)) % expiryQueueCount
+	return formatExpiryBound(queue, checkTime) + paymentID
 }
 
 // formatTransactionID names one step of a payment. It has no account's hash tag: a retry with

@@ -3,12 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +25,8 @@ const (
 	maxHeldAmount     = 1_000_000
 	maxValidityMillis = 30 * 24 * 3600 * 1000
 	pageSize          = 100
+	// maxTimeMillis is the latest time that has the fixed width of the keys.
+	maxTimeMillis = 9_999_999_999_999
 )
 
 // namePattern excludes braces and colons, which would change a key's slot or meaning, and the internal accounts.
@@ -82,18 +82,57 @@ func (m Movement) validate(accounts ...string) error {
 			return fmt.Errorf("%w: the name %q does not match %s", errInvalid, name, namePattern)
 		}
 	}
-	if m.Amount < 1 || m.Amount > maxAmount || m.Time.UnixMilli() < 0 {
-		return fmt.Errorf("%w: amount %d at %s, expected 1 to %d and a time", errInvalid, m.Amount, m.Time, maxAmount)
+	if _, err := m.Time.MarshalJSON(); err != nil {
+		return fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	if m.Amount < 1 || m.Amount > maxAmount || m.Time.UnixMilli() < 0 || m.Time.UnixMilli() > maxTimeMillis {
+		return fmt.Errorf("%w: amount %d at %s, expected 1 to %d and a time from 1970 to 2286", errInvalid, m.Amount, m.Time, maxAmount)
 	}
 	return nil
 }
 
-// addPosting changes the available balance of account by amount, and adds the entry of its statement.
-func (t transaction) addPosting(account, kind string, movement Movement, amount int64) transaction {
+// encodeEntry returns the key and value of a line of the statement of account. movement must be valid.
+func encodeEntry(account, kind string, movement Movement, amount int64) (key, value string) {
 	entry := Entry{Movement: movement, Kind: kind}
 	entry.Amount = amount
 	encoded, _ := json.Marshal(entry)
-	return t.addOperation("INCRBY", formatAvailableKey(account), amount).addOperation("SET", formatEntryKey(account, entry), encoded)
+	return formatEntryKey(account, entry), string(encoded)
+}
+
+// addPosting changes the available balance of account by amount, and adds the entry of its statement.
+func (t transaction) addPosting(account, kind string, movement Movement, amount int64) transaction {
+	key, value := encodeEntry(account, kind, movement, amount)
+	return t.addOperation("INCRBY", formatAvailableKey(account), amount).addOperation("SET", key, value)
+}
+
+// receipt identifies a request after the cluster has forgotten its transaction id.
+type receipt struct {
+	paymentID string
+	// Only this request sets key to value.
+	key, value string
+	// conflictingState is the state that another request for the same step leaves. If it is empty, any state conflicts.
+	conflictingState string
+}
+
+// sendStep sends step. A guard on the state is also false for a late retry and for a reused payment id,
+// so the stored keys tell those from a decline.
+func (l *Ledger) sendStep(ctx context.Context, expected receipt, step transaction) error {
+	stepErr := sendCommand(ctx, l.client, step...).Err()
+	if !errors.Is(stepErr, errDeclined) && !errors.Is(stepErr, errConflict) {
+		return stepErr
+	}
+	stateKey := formatStateKey(expected.paymentID)
+	values, err := readStrings(ctx, l.client, "TXN", stateKey, "GET", expected.key, "GET", stateKey)
+	switch {
+	case err != nil:
+		return err
+	case values[0] == expected.value:
+		return nil
+	case values[1] != "" && values[1] == cmp.Or(expected.conflictingState, values[1]):
+		return fmt.Errorf("%w: payment %s is %s", errConflict, expected.paymentID, values[1])
+	default:
+		return stepErr
+	}
 }
 
 // AddDeposit credits an account.
@@ -101,11 +140,12 @@ func (l *Ledger) AddDeposit(ctx context.Context, deposit Deposit) error {
 	if err := deposit.validate(deposit.Account); err != nil {
 		return err
 	}
-	return sendCommand(ctx, l.client, newTransaction(formatTransactionID(deposit.PaymentID, "deposit")).
+	key, value := encodeEntry(deposit.Account, "deposit", deposit.Movement, deposit.Amount)
+	return l.sendStep(ctx, receipt{paymentID: deposit.PaymentID, key: key, value: value}, newTransaction(formatTransactionID(deposit.PaymentID, "deposit")).
 		addOperation("IFABSENT", formatStateKey(deposit.PaymentID)).
 		addOperation("SET", formatStateKey(deposit.PaymentID), "deposited").
 		addPosting(externalAccount, "deposit", deposit.Movement, -deposit.Amount).
-		addPosting(deposit.Account, "deposit", deposit.Movement, deposit.Amount)...).Err()
+		addPosting(deposit.Account, "deposit", deposit.Movement, deposit.Amount))
 }
 
 // AuthorizePayment moves money from the payer's available balance to the held one.
@@ -117,7 +157,9 @@ func (l *Ledger) AuthorizePayment(ctx context.Context, hold Authorization) error
 		return fmt.Errorf("%w: validity_ms is %d, expected 1 to %d", errInvalid, hold.ValidityMillis, maxValidityMillis)
 	}
 	encoded, _ := json.Marshal(hold)
-	return sendCommand(ctx, l.client, newTransaction(formatTransactionID(hold.PaymentID, "authorize")).
+	expected := receipt{paymentID: hold.PaymentID, key: formatHoldKey(hold.PaymentID), value: string(encoded)}
+	// Only the cluster knows when the validity starts, so the hold enters its queue at the front.
+	return l.sendStep(ctx, expected, newTransaction(formatTransactionID(hold.PaymentID, "authorize")).
 		addOperation("IFABSENT", formatStateKey(hold.PaymentID)).
 		addOperation("IFNE", formatStatusKey(hold.Payer), "frozen").
 		addOperation("IFGE", formatAvailableKey(hold.Payer), hold.Amount).
@@ -126,17 +168,16 @@ func (l *Ledger) AuthorizePayment(ctx context.Context, hold Authorization) error
 		addOperation("INCRBY", formatHeldKey(hold.Payer), hold.Amount).
 		addOperation("SET", formatStateKey(hold.PaymentID), "authorized").
 		addOperation("SET", formatHoldKey(hold.PaymentID), encoded).
-		addOperation("SET", formatExpiryKey(hold), encoded).
+		addOperation("SET", formatExpiryKey(hold.PaymentID, time.UnixMilli(0)), encoded).
 		addOperation("SET", formatValidityKey(hold.PaymentID), "").
-		addOperation("PEXPIRE", formatValidityKey(hold.PaymentID), hold.ValidityMillis)...).Err()
+		addOperation("PEXPIRE", formatValidityKey(hold.PaymentID), hold.ValidityMillis))
 }
 
 // addEndOfHold ends hold in finalState. Its guard lets only one capture or release succeed.
 func (t transaction) addEndOfHold(hold Authorization, finalState string) transaction {
 	return t.addOperation("IFEQ", formatStateKey(hold.PaymentID), "authorized").
 		addOperation("SET", formatStateKey(hold.PaymentID), finalState).
-		addOperation("INCRBY", formatHeldKey(hold.Payer), -hold.Amount).
-		addOperation("DEL", formatExpiryKey(hold))
+		addOperation("INCRBY", formatHeldKey(hold.Payer), -hold.Amount)
 }
 
 // CapturePayment pays capture.Amount of a hold to its payee, less the fee, and returns the rest to its payer.
@@ -153,52 +194,13 @@ func (l *Ledger) CapturePayment(ctx context.Context, capture Movement) error {
 		return fmt.Errorf("%w: payment %s has no hold of at least %d", errDeclined, capture.PaymentID, capture.Amount)
 	}
 	fee := capture.Amount * feeBasisPoints / 10_000
-	return sendCommand(ctx, l.client, newTransaction(formatTransactionID(hold.PaymentID, "capture")).
+	key, value := encodeEntry(hold.Payer, "capture", capture, hold.Amount-capture.Amount)
+	return l.sendStep(ctx, receipt{hold.PaymentID, key, value, "captured"}, newTransaction(formatTransactionID(hold.PaymentID, "capture")).
 		addOperation("IFEXISTS", formatValidityKey(hold.PaymentID)).
 		addEndOfHold(hold, "captured").
 		addPosting(hold.Payer, "capture", capture, hold.Amount-capture.Amount).
 		addPosting(hold.Payee, "sale", capture, capture.Amount-fee).
-		addPosting(feeAccount, "fee", capture, fee)...).Err()
-}
-
-// ReleaseExpiredHolds returns the money of expired holds to their payers.
-func (l *Ledger) ReleaseExpiredHolds(ctx context.Context) (err error) {
-	for queue := range uint32(expiryQueueCount) {
-		err = errors.Join(err, l.releaseQueue(ctx, queue))
-	}
-	return err
-}
-
-func (l *Ledger) releaseQueue(ctx context.Context, queue uint32) error {
-	lastKey, endKey := "", formatExpiryBound(queue, time.Now())
-	for {
-		page, err := readStrings(ctx, l.client, "PREFIXSCAN", formatExpiryKeyPrefix(queue), "AFTER", lastKey, "COUNT", pageSize)
-		if err != nil || len(page) == 0 {
-			return err
-		}
-		for pair := range slices.Chunk(page, 2) {
-			lastKey = pair[0]
-			if lastKey >= endKey {
-				return nil
-			}
-			if err := l.releaseHold(ctx, pair[1]); err != nil && !errors.Is(err, errDeclined) {
-				return err
-			}
-		}
-	}
-}
-
-// releaseHold uses a new id for each try, because a false guard is final for its id, and the
-// cluster's clock may be behind this process's. The guard on the state prevents a second release.
-func (l *Ledger) releaseHold(ctx context.Context, encodedHold string) error {
-	var hold Authorization
-	if err := json.Unmarshal([]byte(encodedHold), &hold); err != nil {
-		return err
-	}
-	return sendCommand(ctx, l.client, newTransaction(formatTransactionID(hold.PaymentID, "release:"+rand.Text())).
-		addOperation("IFABSENT", formatValidityKey(hold.PaymentID)).
-		addEndOfHold(hold, "released").
-		addPosting(hold.Payer, "release", Movement{PaymentID: hold.PaymentID, Time: time.Now().UTC()}, hold.Amount)...).Err()
+		addPosting(feeAccount, "fee", capture, fee))
 }
 
 // GetBalances returns the balances of accounts at one instant, whatever their shards.

@@ -12,8 +12,6 @@ import (
 	"net/http"
 	"strings"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 )
 
 const (
@@ -26,7 +24,7 @@ func main() {
 	clusterAddresses := flag.String("cluster", "127.0.0.1:7000", "client addresses of a few nodes, separated by commas")
 	listenAddress := flag.String("listen", "127.0.0.1:8080", "address of the HTTP API")
 	flag.Parse()
-	ledger := &Ledger{client: redis.NewClusterClient(&redis.ClusterOptions{Addrs: strings.Split(*clusterAddresses, ","), ReadTimeout: 2 * time.Second})}
+	ledger := &Ledger{client: newClient(strings.Split(*clusterAddresses, ","))}
 	go func() {
 		for range time.Tick(releaseInterval) {
 			if err := ledger.ReleaseExpiredHolds(context.Background()); err != nil {

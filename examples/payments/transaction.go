@@ -13,6 +13,9 @@ import (
 // retryDelay is the wait before a command with a temporary error is sent again.
 const retryDelay = 50 * time.Millisecond
 
+// attemptTimeout outlasts the time in which a node answers UNKNOWN.
+const attemptTimeout = 2 * time.Second
+
 // The final errors. After any other, the outcome is unknown, and the caller repeats the same request.
 var (
 	errInvalid  = errors.New("invalid request")
@@ -30,7 +33,9 @@ func (t transaction) addOperation(arguments ...any) transaction { return append(
 // sendCommand sends a command that is safe to repeat, until it has a final reply or ctx ends.
 func sendCommand(ctx context.Context, client *redis.ClusterClient, arguments ...any) *redis.Cmd {
 	for {
-		command := client.Do(ctx, arguments...)
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		command := client.Do(attempt, arguments...)
+		cancel()
 		if command.Err() == nil || ctx.Err() != nil {
 			return command
 		}
@@ -42,7 +47,9 @@ func sendCommand(ctx context.Context, client *redis.ClusterClient, arguments ...
 			command.SetErr(fmt.Errorf("%w: %w", errConflict, command.Err()))
 			return command
 		case "ERR", "NOAUTH", "NOPERM", "WRONGPASS":
-			return command
+			if !redis.IsMaxClientsError(command.Err()) {
+				return command
+			}
 		}
 		client.ReloadState(ctx)
 		time.Sleep(retryDelay)

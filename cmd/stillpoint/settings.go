@@ -18,6 +18,9 @@ import (
 
 const variablePrefix = "STILLPOINT_"
 
+// defaultAnnotation marks a flag whose value is from the environment or the config file.
+const defaultAnnotation = "stillpoint_default"
+
 // secretVariables lists the environment variables that correspond to no flag.
 var secretVariables = []string{passwordVariable, newPasswordVariable}
 
@@ -147,7 +150,7 @@ func setDefault(command *cobra.Command, name string, values ...string) error {
 			return err
 		}
 	}
-	return nil
+	return command.Flags().SetAnnotation(name, defaultAnnotation, nil)
 }
 
 // formatSuggestion returns "; did you mean X?" for the candidate within two edits of text, or "".

@@ -89,7 +89,7 @@ func dumpToFile(command *cobra.Command, opened *contents.Snapshot, dump dumpFunc
 	if err := durable.SyncAndClose(file, err); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := durable.Rename(file.Name(), path); err != nil {
 		return err
 	}
 	summary := dumpSummary{opened.Manifest.ID, opened.Manifest.CutTime, opened.Manifest.GetLink().Hash, rowCount, repository.Hash(hash.Sum(nil))}

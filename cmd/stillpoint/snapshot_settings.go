@@ -36,18 +36,12 @@ cluster continues there. Otherwise it starts a new series with a full copy, and 
 	recipients := command.Flags().StringSlice("recipient", nil, "encrypt for these age public `keys`, or files of them, in place of the current ones")
 	publicKeyFiles := command.Flags().StringSlice("allowed-signer", nil, "`files` with the Ed25519 public keys of which the coordinator must sign with one")
 	location := command.Flags().String("repository", "", "store further snapshots and recovery points at this `location`")
-	// Other commands take --repository from the environment or the config file, which must not move the
-	// cluster. The arguments are checked before those apply.
-	var newLocation *string
-	command.Args = func(command *cobra.Command, arguments []string) error {
-		newLocation = getIfChanged(command, "repository", *location)
-		return cobra.NoArgs(command, arguments)
-	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		recipientKeys, signingKeys, err := readSnapshotKeys(*recipients, *publicKeyFiles)
 		if err != nil {
 			return usageError{err}
 		}
+		newLocation := getIfChanged(command, "repository", *location)
 		if newLocation != nil {
 			*newLocation, err = repository.NormalizeLocation(*newLocation)
 			if err != nil {
@@ -86,9 +80,12 @@ func readSnapshotKeys(recipients, publicKeyFiles []string) (recipientKeys, signi
 	return recipientKeys, signingKeys, err
 }
 
-// getIfChanged returns a pointer to value if the named flag was given, and otherwise nil.
+// getIfChanged returns a pointer to value if the named flag is on the command line, and otherwise nil.
+// The environment and the config file serve other commands too, so they must not change a stored setting.
 func getIfChanged[Value any](command *cobra.Command, name string, value Value) *Value {
-	if command.Flags().Changed(name) {
+	if _, isDefault := command.Flags().Lookup(name).Annotations[defaultAnnotation]; isDefault {
+		command.PrintErrf("stillpoint: warning: ignoring --%s from the environment or the config file; only the command line changes a setting\n", name)
+	} else if command.Flags().Changed(name) {
 		return &value
 	}
 	return nil

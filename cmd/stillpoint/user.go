@@ -51,10 +51,6 @@ Copy the file to every node; each node reloads it within 2 s.`,
 			if err != nil || roles == 0 {
 				return newUsageError("--roles is %q: expected a list out of read, write, snapshot and admin", roleNames)
 			}
-			accounts, err := auth.ReadAccounts(usersFile)
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
 			password, err := readNewPassword(command, passwordFile)
 			if err != nil {
 				return err
@@ -62,6 +58,15 @@ Copy the file to every node; each node reloads it within 2 s.`,
 			account, err := auth.NewAccount(arguments[0], password, roles)
 			if err != nil {
 				return usageError{err}
+			}
+			lock, err := auth.LockAccounts(usersFile)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = lock.Close() }()
+			accounts, err := auth.ReadAccounts(usersFile)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
 			}
 			// A new hash of the same password would end the user's open sessions.
 			for _, previous := range accounts {
@@ -87,6 +92,11 @@ func newUserRemoveCommand() *cobra.Command {
 		Example: "  stillpoint user remove alice --users-file users",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			lock, err := auth.LockAccounts(usersFile)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = lock.Close() }()
 			accounts, err := auth.ReadAccounts(usersFile)
 			if err != nil {
 				return err

@@ -34,6 +34,9 @@ type Progress struct {
 	UnavailableCount int `json:"unavailable_count"`
 }
 
+// IsRunning implements admin.ProgressReporter.
+func (p *Progress) IsRunning() bool { return !p.IsDone }
+
 // addGroup counts one group on the source node.
 func (p *Progress) addGroup(shard *topology.Shard, leader, source base.NodeID) {
 	if shard.FindReplica(source) == 0 {

@@ -17,6 +17,7 @@ type FinalizeRequest struct {
 // FinalizeRoute raises the cluster version.
 var FinalizeRoute = admin.Route[FinalizeRequest, admin.Empty]{
 	Method: http.MethodPost, Path: "/v1/upgrade/finalize", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+	RequiredFields: []string{"cluster_version"},
 }
 
 // findCommonVersion returns the highest cluster version that every node supported when it last ran.

@@ -158,7 +158,7 @@ type Selector struct {
 var (
 	// PlanRoute checks a request and changes nothing.
 	PlanRoute = admin.Route[Request, Plan]{
-		Method: http.MethodPost, Path: "/v1/restore/plan", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+		Method: http.MethodPost, Path: "/v1/restore/plan", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true, IsReadOnly: true,
 	}
 	// StartRoute starts an operation, or returns the running one if it has the same effect.
 	StartRoute = admin.Route[Request, Operation]{
@@ -178,3 +178,6 @@ var (
 		Method: http.MethodPost, Path: "/v1/restore/cancel", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
 	}
 )
+
+// IsRunning implements admin.ProgressReporter.
+func (o Operation) IsRunning() bool { return !o.State.IsFinal() }

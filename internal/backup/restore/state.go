@@ -239,6 +239,13 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 	}
 	c.Logger.Info("restore changed state", "restore", next.ID, "state", next.State, "snapshot", next.SnapshotID, "user", next.User, "reason", next.Reason)
 	if next.State.IsFinal() {
+		event := "succeeded"
+		if next.State == StateFailed {
+			event = "failed"
+		}
+		c.Logger.Info("audit", "user", next.User, "event", event, "request_id", next.Request.RequestID, "restore", next.ID, "state", next.State, "reason", next.Reason)
+	}
+	if next.State.IsFinal() {
 		endedOperations.WithLabelValues(string(next.State)).Inc()
 	}
 	return nil

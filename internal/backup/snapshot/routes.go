@@ -29,13 +29,14 @@ var (
 	StatusRoute = newGetRoute[Status]("/v1/snapshots/status")
 
 	GetSettingsRoute    = newGetRoute[catalog.Settings]("/v1/snapshots/settings")
-	UpdateSettingsRoute = newPostRoute[SettingsChange, catalog.Settings]("/v1/snapshots/settings", auth.RoleAdmin)
+	UpdateSettingsRoute = admin.Route[SettingsChange, catalog.Settings]{Method: http.MethodPost, Path: "/v1/snapshots/settings",
+		Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true, StoresResponse: true}
 	// CheckRepositoryRoute tests the repository from every node that is up.
 	CheckRepositoryRoute = newPostRoute[admin.Empty, admin.Empty]("/v1/snapshots/check-repository", auth.RoleAdmin)
 
 	ListHoldsRoute  = newGetRoute[[]catalog.Hold]("/v1/snapshots/holds")
-	AddHoldRoute    = newPostRoute[HoldRequest, []catalog.Hold]("/v1/snapshots/holds/add", auth.RoleSnapshot)
-	RemoveHoldRoute = newPostRoute[HoldRequest, []catalog.Hold]("/v1/snapshots/holds/remove", auth.RoleAdmin)
+	AddHoldRoute    = newPostRoute[HoldRequest, []catalog.Hold]("/v1/snapshots/holds/add", auth.RoleSnapshot, "id", "reason")
+	RemoveHoldRoute = newPostRoute[HoldRequest, []catalog.Hold]("/v1/snapshots/holds/remove", auth.RoleAdmin, "id", "reason")
 
 	DeleteRoute = newPostRoute[DeleteRequest, DeleteResponse]("/v1/snapshots/delete", auth.RoleAdmin)
 	PruneRoute  = newPostRoute[PruneRequest, DeleteResponse]("/v1/snapshots/prune", auth.RoleAdmin)
@@ -46,8 +47,8 @@ func newGetRoute[Response any](path string) admin.Route[admin.Empty, Response] {
 	return admin.Route[admin.Empty, Response]{Method: http.MethodGet, Path: path, Role: auth.RoleAny, RunsOnCoordinator: true}
 }
 
-func newPostRoute[Request, Response any](path string, role auth.Role) admin.Route[Request, Response] {
-	return admin.Route[Request, Response]{Method: http.MethodPost, Path: path, Role: role, RunsOnCoordinator: true, IsIdempotent: true}
+func newPostRoute[Request, Response any](path string, role auth.Role, requiredFields ...string) admin.Route[Request, Response] {
+	return admin.Route[Request, Response]{Method: http.MethodPost, Path: path, Role: role, RunsOnCoordinator: true, IsIdempotent: true, RequiredFields: requiredFields}
 }
 
 // CreateRequest asks for a snapshot.
@@ -66,6 +67,9 @@ type CreateResponse struct {
 	RequestTime  time.Time `json:"request_time"`
 	ResponseTime time.Time `json:"response_time"`
 }
+
+// IsRunning implements admin.ProgressReporter.
+func (r CreateResponse) IsRunning() bool { return r.State == catalog.StateRunning }
 
 // GetFailure implements admin.FailureReporter.
 func (r CreateResponse) GetFailure() error {

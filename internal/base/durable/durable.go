@@ -6,8 +6,10 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
 	"os"
+	"path/filepath"
 )
 
 // File is an *os.File or a vfs.File.
@@ -30,4 +32,24 @@ func SyncAndClose(file *os.File, openErr error) error {
 		return openErr
 	}
 	return errors.Join(Sync(file), file.Close())
+}
+
+// Rename is os.Rename within one directory, which it then syncs.
+func Rename(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncAndClose(os.Open(filepath.Dir(newPath)))
+}
+
+// MkdirAll is os.MkdirAll, and syncs the parent of each directory that it creates.
+func MkdirAll(path string, mode os.FileMode) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := cmp.Or(MkdirAll(parent, mode), os.MkdirAll(path, mode)); err != nil {
+		return err
+	}
+	return SyncAndClose(os.Open(parent))
 }

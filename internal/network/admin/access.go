@@ -2,7 +2,7 @@ package admin
 
 import (
 	"context"
-	"log/slog"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
@@ -38,7 +38,7 @@ func (s *Server) refuseForeignPages(next http.Handler) http.Handler {
 		header.Set("Cross-Origin-Resource-Policy", "same-origin")
 		header.Set("Cache-Control", "no-store")
 		if host := (&url.URL{Host: request.Host}).Hostname(); request.TLS == nil && !s.isAllowedHost(host) {
-			refusedRequests.WithLabelValues("host").Inc()
+			logRefusal(request, "", "host")
 			writeError(writer, Errorf(ErrForbidden, "host name %q is not allowed without TLS; use the node's IP address or its --advertise-host", host))
 			return
 		}
@@ -48,7 +48,7 @@ func (s *Server) refuseForeignPages(next http.Handler) http.Handler {
 		isForeignRead := (site == "cross-site" || site == "same-site") &&
 			(request.URL.Path != "/" || request.Header.Get("Sec-Fetch-Mode") != "navigate")
 		if isForeignRead || crossOrigin.Check(request) != nil {
-			refusedRequests.WithLabelValues("origin").Inc()
+			logRefusal(request, "", "origin")
 			writeError(writer, Errorf(ErrForbidden, "cross-origin browser requests are not allowed"))
 			return
 		}
@@ -67,10 +67,17 @@ func (s *Server) requireRole(role auth.Role, next http.Handler) http.Handler {
 		if name, password, hasCredentials := request.BasicAuth(); user == nil && hasCredentials {
 			var err error
 			user, err = s.options.Security.Users.Authenticate(request.Context(), name, password)
+			if errors.Is(err, auth.ErrTooManyLogins) {
+				auditRefusal(request, "", err.Error())
+				writeError(writer, Errorf(ErrUnavailable, "%w", err))
+				return
+			}
 			if err != nil {
 				// The name is not logged, because it may be a password typed into the wrong field.
 				logRefusal(request, "", "credentials")
 			}
+		} else if user == nil && request.Method == http.MethodPost {
+			logRefusal(request, "", "credentials")
 		}
 		if user == nil {
 			writer.Header().Set("WWW-Authenticate", `Basic realm="stillpoint", charset="UTF-8"`)
@@ -88,5 +95,5 @@ func (s *Server) requireRole(role auth.Role, next http.Handler) http.Handler {
 
 func logRefusal(request *http.Request, userName, reason string) {
 	refusedRequests.WithLabelValues(reason).Inc()
-	slog.Warn("audit", "event", "refused", "user", userName, "route", request.Pattern, "remote", request.RemoteAddr, "reason", reason)
+	auditRefusal(request, userName, reason)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -106,7 +107,7 @@ func (c *Client) SendsPasswordInPlaintext() bool {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 func (c *Client) call(ctx context.Context, method, target string, body []byte, isRepeatable bool) ([]byte, error) {
-	failingSince := time.Now()
+	ctx, failingSince := context.WithValue(ctx, headerIDContextKey{}, rand.Text()), time.Now()
 	for {
 		index, err := c.findResponsiveNode(ctx)
 		if findStatus(err) == http.StatusMisdirectedRequest {
@@ -233,6 +234,8 @@ func (c *Client) send(ctx context.Context, method, baseURL, target string, body 
 	}
 	if method == http.MethodPost {
 		request.Header.Set("Content-Type", "application/json")
+		headerID, _ := ctx.Value(headerIDContextKey{}).(string)
+		request.Header.Set(requestHeader, headerID)
 	}
 	if id := c.GetClusterID(); id != "" {
 		request.Header.Set(clusterHeader, id)

@@ -36,6 +36,9 @@ func (s *Server) refuseOtherClusters(next http.Handler) http.Handler {
 		case clusterID == "":
 			writeError(writer, Errorf(ErrUnavailable, "this node is in no cluster, expected cluster %s", expected))
 		default:
+			if request.Method == http.MethodPost {
+				auditRefusal(request, "", "cluster")
+			}
 			writeError(writer, Errorf(ErrWrongCluster, "this node is in cluster %s, expected cluster %s", clusterID, expected))
 		}
 	})

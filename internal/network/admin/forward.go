@@ -22,6 +22,8 @@ type forwardedRequest struct {
 	Pattern  string `json:"pattern"`
 	UserName string `json:"user_name"`
 	Body     []byte `json:"body"`
+	// HeaderID is the value of requestHeader. It needs base.ClusterVersion3.
+	HeaderID string `json:"header_id,omitempty"`
 }
 
 type forwardedResponse struct {
@@ -49,7 +51,11 @@ func (s *Server) dispatchRequest(ctx context.Context, route *registeredRoute, bo
 	defer cancel()
 	go s.cancelOnNewCoordinator(ctx, coordinator, cancel)
 	go s.cancelOnSilence(ctx, coordinator, cancel)
-	response, err := forwardMethod.Call(ctx, s.options.Transport, coordinator, forwardedRequest{route.getPattern(), GetUserName(ctx), body})
+	forwarded := forwardedRequest{Pattern: route.getPattern(), UserName: GetUserName(ctx), Body: body}
+	if s.options.GetClusterVersion != nil && s.options.GetClusterVersion() >= base.ClusterVersion3 {
+		forwarded.HeaderID, _ = ctx.Value(headerIDContextKey{}).(string)
+	}
+	response, err := forwardMethod.Call(ctx, s.options.Transport, coordinator, forwarded)
 	switch {
 	case errors.Is(err, transport.ErrUnreachable):
 		return nil, s.appendReadiness(Errorf(ErrUnavailable, "forward to the coordinator: %w", err))
@@ -98,6 +104,7 @@ func (s *Server) serveForwardedRequest(ctx context.Context, from base.NodeID, re
 	case s.options.GetCoordinator() != self:
 		err = Errorf(ErrUnavailable, "node %d is not the coordinator", self)
 	default:
+		ctx = context.WithValue(ctx, headerIDContextKey{}, request.HeaderID)
 		body, err = s.runLocally(context.WithValue(ctx, userContextKey{}, request.UserName), route.(*registeredRoute), request.Body)
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,19 +45,25 @@ type Route[Request, Response any] struct {
 	IsIdempotent bool
 	// IsPolled exempts a POST that only reports progress from the audit log.
 	IsPolled bool
+	// IsReadOnly marks a POST that changes nothing, and so does not use up its request_id.
+	IsReadOnly bool
+	// StoresResponse makes a POST without a request_id act once: a resend by Call gets the stored response.
+	StoresResponse bool
+	// RequiredFields must be in the body of a POST, because their zero value has a meaning.
+	RequiredFields []string
 }
 
 // Handle registers the route's handler. ctx ends when the client disconnects, and carries the user
 // (GetUserName). An error has status 500 unless it wraps one of this package's sentinel errors.
 func (r Route[Request, Response]) Handle(server *Server, handler func(ctx context.Context, request Request) (Response, error)) {
 	server.addRoute(&registeredRoute{
-		Route:           Route[Empty, Empty](r),
-		requestType:     reflect.TypeFor[Request](),
-		describeRequest: describeRequest[Request],
-		findFailure:     findFailure[Response],
+		Route:            Route[Empty, Empty](r),
+		requestType:      reflect.TypeFor[Request](),
+		normalizeRequest: normalizeRequest[Request],
+		findFailure:      findFailure[Response],
 		run: func(ctx context.Context, body []byte) ([]byte, error) {
 			var request Request
-			if err := decodeRequest(body, &request); err != nil {
+			if err := cmp.Or(decodeRequest(body, &request), checkRequiredFields(body, r.RequiredFields)); err != nil {
 				return nil, err
 			}
 			response, err := handler(ctx, request)
@@ -104,8 +111,26 @@ func decodeRequest[Request any](body []byte, request *Request) error {
 	if err := decoder.Decode(request); err != nil && !errors.Is(err, io.EOF) {
 		return Errorf(ErrInvalid, "invalid request: %w", err)
 	}
-	if decoder.More() {
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return Errorf(ErrInvalid, "invalid request: data follows the JSON object")
+	}
+	return nil
+}
+
+func checkRequiredFields(body []byte, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	var fields map[string]*json.RawMessage
+	_ = json.Unmarshal(body, &fields) // Any other body has no field.
+	for _, name := range names {
+		isPresent := false
+		for field, value := range fields {
+			isPresent = isPresent || value != nil && strings.EqualFold(field, name)
+		}
+		if !isPresent {
+			return Errorf(ErrInvalid, "invalid request: the field %q is required", name)
+		}
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,10 @@ type Options struct {
 	GetCoordinator func() base.NodeID
 	// GetClusterID returns the id of the node's cluster, or "" before it has joined one.
 	GetClusterID func() string
+	// GetClusterVersion returns the version of the node's cluster. It may be nil.
+	GetClusterVersion func() base.ClusterVersion
+	// UpdateRequestLog atomically edits the coordinator's recent requests, oldest first. It may be nil.
+	UpdateRequestLog func(edit func([]LoggedRequest) (_ []LoggedRequest, isChanged bool)) error
 	// CheckReady returns why /readyz fails, or nil.
 	CheckReady func() error
 	// RetryableErrors are answered like ErrUnavailable on idempotent routes, and like
@@ -68,10 +73,12 @@ var ListRoutes = Route[Empty, map[string]string]{Method: http.MethodGet, Path: "
 
 type registeredRoute struct {
 	Route[Empty, Empty]
-	requestType     reflect.Type
-	describeRequest func(body []byte) string
-	findFailure     func(response []byte) error
-	run             func(ctx context.Context, body []byte) ([]byte, error)
+	requestType reflect.Type
+	// mutex serializes the requests of a route with StoresResponse.
+	mutex            sync.Mutex
+	normalizeRequest func(body []byte) (string, error)
+	findFailure      func(response []byte) error
+	run              func(ctx context.Context, body []byte) ([]byte, error)
 }
 
 func (r *registeredRoute) getPattern() string { return r.Method + " " + r.Path }
@@ -184,6 +191,8 @@ func (s *Server) addRoute(route *registeredRoute) {
 		body, err := readRequest(writer, request, route)
 		if err == nil {
 			body, err = s.runAudited(request, route, body)
+		} else if route.Method == http.MethodPost {
+			auditRefusal(request, GetUserName(request.Context()), removeURLSecrets(err.Error()))
 		}
 		if err != nil {
 			writeError(writer, err)
@@ -196,7 +205,14 @@ func (s *Server) addRoute(route *registeredRoute) {
 
 func readRequest(writer http.ResponseWriter, request *http.Request, route *registeredRoute) ([]byte, error) {
 	if route.Method == http.MethodGet {
-		return convertQuery(request.URL.Query(), route.requestType)
+		query, err := url.ParseQuery(request.URL.RawQuery)
+		if err != nil {
+			return nil, Errorf(ErrInvalid, "invalid request: %w", err)
+		}
+		return convertQuery(query, route.requestType)
+	}
+	if request.URL.RawQuery != "" {
+		return nil, Errorf(ErrInvalid, "invalid request: a POST takes its parameters in the JSON object, not in the query")
 	}
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Now().Add(requestReadTimeout))
@@ -212,7 +228,7 @@ func readRequest(writer http.ResponseWriter, request *http.Request, route *regis
 }
 
 func (s *Server) runLocally(ctx context.Context, route *registeredRoute, body []byte) ([]byte, error) {
-	body, err := route.run(ctx, body)
+	body, err := s.runIdentified(ctx, route, body)
 	if err == nil || findStatus(err) != http.StatusInternalServerError {
 		return body, err
 	}

@@ -130,7 +130,8 @@ func watchFiles(ctx context.Context, paths []string, loadedVersion string, reloa
 			if failedVersion == "" {
 				outdatedFiles.Inc()
 			}
-			failedVersion = version
+			// A failed reload may have revoked access, so the previous file has to be loaded again too.
+			failedVersion, loadedVersion = version, ""
 			reloadFailures.Inc()
 			slog.Error("reload failed; the previous settings remain in effect", "error", err)
 		}

@@ -7,9 +7,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
-
-	"golang.org/x/crypto/bcrypt"
 )
 
 // ErrWrongCredentials is returned for an unknown user and for a wrong password alike.
@@ -42,16 +41,15 @@ var Anonymous = func() *User {
 
 // Users authenticates against a users file. A nil *Users means that authentication is off.
 type Users struct {
-	path      string
-	digestKey []byte
-	byName    atomic.Pointer[map[string]*User]
-	// hashSlot limits bcrypt to one core, so wrong passwords cannot starve the node.
-	hashSlot chan struct{}
+	path           string
+	digestKey      []byte
+	byName         atomic.Pointer[map[string]*User]
+	passwordChecks passwordChecks
 }
 
 // LoadUsers reads the users file at path.
 func LoadUsers(path string) (*Users, error) {
-	users := &Users{path: path, digestKey: []byte(rand.Text()), hashSlot: make(chan struct{}, 1)}
+	users := &Users{path: path, digestKey: []byte(rand.Text())}
 	users.byName.Store(&map[string]*User{})
 	if err := users.Reload(); err != nil {
 		return nil, err
@@ -59,9 +57,13 @@ func LoadUsers(path string) (*Users, error) {
 	return users, nil
 }
 
-// Reload reads the users file again. After an error the previous users remain in effect.
+// Reload reads the users file again. After an error the previous users remain in effect, except as
+// revokeAccess describes.
 func (u *Users) Reload() error {
 	accounts, err := ReadAccounts(u.path)
+	if malformed, isMalformed := errors.AsType[*malformedFileError](err); isMalformed {
+		u.revokeAccess(malformed)
+	}
 	if err != nil {
 		return err
 	}
@@ -86,6 +88,23 @@ func (u *Users) Reload() error {
 	return nil
 }
 
+// revokeAccess applies the part of a malformed file that takes access away, until a file loads. It
+// spares a user whom a malformed line names, and all users if the file has no valid line.
+func (u *Users) revokeAccess(file *malformedFileError) {
+	for name, user := range *u.byName.Load() {
+		if len(file.accounts) == 0 || slices.Contains(file.words, name) {
+			continue
+		}
+		var roles Role
+		for _, account := range file.accounts {
+			if account.Name == name && account.PasswordHash == user.passwordHash {
+				roles = account.Roles.addImpliedRoles()
+			}
+		}
+		user.roles.And(uint32(roles))
+	}
+}
+
 // GetInitialUser returns the user of a new connection: Anonymous if authentication is off, else nil.
 func (u *Users) GetInitialUser() *User {
 	if u == nil {
@@ -104,19 +123,12 @@ func (u *Users) Authenticate(ctx context.Context, name, password string) (*User,
 		return nil, ErrWrongCredentials
 	}
 	user := (*u.byName.Load())[name]
+	if !user.HasRole(RoleAny) {
+		user = nil
+	}
 	hasher := hmac.New(sha256.New, u.digestKey)
-	hasher.Write([]byte(password))
+	hasher.Write([]byte(name + ":" + password))
 	digest := hasher.Sum(nil)
-	if user.hasVerifiedDigest(digest) {
-		return user, nil
-	}
-	select {
-	case u.hashSlot <- struct{}{}:
-		defer func() { <-u.hashSlot }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	// A client pool opens many connections at once; only the first needs bcrypt.
 	if user.hasVerifiedDigest(digest) {
 		return user, nil
 	}
@@ -124,7 +136,16 @@ func (u *Users) Authenticate(ctx context.Context, name, password string) (*User,
 	if user != nil {
 		hash = user.passwordHash
 	}
-	if bcrypt.CompareHashAndPassword([]byte(hash), []byte(password)) != nil || user == nil {
+	check, err := u.passwordChecks.startCheck(hash, password, digest)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-check.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if !check.isCorrect || user == nil {
 		return nil, ErrWrongCredentials
 	}
 	user.verifiedDigest.Store(&digest)

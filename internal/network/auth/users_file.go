@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +14,8 @@ import (
 	"golang.org/x/crypto/bcrypt"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/lirawell/stillpoint/internal/base/durable"
 )
 
 const (
@@ -84,8 +88,19 @@ func ReadAccounts(path string) ([]Account, error) {
 	return accounts, nil
 }
 
+// malformedFileError is the first error of a users file, with what could be read of that file.
+type malformedFileError struct {
+	error
+	accounts []Account
+	// words has the first word of each other line, which may be a user name.
+	words []string
+}
+
+var wordPattern = regexp.MustCompile(`[A-Za-z0-9_.@-]+`)
+
 func parseAccounts(text string) ([]Account, error) {
 	var accounts []Account
+	var malformed malformedFileError
 	isDefined := map[string]bool{}
 	for index, line := range strings.Split(text, "\n") {
 		line = strings.TrimSpace(line)
@@ -94,13 +109,20 @@ func parseAccounts(text string) ([]Account, error) {
 		}
 		account, err := parseAccount(line)
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", index+1, err)
+			malformed.words = append(malformed.words, wordPattern.FindString(line))
+		} else if isDefined[account.Name] {
+			err = fmt.Errorf("user %q is defined twice", account.Name)
 		}
-		if isDefined[account.Name] {
-			return nil, fmt.Errorf("line %d: user %q is defined twice", index+1, account.Name)
+		if err != nil {
+			malformed.error = cmp.Or(malformed.error, fmt.Errorf("line %d: %w", index+1, err))
+			continue
 		}
 		isDefined[account.Name] = true
 		accounts = append(accounts, account)
+	}
+	if malformed.error != nil {
+		malformed.accounts = accounts
+		return nil, &malformed
 	}
 	return accounts, nil
 }
@@ -126,6 +148,24 @@ func parseAccount(line string) (Account, error) {
 	return account, nil
 }
 
+// LockAccounts excludes other editors of the users file at path, which need not exist, until the result is closed.
+func LockAccounts(path string) (io.Closer, error) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(filepath.Dir(path)) // Each edit replaces the file itself.
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+	}
+	return directory, nil
+}
+
 // WriteAccounts atomically replaces the users file at path.
 func WriteAccounts(path string, accounts []Account) error {
 	text := []byte(usersFileHeader)
@@ -141,7 +181,7 @@ func writePrivateFile(path string, data []byte) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
@@ -149,9 +189,9 @@ func writePrivateFile(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	err = errors.Join(err, copyOwnerAndMode(file, path), file.Sync(), file.Close())
+	err = errors.Join(err, copyOwnerAndMode(file, path), durable.SyncAndClose(file, nil))
 	if err == nil {
-		err = os.Rename(file.Name(), path)
+		err = durable.Rename(file.Name(), path)
 	}
 	if err != nil {
 		_ = os.Remove(file.Name())

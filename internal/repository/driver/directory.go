@@ -67,19 +67,7 @@ func (d directory) Create(ctx context.Context, name string) (Writer, error) {
 }
 
 // CreateDirectory durably creates the directory at the absolute directoryPath, with its parents.
-func CreateDirectory(directoryPath string) error {
-	if _, err := os.Stat(directoryPath); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(directoryPath)
-	if err := CreateDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(directoryPath, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return durable.SyncAndClose(os.Open(parent))
-}
+func CreateDirectory(directoryPath string) error { return durable.MkdirAll(directoryPath, 0o700) }
 
 func (d directory) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
 	root, err := d.openRoot(ctx)

@@ -120,6 +120,9 @@ func (c *connection) authenticate(name, password string) error {
 	if errors.Is(err, auth.ErrWrongCredentials) {
 		return errWrongPassword
 	}
+	if errors.Is(err, auth.ErrTooManyLogins) {
+		return replyError("TRYAGAIN " + err.Error())
+	}
 	if err == nil {
 		c.setUser(user)
 	}

@@ -43,6 +43,7 @@ type WritePauseResult struct {
 // SetWritePauseRoute pauses or resumes writes, and waits until the nodes have applied that.
 var SetWritePauseRoute = admin.Route[WritePause, WritePauseResult]{
 	Method: http.MethodPost, Path: "/v1/write-pause", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+	StoresResponse: true, RequiredFields: []string{"paused"},
 }
 
 // saveTopologyMethod returns once the node has stored the given version of the topology, so that it

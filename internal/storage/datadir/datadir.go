@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/durable"
 )
 
 const (
@@ -62,7 +63,7 @@ func Lock(path string) (*Directory, error) {
 	if owner := findOwningAccount(path); owner != nil && os.Geteuid() == 0 && owner.Uid != 0 {
 		return nil, fmt.Errorf("the data directory %s belongs to user %d, who could not use files that root creates; run the server as that user", path, owner.Uid)
 	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lockFile, err := os.OpenFile(filepath.Join(path, "LOCK"), os.O_RDWR|os.O_CREATE, 0o600)

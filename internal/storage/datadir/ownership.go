@@ -49,9 +49,10 @@ func (d *Directory) checkOwnerFiles(identity Identity) error {
 	return nil
 }
 
+// findOwningAccount returns the owner of the node's state, or of its directory if that has none yet.
 func findOwningAccount(path string) *syscall.Stat_t {
 	var status syscall.Stat_t
-	if syscall.Stat(filepath.Join(path, currentName, identityName), &status) != nil {
+	if syscall.Stat(filepath.Join(path, currentName, identityName), &status) != nil && syscall.Stat(path, &status) != nil {
 		return nil
 	}
 	return &status

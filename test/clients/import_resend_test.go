@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -99,4 +100,20 @@ func TestImportReloadsTheSlotMapInsteadOfRedialingADeadNode(t *testing.T) {
 	if count := dialCount.Load(); count >= 15 {
 		t.Errorf("dial count of the dead node = %d, expected fewer than 15", count)
 	}
+}
+
+func TestImportFinishesOnANarrowLink(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	runImport(t, cluster, "key,value\na,imported\n", func(_ context.Context, network, address string) (net.Conn, error) {
+		connection, err := net.Dial(network, address)
+		return interceptedConnection{connection, func(data []byte) bool {
+			if bytes.Contains(data, []byte("imported")) {
+				time.Sleep(6 * time.Second) // This exceeds the default timeouts of go-redis.
+			}
+			return false
+		}}, err
+	})
+	value, err := cluster.NewClient().Get(t.Context(), "a").Result()
+	cluster.Must(compareReply(value, err, "imported"))
 }

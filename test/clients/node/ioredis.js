@@ -49,6 +49,7 @@ export async function connect(addresses) {
   const cluster = new OrderedCluster(addresses, { slotsRefreshTimeout: 700, redisOptions: { commandTimeout: 1800 } });
   async function send(name, ...args) {
     try {
+      if (/^(un)?watch$/i.test(name)) return await cluster[name.toLowerCase()](...args);
       return await cluster.sendCommand(new RoutedCommand(name, args, { replyEncoding: "utf8" }));
     } catch (error) {
       // ioredis does not reload the slot map after a timeout.

@@ -1,0 +1,16 @@
+# Bug 13: clients resend EXEC without its WATCH
+
+**Found by** an independent model that tested clients.
+
+**Symptom.** After a drain, a pause or a kill, ioredis, valkey-glide, redis-py and node-redis overwrote an acknowledged write to a watched key.
+
+**Cause.** The libraries resend `MULTI ... EXEC` after a retryable error or a broken connection, or send it by a newer slot map, and the watch is gone
+by then.
+
+**Fix.** A watched transaction gets `QUEUED` and null in place of every retryable error. The redis-py and ioredis examples bind `MULTI` to the
+connection of its `WATCH`. The node-redis and valkey-glide examples refuse `WATCH`.
+
+**Attempts, cost and limits.** No server can fix a library that is used without the examples: on a new connection it sends exactly the bytes of a
+`MULTI` that never had a `WATCH`, which must succeed. During a pause of writes, a watched `EXEC` now returns null, so its loop should back off.
+
+**Test.** frontend `TestWatchedExecGetsNullInPlaceOfARefusal`; clients `TestRedisPyResendsOnlyTransfers`, `TestIORedisResendsOnlyTransfers`.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +18,11 @@ const (
 	clockToleranceMillis = 250
 	// clockResolutionMillis is the change of an offset that causes the groups' times to be recomputed.
 	clockResolutionMillis = 25
+	// clockQueryGroup exists nowhere, so every release echoes an itemLeaderQuery for it as an itemResignation.
+	clockQueryGroup base.GroupID = math.MaxUint64
 )
 
-// clockEstimate follows the clock of one node. An offset of 0 is unknown.
+// clockEstimate follows the local clock. An offset of 0 is unknown.
 type clockEstimate struct {
 	offset int64
 	// Delay only lowers a sample, so the estimate is the highest one of the last two ticks that had any.
@@ -41,6 +44,64 @@ func (e *clockEstimate) update() bool {
 		return false
 	}
 	e.offset = offset
+	return true
+}
+
+// peerClock bounds the offset of a peer. A batch proves only a lower bound, because it may have been
+// delayed. The echo of a query also proves an upper one. An offset of 0 is unknown.
+type peerClock struct {
+	lowerBound, upperBound int64
+	// highestSample is that of the current tick. reportedOffset is the estimate at the last change.
+	highestSample, reportedOffset int64
+}
+
+// getOffset returns localOffset if the two clocks may be equal, and otherwise the lower bound.
+func (c *peerClock) getOffset(localOffset int64) int64 {
+	if c.lowerBound < localOffset && localOffset <= c.upperBound {
+		return localOffset
+	}
+	return c.lowerBound
+}
+
+func (t *peerTable) addClockSample(p *peer, wallMillis int64) {
+	clock, sample := &p.clock, wallMillis-t.core.now.Milliseconds()
+	if !p.isHeard {
+		clock.lowerBound = min(clock.lowerBound, t.localClock.offset) // A clock that was ahead may have been corrected.
+	}
+	if sample > clock.upperBound {
+		clock.upperBound = 0
+	}
+	clock.lowerBound, clock.highestSample = max(clock.lowerBound, sample), max(clock.highestSample, sample)
+}
+
+// handleClockEcho handles the echo of a query, in a batch that was sent at the peer's wallMillis.
+func (t *peerTable) handleClockEcho(p *peer, echo signal, wallMillis int64) {
+	if int64(echo.term) != t.localClock.offset {
+		return // The query may be that of an earlier process.
+	}
+	clock, upperBound := &p.clock, wallMillis-int64(echo.round)+clockResolutionMillis
+	if upperBound < clock.lowerBound {
+		clock.lowerBound = wallMillis - t.core.now.Milliseconds()
+	}
+	if clock.upperBound == 0 || upperBound < clock.upperBound {
+		clock.upperBound = upperBound
+	}
+}
+
+// updatePeerClock ends a tick, and reports whether the offset of p changed. If p seems to be behind,
+// a query finds out whether its clock or the network is the cause.
+func (t *peerTable) updatePeerClock(p *peer) bool {
+	clock, localOffset := &p.clock, t.localClock.offset
+	mayEqualLocal := clock.upperBound == 0 || localOffset <= clock.upperBound
+	if clock.highestSample != 0 && (clock.highestSample < clock.lowerBound-clockResolutionMillis || (mayEqualLocal && clock.lowerBound < localOffset-clockToleranceMillis)) {
+		t.sendSignal(base.NewReplicaID(0, p.id), signal{kind: itemLeaderQuery, group: clockQueryGroup, term: uint64(localOffset), round: uint64(t.core.now.Milliseconds())})
+	}
+	clock.highestSample = 0
+	offset := clock.getOffset(localOffset)
+	if isWithin(offset, clock.reportedOffset, clockResolutionMillis) {
+		return false
+	}
+	clock.reportedOffset = offset
 	return true
 }
 
@@ -82,7 +143,7 @@ func (t *peerTable) getClockOffset(id base.ReplicaID) int64 {
 		return t.localClock.offset
 	}
 	if p := t.peers[id.Node()]; p != nil && p.isHeard {
-		return p.clock.offset
+		return p.clock.getOffset(t.localClock.offset)
 	}
 	return 0
 }
@@ -92,7 +153,7 @@ func (t *peerTable) updateClockEstimates() bool {
 	t.localClock.addSample(t.core.Environment.GetWallTime().UnixMilli(), t.core.Environment.GetElapsed())
 	hasChanged := t.localClock.update()
 	for _, p := range t.orderedPeers {
-		hasChanged = p.clock.update() || hasChanged
+		hasChanged = t.updatePeerClock(p) || hasChanged
 	}
 	return hasChanged
 }

@@ -65,7 +65,7 @@ type peer struct {
 	pollTime, activityTime time.Duration
 	// contactUntil is when the peer stops counting as a witness of this node's log.
 	contactUntil time.Duration
-	clock        clockEstimate
+	clock        peerClock
 	catchUp      catchUpWindow
 
 	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
@@ -171,10 +171,7 @@ func (t *peerTable) getFlagsFor(p *peer) peerFlags {
 func (t *peerTable) recordHeader(from base.NodeID, header batchHeader) *peer {
 	t.core.recordSeenSequence(from, header.sequence)
 	p := t.getPeer(from)
-	if !p.isHeard {
-		p.clock = clockEstimate{offset: header.wallMillis - t.core.now.Milliseconds()}
-	}
-	p.clock.addSample(header.wallMillis, t.core.now)
+	t.addClockSample(p, header.wallMillis)
 	p.sentMillis = header.wallMillis
 	p.hasChecked, p.isHeard, p.heardTime, p.flags = true, true, t.core.now, header.flags
 	if header.flags&flagNeedsPeer != 0 {

@@ -29,7 +29,11 @@ func (c *Core) Receive(from base.NodeID, payload []byte) error {
 	var message raftpb.Message
 	for p.isUp && decoder.Len() > 0 {
 		item := readItem(&decoder, from, c.Node, &message)
-		if decoder.Err() == nil {
+		switch {
+		case decoder.Err() != nil:
+		case item.group == clockQueryGroup && item.kind == itemResignation:
+			c.handleClockEcho(p, item, header.wallMillis)
+		default:
 			p.awaitsAcknowledgement = p.awaitsAcknowledgement || item.kind == itemRaft && len(message.Entries) > 0
 			c.receiveItem(from, item, &message)
 		}

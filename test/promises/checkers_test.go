@@ -92,9 +92,7 @@ func (r *record) checkRegister(key string, operations []operation) {
 	read := []string{"GET", key}
 	operations = append(slices.Clone(operations), operation{Command: read, Start: infiniteTime - 2, End: infiniteTime - 1, Reply: reply{Text: r.Final[key]}})
 	for _, point := range slices.Concat(r.Snapshots, r.listDistinctPoints(key)) {
-		value := point.Contents[key]
-		writes := slices.DeleteFunc(slices.Clone(operations), func(sent operation) bool { return sent.Command[len(sent.Command)-1] != value })
-		operations = append(operations, operation{Command: read, Start: point.Start, End: findVisibleTime(point, writes), Reply: reply{Text: value}})
+		operations = append(operations, operation{Command: read, Start: point.Start, End: point.End, Reply: reply{Text: point.Contents[key]}})
 	}
 	var history []porcupine.Operation
 	for _, current := range operations {

@@ -11,7 +11,7 @@ import (
 // maxOverdueTime is how long a key of a cut may have been due.
 const maxOverdueTime = 200 * time.Millisecond
 
-var checksOverdueKeys = flag.Bool("check-overdue-keys", false, "run no command that can use a due key, such as a scan, and fail if a cut has an overdue key")
+var checksOverdueKeys = flag.Bool("check-overdue-keys", false, "run no command that can use a due key, and fail if a cut has an overdue key")
 
 // stepUnreadExpiry writes a key with a short TTL, which no client reads.
 func (w *workload) stepUnreadExpiry(c *client) {

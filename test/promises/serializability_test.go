@@ -247,8 +247,8 @@ var tupleModel = (&porcupine.NondeterministicModel{
 	},
 }).ToModel()
 
-// checkTuple searches for a serial order, consistent with real time, of the writes and the reads, and for one of the
-// writes and the cuts. A cut may have a transaction that is committed and not yet visible, so the two orders can differ.
+// checkTuple searches for a serial order, consistent with real time, of the writes and the reads, and for one that
+// also has the cuts.
 func (r *record) checkTuple(current *tuple) {
 	buildRead := func(start, end time.Duration, contents map[string]string) operation {
 		read := operation{Command: current.buildRead(), Start: start, End: end}
@@ -258,9 +258,9 @@ func (r *record) checkTuple(current *tuple) {
 		return read
 	}
 	withReads := append(slices.Clone(current.Operations), buildRead(infiniteTime-2, infiniteTime-1, r.Final))
-	withCuts := slices.DeleteFunc(slices.Clone(current.Operations), func(o operation) bool { return slices.Contains(o.Command, "GET") })
+	withCuts := slices.Clone(current.Operations)
 	for _, point := range r.listDistinctPoints(current.Keys[:]...) {
-		withCuts = append(withCuts, buildRead(point.Start, findVisibleTime(point, current.Operations), point.Contents))
+		withCuts = append(withCuts, buildRead(point.Start, point.End, point.Contents))
 	}
 	for checker, operations := range map[string][]operation{"serializability": withReads, "cut-serializability": withCuts} {
 		var history []porcupine.Operation
@@ -274,19 +274,4 @@ func (r *record) checkTuple(current *tuple) {
 			r.addViolation(checker, "the search for an order of the keys %v, first used at %s, ended as %s", current.Keys, formatTime(operations[0].Start), result)
 		}
 	}
-}
-
-// findVisibleTime returns the time by which reads see each of operations that point may contain.
-func findVisibleTime(point snapshot, operations []operation) time.Duration {
-	visibleTime := point.End
-	for _, sent := range operations {
-		if sent.Command[0] != "TXN" || sent.Start > point.End {
-			continue
-		}
-		if sent.Reply.isUnknown() {
-			return infiniteTime - 1
-		}
-		visibleTime = max(visibleTime, sent.End)
-	}
-	return visibleTime
 }

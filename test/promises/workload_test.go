@@ -76,18 +76,18 @@ func (w *workload) startAll(ctx context.Context) {
 	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepIncrement)
 	w.startClients(ctx, 2**clientScale, 8*time.Millisecond, w.stepBitmaskRead)
 	w.startClients(ctx, *bulkWriterCount, 10*time.Millisecond, writeBulkValue)
+	w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
+	w.startClients(ctx, 2, 300*time.Millisecond, w.stepClusterScan)
+	w.startClients(ctx, 1, time.Second, func(c *client) { sumKeyCounts(c) })
 	w.UsesNoDueKeys = *checksOverdueKeys
 	if w.UsesNoDueKeys {
 		w.startClients(ctx, 2**clientScale, 20*time.Millisecond, w.stepUnreadExpiry)
 	} else {
 		w.startClients(ctx, *clientScale, 8*time.Millisecond, w.stepExpiry)
-		w.startClients(ctx, 1, 200*time.Millisecond, w.stepScan)
 		w.startClients(ctx, min(6, 3**clientScale), 8*time.Millisecond, w.stepTuple)
 		w.startClients(ctx, *clientScale, 40*time.Millisecond, w.stepTuplePipeline)
 		w.startClients(ctx, *clientScale, 20*time.Millisecond, w.stepExpiringIncrements)
-		w.startClients(ctx, 2, 300*time.Millisecond, w.stepClusterScan)
 		w.startClients(ctx, 12**clientScale, 8*time.Millisecond, w.stepExtension)
-		w.startClients(ctx, 1, time.Second, func(c *client) { sumKeyCounts(c) })
 	}
 	if *hasHeavyLoad {
 		w.startClients(ctx, 1, 30*time.Millisecond, writeHotKey)

@@ -18,6 +18,7 @@ import (
 // still return it. So the leader logs the time of the cut, and until that entry is applied it records
 // the earliest expiry time of any value that a command uses. No client can see the keys that expire
 // before both times again, so the cut treats them as expired (journal/expiry-in-cuts.md).
+// A listing does not count: it follows the replicated clock, and the cut completes only after that has advanced.
 
 const (
 	// maxCutClockLag is how long a key may have been due before its cut needs a cutClock.

@@ -53,7 +53,11 @@ func TestCutClockPassesOnlyKeysThatNoClientSeesAgain(t *testing.T) {
 		"locked":    {beforeExpiry: func(h *testHost) { prepare(h, "SET second new") }, expectedMillis: 1999, expectedValue: "v"},
 		"rewritten": {beforeExpiry: func(h *testHost) { h.start(newSet("second", "new", 0, 0)) }, expectedMillis: 3000, expectedValue: "new"},
 		"read":      {afterCut: func(h *testHost) { h.expect("v", newGet("second")) }, expectedMillis: 1999, expectedValue: "nil"},
-		"scanned": {expectedMillis: 999, expectedValue: "nil", afterCut: func(h *testHost) {
+		"expired by a read": {expectedMillis: 3000, expectedValue: "nil", afterCut: func(h *testHost) {
+			h.isHolding.Store(false)
+			h.expect("nil", newGet("second"))
+		}},
+		"scanned": {expectedMillis: 3000, expectedValue: "nil", afterCut: func(h *testHost) {
 			if count, err := h.CountKeys(h.t.Context(), 1); count != 2 || err != nil {
 				h.t.Errorf("key count = %d, %v, expected 2", count, err)
 			}

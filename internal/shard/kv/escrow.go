@@ -17,7 +17,7 @@ type evaluation struct {
 	effects []record.Effect
 	// isBlocked means that the outcome depends on pending intents or on earlier waiters.
 	isBlocked bool
-	// isExpiring means that the key of an operation with MayOvertake has an expiry in the future.
+	// isExpiring means that the key of an operation with MayOvertake has an expiry in the future, or is near an overflow.
 	isExpiring bool
 	// failure is the error reply with the lowest rank, or nil. See StatusFailed.
 	failure     []byte
@@ -96,7 +96,7 @@ func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
 	}
 	var value record.Value
 	var found bool
-	if needsValue {
+	if needsValue || (m.isVersion3 && operations[len(operations)-1].Code == CodeDeleteIf) {
 		value, found = m.loadValue(effect.Key)
 	}
 	if found && m.observeExpiry(value.ExpiresAtMillis) {
@@ -108,7 +108,8 @@ func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
 		m.deleteValueRecord(effect.Key)
 		value, found = record.Value{}, false
 	}
-	if found && value.ExpiresAtMillis != 0 && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.MayOvertake }) {
+	if slices.ContainsFunc(operations, func(operation Operation) bool { return operation.MayOvertake }) &&
+		(value.ExpiresAtMillis != 0 || (m.isVersion3 && isNearOverflow(value, &effect, keyLock))) {
 		outcome.isExpiring = true
 	}
 	if hasHolders && effect.Kind.IsEscrow() {
@@ -123,6 +124,17 @@ func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
 	} else {
 		outcome.effects = append(outcome.effects, effect)
 	}
+}
+
+// isNearOverflow reports whether effect and the intents of keyLock, which may be nil, can take value into
+// the outer half of the range of int64. There the order of increments can decide which one overflows.
+func isNearOverflow(value record.Value, effect *record.Effect, keyLock *lock) bool {
+	low, _ := base.ParseInteger(value.Data)
+	high := low
+	if keyLock != nil {
+		low, high = low+keyLock.debit, high+keyLock.credit
+	}
+	return !isRangeRepresentable(low, high, effect) || low+effect.Debit < math.MinInt64/2 || high+effect.Credit > math.MaxInt64/2
 }
 
 func canShareKey(left, right record.EffectKind) bool {
@@ -169,7 +181,7 @@ func (m *Machine) evaluateExactly(operations []Operation, effect *record.Effect,
 		evaluateBounds(operations, counter, counter, outcome)
 		return
 	}
-	after, exists := before, existed
+	after, exists, hasExisted := before, existed, existed
 	for index := range operations {
 		operation, isTrue := &operations[index], true
 		switch operation.Code {
@@ -205,6 +217,10 @@ func (m *Machine) evaluateExactly(operations []Operation, effect *record.Effect,
 		if !isTrue {
 			outcome.addFalseGuard(operation)
 		}
+		hasExisted = hasExisted || exists
+	}
+	if effect.IsWrite() && m.isVersion3 && !hasExisted {
+		effect.Kind = record.EffectRead // It must only keep the key missing, and breaks no watch.
 	}
 	if effect.IsWrite() {
 		effect.Kind, effect.Value, effect.Credit, effect.Debit = record.EffectSet, after, 0, 0

@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/legacy"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
@@ -29,10 +30,11 @@ type replicaPair struct {
 	replica                  *Replica
 	term                     uint64
 	events                   Events
+	clusterVersion           base.ClusterVersion
 }
 
 func newReplicaPair(t testing.TB) *replicaPair {
-	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, term: 1, timeMillis: 1_000_000}
+	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, term: 1, timeMillis: 1_000_000, clusterVersion: base.MaxClusterVersion}
 	pair.leader = pair.openMachine(pair.records)
 	pair.leader.HandleEvents = func(_ base.GroupID, events Events) { pair.events = events }
 	pair.replica = NewReplica(pair.leader, pair)
@@ -55,6 +57,9 @@ func (p *replicaPair) GetApplied() storage.Applied {
 func (p *replicaPair) apply(data []byte) (result Result) {
 	p.t.Helper()
 	p.index++
+	if !legacy.IsLegacy(data) {
+		data = SetCommandVersion(bytes.Clone(data), p.clusterVersion)
+	}
 	input := bytes.Clone(data)
 	reply, err := p.leader.Apply(p.records, multiraft.Command{Data: input, Index: p.index, Term: p.term, NeedsReply: true})
 	clear(input) // The machine must not retain the log's buffer.

@@ -21,7 +21,9 @@ type intent struct {
 	term, index uint64
 	// resolveIndex is the index of the entry that resolved it, or 0.
 	resolveIndex uint64
-	holders      []holder
+	// barrierVersion is the result of Machine.GetBarrierVersion at the grant, or 0.
+	barrierVersion int64
+	holders        []holder
 	// These arrays back a small intent with one key.
 	firstHolder [1]holder
 	inlineData  [72]byte
@@ -38,6 +40,9 @@ func (m *Machine) newIntent(key AttemptKey, stored *record.Intent) *intent {
 	data := append(slices.Grow(added.inlineData[:0], byteCount), stored.ID...)
 	added.key, added.id, added.sequence, added.clockMillis = key, data, stored.Participant.Sequence, stored.ClockMillis
 	added.term, added.index = m.term, m.index
+	if m.needsReply && m.GetBarrierVersion != nil {
+		added.barrierVersion = m.GetBarrierVersion()
+	}
 	added.holders = slices.Grow(added.firstHolder[:0], len(stored.Effects))[:len(stored.Effects)]
 	for index := range stored.Effects {
 		effect, start := &added.holders[index].effect, len(data)

@@ -127,20 +127,24 @@ func findScanPosition(recordKey []byte) ScanPosition {
 // false to end the scan before that key. isExpired is by the shard's replicated clock.
 type valueVisitor func(key []byte, value record.Value, isExpired bool) bool
 
-// scanValues visits the values of selection in one state of local. resumeKey is as in ScanRecords.
+// scanValues visits the values of selection in one state of local, for a listing. resumeKey is as in ScanRecords.
 func (s *Service) scanValues(local *shard, selection RecordRange, visit valueVisitor) (resumeKey []byte, err error) {
-	err = s.viewRange(local, selection.NamePrefix, func(reader storage.Reader) error {
-		header, err := record.ReadHeader(reader, local.startSlot)
-		if err != nil {
-			return err
-		}
-		resumeKey, err = ScanRecords(reader, selection, func(key, data []byte) (bool, error) {
-			value, err := record.DecodeValue(data)
-			return err == nil && visit(key, value, value.IsExpired(header.ClockMillis)), err
-		})
+	err = s.viewRange(local, Selection{KeyPrefix: selection.NamePrefix, IsListing: true}, func(reader storage.Reader) (err error) {
+		resumeKey, err = local.visitValues(reader, selection, visit)
 		return err
 	})
 	return resumeKey, err
+}
+
+func (s *shard) visitValues(reader storage.Reader, selection RecordRange, visit valueVisitor) (resumeKey []byte, err error) {
+	header, err := record.ReadHeader(reader, s.startSlot)
+	if err != nil {
+		return nil, err
+	}
+	return ScanRecords(reader, selection, func(key, data []byte) (bool, error) {
+		value, err := record.DecodeValue(data)
+		return err == nil && visit(key, value, value.IsExpired(header.ClockMillis)), err
+	})
 }
 
 // confirmTerms blocks until all confirmations have finished, and returns the first error.

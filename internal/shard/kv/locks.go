@@ -18,6 +18,8 @@ type lock struct {
 	hash uint64
 	// firstHolder starts the list that readers use, which keeps a resolved intent until Publish.
 	firstHolder *holder
+	// lastCommitIndex is the highest index that Apply had started when a commit last became visible on the key.
+	lastCommitIndex uint64
 
 	// The remaining fields belong to Apply, and describe only the unresolved intents.
 	holderCount int

@@ -25,6 +25,8 @@ type Machine struct {
 	startSlot, endSlot base.Slot
 	// HandleEvents, if not nil, is called by Publish. It must not block.
 	HandleEvents func(base.GroupID, Events)
+	// GetBarrierVersion, if not nil, returns a number that changes whenever the node's apply gate closes.
+	GetBarrierVersion func() int64
 
 	header record.Header
 	// waiterBytes and watchBytes are the sizes of all waiter records and all watch records.
@@ -87,8 +89,11 @@ type Machine struct {
 	// nowMillis is the time of the executing request: at least header.ClockMillis.
 	nowMillis int64
 	budget    replyBudget
-	command   command
-	digits    [20]byte
+	// readBytes is the size of the values that the executing request has loaded.
+	readBytes   int
+	largeValues largeValueExpiries
+	command     command
+	digits      [20]byte
 	commandBuffers
 }
 
@@ -123,6 +128,8 @@ type Events struct {
 	HasNewWaiter bool
 	// NeedsResume asks the leader to propose EncodeResumeCommand.
 	NeedsResume bool
+	// HasEndedHold asks the leader to propose the actions that a read hold has delayed.
+	HasEndedHold bool
 }
 
 // OpenMachine builds the state machine of group, in a cluster of shardCount shards, from its records.
@@ -237,7 +244,7 @@ func (m *Machine) releaseBuffers() {
 		operations = nil
 	}
 	m.trim()
-	m.command, m.writer = command{operations: operations[:0]}, nil
+	m.command, m.writer, m.largeValues = command{operations: operations[:0]}, nil, nil
 }
 
 // execute runs the decoded form c of data.

@@ -88,7 +88,7 @@ const (
 type Operation struct {
 	Code Code
 	// MayOvertake marks an increment of a TXN that can reach its shard before an earlier increment of
-	// Key from the same connection. A vote on it is StatusExpiring if Key has an expiry.
+	// Key from the same connection. A vote on it is StatusExpiring if Key has an expiry or is near an overflow.
 	MayOvertake bool
 	Flags       Flags
 	// position is the index of a decoded TXN operation in its TXN.

@@ -26,7 +26,7 @@ var replyOutputTooLarge = NewErrorReply("ERR " + ErrOutputTooLarge.Error())
 
 // beginRequest resets the limits of one request, which has the time timeMillis.
 func (m *Machine) beginRequest(timeMillis int64) {
-	m.nowMillis, m.budget = max(m.header.ClockMillis, timeMillis), MaxReplyBytes
+	m.nowMillis, m.budget, m.readBytes = max(m.header.ClockMillis, timeMillis), MaxReplyBytes, 0
 }
 
 // tryOperations executes c, unless it has to wait. self is the waiter of c, or nil on arrival. Even

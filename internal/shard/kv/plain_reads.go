@@ -33,10 +33,14 @@ type viewSource struct {
 	clockMillis int64
 	hasClock    bool
 	// dueKeys lists the returned keys that expire between clockMillis and nowMillis.
-	dueKeys [][]byte
+	dueKeys     [][]byte
+	largeValues largeValueExpiries
 }
 
 func (v *viewSource) getValue(key []byte) (record.Value, bool) {
+	if expiresAtMillis := v.largeValues[string(key)]; expiresAtMillis != 0 && expiresAtMillis <= v.clockMillis {
+		return record.Value{}, false
+	}
 	v.keyBuffer = record.AppendValueKey(v.keyBuffer[:0], key)
 	data, found, err := v.view.Get(v.keyBuffer)
 	var value record.Value
@@ -52,6 +56,7 @@ func (v *viewSource) getValue(key []byte) (record.Value, bool) {
 		v.clockMillis, v.hasClock, v.nowMillis = header.ClockMillis, true, max(header.ClockMillis, v.nowMillis)
 	}
 	v.err = cmp.Or(v.err, err)
+	v.largeValues.noteValue(key, value)
 	if !found || value.IsExpired(v.clockMillis) {
 		return record.Value{}, false
 	}
@@ -60,6 +65,17 @@ func (v *viewSource) getValue(key []byte) (record.Value, bool) {
 	}
 	return value, true
 }
+
+func (v *viewSource) hasKey(key []byte) bool {
+	if expiresAtMillis, isLarge := v.largeValues[string(key)]; isLarge {
+		return expiresAtMillis == 0 || expiresAtMillis > v.clockMillis
+	}
+	_, found := v.getValue(key)
+	return found
+}
+
+// exceedsReadLimit is false, because a read outside the log delays no other request.
+func (*viewSource) exceedsReadLimit() bool { return false }
 
 func (v *viewSource) getTimeMillis() int64 { return v.nowMillis }
 
@@ -92,14 +108,16 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 }
 
 func (s *Service) takeValues(local *shard, term uint64, request *Request, batch *submission, budget replyBudget, mayExpire bool) error {
-	source := &batch.source
-	return local.View(&source.view, &Selection{Operations: request.Operations, Term: term}, func(view *View) error {
+	source, selection := &batch.source, Selection{Operations: request.Operations, Term: term}
+	resolver := intentResolver{local: local}
+	defer resolver.close()
+	return local.View(&source.view, &selection, func(view *View) error {
 		if len(view.Undecided) > 0 {
 			if batch.probeErr != nil {
 				return batch.probeErr // One timeout is enough for all reads of a pipeline.
 			}
 			s.flushSubmission(batch)
-			err := s.probeIntents(local, view)
+			err := resolver.resolveIntents(view, &selection)
 			if errors.Is(err, ErrUndecided) {
 				batch.probeErr = err
 			}
@@ -119,29 +137,19 @@ func (s *Service) takeValues(local *shard, term uint64, request *Request, batch 
 	})
 }
 
-// probeIntents returns nil if all of view.Undecided are undecided, and errOutdatedView if the
-// outcome of one has been stored instead.
-func (s *Service) probeIntents(local *shard, view *View) error {
-	done := make(chan error, 1)
-	s.getTransactionHandler().Probe(local.group, view.Undecided, func(hasCommit bool, err error) {
-		if err == nil && hasCommit {
-			err = errOutdatedView
-		}
-		done <- err
-	})
-	return <-done
-}
-
-// viewRange calls read with the state of local as clients see it, for the keys that start with
-// keyPrefix. The caller confirms the leadership afterwards.
-func (s *Service) viewRange(local *shard, keyPrefix []byte, read func(storage.Reader) error) error {
+// viewRange calls read with the state of local as clients see it, for the range of selection. The
+// caller confirms the leadership afterwards.
+func (s *Service) viewRange(local *shard, selection Selection, read func(storage.Reader) error) error {
 	term, isServing := s.host.GetServingTerm(local.group)
 	if !isServing {
 		return multiraft.ErrNotLeader
 	}
-	return local.View(new(View), &Selection{IsRange: true, KeyPrefix: keyPrefix, Term: term}, func(view *View) error {
+	selection.IsRange, selection.Term = true, term
+	resolver := intentResolver{local: local}
+	defer resolver.close()
+	return local.View(new(View), &selection, func(view *View) error {
 		if len(view.Undecided) > 0 {
-			if err := s.probeIntents(local, view); err != nil {
+			if err := resolver.resolveIntents(view, &selection); err != nil {
 				return err
 			}
 		}

@@ -1,12 +1,14 @@
 package kv
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // PrefixScan selects keys and values of one slot.
@@ -49,11 +51,11 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
 		local.readCount.Add(1)
-		result, err = s.scanPrefix(local, scan, maxReadBytes)
+		result, err = s.scanPrefix(local, scan, maxReadBytes, true)
 	}
-	if err == nil && len(result.dueKeys) > 0 {
+	if errors.Is(err, errKeyIsDue) {
 		s.expireKeys(local, &viewSource{dueKeys: result.dueKeys, nowMillis: result.nowMillis}, time.Now())
-		result, err = s.scanPrefix(local, scan, maxReadBytes)
+		result, err = s.scanPrefix(local, scan, maxReadBytes, false)
 	}
 	reply := Reply{Kind: ReplyArray, Elements: result.elements}
 	switch {
@@ -77,9 +79,9 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 	return 1, readBytes
 }
 
-func (s *Service) scanPrefix(local *shard, scan PrefixScan, maxBytes int) (result prefixResult, err error) {
+func (s *Service) scanPrefix(local *shard, scan PrefixScan, maxBytes int, mayExpire bool) (result prefixResult, err error) {
 	result.nowMillis = s.EstimateTimeMillis(local.group)
-	_, err = s.scanValues(local, scan.selectRecords(), func(key []byte, value record.Value, isExpired bool) bool {
+	visit := func(key []byte, value record.Value, isExpired bool) bool {
 		if isExpired {
 			return true
 		}
@@ -93,6 +95,13 @@ func (s *Service) scanPrefix(local *shard, scan PrefixScan, maxBytes int) (resul
 			result.dueKeys = append(result.dueKeys, pair[:len(key)])
 		}
 		return int64(len(result.elements)/2) < scan.Count
+	}
+	err = s.viewRange(local, Selection{KeyPrefix: scan.Prefix}, func(reader storage.Reader) error {
+		_, err := local.visitValues(reader, scan.selectRecords(), visit)
+		if err == nil && mayExpire && len(result.dueKeys) > 0 {
+			return errKeyIsDue
+		}
+		return err
 	})
 	return result, err
 }

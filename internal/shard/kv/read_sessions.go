@@ -1,9 +1,12 @@
 package kv
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
+
+	"github.com/lirawell/stillpoint/internal/base"
 )
 
 // MaxTransactionReplyBytes bounds the values that a read-only TXN returns.
@@ -16,6 +19,9 @@ type ReadSession struct {
 	operations []Operation
 	// foundCount is the number of keys that the last read found. Expiry changes nothing else.
 	foundCount int
+	// holdsSlot marks the read hold of a plain read, which delays the transactions on all keys of slot.
+	holdsSlot bool
+	slot      base.Slot
 
 	// The remaining fields are guarded by the mutex of the Machine.
 	isChanged bool
@@ -53,13 +59,17 @@ func (m *Machine) noteWrite(key []byte) {
 }
 
 func (m *Machine) noteCommitLocked(committed *intent) {
-	if m.sessionCount.Load() == 0 {
-		return
-	}
 	for index := range committed.holders {
-		effect := &committed.holders[index].effect
-		for _, session := range m.sessionsByKey[string(effect.Key)] {
-			session.hasNewCommit = session.hasNewCommit || effect.IsWrite()
+		held := &committed.holders[index]
+		if !held.effect.IsWrite() {
+			continue
+		}
+		held.lock.lastCommitIndex = m.executingIndex.Load()
+		if m.sessionCount.Load() == 0 {
+			continue
+		}
+		for _, session := range m.sessionsByKey[string(held.effect.Key)] {
+			session.hasNewCommit = true
 		}
 	}
 }
@@ -96,8 +106,9 @@ func (s *ReadSession) Close() {
 	r.sessionCount.Add(-1)
 }
 
+// observeLocked can run several times for one Read, which resets isChanged.
 func (s *ReadSession) observeLocked(index uint64) {
-	s.isChanged = s.hasNewCommit || (index != s.readIndex && s.writeIndex > s.readIndex)
+	s.isChanged = s.isChanged || s.hasNewCommit || (index != s.readIndex && s.writeIndex > s.readIndex)
 	s.readIndex, s.hasNewCommit = index, false
 }
 
@@ -110,12 +121,12 @@ type SessionRead struct {
 	IsChanged bool
 	// Undecided lists all intents on the keys that have no known outcome.
 	Undecided []Pending
-	// ExpiryCommands is set if a key is due. It expires once they are applied.
+	// ExpiryCommands is set if a key is due. It expires once they are applied. No client may get Values then.
 	ExpiryCommands [][]byte
 }
 
 // Read reads the keys, possibly from disk. Its calls must not overlap each other.
-// nowMillis is the leader's estimate of the shard's time.
+// nowMillis is the leader's estimate of the shard's time, or 0 to read due keys too.
 func (s *ReadSession) Read(nowMillis int64, byteLimit int) (read SessionRead, err error) {
 	source := viewSource{startSlot: s.replica.startSlot, budget: MaxReplyBytes, nowMillis: nowMillis}
 	err = s.replica.View(&source.view, &Selection{Operations: s.operations, Term: math.MaxUint64, session: s}, func(view *View) error {
@@ -131,11 +142,14 @@ func (s *ReadSession) Read(nowMillis int64, byteLimit int) (read SessionRead, er
 			}
 		}
 		read.IsChanged, read.Undecided = s.isChanged || foundCount != s.foundCount, view.Undecided
-		s.foundCount = foundCount
+		s.foundCount, s.isChanged = foundCount, false
+		if source.err == nil && len(source.dueKeys) > 0 {
+			return errKeyIsDue
+		}
 		return source.err
 	})
-	if len(source.dueKeys) > 0 {
-		read.ExpiryCommands = s.replica.encodeExpiryCommands(source.dueKeys, nowMillis)
+	if errors.Is(err, errKeyIsDue) {
+		read.ExpiryCommands, err = s.replica.encodeExpiryCommands(source.dueKeys, nowMillis), nil
 	}
 	return read, err
 }
@@ -181,6 +195,12 @@ func (r *Replica) FindReadHold(encoded []byte) (holdNumber uint64) {
 		decoded.visitKeys(func(key []byte) {
 			for _, session := range r.sessionsByKey[string(key)] {
 				holdNumber = max(holdNumber, session.holdNumber)
+			}
+			slot := base.ComputeSlot(key)
+			for _, session := range r.holding {
+				if session.holdsSlot && session.slot == slot {
+					holdNumber = max(holdNumber, session.holdNumber)
+				}
 			}
 		})
 	}

@@ -12,7 +12,10 @@ import (
 type valueSource interface {
 	// getValue returns false if key is missing or has expired.
 	getValue(key []byte) (record.Value, bool)
+	// hasKey is getValue without the value.
+	hasKey(key []byte) bool
 	getTimeMillis() int64
+	exceedsReadLimit() bool
 }
 
 // replyOverheadBytes is the size of a Reply.
@@ -34,6 +37,9 @@ func (b *replyBudget) newValueReply(data []byte, found bool) Reply {
 }
 
 func executeRead(source valueSource, operation *Operation, budget *replyBudget) Reply {
+	if source.exceedsReadLimit() {
+		return replyReadTooLarge
+	}
 	switch operation.Code {
 	case CodeMultiGet:
 		elements := make([]Reply, len(operation.Keys))
@@ -48,7 +54,10 @@ func executeRead(source valueSource, operation *Operation, budget *replyBudget) 
 	case CodeExists:
 		var count int64
 		for _, key := range operation.Keys {
-			if _, found := source.getValue(key); found {
+			if source.exceedsReadLimit() {
+				return replyReadTooLarge
+			}
+			if source.hasKey(key) {
 				count++
 			}
 		}

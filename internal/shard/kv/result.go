@@ -42,7 +42,7 @@ const (
 	// StatusTooLarge means that the operations would write too much, and were not applied.
 	StatusTooLarge
 	// StatusExpiring is like StatusConflict, because the key of an operation with MayOvertake has an
-	// expiry. A repeated request gets StatusConflict.
+	// expiry or is near an overflow. A repeated request gets StatusConflict.
 	StatusExpiring
 )
 

@@ -43,6 +43,7 @@ func newTestHost(t *testing.T) *testHost {
 	}
 	var applier sync.WaitGroup
 	applier.Go(h.applyProposals)
+	h.SetTransactionHandler(probeFunc(func([]Pending) (bool, error) { return false, nil }))
 	h.Start(testReplication{h})
 	t.Cleanup(func() {
 		h.Close()

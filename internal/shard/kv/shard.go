@@ -32,6 +32,7 @@ type shard struct {
 
 func newShard(service *Service, machine *Machine, stored *storage.Group) *shard {
 	machine.HandleEvents, machine.readHoldCount = service.handleEvents, &service.readHoldCount
+	machine.GetBarrierVersion = func() int64 { return service.host.GetLastHoldTime().UnixNano() }
 	local := &shard{Replica: NewReplica(machine, groupStore{stored}), stored: stored, service: service}
 	local.initializeExpiry()
 	local.Publish()

@@ -45,7 +45,7 @@ func TestIncrementIsOrderedBeforeAnExpiryThatPassesWhileItIsPending(t *testing.T
 	p.apply(encodeReclaimCommand(p.timeMillis, [][]byte{[]byte("a")}))
 	p.act("waiting", 2, ActionPrepare, "INCRBY a 7")
 	p.commit(1)
-	p.expectRead("nil", "a")
+	p.expectRead("nil?", "a")
 	p.commit(2)
 	p.expect("7 -1", newGet("a"), newOperation(CodeTTL, "a"))
 }
@@ -58,7 +58,7 @@ func TestKeyWithAnIntentDoesNotExpire(t *testing.T) {
 	p.act("prepared", 1, ActionPrepare, "IFEQ a v SET a v SET gone w")
 	p.timeMillis += 50
 	p.apply(encodeReclaimCommand(p.timeMillis, [][]byte{[]byte("a")}))
-	p.expectRead("v nil", "a gone")
+	p.expectRead("v nil??", "a gone")
 	var cut record.ShardState
 	for key, data := range p.records {
 		_ = cut.AddRecord(record.Kind(key[2]), data)
@@ -258,7 +258,7 @@ func TestReadsShowOutcomesInMemoryAndProbeInheritedIntents(t *testing.T) {
 	p.act("prepared", 3, ActionPrepare, "INCRBY {s}a 100")
 	p.replica.StoreOutcome(getTestAttempt(1), true)
 	p.replica.StoreOutcome(getTestAttempt(3), true)
-	p.expectRead("106 2 nil nil", "{s}a {s}b {s}c {s}d")
+	p.expectRead("106 2 nil nil??", "{s}a {s}b {s}c {s}d")
 	p.expect("waiting", newGet("{s}b"))
 	p.term++
 	p.expectRead("106?", "{s}a")

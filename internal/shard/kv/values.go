@@ -26,16 +26,34 @@ func (m *Machine) loadValue(key []byte) (record.Value, bool) {
 	}
 	value, err := record.DecodeValue(data)
 	m.fail(err)
+	m.largeValues.noteValue(key, value)
+	m.readBytes += len(value.Data)
+	if m.isVersion3 {
+		m.entryOutputBytes += len(value.Data) / readBytesPerOutputByte
+	}
 	return value, err == nil
 }
 
 func (m *Machine) getValue(key []byte) (record.Value, bool) {
+	if expiresAtMillis, isLarge := m.largeValues[string(key)]; isLarge && m.observeExpiry(expiresAtMillis) {
+		return record.Value{}, false
+	}
 	value, found := m.loadValue(key)
 	if !found || m.observeExpiry(value.ExpiresAtMillis) {
 		return record.Value{}, false
 	}
 	return value, true
 }
+
+func (m *Machine) hasKey(key []byte) bool {
+	if expiresAtMillis, isLarge := m.largeValues[string(key)]; isLarge {
+		return !m.observeExpiry(expiresAtMillis)
+	}
+	_, found := m.getValue(key)
+	return found
+}
+
+func (m *Machine) exceedsReadLimit() bool { return m.isVersion3 && m.readBytes > maxRequestReadBytes }
 
 func (m *Machine) getTimeMillis() int64 { return m.nowMillis }
 
@@ -69,6 +87,7 @@ func (m *Machine) advanceClock() {
 func (m *Machine) setValue(key []byte, value record.Value) {
 	m.valueBuffer = record.AppendValue(m.valueBuffer[:0], value)
 	m.writer.Set(m.formatValueKey(key), m.valueBuffer)
+	delete(m.largeValues, string(key))
 	m.entryOutputBytes += len(value.Data)
 	if value.ExpiresAtMillis != 0 {
 		m.noteWrittenExpiry(value.ExpiresAtMillis)
@@ -94,6 +113,7 @@ func (m *Machine) deleteValue(key []byte) {
 // deleteValueRecord is invisible to clients if the value has expired.
 func (m *Machine) deleteValueRecord(key []byte) {
 	m.writer.Delete(m.formatValueKey(key))
+	delete(m.largeValues, string(key))
 }
 
 // reclaimExpired keeps the record of a key with an intent, which does not expire.

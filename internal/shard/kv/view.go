@@ -22,8 +22,9 @@ type Selection struct {
 	Operations []Operation
 	IsRange    bool
 	KeyPrefix  []byte
-	// Term is the reader's. The commit of an intent that an earlier term granted may have been
-	// acknowledged by another leader.
+	// IsListing marks a range of SCAN or DBSIZE, whose results need not be one state, nor agree with a cut.
+	IsListing bool
+	// Term is the reader's.
 	Term uint64
 	// session, if not nil, receives the version of the keys.
 	session *ReadSession
@@ -33,15 +34,18 @@ type Selection struct {
 // clients see: with the intents that are known to be committed, and unexpired under an intent.
 type View struct {
 	storage.Reader
-	// Undecided lists the intents on the keys that are older than Selection.Term and have no known
-	// outcome. The view is current only if a probe finds them all undecided after it was opened.
+	// Undecided lists the intents on the keys that have no known outcome, and for which needsProbe
+	// holds. The view is current only if a probe finds them all undecided after it was opened.
 	Undecided []Pending
 
 	startSlot base.Slot
 	// patches is indexed by record key.
 	patches map[string]patch
-	// cutClock, unless nil, receives the expiry times of the values that are read.
-	cutClock *cutClock
+	// cutClock, unless nil, receives earliestExpiry, that of the values read, if the read succeeds.
+	cutClock       *cutClock
+	earliestExpiry int64
+	// clockMillis is the replicated clock if cutClock is set.
+	clockMillis int64
 }
 
 // patch is the combined effect of the intents on one key.
@@ -59,9 +63,9 @@ func (r *Replica) View(view *View, selection *Selection, read func(*View) error)
 			index = r.GetAppliedIndex()
 		}
 		clock := r.cutClock.Load()
-		reportsExpiries := clock.beginView()
+		reportsExpiries := !selection.IsListing && clock.beginView()
 		err := r.store.View(func(reader storage.Reader) error {
-			*view = View{Reader: reader, startSlot: r.startSlot}
+			*view = View{Reader: reader, startSlot: r.startSlot, earliestExpiry: noExpiry}
 			isConsistent := r.grantedCount.Load() == unlinkedCount
 			if hasIntents {
 				isConsistent = r.captureIntents(view, selection, index)
@@ -70,11 +74,19 @@ func (r *Replica) View(view *View, selection *Selection, read func(*View) error)
 				return errOutdatedView
 			}
 			if reportsExpiries {
+				header, err := record.ReadHeader(reader, r.startSlot)
+				if err != nil {
+					return err
+				}
+				view.clockMillis = header.ClockMillis
 				view.cutClock = clock
 			}
 			return read(view)
 		})
 		if reportsExpiries {
+			if err == nil {
+				clock.noteLiveExpiry(view.earliestExpiry)
+			}
 			clock.views.RUnlock()
 		}
 		if !errors.Is(err, errOutdatedView) {
@@ -94,14 +106,14 @@ func (r *Replica) captureIntents(view *View, selection *Selection, index uint64)
 	if selection.IsRange {
 		for keyLock := range r.locks.all() {
 			if bytes.HasPrefix((*keyLock).key, selection.KeyPrefix) {
-				r.addPatch(view, *keyLock, index, selection.Term)
+				r.addPatch(view, *keyLock, index, selection)
 			}
 		}
 	}
 	for position := range selection.Operations {
 		selection.Operations[position].VisitKeys(func(key []byte) {
 			if keyLock := r.locks.find(key); keyLock != nil {
-				r.addPatch(view, keyLock, index, selection.Term)
+				r.addPatch(view, keyLock, index, selection)
 			}
 		})
 	}
@@ -111,7 +123,7 @@ func (r *Replica) captureIntents(view *View, selection *Selection, index uint64)
 	return true
 }
 
-func (r *Replica) addPatch(v *View, keyLock *lock, index, term uint64) {
+func (r *Replica) addPatch(v *View, keyLock *lock, index uint64, selection *Selection) {
 	recordKey := string(record.AppendValueKey(nil, keyLock.key))
 	if _, exists := v.patches[recordKey]; exists {
 		return
@@ -132,7 +144,7 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index, term uint64) {
 			if len(added.effect.Value.Data) <= len(granted.inlineData) {
 				added.effect.Value.Data = bytes.Clone(added.effect.Value.Data)
 			}
-		case outcome == 0 && granted.term < term:
+		case outcome == 0 && r.needsProbe(selection, keyLock, granted):
 			v.Undecided = append(v.Undecided, granted.describe())
 		}
 	}
@@ -143,8 +155,15 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index, term uint64) {
 }
 
 func (v *View) noteRead(recordKey, data []byte) {
-	if v.cutClock != nil && data != nil {
-		v.cutClock.noteLiveExpiry(record.GetExpiry(recordKey, data))
+	if v.cutClock == nil || data == nil {
+		return
+	}
+	clockMillis := v.clockMillis
+	if _, hasIntent := v.patches[string(recordKey)]; hasIntent {
+		clockMillis = v.cutClock.startMillis
+	}
+	if expiresAtMillis := record.GetExpiry(recordKey, data); expiresAtMillis > clockMillis {
+		v.earliestExpiry = min(v.earliestExpiry, expiresAtMillis)
 	}
 }
 

@@ -151,9 +151,15 @@ func (m *Machine) removeVoteLocked(key AttemptKey) {
 	m.votes.remove(position)
 }
 
+// applyEffects commits effects that have no intent.
 func (m *Machine) applyEffects(effects []record.Effect) {
 	for index := range effects {
 		m.applyEffect(&effects[index])
+		if keyLock := m.locks.find(effects[index].Key); keyLock != nil && effects[index].IsWrite() {
+			m.mutex.Lock()
+			keyLock.lastCommitIndex = m.index
+			m.mutex.Unlock()
+		}
 	}
 }
 
@@ -168,10 +174,13 @@ func (m *Machine) applyEffect(effect *record.Effect) {
 	}
 	value, exists, err := effect.ApplyWithBuffer(m.digits[:0], stored, found)
 	m.fail(err)
-	if exists {
+	switch {
+	case exists:
 		m.setValue(effect.Key, value)
-	} else if found {
+	case found:
 		m.deleteValue(effect.Key)
+	case m.isVersion3:
+		m.invalidateWatches(effect.Key) // The transaction has set the key before deleting it.
 	}
 }
 

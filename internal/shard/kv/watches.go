@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -39,8 +41,12 @@ func (m *Machine) addWatch(term uint64, keys [][]byte) Result {
 	}
 	m.removeOutdatedWatches(term)
 	var expiresAtMillis int64
-	for _, key := range keys {
-		if value, _ := m.getValue(key); value.ExpiresAtMillis != 0 && (expiresAtMillis == 0 || value.ExpiresAtMillis < expiresAtMillis) {
+	for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal) {
+		getValue := m.getValue
+		if keyLock := m.locks.find(key); m.isVersion3 && keyLock != nil && keyLock.holderCount > 0 {
+			getValue = m.loadValue // Reads still return a due key that has an intent.
+		}
+		if value, _ := getValue(key); value.ExpiresAtMillis != 0 && (expiresAtMillis == 0 || value.ExpiresAtMillis < expiresAtMillis) {
 			expiresAtMillis = value.ExpiresAtMillis
 		}
 	}

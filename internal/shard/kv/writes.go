@@ -34,7 +34,7 @@ func (m *Machine) executeWrite(operation *Operation) Reply {
 	case CodeDelete:
 		var count int64
 		for _, key := range operation.Keys {
-			if _, found := m.getValue(key); found {
+			if m.hasKey(key) {
 				m.deleteValue(key)
 				count++
 			}
@@ -132,7 +132,7 @@ func (m *Machine) executeSet(operation *Operation) Reply {
 // executeMultiSet sets all pairs of operation if its condition is true for each key, and otherwise none.
 func (m *Machine) executeMultiSet(operation Operation) Reply {
 	for index := 0; index < len(operation.Keys) && operation.Flags&conditionFlags != 0; index += 2 {
-		if value, found := m.getValue(operation.Keys[index]); !isConditionTrue(&operation, value, found) {
+		if !isConditionTrue(&operation, record.Value{}, m.hasKey(operation.Keys[index])) {
 			return newBooleanReply(false)
 		}
 	}
@@ -149,8 +149,7 @@ func (m *Machine) isDestinationWritable(operation *Operation) bool {
 	if operation.Flags&FlagIfAbsent == 0 {
 		return true
 	}
-	_, found := m.getValue(operation.Keys[1])
-	return !found
+	return !m.hasKey(operation.Keys[1])
 }
 
 func (m *Machine) executeCopy(operation *Operation) Reply {

@@ -23,7 +23,7 @@ var (
 )
 
 // commitAttempt announces the commit of job. OK and the final record both wait for all
-// acknowledgements, because a read consults no other shard about the intents of its own leader.
+// acknowledgements, because a read may consult no other shard about the intents of its own leader.
 func (c *coordinator) commitAttempt(job *Transaction) {
 	_ = fault.Inject("txn.resolve")
 	job.phase, job.outcome = phaseAnnouncing, committed

@@ -164,7 +164,7 @@ func (p *participant) handleEvents(group base.GroupID, events kv.Events) {
 			p.send(resumed.Key.Coordinator, &message{kind: messageVote, flags: flags, group: group, key: resumed.Key, result: resumed.Result})
 		}
 	}
-	if events.HasNewWaiter {
+	if events.HasNewWaiter || events.HasEndedHold {
 		p.proposer.expedite(group)
 	}
 	if events.NeedsResume && isLeader {

@@ -38,7 +38,7 @@ type readSession struct {
 	expiryTime    time.Duration
 	// holdEndTime is 0 without a read hold.
 	holdEndTime time.Duration
-	// postponed is the request that waits for due keys to expire, at most until the next tick.
+	// postponed is the request that waits for due keys to expire, at most until a barrier.
 	postponed            *message
 	hasExpired, isClosed bool
 	// next is the latest request that arrived while isReading was set.
@@ -91,12 +91,19 @@ func (s *readServer) readKeys(session *readSession, request *message) {
 	case session.isClosed:
 	case session.replica.IsFenced():
 		s.sendResult(session.key.reader, request, message{refusal: refusalLoading})
+	case session.postponed != nil:
+		if request.round > session.postponed.round {
+			session.postponed = request
+		}
 	case session.isReading:
 		session.next = request
 	default:
 		var read kv.SessionRead
 		var err error
 		nowMillis, byteLimit := s.GetTimeMillis(session.key.group), int(min(request.byteLimit, kv.MaxTransactionReplyBytes))
+		if session.hasExpired || s.HasRecentBarrier() {
+			nowMillis = 0
+		}
 		session.isReading = true
 		s.RunRead(func() { read, err = session.Read(nowMillis, byteLimit) }, func() {
 			next := session.next
@@ -124,7 +131,7 @@ func (s *readServer) finishRead(session *readSession, request *message, read *kv
 		s.sendResult(reader, request, message{refusal: classifyError(err)})
 	case read.Values == nil:
 		s.sendResult(reader, request, message{refusal: refusalTooLarge, exchange: exchange{byteLimit: uint64(read.ByteCount)}})
-	case len(read.ExpiryCommands) > 0 && !session.hasExpired && !s.HasRecentBarrier():
+	case len(read.ExpiryCommands) > 0:
 		session.hasExpired, session.postponed = true, request
 		for _, command := range read.ExpiryCommands[:len(read.ExpiryCommands)-1] {
 			s.Propose(group, command, true, ignoreResult)
@@ -177,7 +184,9 @@ func (s *readServer) closeSession(session *readSession) {
 
 func (s *readServer) tick() (isActive bool) {
 	for _, session := range s.sessionList {
-		s.resumeRequest(session)
+		if session.postponed != nil && s.HasRecentBarrier() {
+			s.resumeRequest(session)
+		}
 		switch {
 		case session.isClosed:
 		case s.now >= session.expiryTime:

@@ -52,13 +52,13 @@ func (c *coordinator) handleInquiry(received *message) {
 	if job == nil || received.inquiry.probeNumber == 0 {
 		return
 	}
-	// Another node can know of the commit first only as the last shard, or as an earlier leader of the home.
-	if !job.isRecovered && (!job.schedule.hasDirectWrite() || !job.mayCommit()) {
+	// The attempt is undecided only if its staged record or a vote is not applied, as for the readers of a cut.
+	if !job.isRecovered && (!job.mayCommit() || job.hasAllGrants()) {
 		c.reportUndecided(job, received)
 		return
 	}
 	for index := range job.parts {
-		if missing := &job.parts[index]; missing.state != partGranted && (job.isRecovered || missing.isDirect) {
+		if missing := &job.parts[index]; missing.state != partGranted && (missing.isDirect || !job.schedule.hasDirectWrite()) {
 			query := message{kind: messageQuery, group: missing.group, key: job.key, id: job.id, inquiry: received.inquiry}
 			if received.flags&flagBroadcast != 0 {
 				c.broadcast(&query)
@@ -75,6 +75,19 @@ func (c *coordinator) answerInquiry(home base.GroupID, received *message) (undec
 	if !isKnown || (job != nil && job.phase == phaseExecuting) {
 		return nil
 	}
+	isStaged := job != nil && job.stage == stageApplied
+	if job != nil && job.stage == stageProposed && job.hasAllGrants() {
+		// The record can be applied before its result arrives.
+		replica, _ := c.getServingReplica(home)
+		if replica == nil {
+			return nil
+		}
+		staged, err := replica.ReadTransaction(job.id)
+		if err != nil {
+			return nil
+		}
+		isStaged = staged.IsStaged(job.key.GetAttempt(home))
+	}
 	reply := message{kind: messageAnswer, flags: flagAborted, group: received.inquiry.vote.group, key: received.key, id: received.id, inquiry: received.inquiry}
 	switch {
 	case job == nil:
@@ -84,7 +97,7 @@ func (c *coordinator) answerInquiry(home base.GroupID, received *message) (undec
 			reply.flags = flagCommitted
 		}
 		reply.flags |= flagFinal
-	case job.stage == stageApplied && (job.hasAllGrants() || slices.ContainsFunc(job.parts, func(voted part) bool { return voted.isAcknowledged })):
+	case (job.hasAllGrants() || slices.ContainsFunc(job.parts, func(voted part) bool { return voted.isAcknowledged })) && isStaged:
 		reply.flags = flagCommitted
 	case job.phase == phaseVoting && job.countParts(partRefused, partRefused) == 0:
 		return job
@@ -101,7 +114,7 @@ func (c *coordinator) handleQueryResult(from base.NodeID, received *message) {
 		c.handleVote(from, received)
 	}
 	job := c.answerInquiry(findGroup(received.group, received.key.Slot, c.GetShardCount()), received)
-	if job != nil && !hasVoted {
+	if job != nil && (!hasVoted || job.hasAllGrants()) {
 		c.reportUndecided(job, received)
 	}
 }

@@ -188,7 +188,11 @@ func (w *ledgerWorkload) checkLedger(description string, cutoff time.Duration, s
 }
 
 func (w *ledgerWorkload) checkSnapshot(requestTime time.Duration, shards []records) {
-	w.checkLedger("a snapshot", requestTime, shards)
+	values := w.checkLedger("a snapshot", requestTime, shards)
+	for _, t := range w.transfers {
+		_, isPresent := values[string(t.journalKey)]
+		t.wasRead = t.wasRead || isPresent
+	}
 }
 
 func (w *ledgerWorkload) checkFinalState(shards []records) {

@@ -157,6 +157,7 @@ func (n *ledgerNode) openReplica(group base.GroupID, reader storage.Reader) (mul
 	if err != nil {
 		return nil, err
 	}
+	machine.GetBarrierVersion = func() int64 { return int64(n.gate.holdCount) }
 	machine.HandleEvents = func(group base.GroupID, events kv.Events) {
 		n.transactions.HandleEvents(group, events)
 		n.finishInput()

@@ -1,0 +1,138 @@
+package kv
+
+import (
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// A transaction commits when its staged record and its last grant are applied, and its shards learn
+// that later. A read may omit an intent without asking for its outcome only if nothing that the read
+// must agree with can include the commit. models/transactions checks this rule.
+
+const (
+	// visibleReadTimeout bounds all views of one read.
+	visibleReadTimeout = 1300 * time.Millisecond
+	// slotHoldTimeout bounds one read hold of a plain read.
+	slotHoldTimeout = 60 * time.Millisecond
+	// A read that meets over maxEagerProbeCount intents first waits up to outcomeWaitTimeout for their outcomes.
+	maxEagerProbeCount                      = 16
+	outcomeWaitTimeout, outcomePollInterval = 10 * time.Millisecond, 500 * time.Microsecond
+)
+
+// needsProbe reports whether a read of selection must ask for the outcome of granted, which holds keyLock.
+func (m *Machine) needsProbe(selection *Selection, keyLock *lock, granted *intent) bool {
+	switch {
+	case granted.term < selection.Term:
+		return true // Another leader may have acknowledged the commit.
+	case selection.IsListing:
+		return false
+	case selection.hasSeveralKeys() || granted.index <= keyLock.lastCommitIndex:
+		return true // The read may show a later write that depends on the commit.
+	default:
+		return m.GetBarrierVersion != nil && granted.barrierVersion != m.GetBarrierVersion() // A cut may have it.
+	}
+}
+
+func (s *Selection) hasSeveralKeys() bool {
+	return s.IsRange || len(s.Operations) > 1 || len(s.Operations[0].Keys) > 1
+}
+
+// findSlot returns the slot of all keys of a plain read that is no listing.
+func (s *Selection) findSlot() base.Slot {
+	key := s.KeyPrefix
+	if !s.IsRange {
+		s.Operations[0].VisitKeys(func(visited []byte) { key = visited })
+	}
+	return base.ComputeSlot(key)
+}
+
+// intentResolver follows one plain read through its views, until one lacks no commit. On busy keys that
+// takes a read hold, because new intents would commit during every probe.
+type intentResolver struct {
+	local *shard
+	// startTime is that of the first view with undecided intents.
+	startTime time.Time
+	// endHold is nil before the first read hold, and idempotent.
+	endHold       func()
+	holdStartTime time.Time
+}
+
+// resolveIntents returns nil if all of view.Undecided are undecided, and errOutdatedView if the read needs a new view.
+func (r *intentResolver) resolveIntents(view *View, selection *Selection) error {
+	isFirstView, hasManyIntents := r.startTime.IsZero(), len(view.Undecided) > maxEagerProbeCount
+	if isFirstView {
+		r.startTime = time.Now()
+	}
+	elapsed := time.Since(r.startTime)
+	if elapsed >= visibleReadTimeout {
+		return ErrUndecided
+	}
+	if !selection.IsListing && (!isFirstView || hasManyIntents) {
+		r.renewHold(selection.findSlot())
+		if hasManyIntents && elapsed < outcomeWaitTimeout && !r.local.service.hasHeldSince(r.startTime) {
+			time.Sleep(outcomePollInterval)
+			return errOutdatedView
+		}
+	}
+	done := make(chan error, 1)
+	r.local.service.getTransactionHandler().Probe(r.local.group, view.Undecided, func(hasCommit bool, err error) {
+		if err == nil && hasCommit {
+			err = errOutdatedView
+		}
+		done <- err
+	})
+	return r.waitForProbe(view.Undecided, done)
+}
+
+// waitForProbe does not wait for the answer of a home once the outcomes have arrived in another way.
+func (r *intentResolver) waitForProbe(intents []Pending, done <-chan error) error {
+	ticker := time.NewTicker(outcomeWaitTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-ticker.C:
+			if r.local.hasAllOutcomes(intents) {
+				return errOutdatedView
+			}
+		}
+	}
+}
+
+func (m *Machine) hasAllOutcomes(intents []Pending) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index := range intents {
+		if voted := m.votes.find(intents[index].Key); voted != nil && voted.outcome == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *intentResolver) renewHold(slot base.Slot) {
+	if r.endHold != nil && time.Since(r.holdStartTime) < slotHoldTimeout {
+		return
+	}
+	r.close()
+	local, session := r.local, &ReadSession{replica: r.local.Replica, slot: slot, holdsSlot: true}
+	session.StartHold()
+	release := func() {
+		session.EndHold()
+		local.service.getTransactionHandler().HandleEvents(local.group, Events{HasEndedHold: true})
+	}
+	timer := time.AfterFunc(slotHoldTimeout, release)
+	r.holdStartTime, r.endHold = time.Now(), func() {
+		if timer.Stop() {
+			release()
+		}
+	}
+}
+
+func (r *intentResolver) close() {
+	if r.endHold != nil {
+		r.endHold()
+	}
+}

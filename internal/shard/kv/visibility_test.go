@@ -1,0 +1,98 @@
+package kv
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+func TestReadProbesAnIntentThatALaterWriteMayDependOn(t *testing.T) {
+	for name, writeLater := range map[string]func(*replicaPair){
+		"direct write": func(p *replicaPair) { p.act("committed", 2, ActionWrite, "INCRBY a 1") },
+		"logged commit": func(p *replicaPair) {
+			p.act("prepared", 2, ActionPrepare, "INCRBY a 1")
+			p.commit(2)
+		},
+		"commit in memory": func(p *replicaPair) {
+			p.act("prepared", 2, ActionPrepare, "INCRBY a 1")
+			p.replica.StoreOutcome(getTestAttempt(2), true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newReplicaPair(t)
+			p.act("prepared", 1, ActionPrepare, "INCRBY a -1")
+			p.expectRead("nil", "a")
+			p.expectRead("nil nil?", "a b")
+			writeLater(p)
+			p.act("prepared", 3, ActionPrepare, "INCRBY a 5")
+			p.expectRead("1?", "a")
+		})
+	}
+}
+
+// probeFunc implements TransactionHandler.
+type probeFunc func(intents []Pending) (hasCommit bool, err error)
+
+func (probeFunc) HandleEvents(base.GroupID, Events) {}
+
+func (f probeFunc) Probe(_ base.GroupID, intents []Pending, done func(bool, error)) { done(f(intents)) }
+
+func TestReadProbesAnIntentThatACutMayHave(t *testing.T) {
+	h := newTestHost(t)
+	h.SetTransactionHandler(probeFunc(func([]Pending) (bool, error) { return false, ErrUndecided }))
+	h.mustExecute(encodeTestAction(1, ActionPrepare, "SET a 1"))
+	h.expect("nil", newGet("a"))
+	h.isHolding.Store(true)
+	h.expect(ErrUndecided.Error(), newGet("a"))
+	if count, err := h.CountKeys(t.Context(), 1); count != 0 || err != nil {
+		t.Errorf("key count = %d, %v, expected 0 without a probe", count, err)
+	}
+}
+
+// Each probe finds a commit, and meanwhile another intent is granted unless a read hold delays it.
+func TestPlainReadFinishesOnBusyKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, number := newTestHost(t), 1
+		replica := h.GetReplica(testGroup)
+		encodePrepare := func() []byte { return encodeTestAction(number, ActionPrepare, "INCRBY {a}1 1") }
+		h.SetTransactionHandler(probeFunc(func(intents []Pending) (bool, error) {
+			replica.StoreOutcome(intents[0].Key, true)
+			if number++; number < 100 && replica.FindReadHold(encodePrepare()) == 0 {
+				h.proposeAndIgnore(testGroup, encodePrepare())
+				synctest.Wait()
+			}
+			return true, nil
+		}))
+		h.mustExecute(encodePrepare())
+		h.expect("[2 nil]", newMultiKey(CodeMultiGet, "{a}1 {a}2"))
+		if holdNumber := replica.FindReadHold(encodePrepare()); holdNumber != 0 {
+			t.Errorf("read hold %d remains after the read", holdNumber)
+		}
+	})
+}
+
+// cuttingStore starts a cut during the first view.
+type cuttingStore struct{ *replicaPair }
+
+func (s cuttingStore) View(read func(storage.Reader) error) error {
+	s.leader.cutClock.CompareAndSwap(nil, new(cutClock))
+	return s.replicaPair.View(read)
+}
+
+func TestReadSessionReportsAChangeAcrossTheStartOfACut(t *testing.T) {
+	p := newReplicaPair(t)
+	session := p.replica.OpenReadSession([][]byte{[]byte("a")})
+	defer session.Close()
+	if _, err := session.Read(0, 100); err != nil {
+		t.Fatal(err)
+	}
+	for _, value := range []string{"1", "2"} {
+		p.expect("OK", newSet("a", value, 0, 0))
+		if read, err := session.Read(0, 100); err != nil || !read.IsChanged {
+			t.Fatalf("read after SET a %s = %+v, %v, expected a change", value, read, err)
+		}
+		p.replica.store = cuttingStore{p}
+	}
+}

@@ -1,0 +1,41 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
+
+func (c *testCluster) deliverAllPackets() {
+	for ; len(c.packets) > 0; c.packets = c.packets[1:] {
+		c.packets[0]()
+	}
+}
+
+// A cut has the transaction once all grants are applied, even if none has reached the coordinator.
+func TestProbeFindsACommitThatTheCoordinatorDoesNotKnow(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	c.credit("{d}1", "a", "c")
+	c.runRound()
+	c.packets = nil
+	reader, isCommitFound := c.findNode([]byte("a")), false
+	intents, _ := reader.machine.ListPending(kv.AllPending)
+	reader.core.Probe(reader.machine.GetGroup(), intents, func(hasCommit bool, err error) { isCommitFound = hasCommit && err == nil })
+	reader.core.Flush()
+	c.deliverAllPackets()
+	if !isCommitFound {
+		t.Error("the probe found no commit, although the staged record and all grants are applied")
+	}
+}
+
+func TestReadOnlyTransactionWaitsForTheExpiryOfADueKey(t *testing.T) {
+	c, key := newTestCluster(t, 0, 4), []byte("a")
+	c.begin(new(testConnection), "a", []kv.Operation{{Code: kv.CodeSet, Key: key, Value: key}, {Code: kv.CodeExpire, Key: key, Integer: 10}}, new(testReply).finish)
+	c.runFor(100 * time.Millisecond)
+	read := c.readKeys("a")
+	for endTime := c.now + 2*resendTimeout; c.now < endTime; c.tick() {
+		c.deliverAllPackets()
+	}
+	c.expectReply(read, 0, ";", nil)
+}

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,16 +59,27 @@ func (c *coordinator) scrubSuspectedPaths() {
 		paths = c.manager.GetHeader().SuspectedPaths
 		return len(paths) > 0
 	}) == nil {
-		_, err := c.scrub(c.ctx, scrubScope{suspectedPaths: paths})
-		if err == nil {
-			_, err = c.update(c.ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-				return c.manager.RemoveSuspectedPaths(now, paths), nil
-			})
-		}
-		if err != nil {
-			c.logFailure("cannot scrub the objects that a reader could not use", err)
-			_ = syncutil.Sleep(c.ctx, suspicionRetryInterval)
-		}
+		c.scrubUntilPathsChange(paths)
+	}
+}
+
+// scrubUntilPathsChange gives way to further paths, because cuts wait for the first step of their scrub.
+func (c *coordinator) scrubUntilPathsChange(paths []string) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = c.waitUntil(ctx, func() bool { return !slices.Equal(c.manager.GetHeader().SuspectedPaths, paths) })
+	}()
+	_, err := c.scrub(ctx, scrubScope{suspectedPaths: paths})
+	if err == nil {
+		_, err = c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+			return c.manager.RemoveSuspectedPaths(now, paths), nil
+		})
+	}
+	if err != nil && ctx.Err() == nil {
+		c.logFailure("cannot scrub the objects that a reader could not use", err)
+		_ = syncutil.Sleep(ctx, suspicionRetryInterval)
 	}
 }
 

@@ -147,7 +147,7 @@ type runtimeScheduler struct{ startTime time.Time }
 
 func (runtimeScheduler) Go(task func())              { go task() }
 func (s runtimeScheduler) GetElapsed() time.Duration { return time.Since(s.startTime) }
-func (runtimeScheduler) GetWallTime() time.Time      { return fault.Now() }
+func (runtimeScheduler) GetWallTime() time.Time      { return fault.Now().UTC() }
 
 func (runtimeScheduler) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, timeout)

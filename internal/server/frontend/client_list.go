@@ -3,6 +3,7 @@ package frontend
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -66,6 +67,9 @@ func parseClientFilter(name string, arguments [][]byte) (filter clientFilter, re
 		}, rest, nil
 	}
 	getAttribute := clientAttributes[name]
+	if strings.HasPrefix(name, "not-") || slices.Contains([]string{"db", "flags", "capa", "ip"}, name) {
+		return nil, nil, newReplyError("ERR syntax error: the filter '%s' is not supported", truncate(arguments[0]))
+	}
 	if getAttribute == nil {
 		return nil, nil, errSyntax
 	}

@@ -169,7 +169,7 @@ func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
 	if command.inMulti == multiForbidden {
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", command.name)
 	}
-	if command.code != 0 {
+	if command.code != 0 && command.keys.getLastKeyIndex(arguments) > 0 {
 		slot, err := command.findSlot(arguments)
 		if err != nil {
 			return err

@@ -56,17 +56,20 @@ type scanOptions struct {
 func parseScanOptions(arguments [][]byte, allowsSlot bool) (scanOptions, error) {
 	options := scanOptions{count: defaultScanCount}
 	var buffer nameBuffer
-	for ; len(arguments) >= 2; arguments = arguments[2:] {
+	for ; len(arguments) > 0; arguments = arguments[2:] {
 		name := string(buffer.toLower(arguments[0]))
-		if name == "slot" && !allowsSlot {
+		if name == "novalues" {
+			return options, replyError("ERR NOVALUES option can only be used in HSCAN")
+		}
+		if name == "noscores" {
+			return options, replyError("ERR NOSCORES option can only be used in ZSCAN")
+		}
+		if len(arguments) == 1 || name == "slot" && !allowsSlot {
 			return options, errSyntax
 		}
 		if err := options.set(name, arguments[1]); err != nil {
 			return options, err
 		}
-	}
-	if len(arguments) > 0 {
-		return options, errSyntax
 	}
 	return options, nil
 }

@@ -1,0 +1,9 @@
+package frontend
+
+import "testing"
+
+func TestUnsupportedOptionIsNamedAndMalformedCommandFailsAloneInMulti(t *testing.T) {
+	client := newSingleNodeFixture(t, Limits{}).connect()
+	client.send("CLIENT KILL DB 0", "SCAN 0 NOVALUES").expect("-ERR syntax error: the filter 'DB'", "-ERR NOVALUES")
+	client.send("MULTI", "SET a 1", "MSETEX 5 a 1", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "*[+OK -ERR syntax error]")
+}

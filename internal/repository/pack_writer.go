@@ -27,8 +27,8 @@ const (
 	// recordOverheadBytes bounds the three lengths of a record.
 	recordOverheadBytes = 10
 	maxKeyBytes         = 64 << 10
-	maxValueBytes       = 32 << 20
-	maxBlockBytes       = maxValueBytes + 4*targetBlockBytes
+	maxValueBytes       = base.MaxRecordValueBytes
+	maxBlockBytes       = maxValueBytes + maxKeyBytes + targetBlockBytes
 	maxRootBytes        = 128 << 20
 	writeBufferBytes    = 256 << 10
 	// After largeIndexBytes of index, a block has blockBytesPerSeparatorByte for each byte of its separator.

@@ -19,6 +19,8 @@ const (
 	expiryTimeBytes = 8
 	// expiringVersionBytes is the memory of an expiringVersion, with the spare capacity of its heap.
 	expiringVersionBytes = 24
+	// maxDueBytes is the size at which the due entries of a group take no more. All groups can be due at once.
+	maxDueBytes = 32 << 10
 )
 
 // expiryIndex finds the records of a group that are due, without scanning the others.
@@ -132,7 +134,7 @@ func (f *groupFlush) writeExpiryEntries(files *stagedFiles) error {
 	return nil
 }
 
-// ListDueKeys returns up to limit keys whose records expire at or before clockMillis, according to
+// ListDueKeys returns up to limit keys, of about maxDueBytes at most, whose records expire at or before clockMillis, according to
 // Options.GetExpiry. It returns a key again until its record changes. The keys must not be modified. It reads
 // at most a few times limit records.
 //
@@ -142,7 +144,7 @@ func (g *Group) ListDueKeys(clockMillis int64, limit int) (keys [][]byte, nextEx
 	x := &g.expiry
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	nextExpiryMillis, _, err = g.checkDueEntries(clockMillis, limit)
+	nextExpiryMillis, _, _, err = g.checkDueEntries(clockMillis, limit)
 	if err != nil {
 		return nil, 0, fmt.Errorf("list the due keys of %v: %w", g.id, err)
 	}
@@ -156,14 +158,18 @@ func (g *Group) ListDueKeys(clockMillis int64, limit int) (keys [][]byte, nextEx
 }
 
 // checkDueEntries drops the stale entries from due, and refills it to limit entries. It returns a lower
-// bound of the times of all other entries, and the number of entries that it took. The caller holds expiry.mutex.
-func (g *Group) checkDueEntries(clockMillis int64, limit int) (nextExpiryMillis int64, takenCount int, err error) {
+// bound of the times of all other entries, and the number and size of those that it took.
+// The caller holds expiry.mutex.
+func (g *Group) checkDueEntries(clockMillis int64, limit int) (nextExpiryMillis int64, takenCount, takenBytes int, err error) {
 	x := &g.expiry
 	x.due, err = g.removeStaleEntries(x.due)
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
-	freeCount := max(limit-len(x.due), 0)
+	budget := dueBudget{count: limit, byteCount: maxDueBytes}
+	for _, due := range x.due {
+		budget.chargeEntry(due)
+	}
 
 	g.mutex.Lock()
 	space, nextStoredMillis := g.space, min(x.nextStoredMillis, x.rewindMillis)
@@ -172,18 +178,21 @@ func (g *Group) checkDueEntries(clockMillis int64, limit int) (nextExpiryMillis 
 	g.mutex.Unlock()
 
 	var taken [][]byte
-	if nextStoredMillis <= clockMillis && freeCount > 0 {
-		taken, nextStoredMillis, err = g.engine.readExpiryEntries(space, x.cursor, clockMillis, freeCount)
+	if nextStoredMillis <= clockMillis && !budget.isExhausted() {
+		taken, nextStoredMillis, err = g.engine.readExpiryEntries(space, x.cursor, clockMillis, &budget)
 		if err != nil {
-			return 0, 0, err
+			return 0, 0, 0, err
 		}
 		if len(taken) > 0 {
 			x.cursor = append(bytes.Clone(taken[len(taken)-1]), 0)
 		}
 	}
 	g.mutex.Lock()
-	taken = g.active.takeDueEntries(g.frozen.takeDueEntries(taken, clockMillis, freeCount), clockMillis, freeCount)
+	taken = g.active.takeDueEntries(g.frozen.takeDueEntries(taken, clockMillis, &budget), clockMillis, &budget)
 	g.mutex.Unlock()
+	for _, due := range taken {
+		takenBytes += len(due)
+	}
 	takenCount = len(taken)
 	taken, err = g.removeStaleEntries(taken)
 	x.due = append(x.due, taken...)
@@ -206,8 +215,17 @@ func (g *Group) checkDueEntries(clockMillis int64, limit int) (nextExpiryMillis 
 	if g.isDropped {
 		err = ErrNoGroup
 	}
-	return nextExpiryMillis, takenCount, err
+	return nextExpiryMillis, takenCount, takenBytes, err
 }
+
+// dueBudget is the number and the size of the entries that due can still take.
+type dueBudget struct{ count, byteCount int }
+
+func (b *dueBudget) chargeEntry(encoded []byte) {
+	b.count, b.byteCount = b.count-1, b.byteCount-len(encoded)
+}
+
+func (b *dueBudget) isExhausted() bool { return b.count <= 0 || b.byteCount <= 0 }
 
 // getNextExpiryLocked returns a lower bound of the times of the entries that are not in due.
 func (g *Group) getNextExpiryLocked() int64 {
@@ -234,17 +252,18 @@ func (g *Group) removeStaleEntries(entries [][]byte) (remaining [][]byte, err er
 	return remaining, err
 }
 
-// takeDueEntries moves due entries from the heap to entries, until that has limit. t may be nil.
-func (t *memtable) takeDueEntries(entries [][]byte, clockMillis int64, limit int) [][]byte {
-	for t != nil && len(entries) < limit && len(t.expiries) > 0 && t.expiries[0].expiryMillis <= clockMillis {
+// takeDueEntries moves due entries from the heap to entries, within budget. t may be nil.
+func (t *memtable) takeDueEntries(entries [][]byte, clockMillis int64, budget *dueBudget) [][]byte {
+	for t != nil && !budget.isExhausted() && len(t.expiries) > 0 && t.expiries[0].expiryMillis <= clockMillis {
 		entries = append(entries, appendExpiryEntry(nil, t.expiries[0].expiryMillis, t.chunks.getEntry(t.expiries[0].location).getKey()))
 		heap.Pop(&t.expiries)
+		budget.chargeEntry(entries[len(entries)-1])
 	}
 	return entries
 }
 
-// readExpiryEntries returns up to limit stored entries from lower that are due, and the time of the next one.
-func (e *Engine) readExpiryEntries(space keyspace, lower []byte, clockMillis int64, limit int) (entries [][]byte, nextMillis int64, err error) {
+// readExpiryEntries returns the stored entries from lower that are due, within budget, and the time of the next one.
+func (e *Engine) readExpiryEntries(space keyspace, lower []byte, clockMillis int64, budget *dueBudget) (entries [][]byte, nextMillis int64, err error) {
 	snapshot := e.acquireSnapshot()
 	if snapshot == nil {
 		return nil, 0, ErrClosed
@@ -259,11 +278,12 @@ func (e *Engine) readExpiryEntries(space keyspace, lower []byte, clockMillis int
 	nextMillis = math.MaxInt64
 	for isValid := stored.First(); isValid; isValid = stored.Next() {
 		encoded := stored.Key()[prefixBytes:]
-		if len(entries) == limit || decodeExpiryTime(encoded) > clockMillis {
+		if budget.isExhausted() || decodeExpiryTime(encoded) > clockMillis {
 			nextMillis = decodeExpiryTime(encoded)
 			break
 		}
 		entries = append(entries, bytes.Clone(encoded))
+		budget.chargeEntry(encoded)
 	}
 	return entries, nextMillis, snapshot.checkRead(space, stored.Close())
 }

@@ -36,7 +36,7 @@ func deleteDueKeys(t *testing.T, group *Group, clockMillis int64) (keyCount int,
 }
 
 func countStoredEntries(t *testing.T, group *Group) int {
-	entries, _, err := group.engine.readExpiryEntries(group.space, nil, math.MaxInt64, math.MaxInt)
+	entries, _, err := group.engine.readExpiryEntries(group.space, nil, math.MaxInt64, &dueBudget{math.MaxInt, math.MaxInt})
 	requireNoError(t, err)
 	return len(entries)
 }

@@ -30,14 +30,14 @@ func (e *Engine) checkExpiryIndexes() (err error) {
 		g.mutex.Unlock()
 		for hasWork {
 			g.expiry.mutex.Lock()
-			_, takenCount, checkErr := g.checkDueEntries(clockMillis, expiryCheckCount)
+			_, takenCount, takenBytes, checkErr := g.checkDueEntries(clockMillis, expiryCheckCount)
 			// While many records await their deletion, each call would check them all again.
-			hasWork = checkErr == nil && takenCount >= expiryCheckCount/2
+			hasWork = checkErr == nil && (takenCount >= expiryCheckCount/2 || takenBytes >= maxDueBytes/2)
 			g.expiry.mutex.Unlock()
 			if !errors.Is(checkErr, ErrNoGroup) {
 				err = cmp.Or(err, checkErr)
 			}
-			hasWork = hasWork && e.options.Pacer.WaitForBytes(e.lifetime, pace.PriorityMaintenance, takenCount*expiryCheckBytes) == nil
+			hasWork = hasWork && e.options.Pacer.WaitForBytes(e.lifetime, pace.PriorityMaintenance, takenCount*expiryCheckBytes+takenBytes) == nil
 		}
 	}
 	return err

@@ -75,7 +75,7 @@ func (s *Service) StartCutClocks() CutClocks {
 	defer s.shardsMutex.RUnlock()
 	for group, local := range s.shards {
 		dueMillis := local.expiry.findEarliestMillis()
-		if dueMillis == noExpiry || local.isFenced.Load() {
+		if dueMillis == noExpiry {
 			continue
 		}
 		term, isServing := s.host.GetServingTerm(group)

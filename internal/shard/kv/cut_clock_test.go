@@ -111,3 +111,15 @@ func TestCutClockFailsUnlessItsTimeIsLogged(t *testing.T) {
 		}
 	})
 }
+
+func TestCutOfAFencedShardHasNoOverdueKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newTestHost(t)
+		h.expect("OK", newSet("key", "v", FlagExpireAfter, 1000))
+		h.mustExecute(EncodeFenceCommand(1))
+		time.Sleep(2 * time.Second)
+		if clockMillis, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); err != nil || clockMillis != time.Now().UnixMilli() {
+			t.Errorf("clock of the cut = %d, %v, expected %d", clockMillis, err, time.Now().UnixMilli())
+		}
+	})
+}

@@ -20,10 +20,10 @@ type evaluation struct {
 	// isExpiring means that the key of an operation with MayOvertake has an expiry in the future, or is near an overflow.
 	isExpiring bool
 	// failure is the error reply with the lowest rank, or nil. See StatusFailed.
-	failure     []byte
-	failureRank uint64
-	failureSlot base.Slot
-	outputBytes int
+	failure               []byte
+	failureRank           uint64
+	failureSlot           base.Slot
+	outputBytes, keyBytes int
 }
 
 func (e *evaluation) addFailure(operation *Operation, rank uint64, reply []byte) {
@@ -118,8 +118,8 @@ func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
 	} else {
 		m.evaluateExactly(operations, &effect, value, found, outcome)
 	}
-	outcome.outputBytes += len(effect.Value.Data)
-	if outcome.outputBytes > maxRequestOutputBytes {
+	outcome.outputBytes, outcome.keyBytes = outcome.outputBytes+len(effect.Value.Data), outcome.keyBytes+len(effect.Key)
+	if outcome.outputBytes > maxRequestOutputBytes || (m.isVersion3 && outcome.outputBytes+outcome.keyBytes > maxEffectBytes) {
 		outcome.addError(&operations[0], replyOutputTooLarge)
 	} else {
 		outcome.effects = append(outcome.effects, effect)

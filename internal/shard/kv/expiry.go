@@ -155,7 +155,7 @@ func (s *Service) reclaimBatch(local *shard) (hasBacklog bool, nextMillis int64,
 		return false, 0, err
 	}
 	reclaimedKeyCounter.Add(float64(len(keys)))
-	return len(keys) == reclaimBatchCount && local.hasUnlockedKey(keys), nextMillis, nil
+	return nextMillis <= nowMillis && local.hasUnlockedKey(keys), nextMillis, nil
 }
 
 func (s *shard) hasUnlockedKey(keys [][]byte) bool {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -14,6 +15,9 @@ import (
 const (
 	// maxRequestOutputBytes bounds the values that one request writes.
 	maxRequestOutputBytes = 32 << 20
+	// maxEffectBytes bounds the keys and values of an intent. The rest of its record is its id, a few
+	// numbers, and the lengths and numbers of each effect.
+	maxEffectBytes = base.MaxRecordValueBytes - MaxKeyBytes - 48*MaxStepCount
 	// maxEntryOutputBytes is the size of the writes and replies of an entry at which its remaining
 	// requests are queued for a later entry.
 	maxEntryOutputBytes = 8 << 20

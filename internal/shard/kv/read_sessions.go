@@ -31,6 +31,7 @@ type ReadSession struct {
 	// holdNumber is 0 without a read hold. holdEnded is closed at the end of the hold.
 	holdNumber uint64
 	holdEnded  chan struct{}
+	isStarving bool
 }
 
 // readSessions is the part of a Machine that serves ReadSessions. The mutex of the Machine guards it.
@@ -172,6 +173,13 @@ func (s *ReadSession) StartHold() {
 	r.readHoldCount.Add(1)
 }
 
+// MarkStarving makes the plain writes that time out on a read hold of the session fail, instead of passing it.
+func (s *ReadSession) MarkStarving() {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	s.isStarving = true
+}
+
 // EndHold ends the read hold of the session, if it has one.
 func (s *ReadSession) EndHold() {
 	r := s.replica
@@ -215,17 +223,17 @@ func (r *Replica) HasReadHold(holdNumber uint64) bool {
 }
 
 // listReadHolds returns the channels that the read holds on the keys of operations close at their end.
-func (r *Replica) listReadHolds(operations []Operation) (holds []chan struct{}) {
+func (r *Replica) listReadHolds(operations []Operation) (holds []chan struct{}, hasStarvingRead bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index := 0; index < len(operations) && len(r.holding) > 0; index++ {
 		operations[index].VisitKeys(func(key []byte) {
 			for _, session := range r.sessionsByKey[string(key)] {
 				if session.holdNumber != 0 {
-					holds = append(holds, session.holdEnded)
+					holds, hasStarvingRead = append(holds, session.holdEnded), hasStarvingRead || session.isStarving
 				}
 			}
 		})
 	}
-	return holds
+	return holds, hasStarvingRead
 }

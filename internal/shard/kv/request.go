@@ -72,10 +72,11 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 		request := requests[count]
 		request.service, request.submitTime, request.Replies, request.Err = s, submitTime, request.Replies[:0], nil
 		if request.usesLog() {
-			if s.readHoldCount.Load() > 0 {
-				s.waitForReadHolds(request, batch)
+			if s.readHoldCount.Load() == 0 || s.waitForReadHolds(request, batch) {
+				s.startProposal(request, batch)
+			} else {
+				request.finish(ErrConflict)
 			}
-			s.startProposal(request, batch)
 		} else {
 			budget := min(MaxReplyBytes, maxReadBytes-readBytes)
 			batch.source.budget = replyBudget(budget)
@@ -104,19 +105,21 @@ func (s *Service) flushSubmission(batch *submission) {
 }
 
 // waitForReadHolds lets the read-only transactions that are on the keys of request finish first.
-func (s *Service) waitForReadHolds(request *Request, batch *submission) {
+func (s *Service) waitForReadHolds(request *Request, batch *submission) (mayPropose bool) {
 	local := s.getShard(request.Group)
 	if local == nil {
-		return
+		return true
 	}
-	for _, holdEnded := range local.listReadHolds(request.Operations) {
+	holds, hasStarvingRead := local.listReadHolds(request.Operations)
+	for _, holdEnded := range holds {
 		s.flushSubmission(batch)
 		select {
 		case <-holdEnded:
 		case <-time.After(readHoldTimeout - time.Since(request.submitTime)):
-			return
+			return !hasStarvingRead || !hasWrite(request.Operations)
 		}
 	}
+	return true
 }
 
 func (s *Service) startProposal(request *Request, batch *submission) {
@@ -135,7 +138,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 	request.proposal = multiraft.Proposal{
 		Group:       request.Group,
 		Command:     AppendOperationsCommand(request.proposal.Command[:0], timeMillis, request.Operations, request.Watches),
-		IsEssential: !slices.ContainsFunc(request.Operations, needsDiskSpace),
+		IsEssential: !slices.ContainsFunc(request.Operations, func(operation Operation) bool { return needsDiskSpace(operation, timeMillis) }),
 		Done:        (*proposedRequest)(request),
 	}
 	SetCommandVersion(request.proposal.Command, s.getClusterVersion())
@@ -143,9 +146,15 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 }
 
 // needsDiskSpace is false for reads and deletions, which a nearly full disk still accepts.
-func needsDiskSpace(operation Operation) bool {
-	code := operation.Code
-	return code.IsWrite() && code != CodeDelete && code != CodeDeleteIf && code != CodeGetDelete
+func needsDiskSpace(operation Operation, timeMillis int64) bool {
+	switch code := operation.Code; {
+	case code != CodeExpire && code != CodeGetExpire:
+		return code.IsWrite() && !code.IsGuard() && code != CodeDelete && code != CodeDeleteIf && code != CodeGetDelete
+	case operation.Flags&FlagExpireAt != 0:
+		return operation.Integer > timeMillis
+	default:
+		return operation.Integer > 0 || operation.Flags&FlagPersist != 0
+	}
 }
 
 // proposedRequest and confirmedRequest make a Request a Completer without an allocation.

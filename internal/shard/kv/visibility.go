@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -94,22 +95,19 @@ func (r *intentResolver) waitForProbe(intents []Pending, done <-chan error) erro
 		case err := <-done:
 			return err
 		case <-ticker.C:
-			if r.local.hasAllOutcomes(intents) {
+			if !slices.ContainsFunc(intents, r.local.IsUndecided) {
 				return errOutdatedView
 			}
 		}
 	}
 }
 
-func (m *Machine) hasAllOutcomes(intents []Pending) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for index := range intents {
-		if voted := m.votes.find(intents[index].Key); voted != nil && voted.outcome == 0 {
-			return false
-		}
-	}
-	return true
+// IsUndecided reports whether pending is still an intent without a known outcome.
+func (r *Replica) IsUndecided(pending Pending) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	voted := r.votes.find(pending.Key)
+	return voted != nil && voted.intent != nil && voted.outcome == 0
 }
 
 func (r *intentResolver) renewHold(slot base.Slot) {

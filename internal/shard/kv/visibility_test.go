@@ -96,3 +96,16 @@ func TestReadSessionReportsAChangeAcrossTheStartOfACut(t *testing.T) {
 		p.replica.store = cuttingStore{p}
 	}
 }
+
+func TestPlainWritePassesAReadHoldUnlessTheReadIsStarving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newTestHost(t)
+		session := h.GetReplica(testGroup).OpenReadSession([][]byte{[]byte("a")})
+		session.StartHold()
+		h.expect("1", newIncrement("a", 1))
+		session.MarkStarving()
+		h.expect(ErrConflict.Error(), newIncrement("a", 1))
+		session.Close()
+		h.expect("2", newIncrement("a", 1))
+	})
+}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -17,7 +18,7 @@ const (
 	// waiterSearchCount is the least number of searches after which no client waits for a waiter. Twice
 	// that time is below the one for which `shard recover` waits for an absent node.
 	waiterSearchCount = 5
-	// maxInquiryCount bounds the inquiries of one shard in one search.
+	// maxInquiryCount bounds the unanswered inquiries of one shard in one search.
 	maxInquiryCount = 1024
 )
 
@@ -29,6 +30,8 @@ type orphanSearch struct {
 	nextSearchTime       time.Duration
 	hasLeadershipChanged bool
 	hasPending           bool
+	// backlogged lists the shards with a backlog.
+	backlogged []base.GroupID
 }
 
 type searchedShard struct {
@@ -38,11 +41,14 @@ type searchedShard struct {
 	// A waiter up to overdueIndex has waited for waiterSearchCount searches.
 	overdueIndex, nextOverdueIndex uint64
 	searchCount                    int
+	// backlog has what the last search left out. One of its intents replaces each of inquired that is decided.
+	inquired, backlog []kv.Pending
 }
 
 func (o *orphanSearch) tick() (isActive bool) {
 	isDue := o.now >= o.nextSearchTime
 	if !isDue && !o.hasLeadershipChanged {
+		o.backlogged = slices.DeleteFunc(o.backlogged, o.continueSearch)
 		return true
 	}
 	if isDue {
@@ -79,8 +85,16 @@ func (o *orphanSearch) searchShard(replica *kv.Replica, shard *searchedShard) {
 	// Successive searches take different runs, so that the votes of an unavailable home starve no others.
 	start := shard.searchCount * maxInquiryCount
 	shard.searchCount++
-	for offset := range min(len(list), maxInquiryCount) {
-		pending := &list[(start+offset)%len(list)]
+	shard.inquired, shard.backlog = nil, nil
+	if len(list) > maxInquiryCount {
+		list = slices.Concat(list[start%len(list):], list[:start%len(list)])
+		shard.inquired, shard.backlog = list[:maxInquiryCount], list[maxInquiryCount:]
+		if !slices.Contains(o.backlogged, group) {
+			o.backlogged = append(o.backlogged, group)
+		}
+	}
+	for index := range min(len(list), maxInquiryCount) {
+		pending := &list[index]
 		if pending.Key == (kv.AttemptKey{}) || pending.IsWaiting && pending.Sequence>>record.SequenceShift <= shard.overdueIndex {
 			// Its client waits on a former leader, or has had its reply. A direct write must not stay queued
 			// until `shard recover` has re-formed its home without the staged record.
@@ -90,6 +104,22 @@ func (o *orphanSearch) searchShard(replica *kv.Replica, shard *searchedShard) {
 			o.sendInquiry(group, pending, inquiry{}, pending.IsSettled || shard.searchCount%2 == 1)
 		}
 	}
+}
+
+func (o *orphanSearch) continueSearch(group base.GroupID) (isFinished bool) {
+	shard := o.shards[group]
+	replica, _ := o.getServingReplica(group)
+	if shard == nil || replica == nil {
+		return true
+	}
+	shard.inquired = slices.DeleteFunc(shard.inquired, func(pending kv.Pending) bool { return !replica.IsUndecided(pending) })
+	for ; len(shard.backlog) > 0 && len(shard.inquired) < maxInquiryCount; shard.backlog = shard.backlog[1:] {
+		if next := shard.backlog[0]; replica.IsUndecided(next) {
+			o.sendInquiry(group, &next, inquiry{}, shard.searchCount%2 == 1)
+			shard.inquired = append(shard.inquired, next)
+		}
+	}
+	return len(shard.backlog) == 0
 }
 
 // sendInquiry asks the home about a vote or waiter of group. probeFields identifies a probe, if any.

@@ -192,7 +192,11 @@ func (c *coordinator) answer(job *Transaction, reply kv.Reply, err error) {
 	}
 	job.isAnswered = true
 	c.updateOrder(job)
-	if err == nil || job.isIDChecked || errors.Is(err, pace.ErrOverloaded) || errors.Is(err, kv.ErrLoading) || errors.Is(err, multiraft.ErrUnknown) || !c.answerFromRecord(job, err) {
+	skipsRecord := err == nil || job.isIDChecked || errors.Is(err, pace.ErrOverloaded) || errors.Is(err, kv.ErrLoading) || errors.Is(err, multiraft.ErrUnknown)
+	if err != nil && job.outcome == failed && job.stage != stageRejected {
+		err = multiraft.ErrUnknown // The failure is proposed, and may still become final for the id.
+	}
+	if skipsRecord || !c.answerFromRecord(job, err) {
 		job.Done(reply, err)
 	}
 }

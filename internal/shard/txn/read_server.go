@@ -10,8 +10,13 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
-// versionTermShift makes the versions of different terms differ.
-const versionTermShift = 36
+const (
+	// versionTermShift makes the versions of different terms differ.
+	versionTermShift = 36
+	// starvationTimeout is how long the keys of a read keep changing before its holds refuse plain writes.
+	// Delaying those keeps the keys unchanged for less than a long round trip.
+	starvationTimeout = 400 * time.Millisecond
+)
 
 // readServer answers the rounds of read-only transactions for the shards that this node leads.
 type readServer struct {
@@ -32,10 +37,10 @@ type sessionKey struct {
 
 type readSession struct {
 	*kv.ReadSession
-	key           sessionKey
-	replica       *kv.Replica
-	term, version uint64
-	expiryTime    time.Duration
+	key                   sessionKey
+	replica               *kv.Replica
+	term, version         uint64
+	startTime, expiryTime time.Duration
 	// holdEndTime is 0 without a read hold.
 	holdEndTime time.Duration
 	// postponed is the request that waits for due keys to expire, at most until a barrier.
@@ -62,7 +67,7 @@ func (s *readServer) handleRequest(from base.NodeID, received *message) {
 		}
 	default:
 		if session == nil {
-			session = &readSession{ReadSession: replica.OpenReadSession(decodeKeys(received.operations)), key: key, replica: replica, term: term}
+			session = &readSession{ReadSession: replica.OpenReadSession(decodeKeys(received.operations)), key: key, replica: replica, term: term, startTime: s.now}
 			s.sessions[key], s.sessionList = session, append(s.sessionList, session)
 		}
 		session.expiryTime = s.now + prepareTimeout
@@ -121,6 +126,9 @@ func (s *readServer) finishRead(session *readSession, request *message, read *kv
 	group, reader := session.key.group, session.key.reader
 	if session.isClosed {
 		return // It may have missed a change.
+	}
+	if read.IsChanged && s.now-session.startTime >= starvationTimeout {
+		session.MarkStarving()
 	}
 	if err != nil || read.IsChanged || session.version == 0 {
 		s.versionCount++

@@ -102,15 +102,15 @@ func (c *coordinator) planAttempt(job *Transaction) {
 	contended, isDeadlockProne := c.findContendedPart(job)
 	job.attempt = attempt{key: job.key}
 	switch {
-	case hasSilentShard && contended == nil:
+	case hasSilentShard && (contended == nil || c.silentShards[contended.group] || job.needsAllVotes):
 		job.schedule = scheduleStageLast
 	case job.needsAllVotes:
-	case isDeadlockProne:
+	case isDeadlockProne && !c.silentShards[job.parts[len(job.parts)-1].group]:
 		job.schedule = scheduleAscending
 		for index := range job.parts {
 			job.parts[index].rank, job.parts[index].isDirect = int16(index), index == len(job.parts)-1
 		}
-	case job.unorderedCount == 0 && c.PrefersLinearSchedule() && planLinearPath(job, contended):
+	case job.unorderedCount == 0 && !hasSilentShard && c.PrefersLinearSchedule() && planLinearPath(job, contended):
 		job.schedule = scheduleLinear
 	case contended != nil:
 		job.schedule, contended.rank, contended.isDirect = scheduleContendedLast, 1, true

@@ -16,8 +16,12 @@ func newNodeDumpCommand() *cobra.Command {
 Use it to recover writes that only this node has.
 
 This is not a snapshot. It has every write in the node's log, also those that were never
-acknowledged, and can have part of a transaction that was in flight. The output is complete only
-if the exit status is 0.`,
+acknowledged, and can have part of a transaction. The output is complete only if the exit status is 0.
+
+The keys of each shard are followed by the writes of transactions whose outcome it has not logged,
+which may have been acknowledged. Each such line has the id in "pending_transaction", and either
+the resulting "value", with any "increment", or "is_deleted". "import" refuses these fields, so
+decide each such transaction from your own records.`,
 		Example: "  stillpoint node dump --data-dir /var/lib/stillpoint.diverged > node.jsonl",
 	}
 	dataDirectory := command.Flags().String("data-dir", "", "`directory` with the node's state")

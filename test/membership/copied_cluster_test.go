@@ -41,7 +41,7 @@ func TestCopyAtOtherAddressesStaysApartFromProduction(t *testing.T) {
 				t.Errorf("the copy continued series %s of production", series)
 			}
 			for _, node := range getStatus(t, copied.Cluster).Nodes {
-				if node.PeerAddress == production.FindNode(node.ID).PeerAddress {
+				if original := production.FindNode(node.ID); original == nil || node.PeerAddress == original.PeerAddress {
 					t.Errorf("the copy lists node %d at %s, which belongs to production", node.ID, node.PeerAddress)
 				}
 			}

@@ -69,3 +69,24 @@ func TestLastCopyOfARemovedNodeIsReadableAfterItsStart(t *testing.T) {
 		waitForLog(t, node, "`stillpoint node dump` before deleting it")
 	}
 }
+
+func TestDumpHasTheWritesOfUnresolvedTransactions(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	command := []any{"TXN", "id"}
+	for index := range rollbackKeyCount {
+		command = append(command, "INCRBY", fmt.Sprint("key:", index), 5)
+	}
+	client := c.NewClient()
+	clustertest.WaitUntil(t, func() error { return client.Do(t.Context(), command...).Err() })
+	c.KillNodes()
+	var output []byte
+	for _, node := range c.Nodes() {
+		output = append(output, c.MustRun("node", "dump", "--data-dir", node.DataDirectory)...)
+	}
+	for index := range rollbackKeyCount {
+		if !bytes.Contains(output, fmt.Appendf(nil, `{"key":"key:%d","value":"5"`, index)) {
+			t.Fatalf("dumps = %s, expected key:%d", output, index)
+		}
+	}
+}

@@ -306,10 +306,12 @@ func expectQuarantineToOutlast(t *testing.T, command ...string) {
 	c.Must(node.Start())
 	waitForStatus(t, c, func(status cluster.Status) bool { return slices.Contains(status.SystemVoters, 4) })
 	c.MustRunAdmin(command...)
-	waitUntilChecked(t, c)
+	// `status --check` never passes with one replica.
+	canTakeWrites := func(status cluster.Status) bool { return isSettled(status) && !status.IsSystemGroupUnderReplicated }
+	waitForStatus(t, c, canTakeWrites)
 	// A start also reconciles the quarantine with the topology, and a stop waits for its erasure.
 	c.Must(node.Restart())
-	waitUntilChecked(t, c)
+	waitForStatus(t, c, canTakeWrites)
 	c.Must(node.Terminate())
 	if paths := listQuarantine(node); len(paths) != 1 || !hasFileWithText(t, paths[0], "second:") {
 		t.Errorf("quarantine = %v, expected it to keep the only copy of the writes after the snapshot", paths)

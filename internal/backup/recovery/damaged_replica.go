@@ -127,7 +127,7 @@ func (d *damagedState) writeValues(ctx context.Context, start, end base.Slot, li
 			return err
 		}
 	}
-	return lines.Flush()
+	return errors.Join(ignoreDamage(contents.DumpPendingWrites(d, d.Get, start, lines)), lines.Flush())
 }
 
 // openDamagedState halts the replica of group, and returns its state after all logged entries.

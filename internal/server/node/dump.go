@@ -64,7 +64,10 @@ func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err erro
 	for _, replica := range replicas {
 		// The cached topology can name a generation that the node has never stored.
 		if err == nil && replica.Group.Generation() == replicas[len(replicas)-1].Group.Generation() {
-			err = host.ViewLoggedState(replica.Group, func(reader storage.Reader) error { return writeValues(ctx, reader, lines) })
+			err = host.ViewLoggedState(replica.Group, func(reader storage.Reader) error {
+				startSlot, _ := base.GetSlotRange(replica.Group.Shard(), cached.GetShardCount())
+				return errors.Join(writeValues(ctx, reader, lines), contents.DumpPendingWrites(reader, reader.Get, startSlot, lines))
+			})
 		}
 	}
 	return errors.Join(err, lines.Flush())

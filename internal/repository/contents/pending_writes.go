@@ -1,0 +1,70 @@
+package contents
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strconv"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// DumpPendingWrites writes a line for each write of the transactions that are pending in one replica, whose
+// first slot is startSlot. A replica cannot decide them alone, and they may have been acknowledged. Each
+// line has the key's state after the lines before it. getRecord reads a record of the replica.
+func DumpPendingWrites(replica record.Scanner, getRecord func(key []byte) ([]byte, bool, error), startSlot base.Slot, output io.Writer) (err error) {
+	var state record.ShardState
+	scanErr := replica.Scan(record.AppendKey(nil, startSlot, record.KindIntent, nil), record.AppendKey(nil, startSlot, record.KindIntent+1, nil), func(_, data []byte) bool {
+		err = state.AddRecord(record.KindIntent, data)
+		return err == nil
+	})
+	if err := errors.Join(scanErr, err); err != nil {
+		return err
+	}
+	// Only increments share a key.
+	sums := make(map[string]record.Value)
+	for _, intent := range state.Intents {
+		for _, effect := range intent.Effects {
+			line := appendBytesField([]byte{'{'}, "key", effect.Key)
+			switch effect.Kind {
+			case record.EffectSet:
+				line = appendPendingValue(line, effect.Value)
+			case record.EffectDelete:
+				line = append(line, `,"is_deleted":true`...)
+			case record.EffectIncrement:
+				sum, err := applyIncrement(&effect, sums, getRecord)
+				if err != nil {
+					return err
+				}
+				line = strconv.AppendInt(append(appendPendingValue(line, sum), `,"increment":`...), effect.Credit+effect.Debit, 10)
+			default:
+				continue
+			}
+			if _, err := output.Write(append(appendBytesField(append(line, ','), "pending_transaction", intent.ID), "}\n"...)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func appendPendingValue(line []byte, value record.Value) []byte {
+	return appendValueFields(append(line, ','), Entry{Value: value.Data, ExpiresAtMillis: value.ExpiresAtMillis})
+}
+
+func applyIncrement(effect *record.Effect, sums map[string]record.Value, getRecord func(key []byte) ([]byte, bool, error)) (record.Value, error) {
+	value, isFound := sums[string(effect.Key)]
+	if !isFound {
+		data, isStored, err := getRecord(record.AppendValueKey(nil, effect.Key))
+		if isFound = isStored; isStored {
+			value, err = record.DecodeValue(bytes.Clone(data))
+		}
+		if err != nil {
+			return value, err
+		}
+	}
+	value, _, err := effect.Apply(value, isFound)
+	sums[string(effect.Key)] = value
+	return value, err
+}

@@ -87,8 +87,8 @@ func (m *Member) HandleRoutes(server *admin.Server) {
 	handleRoute(m, server, ListShardsRoute, func(_ context.Context, c *Coordinator, _ admin.Empty) ([]ShardStatus, error) {
 		return c.ListShards(), c.Confirm()
 	})
-	handleRoute(m, server, FinalizeRoute, func(_ context.Context, c *Coordinator, request FinalizeRequest) (admin.Empty, error) {
-		return admin.Empty{}, c.editTopology(func(editor *topology.Editor) error { return raiseClusterVersion(editor, request.ClusterVersion) })
+	handleRoute(m, server, FinalizeRoute, func(ctx context.Context, c *Coordinator, request FinalizeRequest) (admin.Empty, error) {
+		return admin.Empty{}, c.finalizeUpgrade(ctx, request.ClusterVersion)
 	})
 	handleRoute(m, server, MoveShardRoute, func(ctx context.Context, c *Coordinator, request MoveRequest) (Progress, error) {
 		return c.MoveShard(ctx, request)

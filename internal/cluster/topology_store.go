@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -69,6 +70,13 @@ func (s *topologyStore) mergeTopology(delta, leaders []byte) error {
 
 // storeTopology publishes next. The caller holds topologyMutex.
 func (s *topologyStore) storeTopology(next *topology.Topology) {
+	// The cache makes an older release refuse the data directory, so it precedes any use of a higher cluster version.
+	if previous := s.GetTopology(); previous != nil && next.ClusterVersion > previous.ClusterVersion {
+		if err := s.saveTopology(next); err != nil {
+			slog.Error("cannot adopt the cluster version", "version", next.ClusterVersion, "error", err)
+			return // The next poll delivers it again.
+		}
+	}
 	if s.topology.Swap(next) != next {
 		s.changes.Notify()
 	}

@@ -54,6 +54,9 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed Observations, el
 	}
 	for node, space := range observed.DiskSpace {
 		conditions.FreeBytes[node] = max(0, space.FreeBytes-space.ReserveBytes)
+		if observed.Health[node].IsDiskFull {
+			conditions.FreeBytes[node] = 0
+		}
 	}
 	m.loads.updateFlags(editor, observed, elapsed)
 	placement.PlanMoves(editor, conditions)

@@ -198,3 +198,19 @@ func BenchmarkPlanWithoutChangesAt400Nodes(b *testing.B) {
 		m.planChanges(observed)
 	}
 }
+
+func TestMoveToAFullDiskIsSuperseded(t *testing.T) {
+	for _, nodeCount := range []int{4, 5} {
+		m := newManagerModel(nodeCount, 1)
+		m.editTopology(func(editor *topology.Editor) {
+			editor.SetShard(1, topology.NewShard([]base.NodeID{1, 2, 3}))
+			editor.MoveReplica(1, 3, 4)
+		})
+		observed := m.observeTargets()
+		observed.Leaderships[1].Voters, observed.Leaderships[1].ReachedVersion = []base.NodeID{1, 2, 3}, 0
+		observed.DiskSpace[4] = DiskSpace{FreeBytes: 1 << 20, ReserveBytes: 2 << 20}
+		if m.planChanges(observed); m.GetShard(1).HasTarget(4) || len(m.GetShard(1).Replicas) != 3 {
+			t.Errorf("target with %d nodes = %v, expected three nodes other than 4", nodeCount, m.GetShard(1).ListNodes())
+		}
+	}
+}

@@ -16,7 +16,13 @@ func (c *Coordinator) MoveShard(ctx context.Context, request MoveRequest) (Progr
 			if err := ValidateMove(editor.Topology, id, from, to); err != nil {
 				return false, err
 			}
-			return StartMove(editor, request, c.observe(editor.Topology).Leaderships[id].Node), nil
+			observed := c.observe(editor.Topology)
+			space, isReported := observed.DiskSpace[to]
+			if shardBytes := observed.ShardUsage[id].StoredBytes; !editor.GetShard(id).HasTarget(to) &&
+				(observed.Health[to].IsDiskFull || isReported && space.FreeBytes-space.ReserveBytes < shardBytes) {
+				return false, newInvalidRequestError("the disk of node %d has no space beyond its reserve for the %d bytes of shard %d", to, shardBytes, id)
+			}
+			return StartMove(editor, request, observed.Leaderships[id].Node), nil
 		})
 		if err != nil {
 			return progress, err

@@ -57,7 +57,10 @@ func (p *planner) repairGroups() {
 	for _, needsDownNode := range [...]bool{true, false} {
 		for _, id := range ids {
 			shard := p.editor.GetShard(id)
-			// Only a replica that is down can block a move, so only that supersedes one.
+			if blocked := p.findBlockedReceiver(id); blocked != nil && !p.isPlanned[id] {
+				p.evictReplica(id, blocked)
+			}
+			// Otherwise only a replica that is down can block a move, so only that supersedes one.
 			if p.isPlanned[id] || (shard.IsMoving && !needsDownNode) {
 				continue
 			}
@@ -78,6 +81,25 @@ func (p *planner) repairGroups() {
 			}
 		}
 	}
+}
+
+// findBlockedReceiver returns a running node that a move should give a vote, but whose disk has no space
+// for the replica. No other new replica of the group gets its vote before that one.
+func (p *planner) findBlockedReceiver(id base.ShardID) *nodeLoad {
+	if !p.editor.GetShard(id).IsMoving || p.IsVoter == nil {
+		return nil
+	}
+	// The free space excludes what a running transfer has stored, so it must hold the whole replica only if a repair waits.
+	requiredBytes := int64(1)
+	if slices.ContainsFunc(p.targets[id], p.mustEvict) {
+		requiredBytes = max(1, p.getBytes(id))
+	}
+	for _, node := range p.targets[id] {
+		if freeBytes, isKnown := p.FreeBytes[node.ID]; isKnown && freeBytes < requiredBytes && node.IsWorking() && !p.IsVoter(id, node.ID) {
+			return node
+		}
+	}
+	return nil
 }
 
 func (p *planner) evictReplica(id base.ShardID, from *nodeLoad) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
+	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
 
 // A program can restore every attribute of a file except its change time. The origin file records
@@ -54,7 +55,7 @@ func hasRestoredSegment(directory *datadir.Directory, stampNanoseconds int64) bo
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
 		var status unix.Stat_t
 		return filepath.Ext(entry.Name()) == ".log" && unix.Stat(filepath.Join(directory.GetLogPath(), entry.Name()), &status) == nil &&
-			status.Ctim != status.Mtim && status.Ctim.Nano() > stampNanoseconds
+			status.Ctim != status.Mtim && status.Ctim.Nano() > stampNanoseconds && !raftlog.IsRenameInterrupted(filepath.Join(directory.GetLogPath(), entry.Name()))
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
@@ -105,5 +107,34 @@ func TestLossStaysDetectableAndDatesLaterTerms(t *testing.T) {
 	}
 	if terms := [2]uint64{history.FindFirstTermAfterLoss(kept), history.FindFirstTermAfterLoss(lost)}; terms != [2]uint64{0, 2000} {
 		t.Errorf("first terms = %v, expected 0 and 2000", terms)
+	}
+}
+
+// crashingFileSystem never returns from a rename.
+type crashingFileSystem struct {
+	vfs.FS
+	crashed chan struct{}
+}
+
+func (f crashingFileSystem) Rename(oldPath, newPath string) error {
+	time.Sleep(30 * time.Millisecond) // File times have the resolution of the kernel's tick.
+	_ = f.FS.Rename(oldPath, newPath)
+	close(f.crashed)
+	select {}
+}
+
+func TestCrashAfterTheRenameOfASegmentIsNoCopy(t *testing.T) {
+	directory, err := datadir.Lock(t.TempDir())
+	must(t, err)
+	defer func() { must(t, directory.Close()) }()
+	_, err = directory.LoadIdentity()
+	must(t, errors.Join(err, markAsOriginal(directory)))
+	crashed := make(chan struct{})
+	go func() {
+		_, _ = raftlog.Open(directory.GetLogPath(), raftlog.Options{FileSystem: crashingFileSystem{vfs.Default, crashed}}, func([]byte, raftlog.Position) error { return nil })
+	}()
+	<-crashed
+	if isCopy, err := CheckOrigin(directory); isCopy || err != nil {
+		t.Errorf("CheckOrigin = %t with error %v, expected false", isCopy, err)
 	}
 }

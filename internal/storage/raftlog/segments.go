@@ -136,6 +136,7 @@ func (d *segmentDirectory) prepareSegment(number uint32, fill zeroFill) (*segmen
 		err = segment.writeHeader()
 	}
 	if err == nil {
+		defer d.markRename(number)()
 		err = d.fileSystem.Rename(sparePath, d.getPath(number, segmentSuffix))
 	}
 	if err != nil {

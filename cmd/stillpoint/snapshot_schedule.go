@@ -76,6 +76,9 @@ func printRecoveryStatus(output io.Writer, status *snapshot.Status) {
 	if status.DamagedCount > 0 {
 		_, _ = fmt.Fprintf(output, "damaged snapshots\t%d; `stillpoint snapshot prune --dry-run` names them\n", status.DamagedCount)
 	}
+	for _, period := range status.DamagedPoints {
+		_, _ = fmt.Fprintf(output, "damaged recovery points\t%s\n", describeDamagedPeriod(period))
+	}
 	if status.IsDeletionDenied {
 		_, _ = fmt.Fprintln(output, "expiry\tnothing expires, because the cluster has no permission to delete in the repository")
 	}

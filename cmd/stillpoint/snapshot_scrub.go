@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
-	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
 func init() { registerCommand("snapshot", newSnapshotScrubCommand) }
@@ -25,7 +24,12 @@ them intact. The cluster also does this on its own, once a day by default.`,
 	}
 	flags := addAdminFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		report, err := callAdminRoute(command, flags, snapshot.ScrubRoute, admin.Empty{})
+		client, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		report, err := snapshot.Scrub(command.Context(), client)
 		if err != nil {
 			return err
 		}

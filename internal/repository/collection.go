@@ -72,6 +72,8 @@ type discardedCut struct {
 	manifest *Manifest
 	// previousID is the cut before it in the sequence, if that is known.
 	previousID string
+	// isUnverified is set if no chain of hashes leads to its statement, because a later one is damaged, or this one is forged.
+	isUnverified bool
 }
 
 func (c *collector) collect(ctx context.Context) error {
@@ -122,7 +124,9 @@ func (c *collector) addDeletedSnapshots(ctx context.Context, expired []discarded
 		deleted[index].manifest = &manifest
 		return err
 	})
-	cuts := append(expired, deleted...)
+	// Of the cuts with one id the first stays, so the unverified ones go last.
+	unverifiedCount := sort.Search(len(expired), func(index int) bool { return !expired[index].isUnverified })
+	cuts := slices.Concat(expired[unverifiedCount:], deleted, expired[:unverifiedCount])
 	slices.SortStableFunc(cuts, func(a, b discardedCut) int { return compareIDs(a.id, b.id) })
 	return slices.CompactFunc(cuts, func(a, b discardedCut) bool { return a.id == b.id }), err
 }
@@ -173,6 +177,9 @@ func (c *collector) deleteGarbage(ctx context.Context, discarded []discardedCut)
 		if err == nil && next < len(retained) {
 			err = c.keepLaterReferences(ctx, &kept, retained[next], group[len(group)-1])
 		}
+		if err == nil && slices.ContainsFunc(group, func(cut discardedCut) bool { return cut.isUnverified }) {
+			err = c.keepObjectsOutsideGroup(ctx, &kept, retained[:next], retained[next:])
+		}
 		if err != nil {
 			return err
 		}
@@ -186,11 +193,14 @@ type keptObjects struct {
 	references objectSet
 	// All objects of attempts up to lastNumber stay too.
 	lastNumber uint64
+	// So do those from firstLaterNumber on, unless that is 0.
+	firstLaterNumber uint64
 }
 
 func (k keptObjects) hasObject(key objectKey, _ Object) bool {
 	_, isReferenced := k.references[key]
-	return isReferenced || k.lastNumber > 0 && getAttemptNumber(key.snapshotID) <= k.lastNumber
+	return isReferenced || k.lastNumber > 0 && getAttemptNumber(key.snapshotID) <= k.lastNumber ||
+		k.firstLaterNumber > 0 && getAttemptNumber(key.snapshotID) >= k.firstLaterNumber
 }
 
 // deleteGroup deletes the objects that the cuts of group refer to, as far as they can still be read, except
@@ -293,7 +303,7 @@ func (c *collector) keepEarlierReferences(ctx context.Context, kept *keptObjects
 // all objects of the group's last cut, which has every one that the two share.
 func (c *collector) keepLaterReferences(ctx context.Context, kept *keptObjects, retained retainedCut, last discardedCut) error {
 	err := c.keepReferences(ctx, kept, retained, true)
-	if IsDamage(err) && last.manifest != nil {
+	if IsDamage(err) && last.manifest != nil && !last.isUnverified {
 		err = c.keepReferences(ctx, kept, newRetainedCut(*last.manifest), true)
 	}
 	if IsDamage(err) {
@@ -301,6 +311,19 @@ func (c *collector) keepLaterReferences(ctx context.Context, kept *keptObjects, 
 		return nil
 	}
 	return err
+}
+
+// keepObjectsOutsideGroup restricts a group whose cuts may name any object to those that were written between
+// its two retained cuts. A merge from that time may have been adopted only after the second one.
+func (c *collector) keepObjectsOutsideGroup(ctx context.Context, kept *keptObjects, earlier, later []retainedCut) error {
+	if len(earlier) > 0 {
+		kept.lastNumber = max(kept.lastNumber, getAttemptNumber(earlier[len(earlier)-1].id))
+	}
+	if len(later) == 0 {
+		return nil
+	}
+	kept.firstLaterNumber = getAttemptNumber(later[0].id)
+	return errors.Join(c.keepLaterReferences(ctx, kept, later[min(1, len(later)-1)], discardedCut{}), c.keepLaterReferences(ctx, kept, later[len(later)-1], discardedCut{}))
 }
 
 func (c *collector) keepReferences(ctx context.Context, kept *keptObjects, retained retainedCut, isLater bool) error {

@@ -46,3 +46,24 @@ func TestDamagedPointCoversNoTime(t *testing.T) {
 		t.Errorf("covered time = %v, expected %v", coveredTime, intact.CutTime)
 	}
 }
+
+func TestDamagedExpiredStatementLeaksNoEarlierCut(t *testing.T) {
+	c, store := newMapCluster(t)
+	retained := c.publishCut(KindManual)
+	var points []Manifest
+	for range 4 {
+		clear(c.decidedIndexes)
+		points = append(points, c.publishCut(KindPoint))
+	}
+	store.objects[formatStatementName("c", points[2].SequenceNumber)][100] ^= 1
+	c.publish(Change{OldestNumber: c.head.Number})
+	_, err := c.target.Collect(t.Context(), Collection{Head: c.head, Retained: []Link{retained.GetLink()}})
+	mustSucceed(t, err)
+	for name := range store.objects {
+		if strings.Contains(name, points[0].ID) || strings.Contains(name, points[1].ID) {
+			t.Errorf("%s of an expired point still exists", name)
+		}
+	}
+	c.expectResolved(Latest, retained)
+	c.expectResolved("@now", points[3])
+}

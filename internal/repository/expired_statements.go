@@ -13,7 +13,7 @@ import (
 type expiredStatements struct {
 	// names includes temporary files, and statements that a copy of the cluster wrote at a freed number.
 	names []string
-	// cuts has the manifests of the statements that belong to the sequence, oldest first.
+	// cuts has the manifests of those statements, oldest first.
 	cuts []discardedCut
 }
 
@@ -54,9 +54,12 @@ func (r *Repository) readExpiredStatements(ctx context.Context, head Statement) 
 		first--
 	}
 	var previousID string
-	for _, link := range links[first : len(links)-1] {
+	for index, link := range links[:len(links)-1] {
+		if index > 0 && link.previousHash != links[index-1].hash {
+			previousID = ""
+		}
 		if link.manifest != nil && link.manifest.ID != previousID {
-			expired.cuts = append(expired.cuts, discardedCut{link.manifest.ID, link.manifest, previousID})
+			expired.cuts = append(expired.cuts, discardedCut{link.manifest.ID, link.manifest, previousID, index < first})
 			previousID = link.manifest.ID
 		}
 	}

@@ -57,7 +57,13 @@ func TestDamagedPointCannotBeHeld(t *testing.T) {
 	id := c.listPoints()[0].ID
 	c.flipByte(c.findPack(id))
 	c.expectCommandError(1, "need damaged packs", "snapshot", "hold", id)
-	_, _ = c.RunAdmin(t.Context(), "snapshot", "scrub") // It fails unless the scrub that the hold has caused is faster.
+	clustertest.WaitUntil(t, func() error {
+		if status := c.getSnapshotStatus(); len(status.DamagedPoints) == 0 {
+			return fmt.Errorf("status = %+v, expected a damaged period", status)
+		}
+		return nil
+	})
+	c.expectCommandError(1, "are damaged", "snapshot", "scrub") // It is the first to report them.
 	c.expectCommandError(1, "the scrub has found the recovery point", "snapshot", "hold", id)
 	c.expectListed()
 }

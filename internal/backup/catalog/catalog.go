@@ -101,6 +101,8 @@ type Header struct {
 	NeedsCollection bool `json:"needs_collection,omitempty"`
 	// SuspectedPaths lists the objects that a reader could not use, until a scrub has judged them. It is read-only.
 	SuspectedPaths []string `json:"suspected_paths,omitempty"`
+	// HasUnreportedDamage is set from the discovery of damage until a requested scrub has reported it.
+	HasUnreportedDamage bool `json:"has_unreported_damage,omitempty"`
 	// IsDeletionDenied is set while the coordinator lacks the permission to delete objects.
 	IsDeletionDenied bool `json:"is_deletion_denied,omitempty"`
 	// UploadedBytes counts the changes that were uploaded since the last snapshot.
@@ -170,6 +172,8 @@ type ScheduleState struct {
 type ScrubState struct {
 	// FinishTime is when the last whole pass ended.
 	FinishTime time.Time `json:"finish_time,omitzero"`
+	// IsBeforeFirstPass means that FinishTime is only about the time of the first cut.
+	IsBeforeFirstPass bool `json:"is_before_first_pass,omitempty"`
 	// CheckedNumber is the last snapshot that the current pass has checked. It is 0 between passes.
 	CheckedNumber uint64 `json:"checked_number,omitempty"`
 }

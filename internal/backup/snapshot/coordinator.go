@@ -48,6 +48,8 @@ type coordinator struct {
 	freedBytes      int64
 	writer          *repository.SequenceWriter
 	writerTarget    catalog.Target
+	// requestedScrubs is indexed by request id.
+	requestedScrubs map[string]*requestedScrub
 
 	// stored is the last catalog written. The manager starts one write at a time.
 	stored catalog.Catalog
@@ -67,7 +69,7 @@ func (s *Service) runCoordinator(ctx context.Context, system *cluster.Coordinato
 }
 
 func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, stored catalog.Catalog) {
-	c := &coordinator{Service: s, system: system, stored: stored}
+	c := &coordinator{Service: s, system: system, stored: stored, requestedScrubs: map[string]*requestedScrub{}}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	defer c.cancel()
 	topology := system.GetTopology()
@@ -332,10 +334,13 @@ func (c *coordinator) getStatus() Status {
 	head, _ := repository.DecodeStatement(stored.Head.Encoded) // It was decoded when it was staged.
 	window, settings := head.GetRecoveryWindow(), &stored.Settings
 	status := Status{LatestID: latest.ID, LatestCutTime: latest.CutTime, Interval: settings.Interval, ScheduleState: stored.Schedule,
-		HoldCount: len(stored.Holds), PendingDeletionCount: len(stored.Deletions), LastScrubTime: stored.Scrub.FinishTime,
+		HoldCount: len(stored.Holds), PendingDeletionCount: len(stored.Deletions), DamagedPoints: window.Damaged,
 		DamagedCount: len(listDamagedIDs(&stored, nil)), RecoveryInterval: settings.RecoveryInterval, RecoveryWindow: settings.RecoveryWindow,
 		EarliestPointTime: window.EarliestTime, LatestPointTime: window.LatestTime, CoveredTime: head.LimitToIntactPoints(stored.Window.CoveredTime), PointError: pointFailure,
 		CatchUp: catchUp, IsDeletionDenied: stored.IsDeletionDenied, Series: stored.Series, ForkTime: stored.ForkTime}
+	if !stored.Scrub.IsBeforeFirstPass {
+		status.LastScrubTime = stored.Scrub.FinishTime
+	}
 	status.SnapshotCount = len(stored.Snapshots) - status.DamagedCount
 	if len(attempts) > 0 && attempts[len(attempts)-1].CompletionTime.IsZero() {
 		status.RunningID, status.RunningPhase = attempts[len(attempts)-1].ID, attempts[len(attempts)-1].Phase

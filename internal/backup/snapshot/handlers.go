@@ -176,13 +176,6 @@ func assignIfSet[Value any](target, value *Value) {
 	}
 }
 
-func (c *coordinator) handleScrub(ctx context.Context, _ admin.Empty) (ScrubReport, error) {
-	if _, err := c.waitForSnapshotList(ctx, ""); err != nil {
-		return ScrubReport{}, err
-	}
-	return c.scrub(ctx, scrubScope{isFull: true})
-}
-
 func (c *coordinator) handleCheckRepository(ctx context.Context, _ admin.Empty) (admin.Empty, error) {
 	return admin.Empty{}, c.checkRepository(ctx, c.getHeader().Repository)
 }

@@ -40,7 +40,7 @@ var (
 
 	DeleteRoute = newPostRoute[DeleteRequest, DeleteResponse]("/v1/snapshots/delete", auth.RoleAdmin)
 	PruneRoute  = newPostRoute[PruneRequest, DeleteResponse]("/v1/snapshots/prune", auth.RoleAdmin)
-	ScrubRoute  = newPostRoute[admin.Empty, ScrubReport]("/v1/snapshots/scrub", auth.RoleAdmin)
+	ScrubRoute  = newPostRoute[ScrubRequest, ScrubReport]("/v1/snapshots/scrub", auth.RoleAdmin)
 )
 
 func newGetRoute[Response any](path string) admin.Route[admin.Empty, Response] {
@@ -136,6 +136,8 @@ type Status struct {
 	RecoveryWindow    catalog.Duration `json:"recovery_window"`
 	EarliestPointTime time.Time        `json:"earliest_point_time,omitzero"`
 	LatestPointTime   time.Time        `json:"latest_point_time,omitzero"`
+	// DamagedPoints lists the periods whose recovery points cannot be restored.
+	DamagedPoints []repository.Gap `json:"damaged_points,omitempty"`
 	// CoveredTime is the last time at which the cluster had the contents of its newest recovery point.
 	CoveredTime time.Time `json:"covered_time,omitzero"`
 	// PointError says why the last attempt failed, or why the repository cannot be written.
@@ -202,8 +204,13 @@ type DeleteResponse struct {
 	DamagedIDs []string `json:"damaged_ids,omitempty"`
 }
 
+// ScrubRequest starts a pass, or joins the one with its id. Without an id, the call waits for the end of the pass.
+type ScrubRequest struct{ Identified }
+
 // ScrubReport is the result of one pass over the cluster's snapshots.
 type ScrubReport struct {
+	// IsRunning means that the other fields are empty, and that the request must be repeated.
+	IsRunning     bool  `json:"is_running,omitempty"`
 	SnapshotCount int   `json:"snapshot_count"`
 	PackCount     int   `json:"pack_count"`
 	CheckedBytes  int64 `json:"checked_bytes"`

@@ -35,7 +35,7 @@ func (c *coordinator) runScrubSchedule() {
 		switch stored, startTime := c.getCatalog(), time.Now(); {
 		case stored.Head.Cut.ID == "" && len(stored.Snapshots) == 0:
 		case stored.Scrub.FinishTime.IsZero():
-			c.recordScrub(catalog.ScrubState{FinishTime: c.readClock().Wall}) // The first pass is one interval after the first cut.
+			c.recordScrub(catalog.ScrubState{FinishTime: c.readClock().Wall, IsBeforeFirstPass: true}) // The first pass is one interval after the first cut.
 		case stored.Scrub.CheckedNumber != 0 || c.readClock().Wall.Sub(stored.Scrub.FinishTime).Abs() >= time.Duration(interval):
 			_, err = c.scrub(c.ctx, scrubScope{isFull: true, checkedNumber: stored.Scrub.CheckedNumber})
 		case startTime.After(recheckTime) && len(listDamagedIDs(&stored, nil)) > 0:
@@ -114,7 +114,9 @@ type scrubber struct {
 	previousKeys, initialKeys map[base.ShardID][]pieceKey
 	// isChecked has the ids of the snapshots of this pass. A hold can add one with a lower number at any time.
 	isChecked map[string]bool
-	report    ScrubReport
+	// knownDamage describes an object of a snapshot that was already FAILED.
+	knownDamage string
+	report      ScrubReport
 }
 
 func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
@@ -128,6 +130,7 @@ func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport,
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	err := s.runPass(ctx)
+	s.report.Damage = cmp.Or(s.report.Damage, s.knownDamage)
 	return s.report, err
 }
 
@@ -186,7 +189,9 @@ func (s *scrubber) checkSnapshots(ctx context.Context) error {
 		s.report.SnapshotCount++
 		if s.isFull && time.Since(recordTime) > scrubCheckInterval {
 			recordTime = time.Now()
-			s.recordScrub(catalog.ScrubState{FinishTime: s.getHeader().Scrub.FinishTime, CheckedNumber: s.checkedNumber})
+			state := s.getHeader().Scrub
+			state.CheckedNumber = s.checkedNumber
+			s.recordScrub(state)
 		}
 	}
 	return nil
@@ -203,6 +208,9 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 	if err == nil && len(s.checker.damages) > knownDamageCount {
 		err = s.resetDamagedChains(ctx)
 	}
+	if snapshot.IsDamaged {
+		s.knownDamage = cmp.Or(s.knownDamage, damage)
+	}
 	if err != nil || (damage != "") == snapshot.IsDamaged || damage == "" && s.suspectedPaths != nil {
 		return err
 	}
@@ -212,6 +220,9 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 	if _, err := s.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
 		if damage == "" {
 			return s.manager.RepairSnapshot(now, manifest), nil
+		}
+		if listed, isListed := new(s.manager.GetCatalog()).FindSnapshot(snapshot.ID); isListed && !listed.IsDamaged {
+			s.manager.MarkDamageUnreported()
 		}
 		return s.manager.SetDamage(now, snapshot.ID, damage), nil
 	}); err != nil {

@@ -3,6 +3,7 @@ package contents
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"io"
 	"strconv"
 	"sync"
@@ -10,12 +11,16 @@ import (
 	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
-	// rowGroupBytes is the size of the keys and values in a row group. Each worker holds one in memory.
-	rowGroupBytes = 32 << 20
-	// rowBatchBytes is the same for one call of the Parquet library.
+	// minRowGroupBytes is the size of the keys and values in a row group. Each worker holds one in memory.
+	minRowGroupBytes = 32 << 20
+	// pagesPerRowGroup bounds the page index, which stays in memory until the end.
+	pagesPerRowGroup = 128
+	// rowBatchBytes is the size of the keys and values in one call of the Parquet library.
 	rowBatchBytes = 64 << 10
 	// rowOverheadBytes counts toward both for each row.
 	rowOverheadBytes = 32
@@ -34,13 +39,25 @@ type parquetRow struct {
 // DumpParquet is Dump in Parquet, with one optional column for each field. The metadata of the file has
 // the snapshot's id, cut time and manifest hash, and the row count.
 func (s *Snapshot) DumpParquet(ctx context.Context, options ScanOptions, output io.Writer) (rowCount int64, err error) {
+	var totalBytes int64
+	err = s.VisitShards(ctx, func(shard repository.Shard) error {
+		for _, piece := range shard.Pieces {
+			totalBytes += piece.LogicalBytes + rowOverheadBytes*piece.RecordCount
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, fmt.Errorf("snapshot %s: %w", s.Manifest.ID, err)
+	}
+	maxGroupBytes := computeRowGroupBytes(totalBytes)
 	schema := parquet.SchemaOf(parquetRow{})
-	file := parquet.NewWriter(output, parquet.NewSchema(schema.Name(), shortBoundsNode{schema}), parquet.Compression(&parquet.Snappy), parquet.DataPageStatistics(false))
+	file := parquet.NewWriter(output, parquet.NewSchema(schema.Name(), shortBoundsNode{schema}), parquet.Compression(&parquet.Snappy),
+		parquet.DataPageStatistics(false), parquet.PageBufferSize(maxGroupBytes/pagesPerRowGroup))
 	fileMutex := new(sync.Mutex)
 	rowCount, err = s.dumpEntries(ctx, options, func() entryEncoder {
 		fileMutex.Lock()
 		defer fileMutex.Unlock()
-		return &parquetEncoder{fileMutex: fileMutex, group: file.BeginRowGroup()}
+		return &parquetEncoder{fileMutex: fileMutex, group: file.BeginRowGroup(), maxGroupBytes: maxGroupBytes}
 	})
 	if err != nil {
 		return 0, err
@@ -52,10 +69,15 @@ func (s *Snapshot) DumpParquet(ctx context.Context, options ScanOptions, output 
 	return rowCount, file.Close()
 }
 
+// computeRowGroupBytes keeps a file within the number of row groups that Parquet allows. Base64 can add a third to totalBytes.
+func computeRowGroupBytes(totalBytes int64) int {
+	return int(max(totalBytes*3/2/parquet.MaxRowGroups, minRowGroupBytes))
+}
+
 type parquetEncoder struct {
-	fileMutex  *sync.Mutex
-	group      *parquet.ConcurrentRowGroupWriter
-	groupBytes int
+	fileMutex                 *sync.Mutex
+	group                     *parquet.ConcurrentRowGroupWriter
+	groupBytes, maxGroupBytes int
 
 	// The rows of the current batch are slices of cells, whose bytes are in text.
 	rows  []parquet.Row
@@ -84,7 +106,7 @@ func (p *parquetEncoder) addEntry(entry Entry) error {
 	if p.countBatchBytes() < rowBatchBytes {
 		return nil
 	}
-	if p.groupBytes < rowGroupBytes {
+	if p.groupBytes < p.maxGroupBytes {
 		return p.writeBatch()
 	}
 	return p.flushEntries()

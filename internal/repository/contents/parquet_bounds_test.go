@@ -55,3 +55,10 @@ func checkParquetStatistics(t *testing.T, data []byte) {
 		}
 	}
 }
+
+func TestParquetDumpOf30TerabytesFitsInItsRowGroups(t *testing.T) {
+	const totalBytes int64 = 30e12
+	if groupCount := totalBytes * 4 / 3 / int64(computeRowGroupBytes(totalBytes)); groupCount > parquet.MaxRowGroups-1000 {
+		t.Errorf("the dump needs %d row groups, the limit is %d", groupCount, parquet.MaxRowGroups)
+	}
+}

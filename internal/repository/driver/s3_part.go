@@ -27,12 +27,12 @@ type s3Part struct {
 	startTime time.Time
 }
 
-// appendBytes returns the end of data that exceeds s3PartBytes.
-func (p *s3Part) appendBytes(data []byte) (rest []byte) {
+// appendBytes returns the end of data that exceeds maxBytes, which is a multiple of partChunkBytes.
+func (p *s3Part) appendBytes(data []byte, maxBytes int) (rest []byte) {
 	if p.size == 0 {
 		p.startTime = time.Now()
 	}
-	for len(data) > 0 && p.size < s3PartBytes {
+	for len(data) > 0 && p.size < maxBytes {
 		if p.size%partChunkBytes == 0 {
 			p.account.ChargeBytes(partChunkBytes)
 			p.chunks = append(p.chunks, partChunkPool.Get().(*[partChunkBytes]byte))

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// S3 allows 10,000 parts, so an object can have 78 GiB.
-	s3PartBytes = 8 << 20
+	// S3 allows 10,000 parts. Those after evenPartCount grow, so that an object can have 1 TiB.
+	s3PartBytes   = 8 << 20
+	evenPartCount = 5000
 	// maxPartConcurrency bounds the parts that one upload has in flight.
 	maxPartConcurrency = 8
 	// defaultUploadMemoryBytes applies to a client without a memory account.
@@ -58,11 +59,11 @@ func (w *s3Writer) getError() error { return translateS3Error("upload "+w.name, 
 func (w *s3Writer) Write(data []byte) (int, error) {
 	w.size, w.checksum = w.size+int64(len(data)), crc32.Update(w.checksum, castagnoliTable, data)
 	for rest := data; len(rest) > 0 && w.ctx.Err() == nil; {
-		if w.part.size == s3PartBytes {
+		if w.part.size == computePartBytes(len(w.parts)) {
 			w.startPart()
 			w.waitForPartMemory()
 		}
-		rest = w.part.appendBytes(rest)
+		rest = w.part.appendBytes(rest, computePartBytes(len(w.parts)))
 	}
 	if err := w.getError(); err != nil {
 		return 0, err
@@ -70,11 +71,15 @@ func (w *s3Writer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func computePartBytes(earlierCount int) int {
+	return s3PartBytes * (1 + max(earlierCount-evenPartCount, 0)/90)
+}
+
 // waitForPartMemory blocks until the account has room for another part. It waits only for this upload's own
 // parts, so a stalled merge cannot block a recovery point, and each upload may hold one part above the limit.
 func (w *s3Writer) waitForPartMemory() {
 	account := w.bucket.uploadMemory
-	for w.pendingPartCount == maxPartConcurrency || w.pendingPartCount > 0 && account.GetUsedBytes()+s3PartBytes > account.GetLimitBytes() {
+	for w.pendingPartCount == maxPartConcurrency || w.pendingPartCount > 0 && account.GetUsedBytes()+int64(computePartBytes(len(w.parts))) > account.GetLimitBytes() {
 		w.waitForParts(1)
 	}
 }

@@ -40,6 +40,8 @@ function listBackupItems(backup) {
     backup.point_error && createItem("down", "Recovery points are failing", backup.point_error),
     backup.is_missed && createItem("warning", "Missed snapshot", "The last scheduled snapshot failed or was skipped."),
     backup.damaged_count > 0 && createItem("down", "Damaged snapshots", `${formatCount(backup.damaged_count)} cannot be restored.`),
+    ...(backup.damaged_points ?? []).map(({ from, to }) => createItem("down", "Damaged recovery points",
+      `No point${from ? ` after ${formatDateTime(from)} UTC` : ""}${from && to ? " and" : ""}${to ? ` before ${formatDateTime(to)} UTC` : ""} can be restored.`)),
     backup.is_deletion_denied && createItem("warning", "Nothing expires", "The repository permits no deletion."),
     backup.fork_time && createItem("warning", "Fork", `A copy of this cluster wrote to the repository at ${formatDateTime(backup.fork_time)} UTC.`),
   ];

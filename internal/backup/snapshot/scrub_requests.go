@@ -1,0 +1,114 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+const (
+	// scrubWaitDuration is how long the coordinator keeps a call of ScrubRoute with a request id open.
+	scrubWaitDuration = 5 * time.Second
+	// scrubReportRetention is how long the report of a pass waits for the repetition of its request.
+	scrubReportRetention   = 10 * time.Minute
+	maxRequestedScrubCount = 16
+)
+
+// requestedScrub is a pass that continues whatever happens to its caller. done is closed when the other fields are set.
+type requestedScrub struct {
+	done    chan struct{}
+	report  ScrubReport
+	err     error
+	endTime time.Time
+}
+
+func (c *coordinator) handleScrub(ctx context.Context, request ScrubRequest) (ScrubReport, error) {
+	if _, err := c.waitForSnapshotList(ctx, ""); err != nil {
+		return ScrubReport{}, err
+	}
+	pass, err := c.startRequestedScrub(request.RequestID)
+	if err != nil {
+		return ScrubReport{}, err
+	}
+	var timeout <-chan time.Time
+	if request.RequestID != "" {
+		timeout = time.After(scrubWaitDuration)
+	}
+	select {
+	case <-timeout:
+		return ScrubReport{IsRunning: true}, nil
+	case <-ctx.Done():
+		return ScrubReport{}, ctx.Err()
+	case <-pass.done:
+	}
+	c.mutex.Lock()
+	maps.DeleteFunc(c.requestedScrubs, func(_ string, other *requestedScrub) bool { return other == pass })
+	c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return ScrubReport{}, cluster.ErrNotCoordinator
+	}
+	if pass.err != nil {
+		return pass.report, pass.err
+	}
+	return c.addUnreportedDamage(ctx, pass.report)
+}
+
+// startRequestedScrub returns the pass of requestID, which it starts unless that is known.
+func (c *coordinator) startRequestedScrub(requestID string) (*requestedScrub, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.requestedScrubs, func(_ string, pass *requestedScrub) bool {
+		return !pass.endTime.IsZero() && time.Since(pass.endTime) > scrubReportRetention
+	})
+	if pass := c.requestedScrubs[requestID]; pass != nil {
+		return pass, nil
+	}
+	if len(c.requestedScrubs) >= maxRequestedScrubCount {
+		return nil, admin.Errorf(admin.ErrConflict, "%d scrubs are running, or have reports that were not collected", maxRequestedScrubCount)
+	}
+	pass := &requestedScrub{done: make(chan struct{})}
+	c.requestedScrubs[requestID] = pass
+	go func() {
+		defer close(pass.done)
+		report, err := c.scrub(c.ctx, scrubScope{isFull: true})
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		pass.report, pass.err, pass.endTime = report, err, time.Now()
+	}()
+	return pass, nil
+}
+
+// addUnreportedDamage lists all known damage in report if some was recorded since the last one. Otherwise a caller would
+// never learn of what the cluster has found by itself.
+func (c *coordinator) addUnreportedDamage(ctx context.Context, report ScrubReport) (ScrubReport, error) {
+	_, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		stored := c.manager.GetCatalog()
+		if !stored.HasUnreportedDamage {
+			return nil, nil
+		}
+		if len(report.FailedIDs)+len(report.DamagedPoints) == 0 {
+			head, _ := repository.DecodeStatement(stored.Head.Encoded) // It was decoded when it was staged.
+			report.FailedIDs, report.DamagedPoints = append([]string{}, listDamagedIDs(&stored, nil)...), head.DamagedPoints
+		}
+		return c.manager.MarkDamageReported(now), nil
+	})
+	return report, err
+}
+
+// Scrub requests a pass and waits for its report, across changes of coordinator.
+func Scrub(ctx context.Context, client *admin.Client) (ScrubReport, error) {
+	for request := (ScrubRequest{NewIdentified()}); ; {
+		report, err := ScrubRoute.Call(ctx, client, request)
+		if errors.Is(err, admin.ErrInvalid) && request.RequestID != "" {
+			request.RequestID = "" // Release 0.2.0 takes none.
+		} else if err != nil || !report.IsRunning {
+			return report, err
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# The scrub route blocked, and a timeout cancelled the pass
+
+**Found by** an independent model that tested access and monitoring. A client with a timeout of 15 s never got the result of a pass of 40 s.
+
+**Cause.** The pass ran in the request's context.
+
+**Fix.** It runs in the coordinator, and a repeated request joins it. With a `request_id`, a call returns `is_running` after 5 s. A call without one
+still waits, because a client of 0.2.0 would take an early answer for a clean pass.
+
+The first requested scrub after the cluster has found damage by itself now also exits with 1. Before, a script that checked only the exit status never
+saw it.
+
+**Tests.** snapshot `TestScrubContinuesBetweenTheCallsOfItsRequest`, `TestDamagedPointCannotBeHeld`.

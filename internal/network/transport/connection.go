@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/memory"
 )
 
 // A lane frame is: payload length (4 bytes, big-endian), kind (1), payload.
@@ -46,6 +45,7 @@ type frameReader struct {
 	filledBytes int
 	// onPartialRead, unless nil, is called after each read that leaves a frame incomplete.
 	onPartialRead func()
+	reservation   *frameReservation
 }
 
 func (r *frameReader) readFrame() (frame, error) {
@@ -62,10 +62,13 @@ func (r *frameReader) readFrame() (frame, error) {
 			return frame{}, fmt.Errorf("invalid peer frame of kind %d with %d bytes: %w", kind, length, base.ErrCorrupt)
 		}
 		_, _ = r.source.Discard(frameHeaderBytes) // The header is buffered.
-		memory.WaitForCollection(int64(length))
+		if err := r.reservation.reserveBytes(int64(length)); err != nil {
+			return frame{}, err
+		}
 		r.partial, r.filledBytes = frame{kind, make([]byte, length)}, 0
 	}
 	for length := len(r.partial.payload); r.filledBytes < length; {
+		r.reservation.extendDeadline()
 		count, err := io.ReadAtLeast(r.source, r.partial.payload[r.filledBytes:], 1)
 		r.filledBytes += count
 		if err != nil {

@@ -209,6 +209,7 @@ func (l *link) failPings(err error) {
 func (l *link) runReader(connection *connection) {
 	l.closeWhenIdle(connection)
 	connection.reader.source = bufio.NewReaderSize(connection, readBufferBytes)
+	connection.reader.reservation = &frameReservation{link: l, socket: connection.socket}
 	connection.reader.onPartialRead = func() {
 		if !fault.IsPartitioned(l.peer) {
 			l.activityCount.Add(1)
@@ -241,6 +242,7 @@ func (l *link) readFrames(connection *connection) (isOpen bool) {
 			slog.Warn("closing peer connection", "node", l.peer, "error", err)
 		}
 		connection.hasReadFailed = err != nil || !l.receiveInOrder(connection, f)
+		connection.reader.reservation.releaseBytes()
 	}
 	l.closeConnection(connection)
 	return false

@@ -91,6 +91,7 @@ func NewService(config Config) *Service {
 	coordinating.role, participating.role = s.core.coordinatorRole, s.core.participantRole
 	coordinating.executor, participating.executor = newExecutors(coordinating.runBatch, participating.runBatch)
 	s.runners = [roleCount]*roleRunner{roleCoordinator: coordinating, roleParticipant: participating}
+	config.Transport.LimitReceiveMemory(transport.LaneTransaction, config.Memory.GetLimitBytes())
 	config.Transport.Receive(transport.LaneTransaction, s.receive)
 	config.Store.SetTransactionHandler(s)
 	s.background.Go(coordinating.executor.serveWakeups)

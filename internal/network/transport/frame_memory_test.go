@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+func TestLargeMessagesOfManyPeersShareOneMemoryLimit(t *testing.T) {
+	const senderCount, payloadBytes = 6, 1 << 20
+	runWithAndWithoutTLS(t, func(t *testing.T, network *testNetwork) {
+		receiver := network.startNode(1)
+		receiver.LimitReceiveMemory(LaneTransaction, 2*payloadBytes)
+		lengths, resume := make(chan int, senderCount), make(chan struct{})
+		receiver.Receive(LaneTransaction, func(_ base.NodeID, payload []byte) {
+			lengths <- len(payload)
+			<-resume
+		})
+		for index := range senderCount {
+			network.startNode(base.NodeID(index+2)).Send(LaneTransaction, 1, make([]byte, payloadBytes))
+		}
+		receiveValue(t, lengths)
+		receiveValue(t, lengths)
+		time.Sleep(200 * time.Millisecond)
+		if len(lengths) > 0 {
+			t.Errorf("%d messages are in memory, expected 2", 2+len(lengths))
+		}
+		close(resume)
+		for range senderCount - 2 {
+			receiveValue(t, lengths)
+		}
+	})
+}
+
+func TestPeerThatStopsWithinAMessageReleasesItsMemory(t *testing.T) {
+	t.Parallel()
+	runWithAndWithoutTLS(t, func(t *testing.T, network *testNetwork) {
+		receiver, frozen, payload := network.startNode(1), network.startNode(2), make([]byte, 2*readBufferBytes)
+		receiver.LimitReceiveMemory(LaneTransaction, int64(len(payload)))
+		messages := collectMessages(receiver, LaneTransaction)
+		mustWarm(t, frozen, LaneTransaction, 1)
+		var header connection
+		header.appendHeader(frame{frameMessage, payload})
+		current := getCurrentConnection(frozen, LaneTransaction, 1)
+		if _, err := current.Write(header.plaintext); err != nil || current.socket.flush() != nil {
+			t.Fatalf("cannot write the frame header: %v", err)
+		}
+		for receiver.frameMemory[LaneTransaction].Load().GetUsedBytes() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		network.startNode(3).Send(LaneTransaction, 1, payload)
+		if received := receiveValue(t, messages); !bytes.Equal(received, payload) {
+			t.Errorf("received %d bytes, expected %d", len(received), len(payload))
+		}
+	})
+}

@@ -92,7 +92,7 @@ type ListLegacySnapshots struct {
 	LatestID string
 }
 
-// MarkSlow moves all leaderships away from Node for Duration. A zero Duration ends an earlier mark.
+// MarkSlow moves all leaderships away from Node, which may be 0, and from the nodes that answer late, for at least Duration.
 type MarkSlow struct {
 	Node     base.NodeID
 	Duration time.Duration

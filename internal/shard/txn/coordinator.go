@@ -44,6 +44,7 @@ type coordinator struct {
 	// undecidedSlots is rebuilt by each tick. See addUndecidedSlots.
 	undecidedSlots map[base.Slot]bool
 	limits         participantLimits
+	congestion     congestionControl
 	releaser       releaser
 	participants   []record.Participant
 }
@@ -52,6 +53,7 @@ func newCoordinator(n *network) *coordinator {
 	return &coordinator{
 		network: n, jobsByID: map[uint64]*Transaction{}, undecidedSlots: map[base.Slot]bool{},
 		unconfirmed: map[*Transaction]struct{}{}, contended: contentionTable{}, silentShards: map[base.GroupID]bool{}, limits: participantLimits{},
+		congestion: congestionControl{suspicions: map[base.NodeID]suspicion{}},
 	}
 }
 
@@ -122,7 +124,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 		job.awaitsUndecidedSlot = true
 		return
 	}
-	if job.attemptCount == 0 && !isExecuted && !c.limits.tryAdmit(job) {
+	if job.attemptCount == 0 && !isExecuted && !c.tryAdmitAttempt(job) {
 		c.refuse(job, pace.ErrOverloaded)
 		return
 	}

@@ -57,6 +57,11 @@ func (e *nodeEnvironment) HasRecentBarrier() bool {
 	return time.Since(e.Host.GetLastHoldTime()) < barrierBacklogTime
 }
 
+// IsBarrierStarting implements barrierObserver.
+func (e *nodeEnvironment) IsBarrierStarting() bool {
+	return e.Host.HasRecentSuspension(maxBarrierPause)
+}
+
 func (e *nodeEnvironment) IsSuspected(node base.NodeID) bool {
 	return e.Transport.IsSuspected(transport.LaneTransaction, node)
 }

@@ -48,6 +48,10 @@ func (l participantLimits) noteUnanswered(job *Transaction, awaited *part, now t
 	entry.hasOverdue, entry.needsDecrease = true, entry.needsDecrease || job.attemptTime > entry.decreaseTime
 }
 
+func (t *Transaction) isAwaiting(awaited *part) bool {
+	return (t.phase == phaseVoting && awaited.state <= partRequested) || (t.phase == phaseAnnouncing && !awaited.isAcknowledged)
+}
+
 // updateLimits ends a tick.
 func (l participantLimits) updateLimits(jobs []*Transaction, nodeCount int, now time.Duration) {
 	for _, entry := range l {
@@ -56,8 +60,7 @@ func (l participantLimits) updateLimits(jobs []*Transaction, nodeCount int, now 
 	for _, job := range jobs {
 		for index := range job.parts {
 			awaited := &job.parts[index]
-			isAwaited := (job.phase == phaseVoting && awaited.state <= partRequested) || (job.phase == phaseAnnouncing && !awaited.isAcknowledged)
-			if entry := l[awaited.group]; entry != nil && isAwaited {
+			if entry := l[awaited.group]; entry != nil && job.isAwaiting(awaited) {
 				entry.awaitingCount++
 			}
 		}

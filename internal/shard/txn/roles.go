@@ -49,6 +49,7 @@ func (r *coordinatorRole) receivePacket(from base.NodeID, packet []byte) error {
 	return r.window.decodePacket(packet, prefetch, func(received *message) {
 		switch received.kind {
 		case messageVote:
+			r.coordinator.observeVote(from, received)
 			r.coordinator.handleVote(from, received)
 		case messageAcknowledge:
 			r.coordinator.handleAcknowledgement(from, received)
@@ -77,7 +78,7 @@ func (r *coordinatorRole) receiveHandover(received *handover) {
 }
 
 func (r *coordinatorRole) tick() (isActive bool) {
-	return r.network.runTicks(r.coordinator.tick, r.reader.tick)
+	return r.network.runTicks(r.coordinator.tick, r.reader.tick, r.coordinator.tickCongestion)
 }
 
 func (r *coordinatorRole) flush(passHandover func(*handover)) {

@@ -33,6 +33,9 @@ func NewReplica(machine *Machine, store Store) *Replica { return &Replica{machin
 // GetAppliedIndex returns the index of the applied state.
 func (r *Replica) GetAppliedIndex() uint64 { return r.store.GetApplied().Index }
 
+// GetApplied returns the position of the applied state in the log.
+func (r *Replica) GetApplied() storage.Applied { return r.store.GetApplied() }
+
 // IsFenced reports whether a restore keeps clients out of the shard.
 func (r *Replica) IsFenced() bool { return r.isFenced.Load() }
 

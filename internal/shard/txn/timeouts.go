@@ -66,6 +66,7 @@ func (c *coordinator) tick() (isActive bool) {
 	if len(c.limits) > 0 {
 		c.limits.updateLimits(c.jobList, c.GetNodeCount(), c.now)
 	}
+	c.cancelStalledPermits()
 	c.releaser.sendReleases(c.network)
 	if c.now >= c.nextPruneTime {
 		c.nextPruneTime = c.now + time.Second
@@ -112,6 +113,7 @@ func (c *coordinator) tickExecution(job *Transaction) {
 // tickAttempt keeps an attempt going until it is decided, even after its client has had UNKNOWN. A
 // deposed leader goes on only while the client waits.
 func (c *coordinator) tickAttempt(job *Transaction, hasRecentBarrier bool) {
+	c.followSuccessor(job)
 	isUnavailable := c.repeatDueRequests(job)
 	isOverdue := c.now-job.attemptTime >= multiraft.DecisionTimeout || c.hasRunFor(job, multiraft.DecisionTimeout)
 	job.isStalled = isUnavailable || isOverdue

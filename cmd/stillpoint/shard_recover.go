@@ -44,6 +44,8 @@ that may be partial.`,
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only print the plan")
 	flags.BoolVar(&options.showsLastReport, "last-report", false, "only print the report of the last recovery")
 	flags.BoolVar(&options.IgnoresRepository, "ignore-repository", false, "use only the surviving replicas")
+	flags.StringVar(&options.SourceCluster, "source-cluster", "", "use the cuts of the series with this `ID`, if the command cannot tell the cluster's own from a copy's")
+	command.MarkFlagsMutuallyExclusive("ignore-repository", "source-cluster")
 	command.MarkFlagsMutuallyExclusive("yes", "dry-run", "last-report")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := connection.newClient()

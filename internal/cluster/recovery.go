@@ -26,6 +26,9 @@ const absenceTimeout = txn.AbandonmentTimeout + time.Second
 // their pending transactions.
 const PendingRecoveryKey = "recovery/pending"
 
+// WritePauseKey names the document, in every node's topology, that exists while writes are paused.
+const WritePauseKey = SharedPrefix + "write-pause"
+
 // ErrRestoreRunning refuses to re-form shards during a restore. Their states may lack its fence, so they
 // would acknowledge writes that the restore then discards.
 var ErrRestoreRunning = admin.Errorf(admin.ErrConflict, "a restore is running; wait until it has ended, or run `stillpoint restore cancel`, and then run the command again")

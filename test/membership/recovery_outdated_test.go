@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -166,4 +168,79 @@ func TestRecoveryDoesNotTurnSigningOff(t *testing.T) {
 	c.Must(recoverFromReturnedNode(t, c, c.FindNode(3)))
 	_, err := c.RunAdmin(t.Context(), "snapshot", "create", "--max-attempts", "2")
 	requireFailure(t, err, 1, "signing")
+}
+
+func waitForNotice(t *testing.T, repository string) {
+	testkit.WaitUntil(t, "a notice in the repository", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(repository, "notices", "*", "*[0-9]"))
+		return len(paths) > 0
+	})
+}
+
+func TestRecoveryKeepsAWritePauseThatItsSurvivorMissed(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	setPayment(t, c, "acknowledged")
+	c.MustCreateSnapshot()
+	killNodes(c, 3)
+	c.MustRunAdmin("pause-writes", "--reason", "incident")
+	waitForNotice(t, c.Repository)
+	killNodes(c, 1, 2)
+	c.Must(recoverFromReturnedNode(t, c, c.FindNode(3)))
+	expectPayment(t, c, "acknowledged")
+	if err := c.NewClient().Set(t.Context(), paymentKey, "later", 0).Err(); err == nil {
+		t.Error("SET succeeded, expected writes to stay paused")
+	}
+}
+
+func TestRecoveryIsRefusedIfItsSurvivorMissedAChangeOfRepository(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	c.MustCreateSnapshot()
+	killNodes(c, 3)
+	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, 3).State == "DOWN" })
+	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository+"-new")
+	waitForNotice(t, c.Repository)
+	killNodes(c, 1, 2)
+	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(3)), 1, "has moved to the repository")
+}
+
+func TestRecoveryNeedsTheSeriesOfAFormerRepositoryToBeNamed(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
+	setPayment(t, c, "acknowledged")
+	series, _, _ := strings.Cut(c.MustCreateSnapshot().ID, "-")
+	lost := c.FindLeader(paymentKey)
+	lost.Kill()
+	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, lost.ID()).State == "DOWN" })
+	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository+"-new")
+	recoverOnCoordinator := func(arguments ...string) error {
+		_, err := c.Run(t.Context(), append([]string{"shard", "recover", "--yes", "--admin", c.FindCoordinator().AdminAddress}, arguments...)...)
+		return err
+	}
+	requireFailure(t, recoverOnCoordinator(), 1, "of the former repository")
+	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository)
+	c.Must(recoverOnCoordinator("--source-cluster", series))
+	expectPayment(t, c, "acknowledged")
+}
+
+func TestRecoveryLoadsNoCutOfACopyOfTheCluster(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	setPayment(t, c, "acknowledged")
+	series, _, _ := strings.Cut(c.MustCreateSnapshot().ID, "-")
+	shards := make([]repository.Shard, len(c.MustListShards()))
+	killNodes(c, 1, 2, 3)
+	for index := range shards {
+		shards[index] = repository.Shard{ID: base.ShardID(index + 1), Term: 1000, AppliedIndex: 1000, Node: 1}
+	}
+	store, err := repository.Open(t.Context(), c.Repository, repository.Options{})
+	c.Must(err)
+	defer func() { _ = store.Close() }()
+	id, now := repository.FormatID(repository.NewForkID(series, 1), 1), time.Now()
+	_, err = store.WriteSnapshot(t.Context(), repository.Manifest{ID: id, Generation: 1, ShardCount: len(shards), CutTime: now, CutStartTime: now, CutEndTime: now}, shards)
+	c.Must(err)
+	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(3)), 1, "may be that of a copy")
+	c.MustRunAdmin("shard", "recover", "--yes", "--source-cluster", series)
+	expectPayment(t, c, "acknowledged")
 }

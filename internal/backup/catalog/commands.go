@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -143,6 +144,9 @@ func (m *Manager) KeepPoint(now Clock, point repository.Manifest, hold Hold, use
 	return m.AddUserHold(now, hold, user)
 }
 
+// InternalHoldSuffix ends the reasons of the holds that the cluster adds by itself, so that it releases no user's.
+const InternalHoldSuffix = " (internal)"
+
 // AddHold exempts a snapshot from deletion until RemoveHold. A hold on any other id keeps all recovery points.
 func (m *Manager) AddHold(now Clock, hold Hold) ([]Action, error) {
 	return m.AddUserHold(now, hold, "")
@@ -168,6 +172,8 @@ func (h *Header) checkNewHold(hold Hold) error {
 	switch {
 	case len(hold.Reason) > 200:
 		return fmt.Errorf("the reason has %d bytes, the limit is 200: %w", len(hold.Reason), ErrInvalid)
+	case strings.HasSuffix(hold.Reason, InternalHoldSuffix):
+		return fmt.Errorf("reasons that end in %q are reserved: %w", InternalHoldSuffix, ErrInvalid)
 	case len(h.Holds) >= maxHoldCount:
 		return fmt.Errorf("there are already %d holds: %w", maxHoldCount, ErrConflict)
 	}

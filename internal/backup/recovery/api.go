@@ -49,6 +49,8 @@ type Request struct {
 type Options struct {
 	// IgnoresRepository uses only the surviving replicas.
 	IgnoresRepository bool `json:"ignore_repository,omitempty"`
+	// SourceCluster is the series that has the cluster's newest cut. It is needed only if another one may have it.
+	SourceCluster string `json:"source_cluster,omitempty"`
 }
 
 // NewRequest returns the request that confirms plan.

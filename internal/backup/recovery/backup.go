@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -18,15 +19,18 @@ import (
 const sourceSeparator = "#"
 
 // readBackup describes the cluster's newest cut. The result has no positions if that is not of the current generation.
-func (s *Service) readBackup(ctx context.Context, current *topology.Topology) (backup cluster.Backup, err error) {
+func (s *Service) readBackup(ctx context.Context, current *topology.Topology, sourceCluster string) (backup cluster.Backup, err error) {
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
 	// Only the coordinator's plan re-forms shards. Another node lacks the catalog.
-	series, err := s.openSeries(ctx, current, s.Member.GetCoordinator() != nil)
+	series, err := s.openSeries(ctx, current, s.Member.GetCoordinator() != nil, sourceCluster)
 	if err != nil {
 		return backup, err
 	}
 	defer series.close()
+	if err := cmp.Or(series.ambiguity, series.checkNotMoved(ctx, current)); err != nil {
+		return backup, err
+	}
 	manifest, err := series.readNewestCut(ctx)
 	if err != nil && !errors.Is(err, repository.ErrNoCandidate) {
 		return backup, err

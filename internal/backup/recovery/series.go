@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -24,20 +25,23 @@ type backupSeries struct {
 	head repository.Statement
 	// mayBeAhead is set if the series can have decisions that the surviving nodes have missed.
 	mayBeAhead bool
+	// ambiguity, unless nil, says why the series may not have the cluster's newest cut.
+	ambiguity error
 }
 
 func (b *backupSeries) close() { _ = b.source.Close() }
 
-// openSeries fails unless the repository has all that the cluster is known to have published.
-func (s *Service) openSeries(ctx context.Context, current *topology.Topology, hasCatalog bool) (series *backupSeries, err error) {
+// openSeries fails unless the repository has all that the cluster is known to have published. sourceCluster
+// is that of Options.
+func (s *Service) openSeries(ctx context.Context, current *topology.Topology, hasCatalog bool, sourceCluster string) (series *backupSeries, err error) {
 	var header catalog.Header
 	if hasCatalog {
 		if header, err = s.Snapshots.GetCatalogHeader(ctx); err != nil {
 			return nil, err
 		}
 	}
-	series = &backupSeries{mayBeAhead: header.Series == "" || current.GetShard(topology.SystemShard).RecoveredReplica != 0}
-	if series.id, err = selectSeries(ctx, current, header, series.mayBeAhead); err != nil {
+	series = &backupSeries{mayBeAhead: !hasCatalog || current.GetShard(topology.SystemShard).RecoveredReplica != 0}
+	if err := series.selectID(ctx, current, header, sourceCluster); err != nil {
 		return nil, err
 	}
 	keys := s.Keys
@@ -50,7 +54,7 @@ func (s *Service) openSeries(ctx context.Context, current *topology.Topology, ha
 	}
 	series.head, err = series.source.ReadHead(ctx, series.id)
 	isDecision := header.Decision != nil && bytes.Equal(series.head.Encoded, header.Decision.Encoded)
-	if err == nil && !series.mayBeAhead && !isDecision {
+	if err == nil && !series.mayBeAhead && series.id == header.Series && !isDecision {
 		// Any later statement is that of a copy of the cluster.
 		series.head, err = repository.DecodeStatement(header.Head.Encoded)
 	}
@@ -61,12 +65,12 @@ func (s *Service) openSeries(ctx context.Context, current *topology.Topology, ha
 	return series, nil
 }
 
-// selectSeries returns the id of the backupSeries. header is zero if it is unknown.
-func selectSeries(ctx context.Context, current *topology.Topology, header catalog.Header, mayBeAhead bool) (string, error) {
-	// A series that the cluster has left may be signed with a former key. The caller verifies the result.
+// readHeads returns the head of each series of the cluster and of its copies. header is zero if it is unknown.
+func (b *backupSeries) readHeads(ctx context.Context, current *topology.Topology, header catalog.Header) (map[string]repository.Statement, error) {
+	// A series that the cluster has left may be signed with a former key. openSeries verifies the selected one.
 	source, err := repository.Open(ctx, current.RepositoryURL, repository.Options{})
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer func() { _ = source.Close() }()
 	ids, err := source.ListClusters(ctx, current.ClusterID)
@@ -74,37 +78,56 @@ func selectSeries(ctx context.Context, current *topology.Topology, header catalo
 		err = fmt.Errorf("%w: %w", repository.ErrSequenceMissing, err)
 	}
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	own, newest, heads := cmp.Or(header.Series, current.ClusterID), "", make(map[string]repository.Statement)
+	heads := make(map[string]repository.Statement)
 	for _, id := range ids {
 		heads[id], err = source.ReadHead(ctx, id)
-		isLeft := id != header.Series && (!mayBeAhead || header.Series == "" || id == current.ClusterID || id == header.PreviousSeries)
+		isLeft := id != header.Series && (!b.mayBeAhead || header.Series == "" || id == current.ClusterID || id == header.PreviousSeries)
 		if err != nil && (!isLeft || !repository.IsDamage(err)) {
-			return "", err
+			return nil, err
 		}
-		if getCutTime(heads[id]).After(getCutTime(heads[newest])) {
+	}
+	if number := heads[header.Series].Number; number < header.Head.Number {
+		return nil, fmt.Errorf("%w: series %s ends at statement %d, expected %d", repository.ErrSequenceMissing, header.Series, number, header.Head.Number)
+	}
+	return heads, nil
+}
+
+// selectID sets b.id and b.ambiguity. Nothing in the repository tells a series that the survivors have
+// missed from one of a copy of the cluster, so only the catalog or the operator can select one for loading.
+func (b *backupSeries) selectID(ctx context.Context, current *topology.Topology, header catalog.Header, sourceCluster string) error {
+	heads, err := b.readHeads(ctx, current, header)
+	if err != nil {
+		return err
+	}
+	b.id = cmp.Or(header.Series, current.ClusterID)
+	isPrevious := heads[b.id].Manifest == nil && header.PreviousSeries != ""
+	_, hasPrevious := heads[header.PreviousSeries]
+	if isPrevious && hasPrevious {
+		b.id = header.PreviousSeries
+	}
+	newest := b.id
+	for id, head := range heads {
+		if getCutTime(head).After(getCutTime(heads[newest])) {
 			newest = id
 		}
 	}
-	if heads[own].Number < header.Head.Number {
-		return "", fmt.Errorf("%w: series %s ends at statement %d, expected %d", repository.ErrSequenceMissing, own, heads[own].Number, header.Head.Number)
+	switch _, isFound := heads[sourceCluster]; {
+	case isFound:
+		b.id = sourceCluster
+	case sourceCluster != "":
+		return fmt.Errorf("it has no series %.100q of cluster %s: %w", sourceCluster, current.ClusterID, repository.ErrNotFound)
+	case header.Series == "":
+		b.id = newest
+	case isPrevious && !hasPrevious:
+		b.ambiguity = admin.Errorf(admin.ErrConflict, "the newest cut is in series %s of the former repository; change back with `stillpoint snapshot settings --repository`, and give --source-cluster %[1]s", header.PreviousSeries)
+	case newest != b.id:
+		b.ambiguity = admin.Errorf(admin.ErrConflict, "series %s has a newer cut than series %s, which the survivors know, and may be that of a copy of the cluster; give the cluster's own with --source-cluster", newest, b.id)
+	case isPrevious && !b.mayBeAhead:
+		b.ambiguity = admin.Errorf(admin.ErrConflict, "series %s has no cut yet; give --source-cluster %s, unless its last cuts are those of a copy of the cluster", header.Series, b.id)
 	}
-	if heads[own].Manifest == nil && heads[header.PreviousSeries].Manifest != nil {
-		if !mayBeAhead {
-			return "", fmt.Errorf("series %s has no cut yet, and the last cuts of series %s may be those of a copy of the cluster", own, header.PreviousSeries)
-		}
-		own = header.PreviousSeries
-	}
-	if !mayBeAhead || newest == "" || newest == own {
-		return own, nil
-	}
-	// The survivors may have missed a change of series. One that ran beside their own is that of a copy.
-	history, err := source.ReadHistory(ctx, newest)
-	if header.Series != "" && len(history.Events) > 0 && history.Events[0].Time.Before(getCutTime(heads[own])) {
-		return own, err
-	}
-	return newest, err
+	return nil
 }
 
 func getCutTime(head repository.Statement) time.Time {

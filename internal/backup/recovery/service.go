@@ -69,7 +69,7 @@ func Register(config Config) {
 	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.Member.RunAsCoordinator(s.finalizeReports)
-	s.Member.RunAsCoordinator(s.retrySettings)
+	s.Member.RunAsCoordinator(s.preserveSettings)
 	PlanRoute.Handle(s.Admin, s.planRecovery)
 	SystemGroupRoute.Handle(s.Admin, s.recoverSystemGroup)
 	StartRoute.Handle(s.Admin, s.startRecovery)
@@ -159,7 +159,7 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID)}
 	planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, cluster.Backup{}, fault.Now())
 	if !options.IgnoresRepository && (err != nil || len(planned.Shards) > 0) {
-		backup, readErr := s.readBackup(ctx, current)
+		backup, readErr := s.readBackup(ctx, current, options.SourceCluster)
 		if readErr != nil {
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
 		}
@@ -219,7 +219,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		err = s.search.searchAllShards(ctx, &planned.Report, planned.readers)
 	}
 	if err == nil && !request.IgnoresRepository {
-		err = s.adoptSettings(ctx, coordinator)
+		err = s.adoptSettings(ctx, coordinator, request.SourceCluster)
 	}
 	report := planned.Report
 	report.RequestID, report.User, report.StartTime, report.IsFinal = request.RequestID, admin.GetUserName(ctx), fault.Now(), len(report.Shards) == 0

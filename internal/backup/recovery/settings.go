@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,10 +14,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-// retrySettings runs until adoptSettings has succeeded. The cluster takes no cut meanwhile.
-func (s *Service) retrySettings(ctx context.Context, coordinator *cluster.Coordinator) {
+// preserveSettings repeats adoptSettings until it has succeeded, during which the cluster takes no cut, and
+// then records what a later recovery needs.
+func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coordinator) {
+	defer s.recordNotices(ctx, coordinator)
 	for delay := pollInterval; ; delay = min(2*delay, 5*time.Second) {
-		err := s.adoptSettings(ctx, coordinator)
+		err := s.adoptSettings(ctx, coordinator, "")
 		if err == nil || syncutil.Sleep(ctx, delay) != nil {
 			return
 		}
@@ -25,14 +28,23 @@ func (s *Service) retrySettings(ctx context.Context, coordinator *cluster.Coordi
 	}
 }
 
-// adoptSettings gives a re-formed system group the changes of keys, schedule and retention that it has missed.
-func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator) error {
-	if !coordinator.MayLackSettings() {
+// adoptSettings gives a re-formed system group the changes of keys, schedule and retention, and the pause of
+// writes, that it has missed. sourceCluster is that of Options.
+func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator, sourceCluster string) error {
+	if !coordinator.MayLackSettings() && sourceCluster == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
-	recorded, err := s.readSettings(ctx, coordinator)
+	var recorded []catalog.RecordedSettings
+	series, err := s.openSeries(ctx, coordinator.GetTopology(), true, sourceCluster)
+	if err == nil {
+		defer series.close()
+	}
+	if err == nil && series.mayBeAhead {
+		recorded, err = s.readSettings(ctx, series)
+		err = cmp.Or(err, series.adoptWritePause(ctx, coordinator))
+	}
 	if errors.Is(err, base.ErrCorrupt) {
 		s.Logger.Error("the settings in the repository are damaged, so check `stillpoint snapshot settings`", "error", err)
 		err = nil
@@ -46,12 +58,7 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 	return coordinator.MarkSettingsAsAdopted()
 }
 
-func (s *Service) readSettings(ctx context.Context, coordinator *cluster.Coordinator) ([]catalog.RecordedSettings, error) {
-	series, err := s.openSeries(ctx, coordinator.GetTopology(), true)
-	if err != nil {
-		return nil, err
-	}
-	defer series.close()
+func (s *Service) readSettings(ctx context.Context, series *backupSeries) ([]catalog.RecordedSettings, error) {
 	history, err := series.source.ReadHistory(ctx, series.id)
 	var ofEvent, ofCut catalog.RecordedSettings
 	for _, event := range history.Events {

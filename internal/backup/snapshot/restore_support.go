@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,12 +56,20 @@ func (s *Service) AdoptRecipients(ctx context.Context, recipients []string) erro
 	})
 }
 
+// newInternalHold keeps reason as it is while a coordinator of release 0.2.0 may have to release the hold.
+func (s *Service) newInternalHold(id, reason string) catalog.Hold {
+	if s.config.Member.GetTopology().ClusterVersion >= base.ClusterVersion3 {
+		reason += catalog.InternalHoldSuffix
+	}
+	return catalog.Hold{ID: id, Reason: reason}
+}
+
 // Hold durably exempts the snapshot or recovery point id from deletion until ReleaseHold is called with
 // the same reason. Check that it exists afterwards.
 func (s *Service) Hold(ctx context.Context, id, reason string) error {
 	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
 		header, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-			return c.manager.AddHold(now, catalog.Hold{ID: id, Reason: reason})
+			return c.manager.AddHold(now, s.newInternalHold(id, reason))
 		})
 		if err == nil && header.Window.OldestNumber > header.Head.OldestNumber {
 			header = c.waitForPublication(ctx) // The caller's check must see an expiry that is already decided.
@@ -73,7 +82,7 @@ func (s *Service) Hold(ctx context.Context, id, reason string) error {
 // ReleaseHold undoes Hold. It is idempotent.
 func (s *Service) ReleaseHold(ctx context.Context, id, reason string) error {
 	return s.updateCatalog(ctx, func(manager *catalog.Manager, now catalog.Clock) ([]catalog.Action, error) {
-		return manager.RemoveHold(now, catalog.Hold{ID: id, Reason: reason}), nil
+		return manager.RemoveHold(now, s.newInternalHold(id, reason)), nil
 	})
 }
 
@@ -92,7 +101,8 @@ type RestoreRecord struct {
 }
 
 // RecordRestore adds a restore to the history in the repository, once for each generation. If the
-// source is of another cluster and this one still has the default policy, it takes over the source's.
+// source is of another cluster and this one still has the default policy and no snapshot of data of its own,
+// it takes over the source's.
 func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) error {
 	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Command, error) {
 		policy, err := c.readSourcePolicy(ctx, &restore)
@@ -112,7 +122,10 @@ func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) erro
 func (c *coordinator) readSourcePolicy(ctx context.Context, restore *RestoreRecord) (*catalog.Policy, error) {
 	header, policy := c.getHeader(), catalog.NewDefaultSettings().Policy
 	series, _, _ := repository.ParseID(restore.Source.ID)
-	if strings.HasPrefix(series, c.system.GetTopology().ClusterID) || header.Settings.Policy != policy {
+	hasOwnBackups := slices.ContainsFunc(c.getCatalog().Snapshots, func(snapshot catalog.Snapshot) bool {
+		return snapshot.UploadedBytes > 0 || snapshot.IsLegacy
+	})
+	if strings.HasPrefix(series, c.system.GetTopology().ClusterID) || header.Settings.Policy != policy || hasOwnBackups {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, reclaimTimeout)

@@ -10,5 +10,8 @@
 attempt of the id. The fix is in the reader, so it covers existing copies. A transaction that was running at the loss can so appear in the
 copy, and a transfer can be incomplete there, as documented.
 
+The first version also committed such intents on incomplete shards. Simulator seed 16009 then found refused transactions in the copy, whose
+aborts the survivor lacked, so the rule covers only shards with a majority.
+
 **Test.** `TestStagedAttemptIsCommittedByAllOfItsGrants`, `TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks`, and the
 simulator, whose `checkSalvageCopy` no longer fills those keys in.

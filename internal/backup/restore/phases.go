@@ -99,6 +99,10 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 			operation.State, operation.EndTime = StateComplete, c.GetWallTime()
 			return c.setHold(ctx, *operation, false)
 		}
+		if err := c.checkStagedMajorities(ctx, planned.Layout); err != nil {
+			operation.IsResumable = true
+			return err
+		}
 		if operation.needsSafetySnapshot() && operation.StagedBytes >= int64(operation.NodeCount)*minBaseSnapshotBytes {
 			if _, err := takeSnapshot(ctx, *operation, "base", c.Snapshots.CreateSnapshot); err != nil {
 				return err
@@ -215,6 +219,9 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 		if err := c.checkStagedMajorities(ctx, staged); err != nil {
 			return err
 		}
+		if err := fault.Inject("restore.coordinator.switch"); err != nil {
+			return err
+		}
 		layout := topology.Layout{Generation: staged.Generation}
 		for _, nodes := range staged.Shards {
 			layout.Shards = append(layout.Shards, slices.DeleteFunc(slices.Clone(nodes), hasLeft))
@@ -226,14 +233,14 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 	}
 }
 
-// checkStagedMajorities refuses the switch if nodes have failed since staging and left a new shard
-// without a majority.
+// checkStagedMajorities refuses the switch if nodes have failed or were drained since planning, and left
+// a new shard without a majority. A drained node may stop at any time.
 func (c *Coordinator) checkStagedMajorities(ctx context.Context, layout topology.Layout) error {
 	findShardWithoutQuorum := func(found *shardQueryResult) int {
 		return slices.IndexFunc(layout.Shards, func(nodes []base.NodeID) bool {
 			responsiveCount := 0
 			for _, node := range nodes {
-				if found.isResponsive[node] {
+				if listed := c.term.GetTopology().GetNode(node); found.isResponsive[node] && listed != nil && listed.Mode != topology.ModeDrained && listed.Mode != topology.ModeLeadersDrained {
 					responsiveCount++
 				}
 			}
@@ -242,8 +249,8 @@ func (c *Coordinator) checkStagedMajorities(ctx context.Context, layout topology
 	}
 	found := c.queryShards(ctx, ShardQueryRequest{Action: actionPing}, fenceTimeout, func(found *shardQueryResult) bool { return findShardWithoutQuorum(found) < 0 })
 	if index := findShardWithoutQuorum(found); index >= 0 {
-		return fmt.Errorf("restored shard %d would have no majority on nodes %v; run the restore again to place the shards on live nodes",
+		return fmt.Errorf("restored shard %d would have no majority on nodes %v; run the restore again to place the shards on live, active nodes",
 			index+1, layout.Shards[index])
 	}
-	return fault.Inject("restore.coordinator.switch")
+	return nil
 }

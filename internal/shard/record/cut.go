@@ -97,7 +97,7 @@ func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 		return false, err
 	}
 	if home.isIncomplete() && !transaction.IsFinal() && transaction.Attempt.Compare(intent.Attempt) < 0 {
-		return isLastAttempt(cut, intent)
+		return mayBeAcknowledged(cut, intent)
 	}
 	if transaction.IsStaged(intent.Attempt) {
 		return hasAllGrants(cut, homeSlot, &transaction)
@@ -105,10 +105,11 @@ func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	return IsCommitted(intent, &transaction), nil
 }
 
-// isLastAttempt reports whether the shard of intent has no later grant for its id, which would show that intent was aborted.
-func isLastAttempt(cut Cut, intent *Intent) (bool, error) {
+// mayBeAcknowledged decides an intent of which its incomplete home knows nothing. A later grant for its id shows
+// that it was aborted. An incomplete shard may lack its last writes anyway, and often lacks an abort.
+func mayBeAcknowledged(cut Cut, intent *Intent) (bool, error) {
 	state, err := cut.GetShardState(intent.Participant.Slot)
-	return err == nil && state.lastGrants[string(intent.ID)].Compare(intent.Attempt) <= 0, err
+	return err == nil && !state.isIncomplete() && state.lastGrants[string(intent.ID)].Compare(intent.Attempt) <= 0, err
 }
 
 func hasAllGrants(cut Cut, homeSlot base.Slot, staged *Transaction) (bool, error) {

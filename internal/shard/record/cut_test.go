@@ -63,7 +63,7 @@ func TestStagedAttemptIsCommittedByAllOfItsGrants(t *testing.T) {
 }
 
 func TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks(t *testing.T) {
-	id, own := []byte("t"), &ShardState{IsSalvaged: true}
+	id, own := []byte("t"), &ShardState{IsSalvaged: true, Header: Header{IsFenced: true}}
 	cut := testCut{testkit.MapStore{}, map[base.Slot]*ShardState{base.ComputeSlot(id): {IsSalvaged: true}, 0: own}}
 	intents := []Intent{{ID: id, Attempt: Attempt{1, 1, 1}, Coordinator: 1}, {ID: id, Attempt: Attempt{1, 1, 2}, Coordinator: 1}}
 	for _, intent := range intents {

@@ -230,8 +230,7 @@ func (w *restoreWorkload) checkReplacedContents(generation base.Generation, hist
 	}
 }
 
-// checkSalvageCopy checks the shards that had a majority. The copy of a lost shard can lack the
-// record that commits a transaction, so such transactions are exempt.
+// checkSalvageCopy checks the shards that had a majority.
 func (w *restoreWorkload) checkSalvageCopy(description string, generation base.Generation, shards []records) {
 	if shards == nil {
 		w.fail(fmt.Errorf("%s was not published", description))

@@ -27,7 +27,7 @@ NAME_PATTERN = r"[0-9A-Za-z][0-9A-Za-z._-]{0,99}"
 RECORD_HEADER, RECORD_INTENT, RECORD_VALUE, RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION = 0x00, 0x01, 0x10, 0x11, 0x12
 IGNORED_RECORDS = (0x02, 0x03, 0x04, 0x0F)
 EFFECT_READ, EFFECT_SET, EFFECT_DELETE, EFFECT_INCREMENT, EFFECT_BOUND = range(1, 6)
-OUTCOME_COMMITTED, OUTCOME_STAGED = 2, 4
+OUTCOME_ABORTED, OUTCOME_COMMITTED, OUTCOME_STAGED = 1, 2, 4
 VOTE_PENDING, VOTE_COMMITTED = 0, 1
 
 Piece = collections.namedtuple("Piece", "pack offset length root_length root_hash after_index applied_index")
@@ -297,8 +297,11 @@ def read_transaction(decoder):
     return Transaction(version, outcome, attempt, decoder.read_list(lambda: decoder.read_uvarints(2)))
 
 
-def is_committed(intent, transaction, grants, is_incomplete):
+def is_committed(intent, transaction, grants, last_grants, is_incomplete):
     """is_incomplete(slot) is true only in a salvage copy, for a shard that may lack its last entries."""
+    is_unknown = transaction is None or (transaction.outcome in (OUTCOME_ABORTED, OUTCOME_STAGED) and transaction.attempt < intent.attempt)
+    if is_unknown and is_incomplete(compute_slot(intent.id)):
+        return not is_incomplete(intent.participant[0]) and last_grants[intent.participant[0], intent.id] == intent.attempt
     if transaction is None or transaction.attempt != intent.attempt:
         return False
     if transaction.outcome == OUTCOME_STAGED:
@@ -319,6 +322,7 @@ def apply_effect(values, kind, key, argument):
 def resolve_contents(shards, is_salvage_copy, statistics):
     """Returns a dictionary from key to (expiry time, data)."""
     values, transactions, intents, grants, shard_clocks, key_clocks, incomplete_shards = {}, {}, [], {}, [], {}, []
+    last_grants = {}
     for records, entry_clock in shards:
         is_fenced, clock, oldest_bucket = False, 0, 0
         for record_key, record_value in sorted(records.items()):
@@ -332,6 +336,9 @@ def resolve_contents(shards, is_salvage_copy, statistics):
             elif kind == RECORD_INTENT:
                 intent = read_intent(decoder)
                 grants[int.from_bytes(record_key[:2], "big"), compute_slot(intent.id), intent.attempt] = intent.state in (VOTE_PENDING, VOTE_COMMITTED)
+                if intent.state in (VOTE_PENDING, VOTE_COMMITTED):
+                    grant_key = intent.participant[0], intent.id
+                    last_grants[grant_key] = max(intent.attempt, last_grants.get(grant_key, intent.attempt))
                 if intent.state == VOTE_PENDING:
                     intents.append(intent)
             elif kind in (RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION):
@@ -347,7 +354,7 @@ def resolve_contents(shards, is_salvage_copy, statistics):
         return slot * len(shard_clocks) // SLOT_COUNT
 
     for intent in intents:
-        applies = is_committed(intent, transactions.get(intent.id), grants, lambda slot: incomplete_shards[get_shard_index(slot)])
+        applies = is_committed(intent, transactions.get(intent.id), grants, last_grants, lambda slot: incomplete_shards[get_shard_index(slot)])
         statistics["committed_intent_count" if applies else "ignored_intent_count"] += 1
         for kind, key, argument in intent.effects:
             key_clocks[key] = min(intent.clock, key_clocks.get(key, intent.clock))

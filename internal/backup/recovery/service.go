@@ -64,6 +64,7 @@ type Service struct {
 // Register adds the routes, the peer calls and the coordinator's task. Call it before Member.Start.
 func Register(config Config) {
 	s := &Service{Config: config}
+	s.Keys = s.Snapshots.AddDamageReporter(s.Keys)
 	s.search = suspectSearch{s}
 	cluster.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
 	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)

@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // engineStorage implements Storage with the engine of a server.
@@ -24,6 +25,14 @@ func (s engineStorage) GetAppliedIndex(id base.GroupID) (uint64, error) {
 		return 0, err
 	}
 	return group.GetApplied().Index, nil
+}
+
+func (s engineStorage) ViewGroup(id base.GroupID, read func(storage.Reader) error) error {
+	group, err := s.Engine.OpenGroup(id)
+	if err != nil {
+		return err
+	}
+	return group.View(read)
 }
 
 func (s engineStorage) StartStaging(request StageRequest) Job {

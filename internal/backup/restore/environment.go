@@ -91,6 +91,8 @@ type Storage interface {
 	ListGroups() ([]base.GroupID, error)
 	DropGroup(group base.GroupID) error
 	GetAppliedIndex(group base.GroupID) (uint64, error)
+	// ViewGroup reads the applied state of the local replica, even if it is fenced.
+	ViewGroup(group base.GroupID, read func(storage.Reader) error) error
 	// StartStaging returns at once. The job skips the groups that the engine already holds.
 	StartStaging(request StageRequest) Job
 	// ExportReplicas returns the exported shards in the form of repository.EncodeShards.

@@ -97,12 +97,24 @@ func (s *shardQueryResult) addResponse(response ShardQueryResponse) {
 	}
 }
 
-// queryShards calls all nodes repeatedly until isDone returns true or timeout has passed.
+// queryShards calls all nodes repeatedly until isDone returns true or timeout has passed. A fence gets
+// that time again whenever it has reached further shards.
 func (c *Coordinator) queryShards(ctx context.Context, request ShardQueryRequest, timeout time.Duration, isDone func(*shardQueryResult) bool) *shardQueryResult {
-	ctx, finish := c.WithTimeout(ctx, timeout)
-	defer finish()
 	shardCount := c.term.GetTopology().GetShardCount()
 	found := &shardQueryResult{isSeen: make([]bool, shardCount), unseenCount: shardCount, isResponsive: map[base.NodeID]bool{}}
+	for {
+		unseenCount := found.unseenCount
+		c.continueQuery(ctx, request, timeout, found, isDone)
+		if request.Action != actionFence || found.unseenCount == unseenCount || isDone(found) {
+			return found
+		}
+	}
+}
+
+// continueQuery adds responses to found until isDone returns true or timeout has passed.
+func (c *Coordinator) continueQuery(ctx context.Context, request ShardQueryRequest, timeout time.Duration, found *shardQueryResult, isDone func(*shardQueryResult) bool) {
+	ctx, finish := c.WithTimeout(ctx, timeout)
+	defer finish()
 	var mutex sync.Mutex
 	var lastNodeID base.NodeID
 	queryNode := func(ctx context.Context, node *topology.Node) error {
@@ -134,7 +146,6 @@ func (c *Coordinator) queryShards(ctx context.Context, request ShardQueryRequest
 		found.nodes, lastNodeID = current.Nodes, current.LastNodeID
 		_ = runForEach(ctx, c, current.Nodes, queryNode)
 	}
-	return found
 }
 
 // HandleShardQuery applies the action of request to each shard that this node leads.
@@ -183,11 +194,24 @@ func (c *Core) fenceShard(group base.GroupID, epoch uint64) (hasKeys bool, err e
 	if err := fault.Inject("restore.member.fence"); err != nil {
 		return false, err
 	}
+	// On slow disks each command times out before it is applied, so no repetition would have a result.
+	if isFenced, hasKeys, err := c.readFence(group, epoch); isFenced && err == nil {
+		return hasKeys, nil
+	}
 	result, err := c.Store.Execute(group, kv.EncodeFenceCommand(epoch))
 	if err == nil && result.Status != kv.StatusDone {
 		err = fmt.Errorf("fence %s: epoch %d has been superseded", group, epoch)
 	}
 	return result.Number != 0, err
+}
+
+func (c *Core) readFence(group base.GroupID, epoch uint64) (isFenced, hasKeys bool, err error) {
+	start, end := base.GetSlotRange(group.Shard(), c.Member.GetTopology().GetShardCount())
+	err = c.Storage.ViewGroup(group, func(reader storage.Reader) (err error) {
+		isFenced, hasKeys, err = kv.ReadFence(reader, start, end, epoch)
+		return err
+	})
+	return isFenced, hasKeys, err
 }
 
 func (c *Core) unfenceShard(group base.GroupID, epoch uint64) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // GetCatalogHeader returns the header of the catalog. It works only on the coordinator.
@@ -20,4 +21,10 @@ func (s *Service) AdoptSettings(ctx context.Context, recorded []catalog.Recorded
 			}
 		})
 	})
+}
+
+// AddDamageReporter returns options with which a reader tells the catalog of the damage that it meets.
+func (s *Service) AddDamageReporter(options repository.Options) repository.Options {
+	options.OnDamage = s.newDamageReporter()
+	return options
 }

@@ -1,5 +1,11 @@
 package kv
 
+import (
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
 // EncodeFenceCommand returns the command that makes a shard refuse all reads and writes with
 // ErrLoading. Result.Number is 1 if the shard holds keys or unfinished transactions. The command is
 // idempotent, and has StatusConflict once epoch was unfenced or a higher one was used. Epochs start at 1.
@@ -7,3 +13,30 @@ func EncodeFenceCommand(epoch uint64) []byte { return encodeNumberCommand(comman
 
 // EncodeUnfenceCommand returns the command that ends the fences with epochs up to epoch.
 func EncodeUnfenceCommand(epoch uint64) []byte { return encodeNumberCommand(commandUnfence, epoch) }
+
+// ReadFence reports whether reader, a state of the shard with the slots [start, end), has applied
+// EncodeFenceCommand(epoch). If so, hasKeys is what a repetition of that command would report.
+func ReadFence(reader storage.Reader, start, end base.Slot, epoch uint64) (isFenced, hasKeys bool, err error) {
+	header, err := record.ReadHeader(reader, start)
+	if err != nil || !header.IsFenced || header.FenceEpoch != epoch {
+		return false, false, err
+	}
+	_, err = ScanRecords(reader, RecordRange{Kind: record.KindIntent, StartSlot: start, EndSlot: start + 1}, func(_, data []byte) (bool, error) {
+		intent, err := record.DecodeIntent(data)
+		hasKeys = intent.State == record.VotePending
+		return !hasKeys, err
+	})
+	if err == nil && !hasKeys {
+		hasKeys, err = hasUnexpiredKey(reader, start, end, header.ClockMillis)
+	}
+	return true, hasKeys, err
+}
+
+func hasUnexpiredKey(reader storage.Reader, start, end base.Slot, clockMillis int64) (isFound bool, err error) {
+	_, err = ScanRecords(reader, RecordRange{Kind: record.KindValue, StartSlot: start, EndSlot: end}, func(_, data []byte) (bool, error) {
+		value, err := record.DecodeValue(data)
+		isFound = !value.IsExpired(clockMillis)
+		return !isFound, err
+	})
+	return isFound, err
+}

@@ -303,11 +303,8 @@ func (m *Machine) fence(epoch uint64) Result {
 	m.refuseWaiters(slices.Sorted(maps.Keys(m.waiters)), StatusFenced)
 	hasKeys := m.intentCount > 0
 	if !hasKeys && m.needsReply {
-		_, err := ScanRecords(m.writer, RecordRange{Kind: record.KindValue, StartSlot: m.startSlot, EndSlot: m.endSlot}, func(_, data []byte) (bool, error) {
-			value, err := record.DecodeValue(data)
-			hasKeys = !value.IsExpired(m.header.ClockMillis)
-			return !hasKeys, err
-		})
+		var err error
+		hasKeys, err = hasUnexpiredKey(m.writer, m.startSlot, m.endSlot, m.header.ClockMillis)
 		m.fail(err)
 	}
 	if hasKeys {

@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	productionrepository "github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // foreignSnapshotID names a snapshot of another cluster, which nothing deletes.
@@ -75,6 +76,10 @@ func (n restoreNode) DropGroup(group base.GroupID) error {
 
 func (n restoreNode) GetAppliedIndex(group base.GroupID) (uint64, error) {
 	return n.node.disk.groups[group].current.applied.Index, nil
+}
+
+func (n restoreNode) ViewGroup(group base.GroupID, read func(storage.Reader) error) error {
+	return read(n.getRecords(group))
 }
 
 // stagingJob implements restore.Job. Like the production job, it installs each shard atomically.

@@ -16,7 +16,11 @@ func TestShardsAreFencedAlthoughEachCommandTimesOut(t *testing.T) {
 	waitUntilBlocked()
 	cluster.SetFaultPoints(node, fault.Point{Name: "multiraft.log.append", Action: fault.ActionSleep, Duration: 1600 * time.Millisecond},
 		fault.Point{Name: "restore.coordinator.SAFETY_SNAPSHOT", Action: fault.ActionSleep})
-	cluster.waitForState(operation, restore.StateSafetySnapshot)
+	for client := cluster.newAdminClient(); operation.State == restore.StateStaging || operation.State == restore.StateFencing; {
+		var err error
+		operation, err = restore.WaitRoute.Call(t.Context(), client, restore.Selector{ID: operation.ID})
+		cluster.Must(err)
+	}
 	cluster.SetFaultPoints(node)
 	cluster.waitForState(operation, restore.StateComplete)
 }

@@ -188,8 +188,8 @@ func (w *PackWriter) addRecord(key, value []byte, valueTag int) error {
 	return w.err
 }
 
-// getBlockLimit returns the size at which the current block ends. Long keys with a common prefix have
-// long separators, so a piece with a large index uses larger blocks to keep its root within the limit.
+// getBlockLimit returns the size at which the current block ends. To keep the root within its limit, blocks
+// grow with a large index, and with the long separators of long keys with a common prefix.
 func (w *PackWriter) getBlockLimit() int {
 	if len(w.firstBlock) == 0 {
 		return firstBlockBytes
@@ -197,7 +197,7 @@ func (w *PackWriter) getBlockLimit() int {
 	if len(w.index) < largeIndexBytes {
 		return targetBlockBytes
 	}
-	return min(max(targetBlockBytes, blockBytesPerSeparatorByte*len(w.separator)), maxValueBytes)
+	return min(max(len(w.index)/(largeIndexBytes/targetBlockBytes), blockBytesPerSeparatorByte*len(w.separator)), maxValueBytes)
 }
 
 // countSharedBytes returns the length of the common prefix of first and second.

@@ -1,0 +1,32 @@
+# New snapshots built on a corrupt pack
+
+**Found by** an independent model that tested the documented limits. After one flipped bit, three later snapshots were COMPLETE and none could be
+restored, although the cluster's own `restore --dry-run` had named the pack.
+
+**Cause.** Only the daily scrub read inherited pieces, or told the catalog of damage.
+
+**Fix.** There are two parts.
+
+Damage that a restore, the staging of a cut or a collection meets is stored in the catalog as suspected paths, so it survives a change of coordinator.
+A scrub of those objects starts at once. Until it has checked the newest cut no cut is staged, and until it ends retention deletes nothing. The paths
+come from the error's text, which is all that other nodes send. They only say what to read again.
+
+Before a snapshot is decided, the nodes read its pieces at the scrub's rate. They get work for 3 s, and the check ends after 8 s. A shard with a
+damaged piece gets a full copy.
+
+The table has the duration of `snapshot create` without changes: three nodes on three shared cores of a busy machine, a local directory, three runs
+each.
+
+| Data | 0.2.0 | With the check | Read |
+|---|---|---|---|
+| 10 MB | 0.13 to 0.18 s | 0.34 to 0.37 s | All |
+| 100 MB | 0.14 to 0.23 s | 0.63 to 0.73 s | All |
+| 500 MB | 0.13 to 0.14 s | 2.4 to 2.5 s | All |
+| 1,500 MB | 0.17 to 0.20 s | 3.8 to 4.0 s | 695 to 750 MB |
+
+What remains: at 75 GB a node the check covers under 1%, and no base, because it skips pieces that one node cannot read in 3 s. Reading everything
+would delay each snapshot by about 20 minutes. Recovery points are not checked. Corruption that nothing has read there is found by the next scrub.
+
+**Cost.** Those seconds, which also extend the `LOADING` of a restore with a safety snapshot, and the reads.
+
+**Tests.** snapshot `TestSnapshotDoesNotBuildOnACorruptPack`, `TestDamageThatARestoreFindsUnlistsTheSnapshot`.

@@ -49,7 +49,7 @@ func (m *Member) Attach(ctx context.Context, host *multiraft.Host, engine *stora
 	if m.identity.HasLog && host.GetLogSequence() == 0 {
 		return fmt.Errorf("the Raft log in %s is empty: %w", m.config.Directory.GetLogPath(), base.ErrCorrupt)
 	}
-	m.diskChecker.SetLog(host)
+	m.diskChecker.SetLog(ctx, host)
 	if m.identity.ClusterID == "" {
 		joined := m.identity
 		joined.ClusterID = m.GetTopology().ClusterID
@@ -67,6 +67,7 @@ func (m *Member) Attach(ctx context.Context, host *multiraft.Host, engine *stora
 		}
 	}
 	m.isChecking.Store(false)
+	m.routines.Go(func() { m.diskChecker.RecordProgress(m.ctx) })
 	m.routines.Go(func() { m.diskChecker.DiscardAcceptances(m.ctx) })
 	m.routines.Go(func() {
 		if err := m.config.Directory.WatchPresence(m.ctx); err != nil {

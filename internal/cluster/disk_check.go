@@ -25,3 +25,18 @@ func (m checkedMember) CheckMembership(callErr error) error {
 func (m checkedMember) ReportAwaited(_ context.Context, nodes []base.NodeID) {
 	m.SetAwaitedNodes(nodes)
 }
+
+// UsesRecords is false for a relocating node, because the record may be that of its original.
+func (m checkedMember) UsesRecords() bool {
+	return m.GetTopology().ClusterVersion >= base.ClusterVersion3 && !m.addresses.isRelocating()
+}
+
+func (m checkedMember) getRecordName() string { return "nodes/" + m.identity.Token }
+
+func (m checkedMember) ReadRecord(ctx context.Context) (string, error) {
+	return m.witness.readValue(ctx, m.GetTopology(), m.getRecordName())
+}
+
+func (m checkedMember) WriteRecord(ctx context.Context, value string) (isPruned bool, err error) {
+	return m.witness.writeValue(ctx, m.GetTopology(), m.getRecordName(), value)
+}

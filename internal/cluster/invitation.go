@@ -51,9 +51,10 @@ func (g *gossiper) inviteServers(addresses []string) {
 	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxInvitationCount)] {
 		g.routines.Go(func() {
 			// The address is usually silent.
-			_, _ = g.describeServer(g.ctx, addresses[index], describeRequest{
+			server, _ := g.describeServer(g.ctx, addresses[index], describeRequest{
 				InviterAddress: g.config.Endpoint.PeerAddress, ClusterID: g.GetTopology().ClusterID, Seeds: g.config.listSeeds(),
 			})
+			g.pollReturnedNode(server)
 		})
 	}
 }

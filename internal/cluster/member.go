@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -62,11 +64,14 @@ type Config struct {
 type Member struct {
 	*localNode
 	diskState
-	joiner     *joiner
-	gossiper   *gossiper
-	reconciler *reconciler
-	reporter   *reporter
-	addresses  *addressBook
+	joiner      *joiner
+	gossiper    *gossiper
+	reconciler  *reconciler
+	reporter    *reporter
+	addresses   *addressBook
+	lease       lease
+	witness     witnessClient
+	reformCheck reformCheck
 
 	coordinator      atomic.Pointer[Coordinator]
 	coordinatorTasks []func(context.Context, *Coordinator)
@@ -94,6 +99,7 @@ func Open(config Config) (*Member, error) {
 	}
 	m.addresses = &addressBook{localNode: n, claims: make(addressClaims), overrides: make(map[base.NodeID]addressOverride)}
 	m.gossiper.addresses = m.addresses
+	m.lease.Member, m.lease.originTime, m.reporter.lease = m, time.Now(), &m.lease
 	n.links.node, n.links.links = n, make(map[base.NodeID]linkState)
 	m.reporter.isSequenceReportDue = m.isSequenceReportDue
 	if err := m.inspectDirectory(); err != nil {
@@ -137,19 +143,24 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	m.serveDiskChecks()
 	handleAsCoordinator(m, registerMethod, (*Coordinator).handleRegister)
 	handleAsCoordinator(m, reportMethod, (*Coordinator).handleReport)
+	handleAsCoordinator(m, leaseMethod, (*Coordinator).handleLease)
 	handleAsCoordinator(m, suspectMethod, (*Coordinator).handleSuspect)
 }
 
 // Start begins the background work, after the host has started.
 func (m *Member) Start() {
 	m.registerMetrics()
+	m.RunAsCoordinator(func(_ context.Context, c *Coordinator) { c.maintainFence() })
 	for ring := range ringCount {
 		m.routines.Go(func() { m.gossiper.followRing(uint64(ring)) })
 	}
 	m.routines.Go(m.reconciler.reconcileReplicas)
 	m.routines.Go(m.gossiper.publishLeaders)
+	m.routines.Go(m.gossiper.watchReturnedLeaders)
 	m.routines.Go(m.runCoordinatorTerms)
 	m.routines.Go(m.reporter.sendReports)
+	m.routines.Go(m.lease.renewFromCoordinator)
+	m.routines.Go(m.lease.renewFromRepository)
 	m.routines.Go(m.links.watchLinks)
 	m.routines.Go(m.saveTopologyLazily)
 }
@@ -172,6 +183,9 @@ func (m *Member) Failed() <-chan error { return m.failures }
 func (m *Member) CheckServing() error {
 	if m.addresses.isRelocating() {
 		return errRelocating
+	}
+	if m.lease.getRemainingTime() <= 0 && usesLeases(m.GetTopology()) {
+		return errNoLease
 	}
 	return nil
 }
@@ -196,13 +210,24 @@ func (m *Member) CheckReady() error {
 	}
 	current := m.GetTopology()
 	for _, replica := range m.host.ListReplicas() {
-		if !replica.IsCatchingUp || !current.HasGroup(replica.Group) {
+		if !current.HasGroup(replica.Group) {
 			continue
 		}
 		// A group does not depend on the receiver of a move while its old voters are intact.
-		if shard := current.GetShard(replica.Group.Shard()); !shard.IsArriving(replica.Replica) || isRebuilding(current, shard) {
+		switch shard := current.GetShard(replica.Group.Shard()); {
+		case shard.IsArriving(replica.Replica) && !isRebuilding(current, shard):
+		case replica.IsCatchingUp:
 			return fmt.Errorf("the replica of %s is catching up", replica.Group)
+		case replica.Group != base.SystemGroup && shard.HasTarget(m.GetID()) && !m.hasLeaderWithMajority(replica):
+			return fmt.Errorf("%s has no leader with a majority", replica.Group)
 		}
 	}
 	return nil
+}
+
+func (m *Member) hasLeaderWithMajority(replica multiraft.ReplicaStatus) bool {
+	if replica.Leader != m.GetID() {
+		return replica.Leader != 0 && m.host.IsPeerUp(replica.Leader)
+	}
+	return 2*len(slices.DeleteFunc(listNodes(replica.Voters), m.host.IsPeerUp)) < len(replica.Voters)
 }

@@ -32,10 +32,15 @@ type pendingRelocation struct {
 
 // Relocation describes the last start of the whole cluster at new addresses.
 type Relocation struct {
-	// ID is random, so it differs between a cluster and its copy.
+	// ID is random, so a cluster and its copy have separate witness values in the repository.
 	ID string `json:"id"`
 	// CopyTime is that of the last such start from copied data directories.
 	CopyTime time.Time `json:"copy_time,omitzero"`
+}
+
+func (r Relocation) buildUpdate() Update {
+	document, _ := json.Marshal(r) // It holds only a string and a valid time.
+	return Update{Puts: []Put{{Key: relocationKey, Value: document}}}
 }
 
 // GetRelocation returns the zero value for a cluster that has never moved as a whole.
@@ -123,12 +128,8 @@ func (c *Coordinator) commitRelocation() error {
 		original.Endpoint.Token == m.identity.Token && original.Incarnation != m.incarnation {
 		relocation.CopyTime = fault.Now().UTC()
 	}
-	document, err := json.Marshal(relocation)
-	if err != nil {
-		return err
-	}
-	update := Update{Puts: []Put{{Key: relocationKey, Value: document}}}
-	err = c.commit(&systemCommand{Puts: update.Puts}, func(editor *topology.Editor) error {
+	update := relocation.buildUpdate()
+	err := c.commit(&systemCommand{Puts: update.Puts}, func(editor *topology.Editor) error {
 		editor.UpdateNode(m.GetID(), func(node *topology.Node) { node.Endpoint = m.config.Endpoint })
 		for _, listed := range editor.Nodes {
 			if address := m.ResolveAddress(listed.ID); address != listed.PeerAddress && listed.ID != m.GetID() {

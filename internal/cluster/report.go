@@ -145,6 +145,7 @@ type reporter struct {
 	loads               loadSampler
 	scheduler           schedulerSampler
 	isSequenceReportDue func(current *topology.Topology, reportedSequence uint64) bool
+	lease               *lease
 	isStopping          atomic.Bool
 }
 
@@ -243,6 +244,10 @@ func (r *reporter) deliverReport(report nodeReport, mustRegister bool) error {
 		if _, err := r.register(ctx, r.newRegistration()); err != nil {
 			return err
 		}
+	}
+	// The report makes `status` count on this node, so the node should answer clients by then.
+	if r.isRegistered.Load() && r.lease.getRemainingTime() <= 0 {
+		_ = r.lease.renewWith(r.lease.askCoordinator) // renewFromCoordinator repeats it.
 	}
 	_, err := callCoordinator(ctx, r.localNode, reportMethod, report)
 	return err

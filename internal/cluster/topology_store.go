@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -110,19 +111,13 @@ func (s *topologyStore) saveTopology(current *topology.Topology) error {
 	return nil
 }
 
-// hasObsoleteWitness reports whether the cache would make a start wait for an absent node that current no
-// longer needs. If all nodes wait, none applies the system group's log, which has the later topology.
+// hasObsoleteWitness reports whether the cache would make a start ask other witnesses than current
+// does. If all nodes wait, none applies the system group's log, which has the later topology.
 func (s *topologyStore) hasObsoleteWitness(current *topology.Topology) bool {
 	s.saveMutex.Lock()
 	saved := s.savedTopology
 	s.saveMutex.Unlock()
-	needed := findNeededNodes(current, s.GetID())
-	for node, wasNeeded := range findNeededNodes(saved, s.GetID()) {
-		if wasNeeded && !needed[node] && (!current.IsUp(node) || current.GetNode(node).Mode != topology.ModeActive) {
-			return true
-		}
-	}
-	return false
+	return !maps.Equal(findNeededNodes(saved, s.GetID()), findNeededNodes(current, s.GetID()))
 }
 
 // SaveTopology makes the current topology survive a restart.

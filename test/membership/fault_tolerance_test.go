@@ -1,8 +1,10 @@
 package membership
 
 import (
+	"net/http"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -42,4 +44,19 @@ func TestFourNodesKeepThreeSystemVoters(t *testing.T) {
 	c.MustRunAdmin("node", "drain", formatID(nodes[3].ID()))
 	_, err := c.RunAdmin(t.Context(), "node", "remove", formatID(nodes[0].ID()))
 	requireFailure(t, err, 1, "would leave 2 nodes that are not drained")
+}
+
+func TestNodeWithoutAMajorityIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	survivor := c.FindNode(1)
+	waitUntilReady(t, survivor)
+	killNodes(c, 2, 3)
+	testkit.WaitUntil(t, "/readyz to fail", func() bool {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+survivor.AdminAddress+"/readyz", nil)
+		response, err := http.DefaultClient.Do(request)
+		c.Must(err)
+		c.Must(response.Body.Close())
+		return response.StatusCode == http.StatusServiceUnavailable
+	})
 }

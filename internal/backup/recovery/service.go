@@ -234,6 +234,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	if err := s.holdSources(ctx, coordinator, report.listSources()); err != nil {
 		return report, err
 	}
+	if err := coordinator.FenceAbsentNodes(ctx, planned.LostNodes, request.IgnoresRepository); err != nil {
+		return report, err
+	}
 	if err := storeReport(coordinator, report, cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}); err != nil {
 		return report, err
 	}

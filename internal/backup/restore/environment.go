@@ -57,6 +57,7 @@ type Term interface {
 	Get(key string) (document cluster.Document, isFound bool, err error)
 	Update(update cluster.Update) error
 	Confirm() error
+	FenceAbsentNodes(ctx context.Context, lostNodes []base.NodeID, ignoresRepository bool) error
 }
 
 // Host is the part of *multiraft.Host that a Core uses.

@@ -203,6 +203,11 @@ func (c *Coordinator) fenceShards(ctx context.Context, operation *Operation, pla
 	if found.hasKeys && !operation.Request.Replace {
 		return errHasKeys
 	}
+	if len(planned.UnavailableShards) > 0 {
+		if err := c.term.FenceAbsentNodes(ctx, nil, operation.Request.SafetySnapshot == SafetyNever); err != nil {
+			return fmt.Errorf("the shards without a majority could not be fenced (--safety-snapshot never restores without that): %w", err)
+		}
+	}
 	return fault.Inject("restore.coordinator.fenced")
 }
 

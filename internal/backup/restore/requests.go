@@ -101,7 +101,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		}
 	}
 	if plan.UnavailableShardCount > 0 {
-		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so they cannot be fenced, and only a salvage copy "+
+		plan.Warnings = append(plan.Warnings, fmt.Sprintf("%d of %d shards have no majority, so only a salvage copy "+
 			"of the replaced contents is possible; make sure that clients cannot reach the nodes that are down", plan.UnavailableShardCount, plan.ShardCount))
 	}
 	if plan.ReplicaCount < current.ReplicationFactor {

@@ -231,6 +231,8 @@ type Topology struct {
 	leaders    leaderTable
 	// leaderStamp counts the calls of MergeLeaders that changed an entry, in this process.
 	leaderStamp uint32
+	// returnedNodes is process-local too.
+	returnedNodes []base.NodeID
 	// removalVersion and documentsVersion are the versions that last removed a node and last
 	// changed Documents.
 	removalVersion   uint64

@@ -50,6 +50,8 @@ type checkResponse struct {
 	IsRolledBack       bool
 	FirstTermAfterLoss uint64
 	NearestCommitted   []EntryID
+	// IsRestored is set, from cluster version 3 on, if the callee has started from a copy or behind its record.
+	IsRestored bool `json:",omitempty"`
 }
 
 // Cluster is what a Checker needs from the node's membership.
@@ -63,6 +65,12 @@ type Cluster interface {
 	// CheckMembership returns an error if the topology, or the error of a call, shows that this node
 	// is no member any more.
 	CheckMembership(callErr error) error
+	ResolveAddress(node base.NodeID) string
+	// UsesRecords reports whether the node keeps a record in the repository. ReadRecord returns "" if there is
+	// none yet, and WriteRecord reports whether it has deleted the former ones.
+	UsesRecords() bool
+	ReadRecord(ctx context.Context) (string, error)
+	WriteRecord(ctx context.Context, value string) (isPruned bool, err error)
 	// ReportAwaited is called before each repetition of the check.
 	ReportAwaited(ctx context.Context, nodes []base.NodeID)
 }
@@ -78,6 +86,12 @@ type Checker struct {
 
 	transport *transport.Transport
 	log       atomic.Pointer[Log]
+	// recordState holds the recordState of lastRecord.
+	recordState atomic.Uint32
+	lastRecord  record
+	// startNumber is that of this process, once it is durable.
+	startNumber      uint64
+	hasRecordedStart bool
 }
 
 // Listen starts to answer other nodes.
@@ -88,7 +102,14 @@ func (c *Checker) Listen(peers *transport.Transport) {
 }
 
 // SetLog makes the node's answers count. It must precede CheckDisk.
-func (c *Checker) SetLog(log Log) { c.log.Store(&log) }
+func (c *Checker) SetLog(ctx context.Context, log Log) {
+	ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
+	defer cancel()
+	if log.GetContacts().IsRecorded {
+		_ = c.readRecord(ctx, log) // CheckDisk repeats it if the start depends on it.
+	}
+	c.log.Store(&log)
+}
 
 func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request checkRequest) (response checkResponse, err error) {
 	current := c.Cluster.GetTopology()
@@ -103,6 +124,7 @@ func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request check
 	history := log.GetHistory()
 	response.IsRolledBack, response.FirstTermAfterLoss = history.Check(request.SeenSequence) != nil, history.FindFirstTermAfterLoss(request.SeenSequence)
 	response.SeenSequence, response.NearestCommitted = log.GetSeenSequence(from), log.FindNearestCommitted(request.LastCommitted)
+	response.IsRestored = c.Cluster.UsesRecords() && (c.IsCopy || c.getRecordState() == recordAhead)
 	if current.GetShard(topology.SystemShard).FindReplica(c.Cluster.GetID()) != 0 {
 		// The record only adds to the log's evidence, so a damaged replica does not silence the witness.
 		response.RecordedSequence, _ = c.Cluster.ReadRecordedSequence(from)
@@ -114,18 +136,18 @@ func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request check
 // It returns ErrOutdatedDisk if one has seen log writes that the disk lacks, and ErrDiverged if one
 // has committed other entries.
 func (c *Checker) CheckDisk(ctx context.Context) error {
-	log, testimonies := *c.log.Load(), map[base.NodeID]testimony{}
+	testimonies, isRestored := map[base.NodeID]testimony{}, map[base.NodeID]bool{}
 	warning := rate.Sometimes{Interval: warningInterval}
 	for timeout := firstRoundTimeout; ; timeout = laterRoundTimeout {
-		if err := c.askWitnesses(ctx, timeout, testimonies); err != nil {
+		if err := c.askWitnesses(ctx, timeout, testimonies, isRestored); err != nil {
 			return err
 		}
-		awaited := listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).listAwaited(c.IsCopy, log.GetContacts(), testimonies)
+		awaited, reason := c.weighEvidence(ctx, testimonies, isRestored)
 		isAccepted := os.Remove(c.Directory.GetPath(acceptanceName)) == nil
 		if len(awaited) == 0 || isAccepted {
 			return c.finishCheck(awaited, testimonies)
 		}
-		warning.Do(func() { c.logWait(awaited) })
+		warning.Do(func() { c.logWait(awaited, reason) })
 		c.Cluster.ReportAwaited(ctx, awaited)
 		if err := syncutil.Sleep(ctx, max(roundInterval, 2*time.Millisecond*time.Duration(len(c.Cluster.GetTopology().Nodes)))); err != nil {
 			return err
@@ -133,11 +155,40 @@ func (c *Checker) CheckDisk(ctx context.Context) error {
 	}
 }
 
-func (c *Checker) logWait(awaited []base.NodeID) {
-	reason := "no node that saw this one stop has answered"
-	if c.IsCopy {
-		reason = "the data directory is a copy, or the owner or mode of its files was changed"
+// weighEvidence returns the nodes for which the disk still waits, and why. If it returns none although a
+// peer has not answered, the repository has a record of this start.
+func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID]testimony, isRestored map[base.NodeID]bool) (awaited []base.NodeID, reason string) {
+	log, witnesses := *c.log.Load(), listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID())
+	contacts, silentPeers := log.GetContacts(), witnesses.listAwaited(false, Contacts{IsRecorded: true}, testimonies)
+	needsRecord := contacts.IsRecorded && len(silentPeers) > 0 && len(silentPeers) < len(witnesses.Peers) && !c.IsCopy
+	var recordErr error
+	if needsRecord {
+		recordErr = c.readRecord(ctx, log)
 	}
+	if c.getRecordState() == recordFinal {
+		contacts.Nodes = witnesses.Peers
+	}
+	isBehind := c.getRecordState() == recordAhead
+	switch awaited = witnesses.listAwaited(c.IsCopy || isBehind, contacts, testimonies); {
+	case isBehind && len(awaited) == 0:
+		return witnesses.listRestoredPeers(testimonies, isRestored), "the disks of this node and of its peers were rolled back together"
+	case c.IsCopy:
+		return awaited, "the data directory is a copy, or the owner or mode of its files was changed"
+	case isBehind:
+		return awaited, "the repository shows that the disk was rolled back, and no node that saw this one stop has answered"
+	case len(awaited) > 0 || !needsRecord:
+		return awaited, "no node that saw this one stop has answered"
+	case recordErr == nil:
+		_, recordErr = c.writeRecord(ctx, false)
+	}
+	if recordErr != nil {
+		return silentPeers, "a peer is silent and the repository is unavailable (" + recordErr.Error() + ")"
+	}
+	c.hasRecordedStart = c.startNumber != 0
+	return nil, ""
+}
+
+func (c *Checker) logWait(awaited []base.NodeID, reason string) {
 	c.Logger.Warn(reason+", so the node waits for others to confirm that its disk is current; start them, or, if the disk "+
 		"is certain to have every write of this node, run `stillpoint node accept-disk`", "nodes", awaited)
 }
@@ -163,9 +214,9 @@ func (c *Checker) DiscardAcceptances(ctx context.Context) {
 }
 
 func listWitnesses(current *topology.Topology, self base.NodeID) (witnesses Witnesses) {
-	for _, shard := range current.Groups {
-		if shard.FindReplica(self) != 0 {
-			for _, replica := range slices.Concat(shard.Replicas, shard.Departing) {
+	for _, id := range current.ListNodeGroups(self) {
+		for _, replicas := range [...][]base.ReplicaID{current.GetShard(id).Replicas, current.GetShard(id).Departing} {
+			for _, replica := range replicas {
 				witnesses.Peers = append(witnesses.Peers, replica.Node())
 			}
 		}
@@ -183,7 +234,7 @@ func listWitnesses(current *topology.Topology, self base.NodeID) (witnesses Witn
 
 // askWitnesses adds to testimonies. It merges the witnesses' topologies, so that a node that missed a
 // restore does not serve the replaced generation.
-func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testimonies map[base.NodeID]testimony) error {
+func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testimonies map[base.NodeID]testimony, isRestored map[base.NodeID]bool) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	log, cached := *c.log.Load(), c.Cluster.GetTopology()
@@ -203,7 +254,7 @@ func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testi
 			response, callErr := checkMethod.Call(ctx, c.transport, witness, request)
 			result := classifyResponse(response)
 			if node := cached.GetNode(witness); callErr != nil && node != nil {
-				sequence, err := quarantineMethod.CallAddress(ctx, c.transport, node.PeerAddress, quarantineRequest{node.Token, c.Cluster.GetID()})
+				sequence, err := quarantineMethod.CallAddress(ctx, c.transport, c.Cluster.ResolveAddress(witness), quarantineRequest{node.Token, c.Cluster.GetID()})
 				if err == nil {
 					response.SeenSequence, result = sequence, testimonyNoObjection
 				}
@@ -211,6 +262,7 @@ func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testi
 			mutex.Lock()
 			defer mutex.Unlock()
 			testimonies[witness], callErrs = max(testimonies[witness], result), errors.Join(callErrs, callErr)
+			isRestored[witness] = isRestored[witness] || response.IsRestored || result == testimonyNoObjection
 			// A divergence takes precedence, because it forbids the quarantine that other errors cause.
 			if err := c.checkResponse(response); checkErr == nil || errors.Is(err, ErrDiverged) {
 				checkErr = err

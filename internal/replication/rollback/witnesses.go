@@ -48,3 +48,13 @@ func (w Witnesses) listAwaited(isCopy bool, contacts Contacts, testimonies map[b
 	}
 	return listBelow(w.Peers, testimonyNoObjection)
 }
+
+// listRestoredPeers returns the peers with which a disk that is behind its record may have lost a write.
+// It returns none if no intact witness has answered: the whole cluster then starts from copies of its disks.
+func (w Witnesses) listRestoredPeers(testimonies map[base.NodeID]testimony, isRestored map[base.NodeID]bool) []base.NodeID {
+	isIntact := func(node base.NodeID) bool { return testimonies[node] != testimonyNone && !isRestored[node] }
+	if !slices.ContainsFunc(slices.Concat(w.Peers, w.Voters), isIntact) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(w.Peers), isIntact)
+}

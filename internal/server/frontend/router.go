@@ -51,7 +51,7 @@ func (r *router) findLeader(current *topology.Topology, shard base.ShardID) base
 		return leader
 	}
 	leader := current.GetLeader(shard)
-	if !current.IsUp(leader) || current.GetShard(shard).HasTarget(r.membership.GetID()) && !r.leadership.IsPeerUp(leader) {
+	if !current.CanRouteTo(leader) || current.GetShard(shard).HasTarget(r.membership.GetID()) && !r.leadership.IsPeerUp(leader) {
 		return 0
 	}
 	return leader

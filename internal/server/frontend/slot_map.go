@@ -157,7 +157,7 @@ func (m *slotMap) encodeShards(version resp.Version) []byte {
 		if len(owner.ranges) == 0 {
 			continue
 		}
-		if node.IsDown {
+		if !m.topology.CanRouteTo(node.ID) {
 			health = "fail"
 		}
 		ownerCount++
@@ -180,7 +180,7 @@ func (m *slotMap) encodeNodes(version resp.Version, self base.NodeID) []byte {
 		owner, flags, linkState := endpoints[node.ID], "master", "connected"
 		if node.ID == self {
 			flags = "myself,master"
-		} else if node.IsDown {
+		} else if !m.topology.CanRouteTo(node.ID) {
 			flags, linkState = "master,fail", "disconnected"
 		}
 		_, peerPort, _ := net.SplitHostPort(node.PeerAddress)

@@ -191,3 +191,8 @@ func (c *coordinator) commit(update cluster.Update, edit func(*topology.Editor) 
 	}
 	return nil
 }
+
+// FenceAbsentNodes has no lease to wait for, because simulated nodes serve without one.
+func (c *coordinator) FenceAbsentNodes(context.Context, []base.NodeID, bool) error {
+	return c.checkTerm()
+}

@@ -1,0 +1,133 @@
+package rollback
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+)
+
+// An absent peer cannot know whether a node ran on without it. So each node keeps a record in the
+// repository: of its start, of its stop, and of its progress while a peer is absent.
+// models/backup/witness.pml checks the protocol.
+const (
+	// startNumberName is the file with the number of the node's last start.
+	startNumberName      = "start-number"
+	contactCheckInterval = 100 * time.Millisecond
+	recordInterval       = 2 * time.Second
+	// unprunedRecordInterval replaces recordInterval if former records cannot be deleted.
+	unprunedRecordInterval = time.Minute
+	// optionalRecordTimeout bounds the delay of a start or stop that does not depend on the repository.
+	optionalRecordTimeout = time.Second
+	// recordFormat sorts by age.
+	recordFormat = "%020d-%020d-%t"
+)
+
+type record struct {
+	startNumber, sequence uint64
+	isStopped             bool
+}
+
+// recordState is the result of comparing a disk with its node's record.
+type recordState uint32
+
+const (
+	recordUnread recordState = iota
+	// recordAhead means that the node has run on from the disk's state.
+	recordAhead
+	recordConsistent
+	// recordFinal means that the node stopped with exactly the disk's state.
+	recordFinal
+)
+
+func (r record) compareWithDisk(startNumber uint64, history History) recordState {
+	switch {
+	case r.startNumber > startNumber || history.Check(r.sequence) != nil:
+		return recordAhead
+	case r.startNumber == startNumber && r.isStopped:
+		return recordFinal
+	}
+	return recordConsistent
+}
+
+func (c *Checker) getRecordState() recordState { return recordState(c.recordState.Load()) }
+
+// readRecord sets recordState, and does nothing once it has succeeded.
+func (c *Checker) readRecord(ctx context.Context, log Log) error {
+	if c.getRecordState() != recordUnread || !c.Cluster.UsesRecords() {
+		return nil
+	}
+	value, err := c.Cluster.ReadRecord(ctx)
+	if err == nil && value != "" {
+		_, err = fmt.Sscanf(value, "%d-%d-%t", &c.lastRecord.startNumber, &c.lastRecord.sequence, &c.lastRecord.isStopped)
+	}
+	startNumber, readErr := c.readStartNumber()
+	if err = errors.Join(err, readErr); err == nil {
+		c.recordState.Store(uint32(c.lastRecord.compareWithDisk(max(startNumber, c.startNumber), log.GetHistory())))
+	}
+	return err
+}
+
+// readStartNumber returns 0 for an absent or damaged file, with which the disk looks older than any record.
+func (c *Checker) readStartNumber() (uint64, error) {
+	data, err := c.Directory.ReadFile(startNumberName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, base.ErrCorrupt) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(string(data), 10, 64)
+}
+
+// writeRecord requires a confirmed disk. The start number is durable first, so no crash leaves the record ahead.
+func (c *Checker) writeRecord(ctx context.Context, isStopped bool) (isPruned bool, err error) {
+	if !c.Cluster.UsesRecords() {
+		return true, nil
+	}
+	if c.startNumber == 0 {
+		previous, err := c.readStartNumber()
+		if err != nil {
+			return false, err
+		}
+		// The clock lets the number exceed that of a record which the node could not read.
+		next := max(previous+1, c.lastRecord.startNumber+1, uint64(max(fault.Now().UnixMilli(), 0)))
+		if err := c.Directory.WriteFile(startNumberName, strconv.AppendUint(nil, next, 10)); err != nil {
+			return false, err
+		}
+		c.startNumber = next
+	}
+	return c.Cluster.WriteRecord(ctx, fmt.Sprintf(recordFormat, c.startNumber, (*c.log.Load()).GetHistory().Durable, isStopped))
+}
+
+func (c *Checker) listAbsentPeers() []base.NodeID {
+	contacts := (*c.log.Load()).GetContacts()
+	return slices.DeleteFunc(listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).Peers, func(node base.NodeID) bool { return slices.Contains(contacts.Nodes, node) })
+}
+
+// RecordProgress keeps the record of a confirmed disk current. ctx must end only after the log has closed.
+func (c *Checker) RecordProgress(ctx context.Context) {
+	var recordedAbsences []base.NodeID
+	var dueTime time.Time
+	for hasRecord := c.hasRecordedStart; syncutil.Sleep(ctx, contactCheckInterval) == nil; {
+		absences := c.listAbsentPeers()
+		hasNewAbsence := slices.ContainsFunc(absences, func(node base.NodeID) bool { return !slices.Contains(recordedAbsences, node) })
+		if recordedAbsences = absences; hasNewAbsence || (len(absences) > 0 || !hasRecord) && time.Now().After(dueTime) {
+			isPruned, err := c.writeRecord(ctx, false)
+			hasRecord, dueTime = err == nil && c.startNumber != 0, time.Now().Add(recordInterval)
+			if err == nil && !isPruned && !hasNewAbsence {
+				dueTime = time.Now().Add(unprunedRecordInterval)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), optionalRecordTimeout)
+	defer cancel()
+	_, _ = c.writeRecord(ctx, true) // Without it, the next start follows the rule for a crash.
+}

@@ -27,7 +27,7 @@ const (
 	intermediaryCount = 2
 )
 
-var pingMethod = transport.Method[struct{}, struct{}]{Name: "cluster.ping"}
+var pingMethod = transport.Method[struct{}, struct{}]{Name: "cluster.ping", IsProbe: true}
 
 // relayedRequest asks a node to make a call for one that cannot reach To.
 type relayedRequest[Request any] struct {
@@ -36,7 +36,7 @@ type relayedRequest[Request any] struct {
 }
 
 func getRelayMethod[Request, Response any](method transport.Method[Request, Response]) transport.Method[relayedRequest[Request], Response] {
-	return transport.Method[relayedRequest[Request], Response]{Name: method.Name + ".relay"}
+	return transport.Method[relayedRequest[Request], Response]{Name: method.Name + ".relay", IsProbe: method.IsProbe}
 }
 
 // serveRelay lets members call method on other nodes through this one.
@@ -119,7 +119,7 @@ func (l *linkMonitor) watchLinks() {
 		l.mutex.Lock()
 		tracked := slices.Collect(maps.Keys(l.links))
 		l.mutex.Unlock()
-		sample := sampler.chooseSample(l.takeSuspects(tracked))
+		sample := sampler.chooseDueSample(l.takeSuspects(tracked), len(l.node.GetTopology().Nodes), time.Now())
 		var probes sync.WaitGroup
 		var hasSilentPeer atomic.Bool
 		for _, peer := range slices.Concat(tracked, sample) {

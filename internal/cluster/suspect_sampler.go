@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -9,13 +12,31 @@ import (
 const (
 	maxSampleSize        = 2
 	maxSkippedRoundCount = 15
+	// All nodes suspect a saturated one, and a probe that times out costs it a dial. So a node samples one
+	// peer at most once in sampleIntervalPerNode times the node count, up to maxSampleInterval.
+	sampleIntervalPerNode = 100 * time.Millisecond
+	maxSampleInterval     = 10 * time.Second
 )
 
 // suspectSampler limits the link probes of a node. In an overloaded cluster most peers are suspects,
-// and each failed probe makes its intermediaries suspects too. Probing all of them would triple the
-// dials in every round (journal/link-probe-storm.md). A dead link keeps failing, so it is sampled later.
+// and probing all of them would add to the load (journal/link-probe-storm.md). A dead link keeps failing, so it is sampled later.
 type suspectSampler struct {
 	backoffRoundCount, remainingRoundCount int
+	sampleTimes                            map[base.NodeID]time.Time
+}
+
+// chooseDueSample is chooseSample for the suspects that were not sampled recently.
+func (s *suspectSampler) chooseDueSample(suspects []base.NodeID, nodeCount int, now time.Time) []base.NodeID {
+	if s.sampleTimes == nil {
+		s.sampleTimes = map[base.NodeID]time.Time{}
+	}
+	interval := min(scaleInterval(0, sampleIntervalPerNode, nodeCount), maxSampleInterval)
+	maps.DeleteFunc(s.sampleTimes, func(_ base.NodeID, sampleTime time.Time) bool { return now.Sub(sampleTime) >= interval })
+	sample := s.chooseSample(slices.DeleteFunc(suspects, func(peer base.NodeID) bool { return !s.sampleTimes[peer].IsZero() }))
+	for _, peer := range sample {
+		s.sampleTimes[peer] = now
+	}
+	return sample
 }
 
 // chooseSample is called once per round, and returns the suspects to probe. It reorders suspects.

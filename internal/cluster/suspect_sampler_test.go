@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -24,5 +25,17 @@ func TestFailingProbesBackOffUntilAPeerAnswers(t *testing.T) {
 	}
 	if count, expected := countProbes(false), maxSampleSize*(roundCount-maxSkippedRoundCount); count < expected {
 		t.Errorf("%d probes after the overload, expected at least %d", count, expected)
+	}
+}
+
+func TestNodeThatAllOthersSuspectGetsABoundedProbeRate(t *testing.T) {
+	const nodeCount, duration = 96, time.Minute
+	var sampler suspectSampler
+	probeCount := 0
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += linkCheckInterval {
+		probeCount += nodeCount * len(sampler.chooseDueSample([]base.NodeID{1}, nodeCount, time.Unix(1, 0).Add(elapsed)))
+	}
+	if rate := float64(probeCount) / duration.Seconds(); rate < 5 || rate > 12 {
+		t.Errorf("%.1f probes a second, expected 5 to 12", rate)
 	}
 }

@@ -37,6 +37,8 @@ const (
 //	var joinMethod = transport.Method[JoinRequest, JoinResponse]{Name: "cluster.join"}
 type Method[Request, Response any] struct {
 	Name string
+	// IsProbe keeps a failed call out of TakeSuspects, so that it causes no further probes.
+	IsProbe bool
 }
 
 type callHandler func(ctx context.Context, from base.NodeID, request []byte) ([]byte, error)
@@ -106,7 +108,7 @@ func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context
 // error is a *RemoteError if the handler failed, and wraps ErrUnreachable if the handler did not run.
 func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, to base.NodeID, request Request) (Response, error) {
 	response, err := m.CallAddress(ctx, t, strconv.FormatUint(uint64(to), 10)+nodeHostSuffix, request)
-	if _, isRemote := errors.AsType[*RemoteError](err); !isRemote {
+	if _, isRemote := errors.AsType[*RemoteError](err); !isRemote && !m.IsProbe {
 		t.recordFailure(to, err)
 	}
 	return response, err

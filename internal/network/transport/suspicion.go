@@ -20,6 +20,9 @@ const (
 	connectedPingInterval = time.Second
 	// suspicionDelay is how long a node may stay silent after the first ping.
 	suspicionDelay = 120 * time.Millisecond
+	// lastingSuspicionDelay is the silence from which TakeSuspects reports a node. A shorter one can be a
+	// lost packet, and probes from every peer would add to the congestion that caused it.
+	lastingSuspicionDelay = time.Second
 	// suspicionExpiry is the gap between calls after which earlier silence no longer counts.
 	suspicionExpiry = time.Second
 )
@@ -69,13 +72,14 @@ func (t *Transport) IsSuspected(lane Lane, node base.NodeID) bool {
 	}
 	link.mu.Lock()
 	mustPing, isSuspected := link.silence.poll(now, link.receivedFrameCount.Load())
+	isLasting := isSuspected && now.Sub(link.silence.firstPingTime) >= lastingSuspicionDelay
 	mustSend := mustPing && link.silence.takeSend(now, link.current != nil)
 	hasDialFailed := link.current == nil && link.dialBackoff > 0 && now.Sub(link.dialFailedAt) < link.dialBackoff+pingDelay
 	link.mu.Unlock()
 	if mustSend {
 		link.send(frame{framePing, make([]byte, 8)}) // No Warm waits for sequence 0.
 	}
-	if isSuspected && mustPing {
+	if isLasting && mustPing {
 		t.recordFailure(node, ErrUnreachable)
 	}
 	return isSuspected || hasDialFailed
@@ -97,7 +101,7 @@ func (t *Transport) recordFailure(node base.NodeID, err error) {
 	}
 }
 
-// TakeSuspects returns the nodes that were suspected, or to which a dial, a Warm or a call failed or
+// TakeSuspects returns the nodes that were suspected for lastingSuspicionDelay, or to which a dial, a Warm or a call failed or
 // timed out, since it was last called.
 func (t *Transport) TakeSuspects() []base.NodeID {
 	t.mu.Lock()

@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -113,4 +114,10 @@ func ValidateOperations(encoded []byte) error {
 	decoder := base.NewDecoder(encoded)
 	readTransactionOperations(&decoder, make([]Operation, 0, 4))
 	return decoder.Err()
+}
+
+// NeedsDiskSpace reports whether the valid, encoded operations do more than guard and delete keys.
+func NeedsDiskSpace(encoded []byte) bool {
+	decoder := base.NewDecoder(encoded)
+	return slices.ContainsFunc(readTransactionOperations(&decoder, make([]Operation, 0, 4)), func(operation Operation) bool { return needsDiskSpace(operation, 0) })
 }

@@ -138,7 +138,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 	if isExecuted {
 		job.phase = phaseExecuting
 		action := kv.Action{Kind: kv.ActionExecute, Key: job.key, ID: job.id, Digest: job.digest, Operations: job.parts[0].operations}
-		c.handover.addAction(job.group, &action, true, 0)
+		c.handover.addFirstAction(job, &action)
 	} else {
 		job.phase, c.jobsByID[job.idHash] = phaseVoting, job
 		attemptCounters[job.schedule].Inc()
@@ -224,7 +224,7 @@ func (c *coordinator) sendDueRequests(job *Transaction) {
 func (c *coordinator) proposeStage(job *Transaction) {
 	job.stage, job.needsProposal = stageProposed, false
 	action := kv.Action{Kind: kv.ActionStage, Key: job.key, ID: job.id, Digest: job.digest, Participants: c.listParticipants(job, false)}
-	c.handover.addAction(job.group, &action, true, 0)
+	c.handover.addFirstAction(job, &action)
 }
 
 // listParticipants returns a list that is valid until the next call.

@@ -24,7 +24,10 @@ type proposalExtender interface {
 func (p *proposer) tryExtendLast(queue *proposalQueue, finishing, starting *batch) (isExtended bool) {
 	extender, isExtender := p.Environment.(proposalExtender)
 	last := queue.last
-	if !isExtender || last == nil || len(queue.delayed) > 0 || (starting != nil && (starting.holdNumber != 0 || last.isEssential())) {
+	if !isExtender || last == nil || len(queue.delayed) > 0 {
+		return false
+	}
+	if starting != nil && (starting.holdNumber != 0 || last.isEssential() || p.reserves[queue.group].isDiskFull || (last.usesReserve && !p.reserves.tryUse(starting))) {
 		return false
 	}
 	added := slices.DeleteFunc([]*batch{finishing, starting}, func(next *batch) bool { return next == nil })

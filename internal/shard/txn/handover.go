@@ -34,12 +34,12 @@ var handoverPool = sync.Pool{New: func() any { return new(handover) }}
 // homeAction is an action of the coordinator, whose command is the next byteCount of encodedActions.
 // With kind 0, it only expedites the queued actions of group.
 type homeAction struct {
-	group      base.GroupID
-	key        kv.AttemptKey
-	delay      time.Duration
-	byteCount  int32
-	kind       kv.ActionKind
-	isStarting bool
+	group                      base.GroupID
+	key                        kv.AttemptKey
+	delay                      time.Duration
+	byteCount                  int32
+	kind                       kv.ActionKind
+	isStarting, needsDiskSpace bool
 }
 
 type homeResult struct {
@@ -58,7 +58,13 @@ type groupLeaderHint struct {
 func (h *handover) addAction(group base.GroupID, action *kv.Action, isStarting bool, delay time.Duration) {
 	command := kv.AppendAction(h.encodedActions[len(h.encodedActions):], action)
 	h.encodedActions = append(h.encodedActions, command...)
-	h.actions = append(h.actions, homeAction{group, action.Key, delay, int32(len(command)), action.Kind, isStarting})
+	h.actions = append(h.actions, homeAction{group, action.Key, delay, int32(len(command)), action.Kind, isStarting, false})
+}
+
+// addFirstAction is addAction for the ActionExecute or ActionStage of job.
+func (h *handover) addFirstAction(job *Transaction, action *kv.Action) {
+	h.addAction(job.group, action, true, 0)
+	h.actions[len(h.actions)-1].needsDiskSpace = job.needsDiskSpace()
 }
 
 func (h *handover) expediteActions(group base.GroupID) {

@@ -42,7 +42,9 @@ type batch struct {
 	finishingBytes, finishingRequestCount int
 	// holdNumber is the newest read hold that was on a key of the command when it was complete.
 	holdNumber uint64
-	done       func(kv.Result, error)
+	// needsDiskSpace is false if all starting actions only guard and delete. Then usesReserve can make the command essential.
+	needsDiskSpace, usesReserve bool
+	done                        func(kv.Result, error)
 }
 
 // proposalQueue collects the actions for the next entry of one local shard.
@@ -67,11 +69,12 @@ type proposer struct {
 	due, listed []*proposalQueue
 	freeBatches []*batch
 	freeBytes   int
+	reserves    diskReserves
 }
 
 // addAction queues action for at most delay. If the action has a result, handleResult gets it with proposed.
 func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed request, isStarting bool, delay time.Duration) {
-	queue, target := p.openBatch(group, isStarting, delay)
+	queue, target := p.openBatch(group, isStarting, isStarting && kv.NeedsDiskSpace(action.Operations), delay)
 	target.command = kv.AppendAction(target.command, action)
 	if action.Kind.HasResult() {
 		proposed.kind, proposed.key = action.Kind, action.Key
@@ -82,7 +85,7 @@ func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed req
 
 // addEncodedAction is addAction for the coordinator. command has only that action.
 func (p *proposer) addEncodedAction(action *homeAction, command []byte) {
-	queue, target := p.openBatch(action.group, action.isStarting, action.delay)
+	queue, target := p.openBatch(action.group, action.isStarting, action.needsDiskSpace, action.delay)
 	if len(target.command) == 0 {
 		target.command = append(target.command, command...)
 	} else {
@@ -94,11 +97,14 @@ func (p *proposer) addEncodedAction(action *homeAction, command []byte) {
 	p.scheduleQueue(queue, target, action.delay)
 }
 
-func (p *proposer) openBatch(group base.GroupID, isStarting bool, delay time.Duration) (*proposalQueue, *batch) {
+func (p *proposer) openBatch(group base.GroupID, isStarting, needsDiskSpace bool, delay time.Duration) (*proposalQueue, *batch) {
 	queue := p.queues[group]
 	if queue == nil {
 		queue = &proposalQueue{group: group}
 		p.queues[group], p.listed = queue, append(p.listed, queue)
+	}
+	if isStarting && queue.starting != nil && queue.starting.needsDiskSpace != needsDiskSpace && p.reserves[group].isDiskFull {
+		p.flushQueue(queue)
 	}
 	if queue.finishing == nil || p.now+delay < queue.deadline {
 		queue.deadline = p.now + delay
@@ -110,6 +116,7 @@ func (p *proposer) openBatch(group base.GroupID, isStarting bool, delay time.Dur
 	if *target == nil {
 		*target = p.allocateBatch(group)
 	}
+	(*target).needsDiskSpace = (*target).needsDiskSpace || needsDiskSpace
 	return queue, *target
 }
 
@@ -176,6 +183,7 @@ func (p *proposer) flushQueue(queue *proposalQueue) {
 		finishing.finishingBytes, finishing.finishingRequestCount = len(finishing.command), len(finishing.requests)
 		if starting != nil && starting.holdNumber == 0 && len(queue.delayed) == 0 && len(starting.command) < maxBatchBytes {
 			finishing.command, finishing.requests = kv.AppendActions(finishing.command, starting.command), append(finishing.requests, starting.requests...)
+			finishing.needsDiskSpace = starting.needsDiskSpace
 			p.freeBatch(starting)
 			starting = nil
 		}
@@ -206,13 +214,17 @@ func (p *proposer) proposeBatch(proposed *batch) {
 		queue.last = proposed
 	}
 	kv.SetActionsTime(proposed.command, p.GetTimeMillis(proposed.group))
-	p.Propose(proposed.group, proposed.command, proposed.isEssential(), proposed.done)
+	proposed.usesReserve = !proposed.isEssential() && p.reserves.tryUse(proposed)
+	p.Propose(proposed.group, proposed.command, proposed.isEssential() || proposed.usesReserve, proposed.done)
 }
 
 func (p *proposer) finishBatch(proposed *batch, results kv.Result, err error) {
 	p.updateTime()
 	if queue := p.queues[proposed.group]; queue != nil && queue.last == proposed {
 		queue.last = nil
+	}
+	if !proposed.isEssential() && !proposed.usesReserve {
+		p.reserves.noteResult(proposed.group, err)
 	}
 	requests := proposed.requests
 	needsProposal := (errors.Is(err, multiraft.ErrDiskFull) || errors.Is(err, errIntentMemoryFull)) && proposed.finishingBytes > 0 && !proposed.isEssential()

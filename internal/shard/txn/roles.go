@@ -101,7 +101,7 @@ type participantRole struct {
 
 func newParticipantRole(node base.NodeID, environment Environment, retention time.Duration) *participantRole {
 	n := newNetwork(node, roleParticipant, environment)
-	r := &participantRole{network: n, proposer: &proposer{network: n, queues: map[base.GroupID]*proposalQueue{}}}
+	r := &participantRole{network: n, proposer: &proposer{network: n, queues: map[base.GroupID]*proposalQueue{}, reserves: diskReserves{}}}
 	r.participant = &participant{network: n, proposer: r.proposer, forwarder: forwarder{network: n, pending: map[kv.AttemptKey]pendingForward{}}}
 	r.prober = &prober{network: n, participant: r.participant, probes: map[uint64]*probe{}}
 	r.readServer = &readServer{network: n, prober: r.prober, proposer: r.proposer, sessions: map[sessionKey]*readSession{}}

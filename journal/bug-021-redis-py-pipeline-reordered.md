@@ -13,3 +13,6 @@ from reading, and its test showed otherwise. The server cannot refuse a write th
 sent, so the client settings are needed too. With them, a pipeline reports `MOVED` to the application.
 
 **Test.** frontend `TestCommandsBehindAFailedWriteOfTheirKeyAreRefused`; clients `TestRedisPyResendsOnlyTransfers`, `TestIORedisResendsOnlyTransfers`.
+
+A second tester showed that the rule missed a refused `MULTI`, and ended after one socket read. Reads of up to 1 MiB that leave input behind
+now count as one (`TestRedirectedWriteOrMultiRefusesItsKeyThroughoutALongPipeline`).

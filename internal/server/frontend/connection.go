@@ -56,6 +56,9 @@ type connection struct {
 	// receivedBytes have arrived in receiveDuration, since the last request or multiple of progressBytes.
 	receivedBytes   int
 	receiveDuration time.Duration
+	// hasFilledBuffer describes the last socket read. See countRead.
+	hasFilledBuffer bool
+	joinedReadBytes int
 
 	submitter submitter
 	// admittedGroups have admitted the plain writes of the submitter's batch.
@@ -179,7 +182,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	count, err := c.readSocket(buffer)
-	c.readCount.Add(1)
+	c.countRead(count, c.hasFilledBuffer || c.reader.GetAnnouncedBytes() > 0)
+	c.hasFilledBuffer = count == len(buffer)
 	c.arrivalTime = time.Now()
 	c.resumeTime = c.arrivalTime
 	return count, err

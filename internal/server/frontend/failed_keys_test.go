@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -76,6 +77,15 @@ func TestWriteBehindOneThatWasNotAdmittedIsRefusedUnlessTheyCommute(t *testing.T
 	})
 }
 
+// Node 3 leads the key a, and node 1 the id b.
+func TestRedirectedWriteOrMultiRefusesItsKeyThroughoutALongPipeline(t *testing.T) {
+	f := newFixture(t, newFakeCluster(3, 3), Limits{}, auth.Security{})
+	const debit, paddingCount = "TXN b IFGE a 1", 5000
+	f.connect().send("MULTI", "INCR a", "EXEC", debit).expect("+OK", "-MOVED", "-EXECABORT", "-TRYAGAIN")
+	f.connect().send(slices.Concat([]string{"INCR a"}, slices.Repeat([]string{"PING"}, paddingCount), []string{debit})...).
+		expect(slices.Concat([]string{"-MOVED"}, slices.Repeat([]string{"+PONG"}, paddingCount), []string{"-TRYAGAIN"})...)
+}
+
 func TestRefusedDeferredTransactionPassesOnItsPredecessors(t *testing.T) {
 	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
 		f.store.hold()
@@ -112,6 +122,8 @@ func TestWatchedExecGetsNullInPlaceOfARefusal(t *testing.T) {
 	client.send("WATCH a", "MULTI", "SET b 1", "EXEC").expect("-MOVED", "+OK", "+QUEUED", null)
 	client.send("WATCH a").expect("-MOVED")
 	client.send("MULTI", "SET b 1", "EXEC").expect("+OK", "+QUEUED", "*[+OK]")
+
+	client.send("WATCH b", "MULTI", "SET b 1", "SET a 1", "EXEC").expect("+OK", "+OK", "+QUEUED", "+QUEUED", "-CROSSSLOT")
 
 	client.send("WATCH b").expect("+OK")
 	f.cluster.setLeader(1, 2, 0)

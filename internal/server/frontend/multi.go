@@ -3,6 +3,7 @@ package frontend
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/resp"
@@ -27,14 +28,15 @@ type multiState struct {
 	// hasError is set once a command was rejected instead of queued.
 	hasError bool
 	// refusal is the reply to EXEC if the queue was discarded.
-	refusal      error
-	queue        []queuedCommand
-	queuedSlots  slotSet
-	queuedBytes  int
-	watches      []kv.Watch
-	watchedKeys  [][]byte
-	watchedSlots slotSet // the first slot of each watched shard
-	watchedBytes int
+	refusal       error
+	queue         []queuedCommand
+	queuedSlots   slotSet
+	queuedBytes   int
+	argumentCount int
+	watches       []kv.Watch
+	watchedKeys   [][]byte
+	watchedSlots  slotSet // the first slot of each watched shard
+	watchedBytes  int
 	// refusedWatch is the last WATCH that was refused. It fails an EXEC that was pipelined behind it.
 	refusedWatch *failure
 }
@@ -153,13 +155,28 @@ func handleUnwatch(c *connection, call *call, _ [][]byte) error {
 
 func (c *connection) queueCommand(call *call, command *command, arguments [][]byte) error {
 	if err := c.appendToQueue(command, arguments); err != nil {
-		if !c.multi.isWatched() || !isRefusal(err, false) {
+		if !isRefusal(err, false) {
+			return err
+		}
+		c.recordRefusedCommands(call, err, append(c.multi.queue, queuedCommand{command, arguments})...)
+		c.multi.queue = nil
+		if !c.multi.isWatched() {
 			return err
 		}
 		c.multi.discardQueue(err) // Only EXEC fails, for the reason that call.isWatchFailure gives.
 	}
 	call.reply = resp.AppendSimpleString(call.reply, "QUEUED")
 	return nil
+}
+
+// recordRefusedCommands records the keys of commands as those of the refused call.
+func (c *connection) recordRefusedCommands(refused *call, err error, commands ...queuedCommand) {
+	for _, queued := range commands {
+		if queued.command.code != 0 {
+			_ = refused.addOperation(queued.command, queued.arguments) // An invalid command writes no key.
+		}
+	}
+	c.pipeline.recordLocalRefusal(refused, err, true)
 }
 
 func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
@@ -174,20 +191,24 @@ func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
 		if err != nil {
 			return err
 		}
-		if _, err := c.route(slot); err != nil {
-			return err
+		// For a key outside the watched shard, EXEC gives CROSSSLOT wherever that key is.
+		if watched := c.multi.watchedSlots; !watched.hasSlot || watched == c.selectShard(slot) {
+			if _, err := c.route(slot); err != nil {
+				return err
+			}
 		}
 		c.multi.queuedSlots.add(slotSet{slot: slot, hasSlot: true})
 	}
 	queuedBytes := c.multi.queuedBytes + measureArguments(arguments)
-	if queuedBytes > resp.MaxRequestBytes {
-		return newReplyError("ERR the commands of a MULTI exceed the request limit of %s", resp.FormatSize(resp.MaxRequestBytes))
+	argumentCount := c.multi.argumentCount + len(arguments)
+	if queuedBytes-argumentCount*int(unsafe.Sizeof(arguments[0])) > resp.MaxRequestBytes || argumentCount > resp.MaxArgumentCount {
+		return newReplyError("ERR the commands of a MULTI exceed the request limit of %s or %d arguments", resp.FormatSize(resp.MaxRequestBytes), resp.MaxArgumentCount)
 	}
 	queued := queuedCommand{command: command, arguments: make([][]byte, len(arguments))}
 	for index, argument := range arguments {
 		queued.arguments[index] = bytes.Clone(argument)
 	}
-	c.multi.queue, c.multi.queuedBytes = append(c.multi.queue, queued), queuedBytes
+	c.multi.queue, c.multi.queuedBytes, c.multi.argumentCount = append(c.multi.queue, queued), queuedBytes, argumentCount
 	return nil
 }
 
@@ -222,6 +243,7 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 	case slots.hasSlot:
 		call.slot = slots.slot
 		if call.request.Group, err = c.route(call.slot); err != nil {
+			c.recordRefusedCommands(call, err, c.multi.queue...)
 			return err
 		}
 	}

@@ -8,4 +8,7 @@
 
 **Fix.** An attempt gets twice the time of the previous one, and a timeout halves its number of requests. That import now takes 45 s.
 
+**Failed attempt.** A second client loaded the slot map. go-redis then removes the host of a loopback address, which broke TLS.
+`TestImportLoadsRDBAndCSV` now uses a secured cluster.
+
 **Test.** clients `TestImportFinishesOnANarrowLink`.

@@ -27,5 +27,11 @@ func newClient(addresses []string) *redis.ClusterClient {
 		}
 		return slots, err
 	}
-	return redis.NewClusterClient(&redis.ClusterOptions{ContextTimeoutEnabled: true, ClusterStateReloadInterval: 2 * time.Second, ClusterSlots: loadSlots})
+	return redis.NewClusterClient(&redis.ClusterOptions{
+		ContextTimeoutEnabled: true, ClusterStateReloadInterval: 2 * time.Second, ClusterSlots: loadSlots,
+		NewClient: func(node *redis.Options) *redis.Client {
+			node.Addr = node.NodeAddress // With ClusterSlots, go-redis drops the host of a loopback address.
+			return redis.NewClient(node)
+		},
+	})
 }

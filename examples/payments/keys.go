@@ -17,7 +17,11 @@ func formatEntryKeyPrefix(account string) string { return "{acct:" + account + "
 
 // formatEntryKey pads the time, so that byte order is time order.
 func formatEntryKey(account string, entry Entry) string {
-	return fmt.Sprintf("%s%013d:%s:%s", formatEntryKeyPrefix(account), entry.Time.UnixMilli(), entry.PaymentID, entry.Kind)
+	entryTime := fmt.Sprintf("%013d", entry.Time.UnixMilli())
+	if nanoseconds := entry.Time.Nanosecond() % 1e6; nanoseconds > 0 {
+		entryTime += fmt.Sprintf("_%06d", nanoseconds) // An underscore sorts after the colon.
+	}
+	return fmt.Sprintf("%s%s:%s:%s", formatEntryKeyPrefix(account), entryTime, entry.PaymentID, entry.Kind)
 }
 
 // formatHoldKey names the Authorization of a payment, which never changes.

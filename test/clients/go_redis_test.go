@@ -24,6 +24,10 @@ func connectGoRedis(addresses []string) *redis.ClusterClient {
 		ContextTimeoutEnabled:      true,
 		ClusterStateReloadInterval: 2 * time.Second,
 		ClusterSlots:               func(ctx context.Context) ([]redis.ClusterSlot, error) { return loadSlots(ctx, seeds) },
+		NewClient: func(node *redis.Options) *redis.Client {
+			node.Addr = node.NodeAddress // With ClusterSlots, go-redis drops the host of a loopback address.
+			return redis.NewClient(node)
+		},
 	})
 	client.AddHook(retryHook{client})
 	client.OnNewNode(func(node *redis.Client) { node.AddHook(retryHook{client}) })

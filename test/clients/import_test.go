@@ -63,7 +63,7 @@ func TestImportReproducesDumpThroughFailover(t *testing.T) {
 
 func TestImportLoadsRDBAndCSV(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, IsSecured: true})
 	rdbPath, csvPath := filepath.Join(clustertest.FindModuleRoot(t), "internal/tooling/importer/testdata/valkey.rdb"), filepath.Join(t.TempDir(), "input.csv")
 	if _, err := cluster.RunAdmin(clustertest.NewContext(t), "import", rdbPath); err == nil || !strings.Contains(err.Error(), `key "stream" is a stream`) {
 		t.Errorf("error = %v, expected it to name the stream", err)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -140,5 +141,22 @@ func decodeFields(line []byte) (fields recordFields, err error) {
 			rest = rest[match[1]:]
 		}
 	}
-	return fields, nil
+	return fields, checkFieldsAreDistinct(line)
+}
+
+// checkFieldsAreDistinct refuses a valid object in which encoding/json has replaced a field with a later one.
+func checkFieldsAreDistinct(object []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	_, err := decoder.Token()
+	var names []string
+	var value json.RawMessage
+	for err == nil && decoder.More() {
+		token, tokenErr := decoder.Token()
+		name, _ := token.(string)
+		if slices.ContainsFunc(names, func(earlier string) bool { return strings.EqualFold(earlier, name) }) {
+			return fmt.Errorf("the field %q occurs twice", name)
+		}
+		names, err = append(names, name), cmp.Or(tokenErr, decoder.Decode(&value))
+	}
+	return err
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
@@ -85,7 +84,7 @@ func selectDecoder(input io.Reader, timeZone *time.Location) (decoder, error) {
 	if rdbSignaturePattern.Match(signature) {
 		return newRDBDecoder(raw), nil
 	}
-	text := bufio.NewReaderSize(transform.NewReader(raw, unicode.BOMOverride(transform.Nop)), bufferBytes)
+	text := bufio.NewReaderSize(transform.NewReader(raw, newTextDecoder(signature)), bufferBytes)
 	start, err := text.Peek(bufferBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

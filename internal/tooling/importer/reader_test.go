@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
@@ -107,6 +109,8 @@ func TestFormatsGiveTheSameRecords(t *testing.T) {
 
 func TestMalformedFileIsRefused(t *testing.T) {
 	for input, expected := range map[string]string{
+		`[{"key":"a","value":1,"Key":"b","value":2}]`:                                                "twice",
+		"\xff\xfe" + strings.Join(strings.Split("key,value\na,", ""), "\x00") + "\x00\x00\xd8\n\x00": "line 2",
 		"acct:1,500\n":                               "expected a CSV header",
 		"key,value,ttl\n":                            `column "ttl"`,
 		"key,value,key\n":                            "twice",
@@ -142,6 +146,16 @@ func TestRepeatedOrSkippedLocalTimeIsItsLaterReading(t *testing.T) {
 		millis, err := parseExpiryTime(test.local, zone)
 		if actual := time.UnixMilli(millis).UTC().Format(time.RFC3339); err != nil || actual != test.expected {
 			t.Errorf("%s in %s = %s, %v, expected %s", test.local, test.zone, actual, err, test.expected)
+		}
+	}
+}
+
+func TestUTF16GivesTheSameRecord(t *testing.T) {
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		value := strings.Repeat("😀\ufffd", 10_000)
+		input, _ := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String("key,value\na," + value)
+		if actual, _, err := readRecords(input); err != nil || !slices.Equal(actual, []Record{{Key: "a", Value: value}}) {
+			t.Errorf("records = %.100v, %v, expected the key a", actual, err)
 		}
 	}
 }

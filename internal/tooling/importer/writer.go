@@ -31,7 +31,7 @@ const (
 // Writer writes records to a cluster. A request that has timed out can still arrive after later
 // writes of its keys, so each is a TXN whose resends have its id.
 type Writer struct {
-	client, slotClient *redis.ClusterClient
+	client *redis.ClusterClient
 	// idPrefixes has, for each shard, a hash tag of that shard and the random name of this import.
 	idPrefixes       map[base.ShardID]string
 	transactionCount int
@@ -53,20 +53,31 @@ func NewWriter(options redis.ClusterOptions, shardCount int) *Writer {
 	}
 	// The retries of go-redis would redial a dead node without reloading the slot map.
 	options.MaxRedirects, options.DialerRetries, options.DialTimeout = -1, 1, dialTimeout
-	// A frozen node must not delay the slot map for retryTimeout, so a client with the default timeouts loads it.
-	slotOptions := options
-	slotClient := redis.NewClusterClient(&slotOptions)
 	options.ContextTimeoutEnabled, options.ReadTimeout = true, retryTimeout
-	options.ClusterSlots = func(ctx context.Context) ([]redis.ClusterSlot, error) {
-		slotClient.ReloadState(ctx)
-		return slotClient.ClusterSlots(ctx).Result() //nolint:staticcheck // ClusterOptions needs this form.
-	}
-	writer, name := &Writer{client: redis.NewClusterClient(&options), slotClient: slotClient, idPrefixes: map[base.ShardID]string{}}, rand.Text()
+	writer, name := &Writer{client: redis.NewClusterClient(&options), idPrefixes: map[base.ShardID]string{}}, rand.Text()
+	writer.client.OnNewNode(func(node *redis.Client) { node.AddHook(commandTimeoutHook{}) })
 	for number := 0; len(writer.idPrefixes) < shardCount; number++ {
 		prefix := fmt.Sprintf("{%d}import:%s:", number, name)
 		writer.idPrefixes[base.FindShard(base.ComputeSlot([]byte(prefix)), shardCount)] = prefix
 	}
 	return writer
+}
+
+// commandTimeoutHook keeps a frozen node from delaying a reload of the slot map for retryTimeout.
+type commandTimeoutHook struct{}
+
+func (commandTimeoutHook) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (commandTimeoutHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return next
+}
+
+func (commandTimeoutHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, command redis.Cmder) error {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return next(ctx, command)
+	}
 }
 
 // disableLinger keeps the kernel from retransmitting the requests of a closed connection.
@@ -80,7 +91,7 @@ func disableLinger(connection net.Conn) {
 }
 
 // Close closes the connections.
-func (w *Writer) Close() error { return errors.Join(w.client.Close(), w.slotClient.Close()) }
+func (w *Writer) Close() error { return w.client.Close() }
 
 // request is a command that may be resent. position is that of its first record.
 type request struct {

@@ -1,5 +1,6 @@
 import contextlib
 import time
+from collections.abc import Iterator
 
 import redis
 from redis.backoff import NoBackoff
@@ -43,6 +44,10 @@ class Client(RedisCluster):
         pipeline.retry, pipeline.reinitialize_steps = Retry(NoBackoff(), 0), 1
         pipeline._execution_strategy = (SingleSocketTransaction if transaction else SingleAttemptPipeline)(pipeline)
         return pipeline
+
+    def scan_iter(self, *args: object, **options: object) -> Iterator[str]:
+        self.nodes_manager.initialize()  # An old slot map lacks the nodes that led nothing then.
+        return super().scan_iter(*args, **options)
 
 
 def connect(addresses):

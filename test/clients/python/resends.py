@@ -22,6 +22,8 @@ def main() -> None:
         set_watched_key(client, "watched")
     assert set_watched_key(client, "other") == ["OK"]
     transfer(client, "pay", "payer", "payee", 1)
+    client.nodes_manager.nodes_cache = {}  # The slot map is from a time at which the node led nothing.
+    assert "payee" in client.scan_iter()
 
 
 if __name__ == "__main__":

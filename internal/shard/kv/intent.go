@@ -77,10 +77,11 @@ func (s *shard) chargeIntentMemory(byteCount int64) {
 	}
 }
 
-// releaseIntentMemory ends the charge of a replica that is replaced or removed. s may be nil.
+// releaseIntentMemory ends the charges of a replica that is replaced or removed. s may be nil.
 func (s *shard) releaseIntentMemory() {
 	if s != nil {
 		s.chargeIntentMemory(0)
+		s.setWatchMemory(0)
 	}
 }
 

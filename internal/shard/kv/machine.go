@@ -33,11 +33,14 @@ type Machine struct {
 	waiterBytes, watchBytes int
 	watches                 map[uint64]*watch
 	watchesByKey            map[string]map[uint64]*watch
-	intentCount             int
-	intentBytes             int64
-	recordNumbers           numberAllocator
-	lastSequence            uint64
-	legacy                  *legacyState
+	watchMemoryBytes        int64
+	// watchTerm is that of all watches.
+	watchTerm     atomic.Uint64
+	intentCount   int
+	intentBytes   int64
+	recordNumbers numberAllocator
+	lastSequence  uint64
+	legacy        *legacyState
 	// checkedTerm is the term of the last call of dropInheritedCommands.
 	checkedTerm uint64
 
@@ -168,6 +171,11 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	m.isVersion3 = len(input.Data) > 0 && input.Data[0] == commandVersion3
 	if m.legacy != nil || m.term != m.checkedTerm {
 		m.dropInheritedCommands(writer)
+	}
+	if m.isVersion3 && m.watchBytes > 0 && m.watchTerm.Load() != m.term {
+		m.writer = writer
+		m.removeOutdatedWatches(m.term)
+		m.writer = nil
 	}
 	if m.applyUncontendedSet(writer, input.Data) {
 		return encodedOK, m.err

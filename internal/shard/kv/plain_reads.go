@@ -112,7 +112,8 @@ func (s *Service) takeValues(local *shard, term uint64, request *Request, batch 
 	resolver := intentResolver{local: local}
 	defer resolver.close()
 	return local.View(&source.view, &selection, func(view *View) error {
-		if len(view.Undecided) > 0 {
+		*source = viewSource{view: *view, startSlot: local.startSlot, local: local, keyBuffer: source.keyBuffer, budget: budget}
+		if len(view.Undecided) > 0 && !source.hasOneReply(request.Operations) {
 			if batch.probeErr != nil {
 				return batch.probeErr // One timeout is enough for all reads of a pipeline.
 			}
@@ -125,7 +126,6 @@ func (s *Service) takeValues(local *shard, term uint64, request *Request, batch 
 				return err
 			}
 		}
-		*source = viewSource{view: *view, startSlot: local.startSlot, local: local, keyBuffer: source.keyBuffer, budget: budget}
 		request.Replies = request.Replies[:0]
 		for index := range request.Operations {
 			request.Replies = append(request.Replies, executeRead(source, &request.Operations[index], &source.budget))

@@ -66,7 +66,8 @@ type Service struct {
 	shards      map[base.GroupID]*shard
 
 	waitingRequests
-	readHoldCount atomic.Int32
+	readHoldCount    atomic.Int32
+	watchMemoryBytes atomic.Int64
 
 	prefetcher entryPrefetcher
 	// countPermit lets one DBSIZE run at a time.
@@ -239,6 +240,12 @@ func (s *Service) Watch(group base.GroupID, keys [][]byte) (Watch, error) {
 	local, term, err := s.getServingShard(group)
 	if err != nil {
 		return Watch{}, err
+	}
+	byteCount := measureWatchMemory(keys)
+	local.addProposedWatchMemory(byteCount)
+	defer local.addProposedWatchMemory(-byteCount)
+	if !s.hasWatchMemory(local, term) {
+		return Watch{}, errWatchMemoryFull
 	}
 	var watched command
 	data := encodeWatchCommand(local.estimateTimeMillis(), term, keys)

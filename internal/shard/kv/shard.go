@@ -21,6 +21,8 @@ type shard struct {
 	keyCount cachedKeyCount
 	// chargedIntentBytes is its part of Config.IntentMemory.
 	chargedIntentBytes atomic.Int64
+	// These are its parts of Service.watchMemoryBytes.
+	storedWatchBytes, proposedWatchBytes atomic.Int64
 	// publishedClockMillis is the replicated clock as of the last Publish.
 	publishedClockMillis atomic.Int64
 
@@ -42,6 +44,7 @@ func newShard(service *Service, machine *Machine, stored *storage.Group) *shard 
 // Publish implements multiraft.StateMachine.
 func (s *shard) Publish() {
 	s.Machine.Publish()
+	s.setWatchMemory(s.watchMemoryBytes)
 	s.chargeIntentMemory(s.intentBytes &^ (intentChargeBytes - 1))
 	if clockMillis := s.header.ClockMillis; clockMillis != s.publishedClockMillis.Load() {
 		s.publishedClockMillis.Store(clockMillis)

@@ -1,10 +1,12 @@
 package kv
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // A transaction commits when its staged record and its last grant are applied, and its shards learn
@@ -33,6 +35,22 @@ func (m *Machine) needsProbe(selection *Selection, keyLock *lock, granted *inten
 	default:
 		return m.GetBarrierVersion != nil && granted.barrierVersion != m.GetBarrierVersion() // A cut may have it.
 	}
+}
+
+// hasOneReply reports whether operations are a GET whose reply does not depend on the outcome of its
+// key's intent, such as one that only renews the expiry.
+func (v *viewSource) hasOneReply(operations []Operation) bool {
+	if len(operations) != 1 || operations[0].Code != CodeGet {
+		return false
+	}
+	key := operations[0].Key
+	value, found := v.getValue(key)
+	v.local.mutex.Lock()
+	defer v.local.mutex.Unlock()
+	voted := v.local.votes.find(v.view.Undecided[0].Key)
+	return found && voted != nil && voted.intent != nil && slices.ContainsFunc(voted.intent.holders, func(held holder) bool {
+		return held.effect.Kind == record.EffectSet && bytes.Equal(held.effect.Key, key) && bytes.Equal(held.effect.Value.Data, value.Data)
+	})
 }
 
 func (s *Selection) hasSeveralKeys() bool {

@@ -51,6 +51,17 @@ func TestReadProbesAnIntentThatACutMayHave(t *testing.T) {
 	}
 }
 
+func TestGetNeedsNoProbeOfAnIntentThatKeepsTheValue(t *testing.T) {
+	h := newTestHost(t)
+	h.SetTransactionHandler(probeFunc(func([]Pending) (bool, error) { return false, ErrUndecided }))
+	h.expect("OK OK", newSet("a", "1", 0, 0), newSet("b", "1", 0, 0))
+	h.mustExecute(encodeTestAction(1, ActionPrepare, "SET a 1 SET b 2"))
+	h.isHolding.Store(true)
+	h.expect("1", newGet("a"))
+	h.expect(ErrUndecided.Error(), newOperation(CodeTTL, "a"))
+	h.expect(ErrUndecided.Error(), newGet("b"))
+}
+
 // Each probe finds a commit, and meanwhile another intent is granted unless a read hold delays it.
 func TestPlainReadFinishesOnBusyKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -79,6 +79,8 @@ func (m *Machine) indexWatch(number uint32, data []byte) error {
 	}
 	m.watches[added.sequence] = added
 	m.watchBytes += added.byteCount
+	m.watchMemoryBytes += measureWatchMemory(added.keys)
+	m.watchTerm.Store(added.term)
 	for _, key := range added.keys {
 		if m.watchesByKey[string(key)] == nil {
 			m.watchesByKey[string(key)] = map[uint64]*watch{}
@@ -95,6 +97,7 @@ func (m *Machine) removeWatch(removed *watch) {
 	}
 	delete(m.watches, removed.sequence)
 	m.watchBytes -= removed.byteCount
+	m.watchMemoryBytes -= measureWatchMemory(removed.keys)
 	m.deleteNumbered(record.KindWatch, removed.number)
 	for _, key := range removed.keys {
 		others := m.watchesByKey[string(key)]

@@ -2,12 +2,12 @@ package cluster
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
 const (
@@ -17,6 +17,10 @@ const (
 	roundTripTimeout = time.Second
 	// A node is late if its round trip exceeds twice that of the median node by lateRoundTripMargin.
 	lateRoundTripMargin = 20 * time.Millisecond
+	// referenceNodeCount is the number of nodes from which compareRoundTrips takes that median.
+	referenceNodeCount = 7
+	// A search for late nodes outlasts the interval between two attempts, at which a congested cluster empties its queues.
+	searchRoundCount, searchRoundInterval = 16, 200 * time.Millisecond
 )
 
 type roundTrip struct{ minimum, median time.Duration }
@@ -62,9 +66,32 @@ func (r roundTrips) computeLimit(references []base.NodeID) time.Duration {
 	return 2*medians[(len(medians)-1)/2] + lateRoundTripMargin
 }
 
-// listLateNodes returns the nodes of which every ping was late, in ascending order.
-func (r roundTrips) listLateNodes() []base.NodeID {
-	nodes := slices.Sorted(maps.Keys(r))
-	limit := r.computeLimit(nodes)
-	return slices.DeleteFunc(nodes, func(node base.NodeID) bool { return r[node].minimum < limit })
+// compareRoundTrips measures nodes, and derives the limit from a few others that are not marked slow.
+func (c *Coordinator) compareRoundTrips(nodes []base.NodeID) (measured roundTrips, limit time.Duration) {
+	current := c.GetTopology()
+	references := slices.DeleteFunc(c.member.links.chooseIntermediaries(0, len(current.Nodes)), func(id base.NodeID) bool {
+		node := current.GetNode(id)
+		return node == nil || node.IsSlow || slices.Contains(nodes, id)
+	})
+	references = references[:min(len(references), referenceNodeCount)]
+	measured = c.measureRoundTrips(slices.Concat(nodes, references))
+	return measured, measured.computeLimit(references)
+}
+
+func (c *Coordinator) findLateNodes() []base.NodeID {
+	return selectLateNodes(c.member.links.chooseIntermediaries(0, len(c.GetTopology().Nodes)), func(nodes []base.NodeID) roundTrips {
+		_ = syncutil.Sleep(c.ctx, searchRoundInterval) // The end of the term also fails the update of the marks.
+		return c.measureRoundTrips(nodes)
+	})
+}
+
+// selectLateNodes returns those of nodes of which every ping is late. A node that only the clients' load
+// saturates answers some in time, and its leaderships would saturate its followers too.
+func selectLateNodes(nodes []base.NodeID, measure func([]base.NodeID) roundTrips) []base.NodeID {
+	limit := measure(nodes).computeLimit(nodes)
+	for round := 0; round < searchRoundCount && len(nodes) > 0; round++ {
+		measured := measure(nodes)
+		nodes = slices.DeleteFunc(nodes, func(node base.NodeID) bool { return measured[node].minimum < limit })
+	}
+	return nodes
 }

@@ -77,3 +77,19 @@ func TestSlowMarkEndsWithItsCauseAndGrowsIfPingsMissIt(t *testing.T) {
 		t.Errorf("MinDuration = %v for a late node, expected %v", mark.MinDuration, testMarkDuration)
 	}
 }
+
+func TestSearchFindsOnlyTheNodesThatAreAlwaysLate(t *testing.T) {
+	const alwaysLate, saturated = 1, 2
+	roundCount := 0
+	lateNodes := selectLateNodes([]base.NodeID{1, 2, 3, 4, 5}, func([]base.NodeID) roundTrips {
+		late := roundTrip{70 * time.Millisecond, 70 * time.Millisecond}
+		roundCount++
+		if roundCount == searchRoundCount/2 {
+			return roundTrips{alwaysLate: late}
+		}
+		return roundTrips{alwaysLate: late, saturated: late}
+	})
+	if !slices.Equal(lateNodes, []base.NodeID{alwaysLate}) {
+		t.Errorf("late nodes = %v, expected only node %d", lateNodes, alwaysLate)
+	}
+}

@@ -3,7 +3,6 @@ package cluster
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -11,20 +10,18 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-const (
-	// slowMarksKey names the document with the slowMarks. Release 0.2.0 stores it without reading it.
-	slowMarksKey = "slow_marks"
-	// referenceNodeCount is the number of nodes with whose round trips those of the slow nodes are compared.
-	referenceNodeCount = 7
-)
+// slowMarksKey names the document with the slowMarks. Release 0.2.0 stores it without reading it.
+const slowMarksKey = "slow_marks"
 
-// SetSlow moves all leaderships, the system group's included, off node, which may be 0, and off the nodes
-// that answer much later than the others. A mark lasts for minDuration, and then until its node answers
+// SetSlow moves all leaderships, the system group's included, off node, or if that is 0, off the nodes
+// that always answer much later than the others. A mark lasts for minDuration, and then until its node answers
 // in time. A group keeps its leader if it has no other replica that can lead.
 func (c *Coordinator) SetSlow(node base.NodeID, minDuration time.Duration) error {
 	var lateNodes []base.NodeID
-	if minDuration < maxSlowDuration {
-		lateNodes = c.measureRoundTrips(c.member.links.chooseIntermediaries(0, len(c.GetTopology().Nodes))).listLateNodes()
+	if node == 0 {
+		lateNodes = c.findLateNodes()
+	} else if measured, limit := c.compareRoundTrips([]base.NodeID{node}); measured[node].minimum >= limit {
+		lateNodes = []base.NodeID{node}
 	}
 	var command systemCommand
 	return c.commit(&command, func(editor *topology.Editor) error {
@@ -66,8 +63,7 @@ func (c *Coordinator) watchSlowNodes() {
 
 func (c *Coordinator) readmitSlowNodes() error {
 	var slowNodes []base.NodeID
-	current := c.GetTopology()
-	for _, node := range current.Nodes {
+	for _, node := range c.GetTopology().Nodes {
 		if node.IsSlow {
 			slowNodes = append(slowNodes, node.ID)
 		}
@@ -75,10 +71,7 @@ func (c *Coordinator) readmitSlowNodes() error {
 	if len(slowNodes) == 0 {
 		return nil
 	}
-	references := slices.DeleteFunc(c.member.links.chooseIntermediaries(0, len(current.Nodes)), func(node base.NodeID) bool { return slices.Contains(slowNodes, node) })
-	references = references[:min(len(references), referenceNodeCount)]
-	measured := c.measureRoundTrips(slices.Concat(slowNodes, references))
-	limit := measured.computeLimit(references)
+	measured, limit := c.compareRoundTrips(slowNodes)
 	return c.editTopology(func(editor *topology.Editor) error {
 		marks, err := c.readSlowMarks()
 		if err != nil {

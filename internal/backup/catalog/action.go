@@ -92,7 +92,7 @@ type ListLegacySnapshots struct {
 	LatestID string
 }
 
-// MarkSlow moves all leaderships away from Node, which may be 0, and from the nodes that answer late, for at least Duration.
+// MarkSlow moves all leaderships away from Node, or if that is 0, from the nodes that always answer late, for at least Duration.
 type MarkSlow struct {
 	Node     base.NodeID
 	Duration time.Duration

@@ -140,9 +140,9 @@ func TestRetriesAreSpacedAndMarkTheSlowMember(t *testing.T) {
 
 func TestAbortsThatNameDifferentMembersStartASearchForSlowNodes(t *testing.T) {
 	c := newTestCluster(t)
-	for node := base.NodeID(2); node < 2+slowBlameCount; node++ {
-		c.intercept = dropMessages(barrier.KindAcquire, node)
-		c.run(c.manager.Submit(c.now, fmt.Sprint(node), 1))
+	for index := range searchDelayCount {
+		c.intercept = dropMessages(barrier.KindAcquire, base.NodeID(2+index%4))
+		c.run(c.manager.Submit(c.now, fmt.Sprint(index), 1))
 		c.runFor(time.Minute)
 	}
 	expected := []MarkSlow{{Duration: delayMarkDuration}}

@@ -15,6 +15,8 @@ const (
 	holdIntervalMargin = 10 * time.Millisecond
 	// slowBlameCount is the number of aborts, with no successful cut between them, that mark a member slow.
 	slowBlameCount = 3
+	// searchDelayCount is the number of aborts for a delay, of any members, that start a search for slow nodes.
+	searchDelayCount = 5
 	// delayMarkDuration is short, because a mark adds to the load of the member's followers, and lasts
 	// anyway while the member answers late. slowMarkDuration is for the causes that only an export tests.
 	delayMarkDuration = 10 * time.Second
@@ -36,8 +38,8 @@ type retry struct {
 	// exportFailureCount is the number of exports in a row that have failed on exportFailureNode.
 	exportFailureNode  base.NodeID
 	exportFailureCount int
-	// unmarkedBlameCount is the number of blames since the last MarkSlow.
-	unmarkedBlameCount int
+	// delayCount is the number of aborts for a delay since the last attempt that was not aborted.
+	delayCount int
 	// hasDeferred lifts Config.MaxAttemptBytes until the next cut, or a heavy load could defer every attempt.
 	hasDeferred bool
 }
@@ -88,6 +90,9 @@ func (m *Manager) planNextStart(attempt *Attempt) {
 		}
 		m.nextStartTime = lastHoldStart + barrier.MinHoldInterval + holdIntervalMargin
 	}
+	if attempt.State != StateFailed {
+		m.delayCount = 0
+	}
 	if attempt.State == StateComplete || m.catalog.countPendingRequests() == 0 {
 		m.backoff = 0
 		return
@@ -106,19 +111,21 @@ func (m *Manager) blameMember(failure barrier.Failure, phase barrier.Phase) {
 	}
 	m.blames = append(m.blames[max(len(m.blames)-MaxAttemptsLimit, 0):], failure.Node)
 	others := slices.DeleteFunc(slices.Clone(m.blames), func(node base.NodeID) bool { return node == failure.Node })
-	m.unmarkedBlameCount = min(m.unmarkedBlameCount+1, len(m.blames))
 	if phase == barrier.PhaseExport {
 		if failure.Node != m.exportFailureNode {
 			m.exportFailureNode, m.exportFailureCount = failure.Node, 0
 		}
 		m.exportFailureCount++
 	}
-	switch {
-	case max(len(m.blames)-len(others), m.exportFailureCount) >= slowBlameCount:
-		m.blames, m.exportFailureCount, m.unmarkedBlameCount = others, 0, 0
+	if max(len(m.blames)-len(others), m.exportFailureCount) >= slowBlameCount {
+		m.blames, m.exportFailureCount = others, 0
 		m.actions = append(m.actions, MarkSlow{Node: failure.Node, Duration: duration})
-	case m.unmarkedBlameCount >= slowBlameCount && duration == delayMarkDuration:
-		m.unmarkedBlameCount = 0
+	}
+	if duration != delayMarkDuration {
+		return
+	}
+	m.delayCount++
+	if m.delayCount%searchDelayCount == 0 {
 		m.actions = append(m.actions, MarkSlow{Duration: duration})
 	}
 }

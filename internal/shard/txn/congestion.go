@@ -175,8 +175,9 @@ func (c *coordinator) tickCongestion() (isActive bool) {
 		if c.now-max(window.refusalTime, window.decreaseTime) >= windowRetention {
 			delete(control.windows, key)
 		}
+		maxExcess := window.size * maxWindowPause.Seconds()
 		window.excess += (min(float64(window.requestCount), math.Ceil(window.size)) - window.size) * elapsed.Seconds()
-		window.excess = min(max(window.excess, 0), window.size*maxWindowPause.Seconds())
+		window.excess = min(max(window.excess, -maxExcess), maxExcess)
 		window.requestCount = 0
 	}
 	requestCounts := map[windowKey]int{}

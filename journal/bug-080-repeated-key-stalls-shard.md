@@ -11,4 +11,8 @@ fail after 256 MiB, and loaded bytes count toward the limit of an entry.
 
 **Cost.** A new limit on logged reads.
 
-**Test.** kv `TestRepeatedKeyIsLoadedOnce`, `TestLoggedReadsStopAtTheirLimit`.
+**Test.** kv `TestRepeatedKeyIsLoadedOnce`.
+
+**Second attempt.** A model that tested the fix stalled a shard with 100,000 `SETNX` in one `MULTI`, because only reads were limited. A request with
+over 64 operations that load values is now tried first, and refused as a whole, which doubles its cost (kv
+`TestRequestThatLoadsTooMuchIsRefusedAsAWhole`).

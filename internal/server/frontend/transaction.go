@@ -1,8 +1,10 @@
 package frontend
 
 import (
+	"slices"
 	"strings"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -15,7 +17,10 @@ var transactionSyntaxes = func() map[string]kv.TransactionSyntax {
 	return syntaxes
 }()
 
-const errMixedTransaction = replyError("ERR a TXN with GET can have no other operation")
+const (
+	errMixedTransaction     = replyError("ERR a TXN with GET can have no other operation")
+	errUnfinalizedOperation = replyError("ERR PEXPIREAT in a TXN needs cluster version 3; run 'stillpoint upgrade finalize'")
+)
 
 func handleTransaction(c *connection, call *call, arguments [][]byte) (err error) {
 	transaction := &call.transaction
@@ -25,6 +30,9 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	}
 	if transaction.Steps, err = parseSteps(transaction.Steps, arguments[2:]); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(transaction.Steps, func(step kv.Operation) bool { return step.Flags != 0 }) && c.server.Membership.GetTopology().ClusterVersion < base.ClusterVersion3 {
+		return errUnfinalizedOperation
 	}
 	transaction.ID, transaction.IsReadOnly = arguments[1], transaction.Steps[0].Code == kv.CodeGet
 	call.kind, call.isWrite = callTransaction, !transaction.IsReadOnly
@@ -41,7 +49,7 @@ func parseSteps(steps []kv.Operation, arguments [][]byte) (_ []kv.Operation, err
 		}
 		syntax, found := transactionSyntaxes[string(buffer.toLower(arguments[0]))]
 		if !found {
-			return nil, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, PEXPIRE, IFEQ, IFNE, IFABSENT, IFEXISTS, IFGE, IFLE or GET", truncate(arguments[0]))
+			return nil, newReplyError("ERR syntax error: unknown TXN operation '%s'; expected SET, DEL, INCRBY, PEXPIRE, PEXPIREAT, IFEQ, IFNE, IFABSENT, IFEXISTS, IFGE, IFLE or GET", truncate(arguments[0]))
 		}
 		argumentCount := 2
 		if syntax.HasValue || syntax.HasInteger {
@@ -50,7 +58,7 @@ func parseSteps(steps []kv.Operation, arguments [][]byte) (_ []kv.Operation, err
 		if len(arguments) < argumentCount {
 			return nil, newReplyError("ERR syntax error: wrong number of arguments for TXN operation %s", syntax.Name)
 		}
-		step := kv.Operation{Code: syntax.Code, Key: arguments[1]}
+		step := kv.Operation{Code: syntax.Code, Flags: syntax.Flags, Key: arguments[1]}
 		switch {
 		case len(steps) > 0 && (steps[0].Code == kv.CodeGet) != (step.Code == kv.CodeGet):
 			err = errMixedTransaction

@@ -60,3 +60,11 @@ func TestIncrementCannotOvertakeNearAnOverflow(t *testing.T) {
 		p.expectResult(expected, p.applyAction(action))
 	})
 }
+
+func TestTransactionSetsAnAbsoluteExpiry(t *testing.T) {
+	p := newReplicaPair(t)
+	p.act("prepared", 1, ActionPrepare, fmt.Sprintf("SET a 1 PEXPIREAT a %d SET b 1 PEXPIREAT b %d", p.timeMillis+500, p.timeMillis))
+	p.timeMillis += 100
+	p.commit(1)
+	p.expect("400 nil", newOperation(CodeTTLMillis, "a"), newGet("b"))
+}

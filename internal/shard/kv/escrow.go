@@ -37,7 +37,7 @@ func (e *evaluation) addError(operation *Operation, reply Reply) {
 }
 
 func (e *evaluation) addFalseGuard(operation *Operation) {
-	syntax := TransactionSyntaxes[findSyntaxIndex(operation.Code)]
+	syntax := TransactionSyntaxes[findSyntaxIndex(operation)]
 	guard := syntax.Name + " " + formatArgument(operation.Key)
 	if syntax.HasValue {
 		guard += " " + formatArgument(operation.Value)
@@ -201,7 +201,7 @@ func (m *Machine) evaluateExactly(operations []Operation, effect *record.Effect,
 			after, exists = record.Value{}, false
 		case CodeExpire:
 			after.ExpiresAtMillis = m.computeExpiry(operation)
-			if !exists || operation.Integer <= 0 {
+			if !exists || operation.Integer <= 0 || (operation.Flags&FlagExpireAt != 0 && operation.Integer <= m.nowMillis) {
 				after, exists = record.Value{}, false
 			} else if !m.header.HasExpiries {
 				m.advanceClock() // A cut may commit the intent, and its header must then allow for the expiry.

@@ -148,7 +148,7 @@ func encodeTestAction(number int, kind ActionKind, text string) []byte {
 func parseOperations(text string) (operations []Operation) {
 	for words := strings.Fields(text); len(words) > 0; words = words[2:] {
 		syntax := TransactionSyntaxes[slices.IndexFunc(TransactionSyntaxes[:], func(syntax TransactionSyntax) bool { return syntax.Name == words[0] })]
-		operation := Operation{Code: syntax.Code, Key: []byte(words[1])}
+		operation := Operation{Code: syntax.Code, Flags: syntax.Flags, Key: []byte(words[1])}
 		if syntax.HasValue {
 			operation.Value, words = []byte(words[2]), words[1:]
 		} else if syntax.HasInteger {

@@ -56,10 +56,16 @@ func TestWriteOfALargeValueIsVisibleWithinItsRequest(t *testing.T) {
 	p.expect("0 OK 2", exists, set, exists)
 }
 
-func TestLoggedReadsStopAtTheirLimit(t *testing.T) {
-	runInBothVersions(t, "4194304", string(replyReadTooLarge.Bytes), func(p *replicaPair, expected string) {
-		const readCount = maxRequestReadBytes/MaxValueBytes + 1
-		p.expect("OK", newSet("a", strings.Repeat("v", MaxValueBytes), 0, 0))
-		p.expect(strings.Repeat("4194304 ", readCount)+expected, slices.Repeat([]Operation{newOperation(CodeLength, "a")}, readCount+1)...)
-	})
+func TestRequestThatLoadsTooMuchIsRefusedAsAWhole(t *testing.T) {
+	for _, code := range []Code{CodeLength, CodeSetIfAbsent, CodeIncrement, CodePersist} {
+		runInBothVersions(t, "1", "nil", func(p *replicaPair, expected string) {
+			p.expect("OK", newSet("a", strings.Repeat("v", MaxValueBytes), 0, 0))
+			loads := slices.Repeat([]Operation{newOperation(code, "a")}, maxRequestReadBytes/MaxValueBytes+1)
+			result := p.apply(AppendOperationsCommand(nil, p.timeMillis, slices.Insert(loads, 0, newSet("b", "1", 0, 0)), nil))
+			if (result.Status == statusReadTooLarge) != (expected == "nil") {
+				p.t.Errorf("code %d: status = %d, expected a refusal only in version 3", code, result.Status)
+			}
+			p.expect(expected, newGet("b"))
+		})
+	}
 }

@@ -51,8 +51,8 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 		return Result{}, true
 	}
 	m.removeWatches(c.watches)
-	if m.exceedsOutputLimit(c.operations) {
-		return Result{Status: StatusTooLarge}, false
+	if status := m.checkRequestLimits(c.operations); status != StatusDone {
+		return Result{Status: status}, false
 	}
 	replies := make([]Reply, 0, 4)
 	// Followers execute reads too, because a read that meets an expired key advances the clock.
@@ -73,11 +73,14 @@ func (m *Machine) executeOperation(operation *Operation) Reply {
 	return executeRead(m, operation, &m.budget)
 }
 
-// exceedsOutputLimit tries operations on a copy of the state if they could write too much, so that a
-// MULTI is never cut short.
-func (m *Machine) exceedsOutputLimit(operations []Operation) bool {
-	rewriteCount := 0
+// checkRequestLimits tries operations on a copy of the state if they could write or load too much, so
+// that a MULTI is never cut short.
+func (m *Machine) checkRequestLimits(operations []Operation) Status {
+	rewriteCount, loadCount := 0, 0
 	for index := range operations {
+		if m.isVersion3 && !isBlindWrite(operations[index]) {
+			loadCount++
+		}
 		switch code := operations[index].Code; code {
 		case CodeSet, CodeSetIfAbsent, CodeMultiSet, CodeDelete, CodeDeleteIf, CodeIncrement:
 		default:
@@ -87,17 +90,26 @@ func (m *Machine) exceedsOutputLimit(operations []Operation) bool {
 		}
 	}
 	// The arguments of a request take at most the other half of the limit.
-	if rewriteCount*MaxValueBytes <= maxRequestOutputBytes/2 {
-		return false
+	if rewriteCount*MaxValueBytes <= maxRequestOutputBytes/2 && loadCount*MaxValueBytes <= maxRequestReadBytes {
+		return StatusDone
 	}
 	trial := &Machine{startSlot: m.startSlot, header: m.header, nowMillis: m.nowMillis, budget: m.budget, writer: trialWriter{m.writer, map[string][]byte{}}}
+	status := StatusDone
 	for index := 0; index < len(operations) && trial.entryOutputBytes <= maxRequestOutputBytes; index++ {
 		trial.executeOperation(&operations[index])
+		if m.isVersion3 && trial.readBytes > maxRequestReadBytes {
+			status = statusReadTooLarge
+			m.entryOutputBytes += maxEntryOutputBytes
+			break
+		}
 	}
 	m.fail(trial.err)
 	m.noteLiveExpiry(trial.earliestLiveExpiry)
 	m.entryOutputBytes += trial.entryOutputBytes
-	return trial.entryOutputBytes > maxRequestOutputBytes
+	if trial.entryOutputBytes > maxRequestOutputBytes {
+		return StatusTooLarge
+	}
+	return status
 }
 
 // trialWriter keeps the writes of operations to itself. A deleted key has a nil value.

@@ -68,6 +68,7 @@ type Service struct {
 	waitingRequests
 	readHoldCount    atomic.Int32
 	watchMemoryBytes atomic.Int64
+	probeFailureTime atomic.Pointer[time.Time]
 
 	prefetcher entryPrefetcher
 	// countPermit lets one DBSIZE run at a time.
@@ -228,6 +229,8 @@ func ConvertStatus(status Status) error {
 		return ErrLoading
 	case StatusTooLarge:
 		return ErrOutputTooLarge
+	case statusReadTooLarge:
+		return errReadTooLarge
 	case StatusWatchFailed:
 		return ErrWatchFailed
 	default:

@@ -12,7 +12,7 @@ import (
 const MaxStepCount = 1000
 
 // The codes of guards, which occur only in a TXN, with the fields of Operation that each uses. A TXN
-// can also have CodeSet, CodeDeleteIf, CodeIncrement and CodeExpire (by a duration), without Flags.
+// can also have CodeSet, CodeDeleteIf, CodeIncrement and CodeExpire, with no Flags but FlagExpireAt.
 const (
 	CodeIfEqual    Code = 64 // Key, Value
 	CodeIfNotEqual Code = 65 // Key, Value
@@ -32,6 +32,7 @@ func (c Code) Commutes() bool { return c == CodeIncrement || c == CodeIfAtLeast 
 type TransactionSyntax struct {
 	Name                 string
 	Code                 Code
+	Flags                Flags
 	HasValue, HasInteger bool
 }
 
@@ -48,21 +49,23 @@ var TransactionSyntaxes = [...]TransactionSyntax{
 	{Name: "IFNE", Code: CodeIfNotEqual, HasValue: true},
 	{Name: "IFEXISTS", Code: CodeIfPresent},
 	{Name: "PEXPIRE", Code: CodeExpire, HasInteger: true},
+	// An operation with Flags needs base.ClusterVersion3.
+	{Name: "PEXPIREAT", Code: CodeExpire, Flags: FlagExpireAt, HasInteger: true},
 }
 
-func findSyntaxIndex(code Code) int {
+func findSyntaxIndex(operation *Operation) int {
 	for index := range TransactionSyntaxes {
-		if TransactionSyntaxes[index].Code == code {
+		if syntax := &TransactionSyntaxes[index]; syntax.Code == operation.Code && syntax.Flags == operation.Flags&FlagExpireAt {
 			return index
 		}
 	}
-	panic(fmt.Sprintf("operation code %d is invalid in a TXN", code))
+	panic(fmt.Sprintf("operation code %d is invalid in a TXN", operation.Code))
 }
 
 // AppendTransactionOperation appends operation, which has the index position in its TXN, to buffer.
 // Fields that its code does not use must be zero.
 func AppendTransactionOperation(buffer []byte, operation *Operation, position int) []byte {
-	buffer = binary.AppendUvarint(append(buffer, byte(findSyntaxIndex(operation.Code)+1)), uint64(position))
+	buffer = binary.AppendUvarint(append(buffer, byte(findSyntaxIndex(operation)+1)), uint64(position))
 	return binary.AppendVarint(base.AppendBytes(base.AppendBytes(buffer, operation.Key), operation.Value), operation.Integer)
 }
 
@@ -103,7 +106,7 @@ func readTransactionOperations(decoder *base.Decoder, operations []Operation) []
 		}
 		operations = append(operations, Operation{
 			Code: TransactionSyntaxes[number-1].Code, position: uint16(position), Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Integer: decoder.ReadVarint(),
-			MayOvertake: firstByte&overtakeFlag != 0,
+			Flags: TransactionSyntaxes[number-1].Flags, MayOvertake: firstByte&overtakeFlag != 0,
 		})
 	}
 	return operations

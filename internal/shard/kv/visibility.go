@@ -84,7 +84,7 @@ func (r *intentResolver) resolveIntents(view *View, selection *Selection) error 
 		r.startTime = time.Now()
 	}
 	elapsed := time.Since(r.startTime)
-	if elapsed >= visibleReadTimeout {
+	if elapsed >= visibleReadTimeout || r.local.hasStalledIntent(view.Undecided) {
 		return ErrUndecided
 	}
 	if !selection.IsListing && (!isFirstView || hasManyIntents) {
@@ -94,30 +94,7 @@ func (r *intentResolver) resolveIntents(view *View, selection *Selection) error 
 			return errOutdatedView
 		}
 	}
-	done := make(chan error, 1)
-	r.local.service.getTransactionHandler().Probe(r.local.group, view.Undecided, func(hasCommit bool, err error) {
-		if err == nil && hasCommit {
-			err = errOutdatedView
-		}
-		done <- err
-	})
-	return r.waitForProbe(view.Undecided, done)
-}
-
-// waitForProbe does not wait for the answer of a home once the outcomes have arrived in another way.
-func (r *intentResolver) waitForProbe(intents []Pending, done <-chan error) error {
-	ticker := time.NewTicker(outcomeWaitTimeout)
-	defer ticker.Stop()
-	for {
-		select {
-		case err := <-done:
-			return err
-		case <-ticker.C:
-			if !slices.ContainsFunc(intents, r.local.IsUndecided) {
-				return errOutdatedView
-			}
-		}
-	}
+	return r.local.probeIntents(view.Undecided)
 }
 
 // IsUndecided reports whether pending is still an intent without a known outcome.

@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"slices"
+	"time"
+)
+
+// A read blocks its connection during a probe. So an intent whose shards do not answer makes only one
+// read wait. Later ones fail at once, until a probe in the background is answered.
+
+// For outageRetention after any probe of the node has failed, reads wait for outageProbeTimeout only.
+const outageRetention, outageProbeTimeout = 2 * time.Second, 50 * time.Millisecond
+
+type probeState uint8
+
+const (
+	probeStateResponsive probeState = iota
+	// probeStateOverdue means that a probe is running for which no read waits.
+	probeStateOverdue
+	probeStateFailed
+)
+
+// visitProbeStates calls visit, with the mutex, for each of intents that has no outcome.
+func (m *Machine) visitProbeStates(intents []Pending, visit func(pending Pending, state *probeState)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, pending := range intents {
+		if voted := m.votes.find(pending.Key); voted != nil && voted.intent != nil && voted.outcome == 0 {
+			visit(pending, &voted.intent.probeState)
+		}
+	}
+}
+
+// hasStalledIntent reports whether one of intents has an unanswered probe, and repeats those that have failed.
+func (s *shard) hasStalledIntent(intents []Pending) (isStalled bool) {
+	var failed []Pending
+	s.visitProbeStates(intents, func(pending Pending, state *probeState) {
+		isStalled = isStalled || *state != probeStateResponsive
+		if *state == probeStateFailed {
+			*state, failed = probeStateOverdue, append(failed, pending)
+		}
+	})
+	if len(failed) > 0 {
+		s.startProbe(failed)
+	}
+	return isStalled
+}
+
+// startProbe returns a channel for the result of probeIntents.
+func (s *shard) startProbe(intents []Pending) <-chan error {
+	done := make(chan error, 1)
+	s.service.getTransactionHandler().Probe(s.group, intents, func(hasCommit bool, err error) {
+		finalState := probeStateResponsive
+		if err != nil {
+			finalState = probeStateFailed
+			s.service.probeFailureTime.Store(new(time.Now()))
+		} else if hasCommit {
+			err = errOutdatedView
+		}
+		// The result comes first, so that probeIntents cannot overwrite finalState.
+		done <- err
+		s.visitProbeStates(intents, func(_ Pending, state *probeState) { *state = finalState })
+	})
+	return done
+}
+
+// probeIntents returns nil if all of intents are undecided, and errOutdatedView if outcomes have been stored instead.
+func (s *shard) probeIntents(intents []Pending) error {
+	startTime, done, ticker := time.Now(), s.startProbe(intents), time.NewTicker(outcomeWaitTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-ticker.C:
+		}
+		if !slices.ContainsFunc(intents, s.IsUndecided) {
+			return errOutdatedView
+		}
+		if failureTime := s.service.probeFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < outageRetention && time.Since(startTime) >= outageProbeTimeout {
+			s.visitProbeStates(intents, func(_ Pending, state *probeState) {
+				if len(done) == 0 {
+					*state = probeStateOverdue
+				}
+			})
+			return ErrUndecided
+		}
+	}
+}

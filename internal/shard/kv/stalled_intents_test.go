@@ -1,0 +1,48 @@
+package kv
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// unavailableHome fails each probe after 400 ms, until isAvailable is set.
+type unavailableHome struct{ isAvailable atomic.Bool }
+
+func (*unavailableHome) HandleEvents(base.GroupID, Events) {}
+
+func (h *unavailableHome) Probe(_ base.GroupID, _ []Pending, done func(bool, error)) {
+	if h.isAvailable.Load() {
+		done(false, nil)
+	} else {
+		time.AfterFunc(400*time.Millisecond, func() { done(false, ErrUndecided) })
+	}
+}
+
+func TestStalledIntentDelaysOnlyOneRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, home := newTestHost(t), new(unavailableHome)
+		h.SetTransactionHandler(home)
+		h.mustExecute(encodeTestAction(1, ActionPrepare, "SET a 1"))
+		h.mustExecute(encodeTestAction(2, ActionPrepare, "SET b 1"))
+		h.isHolding.Store(true)
+		var totalDelay time.Duration
+		for range 20 {
+			startTime := time.Now()
+			h.expect(ErrUndecided.Error(), newGet("a"))
+			h.expect(ErrUndecided.Error(), newGet("b"))
+			totalDelay += time.Since(startTime)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if totalDelay > 500*time.Millisecond {
+			t.Errorf("the reads took %v in total, expected at most 500 ms", totalDelay)
+		}
+		home.isAvailable.Store(true)
+		time.Sleep(time.Second)
+		h.expect(ErrUndecided.Error(), newGet("a"))
+		h.expect("nil", newGet("a"))
+	})
+}

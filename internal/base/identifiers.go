@@ -6,7 +6,7 @@ import (
 	"fmt"
 )
 
-// ErrCorrupt marks stored or received bytes that fail validation, as opposed to an I/O failure.
+// ErrCorrupt marks stored or received bytes that fail validation, and blocks that a node's disk cannot read.
 var ErrCorrupt = errors.New("corrupt data")
 
 // NodeID identifies one node with one data directory. It is never reused. Zero means no node.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -21,6 +22,8 @@ type changeFiles struct {
 	// referenceCounts has, for each file, the number of references from runLists and from ingestions in progress.
 	referenceCounts map[uint64]int
 	hasGarbage      bool
+	// isLoaded is set once a group may refer to a file.
+	isLoaded bool
 }
 
 // open lists the directory, and returns the highest file number.
@@ -49,11 +52,24 @@ func (f *changeFiles) listPaths(numbers []uint64) (paths []string) {
 	return paths
 }
 
+// deleteOldestUnloadedFile shortens the change logs before Open has loaded them, and reports whether it could.
+func (f *changeFiles) deleteOldestUnloadedFile() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isLoaded || len(f.referenceCounts) == 0 {
+		return false
+	}
+	number := slices.Min(slices.Collect(maps.Keys(f.referenceCounts)))
+	delete(f.referenceCounts, number)
+	return f.fileSystem.Remove(f.getPath(number)) == nil
+}
+
 // selectPresentRuns returns the stored runs after the last one with a missing file, and updates stored.
 // Trimming deletes files without writing a descriptor.
 func (f *changeFiles) selectPresentRuns(stored *descriptor, runs []changeRun) (present []changeRun) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.isLoaded = true
 	for _, run := range runs {
 		run.creationTime = time.Now()
 		present = append(present, run)
@@ -88,7 +104,8 @@ func (e *Engine) linkRuns(runs []changeRun) (*runList, error) {
 		return list, nil
 	}
 	for _, number := range slices.Compact(numbers) { // Consecutive runs may share a file.
-		if err := vfs.LinkOrCopy(f.fileSystem, e.getStagedPath(number), f.getPath(number)); err != nil {
+		// A failed ingestion of the same file leaves its link.
+		if err := vfs.LinkOrCopy(f.fileSystem, e.getStagedPath(number), f.getPath(number)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return list, err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
@@ -112,7 +111,7 @@ func (v *view) readChanges(ctx context.Context, afterIndex uint64, visit func(ba
 		visitErr = visitUnlessDone(ctx, visit, record)
 		return visitErr
 	})
-	if visitErr == nil && (isCorruption(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)) {
+	if visitErr == nil && (isCorruption(err) || errors.Is(err, fs.ErrNotExist)) {
 		// The state does not depend on the change log, so the error must not wrap base.ErrCorrupt.
 		v.group.trimChangeLog(v.space, runs[len(runs)-1].lastIndex)
 		return fmt.Errorf("changes of %v after index %d are unreadable (%s): %w", v.group.id, afterIndex, err.Error(), ErrChangeLogGap)

@@ -79,6 +79,19 @@ func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {
 	}
 }
 
+// findDamagedRange returns the keyspaces that share a damaged file with space, and space itself.
+func (e *Engine) findDamagedRange(space keyspace) keyspaceRange {
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	result := keyspaceRange{space, space}
+	for _, spaces := range e.damage.ranges {
+		if spaces.contains(space) {
+			result = keyspaceRange{min(result.first, spaces.first), max(result.last, spaces.last)}
+		}
+	}
+	return result
+}
+
 // exciseDamagedFiles removes the damaged files that no group uses any more.
 func (e *Engine) exciseDamagedFiles() error {
 	e.damage.mutex.Lock()
@@ -122,6 +135,9 @@ func isShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
+// isTransient reports whether an operation that failed with err can succeed once a resource has been freed.
+func isTransient(err error) bool { return base.IsDiskFull(err) || isShortage(err) }
+
 func isCorruption(err error) bool {
 	return errors.Is(err, base.ErrCorrupt) || pebble.IsCorruptionError(err)
 }
@@ -149,8 +165,8 @@ func (s *sharedSnapshot) checkRead(space keyspace, err error) error {
 		return nil
 	}
 	err = fmt.Errorf("%w: %w", ErrUnreadable, markCorruption(err))
-	switch errno, isSystemError := errors.AsType[syscall.Errno](err); {
-	case isCorruption(err) || errno == syscall.EIO:
+	switch _, isSystemError := errors.AsType[syscall.Errno](err); {
+	case isCorruption(err):
 		e.reportDamage(keyspaceRange{space, space}, err)
 	case isSystemError && !isShortage(err):
 		e.fail(err)

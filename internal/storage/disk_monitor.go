@@ -51,8 +51,10 @@ type diskMonitor struct {
 // IsNearlyFull reports whether the disk has so little free space that new writes should be refused.
 // It does no I/O in the caller's goroutine, and its answer may be a second old.
 func (e *Engine) IsNearlyFull() bool {
-	e.disk.requestRefresh()
-	return e.disk.isLow.Load() || e.disk.lacksInodes.Load()
+	space := e.GetDiskSpace()
+	// The memtables can be larger than the reserve, and nothing is freed until they are flushed.
+	lacksFlushSpace := space.TotalBytes > 0 && space.FreeBytes-e.flusher.getFlushableBytes() < space.ReserveBytes/2
+	return e.disk.isLow.Load() || e.disk.lacksInodes.Load() || lacksFlushSpace
 }
 
 // GetDiskSpace does no I/O in the caller's goroutine, and its answer may be a second old.

@@ -26,6 +26,8 @@ const closeTimeout = 3 * time.Second
 type Engine struct {
 	options       Options
 	directory     string
+	directoryFile vfs.File
+	directoryLock *pebble.Lock
 	pebbleOptions *pebble.Options
 	database      *pebble.DB
 	disk          diskMonitor
@@ -56,6 +58,9 @@ type Engine struct {
 	// snapshotCount includes the earlier snapshots that views still use.
 	snapshotCount atomic.Int64
 
+	// reserveFileBytes belongs to growReserveFile.
+	reserveFileBytes int64
+
 	hasBackgroundError atomic.Bool
 	sublevels          sublevelCache
 
@@ -85,6 +90,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	if options.FileSystem == nil {
 		options.FileSystem = vfs.Default
 	}
+	options.FileSystem = pebbleutil.CheckedReadFileSystem{FS: options.FileSystem}
 	e := &Engine{
 		options: options, directory: directory, groups: map[base.GroupID]*Group{},
 		disk:   diskMonitor{fileSystem: options.FileSystem, directory: directory},
@@ -95,12 +101,13 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.lifetime, e.stop = context.WithCancel(context.Background())
 	e.flusher.initialize(e, options.MemoryBytes/2)
 	e.rows.budgetBytes, e.reads.origin = options.MemoryBytes/8, time.Now()
-	if err := e.openDatabase(); err != nil {
+	if err := e.openDirectory(); err != nil {
 		e.stop()
 		return nil, fmt.Errorf("open storage %s: %w", directory, err)
 	}
 	e.SetChangeRetention(DefaultChangeRetention)
 	e.disk.refresh()
+	_ = e.growReserveFile() // Maintenance repeats it.
 	e.refreshSnapshot()
 	e.background.Go(e.flusher.run)
 	e.background.Go(e.refreshFileSets)
@@ -157,7 +164,7 @@ func (e *Engine) ListGroups() ([]base.GroupID, error) {
 // DropGroup durably deletes the group id, if it exists. Later use of its handle returns ErrNoGroup.
 // Open views and pins still read its data.
 func (e *Engine) DropGroup(id base.GroupID) error {
-	if err := e.replaceGroup(id, nil); err != nil {
+	if err := e.retryInstallation(func() error { return e.replaceGroup(id, nil) }); err != nil {
 		return fmt.Errorf("drop %v: %w", id, err)
 	}
 	return nil
@@ -205,7 +212,7 @@ func (e *Engine) Close() (err error) {
 		}
 		e.files.Close()
 		e.changeFiles.deleteGarbage()
-		err = errors.Join(err, e.database.Close())
+		err = errors.Join(err, e.database.Close(), e.directoryFile.Close(), e.directoryLock.Close())
 	})
 	return err
 }

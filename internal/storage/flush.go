@@ -1,10 +1,8 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,10 +101,15 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int
 	if err == nil {
 		return count, nil
 	}
-	if (isCorruption(err) || errors.Is(err, syscall.EIO)) && blockDamagedGroups(flushes) {
+	if !isCorruption(err) {
+		return 0, fmt.Errorf("flush storage: %w", err)
+	}
+	if blockDamagedGroups(flushes) {
+		e.flusher.release(0)
 		return 0, nil
 	}
-	return 0, fmt.Errorf("flush storage: %w", err)
+	// The stored state is intact, so the error must not wrap base.ErrCorrupt.
+	return 0, fmt.Errorf("flush storage: a new file is unreadable: %s", err.Error())
 }
 
 // blockDamagedGroups excludes the damaged groups of flushes from later flushes, and reports whether there is one. An
@@ -116,10 +119,20 @@ func blockDamagedGroups(flushes []*groupFlush) (hasDamagedGroup bool) {
 		g := flush.group
 		g.mutex.Lock()
 		g.isFlushBlocked = g.damage != nil
+		g.updateBlockedBytesLocked()
 		hasDamagedGroup = hasDamagedGroup || g.isFlushBlocked
 		g.mutex.Unlock()
 	}
 	return hasDamagedGroup
+}
+
+// updateBlockedBytesLocked follows a change of isFlushBlocked, or of the memtables while it is set.
+func (g *Group) updateBlockedBytesLocked() {
+	if g.isFlushBlocked {
+		byteCount := g.active.getByteCount() + g.frozen.getByteCount()
+		g.engine.flusher.blockedBytes.Add(byteCount - g.blockedBytes)
+		g.blockedBytes = byteCount
+	}
 }
 
 func (e *Engine) finishFlushes(flushes []*groupFlush) {

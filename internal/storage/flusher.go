@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
@@ -21,6 +20,8 @@ const (
 	maxStepBytes        = 16 << 20
 	maxFlushWriterCount = 4
 	borrowedDivisor     = 2
+	// Groups that cannot be flushed take commits until they have 1/blockedDivisor of the budget.
+	blockedDivisor = 4
 	// Background flushes write the discarded ranges of a group at most every minDiscardInterval. They empty its row
 	// cache, and Pebble counts a block in each lower level as freed by each of them, and compacts for that.
 	minDiscardInterval = 5 * time.Minute
@@ -38,6 +39,8 @@ type flusher struct {
 	// different times. NewBatch blocks at budgetBytes.
 	startBytes, budgetBytes, stepBytes int64
 	usedBytes                          atomic.Int64
+	// blockedBytes is the part of usedBytes in groups whose flush is blocked by damage.
+	blockedBytes atomic.Int64
 	// isSweepRequested is true from RequestFlush until the end of its sweep.
 	isSweepRequested atomic.Bool
 	wakeups          chan struct{}
@@ -59,11 +62,21 @@ func (f *flusher) initialize(engine *Engine, budgetBytes int64) {
 }
 
 // getChargedBytes returns the memory of the memtables. It includes what pins retain and what work on large values
-// takes, as far as the caches cannot make up for it. That part is bounded, so that no writer waits for a pin to end.
+// takes, as far as the caches cannot make up for it, and the memtables that cannot be flushed. That part is bounded,
+// so that no writer waits for a pin to end or for a repair.
 func (f *flusher) getChargedBytes() int64 {
 	rows := &f.engine.rows
 	borrowedBytes := max(rows.retainedBytes.Load()-rows.budgetBytes, 0) + f.engine.largeValues.uncoveredBytes.Load()
-	return f.usedBytes.Load() + min(borrowedBytes, f.budgetBytes/borrowedDivisor)
+	return f.getFlushableBytes() + min(borrowedBytes+f.blockedBytes.Load(), f.budgetBytes/borrowedDivisor)
+}
+
+// getFlushableBytes returns the size of the memtables that a flush can free.
+func (f *flusher) getFlushableBytes() int64 { return f.usedBytes.Load() - f.blockedBytes.Load() }
+
+// exceedsDiskShare reports whether the memtables must be flushed early, so that they do not make the disk nearly full.
+func (f *flusher) exceedsDiskShare() bool {
+	space := f.engine.GetDiskSpace()
+	return space.TotalBytes > 0 && f.getFlushableBytes() > max(space.FreeBytes, space.ReserveBytes)/4
 }
 
 // reserve accounts for byteCount more bytes of memtables.
@@ -74,6 +87,9 @@ func (f *flusher) reserve(byteCount int64) {
 	memtableBytesGauge.Add(float64(byteCount))
 	if usedBytes := f.usedBytes.Add(byteCount); usedBytes/sortIntervalBytes != (usedBytes-byteCount)/sortIntervalBytes {
 		syncutil.Wake(f.engine.sortWakeups)
+		if f.exceedsDiskShare() {
+			f.engine.RequestFlush()
+		}
 	}
 	if f.getChargedBytes() >= f.startBytes {
 		syncutil.Wake(f.wakeups)
@@ -106,7 +122,7 @@ func (f *flusher) waitForMemory() {
 
 // getUrgency rises from 0 at startBytes to 1 well before writers block.
 func (f *flusher) getUrgency() float64 {
-	if f.engine.ingestWaiterCount.Load() > 0 {
+	if f.engine.ingestWaiterCount.Load() > 0 || f.exceedsDiskShare() {
 		return 1
 	}
 	return float64(f.getChargedBytes()-f.startBytes) / (0.9*float64(f.budgetBytes) - float64(f.startBytes))
@@ -137,9 +153,9 @@ func (f *flusher) run() {
 			f.isSweepRequested.Store(false)
 		case err == nil:
 			if f.usedBytes.Load() == usedBytes {
-				_ = syncutil.Sleep(lifetime, compactionPollInterval) // Damaged groups hold the memory.
+				_ = syncutil.Sleep(lifetime, compactionPollInterval) // The sweep has freed nothing.
 			}
-		case base.IsDiskFull(err) || isShortage(err):
+		case isTransient(err):
 			f.engine.disk.recordWriteError(err)
 			slog.Warn("storage flush will be retried", "error", err)
 			_ = syncutil.Sleep(lifetime, retryDelay)

@@ -41,6 +41,8 @@ type Group struct {
 	// ingestion, and isDescriptorLost that the applied index is unknown.
 	damage                           error
 	isFlushBlocked, isDescriptorLost bool
+	// blockedBytes is the group's part of flusher.blockedBytes.
+	blockedBytes int64
 	// isDirty means that a Commit followed the last freeze.
 	isDirty bool
 	// isStored means that Pebble has keys in space.
@@ -62,6 +64,7 @@ func (g *Group) resetLocked(space keyspace, stored descriptor, runs []changeRun)
 	g.engine.flusher.release(g.active.retire(&g.engine.rows) + g.frozen.retire(&g.engine.rows))
 	g.space, g.descriptor, g.active, g.frozen, g.isDirty = space, stored, nil, nil, false
 	g.isStored, g.lastWriteIndex = true, 0
+	g.updateBlockedBytesLocked()
 	g.setRunsLocked(runs)
 	g.invalidateCachedRowsLocked()
 	g.expiry.rewindLocked(0)
@@ -236,7 +239,8 @@ func (b *Batch) scanRange(request scanRequest) ([]byte, error) {
 	return committed.scanBelow(b.writes.peek(), request)
 }
 
-// Commit atomically makes the writes and applied visible. It changes only memory.
+// Commit atomically makes the writes and applied visible. It changes only memory. The error wraps base.ErrCorrupt
+// if damage prevents the group's flush, and such groups have used up their share of the memory.
 func (b *Batch) Commit(applied Applied) error {
 	defer b.reset()
 	g := b.group
@@ -244,6 +248,9 @@ func (b *Batch) Commit(applied Applied) error {
 	defer g.mutex.Unlock()
 	if g.isDropped || g.space != b.space {
 		return fmt.Errorf("commit index %d of %v: %w", applied.Index, g.id, ErrNoGroup)
+	}
+	if f := &g.engine.flusher; g.isFlushBlocked && f.blockedBytes.Load() >= f.budgetBytes/blockedDivisor {
+		return fmt.Errorf("commit index %d of %v, which cannot be flushed: %w", applied.Index, g.id, g.damage)
 	}
 	previous := g.descriptor.applied
 	if b.writes != nil {
@@ -258,6 +265,7 @@ func (b *Batch) Commit(applied Applied) error {
 		g.active.putAll(b.writes, applied.Index, g.getExpiry)
 		g.lastWriteIndex = applied.Index
 		g.engine.flusher.reserve(g.active.byteCount - previousBytes)
+		g.updateBlockedBytesLocked()
 	}
 	if !bytes.Equal(applied.Configuration, previous.Configuration) {
 		previous.Configuration = bytes.Clone(applied.Configuration)

@@ -1,12 +1,31 @@
 package storage
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
+
+// installTimeout bounds the wait of an installation for disk space or file descriptors. Its own files may be what fills the disk.
+const installTimeout = 10 * time.Second
+
+// IsRecoverable reports whether Loader.Install, having returned err, has changed nothing and left the engine usable.
+func IsRecoverable(err error) bool { return isTransient(err) || isCorruption(err) }
+
+// retryInstallation repeats install after transient errors.
+func (e *Engine) retryInstallation(install func() error) error {
+	for deadline := time.Now().Add(installTimeout); ; {
+		err := install()
+		if time.Now().After(deadline) || !e.prepareMetadataRetry(err) {
+			return err
+		}
+	}
+}
 
 // listOutputs returns the files to ingest.
 func (l *Loader) listOutputs() []*stagedFiles {
@@ -91,7 +110,6 @@ func (e *Engine) replaceGroup(id base.GroupID, loader *Loader) error {
 		defer addition.discard()
 		own.space, own.next.applied, own.next.changeLogStart = loader.space, loader.applied, loader.applied.Index
 		if loader.changePart != nil {
-			defer loader.changePart.files.discard() // They are only linked, not ingested.
 			own.runs, own.next.changeLogStart = appendRun(nil, loader.describeRun(loader.changePart)), min(loader.afterIndex, loader.applied.Index)
 		}
 		own.outputs = append(loader.listOutputs(), addition)
@@ -111,6 +129,9 @@ func (e *Engine) replaceGroup(id base.GroupID, loader *Loader) error {
 	if !own.isDone {
 		batch := e.takeReplacements(own)
 		err := e.ingestReplacements(batch)
+		if isCorruption(err) {
+			err = e.ingestReplacements(batch) // The first attempt may have found the damaged file.
+		}
 		for _, finished := range batch {
 			finished.isDone, finished.err = true, err
 		}
@@ -156,7 +177,7 @@ func (e *Engine) ingestReplacements(batch []*replacement) error {
 	deletion, previousSpace := &stagedFiles{engine: e, fileBytes: maxFileBytes}, e.findStoredKeyspace(first.next.group)
 	defer deletion.discard()
 	if previousSpace != 0 {
-		if err := deletion.deleteRange(keyspaceRange{previousSpace, previousSpace}.encodeBounds()); err != nil {
+		if err := e.stageKeyspaceDeletion(deletion, previousSpace, batch); err != nil {
 			return err
 		}
 	}
@@ -174,7 +195,25 @@ func (e *Engine) ingestReplacements(batch []*replacement) error {
 		for _, added := range batch {
 			e.createKeyspaceLabel(added.space, added.next.group)
 		}
+		e.syncKeyspaceLabels()
 	})
+}
+
+// stageKeyspaceDeletion stages the deletion of space, for an ingestion together with batch. Pebble reads an existing
+// file if an ingested one lies strictly inside it. So the staged file extends to the end of the damaged files that
+// space shares, with a second range that no key can have.
+func (e *Engine) stageKeyspaceDeletion(deletion *stagedFiles, space keyspace, batch []*replacement) error {
+	last := e.findDamagedRange(space).last
+	if err := deletion.deleteRange(keyspaceRange{space, space}.encodeBounds()); err != nil || last == space {
+		return err
+	}
+	for _, added := range batch {
+		if (keyspaceRange{space, last}).contains(added.space) {
+			return fmt.Errorf("the new keyspace %d lies inside a damaged file: %w", added.space, base.ErrCorrupt)
+		}
+	}
+	deletion.boundary = last + 1
+	return deletion.deleteRange(last.encodeBounds(sectionExpiry, binary.BigEndian.AppendUint64(nil, math.MaxUint64), nil))
 }
 
 // switchKeyspace publishes an ingested replacement together with snapshot, which is nil if the current one includes it.

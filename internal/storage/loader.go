@@ -201,9 +201,12 @@ func (l *Loader) Install() error {
 	case !l.isFinished:
 		return fmt.Errorf("load %v: Install was called before Finish", l.id)
 	case l.target != nil:
-		l.err = l.wrapError(l.installChanges())
+		l.err = l.wrapError(l.engine.retryInstallation(l.installChanges))
 	default:
-		l.err = l.wrapError(l.engine.replaceGroup(l.id, l))
+		l.err = l.wrapError(l.engine.retryInstallation(func() error { return l.engine.replaceGroup(l.id, l) }))
+	}
+	if l.changePart != nil {
+		l.changePart.files.discard() // They are only linked, not ingested.
 	}
 	err := l.err
 	l.err = cmp.Or(err, ErrClosed)

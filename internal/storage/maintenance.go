@@ -25,6 +25,7 @@ func (e *Engine) startMaintenance() {
 		filterBytesGauge.Set(float64(e.files.GetFilterBytes()))
 		return errors.Join(err, e.exciseDamagedFiles())
 	})
+	e.repeatTask(maintenanceInterval, e.growReserveFile)
 	e.repeatTask(probeInterval, e.disk.probeDisk)
 	e.repeatTask(2*maintenanceInterval, (&spaceReclaimer{engine: e}).reclaimSpace)
 	if e.options.GetExpiry != nil {

@@ -17,15 +17,36 @@ import (
 )
 
 // A label is an empty file whose name has a keyspace and its group. It names the group of a descriptor that
-// cannot be read. Labels are not synced: without one, such damage makes Open fail.
+// cannot be read. Only installations sync labels. Without one, damage to a group's own file makes Open fail.
 const (
 	labelDirectory = "keyspaces"
 	labelFormat    = "%d-%d"
 )
 
-func (e *Engine) openDatabase() error {
+func isSSTable(path string) bool { return strings.HasSuffix(path, ".sst") }
+
+// openDirectory locks the directory, and opens the database in it.
+func (e *Engine) openDirectory() (err error) {
 	fileSystem := e.options.FileSystem
 	if err := fileSystem.MkdirAll(fileSystem.PathJoin(e.directory, labelDirectory), 0o700); err != nil {
+		return err
+	}
+	if e.directoryLock, err = pebble.LockDirectory(e.directory, fileSystem); err != nil {
+		return err
+	}
+	if e.directoryFile, err = fileSystem.OpenDir(e.directory); err != nil {
+		return errors.Join(err, e.directoryLock.Close())
+	}
+	if err := e.openDatabase(); err != nil {
+		return errors.Join(err, e.directoryFile.Close(), e.directoryLock.Close())
+	}
+	return nil
+}
+
+func (e *Engine) openDatabase() error {
+	fileSystem := e.options.FileSystem
+	// This comes first, because unfinished files may have filled the disk.
+	if err := errors.Join(fileSystem.RemoveAll(e.getStagingPath()), fileSystem.MkdirAll(e.getStagingPath(), 0o700)); err != nil {
 		return err
 	}
 	lastFileNumber, err := e.changeFiles.open(fileSystem, fileSystem.PathJoin(e.directory, "changes"))
@@ -43,16 +64,12 @@ func (e *Engine) openDatabase() error {
 	e.pebbleOptions = e.newPebbleOptions()
 	defer e.pebbleOptions.Cache.Unref()
 	// Without its manifest marker, Pebble would create an empty database and delete the sstables.
-	e.pebbleOptions.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
+	e.pebbleOptions.ErrorIfNotExists = slices.ContainsFunc(names, isSSTable)
 	e.database, err = pebble.Open(e.directory, e.pebbleOptions)
 	if err != nil {
 		return classifyOpenError(err)
 	}
-	err = errors.Join(fileSystem.RemoveAll(e.getStagingPath()), fileSystem.MkdirAll(e.getStagingPath(), 0o700))
-	if err == nil {
-		err = markCorruption(e.loadGroups())
-	}
-	if err != nil {
+	if err := markCorruption(e.loadGroups()); err != nil {
 		return errors.Join(err, e.database.Close())
 	}
 	e.files = pebbleutil.NewFileCache(fileSystem, e.directory, e.pebbleOptions)
@@ -130,7 +147,11 @@ func (e *Engine) loadGroup(space keyspace) error {
 // loadDamagedGroup adds the group whose descriptor in space is unreadable, or returns cause if no label names it.
 func (e *Engine) loadDamagedGroup(space keyspace, labels map[keyspace]base.GroupID, cause error) error {
 	id, isLabelled := labels[space]
-	if !isLabelled {
+	if spaces := e.findDamagedRange(space); !isLabelled && spaces.first < spaces.last {
+		// The bounds of a shared file also span deleted and unused keyspaces. If a crash has lost the label of a
+		// flushed group instead, its Raft log restores the group or shows that it is missing.
+		return nil
+	} else if !isLabelled {
 		return cause
 	}
 	// A group has one keyspace, so if another descriptor names it, this one was deleted.
@@ -175,6 +196,13 @@ func (e *Engine) createKeyspaceLabel(space keyspace, id base.GroupID) {
 	}
 	if file, err := e.options.FileSystem.Create(e.getLabelPath(space, id), vfs.WriteCategoryUnspecified); err == nil {
 		_ = file.Close()
+	}
+}
+
+// syncKeyspaceLabels ignores errors, as createKeyspaceLabel does.
+func (e *Engine) syncKeyspaceLabels() {
+	if directory, err := e.options.FileSystem.OpenDir(e.options.FileSystem.PathJoin(e.directory, labelDirectory)); err == nil {
+		_, _ = directory.Sync(), directory.Close()
 	}
 }
 

@@ -48,7 +48,8 @@ func ComputeBlockCacheBytes(memoryBytes int64) int64 { return memoryBytes / 8 * 
 // newPebbleOptions returns options with a Cache, whose reference the caller releases.
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 compactionFileSystem{pebbleutil.ManifestFileSystem{FS: e.options.FileSystem}, e},
+		FS:                 compactionFileSystem{pebbleutil.ManifestFileSystem{FS: metadataFileSystem{e.options.FileSystem, e}}, e},
+		Lock:               e.directoryLock,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Cache:              pebble.NewCache(ComputeBlockCacheBytes(e.options.MemoryBytes)),
 		MaxOpenFiles:       getMaxOpenFiles(),

@@ -30,8 +30,8 @@ func TestReadErrorTakesTheReplicaOutOfServiceUnlessItIsAShortage(t *testing.T) {
 			_, _, err := reader.Get(formatKey(5000))
 			return err
 		})
-		if !errors.Is(err, ErrUnreadable) || errors.Is(err, base.ErrCorrupt) {
-			t.Errorf("%v: error = %v, expected ErrUnreadable and not ErrCorrupt", errno, err)
+		if !errors.Is(err, ErrUnreadable) || errors.Is(err, base.ErrCorrupt) != (errno == syscall.EIO) {
+			t.Errorf("%v: error = %v, expected ErrUnreadable, and ErrCorrupt only for EIO", errno, err)
 		}
 		if failure := engine.Err(); (failure != nil) != isFatal {
 			t.Errorf("%v: engine failure = %v, expected a failure: %t", errno, failure, isFatal)

@@ -18,6 +18,8 @@ const (
 	garbageDivisor = 20
 	// reclaimInterval is the least time between two compactions of a group, which a pin can make useless.
 	reclaimInterval, urgentReclaimInterval = 5 * time.Minute, 5 * time.Second
+	// A nearly full disk compacts every group that has a tombstone, once in fullDiskReclaimInterval.
+	fullDiskReclaimInterval = 30 * time.Second
 	// Pebble ends a file once it overlaps about ten files of the next level, and a flush does so at partBytes,
 	// which bounds a step of compactKeyspace.
 	maxCompactionBytes = 12 * maxFileBytes
@@ -66,6 +68,8 @@ func (r *spaceReclaimer) reclaimSpace() error {
 	for space, size := range sizes {
 		end, isRecent := r.compactionTimes[space]
 		isUrgent := isShort && time.Since(end) > urgentReclaimInterval && size.estimateGarbageBytes(!isRecent) > size.byteCount/garbageDivisor
+		// The estimate misses a few deleted values that are much larger than the others.
+		isUrgent = isUrgent || size.tombstoneCount > 0 && time.Since(end) > fullDiskReclaimInterval && e.IsNearlyFull()
 		if isUrgent || !isRecent && size.hasManyTombstones() {
 			spaces = append(spaces, space)
 		}

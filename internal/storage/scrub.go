@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/bits"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,7 +55,7 @@ func (e *Engine) scrubFile(info *pebble.SSTableInfo) error {
 	}
 	evictFromPageCache(file) // Otherwise the scrub could verify memory instead of the disk.
 	err = e.files.VerifyFile(&scrubbedFile{File: file, engine: e})
-	if e.lifetime.Err() == nil && (isCorruption(err) || errors.Is(err, syscall.EIO)) {
+	if e.lifetime.Err() == nil && isCorruption(err) {
 		e.reportDamage(getKeyspaces(info), fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
 		return nil
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/base/durable"
 )
 
 // maxSeparateGroupCount is the number of groups up to which each has sstables of its own, so that a
@@ -163,6 +165,11 @@ func (e *Engine) ingest(outputs []*stagedFiles, runs []changeRun, publish func()
 	}
 	if err != nil {
 		return markCorruption(err)
+	}
+	// The Raft log may be on another file system, so its own check does not confirm these syncs.
+	if err := durable.CheckJournal(e.directoryFile); err != nil {
+		e.fail(err)
+		return err
 	}
 	for _, files := range outputs {
 		files.numbers = nil

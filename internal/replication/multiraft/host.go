@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,7 +117,7 @@ func Open(config Config) (*Host, error) {
 			h.ReportDamage(group, cause)
 		}
 	})
-	retainedLogBytes := min(max(config.MemoryBytes/2, 16<<20), 2<<30)
+	retainedLogBytes := computeRetainedLogBytes(config.MemoryBytes, config.Engine.GetDiskSpace().TotalBytes)
 	recovery, err := h.replayLog(min(retainedLogBytes/8, 64<<20))
 	if err != nil {
 		return nil, err
@@ -135,6 +136,13 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.Join(err, h.log.Close())
 	}
 	return h, nil
+}
+
+// computeRetainedLogBytes returns CoreConfig.RetainedLogBytes. Deleting keys does not shrink the log, so it must not fill
+// a small disk. diskBytes is 0 if it is unknown.
+func computeRetainedLogBytes(memoryBytes, diskBytes int64) int64 {
+	const minBytes, maxBytes = 16 << 20, 2 << 30
+	return max(min(memoryBytes/2, cmp.Or(diskBytes/8, maxBytes), maxBytes), minBytes)
 }
 
 // computeQueueBytes returns CoreConfig.QueueBytes. Under overload the queues hold about ten times that:

@@ -76,7 +76,7 @@ func (h *Host) receiveState(requested Transfer) error {
 	ctx, cancel := h.watchPeer(requested.From.Node())
 	defer cancel()
 	request := transfer.Request{Group: requested.Group, From: requested.From.Node(), CanUse: requested.CanUse}
-	if !requested.IsRepair {
+	if !requested.IsRepair || requested.HasRepairBase {
 		request.LocalIndex = hosted.storage.GetApplied().Index
 	}
 	err := h.transfers.Receive(ctx, request, func(state transfer.StagedState) error {
@@ -122,9 +122,9 @@ func (h *Host) installState(offer *Offer, loader *storage.Loader) (err error) {
 	if offer.IsPartial && offer.Group != base.SystemGroup {
 		_ = fault.Inject("multiraft.changes.install")
 	}
-	// Changes cannot be added to a damaged state, but a complete state can still replace it.
+	// If damage or a lack of space prevents this installation, a later complete state repairs the replica.
 	damage := loader.Install()
-	if damage != nil && (!offer.IsPartial || hosted.storage.GetDamage() == nil && !errors.Is(damage, base.ErrCorrupt)) {
+	if damage != nil && !storage.IsRecoverable(damage) {
 		return damage
 	}
 	if damage == nil {
@@ -135,10 +135,12 @@ func (h *Host) installState(offer *Offer, loader *storage.Loader) (err error) {
 	}
 	h.run(func(core *Core) {
 		offer.IsStateUnusable = damage != nil
-		hosted.isHalted = hosted.isHalted && offer.IsPartial || offer.IsStateUnusable
+		hosted.isHalted = hosted.isHalted && !offer.replacesDamage() || offer.IsStateUnusable
 		err = core.FinishInstall(offer)
 		if damage != nil {
 			h.logDamage(offer.Group, damage)
+		} else if offer.precedesLog {
+			h.config.Logger.Info("the repair of a replica continues with the changes since its copy", "group", offer.Group, "index", offer.Applied.Index)
 		} else if offer.IsRepair {
 			h.config.Logger.Info("repaired a damaged replica", "group", offer.Group, "peer", offer.From.Node())
 		}

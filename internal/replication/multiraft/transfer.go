@@ -32,8 +32,8 @@ type Transfer struct {
 	From, To base.ReplicaID
 	// MinIndex is the lowest applied index from which a log continues.
 	MinIndex uint64
-	// IsRepair means that the local state is no base for changes.
-	IsRepair bool
+	// IsRepair means that the replica is damaged. Its state is then no base for changes, unless HasRepairBase.
+	IsRepair, HasRepairBase bool
 }
 
 // CanUse reports whether the state described by applied is of use to the receiver.
@@ -52,6 +52,8 @@ type stateReceiver struct {
 	nextTransferTime, transferDelay time.Duration
 	// attemptCount rotates the source of a transfer.
 	attemptCount int
+	// hasRepairBase means that a repair has installed an intact state, which the log does not continue.
+	hasRepairBase bool
 }
 
 func (s *stateReceiver) handleStateNeeded(from base.ReplicaID, item signal) {
@@ -107,7 +109,7 @@ func (s *stateReceiver) startTransfer() {
 		if s.lastIndex == 0 && s.attemptCount%2 == 0 {
 			s.requested.From = s.chooseSource(s.requested.From)
 		}
-		s.isReceiving, s.requested.IsRepair = true, s.isDamaged
+		s.isReceiving, s.requested.IsRepair, s.requested.HasRepairBase = true, s.isDamaged, s.hasRepairBase
 		s.core.transferCount++
 		s.core.Environment.ReceiveState(s.requested)
 	}
@@ -186,10 +188,13 @@ type Offer struct {
 	IsStateUnusable bool
 
 	isAccepted bool
-	// keepsLog is set for a repair whose state lies within the log.
-	keepsLog  bool
-	responses []raftpb.Message
+	// keepsLog is set for a repair whose state lies within the log, and precedesLog for one whose state is older.
+	keepsLog, precedesLog bool
+	responses             []raftpb.Message
 }
+
+// replacesDamage reports whether nothing of a damaged state remains after the installation.
+func (o *Offer) replacesDamage() bool { return !o.IsPartial || o.HasRepairBase }
 
 // IsAccepted reports whether the state is to be installed.
 func (o *Offer) IsAccepted() bool { return o.isAccepted }
@@ -198,7 +203,7 @@ func (o *Offer) IsAccepted() bool { return o.isAccepted }
 func (c *Core) OfferState(offer *Offer) {
 	c.now = c.Environment.GetElapsed()
 	r := c.replicas[offer.Group]
-	if r != nil && r.id == offer.To && c.isAvailable && r.install == nil && (!offer.IsPartial || !r.isDamaged) {
+	if r != nil && r.id == offer.To && c.isAvailable && r.install == nil && (offer.replacesDamage() || !r.isDamaged) {
 		r.receiver.considerOffer(offer)
 	}
 	if r == nil || r.install != offer {
@@ -230,11 +235,21 @@ func (s *stateReceiver) considerOffer(offer *Offer) {
 	}
 	term, err := s.log.Term(offer.Applied.Index)
 	isCovered := err == nil && term == offer.Applied.Term && offer.Applied.Index <= s.log.appliedIndex
-	if s.install == nil && s.isDamaged && !s.isLeader() && isCovered && bytes.Equal(offer.Applied.Configuration, s.membership.encoded) {
-		s.install, offer.keepsLog = offer, true
-		s.core.writeApplyState(s.replica)
-		s.acceptAfterSync(offer)
+	switch {
+	case s.install != nil || !s.isDamaged || s.isLeader():
+		return
+	case isCovered && bytes.Equal(offer.Applied.Configuration, s.membership.encoded):
+		offer.keepsLog = true
+	case offer.Applied.Index < s.log.compactedIndex:
+		// The log was truncated during the transfer, as it would be during the next complete one. Changes take less time.
+		offer.precedesLog = true
+		s.markDamaged(true)
+	default:
+		return
 	}
+	s.install = offer
+	s.core.writeApplyState(s.replica)
+	s.acceptAfterSync(offer)
 }
 
 // beginInstall logs the intent first. A crash during the installation then leaves either the old
@@ -266,11 +281,17 @@ func (c *Core) FinishInstall(offer *Offer) error {
 }
 
 func (s *stateReceiver) finishInstall(offer *Offer) error {
-	s.transferDelay = 0
+	s.transferDelay, s.hasRepairBase = 0, offer.precedesLog && !offer.IsStateUnusable
+	if offer.precedesLog {
+		s.install = nil
+		s.markDirty()
+		s.handleMembershipChange()
+		return nil
+	}
 	if offer.IsStateUnusable {
 		// The records below carry the flag, so a restart accepts a log that does not continue the state.
 		s.markDamaged(true)
-	} else if !offer.IsPartial {
+	} else if offer.replacesDamage() {
 		s.isDamaged, s.isHalted = false, false
 	}
 	if offer.keepsLog {

@@ -118,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer func() { _ = n.Directory.Close() }()
+	storage.ReleaseReserveFile(n.Directory.GetEnginePath())
 	err = n.start(ctx)
 	if err == nil {
 		err = n.waitForStop(ctx)

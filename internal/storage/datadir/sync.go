@@ -34,6 +34,9 @@ func syncTree(path string) error {
 			return err
 		}
 		for _, entry := range entries {
+			if entry.Name() == "lost+found" {
+				continue // A mounted file system has it, and only root may read it.
+			}
 			if err := syncTree(filepath.Join(path, entry.Name())); err != nil {
 				return err
 			}

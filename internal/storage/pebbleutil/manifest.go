@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/durable"
 )
 
 // Pebble takes the first invalid record of its manifest for a torn write. It ignores the rest, and then
@@ -107,13 +108,14 @@ func (f *manifestFile) Write(data []byte) (int, error) {
 }
 
 func (f *manifestFile) Sync() error {
-	if err := f.File.Sync(); err != nil {
+	if err := durable.Sync(f.File); err != nil {
 		return err
 	}
-	// After a failure the file has an earlier length or an invalid checksum, both of which are safe.
-	_, _ = f.lengthFile.WriteAt(encodeSyncedLength(f.name, f.length), 0)
-	_ = f.lengthFile.SyncData()
-	return nil
+	// With an earlier length, damage to the new records would pass for a torn write.
+	if _, err := f.lengthFile.WriteAt(encodeSyncedLength(f.name, f.length), 0); err != nil {
+		return err
+	}
+	return f.lengthFile.SyncData()
 }
 
 func (f *manifestFile) Close() error {

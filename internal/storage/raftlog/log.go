@@ -263,7 +263,7 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 	}
 	defer segment.readers.Done()
 	segment.endDirectWrites()
-	if count, err := segment.file.ReadAt(buffer, int64(uint32(position))); count < len(buffer) {
+	if count, err := durable.ReadAt(segment.file, buffer, int64(uint32(position))); count < len(buffer) {
 		return fmt.Errorf("read %d bytes at offset %d of log segment %d: %w", len(buffer), uint32(position), segment.number, err)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/durable"
 )
 
 // recovery is the state of Open while it reads the segments.
@@ -71,7 +72,7 @@ func (r *recovery) readSegment(number uint32) error {
 	}
 	segment.size = max(segment.size, min(info.Size(), directory.segmentBytes))
 	r.contents = slices.Grow(r.contents[:0], int(info.Size()))[:info.Size()]
-	if count, err := segment.file.ReadAt(r.contents, 0); count < len(r.contents) {
+	if count, err := durable.ReadAt(segment.file, r.contents, 0); count < len(r.contents) {
 		return fmt.Errorf("read segment %d: %w", number, err)
 	}
 	segment.salt, err = decodeSegmentHeader(r.contents, number)

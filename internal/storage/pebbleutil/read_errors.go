@@ -1,0 +1,57 @@
+package pebbleutil
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/durable"
+)
+
+// CheckedReadFileSystem reads with durable.ReadAt. Pebble then reports the file of an unreadable block as corrupt,
+// whether a read, an ingestion or a compaction has found it.
+type CheckedReadFileSystem struct{ vfs.FS }
+
+// Open implements vfs.FS.
+func (s CheckedReadFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := s.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &checkedReadFile{File: file}, nil
+}
+
+// Unwrap implements vfs.FS.
+func (s CheckedReadFileSystem) Unwrap() vfs.FS { return s.FS }
+
+type checkedReadFile struct {
+	vfs.File
+	// offset is that of the next Read.
+	offset int64
+}
+
+func (f *checkedReadFile) Read(buffer []byte) (int, error) {
+	count, err := f.ReadAt(buffer, f.offset)
+	f.offset += int64(count)
+	if count > 0 {
+		return count, nil // The next call returns err.
+	}
+	return 0, err
+}
+
+func (f *checkedReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := durable.ReadAt(f.File, buffer, offset)
+	if errors.Is(err, base.ErrCorrupt) {
+		return count, corruptionError{err}
+	}
+	return count, err
+}
+
+// corruptionError makes pebble.IsCorruptionError true.
+type corruptionError struct{ error }
+
+func (e corruptionError) Unwrap() error { return e.error }
+
+func (corruptionError) Is(target error) bool { return target == pebble.ErrCorruption }

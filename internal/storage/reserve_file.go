@@ -1,0 +1,47 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The reserve file holds disk space for the small writes without which a full disk could not be freed: a start
+// writes a new manifest, and each compaction extends it. The file has blocks but no length, so copies skip it.
+const (
+	reserveFileName     = "reserve"
+	minReserveFileBytes = 2 << 20
+	// The manifest grows with the sstables, and so does the reserve file, by 1/reserveFileDivisor of their size.
+	reserveFileDivisor = 4096
+)
+
+// ReleaseReserveFile frees the space that the engine in directory has kept for a start on a full disk.
+func ReleaseReserveFile(directory string) { releaseReserveFile(vfs.Default, directory) }
+
+func releaseReserveFile(fileSystem vfs.FS, directory string) (wasReleased bool) {
+	path := fileSystem.PathJoin(directory, reserveFileName)
+	_, err := fileSystem.Stat(path)
+	return err == nil && fileSystem.Remove(path) == nil
+}
+
+// growReserveFile takes at most half of the free space, so that it cannot itself fill the disk.
+func (e *Engine) growReserveFile() error {
+	fileSystem := e.options.FileSystem
+	path := fileSystem.PathJoin(e.directory, reserveFileName)
+	if _, err := fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		e.reserveFileBytes = 0
+	}
+	byteCount := min(minReserveFileBytes+e.sizes.Load().totalBytes/reserveFileDivisor, (e.GetDiskSpace().FreeBytes+e.reserveFileBytes)/2)
+	if byteCount <= e.reserveFileBytes*5/4 {
+		return nil
+	}
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if file.Preallocate(0, byteCount) == nil { // Not every file system supports it.
+		e.reserveFileBytes = byteCount
+	}
+	return file.Close()
+}

@@ -1,12 +1,10 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -20,7 +18,7 @@ import (
 )
 
 const (
-	// fenceName is the witness value with the topology version that a node needs for a lease from the repository.
+	// fenceName is the witness value of the newest fence.
 	fenceName = "fence"
 	// A check for a re-formed system group takes up to voterPingTimeout plus fenceReadTimeout, and holds for reformCheckInterval.
 	voterPingTimeout    = 500 * time.Millisecond
@@ -30,23 +28,44 @@ const (
 	fenceDuration = leaseDuration + leaseDuration/20 + fenceReadTimeout + reformCheckInterval
 )
 
-func (m *Member) readFence(ctx context.Context, current *topology.Topology) (uint64, error) {
-	value, err := m.witness.readValue(ctx, current, fenceName)
-	if err != nil {
-		return 0, err
+// fence says which nodes get no lease from the repository.
+type fence struct {
+	version uint64
+	// failureTimeMillis is the highest of the nodes that were down in that topology version.
+	failureTimeMillis int64
+}
+
+func newFence(current *topology.Topology) fence {
+	result := fence{version: current.Version}
+	for _, node := range current.Nodes {
+		if node.IsDown {
+			result.failureTimeMillis = max(result.failureTimeMillis, node.FailureTimeMillis)
+		}
 	}
-	return strconv.ParseUint(cmp.Or(value, "0"), 10, 64)
+	return result
 }
 
-func (m *Member) writeFence(ctx context.Context, target *topology.Topology, version uint64) error {
-	_, err := m.witness.writeValue(ctx, target, fenceName, fmt.Sprintf("%020d", version))
-	return err
+// excludesNode reports whether the node id, whose topology is current, may have been absent since the fence.
+// Only a registration with the coordinator ends an absence.
+func (f fence) excludesNode(current *topology.Topology, id base.NodeID) bool {
+	node := current.GetNode(id)
+	return current.Version < f.version || node == nil || node.Mode == topology.ModeLost ||
+		node.IsDown && node.FailureTimeMillis != 0 && node.FailureTimeMillis <= f.failureTimeMillis
 }
 
-// publishFence returns the topology whose version it has published.
-func (c *Coordinator) publishFence(ctx context.Context) (*topology.Topology, error) {
-	current := c.GetTopology()
-	return current, c.member.writeFence(ctx, current, current.Version)
+func (m *Member) readFence(ctx context.Context, current *topology.Topology) (published fence, err error) {
+	value, err := m.witness.readValue(ctx, current, fenceName)
+	if value != "" {
+		_, err = fmt.Sscanf(value, "%d-%d", &published.version, &published.failureTimeMillis)
+	}
+	return published, err
+}
+
+// publishFence writes the fence of the current topology to the repository of target.
+func (c *Coordinator) publishFence(ctx context.Context, target *topology.Topology) (fence, error) {
+	published := newFence(c.GetTopology())
+	_, err := c.member.witness.writeValue(ctx, target, fenceName, fmt.Sprintf("%020d-%d", published.version, published.failureTimeMillis))
+	return published, err
 }
 
 // FenceAbsentNodes returns once no node answers clients by an older topology than the current one, and
@@ -56,7 +75,6 @@ func (c *Coordinator) FenceAbsentNodes(ctx context.Context, lostNodes []base.Nod
 	if !usesLeases(c.GetTopology()) {
 		return nil
 	}
-	// The entry of a lost node must not change after the fence, so its failure has to be recorded first.
 	isUnrecorded := func(id base.NodeID) bool {
 		node := c.GetTopology().GetNode(id)
 		return node != nil && (!node.IsDown || node.FailureTimeMillis == 0)
@@ -66,7 +84,7 @@ func (c *Coordinator) FenceAbsentNodes(ctx context.Context, lostNodes []base.Nod
 			return err
 		}
 	}
-	fenced, err := c.publishFence(ctx)
+	published, err := c.publishFence(ctx, c.GetTopology())
 	if err != nil && !ignoresRepository {
 		return fmt.Errorf("record the fence in the repository, which stops nodes that are cut off: %w", err)
 	}
@@ -74,8 +92,8 @@ func (c *Coordinator) FenceAbsentNodes(ctx context.Context, lostNodes []base.Nod
 		return err
 	}
 	for _, id := range lostNodes {
-		if !isFenced(c.GetTopology(), id, fenced.Version) {
-			return admin.Errorf(admin.ErrConflict, "node %d has returned or changed since the plan was made; run the command again", id)
+		if !published.excludesNode(c.GetTopology(), id) {
+			return admin.Errorf(admin.ErrConflict, "node %d has returned since the plan was made; run the command again", id)
 		}
 	}
 	return nil
@@ -120,8 +138,8 @@ func (c *Coordinator) checkNotReformed() error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, fenceReadTimeout)
 	defer cancel()
-	if fenceVersion, err := c.member.readFence(ctx, c.GetTopology()); err == nil {
-		if check.err = nil; fenceVersion > c.GetTopology().Version+recoveryGap/2 {
+	if published, err := c.member.readFence(ctx, c.GetTopology()); err == nil {
+		if check.err = nil; published.version > c.GetTopology().Version+recoveryGap/2 {
 			check.err = errFenced
 		}
 	}
@@ -143,7 +161,9 @@ func (c *Coordinator) maintainFence() {
 			continue
 		}
 		// A node that has missed a change of repository would never see a later fence.
-		if current.RepositoryURL == previous.RepositoryURL || c.member.writeFence(c.ctx, previous, current.Version) == nil {
+		if current.RepositoryURL == previous.RepositoryURL {
+			previous = current
+		} else if _, err := c.publishFence(c.ctx, previous); err == nil {
 			previous = current
 		}
 		isAligned = isAligned || c.alignFence() == nil
@@ -153,15 +173,15 @@ func (c *Coordinator) maintainFence() {
 // alignFence publishes a re-forming of the system group, and leaves the fence of a history that the whole
 // cluster has abandoned by starting from older copies of its disks.
 func (c *Coordinator) alignFence() error {
-	fenceVersion, err := c.member.readFence(c.ctx, c.GetTopology())
+	published, err := c.member.readFence(c.ctx, c.GetTopology())
 	switch current := c.GetTopology(); {
 	case err != nil:
-	case fenceVersion > current.Version && !c.reachesAllVoters():
+	case published.version > current.Version && !c.reachesAllVoters():
 		err = errFenced
-	case fenceVersion > current.Version:
+	case published.version > current.Version:
 		err = c.Update(Relocation{ID: rand.Text(), CopyTime: GetRelocation(current).CopyTime}.buildUpdate())
-	case fenceVersion < current.GetShard(topology.SystemShard).RecoveryTerm:
-		_, err = c.publishFence(c.ctx)
+	case published.version < current.GetShard(topology.SystemShard).RecoveryTerm:
+		_, err = c.publishFence(c.ctx, current)
 	}
 	return err
 }

@@ -65,13 +65,6 @@ func (l *lease) renewWith(confirm func() error) error {
 	return nil
 }
 
-// isFenced reports whether self, whose topology is current, may have been absent for the fence at topology
-// version fenceVersion. Only a registration with the coordinator ends an absence.
-func isFenced(current *topology.Topology, self base.NodeID, fenceVersion uint64) bool {
-	node := current.GetNode(self)
-	return current.Version < fenceVersion || node == nil || node.Mode == topology.ModeLost || node.IsDown && node.Version <= fenceVersion
-}
-
 func (l *lease) askCoordinator() error {
 	ctx, cancel := context.WithTimeout(l.ctx, leaseDuration/2)
 	defer cancel()
@@ -79,7 +72,7 @@ func (l *lease) askCoordinator() error {
 	if err == nil {
 		err = l.mergeTopology(delta, nil)
 	}
-	if current := l.GetTopology(); err == nil && isFenced(current, l.GetID(), current.Version) {
+	if err == nil && !l.GetTopology().IsUp(l.GetID()) {
 		return errFenced
 	}
 	return err
@@ -87,8 +80,8 @@ func (l *lease) askCoordinator() error {
 
 func (l *lease) askRepository() error {
 	current := l.GetTopology()
-	fenceVersion, err := l.readFence(l.ctx, current)
-	if err == nil && isFenced(current, l.GetID(), fenceVersion) {
+	published, err := l.readFence(l.ctx, current)
+	if err == nil && published.excludesNode(current, l.GetID()) {
 		return errFenced
 	}
 	return err

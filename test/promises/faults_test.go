@@ -53,7 +53,12 @@ var faults = map[string]fault{
 		others := c.listOtherServers(faultedNode)
 		rollBackDisk(c, faultedNode, func() { killServers(others) }, others...)
 	},
-	"rollback-without-witnesses": rollBackWithoutWitnesses,
+	"rollback-without-witnesses": func(c *cluster, faultedNode, lagging *server) {
+		rollBackWithoutWitnesses(c, faultedNode, lagging, false)
+	},
+	"volume-rollback-without-witnesses": func(c *cluster, faultedNode, lagging *server) {
+		rollBackWithoutWitnesses(c, faultedNode, lagging, true)
+	},
 	"lose-witness":               loseWitness,
 	"lose-log-tail-and-kill-all": loseLogTail,
 	"long-kill": func(_ *cluster, faultedNode, _ *server) {
@@ -321,13 +326,16 @@ func backUpDisk(c *cluster, faultedNode *server) (restoreBackup func()) {
 }
 
 // rollBackWithoutWitnesses starts a copied disk and a lagging one while all servers that saw the later writes are down.
-func rollBackWithoutWitnesses(c *cluster, faultedNode, lagging *server) {
+func rollBackWithoutWitnesses(c *cluster, faultedNode, lagging *server, isVolume bool) {
 	witnesses := slices.DeleteFunc(c.listOtherServers(faultedNode), func(s *server) bool { return s == lagging })
 	lagging.stopProcess(syscall.SIGKILL)
 	restoreBackup := backUpDisk(c, faultedNode)
 	time.Sleep(3*time.Second + rand.N(time.Second))
 	killServers(append(witnesses, faultedNode))
 	restoreBackup()
+	if isVolume {
+		requireNoError(c.t, os.Remove(filepath.Join(faultedNode.getDataDirectory(), "current", "origin")))
+	}
 	faultedNode.startProcess()
 	lagging.startProcess()
 	time.Sleep(4*time.Second + rand.N(2*time.Second))

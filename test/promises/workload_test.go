@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -362,19 +361,9 @@ func (w *workload) stepExpiry(c *client) {
 	w.addOperations(w.Expiries, key, w.sendPipeline(c, key, []string{"GET", key})...)
 }
 
-var electionCountPattern = regexp.MustCompile(`(?m)^stillpoint_raft_elections_won_total .*`)
-
-// readElectionCount returns the line of the metric, or "" if the node does not answer.
-func (c *cluster) readElectionCount(nodeIndex int) string {
-	_, body, _ := sendHTTP(c.getCredentials("read"), "GET", c.adminAddresses[nodeIndex]+"/metrics", "")
-	return electionCountPattern.FindString(body)
-}
-
-// stepScan scans one node. A static key is expected if the node served it before and after every page,
-// and won no election meanwhile: between two reads it can lose a shard and lead it again.
+// stepScan scans one node. A static key is expected if the node served it before and after every page.
 func (w *workload) stepScan(c *client) {
-	nodeIndex := rand.N(len(c.addresses))
-	address, electionCount := c.addresses[nodeIndex], w.cluster.readElectionCount(nodeIndex)
+	address := c.addresses[rand.N(len(c.addresses))]
 	expected, returned := map[string]bool{}, map[string]bool{}
 	var reads [][]string
 	for index := range staticKeyCount {
@@ -402,11 +391,8 @@ func (w *workload) stepScan(c *client) {
 		cursor = page.Elements[0].Text
 		isDone = cursor == "0"
 	}
-	isStable := electionCount == w.cluster.readElectionCount(nodeIndex)
-	w.cluster.statistics.recordEvent(fmt.Sprint("full scans, checked: ", isStable), 0)
-	if isStable {
-		w.checkScan(address, expected, returned)
-	}
+	w.cluster.statistics.recordEvent("full scans", 0)
+	w.checkScan(address, expected, returned)
 }
 
 var bulkValue = strings.Repeat("bulk", 16<<10)

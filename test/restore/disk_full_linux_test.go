@@ -41,7 +41,7 @@ func TestFullDiskDuringStagingKeepsTheLiveContentsAndFreesTheSpace(t *testing.T)
 
 	cluster.expectRefusal("lacks disk space", largeID, "--repository", source.Repository, "--replace", "--dry-run")
 	cluster.mustRestore(smallID, "--repository", source.Repository, "--replace", "--dry-run")
-	cluster.expectRefusal("space", largeID, "--repository", source.Repository, "--replace")
+	cluster.expectRefusal("a restore needs space", largeID, "--repository", source.Repository, "--replace")
 	cluster.expectKeys(liveValue)
 	if log, _ := os.ReadFile(node.LogPath); bytes.Contains(log, []byte("free disk space crossed the reserve")) {
 		t.Error("staging has reached the reserve, at which live writes are refused")

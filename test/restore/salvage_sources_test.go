@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -41,12 +42,17 @@ func TestSalvageWaitsForASurvivorThatIsUp(t *testing.T) {
 func TestShardRecoveryIsRefusedDuringARestore(t *testing.T) {
 	cluster, snapshotID, survivor := loseOnlyShard(t)
 	waitUntilBlocked := cluster.blockAt(survivor, fault.Point{Name: "restore.member.salvage", Duration: time.Hour})
-	cluster.startRestore(snapshotID)
+	operation := cluster.startRestore(snapshotID)
 	waitUntilBlocked()
 	if _, err := cluster.RunAdmin(t.Context(), "shard", "recover", "--yes"); err == nil || !strings.Contains(err.Error(), "a restore is running") {
 		t.Fatalf("shard recover returned %v, expected a refusal", err)
 	}
-	cluster.MustRunAdmin("restore", "cancel")
+	for _, node := range append(cluster.listOtherNodes(survivor), survivor) {
+		if node.IsRunning() {
+			cluster.SetFaultPoints(node, fault.Point{Name: "restore.coordinator.switch", Action: fault.ActionFail})
+		}
+	}
+	cluster.waitForState(operation, restore.StateFailed)
 	cluster.MustRunAdmin("shard", "recover", "--yes")
 	cluster.expectKeys(liveValue)
 }

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// writePauseKey names the document, in every node's topology, that exists while writes are paused.
-	writePauseKey = cluster.SharedPrefix + "write-pause"
+	writePauseKey = cluster.WritePauseKey
 	// maxWritePauseBytes bounds that document.
 	maxWritePauseBytes = 2 << 10
 )

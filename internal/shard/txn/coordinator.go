@@ -245,7 +245,7 @@ func (c *coordinator) listParticipants(job *Transaction, hasSequences bool) []re
 // requestVote asks for the vote of one shard. Repeating it is harmless.
 func (c *coordinator) requestVote(job *Transaction, target *part) {
 	sent := message{kind: messageRefuse, group: target.group, key: job.key, id: job.id}
-	if job.term-job.key.Term >= kv.ReformedTermGap {
+	if c.precedesReforming(job) {
 		sent.flags = flagReformedHome
 	}
 	if !job.isWithdrawn {

@@ -39,6 +39,8 @@ type network struct {
 	role roleIndex
 	// getClusterVersion bounds the commands and messages of the role.
 	getClusterVersion func() base.ClusterVersion
+	// getRecoveryTerm is the argument of SetRecoveryTermSource, or nil.
+	getRecoveryTerm func(home base.GroupID) uint64
 	// now is the time of the current input.
 	now time.Duration
 

@@ -30,4 +30,4 @@ would delay each snapshot by about 20 minutes. Recovery points are not checked. 
 **Cost.** Those seconds, which also extend the `LOADING` of a restore with a safety snapshot, and the reads.
 
 **Tests.** snapshot `TestSnapshotDoesNotBuildOnACorruptPack`, `TestDamageThatARestoreFindsUnlistsTheSnapshot`.
-`TestSnapshotDoesNotBuildOnCorruptionBeyondItsCheck` is the expected failure for what remains.
+`TestKnownIssueSnapshotBuildsOnCorruptionBeyondItsCheck` is the expected failure for what remains.

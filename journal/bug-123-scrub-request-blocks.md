@@ -7,7 +7,7 @@
 **Fix.** It runs in the coordinator, and a repeated request joins it. With a `request_id`, a call returns `is_running` after 5 s. A call without one
 still waits, because a client of 0.2.0 would take an early answer for a clean pass.
 
-The first requested scrub after the cluster has found damage by itself now also exits with 1. Before, a script that checked only the exit status never
-saw it.
+`snapshot scrub` now also exits with 1 for as long as damage remains. Before, only the pass that found it did, so a script that checked the exit status
+missed what the cluster had found by itself.
 
 **Tests.** snapshot `TestScrubContinuesBetweenTheCallsOfItsRequest`, `TestDamagedPointCannotBeHeld`.

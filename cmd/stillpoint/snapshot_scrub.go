@@ -18,8 +18,8 @@ func newSnapshotScrubCommand() *cobra.Command {
 		Short: "Check all stored snapshots of this cluster now",
 		Long: `Make the nodes read and check every byte that this cluster's snapshots and recovery points need.
 A snapshot with a lost, corrupt or archived object becomes FAILED and leaves the list, and such
-a recovery point leaves the window. The exit status is then 1. Both return when a later scrub finds
-them intact. The cluster also does this on its own, once a day by default.`,
+a recovery point leaves the window. Both return when a later scrub finds them intact. The exit status
+is 1 until then, or until they are deleted or expire. The cluster also does this on its own, once a day by default.`,
 		Example: "  stillpoint snapshot scrub --admin 127.0.0.1:7002",
 	}
 	flags := addAdminFlags(command)
@@ -42,10 +42,10 @@ them intact. The cluster also does this on its own, once a day by default.`,
 			return err
 		}
 		switch {
-		case len(report.FailedIDs) > 0:
-			return fmt.Errorf("%d damaged snapshots are now FAILED: %s; %s", len(report.FailedIDs), strings.Join(report.FailedIDs, ", "), report.Damage)
-		case len(report.DamagedPoints) > 0:
-			return fmt.Errorf("the recovery points of %d periods are damaged, of which the first has %s: %s", len(report.DamagedPoints), describeDamagedPeriod(report.DamagedPoints[0]), report.Damage)
+		case len(report.DamagedIDs) > 0:
+			return fmt.Errorf("%d damaged snapshots are now FAILED: %s; %s", len(report.DamagedIDs), strings.Join(report.DamagedIDs, ", "), report.Damage)
+		case len(report.AllDamagedPoints) > 0:
+			return fmt.Errorf("the recovery points of %d periods are damaged, of which the first has %s: %s", len(report.AllDamagedPoints), describeDamagedPeriod(report.AllDamagedPoints[0]), report.Damage)
 		}
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -169,10 +170,14 @@ func (r *round) checkLifecycle(heldID string, heldState map[string]string) {
 		r.waitForNextSnapshot()
 	})
 	r.cluster.MustRunAdmin("snapshot", "schedule", "--interval", "0")
-	// A change of coordinator can leave a dependent snapshot for the next pass, which then exits with 1.
+	// A change of coordinator can leave a dependent snapshot for the next pass.
 	_, _ = r.cluster.RunAdmin(clustertest.NewContext(r.t), "snapshot", "scrub")
 	lastID := r.cluster.MustCreateSnapshot().ID
-	r.cluster.MustRunAdmin("snapshot", "scrub")
+	output, err := r.cluster.RunAdmin(clustertest.NewContext(r.t), "snapshot", "scrub", "--json")
+	report := clustertest.DecodeJSON[snapshot.ScrubReport](r.t, output)
+	if err == nil || !slices.Contains(report.DamagedIDs, damagedID) || len(report.FailedIDs)+len(report.DamagedPoints) > 0 {
+		r.t.Fatalf("the scrub reports %+v with error %v, expected it to fail for %s and to find no new damage", report, err, damagedID)
+	}
 	r.cluster.MustRunAdmin("snapshot", "hold", damagedID, "--release")
 	r.cluster.MustRunAdmin("snapshot", "delete", damagedID)
 	var ids []string

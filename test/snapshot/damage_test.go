@@ -14,6 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -34,8 +35,8 @@ func TestSnapshotDoesNotBuildOnACorruptPack(t *testing.T) {
 	})
 }
 
-// This is an expected failure: the check of a new snapshot skips a piece that it cannot read in time.
-func TestSnapshotDoesNotBuildOnCorruptionBeyondItsCheck(t *testing.T) {
+// The check of a new snapshot skips a piece that it cannot read in time.
+func TestKnownIssueSnapshotBuildsOnCorruptionBeyondItsCheck(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
 	c.MustRunAdmin("snapshot", "settings", "--scrub-bytes-per-second", fmt.Sprint(1<<20))
@@ -45,9 +46,8 @@ func TestSnapshotDoesNotBuildOnCorruptionBeyondItsCheck(t *testing.T) {
 		c.writeKeys(index, 1, string(value))
 	}
 	c.flipByte(c.findPack(c.MustCreateSnapshot().ID))
-	if _, err := c.VerifySnapshot(t.Context(), c.MustCreateSnapshot().ID); err != nil {
-		t.Skipf("known issue: a COMPLETE snapshot builds on corruption that nothing has read yet: %v", err)
-	}
+	_, err := c.VerifySnapshot(t.Context(), c.MustCreateSnapshot().ID)
+	testkit.ExpectFailure(t, err)
 }
 
 func TestDamageThatARestoreFindsUnlistsTheSnapshot(t *testing.T) {
@@ -79,7 +79,7 @@ func TestDamagedPointCannotBeHeld(t *testing.T) {
 		}
 		return nil
 	})
-	c.expectCommandError(1, "are damaged", "snapshot", "scrub") // It is the first to report them.
+	c.expectCommandError(1, "are damaged", "snapshot", "scrub")
 	c.expectCommandError(1, "the scrub has found the recovery point", "snapshot", "hold", id)
 	c.expectListed()
 }

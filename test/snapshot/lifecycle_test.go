@@ -202,7 +202,9 @@ func TestScrubFailsDamagedSnapshots(t *testing.T) {
 	c.expectListed(ids...)
 
 	c.flipByte(c.findPack(ids[2]))
-	c.expectCommandError(1, ids[2], "snapshot", "scrub")
+	for range 2 {
+		c.expectCommandError(1, ids[2], "snapshot", "scrub")
+	}
 	c.expectListed(ids[:2]...)
 	next := c.MustCreateSnapshot().ID
 	digests[next] = digests[ids[2]]

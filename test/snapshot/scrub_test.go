@@ -81,8 +81,7 @@ func TestScrubRunsOnAllNodesAndFindsADamagedRecoveryPoint(t *testing.T) {
 		_, err := c.RunOnRepository(t.Context(), "snapshot", "verify", point.ID)
 		return err == nil
 	})], 1)
-	// As for a snapshot, only the pass that finds the damage fails.
-	c.MustRunAdmin("snapshot", "scrub")
+	c.expectCommandError(1, "the recovery points of 1 periods are damaged", "snapshot", "scrub")
 	c.Must(os.WriteFile(paths[0], data, 0o600))
 	c.MustRunAdmin("snapshot", "scrub")
 	expectWindow(points[0], 0)

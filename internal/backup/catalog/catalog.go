@@ -101,8 +101,6 @@ type Header struct {
 	NeedsCollection bool `json:"needs_collection,omitempty"`
 	// SuspectedPaths lists the objects that a reader could not use, until a scrub has judged them. It is read-only.
 	SuspectedPaths []string `json:"suspected_paths,omitempty"`
-	// HasUnreportedDamage is set from the discovery of damage until a requested scrub has reported it.
-	HasUnreportedDamage bool `json:"has_unreported_damage,omitempty"`
 	// IsDeletionDenied is set while the coordinator lacks the permission to delete objects.
 	IsDeletionDenied bool `json:"is_deletion_denied,omitempty"`
 	// UploadedBytes counts the changes that were uploaded since the last snapshot.

@@ -36,13 +36,3 @@ func (m *Manager) SetClearedPaths(paths []string) { m.clearedPaths = paths }
 func (m *Manager) AreChainsCleared() bool {
 	return !slices.ContainsFunc(m.catalog.SuspectedPaths, func(path string) bool { return !slices.Contains(m.clearedPaths, path) })
 }
-
-// MarkDamageUnreported sets Header.HasUnreportedDamage. Call it before the command that records the damage.
-func (m *Manager) MarkDamageUnreported() { m.catalog.HasUnreportedDamage = true }
-
-// MarkDamageReported clears Header.HasUnreportedDamage.
-func (m *Manager) MarkDamageReported(now Clock) []Action {
-	m.now, m.catalog.HasUnreportedDamage = now, false
-	m.markChanged()
-	return m.advance()
-}

@@ -221,6 +221,9 @@ type ScrubReport struct {
 	PointCount  int      `json:"point_count"`
 	// DamagedPoints lists the periods whose recovery points this pass took out of the window.
 	DamagedPoints []repository.Gap `json:"damaged_points,omitempty"`
+	// DamagedIDs and AllDamagedPoints also have what was known before this pass, and is still damaged.
+	DamagedIDs       []string         `json:"damaged_ids,omitempty"`
+	AllDamagedPoints []repository.Gap `json:"all_damaged_points,omitempty"`
 	// Damage describes the first damaged object.
 	Damage string `json:"damage,omitempty"`
 }

@@ -130,7 +130,7 @@ func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport,
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	err := s.runPass(ctx)
-	s.report.Damage = cmp.Or(s.report.Damage, s.knownDamage)
+	s.report.DamagedIDs, s.report.Damage = listDamagedIDs(new(c.getCatalog()), nil), cmp.Or(s.report.Damage, s.knownDamage)
 	return s.report, err
 }
 
@@ -220,9 +220,6 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 	if _, err := s.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
 		if damage == "" {
 			return s.manager.RepairSnapshot(now, manifest), nil
-		}
-		if listed, isListed := new(s.manager.GetCatalog()).FindSnapshot(snapshot.ID); isListed && !listed.IsDamaged {
-			s.manager.MarkDamageUnreported()
 		}
 		return s.manager.SetDamage(now, snapshot.ID, damage), nil
 	}); err != nil {

@@ -83,6 +83,7 @@ func (s *scrubber) recordDamagedPoints(ctx context.Context, gaps []repository.Ga
 		damage = ""
 	}
 	s.report.DamagedPoints, s.report.Damage = head.SelectUnrecorded(gaps), cmp.Or(s.report.Damage, damage)
+	s.report.AllDamagedPoints = gaps
 	if err != nil || slices.Equal(gaps, head.DamagedPoints) {
 		return err
 	}
@@ -90,9 +91,6 @@ func (s *scrubber) recordDamagedPoints(ctx context.Context, gaps []repository.Ga
 		s.config.Logger.Error("recovery points are damaged; see `stillpoint snapshot window`", "period_count", len(gaps), "error", damage)
 	}
 	_, err = s.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-		if len(s.report.DamagedPoints) > 0 {
-			s.manager.MarkDamageUnreported()
-		}
 		return s.manager.AddEvent(now, repository.Event{Kind: repository.EventPointDamage, Gaps: gaps, Reason: damage}), nil
 	})
 	return err

@@ -6,10 +6,8 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
-	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
@@ -53,10 +51,7 @@ func (c *coordinator) handleScrub(ctx context.Context, request ScrubRequest) (Sc
 	if c.ctx.Err() != nil {
 		return ScrubReport{}, cluster.ErrNotCoordinator
 	}
-	if pass.err != nil {
-		return pass.report, pass.err
-	}
-	return c.addUnreportedDamage(ctx, pass.report)
+	return pass.report, pass.err
 }
 
 // startRequestedScrub returns the pass of requestID, which it starts unless that is known.
@@ -82,23 +77,6 @@ func (c *coordinator) startRequestedScrub(requestID string) (*requestedScrub, er
 		pass.report, pass.err, pass.endTime = report, err, time.Now()
 	}()
 	return pass, nil
-}
-
-// addUnreportedDamage lists all known damage in report if some was recorded since the last one. Otherwise a caller would
-// never learn of what the cluster has found by itself.
-func (c *coordinator) addUnreportedDamage(ctx context.Context, report ScrubReport) (ScrubReport, error) {
-	_, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-		stored := c.manager.GetCatalog()
-		if !stored.HasUnreportedDamage {
-			return nil, nil
-		}
-		if len(report.FailedIDs)+len(report.DamagedPoints) == 0 {
-			head, _ := repository.DecodeStatement(stored.Head.Encoded) // It was decoded when it was staged.
-			report.FailedIDs, report.DamagedPoints = append([]string{}, listDamagedIDs(&stored, nil)...), head.DamagedPoints
-		}
-		return c.manager.MarkDamageReported(now), nil
-	})
-	return report, err
 }
 
 // Scrub requests a pass and waits for its report, across changes of coordinator.

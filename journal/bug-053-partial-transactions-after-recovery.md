@@ -7,7 +7,7 @@ snapshots are COMPLETE with it.
 
 **Cause.** Each shard logs only its own operations, so the lost part exists nowhere. Evidence has ids, attempts and sequences.
 
-**Status.** The options below were worked out on paper. None was built or modelled.
+**Status.** The redo below was prototyped in the deterministic test cluster only. The other options were not built.
 
 ## What no fix can keep
 
@@ -40,4 +40,17 @@ shard without an acknowledged write. Only the client's replay can restore all th
 
 It needs a new operation and a new kind of evidence at cluster version 3, and makes every cross-shard transaction log more.
 
-**Test.** `TestSnapshotAfterARecoveryHasNoPartialTransaction` shows the bug, and is skipped as an expected failure.
+## Prototype
+
+Step 3 and the redo of step 4 ran after the 300 random recoveries of `TestReplayAppliesEveryUnreportedTransactionOnce`. They covered only
+increments, and took the operations from the test instead of the evidence.
+
+| Clients | Partial before | Partial after | With a part applied twice |
+|---|---|---|---|
+| Send nothing until the redo has ended | 1,331 | 0 | 0 |
+| Resend unanswered transactions | 1,331 | 6 | 7 |
+
+So the report and the evidence identify the missing parts, and step 2 is necessary. Steps 1 and 2, the storing of forgotten ids and the order
+of `SET`s are not built. Without them the redo gives new wrong answers, so none of it is in the product.
+
+**Test.** `TestKnownIssueSnapshotAfterARecoveryHasPartialTransactions`.

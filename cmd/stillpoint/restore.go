@@ -35,7 +35,7 @@ func newRestoreCommand() *cobra.Command {
 
 The nodes read the repository, verify the snapshot and stage it beside the live data. Only then
 are clients refused (LOADING), the replaced contents snapshotted, and all shards switched at once.
-After any failure, or Ctrl-C, the cluster keeps its previous contents.`,
+After any failure or Ctrl-C before the switch, the cluster keeps its previous contents.`,
 		Example: `  stillpoint restore latest --repository /mnt/backups --admin 127.0.0.1:7002
   stillpoint restore latest --repository s3://backups/payments --admin 127.0.0.1:7002 --replace --dry-run
   stillpoint restore @2027-03-01T14:36:55Z --admin 127.0.0.1:7002 --replace`,

@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/rollback"
 )
 
 // checkedMember implements rollback.Cluster.
@@ -26,17 +28,24 @@ func (m checkedMember) ReportAwaited(_ context.Context, nodes []base.NodeID) {
 	m.SetAwaitedNodes(nodes)
 }
 
-// UsesRecords is false for a relocating node, because the record may be that of its original.
 func (m checkedMember) UsesRecords() bool {
-	return m.GetTopology().ClusterVersion >= base.ClusterVersion3 && !m.addresses.isRelocating()
+	return m.GetTopology().ClusterVersion >= base.ClusterVersion3
 }
 
-func (m checkedMember) getRecordName() string { return "nodes/" + m.identity.Token }
+func (m checkedMember) getRecordName() string {
+	if copyTime := GetRelocation(m.GetTopology()).CopyTime; !copyTime.IsZero() {
+		return fmt.Sprintf("nodes-%d/%s", copyTime.UnixNano(), m.identity.Token)
+	}
+	return "nodes/" + m.identity.Token
+}
 
 func (m checkedMember) ReadRecord(ctx context.Context) (string, error) {
 	return m.witness.readValue(ctx, m.GetTopology(), m.getRecordName())
 }
 
 func (m checkedMember) WriteRecord(ctx context.Context, value string) (isPruned bool, err error) {
+	if m.addresses.isRelocating() {
+		return false, rollback.ErrRecordDeferred // The record may be that of this node's original.
+	}
 	return m.witness.writeValue(ctx, m.GetTopology(), m.getRecordName(), value)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -20,10 +21,11 @@ import (
 const (
 	// fenceName is the witness value of the newest fence.
 	fenceName = "fence"
-	// A check for a re-formed system group takes up to voterPingTimeout plus fenceReadTimeout, and holds for reformCheckInterval.
-	voterPingTimeout    = 500 * time.Millisecond
-	fenceReadTimeout    = time.Second
-	reformCheckInterval = time.Second
+	// The result of checkNotReformed holds for reformCheckInterval.
+	voterPingTimeout       = 500 * time.Millisecond
+	fenceReadTimeout       = time.Second
+	reformCheckInterval    = time.Second
+	fenceAlignmentInterval = 10 * time.Second
 	// fenceDuration also covers the leases of a replaced coordinator, and clock rates that differ by 5%.
 	fenceDuration = leaseDuration + leaseDuration/20 + fenceReadTimeout + reformCheckInterval
 )
@@ -33,6 +35,8 @@ type fence struct {
 	version uint64
 	// failureTimeMillis is the highest of the nodes that were down in that topology version.
 	failureTimeMillis int64
+	// author is the coordinator that published the fence.
+	author base.NodeID
 }
 
 func newFence(current *topology.Topology) fence {
@@ -53,10 +57,14 @@ func (f fence) excludesNode(current *topology.Topology, id base.NodeID) bool {
 		node.IsDown && node.FailureTimeMillis != 0 && node.FailureTimeMillis <= f.failureTimeMillis
 }
 
+func getFenceName(current *topology.Topology) string {
+	return path.Join(GetRelocation(current).ID, fenceName)
+}
+
 func (m *Member) readFence(ctx context.Context, current *topology.Topology) (published fence, err error) {
-	value, err := m.witness.readValue(ctx, current, fenceName)
+	value, err := m.witness.readValue(ctx, current, getFenceName(current))
 	if value != "" {
-		_, err = fmt.Sscanf(value, "%d-%d", &published.version, &published.failureTimeMillis)
+		_, err = fmt.Sscanf(value, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
 	}
 	return published, err
 }
@@ -64,7 +72,8 @@ func (m *Member) readFence(ctx context.Context, current *topology.Topology) (pub
 // publishFence writes the fence of the current topology to the repository of target.
 func (c *Coordinator) publishFence(ctx context.Context, target *topology.Topology) (fence, error) {
 	published := newFence(c.GetTopology())
-	_, err := c.member.witness.writeValue(ctx, target, fenceName, fmt.Sprintf("%020d-%d", published.version, published.failureTimeMillis))
+	published.author = c.member.GetID()
+	_, err := c.member.witness.writeValue(ctx, target, getFenceName(target), fmt.Sprintf("%020d-%d-%d", published.version, published.failureTimeMillis, published.author))
 	return published, err
 }
 
@@ -106,13 +115,20 @@ type reformCheck struct {
 	err       error
 }
 
-// reachesAllVoters proves that the system group was not re-formed, because its survivor would refuse this node.
-func (c *Coordinator) reachesAllVoters() bool {
+// isClusterWhole proves that the system group was not re-formed. Its survivor would refuse this node, and
+// stays listed as down after another node has taken its vote.
+func (c *Coordinator) isClusterWhole() bool {
+	current := c.GetTopology()
+	system := current.GetShard(topology.SystemShard)
+	return !slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool { return node.IsDown }) &&
+		c.reachesNodes(listNodes(slices.Concat(system.Replicas, system.Departing))...)
+}
+
+func (c *Coordinator) reachesNodes(nodes ...base.NodeID) bool {
 	ctx, cancel := context.WithTimeout(c.ctx, voterPingTimeout)
 	defer cancel()
 	var pings errgroup.Group
-	system := c.GetTopology().GetShard(topology.SystemShard)
-	for _, node := range listNodes(slices.Concat(system.Replicas, system.Departing)) {
+	for _, node := range nodes {
 		pings.Go(func() error {
 			_, err := pingMethod.Call(ctx, c.member.transport, node, struct{}{})
 			return err
@@ -132,14 +148,14 @@ func (c *Coordinator) checkNotReformed() error {
 		return check.err
 	}
 	defer func() { check.checkTime = time.Now() }()
-	if c.reachesAllVoters() {
+	if c.isClusterWhole() {
 		check.err = nil
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, fenceReadTimeout)
 	defer cancel()
 	if published, err := c.member.readFence(ctx, c.GetTopology()); err == nil {
-		if check.err = nil; published.version > c.GetTopology().Version+recoveryGap/2 {
+		if check.err = nil; published.version > c.GetTopology().Version+recoveryGap/2 && !c.reachesNodes(published.author) {
 			check.err = errFenced
 		}
 	}
@@ -155,7 +171,8 @@ func (c *Coordinator) maintainFence() {
 		// The first statement has the same effect, and init reports an unusable repository.
 		_ = c.member.witness.accessKey(c.ctx, c.GetTopology(), fenceName, markNewCluster)
 	}
-	for previous, isAligned := c.GetTopology(), false; syncutil.Sleep(c.ctx, retryInterval) == nil; {
+	var alignmentTime time.Time
+	for previous := c.GetTopology(); syncutil.Sleep(c.ctx, retryInterval) == nil; {
 		current := c.GetTopology()
 		if !usesLeases(current) {
 			continue
@@ -166,17 +183,19 @@ func (c *Coordinator) maintainFence() {
 		} else if _, err := c.publishFence(c.ctx, previous); err == nil {
 			previous = current
 		}
-		isAligned = isAligned || c.alignFence() == nil
+		if time.Since(alignmentTime) >= fenceAlignmentInterval && c.alignFence() == nil {
+			alignmentTime = time.Now()
+		}
 	}
 }
 
-// alignFence publishes a re-forming of the system group, and leaves the fence of a history that the whole
-// cluster has abandoned by starting from older copies of its disks.
+// alignFence publishes a re-forming of the system group, and leaves the fence of a copy, or of a history that
+// the whole cluster has abandoned by starting from older copies of its disks.
 func (c *Coordinator) alignFence() error {
 	published, err := c.member.readFence(c.ctx, c.GetTopology())
 	switch current := c.GetTopology(); {
 	case err != nil:
-	case published.version > current.Version && !c.reachesAllVoters():
+	case published.version > current.Version && !c.reachesNodes(published.author) && !c.isClusterWhole():
 		err = errFenced
 	case published.version > current.Version:
 		err = c.Update(Relocation{ID: rand.Text(), CopyTime: GetRelocation(current).CopyTime}.buildUpdate())

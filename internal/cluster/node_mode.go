@@ -104,8 +104,8 @@ func listStoringNodes(nodes []*topology.Node) []*topology.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool { return node.Mode == topology.ModeDrained })
 }
 
-// costsZoneIndependence reports whether a shard depends on one zone once its replica on source has moved,
-// whichever node receives it. Only a node that can store now counts as a receiver, as it does for the planner.
+// costsZoneIndependence reports whether moving the replicas of source can make a shard depend on one zone.
+// Any member may receive one later, but only a node that can store now prevents that.
 func costsZoneIndependence(current *topology.Topology, source base.NodeID) bool {
 	for _, shard := range current.Shards {
 		voters := shard.ListNodes()
@@ -113,11 +113,13 @@ func costsZoneIndependence(current *topology.Topology, source base.NodeID) bool 
 		if index < 0 || isZoneDependent(current, voters, len(voters)) {
 			continue
 		}
-		isReceiver := func(node *topology.Node) bool { return node.CanStore() && !shard.HasTarget(node.ID) }
-		if slices.ContainsFunc(current.Nodes, isReceiver) && !slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool {
+		isDependentWith := func(node *topology.Node) bool {
 			voters[index] = node.ID
-			return isReceiver(node) && !isZoneDependent(current, voters, len(voters))
-		}) {
+			return isZoneDependent(current, voters, len(voters))
+		}
+		receivers := slices.DeleteFunc(slices.Clone(current.Nodes), func(node *topology.Node) bool { return node.Mode.IsLeaving() || shard.HasTarget(node.ID) })
+		if slices.ContainsFunc(receivers, isDependentWith) &&
+			!slices.ContainsFunc(receivers, func(node *topology.Node) bool { return node.CanStore() && !isDependentWith(node) }) {
 			return true
 		}
 	}

@@ -30,11 +30,11 @@ type pendingRelocation struct {
 	IsCopy        bool   `json:"is_copy"`
 }
 
-// Relocation describes the last start of the whole cluster at new addresses.
+// Relocation tells a cluster from its copies, which have the same cluster id.
 type Relocation struct {
-	// ID is random, so a cluster and its copy have separate witness values in the repository.
+	// ID is random, so a cluster and its copy have separate fences in the repository.
 	ID string `json:"id"`
-	// CopyTime is that of the last such start from copied data directories.
+	// CopyTime is that of the last start of the whole cluster from copied data directories at new addresses.
 	CopyTime time.Time `json:"copy_time,omitzero"`
 }
 
@@ -43,7 +43,7 @@ func (r Relocation) buildUpdate() Update {
 	return Update{Puts: []Put{{Key: relocationKey, Value: document}}}
 }
 
-// GetRelocation returns the zero value for a cluster that has never moved as a whole.
+// GetRelocation returns the zero value for a cluster that knows of no copy.
 func GetRelocation(current *topology.Topology) (relocation Relocation) {
 	_ = json.Unmarshal(current.Documents[relocationKey], &relocation) // It fails only for an absent document.
 	return relocation
@@ -122,11 +122,10 @@ func (c *Coordinator) commitRelocation() error {
 		return nil
 	}
 	relocation := GetRelocation(c.GetTopology())
-	relocation.ID = rand.Text()
 	// The copy of a whole volume shows only if its original is running.
 	if original, _ := m.describeServer(c.ctx, pending.FormerAddress, describeRequest{}); pending.IsCopy ||
 		original.Endpoint.Token == m.identity.Token && original.Incarnation != m.incarnation {
-		relocation.CopyTime = fault.Now().UTC()
+		relocation = Relocation{ID: rand.Text(), CopyTime: fault.Now().UTC()}
 	}
 	update := relocation.buildUpdate()
 	err := c.commit(&systemCommand{Puts: update.Puts}, func(editor *topology.Editor) error {

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"path"
 	"sync"
 	"time"
 
@@ -33,7 +32,7 @@ func (w *witnessClient) accessKey(ctx context.Context, current *topology.Topolog
 		}
 		store, _ = w.stores.LoadOrStore(current.RepositoryURL, opened) // An unused client holds no connection.
 	}
-	return access(ctx, store.(*repository.Repository), repository.WitnessKey{ClusterID: current.ClusterID, Name: path.Join(GetRelocation(current).ID, name)})
+	return access(ctx, store.(*repository.Repository), repository.WitnessKey{ClusterID: current.ClusterID, Name: name})
 }
 
 func (w *witnessClient) readValue(ctx context.Context, current *topology.Topology, name string) (value string, err error) {

@@ -29,6 +29,7 @@ func TestCopyAtOtherAddressesStaysApartFromProduction(t *testing.T) {
 				copied.Must(os.CopyFS(node.DataDirectory, os.DirFS(production.Nodes()[index].DataDirectory)))
 				if copied.rolledBack = node; name == "volumes" {
 					copied.hideCopy()
+					copied.MustRun("node", "accept-disk", "--data-dir", node.DataDirectory) // Production has run on.
 				}
 			}
 			for _, node := range production.Nodes()[1:] {

@@ -60,3 +60,13 @@ func TestNodeWithoutAMajorityIsNotReady(t *testing.T) {
 		return response.StatusCode == http.StatusServiceUnavailable
 	})
 }
+
+func TestZoneCheckCountsAReceiverThatMayReturn(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 4, ServerArguments: assignThreeZones})
+	spare := formatID(c.Nodes()[3].ID())
+	c.MustRunAdmin("node", "drain", spare)
+	c.MustRunAdmin("node", "drain", spare, "--leaders-only")
+	_, err := c.RunAdmin(t.Context(), "node", "remove", formatID(c.Nodes()[1].ID()))
+	requireFailure(t, err, 1, "one zone would hold the majority")
+}

@@ -5,14 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
-	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -44,9 +39,11 @@ func TestRolledBackVolumeIsNotConfirmedByAPeerThatMissedItsRun(t *testing.T) {
 	r.expectWaitForHolder()
 }
 
+// The nodes also have new addresses, and the repository answers late.
 func TestPeersThatAreRolledBackTogetherDoNotServe(t *testing.T) {
 	t.Parallel()
 	r, backups := startWithOldKeys(t), t.TempDir()
+	location := getStatus(t, r.Cluster).Repository
 	r.KillNodes()
 	pair := r.Nodes()[:2]
 	for _, node := range pair {
@@ -57,7 +54,14 @@ func TestPeersThatAreRolledBackTogetherDoNotServe(t *testing.T) {
 	for _, node := range pair {
 		r.restoreVolume(node, filepath.Join(backups, fmt.Sprint(node.Index)))
 	}
-	r.Must(r.StartNodes())
+	for _, node := range r.Nodes() {
+		moveNode(node, clustertest.ReservePorts(t, 3))
+	}
+	setSeeds(r.Nodes(), r.Nodes()...)
+	r.Must(errors.Join(os.Rename(location, location+".volume"), r.StartNodes()))
+	waitForLog(t, pair[0], "so the node waits")
+	time.Sleep(2 * time.Second)
+	r.Must(os.Rename(location+".volume", location))
 	for _, node := range pair {
 		waitForLog(t, node, "were rolled back together")
 	}
@@ -88,49 +92,4 @@ func TestBareMajorityRestartsAfterStopsInAnyOrder(t *testing.T) {
 	r.Must(errors.Join(r.rolledBack.Terminate(), r.holder.Terminate()))
 	r.startOutdatedMajority()
 	r.expectKeys("new")
-}
-
-// With three nodes, the cut-off side also has the majority of the system group.
-func TestCutOffMajorityStopsBeforeItsShardIsReplaced(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		nodeCount int
-		command   string
-	}{{5, "restore latest --replace"}, {5, "shard recover"}, {3, "shard recover"}} {
-		t.Run(fmt.Sprint(test), func(t *testing.T) {
-			t.Parallel()
-			c := clustertest.Start(t, devcluster.Options{NodeCount: test.nodeCount}, "faults")
-			c.MustCreateSnapshot()
-			shards := c.MustListShards()
-			key, isolated := findKeyOfShard(shards[0].ID, len(shards)), shards[0].Replicas[:2]
-			var connected *devcluster.Node
-			for _, node := range c.Nodes() {
-				var plan fault.Plan
-				for _, peer := range c.Nodes() {
-					if slices.Contains(isolated, node.ID()) != slices.Contains(isolated, peer.ID()) {
-						plan.Links = append(plan.Links, fault.Link{Peer: peer.ID(), DropPercent: 100})
-					}
-				}
-				if c.SetFaultPlan(node, plan); !slices.Contains(isolated, node.ID()) {
-					connected = node
-				}
-			}
-			runOnIsolatedNodes := func(command ...any) (err error) {
-				for _, id := range isolated {
-					client := redis.NewClient(&redis.Options{Addr: c.FindNode(id).ClientAddress, MaxRetries: -1})
-					if err = errors.Join(client.Do(t.Context(), command...).Err(), client.Close()); err == nil {
-						break
-					}
-				}
-				return err
-			}
-			// The repository alone renews their leases.
-			time.Sleep(11 * time.Second)
-			clustertest.WaitUntil(t, func() error { return runOnIsolatedNodes("SET", key, "old") })
-			c.MustRun(append(strings.Fields(test.command), "--yes", "--admin", connected.AdminAddress)...)
-			if runOnIsolatedNodes("GET", key) == nil || runOnIsolatedNodes("SET", key, "lost") == nil {
-				t.Error("the cut-off majority still serves the replaced shard")
-			}
-		})
-	}
 }

@@ -20,5 +20,5 @@ func (t *Topology) WithReturnedNodes(ids []base.NodeID) *Topology {
 // CanRouteTo reports whether clients may be sent to the member id.
 func (t *Topology) CanRouteTo(id base.NodeID) bool {
 	node := t.GetNode(id)
-	return node != nil && (!node.IsDown || slices.Contains(t.returnedNodes, id))
+	return node != nil && (!node.IsDown || node.ClientAddress != "" && slices.Contains(t.returnedNodes, id))
 }

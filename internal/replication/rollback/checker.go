@@ -52,6 +52,8 @@ type checkResponse struct {
 	NearestCommitted   []EntryID
 	// IsRestored is set, from cluster version 3 on, if the callee has started from a copy or behind its record.
 	IsRestored bool `json:",omitempty"`
+	// IsReadingRecord is set while the callee cannot tell that yet.
+	IsReadingRecord bool `json:",omitempty"`
 }
 
 // Cluster is what a Checker needs from the node's membership.
@@ -92,6 +94,9 @@ type Checker struct {
 	// startNumber is that of this process, once it is durable.
 	startNumber      uint64
 	hasRecordedStart bool
+	openTime         time.Time
+	// isFinished is set after the check. isVouchedFor is set too if no peer was restored.
+	isFinished, isVouchedFor atomic.Bool
 }
 
 // Listen starts to answer other nodes.
@@ -108,6 +113,7 @@ func (c *Checker) SetLog(ctx context.Context, log Log) {
 	if log.GetContacts().IsRecorded {
 		_ = c.readRecord(ctx, log) // CheckDisk repeats it if the start depends on it.
 	}
+	c.openTime = time.Now()
 	c.log.Store(&log)
 }
 
@@ -124,7 +130,8 @@ func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request check
 	history := log.GetHistory()
 	response.IsRolledBack, response.FirstTermAfterLoss = history.Check(request.SeenSequence) != nil, history.FindFirstTermAfterLoss(request.SeenSequence)
 	response.SeenSequence, response.NearestCommitted = log.GetSeenSequence(from), log.FindNearestCommitted(request.LastCommitted)
-	response.IsRestored = c.Cluster.UsesRecords() && (c.IsCopy || c.getRecordState() == recordAhead)
+	response.IsRestored = c.Cluster.UsesRecords() && (c.IsCopy || c.getRecordState() == recordAhead) && !c.isVouchedFor.Load()
+	response.IsReadingRecord = c.isReadingRecord()
 	if current.GetShard(topology.SystemShard).FindReplica(c.Cluster.GetID()) != 0 {
 		// The record only adds to the log's evidence, so a damaged replica does not silence the witness.
 		response.RecordedSequence, _ = c.Cluster.ReadRecordedSequence(from)
@@ -136,15 +143,17 @@ func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request check
 // It returns ErrOutdatedDisk if one has seen log writes that the disk lacks, and ErrDiverged if one
 // has committed other entries.
 func (c *Checker) CheckDisk(ctx context.Context) error {
-	testimonies, isRestored := map[base.NodeID]testimony{}, map[base.NodeID]bool{}
+	testimonies, origins := map[base.NodeID]testimony{}, map[base.NodeID]diskOrigin{}
 	warning := rate.Sometimes{Interval: warningInterval}
 	for timeout := firstRoundTimeout; ; timeout = laterRoundTimeout {
-		if err := c.askWitnesses(ctx, timeout, testimonies, isRestored); err != nil {
+		if err := c.askWitnesses(ctx, timeout, testimonies, origins); err != nil {
 			return err
 		}
-		awaited, reason := c.weighEvidence(ctx, testimonies, isRestored)
+		awaited, reason := c.weighEvidence(ctx, testimonies, origins)
 		isAccepted := os.Remove(c.Directory.GetPath(acceptanceName)) == nil
 		if len(awaited) == 0 || isAccepted {
+			c.isVouchedFor.Store(len(awaited) == 0 && len(listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).listPeersWith(originRestored, origins)) == 0)
+			c.isFinished.Store(true)
 			return c.finishCheck(awaited, testimonies)
 		}
 		warning.Do(func() { c.logWait(awaited, reason) })
@@ -157,12 +166,15 @@ func (c *Checker) CheckDisk(ctx context.Context) error {
 
 // weighEvidence returns the nodes for which the disk still waits, and why. If it returns none although a
 // peer has not answered, the repository has a record of this start.
-func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID]testimony, isRestored map[base.NodeID]bool) (awaited []base.NodeID, reason string) {
+func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID]testimony, origins map[base.NodeID]diskOrigin) (awaited []base.NodeID, reason string) {
 	log, witnesses := *c.log.Load(), listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID())
 	contacts, silentPeers := log.GetContacts(), witnesses.listAwaited(false, Contacts{IsRecorded: true}, testimonies)
 	needsRecord := contacts.IsRecorded && len(silentPeers) > 0 && len(silentPeers) < len(witnesses.Peers) && !c.IsCopy
 	var recordErr error
-	if needsRecord {
+	// Peers that start together may have been rolled back together, which only their records show.
+	unknownPeers := witnesses.listPeersWith(originUnknown, origins)
+	suspectPeers := append(witnesses.listPeersWith(originRestored, origins), unknownPeers...)
+	if needsRecord || len(suspectPeers) > 0 && c.isReadingRecord() {
 		recordErr = c.readRecord(ctx, log)
 	}
 	if c.getRecordState() == recordFinal {
@@ -170,8 +182,10 @@ func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID
 	}
 	isBehind := c.getRecordState() == recordAhead
 	switch awaited = witnesses.listAwaited(c.IsCopy || isBehind, contacts, testimonies); {
+	case len(awaited) == 0 && (len(suspectPeers) > 0 && c.isReadingRecord() || len(unknownPeers) > 0 && isBehind):
+		return suspectPeers, "the repository has not answered yet"
 	case isBehind && len(awaited) == 0:
-		return witnesses.listRestoredPeers(testimonies, isRestored), "the disks of this node and of its peers were rolled back together"
+		return witnesses.listRestoredPeers(testimonies, origins), "the disks of this node and of its peers were rolled back together"
 	case c.IsCopy:
 		return awaited, "the data directory is a copy, or the owner or mode of its files was changed"
 	case isBehind:
@@ -180,6 +194,9 @@ func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID
 		return awaited, "no node that saw this one stop has answered"
 	case recordErr == nil:
 		_, recordErr = c.writeRecord(ctx, false)
+	}
+	if errors.Is(recordErr, ErrRecordDeferred) {
+		return nil, ""
 	}
 	if recordErr != nil {
 		return silentPeers, "a peer is silent and the repository is unavailable (" + recordErr.Error() + ")"
@@ -234,7 +251,7 @@ func listWitnesses(current *topology.Topology, self base.NodeID) (witnesses Witn
 
 // askWitnesses adds to testimonies. It merges the witnesses' topologies, so that a node that missed a
 // restore does not serve the replaced generation.
-func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testimonies map[base.NodeID]testimony, isRestored map[base.NodeID]bool) error {
+func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testimonies map[base.NodeID]testimony, origins map[base.NodeID]diskOrigin) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	log, cached := *c.log.Load(), c.Cluster.GetTopology()
@@ -262,7 +279,14 @@ func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testi
 			mutex.Lock()
 			defer mutex.Unlock()
 			testimonies[witness], callErrs = max(testimonies[witness], result), errors.Join(callErrs, callErr)
-			isRestored[witness] = isRestored[witness] || response.IsRestored || result == testimonyNoObjection
+			switch {
+			case response.IsRestored || result == testimonyNoObjection:
+				origins[witness] = originRestored
+			case response.IsReadingRecord:
+				origins[witness] = originUnknown
+			case result == testimonyConfirmed:
+				origins[witness] = originIntact
+			}
 			// A divergence takes precedence, because it forbids the quarantine that other errors cause.
 			if err := c.checkResponse(response); checkErr == nil || errors.Is(err, ErrDiverged) {
 				checkErr = err

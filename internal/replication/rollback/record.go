@@ -26,9 +26,16 @@ const (
 	unprunedRecordInterval = time.Minute
 	// optionalRecordTimeout bounds the delay of a start or stop that does not depend on the repository.
 	optionalRecordTimeout = time.Second
+	// jointStartTimeout bounds the wait for the repository of peers that start together and all answer.
+	jointStartTimeout = 15 * time.Second
+	// recordCheckInterval is how soon a node replaces a record that a copy of it has written.
+	recordCheckInterval = time.Minute
 	// recordFormat sorts by age.
 	recordFormat = "%020d-%020d-%t"
 )
+
+// ErrRecordDeferred means that the node may not write its record yet, and answers no client until it may.
+var ErrRecordDeferred = errors.New("the record is deferred")
 
 type record struct {
 	startNumber, sequence uint64
@@ -59,15 +66,25 @@ func (r record) compareWithDisk(startNumber uint64, history History) recordState
 
 func (c *Checker) getRecordState() recordState { return recordState(c.recordState.Load()) }
 
+func (c *Checker) isReadingRecord() bool {
+	return c.getRecordState() == recordUnread && c.Cluster.UsesRecords() && !c.isFinished.Load() &&
+		(*c.log.Load()).GetContacts().IsRecorded && time.Since(c.openTime) < jointStartTimeout
+}
+
+func (c *Checker) loadLastRecord(ctx context.Context) error {
+	value, err := c.Cluster.ReadRecord(ctx)
+	if value != "" {
+		_, err = fmt.Sscanf(value, "%d-%d-%t", &c.lastRecord.startNumber, &c.lastRecord.sequence, &c.lastRecord.isStopped)
+	}
+	return err
+}
+
 // readRecord sets recordState, and does nothing once it has succeeded.
 func (c *Checker) readRecord(ctx context.Context, log Log) error {
 	if c.getRecordState() != recordUnread || !c.Cluster.UsesRecords() {
 		return nil
 	}
-	value, err := c.Cluster.ReadRecord(ctx)
-	if err == nil && value != "" {
-		_, err = fmt.Sscanf(value, "%d-%d-%t", &c.lastRecord.startNumber, &c.lastRecord.sequence, &c.lastRecord.isStopped)
-	}
+	err := c.loadLastRecord(ctx)
 	startNumber, readErr := c.readStartNumber()
 	if err = errors.Join(err, readErr); err == nil {
 		c.recordState.Store(uint32(c.lastRecord.compareWithDisk(max(startNumber, c.startNumber), log.GetHistory())))
@@ -112,15 +129,29 @@ func (c *Checker) listAbsentPeers() []base.NodeID {
 	return slices.DeleteFunc(listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).Peers, func(node base.NodeID) bool { return slices.Contains(contacts.Nodes, node) })
 }
 
+func (c *Checker) isRecordForeign(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
+	defer cancel()
+	return c.loadLastRecord(ctx) == nil && c.lastRecord.startNumber > c.startNumber
+}
+
 // RecordProgress keeps the record of a confirmed disk current. ctx must end only after the log has closed.
 func (c *Checker) RecordProgress(ctx context.Context) {
 	var recordedAbsences []base.NodeID
-	var dueTime time.Time
+	dueTime, checkTime := time.Time{}, time.Now()
 	for hasRecord := c.hasRecordedStart; syncutil.Sleep(ctx, contactCheckInterval) == nil; {
 		absences := c.listAbsentPeers()
+		if time.Since(checkTime) > recordCheckInterval && c.startNumber != 0 {
+			if checkTime = time.Now(); c.isRecordForeign(ctx) {
+				c.startNumber, hasRecord = 0, false
+			}
+		}
 		hasNewAbsence := slices.ContainsFunc(absences, func(node base.NodeID) bool { return !slices.Contains(recordedAbsences, node) })
 		if recordedAbsences = absences; hasNewAbsence || (len(absences) > 0 || !hasRecord) && time.Now().After(dueTime) {
 			isPruned, err := c.writeRecord(ctx, false)
+			if errors.Is(err, ErrRecordDeferred) {
+				continue
+			}
 			hasRecord, dueTime = err == nil && c.startNumber != 0, time.Now().Add(recordInterval)
 			if err == nil && !isPruned && !hasNewAbsence {
 				dueTime = time.Now().Add(unprunedRecordInterval)

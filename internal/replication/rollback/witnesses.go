@@ -49,10 +49,25 @@ func (w Witnesses) listAwaited(isCopy bool, contacts Contacts, testimonies map[b
 	return listBelow(w.Peers, testimonyNoObjection)
 }
 
+// diskOrigin is what a witness has last said about its own disk.
+type diskOrigin uint8
+
+const (
+	originIntact diskOrigin = iota
+	originUnknown
+	originRestored
+)
+
+func (w Witnesses) listPeersWith(origin diskOrigin, origins map[base.NodeID]diskOrigin) []base.NodeID {
+	return slices.DeleteFunc(slices.Clone(w.Peers), func(node base.NodeID) bool { return origins[node] != origin })
+}
+
 // listRestoredPeers returns the peers with which a disk that is behind its record may have lost a write.
 // It returns none if no intact witness has answered: the whole cluster then starts from copies of its disks.
-func (w Witnesses) listRestoredPeers(testimonies map[base.NodeID]testimony, isRestored map[base.NodeID]bool) []base.NodeID {
-	isIntact := func(node base.NodeID) bool { return testimonies[node] != testimonyNone && !isRestored[node] }
+func (w Witnesses) listRestoredPeers(testimonies map[base.NodeID]testimony, origins map[base.NodeID]diskOrigin) []base.NodeID {
+	isIntact := func(node base.NodeID) bool {
+		return testimonies[node] != testimonyNone && origins[node] == originIntact
+	}
 	if !slices.ContainsFunc(slices.Concat(w.Peers, w.Voters), isIntact) {
 		return nil
 	}

@@ -47,7 +47,7 @@ func (r *router) getTopology() (*topology.Topology, error) {
 // findLeader returns the leader of shard, which can be this node before it serves, or 0. A local
 // replica learns of a failover first, so the topology is used only for the other shards.
 func (r *router) findLeader(current *topology.Topology, shard base.ShardID) base.NodeID {
-	if leader := r.leadership.GetLeader(current.GetGroupID(shard)); current.GetNode(leader) != nil {
+	if leader := r.leadership.GetLeader(current.GetGroupID(shard)); current.GetNode(leader) != nil && current.GetNode(leader).ClientAddress != "" {
 		return leader
 	}
 	leader := current.GetLeader(shard)

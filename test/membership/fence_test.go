@@ -1,0 +1,162 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+// partitionedCluster has two replicas of the shard of key cut off from all other nodes.
+type partitionedCluster struct {
+	*clustertest.Cluster
+	t                   *testing.T
+	key                 string
+	isolated, connected []*devcluster.Node
+}
+
+func startPartitionedCluster(t *testing.T, nodeCount int) partitionedCluster {
+	c := partitionedCluster{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: nodeCount}, "faults"), t: t}
+	c.MustCreateSnapshot()
+	shards := c.MustListShards()
+	c.key = findKeyOfShard(shards[0].ID, len(shards))
+	c.isolateNodes(func(node *devcluster.Node) bool { return slices.Contains(shards[0].Replicas[:2], node.ID()) })
+	return c
+}
+
+func (c *partitionedCluster) isolateNodes(isIsolated func(*devcluster.Node) bool) {
+	for _, node := range c.Nodes() {
+		var plan fault.Plan
+		for _, peer := range c.Nodes() {
+			if isIsolated(node) != isIsolated(peer) {
+				plan.Links = append(plan.Links, fault.Link{Peer: peer.ID(), DropPercent: 100})
+			}
+		}
+		if c.SetFaultPlan(node, plan); isIsolated(node) {
+			c.isolated = append(c.isolated, node)
+		} else {
+			c.connected = append(c.connected, node)
+		}
+	}
+}
+
+func (c partitionedCluster) runOnIsolatedNodes(command ...any) (err error) {
+	for _, node := range c.isolated {
+		client := redis.NewClient(&redis.Options{Addr: node.ClientAddress, MaxRetries: -1})
+		if err = errors.Join(client.Do(c.t.Context(), command...).Err(), client.Close()); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// With three nodes, the cut-off side also has the majority of the system group.
+func TestCutOffMajorityStopsBeforeItsShardIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		nodeCount int
+		command   string
+	}{{5, "restore latest --replace"}, {5, "shard recover"}, {3, "shard recover"}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			c := startPartitionedCluster(t, test.nodeCount)
+			// The repository alone renews their leases.
+			time.Sleep(11 * time.Second)
+			clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", c.key, "old") })
+			c.MustRun(append(strings.Fields(test.command), "--yes", "--admin", c.connected[0].AdminAddress)...)
+			if c.runOnIsolatedNodes("GET", c.key) == nil || c.runOnIsolatedNodes("SET", c.key, "lost") == nil {
+				t.Error("the cut-off majority still serves the replaced shard")
+			}
+		})
+	}
+}
+
+// The test writes the records and the fence of a copy at the same addresses, which has run `shard recover` on node 1.
+func TestWitnessValuesOfACopyStopNoRollingRestart(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	status := getStatus(t, r.Cluster)
+	directory := filepath.Join(status.Repository, "witness", status.ClusterID)
+	var paths []string
+	testkit.WaitUntil(t, "each node to have a record", func() bool {
+		paths, _ = filepath.Glob(filepath.Join(directory, "nodes", "*"))
+		return len(paths) == 3
+	})
+	for _, path := range paths {
+		r.Must(os.WriteFile(filepath.Join(path, fmt.Sprintf("%020d-%020d-true", time.Now().UnixMilli(), 0)), nil, 0o600))
+	}
+	r.Must(writeRecoveryFence(status, r.holder))
+	for _, node := range r.Nodes()[1:] {
+		r.Must(node.Restart())
+		waitUntilReady(t, node)
+		waitUntilChecked(t, r.Cluster)
+	}
+	r.lagging.Kill()
+	time.Sleep(11 * time.Second) // Every earlier lease has ended.
+	r.expectKeys("old")
+}
+
+func TestCutOffSideIsFencedAfterItHasReplacedTheSurvivingVoter(t *testing.T) {
+	t.Parallel()
+	c := partitionedCluster{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 4, ServerArguments: rebuildAfter("1s")}), t: t}
+	c.MustCreateSnapshot()
+	status := getStatus(t, c.Cluster)
+	survivor := c.FindNode(status.SystemVoters[2])
+	survivor.Kill()
+	c.isolated = slices.DeleteFunc(c.Nodes(), func(node *devcluster.Node) bool { return node == survivor })
+	waitForStatus(t, c.Cluster, func(status cluster.Status) bool {
+		return isSettled(status) && !slices.Contains(status.SystemVoters, survivor.ID())
+	})
+	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", "key", "old") })
+	c.Must(writeRecoveryFence(status, survivor))
+	testkit.WaitUntil(t, "the leases to end", func() bool {
+		return strings.Contains(fmt.Sprint(c.runOnIsolatedNodes("GET", "key")), "neither the coordinator nor the repository")
+	})
+}
+
+// writeRecoveryFence writes what author publishes after it has re-formed the system group.
+func writeRecoveryFence(status cluster.Status, author *devcluster.Node) error {
+	directory := filepath.Join(status.Repository, "witness", status.ClusterID, "fence")
+	return errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-0-%d", time.Now().UnixMilli(), author.ID())), nil, 0o600))
+}
+
+func TestMovedClusterKeepsItsFenceAndRedirectsOnlyToAddresses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	status := getStatus(t, c)
+	c.MustCreateSnapshot()
+	c.KillNodes()
+	for _, node := range c.Nodes() {
+		moveNode(node, clustertest.ReservePorts(t, 3))
+	}
+	setSeeds(c.Nodes(), c.Nodes()...)
+	c.Must(c.StartNodes())
+	for _, node := range c.Nodes() {
+		c.Must(node.WaitUntilListening(clustertest.NewContext(t)))
+	}
+	for index, start := 0, time.Now(); time.Since(start) < 6*time.Second; index++ {
+		if err := setOnNode(t, c.Nodes()[index%5], fmt.Sprint("key:", index)); strings.HasSuffix(fmt.Sprint(err), " :") {
+			t.Errorf("reply = %v, expected an address", err)
+			break
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	waitForStatus(t, c, isSettled)
+	c.MustRunAdmin("snapshot", "settings", "--repository", filepath.Join(c.Directory, "next-repository"))
+	testkit.WaitUntil(t, "a fence where nodes that missed the move read it", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "fence", "*"))
+		return len(paths) > 0
+	})
+}

@@ -1,0 +1,96 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+var repositoryOutage = fault.Point{Name: "repository.access", Action: fault.ActionFail}
+
+func TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{}, "faults")
+	c.MustCreateSnapshot()
+	cutOff, survivor := partitionedCluster{Cluster: c, t: t, isolated: c.Nodes()[:2]}, c.Nodes()[2]
+	for _, node := range cutOff.isolated {
+		c.SetFaultPoints(node, repositoryOutage)
+	}
+	// At a new address that only it knows, the survivor exchanges nothing with the others.
+	survivor.Kill()
+	moveNode(survivor, clustertest.ReservePorts(t, 3))
+	setFlag(survivor, "--join", survivor.PeerAddress)
+	c.MustRun("node", "accept-disk", "--data-dir", survivor.DataDirectory)
+	c.Must(survivor.Start())
+	waitForLog(t, survivor, "an operator has accepted the disk")
+	c.MustRun("shard", "recover", "--yes", "--admin", survivor.AdminAddress)
+	var violation error
+	if cutOff.runOnIsolatedNodes("SET", "key", "lost") == nil {
+		violation = errors.New("the replaced majority acknowledged a write")
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueVolumeRollbackThatNoWitnessSaw(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{}, "faults")
+	r, backup := rollback{c, t, c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]}, filepath.Join(t.TempDir(), "backup")
+	r.writeKeys("old")
+	c.MustCreateSnapshot()
+	waitUntilChecked(t, c)
+	c.SetFaultPoints(r.rolledBack, repositoryOutage)
+	r.rolledBack.Pause()
+	r.lagging.Kill()
+	c.Must(exec.Command("cp", "-a", r.rolledBack.DataDirectory, backup).Run())
+	r.rolledBack.Resume()
+	r.writeKeys("new")
+	c.KillNodes()
+	r.restoreVolume(r.rolledBack, backup)
+	r.startOutdatedMajority()
+	var violation error
+	client := c.NewClient()
+	clustertest.WaitUntil(t, func() error {
+		value, err := client.Get(t.Context(), "key:0").Result()
+		if value == "old" {
+			violation = errors.New("key:0 has the value from before an acknowledged write")
+		}
+		return err
+	})
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	r.lagging.Kill()
+	time.Sleep(3 * time.Second)
+	r.writeKeys("new")
+	r.KillNodes()
+	r.startOutdatedMajority()
+	waitForLog(t, r.rolledBack, "no node that saw this one stop has answered")
+	time.Sleep(3 * time.Second)
+	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err())
+}
+
+func TestKnownIssueVolumeCloneTakesTheSeriesOfAStoppedOriginal(t *testing.T) {
+	t.Parallel()
+	production, copied := clustertest.Start(t, devcluster.Options{NodeCount: 1}), rollback{Cluster: createStoppedServers(t, 1), t: t}
+	series, backup := getSeries(production.MustCreateSnapshot()), filepath.Join(t.TempDir(), "backup")
+	production.Must(production.Nodes()[0].SaveDisk(backup))
+	copied.restoreVolume(copied.Nodes()[0], backup)
+	copied.Must(copied.StartNodes())
+	waitForStatus(t, copied.Cluster, isSettled)
+	var violation error
+	if getSeries(copied.MustCreateSnapshot()) == series {
+		violation = fmt.Errorf("the clone continued series %s", series)
+	}
+	testkit.ExpectFailure(t, violation)
+}

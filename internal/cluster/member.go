@@ -155,6 +155,8 @@ func (m *Member) Start() {
 		m.routines.Go(func() { m.gossiper.followRing(uint64(ring)) })
 	}
 	m.routines.Go(m.reconciler.reconcileReplicas)
+	HandleFromMember(m.transport, majorityMethod, m.reconciler.handleMajorityCheck)
+	m.routines.Go(m.reconciler.freeQuarantineSpace)
 	m.routines.Go(m.gossiper.publishLeaders)
 	m.routines.Go(m.gossiper.watchReturnedLeaders)
 	m.routines.Go(m.runCoordinatorTerms)

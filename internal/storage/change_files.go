@@ -22,6 +22,8 @@ type changeFiles struct {
 	// referenceCounts has, for each file, the number of references from runLists and from ingestions in progress.
 	referenceCounts map[uint64]int
 	hasGarbage      bool
+	// allocatedBytes caches the results of measureFile.
+	allocatedBytes map[uint64]int64
 	// isLoaded is set once a group may refer to a file.
 	isLoaded bool
 }
@@ -29,6 +31,7 @@ type changeFiles struct {
 // open lists the directory, and returns the highest file number.
 func (f *changeFiles) open(fileSystem vfs.FS, directory string) (lastNumber uint64, err error) {
 	f.fileSystem, f.directory, f.referenceCounts, f.hasGarbage = fileSystem, directory, map[uint64]int{}, true
+	f.allocatedBytes = map[uint64]int64{}
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return 0, err
 	}
@@ -116,6 +119,28 @@ func (e *Engine) linkRuns(runs []changeRun) (*runList, error) {
 	return list, errors.Join(directory.Sync(), directory.Close())
 }
 
+// measureFile returns the disk space of a finished file, or 0 if it is unknown.
+func (f *changeFiles) measureFile(number uint64) int64 {
+	const allocationBytes = 4 << 10
+	f.mutex.Lock()
+	byteCount := f.allocatedBytes[number]
+	f.mutex.Unlock()
+	if byteCount != 0 {
+		return byteCount
+	}
+	info, err := f.fileSystem.Stat(f.getPath(number))
+	if err != nil {
+		return 0
+	}
+	byteCount = (info.Size() + allocationBytes - 1) / allocationBytes * allocationBytes
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.referenceCounts[number] > 0 {
+		f.allocatedBytes[number] = byteCount
+	}
+	return byteCount
+}
+
 // takeGarbage returns the files without references, and forgets them.
 func (f *changeFiles) takeGarbage() (numbers []uint64) {
 	f.mutex.Lock()
@@ -128,6 +153,7 @@ func (f *changeFiles) takeGarbage() (numbers []uint64) {
 		if count == 0 {
 			numbers = append(numbers, number)
 			delete(f.referenceCounts, number)
+			delete(f.allocatedBytes, number)
 		}
 	}
 	return numbers

@@ -66,16 +66,27 @@ func (e *Engine) trimChangeLogs() {
 		listedGroup
 		run      *changeRun
 		isNeeded bool
+		// diskBytes is the run's share of the space of its files.
+		diskBytes int64
 	}
 	var candidates []candidate
-	var usedBytes int64
+	runCounts := map[uint64]int64{}
 	for _, listed := range e.listByKeyspace() {
 		runs := listed.runs
 		floor := listed.group.changeFloor.Load()
 		for index := range runs {
-			candidates = append(candidates, candidate{listed, &runs[index], runs[index].lastIndex > floor})
-			usedBytes += runs[index].byteCount
+			candidates = append(candidates, candidate{listed, &runs[index], runs[index].lastIndex > floor, 0})
+			for _, number := range runs[index].fileNumbers {
+				runCounts[number]++
+			}
 		}
+	}
+	var usedBytes int64
+	for index := range candidates {
+		for _, number := range candidates[index].run.fileNumbers {
+			candidates[index].diskBytes += e.changeFiles.measureFile(number) / runCounts[number]
+		}
+		usedBytes += candidates[index].diskBytes
 	}
 	slices.SortStableFunc(candidates, func(first, second candidate) int {
 		return cmp.Compare(first.run.fileNumbers[0], second.run.fileNumbers[0])
@@ -87,13 +98,13 @@ func (e *Engine) trimChangeLogs() {
 		age := time.Since(oldest.run.creationTime)
 		if !oldest.isNeeded && (age >= retention || usedBytes > limitBytes || age > floorDelay && usedBytes > usefulBytes) {
 			oldest.group.trimChangeLog(oldest.space, oldest.run.lastIndex)
-			usedBytes -= oldest.run.byteCount
+			usedBytes -= oldest.diskBytes
 		}
 	}
 	for _, oldest := range candidates {
 		if oldest.isNeeded && usedBytes > limitBytes {
 			oldest.group.trimChangeLog(oldest.space, oldest.run.lastIndex)
-			usedBytes -= oldest.run.byteCount
+			usedBytes -= oldest.diskBytes
 			changeLogOverflowsCounter.Inc()
 		}
 	}

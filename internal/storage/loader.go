@@ -191,6 +191,17 @@ func (l *Loader) finishParts() error {
 	return err
 }
 
+// EstimateStoredBytes returns the disk space of the records so far. No part may be in concurrent use.
+func (l *Loader) EstimateStoredBytes() (byteCount int64) {
+	for _, part := range l.parts {
+		byteCount += part.files.estimateStoredBytes()
+	}
+	if l.changePart != nil {
+		byteCount += l.changePart.files.estimateStoredBytes()
+	}
+	return byteCount
+}
+
 // Install atomically and durably replaces the group's state, and creates the group if necessary. An
 // existing handle stays valid and reads the new state. The group must have no batch in progress.
 func (l *Loader) Install() error {

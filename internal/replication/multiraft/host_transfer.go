@@ -34,6 +34,9 @@ func (h *Host) startTransfers() {
 	}, h.serveState)
 }
 
+// LacksTransferSpace reports whether a replica has recently lacked disk space for its state. It must be called after Start.
+func (h *Host) LacksTransferSpace() bool { return h.transfers.LacksSpace() }
+
 func (h *Host) leadsAnyShard() bool {
 	return slices.ContainsFunc(h.replicas.listReplicas(), func(hosted *hostedReplica) bool {
 		return hosted.group != base.SystemGroup && hosted.status.Load().Leader == h.config.Node
@@ -75,7 +78,7 @@ func (h *Host) receiveState(requested Transfer) error {
 	}
 	ctx, cancel := h.watchPeer(requested.From.Node())
 	defer cancel()
-	request := transfer.Request{Group: requested.Group, From: requested.From.Node(), CanUse: requested.CanUse}
+	request := transfer.Request{Group: requested.Group, From: requested.From.Node(), CanUse: requested.CanUse, IsNeededForQuorum: requested.IsNeededForQuorum}
 	if !requested.IsRepair || requested.HasRepairBase {
 		request.LocalIndex = hosted.storage.GetApplied().Index
 	}

@@ -125,7 +125,12 @@ func (l *leadership) examineFollowers() {
 			l.lag.setCurrent(id, false)
 		}
 		l.retainedIndex = min(cmp.Or(l.retainedIndex, math.MaxUint64), max(progress.Match, l.log.compactedIndex)+1)
-		if lastMissing := max(l.log.compactedIndex, l.fetcher.damagedIndex); progress.Next <= lastMissing {
+		lastMissing, next := max(l.log.compactedIndex, l.fetcher.damagedIndex), progress.Next
+		if l.withholdsEntries(id) {
+			// Only a state can bring the follower the deletions that would free its disk.
+			lastMissing, next = l.hardState.Commit, progress.Match+1
+		}
+		if next <= lastMissing {
 			l.core.sendSignal(id, signal{kind: itemStateNeeded, group: l.group, term: l.hardState.Term, round: lastMissing})
 		}
 	})

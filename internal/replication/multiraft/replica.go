@@ -269,13 +269,17 @@ func (r *replica) deliverResponses(responses []raftpb.Message) {
 	}
 }
 
+// withholdsEntries reports whether follower gets no entries, because its disk is full and the others form a quorum.
+func (r *replica) withholdsEntries(follower base.ReplicaID) bool {
+	return !r.core.isWritable(follower) && r.group != base.SystemGroup && r.membership.hasQuorum(r.core.isWritable)
+}
+
 func (r *replica) sendMessage(message *raftpb.Message) {
 	switch isAppend := message.Type == raftpb.MsgApp; {
 	case isAppend && len(message.Entries) == 0 && !r.leadership.allowsEmptyAppend:
 		// Raft announces each commit with an empty append, which doubles the message count. The next
 		// append or heartbeat carries the commit index instead; only leaders answer clients.
-	case isAppend && !r.core.isWritable(base.ReplicaID(message.To)) && r.group != base.SystemGroup && r.membership.hasQuorum(r.core.isWritable):
-		// A full disk gets no entries while the others form a quorum.
+	case isAppend && r.withholdsEntries(base.ReplicaID(message.To)):
 	case message.Type == raftpb.MsgAppResp && !message.Reject && r.backlog.withholdAcknowledgement(message):
 	default:
 		r.core.sendRaftMessage(r.group, message)

@@ -34,6 +34,8 @@ type Transfer struct {
 	MinIndex uint64
 	// IsRepair means that the replica is damaged. Its state is then no base for changes, unless HasRepairBase.
 	IsRepair, HasRepairBase bool
+	// IsNeededForQuorum means that the replica votes, and the other voters with free space are no quorum.
+	IsNeededForQuorum bool
 }
 
 // CanUse reports whether the state described by applied is of use to the receiver.
@@ -95,7 +97,7 @@ func (c *Core) startTransfers() {
 	if c.transferCount > 0 && (c.now < c.rebuildingUntil || !c.isExpired(c.startTime, rebuildStartWindow)) {
 		c.rebuildingUntil = c.now + maxRebuildPause
 	}
-	for len(c.transferQueue) > 0 && c.transferCount < maxTransferCount && !c.isDiskFull {
+	for len(c.transferQueue) > 0 && c.transferCount < maxTransferCount {
 		r := c.transferQueue[0]
 		c.transferQueue = c.transferQueue[1:]
 		r.receiver.startTransfer()
@@ -110,6 +112,8 @@ func (s *stateReceiver) startTransfer() {
 			s.requested.From = s.chooseSource(s.requested.From)
 		}
 		s.isReceiving, s.requested.IsRepair, s.requested.HasRepairBase = true, s.isDamaged, s.hasRepairBase
+		s.requested.IsNeededForQuorum = slices.Contains(s.membership.voters, s.id) &&
+			!s.membership.hasQuorum(func(id base.ReplicaID) bool { return id != s.id && s.core.isWritable(id) })
 		s.core.transferCount++
 		s.core.Environment.ReceiveState(s.requested)
 	}

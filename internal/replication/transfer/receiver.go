@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -11,8 +12,8 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// ErrUnusable means that Request.CanUse refused the sender's state.
-var ErrUnusable = errors.New("the sender has not applied enough yet")
+// ErrUnusable means that Request.CanUse refused the sender's state, or that a nearly full disk cannot take it.
+var ErrUnusable = errors.New("the sender's state cannot be used yet")
 
 var receivedStates = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "stillpoint_raft_state_transfers_received_total", Help: "States received from peers: complete ones, or only the changes.",
@@ -26,6 +27,8 @@ type Request struct {
 	From  base.NodeID
 	// LocalIndex is the applied index of an intact local state, or 0 if there is none.
 	LocalIndex uint64
+	// IsNeededForQuorum means that the group can commit nothing until this replica is current.
+	IsNeededForQuorum bool
 	// CanUse reports whether the sender's state is worth receiving.
 	CanUse func(storage.Applied) bool
 }
@@ -43,6 +46,10 @@ type StagedState struct {
 // Receive stages the state of a group from a peer, and passes it to install. It then discards what
 // was not installed. It receives only changes if the peer has retained enough of them.
 func (s *Service) Receive(ctx context.Context, request Request, install func(StagedState) error) error {
+	startTime := time.Now()
+	if request.Group != base.SystemGroup && s.Engine.IsNearlyFull() && !s.mayUseReserve(request.Group) {
+		return ErrUnusable
+	}
 	callContext, cancelCall := context.WithTimeout(ctx, chunkTimeout)
 	defer cancelCall()
 	size, err := estimateMethod.Call(callContext, s.Transport, request.From, selection{request.Group, request.LocalIndex})
@@ -54,13 +61,11 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 		return err
 	}
 	defer release()
-	// The system group is small, and is needed to move replicas off a full disk.
-	if request.Group != base.SystemGroup {
-		if err := s.space.reserve(ctx, size.ByteCount); err != nil {
-			return err
-		}
-		defer s.space.release(size.ByteCount)
+	guard, releaseSpace, err := s.admitState(ctx, request, size, startTime)
+	if err != nil {
+		return err
 	}
+	defer releaseSpace()
 	connection, err := s.Transport.OpenStream(ctx, request.From, stateMethod)
 	if err != nil {
 		return err
@@ -76,7 +81,8 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 	if !request.CanUse(description.applied) {
 		return ErrUnusable
 	}
-	return s.stageState(ctx, stream, size.Selection, description, install)
+	s.chains.adjustPacing(stream, chainKey{group: request.Group}, size.Selection.AfterIndex, description.applied.Index)
+	return s.stageState(ctx, stream, size.Selection, description, guard, install)
 }
 
 func requestSelection(stream *Stream, selected selection) (header, error) {
@@ -90,7 +96,7 @@ func requestSelection(stream *Stream, selected selection) (header, error) {
 	return decodeHeader(data)
 }
 
-func (s *Service) stageState(ctx context.Context, stream *Stream, selected selection, description header, install func(StagedState) error) (err error) {
+func (s *Service) stageState(ctx context.Context, stream *Stream, selected selection, description header, guard *spaceGuard, install func(StagedState) error) (err error) {
 	state, counter := StagedState{Applied: description.applied, SenderTerm: description.senderTerm, IsPartial: selected.AfterIndex != 0}, receivedChanges
 	if state.IsPartial {
 		state.Loader, err = s.Engine.NewChangeLoader(selected.Group, selected.AfterIndex)
@@ -102,26 +108,19 @@ func (s *Service) stageState(ctx context.Context, stream *Stream, selected selec
 		return err
 	}
 	defer state.Loader.Discard()
-	err = stream.ReceiveRecords(ctx, s.guardReserve(selected.Group, state.Loader.AddRecord))
+	err = stream.ReceiveRecords(ctx, guard.guardRecords(state.Loader, state.Loader.AddRecord))
 	if err == nil && !state.IsPartial {
-		err = stream.ReceiveRecords(ctx, s.guardReserve(selected.Group, state.Loader.NewChangePart(description.changeFloor).AddRecord))
+		err = stream.ReceiveRecords(ctx, guard.guardRecords(state.Loader, state.Loader.NewChangePart(description.changeFloor).AddRecord))
 	}
 	if err == nil {
 		err = state.Loader.Finish(state.Applied)
+	}
+	if err == nil {
+		err = guard.acceptState(state.Loader)
 	}
 	if err != nil {
 		return err
 	}
 	counter.Inc()
 	return install(state)
-}
-
-// guardReserve ends a transfer that reaches the disk's reserve, because of a low estimate or other writers.
-func (s *Service) guardReserve(group base.GroupID, add func(base.Record) error) func(base.Record) error {
-	return func(record base.Record) error {
-		if s.Engine.IsNearlyFull() && group != base.SystemGroup {
-			return errors.New("the disk became nearly full")
-		}
-		return add(record)
-	}
 }

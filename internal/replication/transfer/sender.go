@@ -70,10 +70,10 @@ func (s *Service) sendState(ctx context.Context, to base.NodeID, stream *Stream)
 		return err
 	}
 	defer release()
-	return s.sendSelection(ctx, stream, selected)
+	return s.sendSelection(ctx, to, stream, selected)
 }
 
-func (s *Service) sendSelection(ctx context.Context, stream *Stream, selected selection) error {
+func (s *Service) sendSelection(ctx context.Context, to base.NodeID, stream *Stream, selected selection) error {
 	group, isComplete, pinGroups := selected.Group, selected.AfterIndex == 0, s.Engine.PinChanges
 	if isComplete {
 		pinGroups = s.Engine.Pin
@@ -89,6 +89,7 @@ func (s *Service) sendSelection(ctx context.Context, stream *Stream, selected se
 	if description.senderTerm == 0 {
 		return fmt.Errorf("send %s: %w", group, storage.ErrNoGroup)
 	}
+	s.chains.adjustPacing(stream, chainKey{group, to}, selected.AfterIndex, description.applied.Index)
 	changes, err := pin.OpenChanges(group, description.changeFloor)
 	if err == nil {
 		err = stream.WriteChunk(description.encode())

@@ -3,6 +3,11 @@ package transfer
 import (
 	"context"
 	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
@@ -48,6 +53,11 @@ type Service struct {
 	Config
 	sending, receiving *limiter
 	space              spaceLedger
+	chains             chainTracker
+	// reserveUsers admits one state to the disk's reserve. retryTimes has the time.Time of each group's next attempt.
+	reserveUsers *semaphore.Weighted
+	retryTimes   sync.Map
+	shortageTime atomic.Pointer[time.Time]
 }
 
 // NewService starts to serve peers. run calls serve with a context that ends when the node stops or
@@ -55,6 +65,7 @@ type Service struct {
 func NewService(config Config, run func(peer base.NodeID, serve func(context.Context) error)) *Service {
 	s := &Service{Config: config, sending: newLimiter(config.Memory), receiving: newLimiter(config.Memory)}
 	s.space.getDiskSpace = config.Engine.GetDiskSpace
+	s.reserveUsers, s.chains.chains = semaphore.NewWeighted(1), map[chainKey]chain{}
 	estimateMethod.Handle(config.Transport, func(_ context.Context, _ base.NodeID, request selection) (estimate, error) {
 		return s.estimateState(request)
 	})

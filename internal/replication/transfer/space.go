@@ -43,7 +43,7 @@ func (l *spaceLedger) reserve(ctx context.Context, byteCount int64) error {
 		case !isAlone:
 			deadline = time.Now().Add(spaceTimeout)
 		case time.Now().After(deadline):
-			return fmt.Errorf("the state needs about %d bytes, but the disk has only %d beyond its reserve", byteCount, usableBytes)
+			return fmt.Errorf("%w: the state needs about %d bytes, but only %d are free beyond the reserve", errNoSpace, byteCount, usableBytes)
 		}
 		if err := syncutil.Sleep(ctx, spacePollInterval); err != nil {
 			return err

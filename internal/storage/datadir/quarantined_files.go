@@ -1,12 +1,21 @@
 package datadir
 
-import "path/filepath"
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
 
 const seenSequencesName = "seen-sequences"
 
 // ReadTopology returns the topology that the state's node had cached.
 func (s QuarantinedState) ReadTopology() ([]byte, error) {
 	return readChecksummedFile(filepath.Join(s.Path, topologyName))
+}
+
+// EraseData deletes the state's log and engine, and keeps what identifies its node.
+func (s QuarantinedState) EraseData() error {
+	return errors.Join(os.RemoveAll(filepath.Join(s.Path, logName)), os.RemoveAll(filepath.Join(s.Path, engineName)))
 }
 
 // SaveSeenSequences stores what the state's node knew about its peers' logs.

@@ -79,7 +79,7 @@ func (c *Cursor) Close() {
 
 func (c *Cursor) openNextFile() error {
 	c.Close()
-	file, err := c.cache.fileSystem.Open(c.paths[0])
+	file, err := c.cache.openCursorFile(c.paths[0])
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,108 @@
+package transfer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+var testGroup = base.NewGroupID(1, 1)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startServices returns those of nodes 1 and 2. Each disk has a reserve of 1,000,000 bytes, of which 600,000 are free.
+func startServices(t *testing.T) (services []*Service) {
+	var addresses [3]string
+	for _, node := range []base.NodeID{1, 2} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		addresses[node] = listener.Addr().String()
+		peers := transport.New(listener, transport.Options{Resolve: func(peer base.NodeID) string { return addresses[peer] }})
+		peers.SetIdentity("test", node)
+		fileSystem := vfs.NewMem()
+		fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 10_000_000, AvailBytes: 600_000})
+		engine, err := storage.Open("/engine", storage.Options{FileSystem: fileSystem})
+		requireNoError(t, err)
+		t.Cleanup(func() { requireNoError(t, errors.Join(peers.Close(), engine.Close())) })
+		group, err := engine.OpenGroup(testGroup)
+		requireNoError(t, err)
+		services = append(services, NewService(Config{
+			Engine: engine, Transport: peers, FindGroup: func(base.GroupID) *storage.Group { return group },
+			GetTerm: func(base.GroupID) uint64 { return 1 }, LeadsAnyShard: func() bool { return false },
+		}, func(_ base.NodeID, serve func(context.Context) error) { _ = serve(t.Context()) }))
+	}
+	return services
+}
+
+// changeKeys deletes the first deletedCount keys that index 1 added, and adds addedCount values of 100,000 bytes.
+func changeKeys(t *testing.T, service *Service, index, deletedCount, addedCount byte) {
+	batch, value := service.FindGroup(testGroup).NewBatch(), make([]byte, 100_000)
+	for number := range deletedCount {
+		batch.Delete([]byte{1, number})
+	}
+	for number := range addedCount {
+		_, _ = rand.Read(value)
+		batch.Set([]byte{index, number}, value)
+	}
+	requireNoError(t, batch.Commit(storage.Applied{Index: uint64(index), Term: 1}))
+}
+
+func TestNearlyFullDiskInstallsOnlyWhatFreesSpaceOrAQuorumNeeds(t *testing.T) {
+	for name, test := range map[string]struct {
+		deletedCount, addedCount byte
+		request                  Request
+		isExpected               bool
+	}{
+		"deletions":            {5, 1, Request{LocalIndex: 1}, true},
+		"additions":            {1, 2, Request{LocalIndex: 1}, false},
+		"additions for quorum": {1, 2, Request{LocalIndex: 1, IsNeededForQuorum: true}, true},
+		"too large for quorum": {9, 5, Request{LocalIndex: 1, IsNeededForQuorum: true}, false},
+		"smaller state":        {9, 0, Request{}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			services := startServices(t)
+			changeKeys(t, services[0], 1, 0, 10)
+			changeKeys(t, services[0], 2, test.deletedCount, test.addedCount)
+			changeKeys(t, services[1], 1, 0, 10)
+			requireNoError(t, services[1].Engine.Flush())
+			testkit.WaitUntil(t, "the flushed size is known", func() bool { return services[1].Engine.EstimateGroupBytes(testGroup) > 0 })
+			request, isInstalled := test.request, false
+			request.Group, request.From, request.CanUse = testGroup, 1, func(storage.Applied) bool { return true }
+			err := services[1].Receive(t.Context(), request, func(state StagedState) error {
+				isInstalled = true
+				return state.Loader.Install()
+			})
+			if isInstalled != test.isExpected || (err == nil) != isInstalled || !services[1].LacksSpace() {
+				t.Errorf("installed = %t with error %v, expected %t and a reported lack of space", isInstalled, err, test.isExpected)
+			}
+		})
+	}
+}
+
+func TestThirdTransferOfAChainIsNotPaced(t *testing.T) {
+	tracker := chainTracker{chains: map[chainKey]chain{}}
+	for _, test := range []struct {
+		afterIndex, lastIndex uint64
+		isPaced               bool
+	}{{0, 10, true}, {10, 20, true}, {20, 30, false}, {30, 40, false}, {90, 100, true}} {
+		var stream Stream
+		if tracker.adjustPacing(&stream, chainKey{testGroup, 2}, test.afterIndex, test.lastIndex); (stream.isPaced == nil) != test.isPaced {
+			t.Errorf("paced = %t, expected %+v", stream.isPaced == nil, test)
+		}
+	}
+}

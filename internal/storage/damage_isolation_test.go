@@ -71,22 +71,27 @@ func TestCompactionReportsAnUnreadableBlock(t *testing.T) {
 	}
 }
 
+// createDamagedSharedFile stores groups 1 to 8 except skippedID, and flips a bit in the file of 4 to 7.
+func createDamagedSharedFile(t *testing.T, skippedID base.GroupID) (directory, damagedPath string) {
+	directory = t.TempDir()
+	engine := mustOpenEngine(t, directory, Options{})
+	for id := base.GroupID(1); id <= 600; id++ {
+		if group := mustOpenGroup(t, engine, id); id <= 8 && id != skippedID {
+			requireNoError(t, writeRange(group, 0, 3, generateRandomBytes(100)))
+		}
+	}
+	requireNoError(t, engine.Close())
+	damagedPath = listFiles(directory, "*.sst")[1]
+	flipBit(t, damagedPath, 50)
+	return directory, damagedPath
+}
+
 func TestGroupsInsideADamagedSharedFileAreReplacedAndDropped(t *testing.T) {
-	// Keyspaces 4 to 7 share the second file. The group with skippedID is never stored.
 	for _, skippedID := range []base.GroupID{0, 6} {
 		t.Run(fmt.Sprint("skipped ", uint64(skippedID)), func(t *testing.T) {
 			t.Parallel()
-			directory := t.TempDir()
+			directory, damagedPath := createDamagedSharedFile(t, skippedID)
 			engine := mustOpenEngine(t, directory, Options{})
-			for id := base.GroupID(1); id <= 600; id++ {
-				if group := mustOpenGroup(t, engine, id); id <= 8 && id != skippedID {
-					requireNoError(t, writeRange(group, 0, 3, generateRandomBytes(100)))
-				}
-			}
-			requireNoError(t, engine.Close())
-			damagedPath := listFiles(directory, "*.sst")[1]
-			flipBit(t, damagedPath, 50)
-			engine = mustOpenEngine(t, directory, Options{})
 			requireNoError(t, errors.Join(installRecord(engine, 5), engine.DropGroup(6), engine.Close()))
 
 			engine = mustOpenEngine(t, directory, Options{})

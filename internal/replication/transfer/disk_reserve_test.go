@@ -24,7 +24,7 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// startServices returns those of nodes 1 and 2. Each disk has a reserve of 1,000,000 bytes, of which 600,000 are free.
+// startServices returns those of nodes 1 and 2. The disk of node 2 has a reserve of 1,000,000 bytes, of which 600,000 are free.
 func startServices(t *testing.T) (services []*Service) {
 	var addresses [3]string
 	for _, node := range []base.NodeID{1, 2} {
@@ -34,7 +34,9 @@ func startServices(t *testing.T) (services []*Service) {
 		peers := transport.New(listener, transport.Options{Resolve: func(peer base.NodeID) string { return addresses[peer] }})
 		peers.SetIdentity("test", node)
 		fileSystem := vfs.NewMem()
-		fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 10_000_000, AvailBytes: 600_000})
+		if node == 2 {
+			fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 10_000_000, AvailBytes: 600_000})
+		}
 		engine, err := storage.Open("/engine", storage.Options{FileSystem: fileSystem})
 		requireNoError(t, err)
 		t.Cleanup(func() { requireNoError(t, errors.Join(peers.Close(), engine.Close())) })

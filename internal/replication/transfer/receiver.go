@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -47,7 +48,8 @@ type StagedState struct {
 // was not installed. It receives only changes if the peer has retained enough of them.
 func (s *Service) Receive(ctx context.Context, request Request, install func(StagedState) error) error {
 	startTime := time.Now()
-	if request.Group != base.SystemGroup && s.Engine.IsNearlyFull() && !s.mayUseReserve(request.Group) {
+	isNearlyFull := s.Engine.IsNearlyFull() || fault.Inject("transfer.space") != nil
+	if request.Group != base.SystemGroup && isNearlyFull && !s.mayUseReserve(request.Group) {
 		return ErrUnusable
 	}
 	callContext, cancelCall := context.WithTimeout(ctx, chunkTimeout)

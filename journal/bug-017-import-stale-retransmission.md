@@ -8,8 +8,8 @@
 
 **Fix.** Records are written by `TXN`, with an id for each shard and batch, so a late copy is a duplicate. Sockets close with `SO_LINGER` 0.
 
-**Attempts, cost and limits.** `TXN` has no absolute expiry. A record with one gets a time to live and then `SET IFEQ PXAT`, which is two writes. A
-copy of that second write that a proxy delivers late changes no value, but can set the expiry again on a key that still has the imported value. The
-ids take space until their retention ends.
+**Attempts, cost and limits.** `TXN` had no absolute expiry, so the first fix stored it with a second write, `SET IFEQ PXAT`. A tester showed that a late
+copy of that write deletes a key that was set to the same value again. Cluster version 3 therefore has `PEXPIREAT` in `TXN`, and the second write
+remains only before `upgrade finalize`. The ids take space until their retention ends.
 
 **Test.** clients `TestAbandonedImportRequestDoesNotOverwriteLaterWrites`.

@@ -105,7 +105,7 @@ func connectForImport(ctx context.Context, flags *adminFlags) (*importer.Writer,
 	}
 	options := redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
 	logging.Disable() // Import reports the errors that outlast its retries.
-	return importer.NewWriter(options, status.ShardCount), nil
+	return importer.NewWriter(options, status.ShardCount, status.ClusterVersion), nil
 }
 
 // listLiveClientAddresses omits the nodes that are down, whose addresses may now be another cluster's.

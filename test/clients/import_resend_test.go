@@ -14,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/tooling/importer"
@@ -33,7 +34,8 @@ func (c interceptedConnection) Write(data []byte) (int, error) {
 }
 
 func runImport(t *testing.T, cluster *clustertest.Cluster, input string, dial func(context.Context, string, string) (net.Conn, error)) {
-	writer := importer.NewWriter(redis.ClusterOptions{Addrs: cluster.ListClientAddresses(), Dialer: dial}, cluster.MustGetStatus().ShardCount)
+	status := cluster.MustGetStatus()
+	writer := importer.NewWriter(redis.ClusterOptions{Addrs: cluster.ListClientAddresses(), Dialer: dial}, status.ShardCount, base.MaxClusterVersion)
 	defer func() { _ = writer.Close() }()
 	_, err := importer.Import(clustertest.NewContext(t), writer, importer.NewReader(strings.NewReader(input), nil), func(importer.Result) {}, nil)
 	cluster.Must(err)
@@ -42,28 +44,36 @@ func runImport(t *testing.T, cluster *clustertest.Cluster, input string, dial fu
 func TestAbandonedImportRequestDoesNotOverwriteLaterWrites(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
-	var abandoned atomic.Pointer[[]byte]
+	var sent []byte // Each request is delivered again after the import, and the first times out before that.
 	runImport(t, cluster, "key,value,expires_at_ms\na,imported,-1\nb,imported,7258118400123\n", func(_ context.Context, network, address string) (net.Conn, error) {
 		connection, err := net.Dial(network, address)
 		return interceptedConnection{connection, func(data []byte) bool {
-			return bytes.Contains(data, []byte("imported")) && abandoned.CompareAndSwap(nil, new(bytes.Clone(data)))
+			if !bytes.Contains(data, []byte("imported")) {
+				return false
+			}
+			sent = append(sent, data...)
+			return len(sent) == len(data)
 		}}, err
 	})
 	client := cluster.NewClient()
-	for _, key := range []string{"a", "b"} {
-		previous, err := client.SetArgs(t.Context(), key, "later", redis.SetArgs{Get: true}).Result()
+	laterValues := map[string]string{"a": "later", "b": "imported"}
+	for key, value := range laterValues {
+		previous, err := client.SetArgs(t.Context(), key, value, redis.SetArgs{Get: true}).Result()
 		cluster.Must(compareReply(previous, err, "imported"))
 	}
 	connection, err := net.Dial("tcp", cluster.ListClientAddresses()[0])
 	cluster.Must(err)
 	defer func() { _ = connection.Close() }()
-	_, err = connection.Write(append(*abandoned.Load(), "QUIT\r\n"...))
+	_, err = connection.Write(append(sent, "QUIT\r\n"...))
 	cluster.Must(err)
 	_, err = io.ReadAll(connection)
 	cluster.Must(err)
-	for _, key := range []string{"a", "b"} {
+	for key, expected := range laterValues {
 		value, err := client.Get(t.Context(), key).Result()
-		cluster.Must(compareReply(value, err, "later"))
+		cluster.Must(compareReply(value, err, expected))
+		if timeToLive := client.TTL(t.Context(), key).Val(); timeToLive != -1 {
+			t.Errorf("time to live of %s = %v, expected none", key, timeToLive)
+		}
 	}
 }
 

@@ -34,12 +34,13 @@ type Writer struct {
 	client *redis.ClusterClient
 	// idPrefixes has, for each shard, a hash tag of that shard and the random name of this import.
 	idPrefixes       map[base.ShardID]string
+	version          base.ClusterVersion
 	transactionCount int
 	attemptDuration  time.Duration
 }
 
 // NewWriter connects with the addresses and credentials of options to a cluster of shardCount shards.
-func NewWriter(options redis.ClusterOptions, shardCount int) *Writer {
+func NewWriter(options redis.ClusterOptions, shardCount int, version base.ClusterVersion) *Writer {
 	dial := redis.NewDialer(&redis.Options{DialTimeout: dialTimeout, TLSConfig: options.TLSConfig})
 	if options.Dialer != nil {
 		dial = options.Dialer
@@ -54,7 +55,7 @@ func NewWriter(options redis.ClusterOptions, shardCount int) *Writer {
 	// The retries of go-redis would redial a dead node without reloading the slot map.
 	options.MaxRedirects, options.DialerRetries, options.DialTimeout = -1, 1, dialTimeout
 	options.ContextTimeoutEnabled, options.ReadTimeout = true, retryTimeout
-	writer, name := &Writer{client: redis.NewClusterClient(&options), idPrefixes: map[base.ShardID]string{}}, rand.Text()
+	writer, name := &Writer{client: redis.NewClusterClient(&options), version: version, idPrefixes: map[base.ShardID]string{}}, rand.Text()
 	writer.client.OnNewNode(func(node *redis.Client) { node.AddHook(commandTimeoutHook{}) })
 	for number := 0; len(writer.idPrefixes) < shardCount; number++ {
 		prefix := fmt.Sprintf("{%d}import:%s:", number, name)
@@ -100,8 +101,8 @@ type request struct {
 	recordCount, byteCount int
 }
 
-// writeRecords writes records, whose keys are distinct. A TXN takes only a time to live, which ends a
-// little late. A SET that requires the imported value then stores the exact expiry.
+// writeRecords writes records, whose keys are distinct. Below base.ClusterVersion3 a TXN takes only a
+// time to live, which ends a little late. A SET that requires the imported value then stores the exact expiry.
 func (w *Writer) writeRecords(ctx context.Context, records map[string]Record) (err error) {
 	var transactions, expiries []*request
 	var now time.Time
@@ -117,6 +118,10 @@ func (w *Writer) writeRecords(ctx context.Context, records map[string]Record) (e
 		open.arguments = append(open.arguments, "set", key, record.Value)
 		open.recordCount, open.byteCount = open.recordCount+1, open.byteCount+len(key)+len(record.Value)
 		if record.ExpiresAtMillis == 0 {
+			continue
+		}
+		if w.version >= base.ClusterVersion3 {
+			open.arguments = append(open.arguments, "pexpireat", key, record.ExpiresAtMillis)
 			continue
 		}
 		if now.IsZero() {

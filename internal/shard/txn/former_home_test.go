@@ -5,6 +5,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
 // formerLeader shares the replica of its testNode, as a follower that applies every entry at once.
@@ -45,4 +46,16 @@ func TestFormerLeaderOfTheHomeRepliesWithTheOutcomeThatItsSuccessorRecorded(t *t
 			t.Errorf("balance = %d with isWriteLost = %t", balance, isWriteLost)
 		}
 	}
+}
+
+func TestFailureThatAFormerLeaderCouldNotLogIsRefused(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	home, guarded := c.findNode([]byte("{d}")), c.findNode([]byte("a"))
+	guarded.isThrottled = true
+	reply := &testReply{text: "pending"}
+	c.begin(new(testConnection), "{d}id", []kv.Operation{{Code: kv.CodeIfPresent, Key: []byte("a")}}, reply.finish)
+	c.expectReply(reply, 0, "pending", nil)
+	home.isDeposed, home.term = true, home.term+1
+	guarded.receiveMessages(1)
+	c.expectReply(reply, 2*TickInterval, "", multiraft.ErrNotLeader)
 }

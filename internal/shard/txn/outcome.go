@@ -114,6 +114,7 @@ func (c *coordinator) handleFinalization(job *Transaction, result kv.Result, err
 	switch {
 	case err != nil && job.stage != stageRejected:
 		job.needsProposal = true
+		job.isFinalizationUncertain = job.isFinalizationUncertain || !errors.Is(err, multiraft.ErrNotLeader) && !errors.Is(err, multiraft.ErrNotProposed)
 		return
 	case err != nil || job.outcome != failed:
 	case result.Status == kv.StatusDone:

@@ -241,6 +241,9 @@ func (c *coordinator) tickFinalization(job *Transaction) {
 	case c.isServingHome(job):
 		c.proposeFinalization(job)
 	default:
+		if job.outcome == failed && !job.isFinalizationUncertain {
+			job.outcome = aborted // No log has the failure, and the next leader records none.
+		}
 		c.answer(job, kv.Reply{}, multiraft.ErrNotLeader)
 		c.dropAttempt(job)
 	}

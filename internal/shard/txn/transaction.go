@@ -82,6 +82,8 @@ type attempt struct {
 	stage       stageState
 	// isStageUncertain means that an ActionStage ended with an unknown outcome.
 	isStageUncertain bool
+	// isFinalizationUncertain means the same for an ActionFinalize.
+	isFinalizationUncertain bool
 	// isWithdrawn means that the missing votes are requested as refusals.
 	isWithdrawn, isConfirming bool
 	// isForwardAwaited means that the middle shard reports no grant until it gets messageForward.

@@ -216,7 +216,7 @@ func (c *Coordinator) finishProbe(now time.Duration) {
 	c.startPhase(now, PhaseAcquire)
 	request := Message{Kind: KindAcquire, Attempt: c.plan.Attempt, HoldTimeout: c.holdTimeout}
 	for _, nodes := range c.tree {
-		c.sends = append(c.sends, c.clockOffsets.addressAcquire(nodes[0], request, now))
+		c.sends = append(c.sends, c.clockOffsets.addressAcquire(nodes[0], request, computeWindowStart(now, c.plan.HoldTimeout, c.slowestRoundTrip)))
 	}
 	c.startCollection(now, KindHeld, 0, c.holdTimeout)
 }

@@ -9,6 +9,12 @@ import (
 // computeHoldWindow returns the length of the hold window for the configured holdTimeout.
 func computeHoldWindow(holdTimeout time.Duration) time.Duration { return 2 * holdTimeout }
 
+// computeWindowStart backdates the hold window of a raised holdTimeout, so that it ends within
+// MaxHoldTimeout of now, unless roundTrip needs more.
+func computeWindowStart(now, holdTimeout, roundTrip time.Duration) time.Duration {
+	return now - max(computeHoldWindow(holdTimeout)-max(MaxHoldTimeout, holdTimeoutPerRoundTrip*roundTrip), 0)
+}
+
 // clockOffsets holds, for each child, a lower bound of its monotonic time less this node's. The
 // error is the transit time of the child's fastest KindReady. It can only shorten a hold.
 type clockOffsets map[base.NodeID]time.Duration

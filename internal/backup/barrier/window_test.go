@@ -83,3 +83,20 @@ func TestOverloadedClusterCuts(t *testing.T) {
 	}
 	c.expectSuccess()
 }
+
+func TestRaisedHoldTimeoutDoesNotExtendTheWindowOnAFastNetwork(t *testing.T) {
+	c := newTestCluster(t, treeServerCount)
+	c.plan.HoldTimeout = MaxHoldTimeout
+	c.intercept = func(_ base.NodeID, send Send) time.Duration {
+		return map[Kind]time.Duration{KindAcquire: 30 * time.Millisecond, KindCut: Never, KindEnd: Never}[send.Message.Kind]
+	}
+	c.runFor(time.Second)
+	c.startAttempt()
+	c.runFor(5 * time.Second)
+	startTime := c.coordinator.GetStatus().Phases[1].StartTime
+	for _, server := range c.servers {
+		if server.holdCount > 0 && server.gateOpenTime > startTime+MaxHoldTimeout {
+			t.Errorf("server %d held until %v after ACQUIRE was sent, expected at most %v", server.id, server.gateOpenTime-startTime, MaxHoldTimeout)
+		}
+	}
+}

@@ -45,8 +45,10 @@ type coordinator struct {
 	undecidedSlots map[base.Slot]bool
 	limits         participantLimits
 	congestion     congestionControl
-	releaser       releaser
-	participants   []record.Participant
+	// homeProgress has the homes whose logs attempts awaited at the last tick.
+	homeProgress map[base.GroupID]appliedProgress
+	releaser     releaser
+	participants []record.Participant
 }
 
 func newCoordinator(n *network) *coordinator {

@@ -8,6 +8,6 @@ pipelined transactions of other shards.
 **Fix.** Once another node's shard has answered nothing for 250 ms, its transactions give their permits back, as those that wait for a locked key do.
 A shard that answers late still counts, so that overload is still refused. The same run then refused 0 of 5,920.
 
-**Limit.** Transactions that wait for a shard which the coordinator itself leads keep their permits.
+The same holds for a shard that the coordinator leads and that applies nothing, unless most of its shards are stalled. Only the Go test covers that case.
 
 **Test.** `TestTransactionsOfAStalledShardDoNotFillTheLimitOfTheNode`.

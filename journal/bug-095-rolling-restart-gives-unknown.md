@@ -1,0 +1,17 @@
+# 95: a rolling restart ended transfers as UNKNOWN
+
+Found by an independent model that checked recorded histories. With two hot accounts, a transfer got `UNKNOWN` after 1.5 s, within 6 to 51 orderly restarts.
+
+**Cause.** The home's leadership moved while an attempt awaited a vote. The successor decided the attempt and released its votes. No participant could then
+tell the former leader the outcome.
+
+**Fix.** The former leader is now a follower, so it reads the outcome from its own replica, once that has applied an entry of a later term.
+
+With only that, the scenario gave `UNKNOWN` within 0.1 s, by a second path: a false guard whose record the former leader could not propose.
+If every such proposal was refused, no log has the failure, and the client is redirected.
+
+**Result.** No `UNKNOWN` among 403,980 transfers and 51 restarts.
+
+**Unchanged.** A write that waits over 100 ms for a hand-over on slow disks gets `TRYAGAIN`, which clients must retry.
+
+**Tests.** `TestFormerLeaderOfTheHomeRepliesWithTheOutcomeThatItsSuccessorRecorded`, `TestFailureThatAFormerLeaderCouldNotLogIsRefused`.

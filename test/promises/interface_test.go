@@ -204,6 +204,9 @@ func checkDamageIsRefused(t *testing.T, target *cluster, repository, digest stri
 		contents, err := os.ReadFile(path)
 		requireNoError(t, err)
 		damaged := slices.Clone(contents)
+		if len(damaged) == 0 {
+			damaged = []byte{0} // An empty object has no bit to flip, so it gets one.
+		}
 		damaged[len(damaged)/2] ^= 1
 		for _, damage := range []func() error{func() error { return os.WriteFile(path, damaged, 0o600) }, func() error { return os.Remove(path) }} {
 			requireNoError(t, damage())

@@ -301,7 +301,9 @@ def is_committed(intent, transaction, grants, last_grants, is_incomplete):
     """is_incomplete(slot) is true only in a salvage copy, for a shard that may lack its last entries."""
     is_unknown = transaction is None or (transaction.outcome in (OUTCOME_ABORTED, OUTCOME_STAGED) and transaction.attempt < intent.attempt)
     if is_unknown and is_incomplete(compute_slot(intent.id)):
-        return not is_incomplete(intent.participant[0]) and last_grants[intent.participant[0], intent.id] == intent.attempt
+        attempt_key = compute_slot(intent.id), intent.attempt
+        is_refused = any(key[1:] == attempt_key and not is_granted for key, is_granted in grants.items())
+        return not is_refused and not is_incomplete(intent.participant[0]) and last_grants[intent.id] == intent.attempt
     if transaction is None or transaction.attempt != intent.attempt:
         return False
     if transaction.outcome == OUTCOME_STAGED:
@@ -337,8 +339,7 @@ def resolve_contents(shards, is_salvage_copy, statistics):
                 intent = read_intent(decoder)
                 grants[int.from_bytes(record_key[:2], "big"), compute_slot(intent.id), intent.attempt] = intent.state in (VOTE_PENDING, VOTE_COMMITTED)
                 if intent.state in (VOTE_PENDING, VOTE_COMMITTED):
-                    grant_key = intent.participant[0], intent.id
-                    last_grants[grant_key] = max(intent.attempt, last_grants.get(grant_key, intent.attempt))
+                    last_grants[intent.id] = max(intent.attempt, last_grants.get(intent.id, intent.attempt))
                 if intent.state == VOTE_PENDING:
                     intents.append(intent)
             elif kind in (RECORD_TRANSACTION, RECORD_BUCKETED_TRANSACTION):

@@ -105,11 +105,29 @@ func IsIntentCommitted(cut Cut, intent *Intent) (bool, error) {
 	return IsCommitted(intent, &transaction), nil
 }
 
-// mayBeAcknowledged decides an intent of which its incomplete home knows nothing. A later grant for its id shows
-// that it was aborted. An incomplete shard may lack its last writes anyway, and often lacks an abort.
+// mayBeAcknowledged decides an intent of which its incomplete home knows nothing, not even the participants.
+// A refusal on any shard, or a later grant for its id, shows that it was aborted.
 func mayBeAcknowledged(cut Cut, intent *Intent) (bool, error) {
-	state, err := cut.GetShardState(intent.Participant.Slot)
-	return err == nil && !state.isIncomplete() && state.lastGrants[string(intent.ID)].Compare(intent.Attempt) <= 0, err
+	// An incomplete shard may lack its last writes anyway, and often lacks an abort.
+	if own, err := cut.GetShardState(intent.Participant.Slot); err != nil || own.isIncomplete() {
+		return false, err
+	}
+	key := grantKey{base.ComputeSlot(intent.ID), intent.Attempt}
+	var previous *ShardState
+	for slot := range base.Slot(base.SlotCount) {
+		state, err := cut.GetShardState(slot)
+		if err != nil {
+			return false, err
+		}
+		if state == previous {
+			continue
+		}
+		if isGranted, hasVoted := state.grants[key]; hasVoted && !isGranted || state.lastGrants[string(intent.ID)].Compare(intent.Attempt) > 0 {
+			return false, nil
+		}
+		previous = state
+	}
+	return true, nil
 }
 
 func hasAllGrants(cut Cut, homeSlot base.Slot, staged *Transaction) (bool, error) {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"math"
 	"testing"
 
@@ -14,7 +15,9 @@ type testCut struct {
 	states map[base.Slot]*ShardState
 }
 
-func (c testCut) GetShardState(slot base.Slot) (*ShardState, error) { return c.states[slot], nil }
+func (c testCut) GetShardState(slot base.Slot) (*ShardState, error) {
+	return cmp.Or(c.states[slot], &ShardState{}), nil
+}
 
 func TestStagedAttemptIsCommittedByAllOfItsGrants(t *testing.T) {
 	const noVote = VoteRefused + 1
@@ -33,6 +36,8 @@ func TestStagedAttemptIsCommittedByAllOfItsGrants(t *testing.T) {
 		{OutcomeFailed, VotePending, false, false},
 		{0, VotePending, false, false},
 		{0, noVote, true, true},
+		{0, VoteRefused, true, false},
+		{0, VoteFailed, true, false},
 		{OutcomeFailed, noVote, true, false},
 		{OutcomeStaged, noVote, true, true},
 		{OutcomeStaged, VoteRefused, true, false},

@@ -19,3 +19,12 @@ ones.
 
 **Test.** kv `TestReadProbesAnIntentThatALaterWriteMayDependOn`, `TestPlainReadFinishesOnBusyKeys`. `double_read.pml` finds the old rule with
 `BUG_GET_IGNORES_LATER_COMMIT`.
+
+**Measured** with 64 clients that increment one key in cross-shard transactions and 8 that read it without a pause, on three nodes that
+share three cores of a busy machine. The runs alternated between a build with the old rule and one with the new rule.
+
+| | Old rule | New rule |
+|---|---|---|
+| Transactions a second without readers | 5,928; 3,679; 3,458 | 4,659; 3,704; 3,084 |
+| With the readers | 5,863; 4,391; 5,078 | 3,494; 3,484; 3,184 |
+| p99 of `GET` in ms | 11; 20; 14 | 34; 31; 32 |

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
 )
@@ -40,6 +41,18 @@ func (r *Repository) FindMissingPacks(ctx context.Context, packs []Pack) ([]Pack
 		return nil, err
 	}
 	return slices.Concat(missing...), nil
+}
+
+// CheckPackSize returns an error unless pack has its recorded size, without which readers refuse all of its pieces.
+func (r *Repository) CheckPackSize(ctx context.Context, pack Pack) error {
+	if strings.HasPrefix(pack.Name, ShardTableName) {
+		return nil // A table is one piece, and no reader checks its size.
+	}
+	count, err := r.readObject(ctx, pack.GetPath(), make([]byte, 2), pack.Size-1)
+	if err == nil && count != 1 {
+		return fmt.Errorf("%s does not have the expected size of %d bytes: %w", pack.GetPath(), pack.Size, base.ErrCorrupt)
+	}
+	return r.confirmNotFound(ctx, err)
 }
 
 // CheckPack reads all of pack and checks its size and checksum. It needs no decryption key. wait, if

@@ -11,20 +11,25 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // errUnreadable means that one object cannot be read although others can, as with a bad sector.
 var errUnreadable = errors.New("the object is unreadable")
 
-// rereadDelay separates the two failed reads that make an object unreadable.
-const rereadDelay = 200 * time.Millisecond
+// rereadDelay separates the two failed reads that make an object unreadable. The second has rereadTryCount tries.
+const (
+	rereadDelay    = 200 * time.Millisecond
+	rereadTryCount = 4
+)
 
-// readObject is ReadAt of the driver. It returns errUnreadable if an I/O error repeats while the object of
-// its cluster can be read. The failure of a whole file system says nothing about the data.
+// readObject is ReadAt of the driver. It returns errUnreadable if an I/O error, a refusal or a server error repeats
+// while the object of its cluster can be read. The failure of a whole store says nothing about the data.
 func (r *Repository) readObject(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
 	for isRepeated := false; ; isRepeated = true {
 		count, err := r.driver.ReadAt(ctx, name, buffer, offset)
-		if !errors.Is(err, syscall.EIO) || r.CheckCluster(ctx, findObjectCluster(name)) != nil {
+		mayBeUnreadable := errors.Is(err, syscall.EIO) || errors.Is(err, ErrAccessDenied) || driver.IsInternalError(err)
+		if !mayBeUnreadable || r.CheckCluster(ctx, findObjectCluster(name)) != nil {
 			return count, err
 		}
 		if isRepeated {
@@ -33,6 +38,7 @@ func (r *Repository) readObject(ctx context.Context, name string, buffer []byte,
 		if err := syncutil.Sleep(ctx, rereadDelay); err != nil {
 			return 0, err
 		}
+		ctx = driver.WithTryLimit(ctx, rereadTryCount)
 	}
 }
 

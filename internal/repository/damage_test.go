@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,23 +15,32 @@ import (
 type badSectorDriver struct {
 	driver.Driver
 	prefix string
+	err    error
 }
 
 func (d badSectorDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
 	if strings.HasPrefix(name, d.prefix) {
-		return 0, syscall.EIO
+		return 0, d.err
 	}
 	return d.Driver.ReadAt(ctx, name, buffer, offset)
 }
+
+type statusError int
+
+func (e statusError) Error() string       { return fmt.Sprint("status ", int(e)) }
+func (e statusError) HTTPStatusCode() int { return int(e) }
 
 func TestOneUnreadableObjectIsDamageAndAnUnreadableRepositoryIsNot(t *testing.T) {
 	store := newMapDriver()
 	manifest := newModelCluster(t, New(store, Options{}), "c", 1).publishCut(KindManual)
 	tablePath := manifest.Tables[0].getPiece().Pack.GetPath()
-	for prefix, isExpected := range map[string]bool{tablePath: true, "": false} {
-		_, err := New(badSectorDriver{store, prefix}, Options{}).ReadShards(t.Context(), manifest)
+	for failing, isExpected := range map[badSectorDriver]bool{
+		{store, tablePath, syscall.EIO}: true, {store, tablePath, ErrAccessDenied}: true, {store, tablePath, statusError(500)}: true,
+		{store, "", syscall.EIO}: false, {store, "", ErrAccessDenied}: false, {store, tablePath, statusError(503)}: false,
+	} {
+		_, err := New(failing, Options{}).ReadShards(t.Context(), manifest)
 		if err == nil || IsDamage(err) != isExpected {
-			t.Fatalf("error with bad sectors under %q = %v, expected IsDamage = %v", prefix, err, isExpected)
+			t.Fatalf("error with bad sectors under %q = %v, expected IsDamage = %v", failing.prefix, err, isExpected)
 		}
 		if paths := ListNamedObjects("/data/backups/"+tablePath+": "+err.Error(), "c"); !slices.Equal(paths, []string{tablePath}) {
 			t.Errorf("objects named in %q = %q, expected %s", err, paths, tablePath)

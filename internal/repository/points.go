@@ -30,6 +30,8 @@ type Run struct {
 	IsSafety bool `json:"is_safety,omitempty"`
 	// IsAdjacent is true if FollowsPoint is, and no point was due in between.
 	IsAdjacent bool `json:"is_adjacent,omitempty"`
+	// GapStartTime is the cut time of the point before a gap that ends at First, even if that point has expired.
+	GapStartTime time.Time `json:"gap_start_time,omitzero"`
 	// HasGaps is true if the run was joined from several, because there were more than maxRunCount.
 	HasGaps bool `json:"has_gaps,omitempty"`
 }
@@ -66,6 +68,8 @@ func (s *Statement) addPoint(manifest Manifest, followsGap bool) {
 			last.joinRun(run)
 			return
 		}
+	} else if len(s.Runs) > 0 {
+		run.GapStartTime = s.Runs[len(s.Runs)-1].Last.CutTime
 	}
 	s.Runs = append(s.Runs, run)
 	if len(s.Runs) > maxRunCount {
@@ -96,7 +100,7 @@ func (r *Repository) expireRuns(ctx context.Context, next *Statement) error {
 	}
 	run := &next.Runs[0]
 	if run.Last.Number == next.OldestNumber {
-		run.First = run.Last
+		run.First, run.GapStartTime = run.Last, time.Time{}
 		return nil
 	}
 	oldest, err := r.readPointStatement(ctx, next.ClusterID, next.OldestNumber)
@@ -106,6 +110,9 @@ func (r *Repository) expireRuns(ctx context.Context, next *Statement) error {
 		return nil
 	}
 	if err == nil {
+		if oldest.Manifest.ID != run.First.ID {
+			run.GapStartTime = time.Time{}
+		}
 		run.First = oldest.getRunEnd()
 	}
 	return err

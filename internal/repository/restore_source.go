@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// maxIdleDuration exceeds the time between the recovery points of a cluster without writes.
-	maxIdleDuration = 70 * time.Second
+	// idlePointInterval is the shortest time between the recovery points of a cluster without writes.
+	idlePointInterval = time.Minute
+	// maxPointDelay is how long after its time a point counts as missing.
+	maxPointDelay = 10 * time.Second
 	// selectorPrecision allows for a cut time that was rounded up to a second.
 	selectorPrecision = time.Second
 )
@@ -31,7 +34,10 @@ func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceC
 	if err != nil {
 		return Manifest{}, err
 	}
-	next, isInGap := head.findGap(limit, manifest)
+	next, isInGap := head.findGap(limit, manifest, idlePointInterval)
+	if isInGap && next.ID == "" {
+		next, isInGap = head.findGap(limit, manifest, max(r.readPointInterval(ctx, head), idlePointInterval))
+	}
 	if !isInGap {
 		return manifest, nil
 	}
@@ -44,8 +50,8 @@ func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceC
 }
 
 // findGap reports whether recovery points are missing between selected and limit, and returns the next one if that is known.
-// Before the first point there are only snapshots, between which nothing is due.
-func (s Statement) findGap(limit time.Time, selected Manifest) (next RunEnd, isInGap bool) {
+// Before the first point and its gap there are only snapshots, between which nothing is due.
+func (s Statement) findGap(limit time.Time, selected Manifest, pointInterval time.Duration) (next RunEnd, isInGap bool) {
 	for index, run := range slices.Backward(s.Runs) {
 		switch {
 		case run.First.CutTime.After(limit):
@@ -60,8 +66,21 @@ func (s Statement) findGap(limit time.Time, selected Manifest) (next RunEnd, isI
 			return next, !s.Runs[index+1].IsAdjacent
 		default:
 			// A cut after the last point means that points were turned off.
-			return RunEnd{}, s.Manifest.ID == run.Last.ID && limit.Sub(selected.CutTime) > maxIdleDuration
+			return RunEnd{}, s.Manifest.ID == run.Last.ID && limit.Sub(selected.CutTime) > pointInterval+maxPointDelay
 		}
 	}
-	return RunEnd{}, false
+	return next, len(s.Runs) > 0 && !s.Runs[0].GapStartTime.IsZero() && limit.After(s.Runs[0].GapStartTime)
+}
+
+// readPointInterval returns the recovery_interval of the last policy in the history, or 0 if that is unknown.
+func (r *Repository) readPointInterval(ctx context.Context, head Statement) time.Duration {
+	history := newSnapshotHistory(r, head)
+	var policy struct {
+		RecoveryInterval string `json:"recovery_interval"`
+	}
+	if history.readUntil(ctx, func() bool { return history.policy != nil }) != nil || json.Unmarshal(history.policy, &policy) != nil {
+		return 0
+	}
+	interval, _ := time.ParseDuration(policy.RecoveryInterval)
+	return interval
 }

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -61,5 +62,29 @@ func TestExpiryMayUseTheLastOfTheReserve(t *testing.T) {
 	previous := Statement{OldestNumber: 3}
 	if expiry, other := (Change{OldestNumber: 4}).countRequiredReserve(previous), (Change{OldestNumber: 3}).countRequiredReserve(previous); expiry != 0 || other == 0 {
 		t.Errorf("an expiry needs %d objects of the reserve and another statement %d, expected 0 only for the expiry", expiry, other)
+	}
+}
+
+func TestRestoreRefusesAGapWhoseStartHasExpired(t *testing.T) {
+	c, _ := newMapCluster(t)
+	snapshot, before := c.publishCut(KindManual), c.publishCut(KindPoint)
+	c.now = c.now.Add(time.Hour)
+	c.publishChangedCut(KindPoint, func(cut *Cut) { cut.FollowsGap = true })
+	c.publish(Change{OldestNumber: c.head.Number})
+	for startTime, expected := range map[time.Time]error{snapshot.CutTime: nil, before.CutTime: ErrTimeInGap} {
+		if _, err := c.target.ResolveRestoreSource(t.Context(), formatTimeSelector(startTime.Add(3*time.Second)), ""); !errors.Is(err, expected) {
+			t.Errorf("error 3 s after %v = %v, expected %v", startTime, err, expected)
+		}
+	}
+}
+
+func TestRestoreAcceptsATimeBeforeTheNextPointIsDue(t *testing.T) {
+	c, _ := newMapCluster(t)
+	c.publish(Change{Events: []Event{{Kind: EventPolicy, Policy: []byte(`{"recovery_interval":"10m0s"}`)}}})
+	point := c.publishCut(KindPoint)
+	for delay, expected := range map[time.Duration]error{9 * time.Minute: nil, 11 * time.Minute: ErrTimeInGap} {
+		if _, err := c.target.ResolveRestoreSource(t.Context(), formatTimeSelector(point.CutTime.Add(delay)), ""); !errors.Is(err, expected) {
+			t.Errorf("error %v after the last point = %v, expected %v", delay, err, expected)
+		}
 	}
 }

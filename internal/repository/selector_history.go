@@ -3,6 +3,7 @@ package repository
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,6 +25,8 @@ type recordedSnapshot struct {
 type snapshotHistory struct {
 	reader    historyReader
 	snapshots map[string]*recordedSnapshot
+	// policy is that of the newest EventPolicy.
+	policy json.RawMessage
 	// sequenceNumber is that of the oldest record that has been read.
 	sequenceNumber uint64
 }
@@ -59,6 +62,10 @@ func (h *snapshotHistory) addRecord(record historyRecord) {
 			snapshot.isDeleted = true
 		case EventDamage, EventRepair:
 			snapshot.lastVerdict = cmp.Or(snapshot.lastVerdict, event.Kind)
+		case EventPolicy:
+			if h.policy == nil {
+				h.policy = event.Policy
+			}
 		default:
 		}
 	}

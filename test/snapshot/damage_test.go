@@ -65,6 +65,20 @@ func TestDamageThatARestoreFindsUnlistsTheSnapshot(t *testing.T) {
 	})
 }
 
+func TestScrubFailsEveryCutThatNeedsAPackOfAnotherSize(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithFastPoints(t, devcluster.Options{NodeCount: 1})
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
+	c.writeKeys(0, 1000, rand.Text())
+	id := c.MustCreateSnapshot().ID
+	info, err := os.Stat(c.findPack(id))
+	c.Must(err)
+	c.Must(os.Truncate(c.findPack(id), info.Size()+1))
+	c.expectCommandError(1, id, "snapshot", "scrub")
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "1s")
+	c.MustVerifySnapshot(c.waitForPoint())
+}
+
 func TestDamagedPointCannotBeHeld(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithFastPoints(t, devcluster.Options{NodeCount: 1})

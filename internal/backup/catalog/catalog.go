@@ -94,13 +94,15 @@ type Header struct {
 	Reclaimed []string `json:"reclaimed_uploads,omitempty"`
 	// ReplacedCuts has the cuts of the running restore, and ReinstatedCuts those of the restores that have failed. Both are read-only.
 	ReplacedCuts   ReplacedCuts              `json:"replaced_cuts,omitzero"`
-	ReinstatedCuts repository.ReinstatedCuts `json:"reinstated_cuts,omitempty"`
+	ReinstatedCuts repository.ReinstatedCuts `json:"-"`
 	// Deletions lists the snapshots whose deletion is decided and not finished.
 	Deletions []Deletion `json:"deleted_snapshots,omitempty"`
 	// NeedsCollection is set while the repository may hold objects that nothing refers to.
 	NeedsCollection bool `json:"needs_collection,omitempty"`
 	// SuspectedPaths lists the objects that a reader could not use, until a scrub has judged them. It is read-only.
 	SuspectedPaths []string `json:"suspected_paths,omitempty"`
+	// UnsuffixedHolds lists the cluster's own holds that lack InternalHoldSuffix. It is read-only.
+	UnsuffixedHolds []Hold `json:"unsuffixed_holds,omitempty"`
 	// IsDeletionDenied is set while the coordinator lacks the permission to delete objects.
 	IsDeletionDenied bool `json:"is_deletion_denied,omitempty"`
 	// UploadedBytes counts the changes that were uploaded since the last snapshot.

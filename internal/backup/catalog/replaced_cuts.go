@@ -16,6 +16,8 @@ const restoreCheckInterval = 100 * time.Millisecond
 type ReplacedCuts struct {
 	Generation base.Generation `json:"generation"`
 	repository.NumberRange
+	// SafetyNumber is that of the safety snapshot among them, or 0.
+	SafetyNumber uint64 `json:"safety_number,omitempty"`
 }
 
 func (m *Manager) addReplacedCut(attempt *Attempt) {
@@ -24,6 +26,18 @@ func (m *Manager) addReplacedCut(attempt *Attempt) {
 		cuts.Generation, cuts.First = attempt.Generation, attempt.Number
 	}
 	cuts.Last = attempt.Number
+	if m.cut.Manifest.Kind == repository.KindSafety {
+		cuts.SafetyNumber = attempt.Number
+	}
+}
+
+// listRanges leaves out the safety snapshot, because release 0.2.0 drops the mark of its run.
+func (c ReplacedCuts) listRanges() []repository.NumberRange {
+	if c.SafetyNumber < c.First {
+		return []repository.NumberRange{c.NumberRange}
+	}
+	ranges := []repository.NumberRange{{First: c.First, Last: c.SafetyNumber - 1}, {First: c.SafetyNumber + 1, Last: c.Last}}
+	return slices.DeleteFunc(ranges, func(numbers repository.NumberRange) bool { return numbers.First > numbers.Last })
 }
 
 func (m *Manager) getRestoreCheckDeadline() time.Duration {
@@ -44,7 +58,7 @@ func (m *Manager) advanceReplacedCuts() {
 		if cluster.IsReplacing {
 			return
 		}
-		c.ReinstatedCuts = append(slices.Clip(c.ReinstatedCuts), c.ReplacedCuts.NumberRange)
+		c.ReinstatedCuts = append(slices.Clip(c.ReinstatedCuts), c.ReplacedCuts.listRanges()...)
 	}
 	c.ReplacedCuts = ReplacedCuts{}
 	m.markChanged()

@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // The catalog is stored as one document for the header, one for the decided indexes, and one for each attempt,
@@ -24,6 +25,8 @@ const (
 	indexesKey     = documentPrefix + "indexes"
 	chainPrefix    = documentPrefix + "chain/"
 	mergePrefix    = documentPrefix + "merge/"
+	// reinstatedPrefix holds Header.ReinstatedCuts, which release 0.2.0 would drop from the header.
+	reinstatedPrefix = documentPrefix + "reinstated/"
 
 	legacyCatalogVersion = 1
 	catalogVersion       = 2
@@ -62,6 +65,8 @@ func decodeCatalog(documents []cluster.Document) (result catalog.Catalog, err er
 			chains, err = appendDecoded(chains, document)
 		case strings.HasPrefix(document.Key, mergePrefix):
 			result.Merges, err = appendDecoded(result.Merges, document)
+		case strings.HasPrefix(document.Key, reinstatedPrefix):
+			header.ReinstatedCuts, err = appendDecoded(header.ReinstatedCuts, document)
 		case strings.HasPrefix(document.Key, snapshotPrefix):
 			result.Snapshots, err = appendDecoded(result.Snapshots, document)
 		case strings.HasPrefix(document.Key, attemptPrefix):
@@ -80,6 +85,7 @@ func decodeCatalog(documents []cluster.Document) (result catalog.Catalog, err er
 	for _, chain := range chains {
 		result.Chains[chain.Index] = chain.Chain
 	}
+	slices.SortFunc(result.ReinstatedCuts, func(a, b repository.NumberRange) int { return cmp.Compare(a.First, b.First) })
 	slices.SortFunc(result.Attempts, func(a, b catalog.Attempt) int { return cmp.Compare(a.Number, b.Number) })
 	slices.SortFunc(result.Requests, func(a, b catalog.Request) int { return cmp.Compare(a.FirstNumber, b.FirstNumber) })
 	slices.SortFunc(result.Snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(a.Number, b.Number) })
@@ -115,6 +121,7 @@ func encodeCatalogChanges(previous, next *catalog.Catalog) (cluster.Update, erro
 		addChanges(&update, previous.Requests, next.Requests, func(request *catalog.Request) string { return requestPrefix + request.ID }),
 		addChanges(&update, previous.Snapshots, next.Snapshots, func(snapshot *catalog.Snapshot) string { return snapshotPrefix + snapshot.ID }),
 		addChanges(&update, previous.Merges, next.Merges, func(merge **catalog.FinishedMerge) string { return mergePrefix + (*merge).ID }),
+		addChanges(&update, previous.ReinstatedCuts, next.ReinstatedCuts, func(cuts *repository.NumberRange) string { return fmt.Sprint(reinstatedPrefix, cuts.First) }),
 		addIndexes(&update, previous.DecidedIndexes, next.DecidedIndexes),
 		addChainChanges(&update, previous.Chains, next.Chains),
 	)

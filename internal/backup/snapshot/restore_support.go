@@ -56,20 +56,12 @@ func (s *Service) AdoptRecipients(ctx context.Context, recipients []string) erro
 	})
 }
 
-// newInternalHold keeps reason as it is while a coordinator of release 0.2.0 may have to release the hold.
-func (s *Service) newInternalHold(id, reason string) catalog.Hold {
-	if s.config.Member.GetTopology().ClusterVersion >= base.ClusterVersion3 {
-		reason += catalog.InternalHoldSuffix
-	}
-	return catalog.Hold{ID: id, Reason: reason}
-}
-
 // Hold durably exempts the snapshot or recovery point id from deletion until ReleaseHold is called with
 // the same reason. Check that it exists afterwards.
 func (s *Service) Hold(ctx context.Context, id, reason string) error {
 	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
 		header, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-			return c.manager.AddHold(now, s.newInternalHold(id, reason))
+			return c.manager.AddInternalHold(now, catalog.Hold{ID: id, Reason: reason}, s.config.Member.GetTopology().ClusterVersion)
 		})
 		if err == nil && header.Window.OldestNumber > header.Head.OldestNumber {
 			header = c.waitForPublication(ctx) // The caller's check must see an expiry that is already decided.
@@ -82,7 +74,7 @@ func (s *Service) Hold(ctx context.Context, id, reason string) error {
 // ReleaseHold undoes Hold. It is idempotent.
 func (s *Service) ReleaseHold(ctx context.Context, id, reason string) error {
 	return s.updateCatalog(ctx, func(manager *catalog.Manager, now catalog.Clock) ([]catalog.Action, error) {
-		return manager.RemoveHold(now, s.newInternalHold(id, reason)), nil
+		return manager.RemoveInternalHold(now, catalog.Hold{ID: id, Reason: reason}, s.config.Member.GetTopology().ClusterVersion), nil
 	})
 }
 

@@ -40,7 +40,8 @@ type scrubRequest struct {
 	catalog.Target
 	Pieces         []repository.Piece
 	BytesPerSecond int64
-	// IsUrgent is set if a snapshot waits for the result. A node of release 0.2.0 refuses it, and the coordinator reads instead.
+	// IsUrgent is set if a snapshot waits for the result, which a later scrub confirms. A node of release 0.2.0
+	// refuses it, and the coordinator reads instead.
 	IsUrgent bool `json:",omitempty"`
 }
 
@@ -62,17 +63,26 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 	readPieces := func(isConfirmation bool) error {
 		var readers errgroup.Group
 		readers.SetLimit(scrubParallelism)
+		sizeChecks := map[repository.Pack]func() error{}
 		for index, piece := range request.Pieces {
 			if isConfirmation && damages[index] == "" {
 				continue
 			}
 			damages[index] = ""
+			checkSize := sizeChecks[piece.Pack]
+			if checkSize == nil {
+				checkSize = sync.OnceValue(func() error { return store.CheckPackSize(ctx, piece.Pack) })
+				sizeChecks[piece.Pack] = checkSize
+			}
 			readers.Go(func() error {
 				if err := s.scrubMemory.ReserveBytes(ctx, repository.CheckBufferBytes); err != nil {
 					return err
 				}
 				defer s.scrubMemory.ReleaseBytes(repository.CheckBufferBytes)
-				err := store.CheckPiece(ctx, piece, wait)
+				err := checkSize()
+				if err == nil {
+					err = store.CheckPiece(ctx, piece, wait)
+				}
 				if repository.IsDamage(err) {
 					damages[index], err = err.Error(), nil
 				}
@@ -81,7 +91,7 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 		}
 		return readers.Wait()
 	}
-	if err := readPieces(false); err != nil || slices.Max(append(damages, "")) == "" {
+	if err := readPieces(false); err != nil || request.IsUrgent || slices.Max(append(damages, "")) == "" {
 		return damages, err
 	}
 	// The last check tells lost objects from a node that sees another directory.

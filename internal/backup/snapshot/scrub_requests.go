@@ -58,8 +58,9 @@ func (c *coordinator) handleScrub(ctx context.Context, request ScrubRequest) (Sc
 func (c *coordinator) startRequestedScrub(requestID string) (*requestedScrub, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.requestedScrubs, func(_ string, pass *requestedScrub) bool {
-		return !pass.endTime.IsZero() && time.Since(pass.endTime) > scrubReportRetention
+	maps.DeleteFunc(c.requestedScrubs, func(id string, pass *requestedScrub) bool {
+		// Without an id, a request that arrives after the end of a pass may be a new one.
+		return !pass.endTime.IsZero() && (id == "" || time.Since(pass.endTime) > scrubReportRetention)
 	})
 	if pass := c.requestedScrubs[requestID]; pass != nil {
 		return pass, nil

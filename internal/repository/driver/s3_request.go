@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,12 +60,26 @@ func isTransient(err error) bool {
 		retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool()
 }
 
+// IsInternalError reports whether an S3 server has answered with status 500, which unlike 503 can concern one object.
+func IsInternalError(err error) bool {
+	var response interface{ HTTPStatusCode() int }
+	return errors.As(err, &response) && response.HTTPStatusCode() == http.StatusInternalServerError
+}
+
+type tryLimitKey struct{}
+
+// WithTryLimit returns a context in which a failed S3 request is not repeated after tryCount tries.
+func WithTryLimit(ctx context.Context, tryCount int) context.Context {
+	return context.WithValue(ctx, tryLimitKey{}, tryCount)
+}
+
 // runRequest calls try until it succeeds or fails for good, and returns the number of calls. It replaces
 // the SDK's retries, which cover neither a response body nor a server that stops responding. No call is
 // running when it returns.
 func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrder, try func(context.Context) (Output, error)) (output Output, tryCount int, err error) {
 	request := &request[Output]{try: try, order: order, hedgeDelay: hedgeDelay, stallTimeout: stallTimeout}
 	deadline, canReload := time.Now().Add(retryTimeout), bucket.credentials != nil
+	tryLimit, _ := ctx.Value(tryLimitKey{}).(int)
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		output, err = request.runTries(ctx)
 		switch {
@@ -75,7 +90,7 @@ func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrde
 			bucket.credentials.reloadProvider(ctx)
 		case !isTransient(err):
 			return output, request.tryCount, err
-		case request.tryCount >= maxTryCount || request.tryCount > 2 && time.Now().After(deadline):
+		case request.tryCount >= cmp.Or(tryLimit, maxTryCount) || request.tryCount > 2 && time.Now().After(deadline):
 			return output, request.tryCount, fmt.Errorf("after %d tries: %w", request.tryCount, err)
 		}
 		select {

@@ -48,8 +48,9 @@ func mustSaveReplica(current *topology.Topology, replica multiraft.ReplicaStatus
 		return false
 	}
 	if current.HasGroup(group) {
-		// A recovery never chooses a damaged replica.
-		return replica.IsDamaged && replica.Replica < current.GetShard(group.Shard()).RecoveredReplica
+		// A recovery never chooses a damaged replica, and the one that it has chosen can fail before it is copied.
+		shard := current.GetShard(group.Shard())
+		return replica.Replica < shard.RecoveredReplica && (replica.IsDamaged || shard.RecoverySource == "" && len(replica.Voters) > 0)
 	}
 	for _, replaced := range listReplacedGenerations(current) {
 		if replaced.Generation == group.Generation() {

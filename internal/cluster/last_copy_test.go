@@ -33,3 +33,13 @@ func TestOnlyReplicasOfShardsThatLoggedTheFenceAreErasedUnsaved(t *testing.T) {
 		}
 	}
 }
+
+func TestSurvivorThatARecoveryDidNotChooseIsSaved(t *testing.T) {
+	editor := newTestTopology(5).Edit()
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3, 4, 5}}})
+	voters := editor.GetShard(1).Replicas
+	RecoveryPlan{Shards: []ShardRecovery{{ID: 1, Node: 1}}}.EditTopology(editor)
+	if !mustSaveReplica(editor.Topology, multiraft.ReplicaStatus{Group: editor.GetGroupID(1), Replica: voters[1], Voters: voters}, false) {
+		t.Error("mustSaveReplica = false, expected true")
+	}
+}

@@ -64,6 +64,11 @@ func (s *Service) loadShard(ctx context.Context, group base.GroupID, sourceID st
 	}
 	defer func() { _ = source.Close() }()
 	cut, err := contents.OpenLink(ctx, source, link)
+	if series, _, _ := repository.ParseID(id); repository.IsDamage(err) {
+		if head, _ := source.ReadHead(ctx, series); head.Manifest != nil && head.Manifest.GetLink() == link {
+			cut, err = contents.OpenManifest(ctx, source, *head.Manifest)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -120,10 +120,10 @@ func (b *backupSeries) selectID(ctx context.Context, current *topology.Topology,
 		return fmt.Errorf("it has no series %.100q of cluster %s: %w", sourceCluster, current.ClusterID, repository.ErrNotFound)
 	case header.Series == "":
 		b.id = newest
-	case isPrevious && !hasPrevious:
-		b.ambiguity = admin.Errorf(admin.ErrConflict, "the newest cut is in series %s of the former repository; change back with `stillpoint snapshot settings --repository`, and give --source-cluster %[1]s", header.PreviousSeries)
 	case newest != b.id:
 		b.ambiguity = admin.Errorf(admin.ErrConflict, "series %s has a newer cut than series %s, which the survivors know, and may be that of a copy of the cluster; give the cluster's own with --source-cluster", newest, b.id)
+	case isPrevious && !hasPrevious:
+		b.ambiguity = admin.Errorf(admin.ErrConflict, "the newest cut is in series %s of the former repository; change back with `stillpoint snapshot settings --repository`, and give --source-cluster %[1]s", header.PreviousSeries)
 	case isPrevious && !b.mayBeAhead:
 		b.ambiguity = admin.Errorf(admin.ErrConflict, "series %s has no cut yet; give --source-cluster %s, unless its last cuts are those of a copy of the cluster", header.Series, b.id)
 	}
@@ -140,13 +140,21 @@ func getCutTime(head repository.Statement) time.Time {
 // readNewestCut also returns a cut that no time selects, because a restore was running. If that restore
 // has failed, the cut has the live data.
 func (b *backupSeries) readNewestCut(ctx context.Context) (repository.Manifest, error) {
-	if b.head.Manifest != nil {
-		manifest, err := b.source.ReadLinkedManifest(ctx, b.head.Manifest.GetLink())
-		if !errors.Is(err, repository.ErrNotFound) && !errors.Is(err, repository.ErrFailed) {
-			return manifest, err
-		}
+	newest := b.head.Manifest
+	if newest == nil {
+		return b.source.ResolveInSeries(ctx, "@now", b.id)
 	}
-	return b.source.ResolveInSeries(ctx, "@now", b.id)
+	manifest, readErr := b.source.ReadLinkedManifest(ctx, newest.GetLink())
+	isFailed := errors.Is(readErr, repository.ErrFailed)
+	if !isFailed && !repository.IsDamage(readErr) {
+		return manifest, readErr
+	}
+	manifest, err := b.source.ResolveInSeries(ctx, "@now", b.id)
+	if repository.IsDamage(err) && !errors.Is(err, repository.ErrNoCandidate) && !isFailed {
+		// The cut was not deleted, and the head has a copy of its manifest.
+		return *newest, b.source.CheckObjectsExist(ctx, *newest)
+	}
+	return manifest, err
 }
 
 // readRestoredGeneration returns the generation of the last restore that the survivors may have missed,

@@ -231,11 +231,16 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		report.addUnfinished(previous)
 	}
 	defer s.changes.Notify()
-	if err := s.holdSources(ctx, coordinator, report.listSources()); err != nil {
+	if err := cmp.Or(s.holdSources(ctx, coordinator, report.listSources()), fault.Inject("recovery.planned")); err != nil {
 		return report, err
 	}
 	if err := coordinator.FenceAbsentNodes(ctx, planned.LostNodes, request.IgnoresRepository); err != nil {
 		return report, err
+	}
+	for _, shard := range planned.Shards {
+		if !coordinator.GetTopology().IsUp(shard.Node) {
+			return report, admin.Errorf(admin.ErrConflict, "node %d, which was to re-form shard %d, has failed since the plan was made; run the command again", shard.Node, shard.ID)
+		}
 	}
 	if err := storeReport(coordinator, report, cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}); err != nil {
 		return report, err

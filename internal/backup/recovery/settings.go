@@ -59,18 +59,33 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 }
 
 func (s *Service) readSettings(ctx context.Context, series *backupSeries) ([]catalog.RecordedSettings, error) {
+	header, headerErr := s.Snapshots.GetCatalogHeader(ctx)
+	known, decodeErr := repository.DecodeStatement(header.Head.Encoded)
 	history, err := series.source.ReadHistory(ctx, series.id)
+	if err := cmp.Or(headerErr, decodeErr, err); err != nil {
+		return nil, err
+	}
+	if header.Series != series.id {
+		known = repository.Statement{}
+	}
+	return listMissedSettings(history, known)
+}
+
+// listMissedSettings returns the settings that history shows after known, which may be the zero statement.
+func listMissedSettings(history repository.History, known repository.Statement) (missed []catalog.RecordedSettings, err error) {
 	var ofEvent, ofCut catalog.RecordedSettings
 	for _, event := range history.Events {
-		if err == nil && event.Kind == repository.EventPolicy {
+		if err == nil && event.Kind == repository.EventPolicy && event.Time.After(known.Time) {
 			ofEvent = catalog.RecordedSettings{}
 			err = json.Unmarshal(event.Policy, &ofEvent)
 		}
 	}
 	// Release 0.2.0 records a change of recipients only in the cuts that follow it.
-	header, headerErr := s.Snapshots.GetCatalogHeader(ctx)
-	if cut := series.head.Manifest; cut != nil && cut.ID != header.Head.Cut.ID && (header.Decision == nil || cut.ID != header.Decision.Cut.ID) {
-		ofCut.Recipients, ofCut.ChangeTimes.Recipients = cut.Recipients, cut.CutStartTime
+	if cut := history.Head.Manifest; cut != nil && cut.CutStartTime.After(ofEvent.ChangeTimes.Recipients) {
+		ofEvent.Recipients = nil
+		if cut.SequenceNumber > known.Number {
+			ofCut.Recipients, ofCut.ChangeTimes.Recipients = cut.Recipients, cut.CutStartTime
+		}
 	}
-	return []catalog.RecordedSettings{ofEvent, ofCut}, errors.Join(err, headerErr)
+	return []catalog.RecordedSettings{ofEvent, ofCut}, err
 }

@@ -83,7 +83,12 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	c.timer = time.AfterFunc(barrier.Never, func() { c.handle(c.manager.Tick) })
 	defer c.timer.Stop()
 	c.handle(func(now catalog.Clock) []catalog.Action {
-		return c.manager.Start(now, cluster.GetRelocation(topology).CopyTime)
+		var actions []catalog.Action
+		// A re-formed system group can have missed a change of repository, of which another survivor knew.
+		if system.MayLackSettings() && c.manager.GetHeader().Repository != topology.RepositoryURL {
+			actions = c.manager.SetRepository(now, topology.RepositoryURL, false)
+		}
+		return append(actions, c.manager.Start(now, cluster.GetRelocation(topology).CopyTime)...)
 	})
 	s.coordinator.Store(c)
 	defer s.coordinator.CompareAndSwap(c, nil)

@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+func TestRecoveryLoadsTheNewestCutWithoutItsManifest(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
+	c.MustRunAdmin("snapshot", "settings", "--scrub-interval", "0")
+	setPayment(t, c, "acknowledged")
+	c.Must(os.Remove(filepath.Join(c.Repository, "snapshots", c.MustCreateSnapshot().ID+".manifest")))
+	c.FindLeader(paymentKey).Kill()
+	mustRecover(t, c)
+	expectPayment(t, c, "acknowledged")
+}
+
+func TestRecoveryIsRefusedIfItsChosenNodeFailsMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5, ShardCount: 5, ReplicaCount: 2}, "faults")
+	coordinator, shards := c.FindCoordinator(), c.MustListShards()
+	replicas := shards[slices.IndexFunc(shards, func(shard devcluster.Shard) bool { return !slices.Contains(shard.Replicas, coordinator.ID()) })].Replicas
+	killNodes(c, replicas[0])
+	c.SetFaultPoints(coordinator, fault.Point{Name: "recovery.planned", Action: fault.ActionSleep})
+	recovered, client := startRecovery(t, c), newAdminClient(t, c, coordinator)
+	testkit.WaitUntil(t, "the plan is made", func() bool {
+		report, _ := admin.GetFaults.Call(t.Context(), client, admin.Empty{})
+		return report.TriggerCounts["recovery.planned"] > 0
+	})
+	killNodes(c, replicas[1])
+	c.SetFaultPoints(coordinator)
+	requireFailure(t, <-recovered, 1, "has failed since the plan")
+}
+
+func TestRecoveryFollowsAChangeOfRepositoryThatOnlyItsVoterMissed(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 4})
+	c.MustCreateSnapshot()
+	voters := getStatus(t, c).SystemVoters
+	killNodes(c, voters[0])
+	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, voters[0]).State == "DOWN" })
+	c.Repository += "-new"
+	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository)
+	setPayment(t, c, "acknowledged")
+	series, _, _ := strings.Cut(c.MustCreateSnapshot().ID, "-")
+	killNodes(c, voters[1:]...)
+	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(voters[0])), 1, series+" has a newer cut")
+	c.MustRunAdmin("shard", "recover", "--yes", "--source-cluster", series)
+	expectPayment(t, c, "acknowledged")
+}

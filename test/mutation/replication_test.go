@@ -27,7 +27,7 @@ func init() {
 		{"last chunk of catch-up", "internal/replication/multiraft/replica.go", "if !r.catchUp.isReadingTail() {", "if true {", selectCoreTests("CatchUpEnds")},
 		{"return of a reconnected node", "internal/replication/multiraft/lag.go", "if !t.isLeader() {", "if false {", selectCoreTests("ReconnectedNode")},
 		{"share of the apply queue", "internal/replication/multiraft/apply_backlog.go", "if totalBytes < limitBytes {", "if groupBytes = totalBytes; true {", selectCoreTests("ApplyBacklog")},
-		{"leader under overload", "internal/replication/multiraft/leader.go", "!progress.RecentActive && mayRespond", "false", selectCoreTests("SlowResponses")},
+		{"leader under overload", "internal/replication/multiraft/leader.go", "!progress.RecentActive && mayRespond", "false && mayRespond", selectCoreTests("SlowResponses")},
 		{"lag of a returning replica", "internal/replication/multiraft/lag.go", "t.log.appliedIndex < t.query.round ||", "", selectCoreTests("ReturningNodeLags")},
 	}...)
 }

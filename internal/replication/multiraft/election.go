@@ -76,6 +76,11 @@ func (e *electionTimer) handleRoleChange(state *raft.SoftState, previousTerm uin
 			e.retryDelay = maxElectionRetry // One slow sync must not cost the coordinator its role.
 		}
 		e.voteDeadline = e.core.now + voteTimeout
+		hasLowerVoter := slices.ContainsFunc(e.membership.voters, func(id base.ReplicaID) bool { return id < e.id && e.core.isUp(id) })
+		if e.retryDelay == maxElectionRetry && hasLowerVoter {
+			// The pre-vote was so slow that the jitter cannot separate the candidates after a split vote.
+			e.voteDeadline += voteTimeout
+		}
 		e.delayCampaign()
 	case previousLeader != 0:
 		e.armElectionTimer(electionStagger)

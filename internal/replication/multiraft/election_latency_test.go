@@ -8,7 +8,7 @@ import (
 )
 
 func TestLeaderIsElectedAtEveryDelayAtWhichWritesSucceed(t *testing.T) {
-	for _, delay := range []time.Duration{300 * time.Millisecond, 520 * time.Millisecond, 600 * time.Millisecond, DecisionTimeout / 2} {
+	for delay := 300 * time.Millisecond; delay <= DecisionTimeout/2; delay += 10 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			c := newScriptedCluster(t, electionGroupCount)
 			for _, n := range c.nodes {

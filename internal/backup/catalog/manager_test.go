@@ -228,3 +228,13 @@ func TestCancelSparesOnlyADecidedAttempt(t *testing.T) {
 		c.expectOutcome("waiting", StateFailed, "")
 	}
 }
+
+func TestRequestEndsAfterTheDefaultLimitWhileAShardHasNoLeader(t *testing.T) {
+	c := newTestCluster(t)
+	c.intercept = interceptAll[Send]
+	c.run(c.manager.Submit(c.now, "request", 0))
+	c.runFor(10 * time.Minute)
+	if outcome := c.manager.GetOutcome(c.now, "request"); outcome.State != StateFailed || len(outcome.Attempts) != DefaultMaxAttempts {
+		t.Errorf("outcome = %s after %d attempts, expected FAILED after %d", outcome.State, len(outcome.Attempts), DefaultMaxAttempts)
+	}
+}

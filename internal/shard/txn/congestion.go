@@ -19,9 +19,9 @@ const (
 	repeatedSuspicionInterval = 5 * time.Second
 	// maxStallDuration bounds the first of them. A longer one is a failure of the node.
 	maxStallDuration = time.Second
-	// congestionDuration is how long the windows outlast that evidence. From relaxationDelay on, their
-	// target doubles in each relaxationInterval, so that a remaining backlog is not released at once.
-	congestionDuration, relaxationDelay, relaxationInterval = 30 * time.Second, 20 * time.Second, 4 * time.Second
+	// The windows outlast that evidence by congestionDuration, and while they refuse attempts by up to
+	// maxCongestionDuration. That bounds the cost of windows whose delays have another cause.
+	congestionDuration, maxCongestionDuration = 30 * time.Second, 2 * time.Minute
 	// congestionTargetDelay is the queueing delay of a request at which a window is constant.
 	congestionTargetDelay = 60 * time.Millisecond
 	// targetDelayPerRequest extends it for a large window, whose requests share packets and log writes.
@@ -47,7 +47,7 @@ type barrierObserver interface {
 // congestionControl limits the attempts of one coordinator while the network is congested.
 type congestionControl struct {
 	suspicions map[base.NodeID]suspicion
-	// windows is nil unless congestionTime is within the last congestionDuration.
+	// windows is nil without congestion. congestionTime is that of its last evidence.
 	windows                               map[windowKey]*congestionWindow
 	congestionTime, refusalTime, tickTime time.Duration
 }
@@ -120,9 +120,8 @@ func (c *coordinator) tryAdmitAttempt(job *Transaction) bool {
 	return true
 }
 
-func (c *coordinator) getTargetDelay(window *congestionWindow) time.Duration {
-	relaxation := math.Exp2(float64(max(c.now-c.congestion.congestionTime-relaxationDelay, 0)) / float64(relaxationInterval))
-	return 2*window.baseDelay + time.Duration(relaxation*float64(congestionTargetDelay)+window.size*float64(targetDelayPerRequest))
+func (w *congestionWindow) getTargetDelay() time.Duration {
+	return 2*w.baseDelay + congestionTargetDelay + time.Duration(w.size*float64(targetDelayPerRequest))
 }
 
 // getRequestDelay returns the time since the request of awaited was first sent, less that for its size.
@@ -149,7 +148,7 @@ func (c *coordinator) observeVote(from base.NodeID, vote *message) {
 	}
 	delay := c.getRequestDelay(source)
 	window.baseDelay = min(window.baseDelay, delay)
-	switch target := c.getTargetDelay(window); {
+	switch target := window.getTargetDelay(); {
 	case delay < target && c.now-window.refusalTime < time.Duration(float64(target)/min(window.size, 1)):
 		window.size += min(window.size, 1) * float64(target-delay) / float64(2*target)
 	case delay >= target && window.size <= c.getMinWindowSize():
@@ -195,7 +194,7 @@ func (c *coordinator) detectCongestion() {
 	maps.DeleteFunc(control.suspicions, func(_ base.NodeID, previous suspicion) bool {
 		return c.now-previous.lastTime >= repeatedSuspicionInterval
 	})
-	if c.now-control.congestionTime >= congestionDuration {
+	if age := c.now - control.congestionTime; age >= maxCongestionDuration || age >= congestionDuration && c.now-control.refusalTime >= windowRetention {
 		control.windows = nil
 	}
 	for node := range c.suspects {
@@ -242,7 +241,7 @@ func (c *coordinator) updateWindow(key windowKey, requestCount int, awaited *par
 	if awaited.isTargetSuspected {
 		window.baseDelay = 0
 	}
-	if target := c.getTargetDelay(window); delay >= target && c.now-window.decreaseTime >= target {
+	if target := window.getTargetDelay(); delay >= target && c.now-window.decreaseTime >= target {
 		window.size = max(window.size*2/3, c.getMinWindowSize())
 		window.decreaseTime = c.now
 	}

@@ -1,11 +1,13 @@
 package txn
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -17,13 +19,16 @@ type cappedNetwork struct {
 	// retries holds the resends of the clients, by the time at which they are due.
 	retries                   map[time.Duration][]func()
 	sentCount, committedCount int
-	isBarrierStarting         bool
+	// countsClientPackets lets requests, which share packets, take up to a quarter of a node's capacity.
+	countsClientPackets bool
+	isBarrierStarting   bool
 }
 
 type cappedReceiver struct {
 	*testNode
-	network *cappedNetwork
-	queue   []queuedPacket
+	network           *cappedNetwork
+	queue             []queuedPacket
+	clientPacketCount int
 	// stallTimes holds the time of the last loss of each sender.
 	stallTimes map[base.NodeID]time.Duration
 }
@@ -68,7 +73,9 @@ func (r *cappedReceiver) receivePacket() {
 		}
 	}
 	r.inbox = stalled
-	if len(r.queue) > 0 {
+	if r.clientPacketCount > 0 {
+		r.clientPacketCount--
+	} else if len(r.queue) > 0 {
 		r.mustSucceed(r.core.Receive(r.queue[0].from, r.queue[0].data))
 		r.queue = r.queue[1:]
 		r.core.Flush()
@@ -77,6 +84,9 @@ func (r *cappedReceiver) receivePacket() {
 
 // sendTransfer resends as docs/clients.md recommends, until deadline.
 func (c *cappedNetwork) sendTransfer(id string, backoff, deadline time.Duration) {
+	if home := c.receivers[c.findNode([]byte(id)).id-1]; c.countsClientPackets {
+		home.clientPacketCount = min(home.clientPacketCount+1, cappedPacketsPerTick/4)
+	}
 	c.begin(new(testConnection), id, []kv.Operation{
 		{Code: kv.CodeIncrement, Key: []byte("debit" + id), Integer: -1}, {Code: kv.CodeIncrement, Key: []byte(id + "credit"), Integer: 1},
 	}, func(_ kv.Reply, err error) {
@@ -136,6 +146,23 @@ func TestPacketLimitedClusterCommitsDuringABurstAndRecovers(t *testing.T) {
 	if len(c.retries) > 10 {
 		t.Errorf("resends are due in %d ticks 30 s after the burst, expected at most 10", len(c.retries))
 	}
+}
+
+func TestKnownIssueResendsKeepAClusterWithLittleSpareCapacityOverloaded(t *testing.T) {
+	t.Parallel()
+	const normalRate = 24
+	c := newCappedNetwork(t, 24)
+	c.countsClientPackets = true
+	if rate := c.offerLoad(normalRate, 10*time.Second); rate < 0.99*normalRate {
+		t.Fatalf("before the burst: %.1f commits a tick, expected %d", rate, normalRate)
+	}
+	c.offerLoad(2*normalRate, 4*time.Second)
+	c.offerLoad(normalRate, 30*time.Second)
+	var violation error
+	if rate := c.offerLoad(normalRate, 4*time.Second); len(c.retries) > 10 {
+		violation = fmt.Errorf("34 s after a burst, transfers are still refused, and %.1f of %d a tick commit", rate, normalRate)
+	}
+	testkit.ExpectFailure(t, violation)
 }
 
 func TestRepeatedFailureOfANodeIsNotCongestion(t *testing.T) {

@@ -29,8 +29,9 @@ func newServerCommand() *cobra.Command {
 		Long: `Run one node. A new server waits until "stillpoint init" forms a cluster, or joins the
 cluster that one of its --join addresses belongs to and then receives shards.
 
-The same command starts the node again whatever state its data directory is in. An empty,
-outdated or corrupt directory is rebuilt from the other replicas, under a new node id.
+The same command starts the node again. An empty, outdated or corrupt data directory is rebuilt
+from the other replicas, under a new node id. The server exits and names the cause if the directory
+is that of a removed or excluded node, has writes that the cluster lost, or is from a later release.
 On SIGTERM the node hands its leaderships over before it exits.`,
 		Example: `  stillpoint server --data-dir ./node1 --join 127.0.0.1:7001,127.0.0.1:7004,127.0.0.1:7007
   stillpoint server --data-dir /var/lib/stillpoint --advertise-host db1 --zone a --memory 32GiB \

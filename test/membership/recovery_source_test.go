@@ -34,7 +34,12 @@ func TestRecoveryIsRefusedIfItsChosenNodeFailsMeanwhile(t *testing.T) {
 	replicas := shards[slices.IndexFunc(shards, func(shard devcluster.Shard) bool { return !slices.Contains(shard.Replicas, coordinator.ID()) })].Replicas
 	killNodes(c, replicas[0])
 	c.SetFaultPoints(coordinator, fault.Point{Name: "recovery.planned", Action: fault.ActionSleep})
-	recovered, client := startRecovery(t, c), newAdminClient(t, c, coordinator)
+	recovered, client := make(chan error, 1), newAdminClient(t, c, coordinator)
+	go func() {
+		// A request that the failing node forwarded would be sent and planned again.
+		_, err := c.Run(t.Context(), "shard", "recover", "--yes", "--admin", coordinator.AdminAddress)
+		recovered <- err
+	}()
 	testkit.WaitUntil(t, "the plan is made", func() bool {
 		report, _ := admin.GetFaults.Call(t.Context(), client, admin.Empty{})
 		return report.TriggerCounts["recovery.planned"] > 0

@@ -9,6 +9,7 @@ were sized by `--memory` alone, and could exceed the disk's reserve.
 - A start first deletes the staged files, under the engine's lock, and a reserve file of at least 2 MiB. If the manifest still does not fit, it deletes change logs, oldest first.
 - Unflushed writes count against the free space, and are flushed once they reach a quarter of it.
 - The log retains at most an eighth of the disk, because deleting keys cannot shrink it.
+- A nearly full node deletes all but one of the log files that wait to be recycled. They held 82 MiB of a full 400 MiB disk.
 - A nearly full disk compacts every group with a tombstone once in 30 s. The estimate of garbage misses a few large deleted values.
 
 **Cost.** Disks under 16 GiB may retain less log. A nearly full node compacts more.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
@@ -72,11 +73,10 @@ func (r *reconciler) isQuarantineRedundant(state datadir.QuarantinedState) bool 
 	cached, err := decodeTopology(data)
 	for id := range base.ShardID(current.GetShardCount() + 1) {
 		// A node saves the topology before it creates or erases a replica.
-		if err == nil && cached.Generation == current.Generation && cached.GetShard(id).FindReplica(owner.ID) == 0 && !cached.GetShard(id).IsMoving {
+		if err == nil && cached.Generation == current.Generation && !mayHaveReplica(cached.GetShard(id), owner.ID) {
 			continue
 		}
-		request := majorityRequest{current.GetGroupID(id), owner.ID}
-		if !slices.ContainsFunc(current.GetShard(id).ListNodes(), func(node base.NodeID) bool { return r.askForMajority(node, request) }) {
+		if !r.confirmMajority(r.ctx, current, id, owner.ID) {
 			return false
 		}
 	}
@@ -84,9 +84,36 @@ func (r *reconciler) isQuarantineRedundant(state datadir.QuarantinedState) bool 
 	return !current.IsReplacing && !mayHaveLastCopy(current, state)
 }
 
-func (r *reconciler) askForMajority(node base.NodeID, request majorityRequest) bool {
-	ctx, cancel := context.WithTimeout(r.ctx, quarantineSpaceInterval)
-	defer cancel()
-	hasMajority, err := majorityMethod.Call(ctx, r.transport, node, request)
-	return err == nil && hasMajority
+// WaitUntilRedundant returns nil once each group of this node has confirmed a current majority without it. It needs no host.
+func (m *Member) WaitUntilRedundant(ctx context.Context) error {
+	current := m.GetTopology()
+	if current == nil {
+		return ErrNotMember
+	}
+	for id, shard := range current.Groups {
+		for mayHaveReplica(shard, m.GetID()) && !m.reconciler.confirmMajority(ctx, current, id, m.GetID()) {
+			if err := syncutil.Sleep(ctx, retryInterval); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// mayHaveReplica includes every moving shard, whose placement names only its target.
+func mayHaveReplica(shard *topology.Shard, node base.NodeID) bool {
+	return shard.FindReplica(node) != 0 || shard.IsMoving
+}
+
+// confirmMajority calls majorityMethod on the nodes of the shard id, until one confirms.
+func (r *reconciler) confirmMajority(ctx context.Context, current *topology.Topology, id base.ShardID, excluded base.NodeID) bool {
+	return slices.ContainsFunc(current.GetShard(id).ListNodes(), func(node base.NodeID) bool {
+		ctx, cancel := context.WithTimeout(ctx, quarantineSpaceInterval)
+		defer cancel()
+		if node == excluded {
+			return false
+		}
+		hasMajority, err := majorityMethod.Call(ctx, r.transport, node, majorityRequest{current.GetGroupID(id), excluded})
+		return err == nil && hasMajority
+	})
 }

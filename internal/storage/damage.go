@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 // damageState tracks the sstables that cannot be read. Nothing is removed while a group may need it, because it
@@ -52,6 +53,9 @@ func (g *Group) GetDamage() error {
 	defer g.mutex.Unlock()
 	return g.damage
 }
+
+// IsReadableAgain reports whether the group's damage was a read error that does not recur. It may wait for the disk.
+func (g *Group) IsReadableAgain() bool { return pebbleutil.IsReadableAgain(g.GetDamage()) }
 
 // reportDamage does no I/O, so Pebble's callbacks may call it.
 func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {

@@ -69,6 +69,11 @@ func TestCompactionReportsAnUnreadableBlock(t *testing.T) {
 	if damage := group.GetDamage(); !errors.Is(damage, base.ErrCorrupt) {
 		t.Fatalf("damage = %v after the compaction's error %v, expected ErrCorrupt", damage, err)
 	}
+	wasReadable := group.IsReadableAgain()
+	unreadablePath.Store("")
+	if wasReadable || !group.IsReadableAgain() {
+		t.Fatalf("readable = %t during the fault and %t after it, expected false and true", wasReadable, group.IsReadableAgain())
+	}
 }
 
 // createDamagedSharedFile stores groups 1 to 8 except skippedID, and flips a bit in the file of 4 to 7.

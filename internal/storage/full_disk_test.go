@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
@@ -83,4 +84,52 @@ func TestMemtablesCountAgainstTheFreeSpace(t *testing.T) {
 		t.Fatalf("nearly full = %t with error %v, expected true while a flush could take all free space", isNearlyFull, err)
 	}
 	testkit.WaitUntil(t, "the memtable is flushed", func() bool { return !engine.IsNearlyFull() })
+}
+
+// smallCompactionFileSystem is a nearly full disk, on which a compaction can write only a few kilobytes.
+type smallCompactionFileSystem struct{ vfs.FS }
+
+type smallFile struct{ vfs.File }
+
+func (smallCompactionFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 10 << 20, AvailBytes: 100_000}, nil
+}
+
+func (s smallCompactionFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
+	if err == nil && category == compactionCategory {
+		file = smallFile{file}
+	}
+	return file, err
+}
+
+func (f smallFile) Write(data []byte) (int, error) {
+	if len(data) > 100_000 {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(data)
+}
+
+func TestFailingCompactionDoesNotStarveOneThatFreesSpace(t *testing.T) {
+	t.Parallel()
+	const keyCount = 200
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: smallCompactionFileSystem{vfs.NewMem()}})
+	deleted := mustOpenGroup(t, engine, 2)
+	requireNoError(t, writeRange(deleted, 0, keyCount, generateRandomBytes(10_000)))
+	value := generateRandomBytes(110_000)
+	for round := range 12 {
+		// Pebble avoids the inputs of a failed compaction for 30 s, and fails about once a second.
+		for id := range base.GroupID(40) {
+			live := mustOpenGroup(t, engine, id+3)
+			requireNoError(t, errors.Join(writeRange(live, 0, 1, nil), writeRange(live, round+1, round+2, value)))
+		}
+		requireNoError(t, engine.Flush())
+	}
+	testkit.WaitUntil(t, "the sizes are known", func() bool { return engine.EstimateGroupBytes(2) > 1<<20 })
+	batch := deleted.NewBatch()
+	for number := range keyCount {
+		batch.Delete(formatKey(number))
+	}
+	requireNoError(t, errors.Join(batch.Commit(Applied{Index: 9}), engine.Flush()))
+	testkit.WaitUntil(t, "the deleted values are freed", func() bool { return engine.EstimateGroupBytes(2) < 100_000 })
 }

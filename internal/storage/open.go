@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -103,7 +104,11 @@ func (e *Engine) loadGroups() error {
 			return err
 		}
 	}
+	isDiskUnreadable := len(unreadable) > 1 && e.groupCount.Load() == 0
 	for space, cause := range unreadable {
+		if isDiskUnreadable && errors.Is(cause, syscall.EIO) {
+			return cause
+		}
 		if err := e.loadDamagedGroup(space, labels, cause); err != nil {
 			return err
 		}

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 const (
@@ -94,6 +96,9 @@ func (r *spaceReclaimer) reclaimSpace() error {
 
 // compactKeyspace compacts one part of space at a time, so that it needs less free space than the group takes.
 func (e *Engine) compactKeyspace(space keyspace) error {
+	if e.IsNearlyFull() {
+		defer pebbleutil.SuspendAutomaticCompactions(e.database)()
+	}
 	lower, upper := keyspaceRange{space, space}.encodeBounds()
 	for _, lastKey := range e.sizes.Load().byKeyspace[space].partEnds {
 		if err := e.database.Compact(e.lifetime, lower, lastKey, false); err != nil {

@@ -209,6 +209,7 @@ func (h *Host) Start() {
 	h.config.Transport.OnPeerDown(func(node base.NodeID) { h.run(func(core *Core) { core.ReportPeerDown(node) }) })
 	h.background.Go(h.runLogWriter)
 	h.background.Go(h.runTimers)
+	h.background.Go(h.watchReadErrors)
 	h.background.Go(h.releaseLogSpace)
 	h.background.Go(h.runProposer)
 	h.shardPool.start()

@@ -123,6 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	if err == nil {
 		err = n.waitForStop(ctx)
 	}
+	err = n.reviewReadError(ctx, err)
 	n.stop()
 	switch {
 	case errors.Is(err, multiraft.ErrDiverged):

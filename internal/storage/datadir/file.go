@@ -21,17 +21,8 @@ func formatTrailer(payload []byte) []byte {
 }
 
 func readChecksummedFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, info.Size())
-	if _, err := durable.ReadAt(file, data, 0); err != nil {
 		return nil, err
 	}
 	payload := data[:max(0, len(data)-trailerBytes)]

@@ -20,7 +20,7 @@ func (s CheckedReadFileSystem) Open(path string, options ...vfs.OpenOption) (vfs
 	if err != nil {
 		return nil, err
 	}
-	return &checkedReadFile{File: file}, nil
+	return &checkedReadFile{File: file, fileSystem: s.FS, path: path}, nil
 }
 
 // Unwrap implements vfs.FS.
@@ -28,6 +28,8 @@ func (s CheckedReadFileSystem) Unwrap() vfs.FS { return s.FS }
 
 type checkedReadFile struct {
 	vfs.File
+	fileSystem vfs.FS
+	path       string
 	// offset is that of the next Read.
 	offset int64
 }
@@ -44,14 +46,28 @@ func (f *checkedReadFile) Read(buffer []byte) (int, error) {
 func (f *checkedReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := durable.ReadAt(f.File, buffer, offset)
 	if errors.Is(err, base.ErrCorrupt) {
-		return count, corruptionError{err}
+		return count, &corruptionError{err, reopenedFile{f.fileSystem, f.path}, offset, len(buffer)}
 	}
 	return count, err
 }
 
-// corruptionError makes pebble.IsCorruptionError true.
-type corruptionError struct{ error }
+// IsReadableAgain reports whether err is that of a read which now succeeds.
+func IsReadableAgain(err error) bool {
+	failed, isReadError := errors.AsType[*corruptionError](err)
+	if isReadError {
+		_, err = failed.file.ReadAt(make([]byte, failed.length), failed.offset)
+	}
+	return isReadError && err == nil
+}
 
-func (e corruptionError) Unwrap() error { return e.error }
+// corruptionError describes a failed read, and makes pebble.IsCorruptionError true.
+type corruptionError struct {
+	error
+	file   reopenedFile
+	offset int64
+	length int
+}
 
-func (corruptionError) Is(target error) bool { return target == pebble.ErrCorruption }
+func (e *corruptionError) Unwrap() error { return e.error }
+
+func (*corruptionError) Is(target error) bool { return target == pebble.ErrCorruption }

@@ -1,0 +1,13 @@
+# A passing read error at a start quarantined intact nodes
+
+**Found by** an independent model that tested the fix of [bug 85](bug-085-unreadable-block-crash-loop.md), which caused it. Two of three nodes got `EIO` from their logs during one start.
+Both quarantined their state, and none of 200 acknowledged keys was readable. Release 0.2.0 exits and starts again.
+
+**Cause.** The fix took two failed reads as proof of permanent damage. No number of attempts is.
+
+**Fix.**
+- A read error leads to a quarantine only once the leader of each of the node's groups has confirmed a current majority without it. Otherwise the node exits after 10 s, and keeps its state.
+- An engine that can read none of its groups follows that rule too. The identity and the topology are read before any peer can be asked, so `EIO` there only stops the node again.
+- The same mistake left a replica halted after its block was readable again, if no peer could repair it. The node now tests that block, and stops once it reads, so that its next start resumes the replica.
+
+**Tests.** `TestReadErrorCausesNoQuarantineWithoutAConfirmedMajority`, `TestCompactionReportsAnUnreadableBlock`.

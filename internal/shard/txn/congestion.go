@@ -31,7 +31,10 @@ const (
 	// maxWindowPause bounds the time for which a window refuses attempts without a request in flight.
 	maxWindowPause = 2 * time.Second
 	// windowRetention is how long a window outlasts its last refusal and its last decrease.
-	windowRetention = 5 * time.Second
+	// A small cluster, whose windows are used more often, keeps it for windowRetentionPerNode times the node count.
+	windowRetention, windowRetentionPerNode = 5 * time.Second, 200 * time.Millisecond
+	// batchDuration is how long after one attempt a window without a backlog admits all others, because they share its packets.
+	batchDuration = 3 * time.Millisecond
 	// During congestion, a request is late and not lost. So resends are congestionResendFactor times as rare.
 	congestionResendFactor = 4
 	// maxBarrierPause bounds the time for which one attempt of a snapshot stops the admission.
@@ -71,8 +74,8 @@ type congestionWindow struct {
 	// excess is the integral of requestCount less size, in seconds. No attempt starts while it is positive.
 	excess float64
 	// baseDelay estimates the delay of an answer without queueing.
-	baseDelay                 time.Duration
-	decreaseTime, refusalTime time.Duration
+	baseDelay                               time.Duration
+	decreaseTime, refusalTime, batchEndTime time.Duration
 }
 
 func (n *network) extendForCongestion(interval time.Duration) time.Duration {
@@ -99,12 +102,12 @@ func (c *coordinator) tryAdmitAttempt(job *Transaction) bool {
 	if len(c.congestion.windows) == 0 {
 		return c.limits.tryAdmit(job)
 	}
-	// A backlog keeps the queues at the target delay, in which no barrier succeeds.
-	if observer, isObserver := c.Environment.(barrierObserver); isObserver && c.now-c.congestion.refusalTime < maxWindowPause && observer.IsBarrierStarting() {
-		return false
-	}
 	for index := range job.parts {
-		if window := c.findWindow(job.parts[index].group); window != nil && (float64(window.requestCount) >= window.size || window.excess > 0) {
+		switch window := c.findWindow(job.parts[index].group); {
+		case window == nil || c.now < window.batchEndTime:
+		case c.isPausedForBarrier(window):
+			return false
+		case float64(window.requestCount) >= window.size || window.excess > 0:
 			window.refusalTime, c.congestion.refusalTime = c.now, c.now
 			return false
 		}
@@ -115,9 +118,19 @@ func (c *coordinator) tryAdmitAttempt(job *Transaction) bool {
 	for index := range job.parts {
 		if window := c.findWindow(job.parts[index].group); window != nil {
 			window.requestCount++
+			if c.now >= window.batchEndTime && c.now-window.refusalTime >= maxWindowPause {
+				window.batchEndTime = c.now + batchDuration
+			}
 		}
 	}
 	return true
+}
+
+// isPausedForBarrier reports whether window has a backlog while a barrier starts. A backlog keeps the queues
+// at the target delay, in which no barrier succeeds.
+func (c *coordinator) isPausedForBarrier(window *congestionWindow) bool {
+	observer, isObserver := c.Environment.(barrierObserver)
+	return isObserver && c.now-window.refusalTime < maxWindowPause && observer.IsBarrierStarting()
 }
 
 func (w *congestionWindow) getTargetDelay() time.Duration {
@@ -171,7 +184,7 @@ func (c *coordinator) tickCongestion() (isActive bool) {
 		return false
 	}
 	for key, window := range control.windows {
-		if c.now-max(window.refusalTime, window.decreaseTime) >= windowRetention {
+		if c.now-max(window.refusalTime, window.decreaseTime) >= min(windowRetention, time.Duration(c.GetNodeCount())*windowRetentionPerNode) {
 			delete(control.windows, key)
 		}
 		maxExcess := window.size * maxWindowPause.Seconds()
@@ -234,7 +247,7 @@ func (c *coordinator) updateWindow(key windowKey, requestCount int, awaited *par
 		if delay < resendTimeout && !awaited.isTargetSuspected {
 			return
 		}
-		window = &congestionWindow{size: float64(requestCount), refusalTime: c.now}
+		window = &congestionWindow{size: max(float64(requestCount)*2/3, c.getMinWindowSize()), decreaseTime: c.now}
 		c.congestion.windows[key] = window
 	}
 	window.requestCount = requestCount

@@ -191,3 +191,33 @@ func TestCongestedClusterStartsNoAttemptWhileABarrierStarts(t *testing.T) {
 		t.Errorf("%.1f commits a tick, expected at most 1", rate)
 	}
 }
+
+// startingBarrier is a node on which a barrier is always starting.
+type startingBarrier struct{ *testNode }
+
+func (startingBarrier) IsBarrierStarting() bool { return true }
+
+func TestBriefPausesOfOneNodeRefuseNeitherAPipelineNorOtherNodesTransactions(t *testing.T) {
+	c := newTestCluster(t, 0, 4)
+	home, pausing := c.findNode([]byte("{d}")), c.findNode([]byte("a"))
+	c.now, home.core = time.Minute, NewCore(home.id, startingBarrier{home}, testRetention)
+	for round := range 2 {
+		pausing.isSilent = true
+		c.credit("{d}paused"+strconv.Itoa(round), "a")
+		c.runFor(300 * time.Millisecond)
+		pausing.isSilent = false
+		c.runFor(time.Second)
+	}
+	control := &home.core.coordinator.congestion
+	if len(control.windows) == 0 {
+		t.Fatal("no window exists after two pauses")
+	}
+	var replies []*testReply
+	for number := range 100 {
+		replies = append(replies, c.credit("{d}"+strconv.Itoa(number), "a"))
+	}
+	control.refusalTime = c.now
+	for _, reply := range append(replies, c.credit("{d}other", "b")) {
+		c.expectReply(reply, 0, "OK", nil)
+	}
+}

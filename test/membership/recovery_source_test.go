@@ -65,3 +65,12 @@ func TestRecoveryFollowsAChangeOfRepositoryThatOnlyItsVoterMissed(t *testing.T) 
 	c.MustRunAdmin("shard", "recover", "--yes", "--source-cluster", series)
 	expectPayment(t, c, "acknowledged")
 }
+
+func TestReformedSystemGroupHasAVoterOnBothSurvivors(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	c.MustCreateSnapshot()
+	killNodes(c, 1, 2, 3)
+	mustRecover(t, c)
+	waitForStatus(t, c, func(status cluster.Status) bool { return len(status.SystemVoters) == 2 })
+}

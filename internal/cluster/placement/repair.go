@@ -24,10 +24,13 @@ func (p *planner) mustEvict(node *nodeLoad) bool {
 
 // getExpectedCount returns the number of replicas that the group should have.
 func (p *planner) getExpectedCount(shard base.ShardID) int {
-	if shard == topology.SystemShard {
-		return computeVoterCount(len(p.receivers))
+	switch {
+	case shard != topology.SystemShard:
+		return p.editor.ReplicationFactor
+	case len(p.receivers) == 2 && p.editor.GetShard(shard).RecoveredReplica != 0:
+		return 2 // Either survivor of a recovery must be able to survive the next one.
 	}
-	return p.editor.ReplicationFactor
+	return computeVoterCount(len(p.receivers))
 }
 
 // listRepairs returns the groups that may need a repair. Adjacent shards have the same leader, so

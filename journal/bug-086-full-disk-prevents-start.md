@@ -12,6 +12,7 @@ were sized by `--memory` alone, and could exceed the disk's reserve.
 - A nearly full node deletes all but one of the log files that wait to be recycled. They held 82 MiB of a full 400 MiB disk.
 - A nearly full disk compacts every group with a tombstone once in 30 s. The estimate of garbage misses a few large deleted values.
 - Automatic compactions are suspended meanwhile. Pebble prefers them even if each fails for lack of space. It has no method for that, so the option is set by reflection.
+  Without this, about one run in ten stayed full after all keys were deleted: the starved task also requested the flush of the tombstones.
 
 **Cost.** Disks under 16 GiB may retain less log. A nearly full node compacts more.
 

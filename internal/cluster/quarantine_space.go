@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -44,6 +45,9 @@ func hasCurrentMajorityWithout(leader multiraft.ReplicaStatus, excluded base.Nod
 // topology only after that rebuild, so eraseQuarantine would wait forever.
 func (r *reconciler) freeQuarantineSpace() {
 	states := slices.Clone(r.quarantine)
+	for index, state := range states {
+		states[index].Identity.Token = cmp.Or(state.Identity.Token, state.ReadOwnerToken())
+	}
 	for len(states) > 0 && syncutil.Sleep(r.ctx, quarantineSpaceInterval) == nil {
 		states = slices.DeleteFunc(states, func(state datadir.QuarantinedState) bool {
 			if r.GetTopology().FindToken(state.Identity.Token) == nil {

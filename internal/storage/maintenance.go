@@ -26,6 +26,7 @@ func (e *Engine) startMaintenance() {
 		return errors.Join(err, e.exciseDamagedFiles())
 	})
 	e.repeatTask(maintenanceInterval, e.growReserveFile)
+	e.repeatTask(2*maintenanceInterval, e.flushIfNearlyFull)
 	e.repeatTask(probeInterval, e.disk.probeDisk)
 	e.repeatTask(2*maintenanceInterval, (&spaceReclaimer{engine: e}).reclaimSpace)
 	if e.options.GetExpiry != nil {

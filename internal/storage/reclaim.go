@@ -56,15 +56,20 @@ func (s keyspaceSize) hasManyTombstones() bool {
 	return s.tombstoneCount >= max(minTombstoneCount, s.entryCount/tombstoneDivisor, s.byteCount/maxBytesPerTombstone)
 }
 
+// flushIfNearlyFull runs beside reclaimSpace, whose compaction may take long.
+func (e *Engine) flushIfNearlyFull() error {
+	if e.IsNearlyFull() {
+		e.RequestFlush() // The memtables may hold the tombstones, and no write will fill them.
+	}
+	return nil
+}
+
 func (r *spaceReclaimer) reclaimSpace() error {
 	e := r.engine
 	if r.compactionTimes == nil {
 		r.compactionTimes = map[keyspace]time.Time{}
 	}
 	maps.DeleteFunc(r.compactionTimes, func(_ keyspace, end time.Time) bool { return time.Since(end) > reclaimInterval })
-	if e.IsNearlyFull() {
-		e.RequestFlush() // The memtables may hold the tombstones, and no write will fill them.
-	}
 	sizes, isShort := e.sizes.Load().byKeyspace, e.isSpaceShort()
 	var spaces []keyspace
 	for space, size := range sizes {

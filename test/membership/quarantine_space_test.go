@@ -21,7 +21,7 @@ func TestRebuildWithoutSpaceErasesOnlyRedundantQuarantinedData(t *testing.T) {
 	node, peer := c.Nodes()[2], c.Nodes()[1]
 	oldID := node.ID()
 	c.Must(errors.Join(c.NewClient().Set(t.Context(), "key", "value", 0).Err(), node.Terminate()))
-	c.Must(os.RemoveAll(filepath.Join(node.DataDirectory, "current", "log")))
+	c.Must(os.RemoveAll(filepath.Join(node.DataDirectory, "current", "identity")))
 	// The sleep keeps the lack of space from being noticed before the peer is down.
 	node.Environment = append(slices.Clone(node.Environment),
 		fmt.Sprintf(`%s={"points":[{"name":"transfer.space","action":"sleep"},{"name":"transfer.space","action":"fail"}]}`, fault.PlanVariable))

@@ -111,10 +111,10 @@ func (r *replica) getRetainedIndex() uint64 {
 }
 
 // releaseHaltedEntries returns the last index that a halted replica may remove, although it has not
-// applied it. If the group has taken commands after lastOldIndex, another replica has the effect of
-// the old ones. If not, this log may be their only copy, so they are moved to a new segment.
+// applied it. If the group has taken commands after lastOldIndex and another replica leads, that one has the
+// effect of the old ones. If not, this log may be their only copy, so they are moved to a new segment.
 func (r *replica) releaseHaltedEntries(lastOldIndex uint64) uint64 {
-	if r.backlog.lastCommandIndex > lastOldIndex {
+	if r.backlog.lastCommandIndex > lastOldIndex && r.leader != 0 && !r.isLeader() {
 		return lastOldIndex
 	}
 	r.fetcher.startMove()

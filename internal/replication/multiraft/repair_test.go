@@ -49,3 +49,25 @@ func TestRepairContinuesFromAStateThatTheLogHasPassed(t *testing.T) {
 		})
 	}
 }
+
+func TestHaltedLeaderKeepsEntriesThatNoReplicaHasApplied(t *testing.T) {
+	c := newScriptedCluster(t, 2)
+	leader := c.nodes[0]
+	fillLog := func(byteCount int) {
+		for range byteCount / 5000 {
+			c.mustWrite(leader, testGroup+1, 5000)
+		}
+	}
+	c.mustWrite(leader, testGroup, 1)
+	fillLog(scriptedLogBytes / 2)
+	c.mustWrite(leader, testGroup, 1)
+	for _, n := range c.nodes[:3] {
+		delete(n.states, testGroup)
+		n.ReportDamage(testGroup, true)
+		n.RetainedLogBytes = scriptedLogBytes / 8
+	}
+	fillLog(scriptedLogBytes / 64)
+	c.runFor(time.Second)
+	leader.startCore()
+	c.runUntil(20*time.Second, "the former leader to replay both writes", func() bool { return leader.getCount(testGroup) == 2 })
+}

@@ -14,8 +14,22 @@ import (
 // ownerName is a file in the log's and the engine's directory, which can be mounted or linked separately.
 const ownerName = "OWNER"
 
+const ownerFormat = "the node with token %s of cluster %s"
+
 func describeOwner(identity Identity) string {
-	return fmt.Sprintf("the node with token %s of cluster %s", identity.Token, identity.ClusterID)
+	return fmt.Sprintf(ownerFormat, identity.Token, identity.ClusterID)
+}
+
+// ReadOwnerToken returns the token that the state's engine or log names, or "" if neither is readable.
+func (s QuarantinedState) ReadOwnerToken() string {
+	for _, name := range [...]string{engineName, logName} {
+		var token, clusterID string
+		owner, _ := readChecksummedFile(filepath.Join(s.Path, name, ownerName)) // Parsing then fails too.
+		if _, err := fmt.Sscanf(string(owner), ownerFormat, &token, &clusterID); err == nil {
+			return token
+		}
+	}
+	return ""
 }
 
 // Bind records that the existing log and engine belong to identity, and raises its format version.

@@ -15,6 +15,8 @@ func TestMalformedUsersFileRevokesAccessAndGrantsNone(t *testing.T) {
 	users, err := LoadUsers(path)
 	requireNoError(t, err)
 	loaded := *users.byName.Load()
+	requireNoError(t, os.WriteFile(path, fmt.Appendf(nil, "former:write:%s\ndemoted:re", hash), 0o600))
+	requireErrorText(t, users.Reload(), "line 2") // A truncated copy removes nobody.
 	requireNoError(t, os.WriteFile(path, fmt.Appendf(nil, "demoted:read,snapshot:%s\nmistyped:raed:%[1]s\n", hash), 0o600))
 	requireErrorText(t, users.Reload(), "line 2")
 	if _, err := users.Authenticate(t.Context(), "former", "test-password"); !errors.Is(err, ErrWrongCredentials) || loaded["former"].HasRole(RoleWrite) {

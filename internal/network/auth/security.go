@@ -133,7 +133,7 @@ func watchFiles(ctx context.Context, paths []string, loadedVersion string, reloa
 			// A failed reload may have revoked access, so the previous file has to be loaded again too.
 			failedVersion, loadedVersion = version, ""
 			reloadFailures.Inc()
-			slog.Error("reload failed; the previous settings remain in effect", "error", err)
+			slog.Error("reload failed; the previous settings remain in effect, except for access that the valid lines of a users file remove", "error", err)
 		}
 	}
 }

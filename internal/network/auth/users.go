@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 )
 
@@ -89,8 +90,14 @@ func (u *Users) Reload() error {
 }
 
 // revokeAccess applies the part of a malformed file that takes access away, until a file loads. It
-// spares a user whom a malformed line names, and all users if the file has no valid line.
+// spares a user whom a malformed line names, and all users if the file has no valid line or ends within
+// the line of a known user, as an interrupted copy does.
 func (u *Users) revokeAccess(file *malformedFileError) {
+	for name := range *u.byName.Load() {
+		if line := file.unterminatedLine; line != "" && (strings.HasPrefix(name, line) || strings.HasPrefix(line, name+":")) {
+			return
+		}
+	}
 	for name, user := range *u.byName.Load() {
 		if len(file.accounts) == 0 || slices.Contains(file.words, name) {
 			continue

@@ -94,6 +94,8 @@ type malformedFileError struct {
 	accounts []Account
 	// words has the first word of each other line, which may be a user name.
 	words []string
+	// unterminatedLine is the last line, if it is malformed and has no newline.
+	unterminatedLine string
 }
 
 var wordPattern = regexp.MustCompile(`[A-Za-z0-9_.@-]+`)
@@ -110,6 +112,9 @@ func parseAccounts(text string) ([]Account, error) {
 		account, err := parseAccount(line)
 		if err != nil {
 			malformed.words = append(malformed.words, wordPattern.FindString(line))
+			if index == strings.Count(text, "\n") {
+				malformed.unterminatedLine = line
+			}
 		} else if isDefined[account.Name] {
 			err = fmt.Errorf("user %q is defined twice", account.Name)
 		}

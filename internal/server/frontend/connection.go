@@ -73,7 +73,10 @@ type connection struct {
 func newConnection(server *Server, tcpSocket net.Conn, id int64) *connection {
 	c := &connection{server: server, tcpSocket: tcpSocket, reader: resp.NewCommandReader()}
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
-	c.socket, c.submitter.connection = server.addTLS(c.ctx, tcpSocket), c
+	c.socket, c.submitter.connection = tcpSocket, c
+	if server.tlsConfig != nil {
+		c.socket = server.addTLS(c.ctx, countedSocket{tcpSocket, c})
+	}
 	c.session = session{id: id, startTime: time.Now(), arrivalTime: time.Now(), version: resp.Version2}
 	c.pipeline.initialize(c)
 	c.setUser(server.Security.Users.GetInitialUser())
@@ -182,8 +185,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	count, err := c.readSocket(buffer)
-	c.countRead(count, c.hasFilledBuffer || c.reader.GetAnnouncedBytes() > 0)
-	c.hasFilledBuffer = count == len(buffer)
+	if c.server.tlsConfig == nil {
+		c.countRead(count, len(buffer))
+	}
 	c.arrivalTime = time.Now()
 	c.resumeTime = c.arrivalTime
 	return count, err

@@ -29,19 +29,6 @@ const (
 	anyKeyHash
 )
 
-// maxJoinedReadBytes bounds the consecutive socket reads that count as one.
-const maxJoinedReadBytes = 1 << 20
-
-// countRead counts a socket read of byteCount bytes. isContinuation means that the previous read left input
-// behind, which the client sent without waiting for a reply, so both count as one.
-func (c *connection) countRead(byteCount int, isContinuation bool) {
-	c.joinedReadBytes += byteCount
-	if !isContinuation || c.joinedReadBytes > maxJoinedReadBytes {
-		c.joinedReadBytes = 0
-		c.readCount.Add(1)
-	}
-}
-
 // failure is a call that was refused for a temporary reason, or is undecided.
 type failure struct {
 	// lastReadNumber is the last socket read before the reply. It is math.MaxUint64 until then.

@@ -1,0 +1,29 @@
+package frontend
+
+import "net"
+
+// maxJoinedReadBytes bounds the consecutive socket reads that count as one.
+const maxJoinedReadBytes = 1 << 20
+
+// countRead counts a read of the TCP socket into a buffer of bufferBytes. If the previous read left input
+// behind, which the client sent without waiting for a reply, both count as one.
+func (c *connection) countRead(byteCount, bufferBytes int) {
+	isContinuation := c.hasFilledBuffer || c.reader != nil && c.reader.GetAnnouncedBytes() > 0
+	c.hasFilledBuffer, c.joinedReadBytes = byteCount == bufferBytes, c.joinedReadBytes+byteCount
+	if !isContinuation || c.joinedReadBytes > maxJoinedReadBytes {
+		c.joinedReadBytes = 0
+		c.readCount.Add(1)
+	}
+}
+
+// countedSocket counts the reads below TLS, which returns one record however many have arrived.
+type countedSocket struct {
+	net.Conn
+	connection *connection
+}
+
+func (s countedSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	s.connection.countRead(count, len(buffer))
+	return count, err
+}

@@ -6,7 +6,7 @@ SOAK_DURATION ?= 1h
 VERSION ?= 0.2.1
 NFPM = go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build test test-race test-race-all test-external lint simulate fuzz soak bench bench-peers plots release clean
+.PHONY: build test test-race test-race-all test-external test-faults lint simulate fuzz soak bench bench-peers plots release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/stillpoint ./cmd/stillpoint
@@ -14,10 +14,11 @@ build:
 # Needs only Go. The longest package starts first.
 test:
 	$(GO_TEST) ./test/mutation ./...
-	$(GO_TEST) -tags faults ./internal/base/fault ./internal/network/transport
+	$(GO_TEST) -tags faults $$(dirname $$(grep -rl --include='*_test.go' '^//go:build faults' .) | sort -u)
 
 test-race:
-	CGO_ENABLED=1 GOFLAGS=-race $(GO_TEST) ./internal/network/... ./internal/replication/... ./internal/shard/... ./internal/server/...
+	CGO_ENABLED=1 GOFLAGS=-race $(GO_TEST) -p 16 ./internal/network/... ./internal/replication/... ./internal/shard/... ./internal/server/... \
+		./internal/storage/... ./internal/repository/... ./internal/cluster/... ./internal/backup/...
 
 # GOFLAGS also reaches the build of the servers. A race in a server's log fails its test.
 test-race-all:
@@ -29,6 +30,12 @@ test-external:
 	files=$$(grep -rl --include='*_test.go' '^//go:build.*external' .) && \
 		$(GO_TEST) -tags external -run "^($$(grep -hoE '^func Test[A-Za-z0-9_]+' $$files | cut -c6- | paste -sd '|' -))\$$" \
 		$$(dirname $$files | sort -u)
+
+# Runs the black-box check with the commit schedule of 16 or more nodes, and with power losses and partitions,
+# which also hit a restore, a recovery and a start from copies. Needs root.
+test-faults:
+	$(GO_TEST) ./test/promises -run ForClients -nodes 16 -shards 64
+	$(GO_TEST) ./test/promises -run Combinations -isolate -faults partition,power-loss,power-loss-all
 
 # A cache that is shared with a deleted checkout reports issues that //nolint suppresses.
 lint:

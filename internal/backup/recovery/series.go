@@ -102,6 +102,9 @@ func (b *backupSeries) selectID(ctx context.Context, current *topology.Topology,
 		return err
 	}
 	b.id = cmp.Or(header.Series, current.ClusterID)
+	if b.mayBeAhead && header.PreviousSeries == "" && heads[current.ClusterID].Manifest != nil {
+		header.PreviousSeries = current.ClusterID // The catalog names no series of which it knew no cut.
+	}
 	isPrevious := heads[b.id].Manifest == nil && header.PreviousSeries != ""
 	_, hasPrevious := heads[header.PreviousSeries]
 	if isPrevious && hasPrevious {

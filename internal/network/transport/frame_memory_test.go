@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 func TestLargeMessagesOfManyPeersShareOneMemoryLimit(t *testing.T) {
@@ -47,7 +48,7 @@ func TestPeerThatStopsWithinAMessageReleasesItsMemory(t *testing.T) {
 		if _, err := current.Write(header.plaintext); err != nil || current.socket.flush() != nil {
 			t.Fatalf("cannot write the frame header: %v", err)
 		}
-		for receiver.frameMemory[LaneTransaction].Load().GetUsedBytes() == 0 {
+		for receiver.frameMemory[LaneTransaction].Load().small.GetUsedBytes() == 0 {
 			time.Sleep(time.Millisecond)
 		}
 		network.startNode(3).Send(LaneTransaction, 1, payload)
@@ -55,4 +56,30 @@ func TestPeerThatStopsWithinAMessageReleasesItsMemory(t *testing.T) {
 			t.Errorf("received %d bytes, expected %d", len(received), len(payload))
 		}
 	})
+}
+
+func TestSlowSenderOfALargeMessageDelaysNoOtherPeer(t *testing.T) {
+	network := &testNetwork{TB: t}
+	receiver, slow, healthy, payload := network.startNode(1), network.startNode(2), network.startNode(3), make([]byte, 2*largeFrameBytes)
+	receiver.LimitReceiveMemory(LaneTransaction, int64(len(payload)))
+	messages := collectMessages(receiver, LaneTransaction)
+	mustWarm(t, slow, LaneTransaction, 1)
+	var header connection
+	header.appendHeader(frame{frameMessage, payload})
+	current := getCurrentConnection(slow, LaneTransaction, 1)
+	go func() {
+		for data := header.plaintext; t.Context().Err() == nil; data = []byte{0} {
+			_, _ = current.Write(data)
+			_ = current.socket.flush()
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	accounts := receiver.frameMemory[LaneTransaction].Load()
+	testkit.WaitUntil(t, "the slow message has a reservation", func() bool { return accounts.large.GetUsedBytes()+accounts.slow.GetUsedBytes() > 0 })
+	for _, length := range []int{2 * readBufferBytes, len(payload)} {
+		healthy.Send(LaneTransaction, 1, payload[:length])
+		if received := receiveValue(t, messages); len(received) != length {
+			t.Errorf("received %d bytes, expected %d", len(received), length)
+		}
+	}
 }

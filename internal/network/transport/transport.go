@@ -24,7 +24,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 )
 
@@ -86,7 +85,7 @@ type Transport struct {
 
 	admitted       sync.Map // *socket to *connection, from the handshake to Close
 	receivers      [laneCount]atomic.Pointer[func(base.NodeID, []byte)]
-	frameMemory    [laneCount]atomic.Pointer[memory.Account]
+	frameMemory    [laneCount]atomic.Pointer[frameAccounts]
 	links          sync.Map // linkKey to *link
 	streamHandlers sync.Map // method name to StreamHandler
 	callHandlers   sync.Map // method name to callHandler

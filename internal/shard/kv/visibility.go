@@ -16,8 +16,10 @@ import (
 const (
 	// visibleReadTimeout bounds all views of one read.
 	visibleReadTimeout = 1300 * time.Millisecond
-	// slotHoldTimeout bounds one read hold of a plain read.
-	slotHoldTimeout = 60 * time.Millisecond
+	// A read hold must outlast the pending transactions, which take a few round trips. So within these bounds
+	// its timeout is slotHoldFactor times the duration of the read's earlier probes.
+	slotHoldTimeout, maxSlotHoldTimeout = 60 * time.Millisecond, 600 * time.Millisecond
+	slotHoldFactor                      = 4
 	// A read that meets over maxEagerProbeCount intents first waits up to outcomeWaitTimeout for their outcomes.
 	maxEagerProbeCount                      = 16
 	outcomeWaitTimeout, outcomePollInterval = 10 * time.Millisecond, 500 * time.Microsecond
@@ -73,8 +75,8 @@ type intentResolver struct {
 	// startTime is that of the first view with undecided intents.
 	startTime time.Time
 	// endHold is nil before the first read hold, and idempotent.
-	endHold       func()
-	holdStartTime time.Time
+	endHold      func()
+	holdDeadline time.Time
 }
 
 // resolveIntents returns nil if all of view.Undecided are undecided, and errOutdatedView if the read needs a new view.
@@ -106,7 +108,7 @@ func (r *Replica) IsUndecided(pending Pending) bool {
 }
 
 func (r *intentResolver) renewHold(slot base.Slot) {
-	if r.endHold != nil && time.Since(r.holdStartTime) < slotHoldTimeout {
+	if r.endHold != nil && time.Now().Before(r.holdDeadline) {
 		return
 	}
 	r.close()
@@ -116,8 +118,9 @@ func (r *intentResolver) renewHold(slot base.Slot) {
 		session.EndHold()
 		local.service.getTransactionHandler().HandleEvents(local.group, Events{HasEndedHold: true})
 	}
-	timer := time.AfterFunc(slotHoldTimeout, release)
-	r.holdStartTime, r.endHold = time.Now(), func() {
+	timeout := min(max(slotHoldTimeout, slotHoldFactor*time.Since(r.startTime)), maxSlotHoldTimeout)
+	timer := time.AfterFunc(timeout, release)
+	r.holdDeadline, r.endHold = time.Now().Add(timeout), func() {
 		if timer.Stop() {
 			release()
 		}

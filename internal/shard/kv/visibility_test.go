@@ -3,6 +3,7 @@ package kv
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -63,12 +64,19 @@ func TestGetNeedsNoProbeOfAnIntentThatKeepsTheValue(t *testing.T) {
 }
 
 // Each probe finds a commit, and meanwhile another intent is granted unless a read hold delays it.
-func TestPlainReadFinishesOnBusyKeys(t *testing.T) {
+func TestPlainReadFinishesOnBusyKeys(t *testing.T) { checkReadOfBusyKeys(t, 0) }
+
+func TestPlainReadFinishesOnBusyKeysWithSlowProbes(t *testing.T) {
+	checkReadOfBusyKeys(t, 100*time.Millisecond)
+}
+
+func checkReadOfBusyKeys(t *testing.T, probeDuration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		h, number := newTestHost(t), 1
 		replica := h.GetReplica(testGroup)
 		encodePrepare := func() []byte { return encodeTestAction(number, ActionPrepare, "INCRBY {a}1 1") }
 		h.SetTransactionHandler(probeFunc(func(intents []Pending) (bool, error) {
+			time.Sleep(probeDuration)
 			replica.StoreOutcome(intents[0].Key, true)
 			if number++; number < 100 && replica.FindReadHold(encodePrepare()) == 0 {
 				h.proposeAndIgnore(testGroup, encodePrepare())

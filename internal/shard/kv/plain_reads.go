@@ -114,15 +114,8 @@ func (s *Service) takeValues(local *shard, term uint64, request *Request, batch 
 	return local.View(&source.view, &selection, func(view *View) error {
 		*source = viewSource{view: *view, startSlot: local.startSlot, local: local, keyBuffer: source.keyBuffer, budget: budget}
 		if len(view.Undecided) > 0 && !source.hasOneReply(request.Operations) {
-			if batch.probeErr != nil {
-				return batch.probeErr // One timeout is enough for all reads of a pipeline.
-			}
 			s.flushSubmission(batch)
-			err := resolver.resolveIntents(view, &selection)
-			if errors.Is(err, ErrUndecided) {
-				batch.probeErr = err
-			}
-			if err != nil {
+			if err := resolver.resolveIntents(view, &selection); err != nil {
 				return err
 			}
 		}

@@ -47,8 +47,7 @@ type submission struct {
 	confirmations []*multiraft.Confirmation
 	source        viewSource
 	prefetch      storage.Prefetch
-	// These fields keep the later requests from repeating a wait that an earlier one gave up.
-	probeErr          error
+	// isReplicationSlow keeps the later requests from repeating a wait that an earlier one gave up.
 	isReplicationSlow bool
 }
 
@@ -87,7 +86,7 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 		}
 	}
 	s.flushSubmission(batch)
-	batch.source, batch.probeErr, batch.isReplicationSlow = viewSource{keyBuffer: batch.source.keyBuffer}, nil, false
+	batch.source, batch.isReplicationSlow = viewSource{keyBuffer: batch.source.keyBuffer}, false
 	submissionPool.Put(batch)
 	return count, readBytes
 }

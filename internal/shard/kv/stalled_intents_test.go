@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
 // unavailableHome fails each probe after 400 ms, until isAvailable is set.
@@ -44,5 +45,26 @@ func TestStalledIntentDelaysOnlyOneRead(t *testing.T) {
 		time.Sleep(time.Second)
 		h.expect(ErrUndecided.Error(), newGet("a"))
 		h.expect("nil", newGet("a"))
+	})
+}
+
+func TestStalledIntentFailsNoOtherReadOfItsPipeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, probeErrors := newTestHost(t), []error{ErrUndecided, nil}
+		h.SetTransactionHandler(probeFunc(func([]Pending) (hasCommit bool, err error) {
+			err, probeErrors = probeErrors[0], probeErrors[1:]
+			return false, err
+		}))
+		h.mustExecute(encodeTestAction(1, ActionPrepare, "SET {a}1 1"))
+		h.mustExecute(encodeTestAction(2, ActionPrepare, "SET {b}1 1"))
+		newRead := func(keys string) *Request {
+			return &Request{Group: testGroup, Operations: []Operation{newMultiKey(CodeMultiGet, keys)}, Done: multiraft.CompleterFunc(func() {})}
+		}
+		stalled, healthy := newRead("{a}1 {a}2"), newRead("{b}1 {b}2")
+		h.Submit(stalled, healthy)
+		synctest.Wait()
+		if stalled.Err == nil || healthy.Err != nil {
+			t.Errorf("errors = %v and %v, expected one for the first read only", stalled.Err, healthy.Err)
+		}
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -28,8 +27,7 @@ const (
 func (r *Repository) readObject(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
 	for isRepeated := false; ; isRepeated = true {
 		count, err := r.driver.ReadAt(ctx, name, buffer, offset)
-		mayBeUnreadable := errors.Is(err, syscall.EIO) || errors.Is(err, ErrAccessDenied) || driver.IsInternalError(err)
-		if !mayBeUnreadable || r.CheckCluster(ctx, findObjectCluster(name)) != nil {
+		if err == nil || !driver.IsObjectError(err) || r.CheckCluster(ctx, findObjectCluster(name)) != nil {
 			return count, err
 		}
 		if isRepeated {

@@ -3,6 +3,7 @@ package repository
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"syscall"
@@ -37,6 +38,9 @@ func TestOneUnreadableObjectIsDamageAndAnUnreadableRepositoryIsNot(t *testing.T)
 	for failing, isExpected := range map[badSectorDriver]bool{
 		{store, tablePath, syscall.EIO}: true, {store, tablePath, ErrAccessDenied}: true, {store, tablePath, statusError(500)}: true,
 		{store, "", syscall.EIO}: false, {store, "", ErrAccessDenied}: false, {store, tablePath, statusError(503)}: false,
+		{store, tablePath, statusError(400)}: true, {store, tablePath, syscall.EBADMSG}: true, {store, tablePath, syscall.ESTALE}: true,
+		{store, "", statusError(400)}: false, {store, tablePath, statusError(429)}: false, {store, tablePath, statusError(0)}: false,
+		{store, tablePath, syscall.EMFILE}: false, {store, tablePath, &net.OpError{Err: syscall.ECONNRESET}}: false,
 	} {
 		_, err := New(failing, Options{}).ReadShards(t.Context(), manifest)
 		if err == nil || IsDamage(err) != isExpected {

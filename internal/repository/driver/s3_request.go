@@ -60,12 +60,6 @@ func isTransient(err error) bool {
 		retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool()
 }
 
-// IsInternalError reports whether an S3 server has answered with status 500, which unlike 503 can concern one object.
-func IsInternalError(err error) bool {
-	var response interface{ HTTPStatusCode() int }
-	return errors.As(err, &response) && response.HTTPStatusCode() == http.StatusInternalServerError
-}
-
 type tryLimitKey struct{}
 
 // WithTryLimit returns a context in which a failed S3 request is not repeated after tryCount tries.

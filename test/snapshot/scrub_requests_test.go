@@ -22,7 +22,7 @@ func TestScrubContinuesBetweenTheCallsOfItsRequest(t *testing.T) {
 	c.SetFaultPoints(c.Nodes()[0], fault.Point{Name: "repository.access", Action: fault.ActionSleep})
 	client, request := c.newAdminClient(), snapshot.ScrubRequest{Identified: snapshot.NewIdentified()}
 	report, err := snapshot.ScrubRoute.Call(clustertest.NewContext(t), client, request)
-	if err != nil || !report.IsRunning {
+	if err != nil || !report.IsRunning() {
 		t.Fatalf("report = %+v with error %v while the repository hangs, expected a running pass", report, err)
 	}
 	c.SetFaultPlan(c.Nodes()[0], fault.Plan{})

@@ -35,6 +35,9 @@ type Report struct {
 	IsFinal bool `json:"is_final"`
 }
 
+// IsRunning implements admin.ProgressReporter.
+func (r Report) IsRunning() bool { return r.isPending() }
+
 // Request confirms a plan.
 type Request struct {
 	// RequestID makes a resent request return the report of its recovery.

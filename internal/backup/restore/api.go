@@ -175,9 +175,12 @@ var (
 	// CancelRoute rolls an operation back, unless it has switched the generation. Without an id, it
 	// also cancels every request that is still being planned.
 	CancelRoute = admin.Route[Selector, Operation]{
-		Method: http.MethodPost, Path: "/v1/restore/cancel", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+		Method: http.MethodPost, Path: "/v1/restore/cancel", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true, IsCancellation: true,
 	}
 )
 
 // IsRunning implements admin.ProgressReporter.
 func (o Operation) IsRunning() bool { return !o.State.IsFinal() }
+
+// GetFailure implements admin.FailureReporter.
+func (o Operation) GetFailure() error { return o.GetError() }

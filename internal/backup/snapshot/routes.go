@@ -209,8 +209,8 @@ type ScrubRequest struct{ Identified }
 
 // ScrubReport is the result of one pass over the cluster's snapshots.
 type ScrubReport struct {
-	// IsRunning means that the other fields are empty, and that the request must be repeated.
-	IsRunning     bool  `json:"is_running,omitempty"`
+	// IsPending means that the other fields are empty, and that the request must be repeated.
+	IsPending     bool  `json:"is_running,omitempty"`
 	SnapshotCount int   `json:"snapshot_count"`
 	PackCount     int   `json:"pack_count"`
 	CheckedBytes  int64 `json:"checked_bytes"`
@@ -226,4 +226,15 @@ type ScrubReport struct {
 	AllDamagedPoints []repository.Gap `json:"all_damaged_points,omitempty"`
 	// Damage describes the first damaged object.
 	Damage string `json:"damage,omitempty"`
+}
+
+// IsRunning implements admin.ProgressReporter.
+func (r ScrubReport) IsRunning() bool { return r.IsPending }
+
+// GetFailure implements admin.FailureReporter.
+func (r ScrubReport) GetFailure() error {
+	if len(r.DamagedIDs)+len(r.AllDamagedPoints) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d snapshots and the recovery points of %d periods are damaged: %s", len(r.DamagedIDs), len(r.AllDamagedPoints), r.Damage)
 }

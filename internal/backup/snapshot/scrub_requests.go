@@ -40,7 +40,7 @@ func (c *coordinator) handleScrub(ctx context.Context, request ScrubRequest) (Sc
 	}
 	select {
 	case <-timeout:
-		return ScrubReport{IsRunning: true}, nil
+		return ScrubReport{IsPending: true}, nil
 	case <-ctx.Done():
 		return ScrubReport{}, ctx.Err()
 	case <-pass.done:
@@ -86,7 +86,11 @@ func Scrub(ctx context.Context, client *admin.Client) (ScrubReport, error) {
 		report, err := ScrubRoute.Call(ctx, client, request)
 		if errors.Is(err, admin.ErrInvalid) && request.RequestID != "" {
 			request.RequestID = "" // Release 0.2.0 takes none.
-		} else if err != nil || !report.IsRunning {
+		} else if err != nil || !report.IsPending {
+			if len(report.DamagedIDs)+len(report.AllDamagedPoints) == 0 {
+				// Release 0.2.0 reports only the damage that is new.
+				report.DamagedIDs, report.AllDamagedPoints = report.FailedIDs, report.DamagedPoints
+			}
 			return report, err
 		}
 	}

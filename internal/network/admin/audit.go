@@ -27,13 +27,13 @@ type FailureReporter interface {
 	GetFailure() error
 }
 
-func findFailure[Response any](body []byte) error {
+func findFailure[Response any](body []byte, isCancellation bool) error {
 	var response Response
 	_ = json.Unmarshal(body, &response) // It was encoded from this type.
 	if reporter, isReporter := any(&response).(ProgressReporter); isReporter && reporter.IsRunning() {
 		return errRunning
 	}
-	if reporter, isReporter := any(&response).(FailureReporter); isReporter {
+	if reporter, isReporter := any(&response).(FailureReporter); isReporter && !isCancellation {
 		return reporter.GetFailure()
 	}
 	return nil

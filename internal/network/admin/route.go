@@ -45,6 +45,8 @@ type Route[Request, Response any] struct {
 	IsIdempotent bool
 	// IsPolled exempts a POST that only reports progress from the audit log.
 	IsPolled bool
+	// IsCancellation means that the call has succeeded if its response describes a failed operation.
+	IsCancellation bool
 	// IsReadOnly marks a POST that changes nothing, and so does not use up its request_id.
 	IsReadOnly bool
 	// StoresResponse makes a POST without a request_id act once: a resend by Call gets the stored response.
@@ -60,7 +62,7 @@ func (r Route[Request, Response]) Handle(server *Server, handler func(ctx contex
 		Route:            Route[Empty, Empty](r),
 		requestType:      reflect.TypeFor[Request](),
 		normalizeRequest: normalizeRequest[Request],
-		findFailure:      findFailure[Response],
+		findFailure:      func(body []byte) error { return findFailure[Response](body, r.IsCancellation) },
 		run: func(ctx context.Context, body []byte) ([]byte, error) {
 			var request Request
 			if err := cmp.Or(decodeRequest(body, &request), checkRequiredFields(body, r.RequiredFields)); err != nil {

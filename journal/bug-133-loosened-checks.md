@@ -13,4 +13,5 @@
 | A restart test starts all nodes before each power loss (e462a1e) | Stays, with the known issue of bug 97. |
 | The load generator backs off for up to 1 s (e334b8a) | Stays, with the known issue of bug 71. |
 | Transactions that `shard recover` lost are excused (b2652e4) | Stays, with the known issue of bug 53. |
-| A restore test waits for a member that leads (0ff0d3b); `cut_time` may be 1 s off under a wrong clock (36a5741); the demo repeats `DBSIZE` (b54caf8) | Not yet reviewed. |
+| A restore test waited for a member that leads (0ff0d3b) | Removed with bug 76. |
+| `cut_time` may be 1 s off under a wrong clock (36a5741); the demo repeats `DBSIZE` (b54caf8) | Not yet reviewed. |

@@ -277,7 +277,9 @@ type RecoveryWindow struct {
 	ClusterID    string    `json:"cluster_id"`
 	EarliestTime time.Time `json:"earliest_time"`
 	LatestTime   time.Time `json:"latest_time"`
-	Gaps         []Gap     `json:"gaps"`
+	// LatestID names the newest point, which leaves Replaced when its restore fails.
+	LatestID string `json:"latest_id,omitempty"`
+	Gaps     []Gap  `json:"gaps"`
 	// Damaged has the periods that the other fields leave out because the scrub found their points damaged.
 	Damaged []Gap `json:"damaged,omitempty"`
 	// Replaced has the periods that they leave out because a restore was replacing the data.
@@ -321,7 +323,7 @@ func (s Statement) GetRecoveryWindow() RecoveryWindow {
 			window.Gaps = append(window.Gaps, Gap{window.LatestTime, run.First.CutTime})
 		}
 		if run.Last.CutTime.After(window.LatestTime) {
-			window.LatestTime = run.Last.CutTime
+			window.LatestTime, window.LatestID = run.Last.CutTime, run.Last.ID
 		}
 	}
 	return window

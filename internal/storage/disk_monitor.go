@@ -40,6 +40,8 @@ type diskMonitor struct {
 	isLow, lacksInodes atomic.Bool
 	// isFresh is true from the start of a refresh until spaceCheckInterval after its end.
 	isFresh atomic.Bool
+	// refreshMutex keeps an older measurement from replacing a newer one.
+	refreshMutex sync.Mutex
 
 	mutex sync.Mutex
 	// probeStart is zero between probes.
@@ -53,7 +55,7 @@ type diskMonitor struct {
 func (e *Engine) IsNearlyFull() bool {
 	space := e.GetDiskSpace()
 	// The memtables can be larger than the reserve, and nothing is freed until they are flushed.
-	lacksFlushSpace := space.TotalBytes > 0 && space.FreeBytes-e.flusher.getFlushableBytes() < space.ReserveBytes/2
+	lacksFlushSpace := space.TotalBytes > 0 && space.FreeBytes-e.flusher.getFlushableBytes() < space.ReserveBytes
 	return e.disk.isLow.Load() || e.disk.lacksInodes.Load() || lacksFlushSpace
 }
 
@@ -99,6 +101,8 @@ func (m *diskMonitor) requestRefresh() {
 }
 
 func (m *diskMonitor) refresh() {
+	m.refreshMutex.Lock()
+	defer m.refreshMutex.Unlock()
 	var statistics syscall.Statfs_t
 	if syscall.Statfs(m.directory, &statistics) == nil {
 		m.lacksInodes.Store(statistics.Ffree < min((statistics.Files+9)/10, maxReserveInodeCount))

@@ -145,6 +145,7 @@ func (e *Engine) finishFlushes(flushes []*groupFlush) {
 		freedBytes += flush.finish()
 	}
 	flushedBytesCounter.Add(float64(freedBytes))
+	e.disk.refresh() // IsNearlyFull must count the flushed bytes on the disk once they leave the memtables.
 	e.flusher.release(freedBytes)
 	e.rows.evict(nil)
 }

@@ -133,3 +133,14 @@ func TestFailingCompactionDoesNotStarveOneThatFreesSpace(t *testing.T) {
 	requireNoError(t, errors.Join(batch.Commit(Applied{Index: 9}), engine.Flush()))
 	testkit.WaitUntil(t, "the deleted values are freed", func() bool { return engine.EstimateGroupBytes(2) < 100_000 })
 }
+
+func TestFlushedBytesCountAgainstTheFreeSpaceAtOnce(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 40 << 20, AvailBytes: 8 << 20})
+	engine := mustOpenEngine(t, testDirectory, Options{FileSystem: fileSystem})
+	requireNoError(t, writeRange(mustOpenGroup(t, engine, 1), 0, 1, nil))
+	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 40 << 20, AvailBytes: 1 << 20})
+	if err := engine.Flush(); err != nil || !engine.IsNearlyFull() {
+		t.Fatalf("space = %+v with error %v, expected a nearly full disk", engine.GetDiskSpace(), err)
+	}
+}

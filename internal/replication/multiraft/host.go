@@ -320,6 +320,7 @@ func (h *Host) runLogWriter() {
 		if frame != nil {
 			h.core.FinishLogWrite(position)
 		}
+		h.core.SetDiskFull(h.config.Engine.IsNearlyFull())
 		h.takeRequestsLocked(frame != nil)
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()

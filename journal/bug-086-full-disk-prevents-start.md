@@ -14,6 +14,9 @@ were sized by `--memory` alone, and could exceed the disk's reserve.
 - Automatic compactions are suspended meanwhile. Pebble prefers them even if each fails for lack of space. It has no method for that, so the option is set by reflection.
   Without this, about one run in ten stayed full after all keys were deleted: the starved task also requested the flush of the tombstones.
 
+**Failed attempt.** At first the free space was not measured again after a flush, and unflushed writes could take half of the reserve. Once the spare log files no longer hid that,
+6 of 30 runs on a 400 MiB disk did not recover after all keys were deleted. Now it is measured after each flush and checked for each log frame, and 30 of 30 recovered.
+
 **Cost.** Disks under 16 GiB may retain less log. A nearly full node compacts more.
 
-**Tests.** `TestOpenFreesSpaceOnAFullDisk`, `TestMemtablesCountAgainstTheFreeSpace`, `TestRemoveSparesFreesTruncatedSegments`, `TestFailingCompactionDoesNotStarveOneThatFreesSpace`.
+**Tests.** `TestOpenFreesSpaceOnAFullDisk`, `TestMemtablesCountAgainstTheFreeSpace`, `TestFlushedBytesCountAgainstTheFreeSpaceAtOnce`, `TestRemoveSparesFreesTruncatedSegments`, `TestFailingCompactionDoesNotStarveOneThatFreesSpace`.

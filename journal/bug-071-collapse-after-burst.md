@@ -37,18 +37,18 @@ sender and both intermediaries probe again.
 
 ## Results
 
-One run each, on 8 cores that were 66 to 96% busy before the burst, and with revisions of the fix from its last hour. The clients are unchanged. "Recovered" is the time from the
+One run each unless stated, on 8 cores that were 66 to 96% busy before the burst, and with revisions of the fix from its last hour. The clients are unchanged. "Recovered" is the time from the
 burst's end until 90% of the load is served and a snapshot has completed. Every snapshot agreed with the clients' record.
 
 | Nodes; payments/s | Cap | Burst | Recovered, s | Without the burst |
 |---|---|---|---|---|
-| 24; 1,000 | 1.4 × median | 4 × | 21 to 24, in 3 runs | Served |
+| 24; 1,000 | 1.4 × median | 4 × | 21 to 27, in 4 runs | Served |
 | 24; 1,000, queue of 560 ms | 2.0 × median | 4 ×, which it nearly served | 9 | Served |
 | 24; 1,000, a fifth on one account | 1.3; 1.1 × busiest | 4 ×; 6 × | 12; 18 | Served; not run |
 | 24; 1,000, a zone frozen; killed | 1.8; 1.6 × median | 4 × | 18; 21 | Not run |
 | 48; 1,000 | 1.3 × busiest | 4 × | 18 | Served |
 | 48; 1,000, a zone killed | 1.6 × busiest | 4 × | 9 | Served |
-| 96; 800 | 1.3 × busiest | 5 × | 15 and 21 | Served |
+| 96; 800 | 1.3 × busiest | 5 × | 15 to 21, in 3 runs | Served |
 
 ## What remains
 

@@ -8,7 +8,10 @@ its leader reached 843 to 927 MiB among 48 nodes, and 1,446 MiB among 96.
 **Fix.** A transaction message of over 32 KiB reserves its length before it is read, and TCP holds the other senders back. A sender that stops within
 such a message would block them, so its connection is closed after 3 s without a byte.
 
-**Result.** 534 MiB among 48 nodes and at most 450 MiB among 96, in one run each. As before, almost none of these transactions commit at the first send:
-2 of 144, and 1 of 288. Together they are more than the shard can log within their timeout.
+That first version had two faults. A model that tested it found that a slow sender's 9 MiB delayed another peer's 40 KB for 18 s. Messages of up to 2 MiB now have their
+own account, and one that takes over 100 ms moves to a third while that has room. Several slow senders can still delay other large messages.
+And 3 of 9 runs still reached 599 to 646 MiB. A heap profile had 2.2 GB of buffers of broken connections, which their idle timers kept reachable. A failed read now drops its buffer.
 
-**Tests.** `TestLargeMessagesOfManyPeersShareOneMemoryLimit`, `TestPeerThatStopsWithinAMessageReleasesItsMemory`.
+**Result.** 428 to 454 MiB in six runs with 48 and 96 nodes. As before, only 2 to 4 of these 144 or 288 transactions commit at the first send.
+
+**Tests.** `transport/frame_memory_test.go`.

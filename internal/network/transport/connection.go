@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -36,8 +37,7 @@ type frame struct {
 	payload []byte
 }
 
-// frameReader parses frames. It keeps a partial frame across an error, so that a read can be
-// repeated after errWouldBlock.
+// frameReader parses frames. It keeps a partial frame across errWouldBlock, so that the read can be repeated.
 type frameReader struct {
 	source *bufio.Reader
 	// partial has a nil payload between frames. filledBytes counts the part of it that has been read.
@@ -72,6 +72,9 @@ func (r *frameReader) readFrame() (frame, error) {
 		count, err := io.ReadAtLeast(r.source, r.partial.payload[r.filledBytes:], 1)
 		r.filledBytes += count
 		if err != nil {
+			if !errors.Is(err, errWouldBlock) {
+				r.partial = frame{} // The idle timer keeps a failed connection reachable for minutes.
+			}
 			return frame{}, err
 		}
 		if r.filledBytes < length && r.onPartialRead != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"testing"
 	"time"
@@ -81,5 +82,14 @@ func TestSlowSenderOfALargeMessageDelaysNoOtherPeer(t *testing.T) {
 		if received := receiveValue(t, messages); len(received) != length {
 			t.Errorf("received %d bytes, expected %d", len(received), length)
 		}
+	}
+}
+
+func TestFailedReadKeepsNoPartialMessage(t *testing.T) {
+	var header connection
+	header.appendHeader(frame{frameMessage, make([]byte, largeFrameBytes)})
+	reader := frameReader{source: bufio.NewReader(bytes.NewReader(header.plaintext))}
+	if _, err := reader.readFrame(); err == nil || reader.partial.payload != nil {
+		t.Errorf("error = %v with %d retained bytes, expected an error and none", err, len(reader.partial.payload))
 	}
 }

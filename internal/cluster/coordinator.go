@@ -215,12 +215,13 @@ func (c *Coordinator) editTopology(edit func(*topology.Editor) error) error {
 func (c *Coordinator) commit(command *systemCommand, edit func(*topology.Editor) error) error {
 	c.commitMutex.Lock()
 	defer c.commitMutex.Unlock()
-	editor := c.GetTopology().Edit()
+	current := c.GetTopology()
+	editor := current.Edit()
 	if err := edit(editor); err != nil {
 		return err
 	}
 	if editor.IsChanged {
-		command.Delta = editor.EncodeDelta(editor.Version - 1)
+		command.Delta = editor.EncodeDelta(current.Version)
 	} else if len(command.Conditions)+len(command.Puts)+len(command.Deletes) == 0 {
 		return c.checkTerm()
 	}

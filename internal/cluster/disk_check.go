@@ -3,8 +3,10 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
 )
 
@@ -26,6 +28,10 @@ func (m checkedMember) CheckMembership(callErr error) error {
 
 func (m checkedMember) ReportAwaited(_ context.Context, nodes []base.NodeID) {
 	m.SetAwaitedNodes(nodes)
+}
+
+func (m checkedMember) AreAllNodesUp() bool {
+	return m.isRegistered.Load() && !slices.ContainsFunc(m.GetTopology().Nodes, func(node *topology.Node) bool { return node.IsDown })
 }
 
 func (m checkedMember) UsesRecords() bool {

@@ -128,6 +128,7 @@ func (u Update) EditTopology(editor *topology.Editor) error {
 		}
 	}
 	if u.RepositoryURL != "" {
+		recordFormerRepository(editor, u.RepositoryURL)
 		editor.RepositoryURL, editor.IsChanged = u.RepositoryURL, true
 	}
 	if u.Replacement != nil {

@@ -28,6 +28,8 @@ const (
 	fenceAlignmentInterval = 10 * time.Second
 	// fenceDuration also covers the leases of a replaced coordinator, and clock rates that differ by 5%.
 	fenceDuration = leaseDuration + leaseDuration/20 + fenceReadTimeout + reformCheckInterval
+	// slowFenceDuration replaces it if the repository is slow, so that such a coordinator reads the fence late.
+	slowFenceDuration = fenceDuration + leaseRenewalInterval + witnessTimeout
 )
 
 // fence says which nodes get no lease from the repository.
@@ -93,11 +95,16 @@ func (c *Coordinator) FenceAbsentNodes(ctx context.Context, lostNodes []base.Nod
 			return err
 		}
 	}
+	c.fenceFormerRepositories(ctx)
+	startTime, duration := time.Now(), fenceDuration
 	published, err := c.publishFence(ctx, c.GetTopology())
 	if err != nil && !ignoresRepository {
 		return fmt.Errorf("record the fence in the repository, which stops nodes that are cut off: %w", err)
 	}
-	if err := syncutil.Sleep(ctx, fenceDuration); err != nil {
+	if err == nil && time.Since(startTime) > fenceReadTimeout {
+		duration = slowFenceDuration
+	}
+	if err := syncutil.Sleep(ctx, duration); err != nil {
 		return err
 	}
 	for _, id := range lostNodes {
@@ -112,7 +119,35 @@ func (c *Coordinator) FenceAbsentNodes(ctx context.Context, lostNodes []base.Nod
 type reformCheck struct {
 	mutex     sync.Mutex
 	checkTime time.Time
-	err       error
+
+	// resultMutex guards err, and resultTime, which is the start of the check that produced it.
+	resultMutex sync.Mutex
+	resultTime  time.Time
+	err         error
+}
+
+func (r *reformCheck) storeResult(startTime time.Time, err error) {
+	r.resultMutex.Lock()
+	defer r.resultMutex.Unlock()
+	if startTime.After(r.resultTime) {
+		r.resultTime, r.err = startTime, err
+	}
+}
+
+// GetFenceError returns the last result of CheckFence, and does no I/O.
+func (c *Coordinator) GetFenceError() error {
+	check := &c.member.reformCheck
+	check.resultMutex.Lock()
+	defer check.resultMutex.Unlock()
+	return check.err
+}
+
+// CheckFence fails if `shard recover` has replaced this coordinator's side of a partition.
+func (c *Coordinator) CheckFence() error {
+	if !usesLeases(c.GetTopology()) {
+		return nil
+	}
+	return c.checkNotReformed()
 }
 
 // isClusterWhole proves that the system group was not re-formed. Its survivor would refuse this node, and
@@ -145,21 +180,27 @@ func (c *Coordinator) checkNotReformed() error {
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
 	if time.Since(check.checkTime) < reformCheckInterval {
-		return check.err
+		return c.GetFenceError()
 	}
 	defer func() { check.checkTime = time.Now() }()
+	startTime := time.Now()
 	if c.isClusterWhole() {
-		check.err = nil
+		check.storeResult(startTime, nil)
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, fenceReadTimeout)
-	defer cancel()
-	if published, err := c.member.readFence(ctx, c.GetTopology()); err == nil {
-		if check.err = nil; published.version > c.GetTopology().Version+recoveryGap/2 && !c.reachesNodes(published.author) {
-			check.err = errFenced
+	// A read that outlasts ctx still counts for later calls.
+	go func() {
+		defer cancel()
+		if published, err := c.member.readFence(c.ctx, c.GetTopology()); err == nil {
+			if published.version > c.GetTopology().Version+recoveryGap/2 && !c.reachesNodes(published.author) {
+				err = errFenced
+			}
+			check.storeResult(startTime, err)
 		}
-	}
-	return check.err
+	}()
+	<-ctx.Done()
+	return c.GetFenceError()
 }
 
 // maintainFence keeps the fence consistent with changes other than those that call FenceAbsentNodes.
@@ -172,17 +213,11 @@ func (c *Coordinator) maintainFence() {
 		_ = c.member.witness.accessKey(c.ctx, c.GetTopology(), fenceName, markNewCluster)
 	}
 	var alignmentTime time.Time
-	for previous := c.GetTopology(); syncutil.Sleep(c.ctx, retryInterval) == nil; {
-		current := c.GetTopology()
-		if !usesLeases(current) {
+	for syncutil.Sleep(c.ctx, retryInterval) == nil {
+		if !usesLeases(c.GetTopology()) {
 			continue
 		}
-		// A node that has missed a change of repository would never see a later fence.
-		if current.RepositoryURL == previous.RepositoryURL {
-			previous = current
-		} else if _, err := c.publishFence(c.ctx, previous); err == nil {
-			previous = current
-		}
+		c.fenceFormerRepositories(c.ctx)
 		if time.Since(alignmentTime) >= fenceAlignmentInterval && c.alignFence() == nil {
 			alignmentTime = time.Now()
 		}

@@ -98,7 +98,7 @@ func Open(config Config) (*Member, error) {
 		reporter: &reporter{localNode: n}, statusSections: make(map[string]StatusSection),
 	}
 	m.addresses = &addressBook{localNode: n, claims: make(addressClaims), overrides: make(map[base.NodeID]addressOverride)}
-	m.gossiper.addresses = m.addresses
+	m.gossiper.addresses, n.checkSuccessor = m.addresses, n.checkSameCopy
 	m.lease.Member, m.lease.originTime, m.reporter.lease = m, time.Now(), &m.lease
 	n.links.node, n.links.links = n, make(map[base.NodeID]linkState)
 	m.reporter.isSequenceReportDue = m.isSequenceReportDue
@@ -127,6 +127,7 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	if current := m.GetTopology(); current != nil {
 		peerTransport.SetIdentity(current.ClusterID, m.GetID())
 		m.routines.Go(m.addresses.exchangeAddresses)
+		m.routines.Go(m.addresses.probeListedNodes)
 		m.routines.Go(m.reporter.reportAwaitedNodes)
 	}
 	announceMethod.Handle(peerTransport, m.joiner.handleAnnounce)

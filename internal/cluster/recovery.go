@@ -175,7 +175,8 @@ func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog,
 			case err != nil:
 				return fmt.Errorf("node %d is running, but does not list its replicas: %w", node, err)
 			case len(result.AwaitedNodes) > 0:
-				return newInvalidRequestError("node %d waits for nodes %v to confirm its disk; if they are lost, run `stillpoint node accept-disk` on it first", node, result.AwaitedNodes)
+				return newInvalidRequestError("node %d waits for nodes %v to confirm its disk; if they are lost, run `stillpoint node accept-disk` on it first, "+
+					"unless its log asks only for the repository", node, result.AwaitedNodes)
 			case result.IsStarting:
 				return admin.Errorf(admin.ErrUnavailable, "node %d is starting", node)
 			}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -16,11 +17,13 @@ import (
 // A node that starts at a new peer address may belong to a copy of the cluster, and its topology would then
 // list the original's servers. So it is relocating: it calls only its --join addresses and the nodes that those
 // report, and serves no client. That ends when it finds a member that is not relocating, or when it becomes
-// the coordinator and removes the former addresses from the topology.
+// the coordinator and removes the former addresses from the topology. See also adoptFromListedNodes.
 const (
 	// relocationName is the file of a pendingRelocation. It is empty or absent unless the node is relocating.
 	relocationName = "relocation"
 	relocationKey  = SharedPrefix + "relocation"
+	// relocationGap is added to the topology version, which then exceeds that of a disk that was copied later.
+	relocationGap = 1 << 16
 )
 
 var errRelocating = errors.New("this node has a new peer address, and has not found its cluster through --join yet")
@@ -59,18 +62,21 @@ func (b *addressBook) loadRelocation(isCopy bool) error {
 	if len(data) > 0 {
 		err = json.Unmarshal(data, &pending)
 	}
-	switch {
+	switch pending.IsCopy = pending.IsCopy || isCopy; {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
-	case pending.FormerAddress != b.config.Endpoint.PeerAddress:
-		pending.IsCopy = pending.IsCopy || isCopy
-		b.relocation.Store(&pending)
-		data, _ = json.Marshal(pending) // It holds only a string and a flag.
-		return b.config.Directory.WriteFile(relocationName, data)
+	case pending.FormerAddress != b.config.Endpoint.PeerAddress, pending.IsCopy && b.hasOnlyUnlistedSeeds():
+		return b.saveRelocation(pending)
 	case len(data) > 0:
 		return b.config.Directory.WriteFile(relocationName, nil)
 	}
 	return nil
+}
+
+func (b *addressBook) saveRelocation(pending pendingRelocation) error {
+	b.relocation.Store(&pending)
+	data, _ := json.Marshal(pending) // It holds only a string and a flag.
+	return b.config.Directory.WriteFile(relocationName, data)
 }
 
 func (b *addressBook) isRelocating() bool { return b.relocation.Load() != nil }
@@ -92,7 +98,8 @@ func (b *addressBook) endRelocation() error {
 	return nil
 }
 
-// adoptAddresses ends the relocation if the member at address is not relocating itself.
+// adoptAddresses ends the relocation if the member at address is not relocating itself, and lists no
+// running original of this node.
 func (b *addressBook) adoptAddresses(ctx context.Context, address string) error {
 	data, err := joinMethod.CallAddress(ctx, b.transport, address, b.newRegistration())
 	if err != nil {
@@ -101,6 +108,9 @@ func (b *addressBook) adoptAddresses(ctx context.Context, address string) error 
 	adopted, err := decompressTopology(data)
 	if err != nil {
 		return err
+	}
+	if b.hasRunningOriginal(ctx, adopted, b.describeSelf()) {
+		return b.markAsCopy()
 	}
 	if err := b.mergeTopology(adopted.EncodeDelta(0), nil); err != nil {
 		return err
@@ -117,18 +127,21 @@ func (m *Member) handleJoin(ctx context.Context, from base.NodeID, request regis
 
 // commitRelocation precedes all other work of a term. Each node that loses its addresses registers again.
 func (c *Coordinator) commitRelocation() error {
-	m, pending := c.member, c.member.addresses.relocation.Load()
+	m := c.member
+	if err := m.addresses.adoptFromListedNodes(c.ctx, len(c.GetTopology().Nodes)); err != nil {
+		return err
+	}
+	pending := m.addresses.relocation.Load()
 	if pending == nil {
 		return nil
 	}
 	relocation := GetRelocation(c.GetTopology())
-	// The copy of a whole volume shows only if its original is running.
-	if original, _ := m.describeServer(c.ctx, pending.FormerAddress, describeRequest{}); pending.IsCopy ||
-		original.Endpoint.Token == m.identity.Token && original.Incarnation != m.incarnation {
+	if pending.IsCopy && (pending.FormerAddress != m.config.Endpoint.PeerAddress || slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted)) {
 		relocation = Relocation{ID: rand.Text(), CopyTime: fault.Now().UTC()}
 	}
 	update := relocation.buildUpdate()
 	err := c.commit(&systemCommand{Puts: update.Puts}, func(editor *topology.Editor) error {
+		editor.SkipVersions(relocationGap)
 		editor.UpdateNode(m.GetID(), func(node *topology.Node) { node.Endpoint = m.config.Endpoint })
 		for _, listed := range editor.Nodes {
 			if address := m.ResolveAddress(listed.ID); address != listed.PeerAddress && listed.ID != m.GetID() {

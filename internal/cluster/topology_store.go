@@ -16,6 +16,9 @@ import (
 
 // topologyStore holds the latest topology that this node knows, and its cache file.
 type topologyStore struct {
+	// checkSuccessor, if set, can refuse the result of a delta in mergeTopology.
+	checkSuccessor func(next *topology.Topology) error
+
 	directory *datadir.Directory
 	id        atomic.Uint32
 	topology  atomic.Pointer[topology.Topology]
@@ -61,6 +64,9 @@ func (s *topologyStore) mergeTopology(delta, leaders []byte) error {
 	next := s.GetTopology()
 	if len(delta) > 0 {
 		next, err = next.ApplyDelta(delta)
+		if err == nil && s.checkSuccessor != nil {
+			err = s.checkSuccessor(next)
+		}
 		if err != nil {
 			return err
 		}

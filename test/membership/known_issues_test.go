@@ -24,10 +24,10 @@ func TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing(t *testing.
 	for _, node := range cutOff.isolated {
 		c.SetFaultPoints(node, repositoryOutage)
 	}
-	// At a new address that only it knows, the survivor exchanges nothing with the others.
+	// At a new address and with a silent --join address, the survivor exchanges nothing with the others.
 	survivor.Kill()
 	moveNode(survivor, clustertest.ReservePorts(t, 3))
-	setFlag(survivor, "--join", survivor.PeerAddress)
+	setFlag(survivor, "--join", fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1)))
 	c.MustRun("node", "accept-disk", "--data-dir", survivor.DataDirectory)
 	c.Must(survivor.Start())
 	waitForLog(t, survivor, "an operator has accepted the disk")

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -153,8 +154,19 @@ func (s *Service) openDamagedState(ctx context.Context, group base.GroupID) (*da
 
 // dumpReplica is a cluster.ReplicaDumper.
 func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica base.ReplicaID) error {
+	s.dumps.mutex.Lock()
+	defer s.dumps.mutex.Unlock()
+	id := dumpID{group, replica}
+	if err := s.dumps.checkSpace(id, s.Engine.MeasureDiskSpace()); err != nil {
+		return err
+	}
 	state, err := s.openDamagedState(ctx, group)
 	if err != nil {
+		return err
+	}
+	start, end := base.GetSlotRange(group.Shard(), s.getShardCount())
+	writeDump := func(output io.Writer) error { return state.writeValues(ctx, start, end, bufio.NewWriter(output)) }
+	if err := cmp.Or(s.dumps.measureSize(id, writeDump), s.dumps.checkSpace(id, s.Engine.MeasureDiskSpace())); err != nil {
 		return err
 	}
 	directory := filepath.Join(s.DataDirectory, DumpDirectoryName)
@@ -169,8 +181,7 @@ func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica b
 	if err != nil {
 		return err
 	}
-	start, end := base.GetSlotRange(group.Shard(), s.getShardCount())
-	err = errors.Join(state.writeValues(ctx, start, end, bufio.NewWriter(file)), durable.SyncAndClose(file, nil),
+	err = errors.Join(writeDump(file), durable.SyncAndClose(file, nil),
 		durable.SyncAndClose(os.Open(directory)), durable.SyncAndClose(os.Open(s.DataDirectory)))
 	if err != nil {
 		return errors.Join(err, os.Remove(path))

@@ -56,6 +56,7 @@ type Config struct {
 type Service struct {
 	Config
 	search suspectSearch
+	dumps  dumpBudget
 	// mutex serializes the changes of the stored report, and changes is notified when a recovery starts or fails to.
 	mutex   sync.Mutex
 	changes syncutil.Notifier

@@ -26,6 +26,9 @@ func (c *coordinator) reclaimUploads(action catalog.Reclaim) error {
 	if err != nil {
 		return err
 	}
+	if err := c.system.CheckFence(); err != nil {
+		return err
+	}
 	return store.DeleteUploads(ctx, action.IDs)
 }
 
@@ -68,6 +71,9 @@ func (c *coordinator) collect(ctx context.Context, action catalog.Collect, isDry
 	defer cancel()
 	store, head, err := c.openStatement(ctx, action.Target, action.Head)
 	if err != nil {
+		return 0, err
+	}
+	if err := c.system.CheckFence(); err != nil {
 		return 0, err
 	}
 	return store.Collect(ctx, repository.Collection{Head: head, Retained: action.Retained, Deleted: action.Deleted, IsDryRun: isDryRun,

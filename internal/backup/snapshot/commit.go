@@ -67,6 +67,9 @@ func (c *coordinator) getWriter(store *repository.Repository, target catalog.Tar
 func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, catalog.CommitTimeout)
 	defer cancel()
+	if err := c.system.CheckFence(); err != nil {
+		return result, err
+	}
 	result.SigningKey, err = c.checkSigningKey(&action.Settings)
 	if err != nil {
 		return result, err

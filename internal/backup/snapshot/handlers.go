@@ -44,7 +44,12 @@ func handleRoute[Request, Response any](s *Service, server *admin.Server, route 
 				return response, err
 			}
 		}
-		response, err = runOnCoordinator(ctx, s, func(c *coordinator) (Response, error) { return handler(c, ctx, request) })
+		response, err = runOnCoordinator(ctx, s, func(c *coordinator) (Response, error) {
+			if err := c.system.GetFenceError(); err != nil {
+				return response, admin.Errorf(admin.ErrUnavailable, "%v", err)
+			}
+			return handler(c, ctx, request)
+		})
 		switch {
 		case errors.Is(err, catalog.ErrInvalid):
 			err = admin.Errorf(admin.ErrInvalid, "%v", err)

@@ -37,6 +37,21 @@ func (t *Topology) Edit() *Editor {
 	return &Editor{Topology: &next}
 }
 
+// SkipVersions adds count to the version and marks every entry as changed, so that a delta also replaces
+// a topology of another history with one of the skipped versions.
+func (e *Editor) SkipVersions(count uint64) {
+	e.Version += count
+	e.removalVersion, e.documentsVersion = e.Version, e.Version
+	for index, listed := range e.Nodes {
+		node := *listed
+		node.Version = e.Version
+		e.Nodes[index] = &node
+	}
+	for id := range e.Groups {
+		e.UpdateShard(id, func(*Shard) {})
+	}
+}
+
 // AddNode adds an active node with a new id, and returns that id.
 func (e *Editor) AddNode(endpoint Endpoint) base.NodeID {
 	e.LastNodeID++

@@ -73,6 +73,8 @@ type Cluster interface {
 	UsesRecords() bool
 	ReadRecord(ctx context.Context) (string, error)
 	WriteRecord(ctx context.Context, value string) (isPruned bool, err error)
+	// AreAllNodesUp reports whether a coordinator has accepted this node, and lists no node as down.
+	AreAllNodesUp() bool
 	// ReportAwaited is called before each repetition of the check.
 	ReportAwaited(ctx context.Context, nodes []base.NodeID)
 }
@@ -97,6 +99,8 @@ type Checker struct {
 	openTime         time.Time
 	// isFinished is set after the check. isVouchedFor is set too if no peer was restored.
 	isFinished, isVouchedFor atomic.Bool
+	// hasRestoreMarker is set while the file restoreMarkerName is not empty.
+	hasRestoreMarker atomic.Bool
 }
 
 // Listen starts to answer other nodes.
@@ -113,6 +117,7 @@ func (c *Checker) SetLog(ctx context.Context, log Log) {
 	if log.GetContacts().IsRecorded {
 		_ = c.readRecord(ctx, log) // CheckDisk repeats it if the start depends on it.
 	}
+	c.loadRestoreMarker()
 	c.openTime = time.Now()
 	c.log.Store(&log)
 }
@@ -130,7 +135,7 @@ func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request check
 	history := log.GetHistory()
 	response.IsRolledBack, response.FirstTermAfterLoss = history.Check(request.SeenSequence) != nil, history.FindFirstTermAfterLoss(request.SeenSequence)
 	response.SeenSequence, response.NearestCommitted = log.GetSeenSequence(from), log.FindNearestCommitted(request.LastCommitted)
-	response.IsRestored = c.Cluster.UsesRecords() && (c.IsCopy || c.getRecordState() == recordAhead) && !c.isVouchedFor.Load()
+	response.IsRestored = c.isRestored()
 	response.IsReadingRecord = c.isReadingRecord()
 	if current.GetShard(topology.SystemShard).FindReplica(c.Cluster.GetID()) != 0 {
 		// The record only adds to the log's evidence, so a damaged replica does not silence the witness.
@@ -216,6 +221,9 @@ func (c *Checker) finishCheck(awaited []base.NodeID, testimonies map[base.NodeID
 	}
 	peers := listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).Peers
 	(*c.log.Load()).SetContacts(slices.DeleteFunc(peers, func(node base.NodeID) bool { return testimonies[node] != testimonyConfirmed }))
+	if err := c.saveRestoreMarker(c.isRestored()); err != nil {
+		return err
+	}
 	if c.IsCopy {
 		return markAsOriginal(c.Directory)
 	}

@@ -48,6 +48,7 @@ func (n *Node) finishRemoval() error {
 			"that a restore replaced, so read it with `stillpoint node dump` before deleting it")
 		return nil
 	}
-	n.Logger.Warn("stopped, because this node was removed from the cluster; to join as a new node, start on an empty data directory")
+	n.Logger.Warn("stopped, because this node was removed from the cluster; to join as a new node, start on an empty data directory, " +
+		"and keep any files in replaced/ and damaged/, which may have writes that the cluster lacks")
 	return cluster.EraseHandedOverData(n.Directory)
 }

@@ -1,0 +1,28 @@
+package cluster
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+func TestRegisteredNodeRefusesTheTopologyOfACopy(t *testing.T) {
+	n := &localNode{config: Config{Endpoint: topology.Endpoint{PeerAddress: "original"}}}
+	original := topology.New("cluster", 1, "")
+	id := original.AddNode(n.config.Endpoint)
+	original.SetShard(topology.SystemShard, topology.NewShard([]base.NodeID{id}))
+	n.id.Store(uint32(id))
+	n.storeTopology(original.Topology)
+	copied := original.Edit()
+	copied.UpdateNode(id, func(node *topology.Node) { node.PeerAddress = "copy" })
+	if err := errors.Join(Relocation{CopyTime: time.Unix(1, 0)}.buildUpdate().EditTopology(copied), n.checkSameCopy(copied.Topology)); err != nil {
+		t.Fatalf("error before the registration = %v, expected nil", err)
+	}
+	n.isRegistered.Store(true)
+	if err := n.checkSameCopy(copied.Topology); !errors.Is(err, errTopologyOfCopy) {
+		t.Errorf("error = %v, expected %v", err, errTopologyOfCopy)
+	}
+}

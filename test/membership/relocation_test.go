@@ -1,0 +1,122 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+func waitUntilListed(t *testing.T, c *clustertest.Cluster, nodes []*devcluster.Node) {
+	t.Helper()
+	waitForStatus(t, c, func(status cluster.Status) bool {
+		listedCount := 0
+		for _, listed := range status.Nodes {
+			if slices.ContainsFunc(nodes, func(node *devcluster.Node) bool { return node.ClientAddress == listed.ClientAddress }) {
+				listedCount++
+			}
+		}
+		return listedCount == len(nodes)
+	})
+}
+
+func copyDataDirectory(source, target *devcluster.Node) error {
+	return errors.Join(os.RemoveAll(target.DataDirectory), os.CopyFS(target.DataDirectory, os.DirFS(source.DataDirectory)))
+}
+
+// Four seeds can elect a coordinator by themselves.
+func TestMovedSeedsRejoinTheRunningNodes(t *testing.T) {
+	t.Parallel()
+	for _, seedCount := range []int{2, 4} {
+		t.Run(fmt.Sprint(seedCount), func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+			waitForStatus(t, c, isSettled)
+			seeds := c.Nodes()[:seedCount]
+			for _, node := range seeds {
+				node.Kill()
+				moveNode(node, clustertest.ReservePorts(t, 3))
+			}
+			setSeeds(seeds, seeds...)
+			c.Must(c.StartNodes())
+			waitUntilListed(t, c, c.Nodes())
+			waitUntilChecked(t, c)
+		})
+	}
+}
+
+func TestCopyWithOneFormerAddressStaysApartFromProduction(t *testing.T) {
+	t.Parallel()
+	production := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 4}), t: t}
+	copied := rollback{Cluster: createStoppedServers(t, 4), t: t}
+	production.writeKeys("production")
+	production.KillNodes()
+	for index, node := range copied.Nodes() {
+		copied.Must(copyDataDirectory(production.Nodes()[index], node))
+	}
+	production.Must(production.StartNodes())
+	waitUntilChecked(t, production.Cluster)
+	removed := production.Nodes()[3]
+	removed.ExpectExit()
+	production.MustRunAdmin("node", "remove", formatID(removed.ID()))
+	waitForExit(t, removed)
+	moveNode(copied.Nodes()[3], getFirstPort(removed))
+	moveNode(removed, clustertest.ReservePorts(t, 3)) // The clients of production must not call the copy.
+	setSeeds(copied.Nodes(), copied.Nodes()...)
+	copied.Must(copied.StartNodes())
+	waitUntilListed(t, copied.Cluster, copied.Nodes())
+	copied.writeKeys("test")
+	production.expectKeys("production")
+}
+
+// The copy of the drained node has a higher topology version than those of the others.
+func TestCopyWithALaterDiskStaysApartFromProduction(t *testing.T) {
+	t.Parallel()
+	production := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 4}), t: t}
+	copied := rollback{Cluster: createStoppedServers(t, 4), t: t}
+	production.writeKeys("production")
+	drained := production.Nodes()[3]
+	production.MustRunAdmin("node", "drain", formatID(drained.ID()))
+	waitForStatus(t, production.Cluster, isSettled)
+	production.KillNodes()
+	for index, node := range copied.Nodes()[:3] {
+		copied.Must(errors.Join(copyDataDirectory(production.Nodes()[index], node), node.Start()))
+	}
+	production.Must(production.StartNodes())
+	for range 15 {
+		production.MustRunAdmin("node", "drain", "1", "--leaders-only", "--force")
+		production.MustRunAdmin("node", "undrain", "1")
+	}
+	production.Must(errors.Join(drained.Terminate(), copyDataDirectory(drained, copied.Nodes()[3])))
+	waitUntilListed(t, copied.Cluster, copied.Nodes()[:3])
+	copied.Must(copied.StartNodes())
+	waitUntilListed(t, copied.Cluster, copied.Nodes())
+	copied.writeKeys("test")
+	production.expectKeys("production")
+}
+
+// The clone's disk and messages equal those of a seed that has moved.
+func TestKnownIssueVolumeCloneOfAStoppedSeedJoinsProduction(t *testing.T) {
+	t.Parallel()
+	production := rollback{Cluster: clustertest.Start(t, devcluster.Options{}), t: t}
+	production.writeKeys("production")
+	original, clone := production.Nodes()[0], createStoppedServers(t, 1).Nodes()[0]
+	production.Must(errors.Join(original.Terminate(), copyDataDirectory(original, clone)))
+	production.rolledBack = clone
+	production.hideCopy()
+	production.Must(clone.Start())
+	var violation error
+	for deadline := time.Now().Add(2 * time.Minute); violation == nil && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if findNode(getStatus(t, production.Cluster), original.ID()).PeerAddress == clone.PeerAddress {
+			violation = errors.New("production lists the clone as a member")
+		}
+	}
+	testkit.ExpectFailure(t, violation)
+}

@@ -26,7 +26,8 @@ func (m checkedMember) CheckMembership(callErr error) error {
 	return m.checkRefusal(callErr)
 }
 
-func (m checkedMember) ReportAwaited(_ context.Context, nodes []base.NodeID) {
+func (m checkedMember) ReportAwaited(_ context.Context, nodes []base.NodeID, repositoryError string) {
+	m.repositoryError.Store(repositoryError)
 	m.SetAwaitedNodes(nodes)
 }
 

@@ -30,6 +30,8 @@ type localNode struct {
 	hasFoundLeaders atomic.Bool
 	// awaitedNodes holds the argument of the last SetAwaitedNodes.
 	awaitedNodes atomic.Pointer[[]base.NodeID]
+	// repositoryError holds the string of the last ReportAwaited.
+	repositoryError atomic.Value
 	// unlistedInviter holds the result of the last recordInviter that had one.
 	unlistedInviter atomic.Pointer[unlistedInviter]
 	// identityMutex serializes updateIdentity.

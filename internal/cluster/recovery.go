@@ -69,6 +69,8 @@ type inventory struct {
 	// IsStarting is set while the node takes part in no group, possibly because it awaits AwaitedNodes.
 	IsStarting   bool
 	AwaitedNodes []base.NodeID
+	// RepositoryError is set if it awaits them only because the repository is unavailable.
+	RepositoryError string `json:",omitempty"`
 }
 
 // reformRequest asks the best surviving voter to re-form the system group.
@@ -120,7 +122,8 @@ func (r *reconciler) handleInventory(ctx context.Context, from base.NodeID, know
 		return inventory{}, errCallerNotMember
 	}
 	if r.engine.Load() == nil || r.isChecking.Load() {
-		return inventory{IsStarting: true, AwaitedNodes: r.listAwaitedNodes()}, nil
+		repositoryError, _ := r.repositoryError.Load().(string)
+		return inventory{IsStarting: true, AwaitedNodes: r.listAwaitedNodes(), RepositoryError: repositoryError}, nil
 	}
 	if knownVersion <= current.Version {
 		if err := r.checkInviter(ctx, current); err != nil {
@@ -174,9 +177,11 @@ func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog,
 				return err
 			case err != nil:
 				return fmt.Errorf("node %d is running, but does not list its replicas: %w", node, err)
+			case result.RepositoryError != "":
+				return newInvalidRequestError("node %d needs the repository to confirm its disk (%s); mount or repair the repository, or, "+
+					"only if it is lost, run `stillpoint node accept-disk` on that node", node, result.RepositoryError)
 			case len(result.AwaitedNodes) > 0:
-				return newInvalidRequestError("node %d waits for nodes %v to confirm its disk; if they are lost, run `stillpoint node accept-disk` on it first, "+
-					"unless its log asks only for the repository", node, result.AwaitedNodes)
+				return newInvalidRequestError("node %d waits for nodes %v to confirm its disk; if they are lost, run `stillpoint node accept-disk` on it first", node, result.AwaitedNodes)
 			case result.IsStarting:
 				return admin.Errorf(admin.ErrUnavailable, "node %d is starting", node)
 			}

@@ -64,3 +64,16 @@ func TestLaterCoordinatorFencesTheFormerRepository(t *testing.T) {
 		return len(paths) > 0
 	})
 }
+
+func TestRecoveryNamesTheRepositoryForWhichItsSurvivorWaits(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	location := getStatus(t, r.Cluster).Repository
+	r.holder.Kill()
+	r.Must(r.lagging.Terminate())
+	r.Must(os.Rename(location, location+".volume"))
+	r.Must(r.lagging.Start())
+	waitForLog(t, r.lagging, "the repository is unavailable")
+	_, err := r.Run(clustertest.NewContext(t), "shard", "recover", "--yes", "--admin", r.rolledBack.AdminAddress)
+	requireFailure(t, err, 1, "needs the repository to confirm its disk")
+}

@@ -75,8 +75,9 @@ type Cluster interface {
 	WriteRecord(ctx context.Context, value string) (isPruned bool, err error)
 	// AreAllNodesUp reports whether a coordinator has accepted this node, and lists no node as down.
 	AreAllNodesUp() bool
-	// ReportAwaited is called before each repetition of the check.
-	ReportAwaited(ctx context.Context, nodes []base.NodeID)
+	// ReportAwaited is called before each repetition of the check. repositoryError is empty unless the repository
+	// alone could end the wait.
+	ReportAwaited(ctx context.Context, nodes []base.NodeID, repositoryError string)
 }
 
 // Checker compares a starting node's disk with its witnesses, and answers for this node as one. They
@@ -96,6 +97,7 @@ type Checker struct {
 	// startNumber is that of this process, once it is durable.
 	startNumber      uint64
 	hasRecordedStart bool
+	repositoryError  string
 	openTime         time.Time
 	// isFinished is set after the check. isVouchedFor is set too if no peer was restored.
 	isFinished, isVouchedFor atomic.Bool
@@ -162,7 +164,7 @@ func (c *Checker) CheckDisk(ctx context.Context) error {
 			return c.finishCheck(awaited, testimonies)
 		}
 		warning.Do(func() { c.logWait(awaited, reason) })
-		c.Cluster.ReportAwaited(ctx, awaited)
+		c.Cluster.ReportAwaited(ctx, awaited, c.repositoryError)
 		if err := syncutil.Sleep(ctx, max(roundInterval, 2*time.Millisecond*time.Duration(len(c.Cluster.GetTopology().Nodes)))); err != nil {
 			return err
 		}
@@ -176,6 +178,7 @@ func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID
 	contacts, silentPeers := log.GetContacts(), witnesses.listAwaited(false, Contacts{IsRecorded: true}, testimonies)
 	needsRecord := contacts.IsRecorded && len(silentPeers) > 0 && len(silentPeers) < len(witnesses.Peers) && !c.IsCopy
 	var recordErr error
+	c.repositoryError = ""
 	// Peers that start together may have been rolled back together, which only their records show.
 	unknownPeers := witnesses.listPeersWith(originUnknown, origins)
 	suspectPeers := append(witnesses.listPeersWith(originRestored, origins), unknownPeers...)
@@ -204,6 +207,7 @@ func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID
 		return nil, ""
 	}
 	if recordErr != nil {
+		c.repositoryError = recordErr.Error()
 		return silentPeers, "a peer is silent and the repository is unavailable (" + recordErr.Error() + ")"
 	}
 	c.hasRecordedStart = c.startNumber != 0

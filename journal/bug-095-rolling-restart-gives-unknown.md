@@ -10,7 +10,8 @@ tell the former leader the outcome.
 With only that, the scenario gave `UNKNOWN` within 0.1 s, by a second path: a false guard whose record the former leader could not propose.
 If every such proposal was refused, no log has the failure, and the client is redirected.
 
-**Result.** No `UNKNOWN` among 403,980 transfers and 51 restarts.
+**Result.** No `UNKNOWN` in seven runs with 225 restarts. An eighth shared its cores with a test suite, and 4 transfers got `UNKNOWN`, at least three of one pipeline after 0.17 s.
+That fits a node that was silent for 160 ms, but the cause is unconfirmed: six of the seven had a build that logs it, three of them beside busy loops.
 
 **Unchanged.** A write that waits over 100 ms for a hand-over on slow disks gets `TRYAGAIN`, which clients must retry.
 

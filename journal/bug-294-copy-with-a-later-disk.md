@@ -4,7 +4,7 @@
 
 **Cause.** That disk's topology version was higher than the one in which the copy had removed the former addresses.
 
-**Fix.** The relocation skips 65,536 versions and rewrites every entry.
+**Fix.** The relocation skips 65,536 versions and rewrites every entry. With only that, the test failed in 2 of 6 runs, because the disk also named production's coordinator. So a relocating node drops its cached leader reports.
 
 **Cost.** Each node receives the whole topology once.
 

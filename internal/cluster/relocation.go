@@ -66,11 +66,22 @@ func (b *addressBook) loadRelocation(isCopy bool) error {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case pending.FormerAddress != b.config.Endpoint.PeerAddress, pending.IsCopy && b.hasOnlyUnlistedSeeds():
-		return b.saveRelocation(pending)
+		return errors.Join(b.saveRelocation(pending), b.clearLeaderReports())
 	case len(data) > 0:
 		return b.config.Directory.WriteFile(relocationName, nil)
 	}
 	return nil
+}
+
+// clearLeaderReports keeps the terms of the original, on a disk that was copied later, from displacing those of the copy.
+func (b *addressBook) clearLeaderReports() error {
+	b.topologyMutex.Lock()
+	defer b.topologyMutex.Unlock()
+	cleared, err := topology.Decode(b.GetTopology().EncodeDelta(0))
+	if err == nil {
+		b.storeTopology(cleared)
+	}
+	return err
 }
 
 func (b *addressBook) saveRelocation(pending pendingRelocation) error {

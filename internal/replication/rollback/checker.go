@@ -191,7 +191,8 @@ func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID
 	isBehind := c.getRecordState() == recordAhead
 	switch awaited = witnesses.listAwaited(c.IsCopy || isBehind, contacts, testimonies); {
 	case len(awaited) == 0 && (len(suspectPeers) > 0 && c.isReadingRecord() || len(unknownPeers) > 0 && isBehind):
-		return suspectPeers, "the repository has not answered yet"
+		c.repositoryError = "the repository has not answered yet"
+		return suspectPeers, c.repositoryError
 	case isBehind && len(awaited) == 0:
 		return witnesses.listRestoredPeers(testimonies, origins), "the disks of this node and of its peers were rolled back together"
 	case c.IsCopy:

@@ -165,8 +165,10 @@ func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica b
 		return err
 	}
 	start, end := base.GetSlotRange(group.Shard(), s.getShardCount())
-	writeDump := func(output io.Writer) error { return state.writeValues(ctx, start, end, bufio.NewWriter(output)) }
-	if err := cmp.Or(s.dumps.measureSize(id, writeDump), s.dumps.checkSpace(id, s.Engine.MeasureDiskSpace())); err != nil {
+	writeDump, extension, err := s.dumps.selectEncoding(id, s.Engine.MeasureDiskSpace(), s.getShardCount(), func(output io.Writer) error {
+		return state.writeValues(ctx, start, end, bufio.NewWriter(output))
+	})
+	if err := cmp.Or(err, s.dumps.checkSpace(id, s.Engine.MeasureDiskSpace())); err != nil {
 		return err
 	}
 	directory := filepath.Join(s.DataDirectory, DumpDirectoryName)
@@ -176,7 +178,7 @@ func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica b
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(directory, fmt.Sprintf("shard-%d-%d-%x.jsonl", group.Shard(), group.Generation(), uint64(replica)))
+	path := filepath.Join(directory, fmt.Sprintf("shard-%d-%d-%x%s", group.Shard(), group.Generation(), uint64(replica), extension))
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

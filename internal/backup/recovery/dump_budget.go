@@ -1,9 +1,13 @@
 package recovery
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -14,7 +18,7 @@ type dumpID struct {
 	replica base.ReplicaID
 }
 
-// dumpBudget keeps dumps, which are not compressed, from filling the disk. mutex is held throughout a dump.
+// dumpBudget keeps dumps from filling the disk. mutex is held throughout a dump.
 type dumpBudget struct {
 	mutex sync.Mutex
 	// sizes makes the retry of a refused dump cheap.
@@ -36,6 +40,21 @@ func (b *dumpBudget) measureSize(id dumpID, writeDump func(io.Writer) error) err
 	err := writeDump(&size)
 	b.sizes[id] = size
 	return err
+}
+
+// selectEncoding measures the dump id, and returns its writer and file extension. It compresses the output of
+// writeLines if shardCount such dumps would take more than an eighth of space.FreeBytes.
+func (b *dumpBudget) selectEncoding(id dumpID, space storage.DiskSpace, shardCount int, writeLines func(io.Writer) error) (func(io.Writer) error, string, error) {
+	err := b.measureSize(id, writeLines)
+	if err != nil || space.TotalBytes == 0 || int64(b.sizes[id])*int64(shardCount) <= space.FreeBytes/8 {
+		return writeLines, ".jsonl", err
+	}
+	writeCompressed := func(output io.Writer) error {
+		buffered := bufio.NewWriter(output)
+		compressor := gzip.NewWriter(buffered)
+		return errors.Join(writeLines(compressor), compressor.Close(), buffered.Flush())
+	}
+	return writeCompressed, ".jsonl.gz", b.measureSize(id, writeCompressed)
 }
 
 // checkSpace fails if the measured dump id would bring space close to its reserve. A small dump passes

@@ -1,9 +1,14 @@
 package recovery
 
 import (
+	"bytes"
+	"compress/gzip"
+	"errors"
 	"io"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -24,4 +29,42 @@ func TestDumpNeedsSpaceAboveTheReserve(t *testing.T) {
 			t.Errorf("%+v: checkSpace = %v", test, err)
 		}
 	}
+}
+
+func TestDumpsOfAllShardsFitWhenCompressed(t *testing.T) {
+	const shardCount = 8
+	var budget dumpBudget
+	space := storage.DiskSpace{TotalBytes: 400_000, FreeBytes: 240_000, ReserveBytes: 40_000}
+	expected := bytes.Repeat([]byte(`{"key":"a","value":"bc"}`+"\n"), 2000)
+	for shard := range shardCount {
+		writeDump, extension, err := budget.selectEncoding(dumpID{}, space, shardCount, func(output io.Writer) error {
+			_, err := output.Write(expected)
+			return err
+		})
+		var file bytes.Buffer
+		if err := errors.Join(err, budget.checkSpace(dumpID{}, space), writeDump(&file)); err != nil || extension != ".jsonl.gz" {
+			t.Fatalf("shard %d: extension = %q with error %v, expected .jsonl.gz", shard, extension, err)
+		}
+		space.FreeBytes -= int64(file.Len())
+		reader, err := gzip.NewReader(&file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, err := io.ReadAll(reader); err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("shard %d: read %d bytes with error %v, expected the %d written bytes", shard, len(actual), err, len(expected))
+		}
+	}
+}
+
+// The node keeps the old replica, and the move that needs a new replica on it gets no other target.
+func TestKnownIssueIncompressibleDumpBlocksTheNewReplica(t *testing.T) {
+	var budget dumpBudget
+	space := storage.DiskSpace{TotalBytes: 400_000, FreeBytes: 100_000, ReserveBytes: 40_000}
+	if _, _, err := budget.selectEncoding(dumpID{}, space, 8, func(output io.Writer) error {
+		_, err := io.CopyN(output, rand.NewChaCha8([32]byte{}), 30_000)
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	testkit.ExpectFailure(t, budget.checkSpace(dumpID{}, space))
 }

@@ -188,6 +188,7 @@ func (e *Engine) ingestReplacements(batch []*replacement) error {
 	}
 	return e.ingest(outputs, runs, func() {
 		e.switchKeyspace(first, e.newSnapshot())
+		e.createDeletionMarker(previousSpace)
 		e.removeKeyspaceLabel(previousSpace, first.next.group)
 		for _, added := range batch[1:] {
 			e.switchKeyspace(added, nil)

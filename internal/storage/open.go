@@ -123,6 +123,7 @@ func (e *Engine) loadGroups() error {
 	for space, id := range labels {
 		e.removeKeyspaceLabel(space, id)
 	}
+	e.removeObsoleteDeletionMarkers()
 	return nil
 }
 
@@ -156,11 +157,11 @@ func (e *Engine) loadDamagedGroup(space keyspace, labels map[keyspace]base.Group
 		// The bounds of a shared file also span deleted and unused keyspaces. If a crash has lost the label of a
 		// flushed group instead, its Raft log restores the group or shows that it is missing.
 		return nil
-	} else if !isLabelled {
+	} else if !isLabelled && !e.hasDeletionMarker(space) {
 		return cause
 	}
 	// A group has one keyspace, so if another descriptor names it, this one was deleted.
-	if e.findGroup(id) == nil {
+	if isLabelled && e.findGroup(id) == nil {
 		group := e.newGroup(id)
 		group.resetLocked(space, descriptor{group: id}, nil)
 		group.isFlushBlocked, group.isDescriptorLost = true, true

@@ -59,6 +59,9 @@ func (e *Engine) IsNearlyFull() bool {
 	return e.disk.isLow.Load() || e.disk.lacksInodes.Load() || lacksFlushSpace
 }
 
+// GetFlushableBytes returns the size of the memtables that IsNearlyFull counts against the free space.
+func (e *Engine) GetFlushableBytes() int64 { return e.flusher.getFlushableBytes() }
+
 // GetDiskSpace does no I/O in the caller's goroutine, and its answer may be a second old.
 func (e *Engine) GetDiskSpace() DiskSpace {
 	e.disk.requestRefresh()

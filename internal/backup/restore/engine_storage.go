@@ -60,7 +60,7 @@ func (j *stagingJob) GetStatus() (response StageResponse, err error) {
 			response.Failure = j.err.Error()
 			response.IsFailurePermanent = errors.Is(j.err, errNoSpace) || base.IsDiskFull(j.err) || errors.Is(j.err, base.ErrCorrupt)
 		case j.request.Generation == 0:
-			response.DiskBytes, response.UsableBytes = j.diskBytes, max(0, computeUsableBytes(j.service.Engine.GetDiskSpace()))
+			response.DiskBytes, response.UsableBytes = j.diskBytes, max(0, computeUsableBytes(j.service.Engine, j.service.Engine.GetDiskSpace()))
 		}
 		response.IsDone = j.err == nil
 	default:

@@ -1,0 +1,29 @@
+package restore
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+func TestStagingLeavesSpaceForTheMemtables(t *testing.T) {
+	engine, err := storage.Open("engine", storage.Options{FileSystem: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = engine.Close() })
+	group, err := engine.OpenGroup(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := group.NewBatch()
+	batch.Set([]byte("key"), make([]byte, 10_000))
+	if err := batch.Commit(storage.Applied{Index: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if usableBytes := computeUsableBytes(engine, storage.DiskSpace{TotalBytes: 100_000, FreeBytes: 24_000, ReserveBytes: 10_000}); usableBytes >= 0 {
+		t.Fatalf("usable bytes = %d, expected a negative value", usableBytes)
+	}
+}

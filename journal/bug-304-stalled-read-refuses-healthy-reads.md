@@ -6,6 +6,6 @@
 
 **Fix.** The batch no longer remembers the failure. Each intent already remembers its own.
 
-**Cost.** By reading, a pipeline waits 50 ms for each further stalled intent that no read has met yet.
+**Cost.** A pipeline waits 50 ms for each further stalled intent that no read has met yet. The sum had no bound, which is bug 308.
 
 **Test.** kv `TestStalledIntentFailsNoOtherReadOfItsPipeline`.

@@ -49,6 +49,8 @@ type submission struct {
 	prefetch      storage.Prefetch
 	// isReplicationSlow keeps the later requests from repeating a wait that an earlier one gave up.
 	isReplicationSlow bool
+	// failedProbeDuration is the time that the reads have waited for probes that failed.
+	failedProbeDuration time.Duration
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
@@ -87,6 +89,7 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 	}
 	s.flushSubmission(batch)
 	batch.source, batch.isReplicationSlow = viewSource{keyBuffer: batch.source.keyBuffer}, false
+	batch.failedProbeDuration = 0
 	submissionPool.Put(batch)
 	return count, readBytes
 }

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"errors"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -65,6 +67,31 @@ func TestStalledIntentFailsNoOtherReadOfItsPipeline(t *testing.T) {
 		synctest.Wait()
 		if stalled.Err == nil || healthy.Err != nil {
 			t.Errorf("errors = %v and %v, expected one for the first read only", stalled.Err, healthy.Err)
+		}
+	})
+}
+
+func TestManyStalledIntentsDelayAPipelineBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newTestHost(t)
+		h.SetTransactionHandler(new(unavailableHome))
+		var reads []*Request
+		for index := range 100 {
+			key := "key" + strconv.Itoa(index)
+			h.mustExecute(encodeTestAction(index+1, ActionPrepare, "SET "+key+" 1"))
+			reads = append(reads, &Request{Group: testGroup, Operations: []Operation{newGet(key)}, Done: multiraft.CompleterFunc(func() {})})
+		}
+		h.isHolding.Store(true)
+		startTime := time.Now()
+		h.Submit(reads...)
+		if delay := time.Since(startTime); delay > time.Second {
+			t.Errorf("the pipeline took %v, expected at most 1 s", delay)
+		}
+		synctest.Wait()
+		for index, read := range reads {
+			if !errors.Is(read.Err, ErrUndecided) {
+				t.Fatalf("read %d: error = %v, expected ErrUndecided", index, read.Err)
+			}
 		}
 	})
 }

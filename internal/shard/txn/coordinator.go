@@ -350,7 +350,7 @@ func (c *coordinator) handleReclaimedVote(job *Transaction, source *part, waterm
 	if job.isConfirming {
 		return
 	}
-	job.isConfirming = true
+	job.isConfirming, job.hasReclaimedVote = true, true
 	key := job.key
 	c.ConfirmLeadership(job.group, job.term, func(err error) {
 		if job.key != key || job.phase != phaseVoting {

@@ -28,5 +28,28 @@ func (c *coordinator) followSuccessor(job *Transaction) {
 	case job.phase == phaseVoting && !recorded.IsStaged(job.key.GetAttempt(job.group)):
 		job.stage = stageRejected
 		c.withdraw(job, multiraft.ErrNotLeader)
+	case job.phase == phaseVoting && job.hasReclaimedVote:
+		// Only the home's leader can count that answer as a refusal, and a shard without a vote sends no inquiry.
+		c.sendToLeaderRateLimited(&message{kind: messageInquire, group: job.group, key: job.key, id: job.id})
 	}
+}
+
+// tryResumeAttempt continues job in term, in which this node serves the home again, and reports whether it
+// does. The votes that job has collected are still valid, because none is released while its attempt is staged.
+func (c *coordinator) tryResumeAttempt(job *Transaction, replica *kv.Replica, term uint64) bool {
+	if job.isAnswered || term-job.term >= kv.ReformedTermGap {
+		return false
+	}
+	if job.stage != stageApplied {
+		return job.phase == phaseExecuting // The log gives the result of its action in any term.
+	}
+	recorded, err := replica.ReadTransaction(job.id)
+	if err != nil || !recorded.IsStaged(job.key.GetAttempt(job.group)) {
+		return false
+	}
+	job.term, c.jobsByID[job.idHash] = term, job
+	if job.phase == phaseVoting {
+		c.withdraw(job, nil)
+	}
+	return true
 }

@@ -21,8 +21,11 @@ func (c *coordinator) findAttempt(home base.GroupID, id []byte, key kv.AttemptKe
 		return nil, recorded, false
 	}
 	if running := c.jobs.findJob(key); running != nil {
-		if running.term == term {
+		if running.term == term || c.tryResumeAttempt(running, replica, term) {
 			return running, recorded, true
+		}
+		if c.followSuccessor(running); running.stage == stageRejected {
+			c.answer(running, kv.Reply{}, multiraft.ErrNotLeader)
 		}
 		c.answer(running, kv.Reply{}, multiraft.ErrUnknown)
 		c.dropAttempt(running)

@@ -86,6 +86,8 @@ type attempt struct {
 	isFinalizationUncertain bool
 	// isWithdrawn means that the missing votes are requested as refusals.
 	isWithdrawn, isConfirming bool
+	// hasReclaimedVote means that a shard has answered with kv.StatusReclaimed.
+	hasReclaimedVote bool
 	// isForwardAwaited means that the middle shard reports no grant until it gets messageForward.
 	isForwardAwaited bool
 	// isStalled means that the attempt will not be decided in time for a client.

@@ -8,4 +8,6 @@
 
 **Cost.** One small file.
 
-**Test.** rollback `TestRestartedCopyIsNoIntactWitnessUntilAllNodesWereUp`.
+**Open again.** The fix lost data (bug 320), and is undone.
+
+**Test.** rollback `TestKnownIssueRestartBlocksAStartFromCopiesOfAllDisks`.

@@ -8,4 +8,6 @@
 
 **Cost.** Volume clones whose originals are all stopped, while another node of production runs, join production. Their disks and messages equal those of moved seeds. Seeds that moved by a file copy still need an unmoved node in `--join`, because that is the case of bug 30.
 
-**Test.** membership `TestMovedSeedsRejoinTheRunningNodes`. `TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing` relied on this bug to isolate its survivor, and now gives it a silent `--join` address.
+**Open again.** The fix let the writes of a copy reach production (bug 321), and is undone.
+
+**Test.** membership `TestKnownIssueMovedSeedNeedsAnUnmovedNodeInJoin`, and for the workaround `TestMovedSeedsRejoinThroughANodeThatKeptItsAddress`. `TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing` relied on this bug to isolate its survivor, and now gives it a silent `--join` address.

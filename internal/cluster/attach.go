@@ -68,7 +68,7 @@ func (m *Member) Attach(ctx context.Context, host *multiraft.Host, engine *stora
 	}
 	m.isChecking.Store(false)
 	m.routines.Go(func() { m.diskChecker.RecordProgress(m.ctx) })
-	m.routines.Go(func() { m.diskChecker.ExpireRestoreMarker(m.ctx) })
+	m.routines.Go(func() { m.diskChecker.ExpireRestoredState(m.ctx) })
 	m.routines.Go(func() { m.diskChecker.DiscardAcceptances(m.ctx) })
 	m.routines.Go(func() {
 		if err := m.config.Directory.WatchPresence(m.ctx); err != nil {

@@ -3,7 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,8 +34,32 @@ func (b *addressBook) isUnlisted(address string) bool {
 
 // hasOnlyUnlistedSeeds reports whether --join names other servers, and the topology has none of them.
 func (b *addressBook) hasOnlyUnlistedSeeds() bool {
-	seeds := slices.DeleteFunc(b.config.listSeeds(), func(seed string) bool { return seed == b.config.Endpoint.PeerAddress })
-	return len(seeds) > 0 && len(slices.DeleteFunc(seeds, b.isUnlisted)) == 0
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	hasOtherSeed := false
+	for _, seed := range b.config.listSeeds() {
+		aliases := resolveAliases(ctx, seed)
+		if slices.Contains(aliases, b.config.Endpoint.PeerAddress) {
+			continue
+		}
+		if len(slices.DeleteFunc(aliases, b.isUnlisted)) > 0 {
+			return false
+		}
+		hasOtherSeed = true
+	}
+	return hasOtherSeed
+}
+
+// resolveAliases returns address, and its port at each IP address of its host.
+func resolveAliases(ctx context.Context, address string) []string {
+	aliases := []string{address}
+	// After an error the address has no alias, which can only make the node wait.
+	host, port, _ := net.SplitHostPort(address)
+	ipAddresses, _ := net.DefaultResolver.LookupHost(ctx, host)
+	for _, ipAddress := range ipAddresses {
+		aliases = append(aliases, net.JoinHostPort(ipAddress, port))
+	}
+	return aliases
 }
 
 func (b *addressBook) listVerifiedAddresses() (addresses []string) {
@@ -72,10 +96,13 @@ func (b *addressBook) markAsCopy() error {
 	return b.saveRelocation(pendingRelocation{FormerAddress: pending.FormerAddress, IsCopy: true})
 }
 
-// probeMovedNodes examines this node, its --join addresses and the nodes that it has found. hasSilentServer
-// is set if one at a new address does not answer, and so may still turn out to be a copy.
-func (b *addressBook) probeMovedNodes(ctx context.Context) (hasOriginal, hasSilentServer bool) {
-	var isOriginalFound, isSilent atomic.Bool
+// detectCopy marks a relocating node as a copy if the original of this node, of a --join address or of a node
+// that it has found is running. Silence proves nothing: the clone of a stopped node looks like a moved node.
+func (b *addressBook) detectCopy(ctx context.Context) error {
+	if pending := b.relocation.Load(); pending == nil || pending.IsCopy {
+		return nil
+	}
+	var isOriginalFound atomic.Bool
 	var probes sync.WaitGroup
 	probeOriginal := func(server description) {
 		if b.hasRunningOriginal(ctx, b.GetTopology(), server) {
@@ -86,45 +113,21 @@ func (b *addressBook) probeMovedNodes(ctx context.Context) (hasOriginal, hasSile
 		probes.Go(func() {
 			if server, err := b.describeServer(ctx, address, describeRequest{}); err == nil {
 				probeOriginal(server)
-			} else if b.isUnlisted(address) {
-				isSilent.Store(true)
 			}
 		})
 	}
 	probeOriginal(b.describeSelf())
 	probes.Wait()
-	return isOriginalFound.Load(), isSilent.Load()
-}
-
-// adoptFromListedNodes tries adoptAddresses on up to maxCount addresses of the topology, unless this node may
-// belong to a copy. If all --join addresses have moved, the other nodes can be found in no other way.
-func (b *addressBook) adoptFromListedNodes(ctx context.Context, maxCount int) error {
-	if pending := b.relocation.Load(); pending == nil || pending.IsCopy {
-		return nil
-	}
-	switch hasOriginal, hasSilentServer := b.probeMovedNodes(ctx); {
-	case hasOriginal:
+	if isOriginalFound.Load() {
 		return b.markAsCopy()
-	case hasSilentServer:
-		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	nodes := b.GetTopology().Nodes
-	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), maxCount)] {
-		if address := nodes[index].PeerAddress; address != "" {
-			calls.Go(func() { _ = b.adoptAddresses(ctx, address) }) // A node that has moved does not answer.
-		}
-	}
-	calls.Wait()
 	return nil
 }
 
-// probeListedNodes runs until the relocation ends.
-func (b *addressBook) probeListedNodes() {
+// watchForOriginals runs until the relocation ends.
+func (b *addressBook) watchForOriginals() {
 	for b.isRelocating() && syncutil.Sleep(b.ctx, 2*retryInterval+computeSpread(b.GetTopology())) == nil {
-		if err := b.adoptFromListedNodes(b.ctx, maxInvitationCount); err != nil {
+		if err := b.detectCopy(b.ctx); err != nil {
 			b.logger.Error("cannot record that the data directory is a copy", "error", err)
 		}
 	}

@@ -26,3 +26,19 @@ func TestRegisteredNodeRefusesTheTopologyOfACopy(t *testing.T) {
 		t.Errorf("error = %v, expected %v", err, errTopologyOfCopy)
 	}
 }
+
+func TestHostNameOfAListedSeedCountsAsListed(t *testing.T) {
+	current := topology.New("cluster", 1, "")
+	self := topology.Endpoint{PeerAddress: "127.0.0.1:1"}
+	id := current.AddNode(self)
+	current.AddNode(topology.Endpoint{PeerAddress: "127.0.0.1:2"})
+	current.SetShard(topology.SystemShard, topology.NewShard([]base.NodeID{id}))
+	for seed, expected := range map[string]bool{"localhost:1": false, "localhost:2": false, "localhost:3": true} {
+		book := addressBook{localNode: &localNode{config: Config{Endpoint: self, JoinAddresses: []string{seed}}}}
+		book.id.Store(uint32(id))
+		book.storeTopology(current.Topology)
+		if actual := book.hasOnlyUnlistedSeeds(); actual != expected {
+			t.Errorf("hasOnlyUnlistedSeeds() = %t with --join %s, expected %t", actual, seed, expected)
+		}
+	}
+}

@@ -127,7 +127,7 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	if current := m.GetTopology(); current != nil {
 		peerTransport.SetIdentity(current.ClusterID, m.GetID())
 		m.routines.Go(m.addresses.exchangeAddresses)
-		m.routines.Go(m.addresses.probeListedNodes)
+		m.routines.Go(m.addresses.watchForOriginals)
 		m.routines.Go(m.reporter.reportAwaitedNodes)
 	}
 	announceMethod.Handle(peerTransport, m.joiner.handleAnnounce)

@@ -17,7 +17,7 @@ import (
 // A node that starts at a new peer address may belong to a copy of the cluster, and its topology would then
 // list the original's servers. So it is relocating: it calls only its --join addresses and the nodes that those
 // report, and serves no client. That ends when it finds a member that is not relocating, or when it becomes
-// the coordinator and removes the former addresses from the topology. See also adoptFromListedNodes.
+// the coordinator and removes the former addresses from the topology.
 const (
 	// relocationName is the file of a pendingRelocation. It is empty or absent unless the node is relocating.
 	relocationName = "relocation"
@@ -139,7 +139,7 @@ func (m *Member) handleJoin(ctx context.Context, from base.NodeID, request regis
 // commitRelocation precedes all other work of a term. Each node that loses its addresses registers again.
 func (c *Coordinator) commitRelocation() error {
 	m := c.member
-	if err := m.addresses.adoptFromListedNodes(c.ctx, len(c.GetTopology().Nodes)); err != nil {
+	if err := m.addresses.detectCopy(c.ctx); err != nil {
 		return err
 	}
 	pending := m.addresses.relocation.Load()

@@ -101,8 +101,8 @@ type Checker struct {
 	openTime         time.Time
 	// isFinished is set after the check. isVouchedFor is set too if no peer was restored.
 	isFinished, isVouchedFor atomic.Bool
-	// hasRestoreMarker is set while the file restoreMarkerName is not empty.
-	hasRestoreMarker atomic.Bool
+	// seenSequencesAtCheck holds the result of GetSeenSequence for each node at the end of the check.
+	seenSequencesAtCheck atomic.Pointer[map[base.NodeID]uint64]
 }
 
 // Listen starts to answer other nodes.
@@ -119,7 +119,6 @@ func (c *Checker) SetLog(ctx context.Context, log Log) {
 	if log.GetContacts().IsRecorded {
 		_ = c.readRecord(ctx, log) // CheckDisk repeats it if the start depends on it.
 	}
-	c.loadRestoreMarker()
 	c.openTime = time.Now()
 	c.log.Store(&log)
 }
@@ -137,7 +136,7 @@ func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request check
 	history := log.GetHistory()
 	response.IsRolledBack, response.FirstTermAfterLoss = history.Check(request.SeenSequence) != nil, history.FindFirstTermAfterLoss(request.SeenSequence)
 	response.SeenSequence, response.NearestCommitted = log.GetSeenSequence(from), log.FindNearestCommitted(request.LastCommitted)
-	response.IsRestored = c.isRestored()
+	response.IsRestored = c.isRestoredFor(from)
 	response.IsReadingRecord = c.isReadingRecord()
 	if current.GetShard(topology.SystemShard).FindReplica(c.Cluster.GetID()) != 0 {
 		// The record only adds to the log's evidence, so a damaged replica does not silence the witness.
@@ -226,9 +225,8 @@ func (c *Checker) finishCheck(awaited []base.NodeID, testimonies map[base.NodeID
 	}
 	peers := listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).Peers
 	(*c.log.Load()).SetContacts(slices.DeleteFunc(peers, func(node base.NodeID) bool { return testimonies[node] != testimonyConfirmed }))
-	if err := c.saveRestoreMarker(c.isRestored()); err != nil {
-		return err
-	}
+	seenSequences := (*c.log.Load()).ListSeenSequences()
+	c.seenSequencesAtCheck.Store(&seenSequences)
 	if c.IsCopy {
 		return markAsOriginal(c.Directory)
 	}

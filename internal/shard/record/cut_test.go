@@ -81,6 +81,16 @@ func TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks(t *testing.T
 	}
 }
 
+func TestSalvageCopyAbortsAnIntentWhoseShardAndHomeAreIncomplete(t *testing.T) {
+	id, own := []byte("t"), &ShardState{IsSalvaged: true}
+	cut := testCut{testkit.MapStore{}, map[base.Slot]*ShardState{base.ComputeSlot(id): {IsSalvaged: true}, 0: own}}
+	intent := Intent{ID: id, Attempt: exampleAttempt, Coordinator: 1}
+	_ = own.AddRecord(KindIntent, AppendIntent(nil, &intent))
+	if isCommitted, err := IsIntentCommitted(cut, &intent); isCommitted || err != nil {
+		t.Errorf("IsIntentCommitted = %t, %v, expected false", isCommitted, err)
+	}
+}
+
 func TestRestoredHeaderKeepsTheBucketsOfAllSources(t *testing.T) {
 	source := Header{Buckets: Buckets{OpenBucket: 9, ClosedBuckets: []ClosedBucket{{7, 500}}}}
 	var restored Header

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -38,8 +39,8 @@ func (b *addressBook) hasOnlyUnlistedSeeds() bool {
 	defer cancel()
 	hasOtherSeed := false
 	for _, seed := range b.config.listSeeds() {
-		aliases := resolveAliases(ctx, seed)
-		if slices.Contains(aliases, b.config.Endpoint.PeerAddress) {
+		aliases := removeOwnAliases(resolveAliases(ctx, seed), b.config.Endpoint.PeerAddress)
+		if len(aliases) == 0 {
 			continue
 		}
 		if len(slices.DeleteFunc(aliases, b.isUnlisted)) > 0 {
@@ -48,6 +49,20 @@ func (b *addressBook) hasOnlyUnlistedSeeds() bool {
 		hasOtherSeed = true
 	}
 	return hasOtherSeed
+}
+
+// removeOwnAliases returns the results of resolveAliases that belong to other servers. One host name can stand for
+// several servers. If it includes ownAddress, an address of the other IP version is taken to be this server's too.
+func removeOwnAliases(aliases []string, ownAddress string) []string {
+	switch slices.Index(aliases, ownAddress) {
+	case -1:
+		return aliases
+	case 0:
+		return nil
+	}
+	return slices.DeleteFunc(aliases[1:], func(alias string) bool {
+		return alias == ownAddress || strings.HasPrefix(alias, "[") != strings.HasPrefix(ownAddress, "[")
+	})
 }
 
 // resolveAliases returns address, and its port at each IP address of its host.

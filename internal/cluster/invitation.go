@@ -88,6 +88,8 @@ func (j *joiner) receiveInvitation(request describeRequest) {
 		return seed != j.config.Endpoint.PeerAddress && !slices.Contains(request.Seeds, seed)
 	})
 	switch clusterID := j.newRegistration().ClusterID; {
+	case hasForeignSeed && len(j.quarantine) > 0 && j.config.ClusterID == "":
+		// The quarantined state may belong to a copy of the inviting cluster, which has the same id.
 	case clusterID == request.ClusterID, clusterID == "" && j.namesCluster() && slices.Equal(seeds, request.Seeds):
 		j.inviterAddress = request.InviterAddress
 		j.invitations.Notify()

@@ -112,3 +112,11 @@ func TestKnownIssueRestartBlocksAStartFromCopiesOfAllDisks(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueCopyOfACurrentDiskIsNoIntactWitness(t *testing.T) {
+	var violation error
+	if isReportedAsRestored(t, startCheckedCopy(t, seenSequenceLog{seenSequences: map[base.NodeID]uint64{1: 1}}), 1) {
+		violation = errors.New("the node answers as restored, so peers that were rolled back together pass their check")
+	}
+	testkit.ExpectFailure(t, violation)
+}

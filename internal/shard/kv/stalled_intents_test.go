@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
@@ -94,4 +96,25 @@ func TestManyStalledIntentsDelayAPipelineBriefly(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A TXN between two reads of a pipeline puts them into separate submissions.
+func TestKnownIssueStalledIntentsDelayEachSubmission(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		h := newTestHost(t)
+		h.SetTransactionHandler(new(unavailableHome))
+		for index := range 100 {
+			h.mustExecute(encodeTestAction(index+1, ActionPrepare, "SET key"+strconv.Itoa(index)+" 1"))
+		}
+		h.isHolding.Store(true)
+		startTime := time.Now()
+		for index := range 100 {
+			h.expect(ErrUndecided.Error(), newGet("key"+strconv.Itoa(index)))
+		}
+		if delay := time.Since(startTime); delay > time.Second {
+			violation = fmt.Errorf("the reads took %v, expected at most 1 s", delay)
+		}
+	})
+	testkit.ExpectFailure(t, violation)
 }

@@ -80,11 +80,20 @@ func (c *connection) expectReply(command, prefix string) {
 
 // writeKeys sets key:0 to key:keyCount-1, of which every second one gets the prefix {tag}.
 func writeKeys(t *testing.T, cluster *clustertest.Cluster, keyCount int) {
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%skey:%d", []string{"", "{tag}"}[index%2], index)
+	}
+	setKeys(t, cluster, keys)
+}
+
+// setKeys sets each key to its index in keys.
+func setKeys(t *testing.T, cluster *clustertest.Cluster, keys []string) {
 	client := cluster.NewClient()
 	clustertest.WaitUntil(t, func() error {
 		_, err := client.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
-			for index := range keyCount {
-				pipeline.Set(t.Context(), fmt.Sprintf("%skey:%d", []string{"", "{tag}"}[index%2], index), index, 0)
+			for index, key := range keys {
+				pipeline.Set(t.Context(), key, index, 0)
 			}
 			return nil
 		})

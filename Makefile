@@ -35,7 +35,8 @@ test-external:
 # which also hit a restore, a recovery and a start from copies. Needs root.
 test-faults:
 	$(GO_TEST) ./test/promises -run ForClients -nodes 16 -shards 64
-	$(GO_TEST) ./test/promises -run Combinations -isolate -faults partition,power-loss,power-loss-all
+	$(GO_TEST) ./test/promises -run Combinations -isolate -faults partition,power-loss,power-loss-all \
+		-transitions restore,recover,fork,recover-power-loss,recover-partition
 
 # A cache that is shared with a deleted checkout reports issues that //nolint suppresses.
 lint:

@@ -94,7 +94,8 @@ func startCombinations(t *testing.T) *combinations {
 
 func (c *combinations) runRounds() {
 	t, transitions := c.t, map[string]func(*workload){"restore": c.restoreRecentCut, "recover": c.recoverLostShards, "fork": c.startFromCopies,
-		"drill": c.restoreIntoAnotherCluster, "replicas": c.checkReplicas, "dbsize": c.checkKeyCount}
+		"drill": c.restoreIntoAnotherCluster, "replicas": c.checkReplicas, "dbsize": c.checkKeyCount,
+		"recover-power-loss": c.recoverDuringPowerLoss, "recover-partition": c.recoverDuringPartition}
 	for round := 0; round < *roundCount && !t.Failed(); round++ {
 		w := c.runCombinedRound(strings.Split(*faultNames, ","))
 		c.previous = w

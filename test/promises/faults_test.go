@@ -226,15 +226,19 @@ func removeNode(c *cluster, faultedNode, _ *server) {
 func restartBareMajority(c *cluster, faultedNode, _ *server) {
 	faultedNode.stopProcess(syscall.SIGKILL)
 	restartServers(syscall.SIGKILL, c.listOtherServers(faultedNode)...)
-	c.waitUntil("every shard serves without "+faultedNode.volume, func() error {
+	c.waitUntilAvailable("every shard serves without " + faultedNode.volume)
+	expectExitCode(c.t, 0, "snapshot create with a bare majority", c.runAdmin("snapshot", "create"))
+	faultedNode.startProcess()
+}
+
+func (c *cluster) waitUntilAvailable(description string) {
+	c.waitUntil(description, func() error {
 		status, err := c.getStatus()
 		if err == nil && status.UnavailableCount > 0 {
 			return fmt.Errorf("status is %+v", status)
 		}
 		return err
 	})
-	expectExitCode(c.t, 0, "snapshot create with a bare majority", c.runAdmin("snapshot", "create"))
-	faultedNode.startProcess()
 }
 
 // overlapFaults starts and ends faults that keep the disks intact, on any number of servers and without waiting for recovery.

@@ -88,11 +88,11 @@ func (c *cluster) readPoint(path string, start time.Duration) (point snapshot, i
 	manifest := decoded.Manifest
 	cutTime := manifest.CutTime.Sub(processStart)
 	point = snapshot{ID: manifest.ID, Start: cutTime - *clockError, End: cutTime + *clockError, Statement: decoded}
-	// A coordinator whose clock is wrong estimates the time from its peers.
+	// A coordinator whose clock is wrong estimates the time from its peers, or uses its own.
 	if period := c.wrongClockPeriod.Load(); period != nil && cutTime+time.Second > period[0] && cutTime < period[1] {
 		point.Start, point.End = cutTime-time.Second, cutTime+time.Second
 	}
-	if cutTime.Abs() > wrongClockOffset/2 {
+	if c.wrongClockPeriod.Load() != nil && cutTime.Abs() > wrongClockOffset/2 {
 		point.Start, point.End = start, getTime()
 	}
 	return point, err == nil && manifest.SequenceNumber == decoded.Number && point.Start >= start

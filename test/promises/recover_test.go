@@ -43,7 +43,10 @@ func (c *cluster) waitForPlacement() (status clusterStatus, shards []shard) {
 }
 
 // recoverLostShards loses two or three servers for good under load, often while a survivor lags, and checks the report of "shard recover".
-func (c *combinations) recoverLostShards(*workload) {
+func (c *combinations) recoverLostShards(*workload) { c.runRecovery(nil) }
+
+// runRecovery calls interrupt, unless it is nil, while "shard recover" runs and again as soon as it has ended.
+func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
 	during, servers := c.createWorkload(), c.shuffleServers()
 	status, shards := c.waitForPlacement()
 	replicas := shards[rand.N(len(shards))].Replicas
@@ -74,7 +77,7 @@ func (c *combinations) recoverLostShards(*workload) {
 
 	var restart sync.WaitGroup
 	defer restart.Wait()
-	hasRestart := rand.N(2) == 0
+	hasRestart := interrupt == nil && rand.N(2) == 0
 	c.t.Logf("%s transition recover: %d servers are lost; signal of %s: %v; it restarts: %t", formatTime(lossTime), len(lostServers), survivor.clientAddress, lagSignal, hasRestart)
 	if hasRestart {
 		restart.Go(func() {
@@ -82,15 +85,25 @@ func (c *combinations) recoverLostShards(*workload) {
 			restartServers(syscall.SIGKILL, survivor)
 		})
 	}
+	if interrupt != nil {
+		restart.Go(func() {
+			time.Sleep(rand.N(recoveryDuration))
+			interrupt(servers[len(lostServers):])
+		})
+	}
 	result := c.retryAdmin("shard", "recover", "--yes")
 	restart.Wait()
-	if len(requireOutput[recoveryReport](c.t, result).Shards) == 0 && hasRestart {
+	if len(requireOutput[recoveryReport](c.t, result).Shards) == 0 && (hasRestart || interrupt != nil) {
 		result = c.retryAdmin("shard", "recover", "--last-report") // An interrupted run has done the work.
 	}
 	report, reportTime := requireOutput[recoveryReport](c.t, result), getTime()
 	during.Report, c.maxForkCount = report, c.maxForkCount+1
 	for _, recovered := range report.Shards {
 		c.statistics.recordEvent(fmt.Sprint("recovered shard, from the repository: ", recovered.Source != ""), 0)
+	}
+	if interrupt != nil {
+		interrupt(servers[len(lostServers):])
+		c.waitUntilAvailable("every shard serves after the recovery's interruption")
 	}
 	expectExitCode(c.t, 0, "snapshot create after shard recover", c.runAdmin("snapshot", "create"))
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -10,14 +11,17 @@ import (
 )
 
 // Each batch carries its sender's wall clock, and a group's time is one that a majority of its
-// voters vouches for. Clocks are kept as offsets in milliseconds from the local monotonic time.
+// voters has reached. Network delay can only make it lag, and the group knows a bound of that lag.
+// Clocks are kept as offsets in milliseconds from the local monotonic time.
 
 const (
 	// clockToleranceMillis is how far the local clock may be from a group's time and still be used,
 	// since it is free of network delay.
-	clockToleranceMillis = 250
+	clockToleranceMillis = 50
 	// clockResolutionMillis is the change of an offset that causes the groups' times to be recomputed.
 	clockResolutionMillis = 25
+	// maxIgnoredLagMillis is the distance between two bounds that their resolution and a short round trip explain.
+	maxIgnoredLagMillis = clockToleranceMillis + clockResolutionMillis
 	// clockQueryGroup exists nowhere, so every release echoes an itemLeaderQuery for it as an itemResignation.
 	clockQueryGroup base.GroupID = math.MaxUint64
 )
@@ -47,20 +51,17 @@ func (e *clockEstimate) update() bool {
 	return true
 }
 
-// peerClock bounds the offset of a peer. A batch proves only a lower bound, because it may have been
-// delayed. The echo of a query also proves an upper one. An offset of 0 is unknown.
-type peerClock struct {
-	lowerBound, upperBound int64
-	// highestSample is that of the current tick. reportedOffset is the estimate at the last change.
-	highestSample, reportedOffset int64
-}
+// clockBounds bounds the offset of a node. A bound of 0 is unknown.
+type clockBounds struct{ lowerBound, upperBound int64 }
 
-// getOffset returns localOffset if the two clocks may be equal, and otherwise the lower bound.
-func (c *peerClock) getOffset(localOffset int64) int64 {
-	if c.lowerBound < localOffset && localOffset <= c.upperBound {
-		return localOffset
-	}
-	return c.lowerBound
+// peerClock bounds the offset of a peer. A batch proves only a lower bound, because it may have been
+// delayed. The echo of a query also proves an upper one.
+type peerClock struct {
+	clockBounds
+	// highestSample is that of the current tick.
+	highestSample int64
+	// reported has the bounds at the last change.
+	reported clockBounds
 }
 
 func (t *peerTable) addClockSample(p *peer, wallMillis int64) {
@@ -88,27 +89,28 @@ func (t *peerTable) handleClockEcho(p *peer, echo signal, wallMillis int64) {
 	}
 }
 
-// updatePeerClock ends a tick, and reports whether the offset of p changed. If p seems to be behind,
-// a query finds out whether its clock or the network is the cause.
+// updatePeerClock ends a tick, and reports whether the bounds of p changed. If they are far apart, or
+// p seems to have fallen behind, a query finds out whether its clock or the network is the cause.
 func (t *peerTable) updatePeerClock(p *peer) bool {
-	clock, localOffset := &p.clock, t.localClock.offset
-	mayEqualLocal := clock.upperBound == 0 || localOffset <= clock.upperBound
-	if clock.highestSample != 0 && (clock.highestSample < clock.lowerBound-clockResolutionMillis || (mayEqualLocal && clock.lowerBound < localOffset-clockToleranceMillis)) {
-		t.sendSignal(base.NewReplicaID(0, p.id), signal{kind: itemLeaderQuery, group: clockQueryGroup, term: uint64(localOffset), round: uint64(t.core.now.Milliseconds())})
+	clock := &p.clock
+	if clock.highestSample != 0 && (clock.highestSample < clock.lowerBound-clockResolutionMillis || !isWithin(clock.lowerBound, clock.upperBound, clockToleranceMillis)) {
+		t.sendSignal(base.NewReplicaID(0, p.id), signal{kind: itemLeaderQuery, group: clockQueryGroup, term: uint64(t.localClock.offset), round: uint64(t.core.now.Milliseconds())})
 	}
 	clock.highestSample = 0
-	offset := clock.getOffset(localOffset)
-	if isWithin(offset, clock.reportedOffset, clockResolutionMillis) {
+	if isWithin(clock.lowerBound, clock.reported.lowerBound, clockResolutionMillis) && isWithin(clock.upperBound, clock.reported.upperBound, clockResolutionMillis) {
 		return false
 	}
-	clock.reportedOffset = offset
+	clock.reported = clock.clockBounds
 	return true
 }
 
 func isWithin(left, right, tolerance int64) bool { return max(left-right, right-left) <= tolerance }
 
 // groupClock is the time of one group. It may be read concurrently with the Core.
-type groupClock struct{ offset atomic.Int64 }
+type groupClock struct {
+	// offset follows the voters' lower bounds, and upperOffset their upper bounds.
+	offset, upperOffset atomic.Int64
+}
 
 func (g *groupClock) read(now time.Duration, wallTime time.Time) (millis int64, isKnown bool) {
 	if g == nil || g.offset.Load() == 0 {
@@ -121,10 +123,33 @@ func (g *groupClock) read(now time.Duration, wallTime time.Time) (millis int64, 
 	return millis, true
 }
 
-// update moves the clock only as far as a quorum of voters demands: forward to the latest time that
+// readMaxLag returns how far the result of read may be behind a correct clock.
+func (g *groupClock) readMaxLag(now time.Duration, wallTime time.Time) (lagMillis int64) {
+	millis, isKnown := g.read(now, wallTime)
+	if !isKnown {
+		return 0
+	}
+	if lagMillis = now.Milliseconds() + g.upperOffset.Load() - millis; lagMillis <= maxIgnoredLagMillis {
+		return 0
+	}
+	return lagMillis
+}
+
+func (g *groupClock) update(members *membership, getBounds func(base.ReplicaID) clockBounds) {
+	offset := moveOffset(g.offset.Load(), members, func(id base.ReplicaID) int64 { return getBounds(id).lowerBound })
+	if offset == 0 {
+		return
+	}
+	g.upperOffset.Store(moveOffset(cmp.Or(g.upperOffset.Load(), math.MaxInt64), members, func(id base.ReplicaID) int64 {
+		bounds := getBounds(id)
+		return max(bounds.lowerBound, bounds.upperBound)
+	}))
+	g.offset.Store(offset)
+}
+
+// moveOffset moves offset only as far as a quorum of voters demands: forward to the latest time that
 // a quorum has reached, or back to the earliest that a quorum has not passed.
-func (g *groupClock) update(members *membership, getOffset func(base.ReplicaID) int64) {
-	offset := g.offset.Load()
+func moveOffset(offset int64, members *membership, getOffset func(base.ReplicaID) int64) int64 {
 	for _, voter := range members.voters {
 		candidate := getOffset(voter)
 		isDemanded := func(id base.ReplicaID) bool {
@@ -135,17 +160,17 @@ func (g *groupClock) update(members *membership, getOffset func(base.ReplicaID) 
 			offset = candidate
 		}
 	}
-	g.offset.Store(offset)
+	return offset
 }
 
-func (t *peerTable) getClockOffset(id base.ReplicaID) int64 {
+func (t *peerTable) getClockOffset(id base.ReplicaID) clockBounds {
 	if id.Node() == t.core.Node {
-		return t.localClock.offset
+		return clockBounds{t.localClock.offset, t.localClock.offset}
 	}
 	if p := t.peers[id.Node()]; p != nil && p.isHeard {
-		return p.clock.getOffset(t.localClock.offset)
+		return p.clock.clockBounds
 	}
-	return 0
+	return clockBounds{}
 }
 
 // updateClockEstimates reports whether the offset of any node changed.
@@ -173,4 +198,13 @@ func (h *Host) GetTimeMillis(group base.GroupID) (millis int64, isKnown bool) {
 		return hosted.status.Load().clock.read(time.Since(h.startTime), fault.Now())
 	}
 	return 0, false
+}
+
+// GetMaxTimeLagMillis returns how far GetTimeMillis may be behind a correct clock, or 0 if that is
+// negligible. The time of group can later advance by that much at once. It takes no lock.
+func (h *Host) GetMaxTimeLagMillis(group base.GroupID) int64 {
+	if hosted := h.replicas.get(group); hosted != nil {
+		return hosted.status.Load().clock.readMaxLag(time.Since(h.startTime), fault.Now())
+	}
+	return 0
 }

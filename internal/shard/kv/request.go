@@ -126,7 +126,11 @@ func (s *Service) waitForReadHolds(request *Request, batch *submission) (mayProp
 
 func (s *Service) startProposal(request *Request, batch *submission) {
 	var timeMillis int64
-	if !isPlainSet(request.Operations, request.Watches) {
+	operations := request.Operations
+	if !isPlainSet(operations, request.Watches) {
+		if slices.ContainsFunc(operations, hasTTL) {
+			operations = extendTTLs(operations, s.host.GetMaxTimeLagMillis(request.Group))
+		}
 		timeMillis = s.EstimateTimeMillis(request.Group)
 		if timeMillis == 0 {
 			request.finish(multiraft.ErrNotLeader)
@@ -139,7 +143,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 	}
 	request.proposal = multiraft.Proposal{
 		Group:       request.Group,
-		Command:     AppendOperationsCommand(request.proposal.Command[:0], timeMillis, request.Operations, request.Watches),
+		Command:     AppendOperationsCommand(request.proposal.Command[:0], timeMillis, operations, request.Watches),
 		IsEssential: !slices.ContainsFunc(request.Operations, func(operation Operation) bool { return needsDiskSpace(operation, timeMillis) }),
 		Done:        (*proposedRequest)(request),
 	}

@@ -35,6 +35,7 @@ type Host interface {
 	GetServingTerm(group base.GroupID) (term uint64, isServing bool)
 	GetStatus(group base.GroupID) (multiraft.ReplicaStatus, bool)
 	GetTimeMillis(group base.GroupID) (millis int64, isKnown bool)
+	GetMaxTimeLagMillis(group base.GroupID) int64
 	GetLastHoldTime() time.Time
 	Changes() <-chan struct{}
 }
@@ -69,6 +70,7 @@ type Service struct {
 	readHoldCount    atomic.Int32
 	watchMemoryBytes atomic.Int64
 	probeFailureTime atomic.Pointer[time.Time]
+	probeSweepTime   atomic.Pointer[time.Time]
 
 	prefetcher entryPrefetcher
 	// countPermit lets one DBSIZE run at a time.

@@ -27,6 +27,7 @@ type testHost struct {
 	gate          sync.Mutex
 	// isHolding is what GetLastHoldTime reports, which a test can set without closing the gate.
 	isHolding, isDeposed atomic.Bool
+	maxTimeLagMillis     atomic.Int64
 }
 
 func newTestHost(t *testing.T) *testHost {
@@ -95,6 +96,10 @@ func (testReplication) Changes() <-chan struct{}                   { return nil 
 
 func (testReplication) GetStatus(base.GroupID) (multiraft.ReplicaStatus, bool) {
 	return multiraft.ReplicaStatus{}, true
+}
+
+func (r testReplication) GetMaxTimeLagMillis(base.GroupID) int64 {
+	return r.host.maxTimeLagMillis.Load()
 }
 
 func (r testReplication) GetLastHoldTime() time.Time {

@@ -57,6 +57,11 @@ func (e *nodeEnvironment) HasRecentBarrier() bool {
 	return time.Since(e.Host.GetLastHoldTime()) < barrierBacklogTime
 }
 
+// GetMaxTimeLagMillis implements timeLagSource.
+func (e *nodeEnvironment) GetMaxTimeLagMillis(group base.GroupID) int64 {
+	return e.Host.GetMaxTimeLagMillis(group)
+}
+
 // IsBarrierStarting implements barrierObserver.
 func (e *nodeEnvironment) IsBarrierStarting() bool {
 	return e.Host.HasRecentSuspension(maxBarrierPause)

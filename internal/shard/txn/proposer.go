@@ -75,7 +75,11 @@ type proposer struct {
 // addAction queues action for at most delay. If the action has a result, handleResult gets it with proposed.
 func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed request, isStarting bool, delay time.Duration) {
 	queue, target := p.openBatch(group, isStarting, isStarting && kv.NeedsDiskSpace(action.Operations), delay)
-	target.command = kv.AppendAction(target.command, action)
+	if extensionMillis := p.getTTLExtension(group, isStarting); extensionMillis > 0 {
+		target.appendEncodedAction(kv.AppendAction(nil, action), extensionMillis)
+	} else {
+		target.command = kv.AppendAction(target.command, action)
+	}
 	if action.Kind.HasResult() {
 		proposed.kind, proposed.key = action.Kind, action.Key
 		target.requests = append(target.requests, proposed)
@@ -86,11 +90,7 @@ func (p *proposer) addAction(group base.GroupID, action *kv.Action, proposed req
 // addEncodedAction is addAction for the coordinator. command has only that action.
 func (p *proposer) addEncodedAction(action *homeAction, command []byte) {
 	queue, target := p.openBatch(action.group, action.isStarting, action.needsDiskSpace, action.delay)
-	if len(target.command) == 0 {
-		target.command = append(target.command, command...)
-	} else {
-		target.command = kv.AppendActions(target.command, command)
-	}
+	target.appendEncodedAction(command, p.getTTLExtension(action.group, action.isStarting))
 	if action.kind.HasResult() {
 		target.requests = append(target.requests, request{kind: action.kind, key: action.key})
 	}

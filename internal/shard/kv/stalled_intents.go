@@ -1,15 +1,20 @@
 package kv
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
 // A read blocks its connection during a probe. So an intent whose shards do not answer makes only one
-// read wait. Later ones fail at once, until a probe in the background is answered.
+// read wait. Later ones fail at once, until a probe in the background is answered. A lost shard stalls
+// many intents, so that read also starts background probes of all other intents on the node.
 
 // For outageRetention after any probe of the node has failed, reads wait for outageProbeTimeout only.
 const outageRetention, outageProbeTimeout = 2 * time.Second, 50 * time.Millisecond
+
+// probeSweepInterval is the least time between two runs of probeAllIntents.
+const probeSweepInterval = time.Second
 
 type probeState uint8
 
@@ -78,12 +83,42 @@ func (s *shard) probeIntents(intents []Pending) error {
 			return errOutdatedView
 		}
 		if failureTime := s.service.probeFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < outageRetention && time.Since(startTime) >= outageProbeTimeout {
-			s.visitProbeStates(intents, func(_ Pending, state *probeState) {
-				if len(done) == 0 {
-					*state = probeStateOverdue
-				}
-			})
+			s.markOverdue(intents, done)
+			s.service.probeAllIntents()
 			return ErrUndecided
+		}
+	}
+}
+
+// markOverdue makes the reads of intents fail at once, unless their probe has sent its result to done.
+func (s *shard) markOverdue(intents []Pending, done <-chan error) {
+	s.visitProbeStates(intents, func(_ Pending, state *probeState) {
+		if len(done) == 0 {
+			*state = probeStateOverdue
+		}
+	})
+}
+
+// probeAllIntents finds the stalled intents of all served shards concurrently, within outageProbeTimeout.
+func (s *Service) probeAllIntents() {
+	previous := s.probeSweepTime.Load()
+	if (previous != nil && time.Since(*previous) < probeSweepInterval) || !s.probeSweepTime.CompareAndSwap(previous, new(time.Now())) {
+		return
+	}
+	for _, local := range s.listShards() {
+		if !s.isServing(local.group) {
+			continue
+		}
+		var unprobed []Pending
+		all, _ := local.ListPending(PendingSelection{MaxIndex: math.MaxUint64})
+		local.visitProbeStates(all, func(pending Pending, state *probeState) {
+			if *state == probeStateResponsive {
+				unprobed = append(unprobed, pending)
+			}
+		})
+		for intents := range slices.Chunk(unprobed, 1) {
+			done := local.startProbe(intents)
+			time.AfterFunc(outageProbeTimeout, func() { local.markOverdue(intents, done) })
 		}
 	}
 }

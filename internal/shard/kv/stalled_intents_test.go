@@ -2,7 +2,6 @@ package kv
 
 import (
 	"errors"
-	"fmt"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
@@ -99,8 +97,7 @@ func TestManyStalledIntentsDelayAPipelineBriefly(t *testing.T) {
 }
 
 // A TXN between two reads of a pipeline puts them into separate submissions.
-func TestKnownIssueStalledIntentsDelayEachSubmission(t *testing.T) {
-	var violation error
+func TestManyStalledIntentsDelaySeparateSubmissionsBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newTestHost(t)
 		h.SetTransactionHandler(new(unavailableHome))
@@ -113,8 +110,7 @@ func TestKnownIssueStalledIntentsDelayEachSubmission(t *testing.T) {
 			h.expect(ErrUndecided.Error(), newGet("key"+strconv.Itoa(index)))
 		}
 		if delay := time.Since(startTime); delay > time.Second {
-			violation = fmt.Errorf("the reads took %v, expected at most 1 s", delay)
+			t.Errorf("the reads took %v, expected at most 1 s", delay)
 		}
 	})
-	testkit.ExpectFailure(t, violation)
 }

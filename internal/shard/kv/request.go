@@ -125,6 +125,10 @@ func (s *Service) waitForReadHolds(request *Request, batch *submission) (mayProp
 }
 
 func (s *Service) startProposal(request *Request, batch *submission) {
+	if s.isRedoPending(request.Group) {
+		request.finish(ErrRedoPending)
+		return
+	}
 	var timeMillis int64
 	operations := request.Operations
 	if !isPlainSet(operations, request.Watches) {

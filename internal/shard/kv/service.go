@@ -47,6 +47,8 @@ type Config struct {
 	GetShardCount func() int
 	// GetClusterVersion must be valid after Start. Nil means base.MinClusterVersion.
 	GetClusterVersion func() base.ClusterVersion
+	// IsRedoPending, if not nil, reports whether a re-formed shard still lacks parts of transactions.
+	IsRedoPending func(base.GroupID) bool
 	// IntentMemory is charged for the intents of all replicas. Nil means no bound.
 	IntentMemory *memory.Account
 	// Pacer paces DBSIZE. It may be nil.
@@ -180,6 +182,9 @@ func (s *Service) getServingShard(group base.GroupID) (local *shard, term uint64
 	}
 	if local.isFenced.Load() {
 		return nil, 0, ErrLoading
+	}
+	if s.isRedoPending(group) {
+		return nil, 0, ErrRedoPending
 	}
 	return local, term, nil
 }

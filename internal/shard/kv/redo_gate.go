@@ -1,0 +1,15 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+// ErrRedoPending refuses a request for a shard for which Config.IsRedoPending holds.
+var ErrRedoPending = fmt.Errorf("`shard recover` is completing the transactions of a shard: %w", multiraft.ErrNotProposed)
+
+func (s *Service) isRedoPending(group base.GroupID) bool {
+	return s.config.IsRedoPending != nil && s.config.IsRedoPending(group)
+}

@@ -193,10 +193,10 @@ func (c *coordinator) advanceFailure(job *Transaction) {
 	case job.stage == stageRejected:
 		c.abortAttempt(job, aborted)
 	case job.countParts(partRequested, partRequested) > 0 && !job.isWithdrawn:
-	case isFalseGuard || job.countParts(partUnsent, partWaiting)+int(job.conflictCount) == 0:
+	case isFalseGuard || (job.countParts(partUnsent, partWaiting)+int(job.conflictCount) == 0 && job.hasGuardsBeforeFailure()):
 		c.abortAttempt(job, failed)
 	case job.countParts(partWaiting, partWaiting) == 0 || job.isWithdrawn:
-		job.needsAllVotes = true
+		job.requireAllVotes()
 		c.abortAttempt(job, aborted)
 	}
 }

@@ -105,6 +105,7 @@ func (c *coordinator) planAttempt(job *Transaction) {
 	case hasSilentShard && (contended == nil || c.silentShards[contended.group] || job.needsAllVotes):
 		job.schedule = scheduleStageLast
 	case job.needsAllVotes:
+		job.rankRefusedPartsLast()
 	case isDeadlockProne && !c.silentShards[job.parts[len(job.parts)-1].group]:
 		job.schedule = scheduleAscending
 		for index := range job.parts {

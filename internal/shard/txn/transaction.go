@@ -124,6 +124,8 @@ type part struct {
 	hasGuard, hasIncrement bool
 	// mayOvertake means that one of operations has kv.Operation.MayOvertake.
 	mayOvertake bool
+	// wasRefused is set by requireAllVotes.
+	wasRefused bool
 	partAttempt
 }
 

@@ -61,7 +61,8 @@ func (l *Ledger) checkHold(ctx context.Context, queueKey, encodedHold string) er
 	}
 	step := newTransaction(formatTransactionID(hold.PaymentID, "release:"+rand.Text())).addOperation("IFEXISTS", queueKey).addOperation("DEL", queueKey)
 	switch {
-	case states[0] != "authorized":
+	case states[0] != "authorized": // A read can show the queue's key before the state that was written with it.
+		step = step.addOperation("IFNE", formatStateKey(hold.PaymentID), "authorized")
 	case remainingMillis >= 0:
 		step = step.addOperation("SET", formatExpiryKey(hold.PaymentID, time.Now().Add(time.Duration(remainingMillis)*time.Millisecond)), encodedHold)
 	default:

@@ -98,3 +98,31 @@ func TestUnavailableQueueDoesNotStopTheReleaseOfOthers(t *testing.T) {
 		}
 	}
 }
+
+// missingStateHook answers MGET with null, as a shard does that has not yet learnt of a commit.
+type missingStateHook struct{ unavailableKeyHook }
+
+func (missingStateHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, command redis.Cmder) error {
+		if read, isGeneric := command.(*redis.Cmd); isGeneric && command.Name() == "mget" {
+			read.SetVal([]any{nil})
+			return nil
+		}
+		return next(ctx, command)
+	}
+}
+
+func TestHoldStaysQueuedIfItsStateIsNotYetVisible(t *testing.T) {
+	s := startService(t)
+	s.expectStatus("the deposit", postRequest(s, "/deposits", Deposit{Movement{"d", 100, time.Now()}, "alice"}), http.StatusOK)
+	s.expectStatus("the authorization", postRequest(s, "/authorizations", Authorization{Movement{"p", 30, time.Now().Add(-time.Hour)}, "alice", "shop", 1}), http.StatusOK)
+	early := &Ledger{client: s.cluster.NewClient()}
+	early.client.AddHook(missingStateHook{})
+	clustertest.WaitUntil(t, func() error { return early.ReleaseExpiredHolds(t.Context()) })
+	clustertest.WaitUntil(t, func() error {
+		if err := s.ReleaseExpiredHolds(t.Context()); s.readBalances("alice")["alice"] != (Balance{100, 0}) {
+			return fmt.Errorf("the hold is not released: %w", err)
+		}
+		return nil
+	})
+}

@@ -3,7 +3,10 @@ package clients
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,10 +45,16 @@ func (noRetryCommand) NoRetry() bool { return true }
 
 func (retryHook) DialHook(next redis.DialHook) redis.DialHook { return next }
 
-// ProcessHook fails a redirected WATCH. After its last attempt, Watch would return nil without calling its function.
+// ProcessHook hides the type of a connection's error, after which go-redis would resend a write that may have been applied.
+// It also fails a redirected WATCH. After its last attempt, Watch would return nil without calling its function.
 func (h retryHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	return func(ctx context.Context, command redis.Cmder) error {
 		err := next(ctx, command)
+		var networkErr *net.OpError
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &networkErr) && networkErr.Op != "dial" {
+			h.client.ReloadState(ctx)
+			return errors.New("UNKNOWN " + err.Error())
+		}
 		if command.Name() == "watch" && redis.HasErrorPrefix(err, "MOVED") {
 			h.client.ReloadState(ctx)
 			return redis.TxFailedErr
@@ -59,7 +68,10 @@ func (retryHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.Proce
 	return func(ctx context.Context, commands []redis.Cmder) error {
 		var wrapped []redis.Cmder
 		for _, command := range commands {
-			wrapped = append(wrapped, noRetryCommand{command})
+			if command.Name() != "multi" { // go-redis needs the type of this one.
+				command = noRetryCommand{command}
+			}
+			wrapped = append(wrapped, command)
 		}
 		return next(ctx, wrapped)
 	}

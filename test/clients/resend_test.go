@@ -22,7 +22,12 @@ var injectedReplies = map[string]string{
 	"set {a}state pending": "TRYAGAIN Not applied",
 	"txn pay":              "ERR max number of clients reached",
 	"multi":                "",
+	"set {b}state pending": "TRYAGAIN Not applied",
+	"get {a}state":         "TRYAGAIN Not applied",
 }
+
+// lostReplyPrefix starts the requests that are forwarded, and whose first reply is replaced by the end of the connection.
+const lostReplyPrefix = "append lost"
 
 // refusingProxy appears to clients as the only node of its cluster.
 type refusingProxy struct {
@@ -87,6 +92,11 @@ func (p *refusingProxy) forwardRequests(client net.Conn, nodeAddress string) {
 		encoded.Reset()
 		_, _ = node.Write(resp.AppendCommand(nil, arguments...)) // The read fails too.
 		if _, err = replies.ReadReply(); err == nil {
+			if strings.HasPrefix(request, lostReplyPrefix) {
+				if _, isUsed := p.usedPrefixes.LoadOrStore(request, true); !isUsed {
+					return
+				}
+			}
 			_, err = client.Write(bytes.ReplaceAll(encoded.Bytes(), []byte(":"+nodePort+"\r"), []byte(":"+proxyPort+"\r")))
 		}
 	}
@@ -122,6 +132,45 @@ func TestGoRedisResendsOnlyTransfers(t *testing.T) {
 	}
 	proxy.cluster.Must(transferWithGoRedis(ctx, client, "pay", "payer", "payee", 1))
 	proxy.expectValues(t, map[string]string{"{a}count": "1", "payee": "1"}, "set {a}state pending", "txn pay")
+}
+
+func TestGoRedisDoesNotResendAWriteWhoseReplyWasLost(t *testing.T) {
+	proxy := startRefusingProxy(t)
+	client := connectGoRedis([]string{proxy.address})
+	defer func() { _ = client.Close() }()
+	if err := client.Append(clustertest.NewContext(t), "lost", "x").Err(); err == nil || isFinal(err) {
+		t.Errorf("error of APPEND = %v, expected UNKNOWN", err)
+	}
+	proxy.expectValues(t, map[string]string{"lost": "x"})
+}
+
+func TestGoRedisRunsAWatchedTransaction(t *testing.T) {
+	proxy := startRefusingProxy(t)
+	client, ctx := connectGoRedis([]string{proxy.address}), clustertest.NewContext(t)
+	defer func() { _ = client.Close() }()
+	setWatchedKey := func(key string) error {
+		return client.Watch(ctx, func(transaction *redis.Tx) error {
+			_, err := transaction.TxPipelined(ctx, func(pipeline redis.Pipeliner) error { return pipeline.Set(ctx, key, 1, 0).Err() })
+			return err
+		}, key)
+	}
+	if setWatchedKey("watched") == nil {
+		t.Error("Watch returned nil although its connection ended before MULTI")
+	}
+	proxy.cluster.Must(setWatchedKey("other"))
+	proxy.expectValues(t, map[string]string{"watched": "<nil>", "other": "1"}, "multi")
+}
+
+func TestValkeyGoDoesNotRepeatAReadBehindALaterWrite(t *testing.T) {
+	proxy := startRefusingProxy(t)
+	client, err := connectValkeyGo([]string{proxy.address})
+	proxy.cluster.Must(err)
+	defer client.Close()
+	results := client.DoMulti(clustertest.NewContext(t), client.B().Get().Key("{a}state").Build(), client.B().Set().Key("{a}state").Value("paid").Build())
+	if value, err := results[0].ToString(); err == nil {
+		t.Errorf("GET = %q, expected TRYAGAIN", value)
+	}
+	proxy.expectValues(t, map[string]string{"{a}state": "paid"}, "get {a}state")
 }
 
 func TestValkeyGoResendsATransferAtTheClientLimit(t *testing.T) {

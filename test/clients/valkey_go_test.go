@@ -18,6 +18,7 @@ func connectValkeyGo(addresses []string) (valkey.Client, error) {
 	return valkey.NewClient(valkey.ClientOption{
 		InitAddress:   addresses,
 		DisableCache:  true,                                                                // Required: Stillpoint has no client tracking.
+		DisableRetry:  true,                                                                // A repeated read would see the writes behind it.
 		ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: 500 * time.Millisecond}, // A timeout does not reload the slot map.
 	})
 }

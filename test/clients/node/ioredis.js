@@ -8,7 +8,14 @@ class RoutedCommand extends Command {
 }
 
 class OrderedCluster extends Cluster {
-  // ioredis would resend a failed command after the later ones of its pipeline.
+  // ioredis would resend a write that may have been applied, and a refused one after later ones.
+  handleError(error, attempts, handlers) {
+    if (error.message.startsWith("MOVED")) return super.handleError(error, attempts, handlers);
+    if (error.name !== "ReplyError" || error.message.startsWith("CLUSTERDOWN")) this.refreshSlotsCache();
+    handlers.defaults();
+  }
+
+  // It would resend a redirected command after the later ones of its pipeline.
   sendCommand(command, ...args) {
     const { redirection } = command;
     if (!redirection) return super.sendCommand(command, ...args);
@@ -25,6 +32,7 @@ class OrderedCluster extends Cluster {
     if (!this.#watchedNode) await this.exists(...keys); // Updates the slot map.
     const [address] = this.slots[new Command("watch", keys).getSlot()];
     const node = this.#takeWatchedNode() ?? this.nodes().find(({ options }) => `${options.host}:${options.port}` === address);
+    if (!node) throw new Error(`TRYAGAIN no connection to ${address}`);
     const reply = await node.watch(...keys);
     this.#watchedNode = node;
     return reply;

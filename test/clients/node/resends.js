@@ -1,4 +1,4 @@
-// Sends a pipeline, two watched transactions and a transfer. The proxy of resend_test.go fails the first of each kind.
+// Sends pipelines, single writes, two watched transactions and a transfer. The proxy of resend_test.go fails the first of each kind.
 import assert from "node:assert";
 import { connect } from "./ioredis.js";
 import { transfer } from "./retry.js";
@@ -11,8 +11,19 @@ async function setWatchedKey(key) {
   return client.cluster.multi().set(key, 1).exec();
 }
 
+/** @returns {Promise<string>} */
+function waitForConnection() {
+  return client.cluster.ping().catch(waitForConnection);
+}
+
 await client.cluster.pipeline().set("{a}state", "pending").set("{a}state", "paid").exec();
+await Promise.allSettled([client.send("SET", "{b}state", "pending"), client.send("SET", "{b}state", "paid")]);
+await client.cluster.append("lost", "x").catch(() => {});
+await waitForConnection();
+await client.cluster.pipeline().append("lost-pipelined", "x").exec();
+await waitForConnection();
 await setWatchedKey("watched").catch(() => {});
+await waitForConnection();
 assert.deepEqual(await setWatchedKey("other"), [[null, "OK"]]);
 await transfer(client, "pay", "payer", "payee", 1);
 client.close();

@@ -39,6 +39,9 @@ class SingleSocketTransaction(TransactionStrategy):
 
 
 class Client(RedisCluster):
+    # redis-py would also resend a write after a timeout or a broken connection, although it may have been applied.
+    ERRORS_ALLOW_RETRY = (redis.exceptions.ClusterDownError, redis.exceptions.SlotNotCoveredError)
+
     def pipeline(self, transaction: bool | None = None, shard_hint: None = None) -> ClusterPipeline:
         pipeline = super().pipeline(transaction, shard_hint)
         pipeline.retry, pipeline.reinitialize_steps = Retry(NoBackoff(), 0), 1

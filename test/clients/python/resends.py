@@ -1,4 +1,4 @@
-"""Sends a pipeline, two watched transactions and a transfer. The proxy of resend_test.go fails the first of each kind."""
+"""Sends a pipeline, a write, two watched transactions and a transfer. The proxy of resend_test.go fails the first of each kind."""
 
 import contextlib
 import sys
@@ -18,6 +18,8 @@ def set_watched_key(client: redis.RedisCluster, key: str) -> list:
 def main() -> None:
     client = connect(sys.argv[1:])
     client.pipeline().set("{a}state", "pending").set("{a}state", "paid").execute(raise_on_error=False)
+    with contextlib.suppress(redis.ConnectionError):
+        client.append("lost", "x")
     with contextlib.suppress(redis.ConnectionError):
         set_watched_key(client, "watched")
     assert set_watched_key(client, "other") == ["OK"]

@@ -19,6 +19,9 @@ var ErrUndecided = fmt.Errorf("%w whose other shards are unavailable", ErrConfli
 // errKeyIsDue interrupts a read that has met a due key.
 var errKeyIsDue = errors.New("the replicated clock is behind")
 
+// errExpiryNotLogged fails a read of a due key, which is neither valid nor known to stay expired.
+var errExpiryNotLogged = fmt.Errorf("the shard cannot log the expiry of a key: %w", multiraft.ErrNotProposed)
+
 // viewSource reads a View for one request. Only the replicated clock expires a value.
 type viewSource struct {
 	view      View
@@ -86,12 +89,16 @@ func (s *Service) startRead(request *Request, batch *submission, budget replyBud
 	local, term, err := s.getServingShard(request.Group)
 	if err == nil {
 		local.readCount.Add(1)
-		err = s.takeValues(local, term, request, batch, budget, !batch.isReplicationSlow)
+		err = s.takeValues(local, term, request, batch, budget, true)
 	}
 	if errors.Is(err, errKeyIsDue) {
-		s.flushSubmission(batch)
-		batch.isReplicationSlow = !s.expireKeys(local, &batch.source, request.submitTime)
-		err = s.takeValues(local, term, request, batch, budget, false)
+		if batch.expiryErr == nil {
+			s.flushSubmission(batch)
+			batch.expiryErr = s.expireKeys(local, &batch.source, request.submitTime)
+		}
+		if err = batch.expiryErr; err == nil {
+			err = s.takeValues(local, term, request, batch, budget, false)
+		}
 	}
 	if err != nil {
 		request.finish(err)
@@ -164,9 +171,9 @@ func (s *Service) hasHeldSince(instant time.Time) bool {
 }
 
 // expireKeys advances the clock through the log, which makes the expiry of source.dueKeys permanent.
-// A read must not wait for the apply gate, so it gives up and returns false during a barrier. Reading
+// A read must not wait for the apply gate, so it gives up and returns nil during a barrier. Reading
 // the keys then is linearizable too, and only makes them expire late.
-func (s *Service) expireKeys(local *shard, source *viewSource, submitTime time.Time) bool {
+func (s *Service) expireKeys(local *shard, source *viewSource, submitTime time.Time) error {
 	const gatePollInterval = 2 * time.Millisecond
 	commands, done := local.encodeExpiryCommands(source.dueKeys, source.nowMillis), make(chan error, 1)
 	for _, command := range commands[:len(commands)-1] {
@@ -178,9 +185,12 @@ func (s *Service) expireKeys(local *shard, source *viewSource, submitTime time.T
 	for !s.hasHeldSince(submitTime) {
 		select {
 		case err := <-done:
-			return err == nil
+			if err != nil {
+				return errExpiryNotLogged
+			}
+			return nil
 		case <-ticker.C:
 		}
 	}
-	return false
+	return nil
 }

@@ -54,8 +54,9 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 		result, err = s.scanPrefix(local, scan, maxReadBytes, true)
 	}
 	if errors.Is(err, errKeyIsDue) {
-		s.expireKeys(local, &viewSource{dueKeys: result.dueKeys, nowMillis: result.nowMillis}, time.Now())
-		result, err = s.scanPrefix(local, scan, maxReadBytes, false)
+		if err = s.expireKeys(local, &viewSource{dueKeys: result.dueKeys, nowMillis: result.nowMillis}, time.Now()); err == nil {
+			result, err = s.scanPrefix(local, scan, maxReadBytes, false)
+		}
 	}
 	reply := Reply{Kind: ReplyArray, Elements: result.elements}
 	switch {

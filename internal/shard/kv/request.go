@@ -47,8 +47,8 @@ type submission struct {
 	confirmations []*multiraft.Confirmation
 	source        viewSource
 	prefetch      storage.Prefetch
-	// isReplicationSlow keeps the later requests from repeating a wait that an earlier one gave up.
-	isReplicationSlow bool
+	// expiryErr keeps the later reads of due keys from repeating a proposal that has failed.
+	expiryErr error
 	// failedProbeDuration is the time that the reads have waited for probes that failed.
 	failedProbeDuration time.Duration
 }
@@ -88,7 +88,7 @@ func (s *Service) SubmitWithin(maxReadBytes int, requests ...*Request) (count, r
 		}
 	}
 	s.flushSubmission(batch)
-	batch.source, batch.isReplicationSlow = viewSource{keyBuffer: batch.source.keyBuffer}, false
+	batch.source, batch.expiryErr = viewSource{keyBuffer: batch.source.keyBuffer}, nil
 	batch.failedProbeDuration = 0
 	submissionPool.Put(batch)
 	return count, readBytes

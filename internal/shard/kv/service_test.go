@@ -28,6 +28,7 @@ type testHost struct {
 	// isHolding is what GetLastHoldTime reports, which a test can set without closing the gate.
 	isHolding, isDeposed atomic.Bool
 	maxTimeLagMillis     atomic.Int64
+	refusesProposals     atomic.Bool
 }
 
 func newTestHost(t *testing.T) *testHost {
@@ -77,6 +78,11 @@ type testReplication struct{ host *testHost }
 func (r testReplication) Propose(proposals ...*multiraft.Proposal) {
 	for _, proposal := range proposals {
 		r.host.proposalCount.Add(1)
+		if r.host.refusesProposals.Load() {
+			proposal.Err = multiraft.ErrNotProposed
+			proposal.Done.Complete()
+			continue
+		}
 		r.host.proposals <- proposal
 	}
 }

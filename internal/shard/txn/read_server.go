@@ -144,7 +144,14 @@ func (s *readServer) finishRead(session *readSession, request *message, read *kv
 		for _, command := range read.ExpiryCommands[:len(read.ExpiryCommands)-1] {
 			s.Propose(group, command, true, ignoreResult)
 		}
-		s.Propose(group, read.ExpiryCommands[len(read.ExpiryCommands)-1], true, func(kv.Result, error) { s.resumeRequest(session) })
+		s.Propose(group, read.ExpiryCommands[len(read.ExpiryCommands)-1], true, func(_ kv.Result, err error) {
+			if postponed := session.postponed; err != nil && postponed != nil {
+				session.postponed = nil
+				s.sendResult(reader, postponed, message{refusal: classifyError(err)})
+			}
+			session.hasExpired = err == nil
+			s.resumeRequest(session)
+		})
 	case request.version != session.version:
 		s.sendResult(reader, request, message{exchange: exchange{version: session.version}, result: kv.Result{Number: uint64(len(read.Undecided)), Payload: kv.EncodeReplies(read.Values)}})
 	default:

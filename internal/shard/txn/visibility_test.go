@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -38,4 +40,32 @@ func TestReadOnlyTransactionWaitsForTheExpiryOfADueKey(t *testing.T) {
 		c.deliverAllPackets()
 	}
 	c.expectReply(read, 0, ";", nil)
+}
+
+func TestReadOnlyTransactionReturnsNoDueKeyWhileProposalsAreRefused(t *testing.T) {
+	c, key := newTestCluster(t, 0, 4), []byte("a")
+	c.begin(new(testConnection), "a", []kv.Operation{{Code: kv.CodeSet, Key: key, Value: key}, {Code: kv.CodeExpire, Key: key, Integer: 10}}, new(testReply).finish)
+	c.runFor(100 * time.Millisecond)
+	leader := &refusingNode{testNode: c.findNode(key), endTime: c.now + resendTimeout}
+	leader.core = NewCore(leader.id, leader, testRetention)
+	read := c.readKeys("a")
+	c.expectReply(read, resendTimeout-TickInterval, "pending", nil)
+	c.expectReply(read, resendTimeout, ";", nil)
+}
+
+// refusingNode refuses all proposals until endTime, and still confirms its leadership.
+type refusingNode struct {
+	*testNode
+	endTime time.Duration
+}
+
+func (n *refusingNode) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
+	if n.now >= n.endTime {
+		n.testNode.Propose(group, command, isEssential, done)
+		return
+	}
+	n.proposals = append(n.proposals, func() {
+		done(kv.Result{}, multiraft.ErrNotProposed)
+		n.core.Flush()
+	})
 }

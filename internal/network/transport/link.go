@@ -48,6 +48,7 @@ type link struct {
 	pingSequence uint64
 	pings        map[uint64]chan error
 	silence      silenceDetector
+	coalescing   writeCoalescer
 
 	receivedFrameCount atomic.Uint64
 	// activityCount counts the received messages and parts of messages.
@@ -84,7 +85,7 @@ func (l *link) sendWithInlineLimit(f frame, maxInlineBytes int) bool {
 func (l *link) write(f frame, maxInlineBytes int) bool {
 	l.mu.Lock()
 	connection := l.current
-	if connection == nil || l.isWriting || len(f.payload) > maxInlineBytes {
+	if connection == nil || l.isWriting || len(f.payload) > maxInlineBytes || l.coalescing.reserveWrite() > 0 {
 		defer l.mu.Unlock()
 		if l.queuedBytes >= maxQueuedBytes || (connection == nil && time.Since(l.dialFailedAt) < l.dialBackoff) {
 			return false
@@ -130,6 +131,12 @@ func (l *link) drainQueue() {
 			l.mu.Unlock()
 			l.dial()
 			continue
+		}
+		if delay := l.coalescing.reserveWrite(); delay > 0 {
+			l.mu.Unlock()
+			time.Sleep(delay)
+			l.mu.Lock()
+			l.coalescing.reserveWrite()
 		}
 		batch, l.queue, l.queuedBytes = l.queue, batch[:0], 0
 		l.mu.Unlock()

@@ -37,14 +37,16 @@ const (
 	batchDuration = 3 * time.Millisecond
 	// During congestion, a request is late and not lost. So resends are congestionResendFactor times as rare.
 	congestionResendFactor = 4
-	// maxBarrierPause bounds the time for which one attempt of a snapshot stops the admission.
-	maxBarrierPause = 600 * time.Millisecond
+	// While windows refuse attempts, the coalescing of writes is renewed once in coalescingRenewalInterval.
+	coalescingRenewalInterval = time.Second
+	// coalescingDelay is the mean that it adds to two rounds of replication. A higher target would let queues overflow.
+	coalescingDelay = 20 * time.Millisecond
 )
 
-// barrierObserver is an optional part of an Environment.
-type barrierObserver interface {
-	// IsBarrierStarting reports whether a barrier began to prepare within maxBarrierPause, and has not ended.
-	IsBarrierStarting() bool
+// writeCoalescer is an optional part of an Environment.
+type writeCoalescer interface {
+	// CoalesceWrites makes the node send fewer and larger packets to its peers for duration.
+	CoalesceWrites(duration time.Duration)
 }
 
 // congestionControl limits the attempts of one coordinator while the network is congested.
@@ -53,6 +55,7 @@ type congestionControl struct {
 	// windows is nil without congestion. congestionTime is that of its last evidence.
 	windows                               map[windowKey]*congestionWindow
 	congestionTime, refusalTime, tickTime time.Duration
+	coalescingEndTime                     time.Duration
 }
 
 type suspicion struct {
@@ -105,10 +108,8 @@ func (c *coordinator) tryAdmitAttempt(job *Transaction) bool {
 	for index := range job.parts {
 		switch window := c.findWindow(job.parts[index].group); {
 		case window == nil || c.now < window.batchEndTime:
-		case c.isPausedForBarrier(window):
-			return false
 		case float64(window.requestCount) >= window.size || window.excess > 0:
-			window.refusalTime, c.congestion.refusalTime = c.now, c.now
+			c.noteRefusal(window)
 			return false
 		}
 	}
@@ -126,15 +127,22 @@ func (c *coordinator) tryAdmitAttempt(job *Transaction) bool {
 	return true
 }
 
-// isPausedForBarrier reports whether window has a backlog while a barrier starts. A backlog keeps the queues
-// at the target delay, in which no barrier succeeds.
-func (c *coordinator) isPausedForBarrier(window *congestionWindow) bool {
-	observer, isObserver := c.Environment.(barrierObserver)
-	return isObserver && c.now-window.refusalTime < maxWindowPause && observer.IsBarrierStarting()
+// noteRefusal also coalesces the node's writes. Most packets are those of replication, so that frees
+// more capacity than the clients' resends take.
+func (c *coordinator) noteRefusal(window *congestionWindow) {
+	window.refusalTime, c.congestion.refusalTime = c.now, c.now
+	if coalescer, isCoalescer := c.Environment.(writeCoalescer); isCoalescer && c.now+windowRetention >= c.congestion.coalescingEndTime+coalescingRenewalInterval {
+		c.congestion.coalescingEndTime = c.now + windowRetention
+		coalescer.CoalesceWrites(windowRetention)
+	}
 }
 
-func (w *congestionWindow) getTargetDelay() time.Duration {
-	return 2*w.baseDelay + congestionTargetDelay + time.Duration(w.size*float64(targetDelayPerRequest))
+func (c *coordinator) getTargetDelay(window *congestionWindow) time.Duration {
+	target := 2*window.baseDelay + congestionTargetDelay + time.Duration(window.size*float64(targetDelayPerRequest))
+	if c.now < c.congestion.coalescingEndTime {
+		target += coalescingDelay
+	}
+	return target
 }
 
 // getRequestDelay returns the time since the request of awaited was first sent, less that for its size.
@@ -161,7 +169,7 @@ func (c *coordinator) observeVote(from base.NodeID, vote *message) {
 	}
 	delay := c.getRequestDelay(source)
 	window.baseDelay = min(window.baseDelay, delay)
-	switch target := window.getTargetDelay(); {
+	switch target := c.getTargetDelay(window); {
 	case delay < target && c.now-window.refusalTime < time.Duration(float64(target)/min(window.size, 1)):
 		window.size += min(window.size, 1) * float64(target-delay) / float64(2*target)
 	case delay >= target && window.size <= c.getMinWindowSize():
@@ -254,7 +262,7 @@ func (c *coordinator) updateWindow(key windowKey, requestCount int, awaited *par
 	if awaited.isTargetSuspected {
 		window.baseDelay = 0
 	}
-	if target := window.getTargetDelay(); delay >= target && c.now-window.decreaseTime >= target {
+	if target := c.getTargetDelay(window); delay >= target && c.now-window.decreaseTime >= target {
 		window.size = max(window.size*2/3, c.getMinWindowSize())
 		window.decreaseTime = c.now
 	}

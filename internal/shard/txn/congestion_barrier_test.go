@@ -1,24 +1,29 @@
 package txn
 
 import (
-	"errors"
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/pace"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
-// creditAfterWindowRefusal sends a transaction to an idle node whose window refused another one 100 ms earlier.
-func creditAfterWindowRefusal(t *testing.T, isBarrierStarting bool) (*testCluster, *testReply) {
+// barrierNode always has a recent barrier, and records until when it coalesces its writes.
+type barrierNode struct {
+	*testNode
+	coalescingEndTime time.Duration
+}
+
+func (*barrierNode) HasRecentBarrier() bool { return true }
+
+func (n *barrierNode) CoalesceWrites(duration time.Duration) { n.coalescingEndTime = n.now + duration }
+
+func TestOnlyAFullWindowRefusesAndStartsCoalescing(t *testing.T) {
 	c := newTestCluster(t, 0, 4)
 	home, congested := c.findNode([]byte("{d}")), c.findNode([]byte("a"))
 	c.now = time.Minute
-	if isBarrierStarting {
-		home.core = NewCore(home.id, startingBarrier{home}, testRetention)
-	}
+	environment := &barrierNode{testNode: home}
+	home.core = NewCore(home.id, environment, testRetention)
 	for round := range 2 {
 		congested.isSilent = true
 		c.credit("{d}paused"+strconv.Itoa(round), "a")
@@ -29,21 +34,15 @@ func creditAfterWindowRefusal(t *testing.T, isBarrierStarting bool) (*testCluste
 	congested.isThrottled = true
 	admitted := c.credit("{d}admitted", "a")
 	c.expectReply(admitted, resendTimeout+TickInterval, "pending", nil)
+	if environment.coalescingEndTime != 0 {
+		t.Error("writes are coalesced before any refusal")
+	}
 	c.expectReply(c.credit("{d}excess", "a"), 0, "", pace.ErrOverloaded)
+	if expected := c.now + windowRetention; environment.coalescingEndTime != expected {
+		t.Errorf("coalescingEndTime = %v, expected %v", environment.coalescingEndTime, expected)
+	}
 	congested.isThrottled = false
 	congested.receiveMessages(len(congested.inbox))
 	c.expectReply(admitted, 100*time.Millisecond, "OK", nil)
-	reply := c.credit("{d}next", "a")
-	c.runFor(0)
-	return c, reply
-}
-
-func TestKnownIssueCutRefusesTransactionsTowardACongestedNode(t *testing.T) {
-	c, reply := creditAfterWindowRefusal(t, false)
-	c.expectReply(reply, 0, "OK", nil)
-	var violation error
-	if _, reply = creditAfterWindowRefusal(t, true); errors.Is(reply.err, pace.ErrOverloaded) {
-		violation = fmt.Errorf("a transaction that commits without a barrier is refused while one starts: %w", reply.err)
-	}
-	testkit.ExpectFailure(t, violation)
+	c.expectReply(c.credit("{d}next", "a"), 0, "OK", nil)
 }

@@ -21,7 +21,6 @@ type cappedNetwork struct {
 	sentCount, committedCount int
 	// countsClientPackets lets requests, which share packets, take up to a quarter of a node's capacity.
 	countsClientPackets bool
-	isBarrierStarting   bool
 }
 
 type cappedReceiver struct {
@@ -57,8 +56,6 @@ func (r *cappedReceiver) isStalled(from base.NodeID) bool {
 func (r *cappedReceiver) IsSuspected(node base.NodeID) bool {
 	return r.network.receivers[node-1].isStalled(r.id)
 }
-
-func (r *cappedReceiver) IsBarrierStarting() bool { return r.network.isBarrierStarting }
 
 func (r *cappedReceiver) receivePacket() {
 	var stalled []queuedPacket
@@ -181,26 +178,10 @@ func TestRepeatedFailureOfANodeIsNotCongestion(t *testing.T) {
 	}
 }
 
-func TestCongestedClusterStartsNoAttemptWhileABarrierStarts(t *testing.T) {
-	t.Parallel()
-	c := newCappedNetwork(t, 24)
-	c.offerLoad(96, 8*time.Second)
-	c.isBarrierStarting = true
-	c.offerLoad(96, maxBarrierPause)
-	if rate := c.offerLoad(96, maxBarrierPause); rate > 1 {
-		t.Errorf("%.1f commits a tick, expected at most 1", rate)
-	}
-}
-
-// startingBarrier is a node on which a barrier is always starting.
-type startingBarrier struct{ *testNode }
-
-func (startingBarrier) IsBarrierStarting() bool { return true }
-
 func TestBriefPausesOfOneNodeRefuseNeitherAPipelineNorOtherNodesTransactions(t *testing.T) {
 	c := newTestCluster(t, 0, 4)
 	home, pausing := c.findNode([]byte("{d}")), c.findNode([]byte("a"))
-	c.now, home.core = time.Minute, NewCore(home.id, startingBarrier{home}, testRetention)
+	c.now = time.Minute
 	for round := range 2 {
 		pausing.isSilent = true
 		c.credit("{d}paused"+strconv.Itoa(round), "a")

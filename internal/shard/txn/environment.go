@@ -62,9 +62,9 @@ func (e *nodeEnvironment) GetMaxTimeLagMillis(group base.GroupID) int64 {
 	return e.Host.GetMaxTimeLagMillis(group)
 }
 
-// IsBarrierStarting implements barrierObserver.
-func (e *nodeEnvironment) IsBarrierStarting() bool {
-	return e.Host.HasRecentSuspension(maxBarrierPause)
+// CoalesceWrites implements writeCoalescer.
+func (e *nodeEnvironment) CoalesceWrites(duration time.Duration) {
+	e.Transport.CoalesceWrites(duration)
 }
 
 func (e *nodeEnvironment) IsSuspected(node base.NodeID) bool {

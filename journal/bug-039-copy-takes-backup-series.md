@@ -6,8 +6,10 @@
 
 **Fix.** The relocation of bug 30 records when the coordinator started from copied files, or found its original running. The catalog then forks before its first write.
 
-A clone of whole volumes whose original is stopped or unreachable has the same disks and the same messages as the original at new addresses, so it continues the series. Forking at every change of all addresses was rejected: it would end holds and retention of all earlier snapshots each time.
+A clone of whole volumes whose original is stopped has the same disks and messages as the original after a reboot at new addresses. At first it continued the series. Now both start a new one, and only a cluster that provably runs on its former directories does not. Both keep the records and the fence, which absent nodes of an original need (bugs 232 and 233).
 
-**Cost.** A cluster that migrates by copying files to new addresses starts a new series.
+A copy at the original's addresses, with its `--join` lists, is a restart or a restore of the original by all evidence. It continues the series.
 
-**Test.** membership `TestCopyLeavesTheSeriesToAStoppedOriginal`.
+**Cost.** A cluster whose nodes all get new addresses with a copy, a reboot or reattached volumes starts a new series. Its next backup is a full one, and retention no longer deletes the former series.
+
+**Test.** membership `TestCopyLeavesTheSeriesToAStoppedOriginal`, `TestVolumeCloneLeavesTheSeriesToAStoppedOriginal`, `TestMovedOriginalKeepsItsSeries`, `TestKnownIssueCopyAtTheSameAddressesTakesTheSeries`.

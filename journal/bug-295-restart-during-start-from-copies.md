@@ -4,10 +4,8 @@
 
 **Cause.** A node that had passed its check and restarted answered as an intact witness. By the rule of bug 34, the others then counted as rolled back together.
 
-**Fix.** The file `restored` keeps that state until intact peers confirm the node, or all nodes have been up for 30 s. Exempting detected copies from the rule was rejected, because it reopens bug 34 for copied files.
+**Fix.** The file `restored-state` keeps that state until all nodes have been up for 30 s. The first version applied it to every caller, which lost data (bug 320), and was undone. It now applies only to callers that have not run since.
 
 **Cost.** One small file.
 
-**Open again.** The fix lost data (bug 320), and is undone.
-
-**Test.** rollback `TestKnownIssueRestartBlocksAStartFromCopiesOfAllDisks`.
+**Test.** membership `TestNodesRestartDuringAStartFromCopiesOfAllDisks`.

@@ -4,10 +4,10 @@
 
 **Cause.** Since the fix of bug 30, a moved node called only its `--join` addresses.
 
-**Fix.** It also asks the addresses of its topology, unless it has evidence of being a copy, or a new `--join` address is silent. Evidence is a copied data directory, or a running original of any moved node that it knows, and is stored. A new coordinator asks before it removes the former addresses.
+**Fix.** A node that provably runs on the directory of its last run calls the addresses of its topology again. The first fix did so for every node without evidence of a copy, which let the writes of a clone reach production (bug 321), and was undone.
 
-**Cost.** Volume clones whose originals are all stopped, while another node of production runs, join production. Their disks and messages equal those of moved seeds. Seeds that moved by a file copy still need an unmoved node in `--join`, because that is the case of bug 30.
+**Cost.** One small file. Only Linux offers the proof.
 
-**Open again.** The fix let the writes of a copy reach production (bug 321), and is undone.
+**Open.** After a reboot, or on a reattached volume, moved seeds still need an unmoved node in `--join`. Their disks, their messages and the repository equal those of clones; see [the rules](disk-and-cluster-identity.md).
 
-**Test.** membership `TestKnownIssueMovedSeedNeedsAnUnmovedNodeInJoin`, and for the workaround `TestMovedSeedsRejoinThroughANodeThatKeptItsAddress`. `TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing` relied on this bug to isolate its survivor, and now gives it a silent `--join` address.
+**Test.** membership `TestMovedSeedsRejoinTheRunningNodes`, with one, two and four seeds; `TestKnownIssueMovedSeedNeedsAnUnmovedNodeInJoin`.

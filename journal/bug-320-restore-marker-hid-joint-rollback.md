@@ -4,8 +4,10 @@
 
 **Cause.** The intact node still answered as restored, because of the marker file, or because its process had started from a copy. The others concluded that the whole cluster started from copies.
 
-**Fix.** The marker is removed. A restored process is an intact witness of each node whose log sequence it has seen advance since its own check, and of all nodes once they have been up for 30 s. An earlier expiry of the marker was rejected, because a node can stop before any expiry.
+**Fix.** A copy alone no longer counts as restored. A restored node stores the start number of each caller's record, and is an intact witness of a caller whose record is later; see [the rules](disk-and-cluster-identity.md).
 
-**Cost.** Bug 295 is open again. A restored process that has had no message from the rolled-back nodes since its check still answers them as restored.
+The first fix removed the marker, and ended the restored state once the caller's log sequence had advanced. That missed a witness that had received nothing, and reopened bug 295.
 
-**Test.** rollback `TestCopyIsAnIntactWitnessOfAPeerThatRanWithIt`, `TestRestoredStateExpiresOnceAllNodesWereUp`.
+**Cost.** One more call to a restored witness, and one small write there for each caller.
+
+**Test.** membership `TestRestoredWitnessExposesASecondRollback`; rollback `TestRestoredNodeAttestsOnlyTheFirstRollbackOfAPeer`.

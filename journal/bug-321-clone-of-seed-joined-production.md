@@ -6,6 +6,6 @@
 
 **Fix.** That step is undone, because the clone's disk and messages equal those of a moved seed. The detection of running originals stays.
 
-**Cost.** Bug 296 is open again. In the script's default case, the copy accepted none of the 20 writes; why was not examined.
+**Cost.** It reopened bug 296. The copy then accepted no write, which is bug 421.
 
 **Test.** membership `TestVolumeCloneOfAStoppedSeedStaysApartFromProduction`.

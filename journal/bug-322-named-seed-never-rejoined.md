@@ -8,4 +8,4 @@
 
 **Cost.** A copied data directory makes DNS queries at its start. If they fail, the node waits as before, until it is restarted.
 
-**Test.** cluster `TestHostNameOfAListedSeedCountsAsListed`.
+**Test.** cluster `TestServerThatMayBelongToACopyIsRelocating`.

@@ -4,6 +4,6 @@
 
 **Cause.** That fix waited for every new `--join` address to answer.
 
-**Open.** The fix of bug 296 is undone (bug 321), so moved seeds need an unmoved node in `--join`, with or without an obsolete address.
+**Fix.** The second fix of bug 296 needs one running seed, which may be the node itself. The limit of that fix applies.
 
-**Test.** membership `TestKnownIssueMovedSeedNeedsAnUnmovedNodeInJoin`.
+**Test.** membership `TestMovedSeedsRejoinTheRunningNodes`.

@@ -4,10 +4,16 @@
 
 **Cause.** Production still called that address, so the server quarantined its disk. It then followed production's invitation, because a copy has the same cluster id.
 
-**Fix.** A quarantined server without `--cluster` ignores an invitation if its `--join` names a server that the inviter's does not.
+**Fix.** One rule now covers each path between the two clusters; see [the rules](disk-and-cluster-identity.md).
 
-**Cost.** Such a server can rejoin only through its own `--join`, so one whose only seed is obsolete stays out.
+- A node stores its `--join` list. It is relocating if that has changed to only itself, or to unknown servers.
+- The handshake carries the caller's address. A cluster that may be a copy refuses a node that it knows at another one, so production causes no quarantine.
+- A node whose address and seeds are unchanged claims no address. Without that, a restarting node of production introduced itself to the copy at its dead seed's address, and the test still failed.
+- A quarantined server follows an invitation only if its state was not relocating, and either lists the inviter or shares its seeds.
 
-**Open.** The server still joins production if it is the copy's only seed (20 of 20 writes), or, by reading, if it has `--cluster`. Keeping the mark of a copy across the quarantine was not tried.
+The first fix only compared the two `--join` lists. It missed a copy's only seed and `--cluster`, and kept out a server whose only seed was obsolete.
 
-**Test.** cluster `TestQuarantinedServerIgnoresAnInvitationWithOtherSeeds`, `TestKnownIssueQuarantinedOnlySeedOfACopyFollowsAnInvitation`.
+**Cost.** In a cluster that has once started as a possible copy, a node at a new address is refused until its claim is verified. The second and third part need cluster version 3.
+An empty server with `--cluster` still joins either cluster, as documented.
+
+**Test.** membership `TestOnlySeedOfACopyAtADeadAddressStaysApartFromProduction`; cluster `TestQuarantinedServerFollowsOnlyInvitationsOfItsOwnInstance`.

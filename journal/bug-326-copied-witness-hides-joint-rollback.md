@@ -4,6 +4,8 @@
 
 **Cause.** A `chown` looks like a copy, so the first node answers as restored, and the others conclude that the cluster starts from copies of all disks.
 
-**Open.** No fix was tried. The two cases may leave the same evidence, so a fix may have to make such a start need `node accept-disk`.
+**Fix.** Only a disk that is behind the repository's records answers as restored; see [the rules](disk-and-cluster-identity.md). Comparing inodes and birth times was rejected, because a real copy would remain.
 
-**Test.** rollback `TestKnownIssueCopyOfACurrentDiskIsNoIntactWitness` shows the cause.
+**Cost.** Copies of all disks need `node accept-disk` if only some nodes have run since, unless their original answers.
+
+**Test.** membership `TestWitnessWithCopiedFilesExposesAJointRollback`; rollback `TestCopyOfACurrentDiskIsAnIntactWitness`.

@@ -4,6 +4,8 @@
 
 **Cause.** The fix of bug 322 resolves the seeds, but not the topology's addresses.
 
-**Open.** No fix was tried.
+**Fix.** Both sides are resolved. A `chown` without a reboot needs no comparison, because the directory is provably the same.
 
-**Test.** cluster `TestKnownIssueAdvertisedHostNameIsNotResolved` shows the cause.
+**Cost.** A copied data directory can make a DNS query for each node at its start.
+
+**Test.** membership `TestCopiedSeedWithAnAdvertisedHostNameRejoins`; cluster `TestServerThatMayBelongToACopyIsRelocating`.

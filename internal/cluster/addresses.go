@@ -36,6 +36,11 @@ type addressBook struct {
 	// relocation is set while this node is relocating. relocationMutex serializes endRelocation.
 	relocation      atomic.Pointer[pendingRelocation]
 	relocationMutex sync.Mutex
+	// formerTopology and isSameDirectory describe the start of a process that began as relocating.
+	formerTopology  *topology.Topology
+	isSameDirectory bool
+	// isOriginalRunning is set once this process has found the original of this node, or of another in its cluster.
+	isOriginalRunning atomic.Bool
 }
 
 // ResolveAddress returns the peer address of id, or "" if it is unknown.
@@ -60,6 +65,9 @@ func (b *addressBook) handleClaims(_ context.Context, from base.NodeID, claims a
 	if from == 0 || b.GetTopology() == nil {
 		return nil, errCallerNotMember
 	}
+	if claims[from] == "" && b.mayBeCopy() {
+		return addressClaims{}, nil // The caller may be a node of the original, with this address in its --join list.
+	}
 	go b.verifyClaim(from, claims[from])
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -82,6 +90,7 @@ func (b *addressBook) verifyClaim(id base.NodeID, address string) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.overrides[id] = addressOverride{listed: node.PeerAddress, actual: address}
+		b.isStationary.Store(false)
 	}
 }
 
@@ -115,8 +124,19 @@ func (b *addressBook) exchangeAddresses() {
 	}
 }
 
+// getOwnClaim returns nothing for a stationary node. Its own cluster has its address, and a copy that has
+// taken the address of one of its seeds must not learn it.
+func (b *addressBook) getOwnClaim() addressClaims {
+	current := b.GetTopology()
+	if b.isStationary.Load() && !b.isUnlisted(b.config.Endpoint.PeerAddress) && b.config.classifySeeds(current) != seedsUnlisted {
+		return nil
+	}
+	b.isStationary.Store(false)
+	return addressClaims{b.GetID(): b.config.Endpoint.PeerAddress}
+}
+
 func (b *addressBook) exchangeClaims() {
-	needed := findNeededNodes(b.GetTopology(), b.GetID())
+	needed, ownClaim := findNeededNodes(b.GetTopology(), b.GetID()), b.getOwnClaim()
 	addresses := slices.Clone(b.config.JoinAddresses)
 	for id, isNeeded := range needed {
 		if address := b.resolveAddress(id); isNeeded && address != "" {
@@ -132,7 +152,7 @@ func (b *addressBook) exchangeClaims() {
 			if b.isRelocating() {
 				_ = b.adoptAddresses(ctx, address) // The next round repeats it.
 			}
-			claims, _ := addressMethod.CallAddress(ctx, b.transport, address, addressClaims{b.GetID(): b.config.Endpoint.PeerAddress})
+			claims, _ := addressMethod.CallAddress(ctx, b.transport, address, ownClaim)
 			for id, claimed := range claims {
 				if needed[id] {
 					calls.Go(func() { b.verifyClaim(id, claimed) })

@@ -66,7 +66,7 @@ func (m *Member) Attach(ctx context.Context, host *multiraft.Host, engine *stora
 			return err
 		}
 	}
-	m.isChecking.Store(false)
+	m.addresses.finishDiskCheck()
 	m.routines.Go(func() { m.diskChecker.RecordProgress(m.ctx) })
 	m.routines.Go(func() { m.diskChecker.ExpireRestoredState(m.ctx) })
 	m.routines.Go(func() { m.diskChecker.DiscardAcceptances(m.ctx) })

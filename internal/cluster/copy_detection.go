@@ -3,15 +3,23 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
+
+// maxLookupCount bounds the concurrent DNS queries.
+const maxLookupCount = 16
 
 var errTopologyOfCopy = errors.New("the topology belongs to a copy of this cluster")
 
@@ -19,49 +27,94 @@ func (n *localNode) describeSelf() description {
 	return description{Endpoint: n.config.Endpoint, Incarnation: n.incarnation}
 }
 
-// checkSameCopy keeps a registered node from following a copy that has the address of one of its peers.
+// checkSameCopy keeps a registered or stationary node from following a copy that has the address of one of its peers.
 func (n *localNode) checkSameCopy(next *topology.Topology) error {
 	self := next.GetNode(n.GetID())
 	isListed := self != nil && self.PeerAddress == n.config.Endpoint.PeerAddress
-	if n.isRegistered.Load() && !isListed && !GetRelocation(next).CopyTime.Equal(GetRelocation(n.GetTopology()).CopyTime) {
+	if (n.isRegistered.Load() || n.isStationary.Load()) && !isListed && !GetRelocation(next).CopyTime.Equal(GetRelocation(n.GetTopology()).CopyTime) {
 		return errTopologyOfCopy
 	}
 	return nil
+}
+
+// GetPeerAddress returns the peer address that this server advertises.
+func (m *Member) GetPeerAddress() string { return m.config.Endpoint.PeerAddress }
+
+// CheckCaller keeps the original's nodes away from a server of a copy that has the address of one of them. They have
+// the ids of the copy's nodes, so a cluster that may be a copy accepts a node only from the address at which it calls it.
+func (m *Member) CheckCaller(node base.NodeID, address string) error {
+	current := m.GetTopology()
+	if current == nil || !m.addresses.mayBeCopy() {
+		return nil
+	}
+	if current.GetNode(node) == nil && node <= current.LastNodeID {
+		return nil // A former member must be able to learn that it has left.
+	}
+	if known := m.ResolveAddress(node); known != address {
+		return fmt.Errorf("this server may belong to a copy of the cluster, and knows node %d at %q, not at %q", node, known, address)
+	}
+	return nil
+}
+
+// mayBeCopy reports whether an original with the same node ids may be running.
+func (b *addressBook) mayBeCopy() bool {
+	return b.isRelocating() || !GetRelocation(b.GetTopology()).GetForkTime().IsZero()
 }
 
 func (b *addressBook) isUnlisted(address string) bool {
 	return !slices.ContainsFunc(b.GetTopology().Nodes, func(node *topology.Node) bool { return node.PeerAddress == address })
 }
 
-// hasOnlyUnlistedSeeds reports whether --join names other servers, and the topology has none of them.
-func (b *addressBook) hasOnlyUnlistedSeeds() bool {
+// classifySeeds compares --join with the addresses of the other nodes in cached. Either may have host names.
+func (c Config) classifySeeds(cached *topology.Topology) seedKind {
+	if len(c.JoinAddresses) == 0 {
+		return seedsAbsent
+	}
+	if slices.ContainsFunc(cached.Nodes, func(node *topology.Node) bool {
+		return node.PeerAddress != c.Endpoint.PeerAddress && slices.Contains(c.JoinAddresses, node.PeerAddress)
+	}) {
+		return seedsListed
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	hasOtherSeed := false
-	for _, seed := range b.config.listSeeds() {
-		aliases := removeOwnAliases(resolveAliases(ctx, seed), b.config.Endpoint.PeerAddress)
-		if len(aliases) == 0 {
-			continue
-		}
-		if len(slices.DeleteFunc(aliases, b.isUnlisted)) > 0 {
-			return false
-		}
-		hasOtherSeed = true
+	var otherSeeds []string
+	ownAliases := resolveAliases(ctx, c.Endpoint.PeerAddress)
+	for _, seed := range c.JoinAddresses {
+		otherSeeds = append(otherSeeds, removeOwnAliases(resolveAliases(ctx, seed), ownAliases...)...)
 	}
-	return hasOtherSeed
+	if len(otherSeeds) == 0 {
+		return seedsOnlySelf
+	}
+	var isListed atomic.Bool
+	var lookups errgroup.Group
+	lookups.SetLimit(maxLookupCount)
+	for _, node := range cached.Nodes {
+		lookups.Go(func() error {
+			if !isListed.Load() && slices.ContainsFunc(resolveAliases(ctx, node.PeerAddress), func(alias string) bool { return slices.Contains(otherSeeds, alias) }) {
+				isListed.Store(true)
+			}
+			return nil
+		})
+	}
+	if _ = lookups.Wait(); isListed.Load() {
+		return seedsListed
+	}
+	return seedsUnlisted
 }
 
 // removeOwnAliases returns the results of resolveAliases that belong to other servers. One host name can stand for
-// several servers. If it includes ownAddress, an address of the other IP version is taken to be this server's too.
-func removeOwnAliases(aliases []string, ownAddress string) []string {
-	switch slices.Index(aliases, ownAddress) {
+// several servers. If it includes one of ownAliases, an address of the other IP version is taken to be this server's too.
+func removeOwnAliases(aliases []string, ownAliases ...string) []string {
+	index := slices.IndexFunc(aliases, func(alias string) bool { return slices.Contains(ownAliases, alias) })
+	switch index {
 	case -1:
 		return aliases
 	case 0:
 		return nil
 	}
+	isIPv6 := strings.HasPrefix(aliases[index], "[")
 	return slices.DeleteFunc(aliases[1:], func(alias string) bool {
-		return alias == ownAddress || strings.HasPrefix(alias, "[") != strings.HasPrefix(ownAddress, "[")
+		return slices.Contains(ownAliases, alias) || strings.HasPrefix(alias, "[") != isIPv6
 	})
 }
 
@@ -103,6 +156,7 @@ func (b *addressBook) hasRunningOriginal(ctx context.Context, current *topology.
 func (b *addressBook) markAsCopy() error {
 	b.relocationMutex.Lock()
 	defer b.relocationMutex.Unlock()
+	b.isOriginalRunning.Store(true)
 	pending := b.relocation.Load()
 	if pending == nil || pending.IsCopy {
 		return nil
@@ -113,37 +167,42 @@ func (b *addressBook) markAsCopy() error {
 
 // detectCopy marks a relocating node as a copy if the original of this node, of a --join address or of a node
 // that it has found is running. Silence proves nothing: the clone of a stopped node looks like a moved node.
+// So only a node on the same directory as in its last run ends its relocation here, once it has a running seed.
 func (b *addressBook) detectCopy(ctx context.Context) error {
-	if pending := b.relocation.Load(); pending == nil || pending.IsCopy {
+	if !b.isRelocating() && !b.isChecking.Load() || b.formerTopology == nil || b.isOriginalRunning.Load() {
 		return nil
 	}
-	var isOriginalFound atomic.Bool
+	var isOriginalFound, isMemberFound atomic.Bool
 	var probes sync.WaitGroup
 	probeOriginal := func(server description) {
-		if b.hasRunningOriginal(ctx, b.GetTopology(), server) {
+		if b.hasRunningOriginal(ctx, b.formerTopology, server) {
 			isOriginalFound.Store(true)
 		}
 	}
-	for _, address := range append(b.listVerifiedAddresses(), b.config.JoinAddresses...) {
+	for _, address := range append(b.listVerifiedAddresses(), b.config.listSeeds()...) {
 		probes.Go(func() {
-			if server, err := b.describeServer(ctx, address, describeRequest{}); err == nil {
+			if server, err := b.describeServer(ctx, address, describeRequest{}); err == nil && b.formerTopology.FindToken(server.Endpoint.Token) != nil {
+				isMemberFound.Store(true)
 				probeOriginal(server)
 			}
 		})
 	}
 	probeOriginal(b.describeSelf())
 	probes.Wait()
-	if isOriginalFound.Load() {
+	switch {
+	case isOriginalFound.Load():
 		return b.markAsCopy()
+	case b.isSameDirectory && isMemberFound.Load() && ctx.Err() == nil:
+		return b.endRelocation()
 	}
 	return nil
 }
 
-// watchForOriginals runs until the relocation ends.
+// watchForOriginals runs until the relocation has ended and the disk is confirmed.
 func (b *addressBook) watchForOriginals() {
-	for b.isRelocating() && syncutil.Sleep(b.ctx, 2*retryInterval+computeSpread(b.GetTopology())) == nil {
+	for delay := time.Duration(0); (b.isRelocating() || b.isChecking.Load()) && syncutil.Sleep(b.ctx, delay) == nil; delay = 2*retryInterval + computeSpread(b.GetTopology()) {
 		if err := b.detectCopy(b.ctx); err != nil {
-			b.logger.Error("cannot record that the data directory is a copy", "error", err)
+			b.logger.Error("cannot record whether the data directory is a copy", "error", err)
 		}
 	}
 }

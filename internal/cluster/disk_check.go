@@ -39,20 +39,31 @@ func (m checkedMember) UsesRecords() bool {
 	return m.GetTopology().ClusterVersion >= base.ClusterVersion3
 }
 
-func (m checkedMember) getRecordName() string {
-	if copyTime := GetRelocation(m.GetTopology()).CopyTime; !copyTime.IsZero() {
-		return fmt.Sprintf("nodes-%d/%s", copyTime.UnixNano(), m.identity.Token)
+func (m checkedMember) IsOriginalRunning() bool { return m.addresses.isOriginalRunning.Load() }
+
+func (m checkedMember) getRecordName(id base.NodeID) string {
+	current, token := m.GetTopology(), m.identity.Token
+	// A peer that has just left the topology gets this node's record, whose body says nothing about this node.
+	if node := current.GetNode(id); node != nil && id != m.GetID() {
+		token = node.Token
 	}
-	return "nodes/" + m.identity.Token
+	if copyTime := GetRelocation(current).CopyTime; !copyTime.IsZero() {
+		return fmt.Sprintf("nodes-%d/%s", copyTime.UnixNano(), token)
+	}
+	return "nodes/" + token
 }
 
-func (m checkedMember) ReadRecord(ctx context.Context) (string, error) {
-	return m.witness.readValue(ctx, m.GetTopology(), m.getRecordName())
+func (m checkedMember) ReadRecord(ctx context.Context, node base.NodeID) (string, error) {
+	return m.witness.readValue(ctx, m.GetTopology(), m.getRecordName(node))
 }
 
-func (m checkedMember) WriteRecord(ctx context.Context, value string) (isPruned bool, err error) {
+func (m checkedMember) ReadRecordBody(ctx context.Context, node base.NodeID, value string) ([]byte, error) {
+	return m.witness.readBody(ctx, m.GetTopology(), m.getRecordName(node), value)
+}
+
+func (m checkedMember) WriteRecord(ctx context.Context, value string, body []byte) (isPruned bool, err error) {
 	if m.addresses.isRelocating() {
 		return false, rollback.ErrRecordDeferred // The record may be that of this node's original.
 	}
-	return m.witness.writeValue(ctx, m.GetTopology(), m.getRecordName(), value)
+	return m.witness.writeValueWithBody(ctx, m.GetTopology(), m.getRecordName(m.GetID()), value, body)
 }

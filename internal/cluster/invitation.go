@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 // Each node invites the servers at the addresses of the absent nodes that it skips on a ring. A
@@ -80,6 +82,48 @@ func (j *joiner) namesCluster() bool {
 	return len(j.config.JoinAddresses) > 0 || j.config.ClusterID != "" || len(j.quarantine) > 0
 }
 
+// formerMembership is what the newest quarantined state shows about the instance of the cluster that it belonged to.
+type formerMembership struct {
+	// cached is nil if the state is unreadable.
+	cached          *topology.Topology
+	mayBelongToCopy bool
+	// hasSameSeeds is set if --join is known to be that of the state's last run.
+	hasSameSeeds bool
+}
+
+func readFormerMembership(config Config, states []datadir.QuarantinedState) formerMembership {
+	if len(states) == 0 {
+		return formerMembership{}
+	}
+	state := states[len(states)-1]
+	data, _ := state.ReadTopology() // Decoding then fails too.
+	cached, err := decodeTopology(data)
+	if err != nil {
+		return formerMembership{}
+	}
+	self := cached.FindToken(cmp.Or(state.Identity.Token, state.ReadOwnerToken()))
+	if self == nil {
+		return formerMembership{}
+	}
+	evidence, _, err := config.collectStartEvidence(state.ReadFile, cached, self, false)
+	return formerMembership{cached, err != nil || evidence.mayBelongToCopy(), evidence.hasSameSeeds}
+}
+
+// allowsInvitation reports whether the inviter belongs to the same instance of the cluster as the state: the state
+// would have called it, or --join leads to it.
+func (f formerMembership) allowsInvitation(config Config, request describeRequest) bool {
+	otherSeeds := slices.DeleteFunc(config.listSeeds(), func(seed string) bool { return seed == config.Endpoint.PeerAddress })
+	switch {
+	case f.mayBelongToCopy:
+		return false
+	case slices.Equal(config.listSeeds(), request.Seeds), slices.ContainsFunc(otherSeeds, func(seed string) bool { return slices.Contains(request.Seeds, seed) }):
+		return true
+	case f.cached == nil:
+		return config.ClusterID != "" // This is the rule for an empty server.
+	}
+	return f.hasSameSeeds && slices.ContainsFunc(f.cached.Nodes, func(node *topology.Node) bool { return node.PeerAddress == request.InviterAddress })
+}
+
 // receiveInvitation needs j.mutex. An address may have been reused for another cluster, so only the
 // server's own flags show where it belongs.
 func (j *joiner) receiveInvitation(request describeRequest) {
@@ -88,7 +132,7 @@ func (j *joiner) receiveInvitation(request describeRequest) {
 		return seed != j.config.Endpoint.PeerAddress && !slices.Contains(request.Seeds, seed)
 	})
 	switch clusterID := j.newRegistration().ClusterID; {
-	case hasForeignSeed && len(j.quarantine) > 0 && j.config.ClusterID == "":
+	case len(j.quarantine) > 0 && clusterID == request.ClusterID && !j.formerMembership.allowsInvitation(j.config, request):
 		// The quarantined state may belong to a copy of the inviting cluster, which has the same id.
 	case clusterID == request.ClusterID, clusterID == "" && j.namesCluster() && slices.Equal(seeds, request.Seeds):
 		j.inviterAddress = request.InviterAddress

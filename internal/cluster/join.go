@@ -57,6 +57,8 @@ type joiner struct {
 	*localNode
 	openTime  time.Time
 	joinReply compressionCache
+	// formerMembership is set only for a server that has not joined.
+	formerMembership formerMembership
 	// adoptMutex lets only one topology be adopted.
 	adoptMutex sync.Mutex
 

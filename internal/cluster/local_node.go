@@ -26,6 +26,8 @@ type localNode struct {
 	isChecking atomic.Bool
 	// isRegistered is set once a coordinator has accepted this process.
 	isRegistered atomic.Bool
+	// isStationary is set while nothing suggests that this node or its cluster has moved. It then claims no address.
+	isStationary atomic.Bool
 	// hasFoundLeaders is set once each local replica has known a leader.
 	hasFoundLeaders atomic.Bool
 	// awaitedNodes holds the argument of the last SetAwaitedNodes.

@@ -114,6 +114,9 @@ func Open(config Config) (*Member, error) {
 	if err := m.addresses.loadRelocation(m.diskChecker.IsCopy); err != nil {
 		return nil, err
 	}
+	if n.GetTopology() == nil {
+		m.joiner.formerMembership = readFormerMembership(config, quarantine)
+	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return m, nil
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -14,10 +13,10 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// A node that starts at a new peer address may belong to a copy of the cluster, and its topology would then
-// list the original's servers. So it is relocating: it calls only its --join addresses and the nodes that those
-// report, and serves no client. That ends when it finds a member that is not relocating, or when it becomes
-// the coordinator and removes the former addresses from the topology.
+// A node that may belong to a copy of the cluster has a topology that would then list the original's servers; see
+// startEvidence. So it is relocating: it calls only its --join addresses and the nodes that those report, and serves
+// no client. That ends when it proves to be the original, when it finds a member that is not relocating, or when it
+// becomes the coordinator and removes the former addresses from the topology.
 const (
 	// relocationName is the file of a pendingRelocation. It is empty or absent unless the node is relocating.
 	relocationName = "relocation"
@@ -26,7 +25,7 @@ const (
 	relocationGap = 1 << 16
 )
 
-var errRelocating = errors.New("this node has a new peer address, and has not found its cluster through --join yet")
+var errRelocating = errors.New("this node has a new peer address or --join list, and has not found its cluster through --join yet")
 
 type pendingRelocation struct {
 	FormerAddress string `json:"former_address"`
@@ -39,6 +38,16 @@ type Relocation struct {
 	ID string `json:"id"`
 	// CopyTime is that of the last start of the whole cluster from copied data directories at new addresses.
 	CopyTime time.Time `json:"copy_time,omitzero"`
+	// MoveTime is that of the last start of the whole cluster at new addresses from volumes that may be clones.
+	MoveTime time.Time `json:"move_time,omitzero"`
+}
+
+// GetForkTime returns when the cluster last started in a way after which its backup series may belong to its original.
+func (r Relocation) GetForkTime() time.Time {
+	if r.MoveTime.After(r.CopyTime) {
+		return r.MoveTime
+	}
+	return r.CopyTime
 }
 
 func (r Relocation) buildUpdate() Update {
@@ -54,21 +63,21 @@ func GetRelocation(current *topology.Topology) (relocation Relocation) {
 
 // loadRelocation runs in Open, once the topology is loaded.
 func (b *addressBook) loadRelocation(isCopy bool) error {
-	if b.GetTopology() == nil {
+	cached, directory := b.GetTopology(), b.config.Directory
+	if cached == nil {
 		return nil
 	}
-	pending := pendingRelocation{FormerAddress: b.GetTopology().GetNode(b.GetID()).PeerAddress}
-	data, err := b.config.Directory.ReadFile(relocationName)
-	if len(data) > 0 {
-		err = json.Unmarshal(data, &pending)
-	}
-	switch pending.IsCopy = pending.IsCopy || isCopy; {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	evidence, pending, err := b.config.collectStartEvidence(directory.ReadFile, cached, cached.GetNode(b.GetID()), isCopy)
+	if err != nil {
 		return err
-	case pending.FormerAddress != b.config.Endpoint.PeerAddress, pending.IsCopy && b.hasOnlyUnlistedSeeds():
+	}
+	if evidence.mayBelongToCopy() {
+		b.formerTopology, b.isSameDirectory = cached, evidence.isSameDirectory
 		return errors.Join(b.saveRelocation(pending), b.clearLeaderReports())
-	case len(data) > 0:
-		return b.config.Directory.WriteFile(relocationName, nil)
+	}
+	b.isStationary.Store(evidence.hasSameSeeds && cached.ClusterVersion >= base.ClusterVersion3)
+	if data, _ := directory.ReadFile(relocationName); len(data) > 0 {
+		return directory.WriteFile(relocationName, nil)
 	}
 	return nil
 }
@@ -106,7 +115,16 @@ func (b *addressBook) endRelocation() error {
 		return err
 	}
 	b.relocation.Store(nil)
+	b.saveLastRun()
 	return nil
+}
+
+// finishDiskCheck must follow the confirmation of the disk.
+func (b *addressBook) finishDiskCheck() {
+	b.relocationMutex.Lock()
+	defer b.relocationMutex.Unlock()
+	b.isChecking.Store(false)
+	b.saveLastRun()
 }
 
 // adoptAddresses ends the relocation if the member at address is not relocating itself, and lists no
@@ -147,8 +165,12 @@ func (c *Coordinator) commitRelocation() error {
 		return nil
 	}
 	relocation := GetRelocation(c.GetTopology())
-	if pending.IsCopy && (pending.FormerAddress != m.config.Endpoint.PeerAddress || slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted)) {
+	switch hasMoved := pending.FormerAddress != m.config.Endpoint.PeerAddress || slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted); {
+	case hasMoved && pending.IsCopy:
 		relocation = Relocation{ID: rand.Text(), CopyTime: fault.Now().UTC()}
+	case hasMoved && !m.addresses.isSameDirectory:
+		// A cluster that may be the original keeps its records and its fence, which its absent nodes read.
+		relocation.MoveTime = fault.Now().UTC()
 	}
 	update := relocation.buildUpdate()
 	err := c.commit(&systemCommand{Puts: update.Puts}, func(editor *topology.Editor) error {

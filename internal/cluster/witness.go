@@ -43,10 +43,22 @@ func (w *witnessClient) readValue(ctx context.Context, current *topology.Topolog
 	return value, err
 }
 
+func (w *witnessClient) readBody(ctx context.Context, current *topology.Topology, name, value string) (body []byte, err error) {
+	err = w.accessKey(ctx, current, name, func(ctx context.Context, store *repository.Repository, key repository.WitnessKey) error {
+		body, err = store.ReadWitnessBody(ctx, key, value)
+		return err
+	})
+	return body, err
+}
+
 // writeValue also reports whether it could delete the former values, which needs a further permission.
 func (w *witnessClient) writeValue(ctx context.Context, current *topology.Topology, name, value string) (isPruned bool, err error) {
+	return w.writeValueWithBody(ctx, current, name, value, nil)
+}
+
+func (w *witnessClient) writeValueWithBody(ctx context.Context, current *topology.Topology, name, value string, body []byte) (isPruned bool, err error) {
 	err = w.accessKey(ctx, current, name, func(ctx context.Context, store *repository.Repository, key repository.WitnessKey) error {
-		err := store.WriteWitnessValue(ctx, key, value)
+		err := store.WriteWitnessValue(ctx, key, value, body)
 		isPruned = err == nil && store.DeleteWitnessValues(ctx, key, value) == nil
 		return err
 	})

@@ -13,10 +13,11 @@ import (
 const (
 	witnessPrefix       = "witness/"
 	witnessMarkerSuffix = "/created"
+	maxWitnessBodyBytes = 256 << 10
 )
 
 // WitnessKey names a short value that the nodes of a cluster share through the repository. The value
-// is the name of an empty object, and the highest name counts.
+// is the name of an object, and the highest name counts.
 type WitnessKey struct{ ClusterID, Name string }
 
 func (k WitnessKey) getDirectory() string { return witnessPrefix + k.ClusterID + "/" + k.Name + "/" }
@@ -63,12 +64,22 @@ func (r *Repository) ReadWitnessValue(ctx context.Context, key WitnessKey) (stri
 	return slices.Max(values), nil
 }
 
-// WriteWitnessValue durably adds value to key.
-func (r *Repository) WriteWitnessValue(ctx context.Context, key WitnessKey, value string) error {
+// ReadWitnessBody returns the body that WriteWitnessValue has stored with value.
+func (r *Repository) ReadWitnessBody(ctx context.Context, key WitnessKey, value string) ([]byte, error) {
+	body := make([]byte, maxWitnessBodyBytes)
+	count, err := r.driver.ReadAt(ctx, key.getDirectory()+value, body, 0)
+	if err != nil {
+		return nil, err
+	}
+	return body[:count], nil
+}
+
+// WriteWitnessValue durably adds value to key. body may be empty.
+func (r *Repository) WriteWitnessValue(ctx context.Context, key WitnessKey, value string, body []byte) error {
 	if err := r.checkMounted(ctx, key.ClusterID); err != nil {
 		return err
 	}
-	return ignoreError(driver.WriteObject(ctx, r.driver, key.getDirectory()+value, nil), driver.ErrExists)
+	return ignoreError(driver.WriteObject(ctx, r.driver, key.getDirectory()+value, body), driver.ErrExists)
 }
 
 // DeleteWitnessValues deletes the values of key below kept.

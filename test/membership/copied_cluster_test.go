@@ -1,7 +1,9 @@
 package membership
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -94,4 +96,103 @@ func TestServerWithoutJoinFlagFollowsNoInvitation(t *testing.T) {
 	if status := getStatus(t, c); len(status.Nodes) != 3 || findNode(status, 1).Mode != "ACTIVE" {
 		t.Fatalf("nodes = %+v, expected the original three", status.Nodes)
 	}
+}
+
+func TestVolumeCloneLeavesTheSeriesToAStoppedOriginal(t *testing.T) {
+	t.Parallel()
+	production, copied := clustertest.Start(t, devcluster.Options{NodeCount: 1}), rollback{Cluster: createStoppedServers(t, 1), t: t}
+	series, backup := getSeries(production.MustCreateSnapshot()), filepath.Join(t.TempDir(), "backup")
+	production.Must(production.Nodes()[0].SaveDisk(backup))
+	copied.restoreVolume(copied.Nodes()[0], backup)
+	for _, c := range []*clustertest.Cluster{copied.Cluster, production} {
+		c.Must(c.StartNodes())
+		waitForStatus(t, c, isSettled)
+		if actual := getSeries(c.MustCreateSnapshot()); (actual == series) != (c == production) {
+			t.Fatalf("series = %s, expected %s for the original only", actual, series)
+		}
+	}
+}
+
+func TestMovedOriginalKeepsItsSeries(t *testing.T) {
+	t.Parallel()
+	skipWithoutInstanceID(t)
+	c := clustertest.Start(t, devcluster.Options{})
+	series := getSeries(c.MustCreateSnapshot())
+	c.KillNodes()
+	for _, node := range c.Nodes() {
+		moveNode(node, clustertest.ReservePorts(t, 3))
+		c.Must(os.Chmod(filepath.Join(node.DataDirectory, "current", "origin.stamp"), 0o640))
+	}
+	setSeeds(c.Nodes(), c.Nodes()...)
+	c.Must(c.StartNodes())
+	waitUntilChecked(t, c)
+	if actual := getSeries(c.MustCreateSnapshot()); actual != series {
+		t.Fatalf("series = %s, expected %s", actual, series)
+	}
+}
+
+// Production keeps calling the address of its dead node, where the copy of that node is the only seed of a drill.
+func TestOnlySeedOfACopyAtADeadAddressStaysApartFromProduction(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isOutdated, hasClusterFlag, isClone bool }{
+		"outdated files": {isOutdated: true}, "outdated volumes with --cluster": {true, true, true}, "current files": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			production := rollback{Cluster: clustertest.Start(t, devcluster.Options{}), t: t}
+			copied := rollback{Cluster: createStoppedServers(t, 3), t: t}
+			production.writeKeys("production")
+			clusterID, dead, seed := getStatus(t, production.Cluster).ClusterID, production.Nodes()[2], copied.Nodes()[2]
+			production.KillNodes()
+			for index, node := range copied.Nodes() {
+				copied.Must(copyDataDirectory(production.Nodes()[index], node))
+				if copied.rolledBack = node; test.isClone {
+					copied.hideCopy()
+				}
+				if test.hasClusterFlag {
+					node.Command = append(node.Command, "--cluster", clusterID)
+				}
+			}
+			production.Must(errors.Join(production.Nodes()[0].Start(), production.Nodes()[1].Start()))
+			if test.isOutdated {
+				production.Must(dead.Start())
+				waitUntilChecked(t, production.Cluster)
+				dead.Kill()
+			}
+			moveNode(seed, getFirstPort(dead))
+			moveNode(dead, clustertest.ReservePorts(t, 3)) // The clients of production must not call the copy.
+			production.writeKeys("later")
+			setSeeds(copied.Nodes(), seed)
+			copied.Must(copied.StartNodes())
+			copied.expectKeys("production")
+			copied.writeKeys("test")
+			production.expectKeys("later")
+			waitUntilChecked(t, copied.Cluster)
+			copied.expectKeys("test")
+			if status := getStatus(t, production.Cluster); len(status.Nodes) != 3 || status.IsHealthy {
+				t.Errorf("nodes of production = %+v, expected three, one of which is down", status.Nodes)
+			}
+		})
+	}
+}
+
+// Two originals have run on, so the records make their clones look like a joint rollback.
+func TestVolumeClonesServeAlthoughOneOriginalIsStopped(t *testing.T) {
+	t.Parallel()
+	production := rollback{Cluster: clustertest.Start(t, devcluster.Options{}), t: t}
+	copied := rollback{Cluster: createStoppedServers(t, 3), t: t}
+	production.writeKeys("production")
+	production.KillNodes()
+	for index, node := range copied.Nodes() {
+		copied.Must(copyDataDirectory(production.Nodes()[index], node))
+		copied.rolledBack = node
+		copied.hideCopy()
+	}
+	production.Must(errors.Join(production.Nodes()[1].Start(), production.Nodes()[2].Start()))
+	production.writeKeys("later")
+	setSeeds(copied.Nodes(), copied.Nodes()[0])
+	copied.Must(copied.StartNodes())
+	copied.expectKeys("production")
+	copied.writeKeys("test")
+	production.expectKeys("later")
 }

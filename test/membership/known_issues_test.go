@@ -3,7 +3,6 @@ package membership
 import (
 	"errors"
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -41,19 +40,9 @@ func TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing(t *testing.
 
 func TestKnownIssueVolumeRollbackThatNoWitnessSaw(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{}, "faults")
-	r, backup := rollback{c, t, c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]}, filepath.Join(t.TempDir(), "backup")
-	r.writeKeys("old")
-	c.MustCreateSnapshot()
-	waitUntilChecked(t, c)
-	c.SetFaultPoints(r.rolledBack, repositoryOutage)
-	r.rolledBack.Pause()
-	r.lagging.Kill()
-	c.Must(exec.Command("cp", "-a", r.rolledBack.DataDirectory, backup).Run())
-	r.rolledBack.Resume()
-	r.writeKeys("new")
-	c.KillNodes()
-	r.restoreVolume(r.rolledBack, backup)
+	r := startWithOldKeys(t, "faults")
+	c := r.Cluster
+	r.rollBackRunningVolume(r.rolledBack, r.holder)
 	r.startOutdatedMajority()
 	var violation error
 	client := c.NewClient()
@@ -80,17 +69,15 @@ func TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {
 	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err())
 }
 
-func TestKnownIssueVolumeCloneTakesTheSeriesOfAStoppedOriginal(t *testing.T) {
+func TestKnownIssueCopyAtTheSameAddressesTakesTheSeries(t *testing.T) {
 	t.Parallel()
-	production, copied := clustertest.Start(t, devcluster.Options{NodeCount: 1}), rollback{Cluster: createStoppedServers(t, 1), t: t}
-	series, backup := getSeries(production.MustCreateSnapshot()), filepath.Join(t.TempDir(), "backup")
-	production.Must(production.Nodes()[0].SaveDisk(backup))
-	copied.restoreVolume(copied.Nodes()[0], backup)
-	copied.Must(copied.StartNodes())
-	waitForStatus(t, copied.Cluster, isSettled)
+	c, backup := clustertest.Start(t, devcluster.Options{NodeCount: 1}), filepath.Join(t.TempDir(), "backup")
+	series, node := getSeries(c.MustCreateSnapshot()), c.Nodes()[0]
+	c.Must(errors.Join(node.SaveDisk(backup), node.RollBackDisk(backup), node.Start()))
+	waitForStatus(t, c, isSettled)
 	var violation error
-	if getSeries(copied.MustCreateSnapshot()) == series {
-		violation = fmt.Errorf("the clone continued series %s", series)
+	if getSeries(c.MustCreateSnapshot()) == series {
+		violation = fmt.Errorf("the copy continued series %s", series)
 	}
 	testkit.ExpectFailure(t, violation)
 }

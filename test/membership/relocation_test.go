@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -49,6 +52,65 @@ func TestMovedSeedsRejoinThroughANodeThatKeptItsAddress(t *testing.T) {
 			waitUntilListed(t, c, c.Nodes())
 			waitUntilChecked(t, c)
 		})
+	}
+}
+
+func skipWithoutInstanceID(t *testing.T) {
+	directory, err := datadir.Lock(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = directory.Close() }()
+	if _, err := directory.LoadIdentity(); err == nil && directory.ReadInstanceID() == "" {
+		t.Skip("this system cannot tell a volume from its clone")
+	}
+}
+
+// Four seeds can elect a coordinator by themselves. One --join address is obsolete.
+func TestMovedSeedsRejoinTheRunningNodes(t *testing.T) {
+	t.Parallel()
+	skipWithoutInstanceID(t)
+	for _, seedCount := range []int{1, 2, 4} {
+		t.Run(fmt.Sprint(seedCount), func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+			waitForStatus(t, c, isSettled)
+			seeds := c.Nodes()[:seedCount]
+			for _, node := range seeds {
+				node.Kill()
+				moveNode(node, clustertest.ReservePorts(t, 3))
+			}
+			obsolete := &devcluster.Node{PeerAddress: fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))}
+			setSeeds(seeds, append(slices.Clone(seeds), obsolete)...)
+			c.Must(c.StartNodes())
+			waitUntilListed(t, c, c.Nodes())
+			waitUntilChecked(t, c)
+		})
+	}
+}
+
+// The nodes advertise a host name, and --join has IP addresses.
+func TestCopiedSeedWithAnAdvertisedHostNameRejoins(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	for _, node := range c.Nodes() {
+		waitUntilChecked(t, c)
+		node.Command = append(node.Command, "--advertise-host", "localhost")
+		c.Must(node.Restart())
+		waitForStatus(t, c, func(status cluster.Status) bool {
+			return strings.HasPrefix(findNode(status, node.ID()).PeerAddress, "localhost")
+		})
+	}
+	waitUntilChecked(t, c)
+	seeds := c.Nodes()[:2]
+	for _, node := range seeds {
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.Must(errors.Join(node.Terminate(), node.SaveDisk(backup), node.RollBackDisk(backup)))
+	}
+	setSeeds(seeds, seeds...)
+	c.Must(c.StartNodes())
+	for _, node := range seeds {
+		waitUntilReady(t, node)
 	}
 }
 
@@ -136,7 +198,9 @@ func TestKnownIssueMovedSeedNeedsAnUnmovedNodeInJoin(t *testing.T) {
 	c := clustertest.Start(t, devcluster.Options{})
 	waitForStatus(t, c, isSettled)
 	seed, moved := c.Nodes()[0], createStoppedServers(t, 1).Nodes()[0]
-	c.Must(errors.Join(seed.Terminate(), os.RemoveAll(moved.DataDirectory), os.Rename(seed.DataDirectory, moved.DataDirectory), moved.Start()))
+	c.Must(errors.Join(seed.Terminate(), os.RemoveAll(moved.DataDirectory), os.Rename(seed.DataDirectory, moved.DataDirectory)))
+	// A restart of the machine would invalidate the file.
+	c.Must(errors.Join(os.Remove(filepath.Join(moved.DataDirectory, "current", "last-run")), moved.Start()))
 	var violation error
 	if !isListedWithinTimeout(t, c, moved) {
 		violation = errors.New("the moved seed has not rejoined the running nodes")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -19,8 +20,8 @@ func (r rollback) restoreVolume(node *devcluster.Node, backup string) {
 	r.hideCopy()
 }
 
-func startWithOldKeys(t *testing.T) rollback {
-	c := clustertest.Start(t, devcluster.Options{})
+func startWithOldKeys(t *testing.T, buildTags ...string) rollback {
+	c := clustertest.Start(t, devcluster.Options{}, buildTags...)
 	r := rollback{c, t, c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]}
 	r.writeKeys("old")
 	r.MustCreateSnapshot()
@@ -92,4 +93,29 @@ func TestBareMajorityRestartsAfterStopsInAnyOrder(t *testing.T) {
 	r.Must(errors.Join(r.rolledBack.Terminate(), r.holder.Terminate()))
 	r.startOutdatedMajority()
 	r.expectKeys("new")
+}
+
+// rollBackRunningVolume leaves all nodes stopped. The volume of rolledBack is from the instant at which lagging died,
+// and nodesWithoutRepository have written no record since.
+func (r rollback) rollBackRunningVolume(nodesWithoutRepository ...*devcluster.Node) {
+	backup := filepath.Join(r.t.TempDir(), "backup")
+	waitUntilChecked(r.t, r.Cluster)
+	for _, node := range nodesWithoutRepository {
+		r.SetFaultPoints(node, repositoryOutage)
+	}
+	r.rolledBack.Pause()
+	r.lagging.Kill()
+	r.Must(exec.Command("cp", "-a", r.rolledBack.DataDirectory, backup).Run())
+	r.rolledBack.Resume()
+	r.writeKeys("new")
+	time.Sleep(4 * time.Second) // A node writes its record every 2 s while a peer is absent.
+	r.KillNodes()
+	r.restoreVolume(r.rolledBack, backup)
+}
+
+func TestRecordOfASilentPeerExposesARolledBackVolume(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t, "faults")
+	r.rollBackRunningVolume(r.rolledBack)
+	r.expectWaitForHolder()
 }

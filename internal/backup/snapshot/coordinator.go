@@ -88,7 +88,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 		if system.MayLackSettings() && c.manager.GetHeader().Repository != topology.RepositoryURL {
 			actions = c.manager.SetRepository(now, topology.RepositoryURL, false)
 		}
-		return append(actions, c.manager.Start(now, cluster.GetRelocation(topology).CopyTime)...)
+		return append(actions, c.manager.Start(now, cluster.GetRelocation(topology).GetForkTime())...)
 	})
 	s.coordinator.Store(c)
 	defer s.coordinator.CompareAndSwap(c, nil)

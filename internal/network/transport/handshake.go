@@ -57,6 +57,8 @@ type handshakeRequest struct {
 	from      base.NodeID
 	to        base.NodeID // 0 accepts any node
 	method    string
+	// address is the caller's advertised peer address. It is an optional suffix, sent from cluster version 3 on.
+	address string
 }
 
 type handshakeStatus uint8
@@ -74,7 +76,10 @@ var errOtherNode = errors.New("the address does not belong to the expected node"
 func (r handshakeRequest) encode(versions versionRange) []byte {
 	body := base.AppendBytes(append(versions.encode(), byte(r.purpose), byte(r.lane)), []byte(r.clusterID))
 	body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(r.from)), uint64(r.to))
-	return base.AppendBytes(body, []byte(r.method))
+	if body = base.AppendBytes(body, []byte(r.method)); r.address != "" {
+		body = base.AppendBytes(body, []byte(r.address))
+	}
+	return body
 }
 
 func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeRequest, error) {
@@ -87,6 +92,9 @@ func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeReques
 		from:      base.NodeID(decoder.ReadUvarint()),
 		to:        base.NodeID(decoder.ReadUvarint()),
 		method:    string(decoder.ReadBytes()),
+	}
+	if decoder.Len() > 0 {
+		request.address = string(decoder.ReadBytes())
 	}
 	if request.purpose > purposeProbe {
 		decoder.FailUnknown("handshake purpose", uint64(request.purpose))
@@ -158,6 +166,9 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 		status = statusUnknownMethod
 	default:
 		err = t.admitConnection(connection)
+		if err == nil && request.to != 0 && request.address != "" && t.options.CheckCaller != nil {
+			err = t.options.CheckCaller(request.from, request.address)
+		}
 		if err != nil {
 			status = statusRefused
 		}
@@ -201,6 +212,9 @@ func (r handshakeRequest) describeRefusal(status handshakeStatus, reason []byte)
 func (t *Transport) dialAddress(ctx context.Context, address string, request handshakeRequest) (*connection, error) {
 	self := t.identity.Load()
 	request.clusterID, request.from = self.clusterID, self.node
+	if t.getVersions().min >= base.ClusterVersion3 {
+		request.address = t.options.AdvertisedAddress
+	}
 	if t.ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, net.ErrClosed)
 	}

@@ -50,7 +50,7 @@ type checkResponse struct {
 	IsRolledBack       bool
 	FirstTermAfterLoss uint64
 	NearestCommitted   []EntryID
-	// IsRestored is set, from cluster version 3 on, if the callee has started from a copy or behind its record.
+	// IsRestored is set, from cluster version 3 on, if the callee has a restoredState.
 	IsRestored bool `json:",omitempty"`
 	// IsReadingRecord is set while the callee cannot tell that yet.
 	IsReadingRecord bool `json:",omitempty"`
@@ -68,11 +68,14 @@ type Cluster interface {
 	// is no member any more.
 	CheckMembership(callErr error) error
 	ResolveAddress(node base.NodeID) string
-	// UsesRecords reports whether the node keeps a record in the repository. ReadRecord returns "" if there is
+	// UsesRecords reports whether each node keeps a record in the repository. ReadRecord returns "" if node has
 	// none yet, and WriteRecord reports whether it has deleted the former ones.
 	UsesRecords() bool
-	ReadRecord(ctx context.Context) (string, error)
-	WriteRecord(ctx context.Context, value string) (isPruned bool, err error)
+	ReadRecord(ctx context.Context, node base.NodeID) (value string, err error)
+	ReadRecordBody(ctx context.Context, node base.NodeID, value string) ([]byte, error)
+	WriteRecord(ctx context.Context, value string, body []byte) (isPruned bool, err error)
+	// IsOriginalRunning reports whether this node has found that it belongs to a copy of a running cluster.
+	IsOriginalRunning() bool
 	// AreAllNodesUp reports whether a coordinator has accepted this node, and lists no node as down.
 	AreAllNodesUp() bool
 	// ReportAwaited is called before each repetition of the check. repositoryError is empty unless the repository
@@ -99,10 +102,11 @@ type Checker struct {
 	hasRecordedStart bool
 	repositoryError  string
 	openTime         time.Time
-	// isFinished is set after the check. isVouchedFor is set too if no peer was restored.
-	isFinished, isVouchedFor atomic.Bool
-	// seenSequencesAtCheck holds the result of GetSeenSequence for each node at the end of the check.
-	seenSequencesAtCheck atomic.Pointer[map[base.NodeID]uint64]
+	// isFinished is set after the check.
+	isFinished atomic.Bool
+	// restoredMutex serializes the changes of restored.
+	restoredMutex sync.Mutex
+	restored      atomic.Pointer[restoredState]
 }
 
 // Listen starts to answer other nodes.
@@ -110,15 +114,19 @@ func (c *Checker) Listen(peers *transport.Transport) {
 	c.transport = peers
 	checkMethod.Handle(peers, c.handleCheck)
 	quarantineMethod.Handle(peers, c.handleQuarantineCheck)
+	originMethod.Handle(peers, c.handleOrigin)
 }
 
 // SetLog makes the node's answers count. It must precede CheckDisk.
 func (c *Checker) SetLog(ctx context.Context, log Log) {
 	ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
 	defer cancel()
-	if log.GetContacts().IsRecorded {
-		_ = c.readRecord(ctx, log) // CheckDisk repeats it if the start depends on it.
+	c.loadRestoredState(log.GetHistory())
+	if !log.GetContacts().IsRecorded {
+		c.recordState.Store(uint32(recordConsistent)) // A new node has no record, and may skip CheckDisk.
 	}
+	// CheckDisk repeats it if the start depends on it.
+	_ = c.readRecord(ctx, log, listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).Peers)
 	c.openTime = time.Now()
 	c.log.Store(&log)
 }
@@ -136,8 +144,9 @@ func (c *Checker) handleCheck(_ context.Context, from base.NodeID, request check
 	history := log.GetHistory()
 	response.IsRolledBack, response.FirstTermAfterLoss = history.Check(request.SeenSequence) != nil, history.FindFirstTermAfterLoss(request.SeenSequence)
 	response.SeenSequence, response.NearestCommitted = log.GetSeenSequence(from), log.FindNearestCommitted(request.LastCommitted)
-	response.IsRestored = c.isRestoredFor(from)
-	response.IsReadingRecord = c.isReadingRecord()
+	// readRecord changes these in the opposite order, so a disk that is behind never looks intact.
+	response.IsReadingRecord = !c.isFinished.Load() && c.getRecordState() == recordUnread
+	response.IsRestored = c.restored.Load() != nil
 	if current.GetShard(topology.SystemShard).FindReplica(c.Cluster.GetID()) != 0 {
 		// The record only adds to the log's evidence, so a damaged replica does not silence the witness.
 		response.RecordedSequence, _ = c.Cluster.ReadRecordedSequence(from)
@@ -158,9 +167,7 @@ func (c *Checker) CheckDisk(ctx context.Context) error {
 		awaited, reason := c.weighEvidence(ctx, testimonies, origins)
 		isAccepted := os.Remove(c.Directory.GetPath(acceptanceName)) == nil
 		if len(awaited) == 0 || isAccepted {
-			c.isVouchedFor.Store(len(awaited) == 0 && len(listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).listPeersWith(originRestored, origins)) == 0)
-			c.isFinished.Store(true)
-			return c.finishCheck(awaited, testimonies)
+			return c.finishCheck(awaited, c.collectEvidence(testimonies, origins))
 		}
 		warning.Do(func() { c.logWait(awaited, reason) })
 		c.Cluster.ReportAwaited(ctx, awaited, c.repositoryError)
@@ -170,37 +177,35 @@ func (c *Checker) CheckDisk(ctx context.Context) error {
 	}
 }
 
+func (c *Checker) collectEvidence(testimonies map[base.NodeID]testimony, origins map[base.NodeID]diskOrigin) evidence {
+	return evidence{
+		Witnesses: listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()), contacts: (*c.log.Load()).GetContacts(),
+		testimonies: testimonies, origins: origins, record: c.getRecordState(), isRecordOverdue: time.Since(c.openTime) >= jointStartTimeout,
+		isCopy: c.IsCopy, isOriginalRunning: c.Cluster.IsOriginalRunning(),
+	}
+}
+
 // weighEvidence returns the nodes for which the disk still waits, and why. If it returns none although a
 // peer has not answered, the repository has a record of this start.
-func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID]testimony, origins map[base.NodeID]diskOrigin) (awaited []base.NodeID, reason string) {
-	log, witnesses := *c.log.Load(), listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID())
-	contacts, silentPeers := log.GetContacts(), witnesses.listAwaited(false, Contacts{IsRecorded: true}, testimonies)
-	needsRecord := contacts.IsRecorded && len(silentPeers) > 0 && len(silentPeers) < len(witnesses.Peers) && !c.IsCopy
+func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID]testimony, origins map[base.NodeID]diskOrigin) (awaited []base.NodeID, reason waitReason) {
+	known := c.collectEvidence(testimonies, origins)
+	silentPeers := known.listSilentPeers()
+	hasAnswer := len(silentPeers) < len(known.Peers)
+	needsRecord := known.contacts.IsRecorded && len(silentPeers) > 0 && hasAnswer
 	var recordErr error
 	c.repositoryError = ""
-	// Peers that start together may have been rolled back together, which only their records show.
-	unknownPeers := witnesses.listPeersWith(originUnknown, origins)
-	suspectPeers := append(witnesses.listPeersWith(originRestored, origins), unknownPeers...)
-	if needsRecord || len(suspectPeers) > 0 && c.isReadingRecord() {
-		recordErr = c.readRecord(ctx, log)
+	if awaited, reason = known.findAwaited(); needsRecord || len(awaited) > 0 && hasAnswer {
+		recordErr = c.readRecord(ctx, *c.log.Load(), known.listUnconfirmedPeers())
+		known.record = c.getRecordState()
+		awaited, reason = known.findAwaited()
 	}
-	if c.getRecordState() == recordFinal {
-		contacts.Nodes = witnesses.Peers
+	if len(awaited) > 0 && reason == reasonUnreadRecords {
+		c.repositoryError = string(reason)
 	}
-	isBehind := c.getRecordState() == recordAhead
-	switch awaited = witnesses.listAwaited(c.IsCopy || isBehind, contacts, testimonies); {
-	case len(awaited) == 0 && (len(suspectPeers) > 0 && c.isReadingRecord() || len(unknownPeers) > 0 && isBehind):
-		c.repositoryError = "the repository has not answered yet"
-		return suspectPeers, c.repositoryError
-	case isBehind && len(awaited) == 0:
-		return witnesses.listRestoredPeers(testimonies, origins), "the disks of this node and of its peers were rolled back together"
-	case c.IsCopy:
-		return awaited, "the data directory is a copy, or the owner or mode of its files was changed"
-	case isBehind:
-		return awaited, "the repository shows that the disk was rolled back, and no node that saw this one stop has answered"
-	case len(awaited) > 0 || !needsRecord:
-		return awaited, "no node that saw this one stop has answered"
-	case recordErr == nil:
+	if len(awaited) > 0 || !needsRecord {
+		return awaited, reason
+	}
+	if recordErr == nil {
 		_, recordErr = c.writeRecord(ctx, false)
 	}
 	if errors.Is(recordErr, ErrRecordDeferred) {
@@ -208,25 +213,26 @@ func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID
 	}
 	if recordErr != nil {
 		c.repositoryError = recordErr.Error()
-		return silentPeers, "a peer is silent and the repository is unavailable (" + recordErr.Error() + ")"
+		return silentPeers, waitReason("a peer is silent and the repository is unavailable (" + recordErr.Error() + ")")
 	}
 	c.hasRecordedStart = c.startNumber != 0
 	return nil, ""
 }
 
-func (c *Checker) logWait(awaited []base.NodeID, reason string) {
-	c.Logger.Warn(reason+", so the node waits for others to confirm that its disk is current; start them, or, if the disk "+
+func (c *Checker) logWait(awaited []base.NodeID, reason waitReason) {
+	c.Logger.Warn(string(reason)+", so the node waits for others to confirm that its disk is current; start them, or, if the disk "+
 		"is certain to have every write of this node, run `stillpoint node accept-disk`", "nodes", awaited)
 }
 
-func (c *Checker) finishCheck(awaited []base.NodeID, testimonies map[base.NodeID]testimony) error {
+func (c *Checker) finishCheck(awaited []base.NodeID, known evidence) error {
 	if len(awaited) > 0 {
 		c.Logger.Warn("an operator has accepted the disk without the confirmation of some nodes", "nodes", awaited)
 	}
-	peers := listWitnesses(c.Cluster.GetTopology(), c.Cluster.GetID()).Peers
-	(*c.log.Load()).SetContacts(slices.DeleteFunc(peers, func(node base.NodeID) bool { return testimonies[node] != testimonyConfirmed }))
-	seenSequences := (*c.log.Load()).ListSeenSequences()
-	c.seenSequencesAtCheck.Store(&seenSequences)
+	if err := c.confirmRestoredState(known.areAllWitnesses(originBehind, originRestored, originUnknown)); err != nil {
+		return err
+	}
+	c.isFinished.Store(true)
+	(*c.log.Load()).SetContacts(slices.DeleteFunc(known.Peers, func(node base.NodeID) bool { return known.testimonies[node] != testimonyConfirmed }))
 	if c.IsCopy {
 		return markAsOriginal(c.Directory)
 	}
@@ -287,16 +293,18 @@ func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testi
 					response.SeenSequence, result = sequence, testimonyNoObjection
 				}
 			}
+			origin := originQuarantined
+			if result == testimonyConfirmed {
+				var err error
+				if origin, err = c.askOrigin(ctx, witness, response); err != nil {
+					result = testimonyNone
+				}
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			testimonies[witness], callErrs = max(testimonies[witness], result), errors.Join(callErrs, callErr)
-			switch {
-			case response.IsRestored || result == testimonyNoObjection:
-				origins[witness] = originRestored
-			case response.IsReadingRecord:
-				origins[witness] = originUnknown
-			case result == testimonyConfirmed:
-				origins[witness] = originIntact
+			if result != testimonyNone {
+				origins[witness] = origin
 			}
 			// A divergence takes precedence, because it forbids the quarantine that other errors cause.
 			if err := c.checkResponse(response); checkErr == nil || errors.Is(err, ErrDiverged) {

@@ -2,12 +2,16 @@ package rollback
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -15,7 +19,8 @@ import (
 )
 
 // An absent peer cannot know whether a node ran on without it. So each node keeps a record in the
-// repository: of its start, of its stop, and of its progress while a peer is absent.
+// repository: of its start, of its stop, and of its progress while a peer is absent. The body of the
+// record holds the sequences that the node has seen, so it also speaks for peers that cannot write theirs.
 // models/backup/witness.pml checks the protocol.
 const (
 	// startNumberName is the file with the number of the node's last start.
@@ -64,30 +69,68 @@ func (r record) compareWithDisk(startNumber uint64, history History) recordState
 	return recordConsistent
 }
 
-func (c *Checker) getRecordState() recordState { return recordState(c.recordState.Load()) }
-
-func (c *Checker) isReadingRecord() bool {
-	return c.getRecordState() == recordUnread && c.Cluster.UsesRecords() && !c.isFinished.Load() &&
-		(*c.log.Load()).GetContacts().IsRecorded && time.Since(c.openTime) < jointStartTimeout
+func (c *Checker) getRecordState() recordState {
+	state := recordState(c.recordState.Load())
+	switch {
+	case c.isBehind():
+		return recordAhead
+	case !c.Cluster.UsesRecords():
+		return recordConsistent
+	}
+	return state
 }
 
 func (c *Checker) loadLastRecord(ctx context.Context) error {
-	value, err := c.Cluster.ReadRecord(ctx)
+	value, err := c.Cluster.ReadRecord(ctx, c.Cluster.GetID())
 	if value != "" {
 		_, err = fmt.Sscanf(value, "%d-%d-%t", &c.lastRecord.startNumber, &c.lastRecord.sequence, &c.lastRecord.isStopped)
 	}
 	return err
 }
 
-// readRecord sets recordState, and does nothing once it has succeeded.
-func (c *Checker) readRecord(ctx context.Context, log Log) error {
-	if c.getRecordState() != recordUnread || !c.Cluster.UsesRecords() {
+// readSeenSequence returns the highest sequence of this node in the record of peer.
+func (c *Checker) readSeenSequence(ctx context.Context, peer base.NodeID) (uint64, error) {
+	value, err := c.Cluster.ReadRecord(ctx, peer)
+	if value == "" {
+		return 0, err
+	}
+	body, err := c.Cluster.ReadRecordBody(ctx, peer, value)
+	var sequences map[base.NodeID]uint64
+	_ = json.Unmarshal(body, &sequences) // An empty or damaged body is no evidence.
+	return sequences[c.Cluster.GetID()], err
+}
+
+// readRecord compares the disk with the records of its node and of peers. It sets recordState, and does
+// nothing once it has succeeded.
+func (c *Checker) readRecord(ctx context.Context, log Log, peers []base.NodeID) error {
+	if recordState(c.recordState.Load()) != recordUnread || !c.Cluster.UsesRecords() {
 		return nil
 	}
-	err := c.loadLastRecord(ctx)
-	startNumber, readErr := c.readStartNumber()
-	if err = errors.Join(err, readErr); err == nil {
-		c.recordState.Store(uint32(c.lastRecord.compareWithDisk(max(startNumber, c.startNumber), log.GetHistory())))
+	history := log.GetHistory()
+	var isPeerAhead atomic.Bool
+	var reads errgroup.Group
+	for _, peer := range peers {
+		reads.Go(func() error {
+			sequence, err := c.readSeenSequence(ctx, peer)
+			// A sequence in a gap does not count: the disk was confirmed after that loss, and peer may never update its record.
+			if sequence > history.Durable {
+				isPeerAhead.Store(true)
+			}
+			return err
+		})
+	}
+	startNumber, err := c.readStartNumber()
+	err = errors.Join(err, c.loadLastRecord(ctx))
+	peerErr := reads.Wait()
+	if err != nil {
+		return err
+	}
+	state := c.lastRecord.compareWithDisk(max(startNumber, c.startNumber), history)
+	if err = peerErr; state == recordAhead || isPeerAhead.Load() {
+		state, err = recordAhead, c.markAsBehind(c.lastRecord.startNumber, history)
+	}
+	if err == nil {
+		c.recordState.Store(uint32(state))
 	}
 	return err
 }
@@ -121,7 +164,9 @@ func (c *Checker) writeRecord(ctx context.Context, isStopped bool) (isPruned boo
 		}
 		c.startNumber = next
 	}
-	return c.Cluster.WriteRecord(ctx, fmt.Sprintf(recordFormat, c.startNumber, (*c.log.Load()).GetHistory().Durable, isStopped))
+	log := *c.log.Load()
+	body, _ := json.Marshal(log.ListSeenSequences()) // It holds only numbers.
+	return c.Cluster.WriteRecord(ctx, fmt.Sprintf(recordFormat, c.startNumber, log.GetHistory().Durable, isStopped), body)
 }
 
 func (c *Checker) listAbsentPeers() []base.NodeID {

@@ -3,29 +3,34 @@ package rollback
 import (
 	"context"
 	"errors"
-	"maps"
+	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
-type emptyLog struct{ Log }
+type fakeLog struct {
+	Log
+	history History
+}
 
-func (emptyLog) GetContacts() Contacts                     { return Contacts{} }
-func (emptyLog) SetContacts([]base.NodeID)                 {}
-func (emptyLog) GetHistory() History                       { return History{} }
-func (emptyLog) GetSeenSequence(base.NodeID) uint64        { return 0 }
-func (emptyLog) FindNearestCommitted([]EntryID) []EntryID  { return nil }
-func (emptyLog) ListSeenSequences() map[base.NodeID]uint64 { return nil }
+func (fakeLog) GetContacts() Contacts     { return Contacts{IsRecorded: true} }
+func (fakeLog) SetContacts([]base.NodeID) {}
+func (l fakeLog) GetHistory() History     { return l.history }
 
+// fakeCluster is that of node 2, whose only peer is node 1.
 type fakeCluster struct {
 	Cluster
 	areAllNodesUp bool
+	// startNumber is that of both records, and peerBody the body of node 1's.
+	startNumber uint64
+	peerBody    string
+	peerErr     error
 }
 
 func (fakeCluster) GetID() base.NodeID    { return 2 }
@@ -34,89 +39,96 @@ func (c fakeCluster) AreAllNodesUp() bool { return c.areAllNodesUp }
 
 func (fakeCluster) GetTopology() *topology.Topology {
 	editor := topology.New("cluster", 1, "")
-	editor.SetShard(topology.SystemShard, topology.NewShard([]base.NodeID{1}))
+	editor.SetShard(topology.SystemShard, topology.NewShard([]base.NodeID{1, 2}))
 	return editor.Topology
 }
 
-type seenSequenceLog struct {
-	emptyLog
-	seenSequences map[base.NodeID]uint64
+func (c fakeCluster) ReadRecord(context.Context, base.NodeID) (string, error) {
+	return fmt.Sprintf(recordFormat, c.startNumber, 0, false), nil
 }
 
-func (l seenSequenceLog) GetSeenSequence(node base.NodeID) uint64 { return l.seenSequences[node] }
-
-func (l seenSequenceLog) ListSeenSequences() map[base.NodeID]uint64 {
-	return maps.Clone(l.seenSequences)
+func (c fakeCluster) ReadRecordBody(context.Context, base.NodeID, string) ([]byte, error) {
+	return []byte(c.peerBody), c.peerErr
 }
 
-func startCheckedCopy(t *testing.T, log Log) *Checker {
+func createDirectory(t *testing.T) *datadir.Directory {
 	t.Helper()
 	directory, err := datadir.Lock(t.TempDir())
 	must(t, err)
 	t.Cleanup(func() { must(t, directory.Close()) })
 	_, err = directory.LoadIdentity()
 	must(t, err)
-	checker := &Checker{Cluster: fakeCluster{}, Directory: directory, IsCopy: true}
-	checker.SetLog(t.Context(), log)
-	must(t, checker.finishCheck(nil, nil))
+	return directory
+}
+
+func startChecker(t *testing.T, directory *datadir.Directory, cluster fakeCluster, history History) *Checker {
+	checker := &Checker{Cluster: cluster, Directory: directory, Logger: slog.Default(), IsCopy: true}
+	checker.SetLog(t.Context(), fakeLog{history: history})
 	return checker
 }
 
-func isReportedAsRestored(t *testing.T, checker *Checker, caller base.NodeID) bool {
+func expectOrigin(t *testing.T, checker *Checker, startNumber uint64, expected diskOrigin) {
 	t.Helper()
-	response, err := checker.handleCheck(t.Context(), caller, checkRequest{})
-	must(t, err)
-	return response.IsRestored
+	if actual, err := checker.handleOrigin(t.Context(), 1, originRequest{&startNumber}); actual != expected || err != nil {
+		t.Errorf("origin for start number %d = %d with error %v, expected %d", startNumber, actual, err, expected)
+	}
 }
 
-func restartChecker(t *testing.T, checker *Checker) *Checker {
-	restarted := &Checker{Cluster: checker.Cluster, Directory: checker.Directory}
-	restarted.SetLog(t.Context(), *checker.log.Load())
-	return restarted
+func TestCopyOfACurrentDiskIsAnIntactWitness(t *testing.T) {
+	expectOrigin(t, startChecker(t, createDirectory(t), fakeCluster{}, History{}), 5, originIntact)
 }
 
-func TestCopyIsAnIntactWitnessOfAPeerThatRanWithIt(t *testing.T) {
-	log := seenSequenceLog{seenSequences: map[base.NodeID]uint64{}}
-	checker := startCheckedCopy(t, log)
-	log.seenSequences[1]++
-	if isReportedAsRestored(t, checker, 1) {
-		t.Error("IsRestored is set for node 1, which has sent log writes")
+func TestRestoredNodeAttestsOnlyTheFirstRollbackOfAPeer(t *testing.T) {
+	directory := createDirectory(t)
+	checker := startChecker(t, directory, fakeCluster{startNumber: 1}, History{})
+	expectOrigin(t, checker, 5, originBehind)
+	expectOrigin(t, checker, 6, originRolledBack)
+	must(t, checker.finishCheck(nil, evidence{}))
+	for _, checker := range []*Checker{checker, startChecker(t, directory, fakeCluster{}, History{Durable: 9})} {
+		expectOrigin(t, checker, 5, originRestored)
+		expectOrigin(t, checker, 6, originIntact)
 	}
-	if !isReportedAsRestored(t, checker, 3) {
-		t.Error("IsRestored is not set for node 3, which has sent no log write")
-	}
-	if isReportedAsRestored(t, restartChecker(t, checker), 1) {
-		t.Error("IsRestored is set for node 1 after a restart")
-	}
+	// The whole cluster starts from the same copies again.
+	expectOrigin(t, startChecker(t, directory, fakeCluster{startNumber: 2}, History{}), 6, originBehind)
 }
 
 func TestRestoredStateExpiresOnceAllNodesWereUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		checker := startCheckedCopy(t, emptyLog{})
-		for _, areAllNodesUp := range []bool{false, true} {
-			checker.Cluster = fakeCluster{areAllNodesUp: areAllNodesUp}
+		checker := startChecker(t, createDirectory(t), fakeCluster{startNumber: 1}, History{})
+		must(t, checker.finishCheck(nil, evidence{}))
+		for _, expected := range []diskOrigin{originRestored, originIntact} {
+			checker.Cluster = fakeCluster{areAllNodesUp: expected == originIntact}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			checker.ExpireRestoredState(ctx)
 			cancel()
-			if isRestored := isReportedAsRestored(t, checker, 1); isRestored == areAllNodesUp {
-				t.Errorf("IsRestored = %t with areAllNodesUp = %t", isRestored, areAllNodesUp)
-			}
+			expectOrigin(t, checker, 5, expected)
 		}
 	})
 }
 
-func TestKnownIssueRestartBlocksAStartFromCopiesOfAllDisks(t *testing.T) {
-	var violation error
-	if !isReportedAsRestored(t, restartChecker(t, startCheckedCopy(t, emptyLog{})), 1) {
-		violation = errors.New("a restarted copy answers as an intact witness, so its waiting peers need `node accept-disk`")
-	}
-	testkit.ExpectFailure(t, violation)
+func TestDiskStaysBehindUntilItsLogIsReplaced(t *testing.T) {
+	directory := createDirectory(t)
+	startChecker(t, directory, fakeCluster{startNumber: 1}, History{Durable: 3})
+	expectOrigin(t, startChecker(t, directory, fakeCluster{}, History{Durable: 3}), 5, originBehind)
+	expectOrigin(t, startChecker(t, directory, fakeCluster{}, History{Durable: 9}), 5, originIntact)
 }
 
-func TestKnownIssueCopyOfACurrentDiskIsNoIntactWitness(t *testing.T) {
-	var violation error
-	if isReportedAsRestored(t, startCheckedCopy(t, seenSequenceLog{seenSequences: map[base.NodeID]uint64{1: 1}}), 1) {
-		violation = errors.New("the node answers as restored, so peers that were rolled back together pass their check")
+func TestDiskIsComparedWithTheRecordsOfItsPeers(t *testing.T) {
+	errRead := errors.New("read error")
+	for name, test := range map[string]struct {
+		cluster  fakeCluster
+		expected recordState
+	}{
+		"empty body":                       {fakeCluster{}, recordConsistent},
+		"last sequence":                    {fakeCluster{peerBody: `{"2":20,"3":21}`}, recordConsistent},
+		"later sequence":                   {fakeCluster{peerBody: `{"2":21}`}, recordAhead},
+		"sequence of an accepted loss":     {fakeCluster{peerBody: `{"2":7}`}, recordConsistent},
+		"read error":                       {fakeCluster{peerErr: errRead}, recordUnread},
+		"read error, and own record ahead": {fakeCluster{peerErr: errRead, startNumber: 1}, recordAhead},
+	} {
+		checker := startChecker(t, createDirectory(t), test.cluster, History{Durable: 20, gaps: []gap{{5, 10}}})
+		if actual := checker.getRecordState(); actual != test.expected {
+			t.Errorf("%s: record state = %d, expected %d", name, actual, test.expected)
+		}
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -49,27 +49,20 @@ func (w Witnesses) listAwaited(isCopy bool, contacts Contacts, testimonies map[b
 	return listBelow(w.Peers, testimonyNoObjection)
 }
 
-// diskOrigin is what a witness has last said about its own disk.
+// diskOrigin is what a witness has last said about its own disk. Its values are part of originMethod.
 type diskOrigin uint8
 
 const (
+	// originIntact is a disk that is confirmed, or is not behind the records.
 	originIntact diskOrigin = iota
+	// originUnknown is an unconfirmed disk whose node has not read the records.
 	originUnknown
+	// originRestored is a disk that was confirmed in the start from copies to which the caller belongs.
 	originRestored
+	// originBehind is an unconfirmed disk that is behind the records, and may belong to the same start as the caller.
+	originBehind
+	// originRolledBack is any other unconfirmed disk that is behind the records.
+	originRolledBack
+	// originQuarantined is a disk that is quarantined, or that the caller proves outdated.
+	originQuarantined
 )
-
-func (w Witnesses) listPeersWith(origin diskOrigin, origins map[base.NodeID]diskOrigin) []base.NodeID {
-	return slices.DeleteFunc(slices.Clone(w.Peers), func(node base.NodeID) bool { return origins[node] != origin })
-}
-
-// listRestoredPeers returns the peers with which a disk that is behind its record may have lost a write.
-// It returns none if no intact witness has answered: the whole cluster then starts from copies of its disks.
-func (w Witnesses) listRestoredPeers(testimonies map[base.NodeID]testimony, origins map[base.NodeID]diskOrigin) []base.NodeID {
-	isIntact := func(node base.NodeID) bool {
-		return testimonies[node] != testimonyNone && origins[node] == originIntact
-	}
-	if !slices.ContainsFunc(slices.Concat(w.Peers, w.Voters), isIntact) {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(w.Peers), isIntact)
-}

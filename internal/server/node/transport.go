@@ -6,7 +6,10 @@ import (
 
 // servePeers serves the peer port.
 func (n *Node) servePeers() {
-	n.Transport = transport.New(n.peerListener, transport.Options{Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates, CheckPeer: n.Member.CheckPeer})
+	n.Transport = transport.New(n.peerListener, transport.Options{
+		Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates, CheckPeer: n.Member.CheckPeer,
+		CheckCaller: n.Member.CheckCaller, AdvertisedAddress: n.Member.GetPeerAddress(),
+	})
 	n.OnStop(func() { _ = n.Transport.Close() })
 	n.Member.Listen(n.Transport)
 }

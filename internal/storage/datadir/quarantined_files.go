@@ -13,6 +13,11 @@ func (s QuarantinedState) ReadTopology() ([]byte, error) {
 	return readChecksummedFile(filepath.Join(s.Path, topologyName))
 }
 
+// ReadFile returns the payload of a file that the state's node had stored with Directory.WriteFile.
+func (s QuarantinedState) ReadFile(name string) ([]byte, error) {
+	return readChecksummedFile(filepath.Join(s.Path, name))
+}
+
 // EraseData deletes the state's log and engine, and keeps what identifies its node.
 func (s QuarantinedState) EraseData() error {
 	return errors.Join(os.RemoveAll(filepath.Join(s.Path, logName)), os.RemoveAll(filepath.Join(s.Path, engineName)))

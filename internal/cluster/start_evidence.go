@@ -1,0 +1,118 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net/netip"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// lastRunName is the file of a lastRun.
+const lastRunName = "last-run"
+
+// lastRun describes the last process that had a confirmed disk and was not relocating.
+type lastRun struct {
+	// InstanceID is the result of datadir.Directory.ReadInstanceID.
+	InstanceID    string   `json:"instance_id"`
+	JoinAddresses []string `json:"join_addresses"`
+}
+
+func (c Config) describeRun() lastRun {
+	return lastRun{InstanceID: c.Directory.ReadInstanceID(), JoinAddresses: slices.Compact(slices.Sorted(slices.Values(c.JoinAddresses)))}
+}
+
+// saveLastRun does nothing until the disk is confirmed and the node is not relocating. It needs b.relocationMutex.
+func (b *addressBook) saveLastRun() {
+	if b.isChecking.Load() || b.isRelocating() {
+		return
+	}
+	data, _ := json.Marshal(b.config.describeRun()) // It holds only strings.
+	if saved, _ := b.config.Directory.ReadFile(lastRunName); slices.Equal(saved, data) {
+		return
+	}
+	if err := b.config.Directory.WriteFile(lastRunName, data); err != nil {
+		b.logger.Warn("cannot record this run, so a start at another address will count as that of a copy", "error", err)
+	}
+}
+
+// seedKind says what the --join list has besides the server itself.
+type seedKind uint8
+
+const (
+	// seedsAbsent means that the server has no --join flag.
+	seedsAbsent seedKind = iota
+	seedsOnlySelf
+	// seedsUnlisted means that the cached topology has none of the other seeds.
+	seedsUnlisted
+	seedsListed
+)
+
+// startEvidence compares a node's stored state with the server that starts on it.
+type startEvidence struct {
+	isAtNewAddress bool
+	// isSameDirectory is set if the state is provably the one of the last run, and no copy or clone of it.
+	isSameDirectory bool
+	// isCopy is set if the files were copied, or a running original was found.
+	isCopy bool
+	// hasNewSeeds and hasSameSeeds compare --join with that of the last run. Neither is set if that is unknown.
+	hasNewSeeds, hasSameSeeds bool
+	// hasSeedNames is set if --join has a host name, which can stand for other servers than in the last run.
+	hasSeedNames bool
+	seeds        seedKind
+}
+
+// mayBelongToCopy reports whether the addresses in the cached topology may be those of another instance of the
+// cluster. A server belongs where its --join list leads. So it trusts those addresses only at its former address,
+// and only if its list leads to them, or nothing shows that it was set up anew.
+func (e startEvidence) mayBelongToCopy() bool {
+	switch {
+	case e.isAtNewAddress:
+		return true
+	case e.isSameDirectory, e.seeds == seedsListed:
+		return false
+	case e.seeds == seedsUnlisted:
+		return e.hasNewSeeds || e.isCopy && (!e.hasSameSeeds || e.hasSeedNames)
+	}
+	return e.hasNewSeeds && (e.seeds == seedsOnlySelf || e.isCopy)
+}
+
+// stateReader reads the files of the current state, or of a quarantined one.
+type stateReader func(name string) ([]byte, error)
+
+// readLastRun returns nil if the file is unusable, or absent as in a data directory of release 0.2.
+func readLastRun(readFile stateReader) (run *lastRun) {
+	data, _ := readFile(lastRunName)
+	_ = json.Unmarshal(data, &run)
+	return run
+}
+
+// collectStartEvidence also returns the relocation that the node self is in if mayBelongToCopy holds.
+func (c Config) collectStartEvidence(readFile stateReader, cached *topology.Topology, self *topology.Node, hasCopiedFiles bool) (startEvidence, pendingRelocation, error) {
+	pending := pendingRelocation{FormerAddress: self.PeerAddress}
+	data, err := readFile(relocationName)
+	if len(data) > 0 {
+		err = json.Unmarshal(data, &pending)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return startEvidence{}, pending, err
+	}
+	evidence := startEvidence{isAtNewAddress: pending.FormerAddress != c.Endpoint.PeerAddress}
+	if previous, current := readLastRun(readFile), c.describeRun(); previous != nil {
+		evidence.isSameDirectory = !pending.IsCopy && current.InstanceID != "" && current.InstanceID == previous.InstanceID
+		evidence.hasSameSeeds = slices.Equal(current.JoinAddresses, previous.JoinAddresses)
+		evidence.hasNewSeeds = !evidence.hasSameSeeds
+	}
+	evidence.hasSeedNames = slices.ContainsFunc(c.JoinAddresses, func(seed string) bool {
+		_, err := netip.ParseAddrPort(seed)
+		return err != nil
+	})
+	pending.IsCopy = pending.IsCopy || hasCopiedFiles && !evidence.isSameDirectory
+	// An ordinary restart does not depend on the seeds, and so makes no DNS query.
+	if evidence.isCopy = pending.IsCopy; !evidence.isAtNewAddress && (evidence.isCopy || evidence.hasNewSeeds) {
+		evidence.seeds = c.classifySeeds(cached)
+	}
+	return evidence, pending, nil
+}

@@ -69,6 +69,7 @@ func (r *reconciler) reconcileReplicas() {
 				hasLog = r.updateIdentity(func(identity *datadir.Identity) { identity.HasLog = true }) == nil
 			}
 			quarantine = r.eraseQuarantine(current, quarantine)
+			r.deleteObsoleteSystemState(current)
 		}
 		select {
 		case <-changed:
@@ -123,6 +124,9 @@ func (r *reconciler) reconcileVersion(current *topology.Topology) error {
 // saveLastCopy must precede the removal of the local replica of group.
 func (r *reconciler) saveLastCopy(current *topology.Topology, group base.GroupID) error {
 	status, exists := r.host.GetStatus(group)
+	if exists && group == base.SystemGroup {
+		return r.saveSystemState(current, status)
+	}
 	if !exists || !mustSaveReplica(current, status, r.hasFence(group)) {
 		return nil
 	}
@@ -147,10 +151,7 @@ func (r *reconciler) applyChange(current *topology.Topology, change ReplicaChang
 	case shard == nil:
 		return nil
 	case shard.RecoverySource == "":
-		if _, exists := r.host.GetStatus(group); !exists {
-			return fmt.Errorf("recover %v: the surviving replica is gone", group)
-		}
-		err = r.host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm)
+		err = r.recoverFromLocalState(group, shard)
 	default:
 		if _, isLoading := r.loading.LoadOrStore(group, false); !isLoading {
 			r.routines.Go(func() { r.recoverFromRepository(group) })
@@ -162,6 +163,20 @@ func (r *reconciler) applyChange(current *topology.Topology, change ReplicaChang
 	}
 	r.host.SetTarget(group, BuildTarget(current, group, r.GetID()))
 	return nil
+}
+
+func (r *reconciler) recoverFromLocalState(group base.GroupID, shard *topology.Shard) error {
+	if group == base.SystemGroup {
+		if saved, err := r.findSavedSystemState(); err != nil {
+			return err
+		} else if saved != nil {
+			return r.recoverFromSavedState(saved, shard)
+		}
+	}
+	if _, exists := r.host.GetStatus(group); !exists {
+		return fmt.Errorf("recover %v: the surviving replica is gone", group)
+	}
+	return r.host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm)
 }
 
 // findLoadedPlacement returns the placement of group if this node must re-form it from the repository.
@@ -201,6 +216,15 @@ func (r *reconciler) loadReplica(group base.GroupID, shard *topology.Shard) erro
 	if err := r.saveLastCopy(r.GetTopology(), group); err != nil {
 		return err
 	}
+	if err := r.installRecoveredState(group, shard, loader); err != nil {
+		return err
+	}
+	r.host.SetTarget(group, BuildTarget(r.GetTopology(), group, r.GetID()))
+	return nil
+}
+
+// installRecoveredState replaces the local replica of group with the only voter, which starts from loader.
+func (r *reconciler) installRecoveredState(group base.GroupID, shard *topology.Shard, loader *storage.Loader) error {
 	if err := r.host.ClearGroup(group, shard.RecoveredReplica-1); err != nil {
 		return err
 	}
@@ -210,11 +234,7 @@ func (r *reconciler) loadReplica(group base.GroupID, shard *topology.Shard) erro
 	if err := fault.Inject("recovery.installed"); err != nil {
 		return err
 	}
-	if err := r.host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm); err != nil {
-		return err
-	}
-	r.host.SetTarget(group, BuildTarget(r.GetTopology(), group, r.GetID()))
-	return nil
+	return r.host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm)
 }
 
 // mayHaveLastCopy reports whether a recovery or a restore may have replaced groups of state, whose node has

@@ -139,7 +139,11 @@ func (r *reconciler) handleInventory(ctx context.Context, from base.NodeID, know
 	for group, hasFailed := range r.loading.Range {
 		result.Logs = append(result.Logs, ReplicaLog{Group: group.(base.GroupID), IsActive: !hasFailed.(bool)})
 	}
-	return result, nil
+	saved, err := r.findSavedSystemState()
+	if saved != nil {
+		result.Logs = append(result.Logs, saved.describeLog(current.GetShard(topology.SystemShard)))
+	}
+	return result, err
 }
 
 // CollectLogs returns the replicas of each node that responds, and merges those nodes' topologies. It

@@ -132,7 +132,9 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 			absentMembers = append(absentMembers, node.ID)
 		}
 		for _, log := range nodeLogs {
-			if current.HasGroup(log.Group) && current.GetShard(log.Group.Shard()).FindReplica(node.ID) != 0 {
+			// The topology need not list a node that has a savedSystemState.
+			isSaved := log.Group == base.SystemGroup && log.Replica < current.GetShard(topology.SystemShard).RecoveredReplica && !log.IsActive
+			if isSaved || current.HasGroup(log.Group) && current.GetShard(log.Group.Shard()).FindReplica(node.ID) != 0 {
 				survivors[log.Group.Shard()] = append(survivors[log.Group.Shard()], log)
 			}
 		}

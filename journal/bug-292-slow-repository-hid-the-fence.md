@@ -2,12 +2,23 @@
 
 **Found by** an independent model that tested the membership fixes. With 1.1 s for each S3 request, a cut-off system majority never stopped serving.
 
-**Cause.** Each read of the fence was canceled after 1 s.
+**Cause.** Each read of the fence was canceled after 1 s, and the coordinator granted leases without its result.
 
-**Fix.** The read continues for up to 5 s, and its result counts for later leases. A command that needed over 1 s to publish its fence waits 7 s longer. Holding every lease until the read ends was rejected: a hung repository and one dead node would then come close to stopping the cluster.
+**First attempt.** The read continued for 5 s, and the command waited 7 s longer if its own write of the fence was slow. That left three cases:
+a repository that was slow only for the cut-off side, one that needed over 5 s, and a new coordinator on a side that was already fenced, which
+granted leases during its first read.
 
-What remains: if the repository is slow only for the cut-off side, that side can stop up to 7 s late. Until the read ends it cannot read the repository, which is the limit of bug 32.
+**Fix.** A coordinator grants a lease only after a check that started at most 9 s earlier has ended. A check ends with a result, with an error or
+after 5 s. So no lease starts more than 9 s after the fence, and the command waits 20 s whenever the system group has been re-formed. Otherwise the
+cut-off side has no coordinator, and 12.5 s are enough at any speed. One read at a time continues for a minute, so that a still slower side stops late
+instead of never.
 
-**Cost.** Those 7 s.
+A side whose reads take over 5 s cannot stop in time. It must treat a read that has not ended as an outage at some point, or a hung repository and
+one dead node would stop the cluster. That is the limit of bug 32.
 
-**Test.** membership `TestMajorityReadsTheFenceFromASlowRepository`. No test covers the longer wait.
+**Cost.** 7.5 s for each such command, also for a later restore over lost shards. A new coordinator grants its first lease after 5 s if a node is
+down and the repository hangs.
+
+**Tests.** membership `TestRecoveryWaitsForACutOffSideWhoseRepositoryIsSlow`, `TestNewCoordinatorOfAFencedSideGrantsNoLeaseDuringItsFirstRead`,
+`TestMajorityStopsAfterAFenceReadThatExceedsItsTimeout`, `TestMajorityReadsTheFenceFromASlowRepository`.
+`TestLeasesOutlastTheLossOfTheCoordinatorWhileTheRepositoryHangs` guards availability.

@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -20,16 +17,12 @@ import (
 
 const (
 	// fenceName is the witness value of the newest fence.
-	fenceName = "fence"
-	// The result of checkNotReformed holds for reformCheckInterval.
-	voterPingTimeout       = 500 * time.Millisecond
-	fenceReadTimeout       = time.Second
-	reformCheckInterval    = time.Second
+	fenceName              = "fence"
 	fenceAlignmentInterval = 10 * time.Second
-	// fenceDuration also covers the leases of a replaced coordinator, and clock rates that differ by 5%.
-	fenceDuration = leaseDuration + leaseDuration/20 + fenceReadTimeout + reformCheckInterval
-	// slowFenceDuration replaces it if the repository is slow, so that such a coordinator reads the fence late.
-	slowFenceDuration = fenceDuration + leaseRenewalInterval + witnessTimeout
+	// fenceDuration also covers clock rates that differ by 5%, with a margin.
+	fenceDuration = leaseDuration*21/20 + 2*time.Second
+	// reformedFenceDuration replaces it if the absent nodes may have a coordinator of their own.
+	reformedFenceDuration = (maxReformCheckAge + leaseDuration) * 21 / 20
 )
 
 // fence says which nodes get no lease from the repository.
@@ -63,8 +56,18 @@ func getFenceName(current *topology.Topology) string {
 	return path.Join(GetRelocation(current).ID, fenceName)
 }
 
-func (m *Member) readFence(ctx context.Context, current *topology.Topology) (published fence, err error) {
-	value, err := m.witness.readValue(ctx, current, getFenceName(current))
+func (m *Member) readFence(ctx context.Context, current *topology.Topology) (fence, error) {
+	return m.readFenceWithTimeout(ctx, current, witnessTimeout)
+}
+
+func (m *Member) readFenceWithTimeout(ctx context.Context, current *topology.Topology, timeout time.Duration) (published fence, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var value string
+	err = m.witness.accessKey(ctx, current, getFenceName(current), func(_ context.Context, store *repository.Repository, key repository.WitnessKey) (err error) {
+		value, err = store.ReadWitnessValue(ctx, key)
+		return err
+	})
 	if value != "" {
 		_, err = fmt.Sscanf(value, "%d-%d-%d", &published.version, &published.failureTimeMillis, &published.author)
 	}
@@ -96,13 +99,13 @@ func (c *Coordinator) FenceAbsentNodes(ctx context.Context, lostNodes []base.Nod
 		}
 	}
 	c.fenceFormerRepositories(ctx)
-	startTime, duration := time.Now(), fenceDuration
 	published, err := c.publishFence(ctx, c.GetTopology())
 	if err != nil && !ignoresRepository {
 		return fmt.Errorf("record the fence in the repository, which stops nodes that are cut off: %w", err)
 	}
-	if err == nil && time.Since(startTime) > fenceReadTimeout {
-		duration = slowFenceDuration
+	duration := fenceDuration
+	if c.GetTopology().GetShard(topology.SystemShard).RecoveredReplica != 0 {
+		duration = reformedFenceDuration
 	}
 	if err := syncutil.Sleep(ctx, duration); err != nil {
 		return err
@@ -115,99 +118,13 @@ func (c *Coordinator) FenceAbsentNodes(ctx context.Context, lostNodes []base.Nod
 	return nil
 }
 
-// reformCheck holds the last result of checkNotReformed.
-type reformCheck struct {
-	mutex     sync.Mutex
-	checkTime time.Time
-
-	// resultMutex guards err, and resultTime, which is the start of the check that produced it.
-	resultMutex sync.Mutex
-	resultTime  time.Time
-	err         error
-}
-
-func (r *reformCheck) storeResult(startTime time.Time, err error) {
-	r.resultMutex.Lock()
-	defer r.resultMutex.Unlock()
-	if startTime.After(r.resultTime) {
-		r.resultTime, r.err = startTime, err
-	}
-}
-
-// GetFenceError returns the last result of CheckFence, and does no I/O.
-func (c *Coordinator) GetFenceError() error {
-	check := &c.member.reformCheck
-	check.resultMutex.Lock()
-	defer check.resultMutex.Unlock()
-	return check.err
-}
-
-// CheckFence fails if `shard recover` has replaced this coordinator's side of a partition.
-func (c *Coordinator) CheckFence() error {
-	if !usesLeases(c.GetTopology()) {
-		return nil
-	}
-	return c.checkNotReformed()
-}
-
-// isClusterWhole proves that the system group was not re-formed. Its survivor would refuse this node, and
-// stays listed as down after another node has taken its vote.
-func (c *Coordinator) isClusterWhole() bool {
-	current := c.GetTopology()
-	system := current.GetShard(topology.SystemShard)
-	return !slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool { return node.IsDown }) &&
-		c.reachesNodes(listNodes(slices.Concat(system.Replicas, system.Departing))...)
-}
-
-func (c *Coordinator) reachesNodes(nodes ...base.NodeID) bool {
-	ctx, cancel := context.WithTimeout(c.ctx, voterPingTimeout)
-	defer cancel()
-	var pings errgroup.Group
-	for _, node := range nodes {
-		pings.Go(func() error {
-			_, err := pingMethod.Call(ctx, c.member.transport, node, struct{}{})
-			return err
-		})
-	}
-	return pings.Wait() == nil
-}
-
-// checkNotReformed fails if the repository shows that `shard recover` has re-formed the system group from
-// a voter that this node cannot reach. An unreachable repository keeps the last result, because its outage
-// together with that of one voter must not stop the cluster.
-func (c *Coordinator) checkNotReformed() error {
-	check := &c.member.reformCheck
-	check.mutex.Lock()
-	defer check.mutex.Unlock()
-	if time.Since(check.checkTime) < reformCheckInterval {
-		return c.GetFenceError()
-	}
-	defer func() { check.checkTime = time.Now() }()
-	startTime := time.Now()
-	if c.isClusterWhole() {
-		check.storeResult(startTime, nil)
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, fenceReadTimeout)
-	// A read that outlasts ctx still counts for later calls.
-	go func() {
-		defer cancel()
-		if published, err := c.member.readFence(c.ctx, c.GetTopology()); err == nil {
-			if published.version > c.GetTopology().Version+recoveryGap/2 && !c.reachesNodes(published.author) {
-				err = errFenced
-			}
-			check.storeResult(startTime, err)
-		}
-	}()
-	<-ctx.Done()
-	return c.GetFenceError()
-}
-
 // maintainFence keeps the fence consistent with changes other than those that call FenceAbsentNodes.
 func (c *Coordinator) maintainFence() {
 	markNewCluster := func(ctx context.Context, store *repository.Repository, key repository.WitnessKey) error {
 		return store.MarkNewCluster(ctx, key.ClusterID)
 	}
+	// The first lease of this term needs a check, which takes witnessTimeout if the repository hangs.
+	go func() { _ = c.CheckFence() }()
 	if c.term == 1 && usesLeases(c.GetTopology()) {
 		// The first statement has the same effect, and init reports an unusable repository.
 		_ = c.member.witness.accessKey(c.ctx, c.GetTopology(), fenceName, markNewCluster)

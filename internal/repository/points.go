@@ -61,6 +61,8 @@ func (s *Statement) addPoint(manifest Manifest, followsGap bool) {
 	run := Run{First: end, Last: end, IsReplaced: !manifest.isSelectable(), IsSafety: manifest.Kind == KindSafety}
 	run.FollowsPoint = len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].Last.ID == s.Manifest.ID
 	run.IsAdjacent = run.FollowsPoint && !followsGap && !end.CutTime.Before(s.Manifest.CutTime)
+	// Without a replaced point, nothing else marks the time of a restore.
+	run.IsAdjacent = run.IsAdjacent && (manifest.Generation == s.Manifest.Generation || s.Runs[len(s.Runs)-1].IsReplaced)
 	if run.IsAdjacent {
 		// A failed restore reinstates whole runs, so the replaced points of two generations share none.
 		last := &s.Runs[len(s.Runs)-1]

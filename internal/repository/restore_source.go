@@ -22,17 +22,24 @@ const (
 // ErrTimeInGap means that the writes between a time and the cut before it are in no cut up to that time.
 var ErrTimeInGap = errors.New("the time is in a gap of the recovery points")
 
-// ResolveRestoreSource is Resolve, except that it refuses a time at which a recovery point was due and is missing.
+// ResolveRestoreSource is Resolve, except that it refuses a time at which a recovery point was due and is missing,
+// or at which a restore had replaced the data of the cut before it.
 func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
 	manifest, err := r.Resolve(ctx, selector, sourceCluster)
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // Resolve has checked it.
-	if err != nil || !isTime || limit.Equal(maxTime) || limit.Sub(manifest.CutTime) <= selectorPrecision {
+	if err != nil || !isTime {
 		return manifest, err
 	}
 	head, err := cutSearch{repository: r, limit: limit}.readHead(ctx, getClusterID(manifest.ID))
+	if err == nil {
+		err = r.checkNotReplaced(ctx, head, manifest, limit)
+	}
 	if err != nil {
-		return Manifest{}, err
+		return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)
+	}
+	if limit.Equal(maxTime) || limit.Sub(manifest.CutTime) <= selectorPrecision {
+		return manifest, nil
 	}
 	next, isInGap := head.findGap(limit, manifest, idlePointInterval)
 	if isInGap && next.ID == "" {
@@ -47,6 +54,25 @@ func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceC
 	}
 	return Manifest{}, fmt.Errorf("resolve %s: %w: the last cut before it is %s, which is %v older, and %s; restore a cut by its id",
 		selector, ErrTimeInGap, manifest.ID, limit.Sub(manifest.CutTime).Round(time.Second), later)
+}
+
+// checkNotReplaced fails if the last restore up to limit replaced the data of selected with that of another cut.
+func (r *Repository) checkNotReplaced(ctx context.Context, head Statement, selected Manifest, limit time.Time) error {
+	history := newSnapshotHistory(r, head)
+	if err := history.readUntil(ctx, func() bool { return history.sequenceNumber <= selected.SequenceNumber }); err != nil {
+		return err
+	}
+	for _, event := range history.restores {
+		if event.Time.After(limit) {
+			continue
+		}
+		if event.Generation <= selected.Generation || event.Snapshot.ID == selected.ID {
+			break
+		}
+		return fmt.Errorf("%w: the last cut before it is %s, but a restore replaced its data at %s with %s of the repository %s; restore one of them by its id",
+			ErrTimeInGap, selected.ID, event.Time.Format(time.RFC3339), event.Snapshot.ID, event.Repository)
+	}
+	return nil
 }
 
 // findGap reports whether recovery points are missing between selected and limit, and returns the next one if that is known.

@@ -27,6 +27,8 @@ type snapshotHistory struct {
 	snapshots map[string]*recordedSnapshot
 	// policy is that of the newest EventPolicy.
 	policy json.RawMessage
+	// restores has each EventRestore, newest first.
+	restores []Event
 	// sequenceNumber is that of the oldest record that has been read.
 	sequenceNumber uint64
 }
@@ -62,6 +64,8 @@ func (h *snapshotHistory) addRecord(record historyRecord) {
 			snapshot.isDeleted = true
 		case EventDamage, EventRepair:
 			snapshot.lastVerdict = cmp.Or(snapshot.lastVerdict, event.Kind)
+		case EventRestore:
+			h.restores = append(h.restores, event)
 		case EventPolicy:
 			if h.policy == nil {
 				h.policy = event.Policy

@@ -1,0 +1,42 @@
+package repository
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+func TestRestoreRefusesATimeAtWhichTheDataOfItsCutWasReplaced(t *testing.T) {
+	c, _ := newMapCluster(t)
+	expectError := func(selector string, expected error) {
+		t.Helper()
+		if _, err := c.target.ResolveRestoreSource(t.Context(), selector, ""); !errors.Is(err, expected) {
+			t.Errorf("error of %s = %v, expected %v", selector, err, expected)
+		}
+	}
+	source, replaced := c.publishCut(KindManual), c.publishCut(KindPoint)
+	restoreTime := replaced.CutTime.Add(3 * time.Second)
+	c.publish(Change{Events: []Event{{Kind: EventRestore, Time: restoreTime, Snapshot: source.GetLink(), Generation: replaced.Generation + 1}}})
+	expectError("@now", ErrTimeInGap)
+	expectError(formatTimeSelector(restoreTime), ErrTimeInGap)
+	expectError(formatTimeSelector(replaced.CutTime), nil)
+	expectError(replaced.ID, nil)
+
+	c.publish(Change{Events: []Event{{Kind: EventRestore, Time: restoreTime.Add(time.Second), Snapshot: replaced.GetLink(), Generation: replaced.Generation + 2}}})
+	expectError("@now", nil)
+	expectError(formatTimeSelector(restoreTime), ErrTimeInGap)
+}
+
+func TestPointsOfTwoGenerationsHaveAGapBetweenThem(t *testing.T) {
+	var statement Statement
+	for index, generation := range []base.Generation{1, 1, 2, 2} {
+		manifest := Manifest{ID: FormatID("c", uint64(index)), Generation: generation, CutTime: firstCutTime.Add(time.Duration(index) * time.Second)}
+		statement.addPoint(manifest, false)
+		statement.Manifest = &manifest
+	}
+	if gaps := statement.GetRecoveryWindow().Gaps; len(gaps) != 1 || !gaps[0].From.Equal(firstCutTime.Add(time.Second)) {
+		t.Errorf("gaps = %v, expected one after the second point", gaps)
+	}
+}

@@ -140,9 +140,26 @@ func getCutTime(head repository.Statement) time.Time {
 	return head.Manifest.CutTime
 }
 
-// readNewestCut also returns a cut that no time selects, because a restore was running. If that restore
-// has failed, the cut has the live data.
+// readNewestCut returns the newest cut that the scrub has not found damaged.
 func (b *backupSeries) readNewestCut(ctx context.Context) (repository.Manifest, error) {
+	manifest, err := b.readLastCut(ctx)
+	for err == nil {
+		limit := b.head.SkipDamagedPoints(manifest.CutTime)
+		if limit.Equal(manifest.CutTime) {
+			// A FAILED snapshot can still be read as a recovery point.
+			if _, err := b.source.ReadManifest(ctx, manifest.ID); !errors.Is(err, repository.ErrFailed) {
+				break
+			}
+			limit = limit.Add(-1)
+		}
+		manifest, err = b.source.ResolveInSeries(ctx, "@"+limit.Format(time.RFC3339Nano), b.id)
+	}
+	return manifest, err
+}
+
+// readLastCut also returns a cut that no time selects, because a restore was running. If that restore
+// has failed, the cut has the live data.
+func (b *backupSeries) readLastCut(ctx context.Context) (repository.Manifest, error) {
 	newest := b.head.Manifest
 	if newest == nil {
 		return b.source.ResolveInSeries(ctx, "@now", b.id)

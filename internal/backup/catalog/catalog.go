@@ -319,11 +319,15 @@ func (c *Catalog) findSnapshotIndex(id string) int {
 	return slices.IndexFunc(c.Snapshots, func(snapshot Snapshot) bool { return snapshot.ID == id })
 }
 
+// hasReplacedData reports whether snapshot is a safety snapshot, or was cut during a restore that has not failed.
+func (c *Catalog) hasReplacedData(snapshot Snapshot) bool {
+	return snapshot.IsReplaced && (snapshot.Kind == repository.KindSafety || !c.ReinstatedCuts.HasNumber(snapshot.Number))
+}
+
 // FindLatest returns the snapshot that "latest" stands for.
 func (c *Catalog) FindLatest() (Snapshot, bool) {
 	for _, snapshot := range slices.Backward(c.Snapshots) {
-		isReinstated := snapshot.Kind != repository.KindSafety && c.ReinstatedCuts.HasNumber(snapshot.Number)
-		if !snapshot.IsDamaged && (!snapshot.IsReplaced || isReinstated) {
+		if !snapshot.IsDamaged && !c.hasReplacedData(snapshot) {
 			return snapshot, true
 		}
 	}

@@ -48,7 +48,7 @@ func (c *Catalog) SelectExpired(retention Retention) []string {
 	}
 	retention.markKept(candidates, isKept)
 	// A cut of data that a restore was replacing must not displace the snapshot that it restores.
-	retention.markKept(slices.DeleteFunc(slices.Clone(candidates), func(snapshot Snapshot) bool { return snapshot.IsReplaced }), isKept)
+	retention.markKept(slices.DeleteFunc(slices.Clone(candidates), c.hasReplacedData), isKept)
 	for _, snapshot := range candidates {
 		if !isKept[snapshot.ID] {
 			ids = append(ids, snapshot.ID)

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 // minSilence is how long a cluster must not have written to count as gone. It exceeds the default
@@ -51,6 +52,12 @@ func (f *retiredClusterFlags) openCluster(command *cobra.Command, source *reposi
 	userName := "local"
 	if current, err := user.Current(); err == nil {
 		userName += ":" + current.Username
+	}
+	// Servers that share the directory could not use the files and subdirectories of root.
+	if directory := repository.GetClustersDirectory(f.location); directory != "" {
+		if err := datadir.SwitchToOwner(directory); err != nil {
+			return nil, err
+		}
 	}
 	return source.OpenRetiredCluster(command.Context(), clusterID, userName)
 }

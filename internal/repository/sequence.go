@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -57,6 +58,20 @@ func (r *Repository) CheckCluster(ctx context.Context, clusterID string) error {
 		return fmt.Errorf("%w: it has no object %s", ErrSequenceMissing, clusterPrefix+clusterID)
 	}
 	return err
+}
+
+// MarkCluster stores the object that CheckCluster looks for, unless it exists.
+func (r *Repository) MarkCluster(ctx context.Context, clusterID string) error {
+	return ignoreError(driver.WriteObject(ctx, r.driver, clusterPrefix+clusterID, []byte(clusterID)), driver.ErrExists)
+}
+
+// GetClustersDirectory returns the directory that servers create for MarkCluster, or "" if location is no directory.
+func GetClustersDirectory(location string) string {
+	directory, err := driver.Normalize(location)
+	if err != nil || driver.IsS3(directory) {
+		return ""
+	}
+	return filepath.Join(directory, clusterPrefix)
 }
 
 // RequireCluster returns a context in which no object is stored in a directory that lacks the cluster.
@@ -116,7 +131,7 @@ func (r *Repository) appendStatement(ctx context.Context, statement Statement) e
 		return err
 	}
 	if number == 1 {
-		if err := ignoreError(driver.WriteObject(ctx, r.driver, clusterPrefix+clusterID, []byte(clusterID)), driver.ErrExists); err != nil {
+		if err := r.MarkCluster(ctx, clusterID); err != nil {
 			return err
 		}
 	}

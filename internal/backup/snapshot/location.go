@@ -131,11 +131,13 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string) 
 		return false, err
 	case err != nil || head.Number < stored.Head.Number || stored.Upgrade != nil || head.Number == 0 && stored.Decision != nil:
 		return false, nil
-	case location == stored.Repository:
-		return true, nil
+	case location != stored.Repository:
+		if err := checkCopy(ctx, store, head, stored.Snapshots); err != nil {
+			return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
+		}
 	}
-	if err := checkCopy(ctx, store, head, stored.Snapshots); err != nil {
-		return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
+	if head.Number > 0 && store.CheckCluster(ctx, stored.Series) != nil {
+		return true, store.MarkCluster(ctx, stored.Series)
 	}
 	return true, nil
 }

@@ -10,7 +10,15 @@
 after a move. A recovery refuses if it has missed a move, and adopts a missed pause. A notice can only refuse or pause, so it need not be
 verified.
 
-**Limit.** The commands do not wait for the notice, because they must work while the repository does not. A change that reached neither the
-survivors nor the repository is still lost.
+At first no command waited for its notice, and that of a move was tried once. So a change that was acknowledged during an outage of the
+repository was still lost, also one of keys or retention. Now notices wait in the system group until they are written. The commands apply their
+change at once, but succeed only when the repository has it, or when every voter has logged it and no node is down. A node that is down counts,
+because it may not know that it has lost its vote.
 
-**Test.** `TestRecoveryIsRefusedIfItsSurvivorMissedAChangeOfRepository`, `TestRecoveryKeepsAWritePauseThatItsSurvivorMissed`.
+Otherwise they fail after 6 s, and say that the change applies and what would undo it. No fix can keep that change: the survivor and the
+repository are then the same as in a run without it. Pausing after every recovery of the system group would stop clusters that nobody had paused.
+
+**Cost.** Exit status 1 for an applied change while a node is down and the repository, or after a move the former one, cannot be written.
+
+**Tests.** membership `TestRecoveryKeepsEveryAcknowledgedPause`, `TestRecoveryKeepsEveryAcknowledgedRetention`,
+`TestRecoveryLearnsOfEveryAcknowledgedChangeOfRepository`, `TestChangesNeedNoRepositoryWhileEveryNodeRuns`.

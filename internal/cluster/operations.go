@@ -19,7 +19,7 @@ const operationWait = 5 * time.Second
 const (
 	// requestsKey holds the ids of the last maxRequestCount requests that changed the placement.
 	requestsKey       = "cluster/requests"
-	maxRequestCount   = 512
+	maxRequestCount   = 1024
 	maxRequestIDBytes = 64
 )
 

@@ -5,26 +5,64 @@ import (
 	"os"
 	"testing"
 
-	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-func TestKnownIssueRecoveryEndsAPauseThatOnlyTheLostNodesKnew(t *testing.T) {
+func startWithUnmountedRepository(t *testing.T) *clustertest.Cluster {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{})
 	setPayment(t, c, "acknowledged")
 	c.MustCreateSnapshot()
-	killNodes(c, 3)
 	c.Must(os.Rename(c.Repository, c.Repository+"-volume"))
-	c.MustRunAdmin("pause-writes", "--reason", "incident")
-	killNodes(c, 1, 2)
+	return c
+}
+
+// recoverAfterMissedChange expects command to fail while node 3 and the repository are unavailable, and to
+// succeed once the repository is back. It then recovers from node 3.
+func recoverAfterMissedChange(t *testing.T, c *clustertest.Cluster, command ...string) error {
+	killNodes(c, 3)
+	waitForStatus(t, c, func(status cluster.Status) bool { return findNode(status, 3).State == "DOWN" })
+	_, err := c.RunAdmin(t.Context(), command...)
+	requireFailure(t, err, 1, "neither the repository nor nodes [3] have recorded it")
 	c.Must(errors.Join(os.RemoveAll(c.Repository), os.Rename(c.Repository+"-volume", c.Repository)))
-	c.Must(recoverFromReturnedNode(t, c, c.FindNode(3)))
+	clustertest.WaitUntil(t, func() error {
+		_, err := c.RunAdmin(t.Context(), command...)
+		return err
+	})
+	killNodes(c, 1, 2)
+	return recoverFromReturnedNode(t, c, c.FindNode(3))
+}
+
+func TestRecoveryKeepsEveryAcknowledgedPause(t *testing.T) {
+	c := startWithUnmountedRepository(t)
+	c.Must(recoverAfterMissedChange(t, c, "pause-writes", "--reason", "incident"))
 	expectPayment(t, c, "acknowledged")
-	var violation error
 	if c.NewClient().Set(t.Context(), paymentKey, "later", 0).Err() == nil {
-		violation = errors.New("SET succeeded without resume-writes")
+		t.Error("SET succeeded without resume-writes")
 	}
-	testkit.ExpectFailure(t, violation)
+}
+
+func TestRecoveryKeepsEveryAcknowledgedRetention(t *testing.T) {
+	c := startWithUnmountedRepository(t)
+	c.Must(recoverAfterMissedChange(t, c, "snapshot", "retention", "--keep-last", "77"))
+	settings, err := snapshot.GetSettingsRoute.Call(t.Context(), newAdminClient(t, c), admin.Empty{})
+	if err != nil || settings.Retention.KeepLast != 77 {
+		t.Errorf("retention = %+v (%v), expected keep_last = 77", settings.Retention, err)
+	}
+}
+
+func TestRecoveryLearnsOfEveryAcknowledgedChangeOfRepository(t *testing.T) {
+	c := startWithUnmountedRepository(t)
+	requireFailure(t, recoverAfterMissedChange(t, c, "snapshot", "settings", "--repository", c.Repository+"-new"), 1, "has moved to the repository")
+}
+
+func TestChangesNeedNoRepositoryWhileEveryNodeRuns(t *testing.T) {
+	c := startWithUnmountedRepository(t)
+	c.MustRunAdmin("pause-writes", "--reason", "incident")
+	c.MustRunAdmin("snapshot", "retention", "--keep-last", "77")
+	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository+"-new")
 }

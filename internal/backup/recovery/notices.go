@@ -1,39 +1,45 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-const (
-	// noticeKey names the document with the last repository.Notice that recordNotice has handled.
-	noticeKey = "recovery/notice"
-	// noticeInterval is how soon a failed notice is repeated, and a change of series is noticed.
-	noticeInterval = time.Second
-)
+// noticeInterval is how soon a failed notice is repeated, and a change of series is noticed.
+const noticeInterval = time.Second
 
-func loadNotice(coordinator *cluster.Coordinator) (notice repository.Notice, err error) {
-	document, isFound, err := coordinator.Get(noticeKey)
-	if isFound && err == nil {
-		err = json.Unmarshal(document.Value, &notice)
-	}
-	return notice, err
-}
-
-// recordNotices runs until ctx ends. No command waits for it, because a pause and a change of repository
-// must work while the repository does not.
+// recordNotices runs until ctx ends. It writes the notices concurrently, so that a hung repository delays no other.
 func (s *Service) recordNotices(ctx context.Context, coordinator *cluster.Coordinator) {
+	var activeVersions sync.Map
 	for ctx.Err() == nil {
 		changed := s.Member.Changes()
-		if err := s.recordNotice(ctx, coordinator); err != nil {
-			s.Logger.Debug("cannot record a notice in the repository yet", "error", err)
+		queueErr := s.queueNotices(ctx, coordinator)
+		unwritten, err := coordinator.List(cluster.UnwrittenNoticePrefix)
+		if err := cmp.Or(queueErr, err); err != nil {
+			s.Logger.Debug("cannot queue a notice for the repository yet", "error", err)
 			changed = nil
+		}
+		for _, document := range unwritten {
+			id := cluster.Condition{Key: document.Key, Version: document.Version}
+			if _, isActive := activeVersions.LoadOrStore(id, true); !isActive {
+				go func() {
+					defer activeVersions.Delete(id)
+					if err := s.flushNotice(ctx, coordinator, document); err != nil {
+						s.Logger.Debug("cannot record a notice in the repository yet", "error", err)
+						_ = syncutil.Sleep(ctx, noticeInterval/2)
+					}
+				}()
+			}
 		}
 		select {
 		case <-changed:
@@ -43,34 +49,47 @@ func (s *Service) recordNotices(ctx context.Context, coordinator *cluster.Coordi
 	}
 }
 
-// recordNotice tells the repository of a change of the write pause, and a former repository of the move.
-func (s *Service) recordNotice(ctx context.Context, coordinator *cluster.Coordinator) error {
+// queueNotices stores the notices that tell the repository of a change of the write pause, and a former repository of the move.
+func (s *Service) queueNotices(ctx context.Context, coordinator *cluster.Coordinator) error {
 	current := coordinator.GetTopology()
 	header, err := s.Snapshots.GetCatalogHeader(ctx)
 	if err != nil || header.Repository != current.RepositoryURL {
 		return err
 	}
-	previous, err := loadNotice(coordinator)
+	previous, err := coordinator.LoadNotice()
 	next := repository.Notice{ClusterID: header.Series, TopologyVersion: previous.TopologyVersion, Repository: header.Repository, WritePause: string(current.Documents[cluster.WritePauseKey])}
 	if err != nil || next == previous {
 		return err
 	}
 	next.TopologyVersion = current.Version
+	value, _ := json.Marshal(next) // It has only strings and an integer.
+	puts := []cluster.Put{{Key: cluster.NoticeKey, Value: value}}
 	hasMoved := previous.Repository != "" && previous.Repository != next.Repository
 	if hasMoved {
-		moved := next
-		moved.ClusterID = previous.ClusterID
-		if err := s.writeNotice(ctx, previous.Repository, moved); err != nil {
-			s.Logger.Warn("cannot record the change of repository in the former one", "error", err)
-		}
+		puts = append(puts, cluster.Put{Key: cluster.FormatUnwrittenNoticeKey(previous.ClusterID, previous.Repository), Value: value})
 	}
 	if hasMoved || next.WritePause+previous.WritePause != "" {
-		if err := s.writeNotice(ctx, next.Repository, next); err != nil {
-			return err
+		puts = append(puts, cluster.Put{Key: cluster.FormatUnwrittenNoticeKey(next.ClusterID, next.Repository), Value: value})
+	}
+	return coordinator.Update(cluster.Update{Puts: puts})
+}
+
+// flushNotice writes a document of queueNotices to the repository that its key names, and deletes it. A former
+// repository may be lost for good, so its notice is dropped once no node needs it.
+func (s *Service) flushNotice(ctx context.Context, coordinator *cluster.Coordinator, document cluster.Document) error {
+	var notice repository.Notice
+	if err := json.Unmarshal(document.Value, &notice); err != nil {
+		return err
+	}
+	series, location, _ := strings.Cut(strings.TrimPrefix(document.Key, cluster.UnwrittenNoticePrefix), "/")
+	notice.ClusterID = series
+	if writeErr := s.writeNotice(ctx, location, notice); writeErr != nil {
+		newest, err := coordinator.LoadNotice()
+		if err != nil || series == newest.ClusterID && location == newest.Repository || len(coordinator.ListOutdatedVoters(ctx)) > 0 {
+			return writeErr
 		}
 	}
-	value, _ := json.Marshal(next) // It has only strings and an integer.
-	return coordinator.Update(cluster.Update{Puts: []cluster.Put{{Key: noticeKey, Value: value}}})
+	return coordinator.Update(cluster.Update{Conditions: []cluster.Condition{{Key: document.Key, Version: document.Version}}, Deletes: []string{document.Key}})
 }
 
 func (s *Service) writeNotice(ctx context.Context, location string, notice repository.Notice) error {
@@ -99,7 +118,7 @@ func (b *backupSeries) checkNotMoved(ctx context.Context, current *topology.Topo
 
 // adoptWritePause pauses writes if the re-formed system group has missed that.
 func (b *backupSeries) adoptWritePause(ctx context.Context, coordinator *cluster.Coordinator) error {
-	known, err := loadNotice(coordinator)
+	known, err := coordinator.LoadNotice()
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ func (c *Coordinator) HandleCancel(ctx context.Context, selector Selector) (Oper
 		return Operation{}, admin.Errorf(admin.ErrInvalid, "request_id and start_request_id are limited to %d bytes", maxRequestIDBytes)
 	}
 	reason := fmt.Sprintf("cancelled by user %q", admin.GetUserName(ctx))
-	operationID, err := c.recordCancellation(selector)
+	operationID, err := c.recordCancellation(ctx, selector)
 	if err != nil {
 		return Operation{}, cmp.Or(c.term.Confirm(), err)
 	}
@@ -40,7 +40,7 @@ func (c *Coordinator) HandleCancel(ctx context.Context, selector Selector) (Oper
 }
 
 // recordCancellation cancels the pending starts that selector covers, and returns its operation, or 0.
-func (c *Coordinator) recordCancellation(selector Selector) (operationID uint64, err error) {
+func (c *Coordinator) recordCancellation(ctx context.Context, selector Selector) (operationID uint64, err error) {
 	if selector.ID != 0 {
 		return selector.ID, nil
 	}
@@ -53,6 +53,9 @@ func (c *Coordinator) recordCancellation(selector Selector) (operationID uint64,
 		}
 		if isFound {
 			return nil
+		}
+		if err := admin.CheckNotExecuted(ctx); err != nil {
+			return err
 		}
 		hasPendingStart := false
 		for index, request := range change.Requests {

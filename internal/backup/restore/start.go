@@ -48,7 +48,7 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 		return Operation{}, err
 	}
 	request.RequestID = cmp.Or(request.RequestID, fmt.Sprintf("term-%d-%d", c.term.GetTerm(), c.GetElapsed()))
-	operationID, lastID, err := c.recordStart(request)
+	operationID, lastID, err := c.recordStart(ctx, request)
 	if err != nil {
 		// A deposed coordinator would refuse the request because of an operation that has ended.
 		return Operation{}, cmp.Or(c.term.Confirm(), err)
@@ -89,10 +89,13 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 
 // recordStart returns the operation that answers request, or 0 if request is now stored as pending.
 // lastID is that of the newest operation.
-func (c *Coordinator) recordStart(request Request) (operationID, lastID uint64, err error) {
+func (c *Coordinator) recordStart(ctx context.Context, request Request) (operationID, lastID uint64, err error) {
 	var retryErr error
 	err = c.updateState(func(change *stateChange) error {
 		stored, isFound := change.findRequest(request.RequestID)
+		if err := admin.CheckNotExecuted(ctx); err != nil && !isFound {
+			return err
+		}
 		switch running := change.getRunning(); {
 		case stored.OperationID != 0:
 			operationID = stored.OperationID

@@ -83,6 +83,9 @@ func checkRequestID(id string) error {
 func (c *coordinator) handleCreate(ctx context.Context, request CreateRequest) (CreateResponse, error) {
 	requestTime := c.readClock().Wall
 	_, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+		if err := admin.CheckNotExecuted(ctx); err != nil && !c.manager.HasRequest(request.RequestID) {
+			return nil, err
+		}
 		return c.manager.SubmitForUser(now, request.RequestID, request.MaxAttempts, getUserName(ctx))
 	})
 	if err != nil {
@@ -155,7 +158,18 @@ func (c *coordinator) updateSettings(ctx context.Context, change SettingsChange)
 	}); err != nil {
 		return catalog.Settings{}, err
 	}
-	return c.waitForPublication(ctx).Settings, nil
+	settings := c.waitForPublication(ctx).Settings
+	return settings, c.system.WaitUntilRecoverable(ctx, func() bool { return c.isChangeRecorded(change) })
+}
+
+// isChangeRecorded reports whether a recovery would find the applied change in the repository, as far as it needs it.
+func (c *coordinator) isChangeRecorded(change SettingsChange) bool {
+	if change.Repository != nil && !c.system.IsMoveRecorded() {
+		return false
+	}
+	change.Repository, change.HoldTimeout, change.ExportTimeout, change.MaxFlatFanOut, change.ScrubInterval, change.ScrubBytesPerSecond = nil, nil, nil, nil, nil, nil
+	isPolicy := func(event repository.Event) bool { return event.Kind == repository.EventPolicy }
+	return change == SettingsChange{} || !slices.ContainsFunc(listUnpublishedEvents(new(c.getHeader())), isPolicy)
 }
 
 func (c *SettingsChange) apply(settings *catalog.Settings) {

@@ -19,7 +19,19 @@ const (
 	maxLoggedResponseCount = 64
 )
 
-type headerIDContextKey struct{}
+type (
+	headerIDContextKey     struct{}
+	hasSucceededContextKey struct{}
+)
+
+// CheckNotExecuted fails if the request of ctx is a resend of one that has succeeded. A handler that remembers
+// fewer ids than the log calls it before it acts on an id that it does not know.
+func CheckNotExecuted(ctx context.Context) error {
+	if hasSucceeded, _ := ctx.Value(hasSucceededContextKey{}).(bool); hasSucceeded {
+		return Errorf(ErrConflict, "the request with this id was already carried out, and its result is no longer stored; it was not carried out again")
+	}
+	return nil
+}
 
 // LoggedRequest is a recent request with an id. The coordinator stores them, so that an id stands for
 // one request on every route.
@@ -28,6 +40,8 @@ type LoggedRequest struct {
 	Digest []byte `json:"digest"`
 	// Response is set once a request to a route with StoresResponse has succeeded.
 	Response json.RawMessage `json:"response,omitempty"`
+	// HasSucceeded is set once a request to any other route has.
+	HasSucceeded bool `json:"has_succeeded,omitempty"`
 }
 
 // runIdentified refuses a request whose id was used for another one, and answers the resend of a request
@@ -56,10 +70,13 @@ func (s *Server) runIdentified(ctx context.Context, route *registeredRoute, body
 	case stored.Response != nil:
 		return stored.Response, nil
 	}
-	response, err := route.run(ctx, body)
+	response, err := route.run(context.WithValue(ctx, hasSucceededContextKey{}, stored.HasSucceeded), body)
 	var updateErr error
 	if err == nil && route.StoresResponse {
 		request.Response = response
+		updateErr = s.replaceRequest(request.ID, request)
+	} else if err == nil && !stored.HasSucceeded {
+		request.HasSucceeded = true
 		updateErr = s.replaceRequest(request.ID, request)
 	} else if err != nil && isNew && findStatus(err) < http.StatusInternalServerError {
 		updateErr = s.replaceRequest(request.ID) // The corrected request may have the same id.

@@ -96,7 +96,10 @@ func (s *Server) setWritePause(ctx context.Context, coordinator *cluster.Coordin
 		return WritePauseResult{}, err
 	}
 	_, failedNodes := callAllNodes(ctx, s, saveTopologyMethod, coordinator.GetTopology().Version)
-	return WritePauseResult{WritePause: pause, UnconfirmedNodes: failedNodes}, nil
+	if pause.IsPaused {
+		err = coordinator.WaitUntilRecoverable(ctx, coordinator.IsPauseRecorded)
+	}
+	return WritePauseResult{WritePause: pause, UnconfirmedNodes: failedNodes}, err
 }
 
 func saveTopology(ctx context.Context, member *cluster.Member, version uint64) error {

@@ -44,17 +44,40 @@ type reconciler struct {
 	hasFence    func(base.GroupID) bool
 	// loading holds the groups that are being recovered from the repository, and whether that has failed before.
 	loading sync.Map
+	// stagingMutex is held for reading during InstallStagedGroup.
+	stagingMutex sync.RWMutex
+}
+
+// InstallStagedGroup calls install, unless generation is not above the current one any more. A restore can
+// switch without this node, whose groups of that generation are then live replicas.
+func (m *Member) InstallStagedGroup(generation base.Generation, install func() error) error {
+	m.reconciler.stagingMutex.RLock()
+	defer m.reconciler.stagingMutex.RUnlock()
+	if current := m.GetTopology().Generation; generation <= current {
+		return fmt.Errorf("cannot stage generation %d, because generation %d is live", generation, current)
+	}
+	return install()
+}
+
+func (r *reconciler) waitForStagedInstallations() {
+	r.stagingMutex.Lock()
+	defer r.stagingMutex.Unlock()
 }
 
 // reconcileReplicas makes the local replicas and their targets match each version of the topology.
 func (r *reconciler) reconcileReplicas() {
 	var reconciledVersion uint64
+	var generation base.Generation
 	quarantine, hasLog := slices.Clone(r.quarantine), r.identity.HasLog
 	for {
 		changed, current := r.Changes(), r.GetTopology()
 		if err := r.checkMembership(current); err != nil {
 			r.fail(err)
 			return
+		}
+		if current.Generation != generation {
+			r.waitForStagedInstallations()
+			generation = current.Generation
 		}
 		var retry <-chan time.Time
 		if current.Version != reconciledVersion {

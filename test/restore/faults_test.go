@@ -89,28 +89,6 @@ func TestRestoreResumesAfterAMemberRestarts(t *testing.T) {
 	}
 }
 
-func TestRestoreFailsCleanlyWhenAStagingNodeStaysDown(t *testing.T) {
-	cluster, snapshotID := startWithSnapshot(t, 4)
-	cluster.watchForMixedContents()
-	member := cluster.listOtherNodes(cluster.FindCoordinator())[0]
-	waitUntilBlocked := cluster.blockAt(member, fault.Point{Name: "restore.member.install", SkipCount: 2})
-	operation := cluster.startRestore(snapshotID)
-	waitUntilBlocked()
-	member.Kill()
-	operation = cluster.waitForState(operation, restore.StateFailed)
-	if !strings.Contains(operation.Reason, fmt.Sprintf("node %d", member.ID())) {
-		t.Fatalf("reason = %q, expected it to name node %d", operation.Reason, member.ID())
-	}
-	cluster.expectKeys(liveValue)
-	operation = cluster.mustRestore(snapshotID, "--replace")
-	if operation.NodeCount != 3 {
-		t.Fatalf("the second restore uses %d nodes, expected 3", operation.NodeCount)
-	}
-	cluster.Must(member.Start())
-	cluster.MustBecomeHealthy()
-	cluster.expectKeys(snapshotValue)
-}
-
 func TestNodeThatIsWipedAfterStagingIsRebuilt(t *testing.T) {
 	cluster, snapshotID := startWithSnapshot(t, 3)
 	cluster.watchForMixedContents()

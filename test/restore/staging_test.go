@@ -47,8 +47,15 @@ func TestRepeatedRestoreKeepsWhatWasStagedBeforeANodeWasLost(t *testing.T) {
 	waitUntilBlocked := cluster.blockAt(member, fault.Point{Name: "restore.member.install", SkipCount: 6})
 	failed := cluster.startRestore(snapshotID)
 	waitUntilBlocked()
+	// The restore fails only if it cannot be planned again.
+	for _, node := range cluster.listOtherNodes(member) {
+		cluster.SetFaultPoints(node, fault.Point{Name: "restore.coordinator.plan", Action: fault.ActionFail})
+	}
 	member.Kill()
 	failed = cluster.waitForState(failed, restore.StateFailed)
+	for _, node := range cluster.listOtherNodes(member) {
+		cluster.SetFaultPoints(node)
+	}
 	previousBytes := cluster.sumReadBytes()
 	resumed := cluster.mustRestore(snapshotID, "--replace")
 	if readBytes := cluster.sumReadBytes() - previousBytes; readBytes != 0 || resumed.Generation != failed.Generation || resumed.KeyCount != keyCount {

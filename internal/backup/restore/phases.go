@@ -88,7 +88,13 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		if err := c.setHold(ctx, *operation, true); err != nil {
 			return fmt.Errorf("protect snapshot %s from deletion: %w", operation.SnapshotID, err)
 		}
-		operation.Progress, err = c.stageShards(ctx, *operation, planned.Layout)
+		operation.Progress, err = c.stageShards(ctx, *operation, planned.Layout, planned.Revision)
+		if lost, isLost := errors.AsType[lostNodeError](err); isLost {
+			err = c.replanStaging(ctx, operation, planned, lost)
+			if err == nil {
+				return nil
+			}
+		}
 		if err != nil {
 			c.Snapshots.ReportReadFailure(ctx, err)
 			_, isPermanent := errors.AsType[permanentError](err)

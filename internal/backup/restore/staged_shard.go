@@ -71,7 +71,7 @@ func (s *stagedShard) loadGroup(fill func(*storage.Loader) error) error {
 		return err
 	}
 	defer s.job.service.installations.Notify()
-	return loader.Install()
+	return s.job.service.Member.InstallStagedGroup(s.group.Generation(), loader.Install)
 }
 
 func (s *stagedShard) readRepository(ctx context.Context) error {

@@ -31,6 +31,8 @@ type StageRequest struct {
 	Shards       []AssignedShard
 	// IsPaced is set if the cluster has keys, and so clients whose latency matters.
 	IsPaced bool
+	// Revision is that of the placement from which Shards is taken. Any but 0 needs base.ClusterVersion3.
+	Revision int `json:",omitempty"`
 }
 
 // StagingCounts measures what a node has staged. KeyCount covers only the shards without a Source.
@@ -55,8 +57,10 @@ type stager struct {
 	Environment
 
 	mutex sync.Mutex
-	// job belongs to the operation operationID.
+	// job stages shards, which revision of the operation operationID assigns to this node.
 	job         Job
+	shards      []AssignedShard
+	revision    int
 	operationID uint64
 	isStopped   bool
 }
@@ -83,11 +87,13 @@ func (s *stager) startJob(request StageRequest) (Job, error) {
 		return nil, errors.New("the node is stopping")
 	case request.OperationID <= published.EndedID || request.OperationID < s.operationID:
 		return nil, fmt.Errorf("restore %d has ended", request.OperationID)
-	case s.job != nil && request.OperationID == s.operationID:
-		return s.job, nil
+	case request.OperationID == s.operationID && request.Revision < s.revision:
+		return nil, fmt.Errorf("the placement of restore %d has revision %d, expected at least %d", request.OperationID, request.Revision, s.revision)
+	case s.job == nil || request.OperationID != s.operationID || !slices.Equal(request.Shards, s.shards):
+		s.cancelJob()
+		s.job = s.Storage.StartStaging(request)
 	}
-	s.cancelJob()
-	s.job, s.operationID = s.Storage.StartStaging(request), request.OperationID
+	s.operationID, s.revision, s.shards = request.OperationID, request.Revision, request.Shards
 	return s.job, nil
 }
 

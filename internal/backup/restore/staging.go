@@ -37,6 +37,13 @@ type stagingDelays struct {
 
 func formatDelaysKey(node base.NodeID) string { return fmt.Sprint("restore/delays/", node) }
 
+func listDelaysKeys(layout topology.Layout) (keys []string) {
+	for _, node := range slices.Sorted(maps.Keys(listShardsByNode(layout))) {
+		keys = append(keys, formatDelaysKey(node))
+	}
+	return keys
+}
+
 // listShardsByNode inverts layout. The first node of a shard is the source of the others.
 func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
 	shardsByNode := map[base.NodeID][]AssignedShard{}
@@ -52,7 +59,7 @@ func listShardsByNode(layout topology.Layout) map[base.NodeID][]AssignedShard {
 
 // stageShards returns once every node of layout has durably staged all of its shards. A node that
 // missed one could not be told apart from a node that is still writing it after the switch.
-func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layout topology.Layout) (Progress, error) {
+func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layout topology.Layout, revision int) (Progress, error) {
 	var mutex sync.Mutex
 	var slotCount int64
 	var progress Progress
@@ -60,7 +67,7 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 	err := runForEach(ctx, c, slices.Sorted(maps.Keys(shardsByNode)), func(ctx context.Context, node base.NodeID) error {
 		request := StageRequest{
 			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys,
-			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node],
+			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: revision,
 		}
 		return c.followStaging(ctx, node, request, func(response StageResponse) {
 			mutex.Lock()
@@ -105,7 +112,7 @@ func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, reque
 	}
 	for delays, checkTime := stored, c.GetElapsed(); err == nil && ctx.Err() == nil; {
 		if listed := c.term.GetTopology().GetNode(node); listed == nil || listed.IsDown && listed.Mode.IsLeaving() {
-			return fmt.Errorf("node %d has left the cluster or lost its disk; run the restore again to place the shards without it", node)
+			return lostNodeError{fmt.Errorf("node %d has left the cluster or lost its disk", node), node}
 		}
 		callContext, cancel := c.WithTimeout(ctx, callTimeout)
 		response, callErr := c.Peers.Stage(callContext, node, request)
@@ -122,7 +129,7 @@ func (c *Coordinator) followStaging(ctx context.Context, node base.NodeID, reque
 		}
 		switch {
 		case delays.Silence > nodeTimeout:
-			return fmt.Errorf("node %d did not respond for %v; run the restore again to place the shards without it: %w", node, nodeTimeout, callErr)
+			return lostNodeError{fmt.Errorf("node %d did not respond for %v: %w", node, nodeTimeout, callErr), node}
 		case callErr != nil:
 			sleep(ctx, c, retryDelay)
 		case response.IsFailurePermanent:

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -21,7 +19,7 @@ const (
 	historyLength = 16
 
 	stateKey = "restore/state"
-	// placementKey holds the placement of the running operation. It is large, so it is written once.
+	// placementKey holds the placement of the running operation. It is large, so only a revision rewrites it.
 	placementKey = "restore/placement"
 	// retainedKey holds the placement of storedState.Retained.
 	retainedKey = "restore/retained"
@@ -69,6 +67,8 @@ type storedPlacement struct {
 	ReplacedGeneration base.Generation `json:"replaced_generation"`
 	// UnavailableShards had no leader when the operation started, so the fence does not wait for them.
 	UnavailableShards []base.ShardID `json:"unavailable_shards"`
+	// Revision counts the changes of Layout since the operation started.
+	Revision int `json:"revision,omitempty"`
 	// nodes may receive shards. It is set only during planning.
 	nodes []*topology.Node
 }
@@ -226,10 +226,7 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 				change.notice.UnfenceEpoch = max(change.notice.UnfenceEpoch, next.ID)
 			}
 		case StateComplete, StateFailed:
-			change.update.Deletes = []string{placementKey}
-			for _, node := range slices.Sorted(maps.Keys(listShardsByNode(planned.Layout))) {
-				change.update.Deletes = append(change.update.Deletes, formatDelaysKey(node))
-			}
+			change.update.Deletes = append([]string{placementKey}, listDelaysKeys(planned.Layout)...)
 		}
 		change.notice.EndedID = max(change.notice.EndedID, next.ID)
 		return nil

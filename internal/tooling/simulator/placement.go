@@ -55,6 +55,9 @@ func (s *simulation) startCluster(nodeCount int) {
 		return nodes
 	}
 	editor, layout := topology.New(clusterID, replicaCount, "/repository"), topology.Layout{Generation: firstGeneration}
+	if s.isFinalized {
+		editor.ClusterVersion = base.ClusterVersion3
+	}
 	for range nodeCount {
 		editor.AddNode(topology.Endpoint{})
 	}

@@ -150,7 +150,9 @@ func (c *Coordinator) alignFence() error {
 	case published.version > current.Version && !c.reachesNodes(published.author) && !c.isClusterWhole():
 		err = errFenced
 	case published.version > current.Version:
-		err = c.Update(Relocation{ID: rand.Text(), CopyTime: GetRelocation(current).CopyTime}.buildUpdate())
+		relocation := GetRelocation(current)
+		relocation.ID = rand.Text()
+		err = c.Update(relocation.buildUpdate())
 	case published.version < current.GetShard(topology.SystemShard).RecoveryTerm:
 		_, err = c.publishFence(c.ctx, current)
 	}

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -38,7 +40,8 @@ func CheckNotExecuted(ctx context.Context) error {
 type LoggedRequest struct {
 	ID     string `json:"id"`
 	Digest []byte `json:"digest"`
-	// Response is set once a request to a route with StoresResponse has succeeded.
+	// Path is set for a route with StoresResponse, and Response once such a request has succeeded.
+	Path     string          `json:"path,omitempty"`
 	Response json.RawMessage `json:"response,omitempty"`
 	// HasSucceeded is set once a request to any other route has.
 	HasSucceeded bool `json:"has_succeeded,omitempty"`
@@ -61,7 +64,7 @@ func (s *Server) runIdentified(ctx context.Context, route *registeredRoute, body
 		route.mutex.Lock()
 		defer route.mutex.Unlock()
 	}
-	stored, isNew, err := s.addRequest(request)
+	stored, isNew, isSuperseded, err := s.addRequest(request)
 	switch {
 	case err != nil:
 		return nil, err
@@ -69,6 +72,8 @@ func (s *Server) runIdentified(ctx context.Context, route *registeredRoute, body
 		return nil, Errorf(ErrConflict, "the request id %q was used for another request, so this one was not carried out; give each request its own id", request.ID)
 	case stored.Response != nil:
 		return stored.Response, nil
+	case isSuperseded:
+		return nil, Errorf(ErrConflict, "this request may have been carried out, and another one to %s has followed it, so it was not carried out again", route.Path)
 	}
 	response, err := route.run(context.WithValue(ctx, hasSucceededContextKey{}, stored.HasSucceeded), body)
 	var updateErr error
@@ -78,13 +83,20 @@ func (s *Server) runIdentified(ctx context.Context, route *registeredRoute, body
 	} else if err == nil && !stored.HasSucceeded {
 		request.HasSucceeded = true
 		updateErr = s.replaceRequest(request.ID, request)
-	} else if err != nil && isNew && findStatus(err) < http.StatusInternalServerError {
+	} else if err != nil && isNew && isRefusal(route, err) {
 		updateErr = s.replaceRequest(request.ID) // The corrected request may have the same id.
 	}
 	if err == nil {
 		err = updateErr
 	}
 	return response, err
+}
+
+// isRefusal reports whether err shows that the request has changed nothing. A route with StoresResponse also
+// answers with a conflict if its change applies and is not recorded yet.
+func isRefusal(route *registeredRoute, err error) bool {
+	status := findStatus(err)
+	return status < http.StatusInternalServerError && (status != http.StatusConflict || !route.StoresResponse)
 }
 
 func identifyRequest(ctx context.Context, route *registeredRoute, body []byte) (LoggedRequest, error) {
@@ -95,8 +107,11 @@ func identifyRequest(ctx context.Context, route *registeredRoute, body []byte) (
 	var identified struct {
 		ID string `json:"request_id"`
 	}
+	var path string
 	if route.StoresResponse {
+		// A request without an id is logged too, because it supersedes the earlier ones.
 		identified.ID, _ = ctx.Value(headerIDContextKey{}).(string)
+		identified.ID, path = cmp.Or(identified.ID, rand.Text()), route.Path
 	} else if err := json.Unmarshal([]byte(normalized), &identified); err != nil {
 		return LoggedRequest{}, err
 	}
@@ -104,20 +119,22 @@ func identifyRequest(ctx context.Context, route *registeredRoute, body []byte) (
 		return LoggedRequest{}, Errorf(ErrInvalid, "request_id has %d bytes, expected at most %d", len(identified.ID), maxRequestIDBytes)
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s", route.Path, normalized))
-	return LoggedRequest{ID: identified.ID, Digest: digest[:15]}, nil
+	return LoggedRequest{ID: identified.ID, Digest: digest[:15], Path: path}, nil
 }
 
-// addRequest stores added, unless its id is in the log. It returns the stored request with that id.
-func (s *Server) addRequest(added LoggedRequest) (stored LoggedRequest, isNew bool, err error) {
+// addRequest stores added, unless its id is in the log. It returns the stored request with that id, and
+// whether a later one has the same Path.
+func (s *Server) addRequest(added LoggedRequest) (stored LoggedRequest, isNew, isSuperseded bool, err error) {
 	err = s.options.UpdateRequestLog(func(log []LoggedRequest) ([]LoggedRequest, bool) {
 		if index := slices.IndexFunc(log, func(logged LoggedRequest) bool { return logged.ID == added.ID }); index >= 0 {
 			stored = log[index]
+			isSuperseded = added.Path != "" && slices.ContainsFunc(log[index+1:], func(later LoggedRequest) bool { return later.Path == added.Path })
 			return log, false
 		}
 		stored, isNew = added, true
 		return append(log[max(0, len(log)+1-maxLoggedRequestCount):], added), true
 	})
-	return stored, isNew, err
+	return stored, isNew, isSuperseded, err
 }
 
 // replaceRequest removes the request with id, and appends replacements.

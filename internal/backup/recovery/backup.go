@@ -51,24 +51,30 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology, so
 	return backup, err
 }
 
-// loadShard is a cluster.ShardLoader. Unlike a restore, it keeps the intents, because the other shards decide them.
-func (s *Service) loadShard(ctx context.Context, group base.GroupID, sourceID string) (*storage.Loader, error) {
+// openCut opens the cut that has the cluster.Backup.ID sourceID.
+func openCut(ctx context.Context, source *repository.Repository, sourceID string) (*contents.Snapshot, error) {
 	id, hash, _ := strings.Cut(sourceID, sourceSeparator)
 	link := repository.Link{ID: id}
 	if err := link.Hash.UnmarshalText([]byte(hash)); err != nil {
 		return nil, err
 	}
-	source, err := repository.Open(ctx, s.Member.GetTopology().RepositoryURL, s.Keys)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = source.Close() }()
 	cut, err := contents.OpenLink(ctx, source, link)
 	if series, _, _ := repository.ParseID(id); repository.IsDamage(err) {
 		if head, _ := source.ReadHead(ctx, series); head.Manifest != nil && head.Manifest.GetLink() == link {
 			cut, err = contents.OpenManifest(ctx, source, *head.Manifest)
 		}
 	}
+	return cut, err
+}
+
+// loadShard is a cluster.ShardLoader. Unlike a restore, it keeps the intents, because the other shards decide them.
+func (s *Service) loadShard(ctx context.Context, group base.GroupID, sourceID string) (*storage.Loader, error) {
+	source, err := repository.Open(ctx, s.Member.GetTopology().RepositoryURL, s.Keys)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = source.Close() }()
+	cut, err := openCut(ctx, source, sourceID)
 	if err != nil {
 		return nil, err
 	}

@@ -1,13 +1,11 @@
-# Partial transactions remain after `shard recover` (open)
+# Partial transactions remained after `shard recover`
 
 **Found by** an independent model that read the documented limits.
 
-**Symptom.** A transfer that a healthy shard has applied and a re-formed one has lost stays half applied. The report lists it, but later
-snapshots are COMPLETE with it.
+**Symptom.** A transfer that a healthy shard had applied and a re-formed one had lost stayed half applied. The report listed it, but later
+snapshots were COMPLETE with it.
 
-**Cause.** Each shard logs only its own operations, so the lost part exists nowhere. Evidence has ids, attempts and sequences.
-
-**Status.** The redo below was prototyped in the deterministic test cluster only. The other options were not built.
+**Cause.** Each shard logged only its own operations, so the lost part existed nowhere.
 
 ## What no fix can keep
 
@@ -18,39 +16,53 @@ The last transfer involves only healthy shards, so it must stay. Its guard needs
 deposit, of which nothing is left. Every recovered state therefore has half of a transfer, a balance that a guard forbids, or a healthy
 shard without an acknowledged write. Only the client's replay can restore all three.
 
+An acknowledged transaction of which only intents survive is lost as a whole, although a read may have shown it from a leader's memory.
+The survivors' disks are the same as if its guard had failed on the lost shard.
+
 ## Options
 
 | Option | Result |
 |---|---|
 | Undo the part on the healthy shard | It needs the previous value of each `SET`, rolls back healthy shards, and leaves B at -5. |
 | Take no cut until the operator confirms the repair | Backups stop while the re-formed shards have one replica. |
-| Let a resend apply only the missing parts | It needs no extra log bytes and removes the manual repair, but cuts stay partial until the replay. It needs a new outcome of an id. |
-| **Redo the lost part without its guards** (preferred) | Every cut has whole transactions. A is at -5 until the deposit is replayed. |
+| Let a resend apply only the missing parts | It needs no extra log bytes, but cuts stay partial until the replay. |
+| Redo the lost parts while the shards serve | A prototype left 6 of 1,331 transactions partial and applied a part of 7 twice, because clients resent them. |
+| **Redo the lost parts, without their guards, before the shards serve** (chosen) | Every cut has whole transactions. A is at -5 until the deposit is replayed. |
 
-## Design of the redo
+## Fix
 
-1. Each vote request carries the writes of the whole transaction, and its digest, as one more operation that a grant copies to the evidence. Any
-   one participant can be the only survivor, so the bytes grow with the square of the shard count. Large transactions need a limit, and stay listed.
-2. The re-formed shards, and the keys of healthy shards whose intents were aborted because their home forgot the attempt, refuse client writes
-   until step 4 ends. Otherwise a redo overwrites a later `SET`, or a resend of a forgotten id applies the healthy part twice.
-3. A shard has its part if it has a vote or evidence of the attempt, or if the home's evidence gives a sequence within `complete_index`.
-4. The home stores each forgotten id as committed. Each missing part runs as a transaction of its shard under an id derived from the attempt,
-   which makes it idempotent. Parts run in the order of their sequences. Two that set one key, and whose homes are both lost, have no known order,
-   and stay listed.
+1. Each request for a vote carries the attempt's *write set*, and a grant copies it to the evidence. So does the staged record of a home
+   without a key. Intents, and so snapshots and the memory of pending transactions, do not change.
+2. The update that re-forms the shards also marks them in the topology. They then act as if they were still lost: they answer no client and no
+   message of the commit protocol, and expire no key. Healthy shards therefore keep their intents and evidence, and need no redo of their own.
+   A coordinator asks again for grants older than 4 s, so that it cannot commit with a lost one afterwards.
+3. An attempt is committed if a shard has applied it, its home has recorded it, or it is staged with all grants. A shard lacks its part if
+   it has no grant and its watermark has not passed the attempt. Unlike log indexes and evidence, watermarks are in cuts and survive earlier recoveries.
+4. Each re-formed shard decides its intents, applies the missing parts, and records the forgotten ids. A redone part leaves an ordinary vote,
+   which makes the step idempotent. The votes are released only after all shards are done, so a new coordinator just starts again.
+5. Writes to one key follow the sequences in the home's evidence, or those of another key that they share. Otherwise they follow the start
+   times of the attempts, and the report names the key. Leaving them partial would have split every transfer that also sets a hot key.
+6. A survivor that was a deposed leader can have a direct write that the old group refused. If the client's resend has committed, it takes
+   that write over. Otherwise increments are inverted.
 
-It needs a new operation and a new kind of evidence at cluster version 3, and makes every cross-shard transaction log more.
+## What stays partial
 
-## Prototype
+The report lists these, and cuts have `may_have_partial_transactions` until `shard recover --confirm-repair`.
 
-Step 3 and the redo of step 4 ran after the 300 random recoveries of `TestReplayAppliesEveryUnreportedTransactionOnce`. They covered only
-increments, and took the operations from the test instead of the evidence.
+| Case | Reason |
+|---|---|
+| The writes times the shards exceed 1 MiB | Any one shard can be the only survivor, so the bytes grow with the square of the shard count. |
+| The transaction precedes `upgrade finalize`, or its evidence has expired | There is no write set. |
+| An increment meets a non-integer or overflows | It depended on a lost write that no other shard saw. |
+| A refused direct write did more than increment | The previous value is gone. |
+| The attempts exceed a quarter of the coordinator's `--memory`, at about 1.2 KiB each | They are ordered in memory. |
 
-| Clients | Partial before | Partial after | With a part applied twice |
-|---|---|---|---|
-| Send nothing until the redo has ended | 1,331 | 0 | 0 |
-| Resend unanswered transactions | 1,331 | 6 | 7 |
+One case is not detected, and was not reproduced: a deposed leader logs the release of a later attempt of the same coordinator, and its
+successor then grants an earlier one. The survivor's watermark then counts the earlier one as applied.
 
-So the report and the evidence identify the missing parts, and step 2 is necessary. Steps 1 and 2, the storing of forgotten ids and the order
-of `SET`s are not built. Without them the redo gives new wrong answers, so none of it is in the product.
+**Cost.** Each shard of a transaction logs and stores its write set: about 70 bytes, the id, and all written keys and values. The re-formed
+shards serve only once every shard has a leader and has been searched.
 
-**Test.** `TestKnownIssueSnapshotAfterARecoveryHasPartialTransactions`.
+**Tests.** `TestSnapshotAfterARecoveryHasNoPartialTransaction` (185 partial transactions without the fix),
+`TestReformedShardRefusesClientsUntilItsRedoHasSurvivedACrash`, `TestRedoLeavesEveryTransactionWholeOrAbsent`, and the others in
+`internal/backup/recovery/redo_test.go`. The black-box check no longer excuses a listed transaction.

@@ -87,6 +87,9 @@ func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repositor
 			command.PrintErrf("stillpoint: warning: the cluster, or a copy of it, has written under the ids %s; this is %s\n", strings.Join(ids, ", "), manifest.ID)
 		}
 	}
+	if manifest.MayHavePartialTransactions {
+		command.PrintErrf("stillpoint: warning: %s was taken after the loss of shards, and may contain partial transactions\n", manifest.ID)
+	}
 	return contents.OpenManifest(command.Context(), source, manifest)
 }
 

@@ -22,7 +22,7 @@ func init() { registerCommand("shard", newShardRecoverCommand) }
 
 type recoverOptions struct {
 	recovery.Options
-	isConfirmed, isDryRun, showsLastReport bool
+	isConfirmed, isDryRun, showsLastReport, confirmsRepair bool
 }
 
 func newShardRecoverCommand() *cobra.Command {
@@ -35,24 +35,34 @@ surviving replica, or from the repository if that is newer. No other shard is ro
 
 The absent nodes of those shards are excluded for good, and writes that only they have are lost.
 If they can return, start them instead. The command shows its plan first, and changes nothing
-without a confirmation. It reports from when each shard may lack writes, and each transaction
-that may be partial.`,
+without a confirmation. It completes the transactions of which other shards have a part. It reports
+from when each shard may lack writes, and each transaction that it could not complete.`,
 		Example: "  stillpoint shard recover --admin 127.0.0.1:7002 --dry-run\n  stillpoint shard recover --admin 127.0.0.1:7002 --yes --json > report.json",
 	}
 	connection, flags := addAdminFlags(command), command.Flags()
 	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only print the plan")
 	flags.BoolVar(&options.showsLastReport, "last-report", false, "only print the report of the last recovery")
+	flags.BoolVar(&options.confirmsRepair, "confirm-repair", false, "only declare the reported partial transactions repaired, so that later cuts are not marked")
 	flags.BoolVar(&options.IgnoresRepository, "ignore-repository", false, "use only the surviving replicas")
 	flags.StringVar(&options.SourceCluster, "source-cluster", "", "use the cuts of the series with this `ID`, if the command cannot tell the cluster's own from a copy's")
 	command.MarkFlagsMutuallyExclusive("ignore-repository", "source-cluster")
-	command.MarkFlagsMutuallyExclusive("yes", "dry-run", "last-report")
+	command.MarkFlagsMutuallyExclusive("yes", "dry-run", "last-report", "confirm-repair")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := connection.newClient()
 		if err != nil {
 			return err
 		}
 		defer client.Close()
+		if options.confirmsRepair {
+			result, err := recovery.ConfirmRepairRoute.Call(command.Context(), client, admin.Empty{})
+			if err != nil {
+				return err
+			}
+			return printResult(command, result, func(output io.Writer) {
+				_, _ = fmt.Fprintln(output, "Later snapshots and recovery points are not marked as having partial transactions.")
+			})
+		}
 		report, err := runRecovery(command, client, options)
 		if err != nil {
 			return err
@@ -96,7 +106,7 @@ func runRecovery(command *cobra.Command, client *admin.Client, options recoverOp
 	display := newProgress(command)
 	defer display.Finish()
 	for !report.IsFinal {
-		display.Update("waiting for %d shards to serve and to decide their transactions", len(report.Shards))
+		display.Update("waiting for %d shards to complete their transactions", len(report.Shards))
 		_ = syncutil.Sleep(ctx, statusPollInterval)
 		report, err = recovery.ReportRoute.Call(ctx, client, admin.Empty{})
 		if err != nil {
@@ -129,7 +139,7 @@ func printRecoveredShards(output io.Writer, report recovery.Report) {
 				shard.ID, shard.DamagedNodes, recovery.DumpDirectoryName)
 		}
 	}
-	_, _ = fmt.Fprintf(output, "\nPossibly partial transactions: %d\n", len(report.Transactions))
+	_, _ = fmt.Fprintf(output, "\nPossibly partial transactions that need a manual repair: %d\n", len(report.Transactions))
 	if !report.UnlistedUntil.IsZero() {
 		_, _ = fmt.Fprintf(output, "The list is incomplete: others up to %s may be partial too.\n", report.UnlistedUntil.Format(time.RFC3339))
 	}
@@ -154,6 +164,18 @@ func printRecovery(output io.Writer, report recovery.Report) {
 			appliedShard += " (possibly)"
 		}
 		_, _ = fmt.Fprintf(output, "%q\t%s\t%d\t%s\n", []byte(suspect.ID), appliedShard, suspect.MissingShard, resend)
+	}
+	if report.IsFinal && (len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero()) {
+		_, _ = fmt.Fprintln(output, "\nRepair the partial transactions, and then run `stillpoint shard recover --confirm-repair`.")
+	}
+	if !report.StartTime.IsZero() {
+		_, _ = fmt.Fprintf(output, "\nCompleted transactions, which need no repair: %d\n", len(report.CompletedIDs)+report.OmittedIDCount)
+	}
+	if len(report.UncertainKeys) > 0 {
+		_, _ = fmt.Fprintln(output, "\nNo shard has recorded the order of the last writes to these keys. Check their values:")
+	}
+	for _, key := range report.UncertainKeys {
+		_, _ = fmt.Fprintf(output, "%q\n", []byte(key))
 	}
 	if report.Shards[0].ID == topology.SystemShard {
 		_, _ = fmt.Fprintln(output, "\nThe system group can lack its last changes, and backup may continue in a new series; see `stillpoint status`.")

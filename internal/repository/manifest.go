@@ -41,6 +41,8 @@ type Manifest struct {
 	IsReplaced bool            `json:"is_replaced,omitempty"`
 	Generation base.Generation `json:"generation"`
 	ShardCount int             `json:"shard_count"`
+	// MayHavePartialTransactions is true for a salvage copy, and while the report of a recovery awaits its repair.
+	MayHavePartialTransactions bool `json:"may_have_partial_transactions,omitempty"`
 	// The cut fell between CutStartTime and CutEndTime. All three are by the coordinator's clock.
 	CutTime      time.Time `json:"cut_time"`
 	CutStartTime time.Time `json:"cut_start_time"`

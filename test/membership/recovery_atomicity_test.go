@@ -2,23 +2,95 @@ package membership
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-func TestKnownIssueSnapshotAfterARecoveryHasPartialTransactions(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
+// startUnreplicatedCluster returns a cluster whose shards fall back to an empty snapshot when their node is lost.
+func startUnreplicatedCluster(t *testing.T) *clustertest.Cluster {
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1}, "faults")
 	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
 	c.MustCreateSnapshot()
+	return c
+}
+
+// findHashTag returns a hash tag of a shard that has a replica on node.
+func findHashTag(c *clustertest.Cluster, node base.NodeID) string {
+	shards := c.MustListShards()
+	for number := 0; ; number++ {
+		if tag := fmt.Sprintf("{%d}", number); slices.Contains(shards[base.FindShard(base.ComputeSlot([]byte(tag)), len(shards))-1].Replicas, node) {
+			return tag
+		}
+	}
+}
+
+func TestSnapshotAfterARecoveryHasNoPartialTransaction(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
 	load := startTransfers(t, c)
 	killNodes(c, 3)
-	var violation error
-	if _, partialCount := load.checkReport(t, c, mustRecover(t, c)); partialCount > 0 {
-		violation = fmt.Errorf("the snapshot has %d partial transactions, which `shard recover` lists but does not repair", partialCount)
+	report := mustRecover(t, c)
+	if load.checkReport(t, c, report); len(report.CompletedIDs) == 0 {
+		t.Errorf("report = %+v, expected completed transactions", report)
 	}
-	testkit.ExpectFailure(t, violation)
+}
+
+func TestReformedShardRefusesClientsUntilItsRedoHasSurvivedACrash(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
+	client, lost, healthy := c.NewClient(), findHashTag(c, 3), findHashTag(c, 1)
+	sendTransfer := func(id string) error {
+		return client.Do(t.Context(), "TXN", id, "INCRBY", lost, -5, "INCRBY", healthy, 5).Err()
+	}
+	sendTransfers := func() {
+		for _, id := range []string{lost, healthy} {
+			clustertest.WaitUntil(t, func() error { return sendTransfer(id) })
+		}
+		// A plain write waits until the outcomes are logged.
+		for key, expected := range map[string]int64{lost: -10, healthy: 10} {
+			var balance int64
+			clustertest.WaitUntil(t, func() (err error) {
+				balance, err = client.IncrBy(t.Context(), key, 0).Result()
+				return err
+			})
+			if balance != expected {
+				t.Fatalf("%s = %d, expected %d", key, balance, expected)
+			}
+		}
+	}
+	sendTransfers()
+	killNodes(c, 3)
+	survivors := []*devcluster.Node{c.FindNode(1), c.FindNode(2)}
+	for _, node := range survivors {
+		c.SetFaultPoints(node, fault.Point{Name: "recovery.redo", Action: fault.ActionFail})
+	}
+	recovered := startRecovery(t, c)
+	for _, command := range [][]any{{"SET", lost, 100}, {"GET", lost}, {"TXN", lost, "INCRBY", lost, -5, "INCRBY", healthy, 5}, {"TXN", healthy + "2", "SET", lost, 100}} {
+		testkit.WaitUntil(t, "the re-formed shard to refuse a command", func() bool {
+			client.ReloadState(t.Context())
+			err := client.Do(t.Context(), command...).Err()
+			if err == nil {
+				t.Fatalf("%v succeeded before the redo", command)
+			}
+			return strings.HasPrefix(err.Error(), "TRYAGAIN Not applied: `shard recover`")
+		})
+	}
+	coordinator := c.FindCoordinator()
+	coordinator.ExpectExit()
+	c.SetFaultPoints(coordinator, fault.Point{Name: "recovery.redone", Action: fault.ActionKill})
+	waitForExit(t, coordinator)
+	c.SetFaultPoints(survivors[2-coordinator.ID()])
+	c.Must(coordinator.Start())
+	c.Must(<-recovered)
+	sendTransfers()
+	if report := mustReadLastReport(t, c); len(report.CompletedIDs) != 2 || len(report.Transactions) > 0 {
+		t.Errorf("report = %+v, expected two completed transactions, and none to repair", report)
+	}
 }

@@ -200,7 +200,7 @@ func (l *paymentLoad) checkPayments(t *testing.T, c *clustertest.Cluster, report
 		}
 	}
 	t.Logf("%d groups recovered; %d of %d payments acknowledged, %d of those missing, %d listed", len(report.Shards), l.acknowledgedCount, len(l.payments), missingCount, len(isListed))
-	if !report.UnlistedUntil.IsZero() || t.Failed() {
+	if len(isListed) > 0 || !report.UnlistedUntil.IsZero() || t.Failed() {
 		t.Fatalf("plan = %+v, unlisted until %v, after a loss at %v", report.RecoveryPlan, report.UnlistedUntil, lossTime)
 	}
 	replayPayments(t, c, l.payments, func(sent *payment) bool { return sent.ackTime.IsZero() || mayBeLost(sent) })

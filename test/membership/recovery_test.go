@@ -73,10 +73,10 @@ func (l *transfers) waitForTransfers(t *testing.T) {
 	testkit.WaitUntil(t, "200 further transactions", func() bool { return countAcknowledged() >= expectedCount })
 }
 
-// checkReport ends the load, and checks that report names every loss. It returns the number of
-// acknowledged keys that are missing, and that of partial transactions.
-func (l *transfers) checkReport(t *testing.T, c *clustertest.Cluster, report recovery.Report) (missingCount, partialCount int) {
+// checkReport ends the load, and checks that report covers every loss, and that no transaction is partial.
+func (l *transfers) checkReport(t *testing.T, c *clustertest.Cluster, report recovery.Report) {
 	t.Helper()
+	missingCount := 0
 	l.waitForTransfers(t)
 	l.cancel()
 	l.writers.Wait()
@@ -118,14 +118,10 @@ func (l *transfers) checkReport(t *testing.T, c *clustertest.Cluster, report rec
 			}
 		}
 		if presentCount%len(keys) != 0 {
-			partialCount++
-			if !slices.ContainsFunc(report.Transactions, func(suspect recovery.Suspect) bool { return string(suspect.ID) == keys[0] }) {
-				t.Fatalf("transaction %s has %d of its keys, but is not among the %d reported ones", keys[0], presentCount, len(report.Transactions))
-			}
+			t.Fatalf("transaction %s has %d of its keys; the report lists %+v", keys[0], presentCount, report.Transactions)
 		}
 	}
-	t.Logf("%d of %d transactions acknowledged; %d keys missing, %d partial, %d reported", l.acknowledgedCount, len(l.ackTimes), missingCount, partialCount, len(report.Transactions))
-	return missingCount, partialCount
+	t.Logf("%d of %d transactions acknowledged; %d keys missing, %d completed, %d listed", l.acknowledgedCount, len(l.ackTimes), missingCount, len(report.CompletedIDs), len(report.Transactions))
 }
 
 func mustRecover(t *testing.T, c *clustertest.Cluster) recovery.Report {
@@ -174,8 +170,8 @@ func TestRecoveryReportsEveryLossAndExcludesTheLostNodes(t *testing.T) {
 	if !slices.Equal(report.LostNodes, lostIDs) || len(report.Shards) == 0 || len(report.Shards) == 15 {
 		t.Fatalf("plan = %+v, expected the lost nodes %v and some of the shards", report.RecoveryPlan, lostIDs)
 	}
-	if missingCount, partialCount := load.checkReport(t, c, report); missingCount == 0 || partialCount == 0 {
-		t.Errorf("%d keys are missing and %d transactions partial, expected the lagging survivor to cause both", missingCount, partialCount)
+	if load.checkReport(t, c, report); len(report.CompletedIDs) == 0 {
+		t.Error("no transaction was completed, expected the lagging survivor to lack some")
 	}
 
 	// Together, the lost nodes are a majority of the old groups.

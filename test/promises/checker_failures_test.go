@@ -68,7 +68,8 @@ func loseShard(r *record, key string, completeUntil time.Duration, partialIDs ..
 func TestPermittedLossesAreNoViolations(t *testing.T) {
 	recovered, truncated := buildValidRecord(), buildValidRecord()
 	delete(recovered.Final, "{b}counter")
-	loseShard(recovered, "{b}", 0, struct{ ID string }{"x"})
+	recovered.Final["{a}counter"] = "2"
+	loseShard(recovered, "{b}", 0)
 	truncated.truncateAtNewestPoint()
 	for _, r := range []*record{recovered, truncated} {
 		r.checkAll()
@@ -183,6 +184,10 @@ func TestEveryCheckerCanFail(t *testing.T) {
 		{"partial-transaction", "in a read-only TXN", func(r *record) { r.Bitmasks[0].Reads[0].Values[1] = 0 }},
 		{"partial-transaction", "in a recovery point", func(r *record) { delete(r.Points[0].Contents, "{b}counter") }},
 		{"partial-transaction", "not reported by shard recover", func(r *record) { delete(r.Final, "{b}counter"); loseShard(r, "{b}", 0) }},
+		{"partial-transaction", "reported by shard recover", func(r *record) {
+			delete(r.Final, "{b}counter")
+			loseShard(r, "{b}", 0, struct{ ID string }{"x"})
+		}},
 		{"lost-write", "before complete_until", func(r *record) { r.Final["list"] = "a,"; loseShard(r, "list", 7*time.Second) }},
 		{"lost-write", "on a shard that was not recovered", func(r *record) { r.Final["list"] = "a,"; loseShard(r, "{b}", 0) }},
 		{"uncommitted-transaction", "a lost transaction is read after shard recover", func(r *record) {

@@ -133,7 +133,7 @@ func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
 	}
 }
 
-// replayIncrements resends the unlisted transactions from before endTime, as the operator must. Each is then applied once.
+// replayIncrements resends the transactions from before endTime, as the operator must. Each is then applied once.
 func (c *cluster) replayIncrements(w *workload, endTime time.Duration) {
 	var senders errgroup.Group
 	senders.SetLimit(16)
@@ -145,7 +145,7 @@ func (c *cluster) replayIncrements(w *workload, endTime time.Duration) {
 				useCounts[current.Send.Command[1]]++
 			}
 			for _, current := range group.Increments {
-				if send := &current.Send; send.Start < endTime && !current.MayBePartial && useCounts[send.Command[1]] == 1 {
+				if send := &current.Send; send.Start < endTime && useCounts[send.Command[1]] == 1 {
 					send.Reply = sender.sendUntilFinal(send.Command...)
 					send.End = getTime()
 				}
@@ -159,7 +159,7 @@ func (c *cluster) replayIncrements(w *workload, endTime time.Duration) {
 }
 
 // clearLostBit removes bit from the reads before reportTime of each counter that lacks it in final. A healthy
-// shard shows an outcome from memory, and can lose it together with the shard of the id.
+// shard shows an outcome from memory, and the transaction is lost as a whole if no survivor has logged that.
 func (g *bitmaskGroup) clearLostBit(bit int, final map[string]string, reportTime time.Duration) {
 	for _, read := range g.Reads {
 		for keyIndex := range read.Values {
@@ -192,7 +192,6 @@ func (r *record) excuseReportedLosses(lossTime, reportTime time.Duration) {
 			for _, keyIndex := range current.KeyIndexes {
 				keys = append(keys, group.Prefixes[keyIndex])
 			}
-			current.MayBePartial = slices.Contains(r.Report.Transactions, struct{ ID string }{current.ID}) || processStart.Add(send.Start).Before(r.Report.UnlistedUntil)
 			// A recovered shard can forget an id, so each increment counts as having its own.
 			current.ID += fmt.Sprint("/", bit)
 			if send.Reply.getErrorCode() == "IDCONFLICT" {

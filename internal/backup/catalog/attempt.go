@@ -252,7 +252,7 @@ func (m *Manager) describeCut(shards []repository.Shard, isReplaced, hasChanges 
 	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && hasHadRecords, FollowsGap: m.isAfterGap(attempt.CutTime),
 		Manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount, Kind: repository.KindPoint,
 			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: m.plan.Recipients,
-			Predecessor: c.findLegacyPredecessor()}}
+			MayHavePartialTransactions: m.cluster.MayHavePartialTransactions, Predecessor: c.findLegacyPredecessor()}}
 	for _, request := range c.Requests {
 		switch {
 		case request.LastNumber != attempt.Number || cut.Manifest.Kind == repository.KindSafety:

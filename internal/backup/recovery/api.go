@@ -2,7 +2,7 @@
 // may have lost.
 //
 // Package cluster chooses the state of each group and changes the topology. This package adds the
-// repository as a source, and compares the shards' evidence of recent transactions.
+// repository as a source, and completes partial transactions from the shards' evidence.
 // docs/shard-recovery.md describes the behaviour, and journal/shard-recovery.md the reasons.
 package recovery
 
@@ -22,7 +22,7 @@ import (
 type Report struct {
 	cluster.RecoveryPlan
 	Generation base.Generation `json:"generation"`
-	// Transactions may be applied on some of their shards only.
+	// Transactions may be applied on some of their shards only. It has none that the recovery completes.
 	Transactions []Suspect `json:"transactions"`
 	// UnlistedUntil, if set, means that transactions up to that time may be partial without being listed.
 	UnlistedUntil time.Time `json:"unlisted_until,omitzero"`
@@ -31,6 +31,12 @@ type Report struct {
 	RequestID string    `json:"request_id,omitempty"`
 	User      string    `json:"user,omitempty"`
 	StartTime time.Time `json:"start_time,omitzero"`
+	EndTime   time.Time `json:"end_time,omitzero"`
+	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.
+	CompletedIDs   []TransactionID `json:"completed_ids,omitempty"`
+	OmittedIDCount int             `json:"omitted_id_count,omitempty"`
+	// UncertainKeys have values that depend on an order of writes that no surviving shard has recorded.
+	UncertainKeys []TransactionID `json:"uncertain_keys,omitempty"`
 	// IsFinal is set once every shard serves and Transactions has been checked against their states.
 	IsFinal bool `json:"is_final"`
 }
@@ -85,4 +91,8 @@ var (
 	StartRoute = admin.Route[Request, Report]{Method: http.MethodPost, Path: "/v1/recovery/start", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true}
 	// ReportRoute returns the report of the last recovery.
 	ReportRoute = admin.Route[admin.Empty, Report]{Method: http.MethodGet, Path: "/v1/recovery/report", Role: auth.RoleAdmin, RunsOnCoordinator: true}
+	// ConfirmRepairRoute ends the marking of cuts as possibly having partial transactions.
+	ConfirmRepairRoute = admin.Route[admin.Empty, admin.Empty]{
+		Method: http.MethodPost, Path: "/v1/recovery/confirm-repair", Role: auth.RoleAdmin, RunsOnCoordinator: true, IsIdempotent: true,
+	}
 )

@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -29,6 +32,12 @@ type testCluster struct {
 	packets []func()
 	// lookupDelay is the simulated time that each lookup takes.
 	lookupDelay time.Duration
+	// version is base.MinClusterVersion unless the shards keep write sets.
+	version base.ClusterVersion
+	pending topology.PendingRedo
+	// remainingCallCount, if positive, counts down to a call of the redo that fails.
+	remainingCallCount int
+	isAlwaysLinear     bool
 }
 
 // testNode implements txn.Environment and kv.Store. Its id is that of its shard.
@@ -46,7 +55,7 @@ type testNode struct {
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), nodes: make([]*testNode, len(shardTags))}
-	c.search = suspectSearch{c}
+	c.search, c.version = suspectSearch{c}, base.MinClusterVersion
 	for index := range c.nodes {
 		c.startNode(base.NodeID(index+1), 1, nil)
 	}
@@ -66,6 +75,8 @@ func (c *testCluster) startNode(id base.NodeID, term uint64, log []multiraft.Com
 	machine, err := kv.OpenMachine(base.NewGroupID(1, base.ShardID(id)), len(c.nodes), n.records)
 	c.mustSucceed(err)
 	n.replica, n.core, c.nodes[id-1] = kv.NewReplica(machine, n), txn.NewCore(id, n, txn.DefaultRetention), n
+	n.core.SetClusterVersionSource(func() base.ClusterVersion { return c.version })
+	n.core.SetPendingRedoSource(func(group base.GroupID) bool { return slices.Contains(c.pending.Shards, group.Shard()) })
 	for _, command := range log {
 		n.applyCommand(command)
 	}
@@ -125,7 +136,24 @@ func (n *testNode) queueInput(queue *[]func(), input func()) {
 func (c *testCluster) getShardCount() int { return len(c.nodes) }
 
 func (c *testCluster) readShard(group base.GroupID, read func(record.Scanner) error) error {
-	return read(c.nodes[group.Shard()-1].records)
+	records := maps.Clone(c.nodes[group.Shard()-1].records)
+	return read(pinnedRecords{records, slices.Sorted(maps.Keys(records))})
+}
+
+// pinnedRecords is one state of a shard, with its keys in order.
+type pinnedRecords struct {
+	testkit.MapStore
+	keys []string
+}
+
+func (p pinnedRecords) Scan(lower, upper []byte, visit func(key, data []byte) bool) error {
+	start, _ := slices.BinarySearch(p.keys, string(lower))
+	for _, key := range p.keys[start:] {
+		if key >= string(upper) || !visit([]byte(key), p.MapStore[key]) {
+			break
+		}
+	}
+	return nil
 }
 
 func (c *testCluster) callSearch(ctx context.Context, _ base.NodeID, request searchRequest) (searchResult, error) {
@@ -145,7 +173,7 @@ func (n *testNode) GetLeader(group base.GroupID) base.NodeID   { return base.Nod
 func (n *testNode) ListServingReplicas() []*kv.Replica         { return []*kv.Replica{n.replica} }
 func (n *testNode) GetReplica(base.GroupID) *kv.Replica        { return n.replica }
 func (n *testNode) GetNodeCount() int                          { return n.GetShardCount() }
-func (n *testNode) PrefersLinearSchedule() bool                { return n.random.IntN(2) == 0 }
+func (n *testNode) PrefersLinearSchedule() bool                { return n.isAlwaysLinear || n.random.IntN(2) == 0 }
 func (n *testNode) HasRecentBarrier() bool                     { return false }
 func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isLost }
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }
@@ -179,6 +207,24 @@ func (n *testNode) Send(to base.NodeID, packet []byte) {
 }
 
 func (c *testCluster) getClusterVersion() base.ClusterVersion { return base.MaxClusterVersion }
+
+func (c *testCluster) getRedoEpoch() uint64 { return c.pending.Epoch }
+
+func (c *testCluster) callRedo(ctx context.Context, _ base.NodeID, request redoRequest) (redoResponse, error) {
+	c.runFor(c.lookupDelay)
+	if c.remainingCallCount--; c.remainingCallCount == 0 {
+		request.Steps = request.Steps[:c.random.IntN(len(request.Steps)+1)]
+		_, err := c.search.handleRedo(ctx, request)
+		return redoResponse{}, cmp.Or(err, multiraft.ErrUnknown)
+	}
+	return c.search.handleRedo(ctx, request)
+}
+
+func (c *testCluster) executeCommand(group base.GroupID, command []byte) (kv.Result, error) {
+	n := c.nodes[group.Shard()-1]
+	kv.SetActionsTime(command, n.GetTimeMillis(group))
+	return kv.DecodeResult(n.applyCommand(multiraft.Command{Data: kv.SetCommandVersion(command, c.version), Index: uint64(len(n.log) + 1), Term: n.term, NeedsReply: true}))
+}
 
 func (c *testCluster) decideAttempts(home base.GroupID, ids [][]byte) {
 	node := c.nodes[home.Shard()-1]

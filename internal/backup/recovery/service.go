@@ -23,6 +23,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -47,9 +48,12 @@ type Config struct {
 	Transport     *transport.Transport
 	Admin         *admin.Server
 	Snapshots     *snapshot.Service
+	Store         *kv.Service
 	Transactions  *txn.Service
-	Keys          repository.Options
-	Logger        *slog.Logger
+	// MemoryBytes is the budget of the node.
+	MemoryBytes int64
+	Keys        repository.Options
+	Logger      *slog.Logger
 }
 
 // Service serves `shard recover` on one node.
@@ -69,12 +73,14 @@ func Register(config Config) {
 	s.search = suspectSearch{s}
 	cluster.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
 	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
+	cluster.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.Member.RunAsCoordinator(s.finalizeReports)
 	s.Member.RunAsCoordinator(s.preserveSettings)
 	PlanRoute.Handle(s.Admin, s.planRecovery)
 	SystemGroupRoute.Handle(s.Admin, s.recoverSystemGroup)
 	StartRoute.Handle(s.Admin, s.startRecovery)
+	ConfirmRepairRoute.Handle(s.Admin, s.confirmRepair)
 	ReportRoute.Handle(s.Admin, func(context.Context, admin.Empty) (Report, error) {
 		coordinator := s.Member.GetCoordinator()
 		report, err := loadReport(coordinator)
@@ -115,6 +121,30 @@ func (s *Service) callLookup(ctx context.Context, node base.NodeID, request look
 	return lookupMethod.Call(ctx, s.Transport, node, request)
 }
 
+func (s *Service) callRedo(ctx context.Context, node base.NodeID, request redoRequest) (redoResponse, error) {
+	return redoMethod.Call(ctx, s.Transport, node, request)
+}
+
+func (s *Service) getRedoEpoch() uint64 { return s.Member.GetTopology().GetPendingRedo().Epoch }
+
+func (s *Service) executeCommand(group base.GroupID, command []byte) (kv.Result, error) {
+	timeMillis := s.Store.EstimateTimeMillis(group)
+	if timeMillis == 0 {
+		return kv.Result{}, multiraft.ErrNotLeader
+	}
+	kv.SetActionsTime(command, timeMillis)
+	return s.Store.Execute(group, command)
+}
+
+// listLeaders has 0 for each shard without a leader.
+func listLeaders(coordinator *cluster.Coordinator) map[base.ShardID]base.NodeID {
+	leaders := make(map[base.ShardID]base.NodeID)
+	for _, shard := range coordinator.ListShards() {
+		leaders[shard.ID] = shard.Leader
+	}
+	return leaders
+}
+
 func loadReport(coordinator *cluster.Coordinator) (report Report, err error) {
 	if coordinator == nil {
 		return report, cluster.ErrNotCoordinator
@@ -135,8 +165,8 @@ func storeReport(coordinator *cluster.Coordinator, report Report, update cluster
 	if err != nil {
 		return err
 	}
-	update.Puts = []cluster.Put{{Key: reportKey, Value: s2.EncodeBetter(nil, value)}}
-	if report.IsFinal {
+	update.Puts = append(update.Puts, cluster.Put{Key: reportKey, Value: s2.EncodeBetter(nil, value)})
+	if !report.isPending() {
 		update.Deletes = []string{cluster.PendingRecoveryKey}
 	} else {
 		update.Puts = append(update.Puts, cluster.Put{Key: cluster.PendingRecoveryKey})
@@ -228,6 +258,10 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	if err != nil || report.IsFinal {
 		return report, err
 	}
+	update := cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
+	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 && s.getClusterVersion() >= base.ClusterVersion3 {
+		update.Puts = []cluster.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}}
+	}
 	if !previous.IsFinal && previous.Generation == report.Generation {
 		report.addUnfinished(previous)
 	}
@@ -243,7 +277,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 			return report, admin.Errorf(admin.ErrConflict, "node %d, which was to re-form shard %d, has failed since the plan was made; run the command again", shard.Node, shard.ID)
 		}
 	}
-	if err := storeReport(coordinator, report, cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}); err != nil {
+	if err := storeReport(coordinator, report, update); err != nil {
 		return report, err
 	}
 	s.Logger.Warn("re-forming shards that have lost their majority", "shard_count", len(planned.Shards), "lost_nodes", planned.LostNodes, "user", report.User)
@@ -279,14 +313,18 @@ func (s *Service) finalizeReports(ctx context.Context, coordinator *cluster.Coor
 		if err == nil {
 			err = s.releaseAbandonedHolds(ctx, coordinator)
 		}
-		if err == nil && !report.isPending() {
+		// A re-formed system group can have the topology of a recovery without its report.
+		pending := coordinator.GetTopology().GetPendingRedo()
+		if err == nil && !report.isPending() && len(pending.Shards) == 0 {
 			select {
 			case <-changed:
 			case <-ctx.Done():
 			}
 			continue
 		}
-		if err == nil {
+		if err == nil && len(pending.Shards) > 0 {
+			err = s.runRedo(ctx, coordinator, pending, report)
+		} else if err == nil {
 			err = s.finalizeReport(ctx, coordinator, report)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -302,10 +340,7 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 		return err
 	}
 	if report.Generation == coordinator.GetTopology().Generation {
-		readers := make(map[base.ShardID]base.NodeID)
-		for _, shard := range coordinator.ListShards() {
-			readers[shard.ID] = shard.Leader
-		}
+		readers := listLeaders(coordinator)
 		if slices.ContainsFunc(report.listShardIDs(), func(shard base.ShardID) bool { return readers[shard] == 0 }) {
 			return nil
 		}
@@ -315,7 +350,7 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	}
 	result := searchResult{Suspects: []Suspect{}}
 	result.addResult(searchResult{Suspects: report.Transactions})
-	report.Transactions, report.IsFinal = result.Suspects, true
+	report.Transactions, report.IsFinal, report.EndTime = result.Suspects, true, fault.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if stored, err := loadReport(coordinator); err != nil || !stored.StartTime.Equal(report.StartTime) {
@@ -324,5 +359,23 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	if err := s.releaseHolds(ctx, coordinator); err != nil {
 		return err
 	}
-	return storeReport(coordinator, report, cluster.Update{})
+	var update cluster.Update
+	if (len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero()) && s.getClusterVersion() >= base.ClusterVersion3 {
+		update.Puts = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(report.Generation)}}
+	}
+	return storeReport(coordinator, report, update)
+}
+
+func (s *Service) confirmRepair(context.Context, admin.Empty) (admin.Empty, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	coordinator := s.Member.GetCoordinator()
+	report, err := loadReport(coordinator)
+	if err != nil {
+		return admin.Empty{}, err
+	}
+	if report.isPending() {
+		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the report of the last recovery is not final yet")
+	}
+	return admin.Empty{}, coordinator.Update(cluster.Update{Deletes: []string{topology.PartialTransactionsKey}})
 }

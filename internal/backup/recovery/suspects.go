@@ -44,6 +44,11 @@ type searchEnvironment interface {
 	decideAttempts(home base.GroupID, ids [][]byte)
 	callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error)
 	callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error)
+	callRedo(ctx context.Context, node base.NodeID, request redoRequest) (redoResponse, error)
+	// getRedoEpoch returns that of this node's topology.PendingRedo.
+	getRedoEpoch() uint64
+	// executeCommand adds the time to a command of kv.EncodeRedoCommand, and replicates it.
+	executeCommand(group base.GroupID, command []byte) (kv.Result, error)
 }
 
 // suspectSearch finds the transactions that a recovery may make partial.
@@ -180,6 +185,9 @@ func (s *suspectSearch) handleSearch(ctx context.Context, request searchRequest)
 		var result searchResult
 		err := s.readShard(base.NewGroupID(request.Generation, shard), func(reader record.Scanner) (err error) {
 			result.Suspects, result.UnlistedUntil, err = ListSuspects(reader, shard, s.getShardCount(), request.Plan)
+			if err == nil {
+				result.Suspects, err = dropRedoable(reader, shard, s.getShardCount(), result.Suspects)
+			}
 			if err == nil && request.NeedsTerms {
 				err = visitAttemptTerms(reader, shard, s.getShardCount(), result.addAttemptTerm)
 			}

@@ -36,7 +36,7 @@ func (c *testCluster) newPayment(number int) *payment {
 	for _, index := range c.random.Perm(len(shardTags))[:1+c.random.IntN(3)] {
 		added.operations = append(added.operations, kv.Operation{Code: kv.CodeIncrement, Key: fmt.Append(nil, shardTags[index], number), Integer: 1})
 		if c.random.IntN(3) == 0 {
-			added.operations = append(added.operations, kv.Operation{Code: kv.CodeSet, Key: []byte(shardTags[index])})
+			added.operations = append(added.operations, kv.Operation{Code: kv.CodeSet, Key: []byte(shardTags[index]), Value: added.id})
 		}
 	}
 	return added
@@ -106,7 +106,7 @@ func (c *testCluster) recoverRandomShards(cutIndexes map[base.NodeID]uint64) Rep
 	return report
 }
 
-// The operator repairs the reported transactions, and replays all others.
+// Without write sets, the operator repairs the reported transactions, and replays all others.
 func TestReplayAppliesEveryUnreportedTransactionOnce(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -115,8 +115,8 @@ func TestReplayAppliesEveryUnreportedTransactionOnce(t *testing.T) {
 	}
 }
 
-func checkRandomRecovery(c *testCluster) {
-	var payments []*payment
+// sendRandomPayments appends 30 payments to payments. It also returns the argument of recoverRandomShards.
+func (c *testCluster) sendRandomPayments(payments []*payment) ([]*payment, map[base.NodeID]uint64) {
 	cutNumber, cutIndexes := c.random.IntN(40), map[base.NodeID]uint64{}
 	for number := range 30 {
 		for index := 0; index < len(c.nodes) && number == cutNumber; index++ {
@@ -126,10 +126,25 @@ func checkRandomRecovery(c *testCluster) {
 			c.runFor(2500 * time.Millisecond) // This releases all votes.
 		}
 		c.tickNodes()
-		payments = append(payments, c.newPayment(number))
-		c.sendPayment(payments[number])
+		payments = append(payments, c.newPayment(len(payments)))
+		c.sendPayment(payments[len(payments)-1])
 		c.runEvents(c.random.IntN(30))
 	}
+	return payments, cutIndexes
+}
+
+func (c *testCluster) replayPayments(payments []*payment) {
+	for _, sent := range payments {
+		c.sendPayment(sent)
+		for deadline := c.now + multiraft.DecisionTimeout; !sent.isCommitted && c.now < deadline; {
+			c.runFor(txn.TickInterval)
+		}
+	}
+	c.runFor(time.Second)
+}
+
+func checkRandomRecovery(c *testCluster) {
+	payments, cutIndexes := c.sendRandomPayments(nil)
 	report := c.recoverRandomShards(cutIndexes)
 	// Clients resend on their own, before there is a report.
 	for _, sent := range payments {
@@ -148,13 +163,7 @@ func checkRandomRecovery(c *testCluster) {
 		c.t.Fatalf("UnlistedUntil = %v, expected a complete list", report.UnlistedUntil)
 	}
 	c.runFor(time.Second)
-	for _, sent := range payments {
-		c.sendPayment(sent)
-		for deadline := c.now + multiraft.DecisionTimeout; !sent.isCommitted && c.now < deadline; {
-			c.runFor(txn.TickInterval)
-		}
-	}
-	c.runFor(time.Second)
+	c.replayPayments(payments)
 	for _, sent := range payments {
 		if counters := c.readCounters(sent); !sent.isCommitted || slices.ContainsFunc(counters, func(counter string) bool { return counter != "1" }) {
 			c.t.Errorf("unreported transaction %s: OK = %t, counters = %q, expected OK and 1 each; shards = %v", sent.id, sent.isCommitted, counters, report.listShardIDs())

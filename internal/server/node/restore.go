@@ -14,6 +14,6 @@ func (n *Node) startRestores() {
 	n.Go(service.Run)
 	recovery.Register(recovery.Config{
 		Member: n.Member, Host: n.Host, Engine: n.Engine, DataDirectory: n.Config.DataDirectory, Transport: n.Transport, Admin: n.Admin,
-		Snapshots: n.Snapshots, Transactions: n.Transactions, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
+		Snapshots: n.Snapshots, Store: n.Store, Transactions: n.Transactions, MemoryBytes: n.Config.MemoryBytes, Keys: n.Config.SnapshotKeys, Logger: n.Logger,
 	})
 }

@@ -11,6 +11,7 @@ func (n *Node) openStore() {
 	n.Store = kv.NewService(kv.Config{
 		Engine: n.Engine, IntentMemory: n.Budget.Intents, Pacer: n.Pacer, Logger: n.Logger,
 		GetShardCount:     func() int { return n.Member.GetTopology().GetShardCount() },
+		IsRedoPending:     func(group base.GroupID) bool { return n.Member.GetTopology().IsRedoPending(group) },
 		GetClusterVersion: func() base.ClusterVersion { return n.Member.GetTopology().ClusterVersion },
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine

@@ -89,7 +89,13 @@ type Action struct {
 	Predecessors []AttemptKey
 	// Operations is written by AppendTransactionOperation.
 	Operations []byte
+	// WriteSet, unless empty, is an encoded record.WriteSet that a grant or a staged record adds to the
+	// evidence. It needs base.ClusterVersion3.
+	WriteSet []byte
 }
+
+// writeSetFlag is set in the first byte of an encoded action that has a WriteSet.
+const writeSetFlag = 0x80
 
 // actionsOffset is the length of an actions command before its first action.
 const actionsOffset = 10
@@ -99,7 +105,12 @@ func AppendAction(command []byte, action *Action) []byte {
 	if len(command) == 0 {
 		command = binary.LittleEndian.AppendUint64(appendCommandKind(command, commandActions), 0)
 	}
-	command = AppendAttemptKey(append(command, byte(action.Kind)), action.Key)
+	command = append(command, byte(action.Kind))
+	if len(action.WriteSet) > 0 {
+		command[len(command)-1] |= writeSetFlag
+		command = base.AppendBytes(command, action.WriteSet)
+	}
+	command = AppendAttemptKey(command, action.Key)
 	if action.Kind >= ActionCommit {
 		return command
 	}
@@ -146,7 +157,10 @@ func ReadAttemptKeys(decoder *base.Decoder) (keys []AttemptKey) {
 
 // read sets the fields that the next action uses, and reuses the capacity of a.Participants.
 func (a *Action) read(decoder *base.Decoder) {
-	a.Kind = ActionKind(decoder.ReadUint8())
+	a.Kind, a.WriteSet = ActionKind(decoder.ReadUint8()), nil
+	if a.Kind&writeSetFlag != 0 {
+		a.Kind, a.WriteSet = a.Kind&^writeSetFlag, decoder.ReadBytes()
+	}
 	if a.Kind < ActionExecute || a.Kind > ActionRelease {
 		decoder.FailUnknown("transaction action", uint64(a.Kind))
 	}

@@ -27,6 +27,7 @@ const (
 	commandResume     commandKind = 10
 	commandAdvance    commandKind = 11
 	commandRetire     commandKind = 12
+	commandRedo       commandKind = 13
 )
 
 // command is a decoded command. Its kind says which fields are set. They alias the encoding.
@@ -118,7 +119,7 @@ func (c *command) decode(data []byte) error {
 		c.timeMillis, c.number, c.keys = decoder.ReadVarint(), decoder.ReadUvarint(), readList(&decoder)
 	case commandReclaim:
 		c.timeMillis, c.keys = decoder.ReadVarint(), readList(&decoder)
-	case commandActions:
+	case commandActions, commandRedo:
 		c.timeMillis, c.actions = int64(decoder.ReadUint64()), decoder.ReadRest()
 	case commandResume:
 	case commandAdvance:

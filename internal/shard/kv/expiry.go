@@ -103,6 +103,9 @@ func (s *Service) startRoundIfDue(ctx context.Context, local *shard, backlogPerm
 	if earliestMillis == noExpiry || local.isFenced.Load() || expiry.roundMillis.Load() != noExpiry {
 		return idleTimerInterval
 	}
+	if s.isRedoPending(local.group) {
+		return reclaimInterval // A lost transaction may have changed a key before it expired.
+	}
 	dueDelay := time.Duration(min(earliestMillis-s.EstimateTimeMillis(local.group), idleTimerInterval.Milliseconds())) * time.Millisecond
 	if delay := max(dueDelay, reclaimInterval-time.Since(expiry.lastRoundTime)); delay > 0 {
 		return delay

@@ -73,7 +73,7 @@ func (l *lookahead) decodeActions(decoder *base.Decoder, timeMillis int64) []com
 // clearReferences keeps a pooled action from retaining the log buffer that it was decoded from.
 func (c *command) clearReferences() {
 	clear(c.operations)
-	c.action.ID, c.action.Failure, c.action.Operations = nil, nil, nil
+	c.action.ID, c.action.Failure, c.action.Operations, c.action.WriteSet = nil, nil, nil, nil
 }
 
 // prefetchActions has one stage for each pointer that the actions follow.

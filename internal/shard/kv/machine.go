@@ -262,6 +262,8 @@ func (m *Machine) execute(c *command, data []byte) Result {
 		return m.executeOrWait(c, data)
 	case commandActions:
 		return m.executeActions(c)
+	case commandRedo:
+		return m.executeRedo(c)
 	case commandWatch:
 		return m.addWatch(c.number, c.keys)
 	case commandFence:

@@ -224,6 +224,11 @@ func FuzzApply(f *testing.F) {
 		action.Outcome = record.OutcomeCommitted
 		f.Add(AppendAction(nil, action))
 	}
+	for kind := RedoCommit; kind <= RedoSeal; kind++ {
+		action := newTestAction(1+int(kind)%2, ActionWrite, "INCRBY a -1 SET b 1 PEXPIRE b 5")
+		writeSet := record.AppendWriteSet(nil, &record.WriteSet{Parts: []record.WriteSetPart{{Shard: 1, Writes: action.Operations}}})
+		f.Add(EncodeRedoCommand([]RedoStep{{Kind: kind, Key: action.Key, ID: action.ID, WriteSet: writeSet}}))
+	}
 	f.Add(Advance{NextBucket: 1}.Encode())
 	f.Add(Retirement{EvidenceStartSequence: 1}.Encode())
 	f.Add(encodeWatchCommand(1, 1, [][]byte{[]byte("a")}))

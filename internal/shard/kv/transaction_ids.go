@@ -46,6 +46,7 @@ func (m *Machine) stageAttempt(action *Action) Result {
 		return Result{Status: StatusConflict}
 	default:
 		m.storeTransaction(action, &staged)
+		m.storeWriteSet(action)
 	}
 	return Result{}
 }

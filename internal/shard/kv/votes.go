@@ -85,6 +85,9 @@ func (m *Machine) tryVote(c *command, self *waiter) (result Result, isBlocked bo
 	case m.header.HasExpiries:
 		stored.ClockMillis = m.header.ClockMillis
 	}
+	if stored.State.IsGrant() {
+		m.storeWriteSet(&c.action)
+	}
 	result = m.storeVote(&c.action, &stored)
 	result.Slot = outcome.failureSlot
 	return result, false
@@ -265,13 +268,24 @@ func (m *Machine) releaseVote(key AttemptKey) {
 	if released == nil || released.intent != nil {
 		return
 	}
-	m.deleteNumbered(record.KindIntent, released.number)
+	m.raiseWatermark(key)
+	m.deleteVote(released)
+}
+
+// deleteVote needs a vote that is no intent.
+func (m *Machine) deleteVote(deleted *vote) {
+	m.deleteNumbered(record.KindIntent, deleted.number)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.removeVoteLocked(deleted.key)
+}
+
+func (m *Machine) raiseWatermark(key AttemptKey) {
 	if !slices.Contains(m.changedWatermarks, key.Coordinator) {
 		m.changedWatermarks = append(m.changedWatermarks, key.Coordinator)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.removeVoteLocked(key)
 	m.watermarks[key.Coordinator] = max(m.watermarks[key.Coordinator], key.Sequence+1)
 }
 

@@ -7,15 +7,28 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// The first byte of an entry in a record of KindEvidence.
+// EvidenceKind is the first byte of an entry in a record of KindEvidence.
+type EvidenceKind uint8
+
+// The kinds of entries. Those from EvidenceOfWriteSet on need base.ClusterVersion3.
 const (
-	evidenceOfHome        = 2
-	evidenceOfParticipant = 3
+	// EvidenceOfHome is a committed attempt whose id the shard owns.
+	EvidenceOfHome EvidenceKind = 2
+	// EvidenceOfParticipant is a committed grant.
+	EvidenceOfParticipant EvidenceKind = 3
+	// EvidenceOfWriteSet is written with a grant or a staged record, whatever becomes of the attempt.
+	EvidenceOfWriteSet EvidenceKind = 4
+	// EvidenceOfRevocation cancels the EvidenceOfParticipant of its attempt.
+	EvidenceOfRevocation EvidenceKind = 5
+	// EvidenceOfSkippedWrites means that a redo has stored or revoked a grant, but could not change its keys.
+	EvidenceOfSkippedWrites EvidenceKind = 6
 )
 
 // Evidence is what one shard knows about a recent transaction with other shards. It shows which
 // transactions are partial after another shard has lost the end of its log.
 type Evidence struct {
+	// Kind is 0 if IsPending.
+	Kind    EvidenceKind
 	ID      []byte
 	Attempt Attempt
 	// TimeMillis is the Unix time at which the shard logged the commit, or 0 if IsPending.
@@ -26,6 +39,9 @@ type Evidence struct {
 	IsPending bool
 	// Participants is set on the home.
 	Participants []Participant
+	// Coordinator and WriteSet, which is encoded, are set for EvidenceOfWriteSet.
+	Coordinator base.NodeID
+	WriteSet    []byte
 }
 
 // AppendEvidenceKey appends the key of a record of KindEvidence to buffer.
@@ -40,12 +56,22 @@ func AppendEvidenceHeader(buffer []byte, timeMillis int64) []byte {
 
 // AppendParticipantEvidence appends the entry of a committed grant with sequence.
 func AppendParticipantEvidence(buffer, id []byte, attempt Attempt, sequence uint64) []byte {
-	return binary.AppendUvarint(AppendAttempt(base.AppendBytes(append(buffer, evidenceOfParticipant), id), attempt), sequence)
+	return binary.AppendUvarint(AppendAttempt(base.AppendBytes(append(buffer, byte(EvidenceOfParticipant)), id), attempt), sequence)
 }
 
 // AppendHomeEvidence appends the entry of a committed attempt whose id this shard owns.
 func AppendHomeEvidence(buffer, id []byte, attempt Attempt, participants []Participant) []byte {
-	return AppendParticipants(AppendAttempt(base.AppendBytes(append(buffer, evidenceOfHome), id), attempt), participants)
+	return AppendParticipants(AppendAttempt(base.AppendBytes(append(buffer, byte(EvidenceOfHome)), id), attempt), participants)
+}
+
+// AppendWriteSetEvidence appends an entry with EvidenceOfWriteSet.
+func AppendWriteSetEvidence(buffer, id []byte, attempt Attempt, coordinator base.NodeID, writeSet []byte) []byte {
+	return base.AppendBytes(binary.AppendUvarint(AppendRedoEvidence(buffer, EvidenceOfWriteSet, id, attempt), uint64(coordinator)), writeSet)
+}
+
+// AppendRedoEvidence appends an entry with EvidenceOfRevocation or EvidenceOfSkippedWrites.
+func AppendRedoEvidence(buffer []byte, kind EvidenceKind, id []byte, attempt Attempt) []byte {
+	return AppendAttempt(base.AppendBytes(append(buffer, byte(kind)), id), attempt)
 }
 
 // Scanner reads the records of one state of one shard.
@@ -54,10 +80,20 @@ type Scanner interface {
 	Scan(lower, upper []byte, visit func(recordKey, data []byte) bool) error
 }
 
-// VisitEvidence visits the intents and the evidence of the shard that starts at startSlot. They cover
+// VisitEvidence visits the intents and the commits of the shard that starts at startSlot. They cover
 // all transactions with other shards since Header.EvidenceStartMillis. The argument of visit is
 // valid during the call only.
 func VisitEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence) error) error {
+	return VisitAllEvidence(records, startSlot, func(evidence *Evidence) error {
+		if evidence.Kind >= EvidenceOfWriteSet {
+			return nil
+		}
+		return visit(evidence)
+	})
+}
+
+// VisitAllEvidence is like VisitEvidence, but visits the entries of every kind, in the order of the log.
+func VisitAllEvidence(records Scanner, startSlot base.Slot, visit func(*Evidence) error) error {
 	header, err := ReadHeader(records, startSlot)
 	if err != nil {
 		return err
@@ -91,16 +127,22 @@ func visitEntries(name, data []byte, visit func(*Evidence) error) (err error) {
 		decoder.Fail("evidence sequence")
 	}
 	timeMillis := decoder.ReadVarint()
+	var evidence Evidence
 	for decoder.Len() > 0 && err == nil {
-		evidence := Evidence{TimeMillis: timeMillis}
-		switch entryKind := decoder.ReadUint8(); entryKind {
-		case evidenceOfParticipant:
+		evidence = Evidence{Kind: EvidenceKind(decoder.ReadUint8()), TimeMillis: timeMillis}
+		switch evidence.Kind {
+		case EvidenceOfParticipant:
 			evidence.ID, evidence.Attempt, evidence.Sequence = decoder.ReadBytes(), ReadAttempt(&decoder), decoder.ReadUvarint()
-		case evidenceOfHome:
+		case EvidenceOfHome:
 			evidence.ID, evidence.Attempt, evidence.Sequence = decoder.ReadBytes(), ReadAttempt(&decoder), binary.BigEndian.Uint64(name)
 			evidence.Participants = ReadParticipants(&decoder, nil)
+		case EvidenceOfWriteSet:
+			evidence.ID, evidence.Attempt = decoder.ReadBytes(), ReadAttempt(&decoder)
+			evidence.Coordinator, evidence.WriteSet = base.NodeID(decoder.ReadUvarint()), decoder.ReadBytes()
+		case EvidenceOfRevocation, EvidenceOfSkippedWrites:
+			evidence.ID, evidence.Attempt = decoder.ReadBytes(), ReadAttempt(&decoder)
 		default:
-			decoder.FailUnknown("evidence entry", uint64(entryKind))
+			decoder.FailUnknown("evidence entry", uint64(evidence.Kind))
 		}
 		if decoder.Err() == nil {
 			err = visit(&evidence)

@@ -68,10 +68,12 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(AppendHeader(nil, exampleHeader))
 	f.Add(AppendIntent(nil, &exampleIntent))
 	f.Add(AppendTransaction(nil, &exampleTransaction))
+	f.Add(AppendWriteSet(nil, &WriteSet{TimeMicros: 1, Parts: []WriteSetPart{{Shard: 1, RecoveryTerm: 2, Writes: []byte("writes")}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if slot, kind, name, err := ParseKey(data); err == nil && !bytes.Equal(AppendKey(nil, slot, kind, name), data) {
 			t.Errorf("key %x changes when it is encoded again", data)
 		}
+		checkRoundTrip(t, data, DecodeWriteSet, func(set WriteSet) []byte { return AppendWriteSet(nil, &set) })
 		checkRoundTrip(t, data, DecodeValue, func(value Value) []byte { return AppendValue(nil, value) })
 		checkRoundTrip(t, data, DecodeHeader, func(header Header) []byte { return AppendHeader(nil, header) })
 		checkRoundTrip(t, data, DecodeIntent, func(intent Intent) []byte { return AppendIntent(nil, &intent) })

@@ -46,9 +46,10 @@ type coordinator struct {
 	limits         participantLimits
 	congestion     congestionControl
 	// homeProgress has the homes whose logs attempts awaited at the last tick.
-	homeProgress map[base.GroupID]appliedProgress
-	releaser     releaser
-	participants []record.Participant
+	homeProgress    map[base.GroupID]appliedProgress
+	releaser        releaser
+	participants    []record.Participant
+	writeSetEncoder writeSetEncoder
 }
 
 func newCoordinator(n *network) *coordinator {
@@ -105,6 +106,11 @@ func (c *coordinator) tryStart(job *Transaction) {
 		c.refuse(job, multiraft.ErrNotLeader)
 		return
 	}
+	if c.involvesPendingRedo(job) {
+		job.isIDChecked = job.isIDChecked || c.isRedoPending(job.group) // The redo can replace the record.
+		c.refuse(job, kv.ErrRedoPending)
+		return
+	}
 	if owner := c.jobsByID[job.idHash]; owner != nil && owner.group == job.group && owner.term == term && bytes.Equal(owner.id, job.id) {
 		c.waitForID(job, owner)
 		return
@@ -143,6 +149,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 		c.handover.addFirstAction(job, &action)
 	} else {
 		job.phase, c.jobsByID[job.idHash] = phaseVoting, job
+		job.writeSet = c.encodeWriteSet(job)
 		attemptCounters[job.schedule].Inc()
 	}
 	c.wakeSuccessors(job)
@@ -167,6 +174,7 @@ func (c *coordinator) waitForID(job, owner *Transaction) {
 
 // advanceAttempt decides the attempt of job, or sends the requests that are due.
 func (c *coordinator) advanceAttempt(job *Transaction) {
+	c.expireGrants(job)
 	if job.hasPredecessors && !job.mayCommit() && c.usesUndecidedSlot(job) {
 		c.withdraw(job, nil)
 	}
@@ -226,6 +234,9 @@ func (c *coordinator) sendDueRequests(job *Transaction) {
 func (c *coordinator) proposeStage(job *Transaction) {
 	job.stage, job.needsProposal = stageProposed, false
 	action := kv.Action{Kind: kv.ActionStage, Key: job.key, ID: job.id, Digest: job.digest, Participants: c.listParticipants(job, false)}
+	if job.findPart(job.group) == nil {
+		action.WriteSet = job.writeSet
+	}
 	c.handover.addFirstAction(job, &action)
 }
 
@@ -252,7 +263,7 @@ func (c *coordinator) requestVote(job *Transaction, target *part) {
 	}
 	if !job.isWithdrawn {
 		var hasPredecessor bool
-		sent.kind, sent.operations = messagePrepare, target.operations
+		sent.kind, sent.operations, sent.writeSet = messagePrepare, target.operations, job.writeSet
 		sent.predecessors, hasPredecessor = c.listPredecessorKeys(job, target.group)
 		target.isSpeculative = target.isSpeculative || (hasPredecessor && !target.isDirect)
 		if target.isDirect {
@@ -277,6 +288,7 @@ func (c *coordinator) handleVote(from base.NodeID, reply *message) {
 	if job == nil || job.phase != phaseVoting {
 		return
 	}
+	c.expireGrants(job)
 	source := job.findPart(reply.group)
 	if source == nil || source.state >= partGranted {
 		return

@@ -35,7 +35,7 @@ func (c *coordinator) sendForward(job *Transaction) {
 	case job.stage == stageApplied && (own == nil || own.state == partGranted):
 		job.isForwardAwaited, last.state = false, partForwarded
 		last.delivery = delivery{target: c.findLeader(last.group), firstSendTime: c.now, resendTime: math.MaxInt64}
-		c.send(middle.target, &message{kind: messageForward, group: last.group, key: job.key, id: job.id, operations: last.operations})
+		c.send(middle.target, &message{kind: messageForward, group: last.group, key: job.key, id: job.id, operations: last.operations, writeSet: job.writeSet})
 	}
 }
 
@@ -47,10 +47,10 @@ type forwarder struct {
 
 // pendingForward has either middle, or the fields of a messageForward.
 type pendingForward struct {
-	middle         grant
-	last           base.GroupID
-	id, operations []byte
-	expiryTime     time.Duration
+	middle                   grant
+	last                     base.GroupID
+	id, operations, writeSet []byte
+	expiryTime               time.Duration
 }
 
 func (f *forwarder) addGrant(key kv.AttemptKey, middle grant) {
@@ -61,7 +61,7 @@ func (f *forwarder) addGrant(key kv.AttemptKey, middle grant) {
 
 func (f *forwarder) handleForward(received *message) {
 	joined := f.pending[received.key]
-	joined.last, joined.id, joined.operations = received.group, received.id, received.operations
+	joined.last, joined.id, joined.operations, joined.writeSet = received.group, received.id, received.operations, received.writeSet
 	f.storeOrForward(received.key, joined)
 }
 
@@ -73,7 +73,7 @@ func (f *forwarder) storeOrForward(key kv.AttemptKey, joined pendingForward) {
 	}
 	delete(f.pending, key)
 	if leader := f.findLeader(joined.last); leader != 0 {
-		f.send(leader, &message{kind: messageWrite, group: joined.last, key: key, id: joined.id, operations: joined.operations, middle: joined.middle})
+		f.send(leader, &message{kind: messageWrite, group: joined.last, key: key, id: joined.id, operations: joined.operations, writeSet: joined.writeSet, middle: joined.middle})
 	} else {
 		f.send(key.Coordinator, &message{kind: messageVote, group: joined.middle.group, key: key, result: kv.Result{Status: kv.StatusPrepared, Number: joined.middle.sequence}})
 	}

@@ -181,6 +181,8 @@ type message struct {
 	key            kv.AttemptKey
 	id, operations []byte
 	predecessors   []kv.AttemptKey
+	// writeSet is kv.Action.WriteSet.
+	writeSet []byte
 	// middle is set if the middle shard of a linear attempt has sent the request, and receives the vote.
 	middle  grant
 	result  kv.Result
@@ -188,8 +190,16 @@ type message struct {
 	exchange
 }
 
+// writeSetFlag is set in the first byte of an encoded request for a vote that has a writeSet.
+const writeSetFlag = 0x80
+
 func appendMessage(buffer []byte, sent *message) []byte {
-	buffer = binary.AppendUvarint(append(buffer, byte(sent.kind), byte(sent.flags), byte(sent.refusal)), uint64(sent.group))
+	buffer = append(buffer, byte(sent.kind))
+	if len(sent.writeSet) > 0 {
+		buffer[len(buffer)-1] |= writeSetFlag
+		buffer = base.AppendBytes(buffer, sent.writeSet)
+	}
+	buffer = binary.AppendUvarint(append(buffer, byte(sent.flags), byte(sent.refusal)), uint64(sent.group))
 	fields := fieldsByKind[sent.kind]
 	if fields&fieldKey != 0 {
 		buffer = kv.AppendAttemptKey(buffer, sent.key)
@@ -245,10 +255,11 @@ func (w *messageWindow) decodePacket(packet []byte, prefetch, handle func(*messa
 }
 
 func (m *message) read(decoder *base.Decoder) {
-	*m = message{
-		kind: messageKind(decoder.ReadUint8()), flags: messageFlags(decoder.ReadFlags("transaction message flag", knownFlags)),
-		refusal: refusal(decoder.ReadUint8()), group: base.GroupID(decoder.ReadUvarint()),
+	*m = message{kind: messageKind(decoder.ReadUint8())}
+	if m.kind >= messagePrepare|writeSetFlag && m.kind <= messageForward|writeSetFlag {
+		m.kind, m.writeSet = m.kind&^writeSetFlag, decoder.ReadBytes()
 	}
+	m.flags, m.refusal, m.group = messageFlags(decoder.ReadFlags("transaction message flag", knownFlags)), refusal(decoder.ReadUint8()), base.GroupID(decoder.ReadUvarint())
 	if m.kind == 0 || m.kind >= messageKindLimit || m.refusal >= refusalLimit {
 		decoder.FailUnknown("transaction message kind and refusal", uint64(m.kind)<<8|uint64(m.refusal))
 		return

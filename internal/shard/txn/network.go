@@ -41,6 +41,8 @@ type network struct {
 	getClusterVersion func() base.ClusterVersion
 	// getRecoveryTerm is the argument of SetRecoveryTermSource, or nil.
 	getRecoveryTerm func(home base.GroupID) uint64
+	// pendingRedoSource is the argument of SetPendingRedoSource, or nil.
+	pendingRedoSource func(base.GroupID) bool
 	// now is the time of the current input.
 	now time.Duration
 
@@ -305,7 +307,7 @@ func (n *network) deliver(d *delivery, sent *message) {
 	}
 	timeout = max(sendDelay+timeout, n.getBackoff(d))
 	d.sendCount, d.isRefused = d.sendCount+1, false
-	d.resendTime = n.now + timeout + time.Duration(len(sent.operations))*resendTimePerByte
+	d.resendTime = n.now + timeout + time.Duration(len(sent.operations)+len(sent.writeSet))*resendTimePerByte
 }
 
 // checkDelivery reports whether an unanswered request must be sent again, and whether its shard seems

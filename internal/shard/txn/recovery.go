@@ -17,7 +17,7 @@ import (
 // cannot tell.
 func (c *coordinator) findAttempt(home base.GroupID, id []byte, key kv.AttemptKey) (job *Transaction, recorded record.Transaction, isKnown bool) {
 	replica, term := c.getServingReplica(home)
-	if replica == nil || term < key.Term {
+	if replica == nil || term < key.Term || c.isRedoPending(home) {
 		return nil, recorded, false
 	}
 	if running := c.jobs.findJob(key); running != nil {

@@ -114,6 +114,9 @@ func newParticipantRole(node base.NodeID, environment Environment, retention tim
 func (r *participantRole) receivePacket(from base.NodeID, packet []byte) error {
 	r.network.updateTime()
 	return r.window.decodePacket(packet, func(*message) {}, func(received *message) {
+		if r.network.isRedoPending(received.group) {
+			return
+		}
 		switch received.kind {
 		case messagePrepare, messageWrite, messageRefuse:
 			r.participant.handleVoteRequest(from, received)

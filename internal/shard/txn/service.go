@@ -88,7 +88,13 @@ func NewService(config Config) *Service {
 	coordinating, participating := newRoleRunner(s), newRoleRunner(s)
 	s.core = &Core{newCoordinatorRole(config.Node, &coordinating.environment), newParticipantRole(config.Node, &participating.environment, config.Retention)}
 	s.core.SetClusterVersionSource(func() base.ClusterVersion { return config.GetTopology().ClusterVersion })
-	s.core.SetRecoveryTermSource(func(home base.GroupID) uint64 { return config.GetTopology().GetShard(home.Shard()).RecoveryTerm })
+	s.core.SetRecoveryTermSource(func(home base.GroupID) uint64 {
+		if current := config.GetTopology(); current.HasGroup(home) {
+			return current.GetShard(home.Shard()).RecoveryTerm
+		}
+		return 0
+	})
+	s.core.SetPendingRedoSource(func(group base.GroupID) bool { return config.GetTopology().IsRedoPending(group) })
 	coordinating.role, participating.role = s.core.coordinatorRole, s.core.participantRole
 	coordinating.executor, participating.executor = newExecutors(coordinating.runBatch, participating.runBatch)
 	s.runners = [roleCount]*roleRunner{roleCoordinator: coordinating, roleParticipant: participating}

@@ -78,8 +78,12 @@ type attempt struct {
 	// term is the term in which this node served the home when it took the attempt on.
 	term        uint64
 	attemptTime time.Duration
-	schedule    schedule
-	stage       stageState
+	// recollectionTime is when expireGrants last asked for the grants again, or 0.
+	recollectionTime time.Duration
+	// writeSet is the result of encodeWriteSet.
+	writeSet []byte
+	schedule schedule
+	stage    stageState
 	// isStageUncertain means that an ActionStage ended with an unknown outcome.
 	isStageUncertain bool
 	// isFinalizationUncertain means the same for an ActionFinalize.

@@ -1,0 +1,223 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// redoAttempt is an attempt that a re-formed shard may lack or has not decided.
+type redoAttempt struct {
+	loggedAttempt
+	// set is the decoded WriteSet, or zero.
+	set  record.WriteSet
+	home base.ShardID
+	// participants is incomplete if neither set nor the home lists them.
+	participants []base.ShardID
+	states       []shardState
+	// missingShards await the redo of their parts.
+	missingShards []base.ShardID
+	// replaced is an aborted attempt of the same id whose applied part on replacedShard this one takes over.
+	replaced      kv.AttemptKey
+	replacedShard base.ShardID
+	orderNode
+}
+
+type shardState struct {
+	shard base.ShardID
+	*attemptState
+}
+
+// findState returns nil if the state of shard has not been read.
+func (a *redoAttempt) findState(shard base.ShardID) *attemptState {
+	if index := slices.IndexFunc(a.states, func(state shardState) bool { return state.shard == shard }); index >= 0 {
+		return a.states[index].attemptState
+	}
+	return nil
+}
+
+// findWitness returns a shard other than excluded that has applied its part, or else the home.
+func (a *redoAttempt) findWitness(excluded base.ShardID) base.ShardID {
+	for _, state := range a.states {
+		if state.shard != excluded && state.IsApplied && !state.HasSkippedWrites {
+			return state.shard
+		}
+	}
+	return a.home
+}
+
+// redoFindings is what a redo adds to the report.
+type redoFindings struct {
+	completedIDs, uncertainKeys []TransactionID
+	// partial lists the transactions that the redo leaves partial.
+	partial []Suspect
+	// isTruncated means that the attempts did not fit in memory, so that others stay partial too.
+	isTruncated bool
+}
+
+// redoPlan has the steps that make attempts whole or absent. It changes only the shards that await the redo:
+// any other participant has applied a committed attempt, or keeps its intent until the home answers again.
+type redoPlan struct {
+	generation base.Generation
+	shardCount int
+	isPending  map[base.ShardID]bool
+	// hasAllEvidence is false if a shard can lack the evidence of a part that it has applied.
+	hasAllEvidence bool
+
+	steps map[base.ShardID][]kv.RedoStep
+	// releases must follow the steps of all shards, because a released vote counts as applied.
+	releases map[base.ShardID][]kv.RedoStep
+	redoFindings
+}
+
+func (p *redoPlan) addStep(shard base.ShardID, kind kv.RedoKind, attempt *redoAttempt) {
+	step := kv.RedoStep{Kind: kind, Key: attempt.Key}
+	if kind >= kv.RedoWrite {
+		step.ID, step.WriteSet = attempt.ID, attempt.WriteSet
+	}
+	if shard == attempt.replacedShard {
+		step.Replaced = attempt.replaced
+	}
+	p.steps[shard] = append(p.steps[shard], step)
+}
+
+func (p *redoPlan) addPartial(attempt *redoAttempt, committed, missing base.ShardID, isRecorded bool) {
+	stored := attempt.Key.GetAttempt(base.NewGroupID(p.generation, attempt.home))
+	p.partial = append(p.partial, Suspect{ID: attempt.ID, Attempt: stored, CommittedShard: committed, MissingShard: missing, IsRecorded: isRecorded})
+}
+
+// addAttempts plans the redo of attempts, which are in ascending order within each home. A shard first
+// decides its intents, which precede everything that it has lost.
+func (p *redoPlan) addAttempts(attempts []*redoAttempt) error {
+	p.steps, p.releases = make(map[base.ShardID][]kv.RedoStep), make(map[base.ShardID][]kv.RedoStep)
+	var incomplete, revoked []*redoAttempt
+	committedByID := make(map[string]*redoAttempt)
+	for _, attempt := range slices.Backward(attempts) {
+		if shard := p.findSoleWriter(attempt); shard != 0 && (committedByID[string(attempt.ID)] != nil || p.isAborted(attempt)) {
+			if retry := committedByID[string(attempt.ID)]; retry != nil && retry.replacedShard == 0 && retry.set.Digest == attempt.set.Digest && slices.Contains(retry.missingShards, shard) {
+				retry.replaced, retry.replacedShard = attempt.Key, shard
+			} else {
+				revoked = append(revoked, attempt)
+			}
+			p.addAbort(attempt)
+		} else if p.isCommitted(attempt) {
+			committedByID[string(attempt.ID)] = attempt
+			if p.addCommit(attempt); len(attempt.missingShards) > 0 {
+				incomplete = append(incomplete, attempt)
+			}
+		} else {
+			p.addAbort(attempt)
+		}
+	}
+	for _, attempt := range revoked {
+		if err := p.addUndo(attempt); err != nil {
+			return err
+		}
+	}
+	if err := p.sortAttempts(incomplete); err != nil {
+		return err
+	}
+	for _, attempt := range incomplete {
+		for _, shard := range attempt.missingShards {
+			p.addStep(shard, kv.RedoWrite, attempt)
+		}
+	}
+	return nil
+}
+
+// findSoleWriter returns the re-formed shard whose vote is the only sign that attempt has committed, or 0.
+// That can be a direct write at the end of a deposed leader's log, which the old group never committed.
+func (p *redoPlan) findSoleWriter(attempt *redoAttempt) (writer base.ShardID) {
+	if attempt.WriteSet == nil || attempt.findState(attempt.home).Outcome == record.OutcomeCommitted {
+		return 0
+	}
+	for _, state := range attempt.states {
+		if state.IsApplied {
+			if writer != 0 || !p.isPending[state.shard] || !state.HasVote {
+				return 0
+			}
+			writer = state.shard
+		}
+	}
+	return writer
+}
+
+// isAborted reports whether a shard has acted on the abort of attempt.
+func (p *redoPlan) isAborted(attempt *redoAttempt) bool {
+	home := attempt.findState(attempt.home)
+	return home.HasLaterAttempt || home.Outcome == record.OutcomeFailed || !p.isPending[attempt.home] && home.Outcome != record.OutcomeStaged ||
+		slices.ContainsFunc(attempt.participants, func(shard base.ShardID) bool {
+			state := attempt.findState(shard)
+			return !state.hasGrant() && (state.HasWriteSet || !p.isPending[shard])
+		})
+}
+
+func (p *redoPlan) isCommitted(attempt *redoAttempt) bool {
+	outcome := attempt.findState(attempt.home).Outcome
+	return outcome == record.OutcomeCommitted || slices.ContainsFunc(attempt.states, func(state shardState) bool { return state.IsApplied }) ||
+		outcome == record.OutcomeStaged && !slices.ContainsFunc(attempt.participants, func(shard base.ShardID) bool { return !attempt.findState(shard).hasGrant() })
+}
+
+func (p *redoPlan) addAbort(attempt *redoAttempt) {
+	for _, state := range attempt.states {
+		if p.isPending[state.shard] && state.IsPending {
+			p.addStep(state.shard, kv.RedoAbort, attempt)
+		}
+		if state.HasSkippedWrites {
+			p.addPartial(attempt, state.shard, attempt.home, false)
+		}
+	}
+}
+
+// addCommit adds all steps of attempt but those for its missingShards, which it sets.
+func (p *redoPlan) addCommit(attempt *redoAttempt) {
+	outcome := attempt.findState(attempt.home).Outcome
+	needsRecord := attempt.WriteSet != nil && p.isPending[attempt.home] && outcome != record.OutcomeCommitted
+	if needsRecord {
+		p.addStep(attempt.home, kv.RedoRecord, attempt)
+	}
+	for _, shard := range attempt.participants {
+		state := attempt.findState(shard)
+		isMissing := !state.hasGrant() && !state.IsBelowWatermark
+		if attempt.WriteSet != nil && (state.HasSkippedWrites || isMissing && !p.isPending[shard]) {
+			p.addPartial(attempt, attempt.findWitness(shard), shard, true)
+		}
+		if !p.isPending[shard] {
+			continue
+		}
+		if sequence := p.findGrantSequence(attempt, shard); state.IsPending && sequence != 0 && sequence != state.Sequence {
+			// The old group replaced the entry of this intent, and granted the attempt elsewhere in its log.
+			isMissing = true
+			p.addStep(shard, kv.RedoAbort, attempt)
+		} else if state.IsPending {
+			p.addStep(shard, kv.RedoCommit, attempt)
+		}
+		if attempt.WriteSet != nil && isMissing {
+			attempt.missingShards = append(attempt.missingShards, shard)
+		}
+		if attempt.WriteSet != nil && (needsRecord || outcome != record.OutcomeStaged) {
+			p.releases[shard] = append(p.releases[shard], kv.RedoStep{Kind: kv.RedoRelease, Key: attempt.Key})
+		}
+	}
+	if len(attempt.missingShards) > 0 || needsRecord && outcome != record.OutcomeStaged {
+		p.completedIDs = append(p.completedIDs, attempt.ID)
+	}
+}
+
+// addUndo reverts the part of the findSoleWriter of attempt. A later write in the same log may have replaced its keys.
+func (p *redoPlan) addUndo(attempt *redoAttempt) error {
+	shard := p.findSoleWriter(attempt)
+	part := attempt.set.FindPart(shard)
+	if !p.hasAllEvidence || part == nil {
+		p.addPartial(attempt, shard, attempt.home, false)
+		return nil
+	}
+	p.addStep(shard, kv.RedoUndo, attempt)
+	operations, err := kv.DecodeWrites(part.Writes)
+	for _, operation := range operations {
+		p.uncertainKeys = append(p.uncertainKeys, operation.Key)
+	}
+	return err
+}

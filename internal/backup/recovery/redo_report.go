@@ -1,0 +1,110 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// maxNameListBytes bounds Report.CompletedIDs and Report.UncertainKeys, each.
+const maxNameListBytes = 2 << 20
+
+// planPendingRedo returns the shards that await a redo once the shards of plan are re-formed. previous is
+// the report of the last recovery, and unfinished lists the shards that already await one.
+func planPendingRedo(plan Report, previous Report, unfinished topology.PendingRedo) topology.PendingRedo {
+	pending := topology.PendingRedo{Generation: plan.Generation, Epoch: unfinished.Epoch + 1, StartMillis: plan.StartTime.UnixMilli(), Shards: unfinished.Shards}
+	if len(unfinished.Shards) > 0 {
+		pending.StartMillis = unfinished.StartMillis
+	}
+	for _, shard := range plan.Shards {
+		if shard.ID != topology.SystemShard && !shard.IsComplete {
+			pending.Shards, pending.StartMillis = append(pending.Shards, shard.ID), min(pending.StartMillis, shard.CompleteTime.UnixMilli())
+		}
+		pending.Epoch = max(pending.Epoch, shard.Term)
+	}
+	// A state from before the end of the last recovery can lack its redo, which covered older transactions.
+	if pending.StartMillis < previous.EndTime.Add(clockMargin).UnixMilli() {
+		for _, shard := range previous.Shards {
+			pending.StartMillis = min(pending.StartMillis, shard.CompleteTime.UnixMilli())
+		}
+	}
+	return pending
+}
+
+// addFindings merges findings with those of earlier runs of the redo.
+func (r *Report) addFindings(findings redoFindings) {
+	result := searchResult{Suspects: r.Transactions, UnlistedUntil: r.UnlistedUntil}
+	result.addResult(searchResult{Suspects: findings.partial})
+	r.Transactions, r.UnlistedUntil = result.Suspects, result.UnlistedUntil
+	isPartial := make(map[string]bool)
+	for _, suspect := range findings.partial {
+		isPartial[string(suspect.ID)] = true
+	}
+	completedIDs := slices.DeleteFunc(slices.Concat(r.CompletedIDs, findings.completedIDs), func(id TransactionID) bool { return isPartial[string(id)] })
+	var omittedIDCount, omittedKeyCount int
+	r.CompletedIDs, omittedIDCount = compactNames(completedIDs)
+	r.OmittedIDCount = max(r.OmittedIDCount, omittedIDCount)
+	r.UncertainKeys, omittedKeyCount = compactNames(slices.Concat(r.UncertainKeys, findings.uncertainKeys))
+	if findings.isTruncated || omittedKeyCount > 0 {
+		r.UnlistedUntil = fault.Now().UTC()
+	}
+}
+
+// compactNames sorts names, and removes duplicates and what exceeds maxNameListBytes or maxSuspectCount.
+func compactNames(names []TransactionID) (kept []TransactionID, omittedCount int) {
+	slices.SortFunc(names, func(a, b TransactionID) int { return bytes.Compare(a, b) })
+	names = slices.CompactFunc(names, func(a, b TransactionID) bool { return bytes.Equal(a, b) })
+	byteCount := 0
+	for index, name := range names {
+		if byteCount += len(name); index == maxSuspectCount || byteCount > maxNameListBytes {
+			return names[:index], len(names) - index
+		}
+	}
+	return names, 0
+}
+
+// runRedo completes the transactions of pending.Shards, and then lets those shards serve.
+func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo, report Report) error {
+	if err := fault.Inject("recovery.redo"); err != nil {
+		return err
+	}
+	leaders := listLeaders(coordinator)
+	if slices.ContainsFunc(pending.Shards, func(shard base.ShardID) bool { return leaders[shard] == 0 }) {
+		return nil
+	}
+	for shard, leader := range leaders {
+		if leader == 0 {
+			return fmt.Errorf("shard %d has no leader, and may have parts of the transactions that re-formed shards lack", shard)
+		}
+	}
+	// A later recovery may have rolled back the shards that this run has read or changed.
+	runUnlessSuperseded := func(update func() error) error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if coordinator.GetTopology().GetPendingRedo().Epoch != pending.Epoch {
+			return errRedoSuperseded
+		}
+		return update()
+	}
+	run := redoRun{suspectSearch: &s.search, PendingRedo: pending, leaders: leaders, hasAllEvidence: report.UnlistedUntil.IsZero(), freeBytes: int(s.MemoryBytes / 4)}
+	run.storeFindings = func(findings redoFindings) error {
+		return runUnlessSuperseded(func() error {
+			stored, err := loadReport(coordinator)
+			if err != nil {
+				return err
+			}
+			stored.addFindings(findings)
+			return storeReport(coordinator, stored, cluster.Update{})
+		})
+	}
+	if err := run.completeTransactions(ctx); err != nil {
+		return err
+	}
+	return runUnlessSuperseded(func() error { return coordinator.Update(cluster.Update{Deletes: []string{topology.PendingRedoKey}}) })
+}

@@ -1,0 +1,297 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
+)
+
+func newRedoCluster(t *testing.T, seed uint64) *testCluster {
+	c := newTestCluster(t, seed)
+	c.version, c.lookupDelay = base.ClusterVersion3, txn.TickInterval
+	return c
+}
+
+func (c *testCluster) beginRedo(report Report) {
+	c.pending = planPendingRedo(report, Report{}, c.pending)
+	c.pending.Shards = slices.Compact(slices.Sorted(slices.Values(c.pending.Shards)))
+}
+
+// runRedo lets the shards serve, unless it fails.
+func (c *testCluster) runRedo(report *Report, freeBytes int) error {
+	run := redoRun{suspectSearch: &c.search, PendingRedo: c.pending, leaders: testReaders, hasAllEvidence: true, freeBytes: freeBytes}
+	run.storeFindings = func(findings redoFindings) error {
+		report.addFindings(findings)
+		return nil
+	}
+	if err := run.completeTransactions(c.t.Context()); err != nil {
+		return err
+	}
+	c.pending = topology.PendingRedo{}
+	return c.search.searchReformedShards(c.t.Context(), report, testReaders)
+}
+
+func (c *testCluster) resendRandomPayments(payments []*payment) {
+	for _, sent := range payments {
+		if c.random.IntN(3) == 0 {
+			c.sendPayment(sent)
+		}
+	}
+	c.runFor(time.Duration(c.random.IntN(1<<c.random.IntN(9))) * txn.TickInterval)
+}
+
+// Each run has up to three recoveries. A redo can fail at any call, and the next recovery can precede its repetition.
+func TestRedoLeavesEveryTransactionWholeOrAbsent(t *testing.T) {
+	completedCount := 0
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { completedCount += checkRandomRedo(newRedoCluster(t, seed)) })
+		})
+	}
+	if t.Logf("%d transactions completed", completedCount); completedCount == 0 {
+		t.Error("no recovery has completed a transaction")
+	}
+}
+
+func checkRandomRedo(c *testCluster) (completedCount int) {
+	payments, cutIndexes := c.sendRandomPayments(nil)
+	var unfinished Report
+	for remainingCount := c.random.IntN(3); remainingCount >= 0; remainingCount-- {
+		report := c.recoverRandomShards(cutIndexes)
+		c.beginRedo(report)
+		report.addUnfinished(unfinished)
+		c.resendRandomPayments(payments)
+		c.remainingCallCount = c.random.IntN(30)
+		err := c.runRedo(&report, math.MaxInt)
+		if unfinished = report; errors.Is(err, multiraft.ErrUnknown) {
+			if remainingCount > 0 && c.random.IntN(2) == 0 {
+				continue
+			}
+			err = c.runRedo(&report, math.MaxInt)
+		}
+		if c.mustSucceed(err); len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero() {
+			c.t.Fatalf("report = %+v, expected no partial transaction", report)
+		}
+		unfinished, completedCount = Report{}, completedCount+len(report.CompletedIDs)
+		if c.resendRandomPayments(payments); remainingCount > 0 {
+			var newIndexes map[base.NodeID]uint64
+			if payments, newIndexes = c.sendRandomPayments(payments); len(newIndexes) > 0 {
+				cutIndexes = newIndexes
+			}
+		}
+	}
+	c.runFor(8 * time.Second)
+	for _, sent := range payments {
+		if counters := slices.Compact(c.readCounters(sent)); len(counters) != 1 || counters[0] != "" && counters[0] != "1" {
+			c.t.Errorf("transaction %s has the counters %q, expected 1 on all shards or on none", sent.id, c.readCounters(sent))
+		}
+	}
+	c.replayPayments(payments)
+	for _, sent := range payments {
+		if counters := c.readCounters(sent); !sent.isCommitted || slices.ContainsFunc(counters, func(counter string) bool { return counter != "1" }) {
+			c.t.Errorf("replayed transaction %s: OK = %t, counters = %q, expected OK and 1 each", sent.id, sent.isCommitted, counters)
+		}
+	}
+	return completedCount
+}
+
+// parsePayment parses the arguments of a TXN.
+func parsePayment(arguments string) *payment {
+	words := strings.Fields(arguments)
+	parsed := &payment{id: []byte(words[0])}
+	for words = words[1:]; len(words) > 0; {
+		syntax := kv.TransactionSyntaxes[slices.IndexFunc(kv.TransactionSyntaxes[:], func(syntax kv.TransactionSyntax) bool { return syntax.Name == words[0] })]
+		operation := kv.Operation{Code: syntax.Code, Flags: syntax.Flags, Key: []byte(words[1])}
+		if words = words[2:]; syntax.HasValue {
+			operation.Value, words = []byte(words[0]), words[1:]
+		} else if syntax.HasInteger {
+			operation.Integer, _ = base.ParseInteger([]byte(words[0]))
+			words = words[1:]
+		}
+		parsed.operations = append(parsed.operations, operation)
+	}
+	return parsed
+}
+
+func (c *testCluster) mustCommit(transactions ...string) {
+	c.t.Helper()
+	for _, arguments := range transactions {
+		sent := parsePayment(arguments)
+		if c.replayPayments([]*payment{sent}); !sent.isCommitted {
+			c.t.Fatalf("transaction %s has not committed", sent.id)
+		}
+	}
+}
+
+// reformShard keeps the first entryCount entries of shard, which then awaits the redo.
+func (c *testCluster) reformShard(shard base.ShardID, entryCount int) Report {
+	lost := c.nodes[shard-1]
+	lost.isLost = true
+	c.runFor(5 * time.Second)
+	report := Report{Generation: 1}
+	report.Shards = []cluster.ShardRecovery{{ID: shard, LastIndex: uint64(entryCount), Term: lost.term + 1<<20}}
+	c.startNode(lost.id, lost.term, nil).isLost = true
+	c.mustSucceed(c.search.searchAllShards(c.t.Context(), &report, testReaders))
+	c.startNode(lost.id, report.Shards[0].Term, lost.log[:entryCount])
+	c.beginRedo(report)
+	return report
+}
+
+func (c *testCluster) recoverShard(shard base.ShardID, entryCount int) Report {
+	report := c.reformShard(shard, entryCount)
+	c.mustSucceed(c.runRedo(&report, math.MaxInt))
+	return report
+}
+
+func (c *testCluster) readValue(key string) record.Value {
+	value, _ := record.DecodeValue(c.findNode([]byte(key)).records[string(record.AppendValueKey(nil, []byte(key)))])
+	return value
+}
+
+// expectValues takes keys and values in turn. An empty value stands for a missing key.
+func (c *testCluster) expectValues(pairs ...string) {
+	c.t.Helper()
+	for pair := range slices.Chunk(pairs, 2) {
+		if actual := string(c.readValue(pair[0]).Data); actual != pair[1] {
+			c.t.Errorf("%s = %q, expected %q", pair[0], actual, pair[1])
+		}
+	}
+}
+
+func (c *testCluster) expectReport(report Report, expected string) {
+	c.t.Helper()
+	actual := fmt.Sprintf("completed %s, uncertain %s", report.CompletedIDs, report.UncertainKeys)
+	for _, suspect := range report.Transactions {
+		actual += fmt.Sprintf(", %s is on %d and not on %d, recorded: %t", suspect.ID, suspect.CommittedShard, suspect.MissingShard, suspect.IsRecorded)
+	}
+	if actual != expected {
+		c.t.Errorf("report = %q, expected %q", actual, expected)
+	}
+}
+
+func TestRedoKeepsTheOrderOfConcurrentWrites(t *testing.T) {
+	for seed := range uint64(30) {
+		synctest.Test(t, func(t *testing.T) {
+			c := newRedoCluster(t, seed)
+			for number := range 12 {
+				write := [...]string{"SET", "INCRBY"}[c.random.IntN(2)]
+				c.sendPayment(parsePayment(fmt.Sprint(shardTags[1+c.random.IntN(3)], number, " ", write, " {b} ", 1<<number)))
+			}
+			c.runFor(3 * time.Second)
+			expected := string(c.readValue("{b}").Data)
+			if report := c.recoverShard(1, 0); len(report.UncertainKeys) > 0 {
+				t.Errorf("UncertainKeys = %s, expected none", report.UncertainKeys)
+			}
+			c.expectValues("{b}", expected)
+		})
+	}
+}
+
+func TestRedoOrdersWritesOfALostHomeByTimeAndReportsTheirKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.mustCommit("{b}2 SET {b} first INCRBY {b}sum 1 SET {c} 1", "{b}1 SET {b} second INCRBY {b}sum 2 SET {d} 1")
+		c.expectReport(c.recoverShard(1, 0), "completed [{b}1 {b}2], uncertain [{b}]")
+		c.expectValues("{b}", "second", "{b}sum", "3")
+	})
+}
+
+func TestRedoEvaluatesExpiryAtTheTimeOfEachTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		// The transactions are one second apart.
+		c.mustCommit("{c}1 SET {b}short 5 PEXPIRE {b}short 500 SET {b}long 5 PEXPIRE {b}long 2000", "{c}2 INCRBY {b}short 1 INCRBY {b}long 1 PEXPIRE {b}long 60000")
+		expectedMillis := c.readValue("{b}long").ExpiresAtMillis
+		c.recoverShard(1, 0)
+		if c.expectValues("{b}short", "1", "{b}long", "6"); c.readValue("{b}long").ExpiresAtMillis != expectedMillis {
+			t.Errorf("{b}long = %+v, expected the expiry time %d", c.readValue("{b}long"), expectedMillis)
+		}
+	})
+}
+
+func TestRedoListsThePartsThatItCannotApply(t *testing.T) {
+	for failingCall := range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			c := newRedoCluster(t, 0)
+			c.mustCommit("{b}1 SET {b}counter text")
+			entryCount, large := len(c.nodes[0].log), "{b}large INCRBY {c} 1 SET {b}large "+strings.Repeat("x", 1<<20)
+			c.mustCommit("{b}2 SET {b}counter 0", "{b}3 INCRBY {b}counter 1 INCRBY {b}other 1 INCRBY {d} 1", large, "{b}4 INCRBY {b} 1 INCRBY {a} 1")
+			report := c.reformShard(1, entryCount)
+			if c.remainingCallCount = failingCall; c.runRedo(&report, math.MaxInt) != nil {
+				c.mustSucceed(c.runRedo(&report, math.MaxInt))
+			}
+			c.expectReport(report, "completed [{b}4], uncertain [], {b}3 is on 3 and not on 1, recorded: true, {b}large is on 2 and not on 1, recorded: true")
+			c.mustCommit(large)
+			c.expectValues("{b}counter", "text", "{b}other", "", "{b}", "1", "{c}", "1")
+		})
+	}
+}
+
+func TestLaterRecoveryDoesNotRedoWhatExceededTheMemoryOfAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.mustCommit("{c}1 SET {b} old SET {c} old")
+		report := c.reformShard(1, 0)
+		if c.mustSucceed(c.runRedo(&report, 0)); report.UnlistedUntil.IsZero() {
+			t.Errorf("report = %+v, expected an UnlistedUntil", report)
+		}
+		c.mustCommit("{b}1 SET {b} new")
+		c.recoverShard(1, len(c.nodes[0].log))
+		c.expectValues("{b}", "new")
+	})
+}
+
+// abortAfterDirectWrite runs a transaction whose direct write is only in the log of a deposed leader of
+// shard 4, which it returns. The other replicas refuse it.
+func (c *testCluster) abortAfterDirectWrite(arguments string) (deposedLog []multiraft.Command) {
+	c.isAlwaysLinear = true
+	c.sendPayment(parsePayment(arguments))
+	for len(c.nodes[3].log) == 0 {
+		c.runEvents(1)
+	}
+	deposedLog, c.nodes[3].isLost, c.packets = c.nodes[3].log, true, nil
+	c.runFor(2 * time.Second)
+	c.startNode(4, 2, nil)
+	c.runFor(3 * time.Second)
+	c.expectValues("{a}", "", "{c}", "")
+	return deposedLog
+}
+
+func TestRedoRevertsADirectWriteThatWasNeverCommitted(t *testing.T) {
+	for _, test := range []struct {
+		write                          string
+		isResent                       bool
+		expectedReport, expectedCredit string
+	}{
+		{"INCRBY", false, "completed [], uncertain [{a}]", "0"},
+		{"INCRBY", true, "completed [{b}1], uncertain []", "5"},
+		{"SET", true, "completed [{b}1], uncertain []", "5"},
+		{"SET", false, "completed [], uncertain [{a}], {b}1 is on 4 and not on 1, recorded: false", "5"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, arguments := newRedoCluster(t, 0), "{b}1 IFGE {c} 0 INCRBY {c} -5 "+test.write+" {a} 5"
+			deposedLog := c.abortAfterDirectWrite(arguments)
+			if test.isResent {
+				c.mustCommit(arguments)
+			}
+			c.nodes[3].log = deposedLog
+			c.expectReport(c.recoverShard(4, len(deposedLog)), test.expectedReport)
+			c.expectValues("{a}", test.expectedCredit)
+			c.mustCommit(arguments)
+			c.expectValues("{a}", "5", "{c}", "-5")
+		})
+	}
+}

@@ -1,0 +1,186 @@
+package kv
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// RedoKind selects what a RedoStep does. The numbers are a stored format.
+type RedoKind uint8
+
+// The kinds of steps. Each is idempotent.
+const (
+	// RedoCommit applies the intent of the attempt, and RedoAbort discards it.
+	RedoCommit RedoKind = 1
+	RedoAbort  RedoKind = 2
+	// RedoWrite applies this shard's part of the WriteSet, and stores a grant. The shard must have no intents.
+	RedoWrite RedoKind = 3
+	// RedoUndo reverts the part of an aborted attempt, and replaces its grant by a refusal.
+	RedoUndo RedoKind = 4
+	// RedoRecord stores the id as committed.
+	RedoRecord RedoKind = 5
+	// RedoRelease is ActionRelease.
+	RedoRelease RedoKind = 6
+	// RedoSeal raises the watermark of Key.Coordinator above Key.Sequence, so that no later redo covers those attempts.
+	RedoSeal RedoKind = 7
+)
+
+// RedoStep is one change by which `shard recover` makes the transactions of a re-formed shard atomic again.
+type RedoStep struct {
+	Kind RedoKind
+	Key  AttemptKey
+	// ID and WriteSet, an encoded record.WriteSet, are set for RedoWrite, RedoUndo and RedoRecord.
+	ID, WriteSet []byte
+	// Replaced, if not zero, is an aborted attempt with the same operations that the shard has applied.
+	// RedoWrite then takes over its writes.
+	Replaced AttemptKey
+}
+
+// maxRedoCommandBytes is the size at which a redo command takes no more steps.
+const maxRedoCommandBytes = 256 << 10
+
+// EncodeRedoCommand returns a command with the first of steps, which needs base.ClusterVersion3 and
+// SetActionsTime. Its Result.Number counts the executed steps, and its status is StatusFailed if one of
+// them has left record.EvidenceOfSkippedWrites.
+func EncodeRedoCommand(steps []RedoStep) []byte {
+	command := binary.LittleEndian.AppendUint64(appendCommandKind(nil, commandRedo), 0)
+	for index := 0; index < len(steps) && len(command) < maxRedoCommandBytes; index++ {
+		step := &steps[index]
+		command = AppendAttemptKey(AppendAttemptKey(append(command, byte(step.Kind)), step.Key), step.Replaced)
+		command = base.AppendBytes(base.AppendBytes(command, step.ID), step.WriteSet)
+	}
+	return command
+}
+
+func readRedoStep(decoder *base.Decoder) RedoStep {
+	step := RedoStep{Kind: RedoKind(decoder.ReadUint8()), Key: ReadAttemptKey(decoder), Replaced: ReadAttemptKey(decoder), ID: decoder.ReadBytes(), WriteSet: decoder.ReadBytes()}
+	if step.Kind < RedoCommit || step.Kind > RedoSeal {
+		decoder.FailUnknown("redo step", uint64(step.Kind))
+	}
+	if step.Kind >= RedoWrite && step.Kind <= RedoRecord && (step.Key.Coordinator == 0 || step.Key.Slot != base.ComputeSlot(step.ID)) {
+		decoder.Fail("attempt key")
+	}
+	return step
+}
+
+func (m *Machine) executeRedo(c *command) (result Result) {
+	decoder := base.NewDecoder(c.actions)
+	if decoder.Len() > 0 {
+		m.evidence = m.beginEvidence() // It has the time of the command, which the steps set back.
+	}
+	for ; decoder.Len() > 0 && m.err == nil && m.entryOutputBytes < maxEntryOutputBytes; result.Number++ {
+		if step := readRedoStep(&decoder); decoder.Err() == nil && m.executeRedoStep(&step, c.timeMillis) {
+			m.evidence = record.AppendRedoEvidence(m.evidence, record.EvidenceOfSkippedWrites, step.ID, step.Key.GetAttempt(m.group))
+			result.Status = StatusFailed
+		}
+	}
+	m.fail(decoder.Err())
+	m.storeWatermarks()
+	return result
+}
+
+func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasSkippedWrites bool) {
+	switch key := step.Key; step.Kind {
+	case RedoCommit, RedoAbort:
+		m.beginRequest(0)
+		m.resolveIntent(key, step.Kind == RedoCommit)
+		return false
+	case RedoRelease:
+		m.releaseVote(key)
+		return false
+	case RedoSeal:
+		m.raiseWatermark(key)
+		return false
+	}
+	set, err := record.DecodeWriteSet(step.WriteSet)
+	if err != nil {
+		m.fail(err)
+		return false
+	}
+	// Expiry is evaluated at the time of the attempt, so the shard's clock must not have passed that.
+	m.beginRequest(min(set.TimeMicros/1000, timeMillis))
+	switch action := (&Action{Key: step.Key, ID: step.ID, WriteSet: step.WriteSet}); step.Kind {
+	case RedoWrite:
+		return m.redoGrant(action, &set, step.Replaced)
+	case RedoUndo:
+		return m.revokeGrant(step.Key, step.ID) && !m.applyWriteSet(&set, true)
+	default:
+		m.redoRecord(action, &set)
+		return false
+	}
+}
+
+// redoGrant does nothing if the shard has applied the attempt. Without a vote, the watermark shows that:
+// a shard whose watermark had passed the attempt would have refused it.
+func (m *Machine) redoGrant(action *Action, set *record.WriteSet, replaced AttemptKey) (hasSkippedWrites bool) {
+	if result, _ := m.findVote(action.Key); result.Status == StatusPrepared || result.Status == StatusCommitted || result.Status == StatusReclaimed {
+		return false
+	}
+	hasSkippedWrites = !m.revokeGrant(replaced, action.ID) && !m.applyWriteSet(set, false)
+	m.storeWriteSet(action)
+	m.replaceVote(action, record.VoteCommitted)
+	return hasSkippedWrites
+}
+
+// revokeGrant reports false unless the shard has an applied grant of key.
+func (m *Machine) revokeGrant(key AttemptKey, id []byte) bool {
+	if existing := m.votes.find(key); existing == nil || existing.state != record.VoteCommitted || key.Slot != base.ComputeSlot(id) {
+		return false
+	}
+	m.evidence = record.AppendRedoEvidence(m.evidence, record.EvidenceOfRevocation, id, key.GetAttempt(m.group))
+	m.replaceVote(&Action{Key: key, ID: id}, record.VoteRefused)
+	return true
+}
+
+// replaceVote needs an attempt without an intent.
+func (m *Machine) replaceVote(action *Action, state record.VoteState) {
+	if existing := m.votes.find(action.Key); existing != nil {
+		m.deleteVote(existing)
+	}
+	m.storeVote(action, &record.Intent{State: state})
+}
+
+// applyWriteSet applies all writes of this shard in set, or their inverses, or else none.
+func (m *Machine) applyWriteSet(set *record.WriteSet, isInverted bool) (isApplied bool) {
+	part := set.FindPart(m.group.Shard())
+	if part == nil || set.OmitsWrites {
+		return false
+	}
+	operations, err := DecodeWrites(part.Writes)
+	if err != nil {
+		return false
+	}
+	for index := 0; isInverted && index < len(operations); index++ {
+		if operations[index].Code != CodeIncrement || operations[index].Integer == math.MinInt64 {
+			return false
+		}
+		operations[index].Integer *= -1
+	}
+	outcome := m.evaluateOperations(operations, nil)
+	if outcome.isBlocked || outcome.failure != nil {
+		return false
+	}
+	m.applyEffects(outcome.effects)
+	return true
+}
+
+func (m *Machine) redoRecord(action *Action, set *record.WriteSet) {
+	attempt := action.Key.GetAttempt(m.group)
+	existing, data, bucket := m.claimID(action)
+	if existing.IsFinal() && existing.Attempt.Compare(attempt) >= 0 {
+		return
+	}
+	if data != nil {
+		m.deleteTransaction(action, bucket)
+	}
+	m.storeTransaction(action, &record.Transaction{Outcome: record.OutcomeCommitted, Attempt: attempt, Digest: set.Digest})
+	participants := make([]record.Participant, len(set.Parts))
+	for index, part := range set.Parts {
+		participants[index].Slot, _ = base.GetSlotRange(part.Shard, m.shardCount)
+	}
+	m.storeWriteSet(action)
+	m.evidence = record.AppendHomeEvidence(m.evidence, action.ID, attempt, participants)
+}

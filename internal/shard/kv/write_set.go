@@ -1,0 +1,39 @@
+package kv
+
+import (
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// AppendWrites appends the valid operations in encoded to buffer, without the guards and without
+// Operation.MayOvertake. It stops before buffer would exceed maxLength.
+func AppendWrites(buffer, encoded []byte, maxLength int) (extended []byte, isTruncated bool) {
+	decoder := base.NewDecoder(encoded)
+	operations := readTransactionOperations(&decoder, make([]Operation, 0, 4))
+	for index := range operations {
+		operation := &operations[index]
+		if operation.Code.IsGuard() {
+			continue
+		}
+		if len(buffer)+len(operation.Key)+len(operation.Value) > maxLength {
+			return buffer, true
+		}
+		buffer = AppendTransactionOperation(buffer, operation, int(operation.position))
+	}
+	return buffer, false
+}
+
+// DecodeWrites decodes record.WriteSetPart.Writes. The result aliases encoded.
+func DecodeWrites(encoded []byte) ([]Operation, error) {
+	decoder := base.NewDecoder(encoded)
+	operations := readTransactionOperations(&decoder, nil)
+	return operations, decoder.Err()
+}
+
+// storeWriteSet adds the WriteSet of action, if it has one, to the evidence.
+func (m *Machine) storeWriteSet(action *Action) {
+	if len(action.WriteSet) > 0 {
+		m.evidence = record.AppendWriteSetEvidence(m.beginEvidence(), action.ID, action.Key.GetAttempt(m.group), action.Key.Coordinator, action.WriteSet)
+		m.entryOutputBytes += len(action.WriteSet)
+	}
+}

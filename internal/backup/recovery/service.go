@@ -74,6 +74,7 @@ func Register(config Config) {
 	cluster.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
 	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
 	cluster.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
+	cluster.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
 	s.Member.RunAsCoordinator(s.finalizeReports)
 	s.Member.RunAsCoordinator(s.preserveSettings)
@@ -196,6 +197,9 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
 		}
 		planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, backup, fault.Now())
+		if err == nil {
+			err = s.checkSources(ctx, planned.RecoveryPlan)
+		}
 		if backup.PrecedesEvidence && hasLossFrom(planned.RecoveryPlan, backup.CutTime) {
 			planned.UnlistedUntil = fault.Now().UTC()
 		}

@@ -83,7 +83,7 @@ func callCoordinator[Request, Response any](ctx context.Context, n *localNode, m
 		ctx, cancel := context.WithTimeout(ctx, callTimeout+4*spread)
 		defer cancel()
 		if slices.Contains(n.links.listUnreachableNodes(), node) {
-			if chosen := n.links.chooseIntermediaries(node, 1); len(chosen) > 0 {
+			if chosen := n.links.chooseRelays(node, 1); len(chosen) > 0 {
 				response, err = getRelayMethod(method).Call(ctx, n.transport, chosen[0], relayedRequest[Request]{node, request})
 				return err
 			}

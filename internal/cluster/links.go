@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -58,6 +59,8 @@ type linkMonitor struct {
 	node  *localNode
 	mutex sync.Mutex
 	links map[base.NodeID]linkState
+	// lastIntermediary has relayed the latest probe that failed directly. If two zones are disconnected, only nodes of a third can do so.
+	lastIntermediary atomic.Pointer[base.NodeID]
 }
 
 func (l *linkMonitor) listUnreachableNodes() (nodes []base.NodeID) {
@@ -83,15 +86,26 @@ func (l *linkMonitor) chooseIntermediaries(peer base.NodeID, count int) (chosen 
 	return chosen
 }
 
+// chooseRelays is chooseIntermediaries with lastIntermediary first.
+func (l *linkMonitor) chooseRelays(peer base.NodeID, count int) []base.NodeID {
+	candidates := l.chooseIntermediaries(peer, math.MaxInt)
+	if last := l.lastIntermediary.Load(); last != nil {
+		if index := slices.Index(candidates, *last); index > 0 {
+			candidates[0], candidates[index] = candidates[index], candidates[0]
+		}
+	}
+	return candidates[:min(count, len(candidates))]
+}
+
 // probeNode reports whether peer answers this node within timeout and, if not, whether it answers
 // another within relayTimeout.
 func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout, relayTimeout time.Duration) (isDirect, isIndirect bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	headStart, endHeadStart := context.WithTimeout(ctx, timeout/8)
-	var hasAnswered atomic.Bool
+	var relay atomic.Pointer[base.NodeID]
 	var calls sync.WaitGroup
-	for _, intermediary := range l.chooseIntermediaries(peer, intermediaryCount) {
+	for _, intermediary := range l.chooseRelays(peer, intermediaryCount) {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 			defer cancel()
@@ -100,7 +114,7 @@ func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout, 
 				return
 			}
 			if _, err := getRelayMethod(pingMethod).Call(ctx, l.node.transport, intermediary, relayedRequest[struct{}]{To: peer}); err == nil {
-				hasAnswered.Store(true)
+				relay.Store(&intermediary)
 			}
 		})
 	}
@@ -110,7 +124,10 @@ func (l *linkMonitor) probeNode(ctx context.Context, peer base.NodeID, timeout, 
 	}
 	endHeadStart()
 	calls.Wait()
-	return err == nil, hasAnswered.Load()
+	if err != nil && relay.Load() != nil {
+		l.lastIntermediary.Store(relay.Load())
+	}
+	return err == nil, relay.Load() != nil
 }
 
 func (l *linkMonitor) watchLinks() {
@@ -119,6 +136,7 @@ func (l *linkMonitor) watchLinks() {
 		l.mutex.Lock()
 		tracked := slices.Collect(maps.Keys(l.links))
 		l.mutex.Unlock()
+		sampler.deadLinkCount = len(l.listUnreachableNodes())
 		sample := sampler.chooseDueSample(l.takeSuspects(tracked), len(l.node.GetTopology().Nodes), time.Now())
 		var probes sync.WaitGroup
 		var hasSilentPeer atomic.Bool

@@ -12,6 +12,8 @@ import (
 const (
 	maxSampleSize        = 2
 	maxSkippedRoundCount = 15
+	// sampleSizePerDeadLink enlarges the sample, because links fail together, as those between two zones do.
+	sampleSizePerDeadLink = 16
 	// All nodes suspect a saturated one, and a probe that times out costs it a dial. So a node samples one
 	// peer at most once in sampleIntervalPerNode times the node count, up to maxSampleInterval.
 	sampleIntervalPerNode = 100 * time.Millisecond
@@ -23,6 +25,8 @@ const (
 type suspectSampler struct {
 	backoffRoundCount, remainingRoundCount int
 	sampleTimes                            map[base.NodeID]time.Time
+	// deadLinkCount is the number of this node's links that are known to be dead.
+	deadLinkCount int
 }
 
 // chooseDueSample is chooseSample for the suspects that were not sampled recently.
@@ -49,7 +53,7 @@ func (s *suspectSampler) chooseSample(suspects []base.NodeID) []base.NodeID {
 		s.backoffRoundCount = 0
 	}
 	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
-	return suspects[:min(len(suspects), maxSampleSize)]
+	return suspects[:min(len(suspects), maxSampleSize+sampleSizePerDeadLink*s.deadLinkCount)]
 }
 
 // recordResult backs off if a probed peer answered no node, because that says nothing about its link.

@@ -39,3 +39,14 @@ func TestNodeThatAllOthersSuspectGetsABoundedProbeRate(t *testing.T) {
 		t.Errorf("%.1f probes a second, expected 5 to 12", rate)
 	}
 }
+
+func TestDeadLinksToAWholeZoneAreSampledInThreeRounds(t *testing.T) {
+	const zoneSize = 133
+	var sampler suspectSampler
+	for range 3 {
+		sampler.deadLinkCount += len(sampler.chooseSample(make([]base.NodeID, zoneSize-sampler.deadLinkCount)))
+	}
+	if sampler.deadLinkCount != zoneSize {
+		t.Errorf("%d links were sampled, expected %d", sampler.deadLinkCount, zoneSize)
+	}
+}

@@ -83,6 +83,10 @@ func (p *refusingProxy) forwardRequests(client net.Conn, nodeAddress string) {
 			continue
 		}
 		request := string(bytes.ToLower(bytes.Join(arguments, []byte(" "))))
+		if request == "set unanswered 1" {
+			_, _ = io.Copy(io.Discard, client) // As from a frozen node, no reply follows.
+			return
+		}
 		if reply, isInjected := p.findInjectedReply(request); isInjected && reply == "" {
 			return
 		} else if isInjected {

@@ -23,6 +23,8 @@ class SingleAttemptPipeline(PipelineStrategy):
 class SingleSocketTransaction(TransactionStrategy):
     """redis-py would send MULTI on another connection than its WATCH, where it runs unconditionally."""
 
+    # These errors reload the slot map. redis-py would stay on a frozen node.
+    CONNECTION_ERRORS = (*TransactionStrategy.CONNECTION_ERRORS, redis.TimeoutError)
     watched_socket = None
 
     def _get_client_and_connection_for_transaction(self) -> tuple:

@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from unittest import mock
 
 import redis
 from example import connect, transfer
@@ -24,6 +25,10 @@ def main() -> None:
         set_watched_key(client, "watched")
     assert set_watched_key(client, "other") == ["OK"]
     transfer(client, "pay", "payer", "payee", 1)
+    with mock.patch.object(client.nodes_manager, "initialize", wraps=client.nodes_manager.initialize) as reload_slots:
+        with contextlib.suppress(redis.TimeoutError):
+            client.pipeline(transaction=True).set("unanswered", 1).execute()
+    reload_slots.assert_called()
     client.nodes_manager.nodes_cache = {}  # The slot map is from a time at which the node led nothing.
     assert "payee" in client.scan_iter()
 

@@ -16,6 +16,8 @@ import (
 // diskState is what a Member knows about the origin of its data directory.
 type diskState struct {
 	diskChecker *rollback.Checker
+	// readErr is set by deferReadError.
+	readErr error
 }
 
 // inspectDirectory runs in Open, once the identity is loaded.

@@ -80,9 +80,9 @@ type Member struct {
 
 // Open loads the identity and the cached topology. The error wraps base.ErrCorrupt if they are damaged.
 func Open(config Config) (*Member, error) {
-	identity, err := config.Directory.LoadIdentity()
-	if err != nil {
-		return nil, err
+	identity, identityErr := config.Directory.LoadIdentity()
+	if identityErr != nil {
+		identity = datadir.Identity{Token: datadir.QuarantinedState{Path: config.Directory.GetPath("")}.ReadOwnerToken()}
 	}
 	if identity.IsRemoved {
 		return nil, ErrRemoved
@@ -102,31 +102,47 @@ func Open(config Config) (*Member, error) {
 	m.lease.Member, m.lease.originTime, m.reporter.lease = m, time.Now(), &m.lease
 	n.links.node, n.links.links = n, make(map[base.NodeID]linkState)
 	m.reporter.isSequenceReportDue = m.isSequenceReportDue
-	if err := m.inspectDirectory(); err != nil {
+	if err = identityErr; err == nil {
+		err = m.loadState()
+	}
+	if err := m.deferReadError(err); err != nil {
 		return nil, err
-	}
-	if err := n.loadTopology(config.Directory, identity); err != nil {
-		return nil, err
-	}
-	if cached := n.GetTopology(); cached != nil && config.ClusterID != "" && cached.ClusterID != config.ClusterID {
-		return nil, fmt.Errorf("the data directory belongs to cluster %s, but --cluster is %s", cached.ClusterID, config.ClusterID)
-	}
-	if err := m.addresses.loadRelocation(m.diskChecker.IsCopy); err != nil {
-		return nil, err
-	}
-	if n.GetTopology() == nil {
-		m.joiner.formerMembership = readFormerMembership(config, quarantine)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return m, nil
 }
 
+func (m *Member) loadState() error {
+	if err := m.inspectDirectory(); err != nil {
+		return err
+	}
+	if err := m.loadTopology(m.config.Directory, m.identity); err != nil {
+		return err
+	}
+	switch cached := m.GetTopology(); {
+	case cached == nil:
+		m.joiner.formerMembership = readFormerMembership(m.config, m.quarantine)
+	case m.config.ClusterID != "" && cached.ClusterID != m.config.ClusterID:
+		return fmt.Errorf("the data directory belongs to cluster %s, but --cluster is %s", cached.ClusterID, m.config.ClusterID)
+	}
+	return m.addresses.loadRelocation(m.diskChecker.IsCopy)
+}
+
 // Join blocks until this node belongs to a cluster, through init or through an existing member.
-func (m *Member) Join(ctx context.Context) error { return m.joiner.waitUntilJoined(ctx) }
+func (m *Member) Join(ctx context.Context) error {
+	if m.readErr != nil {
+		return m.reportReadError(ctx)
+	}
+	return m.joiner.waitUntilJoined(ctx)
+}
 
 // Listen serves the cluster's control calls on peerTransport, whose resolver must be ResolveAddress.
 func (m *Member) Listen(peerTransport *transport.Transport) {
 	m.transport = peerTransport
+	if m.readErr != nil {
+		describeMethod.Handle(peerTransport, m.refuseDescription)
+		return
+	}
 	if current := m.GetTopology(); current != nil {
 		peerTransport.SetIdentity(current.ClusterID, m.GetID())
 		m.routines.Go(m.addresses.exchangeAddresses)
@@ -176,7 +192,7 @@ func (m *Member) Close() error {
 	m.cancel()
 	m.routines.Wait()
 	m.engine.Store(nil)
-	if current := m.GetTopology(); current != nil {
+	if current := m.GetTopology(); current != nil && m.readErr == nil {
 		return m.saveTopology(current)
 	}
 	return nil

@@ -228,8 +228,10 @@ func (c *Checker) finishCheck(awaited []base.NodeID, known evidence) error {
 	if len(awaited) > 0 {
 		c.Logger.Warn("an operator has accepted the disk without the confirmation of some nodes", "nodes", awaited)
 	}
-	if err := c.confirmRestoredState(known.areAllWitnesses(originBehind, originRestored, originUnknown)); err != nil {
-		return err
+	if c.isBehind() {
+		if err := c.confirmRestoredState(known.areAllWitnesses(originBehind, originRestored, originUnknown)); err != nil {
+			return err
+		}
 	}
 	c.isFinished.Store(true)
 	(*c.log.Load()).SetContacts(slices.DeleteFunc(known.Peers, func(node base.NodeID) bool { return known.testimonies[node] != testimonyConfirmed }))

@@ -84,7 +84,13 @@ func TestRestoredNodeAttestsOnlyTheFirstRollbackOfAPeer(t *testing.T) {
 	expectOrigin(t, checker, 5, originBehind)
 	expectOrigin(t, checker, 6, originRolledBack)
 	must(t, checker.finishCheck(nil, evidence{}))
-	for _, checker := range []*Checker{checker, startChecker(t, directory, fakeCluster{}, History{Durable: 9})} {
+	// The restarted node has run since, so its waiting peer attests nothing for it.
+	restarted := startChecker(t, directory, fakeCluster{}, History{Durable: 9})
+	must(t, restarted.finishCheck(nil, evidence{
+		Witnesses:   Witnesses{Peers: []base.NodeID{1}},
+		testimonies: map[base.NodeID]testimony{1: testimonyConfirmed}, origins: map[base.NodeID]diskOrigin{1: originRolledBack},
+	}))
+	for _, checker := range []*Checker{checker, restarted} {
 		expectOrigin(t, checker, 5, originRestored)
 		expectOrigin(t, checker, 6, originIntact)
 	}

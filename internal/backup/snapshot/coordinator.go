@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -297,7 +298,12 @@ func (c *coordinator) runOnce(ctx context.Context, requestID string, change func
 		if prepare != nil {
 			prepare()
 		}
-		command, actions, err = c.manager.RunOnce(requestID, func(result *catalog.Command) error { return change(now, result) })
+		command, actions, err = c.manager.RunOnce(requestID, func(result *catalog.Command) error {
+			if err := admin.CheckNotExecuted(ctx); err != nil {
+				return err
+			}
+			return change(now, result)
+		})
 		return actions, err
 	})
 	return command, err

@@ -12,6 +12,6 @@
 | Overdue keys were checked only without scans (adce54d) | The scans stay. Commands on due keys are still left out, which is the promise's stated limit. |
 | A restart test starts all nodes before each power loss (e462a1e) | Stays, with the known issue of bug 97. |
 | The load generator backs off for up to 1 s (e334b8a) | Stays, with the known issue of bug 71. |
-| Transactions that `shard recover` lost are excused (b2652e4) | Stays, with the known issue of bug 53. |
+| Transactions that `shard recover` lost are excused (b2652e4) | No partial transaction is excused. One that is lost as a whole after `complete_until` still is, with the reads before the report; the journal of bug 53 shows why no fix can keep it. |
 | A restore test waited for a member that leads (0ff0d3b) | Removed with bug 76. |
 | `cut_time` may be 1 s off under a wrong clock (36a5741); the demo repeats `DBSIZE` (b54caf8) | Not yet reviewed. |

@@ -119,7 +119,8 @@ func (c *coordinator) readWallTime() time.Time {
 func (c *coordinator) describeCluster() catalog.Cluster {
 	topology := c.system.GetTopology()
 	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
-		IsRecovering: c.system.IsRecovering()}
+		IsRecovering: c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0}
+	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
 	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
 		for _, replica := range topology.GetShard(shard).Replicas {
 			nodes = append(nodes, replica.Node())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -29,6 +30,7 @@ func (v *pieceVerifier) verifySnapshot(ctx context.Context, manifest Manifest) e
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(max(openParallelism, runtime.GOMAXPROCS(0)))
 	var encoded []byte
+	sizeChecks := map[Pack]func() error{}
 	err := v.repository.VisitShards(ctx, manifest, func(shard Shard) error {
 		for index, piece := range shard.Pieces {
 			encoded = appendEntry(encoded[:0], Shard{Pieces: shard.Pieces[index : index+1]})
@@ -39,8 +41,12 @@ func (v *pieceVerifier) verifySnapshot(ctx context.Context, manifest Manifest) e
 			}
 			result := new(error)
 			results[key], v.readBytes = result, v.readBytes+piece.Length
+			if sizeChecks[piece.Pack] == nil {
+				sizeChecks[piece.Pack] = sync.OnceValue(func() error { return v.repository.CheckPackSize(ctx, piece.Pack) })
+			}
+			checkSize := sizeChecks[piece.Pack]
 			reads.Go(func() error {
-				*result = v.verifyPiece(ctx, piece)
+				*result = cmp.Or(v.verifyPiece(ctx, piece), checkSize())
 				if IsDamage(*result) {
 					return nil
 				}

@@ -60,6 +60,15 @@ func (r *Repository) VerifySeries(ctx context.Context, id string) (SeriesReport,
 	return report, err
 }
 
+// ListSeriesProblems returns the problems that VerifySeries would report, and one if the head's history record is missing.
+func (r *Repository) ListSeriesProblems(ctx context.Context, clusterID string) ([]error, error) {
+	_, history, problems, err := r.inspectSeries(ctx, clusterID)
+	if history.unpublishedCount > 0 {
+		problems = append(problems, fmt.Errorf("history record %d: %w", history.Head.History.Number, ErrNotFound))
+	}
+	return problems, err
+}
+
 // inspectSeries does the checks of VerifySeries. Without public keys it checks only the hashes.
 func (r *Repository) inspectSeries(ctx context.Context, clusterID string) (SeriesReport, History, []error, error) {
 	history, entries, err := r.readHistoryAndEntries(ctx, clusterID)

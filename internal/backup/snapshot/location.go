@@ -132,7 +132,7 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string) 
 	case err != nil || head.Number < stored.Head.Number || stored.Upgrade != nil || head.Number == 0 && stored.Decision != nil:
 		return false, nil
 	case location != stored.Repository:
-		if err := checkCopy(ctx, store, head, stored.Snapshots); err != nil {
+		if err := cmp.Or(checkCopy(ctx, store, head, stored.Snapshots), c.checkCopiedRecords(ctx, store, &stored.Header)); err != nil {
 			return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
 		}
 	}
@@ -140,6 +140,31 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string) 
 		return true, store.MarkCluster(ctx, stored.Series)
 	}
 	return true, nil
+}
+
+// checkCopiedRecords fails if copied lacks manifests or records of the series that the current repository can still supply.
+func (c *coordinator) checkCopiedRecords(ctx context.Context, copied *repository.Repository, header *catalog.Header) error {
+	startTime := time.Now()
+	problems, err := copied.ListSeriesProblems(ctx, header.Series)
+	if err != nil || len(problems) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+4*time.Since(startTime))
+	defer cancel()
+	if c.hasFewerProblems(ctx, header, len(problems)) {
+		return problems[0]
+	}
+	return nil
+}
+
+// hasFewerProblems reports whether the current repository is readable, and its series has fewer problems than count.
+func (c *coordinator) hasFewerProblems(ctx context.Context, header *catalog.Header, count int) bool {
+	store, err := c.openRepository(ctx, header.Repository)
+	if err != nil || store.CheckSequence(ctx, header.Series, header.Head.Number) != nil {
+		return false
+	}
+	problems, err := store.ListSeriesProblems(ctx, header.Series)
+	return err == nil && len(problems) < count
 }
 
 // checkCopy checks that the objects of the newest cut exist, and those of as many snapshots as copyCheckDuration allows.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/network/admin"
@@ -150,12 +151,17 @@ func (c *coordinator) deleteAndWait(ctx context.Context, requestID string, ids [
 	}
 	response := DeleteResponse{DeletedIDs: append([]string{}, command.IDs...)}
 	var failure error
+	var series string
 	err = c.waitUntil(ctx, func() bool {
 		stored := c.manager.GetCatalog()
+		series = stored.Series
 		response.FreedBytes, response.DamagedIDs = c.freedBytes-initialFreedBytes, listDamagedIDs(&stored, nil)
 		failure = cmp.Or(c.collectionError, c.manager.GetRepositoryError())
 		return failure != nil || !stored.NeedsCollection && stored.Head.OldestNumber >= stored.Window.OldestNumber && !slices.ContainsFunc(command.IDs, stored.IsBeingDeleted)
 	})
+	if len(command.IDs) > 0 && !strings.HasPrefix(command.IDs[0], series+"-") {
+		return DeleteResponse{}, admin.Errorf(admin.ErrConflict, "the cluster has left the series of snapshot %s, which may lack this deletion; see `stillpoint repository delete --help`", command.IDs[0])
+	}
 	if failure != nil {
 		return response, fmt.Errorf("the deletion is recorded, and the coordinator keeps retrying it: %w", failure)
 	}

@@ -155,18 +155,30 @@ func (r *Repository) computeEncryptedChecksum(ctx context.Context, piece Piece, 
 	return checksum, nil
 }
 
+// WithCheckBuffers returns a view of r whose CheckPiece reads bufferCount ranges of CheckBufferBytes concurrently.
+func (r *Repository) WithCheckBuffers(bufferCount int) *Repository {
+	view := *r
+	view.checkBufferCount = bufferCount
+	return &view
+}
+
 // readStoredRange passes the bytes [start, end) of pack to visit, CheckBufferBytes at a time.
 func (r *Repository) readStoredRange(ctx context.Context, pack Pack, start, end int64, wait Pacer, visit func([]byte)) error {
-	buffer := make([]byte, min(max(end-start, 0), CheckBufferBytes))
-	for offset := start; offset < end; offset += CheckBufferBytes {
-		data := buffer[:min(end-offset, CheckBufferBytes)]
-		if err := wait.waitForBytes(ctx, len(data)); err != nil {
+	buffer := make([]byte, min(max(end-start, 0), int64(max(r.checkBufferCount, 1))*CheckBufferBytes))
+	for offset := start; offset < end; offset += int64(len(buffer)) {
+		parts := slices.Collect(slices.Chunk(buffer[:min(end-offset, int64(len(buffer)))], CheckBufferBytes))
+		err := runParallel(ctx, len(parts), func(ctx context.Context, index int) error {
+			if err := wait.waitForBytes(ctx, len(parts[index])); err != nil {
+				return err
+			}
+			return r.readExactly(ctx, pack.GetPath(), parts[index], offset+int64(index)*CheckBufferBytes)
+		})
+		if err != nil {
 			return err
 		}
-		if err := r.readExactly(ctx, pack.GetPath(), data, offset); err != nil {
-			return err
+		for _, part := range parts {
+			visit(part)
 		}
-		visit(data)
 	}
 	return nil
 }

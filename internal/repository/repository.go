@@ -97,6 +97,8 @@ type Repository struct {
 	policies *policyCache
 	// hasReserve is true for a directory, which can fill up.
 	hasReserve bool
+	// checkBufferCount is the argument of WithCheckBuffers, or 0.
+	checkBufferCount int
 }
 
 // Open returns a client of the repository at location, which is a directory path, a file:// URL or

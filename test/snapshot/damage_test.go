@@ -37,15 +37,8 @@ func TestSnapshotDoesNotBuildOnACorruptPack(t *testing.T) {
 
 // The check of a new snapshot skips a piece that it cannot read in time.
 func TestKnownIssueSnapshotBuildsOnCorruptionBeyondItsCheck(t *testing.T) {
-	t.Parallel()
-	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
-	c.MustRunAdmin("snapshot", "settings", "--scrub-bytes-per-second", fmt.Sprint(1<<20))
-	for index := range 4 {
-		value := make([]byte, 1<<20)
-		_, _ = rand.Read(value) // It never returns an error.
-		c.writeKeys(index, 1, string(value))
-	}
-	c.flipByte(c.findPack(c.MustCreateSnapshot().ID))
+	c, packPath := startClusterWithLargePiece(t, 50)
+	c.flipByte(packPath)
 	_, err := c.VerifySnapshot(t.Context(), c.MustCreateSnapshot().ID)
 	testkit.ExpectFailure(t, err)
 }

@@ -92,6 +92,8 @@ func (c *coordinator) stage(action catalog.Stage) (result catalog.StageResult, e
 		err = errors.Join(err, c.addSuspectedPaths(ctx, repository.ListNamedObjects(err.Error(), action.Series)))
 	} else if err == nil && cut != nil && cut.Manifest.Kind != repository.KindPoint {
 		err = c.checkCutObjects(ctx, store, *statement.Manifest, c.resetChains)
+	} else if err == nil && cut != nil {
+		err = c.checkPointObjects(ctx, store, *statement.Manifest)
 	}
 	if err != nil {
 		return result, err

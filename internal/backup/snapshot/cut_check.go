@@ -8,17 +8,25 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-// These bound the checks before a cut becomes a snapshot. The scrub covers what they have no time for.
+// These bound the checks before a cut is decided. The scrub covers what they have no time for.
 const (
-	// maxPresenceCheckDuration bounds the listings that show that the packs exist.
+	// maxPresenceCheckDuration bounds the listings that show that the packs of a recovery point exist. Those take
+	// at most one part in pointCheckDivisor of the time, and there is one in each pointListingInterval on average.
 	maxPresenceCheckDuration = time.Second
-	// Nodes get further pieces to read for pieceCheckDuration, and all reads end after pieceCheckTimeout.
+	pointCheckDivisor        = 10
+	pointListingInterval     = 50 * time.Millisecond
+	// Together, the nodes may read a snapshot as fast as pieceCheckNodeCount nodes scrub, but each at most
+	// maxPieceCheckSpeedup times as fast.
+	pieceCheckNodeCount  = 128
+	maxPieceCheckSpeedup = 16
+	// Nodes get further pieces to read for pieceCheckDuration, and all reads and listings end after pieceCheckTimeout.
 	pieceCheckDuration = 3 * time.Second
 	pieceCheckTimeout  = 8 * time.Second
 	// The coordinator reads the batch of a node that is pieceCheckNodeTimeout later than the scrub's rate explains.
@@ -34,6 +42,8 @@ type cutDamage struct {
 	paths  []string
 	shards map[base.ShardID]bool
 	reason string
+	// listingCount is the number of listings that findMissingPacks has made.
+	listingCount int
 }
 
 func (d *cutDamage) addPack(pack repository.Pack, reason string, shards ...base.ShardID) {
@@ -49,10 +59,38 @@ func (d *cutDamage) addPack(pack repository.Pack, reason string, shards ...base.
 // checkCutObjects returns an error for which repository.IsDamage is true if manifest needs a lost or corrupt
 // object. It asks for a scrub of that object, and passes the shards with damaged packs to onDamage, unless that is nil.
 func (c *coordinator) checkCutObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest, onDamage func(map[base.ShardID]bool)) error {
-	damage, err := c.findMissingPacksInTime(ctx, store, manifest)
-	if err == nil && damage.paths == nil {
-		damage, err = c.findCorruptPacksInTime(ctx, store, manifest)
+	var missing cutDamage
+	var listErr error
+	var listing sync.WaitGroup
+	listing.Go(func() { missing, _, listErr = findMissingPacksInTime(ctx, store, manifest, pieceCheckTimeout) })
+	damage, err := c.findCorruptPacksInTime(ctx, store, manifest)
+	listing.Wait()
+	if listErr != nil || missing.paths != nil {
+		damage, err = missing, listErr
 	}
+	return c.handleCutDamage(ctx, store, damage, err, onDamage)
+}
+
+// checkPointObjects is checkCutObjects for a recovery point. It reads no pack, and does nothing until a check is due.
+func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.Repository, manifest repository.Manifest) error {
+	startTime := c.getMonotonicTime()
+	if c.isPresenceCheckSlow.Load() || int64(startTime) < c.pointCheckTime.Load() {
+		return nil
+	}
+	missing, isComplete, err := findMissingPacksInTime(ctx, store, manifest, maxPresenceCheckDuration)
+	delay := max(pointCheckDivisor*(c.getMonotonicTime()-startTime), time.Duration(missing.listingCount)*pointListingInterval)
+	switch {
+	case !isComplete:
+		delay = scrubCheckInterval
+	case err != nil || missing.paths != nil:
+		delay = 0
+	}
+	c.pointCheckTime.Store(int64(startTime + delay))
+	return c.handleCutDamage(ctx, store, missing, err, c.resetChains)
+}
+
+// handleCutDamage acts on the result of a check, as checkCutObjects describes.
+func (c *coordinator) handleCutDamage(ctx context.Context, store *repository.Repository, damage cutDamage, err error, onDamage func(map[base.ShardID]bool)) error {
 	if damage.paths == nil && !repository.IsDamage(err) {
 		return err
 	}
@@ -72,32 +110,29 @@ func (c *coordinator) checkCutObjects(ctx context.Context, store *repository.Rep
 	return fmt.Errorf("%d shards need damaged packs: %s: %w", len(damage.shards), damage.reason, base.ErrCorrupt)
 }
 
-func (c *coordinator) findMissingPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (cutDamage, error) {
-	if c.isPresenceCheckSlow.Load() {
-		return cutDamage{}, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxPresenceCheckDuration)
+func findMissingPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest, timeout time.Duration) (_ cutDamage, isComplete bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	damage, err := findMissingPacks(ctx, store, manifest)
 	if ctx.Err() != nil {
-		c.isPresenceCheckSlow.Store(true)
-		return cutDamage{}, nil
+		return cutDamage{}, false, nil
 	}
-	return damage, err
+	return damage, true, err
 }
 
 // findMissingPacks uses listings alone.
 func findMissingPacks(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (damage cutDamage, err error) {
-	shardsByPack := map[repository.Pack][]base.ShardID{}
+	shardsByPack, isListed := map[repository.Pack][]base.ShardID{}, map[string]bool{}
 	err = store.VisitShards(ctx, manifest, func(shard repository.Shard) error {
 		for _, piece := range shard.Pieces {
-			shardsByPack[piece.Pack] = append(shardsByPack[piece.Pack], shard.ID)
+			shardsByPack[piece.Pack], isListed[piece.Pack.SnapshotID] = append(shardsByPack[piece.Pack], shard.ID), true
 		}
 		return nil
 	})
 	if err != nil {
 		return damage, err
 	}
+	damage.listingCount = len(isListed)
 	packs, err := store.FindMissingPacks(ctx, slices.Collect(maps.Keys(shardsByPack)))
 	for _, pack := range packs {
 		damage.addPack(pack, "the repository lacks "+pack.GetPath(), shardsByPack[pack]...)
@@ -106,12 +141,17 @@ func findMissingPacks(ctx context.Context, store *repository.Repository, manifes
 }
 
 // findCorruptPacksInTime has the nodes read the pieces of manifest. It starts with the shard at which the previous
-// check ran out of time, and skips a piece that one node cannot read in time.
+// check ran out of time, and skips a piece that one node cannot read in time. After a timeout it skips
+// all that take long at the scrub's rate, so that a slow repository still has its small pieces checked.
 func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *repository.Repository, manifest repository.Manifest) (damage cutDamage, err error) {
 	header, startTime := c.getHeader(), time.Now()
 	checkContext, cancel := context.WithTimeout(ctx, pieceCheckTimeout)
 	defer cancel()
-	checker, maxPieceBytes := c.newPieceChecker(&header, true), header.Settings.ScrubBytesPerSecond*int64(pieceCheckDuration/time.Second)
+	checker := c.newPieceChecker(&header, true)
+	maxPieceBytes := checker.batch.BytesPerSecond * int64(pieceCheckDuration/time.Second)
+	if c.hasPieceCheckTimedOut.Swap(false) {
+		maxPieceBytes = header.Settings.ScrubBytesPerSecond * int64(pieceCheckDuration/time.Second)
+	}
 	type owner struct {
 		pack  repository.Pack
 		shard base.ShardID
@@ -145,6 +185,7 @@ func (c *coordinator) findCorruptPacksInTime(ctx context.Context, store *reposit
 	err = cmp.Or(err, checker.waitForBatches(checkContext))
 	if err != nil && !repository.IsDamage(err) && time.Since(startTime) >= pieceCheckTimeout {
 		isPartial, err = true, ctx.Err()
+		c.hasPieceCheckTimedOut.Store(true)
 	}
 	if isPartial {
 		c.config.Logger.Info("the check of a new snapshot left some of its pieces to the scrub", "snapshot", manifest.ID, "checked_bytes", checker.checkedBytes)

@@ -74,14 +74,18 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 				checkSize = sync.OnceValue(func() error { return store.CheckPackSize(ctx, piece.Pack) })
 				sizeChecks[piece.Pack] = checkSize
 			}
+			bufferCount := int64(1)
+			if request.IsUrgent && piece.Length >= pieceCheckBatchBytes {
+				bufferCount = max(1, min(scrubParallelism, s.scrubMemory.GetLimitBytes()/repository.CheckBufferBytes/2))
+			}
 			readers.Go(func() error {
-				if err := s.scrubMemory.ReserveBytes(ctx, repository.CheckBufferBytes); err != nil {
+				if err := s.scrubMemory.ReserveBytes(ctx, bufferCount*repository.CheckBufferBytes); err != nil {
 					return err
 				}
-				defer s.scrubMemory.ReleaseBytes(repository.CheckBufferBytes)
+				defer s.scrubMemory.ReleaseBytes(bufferCount * repository.CheckBufferBytes)
 				err := checkSize()
 				if err == nil {
-					err = store.CheckPiece(ctx, piece, wait)
+					err = store.WithCheckBuffers(int(bufferCount)).CheckPiece(ctx, piece, wait)
 				}
 				if repository.IsDamage(err) {
 					damages[index], err = err.Error(), nil
@@ -116,8 +120,10 @@ type pieceChecker struct {
 	coordinator *coordinator
 	batch       scrubRequest
 	batchBytes  int64
-	idleNodes   chan base.NodeID
-	calls       sync.WaitGroup
+	// scrubBytesPerSecond is the rate that is expected of a node. The batch may permit more.
+	scrubBytesPerSecond int64
+	idleNodes           chan base.NodeID
+	calls               sync.WaitGroup
 
 	mutex        sync.Mutex
 	damages      map[pieceKey]string
@@ -129,6 +135,11 @@ func (c *coordinator) newPieceChecker(header *catalog.Header, isUrgent bool) *pi
 	nodes := c.system.GetTopology().Nodes
 	checker := &pieceChecker{coordinator: c, idleNodes: make(chan base.NodeID, len(nodes)+1), damages: map[pieceKey]string{},
 		batch: scrubRequest{Target: header.GetTarget(), BytesPerSecond: header.Settings.ScrubBytesPerSecond, IsUrgent: isUrgent}}
+	checker.scrubBytesPerSecond = header.Settings.ScrubBytesPerSecond
+	if isUrgent {
+		speedup := int64(max(1, min(maxPieceCheckSpeedup, pieceCheckNodeCount/len(nodes))))
+		checker.batch.BytesPerSecond = speedup * min(checker.scrubBytesPerSecond, 1<<40) // The setting has no maximum.
+	}
 	checker.idleNodes <- c.member.id
 	for _, node := range nodes {
 		if !node.IsDown && node.ID != c.member.id && (!isUrgent || !node.IsSlow) {
@@ -177,7 +188,7 @@ func (p *pieceChecker) sendBatch(ctx context.Context) {
 		c := p.coordinator
 		nodeTimeout := timeout
 		if request.IsUrgent && node != c.member.id {
-			nodeTimeout = pieceCheckNodeTimeout + time.Duration(byteCount/request.BytesPerSecond)*time.Second
+			nodeTimeout = pieceCheckNodeTimeout + time.Duration(byteCount/p.scrubBytesPerSecond)*time.Second
 		}
 		damages, err := c.callScrubbingNode(ctx, node, request, nodeTimeout)
 		if err == nil && node != c.member.id {

@@ -51,6 +51,10 @@ type Service struct {
 	coordinator atomic.Pointer[coordinator]
 	// checkedShardCount is where the next check of a new snapshot's pieces starts, or 0 for a random shard.
 	checkedShardCount atomic.Int64
+	// hasPieceCheckTimedOut describes the last such check.
+	hasPieceCheckTimedOut atomic.Bool
+	// pointCheckTime is the getMonotonicTime from which the next recovery point is checked.
+	pointCheckTime atomic.Int64
 	// lastStaged is nil once its publication has been tried.
 	lastStaged atomic.Pointer[stagedStatement]
 

@@ -48,6 +48,9 @@ func (m *Manager) PlanChanges(editor *topology.Editor, observed Observations, el
 		IsVoter: func(shard base.ShardID, node base.NodeID) bool {
 			return slices.Contains(observed.Leaderships[shard].Voters, node)
 		},
+		HasUnsavedReplica: func(shard base.ShardID, node base.NodeID) bool {
+			return slices.Contains(observed.Health[node].UnsavedShards, shard)
+		},
 		ShardBytes: observed.listShardBytes(),
 		FreeBytes:  make(map[base.NodeID]int64),
 		Tolerance:  placement.DefaultTolerance,

@@ -67,6 +67,9 @@ type NodeHealth struct {
 	UnreachableNodes []base.NodeID `json:"unreachable_nodes,omitempty"`
 	// AwaitedNodes must confirm that the node's disk is current before it takes part in its groups.
 	AwaitedNodes []base.NodeID `json:"awaited_nodes,omitempty"`
+	// UnsavedShards have a replica on the node that a recovery has replaced, and whose keys are not saved yet.
+	// Until then the node can take no new replica of them. It is set from cluster version 3 on.
+	UnsavedShards []base.ShardID `json:"unsaved_shards,omitempty"`
 }
 
 // DiskSpace describes the file system of a data directory. Writes are refused below ReserveBytes.
@@ -186,10 +189,12 @@ func (r *reporter) sendReports() {
 			continue
 		}
 		key, mustRegister := reportKey{coordinatorTerm, self.Version}, self.IsDown || self.CertificateID != r.getCertificateID()
+		replicas := r.host.ListReplicas()
 		report := nodeReport{
 			Node: self.ID, Incarnation: r.incarnation, Number: sent.Number + 1, LogSequence: sent.LogSequence,
-			Groups: ListGroupReports(current, r.host.ListReplicas()), Health: r.measureHealth(),
+			Groups: ListGroupReports(current, replicas), Health: r.measureHealth(),
 		}
+		report.Health.UnsavedShards = listUnsavedShards(current, replicas)
 		isUsageDue := time.Since(sendTime) >= scaleInterval(time.Second/2, usageIntervalPerNode, len(current.Nodes))
 		if mustRegister || isUsageDue || key != sentKey || !report.hasSameState(sent) {
 			isSequenceOld := time.Since(sequenceTime) >= scaleInterval(0, sequenceIntervalPerNode, len(current.Nodes)) || !report.hasSameState(sent)
@@ -224,6 +229,15 @@ func (r *reporter) measureHealth() NodeHealth {
 		}
 	}
 	return health
+}
+
+func listUnsavedShards(current *topology.Topology, replicas []multiraft.ReplicaStatus) (shards []base.ShardID) {
+	for _, replica := range replicas {
+		if current.ClusterVersion >= base.ClusterVersion3 && current.HasGroup(replica.Group) && mustSaveReplica(current, replica, false) {
+			shards = append(shards, replica.Group.Shard())
+		}
+	}
+	return shards
 }
 
 func (r *reporter) measureUsage(report *nodeReport) {

@@ -5,10 +5,8 @@ import (
 	"compress/gzip"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"testing"
 
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -54,17 +52,4 @@ func TestDumpsOfAllShardsFitWhenCompressed(t *testing.T) {
 			t.Fatalf("shard %d: read %d bytes with error %v, expected the %d written bytes", shard, len(actual), err, len(expected))
 		}
 	}
-}
-
-// The node keeps the old replica, and the move that needs a new replica on it gets no other target.
-func TestKnownIssueIncompressibleDumpBlocksTheNewReplica(t *testing.T) {
-	var budget dumpBudget
-	space := storage.DiskSpace{TotalBytes: 400_000, FreeBytes: 100_000, ReserveBytes: 40_000}
-	if _, _, err := budget.selectEncoding(dumpID{}, space, 8, func(output io.Writer) error {
-		_, err := io.CopyN(output, rand.NewChaCha8([32]byte{}), 30_000)
-		return err
-	}); err != nil {
-		t.Fatal(err)
-	}
-	testkit.ExpectFailure(t, budget.checkSpace(dumpID{}, space))
 }

@@ -29,6 +29,9 @@ type Conditions struct {
 	// IsVoter reports whether the leader of an available group lists node as a voter. If it is nil, no
 	// move is reverted.
 	IsVoter func(shard base.ShardID, node base.NodeID) bool
+	// HasUnsavedReplica, unless nil, reports whether node keeps a replica of shard that a recovery has replaced.
+	// Such a node cannot create a new one.
+	HasUnsavedReplica func(shard base.ShardID, node base.NodeID) bool
 	// ShardBytes is the size of one replica, by shard id. If it is nil, sizes are unknown.
 	ShardBytes []int64
 	// FreeBytes is the space that each node can still fill. An absent node has enough.
@@ -195,6 +198,11 @@ func (p *planner) isSettled(id base.ShardID) bool {
 		!slices.ContainsFunc(p.targets[id], func(node *nodeLoad) bool { return !node.IsWorking() })
 }
 
+// keepsOldReplica reports whether an unsaved replica of shard prevents node from creating a new one.
+func (p *planner) keepsOldReplica(shard base.ShardID, node *nodeLoad) bool {
+	return p.HasUnsavedReplica != nil && p.editor.GetShard(shard).RecoveredReplica != 0 && p.HasUnsavedReplica(shard, node.ID)
+}
+
 // countInZone returns the number of the shard's targets in zone, ignoring the node excluded.
 func (p *planner) countInZone(shard base.ShardID, zone string, excluded *nodeLoad) (count int) {
 	for _, node := range p.targets[shard] {
@@ -250,7 +258,7 @@ func (p *planner) countAdjacent(shard base.ShardID, node *nodeLoad) (count int) 
 func (p *planner) chooseReceiver(shard base.ShardID, from *nodeLoad) (best *nodeLoad) {
 	var bestCost float64
 	for _, node := range p.receivers {
-		if p.editor.GetShard(shard).FindReplica(node.ID) != 0 || !p.hasSpace(node, shard, maxRepairUsage) {
+		if p.editor.GetShard(shard).FindReplica(node.ID) != 0 || !p.hasSpace(node, shard, maxRepairUsage) || p.keepsOldReplica(shard, node) {
 			continue
 		}
 		ratio := node.getRatio(p.weights[shard])

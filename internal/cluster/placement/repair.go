@@ -87,7 +87,7 @@ func (p *planner) repairGroups() {
 }
 
 // findBlockedReceiver returns a running node that a move should give a vote, but whose disk has no space
-// for the replica. No other new replica of the group gets its vote before that one.
+// for the replica, or which keeps an old one. No other new replica of the group gets its vote before that one.
 func (p *planner) findBlockedReceiver(id base.ShardID) *nodeLoad {
 	if !p.editor.GetShard(id).IsMoving || p.IsVoter == nil {
 		return nil
@@ -98,7 +98,8 @@ func (p *planner) findBlockedReceiver(id base.ShardID) *nodeLoad {
 		requiredBytes = max(1, p.getBytes(id))
 	}
 	for _, node := range p.targets[id] {
-		if freeBytes, isKnown := p.FreeBytes[node.ID]; isKnown && freeBytes < requiredBytes && node.IsWorking() && !p.IsVoter(id, node.ID) {
+		freeBytes, isKnown := p.FreeBytes[node.ID]
+		if (isKnown && freeBytes < requiredBytes || p.keepsOldReplica(id, node)) && node.IsWorking() && !p.IsVoter(id, node.ID) {
 			return node
 		}
 	}
@@ -116,6 +117,12 @@ func (p *planner) evictReplica(id base.ShardID, from *nodeLoad) {
 		// The only other node is the one that the group is leaving, and it still has its copy.
 		p.addTarget(id, p.nodes[shard.Departing[index].Node()])
 		p.editor.ReinstateReplica(id, shard.Departing[index])
+		p.dropTarget(id, from)
+		return
+	}
+	if p.keepsOldReplica(id, from) && !p.IsVoter(id, from.ID) &&
+		!slices.ContainsFunc(shard.Departing, func(replica base.ReplicaID) bool { return p.IsVoter(id, replica.Node()) }) {
+		// Ending the move removes no voter, and makes the receivers that it has abandoned eligible again.
 		p.dropTarget(id, from)
 		return
 	}

@@ -79,7 +79,7 @@ func (p *planner) hasSpace(node *nodeLoad, shard base.ShardID, maxUsage float64)
 
 // canAccept reports whether to may replace from in shard for a reason other than repair.
 func (p *planner) canAccept(shard base.ShardID, from, to *nodeLoad) bool {
-	return to != nil && p.hasSpace(to, shard, maxBalancingUsage) && !p.isDisplacingMajority(shard, from, to)
+	return to != nil && p.hasSpace(to, shard, maxBalancingUsage) && !p.isDisplacingMajority(shard, from, to) && !p.keepsOldReplica(shard, to)
 }
 
 // relieveFullDisks moves replicas off the nodes above evacuationUsage, pinned ones included.

@@ -105,9 +105,11 @@ func (h *Host) DescribeLog(group base.GroupID) (description LogDescription, exis
 func (h *Host) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uint64) error {
 	defer h.replicas.lockLifecycle(group)()
 	if hosted := h.replicas.get(group); hosted == nil {
-		if err := h.openNewReplica(group, id); err != nil {
+		opened, err := h.openNewReplica(group, id)
+		if err != nil {
 			return err
 		}
+		h.replicas.put(opened)
 	} else if hosted.id == id {
 		return nil
 	}

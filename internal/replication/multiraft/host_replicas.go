@@ -150,30 +150,38 @@ func (h *Host) runDurably(input func(core *Core, done Completer) error) error {
 
 // CreateReplica durably creates a replica, unless it exists. With initialVoters it starts a new
 // group from the state that the engine holds; without, it waits for a state transfer. It must be
-// called after Start. Concurrent calls share one sync.
+// called after Start. Concurrent calls share one sync. A replica whose state is corrupt starts damaged.
 func (h *Host) CreateReplica(group base.GroupID, id base.ReplicaID, initialVoters []base.ReplicaID) error {
 	defer h.replicas.lockLifecycle(group)()
 	if hosted := h.replicas.get(group); hosted != nil && hosted.id == id {
 		return nil
 	}
-	if err := h.openNewReplica(group, id); err != nil {
-		return err
+	hosted, damage := h.openNewReplica(group, id)
+	if hosted == nil || damage != nil && !errors.Is(damage, base.ErrCorrupt) {
+		return damage
 	}
-	return h.runDurably(func(core *Core, done Completer) error { return core.CreateReplica(group, id, initialVoters, done) })
+	hosted.isHalted = damage != nil
+	h.replicas.put(hosted)
+	return h.runDurably(func(core *Core, done Completer) error {
+		err := core.CreateReplica(group, id, initialVoters, done)
+		// The engine reports damage once, and may have done so while the state had no replica.
+		if cause := cmp.Or(damage, hosted.storage.GetDamage()); cause != nil && err == nil {
+			h.logDamage(group, cause)
+			core.ReportDamage(group, damage != nil)
+		}
+		return err
+	})
 }
 
-func (h *Host) openNewReplica(group base.GroupID, id base.ReplicaID) error {
+// openNewReplica has the results of openReplica.
+func (h *Host) openNewReplica(group base.GroupID, id base.ReplicaID) (*hostedReplica, error) {
 	h.coreMutex.Lock()
 	err := h.core.checkNewReplica(group, id)
 	h.coreMutex.Unlock()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	hosted, err := h.openReplica(group, id)
-	if err == nil {
-		h.replicas.put(hosted)
-	}
-	return err
+	return h.openReplica(group, id)
 }
 
 // openStoredReplica opens a replica that the log has. One whose state is corrupt starts halted.

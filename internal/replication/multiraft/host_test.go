@@ -45,8 +45,8 @@ type testCluster struct {
 	directory string
 	addresses sync.Map
 	nodes     map[base.NodeID]testNode
-	// logFileSystem is for the nodes that start from now on.
-	logFileSystem vfs.FS
+	// The file systems are for the nodes that start from now on.
+	logFileSystem, engineFileSystem vfs.FS
 }
 
 func must(t *testing.T, err error) {
@@ -79,7 +79,7 @@ func (c *testCluster) startNode(id base.NodeID) *Host {
 		return address
 	}})
 	peers.SetIdentity("test", id)
-	engine, err := storage.Open(filepath.Join(c.getDirectory(id), "engine"), storage.Options{})
+	engine, err := storage.Open(filepath.Join(c.getDirectory(id), "engine"), storage.Options{FileSystem: c.engineFileSystem})
 	must(c.t, err)
 	host, err := Open(Config{
 		Node: id, LogDirectory: filepath.Join(c.getDirectory(id), "log"), Engine: engine, Transport: peers, Logger: slog.New(slog.DiscardHandler),

@@ -12,8 +12,26 @@ Changes converge only if they travel faster than the writes, so the third and la
 
 **Tests.** `TestRepairContinuesFromAStateThatTheLogHasPassed`, `TestThirdTransferOfAChainIsNotPaced`.
 
-**Still open.** Neither was attempted.
-- Behind a link that live writes fill, a returning replica stays behind. A fix has to refuse writes; an unpaced catch-up is what [paced-catch-up.md](paced-catch-up.md) removed.
-  `TestKnownIssueReturningReplicaStaysBehindAFullLink`.
-- If no replica of a shard is intact, unapplied entries that exceed one frame keep the node's log from being truncated until `shard recover`. They may be the last copy,
-  and the log can only move them as a whole. `TestKnownIssueHaltedReplicasWithoutARepairSourceGrowTheLog`.
+## Halted replicas without a repair source grew the log
+
+Their entries may be the last copy, and could move to a new segment only in one frame, because a record of entries discards all later ones.
+Larger runs now move in parts, as `recordCopiedEntries`, and the originals stay in effect until the last part is durable. The record needs cluster version 3.
+The cost is one rewrite of those entries for each turnover of the log.
+
+**Tests.** `TestHaltedReplicasWithoutARepairSourceDoNotGrowTheLog`, `TestCopiedEntriesSurviveACrashAfterAnyFrameOrRemoval`.
+
+## Still open: a link that live writes fill
+
+A returning replica stays behind a link that cannot carry the writes to all followers. `TestKnownIssueReturningReplicaStaysBehindAFullLink`.
+
+**Failed attempts.** A catch-up that had lasted for 15 s kept its guaranteed rate at any queueing delay; then it got twice the live rate after 5 s. Both passed on the scripted
+link, which has one queue, with a bounded number of writes in progress. They were measured on three servers whose peer traffic shared 16 Mbit/s:
+
+| Build | Runs with one shard and 0.8 to 3.2 MB of writes in progress that caught up within 100 s |
+|---|---|
+| Unchanged | 4 of 7 |
+| Guaranteed rate after 15 s | 6 of 7, one of them with 432 `UNKNOWN` replies |
+| Twice the rate after 5 s | 0 of 6 |
+
+Each peer has its own TCP connection, and the congestion control divides the link whatever the leader offers. The extra data only queued, up to Raft's limit of 8 MiB.
+So a fix has to refuse writes. It must also tell a full link from a slow follower or a distant quorum, for which no write may be refused. That was not built.

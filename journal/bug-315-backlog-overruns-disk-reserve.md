@@ -1,12 +1,17 @@
-# The restart of a peer fills the disk of a nearly full node (open)
+# The restart of a peer filled the disk of a nearly full node
 
 **Found by** an independent model that tested disk faults. 0.2.0 fails too.
 
 **Symptom.** A nearly full node lagged by 40 MB, and a peer stopped for 4 s. Its free space fell from 26 MiB to at most 2 MiB, and deleting all keys freed none within 45 s.
 
-**Cause.** Without a writable quorum, `withholdsEntries` is false, so the full follower gets its whole backlog. Its flushes then fail, as in bug 314.
+**Cause.** Without a writable quorum, `withholdsEntries` is false, so the full follower got its whole backlog. That also happens when the peers become nearly full.
+Its flushes then failed, as in bug 314.
 
-**Rejected fix.** Always withholding entries would stop deletions from committing when a majority is full. The follower needs a byte limit that depends
-on its free space, which was not attempted.
+**Fix.** A nearly full follower accepts missed entries up to a quarter of its available space. Beyond that it requests a state, which omits what was deleted or overwritten.
+Uncommitted entries are always accepted, because no deletion can commit before them.
 
-**Test.** `TestKnownIssueFullFollowerGetsItsWholeBacklogWhenAPeerStops` shows that the backlog is sent.
+**Rejected.** Always withholding entries would stop deletions from committing when a majority is full.
+
+**Cost.** If neither the backlog nor the state fits, the shard has no majority while another replica is down.
+
+**Test.** `TestFullFollowerTakesOnlyTheBacklogThatFitsWhenAPeerStops`.

@@ -57,6 +57,30 @@ func (g *Group) GetDamage() error {
 // IsReadableAgain reports whether the group's damage was a read error that does not recur. It may wait for the disk.
 func (g *Group) IsReadableAgain() bool { return pebbleutil.IsReadableAgain(g.GetDamage()) }
 
+// ClearTransientDamage ends the group's damage, and reports true, if the damage consists of read errors of which
+// neither the first nor the last recurs. Any other unreadable block is found again by its next read. It may wait for the disk.
+func (g *Group) ClearTransientDamage() bool {
+	e := g.engine
+	g.mutex.Lock()
+	first, last, space, isDescriptorLost := g.damage, g.lastDamage, g.space, g.isDescriptorLost
+	g.mutex.Unlock()
+	if isDescriptorLost || !pebbleutil.IsReadableAgain(first) || !pebbleutil.IsReadableAgain(last) {
+		return false
+	}
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	g.mutex.Lock()
+	isCleared := g.space == space && errors.Is(g.lastDamage, last)
+	if isCleared {
+		e.flusher.blockedBytes.Add(-g.blockedBytes)
+		g.damage, g.isFlushBlocked, g.blockedBytes = nil, false, 0
+	}
+	g.mutex.Unlock()
+	// A range with several keyspaces stays, because it may also stand for other damage.
+	e.damage.ranges = slices.DeleteFunc(e.damage.ranges, func(spaces keyspaceRange) bool { return isCleared && spaces == keyspaceRange{space, space} })
+	return isCleared
+}
+
 // reportDamage does no I/O, so Pebble's callbacks may call it.
 func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {
 	e.damage.mutex.Lock()
@@ -68,8 +92,11 @@ func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {
 		g := listed.group
 		g.mutex.Lock()
 		isNew := spaces.contains(g.space) && g.damage == nil
-		if isNew {
-			g.damage = cause
+		if spaces.contains(g.space) {
+			g.lastDamage = cause
+			if isNew || pebbleutil.IsReadError(g.damage) && !pebbleutil.IsReadError(cause) {
+				g.damage = cause
+			}
 		}
 		g.mutex.Unlock()
 		if !isNew {

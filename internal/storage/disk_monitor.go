@@ -32,12 +32,16 @@ type DiskSpace struct {
 	ReserveBytes int64
 }
 
+// computeBaseReserveBytes returns the reserve without the argument of SetExtraReserveBytes.
+func (s DiskSpace) computeBaseReserveBytes() int64 { return min(s.TotalBytes/10, maxReserveBytes) }
+
 // diskMonitor caches the state of the disk, so that a hung disk blocks none of its callers.
 type diskMonitor struct {
 	fileSystem         vfs.FS
 	directory          string
 	space              atomic.Pointer[DiskSpace]
 	isLow, lacksInodes atomic.Bool
+	extraReserveBytes  atomic.Int64
 	// isFresh is true from the start of a refresh until spaceCheckInterval after its end.
 	isFresh atomic.Bool
 	// refreshMutex keeps an older measurement from replacing a newer one.
@@ -57,6 +61,13 @@ func (e *Engine) IsNearlyFull() bool {
 	// The memtables can be larger than the reserve, and nothing is freed until they are flushed.
 	lacksFlushSpace := space.TotalBytes > 0 && space.FreeBytes-e.flusher.getFlushableBytes() < space.ReserveBytes
 	return e.disk.isLow.Load() || e.disk.lacksInodes.Load() || lacksFlushSpace
+}
+
+// SetExtraReserveBytes adds byteCount to DiskSpace.ReserveBytes, from the next measurement on.
+func (e *Engine) SetExtraReserveBytes(byteCount int64) {
+	if e.disk.extraReserveBytes.Load() != byteCount {
+		e.disk.extraReserveBytes.Store(byteCount)
+	}
 }
 
 // GetFlushableBytes returns the size of the memtables that IsNearlyFull counts against the free space.
@@ -114,11 +125,12 @@ func (m *diskMonitor) refresh() {
 	if err != nil {
 		return // The previous answer stands. A failing disk is reported by the next write.
 	}
-	space := DiskSpace{TotalBytes: int64(usage.TotalBytes), FreeBytes: int64(usage.AvailBytes), ReserveBytes: int64(min(usage.TotalBytes/10, maxReserveBytes))}
+	space := DiskSpace{TotalBytes: int64(usage.TotalBytes), FreeBytes: int64(usage.AvailBytes)}
+	space.ReserveBytes = space.computeBaseReserveBytes() + m.extraReserveBytes.Load()
 	m.space.Store(&space)
 	thresholdBytes := space.ReserveBytes
 	if m.isLow.Load() {
-		thresholdBytes += thresholdBytes / 8 // Hysteresis.
+		thresholdBytes += space.computeBaseReserveBytes() / 8 // Hysteresis.
 	}
 	isLow := space.FreeBytes < thresholdBytes
 	if m.isLow.Swap(isLow) != isLow {

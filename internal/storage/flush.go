@@ -41,7 +41,7 @@ func (e *Engine) flushGroups(groups []listedGroup) error {
 	for _, remaining := range [][]listedGroup{unfinished, groups} {
 		for len(remaining) > 0 {
 			count, err := e.flushStep(remaining, e.flusher.stepBytes, maxFlushWriterCount, nil)
-			if err != nil {
+			if err := e.retryFlushSeparately(groups, err); err != nil {
 				return err
 			}
 			remaining = remaining[count:]

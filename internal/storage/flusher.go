@@ -178,6 +178,7 @@ func (f *flusher) sweep(isComplete bool) error {
 			}
 			e.ingestMutex.Lock()
 			count, err := e.flushStep(remaining, f.stepBytes, f.countWriters(), f.getUrgency)
+			err = e.retryFlushSeparately(groups, err)
 			e.ingestMutex.Unlock()
 			if err != nil {
 				return err

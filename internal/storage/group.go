@@ -37,9 +37,10 @@ type Group struct {
 	// lastWriteIndex is the index of the last Commit with writes, or 0.
 	lastWriteIndex uint64
 	isDropped      bool
-	// damage is the cause of the first failed read of space. isFlushBlocked means that it also prevents
-	// ingestion, and isDescriptorLost that the applied index is unknown.
-	damage                           error
+	// damage is the cause of the first failed read of space, or of a later one that has returned wrong data. lastDamage
+	// is the latest cause. isFlushBlocked means that the damage also prevents ingestion, and isDescriptorLost that
+	// the applied index is unknown.
+	damage, lastDamage               error
 	isFlushBlocked, isDescriptorLost bool
 	// blockedBytes is the group's part of flusher.blockedBytes.
 	blockedBytes int64

@@ -244,6 +244,11 @@ func (t *memtable) putVersion(tag uint64, version entry, index uint64, expiryMil
 	}
 	location := t.put(tag, version.getKey(), version.getValue(), version.isTombstone(), index)
 	t.donatedChunk = nil
+	t.addExpiry(expiryMillis, location)
+}
+
+// addExpiry indexes the entry at location, unless expiryMillis is 0.
+func (t *memtable) addExpiry(expiryMillis int64, location address) {
 	if expiryMillis != 0 {
 		t.expiries.insert(expiringVersion{expiryMillis, location})
 		t.byteCount += expiringVersionBytes

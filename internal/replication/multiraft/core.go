@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -59,6 +60,8 @@ type CoreConfig struct {
 	Logger      *slog.Logger
 	// GetActivityCount, unless nil, is transport.Transport.GetActivityCount.
 	GetActivityCount func(base.NodeID) uint64
+	// GetClusterVersion, unless nil, keeps the log readable for the releases that support that version.
+	GetClusterVersion func() base.ClusterVersion
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
 	// MinEntryBytes is the least that an entry counts towards that size, which bounds the log's index.
@@ -88,6 +91,7 @@ type Core struct {
 
 	peerTable
 	logWriter
+	diskState
 
 	nextTickTime time.Duration
 	// nextWaitTime is when election timers and queued proposals are next examined, or 0.
@@ -107,7 +111,6 @@ type Core struct {
 	confirmationRound uint64
 	suspendedUntil    time.Duration
 	isHandingOver     bool
-	isDiskFull        bool
 	rebuildingUntil   time.Duration
 	transferCount     int
 	// divergence wraps ErrDiverged once a leader has contradicted an applied entry.
@@ -122,6 +125,7 @@ func NewCore(config CoreConfig, recovery *Recovery) (*Core, error) {
 		now:        config.Environment.GetElapsed(),
 		replicas:   map[base.GroupID]*replica{},
 		removed:    recovery.removed,
+		diskState:  diskState{availableBytes: math.MaxInt64},
 	}
 	c.startPeers(recovery.seenSequences)
 	c.startLog(recovery)
@@ -190,9 +194,6 @@ func (c *Core) getHeldBytes() int64 {
 	}
 	return byteCount
 }
-
-// SetDiskFull tells the Core whether the local disk is nearly full.
-func (c *Core) SetDiskFull(isFull bool) { c.isDiskFull = isFull }
 
 // Stop fails all outstanding requests. The Core must not be flushed afterwards.
 func (c *Core) Stop() {

@@ -15,6 +15,10 @@ type fetcher struct {
 	*replica
 	// movingBytes is the size of the entries that are being read to be logged again, or 0.
 	movingBytes int64
+	// copy has the durable parts of the running move. copiedBytes is the size of the last move that had several parts.
+	copy          entryCopy
+	isWritingCopy bool
+	copiedBytes   int64
 	// damagedIndex is the last entry that failed its checksum. A follower that needs it gets a state instead.
 	damagedIndex uint64
 }
@@ -43,11 +47,17 @@ func (f *Fetch) Read(readLog ReadLogFunc) {
 	}
 }
 
-// startMove reads all committed entries, unless they exceed a frame. They then keep their segments.
+// startMove reads the committed entries, or their next part if they exceed a frame.
 func (f *fetcher) startMove() {
-	firstIndex := f.log.compactedIndex + 1
+	if f.movingBytes > 0 || f.isWritingCopy || f.core.fetchedBytes >= f.core.QueueBytes/2 || int64(len(f.core.next.payload)) >= f.core.QueueBytes {
+		return
+	}
+	if f.copy.firstIndex != f.log.compactedIndex+1 {
+		f.copy = entryCopy{firstIndex: f.log.compactedIndex + 1}
+	}
+	firstIndex := f.copy.getNextIndex()
 	locations, byteCount := f.log.sliceLocations(firstIndex, f.log.appliedIndex, f.core.QueueBytes)
-	if f.movingBytes > 0 || len(locations) == 0 || byteCount >= f.core.QueueBytes || f.core.fetchedBytes >= f.core.QueueBytes/2 {
+	if len(locations) == 0 || byteCount >= f.core.QueueBytes && !f.core.canCopyInParts() {
 		return
 	}
 	f.movingBytes = byteCount
@@ -56,7 +66,15 @@ func (f *fetcher) startMove() {
 }
 
 func (f *fetcher) finishMove(entries []raftpb.Entry) {
-	if f.isDamaged && f.install == nil && entries[len(entries)-1].Index == f.log.appliedIndex && f.lastWrite <= f.core.finishedWriteCount {
+	isLastPart := entries[len(entries)-1].Index == f.log.appliedIndex
+	if !f.isDamaged || f.install != nil || f.lastWrite > f.core.finishedWriteCount || !isLastPart && !f.core.canCopyInParts() {
+		return
+	}
+	if !isLastPart || len(f.copy.locations) > 0 {
+		f.writeCopyPart(entries, isLastPart)
+		entries = nil
+	}
+	if isLastPart {
 		f.core.writeEntries(f.replica, append(entries, f.log.listUncommitted()...), true, nil)
 	}
 }

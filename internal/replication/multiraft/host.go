@@ -46,6 +46,8 @@ type Config struct {
 	ReplicationMemory, ApplyMemory, TransferMemory *memory.Account
 	OpenStateMachine                               OpenStateMachineFunc
 	Logger                                         *slog.Logger
+	// GetClusterVersion is that of CoreConfig. It must not block.
+	GetClusterVersion func() base.ClusterVersion
 	// logFileSystem lets a test block or fail the syncs of the log.
 	logFileSystem vfs.FS
 }
@@ -129,8 +131,8 @@ func Open(config Config) (*Host, error) {
 	}
 	h.core, err = NewCore(CoreConfig{
 		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, GetActivityCount: config.Transport.GetActivityCount,
-		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetClusterVersion: config.GetClusterVersion,
+		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes, config.Engine.GetDiskSpace().ReserveBytes),
 	}, recovery)
 	if err != nil {
 		return nil, errors.Join(err, h.log.Close())
@@ -148,8 +150,11 @@ func computeRetainedLogBytes(memoryBytes, diskBytes int64) int64 {
 // computeQueueBytes returns CoreConfig.QueueBytes. Under overload the queues hold about ten times that:
 // each of the two log frames has twice as much, and keeps its entries beside their encoded copies.
 // Below 16 MiB, large values lose throughput (journal/memory-budget.md).
-func computeQueueBytes(memoryBytes int64) int64 {
-	return max(min(memoryBytes/64, 64<<20), min(memoryBytes/16, 16<<20), 4<<20)
+// The queued entries are stored even if the disk becomes nearly full, so they must also fit in its reserveBytes,
+// which is 0 if it is unknown.
+func computeQueueBytes(memoryBytes, reserveBytes int64) int64 {
+	byteCount := max(min(memoryBytes/64, 64<<20), min(memoryBytes/16, 16<<20))
+	return max(min(byteCount, cmp.Or(reserveBytes/8, byteCount)), 4<<20)
 }
 
 func (h *Host) replayLog(segmentBytes int64) (*Recovery, error) {
@@ -320,7 +325,7 @@ func (h *Host) runLogWriter() {
 		if frame != nil {
 			h.core.FinishLogWrite(position)
 		}
-		h.core.SetDiskFull(h.config.Engine.IsNearlyFull())
+		h.updateDiskStateLocked()
 		h.takeRequestsLocked(frame != nil)
 		completed := h.flushLocked()
 		frame = h.core.TakeLogWrite()
@@ -361,7 +366,7 @@ func (h *Host) runTimers() {
 		case <-h.timer.C:
 			h.run(func(core *Core) {
 				h.timerDeadline = 0
-				core.SetDiskFull(h.config.Engine.IsNearlyFull())
+				h.updateDiskStateLocked()
 				h.takeRequestsLocked(false)
 				logRetainedBytes.Set(float64(core.GetLogBytes()))
 				applyQueueBytes.Set(float64(core.applyBytes.Load()))

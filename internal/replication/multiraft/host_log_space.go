@@ -6,6 +6,17 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 )
 
+// updateDiskStateLocked passes the state of the disk to the Core. The space that the log has released still counts as
+// used, because new writes would otherwise take it before deletions need it.
+func (h *Host) updateDiskStateLocked() {
+	engine := h.config.Engine
+	engine.SetExtraReserveBytes(h.core.updateReleasedLogBytes())
+	h.core.SetDiskFull(engine.IsNearlyFull())
+	if space := engine.GetDiskSpace(); space.TotalBytes > 0 {
+		h.core.SetAvailableBytes(space.FreeBytes - engine.GetFlushableBytes())
+	}
+}
+
 // releaseLogSpace gives a nearly full disk the space of truncated segments, which flushes and compactions need.
 func (h *Host) releaseLogSpace() {
 	for syncutil.Sleep(h.lifetime, time.Second) == nil {

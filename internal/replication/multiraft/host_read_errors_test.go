@@ -2,23 +2,72 @@ package multiraft
 
 import (
 	"errors"
-	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
-	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // A failed client read marks a replica damaged without halting it. If that happens to all replicas, none is a repair source.
-func TestKnownIssueDamagedReplicasThatStillRunAreNotRetested(t *testing.T) {
-	c := newScriptedCluster(t, 2)
-	for _, n := range c.nodes[:3] {
-		n.ReportDamage(testGroup, false)
+func TestTransientReadErrorsOnAllReplicasEndWithoutARestart(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	c := newTestCluster(t)
+	c.engineFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	count, _ := c.write(1)
+	for id := base.NodeID(1); id <= 3; id++ {
+		c.waitForCount(id, count)
+		c.stopNode(id)
+		c.addUncachedKeys(id)
+		c.startNode(id)
 	}
-	c.mustWrite(c.nodes[0], testGroup+1, 10)
-	var violation error
-	host := &Host{core: c.nodes[0].Core}
-	if host.core.replicas[testGroup].isDamaged && !slices.Contains(host.listUnrepairedGroups(), testGroup) {
-		violation = errors.New("all replicas are damaged, and the host does not test whether their files are readable again")
+	count, _ = c.write(1)
+	for id := range c.nodes {
+		c.waitForCount(id, count)
 	}
-	testkit.ExpectFailure(t, violation)
+	isFailing.Store(true)
+	for _, node := range c.nodes {
+		hosted := node.replicas.get(testGroup)
+		if err := hosted.storage.View(func(reader storage.Reader) error {
+			return reader.Scan(nil, nil, func(_, _ []byte) bool { return true })
+		}); !errors.Is(err, base.ErrCorrupt) {
+			t.Fatalf("scan error = %v, expected ErrCorrupt", err)
+		}
+		c.waitUntil("the report of the damage", func() bool { return hosted.status.Load().IsDamaged })
+		if node.clearTransientDamage(hosted); !hosted.status.Load().IsDamaged {
+			t.Fatal("the damage has ended while reads still fail")
+		}
+	}
+	isFailing.Store(false)
+	for _, node := range c.nodes {
+		hosted := node.replicas.get(testGroup)
+		c.waitUntil("the end of the damage", func() bool { return !hosted.status.Load().IsDamaged && hosted.storage.GetDamage() == nil })
+	}
+	if next, _ := c.write(1); next <= count {
+		t.Errorf("count = %d after %d, expected it to grow", next, count)
+	}
+}
+
+// addUncachedKeys gives the stopped node id blocks that only a scan reads.
+func (c *testCluster) addUncachedKeys(id base.NodeID) {
+	engine, err := storage.Open(c.getDirectory(id)+"/engine", storage.Options{})
+	must(c.t, err)
+	group, err := engine.OpenGroup(testGroup)
+	must(c.t, err)
+	batch := group.NewBatch()
+	for number := range byte(100) {
+		batch.Set([]byte{'k', number}, make([]byte, 1000))
+	}
+	must(c.t, errors.Join(batch.Commit(group.GetApplied()), engine.Close()))
 }

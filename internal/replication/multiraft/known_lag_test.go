@@ -18,24 +18,3 @@ func TestKnownIssueReturningReplicaStaysBehindAFullLink(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, violation)
 }
-
-// The entries may be the last copy, and exceed the frame in which they could move to a new segment.
-func TestKnownIssueHaltedReplicasWithoutARepairSourceGrowTheLog(t *testing.T) {
-	c := newScriptedCluster(t, 2)
-	leader := c.nodes[0]
-	for range 8 {
-		c.mustWrite(leader, testGroup, scriptedQueueBytes/4)
-	}
-	for _, n := range c.nodes[:3] {
-		delete(n.states, testGroup)
-		n.ReportDamage(testGroup, true)
-	}
-	for range 5 * scriptedLogBytes / 5000 {
-		c.mustWrite(leader, testGroup+1, 5000)
-	}
-	var violation error
-	if byteCount := leader.GetLogBytes(); byteCount > 3*scriptedLogBytes {
-		violation = fmt.Errorf("the log has %d bytes, expected about %d", byteCount, 2*scriptedLogBytes)
-	}
-	testkit.ExpectFailure(t, violation)
-}

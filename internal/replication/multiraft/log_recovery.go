@@ -45,6 +45,9 @@ const (
 	// recordApplyState starts like the first four, and continues with flags, the applied index and the
 	// membership at that index. With them a replica can vote although the engine has lost its state.
 	recordApplyState
+	// recordCopiedEntries starts like the first four, and continues with flags, a first index and entries, which are
+	// a part of an entryCopy. It is written from cluster version 3 on.
+	recordCopiedEntries
 )
 
 const applyFlagDamaged = 1
@@ -68,6 +71,7 @@ type storedReplica struct {
 	installIndex, installTerm uint64
 	// changes holds the membership changes of the log, in order.
 	changes []raftpb.Entry
+	copy    entryCopy
 	// loggedApplied is from the last recordApplyState. It has no term.
 	loggedApplied       storage.Applied
 	isDamaged, isHalted bool
@@ -118,6 +122,8 @@ func (y *Recovery) Replay(payload []byte, position raftlog.Position) error {
 		switch kind := recordKind(decoder.ReadUint8()); kind {
 		case recordEntries:
 			entryCount += y.readReplica(&decoder).replayEntries(&decoder, payload, position)
+		case recordCopiedEntries:
+			entryCount += y.readReplica(&decoder).replayCopyPart(&decoder, payload, position)
 		case recordCheckpoint, recordReset:
 			y.readReplica(&decoder).replayState(&decoder, kind == recordReset)
 		case recordInstall:
@@ -184,13 +190,7 @@ func (s *storedReplica) replayEntries(decoder *base.Decoder, payload []byte, pos
 		decoder.Fail("first entry index")
 		return 0
 	}
-	if firstIndex > s.log.getLastIndex()+1 || s.hasGap && firstIndex <= s.log.compactedIndex {
-		s.log.reset(firstIndex-1, 0)
-		s.hasGap = true
-	}
-	s.installIndex, s.log.appliedIndex = 0, s.hardState.Commit
-	s.log.evictApplied()
-	s.changes = slices.DeleteFunc(s.changes, func(change raftpb.Entry) bool { return change.Index >= firstIndex })
+	s.prepareAppend(firstIndex)
 	for offset := range uint64(count) {
 		start := len(payload) - decoder.Len()
 		entry := readEntry(decoder, firstIndex+offset)
@@ -205,10 +205,24 @@ func (s *storedReplica) replayEntries(decoder *base.Decoder, payload []byte, pos
 	return count
 }
 
+// prepareAppend precedes the replay of entries that replace those from firstIndex on.
+func (s *storedReplica) prepareAppend(firstIndex uint64) {
+	if firstIndex > s.log.getLastIndex()+1 || s.hasGap && firstIndex <= s.log.compactedIndex {
+		s.log.reset(firstIndex-1, 0)
+		s.hasGap = true
+	}
+	s.installIndex, s.log.appliedIndex = 0, s.hardState.Commit
+	s.log.evictApplied()
+	s.changes = slices.DeleteFunc(s.changes, func(change raftpb.Entry) bool { return change.Index >= firstIndex })
+}
+
 func (s *storedReplica) replayState(decoder *base.Decoder, isReset bool) {
 	s.id = base.ReplicaID(decoder.ReadUvarint())
 	index, term := decoder.ReadUvarint(), decoder.ReadUvarint()
 	s.initialVoters = readReplicaIDs(decoder)
+	if isReset {
+		s.copy = entryCopy{}
+	}
 	switch {
 	case isReset || index >= s.log.getLastIndex():
 		s.log.reset(index, term)

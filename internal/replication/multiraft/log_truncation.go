@@ -43,9 +43,22 @@ func (w *logWriter) truncateLog() {
 	for _, segment := range w.segments {
 		totalBytes += weigh(segment)
 	}
-	count := 0
+	count, hasDamagedReplica := 0, false
+	for _, r := range w.core.ordered {
+		if r.isDamaged {
+			// If moved entries counted, they could be the oldest again as soon as their move has ended.
+			totalBytes, hasDamagedReplica = totalBytes-r.fetcher.copiedBytes, true
+		}
+	}
+	retainedBytes, maxLaggingBytes := w.core.RetainedLogBytes, laggingRetentionFactor*w.core.RetainedLogBytes
+	// A nearly full disk needs the log's space for flushes and compactions. But the entries of a damaged replica
+	// would then be moved at each tick, or removed before its repair ends.
+	if w.core.isDiskFull && !hasDamagedReplica {
+		retainedBytes, w.core.logBytesBeforeRelease = 0, max(w.core.logBytesBeforeRelease, min(w.GetLogBytes(), retainedBytes))
+		maxLaggingBytes = min(maxLaggingBytes, w.core.availableBytes)
+	}
 	for remaining := totalBytes; count < len(w.segments)-1; count++ {
-		if w.segments[count].number >= w.firstIntactSegment && (totalBytes <= w.core.RetainedLogBytes || remaining <= w.core.RetainedLogBytes*3/4) {
+		if w.segments[count].number >= w.firstIntactSegment && (totalBytes <= retainedBytes || remaining <= retainedBytes*3/4) {
 			break
 		}
 		remaining -= weigh(w.segments[count])
@@ -71,7 +84,7 @@ func (w *logWriter) truncateLog() {
 			// Uncommitted entries of a group without a quorum would keep the segment forever.
 			w.writeEntries(r, slices.Clone(r.log.listUncommitted()), true, nil)
 		}
-		if retainedIndex := r.getRetainedIndex(); retainedIndex > r.log.compactedIndex && totalBytes < laggingRetentionFactor*w.core.RetainedLogBytes {
+		if retainedIndex := r.getRetainedIndex(); retainedIndex > r.log.compactedIndex && totalBytes < maxLaggingBytes {
 			removableIndex = min(removableIndex, retainedIndex-1)
 		}
 		if removableIndex < lastOldIndex {
@@ -111,10 +124,10 @@ func (r *replica) getRetainedIndex() uint64 {
 }
 
 // releaseHaltedEntries returns the last index that a halted replica may remove, although it has not
-// applied it. If the group has taken commands after lastOldIndex and another replica leads, that one has the
-// effect of the old ones. If not, this log may be their only copy, so they are moved to a new segment.
+// applied it. If the group has taken commands after both lastOldIndex and the halt, and another replica leads, a peer
+// has the effect of the old ones. If not, this log may be their only copy, so they are moved to a new segment.
 func (r *replica) releaseHaltedEntries(lastOldIndex uint64) uint64 {
-	if r.backlog.lastCommandIndex > lastOldIndex && r.leader != 0 && !r.isLeader() {
+	if r.backlog.lastCommandIndex > max(lastOldIndex, r.receiver.haltIndex) && r.leader != 0 && !r.isLeader() {
 		return lastOldIndex
 	}
 	r.fetcher.startMove()

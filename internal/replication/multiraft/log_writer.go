@@ -50,6 +50,8 @@ type logWriter struct {
 	isWriting     bool
 	// finishedWriteCount numbers the frames: current is the one after it while isWriting.
 	finishedWriteCount uint64
+	// lastPosition is that of the last durable frame.
+	lastPosition raftlog.Position
 	// progressTime is when the log last finished a frame or had nothing to write.
 	progressTime   time.Duration
 	slowWriteCount int
@@ -101,12 +103,7 @@ func (w *logWriter) writeEntries(r *replica, entries []raftpb.Entry, mustSync bo
 			firstIndex, r.lastIndex, r.leadership.isQuiescent = entries[0].Index, entries[len(entries)-1].Index, false
 		}
 		payload = base.AppendUvarints(payload, firstIndex, uint64(len(entries)))
-		for index := range entries {
-			start := len(payload)
-			payload = appendEntry(payload, &entries[index])
-			w.next.locations = append(w.next.locations, locateEntry(payload[start:], raftlog.Position(start), entries[index].Term))
-		}
-		w.next.payload = payload
+		w.next.payload, w.next.locations = appendLocatedEntries(payload, w.next.locations, entries)
 	}
 	pending := pendingAppend{r, entries, responses}
 	switch {
@@ -117,6 +114,16 @@ func (w *logWriter) writeEntries(r *replica, entries []raftpb.Entry, mustSync bo
 	default:
 		w.next.appends = append(w.next.appends, pending)
 	}
+}
+
+// appendLocatedEntries appends entries to payload, and their locations, relative to payload, to locations.
+func appendLocatedEntries(payload []byte, locations []entryLocation, entries []raftpb.Entry) ([]byte, []entryLocation) {
+	for index := range entries {
+		start := len(payload)
+		payload = appendEntry(payload, &entries[index])
+		locations = append(locations, locateEntry(payload[start:], raftlog.Position(start), entries[index].Term))
+	}
+	return payload, locations
 }
 
 func (w *logWriter) writeReplicaState(kind recordKind, r *replica) {
@@ -220,6 +227,7 @@ func (w *logWriter) FinishLogWrite(position raftlog.Position) {
 	w.detectSlowDisk()
 	w.isWriting, w.progressTime, w.sequences.Durable = false, w.core.now, write.sequence
 	w.finishedWriteCount++
+	w.lastPosition = position
 	w.segments = recordFrame(w.segments, position, len(write.payload), len(write.locations))
 	locations := write.locations
 	for _, pending := range write.appends {

@@ -308,7 +308,7 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 		return
 	case message.Type == raftpb.MsgVoteResp && r.id < from:
 		r.election.voteDeadline = 0 // After a split vote, only one of the two candidates campaigns again.
-	case len(message.Entries) > 0 && r.backlog.mustDropEntries():
+	case len(message.Entries) > 0 && (r.backlog.mustDropEntries() || !r.admitBacklog(message)):
 		return // The leader sends the entries again after its next heartbeat or rejected append.
 	case message.Type == raftpb.MsgHeartbeatResp, message.Type == raftpb.MsgAppResp && message.Reject:
 		r.leadership.allowsEmptyAppend = true

@@ -56,6 +56,10 @@ type stateReceiver struct {
 	attemptCount int
 	// hasRepairBase means that a repair has installed an intact state, which the log does not continue.
 	hasRepairBase bool
+	// haltIndex was the last index of the log when this process halted the replica.
+	haltIndex uint64
+	// refusedIndex is the first entry of the last append that admitBacklog refused.
+	refusedIndex uint64
 }
 
 func (s *stateReceiver) handleStateNeeded(from base.ReplicaID, item signal) {
@@ -112,8 +116,12 @@ func (s *stateReceiver) startTransfer() {
 			s.requested.From = s.chooseSource(s.requested.From)
 		}
 		s.isReceiving, s.requested.IsRepair, s.requested.HasRepairBase = true, s.isDamaged, s.hasRepairBase
+		canAcknowledge := s.core.isWritable
+		if s.refusedIndex > s.lastIndex {
+			canAcknowledge = s.core.isUp // The leader sends entries to nearly full voters too.
+		}
 		s.requested.IsNeededForQuorum = slices.Contains(s.membership.voters, s.id) &&
-			!s.membership.hasQuorum(func(id base.ReplicaID) bool { return id != s.id && s.core.isWritable(id) })
+			!s.membership.hasQuorum(func(id base.ReplicaID) bool { return id != s.id && canAcknowledge(id) })
 		s.core.transferCount++
 		s.core.Environment.ReceiveState(s.requested)
 	}
@@ -166,11 +174,22 @@ func (c *Core) ReportDamage(group base.GroupID, isHalted bool) {
 
 func (s *stateReceiver) markDamaged(isHalted bool) {
 	if isHalted {
-		s.isHalted = true
+		if !s.isHalted {
+			s.isHalted, s.haltIndex = true, s.lastIndex
+		}
 		s.proposals.abandonRequests(ErrNotProposed)
 	}
 	if !s.isDamaged {
 		s.isDamaged, s.lag.isCatchingUp, s.attemptCount = true, true, 0
+		s.core.writeApplyState(s.replica)
+		s.publishStatus()
+	}
+}
+
+// clearDamage undoes markDamaged, unless the replica has stopped applying entries.
+func (s *stateReceiver) clearDamage() {
+	if s.isDamaged && !s.isHalted && !s.isRemoved {
+		s.isDamaged, s.fetcher.copiedBytes = false, 0
 		s.core.writeApplyState(s.replica)
 		s.publishStatus()
 	}
@@ -296,7 +315,7 @@ func (s *stateReceiver) finishInstall(offer *Offer) error {
 		// The records below carry the flag, so a restart accepts a log that does not continue the state.
 		s.markDamaged(true)
 	} else if offer.replacesDamage() {
-		s.isDamaged, s.isHalted = false, false
+		s.isDamaged, s.isHalted, s.fetcher.copiedBytes = false, false, 0
 	}
 	if offer.keepsLog {
 		s.install = nil

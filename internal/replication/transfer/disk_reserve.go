@@ -13,7 +13,7 @@ import (
 // A node that lacks space may hold data that its peers have deleted. So it may stage the state of one replica at a time
 // in the disk's reserve, and installs that state if it frees space or the group has no quorum without it.
 const (
-	// The state leaves 1/keptReserveDivisor of the reserve free.
+	// The state leaves 1/keptReserveDivisor of the reserve free. One that frees space may always take half of the available space.
 	keptReserveDivisor = 4
 	// After a state was discarded, the group waits for retryDelayFactor times the duration of that attempt.
 	retryDelayFactor = 4
@@ -59,7 +59,9 @@ func (s *Service) admitState(ctx context.Context, request Request, size estimate
 		return nil, nil, err
 	}
 	space := s.Engine.MeasureDiskSpace()
-	guard.limitBytes = space.FreeBytes - space.ReserveBytes/keptReserveDivisor
+	availableBytes := space.FreeBytes - s.Engine.GetFlushableBytes()
+	guard.growthLimitBytes = availableBytes - space.ReserveBytes/keptReserveDivisor
+	guard.limitBytes = max(guard.growthLimitBytes, availableBytes/2)
 	return guard, func() {
 		s.retryTimes.Delete(request.Group)
 		if !guard.isAccepted {
@@ -74,9 +76,10 @@ type spaceGuard struct {
 	service   *Service
 	request   Request
 	isPartial bool
-	// shortage is nil unless the state is staged in the reserve, where it may take limitBytes.
-	shortage   error
-	limitBytes int64
+	// shortage is nil unless the state is staged in the reserve, where it may take limitBytes, or only
+	// growthLimitBytes if it frees no space.
+	shortage                     error
+	limitBytes, growthLimitBytes int64
 	// addedBytes is the size of the staged changes less that of the records which they replace.
 	addedBytes int64
 	isAccepted bool
@@ -93,7 +96,7 @@ func (g *spaceGuard) guardRecords(loader *storage.Loader, add func(base.Record) 
 			}
 		case loader.EstimateStoredBytes() > g.limitBytes:
 			return g.shortage
-		case g.isPartial && !g.request.IsNeededForQuorum:
+		case g.isPartial:
 			if err := g.measureChange(record); err != nil {
 				return err
 			}
@@ -124,7 +127,7 @@ func (g *spaceGuard) acceptState(loader *storage.Loader) error {
 	if !g.isPartial {
 		g.addedBytes = loader.EstimateStoredBytes() - g.service.Engine.EstimateGroupBytes(g.request.Group)
 	}
-	if g.addedBytes >= 0 && !g.request.IsNeededForQuorum {
+	if g.addedBytes >= 0 && (!g.request.IsNeededForQuorum || loader.EstimateStoredBytes() > g.growthLimitBytes) {
 		return g.shortage
 	}
 	g.isAccepted = true

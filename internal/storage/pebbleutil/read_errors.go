@@ -2,6 +2,7 @@ package pebbleutil
 
 import (
 	"errors"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,13 +52,19 @@ func (f *checkedReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// IsReadableAgain reports whether err is that of a read which now succeeds.
+// IsReadError reports whether err is that of a failed read, as opposed to one that has returned wrong data.
+func IsReadError(err error) bool {
+	_, isReadError := errors.AsType[*corruptionError](err)
+	return isReadError
+}
+
+// IsReadableAgain reports whether err is that of a read which now succeeds, or whose file a compaction has since read and deleted.
 func IsReadableAgain(err error) bool {
 	failed, isReadError := errors.AsType[*corruptionError](err)
 	if isReadError {
 		_, err = failed.file.ReadAt(make([]byte, failed.length), failed.offset)
 	}
-	return isReadError && err == nil
+	return isReadError && (err == nil || errors.Is(err, fs.ErrNotExist))
 }
 
 // corruptionError describes a failed read, and makes pebble.IsCorruptionError true.

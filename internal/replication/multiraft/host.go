@@ -56,9 +56,6 @@ type Config struct {
 //
 // There is no goroutine for the Core: whichever goroutine has an input runs it under coreMutex.
 type Host struct {
-	// suspensionTime is the start of the current SuspendChanges, or nil.
-	suspensionTime atomic.Pointer[time.Time]
-
 	config    Config
 	log       *raftlog.Log
 	startTime time.Time
@@ -412,18 +409,7 @@ func (h *Host) GetLastHoldTime() time.Time { return h.gate.getLastHoldTime() }
 
 // SuspendChanges stops voluntary leadership and membership changes of shards for timeout.
 func (h *Host) SuspendChanges(timeout time.Duration) {
-	if timeout == 0 {
-		h.suspensionTime.Store(nil)
-	} else if !h.HasRecentSuspension(timeout) {
-		h.suspensionTime.Store(new(time.Now()))
-	}
 	h.run(func(core *Core) { core.SuspendChanges(timeout) })
-}
-
-// HasRecentSuspension reports whether changes are suspended, and have been for less than duration.
-func (h *Host) HasRecentSuspension(duration time.Duration) bool {
-	startTime := h.suspensionTime.Load()
-	return startTime != nil && time.Since(*startTime) < duration
 }
 
 // ResumeChanges ends SuspendChanges.

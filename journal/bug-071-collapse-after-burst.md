@@ -25,36 +25,39 @@ sender and both intermediaries probe again.
 1. A node that is suspected briefly, answers, and is suspected again means congestion. The coordinator then keeps a window for each late node, which can be far
    below one request, and refuses the excess before it sends anything (`txn/congestion.go`).
 2. It repeats requests a quarter as often meanwhile.
-3. A window with a backlog admits nothing for up to 600 ms while a barrier starts. Without this the load was served, but no snapshot completed in 36 s.
+3. For 5 s after a refusal, the node writes to each peer at most once in 10 ms, except on the barrier's lane (`transport/coalescing.go`). On 18 nodes, a node's two
+   Raft peers sent 700 of its 950 packets a second. Coalescing lowers that to about 280, which frees more than the clients' resends take.
 4. A failed probe causes no other, a silence causes one only after 1 s, and a node probes one peer at most once in 100 ms times the node count.
 
 ## What failed
 
 - Relaxing the windows after 20 s released the remaining backlog, and in simulation saturated some nodes again.
+- Windows alone left a node with little spare capacity saturated, because refusals cost their clients' packets, up to half of the cap.
+- Admitting nothing for up to 600 ms while a barrier started let snapshots complete during a backlog, but a cut must refuse no write. It is removed.
+- The windows' target delay must rise by what coalescing adds, which is about 20 ms. Without that, they kept refusing at 60% of the cap, in one run on busy cores.
+  With 60 ms, the simulated cluster committed a third less.
 - Suspecting a node later during congestion shortened the tail, but would delay `UNKNOWN` beyond the documented 200 ms.
 - A model that tested the fix found that two pauses of 300 ms of one node refused most of a pipeline for 9 s, and that cuts then refused transfers between other
-  nodes. A window without a backlog now admits a whole batch, a small cluster forgets it sooner, and a barrier stops only windows that refuse.
+  nodes. A window without a backlog now admits a whole batch, and a small cluster forgets it sooner.
 
 ## Results
 
-One run each unless stated, on 8 cores that were 66 to 96% busy before the burst, and with revisions of the fix from its last hour. The clients are unchanged. "Recovered" is the time from the
-burst's end until 90% of the load is served and a snapshot has completed. Every snapshot agreed with the clients' record.
+One run each, with a burst of 4 times the load for 10 s. "Recovered" is the time from the burst's end until a later snapshot has completed, and no payment has failed or
+been backlogged for 4 s. Clients give up after 10 s, so it cannot be much under 14 s. Every snapshot agreed with the clients' record.
 
-| Nodes; payments/s | Cap | Burst | Recovered, s | Without the burst |
+| Nodes; payments/s; cores | Cap | Variant | Recovered, s | Without coalescing |
 |---|---|---|---|---|
-| 24; 1,000 | 1.4 × median | 4 × | 21 to 27, in 4 runs | Served |
-| 24; 1,000, queue of 560 ms | 2.0 × median | 4 ×, which it nearly served | 9 | Served |
-| 24; 1,000, a fifth on one account | 1.3; 1.1 × busiest | 4 ×; 6 × | 12; 18 | Served; not run |
-| 24; 1,000, a zone frozen; killed | 1.8; 1.6 × median | 4 × | 18; 21 | Not run |
-| 48; 1,000 | 1.3 × busiest | 4 × | 18 | Served |
-| 48; 1,000, a zone killed | 1.6 × busiest | 4 × | 9 | Served |
-| 96; 800 | 1.3 × busiest | 5 × | 15 to 21, in 3 runs | Served |
+| 18; 450; 4 | 1.15 × busiest | | 16 | Not in 36 s |
+| 18; 450; 4 | 1.4 × median | Resends every 100 ms; 50 ms | 16; 14 | |
+
+A run of the first row did not recover while the host took half of the cores' time. Its latency was 100 ms before the burst.
 
 ## What remains
 
-A refusal still costs its client's packets, which were up to half of the cap. A node with less spare capacity than that stays saturated for longer. On 96 nodes at 1.2 times the
-busiest, about 1% of payments still failed after 45 s. With clients that resend every 100 ms, 24 nodes served 70 to 100% after the burst, and one of two runs had recovered in 45 s.
+Coalescing saves nothing on a link that carries under 100 packets a second. Where clients and transaction messages take nearly all of a node's packets, a backlog ends slowly: in
+simulation, 36 s were not enough. That is likely on 400 servers. Windows also keep refusing on cores that stay starved.
 
 A dead link is found about 1 s later. Read-only transactions and plain writes have no window.
 
-**Tests.** `TestPacketLimitedClusterCommitsDuringABurstAndRecovers` and the others in `txn/congestion_test.go`; `TestNodeThatAllOthersSuspectGetsABoundedProbeRate`.
+**Tests.** `TestPacketLimitedClusterCommitsDuringABurstAndRecovers` and the others in `txn/congestion_test.go`; `TestNodeThatAllOthersSuspectGetsABoundedProbeRate`;
+`TestOnlyAFullWindowRefusesAndStartsCoalescing`; `TestCoalescingSpacesWritesAndKeepsTheirOrder`. Open: `TestKnownIssueResendsKeepAClusterWithLittleSpareCapacityOverloaded`.

@@ -17,7 +17,8 @@ If every such proposal was refused, no log has the failure, and the client is re
 - After 0.5 to 1 s: the home's leadership left and returned, and the node replaced its own attempt by a recovery without a client. It now resumes the attempt if that is
   still staged, and otherwise replies from the record.
 - After 0.15 to 0.3 s: a participant's node was suspected. In the one case with a timer in each process, that node had not run for 171 ms. **This stays open.** The coordinator
-  cannot tell it from a frozen node, for which `UNKNOWN` after about 200 ms is promised.
+  cannot tell it from a frozen node, for which `UNKNOWN` after about 200 ms is promised. Up to that time it has received the same messages in both cases, and
+  `TRYAGAIN` would be false, because the silent node may have logged the last vote. So no rule keeps both promises through such a stall.
 
 **Result.**
 

@@ -4,6 +4,9 @@
 
 **Cause.** The bound of bug 308 applies to one submission, and each `TXN` starts another.
 
-**Open.** No fix was tried. The bound could belong to the connection.
+**Fix.** When a read gives up on a second stalled intent, the node probes all its intents concurrently, at most once a second. Reads of those without an answer after 50 ms fail at once.
+On real processes, the pipeline takes 0.53 s.
 
-**Test.** kv `TestKnownIssueStalledIntentsDelayEachSubmission` shows the cause.
+**Rejected.** A bound for each connection would also refuse healthy keys that have a pending transaction.
+
+**Test.** kv `TestManyStalledIntentsDelaySeparateSubmissionsBriefly`.

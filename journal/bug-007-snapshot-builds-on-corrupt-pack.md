@@ -24,10 +24,19 @@ each.
 | 500 MB | 0.13 to 0.14 s | 2.4 to 2.5 s | All |
 | 1,500 MB | 0.17 to 0.20 s | 3.8 to 4.0 s | 695 to 750 MB |
 
-What remains: at 75 GB a node the check covers under 1%, and no base, because it skips pieces that one node cannot read in 3 s. Reading everything
-would delay each snapshot by about 20 minutes. Recovery points are not checked. Corruption that nothing has read there is found by the next scrub.
+That first version skipped every piece over 200 MB, gave up its listings for good once they took 1 s, and checked no recovery point. Now small clusters
+read up to 16 times as fast, and a large piece with 8 requests at a time. The listings of a snapshot run beside the reads for up to 8 s. Those of a
+recovery point have 1 s, within a budget of 20 a second.
 
-**Cost.** Those seconds, which also extend the `LOADING` of a restore with a safety snapshot, and the reads.
+With 750 MB in three shards, the first version read 100 MB and `snapshot create` took 0.66 to 0.98 s. The second reads all of it in 0.92 to 1.30 s
+(three nodes on four cores of a busy machine, a local directory, three runs each).
 
-**Tests.** snapshot `TestSnapshotDoesNotBuildOnACorruptPack`, `TestDamageThatARestoreFindsUnlistsTheSnapshot`.
+What remains: at 75 GB on each of 400 nodes the check covers under 1%, and no base. Reading everything would delay each snapshot by about 20 minutes,
+and a week of merges there needs 270,000 listings. Recovery points read no pack. Corruption that nothing has read there is found by the next scrub.
+Continuing each check in the background was rejected, because that is an hourly scrub, which `--scrub-interval` already offers.
+
+**Cost.** Those seconds, which also extend the `LOADING` of a restore with a safety snapshot, the reads, and up to 20 listings a second.
+
+**Tests.** snapshot `TestSnapshotDoesNotBuildOnACorruptPack`, `TestSnapshotDoesNotBuildOnACorruptLargePiece`,
+`TestRecoveryPointDoesNotBuildOnATruncatedPack`, `TestDamageThatARestoreFindsUnlistsTheSnapshot`.
 `TestKnownIssueSnapshotBuildsOnCorruptionBeyondItsCheck` is the expected failure for what remains.

@@ -11,4 +11,6 @@ mismatch. A refused request frees its id.
 
 **Attempts, cost and limits.** Each identified request costs one more commit of the system group. A coordinator of 0.2.0 ignores the new document.
 
-**Test.** security `TestAdminRequestDoesWhatItSaysOnceOrIsRefused`.
+The finder's script stops when it drains the coordinator. That ends the term, so the request gets the documented 503 and needs a resend.
+
+**Tests.** security `TestAdminRequestDoesWhatItSaysOnceOrIsRefused`, `TestRestoreAndUndrainRefuseTheIDOfAnotherRequest`.

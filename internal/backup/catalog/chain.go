@@ -188,12 +188,22 @@ func (m *Manager) ResetDamagedChains(now Clock, isDamaged func(base.ShardID) boo
 	return m.advance()
 }
 
+// isBaseOverdue reports whether the next cut must not build on chain. Merges are planned only after a cut, so
+// without a schedule none has replaced the base in time. With one, a full copy must not delay the cuts.
+func (m *Manager) isBaseOverdue(chain *Chain) bool {
+	settings := &m.catalog.Settings
+	return settings.Interval == 0 && settings.RecoveryInterval == 0 && chain.BaseTime != 0 && m.now.Wall.Sub(time.Unix(chain.BaseTime, 0)) >= maxBaseAge
+}
+
 // listAfterIndexes returns where each shard's export starts, if the attempt adopts m.adopted.
 func (m *Manager) listAfterIndexes() []uint64 {
 	indexes := slices.Clone(m.catalog.DecidedIndexes)
 	for index := range indexes {
 		chain, shard := &m.catalog.Chains[index], &m.shards[index]
 		if !shard.isMerging && chain.Bytes+shard.unmerged.bytes <= maxShortChainBytes && chain.mayBeTooLarge(base.ShardID(index+1), shard.unmerged) {
+			indexes[index] = 0
+		}
+		if !shard.isMerging && m.isBaseOverdue(chain) {
 			indexes[index] = 0
 		}
 	}

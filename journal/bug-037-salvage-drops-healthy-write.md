@@ -13,5 +13,10 @@ copy, and a transfer can be incomplete there, as documented.
 The first version also committed such intents on incomplete shards. Simulator seed 16009 then found refused transactions in the copy, whose
 aborts the survivor lacked, so the rule covers only shards with a majority.
 
+**What stays open.** The copy has every acknowledged write of the healthy shards, and so half of each transfer whose other shard is lost. Leaving that half
+out would break the first promise. Adding the other needs the redo of bug 53, which runs in the logs of re-formed shards, so `shard recover` before the
+restore gives a consistent safety snapshot instead. The copy's manifest has `may_have_partial_transactions`, and its readers print a warning.
+`TestKnownIssueSalvageCopyHasPartialTransactions` shows it.
+
 **Test.** `TestStagedAttemptIsCommittedByAllOfItsGrants`, `TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks`, and the
 simulator, whose `checkSalvageCopy` no longer fills those keys in.

@@ -94,3 +94,65 @@ func TestReformedShardRefusesClientsUntilItsRedoHasSurvivedACrash(t *testing.T) 
 		t.Errorf("report = %+v, expected two completed transactions, and none to repair", report)
 	}
 }
+
+func TestCutsAreMarkedUntilTheRepairOfAPartialTransactionIsConfirmed(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
+	client, lost, healthy := c.NewClient(), findHashTag(c, 3), findHashTag(c, 1)
+	clustertest.WaitUntil(t, func() error {
+		return client.Do(t.Context(), "TXN", healthy, "SET", lost, strings.Repeat("x", 1<<20), "SET", healthy, 1).Err()
+	})
+	killNodes(c, 3)
+	if report := mustRecover(t, c); len(report.Transactions) != 1 || len(report.CompletedIDs) > 0 {
+		t.Fatalf("report = %+v, expected only the transaction that is too large for a redo", report)
+	}
+	for _, expected := range []bool{true, false} {
+		output, err := c.RunOnRepository(t.Context(), "snapshot", "show", c.MustCreateSnapshot().ID, "--json")
+		c.Must(err)
+		if actual := clustertest.DecodeJSON[map[string]any](t, output)["may_have_partial_transactions"] != nil; actual != expected {
+			t.Fatalf("may_have_partial_transactions = %t, expected %t", actual, expected)
+		}
+		c.MustRunAdmin("shard", "recover", "--confirm-repair")
+	}
+}
+
+// setAtomically sets keys to value in a transaction, whose id is the first key, and waits until all shards have logged that.
+func setAtomically(t *testing.T, c *clustertest.Cluster, value string, keys ...string) {
+	client, command := c.NewClient(), []any{"TXN", keys[0]}
+	for _, key := range keys {
+		command = append(command, "SET", key, value)
+	}
+	clustertest.WaitUntil(t, func() error { return client.Do(t.Context(), command...).Err() })
+	for _, key := range keys {
+		clustertest.WaitUntil(t, func() error { return client.Persist(t.Context(), key).Err() })
+	}
+}
+
+// checkAtomicity returns an error if only some of keys exist.
+func checkAtomicity(t *testing.T, c *clustertest.Cluster, keys ...string) error {
+	var existingKeys []string
+	client := c.NewClient()
+	for _, key := range keys {
+		clustertest.WaitUntil(t, func() error {
+			count, err := client.Exists(t.Context(), key).Result()
+			if count > 0 {
+				existingKeys = append(existingKeys, key)
+			}
+			return err
+		})
+	}
+	if len(existingKeys)%len(keys) != 0 {
+		return fmt.Errorf("only %v of the transaction's keys %v exist", existingKeys, keys)
+	}
+	return nil
+}
+
+func TestKnownIssueRecoveryLeavesALargeTransactionPartial(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
+	keys := []string{findHashTag(c, 1), findHashTag(c, 3)}
+	setAtomically(t, c, strings.Repeat("x", 1<<20), keys...)
+	killNodes(c, 3)
+	mustRecover(t, c)
+	testkit.ExpectFailure(t, checkAtomicity(t, c, keys...))
+}

@@ -101,6 +101,18 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 		return nil, err
 	}
 	defer pin.Close()
+	for index, source := range request.Sources {
+		if source.IsLeader {
+			continue
+		}
+		err := pin.GetReader(groups[index]).Scan(nil, nil, func(_, _ []byte) bool {
+			stallTimer.Reset(stallTimeout)
+			return ctx.Err() == nil
+		})
+		if errors.Is(err, base.ErrCorrupt) || errors.Is(err, storage.ErrUnreadable) {
+			return nil, fmt.Errorf("%w: %w", newUnreadableReplicaError(source), err)
+		}
+	}
 	results, err := export.WriteRanges(ctx, export.Request{
 		Pin: pin, Repository: destination, SnapshotID: request.SnapshotID, Node: s.Member.GetID(), Generation: request.Generation,
 		Recipients: request.Recipients, Ranges: ranges,

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,18 +35,28 @@ type SalvageRequest struct {
 	Sources []ReplicaState
 }
 
+// newUnreadableReplicaError returns an error that errors.Is finds in the result of a call, for this replica only.
+func newUnreadableReplicaError(replica ReplicaState) error {
+	return base.NewError(fmt.Sprintf("restore.unreadable_replica.%d.%d", replica.Shard, replica.Node), fmt.Sprintf("the replica of shard %d is unreadable", replica.Shard))
+}
+
 // salvageUntilStable repeats the copy while shards that had no majority regain it. Such a shard can take
 // writes until its nodes learn of the fence, so it is fenced through its log and copied again.
 func (c *Coordinator) salvageUntilStable(ctx context.Context, operation Operation, planned storedPlacement) (salvage Salvage, err error) {
 	request := ShardQueryRequest{Action: actionFence, Generation: planned.ReplacedGeneration, Epoch: operation.ID}
-	for round := 0; ctx.Err() == nil; round++ {
+	var unreadable []ReplicaState
+	for round, copyCount := 0, 0; ctx.Err() == nil; round++ {
 		found := c.queryShards(ctx, request, fenceTimeout, (*shardQueryResult).isEveryNodeTried)
 		unfenced := slices.DeleteFunc(slices.Clone(planned.UnavailableShards), func(shard base.ShardID) bool { return found.isSeen[shard-1] })
 		if round > 0 && len(unfenced) == len(planned.UnavailableShards) {
 			break
 		}
 		planned.UnavailableShards = unfenced
-		salvage, err = c.salvageShards(ctx, operation, planned, round)
+		for isRepeated := true; isRepeated; copyCount++ {
+			knownCount := len(unreadable)
+			salvage, err = c.salvageShards(ctx, operation, planned, copyCount, &unreadable)
+			isRepeated = len(unreadable) > knownCount
+		}
 		if err != nil {
 			return salvage, fmt.Errorf("the salvage copy failed (--safety-snapshot never restores without it): %w", err)
 		}
@@ -68,19 +79,20 @@ func (c *Coordinator) selectSalvageRecipients(ctx context.Context, plan Plan) ([
 	return settings.Recipients, c.Snapshots.CheckProtection(ctx, len(settings.Recipients) > 0)
 }
 
-// salvageShards copies the most recent reachable replica of each replaced shard.
-func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, round int) (salvage Salvage, err error) {
+// salvageShards copies the most recent reachable replica of each replaced shard, other than those in
+// unreadable. If it fails on another such replica, it adds that one.
+func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, planned storedPlacement, copyNumber int, unreadable *[]ReplicaState) (salvage Salvage, err error) {
 	recipients, err := c.selectSalvageRecipients(ctx, operation.Plan)
 	if err != nil {
 		return salvage, err
 	}
-	sources, err := c.selectSources(ctx, planned)
+	sources, err := c.selectSources(ctx, planned, *unreadable)
 	if err != nil {
 		return salvage, err
 	}
 	// Objects cannot be overwritten, so each copy has a new directory.
 	current, startTime := c.term.GetTopology(), c.GetWallTime()
-	name := fmt.Sprintf("salvage/%s-restore%d-term%d-%d", current.ClusterID, operation.ID, c.term.GetTerm(), round)
+	name := fmt.Sprintf("salvage/%s-restore%d-term%d-%d", current.ClusterID, operation.ID, c.term.GetTerm(), copyNumber)
 	salvage.Repository = repository.JoinLocation(current.RepositoryURL, name)
 	request := SalvageRequest{
 		Repository: salvage.Repository, SnapshotID: repository.FormatID(current.ClusterID+repository.SalvageSuffix, operation.ID),
@@ -96,11 +108,15 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 		}
 		if slices.Contains(planned.UnavailableShards, source.Shard) {
 			salvage.StaleShardCount++
+			source.IsLeader = false // A sole replica still leads after it has halted on damage.
 		}
 		sourcesByNode[source.Node] = append(sourcesByNode[source.Node], source)
 	}
 	exports, err := c.exportShards(ctx, request, sourcesByNode)
 	if err != nil {
+		if index := slices.IndexFunc(sources, func(source ReplicaState) bool { return errors.Is(err, newUnreadableReplicaError(source)) }); index >= 0 {
+			*unreadable = append(*unreadable, sources[index])
+		}
 		return salvage, err
 	}
 	manifest := repository.Manifest{
@@ -116,12 +132,15 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 // selectSources returns the replica to copy for each shard, which is zero if none is reachable.
 // It waits for the leader of each fenced shard, because a follower can lag behind the fence, and for
 // each node that is up and has a replica of another shard, because that may be the most recent one.
-func (c *Coordinator) selectSources(ctx context.Context, planned storedPlacement) ([]ReplicaState, error) {
+func (c *Coordinator) selectSources(ctx context.Context, planned storedPlacement, unreadable []ReplicaState) ([]ReplicaState, error) {
 	for deadline := c.GetElapsed() + fenceTimeout; ctx.Err() == nil; sleep(ctx, c, retryDelay) {
 		sources := make([]ReplicaState, len(planned.Layout.Shards))
 		hasLeader := make([]bool, len(sources))
 		replicas, locateErr := c.locateReplicas(ctx, planned)
 		for _, replica := range replicas {
+			if slices.ContainsFunc(unreadable, func(other ReplicaState) bool { return other.Shard == replica.Shard && other.Node == replica.Node }) {
+				continue
+			}
 			index := replica.Shard - 1
 			if source := sources[index]; source.Node == 0 || replica.AppliedIndex > source.AppliedIndex ||
 				replica.AppliedIndex == source.AppliedIndex && replica.IsLeader {

@@ -1,0 +1,50 @@
+package membership
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+// dumpSalvageCopy restores the newest snapshot over lost shards.
+func dumpSalvageCopy(t *testing.T, c *clustertest.Cluster) (dump string, salvage restore.Salvage) {
+	salvage = clustertest.DecodeJSON[restore.Operation](t, c.MustRunAdmin("restore", "latest", "--replace", "--json")).Salvage
+	return string(c.MustRun("snapshot", "dump", "latest", "--repository", salvage.Repository)), salvage
+}
+
+func TestSalvageCopyLeavesOutAnUnreadableSurvivor(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 2, ShardCount: 1, ServerArguments: scrubEverySecond})
+	c.MustCreateSnapshot()
+	replicas, values := c.MustListShards()[0].Replicas, map[string][]byte{}
+	writeRandomValues(t, c, values, "{key}", 10, 20_000)
+	survivor := c.FindNode(replicas[0])
+	c.Must(survivor.Terminate())
+	c.Must(survivor.Start())
+	waitForStatus(t, c, isSettled)
+	killNodes(c, replicas[1])
+	damageValue(t, c, survivor, values["{key}5"])
+	if _, salvage := dumpSalvageCopy(t, c); salvage.MissingShardCount != 1 {
+		t.Errorf("salvage = %+v, expected one missing shard", salvage)
+	}
+	waitForLog(t, survivor, "saved the readable keys")
+}
+
+func TestKnownIssueSalvageCopyHasPartialTransactions(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
+	healthy, lost := findHashTag(c, 1), findHashTag(c, 3)
+	setAtomically(t, c, "1", healthy, lost)
+	killNodes(c, 3)
+	dump, _ := dumpSalvageCopy(t, c)
+	var violation error
+	if strings.Contains(dump, healthy) != strings.Contains(dump, lost) {
+		violation = errors.New("the salvage copy has one of the transaction's two keys")
+	}
+	testkit.ExpectFailure(t, violation)
+}

@@ -51,7 +51,7 @@ The report lists these, and cuts have `may_have_partial_transactions` until `sha
 
 | Case | Reason |
 |---|---|
-| The writes times the shards exceed 1 MiB | Any one shard can be the only survivor, so the bytes grow with the square of the shard count. |
+| The lost part brings the writes, times the shards, above 1 MiB | Any one shard can be the only survivor, so the bytes grow with the square of the shard count. |
 | The transaction precedes `upgrade finalize`, or its evidence has expired | There is no write set. |
 | An increment meets a non-integer or overflows | It depended on a lost write that no other shard saw. |
 | A refused direct write did more than increment | The previous value is gone. |
@@ -66,3 +66,4 @@ shards serve only once every shard has a leader and has been searched.
 **Tests.** `TestSnapshotAfterARecoveryHasNoPartialTransaction` (185 partial transactions without the fix),
 `TestReformedShardRefusesClientsUntilItsRedoHasSurvivedACrash`, `TestRedoLeavesEveryTransactionWholeOrAbsent`, and the others in
 `internal/backup/recovery/redo_test.go`. The black-box check no longer excuses a listed transaction.
+`TestKnownIssueRecoveryLeavesALargeTransactionPartial` shows what stays open.

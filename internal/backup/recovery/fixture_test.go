@@ -36,8 +36,8 @@ type testCluster struct {
 	version base.ClusterVersion
 	pending topology.PendingRedo
 	// remainingCallCount, if positive, counts down to a call of the redo that fails.
-	remainingCallCount int
-	isAlwaysLinear     bool
+	remainingCallCount               int
+	isAlwaysLinear, isAlwaysParallel bool
 }
 
 // testNode implements txn.Environment and kv.Store. Its id is that of its shard.
@@ -165,15 +165,17 @@ func (c *testCluster) callLookup(ctx context.Context, _ base.NodeID, request loo
 	return c.search.handleLookup(ctx, request)
 }
 
-func (n *testNode) GetElapsed() time.Duration                  { return n.now }
-func (n *testNode) GetWallTime() time.Time                     { return time.Unix(1000, 0).Add(n.now) }
-func (n *testNode) GetTimeMillis(base.GroupID) int64           { return n.GetWallTime().UnixMilli() }
-func (n *testNode) GetShardCount() int                         { return len(n.nodes) }
-func (n *testNode) GetLeader(group base.GroupID) base.NodeID   { return base.NodeID(group.Shard()) }
-func (n *testNode) ListServingReplicas() []*kv.Replica         { return []*kv.Replica{n.replica} }
-func (n *testNode) GetReplica(base.GroupID) *kv.Replica        { return n.replica }
-func (n *testNode) GetNodeCount() int                          { return n.GetShardCount() }
-func (n *testNode) PrefersLinearSchedule() bool                { return n.isAlwaysLinear || n.random.IntN(2) == 0 }
+func (n *testNode) GetElapsed() time.Duration                { return n.now }
+func (n *testNode) GetWallTime() time.Time                   { return time.Unix(1000, 0).Add(n.now) }
+func (n *testNode) GetTimeMillis(base.GroupID) int64         { return n.GetWallTime().UnixMilli() }
+func (n *testNode) GetShardCount() int                       { return len(n.nodes) }
+func (n *testNode) GetLeader(group base.GroupID) base.NodeID { return base.NodeID(group.Shard()) }
+func (n *testNode) ListServingReplicas() []*kv.Replica       { return []*kv.Replica{n.replica} }
+func (n *testNode) GetReplica(base.GroupID) *kv.Replica      { return n.replica }
+func (n *testNode) GetNodeCount() int                        { return n.GetShardCount() }
+func (n *testNode) PrefersLinearSchedule() bool {
+	return n.isAlwaysLinear || !n.isAlwaysParallel && n.random.IntN(2) == 0
+}
 func (n *testNode) HasRecentBarrier() bool                     { return false }
 func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isLost }
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }

@@ -100,7 +100,7 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 				return err
 			}
 			stored.addFindings(findings)
-			return storeReport(coordinator, stored, cluster.Update{})
+			return s.storeProgress(coordinator, stored)
 		})
 	}
 	if err := run.completeTransactions(ctx); err != nil {

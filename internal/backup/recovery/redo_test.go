@@ -228,7 +228,7 @@ func TestRedoListsThePartsThatItCannotApply(t *testing.T) {
 			c := newRedoCluster(t, 0)
 			c.mustCommit("{b}1 SET {b}counter text")
 			entryCount, large := len(c.nodes[0].log), "{b}large INCRBY {c} 1 SET {b}large "+strings.Repeat("x", 1<<20)
-			c.mustCommit("{b}2 SET {b}counter 0", "{b}3 INCRBY {b}counter 1 INCRBY {b}other 1 INCRBY {d} 1", large, "{b}4 INCRBY {b} 1 INCRBY {a} 1")
+			c.mustCommit("{b}2 SET {b}counter 0", "{b}3 INCRBY {b}counter 1 INCRBY {b}other 1 INCRBY {d} 1", large, "{b}4 INCRBY {b} 1 SET {a} "+strings.Repeat("x", 1<<20))
 			report := c.reformShard(1, entryCount)
 			if c.remainingCallCount = failingCall; c.runRedo(&report, math.MaxInt) != nil {
 				c.mustSucceed(c.runRedo(&report, math.MaxInt))
@@ -294,4 +294,23 @@ func TestRedoRevertsADirectWriteThatWasNeverCommitted(t *testing.T) {
 			c.expectValues("{a}", "5", "{c}", "-5")
 		})
 	}
+}
+
+// The home has received the grant that shard 2 loses, and not the one that shard 3 keeps.
+func TestHomeDoesNotCommitWithALostGrantAfterTheRedo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.isAlwaysParallel = true
+		c.sendPayment(parsePayment("{b} INCRBY {c} -5 INCRBY {d} 5"))
+		for len(c.nodes[2].log) == 0 {
+			c.runEvents(1)
+		}
+		c.nodes[2].isLost, c.packets = true, c.packets[:len(c.packets)-1]
+		c.runFor(time.Second)
+		report := c.reformShard(2, 0)
+		c.mustSucceed(c.runRedo(&report, math.MaxInt))
+		c.startNode(3, 2, c.nodes[2].log)
+		c.runFor(3 * time.Second)
+		c.expectValues("{c}", "", "{d}", "")
+	})
 }

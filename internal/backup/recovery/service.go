@@ -200,7 +200,7 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 		if err == nil {
 			err = s.checkSources(ctx, planned.RecoveryPlan)
 		}
-		if backup.PrecedesEvidence && hasLossFrom(planned.RecoveryPlan, backup.CutTime) {
+		if backup.PrecedesEvidence && hasLossFrom(planned.RecoveryPlan, backup.CutTime) || loadsDiscardedWrites(current, planned.RecoveryPlan, backup) {
 			planned.UnlistedUntil = fault.Now().UTC()
 		}
 	}
@@ -265,6 +265,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	update := cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
 	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 && s.getClusterVersion() >= base.ClusterVersion3 {
 		update.Puts = []cluster.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}}
+		if request.IgnoresRepository {
+			update.Puts = append(update.Puts, recordUncheckedRecoveries(planned.topology, planned.RecoveryPlan))
+		}
 	}
 	if !previous.IsFinal && previous.Generation == report.Generation {
 		report.addUnfinished(previous)
@@ -295,6 +298,7 @@ func (r *Report) addUnfinished(earlier Report) {
 	result := searchResult{Suspects: r.Transactions, UnlistedUntil: r.UnlistedUntil}
 	result.addResult(searchResult{Suspects: earlier.Transactions, UnlistedUntil: earlier.UnlistedUntil})
 	r.Transactions, r.UnlistedUntil = result.Suspects, result.UnlistedUntil
+	r.CompletedIDs, r.OmittedIDCount, r.UncertainKeys = earlier.CompletedIDs, earlier.OmittedIDCount, earlier.UncertainKeys
 	r.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.LostNodes, earlier.LostNodes))))
 	r.Shards = slices.Concat(r.Shards, earlier.Shards)
 	slices.SortStableFunc(r.Shards, func(a, b cluster.ShardRecovery) int { return cmp.Compare(a.ID, b.ID) })
@@ -363,8 +367,13 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	if err := s.releaseHolds(ctx, coordinator); err != nil {
 		return err
 	}
+	return s.storeProgress(coordinator, report)
+}
+
+// storeProgress stores report. Unless cuts still wait for it, it marks them if transactions may be partial.
+func (s *Service) storeProgress(coordinator *cluster.Coordinator, report Report) error {
 	var update cluster.Update
-	if (len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero()) && s.getClusterVersion() >= base.ClusterVersion3 {
+	if !report.isPending() && (len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero()) && s.getClusterVersion() >= base.ClusterVersion3 {
 		update.Puts = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(report.Generation)}}
 	}
 	return storeReport(coordinator, report, update)

@@ -146,7 +146,7 @@ func (m *Machine) replaceVote(action *Action, state record.VoteState) {
 // applyWriteSet applies all writes of this shard in set, or their inverses, or else none.
 func (m *Machine) applyWriteSet(set *record.WriteSet, isInverted bool) (isApplied bool) {
 	part := set.FindPart(m.group.Shard())
-	if part == nil || set.OmitsWrites {
+	if part == nil || part.OmitsWrites {
 		return false
 	}
 	operations, err := DecodeWrites(part.Writes)

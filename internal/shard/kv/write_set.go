@@ -6,9 +6,9 @@ import (
 )
 
 // AppendWrites appends the valid operations in encoded to buffer, without the guards and without
-// Operation.MayOvertake. It stops before buffer would exceed maxLength.
-func AppendWrites(buffer, encoded []byte, maxLength int) (extended []byte, isTruncated bool) {
-	decoder := base.NewDecoder(encoded)
+// Operation.MayOvertake. It appends nothing if buffer would exceed maxLength.
+func AppendWrites(buffer, encoded []byte, maxLength int) (extended []byte, isOmitted bool) {
+	decoder, start := base.NewDecoder(encoded), len(buffer)
 	operations := readTransactionOperations(&decoder, make([]Operation, 0, 4))
 	for index := range operations {
 		operation := &operations[index]
@@ -16,7 +16,7 @@ func AppendWrites(buffer, encoded []byte, maxLength int) (extended []byte, isTru
 			continue
 		}
 		if len(buffer)+len(operation.Key)+len(operation.Value) > maxLength {
-			return buffer, true
+			return buffer[:start], true
 		}
 		buffer = AppendTransactionOperation(buffer, operation, int(operation.position))
 	}

@@ -12,9 +12,7 @@ type WriteSet struct {
 	Digest Digest
 	// TimeMicros is the Unix time at which the attempt started.
 	TimeMicros int64
-	// OmitsWrites means that the transaction was too large, and that no part has Writes.
-	OmitsWrites bool
-	Parts       []WriteSetPart
+	Parts      []WriteSetPart
 }
 
 // WriteSetPart is the share of one participant in a WriteSet.
@@ -24,9 +22,11 @@ type WriteSetPart struct {
 	RecoveryTerm uint64
 	// Writes holds the encoded operations, without the guards.
 	Writes []byte
+	// OmitsWrites means that Writes is empty because they are too large.
+	OmitsWrites bool
 }
 
-const writeSetOmitsWrites = 1
+const partOmitsWrites = 1
 
 // FindPart returns the part of shard, or nil.
 func (s *WriteSet) FindPart(shard base.ShardID) *WriteSetPart {
@@ -40,17 +40,14 @@ func (s *WriteSet) FindPart(shard base.ShardID) *WriteSetPart {
 
 // AppendWriteSet appends the encoding of set to buffer.
 func AppendWriteSet(buffer []byte, set *WriteSet) []byte {
-	var flags byte
-	if set.OmitsWrites {
-		flags = writeSetOmitsWrites
-	}
-	buffer = binary.AppendVarint(base.AppendBytes(append(buffer, flags), set.Digest[:]), set.TimeMicros)
+	buffer = binary.AppendVarint(base.AppendBytes(buffer, set.Digest[:]), set.TimeMicros)
 	buffer = binary.AppendUvarint(buffer, uint64(len(set.Parts)))
 	for _, part := range set.Parts {
-		buffer = base.AppendUvarints(buffer, uint64(part.Shard), part.RecoveryTerm)
-		if !set.OmitsWrites {
-			buffer = base.AppendBytes(buffer, part.Writes)
+		var flags byte
+		if part.OmitsWrites {
+			flags = partOmitsWrites
 		}
+		buffer = base.AppendBytes(base.AppendUvarints(append(buffer, flags), uint64(part.Shard), part.RecoveryTerm), part.Writes)
 	}
 	return buffer
 }
@@ -58,14 +55,14 @@ func AppendWriteSet(buffer []byte, set *WriteSet) []byte {
 // DecodeWriteSet decodes the output of AppendWriteSet. The result aliases data.
 func DecodeWriteSet(data []byte) (WriteSet, error) {
 	decoder := base.NewDecoder(data)
-	set := WriteSet{OmitsWrites: decoder.ReadFlags("write set flag", writeSetOmitsWrites) != 0, Digest: ReadDigest(&decoder), TimeMicros: decoder.ReadVarint()}
+	set := WriteSet{Digest: ReadDigest(&decoder), TimeMicros: decoder.ReadVarint()}
 	for count := readListLength(&decoder); count > 0 && decoder.Err() == nil; count-- {
-		part := WriteSetPart{Shard: base.ShardID(decoder.ReadUvarint()), RecoveryTerm: decoder.ReadUvarint()}
+		part := WriteSetPart{
+			OmitsWrites: decoder.ReadFlags("write set flag", partOmitsWrites) != 0,
+			Shard:       base.ShardID(decoder.ReadUvarint()), RecoveryTerm: decoder.ReadUvarint(), Writes: decoder.ReadBytes(),
+		}
 		if part.Shard == 0 || part.Shard > base.SlotCount {
 			decoder.Fail("shard of a write set")
-		}
-		if !set.OmitsWrites {
-			part.Writes = decoder.ReadBytes()
 		}
 		set.Parts = append(set.Parts, part)
 	}

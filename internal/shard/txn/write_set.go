@@ -37,10 +37,9 @@ func (c *coordinator) encodeWriteSet(job *Transaction) []byte {
 	set, writes := record.WriteSet{Digest: job.digest, TimeMicros: c.estimateTime(job.group).UnixMicro(), Parts: e.parts[:0]}, e.writes[:0]
 	for index := range job.parts {
 		source, start := &job.parts[index], len(writes)
-		if !set.OmitsWrites {
-			writes, set.OmitsWrites = kv.AppendWrites(writes, source.operations, maxCopiedWriteBytes/copyCount)
-		}
-		added := record.WriteSetPart{Shard: source.group.Shard(), Writes: writes[start:]}
+		added := record.WriteSetPart{Shard: source.group.Shard()}
+		writes, added.OmitsWrites = kv.AppendWrites(writes, source.operations, maxCopiedWriteBytes/copyCount)
+		added.Writes = writes[start:]
 		if c.getRecoveryTerm != nil {
 			added.RecoveryTerm = c.getRecoveryTerm(source.group)
 		}

@@ -1,0 +1,47 @@
+package recovery
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// uncheckedRecoveriesKey names a list of uncheckedRecovery. It needs base.ClusterVersion3.
+const uncheckedRecoveriesKey = cluster.SharedPrefix + "unchecked-recoveries"
+
+// uncheckedRecovery describes a shard that was re-formed with Options.IgnoresRepository, and so possibly
+// from less than the newest cut has.
+type uncheckedRecovery struct {
+	Group             base.GroupID
+	Term, CommitIndex uint64
+}
+
+func listUncheckedRecoveries(current *topology.Topology) (recoveries []uncheckedRecovery) {
+	_ = json.Unmarshal(current.Documents[uncheckedRecoveriesKey], &recoveries) // It fails only for an absent document.
+	return slices.DeleteFunc(recoveries, func(recovery uncheckedRecovery) bool { return recovery.Group.Generation() != current.Generation })
+}
+
+// recordUncheckedRecoveries returns the document that also has the incomplete shards of plan.
+func recordUncheckedRecoveries(current *topology.Topology, plan cluster.RecoveryPlan) cluster.Put {
+	recoveries := listUncheckedRecoveries(current)
+	for _, shard := range plan.Shards {
+		if shard.ID != topology.SystemShard && !shard.IsComplete {
+			recoveries = append(recoveries, uncheckedRecovery{current.GetGroupID(shard.ID), shard.Term, shard.CommitIndex})
+		}
+	}
+	value, _ := json.Marshal(recoveries) // It has only numbers.
+	return cluster.Put{Key: uncheckedRecoveriesKey, Value: value}
+}
+
+// loadsDiscardedWrites reports whether plan loads a shard from a cut with entries that an earlier recovery
+// may have discarded. A cut has no evidence, so nothing shows which transactions return on that shard alone.
+func loadsDiscardedWrites(current *topology.Topology, plan cluster.RecoveryPlan, backup cluster.Backup) bool {
+	return slices.ContainsFunc(listUncheckedRecoveries(current), func(earlier uncheckedRecovery) bool {
+		saved := backup.Positions[earlier.Group.Shard()]
+		return saved.Term < earlier.Term && saved.Index > earlier.CommitIndex &&
+			slices.ContainsFunc(plan.Shards, func(shard cluster.ShardRecovery) bool { return shard.ID == earlier.Group.Shard() && shard.Source != "" })
+	})
+}

@@ -1,0 +1,14 @@
+# A second recovery brought back half of what `--ignore-repository` had discarded
+
+**Found by** the model that fixed bug 53, from a lead of an earlier tester.
+
+**Symptom.** Two shards were re-formed with `--ignore-repository` from survivors older than the newest cut, and so lost a transaction as a whole.
+Before the next cut, one of them lost all replicas and was loaded from that cut. It had its part again, and the report listed nothing.
+
+**Cause.** A cut has no evidence, and the other shard had none of a transaction that it had lost. Nothing recorded that the cut was ahead of the cluster.
+
+**Fix (partial).** The topology records each shard that is re-formed without the repository, with its commit index. A plan that loads such a
+shard from an earlier cut with more entries has `unlisted_until`, which the operator sees before confirming, and later cuts are marked. The
+transaction stays partial, because its write set exists nowhere. A restore of that cut gives a consistent state.
+
+**Test.** `TestCutWithWritesThatAnEarlierRecoveryDiscardedIsDetected`. The case ran once on ten real nodes without the fix, and once with it.

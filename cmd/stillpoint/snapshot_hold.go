@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +42,15 @@ Adding a hold needs the snapshot role, and releasing one the admin role.`,
 			hold := snapshot.HoldRequest{Identified: snapshot.NewIdentified(), Hold: catalog.Hold{ID: ids[0], Reason: *reason}}
 			switch {
 			case !*isRelease:
+				previous := holds
 				holds, err = callAdminRoute(command, flags, snapshot.AddHoldRoute, hold)
+				if err == nil && strings.HasPrefix(hold.ID, "@") {
+					listed, _ := callAdminRoute(command, flags, snapshot.ListRoute, admin.Empty{}) // The hold has succeeded.
+					printHeldCutTimes(command, listed, func(id string) bool {
+						added := catalog.Hold{ID: id, Reason: hold.Reason}
+						return slices.Contains(holds, added) && !slices.Contains(previous, added)
+					})
+				}
 			case slices.Contains(holds, hold.Hold):
 				holds, err = callAdminRoute(command, flags, snapshot.RemoveHoldRoute, hold)
 			default:
@@ -58,4 +68,12 @@ Adding a hold needs the snapshot role, and releasing one the admin role.`,
 		})
 	}
 	return command
+}
+
+func printHeldCutTimes(command *cobra.Command, snapshots []snapshot.ListedSnapshot, isNewlyHeld func(id string) bool) {
+	for _, listed := range snapshots {
+		if isNewlyHeld(listed.ID) {
+			command.PrintErrf("holding %s, with cut_time %s\n", listed.ID, listed.CutTime.Format(time.RFC3339Nano))
+		}
+	}
 }

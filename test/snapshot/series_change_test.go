@@ -2,10 +2,14 @@ package snapshot_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
 func TestMoveToACopyWithoutAHistoryRecordIsRefused(t *testing.T) {
@@ -32,6 +36,35 @@ func TestMoveToACopyWithoutTheNewestHistoryRecordIsRefused(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(location, "history", "*", "*"))
 	c.Must(os.Remove(paths[len(paths)-1]))
 	c.expectCommandError(1, "is an incomplete copy", "snapshot", "settings", "--repository", location)
+}
+
+func TestMoveNoticesAStatementThatIsPublishedDuringItsCheck(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
+	node, id, location := c.Nodes()[0], c.MustCreateSnapshot().ID, c.Repository+".copy"
+	c.Must(os.CopyFS(location, os.DirFS(c.Repository)))
+	c.SetFaultPoints(node, fault.Point{Name: "snapshot.move.checked", Action: fault.ActionSleep})
+	moved := make(chan error, 1)
+	go func() {
+		_, err := c.RunAdmin(t.Context(), "snapshot", "settings", "--repository", location)
+		moved <- err
+	}()
+	c.waitUntilTriggered(node, "snapshot.move.checked")
+	c.MustRunAdmin("snapshot", "hold", id)
+	c.SetFaultPoints(node)
+	c.Must(<-moved)
+	c.Repository = location
+	c.MustVerifySnapshot(c.MustCreateSnapshot().ID)
+}
+
+func TestHoldOfATimePrintsTheCutTime(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
+	id := c.MustCreateSnapshot().ID
+	output, err := exec.Command(clustertest.BuildBinary(t, "faults"), "snapshot", "hold", "@now", "--admin", c.Nodes()[0].AdminAddress).CombinedOutput()
+	if expected := id + ", with cut_time 2"; err != nil || !strings.Contains(string(output), expected) {
+		t.Errorf("output = %s with error %v, expected %q", output, err, expected)
+	}
 }
 
 func TestDeletionFailsIfTheClusterLeavesItsSeries(t *testing.T) {

@@ -83,8 +83,13 @@ func (h *Header) needsStatement() bool {
 		h.ReinstatedCuts.GetLastNumber() > h.Head.ReinstatedNumber
 }
 
+// addEvent keeps event.Time only if it is recent, because a node with a wrong clock may have taken it.
 func (m *Manager) addEvent(event repository.Event) {
-	event.Time, event.Reason = m.now.Wall, truncateText(event.Reason)
+	const maxEventAge = 10 * time.Minute
+	if age := m.now.Wall.Sub(event.Time); age < 0 || age > maxEventAge {
+		event.Time = m.now.Wall
+	}
+	event.Time, event.Reason = event.Time.UTC(), truncateText(event.Reason)
 	m.catalog.Events = append(m.catalog.Events, event)
 	m.markChanged()
 }

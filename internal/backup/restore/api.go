@@ -113,7 +113,9 @@ type Operation struct {
 	StartTime          time.Time `json:"start_time"`
 	// FenceTime is when clients began to be refused. It is absent if they never were.
 	FenceTime time.Time `json:"fence_time,omitzero"`
-	EndTime   time.Time `json:"end_time,omitzero"`
+	// SwitchTime directly precedes the switch to the restored contents.
+	SwitchTime time.Time `json:"switch_time,omitzero"`
+	EndTime    time.Time `json:"end_time,omitzero"`
 }
 
 // Salvage describes a copy of the reachable replicas of the replaced shards. It is not a consistent

@@ -146,7 +146,7 @@ func (c *Coordinator) runPhase(ctx context.Context, operation *Operation, planne
 		operation.State, operation.EndTime, operation.UnservedShardCount = StateComplete, c.GetWallTime(), len(found.listUnseenShards())
 		err := c.Snapshots.RecordRestore(ctx, snapshot.RestoreRecord{
 			Source: repository.Link{ID: operation.SnapshotID, Hash: operation.ManifestHash}, CutTime: operation.CutTime,
-			Repository: operation.Repository, Generation: operation.Generation, User: operation.User,
+			Repository: operation.Repository, Generation: operation.Generation, User: operation.User, SwitchTime: operation.SwitchTime,
 		})
 		return errors.Join(ctx.Err(), err, c.setHold(ctx, *operation, false))
 
@@ -237,6 +237,7 @@ func (c *Coordinator) switchGeneration(ctx context.Context, previous State, next
 		for _, nodes := range staged.Shards {
 			layout.Shards = append(layout.Shards, slices.DeleteFunc(slices.Clone(nodes), hasLeft))
 		}
+		next.SwitchTime = c.GetWallTime()
 		// The update is refused if one more node leaves just before it.
 		if err := c.changeState(previous, next, storedPlacement{Layout: layout}); err == nil || !slices.ContainsFunc(slices.Concat(layout.Shards...), hasLeft) {
 			return err

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -19,7 +21,10 @@ const (
 	probeTimeout      = 20 * time.Second
 	probeParallelism  = 64
 	copyCheckDuration = 5 * time.Second
+	maxMoveTryCount   = 10
 )
+
+var errSequenceAdvanced = errors.New("the cluster has published further statements during each check of the new location")
 
 var probeMethod = transport.Method[probeRequest, admin.Empty]{Name: "snapshot.probe"}
 
@@ -104,20 +109,30 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 	if err := c.checkRepository(ctx, location); err != nil {
 		return err
 	}
-	hasSequence, err := c.canContinueSequence(ctx, location)
-	if err != nil {
-		return err
+	// location may lack a statement that is decided or published during the check.
+	for tryIndex := range maxMoveTryCount {
+		checked := c.getCatalog()
+		hasSequence, err := c.canContinueSequence(ctx, location, &checked, tryIndex == 0)
+		if err := cmp.Or(err, fault.Inject("snapshot.move.checked")); err != nil {
+			return err
+		}
+		_, err = c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
+			header := c.manager.GetHeader()
+			if hasSequence && (header.Series != checked.Series || header.Head.Number != checked.Head.Number || (header.Decision == nil) != (checked.Decision == nil)) {
+				return nil, errSequenceAdvanced
+			}
+			return c.manager.SetRepository(now, location, hasSequence), nil
+		})
+		if !errors.Is(err, errSequenceAdvanced) {
+			return err
+		}
 	}
-	_, err = c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-		return c.manager.SetRepository(now, location, hasSequence), nil
-	})
-	return err
+	return admin.Errorf(admin.ErrUnavailable, "%v", errSequenceAdvanced)
 }
 
 // canContinueSequence reports whether location has the published statements and the objects of the decided one.
-// It refuses a copy that has the statements and lacks objects of their cuts, because that may still be in progress.
-func (c *coordinator) canContinueSequence(ctx context.Context, location string) (bool, error) {
-	stored := c.getCatalog()
+// With checksCopy it refuses a copy that has the statements and lacks objects of their cuts, because that may still be in progress.
+func (c *coordinator) canContinueSequence(ctx context.Context, location string, stored *catalog.Catalog, checksCopy bool) (bool, error) {
 	store, decided, err := c.openStatement(ctx, catalog.Target{Repository: location}, cmp.Or(stored.Decision, &catalog.Decision{}).Statement)
 	if err != nil {
 		return false, err
@@ -131,7 +146,7 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string) 
 		return false, err
 	case err != nil || head.Number < stored.Head.Number || stored.Upgrade != nil || head.Number == 0 && stored.Decision != nil:
 		return false, nil
-	case location != stored.Repository:
+	case checksCopy && location != stored.Repository:
 		if err := cmp.Or(checkCopy(ctx, store, head, stored.Snapshots), c.checkCopiedRecords(ctx, store, &stored.Header)); err != nil {
 			return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
 		}

@@ -90,6 +90,8 @@ type RestoreRecord struct {
 	Repository string
 	Generation base.Generation
 	User       string
+	// SwitchTime is zero if release 0.2.0 has switched.
+	SwitchTime time.Time
 }
 
 // RecordRestore adds a restore to the history in the repository, once for each generation. If the
@@ -99,8 +101,9 @@ func (s *Service) RecordRestore(ctx context.Context, restore RestoreRecord) erro
 	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Command, error) {
 		policy, err := c.readSourcePolicy(ctx, &restore)
 		c.logFailure("cannot take over the schedule and the retention of the restored cluster", err)
+		defer c.waitForPublication(ctx) // A later selection by time must see the restore.
 		return c.runOnce(ctx, fmt.Sprint(catalog.InternalRequestPrefix, "restore-", restore.Generation), func(now catalog.Clock, _ *catalog.Command) error {
-			c.manager.AddEvent(now, repository.Event{Kind: repository.EventRestore, User: restore.User,
+			c.manager.AddEvent(now, repository.Event{Kind: repository.EventRestore, User: restore.User, Time: restore.SwitchTime,
 				Snapshot: restore.Source, CutTime: restore.CutTime, Repository: restore.Repository, Generation: restore.Generation})
 			_, err := c.manager.UpdateSettings(now, restore.User, func(settings *catalog.Settings) { assignIfSet(&settings.Policy, policy) })
 			c.logFailure("cannot take over the schedule and the retention of the restored cluster", err)

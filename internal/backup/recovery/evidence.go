@@ -82,7 +82,12 @@ func ListSuspects(records record.Scanner, shard base.ShardID, shardCount int, pl
 			continue
 		}
 		// A shard's unfinished earlier recovery follows its newest one. Attempts between the two can be lost too.
-		recovery.Term = max(recovery.Term, lost[recovery.ID].Term)
+		if newer, isListed := lost[recovery.ID]; isListed {
+			recovery.Term, recovery.CompleteIndex = max(recovery.Term, newer.Term), min(recovery.CompleteIndex, newer.CompleteIndex)
+			if newer.CompleteTime.Before(recovery.CompleteTime) {
+				recovery.CompleteTime = newer.CompleteTime
+			}
+		}
 		lost[recovery.ID] = recovery
 		if expiryTime := time.UnixMilli(header.EvidenceStartMillis); header.EvidenceStartSequence != 0 && expiryTime.After(recovery.CompleteTime) {
 			unlistedUntil = expiryTime.UTC()

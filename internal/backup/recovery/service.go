@@ -262,6 +262,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	if err != nil || report.IsFinal {
 		return report, err
 	}
+	report.addMissingEvidence(previous)
 	update := cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
 	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 && s.getClusterVersion() >= base.ClusterVersion3 {
 		update.Puts = []cluster.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}}
@@ -292,6 +293,18 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 }
 
 func (r *Report) isPending() bool { return !r.IsFinal && !r.StartTime.IsZero() }
+
+// addMissingEvidence extends UnlistedUntil if r falls back to before a cut from which earlier has loaded
+// another shard. That shard has no evidence of the transactions in the cut.
+func (r *Report) addMissingEvidence(earlier Report) {
+	reformedIDs := r.listShardIDs()
+	for _, loaded := range earlier.Shards {
+		if earlier.Generation == r.Generation && loaded.Source != "" && loaded.CompleteTime.After(r.UnlistedUntil) &&
+			!slices.Contains(reformedIDs, loaded.ID) && hasLossFrom(r.RecoveryPlan, loaded.CompleteTime.Add(-time.Nanosecond)) {
+			r.UnlistedUntil = loaded.CompleteTime.Add(clockMargin)
+		}
+	}
+}
 
 // addUnfinished takes over what an earlier recovery had not reported yet.
 func (r *Report) addUnfinished(earlier Report) {

@@ -232,6 +232,19 @@ func TestExpiredEvidenceGivesATimeRange(t *testing.T) {
 	}
 }
 
+func TestFallbackToBeforeALoadedCutGivesATimeRange(t *testing.T) {
+	var earlier Report
+	cutTime := time.Unix(1000, 0)
+	earlier.Shards = []cluster.ShardRecovery{{ID: 1, Source: "cut", CompleteTime: cutTime}}
+	for _, fallback := range []time.Duration{0, time.Second} {
+		var report Report
+		report.Shards = []cluster.ShardRecovery{{ID: 2, CompleteTime: cutTime.Add(-fallback)}}
+		if report.addMissingEvidence(earlier); report.UnlistedUntil.After(cutTime) != (fallback > 0) {
+			t.Errorf("fallback of %v before the cut at %v: UnlistedUntil = %v", fallback, cutTime, report.UnlistedUntil)
+		}
+	}
+}
+
 func TestTruncatedListGivesATimeRange(t *testing.T) {
 	var added, total searchResult
 	for number := range maxSuspectCount + 1 {

@@ -7,9 +7,8 @@ was an integer whenever the status was open. 0.2.0 does that too.
 
 **Fix.** An error is final only if its shard was asked after the other shards had granted their guards. Otherwise the next attempt asks it last.
 
-**Cost.** Such an error takes one more attempt.
+That is not enough if several shards with guards fail. An attempt that is never staged then locks only the other guards, and repeats one failed vote.
 
-**What remains.** If two shards each have a guard and an invalid increment, neither holds a lock. Each shard's guards and error are then of one instant, but the two instants can differ.
-Nothing is applied.
+**Cost.** Such an error takes one to three more attempts.
 
-**Tests.** txn `TestErrorIsFinalOnlyIfTheGuardsHeldAtItsTime`, `TestErrorsBesideATrueGuardAreFinal`.
+**Tests.** txn `TestErrorIsFinalOnlyIfTheGuardsHeldAtItsTime`, `TestErrorsBesideATrueGuardAreFinal`, `TestErrorsOnTwoGuardedShardsHideNoFalseGuard`.

@@ -182,6 +182,8 @@ func (c *coordinator) advanceAttempt(job *Transaction) {
 		c.sendForward(job)
 	}
 	switch {
+	case job.checkedPart != nil:
+		c.advanceGuardCheck(job)
 	case job.failure != nil:
 		c.advanceFailure(job)
 	case job.stage == stageRejected || job.countParts(partRefused, partRefused) > 0 || (job.isWithdrawn && !job.mayCommit()):
@@ -201,6 +203,9 @@ func (c *coordinator) advanceFailure(job *Transaction) {
 	case job.stage == stageRejected:
 		c.abortAttempt(job, aborted)
 	case job.countParts(partRequested, partRequested) > 0 && !job.isWithdrawn:
+	case !isFalseGuard && job.conflictCount == 0 && job.findPartToCheck() != nil:
+		job.checkedPart, job.needsAllVotes = job.findPartToCheck(), true
+		c.abortAttempt(job, aborted)
 	case isFalseGuard || (job.countParts(partUnsent, partWaiting)+int(job.conflictCount) == 0 && job.hasGuardsBeforeFailure()):
 		c.abortAttempt(job, failed)
 	case job.countParts(partWaiting, partWaiting) == 0 || job.isWithdrawn:
@@ -264,6 +269,7 @@ func (c *coordinator) requestVote(job *Transaction, target *part) {
 	if !job.isWithdrawn {
 		var hasPredecessor bool
 		sent.kind, sent.operations, sent.writeSet = messagePrepare, target.operations, job.writeSet
+		job.restrictToGuards(target, &sent)
 		sent.predecessors, hasPredecessor = c.listPredecessorKeys(job, target.group)
 		target.isSpeculative = target.isSpeculative || (hasPredecessor && !target.isDirect)
 		if target.isDirect {

@@ -67,6 +67,7 @@ type Transaction struct {
 	attempt
 	order
 	incrementOrder
+	guardCheck
 	// These arrays back parts and slots in a small transaction.
 	firstParts [3]part
 	firstSlots [4]base.Slot

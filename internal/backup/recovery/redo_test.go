@@ -314,3 +314,29 @@ func TestHomeDoesNotCommitWithALostGrantAfterTheRedo(t *testing.T) {
 		c.expectValues("{c}", "", "{d}", "")
 	})
 }
+
+func TestRedoCompletesAnAttemptThatWasQueuedBelowTheWatermark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.isAlwaysParallel = true
+		c.sendPayment(parsePayment("{c}1 SET {b} 1 INCRBY {b}sum 1"))
+		c.sendPayment(parsePayment("{c}2 SET {b} 2 INCRBY {b}sum 1"))
+		requests := c.packets
+		c.packets = nil
+		for _, deliver := range requests {
+			deliver()
+		}
+		var pending []kv.Pending
+		for ; len(pending) < 2; pending, _ = c.nodes[0].replica.ListPending(kv.AllPending) {
+			c.runEvents(1)
+		}
+		_, err := c.executeCommand(c.nodes[0].replica.GetGroup(), kv.EncodeRedoCommand([]kv.RedoStep{{Kind: kv.RedoSeal, Key: pending[1].Key}}))
+		if c.mustSucceed(err); !pending[1].IsWaiting {
+			t.Fatalf("pending = %+v, expected an intent and a waiter", pending)
+		}
+		entryCount := len(c.nodes[0].log)
+		c.runFor(3 * time.Second)
+		c.recoverShard(1, entryCount)
+		c.expectValues("{b}sum", "2")
+	})
+}

@@ -33,7 +33,6 @@ func (t *Transaction) restrictToGuards(target *part, sent *message) {
 	if t.checkedPart == nil {
 		return
 	}
-	sent.writeSet = nil
 	if target != t.checkedPart {
 		sent.operations = kv.SelectGuards(sent.operations)
 	}

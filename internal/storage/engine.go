@@ -63,6 +63,7 @@ type Engine struct {
 
 	hasBackgroundError atomic.Bool
 	sublevels          sublevelCache
+	blockSizer         pebbleutil.CompactionBlockSizer
 
 	lastKeyspace   atomic.Uint32
 	lastStagedFile atomic.Uint64

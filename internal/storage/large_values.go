@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 // A value is never split between blocks, so the memory of flushes, compactions and scans grows with the size of
@@ -78,11 +80,14 @@ func (e *Engine) limitConcurrency(copyCount int64) int {
 	return int(max(e.options.MemoryBytes/workDivisor/(copyCount*largestBytes), 1))
 }
 
-// estimateLargeValueBytes returns the size of the large values that a read of space may meet, or 0.
+// estimateLargeValueBytes returns the size of the large values or blocks that a read of space may meet, or 0.
 func (e *Engine) estimateLargeValueBytes(space keyspace) int64 {
 	size := e.sizes.Load().byKeyspace[space]
 	if valueBytes := min(max(size.largestMeanValueBytes, e.largeValues.getLargestBytes()), size.rawValueBytes); valueBytes > largeValueBytes {
 		return valueBytes
+	}
+	if size.hasLongKeys {
+		return pebbleutil.LongKeyReadBytes
 	}
 	return 0
 }

@@ -70,7 +70,8 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 				spaces := keyspaceRange{decodeKeyspace(info.Bounds.Start), decodeKeyspace(info.Bounds.End.Key)}
 				e.reportDamage(spaces, fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
 			},
-			CompactionEnd: e.noteCompactionEnd,
+			CompactionBegin: e.noteCompactionBegin,
+			CompactionEnd:   e.noteCompactionEnd,
 			BackgroundError: func(err error) {
 				if !isCorruption(err) {
 					e.disk.recordWriteError(fmt.Errorf("compact storage: %w", err))
@@ -105,6 +106,9 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 func (e *Engine) getCompactionConcurrency() (lower, upper int) {
 	if e.isSpaceShort() {
 		return 1, 1 // Each compaction needs room for its output.
+	}
+	if sizes := e.sizes.Load(); sizes != nil && sizes.hasLongKeys {
+		return 1, 1 // Only a compaction that starts alone can select its block sizes.
 	}
 	upper = min(max(runtime.GOMAXPROCS(0)/2, minCompactionConcurrency), maxCompactionConcurrency, e.limitConcurrency(compactionCopyCount))
 	return min(max(runtime.GOMAXPROCS(0)/4, 1), minCompactionConcurrency, upper), upper

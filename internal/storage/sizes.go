@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/storage/pebbleutil"
 )
 
 // partBytes is the size of the parts into which keyspaceSize.partEnds divides the bottom level.
@@ -23,12 +24,16 @@ type keyspaceSize struct {
 	sortedRunCount                       int64
 	lastLevel                            int
 	rawValueBytes, largestMeanValueBytes int64
+	// hasLongKeys is set if pebbleutil.HasLongKeys is true for a file.
+	hasLongKeys bool
 }
 
 // storedSizes is an immutable summary of the sstables.
 type storedSizes struct {
 	byKeyspace map[keyspace]keyspaceSize
 	totalBytes int64
+	// hasLongKeys is set if it is for any keyspace.
+	hasLongKeys bool
 }
 
 func getKeyspaces(file *pebble.SSTableInfo) keyspaceRange {
@@ -45,7 +50,7 @@ func (e *Engine) refreshSizes() error {
 	if err != nil {
 		return err
 	}
-	sizes := &storedSizes{byKeyspace: map[keyspace]keyspaceSize{}}
+	previous, sizes := e.sizes.Load(), &storedSizes{byKeyspace: map[keyspace]keyspaceSize{}}
 	for level, files := range levels {
 		for _, file := range files {
 			sizes.totalBytes += int64(file.Size)
@@ -54,6 +59,7 @@ func (e *Engine) refreshSizes() error {
 			}
 			spaces := getKeyspaces(&file)
 			shareCount := int64(spaces.last-spaces.first) + 1
+			hasLongKeys := pebbleutil.HasLongKeys(file.TableStats.RawKeySize, file.TableStats.NumEntries)
 			for space := spaces.first; space <= spaces.last; space++ {
 				size := sizes.byKeyspace[space]
 				size.byteCount += int64(file.Size) / shareCount
@@ -67,6 +73,8 @@ func (e *Engine) refreshSizes() error {
 				size.tombstoneCount += int64(file.TableStats.NumDeletions) / shareCount
 				size.rawValueBytes += int64(file.TableStats.RawValueSize) / shareCount
 				size.largestMeanValueBytes = max(size.largestMeanValueBytes, int64(file.TableStats.RawValueSize/max(file.TableStats.NumEntries, 1)))
+				size.hasLongKeys = size.hasLongKeys || hasLongKeys || file.TableStats.NumEntries == 0 && previous != nil && previous.byKeyspace[space].hasLongKeys
+				sizes.hasLongKeys = sizes.hasLongKeys || size.hasLongKeys
 				if level == 0 || level > size.lastLevel {
 					size.sortedRunCount, size.lastLevel = size.sortedRunCount+1, level
 				}

@@ -94,7 +94,10 @@ func (e *Engine) refreshFileSets() {
 }
 
 // noteCompactionEnd runs under Pebble's mutex. NewSnapshot takes that too, so the refresh sees the outputs.
-func (e *Engine) noteCompactionEnd(pebble.CompactionInfo) { syncutil.Wake(e.fileSetWakeups) }
+func (e *Engine) noteCompactionEnd(pebble.CompactionInfo) {
+	e.blockSizer.CompactionEnd()
+	syncutil.Wake(e.fileSetWakeups)
+}
 
 // getRecord returns pebbleutil.LookupUnknown only with an error.
 func (s *sharedSnapshot) getRecord(space keyspace, key []byte) (value []byte, result pebbleutil.LookupResult, err error) {

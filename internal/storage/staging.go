@@ -55,6 +55,10 @@ type stagedFiles struct {
 	deletionEnd []byte
 	// A file also ends after each of partEnds, which are ascending.
 	partEnds [][]byte
+	// The current file began when addedBytes was startBytes, and has longKeyBytes of long keys. The files of
+	// longKeySpace have large blocks.
+	startBytes, longKeyBytes int64
+	longKeySpace             keyspace
 }
 
 func (s *stagedFiles) set(key, value []byte) error {
@@ -87,6 +91,7 @@ func (s *stagedFiles) prepareWriter(key []byte, valueBytes int) error {
 		s.partEnds, s.endBytes = s.partEnds[1:], 0
 	}
 	space := decodeKeyspace(key)
+	s.observeKey(space, key)
 	if (s.addedBytes >= s.endBytes || space >= s.boundary) && bytes.Compare(key, s.deletionEnd) >= 0 {
 		if err := s.finishFile(); err != nil {
 			return err
@@ -111,7 +116,13 @@ func (s *stagedFiles) createFile(space keyspace) error {
 	s.numbers = append(s.numbers, number)
 	paced := e.newPacedFile(file, s.getUrgency)
 	paced.evictsOnClose, paced.minWritebackBytes = s.isBulkLoad, s.minWritebackBytes
-	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), e.pebbleOptions.MakeWriterOptions(0, e.database.TableFormat()))
+	if e.sizes.Load().byKeyspace[space].hasLongKeys {
+		s.longKeySpace = space
+	}
+	options, sizes := e.pebbleOptions.MakeWriterOptions(0, e.database.TableFormat()), selectBlockSizes(s.longKeySpace == space)
+	options.BlockSize, options.IndexBlockSize = sizes.DataBytes, sizes.IndexBytes
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(paced), options)
+	s.startBytes, s.longKeyBytes = s.addedBytes, 0
 	s.boundary, s.endBytes = e.findFileBoundary(space), s.addedBytes+s.fileBytes
 	return nil
 }

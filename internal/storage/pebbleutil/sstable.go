@@ -105,6 +105,9 @@ func (f *sstableFile) open() error {
 	}
 	f.reader = reader
 	f.blockBytes.Store(int64(properties.RawValueSize / max(properties.NumDataBlocks, 1)))
+	if HasLongKeys(properties.RawKeySize, properties.NumEntries) {
+		f.blockBytes.Add(max(LongKeyReadBytes, int64(properties.TopLevelIndexSize)))
+	}
 	// The filters of the bottom level take ten times the memory of all others, and help only with absent keys.
 	if f.level.Load() != bottomLevel {
 		f.requestFilter(classOther)

@@ -24,7 +24,14 @@ type damageState struct {
 	handler func(base.GroupID, error)
 	// ranges has the keyspaces of each damaged file.
 	ranges    []keyspaceRange
+	shared    map[keyspaceRange]*sharedDamage
 	excisions atomic.Pointer[[]excision]
+}
+
+func (d *damageState) addRangeLocked(spaces keyspaceRange) {
+	if !slices.Contains(d.ranges, spaces) {
+		d.ranges = append(d.ranges, spaces)
+	}
 }
 
 // excision makes reads fail in the snapshots up to lastSnapshot, from which Pebble silently removes the keys.
@@ -85,8 +92,9 @@ func (g *Group) ClearTransientDamage() bool {
 func (e *Engine) reportDamage(spaces keyspaceRange, cause error) {
 	e.damage.mutex.Lock()
 	defer e.damage.mutex.Unlock()
-	if !slices.Contains(e.damage.ranges, spaces) {
-		e.damage.ranges = append(e.damage.ranges, spaces)
+	e.damage.addRangeLocked(spaces)
+	for fileSpaces, shared := range e.damage.shared {
+		shared.isLocated = shared.isLocated || fileSpaces.contains(spaces.first)
 	}
 	for _, listed := range e.listByKeyspace() {
 		g := listed.group
@@ -133,6 +141,9 @@ func (e *Engine) exciseDamagedFiles() error {
 		return int(second.last-second.first) - int(first.last-first.first)
 	})
 	var errs []error
+	for fileSpaces := range e.listSharedDamage() { // isolateSharedDamage excises these.
+		ranges = slices.DeleteFunc(ranges, func(spaces keyspaceRange) bool { return fileSpaces.contains(spaces.first) })
+	}
 	for _, spaces := range ranges {
 		errs = append(errs, e.exciseIfUnused(spaces))
 	}

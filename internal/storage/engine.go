@@ -97,6 +97,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		disk:   diskMonitor{fileSystem: options.FileSystem, directory: directory},
 		failed: make(chan struct{}), fileSetWakeups: make(chan struct{}, 1), sortWakeups: make(chan struct{}, 1),
 		scanMemory:      scanMemory{account: memory.NewAccount(options.MemoryBytes / workDivisor)},
+		damage:          damageState{shared: map[keyspaceRange]*sharedDamage{}},
 		prefetchHelpers: semaphore.NewWeighted(maxPrefetchHelperCount),
 	}
 	e.lifetime, e.stop = context.WithCancel(context.Background())

@@ -104,7 +104,14 @@ func (e *Engine) flushStep(groups []listedGroup, maxBytes int64, writerCount int
 	if !isCorruption(err) {
 		return 0, fmt.Errorf("flush storage: %w", err)
 	}
-	if blockDamagedGroups(flushes) {
+	hasDamagedGroup := blockDamagedGroups(flushes)
+	if !hasDamagedGroup {
+		e.escalateSharedDamage(func(spaces keyspaceRange) bool {
+			return slices.ContainsFunc(flushes, func(flush *groupFlush) bool { return spaces.contains(flush.space) })
+		})
+		hasDamagedGroup = blockDamagedGroups(flushes)
+	}
+	if hasDamagedGroup {
 		e.flusher.release(0)
 		return 0, nil
 	}

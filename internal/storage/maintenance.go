@@ -25,6 +25,7 @@ func (e *Engine) startMaintenance() {
 		filterBytesGauge.Set(float64(e.files.GetFilterBytes()))
 		return errors.Join(err, e.exciseDamagedFiles())
 	})
+	e.repeatTask(maintenanceInterval, e.isolateSharedDamage)
 	e.repeatTask(maintenanceInterval, e.growReserveFile)
 	e.repeatTask(2*maintenanceInterval, e.flushIfNearlyFull)
 	e.repeatTask(probeInterval, e.disk.probeDisk)

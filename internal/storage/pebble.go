@@ -67,8 +67,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		Logger:                     pebbleLogger{},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				spaces := keyspaceRange{decodeKeyspace(info.Bounds.Start), decodeKeyspace(info.Bounds.End.Key)}
-				e.reportDamage(spaces, fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
+				e.reportFileDamage(getFileBounds(info.Bounds.Start, info.Bounds.End.Key), fmt.Errorf("%w in %s: %w", base.ErrCorrupt, info.Path, info.Details))
 			},
 			CompactionBegin: e.noteCompactionBegin,
 			CompactionEnd:   e.noteCompactionEnd,

@@ -56,7 +56,11 @@ func (e *Engine) scrubFile(info *pebble.SSTableInfo) error {
 	evictFromPageCache(file) // Otherwise the scrub could verify memory instead of the disk.
 	err = e.files.VerifyFile(&scrubbedFile{File: file, engine: e})
 	if e.lifetime.Err() == nil && isCorruption(err) {
-		e.reportDamage(getKeyspaces(info), fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
+		if bounds := getFileBounds(info.Smallest.UserKey, info.Largest.UserKey); info.Virtual {
+			e.scanForDamage(bounds) // The damaged block may lie in an excised part of the file.
+		} else {
+			e.reportFileDamage(bounds, fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
+		}
 		return nil
 	}
 	return err

@@ -110,7 +110,11 @@ func (e *Engine) exciseReplacedKeyspaces(spaces keyspaceRange) error {
 		if !spaces.contains(listed.space) {
 			continue
 		}
-		if listed.group.GetDamage() != nil {
+		g := listed.group
+		g.mutex.Lock()
+		isIntact := g.damage == nil && g.space == listed.space // A repair may have ended since the listing.
+		g.mutex.Unlock()
+		if !isIntact {
 			return nil
 		}
 		unused[len(unused)-1].last = listed.space - 1

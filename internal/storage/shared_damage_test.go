@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
@@ -19,7 +18,7 @@ func TestDamagedBlockOfASharedFileCostsOnlyItsGroups(t *testing.T) {
 		t.Run(fmt.Sprint(permille), func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
-			engine := mustOpenEngine(t, directory, Options{ScrubInterval: time.Second})
+			engine := mustOpenEngine(t, directory, Options{ScrubInterval: DefaultScrubInterval})
 			for id := base.GroupID(1); id <= 600; id++ {
 				if group := mustOpenGroup(t, engine, id); id <= 8 {
 					requireNoError(t, writeRange(group, 0, keyCount, generateRandomBytes(5000)))
@@ -30,6 +29,7 @@ func TestDamagedBlockOfASharedFileCostsOnlyItsGroups(t *testing.T) {
 			info, err := os.Stat(path)
 			requireNoError(t, err)
 			flipBit(t, path, int(min(info.Size()*permille/1000, info.Size()-200)))
+			requireNoError(t, (&scrubber{engine: engine}).scrubDueFiles())
 
 			repairedCount := 0
 			testkit.WaitUntil(t, "the damaged block is removed", func() bool {

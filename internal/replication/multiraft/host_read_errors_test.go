@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -70,4 +71,23 @@ func (c *testCluster) addUncachedKeys(id base.NodeID) {
 		batch.Set([]byte{'k', number}, make([]byte, 1000))
 	}
 	must(c.t, errors.Join(batch.Commit(group.GetApplied()), engine.Close()))
+}
+
+func TestReplicaWhoseLogHasPassedItsDurableStateStaysDamaged(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	follower := c.nodes[1]
+	c.mustWrite(c.nodes[0], testGroup, 1)
+	c.runFor(time.Second)
+	durableState, r := follower.states[testGroup], follower.replicas[testGroup]
+	follower.ReportDamage(testGroup, false)
+	r.receiver.nextTransferTime = time.Hour // No peer is a repair source.
+	for r.log.compactedIndex <= durableState.applied.Index {
+		c.mustWrite(c.nodes[0], testGroup, 5000)
+	}
+	follower.states[testGroup] = durableState // The damage has blocked every flush since.
+	r.receiver.clearDamage()
+	follower.writeCheckpoint()
+	follower.frames = append(follower.frames, follower.TakeLogWrite())
+	follower.startCore() // It fails the test unless the log explains the gap.
+	c.runUntil(10*time.Second, "the repair", func() bool { return follower.getCount(testGroup) == c.nodes[0].getCount(testGroup) })
 }

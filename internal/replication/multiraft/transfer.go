@@ -186,9 +186,13 @@ func (s *stateReceiver) markDamaged(isHalted bool) {
 	}
 }
 
-// clearDamage undoes markDamaged, unless the replica has stopped applying entries.
+// clearDamage undoes markDamaged, unless the replica has stopped applying entries, or has removed some that were not
+// flushed. A start accepts that gap only for a damaged replica.
 func (s *stateReceiver) clearDamage() {
-	if s.isDamaged && !s.isHalted && !s.isRemoved {
+	if s.isRemoved || max(s.core.Environment.GetDurableIndex(s.group), bootstrapIndex) < s.log.compactedIndex {
+		return
+	}
+	if s.isDamaged && !s.isHalted {
 		s.isDamaged, s.fetcher.copiedBytes = false, 0
 		s.core.writeApplyState(s.replica)
 		s.publishStatus()

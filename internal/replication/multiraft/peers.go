@@ -65,8 +65,10 @@ type peer struct {
 	pollTime, activityTime time.Duration
 	// contactUntil is when the peer stops counting as a witness of this node's log.
 	contactUntil time.Duration
-	clock        peerClock
-	catchUp      catchUpWindow
+	// isContactExtended is set if a pause of this process has postponed contactUntil since the peer last renewed it.
+	isContactExtended bool
+	clock             peerClock
+	catchUp           catchUpWindow
 
 	// batch is empty until something is to be sent. Its array is reused while the peer is busy.
 	batch []byte
@@ -178,7 +180,7 @@ func (t *peerTable) recordHeader(from base.NodeID, header batchHeader) *peer {
 		p.requestUntil = t.core.now + peerIdleTimeout
 	}
 	if header.flags&(flagNotHearing|flagUnavailable) == 0 {
-		p.contactUntil = t.core.now + peerTimeout
+		p.contactUntil, p.isContactExtended = t.core.now+peerTimeout, false
 	}
 	if header.flags&flagNotHearing != 0 {
 		t.openBatch(p)
@@ -287,6 +289,9 @@ func (t *peerTable) tickPeers() {
 	if pause := t.core.now - t.core.nextTickTime; pause > tickInterval {
 		for _, p := range t.orderedPeers {
 			p.heardTime = min(p.heardTime+pause, t.core.now)
+			if deadline := t.core.now + peerTimeout/2; t.core.nextTickTime < p.contactUntil && p.contactUntil < deadline && !p.isContactExtended {
+				p.contactUntil, p.isContactExtended = deadline, true
+			}
 		}
 		t.core.progressTime = min(t.core.progressTime+pause, t.core.now)
 		if pause > peerTimeout {

@@ -36,9 +36,9 @@ type addressBook struct {
 	// relocation is set while this node is relocating. relocationMutex serializes endRelocation.
 	relocation      atomic.Pointer[pendingRelocation]
 	relocationMutex sync.Mutex
-	// formerTopology and isSameDirectory describe the start of a process that began as relocating.
-	formerTopology  *topology.Topology
-	isSameDirectory bool
+	// formerTopology and startEvidence describe the start of a process that began as relocating.
+	formerTopology *topology.Topology
+	startEvidence  startEvidence
 	// isOriginalRunning is set once this process has found the original of this node, or of another in its cluster.
 	isOriginalRunning atomic.Bool
 }

@@ -68,7 +68,7 @@ func (b *addressBook) isUnlisted(address string) bool {
 // classifySeeds compares --join with the addresses of the other nodes in cached. Either may have host names.
 func (c Config) classifySeeds(cached *topology.Topology) seedKind {
 	if len(c.JoinAddresses) == 0 {
-		return seedsAbsent
+		return seedsOnlySelf
 	}
 	if slices.ContainsFunc(cached.Nodes, func(node *topology.Node) bool {
 		return node.PeerAddress != c.Endpoint.PeerAddress && slices.Contains(c.JoinAddresses, node.PeerAddress)
@@ -192,7 +192,7 @@ func (b *addressBook) detectCopy(ctx context.Context) error {
 	switch {
 	case isOriginalFound.Load():
 		return b.markAsCopy()
-	case b.isSameDirectory && isMemberFound.Load() && ctx.Err() == nil:
+	case b.startEvidence.isSameDirectory && isMemberFound.Load() && ctx.Err() == nil:
 		return b.endRelocation()
 	}
 	return nil

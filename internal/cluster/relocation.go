@@ -25,7 +25,8 @@ const (
 	relocationGap = 1 << 16
 )
 
-var errRelocating = errors.New("this node has a new peer address or --join list, and has not found its cluster through --join yet")
+var errRelocating = errors.New("this node has a new peer address or --join list, and has not found its cluster through --join yet; " +
+	"if other nodes are serving, add one of them to --join")
 
 type pendingRelocation struct {
 	FormerAddress string `json:"former_address"`
@@ -72,7 +73,7 @@ func (b *addressBook) loadRelocation(isCopy bool) error {
 		return err
 	}
 	if evidence.mayBelongToCopy() {
-		b.formerTopology, b.isSameDirectory = cached, evidence.isSameDirectory
+		b.formerTopology, b.startEvidence = cached, evidence
 		return errors.Join(b.saveRelocation(pending), b.clearLeaderReports())
 	}
 	b.isStationary.Store(evidence.hasSameSeeds && cached.ClusterVersion >= base.ClusterVersion3)
@@ -147,6 +148,14 @@ func (b *addressBook) adoptAddresses(ctx context.Context, address string) error 
 	return b.endRelocation()
 }
 
+// handleDescribe lets a node whose --join list has changed follow an inviter that has the new list too.
+func (m *Member) handleDescribe(ctx context.Context, from base.NodeID, request describeRequest) (description, error) {
+	if b := m.addresses; from != 0 && b.isRelocating() && b.startEvidence.hasNewSeeds && slices.Equal(m.config.listSeeds(), request.Seeds) {
+		_ = b.adoptAddresses(ctx, request.InviterAddress) // The next invitation repeats it.
+	}
+	return m.joiner.handleDescribe(ctx, from, request)
+}
+
 func (m *Member) handleJoin(ctx context.Context, from base.NodeID, request registration) ([]byte, error) {
 	if m.addresses.isRelocating() {
 		return nil, errRelocating
@@ -168,7 +177,7 @@ func (c *Coordinator) commitRelocation() error {
 	switch hasMoved := pending.FormerAddress != m.config.Endpoint.PeerAddress || slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted); {
 	case hasMoved && pending.IsCopy:
 		relocation = Relocation{ID: rand.Text(), CopyTime: fault.Now().UTC()}
-	case hasMoved && !m.addresses.isSameDirectory:
+	case hasMoved && !m.addresses.startEvidence.isSameDirectory:
 		// A cluster that may be the original keeps its records and its fence, which its absent nodes read.
 		relocation.MoveTime = fault.Now().UTC()
 	}

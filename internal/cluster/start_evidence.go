@@ -42,9 +42,8 @@ func (b *addressBook) saveLastRun() {
 type seedKind uint8
 
 const (
-	// seedsAbsent means that the server has no --join flag.
-	seedsAbsent seedKind = iota
-	seedsOnlySelf
+	// seedsOnlySelf includes a server without --join.
+	seedsOnlySelf seedKind = iota
 	// seedsUnlisted means that the cached topology has none of the other seeds.
 	seedsUnlisted
 	seedsListed
@@ -76,7 +75,7 @@ func (e startEvidence) mayBelongToCopy() bool {
 	case e.seeds == seedsUnlisted:
 		return e.hasNewSeeds || e.isCopy && (!e.hasSameSeeds || e.hasSeedNames)
 	}
-	return e.hasNewSeeds && (e.seeds == seedsOnlySelf || e.isCopy)
+	return e.hasNewSeeds
 }
 
 // stateReader reads the files of the current state, or of a quarantined one.
@@ -102,7 +101,7 @@ func (c Config) collectStartEvidence(readFile stateReader, cached *topology.Topo
 	evidence := startEvidence{isAtNewAddress: pending.FormerAddress != c.Endpoint.PeerAddress}
 	if previous, current := readLastRun(readFile), c.describeRun(); previous != nil {
 		evidence.isSameDirectory = !pending.IsCopy && current.InstanceID != "" && current.InstanceID == previous.InstanceID
-		evidence.hasSameSeeds = slices.Equal(current.JoinAddresses, previous.JoinAddresses)
+		evidence.hasSameSeeds = slices.Equal(c.listSeeds(), Config{Endpoint: c.Endpoint, JoinAddresses: previous.JoinAddresses}.listSeeds())
 		evidence.hasNewSeeds = !evidence.hasSameSeeds
 	}
 	evidence.hasSeedNames = slices.ContainsFunc(c.JoinAddresses, func(seed string) bool {

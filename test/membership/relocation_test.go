@@ -199,11 +199,42 @@ func TestKnownIssueMovedSeedNeedsAnUnmovedNodeInJoin(t *testing.T) {
 	waitForStatus(t, c, isSettled)
 	seed, moved := c.Nodes()[0], createStoppedServers(t, 1).Nodes()[0]
 	c.Must(errors.Join(seed.Terminate(), os.RemoveAll(moved.DataDirectory), os.Rename(seed.DataDirectory, moved.DataDirectory)))
-	// A restart of the machine would invalidate the file.
-	c.Must(errors.Join(os.Remove(filepath.Join(moved.DataDirectory, "current", "last-run")), moved.Start()))
+	simulateReboot(t, c, moved)
+	c.Must(moved.Start())
 	var violation error
 	if !isListedWithinTimeout(t, c, moved) {
 		violation = errors.New("the moved seed has not rejoined the running nodes")
 	}
+	testkit.ExpectFailure(t, violation)
+}
+
+// simulateReboot stops node, and takes away its proof that its volume is no clone.
+func simulateReboot(t *testing.T, c *clustertest.Cluster, node *devcluster.Node) {
+	rollback{Cluster: c, t: t}.saveVolumes(node)()
+}
+
+func TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	setSeeds(c.Nodes(), c.Nodes()[2])
+	for _, node := range c.Nodes() {
+		waitUntilChecked(t, c)
+		simulateReboot(t, c, node)
+		c.Must(node.Start())
+		waitUntilReady(t, node)
+	}
+}
+
+// The node's disk, flags and messages equal those of a clone that is the only seed of a drill.
+func TestKnownIssueRebootedNodeThatNamesOnlyItselfStaysOut(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	waitUntilChecked(t, c)
+	node := c.Nodes()[0]
+	simulateReboot(t, c, node)
+	setSeeds(c.Nodes(), node)
+	c.Must(node.Start())
+	time.Sleep(10 * time.Second)
+	_, violation := c.Run(t.Context(), "status", "--check", "--admin", c.Nodes()[1].AdminAddress)
 	testkit.ExpectFailure(t, violation)
 }

@@ -1,0 +1,11 @@
+# A rebooted node with an edited `--join` list stayed out
+
+**Found by** an independent model that tested the second fix of bug 324, which caused it. The node kept its address. Its list had changed to itself, or to itself and two seeds that had moved. In the second case shards were unavailable, and the series forked.
+
+**Cause.** Such a node counts as a possible clone.
+
+**Fix.** A change from no `--join` to the node's own address is no change. A relocating node follows an inviter that has its new list.
+
+**Open.** While no running node has the new list, the node's disk, flags and messages equal those of a clone at a dead node's address (bugs 293 and 423), which loses data if it joins. So it waits until one has, or until `--join` names a running node.
+
+**Test.** membership `TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt`, `TestKnownIssueRebootedNodeThatNamesOnlyItselfStaysOut`.

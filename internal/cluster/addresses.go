@@ -90,7 +90,6 @@ func (b *addressBook) verifyClaim(id base.NodeID, address string) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.overrides[id] = addressOverride{listed: node.PeerAddress, actual: address}
-		b.isStationary.Store(false)
 	}
 }
 

@@ -27,36 +27,49 @@ func (n *localNode) describeSelf() description {
 	return description{Endpoint: n.config.Endpoint, Incarnation: n.incarnation}
 }
 
-// checkSameCopy keeps a registered or stationary node from following a copy that has the address of one of its peers.
+// checkSameCopy keeps a registered node from following a copy that has the address of one of its peers.
 func (n *localNode) checkSameCopy(next *topology.Topology) error {
 	self := next.GetNode(n.GetID())
 	isListed := self != nil && self.PeerAddress == n.config.Endpoint.PeerAddress
-	if (n.isRegistered.Load() || n.isStationary.Load()) && !isListed && !GetRelocation(next).CopyTime.Equal(GetRelocation(n.GetTopology()).CopyTime) {
+	if n.isRegistered.Load() && !isListed && !GetRelocation(next).CopyTime.Equal(GetRelocation(n.GetTopology()).CopyTime) {
 		return errTopologyOfCopy
 	}
 	return nil
 }
 
+// isDeltaOfCopy reports whether a stationary node has received delta from a copy that has the address of one of its seeds.
+func (n *localNode) isDeltaOfCopy(delta []byte) bool {
+	current := n.GetTopology()
+	next, err := current.ApplyDelta(delta)
+	if err != nil || !n.isStationary.Load() || GetRelocation(next).GetForkTime().Equal(GetRelocation(current).GetForkTime()) {
+		return false
+	}
+	self := next.GetNode(n.GetID())
+	return self == nil || self.PeerAddress != n.config.Endpoint.PeerAddress
+}
+
 // GetPeerAddress returns the peer address that this server advertises.
 func (m *Member) GetPeerAddress() string { return m.config.Endpoint.PeerAddress }
 
-// CheckCaller keeps the original's nodes away from a server of a copy that has the address of one of them. They have
-// the ids of the copy's nodes, so a cluster that may be a copy accepts a node only from the address at which it calls it.
+// MayBeCopy reports whether an original with the same node ids may be running.
+func (m *Member) MayBeCopy() bool { return m.GetTopology() != nil && m.addresses.mayBeCopy() }
+
+// CheckCaller keeps a cluster and its copy apart when both list one address. Their nodes have the same ids, so
+// a node is accepted only from the address at which this one calls it.
 func (m *Member) CheckCaller(node base.NodeID, address string) error {
 	current := m.GetTopology()
-	if current == nil || !m.addresses.mayBeCopy() {
+	if current == nil {
 		return nil
 	}
 	if current.GetNode(node) == nil && node <= current.LastNodeID {
 		return nil // A former member must be able to learn that it has left.
 	}
 	if known := m.ResolveAddress(node); known != address {
-		return fmt.Errorf("this server may belong to a copy of the cluster, and knows node %d at %q, not at %q", node, known, address)
+		return fmt.Errorf("one of the servers may belong to a copy of the cluster, and node %d is known at %q, not at %q", node, known, address)
 	}
 	return nil
 }
 
-// mayBeCopy reports whether an original with the same node ids may be running.
 func (b *addressBook) mayBeCopy() bool {
 	return b.isRelocating() || !GetRelocation(b.GetTopology()).GetForkTime().IsZero()
 }

@@ -87,7 +87,8 @@ type formerMembership struct {
 	// cached is nil if the state is unreadable.
 	cached          *topology.Topology
 	mayBelongToCopy bool
-	// hasSameSeeds is set if --join is known to be that of the state's last run.
+	// hasSameSeeds is set if --join is known to be that of the state's last run. Without cached, that run must
+	// also have been at this address, in a cluster that is no copy.
 	hasSameSeeds bool
 }
 
@@ -98,12 +99,13 @@ func readFormerMembership(config Config, states []datadir.QuarantinedState) form
 	state := states[len(states)-1]
 	data, _ := state.ReadTopology() // Decoding then fails too.
 	cached, err := decodeTopology(data)
-	if err != nil {
-		return formerMembership{}
+	var self *topology.Node
+	if err == nil {
+		self = cached.FindToken(cmp.Or(state.Identity.Token, state.ReadOwnerToken()))
 	}
-	self := cached.FindToken(cmp.Or(state.Identity.Token, state.ReadOwnerToken()))
 	if self == nil {
-		return formerMembership{}
+		run := readLastRun(state.ReadFile)
+		return formerMembership{hasSameSeeds: run != nil && run.OriginalAddress == config.Endpoint.PeerAddress && config.hasSeedsOf(run)}
 	}
 	evidence, _, err := config.collectStartEvidence(state.ReadFile, cached, self, false)
 	return formerMembership{cached, err != nil || evidence.mayBelongToCopy(), evidence.hasSameSeeds}
@@ -119,7 +121,7 @@ func (f formerMembership) allowsInvitation(config Config, request describeReques
 	case slices.Equal(config.listSeeds(), request.Seeds), slices.ContainsFunc(otherSeeds, func(seed string) bool { return slices.Contains(request.Seeds, seed) }):
 		return true
 	case f.cached == nil:
-		return config.ClusterID != "" // This is the rule for an empty server.
+		return f.hasSameSeeds || config.ClusterID != "" // The latter is the rule for an empty server.
 	}
 	return f.hasSameSeeds && slices.ContainsFunc(f.cached.Nodes, func(node *topology.Node) bool { return node.PeerAddress == request.InviterAddress })
 }

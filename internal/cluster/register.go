@@ -212,7 +212,7 @@ func (r *reporter) refreshFromJoinAddress(attempt int) {
 	ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
 	defer cancel()
 	address := r.config.JoinAddresses[attempt%len(r.config.JoinAddresses)]
-	if response, err := pollMethod.CallAddress(ctx, r.transport, address, pollCursor{Version: r.GetTopology().Version}); err == nil {
+	if response, err := pollMethod.CallAddress(ctx, r.transport, address, pollCursor{Version: r.GetTopology().Version}); err == nil && !r.isDeltaOfCopy(response.Delta) {
 		_ = r.mergeTopology(response.Delta, response.Leaders) // The next attempt reports what remains wrong.
 	}
 }

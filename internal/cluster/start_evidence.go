@@ -18,10 +18,16 @@ type lastRun struct {
 	// InstanceID is the result of datadir.Directory.ReadInstanceID.
 	InstanceID    string   `json:"instance_id"`
 	JoinAddresses []string `json:"join_addresses"`
+	// OriginalAddress is the peer address of a node whose cluster has never started as a possible copy.
+	OriginalAddress string `json:"original_address,omitempty"`
 }
 
 func (c Config) describeRun() lastRun {
 	return lastRun{InstanceID: c.Directory.ReadInstanceID(), JoinAddresses: slices.Compact(slices.Sorted(slices.Values(c.JoinAddresses)))}
+}
+
+func (c Config) hasSeedsOf(run *lastRun) bool {
+	return slices.Equal(c.listSeeds(), Config{Endpoint: c.Endpoint, JoinAddresses: run.JoinAddresses}.listSeeds())
 }
 
 // saveLastRun does nothing until the disk is confirmed and the node is not relocating. It needs b.relocationMutex.
@@ -29,7 +35,11 @@ func (b *addressBook) saveLastRun() {
 	if b.isChecking.Load() || b.isRelocating() {
 		return
 	}
-	data, _ := json.Marshal(b.config.describeRun()) // It holds only strings.
+	run := b.config.describeRun()
+	if !b.mayBeCopy() {
+		run.OriginalAddress = b.config.Endpoint.PeerAddress
+	}
+	data, _ := json.Marshal(run) // It holds only strings.
 	if saved, _ := b.config.Directory.ReadFile(lastRunName); slices.Equal(saved, data) {
 		return
 	}
@@ -101,7 +111,7 @@ func (c Config) collectStartEvidence(readFile stateReader, cached *topology.Topo
 	evidence := startEvidence{isAtNewAddress: pending.FormerAddress != c.Endpoint.PeerAddress}
 	if previous, current := readLastRun(readFile), c.describeRun(); previous != nil {
 		evidence.isSameDirectory = !pending.IsCopy && current.InstanceID != "" && current.InstanceID == previous.InstanceID
-		evidence.hasSameSeeds = slices.Equal(c.listSeeds(), Config{Endpoint: c.Endpoint, JoinAddresses: previous.JoinAddresses}.listSeeds())
+		evidence.hasSameSeeds = c.hasSeedsOf(previous)
 		evidence.hasNewSeeds = !evidence.hasSameSeeds
 	}
 	evidence.hasSeedNames = slices.ContainsFunc(c.JoinAddresses, func(seed string) bool {

@@ -59,6 +59,8 @@ type handshakeRequest struct {
 	method    string
 	// address is the caller's advertised peer address. It is an optional suffix, sent from cluster version 3 on.
 	address string
+	// mayBeCopy is the result of the caller's Options.MayBeCopy. It is an optional byte after address.
+	mayBeCopy bool
 }
 
 type handshakeStatus uint8
@@ -77,7 +79,9 @@ func (r handshakeRequest) encode(versions versionRange) []byte {
 	body := base.AppendBytes(append(versions.encode(), byte(r.purpose), byte(r.lane)), []byte(r.clusterID))
 	body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(r.from)), uint64(r.to))
 	if body = base.AppendBytes(body, []byte(r.method)); r.address != "" {
-		body = base.AppendBytes(body, []byte(r.address))
+		if body = base.AppendBytes(body, []byte(r.address)); r.mayBeCopy {
+			body = append(body, 1)
+		}
 	}
 	return body
 }
@@ -95,6 +99,7 @@ func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeReques
 	}
 	if decoder.Len() > 0 {
 		request.address = string(decoder.ReadBytes())
+		request.mayBeCopy = request.address != "" && decoder.Len() > 0 && decoder.ReadUint8() == 1
 	}
 	if request.purpose > purposeProbe {
 		decoder.FailUnknown("handshake purpose", uint64(request.purpose))
@@ -166,7 +171,7 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 		status = statusUnknownMethod
 	default:
 		err = t.admitConnection(connection)
-		if err == nil && request.to != 0 && request.address != "" && t.options.CheckCaller != nil {
+		if err == nil && request.to != 0 && request.address != "" && t.options.CheckCaller != nil && (request.mayBeCopy || t.options.MayBeCopy()) {
 			err = t.options.CheckCaller(request.from, request.address)
 		}
 		if err != nil {
@@ -212,8 +217,8 @@ func (r handshakeRequest) describeRefusal(status handshakeStatus, reason []byte)
 func (t *Transport) dialAddress(ctx context.Context, address string, request handshakeRequest) (*connection, error) {
 	self := t.identity.Load()
 	request.clusterID, request.from = self.clusterID, self.node
-	if t.getVersions().min >= base.ClusterVersion3 {
-		request.address = t.options.AdvertisedAddress
+	if t.getVersions().min >= base.ClusterVersion3 && t.options.CheckCaller != nil {
+		request.address, request.mayBeCopy = t.options.AdvertisedAddress, t.options.MayBeCopy()
 	}
 	if t.ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, net.ErrClosed)

@@ -61,8 +61,10 @@ type Options struct {
 	// CheckPeer, unless nil, is called by both ends of each handshake and by RecheckPeers. An error
 	// refuses the peer. node is 0 for a peer without an id, and certificate is nil without TLS.
 	CheckPeer func(node base.NodeID, certificate *x509.Certificate) error
-	// CheckCaller, unless nil, can refuse a node that connects to this one by its id. address is that node's AdvertisedAddress.
+	// CheckCaller, unless nil, can refuse a node that connects to this one by its id, if MayBeCopy holds for either
+	// of them. address is that node's AdvertisedAddress.
 	CheckCaller       func(node base.NodeID, address string) error
+	MayBeCopy         func() bool
 	AdvertisedAddress string
 	// IdleTimeout closes a lane connection after one to two such periods without traffic. The default is 5 minutes.
 	IdleTimeout time.Duration

@@ -7,17 +7,20 @@ early.
 added to that time.
 
 **Fix.** A batch only raises a lower bound of its sender's clock. The echo of a query gives an upper bound, and the lower one falls only if that demands it.
-The query is a leader query for a group that does not exist, which release 0.2.0 echoes too. Keys expire by the quorum's lower bound. A TTL starts at its
+The query is a leader query for a group that does not exist, which release 0.2.0 echoes too. Keys expire by the quorum's lower bound, or by the local clock if that lies between the bounds. A TTL starts at the
 upper bound: the leader adds the difference to the TTL before it proposes the command, so no format changes.
 
-**What failed.** The first fix kept one time, which was the local clock if that lay between the bounds. No single time is safe: a lagging one shortens new TTLs,
-and a leading one ends old TTLs early. A leader with a wrong clock that had heard only delayed batches still lost their delay (300 ms on real processes). The
+**What failed.** The first fix kept one time, which was the local clock if that lay between the bounds.
+A leader with a wrong clock that had heard only delayed batches still lost their delay (300 ms on real processes). The
 local clock was also trusted within 250 ms of the quorum's, which is now 50 ms.
+
+Expiring keys by the lower bound alone made them late by the one-way latency with all clocks correct, as a model that tested the fix found. The local clock is at most a round trip
+ahead, and the commit of an expiry takes as long. That argument fails for the two ticks after such a delay ends.
 
 **Rejected.** Adding TTLs to the later of the local clock and the shard's time would let one wrong clock postpone expiry even when all replicas are up.
 
-**Cost.** One small item per tick to a peer whose bounds are over 50 ms apart. While every message since a node's start has been delayed, keys can expire late by
-the round trip. If a leader has heard only one other replica since its start, and their clocks differ, nothing shows which is right, and a key lives longer by
+**Cost.** One small item per tick to a peer whose bounds are over 50 ms apart. While every message since a node's start has been delayed, a TTL is longer by up to
+the round trip, which `PTTL` shows. If a leader has heard only one other replica since its start, and their clocks differ, nothing shows which is right, and a key lives longer by
 their difference. Bounds within 75 ms of each other count as equal.
 
 **Tests.** multiraft `TestNetworkDelayDoesNotMoveAGroupsTime`, `TestGroupTimeAndItsMaxLagEncloseTheCorrectTime`; txn `TestEachShardAddsItsMaxTimeLagToTTLs`;

@@ -10,10 +10,12 @@ import (
 func TestNetworkDelayDoesNotMoveAGroupsTime(t *testing.T) {
 	for name, test := range map[string]struct {
 		delay, leaderClockError time.Duration
+		isRestarted             bool
 	}{
 		"slow links":                 {delay: 400 * time.Millisecond},
 		"stall":                      {delay: 8 * time.Second},
 		"slow links and wrong clock": {delay: 400 * time.Millisecond, leaderClockError: 600 * time.Millisecond},
+		"slow links from the start":  {delay: 300 * time.Millisecond, isRestarted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newScriptedCluster(t, 1)
@@ -23,10 +25,14 @@ func TestNetworkDelayDoesNotMoveAGroupsTime(t *testing.T) {
 				n.linkBytesPerSecond = 1 << 30
 			}
 			c.getDelay = func(_, to base.NodeID) time.Duration { return map[base.NodeID]time.Duration{1: test.delay}[to] }
-			for range 1500 {
+			if test.isRestarted {
+				c.nodes[0].startCore()
+			}
+			for step := range 1500 {
 				c.runFor(10 * time.Millisecond)
 				millis, _ := c.nodes[0].GetTimeMillis(testGroup)
-				if actual := time.UnixMilli(millis).Sub(c.nodes[3].GetWallTime()); actual.Abs() > 50*time.Millisecond {
+				isUsed := !test.isRestarted || step >= 150 // An election takes longer.
+				if actual := time.UnixMilli(millis).Sub(c.nodes[3].GetWallTime()); isUsed && actual.Abs() > 50*time.Millisecond {
 					t.Fatalf("the time of the group is off by %v at %v", actual, c.now)
 				}
 			}
@@ -34,7 +40,7 @@ func TestNetworkDelayDoesNotMoveAGroupsTime(t *testing.T) {
 	}
 }
 
-// Keys expire by the time of the group, and a TTL starts at that time plus the bound of its lag.
+// Keys expire by the time of the group, once a round trip has committed that, and a TTL starts at that time plus the bound of its lag.
 func TestGroupTimeAndItsMaxLagEncloseTheCorrectTime(t *testing.T) {
 	const delay, tolerance = 300 * time.Millisecond, 50 * time.Millisecond
 	for name, test := range map[string]struct {
@@ -73,8 +79,8 @@ func TestGroupTimeAndItsMaxLagEncloseTheCorrectTime(t *testing.T) {
 					millis, _ := restarted.GetTimeMillis(testGroup)
 					lag := c.nodes[3].GetWallTime().Sub(time.UnixMilli(millis))
 					maxLag := time.Duration(restarted.replicas[testGroup].clock.readMaxLag(restarted.GetElapsed(), restarted.GetWallTime())) * time.Millisecond
-					if lag < -tolerance || lag > maxLag+tolerance || maxLag > maxExpectedLag {
-						t.Fatalf("at %v, lag = %v and maxLag = %v, expected 0 <= lag <= maxLag <= %v", c.now, lag, maxLag, maxExpectedLag)
+					if lag < -test.outboundDelay-tolerance || lag > maxLag+tolerance || maxLag > maxExpectedLag {
+						t.Fatalf("at %v, lag = %v and maxLag = %v, expected -outboundDelay <= lag <= maxLag <= %v", c.now, lag, maxLag, maxExpectedLag)
 					}
 				}
 			}

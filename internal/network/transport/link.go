@@ -49,6 +49,7 @@ type link struct {
 	pings        map[uint64]chan error
 	silence      silenceDetector
 	coalescing   writeCoalescer
+	congestion   congestionDetector
 
 	receivedFrameCount atomic.Uint64
 	// activityCount counts the received messages and parts of messages.

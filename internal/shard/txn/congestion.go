@@ -10,8 +10,8 @@ import (
 
 // A network that drops packets stalls connections, so their nodes are suspected and attempts fail within
 // 200 ms. Few are then in flight, but clients retry them at many times the rate that the network carries,
-// and none commits. A node that is suspected, answers and is suspected again is the evidence of that.
-// The coordinator then refuses, before it sends anything, what exceeds a window for each late node.
+// and none commits. A node that is suspected, answers and is suspected again is the evidence of that, if TCP
+// confirms it. The coordinator then refuses, before it sends anything, what exceeds a window for each late node.
 // journal/bug-071-collapse-after-burst.md has the measurements.
 
 const (
@@ -47,6 +47,12 @@ const (
 type writeCoalescer interface {
 	// CoalesceWrites makes the node send fewer and larger packets to its peers for duration.
 	CoalesceWrites(duration time.Duration)
+}
+
+// networkObserver is an optional part of an Environment.
+type networkObserver interface {
+	// IsNetworkCongested reports whether lost or queued packets can explain the silence of node.
+	IsNetworkCongested(node base.NodeID) bool
 }
 
 // congestionControl limits the attempts of one coordinator while the network is congested.
@@ -218,9 +224,11 @@ func (c *coordinator) detectCongestion() {
 	if age := c.now - control.congestionTime; age >= maxCongestionDuration || age >= congestionDuration && c.now-control.refusalTime >= windowRetention {
 		control.windows = nil
 	}
+	observer, isObserver := c.Environment.(networkObserver)
 	for node := range c.suspects {
+		isConfirmed := !isObserver || observer.IsNetworkCongested(node)
 		previous, isPresent := control.suspicions[node]
-		if previous.hasAnswered && previous.lastTime-previous.startTime < maxStallDuration {
+		if isConfirmed && previous.hasAnswered && previous.lastTime-previous.startTime < maxStallDuration {
 			control.congestionTime = c.now
 			if control.windows == nil {
 				control.windows = map[windowKey]*congestionWindow{}

@@ -202,3 +202,24 @@ func TestBriefPausesOfOneNodeRefuseNeitherAPipelineNorOtherNodesTransactions(t *
 		c.expectReply(reply, 0, "OK", nil)
 	}
 }
+
+// losslessNode is a node whose network neither loses nor queues packets.
+type losslessNode struct{ *testNode }
+
+func (losslessNode) IsNetworkCongested(base.NodeID) bool { return false }
+
+func TestBriefPausesOfOneNodeRefuseNothingAfterItResumes(t *testing.T) {
+	c := newTestCluster(t, 0, 16)
+	home, pausing := c.findNode([]byte("{d}")), c.findNode([]byte("a"))
+	c.now, home.core = time.Minute, NewCore(home.id, losslessNode{home}, testRetention)
+	for round := range 4 {
+		pausing.isSilent = true
+		c.credit("{d}paused"+strconv.Itoa(round), "a")
+		c.runFor(340 * time.Millisecond)
+		pausing.isSilent = false
+		c.runFor(TickInterval)
+		for number := range 100 {
+			c.expectReply(c.credit(fmt.Sprint("{d}", round, ":", number), "{a}other"), TickInterval, "OK", nil)
+		}
+	}
+}

@@ -62,6 +62,11 @@ func (e *nodeEnvironment) GetMaxTimeLagMillis(group base.GroupID) int64 {
 	return e.Host.GetMaxTimeLagMillis(group)
 }
 
+// IsNetworkCongested implements networkObserver.
+func (e *nodeEnvironment) IsNetworkCongested(node base.NodeID) bool {
+	return e.Transport.IsNetworkCongested(transport.LaneTransaction, node)
+}
+
 // CoalesceWrites implements writeCoalescer.
 func (e *nodeEnvironment) CoalesceWrites(duration time.Duration) {
 	e.Transport.CoalesceWrites(duration)

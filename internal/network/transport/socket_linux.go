@@ -15,6 +15,15 @@ func (s *socket) setUnacknowledgedTimeout(timeout time.Duration) {
 	})
 }
 
+func (s *socket) getSendProgress() (progress SendProgress) {
+	_ = s.raw.Control(func(descriptor uintptr) { // It fails only for a closed socket.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			progress = SendProgress{AcknowledgedBytes: info.Bytes_acked, HasUnacknowledgedData: info.Unacked > 0 && info.Bytes_acked > 0}
+		}
+	})
+	return progress
+}
+
 func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 	return transferNonblocking(unix.SYS_READ, descriptor, buffer)
 }

@@ -12,6 +12,8 @@ import (
 // setUnacknowledgedTimeout does nothing, because TCP_USER_TIMEOUT exists only on Linux.
 func (s *socket) setUnacknowledgedTimeout(time.Duration) {}
 
+func (s *socket) getSendProgress() SendProgress { return SendProgress{} }
+
 func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)
 }

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/storage/raftlog"
 )
 
@@ -60,6 +61,8 @@ type CoreConfig struct {
 	Logger      *slog.Logger
 	// GetActivityCount, unless nil, is transport.Transport.GetActivityCount.
 	GetActivityCount func(base.NodeID) uint64
+	// GetSendProgress, unless nil, is transport.Transport.GetSendProgress.
+	GetSendProgress func(base.NodeID) transport.SendProgress
 	// GetClusterVersion, unless nil, keeps the log readable for the releases that support that version.
 	GetClusterVersion func() base.ClusterVersion
 	// RetainedLogBytes is the size above which old log segments are removed.
@@ -92,6 +95,7 @@ type Core struct {
 	peerTable
 	logWriter
 	diskState
+	sendHistories map[base.NodeID]sendHistory
 
 	nextTickTime time.Duration
 	// nextWaitTime is when election timers and queued proposals are next examined, or 0.
@@ -204,6 +208,7 @@ func (c *Core) Stop() {
 
 func (c *Core) runTick() {
 	c.tickPeers()
+	c.detectOneWayPartitions()
 	c.rounds.update(c.now)
 	handOverBudget, isIdle := maxLeaderTransfersPerTick, c.isExpired(c.progressTime, heartbeatInterval)
 	haveClocksChanged := c.updateClockEstimates()

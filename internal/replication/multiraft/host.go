@@ -129,6 +129,7 @@ func Open(config Config) (*Host, error) {
 	h.core, err = NewCore(CoreConfig{
 		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, GetActivityCount: config.Transport.GetActivityCount,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetClusterVersion: config.GetClusterVersion,
+		GetSendProgress:  config.Transport.GetSendProgress,
 		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes, config.Engine.GetDiskSpace().ReserveBytes),
 	}, recovery)
 	if err != nil {

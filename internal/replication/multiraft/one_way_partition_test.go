@@ -1,0 +1,30 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+// In both cases the leader's batches stop, while its data on other lanes still arrives.
+func TestActiveLeaderIsReplacedOnlyIfItAcknowledgesNothing(t *testing.T) {
+	for _, isAcknowledging := range []bool{false, true} {
+		c := newScriptedCluster(t, 1)
+		for _, n := range c.nodes {
+			n.GetActivityCount = func(base.NodeID) uint64 { return uint64(c.now) }
+			n.GetSendProgress = func(node base.NodeID) transport.SendProgress {
+				if node == 1 && !isAcknowledging {
+					return transport.SendProgress{HasUnacknowledgedData: true}
+				}
+				return transport.SendProgress{AcknowledgedBytes: uint64(c.now), HasUnacknowledgedData: true}
+			}
+		}
+		c.isCut = isolateNode(1)
+		c.runFor(1500 * time.Millisecond)
+		if leader := c.nodes[1].statuses[testGroup].Leader; leader == 0 || leader == 1 != isAcknowledging {
+			t.Errorf("leader = %d with isAcknowledging = %t", leader, isAcknowledging)
+		}
+	}
+}

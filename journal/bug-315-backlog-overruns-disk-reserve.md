@@ -10,8 +10,10 @@ Its flushes then failed, as in bug 314.
 **Fix.** A nearly full follower accepts missed entries up to a quarter of its available space. Beyond that it requests a state, which omits what was deleted or overwritten.
 Uncommitted entries are always accepted, because no deletion can commit before them.
 
+That fix caused bug 484.
+
 **Rejected.** Always withholding entries would stop deletions from committing when a majority is full.
 
-**Cost.** If neither the backlog nor the state fits, the shard has no majority while another replica is down.
+**Cost.** If the backlog exceeds about half of the free space, the shard has no majority while another replica is down.
 
 **Test.** `TestFullFollowerTakesOnlyTheBacklogThatFitsWhenAPeerStops`.

@@ -13,7 +13,8 @@ import (
 // A node that lacks space may hold data that its peers have deleted. So it may stage the state of one replica at a time
 // in the disk's reserve, and installs that state if it frees space or the group has no quorum without it.
 const (
-	// The state leaves 1/keptReserveDivisor of the reserve free. One that frees space may always take half of the available space.
+	// Together, the states leave 1/keptReserveDivisor of the reserve free, or half of the space that they found if that is less.
+	// One that frees space may always take half of the available space.
 	keptReserveDivisor = 4
 	// After a state was discarded, the group waits for retryDelayFactor times the duration of that attempt.
 	retryDelayFactor = 4
@@ -32,6 +33,9 @@ func (s *Service) LacksSpace() bool {
 
 // mayUseReserve notes that a transfer of group lacks space, and reports whether it may go on.
 func (s *Service) mayUseReserve(group base.GroupID) bool {
+	if !s.LacksSpace() {
+		s.growthBytes.Store(0)
+	}
 	s.shortageTime.Store(new(time.Now()))
 	retryTime, isDelayed := s.retryTimes.Load(group)
 	return s.Engine.EstimateGroupBytes(group) > 0 && (!isDelayed || time.Now().After(retryTime.(time.Time)))
@@ -60,7 +64,7 @@ func (s *Service) admitState(ctx context.Context, request Request, size estimate
 	}
 	space := s.Engine.MeasureDiskSpace()
 	availableBytes := space.FreeBytes - s.Engine.GetFlushableBytes()
-	guard.growthLimitBytes = availableBytes - space.ReserveBytes/keptReserveDivisor
+	guard.growthLimitBytes = availableBytes - min(space.ReserveBytes/keptReserveDivisor, (availableBytes+s.growthBytes.Load())/2)
 	guard.limitBytes = max(guard.growthLimitBytes, availableBytes/2)
 	return guard, func() {
 		s.retryTimes.Delete(request.Group)
@@ -129,6 +133,9 @@ func (g *spaceGuard) acceptState(loader *storage.Loader) error {
 	}
 	if g.addedBytes >= 0 && (!g.request.IsNeededForQuorum || loader.EstimateStoredBytes() > g.growthLimitBytes) {
 		return g.shortage
+	}
+	if g.addedBytes >= 0 && g.shortage != nil {
+		g.service.growthBytes.Add(loader.EstimateStoredBytes())
 	}
 	g.isAccepted = true
 	return nil

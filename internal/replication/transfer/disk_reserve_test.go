@@ -24,8 +24,8 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// startServices returns those of nodes 1 and 2. The disk of node 2 has a reserve of 1,000,000 bytes, of which 600,000 are free.
-func startServices(t *testing.T) (services []*Service) {
+// startServices returns those of nodes 1 and 2. The disk of node 2 has a reserve of 1,000,000 bytes, of which freeBytes are free.
+func startServices(t *testing.T, freeBytes uint64) (services []*Service) {
 	var addresses [3]string
 	for _, node := range []base.NodeID{1, 2} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -35,7 +35,7 @@ func startServices(t *testing.T) (services []*Service) {
 		peers.SetIdentity("test", node)
 		fileSystem := vfs.NewMem()
 		if node == 2 {
-			fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 10_000_000, AvailBytes: 600_000})
+			fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 10_000_000, AvailBytes: freeBytes})
 		}
 		engine, err := storage.Open("/engine", storage.Options{FileSystem: fileSystem})
 		requireNoError(t, err)
@@ -77,7 +77,7 @@ func TestNearlyFullDiskInstallsOnlyWhatFreesSpaceOrAQuorumNeeds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			services := startServices(t)
+			services := startServices(t, 600_000)
 			changeKeys(t, services[0], 1, 0, 10)
 			changeKeys(t, services[0], 2, test.deletedCount, test.addedCount)
 			changeKeys(t, services[1], 1, 0, 10)
@@ -93,6 +93,25 @@ func TestNearlyFullDiskInstallsOnlyWhatFreesSpaceOrAQuorumNeeds(t *testing.T) {
 				t.Errorf("installed = %t with error %v, expected %t and a reported lack of space", isInstalled, err, test.isExpected)
 			}
 		})
+	}
+}
+
+func TestStatesForAQuorumTakeHalfOfLittleFreeSpace(t *testing.T) {
+	services := startServices(t, 240_000)
+	for _, service := range services {
+		changeKeys(t, service, 1, 0, 1)
+		requireNoError(t, service.Engine.Flush())
+	}
+	testkit.WaitUntil(t, "the flushed size is known", func() bool { return services[1].Engine.EstimateGroupBytes(testGroup) > 0 })
+	var errs []error
+	// The reported free space stays the same, so only the earlier states can cause a refusal.
+	for index := byte(2); index <= 3; index++ {
+		changeKeys(t, services[0], index, 0, 1)
+		request := Request{Group: testGroup, From: 1, LocalIndex: uint64(index - 1), IsNeededForQuorum: true, CanUse: func(storage.Applied) bool { return true }}
+		errs = append(errs, services[1].Receive(t.Context(), request, func(state StagedState) error { return state.Loader.Install() }))
+	}
+	if errs[0] != nil || !errors.Is(errs[1], ErrUnusable) {
+		t.Errorf("errors = %v, expected none and then ErrUnusable", errs)
 	}
 }
 

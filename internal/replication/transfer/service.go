@@ -58,6 +58,8 @@ type Service struct {
 	reserveUsers *semaphore.Weighted
 	retryTimes   sync.Map
 	shortageTime atomic.Pointer[time.Time]
+	// growthBytes is the size of the states that have freed no space, and were installed during the present shortage.
+	growthBytes atomic.Int64
 }
 
 // NewService starts to serve peers. run calls serve with a context that ends when the node stops or

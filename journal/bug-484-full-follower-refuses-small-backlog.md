@@ -1,0 +1,11 @@
+# A very full follower refused a backlog that fitted
+
+**Found by** an independent model that tested the fix of bug 315, which caused it. No release had it.
+
+**Symptom.** A node with 40 MiB free of 2 GiB lagged by 14 MB. After a peer was killed, 12 of 40 reads failed for over 20 s.
+
+**Cause.** The follower refused the rest of its backlog and requested states. Those had to leave a quarter of the reserve free, which the disk did not have to begin with.
+
+**Fix.** The states that a quorum needs may together take half of the space that they found, if that allows more.
+
+**Test.** `TestStatesForAQuorumTakeHalfOfLittleFreeSpace`.

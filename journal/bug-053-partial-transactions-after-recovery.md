@@ -52,7 +52,7 @@ The report lists these, and cuts have `may_have_partial_transactions` until `sha
 | Case | Reason |
 |---|---|
 | The lost part brings the writes, times the shards, above 1 MiB | Any one shard can be the only survivor, so the bytes grow with the square of the shard count. |
-| The transaction precedes `upgrade finalize`, or its evidence has expired | There is no write set. |
+| The transaction precedes `upgrade finalize`, or its evidence has expired or [lacked disk space](bug-404-write-sets-fill-the-disk.md) | There is no write set. |
 | An increment meets a non-integer or overflows | It depended on a lost write that no other shard saw. |
 | A refused direct write did more than increment | The previous value is gone. |
 | The attempts exceed a quarter of the coordinator's `--memory`, at about 1.2 KiB each | They are ordered in memory. |

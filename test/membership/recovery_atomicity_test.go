@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
@@ -72,6 +74,7 @@ func TestReformedShardRefusesClientsUntilItsRedoHasSurvivedACrash(t *testing.T) 
 		c.SetFaultPoints(node, fault.Point{Name: "recovery.redo", Action: fault.ActionFail})
 	}
 	recovered := startRecovery(t, c)
+	client = c.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 1 })
 	for _, command := range [][]any{{"SET", lost, 100}, {"GET", lost}, {"TXN", lost, "INCRBY", lost, -5, "INCRBY", healthy, 5}, {"TXN", healthy + "2", "SET", lost, 100}} {
 		testkit.WaitUntil(t, "the re-formed shard to refuse a command", func() bool {
 			client.ReloadState(t.Context())

@@ -43,14 +43,15 @@ type testCluster struct {
 // testNode implements txn.Environment and kv.Store. Its id is that of its shard.
 type testNode struct {
 	*testCluster
-	id        base.NodeID
-	core      *txn.Core
-	replica   *kv.Replica
-	records   testkit.MapStore
-	log       []multiraft.Command
-	term      uint64
-	isLost    bool
-	proposals []func()
+	id            base.NodeID
+	core          *txn.Core
+	replica       *kv.Replica
+	records       testkit.MapStore
+	log           []multiraft.Command
+	term          uint64
+	isLost        bool
+	proposals     []func()
+	evidenceLimit kv.EvidenceLimit
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
@@ -176,6 +177,7 @@ func (n *testNode) GetNodeCount() int                        { return n.GetShard
 func (n *testNode) PrefersLinearSchedule() bool {
 	return n.isAlwaysLinear || !n.isAlwaysParallel && n.random.IntN(2) == 0
 }
+func (n *testNode) ComputeEvidenceLimit() kv.EvidenceLimit     { return n.evidenceLimit }
 func (n *testNode) HasRecentBarrier() bool                     { return false }
 func (n *testNode) IsSuspected(node base.NodeID) bool          { return n.nodes[node-1].isLost }
 func (n *testNode) View(read func(storage.Reader) error) error { return read(n.records) }

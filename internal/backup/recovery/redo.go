@@ -149,6 +149,9 @@ func (r *redoRun) addCommits(commits []loggedAttempt) (err error) {
 			continue
 		}
 		attempt := r.getOrAddAttempt(logged)
+		if attempt.set.Parts != nil && len(logged.WriteSet) <= len(attempt.WriteSet) {
+			continue // A shard that is short of disk space omits the writes.
+		}
 		if attempt.set, err = record.DecodeWriteSet(logged.WriteSet); err != nil {
 			return err
 		}

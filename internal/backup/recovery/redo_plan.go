@@ -51,6 +51,8 @@ func (a *redoAttempt) findWitness(excluded base.ShardID) base.ShardID {
 // redoFindings is what a redo adds to the report.
 type redoFindings struct {
 	completedIDs, uncertainKeys []TransactionID
+	// covered has the commits whose write sets are known. A shard that has just retired one reports it as a suspect.
+	covered map[attemptID]bool
 	// partial lists the transactions that the redo leaves partial.
 	partial []Suspect
 	// isTruncated means that the attempts did not fit in memory, so that others stay partial too.
@@ -92,6 +94,7 @@ func (p *redoPlan) addPartial(attempt *redoAttempt, committed, missing base.Shar
 // decides its intents, which precede everything that it has lost.
 func (p *redoPlan) addAttempts(attempts []*redoAttempt) error {
 	p.steps, p.releases = make(map[base.ShardID][]kv.RedoStep), make(map[base.ShardID][]kv.RedoStep)
+	p.covered = make(map[attemptID]bool)
 	var incomplete, revoked []*redoAttempt
 	committedByID := make(map[string]*redoAttempt)
 	for _, attempt := range slices.Backward(attempts) {
@@ -175,6 +178,7 @@ func (p *redoPlan) addAbort(attempt *redoAttempt) {
 func (p *redoPlan) addCommit(attempt *redoAttempt) {
 	outcome := attempt.findState(attempt.home).Outcome
 	needsRecord := attempt.WriteSet != nil && p.isPending[attempt.home] && outcome != record.OutcomeCommitted
+	p.covered[convertAttemptKey(attempt.Key)] = attempt.WriteSet != nil
 	if needsRecord {
 		p.addStep(attempt.home, kv.RedoRecord, attempt)
 	}

@@ -39,7 +39,8 @@ func planPendingRedo(plan Report, previous Report, unfinished topology.PendingRe
 
 // addFindings merges findings with those of earlier runs of the redo.
 func (r *Report) addFindings(findings redoFindings) {
-	result := searchResult{Suspects: r.Transactions, UnlistedUntil: r.UnlistedUntil}
+	isCovered := func(suspect Suspect) bool { return findings.covered[newAttemptID(suspect.ID, suspect.Attempt)] }
+	result := searchResult{Suspects: slices.DeleteFunc(r.Transactions, isCovered), UnlistedUntil: r.UnlistedUntil}
 	result.addResult(searchResult{Suspects: findings.partial})
 	r.Transactions, r.UnlistedUntil = result.Suspects, result.UnlistedUntil
 	isPartial := make(map[string]bool)

@@ -340,3 +340,28 @@ func TestRedoCompletesAnAttemptThatWasQueuedBelowTheWatermark(t *testing.T) {
 		c.expectValues("{b}sum", "2")
 	})
 }
+
+func TestEvidenceStaysWithinTheLimitOfTheDisk(t *testing.T) {
+	// An unavailable shard stops every retirement.
+	for _, hasUnavailableShard := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, value := newRedoCluster(t, 0), strings.Repeat("x", 200<<10)
+			c.nodes[3].isLost = hasUnavailableShard
+			for _, n := range c.nodes[:2] {
+				n.evidenceLimit = kv.EvidenceLimit{ShareBytes: kv.MinEvidenceBytes, OmitsWrites: hasUnavailableShard}
+			}
+			for number := range 50 {
+				c.mustCommit(fmt.Sprint("{b}", number, " INCRBY {d} 1 SET {c} ", number, value))
+			}
+			for _, n := range c.nodes[:2] {
+				if byteCount := n.replica.GetEvidenceBytes(); byteCount > 5<<20 {
+					t.Errorf("shard %d has %d bytes of evidence, expected at most 5 of the 10 MiB written", n.id, byteCount)
+				}
+			}
+			c.nodes[3].isLost = false
+			if report := c.recoverShard(2, 0); len(report.CompletedIDs) != 50 || len(report.Transactions) > 0 {
+				t.Errorf("%d transactions are completed and %d listed, expected all 50 to be completed from shard 3", len(report.CompletedIDs), len(report.Transactions))
+			}
+		})
+	}
+}

@@ -3,19 +3,27 @@ package kv
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
-// While all shards are available, each keeps at most maxEvidenceSegmentCount full segments of evidence, beside
-// what it had at its last start. At 42 transfers a second and shard, that lasts for about eight hours.
+// While all shards are available, each keeps about maxEvidenceBytes of evidence at most, beside what it had
+// at its last start. It is retired in segments, once it exceeds a limit by 1/evidenceSlackDivisor.
 const (
-	evidenceSegmentBytes    = 64 << 20
-	maxEvidenceSegmentCount = 8
+	maxEvidenceBytes     = 512 << 20
+	evidenceSegmentBytes = 1 << 20
+	evidenceSlackDivisor = 8
+	// MinEvidenceBytes is the limit on a full disk.
+	MinEvidenceBytes = evidenceSegmentBytes
 )
+
+// evidenceSegment is a run of records. Its Retirement covers all earlier ones too.
+type evidenceSegment struct {
+	Retirement
+	byteCount int64
+}
 
 // evidenceLog is what a replica knows about its records of record.KindEvidence. It is not replicated.
 type evidenceLog struct {
@@ -25,8 +33,9 @@ type evidenceLog struct {
 	segmentBytes int
 	// latestMillis is the highest time of any record written since OpenMachine.
 	latestMillis int64
-	// segmentEnds has the command that retires each full segment, oldest first. The Machine's mutex guards it.
-	segmentEnds []Retirement
+	// segments has the full ones, oldest first. The Machine's mutex guards it. totalBytes is their size.
+	segments   []evidenceSegment
+	totalBytes atomic.Int64
 }
 
 func (m *Machine) loadLastEvidenceSequence(reader storage.Reader) error {
@@ -61,10 +70,30 @@ func (m *Machine) storeEvidence() {
 	if log.segmentBytes >= evidenceSegmentBytes {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		log.segmentBytes, log.segmentEnds = 0, append(log.segmentEnds, Retirement{
-			ClosedByMillis: math.MinInt64, EvidenceStartSequence: sequence + 1, EvidenceStartMillis: log.latestMillis + 1,
-		})
+		end := Retirement{ClosedByMillis: math.MinInt64, EvidenceStartSequence: sequence + 1, EvidenceStartMillis: log.latestMillis + 1}
+		log.totalBytes.Add(int64(log.segmentBytes))
+		log.segmentBytes, log.segments = 0, append(log.segments, evidenceSegment{end, int64(log.segmentBytes)})
 	}
+}
+
+// GetEvidenceBytes returns about the size of the evidence that was written since OpenMachine, and is not retired.
+func (r *Replica) GetEvidenceBytes() int64 { return r.evidenceLog.totalBytes.Load() }
+
+// FindExcessEvidence returns the command that brings GetEvidenceBytes down to limitBytes, or nil if none is due.
+func (r *Replica) FindExcessEvidence(limitBytes int64) *Retirement {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	byteCount, count := r.GetEvidenceBytes(), 0
+	if limitBytes = min(limitBytes, maxEvidenceBytes); byteCount < limitBytes+limitBytes/evidenceSlackDivisor {
+		return nil
+	}
+	for ; byteCount-r.evidenceLog.segments[count].byteCount >= limitBytes; count++ {
+		byteCount -= r.evidenceLog.segments[count].byteCount
+	}
+	if count == 0 {
+		return nil
+	}
+	return new(r.evidenceLog.segments[count-1].Retirement)
 }
 
 // RetentionState is what decides the retirement of a shard's ids and evidence.
@@ -79,20 +108,17 @@ type RetentionState struct {
 
 // GetRetentionState does no I/O.
 func (r *Replica) GetRetentionState() RetentionState {
+	excess := r.FindExcessEvidence(maxEvidenceBytes)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	state := RetentionState{Header: r.publishedHeader, LastEvidenceSequence: r.evidenceLog.lastSequence.Load()}
-	if excessCount := len(r.evidenceLog.segmentEnds) - maxEvidenceSegmentCount; excessCount > 0 {
-		state.Excess = new(r.evidenceLog.segmentEnds[excessCount-1])
-	}
-	return state
+	return RetentionState{Header: r.publishedHeader, LastEvidenceSequence: r.evidenceLog.lastSequence.Load(), Excess: excess}
 }
 
 func (m *Machine) publishHeader() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.publishedHeader, m.isHeaderChanged = m.header, false
-	m.evidenceLog.segmentEnds = slices.DeleteFunc(m.evidenceLog.segmentEnds, func(end Retirement) bool {
-		return end.EvidenceStartSequence <= m.header.EvidenceStartSequence
-	})
+	for log := &m.evidenceLog; len(log.segments) > 0 && log.segments[0].EvidenceStartSequence <= m.header.EvidenceStartSequence; log.segments = log.segments[1:] {
+		log.totalBytes.Add(-log.segments[0].byteCount)
+	}
 }

@@ -32,7 +32,7 @@ func TestEvidenceOverItsLimitIsRetiredOldestFirst(t *testing.T) {
 	apply(p.replica.GetRetentionState().Excess.Encode())
 	state := p.replica.GetRetentionState()
 	retiredCount := int64(state.Header.EvidenceStartSequence >> record.SequenceShift)
-	if state.Excess != nil || math.Round(float64(p.index)/float64(retiredCount)) != maxEvidenceSegmentCount+1 || state.Header.EvidenceStartMillis != retiredCount+1 {
+	if state.Excess != nil || math.Round(float64(p.index)/float64(retiredCount)) != evidenceSlackDivisor+1 || state.Header.EvidenceStartMillis != retiredCount+1 {
 		t.Errorf("state after %d entries = %+v, expected the first ninth to be retired, with its end time", p.index, state)
 	}
 }

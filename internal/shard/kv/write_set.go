@@ -37,3 +37,25 @@ func (m *Machine) storeWriteSet(action *Action) {
 		m.entryOutputBytes += len(action.WriteSet)
 	}
 }
+
+// OmitWrites returns a copy of an encoded record.WriteSet without the writes of its parts.
+func OmitWrites(writeSet []byte) []byte {
+	set, err := record.DecodeWriteSet(writeSet)
+	if err != nil {
+		return writeSet
+	}
+	for index := range set.Parts {
+		part := &set.Parts[index]
+		part.Writes, part.OmitsWrites = nil, part.OmitsWrites || len(part.Writes) > 0
+	}
+	return record.AppendWriteSet(nil, &set)
+}
+
+// OmitWritesOfAction applies OmitWrites to a valid actions command that has one action and no time.
+func OmitWritesOfAction(command []byte) []byte {
+	var action Action
+	decoder := base.NewDecoder(command[actionsOffset:])
+	action.read(&decoder)
+	action.WriteSet = OmitWrites(action.WriteSet)
+	return AppendAction(nil, &action)
+}

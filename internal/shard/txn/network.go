@@ -43,6 +43,8 @@ type network struct {
 	getRecoveryTerm func(home base.GroupID) uint64
 	// pendingRedoSource is the argument of SetPendingRedoSource, or nil.
 	pendingRedoSource func(base.GroupID) bool
+	// evidenceLimit is set by the reclaimer.
+	evidenceLimit kv.EvidenceLimit
 	// now is the time of the current input.
 	now time.Duration
 

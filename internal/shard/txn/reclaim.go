@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -38,6 +39,9 @@ type reclaimer struct {
 	shards                      map[base.GroupID]*reclaimedShard
 	nextPassTime, nextCheckTime time.Duration
 	check                       *voteCheck
+	// reserves belongs to the proposer.
+	reserves      diskReserves
+	nextLimitTime time.Duration
 }
 
 type reclaimedShard struct {
@@ -73,6 +77,7 @@ func (r *reclaimer) getClockInterval() time.Duration {
 }
 
 func (r *reclaimer) tick() (isActive bool) {
+	r.updateEvidenceLimit()
 	if r.now >= r.nextPassTime {
 		r.nextPassTime = r.now + r.getClockInterval()/8
 		r.visitShards()
@@ -99,6 +104,7 @@ func (r *reclaimer) visitShards() {
 		}
 		r.shards[group] = shard
 		state := replica.GetRetentionState()
+		state.Excess = cmp.Or(r.findDiskExcess(replica), state.Excess)
 		if state.Header.IsFenced {
 			continue
 		}

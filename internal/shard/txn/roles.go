@@ -106,7 +106,7 @@ func newParticipantRole(node base.NodeID, environment Environment, retention tim
 	r.prober = &prober{network: n, participant: r.participant, probes: map[uint64]*probe{}}
 	r.readServer = &readServer{network: n, prober: r.prober, proposer: r.proposer, sessions: map[sessionKey]*readSession{}}
 	r.orphans = &orphanSearch{network: n}
-	r.reclaimer = &reclaimer{network: n, retention: retention}
+	r.reclaimer = &reclaimer{network: n, retention: retention, reserves: r.proposer.reserves}
 	r.proposer.handleResult = r.participant.handleResult
 	return r
 }
@@ -162,6 +162,10 @@ func (r *participantRole) proposeHomeAction(action *homeAction, command []byte) 
 	case 0:
 		r.proposer.expedite(action.group)
 		return
+	case kv.ActionStage:
+		if r.network.omitsWrites(action.group) {
+			command = kv.OmitWritesOfAction(command)
+		}
 	case kv.ActionExecute:
 		// The leader of an intermediate term may have evaluated a successor.
 		if term, _ := r.network.GetServingTerm(action.group); term != action.key.Term {

@@ -172,7 +172,7 @@ func printRecovery(output io.Writer, report recovery.Report) {
 		_, _ = fmt.Fprintf(output, "\nCompleted transactions, which need no repair: %d\n", len(report.CompletedIDs)+report.OmittedIDCount)
 	}
 	if len(report.UncertainKeys) > 0 {
-		_, _ = fmt.Fprintln(output, "\nNo shard has recorded the order of the last writes to these keys. Check their values:")
+		_, _ = fmt.Fprintln(output, "\nNo shard has recorded the order of the last writes and the expiry of these keys. Check their values:")
 	}
 	for _, key := range report.UncertainKeys {
 		_, _ = fmt.Fprintf(output, "%q\n", []byte(key))

@@ -35,7 +35,7 @@ type Report struct {
 	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.
 	CompletedIDs   []TransactionID `json:"completed_ids,omitempty"`
 	OmittedIDCount int             `json:"omitted_id_count,omitempty"`
-	// UncertainKeys have values that depend on an order of writes that no surviving shard has recorded.
+	// UncertainKeys have values that depend on an order of writes, or of a write and an expiry, that no surviving shard has recorded.
 	UncertainKeys []TransactionID `json:"uncertain_keys,omitempty"`
 	// IsFinal is set once every shard serves and Transactions has been checked against their states.
 	IsFinal bool `json:"is_final"`

@@ -52,9 +52,9 @@ func (r *redoRun) completeTransactions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	hasSkippedWrites, err := r.executeSteps(ctx, plan.steps)
-	if err == nil && hasSkippedWrites {
-		_, err = r.planRedo(ctx) // This lists those parts.
+	hasFindings, err := r.executeSteps(ctx, plan.steps)
+	if err == nil && hasFindings {
+		_, err = r.planRedo(ctx) // This stores them.
 	}
 	if err = cmp.Or(err, fault.Inject("recovery.redone")); err != nil {
 		return err
@@ -100,6 +100,9 @@ func (r *redoRun) findAttempts(ctx context.Context) error {
 	filter := attemptFilter{make(map[base.ShardID]map[base.NodeID]uint64), r.StartMillis, make(map[base.ShardID]base.NodeID)}
 	if err := r.visitShards(ctx, r.Shards, func(ctx context.Context, shard base.ShardID) error {
 		response, err := r.callLeader(ctx, shard, redoRequest{Operation: operationReadVotes})
+		if err == nil {
+			err = r.restoreEvidence(ctx, shard, response.Votes.Stored)
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		minSequences := response.Votes.Watermarks
@@ -128,6 +131,18 @@ func (r *redoRun) findAttempts(ctx context.Context) error {
 			previous = page
 		}
 	})
+}
+
+// restoreEvidence keeps the applied votes of shard known after their release, for the recovery of their homes.
+func (r *redoRun) restoreEvidence(ctx context.Context, shard base.ShardID, votes []kv.Vote) error {
+	var steps []kv.RedoStep
+	for _, vote := range votes {
+		if vote.State == record.VoteCommitted {
+			steps = append(steps, kv.RedoStep{Kind: kv.RedoCommit, Key: vote.Key, ID: vote.ID})
+		}
+	}
+	_, err := r.executeSteps(ctx, map[base.ShardID][]kv.RedoStep{shard: steps})
+	return err
 }
 
 func (r *redoRun) getOrAddAttempt(logged loggedAttempt) *redoAttempt {
@@ -225,7 +240,7 @@ func (r *redoRun) readStates(ctx context.Context, attempts []*redoAttempt) error
 	})
 }
 
-func (r *redoRun) executeSteps(ctx context.Context, steps map[base.ShardID][]kv.RedoStep) (hasSkippedWrites bool, err error) {
+func (r *redoRun) executeSteps(ctx context.Context, steps map[base.ShardID][]kv.RedoStep) (hasFindings bool, err error) {
 	err = r.visitShards(ctx, slices.Sorted(maps.Keys(steps)), func(ctx context.Context, shard base.ShardID) error {
 		for _, page := range splitIntoPages(steps[shard], func(step kv.RedoStep) int { return len(step.ID) + len(step.WriteSet) }) {
 			response, err := r.callLeader(ctx, shard, redoRequest{Operation: operationExecute, Steps: page})
@@ -233,12 +248,12 @@ func (r *redoRun) executeSteps(ctx context.Context, steps map[base.ShardID][]kv.
 				return err
 			}
 			r.mutex.Lock()
-			hasSkippedWrites = hasSkippedWrites || response.HasSkippedWrites
+			hasFindings = hasFindings || response.HasFindings
 			r.mutex.Unlock()
 		}
 		return nil
 	})
-	return hasSkippedWrites, err
+	return hasFindings, err
 }
 
 // splitIntoPages ends each page at maxPageBytes, and counts attemptOverheadBytes for each element.

@@ -75,9 +75,9 @@ type redoPlan struct {
 }
 
 func (p *redoPlan) addStep(shard base.ShardID, kind kv.RedoKind, attempt *redoAttempt) {
-	step := kv.RedoStep{Kind: kind, Key: attempt.Key}
+	step := kv.RedoStep{Kind: kind, Key: attempt.Key, ID: attempt.ID}
 	if kind >= kv.RedoWrite {
-		step.ID, step.WriteSet = attempt.ID, attempt.WriteSet
+		step.WriteSet = attempt.WriteSet
 	}
 	if shard == attempt.replacedShard {
 		step.Replaced = attempt.replaced
@@ -191,6 +191,7 @@ func (p *redoPlan) addCommit(attempt *redoAttempt) {
 		if !p.isPending[shard] {
 			continue
 		}
+		p.uncertainKeys = append(p.uncertainKeys, state.UncertainKeys...)
 		if sequence := p.findGrantSequence(attempt, shard); state.IsPending && sequence != 0 && sequence != state.Sequence {
 			// The old group replaced the entry of this intent, and granted the attempt elsewhere in its log.
 			isMissing = true

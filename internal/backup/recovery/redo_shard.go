@@ -58,8 +58,8 @@ type redoResponse struct {
 	NextOffset            int
 	EvidenceStartSequence uint64
 	States                []attemptState
-	// HasSkippedWrites means that a step has left record.EvidenceOfSkippedWrites.
-	HasSkippedWrites bool
+	// HasFindings means that a step has left evidence for the report.
+	HasFindings bool
 }
 
 // attemptID identifies an attempt within a generation.
@@ -106,8 +106,9 @@ type attemptState struct {
 	// IsBelowWatermark means that the shard has no vote, and would give none.
 	IsBelowWatermark bool `json:",omitempty"`
 	// HasWriteSet shows that a participant has granted the attempt at some time.
-	HasWriteSet      bool `json:",omitempty"`
-	HasSkippedWrites bool `json:",omitempty"`
+	HasWriteSet      bool            `json:",omitempty"`
+	HasSkippedWrites bool            `json:",omitempty"`
+	UncertainKeys    []TransactionID `json:",omitempty"`
 	// Sequence is that of the grant.
 	Sequence uint64 `json:",omitempty"`
 
@@ -130,7 +131,7 @@ func (s *suspectSearch) handleRedo(ctx context.Context, request redoRequest) (re
 		if err != nil {
 			return response, err
 		}
-		steps, response.HasSkippedWrites = steps[result.Number:], response.HasSkippedWrites || result.Status == kv.StatusFailed
+		steps, response.HasFindings = steps[result.Number:], response.HasFindings || result.Status == kv.StatusFailed
 	}
 	if request.Operation == operationExecute {
 		return response, nil
@@ -263,6 +264,8 @@ func (s *attemptState) addEvidence(evidence *record.Evidence) {
 		s.IsApplied = false
 	case record.EvidenceOfSkippedWrites:
 		s.HasSkippedWrites = true
+	case record.EvidenceOfUncertainExpiry:
+		s.UncertainKeys = append(s.UncertainKeys, bytes.Clone(evidence.Key))
 	}
 }
 

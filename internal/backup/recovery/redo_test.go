@@ -3,6 +3,7 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -364,4 +365,37 @@ func TestEvidenceStaysWithinTheLimitOfTheDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRedoReportsAKeyThatMayHaveExpiredBeforeTheLostVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.mustCommit("{b}1 SET {b}soon 1 PEXPIRE {b}soon 1100 SET {b}late 1 PEXPIRE {b}late 60000 SET {b}set 1 PEXPIRE {b}set 1100")
+		entryCount := len(c.nodes[0].log)
+		c.mustCommit("{c}2 INCRBY {b}soon 5 INCRBY {b}late 5 SET {b}set 2 INCRBY {b}set 5")
+		c.expectReport(c.recoverShard(1, entryCount), "completed [{c}2], uncertain [{b}soon]")
+	})
+}
+
+// In the cut, shard 2 has applied the transaction, and its home has it staged.
+func TestSecondRecoveryFromOneCutFindsTheGrantsOfTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.isAlwaysLinear = true
+		c.sendPayment(parsePayment("{b} INCRBY {b} -5 INCRBY {c} 5"))
+		for len(c.nodes[1].log) == 0 {
+			c.runEvents(1)
+		}
+		cutIndexes := []int{len(c.nodes[0].log), len(c.nodes[1].log)}
+		for _, shard := range []base.ShardID{2, 1} {
+			c.runFor(10 * time.Second)
+			report := c.reformShard(shard, cutIndexes[shard-1])
+			maps.DeleteFunc(c.nodes[shard-1].records, func(key string, _ []byte) bool { return new(record.Header).IsOmitted([]byte(key)) })
+			if c.mustSucceed(c.runRedo(&report, math.MaxInt)); len(report.Transactions) > 0 {
+				t.Errorf("suspects = %+v, expected none", report.Transactions)
+			}
+		}
+		c.runFor(time.Second)
+		c.expectValues("{b}", "-5", "{c}", "5")
+	})
 }

@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -13,7 +15,8 @@ type RedoKind uint8
 
 // The kinds of steps. Each is idempotent.
 const (
-	// RedoCommit applies the intent of the attempt, and RedoAbort discards it.
+	// RedoCommit applies the intent of the attempt, and RedoAbort discards it. If the attempt is applied
+	// already, RedoCommit writes its evidence, which a shard that was loaded from a cut lacks.
 	RedoCommit RedoKind = 1
 	RedoAbort  RedoKind = 2
 	// RedoWrite applies this shard's part of the WriteSet, and stores a grant. The shard must have no intents.
@@ -32,19 +35,24 @@ const (
 type RedoStep struct {
 	Kind RedoKind
 	Key  AttemptKey
-	// ID and WriteSet, an encoded record.WriteSet, are set for RedoWrite, RedoUndo and RedoRecord.
-	ID, WriteSet []byte
+	// ID is not set for RedoRelease and RedoSeal.
+	ID []byte
+	// WriteSet, an encoded record.WriteSet, is set for RedoWrite, RedoUndo and RedoRecord.
+	WriteSet []byte
 	// Replaced, if not zero, is an aborted attempt with the same operations that the shard has applied.
 	// RedoWrite then takes over its writes.
 	Replaced AttemptKey
 }
+
+// maxVoteDelayMillis is well above the time after which an attempt without all its votes is withdrawn.
+const maxVoteDelayMillis = 4000
 
 // maxRedoCommandBytes is the size at which a redo command takes no more steps.
 const maxRedoCommandBytes = 256 << 10
 
 // EncodeRedoCommand returns a command with the first of steps, which needs base.ClusterVersion3 and
 // SetActionsTime. Its Result.Number counts the executed steps, and its status is StatusFailed if one of
-// them has left record.EvidenceOfSkippedWrites.
+// them has left record.EvidenceOfSkippedWrites or record.EvidenceOfUncertainExpiry.
 func EncodeRedoCommand(steps []RedoStep) []byte {
 	command := binary.LittleEndian.AppendUint64(appendCommandKind(nil, commandRedo), 0)
 	for index := 0; index < len(steps) && len(command) < maxRedoCommandBytes; index++ {
@@ -73,7 +81,6 @@ func (m *Machine) executeRedo(c *command) (result Result) {
 	}
 	for ; decoder.Len() > 0 && m.err == nil && m.entryOutputBytes < maxEntryOutputBytes; result.Number++ {
 		if step := readRedoStep(&decoder); decoder.Err() == nil && m.executeRedoStep(&step, c.timeMillis) {
-			m.evidence = record.AppendRedoEvidence(m.evidence, record.EvidenceOfSkippedWrites, step.ID, step.Key.GetAttempt(m.group))
 			result.Status = StatusFailed
 		}
 	}
@@ -82,9 +89,12 @@ func (m *Machine) executeRedo(c *command) (result Result) {
 	return result
 }
 
-func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasSkippedWrites bool) {
+func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasFindings bool) {
 	switch key := step.Key; step.Kind {
 	case RedoCommit, RedoAbort:
+		if applied := m.votes.find(key); applied != nil && applied.state == record.VoteCommitted {
+			m.evidence = record.AppendParticipantEvidence(m.evidence, step.ID, key.GetAttempt(m.group), applied.sequence)
+		}
 		m.beginRequest(0)
 		m.resolveIntent(key, step.Kind == RedoCommit)
 		return false
@@ -106,7 +116,7 @@ func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasSkippedW
 	case RedoWrite:
 		return m.redoGrant(action, &set, step.Replaced)
 	case RedoUndo:
-		return m.revokeGrant(step.Key, step.ID) && !m.applyWriteSet(&set, true)
+		return m.revokeGrant(step.Key, step.ID) && m.applyWriteSet(action, &set, true)
 	default:
 		m.redoRecord(action, &set)
 		return false
@@ -115,14 +125,14 @@ func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasSkippedW
 
 // redoGrant does nothing if the shard has applied the attempt. Without a vote, the watermark shows that:
 // a shard whose watermark had passed the attempt would have refused it.
-func (m *Machine) redoGrant(action *Action, set *record.WriteSet, replaced AttemptKey) (hasSkippedWrites bool) {
+func (m *Machine) redoGrant(action *Action, set *record.WriteSet, replaced AttemptKey) (hasFindings bool) {
 	if result, _ := m.findVote(action.Key); result.Status == StatusPrepared || result.Status == StatusCommitted || result.Status == StatusReclaimed {
 		return false
 	}
-	hasSkippedWrites = !m.revokeGrant(replaced, action.ID) && !m.applyWriteSet(set, false)
+	hasFindings = !m.revokeGrant(replaced, action.ID) && m.applyWriteSet(action, set, false)
 	m.storeWriteSet(action)
 	m.replaceVote(action, record.VoteCommitted)
-	return hasSkippedWrites
+	return hasFindings
 }
 
 // revokeGrant reports false unless the shard has an applied grant of key.
@@ -143,16 +153,36 @@ func (m *Machine) replaceVote(action *Action, state record.VoteState) {
 	m.storeVote(action, &record.Intent{State: state})
 }
 
-// applyWriteSet applies all writes of this shard in set, or their inverses, or else none.
-func (m *Machine) applyWriteSet(set *record.WriteSet, isInverted bool) (isApplied bool) {
-	part := set.FindPart(m.group.Shard())
-	if part == nil || part.OmitsWrites {
-		return false
+// applyWriteSet applies the part of this shard in set. It reports whether it has left evidence that the result may be wrong.
+func (m *Machine) applyWriteSet(action *Action, set *record.WriteSet, isInverted bool) (hasFindings bool) {
+	if part := set.FindPart(m.group.Shard()); part != nil && !part.OmitsWrites {
+		operations, err := DecodeWrites(part.Writes)
+		hasFindings = m.noteUncertainExpiries(action, operations, set.TimeMicros/1000)
+		if err == nil && m.applyWrites(operations, isInverted) {
+			return hasFindings
+		}
 	}
-	operations, err := DecodeWrites(part.Writes)
-	if err != nil {
-		return false
+	m.evidence = record.AppendRedoEvidence(m.evidence, record.EvidenceOfSkippedWrites, action.ID, action.Key.GetAttempt(m.group))
+	return true
+}
+
+// noteUncertainExpiries adds evidence of each key that operations read, and that expires about when their
+// lost vote was evaluated. The attempt began at startMillis.
+func (m *Machine) noteUncertainExpiries(action *Action, operations []Operation, startMillis int64) (isFound bool) {
+	for index, operation := range operations {
+		hasSameKey := func(earlier Operation) bool { return bytes.Equal(earlier.Key, operation.Key) }
+		if operation.Code == CodeSet || operation.Code == CodeDeleteIf || slices.ContainsFunc(operations[:index], hasSameKey) {
+			continue
+		}
+		if value, _ := m.loadValue(operation.Key); value.ExpiresAtMillis > max(startMillis-maxVoteDelayMillis, 0) && value.ExpiresAtMillis < startMillis+maxVoteDelayMillis {
+			m.evidence, isFound = record.AppendExpiryEvidence(m.evidence, action.ID, action.Key.GetAttempt(m.group), operation.Key), true
+		}
 	}
+	return isFound
+}
+
+// applyWrites applies all of operations, or their inverses, or else none.
+func (m *Machine) applyWrites(operations []Operation, isInverted bool) (isApplied bool) {
 	for index := 0; isInverted && index < len(operations); index++ {
 		if operations[index].Code != CodeIncrement || operations[index].Integer == math.MinInt64 {
 			return false

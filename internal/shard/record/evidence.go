@@ -22,6 +22,8 @@ const (
 	EvidenceOfRevocation EvidenceKind = 5
 	// EvidenceOfSkippedWrites means that a redo has stored or revoked a grant, but could not change its keys.
 	EvidenceOfSkippedWrites EvidenceKind = 6
+	// EvidenceOfUncertainExpiry means that the lost vote and its redo may be on different sides of the expiry of Key.
+	EvidenceOfUncertainExpiry EvidenceKind = 7
 )
 
 // Evidence is what one shard knows about a recent transaction with other shards. It shows which
@@ -42,6 +44,8 @@ type Evidence struct {
 	// Coordinator and WriteSet, which is encoded, are set for EvidenceOfWriteSet.
 	Coordinator base.NodeID
 	WriteSet    []byte
+	// Key is set for EvidenceOfUncertainExpiry.
+	Key []byte
 }
 
 // AppendEvidenceKey appends the key of a record of KindEvidence to buffer.
@@ -67,6 +71,11 @@ func AppendHomeEvidence(buffer, id []byte, attempt Attempt, participants []Parti
 // AppendWriteSetEvidence appends an entry with EvidenceOfWriteSet.
 func AppendWriteSetEvidence(buffer, id []byte, attempt Attempt, coordinator base.NodeID, writeSet []byte) []byte {
 	return base.AppendBytes(binary.AppendUvarint(AppendRedoEvidence(buffer, EvidenceOfWriteSet, id, attempt), uint64(coordinator)), writeSet)
+}
+
+// AppendExpiryEvidence appends an entry with EvidenceOfUncertainExpiry.
+func AppendExpiryEvidence(buffer, id []byte, attempt Attempt, key []byte) []byte {
+	return base.AppendBytes(AppendRedoEvidence(buffer, EvidenceOfUncertainExpiry, id, attempt), key)
 }
 
 // AppendRedoEvidence appends an entry with EvidenceOfRevocation or EvidenceOfSkippedWrites.
@@ -139,6 +148,8 @@ func visitEntries(name, data []byte, visit func(*Evidence) error) (err error) {
 		case EvidenceOfWriteSet:
 			evidence.ID, evidence.Attempt = decoder.ReadBytes(), ReadAttempt(&decoder)
 			evidence.Coordinator, evidence.WriteSet = base.NodeID(decoder.ReadUvarint()), decoder.ReadBytes()
+		case EvidenceOfUncertainExpiry:
+			evidence.ID, evidence.Attempt, evidence.Key = decoder.ReadBytes(), ReadAttempt(&decoder), decoder.ReadBytes()
 		case EvidenceOfRevocation, EvidenceOfSkippedWrites:
 			evidence.ID, evidence.Attempt = decoder.ReadBytes(), ReadAttempt(&decoder)
 		default:

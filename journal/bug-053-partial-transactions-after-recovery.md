@@ -55,7 +55,7 @@ The report lists these, and cuts have `may_have_partial_transactions` until `sha
 | The transaction precedes `upgrade finalize`, or its evidence has expired or [lacked disk space](bug-404-write-sets-fill-the-disk.md) | There is no write set. |
 | An increment meets a non-integer or overflows | It depended on a lost write that no other shard saw. |
 | A refused direct write did more than increment | The previous value is gone. |
-| The attempts exceed a quarter of the coordinator's `--memory`, at about 1.2 KiB each | They are ordered in memory. |
+| The attempts exceed a quarter of the coordinator's `--memory`, at about 1.2 KiB each, or a sixth if they are large | They are ordered in memory. |
 
 One case is not detected, and was not reproduced: a deposed leader logs the release of a later attempt of the same coordinator, and its
 successor then grants an earlier one. The survivor's watermark then counts the earlier one as applied.

@@ -38,6 +38,8 @@ type redoRun struct {
 	mutex       sync.Mutex
 	attempts    map[attemptID]*redoAttempt
 	isTruncated bool
+	// reservedBytes is the part of freeBytes that no large write set may use, so that its attempt is still listed.
+	reservedBytes int
 	// maxSequences has the highest sequence of each coordinator among the commits found.
 	maxSequences map[base.NodeID]uint64
 }
@@ -97,6 +99,7 @@ func (r *redoRun) callLeader(ctx context.Context, shard base.ShardID, request re
 // findAttempts collects the intents of r.Shards, and the commits that they may lack.
 func (r *redoRun) findAttempts(ctx context.Context) error {
 	r.attempts, r.maxSequences = make(map[attemptID]*redoAttempt), make(map[base.NodeID]uint64)
+	r.reservedBytes = r.freeBytes / 3
 	filter := attemptFilter{make(map[base.ShardID]map[base.NodeID]uint64), r.StartMillis, make(map[base.ShardID]base.NodeID)}
 	if err := r.visitShards(ctx, r.Shards, func(ctx context.Context, shard base.ShardID) error {
 		response, err := r.callLeader(ctx, shard, redoRequest{Operation: operationReadVotes})
@@ -162,6 +165,9 @@ func (r *redoRun) addCommits(commits []loggedAttempt) (err error) {
 		if r.freeBytes <= 0 && r.attempts[convertAttemptKey(logged.Key)] == nil {
 			r.isTruncated = true
 			continue
+		}
+		if r.freeBytes-logged.measureBytes() < r.reservedBytes && len(logged.WriteSet) > attemptOverheadBytes {
+			logged.WriteSet = kv.OmitWrites(logged.WriteSet)
 		}
 		attempt := r.getOrAddAttempt(logged)
 		if attempt.set.Parts != nil && len(logged.WriteSet) <= len(attempt.WriteSet) {

@@ -399,3 +399,15 @@ func TestSecondRecoveryFromOneCutFindsTheGrantsOfTheFirst(t *testing.T) {
 		c.expectValues("{b}", "-5", "{c}", "5")
 	})
 }
+
+func TestRedoListsTheTransactionsWhoseWritesExceedItsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		for number := range 3 {
+			c.mustCommit(fmt.Sprint("{c}", number, " SET {b}", number, " ", strings.Repeat("x", 100_000)))
+		}
+		report := c.reformShard(1, 0)
+		c.mustSucceed(c.runRedo(&report, 200_000))
+		c.expectReport(report, "completed [{c}0], uncertain [], {c}1 is on 2 and not on 1, recorded: true, {c}2 is on 2 and not on 1, recorded: true")
+	})
+}

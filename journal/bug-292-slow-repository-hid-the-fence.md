@@ -17,7 +17,8 @@ A side whose reads take over 5 s cannot stop in time. It must treat a read that 
 one dead node would stop the cluster. That is the limit of bug 32.
 
 **Cost.** 7.5 s for each such command, also for a later restore over lost shards. A new coordinator grants its first lease after 5 s if a node is
-down and the repository hangs.
+down and the repository hangs. An independent model showed that two failovers in a row then ended all leases for 1 s. So while a node is down, every
+voter now reads the fence once a second. It also showed that the S3 driver restarted the read after 4 s, which this read no longer permits.
 
 **Tests.** membership `TestRecoveryWaitsForACutOffSideWhoseRepositoryIsSlow`, `TestNewCoordinatorOfAFencedSideGrantsNoLeaseDuringItsFirstRead`,
 `TestMajorityStopsAfterAFenceReadThatExceedsItsTimeout`, `TestMajorityReadsTheFenceFromASlowRepository`.

@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 const (
@@ -61,7 +62,7 @@ func (m *Member) readFence(ctx context.Context, current *topology.Topology) (fen
 }
 
 func (m *Member) readFenceWithTimeout(ctx context.Context, current *topology.Topology, timeout time.Duration) (published fence, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(driver.WithStallTimeout(ctx, timeout), timeout)
 	defer cancel()
 	var value string
 	err = m.witness.accessKey(ctx, current, getFenceName(current), func(_ context.Context, store *repository.Repository, key repository.WitnessKey) (err error) {
@@ -147,7 +148,7 @@ func (c *Coordinator) alignFence() error {
 	published, err := c.member.readFence(c.ctx, c.GetTopology())
 	switch current := c.GetTopology(); {
 	case err != nil:
-	case published.version > current.Version && !c.reachesNodes(published.author) && !c.isClusterWhole():
+	case published.version > current.Version && !c.member.reachesNodes(published.author) && !c.member.isClusterWhole():
 		err = errFenced
 	case published.version > current.Version:
 		relocation := GetRelocation(current)

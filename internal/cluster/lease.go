@@ -88,6 +88,7 @@ func (l *lease) askRepository() error {
 }
 
 func (l *lease) renewFromCoordinator() {
+	l.routines.Go(l.prepareReformChecks)
 	for delay := time.Duration(0); syncutil.Sleep(l.ctx, delay) == nil; {
 		if delay = leaseRenewalInterval; l.renewWith(l.askCoordinator) != nil {
 			delay = max(leaseRetryInterval, computeSpread(l.GetTopology()))

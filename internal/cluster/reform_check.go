@@ -82,20 +82,19 @@ func (c *Coordinator) CheckFence() error {
 
 // isClusterWhole proves that the system group was not re-formed. Its survivor would refuse this node, and
 // stays listed as down after another node has taken its vote.
-func (c *Coordinator) isClusterWhole() bool {
-	current := c.GetTopology()
+func (m *Member) isClusterWhole() bool {
+	current := m.GetTopology()
 	system := current.GetShard(topology.SystemShard)
-	return !slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool { return node.IsDown }) &&
-		c.reachesNodes(listNodes(slices.Concat(system.Replicas, system.Departing))...)
+	return !hasDownNode(current) && m.reachesNodes(listNodes(slices.Concat(system.Replicas, system.Departing))...)
 }
 
-func (c *Coordinator) reachesNodes(nodes ...base.NodeID) bool {
-	ctx, cancel := context.WithTimeout(c.member.ctx, voterPingTimeout)
+func (m *Member) reachesNodes(nodes ...base.NodeID) bool {
+	ctx, cancel := context.WithTimeout(m.ctx, voterPingTimeout)
 	defer cancel()
 	var pings errgroup.Group
 	for _, node := range nodes {
 		pings.Go(func() error {
-			_, err := pingMethod.Call(ctx, c.member.transport, node, struct{}{})
+			_, err := pingMethod.Call(ctx, m.transport, node, struct{}{})
 			return err
 		})
 	}
@@ -108,7 +107,7 @@ func (c *Coordinator) reachesNodes(nodes ...base.NodeID) bool {
 // stop the cluster.
 func (c *Coordinator) checkNotReformed() error {
 	check, minStartTime := &c.member.reformCheck, time.Now().Add(-maxReformCheckAge)
-	c.startReformCheck()
+	c.member.startReformCheck()
 	for ended := check.endedChecks.Changes(); !check.hasEndedCheck(minStartTime); ended = check.endedChecks.Changes() {
 		select {
 		case <-ended:
@@ -119,9 +118,25 @@ func (c *Coordinator) checkNotReformed() error {
 	return c.GetFenceError()
 }
 
+// prepareReformChecks keeps the check of each voter recent while a node is down. If the repository hangs, a
+// further coordinator can then grant leases without another witnessTimeout.
+func (m *Member) prepareReformChecks() {
+	for syncutil.Sleep(m.ctx, leaseRetryInterval) == nil {
+		current := m.GetTopology()
+		isVoter := current.GetShard(topology.SystemShard).FindReplica(m.GetID()) != 0
+		if usesLeases(current) && isVoter && hasDownNode(current) {
+			m.startReformCheck()
+		}
+	}
+}
+
+func hasDownNode(current *topology.Topology) bool {
+	return slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool { return node.IsDown })
+}
+
 // startReformCheck starts a check that ends within witnessTimeout and two pings, unless one has just started.
-func (c *Coordinator) startReformCheck() {
-	check := &c.member.reformCheck
+func (m *Member) startReformCheck() {
+	check := &m.reformCheck
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
 	if time.Since(check.checkTime) < reformCheckInterval {
@@ -132,35 +147,35 @@ func (c *Coordinator) startReformCheck() {
 		// After a freeze of the process, this check is too old for the next caller.
 		check.checkTime = startTime.Add(min(time.Since(startTime), voterPingTimeout+fenceReadTimeout))
 	}()
-	if c.isClusterWhole() {
+	if m.isClusterWhole() {
 		check.storeResult(startTime, nil)
 		check.markAsEnded(startTime)
 		return
 	}
 	if check.isReading.Swap(true) {
-		go c.readReformFence(startTime, witnessTimeout)
+		go m.readReformFence(startTime, witnessTimeout)
 		return
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, fenceReadTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, fenceReadTimeout)
 	go func() {
 		defer cancel()
 		defer check.isReading.Store(false)
-		c.readReformFence(startTime, lateFenceReadTimeout)
+		m.readReformFence(startTime, lateFenceReadTimeout)
 	}()
 	<-ctx.Done()
 }
 
-// readReformFence completes the check of startTime, even if the term ends meanwhile.
-func (c *Coordinator) readReformFence(startTime time.Time, timeout time.Duration) {
-	check := &c.member.reformCheck
+// readReformFence completes the check of startTime.
+func (m *Member) readReformFence(startTime time.Time, timeout time.Duration) {
+	check := &m.reformCheck
 	defer check.markAsEnded(startTime)
 	timer := time.AfterFunc(witnessTimeout, func() { check.markAsEnded(startTime) })
-	published, err := c.member.readFenceWithTimeout(c.member.ctx, c.GetTopology(), timeout)
+	published, err := m.readFenceWithTimeout(m.ctx, m.GetTopology(), timeout)
 	timer.Stop()
 	if err != nil {
 		return
 	}
-	if published.version > c.GetTopology().Version+recoveryGap/2 && !c.reachesNodes(published.author) {
+	if published.version > m.GetTopology().Version+recoveryGap/2 && !m.reachesNodes(published.author) {
 		err = errFenced
 	}
 	check.storeResult(startTime, err)

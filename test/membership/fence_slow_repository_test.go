@@ -71,11 +71,22 @@ func TestMajorityStopsAfterAFenceReadThatExceedsItsTimeout(t *testing.T) {
 
 func TestLeasesOutlastTheLossOfTheCoordinatorWhileTheRepositoryHangs(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{}, "faults")
+	for _, killCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(killCount), func(t *testing.T) { checkLeasesAfterCoordinatorKills(t, killCount) })
+	}
+}
+
+func checkLeasesAfterCoordinatorKills(t *testing.T, killCount int) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 2*killCount + 1}, "faults")
 	for _, node := range c.Nodes() {
 		c.SetFaultPoints(node, newRepositoryDelay(time.Hour))
 	}
 	c.FindCoordinator().Kill()
+	for range killCount - 1 {
+		time.Sleep(4900 * time.Millisecond) // The first check of the successor has not ended yet.
+		c.FindCoordinator().Kill()
+	}
 	for startTime := time.Now(); time.Since(startTime) < 20*time.Second; time.Sleep(100 * time.Millisecond) {
 		for _, node := range c.Nodes() {
 			if node.IsRunning() && strings.Contains(fmt.Sprint(setOnNode(t, node, "key")), "neither the coordinator nor the repository") {

@@ -67,11 +67,19 @@ func WithTryLimit(ctx context.Context, tryCount int) context.Context {
 	return context.WithValue(ctx, tryLimitKey{}, tryCount)
 }
 
+type stallTimeoutKey struct{}
+
+// WithStallTimeout returns a context in which a silent S3 request is not restarted before timeout.
+func WithStallTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, stallTimeoutKey{}, timeout)
+}
+
 // runRequest calls try until it succeeds or fails for good, and returns the number of calls. It replaces
 // the SDK's retries, which cover neither a response body nor a server that stops responding. No call is
 // running when it returns.
 func runRequest[Output any](ctx context.Context, bucket *s3Bucket, order tryOrder, try func(context.Context) (Output, error)) (output Output, tryCount int, err error) {
-	request := &request[Output]{try: try, order: order, hedgeDelay: hedgeDelay, stallTimeout: stallTimeout}
+	minStallTimeout, _ := ctx.Value(stallTimeoutKey{}).(time.Duration)
+	request := &request[Output]{try: try, order: order, hedgeDelay: hedgeDelay, stallTimeout: max(stallTimeout, minStallTimeout)}
 	deadline, canReload := time.Now().Add(retryTimeout), bucket.credentials != nil
 	tryLimit, _ := ctx.Value(tryLimitKey{}).(int)
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {

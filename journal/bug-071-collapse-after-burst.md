@@ -22,7 +22,7 @@ sender and both intermediaries probe again.
 
 ## Fix
 
-1. A node that is suspected briefly, answers, and is suspected again means congestion. The coordinator then keeps a window for each late node, which can be far
+1. A node that is suspected briefly, answers, and is suspected again means congestion, if [TCP confirms it](bug-462-pauses-taken-for-congestion.md). The coordinator then keeps a window for each late node, which can be far
    below one request, and refuses the excess before it sends anything (`txn/congestion.go`).
 2. It repeats requests a quarter as often meanwhile.
 3. For 5 s after a refusal, the node writes to each peer at most once in 10 ms, except on the barrier's lane (`transport/coalescing.go`). On 18 nodes, a node's two
@@ -47,15 +47,19 @@ been backlogged for 4 s. Clients give up after 10 s, so it cannot be much under 
 
 | Nodes; payments/s; cores | Cap | Variant | Recovered, s | Without coalescing |
 |---|---|---|---|---|
-| 18; 450; 4 | 1.15 × busiest | | 16 | Not in 36 s |
+| 18; 450; 4 | 1.15 × busiest | Two runs | 16; 24 | Not in 36 s |
 | 18; 450; 4 | 1.4 × median | Resends every 100 ms; 50 ms | 16; 14 | |
+| 18; 450; 4 | 1.4 × median | A queue of 560 ms | 18 | |
+| 24; 400; 4 | 1.15; 1.2 × busiest | A fifth on one account; also a zone frozen | 18; 10 | |
+| 24; 400; 4 | 1.6 × median | A zone killed | 22 | |
+| 48; 200; 4 | 1.2 × busiest | A burst of 6 times | 32; served after 22 | |
 
 A run of the first row did not recover while the host took half of the cores' time. Its latency was 100 ms before the burst.
 
 ## What remains
 
 Coalescing saves nothing on a link that carries under 100 packets a second. Where clients and transaction messages take nearly all of a node's packets, a backlog ends slowly: in
-simulation, 36 s were not enough. That is likely on 400 servers. Windows also keep refusing on cores that stay starved.
+simulation, 36 s were not enough. That is likely on 400 servers. After a real congestion, windows also keep refusing on cores that stay starved.
 
 A dead link is found about 1 s later. Read-only transactions and plain writes have no window.
 

@@ -7,7 +7,7 @@
 **Cause.** Without a writable quorum, `withholdsEntries` is false, so the full follower got its whole backlog. That also happens when the peers become nearly full.
 Its flushes then failed, as in bug 314.
 
-**Fix.** A nearly full follower accepts missed entries up to a quarter of its available space. Beyond that it requests a state, which omits what was deleted or overwritten.
+**Fix.** A nearly full follower accepts missed entries up to a sixteenth of its available space. Beyond that it requests a state, which omits what was deleted or overwritten.
 Uncommitted entries are always accepted, because no deletion can commit before them.
 
 That fix caused bug 484.

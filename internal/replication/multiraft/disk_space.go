@@ -7,8 +7,8 @@ import (
 )
 
 // backlogSpaceDivisor bounds the missed entries that a nearly full node accepts, relative to its available space.
-// Each is stored in the log and in the engine, so at least half of that space remains for deletions and compactions.
-const backlogSpaceDivisor = 4
+// Each is stored in the log, which grows by whole segments, and in the engine. A state needs less than half as much.
+const backlogSpaceDivisor = 16
 
 // diskState is the Core's view of the local disk.
 type diskState struct {

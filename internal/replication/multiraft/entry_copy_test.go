@@ -91,3 +91,24 @@ func TestEntriesAreNotCopiedInPartsBeforeClusterVersion3(t *testing.T) {
 		t.Errorf("copied bytes = %d, entries of an unfinished copy = %d; expected none", fetcher.copiedBytes, len(fetcher.copy.locations))
 	}
 }
+
+// The leader applies the entries too, but may be just as unable to flush them.
+func TestFollowerThatCannotFlushKeepsEntriesUntilAnIntactLeaderHasThem(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	follower := c.nodes[1]
+	r := follower.replicas[testGroup]
+	follower.ReportDamage(testGroup, false)
+	r.receiver.nextTransferTime, follower.Environment = time.Hour, unflushedEnvironment{follower}
+	for range 3 * scriptedLogBytes / 5000 {
+		c.mustWrite(c.nodes[0], testGroup, 5000)
+	}
+	if r.log.compactedIndex != bootstrapIndex {
+		t.Fatalf("the follower has removed the unflushed entries up to index %d", r.log.compactedIndex)
+	}
+	r.receiver.intactIndex = r.log.appliedIndex
+	c.runUntil(time.Second, "the removal of entries", func() bool { return r.log.compactedIndex > bootstrapIndex })
+}
+
+type unflushedEnvironment struct{ Environment }
+
+func (unflushedEnvironment) GetDurableIndex(base.GroupID) uint64 { return 0 }

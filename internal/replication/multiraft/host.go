@@ -213,6 +213,7 @@ func (h *Host) Start() {
 	h.background.Go(h.runLogWriter)
 	h.background.Go(h.runTimers)
 	h.background.Go(h.watchReadErrors)
+	h.background.Go(h.checkLeadersOfDamagedReplicas)
 	h.background.Go(h.releaseLogSpace)
 	h.background.Go(h.runProposer)
 	h.shardPool.start()

@@ -91,3 +91,20 @@ func TestReplicaWhoseLogHasPassedItsDurableStateStaysDamaged(t *testing.T) {
 	follower.startCore() // It fails the test unless the log explains the gap.
 	c.runUntil(10*time.Second, "the repair", func() bool { return follower.getCount(testGroup) == c.nodes[0].getCount(testGroup) })
 }
+
+func TestIntactLeaderConfirmsEntries(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	count, leader := c.write(1)
+	follower := c.nodes[leader%3+1]
+	c.waitForCount(leader%3+1, count)
+	follower.checkLeaderIsIntact(testGroup)
+	if follower.getIntactIndex() == 0 {
+		t.Error("intactIndex = 0, expected the index of the write")
+	}
+}
+
+func (n testNode) getIntactIndex() (index uint64) {
+	n.run(func(core *Core) { index = core.replicas[testGroup].receiver.intactIndex })
+	return index
+}

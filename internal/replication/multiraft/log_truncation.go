@@ -124,10 +124,10 @@ func (r *replica) getRetainedIndex() uint64 {
 }
 
 // releaseHaltedEntries returns the last index that a halted replica may remove, although it has not
-// applied it. If the group has taken commands after both lastOldIndex and the halt, and another replica leads, a peer
+// applied it. If the group has taken commands after both lastOldIndex and the halt, and an intact leader has had them, a peer
 // has the effect of the old ones. If not, this log may be their only copy, so they are moved to a new segment.
 func (r *replica) releaseHaltedEntries(lastOldIndex uint64) uint64 {
-	if r.backlog.lastCommandIndex > max(lastOldIndex, r.receiver.haltIndex) && r.leader != 0 && !r.isLeader() {
+	if r.backlog.lastCommandIndex > max(lastOldIndex, r.receiver.haltIndex) && r.receiver.intactIndex >= lastOldIndex && r.leader != 0 && !r.isLeader() {
 		return lastOldIndex
 	}
 	r.fetcher.startMove()

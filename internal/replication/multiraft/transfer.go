@@ -58,6 +58,8 @@ type stateReceiver struct {
 	hasRepairBase bool
 	// haltIndex was the last index of the log when this process halted the replica.
 	haltIndex uint64
+	// intactIndex was committed before a leader last confirmed that its own replica was intact.
+	intactIndex uint64
 	// refusedIndex is the first entry of the last append that admitBacklog refused.
 	refusedIndex uint64
 }

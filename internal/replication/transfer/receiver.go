@@ -87,6 +87,12 @@ func (s *Service) Receive(ctx context.Context, request Request, install func(Sta
 	return s.stageState(ctx, stream, size.Selection, description, guard, install)
 }
 
+// HasIntactReplica reports whether node answers that it could send the complete state of group.
+func (s *Service) HasIntactReplica(ctx context.Context, node base.NodeID, group base.GroupID) bool {
+	_, err := estimateMethod.Call(ctx, s.Transport, node, selection{Group: group})
+	return err == nil
+}
+
 func requestSelection(stream *Stream, selected selection) (header, error) {
 	if err := stream.WriteChunk(base.AppendUvarints(nil, uint64(selected.Group), selected.AfterIndex)); err != nil {
 		return header{}, err

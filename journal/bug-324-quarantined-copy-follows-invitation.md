@@ -6,7 +6,7 @@
 
 **Fix.** One rule now covers each path between the two clusters; see [the rules](disk-and-cluster-identity.md).
 
-- A node stores its `--join` list. It is relocating if that has changed to only itself, or to unknown servers.
+- A node stores its `--join` list. It is relocating if that has changed, unless it provably runs on the same directory.
 - The handshake carries the caller's address. A cluster that may be a copy refuses a node that it knows at another one, so production causes no quarantine.
 - A node whose address and seeds are unchanged claims no address. Without that, a restarting node of production introduced itself to the copy at its dead seed's address, and the test still failed.
 - A quarantined server follows an invitation only if its state was not relocating, and either lists the inviter or shares its seeds.

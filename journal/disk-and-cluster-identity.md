@@ -52,8 +52,8 @@ who may call it, and whose invitation it follows after a quarantine.
 | New address, same directory | Equal boot id, disk sequence number, inode and birth time | Original |
 | New address after a reboot; or a volume clone | none | Only `--join`; a new series, but the same records and fence |
 | Copied files at a new address, or a running original | Change time, or an answer | Only `--join`; a new series, records and fence |
-| Former address, and `--join` has changed to unknown servers or to itself | The stored list | As at a new address |
-| Former address, and the same `--join` or a known seed | The stored list | Original |
+| Former address, and `--join` has changed | The stored list | As at a new address |
+| Former address, and the same `--join` | The stored list | Original |
 
 The repository cannot tell a moved node from a clone. A stopped original writes nothing, so both find the record that matches their disk.
 Machine ids and disk serial numbers were rejected, because clones of virtual machines can share them. A clone of a running machine's

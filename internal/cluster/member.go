@@ -155,6 +155,7 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	joinMethod.Handle(peerTransport, m.handleJoin)
 	pollMethod.Handle(peerTransport, m.gossiper.handlePoll)
 	addressMethod.Handle(peerTransport, m.addresses.handleClaims)
+	seedsMethod.Handle(peerTransport, m.addresses.handleSeeds)
 	pingMethod.Handle(peerTransport, func(context.Context, base.NodeID, struct{}) (struct{}, error) { return struct{}{}, nil })
 	serveRelay(peerTransport, pingMethod)
 	m.routines.Go(m.enforceExclusions)

@@ -75,17 +75,15 @@ type startEvidence struct {
 
 // mayBelongToCopy reports whether the addresses in the cached topology may be those of another instance of the
 // cluster. A server belongs where its --join list leads. So it trusts those addresses only at its former address,
-// and only if its list leads to them, or nothing shows that it was set up anew.
+// and only if nothing shows that it was set up anew.
 func (e startEvidence) mayBelongToCopy() bool {
 	switch {
 	case e.isAtNewAddress:
 		return true
-	case e.isSameDirectory, e.seeds == seedsListed:
+	case e.isSameDirectory:
 		return false
-	case e.seeds == seedsUnlisted:
-		return e.hasNewSeeds || e.isCopy && (!e.hasSameSeeds || e.hasSeedNames)
 	}
-	return e.hasNewSeeds
+	return e.hasNewSeeds || e.isCopy && e.seeds == seedsUnlisted && (!e.hasSameSeeds || e.hasSeedNames)
 }
 
 // stateReader reads the files of the current state, or of a quarantined one.
@@ -120,7 +118,7 @@ func (c Config) collectStartEvidence(readFile stateReader, cached *topology.Topo
 	})
 	pending.IsCopy = pending.IsCopy || hasCopiedFiles && !evidence.isSameDirectory
 	// An ordinary restart does not depend on the seeds, and so makes no DNS query.
-	if evidence.isCopy = pending.IsCopy; !evidence.isAtNewAddress && (evidence.isCopy || evidence.hasNewSeeds) {
+	if evidence.isCopy = pending.IsCopy; !evidence.isAtNewAddress && evidence.isCopy {
 		evidence.seeds = c.classifySeeds(cached)
 	}
 	return evidence, pending, nil

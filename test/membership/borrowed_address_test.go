@@ -75,3 +75,42 @@ func TestNodeWithoutJoinFlagRejoinsAfterDamageToItsTopology(t *testing.T) {
 	c.Must(errors.Join(os.WriteFile(filepath.Join(node.DataDirectory, "current", "topology"), []byte("damaged"), 0o600), node.Start()))
 	waitUntilReplaced(t, c, 1, 3)
 }
+
+func TestCopyWithTwoFormerAddressesStaysApartFromProduction(t *testing.T) {
+	t.Parallel()
+	production := rollback{Cluster: clustertest.Start(t, devcluster.Options{}), t: t}
+	copied := rollback{Cluster: createStoppedServers(t, 3), t: t}
+	production.writeKeys("production")
+	production.KillNodes()
+	for index, node := range copied.Nodes() {
+		if copied.Must(copyDataDirectory(production.Nodes()[index], node)); index < 2 {
+			moveNode(node, getFirstPort(production.Nodes()[index]))
+		}
+	}
+	setSeeds(copied.Nodes(), copied.Nodes()...)
+	production.Must(errors.Join(production.Nodes()[2].Start(), copied.StartNodes()))
+	waitUntilListed(t, copied.Cluster, copied.Nodes())
+	copied.writeKeys("test")
+	copied.KillNodes()
+	production.Must(production.StartNodes())
+	waitUntilChecked(t, production.Cluster)
+	production.expectKeys("production")
+}
+
+// The seeds elect a coordinator, and forget the addresses of the other nodes.
+func TestLateNodesRejoinSeedsThatHaveExchangedAddresses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	waitUntilChecked(t, c)
+	c.KillNodes()
+	seeds := c.Nodes()[:3]
+	firstPorts := []int{getFirstPort(seeds[1]), getFirstPort(seeds[2]), getFirstPort(seeds[0])}
+	for index, node := range seeds {
+		simulateReboot(t, c, node)
+		moveNode(node, firstPorts[index])
+		c.Must(node.Start())
+	}
+	waitUntilListed(t, c, seeds)
+	c.Must(c.StartNodes())
+	waitUntilChecked(t, c)
+}

@@ -1,0 +1,11 @@
+# Late nodes stayed out after the seeds had exchanged addresses
+
+**Found by** a script of an independent model that tested the second fix of bug 324, which caused it.
+
+**Cause.** The seeds had forgotten the late nodes' addresses. Those nodes had changed nothing, so they claimed none.
+
+**Fix.** Such a node claims its address once a seed that has relocated has the same `--join` list, with the same IP addresses.
+
+**Cost.** One call to each seed every second, while a restarted node has no coordinator.
+
+**Test.** membership `TestLateNodesRejoinSeedsThatHaveExchangedAddresses`.

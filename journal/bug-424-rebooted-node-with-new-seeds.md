@@ -8,4 +8,4 @@
 
 **Open.** While no running node has the new list, the node's disk, flags and messages equal those of a clone at a dead node's address (bugs 293 and 423), which loses data if it joins. So it waits until one has, or until `--join` names a running node.
 
-**Test.** membership `TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt`, `TestKnownIssueRebootedNodeThatNamesOnlyItselfStaysOut`.
+**Test.** membership `TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt`, `TestKnownIssueRebootedSeedsThatNameOnlyEachOtherStayOut`.

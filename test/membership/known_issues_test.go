@@ -40,20 +40,31 @@ func TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing(t *testing.
 
 func TestKnownIssueVolumeRollbackThatNoWitnessSaw(t *testing.T) {
 	t.Parallel()
-	r := startWithOldKeys(t, "faults")
-	c := r.Cluster
-	r.rollBackRunningVolume(r.rolledBack, r.holder)
-	r.startOutdatedMajority()
-	var violation error
-	client := c.NewClient()
-	clustertest.WaitUntil(t, func() error {
-		value, err := client.Get(t.Context(), "key:0").Result()
-		if value == "old" {
-			violation = errors.New("key:0 has the value from before an acknowledged write")
-		}
-		return err
-	})
-	testkit.ExpectFailure(t, violation)
+	for name, isImmediate := range map[string]bool{"crash before the first record": true, "outage of the repository": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startWithOldKeys(t, "faults")
+			if isImmediate {
+				r.rollBackRunningVolume(0, r.rolledBack)
+			} else {
+				r.rollBackRunningVolume(4*time.Second, r.rolledBack, r.holder)
+			}
+			r.startOutdatedMajority()
+			var violation error
+			client := r.NewClient()
+			clustertest.WaitUntil(t, func() error {
+				if isImmediate && countLogLines(r.rolledBack, "the repository shows that the disk was rolled back") > 0 {
+					t.Skip("the writes took so long that a record preceded the crash")
+				}
+				value, err := client.Get(t.Context(), "key:0").Result()
+				if value == "old" {
+					violation = errors.New("key:0 has the value from before an acknowledged write")
+				}
+				return err
+			})
+			testkit.ExpectFailure(t, violation)
+		})
+	}
 }
 
 func TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {

@@ -93,6 +93,8 @@ func TestMovedSeedsRejoinTheRunningNodes(t *testing.T) {
 func TestCopiedSeedWithAnAdvertisedHostNameRejoins(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	seeds := c.Nodes()[:2]
+	setSeeds(c.Nodes(), seeds...)
 	for _, node := range c.Nodes() {
 		waitUntilChecked(t, c)
 		node.Command = append(node.Command, "--advertise-host", "localhost")
@@ -102,12 +104,10 @@ func TestCopiedSeedWithAnAdvertisedHostNameRejoins(t *testing.T) {
 		})
 	}
 	waitUntilChecked(t, c)
-	seeds := c.Nodes()[:2]
 	for _, node := range seeds {
 		backup := filepath.Join(t.TempDir(), "backup")
 		c.Must(errors.Join(node.Terminate(), node.SaveDisk(backup), node.RollBackDisk(backup)))
 	}
-	setSeeds(seeds, seeds...)
 	c.Must(c.StartNodes())
 	for _, node := range seeds {
 		waitUntilReady(t, node)
@@ -225,16 +225,31 @@ func TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt(t *testing.T) {
 	}
 }
 
-// The node's disk, flags and messages equal those of a clone that is the only seed of a drill.
-func TestKnownIssueRebootedNodeThatNamesOnlyItselfStaysOut(t *testing.T) {
+// The disks, flags and messages of the seeds equal those of clones, one of which has the address of its original.
+func TestKnownIssueRebootedSeedsThatNameOnlyEachOtherStayOut(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{})
-	waitUntilChecked(t, c)
-	node := c.Nodes()[0]
-	simulateReboot(t, c, node)
-	setSeeds(c.Nodes(), node)
-	c.Must(node.Start())
-	time.Sleep(10 * time.Second)
-	_, violation := c.Run(t.Context(), "status", "--check", "--admin", c.Nodes()[1].AdminAddress)
-	testkit.ExpectFailure(t, violation)
+	for _, seedCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(seedCount), func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+			waitUntilChecked(t, c)
+			seeds := c.Nodes()[:seedCount]
+			for index, node := range seeds {
+				if simulateReboot(t, c, node); index > 0 {
+					moveNode(node, clustertest.ReservePorts(t, 3))
+				}
+			}
+			setSeeds(c.Nodes(), seeds...)
+			c.Must(c.StartNodes())
+			time.Sleep(10 * time.Second)
+			_, violation := c.Run(t.Context(), "status", "--check", "--admin", c.Nodes()[2].AdminAddress)
+			// The other nodes get the new list too, which must end the outage.
+			for _, node := range c.Nodes()[3:] {
+				c.Must(node.Restart())
+			}
+			waitUntilListed(t, c, c.Nodes())
+			waitUntilChecked(t, c)
+			testkit.ExpectFailure(t, violation)
+		})
+	}
 }

@@ -97,7 +97,7 @@ func TestBareMajorityRestartsAfterStopsInAnyOrder(t *testing.T) {
 
 // rollBackRunningVolume leaves all nodes stopped. The volume of rolledBack is from the instant at which lagging died,
 // and nodesWithoutRepository have written no record since.
-func (r rollback) rollBackRunningVolume(nodesWithoutRepository ...*devcluster.Node) {
+func (r rollback) rollBackRunningVolume(crashDelay time.Duration, nodesWithoutRepository ...*devcluster.Node) {
 	backup := filepath.Join(r.t.TempDir(), "backup")
 	waitUntilChecked(r.t, r.Cluster)
 	for _, node := range nodesWithoutRepository {
@@ -108,7 +108,7 @@ func (r rollback) rollBackRunningVolume(nodesWithoutRepository ...*devcluster.No
 	r.Must(exec.Command("cp", "-a", r.rolledBack.DataDirectory, backup).Run())
 	r.rolledBack.Resume()
 	r.writeKeys("new")
-	time.Sleep(4 * time.Second) // A node writes its record every 2 s while a peer is absent.
+	time.Sleep(crashDelay)
 	r.KillNodes()
 	r.restoreVolume(r.rolledBack, backup)
 }
@@ -116,6 +116,6 @@ func (r rollback) rollBackRunningVolume(nodesWithoutRepository ...*devcluster.No
 func TestRecordOfASilentPeerExposesARolledBackVolume(t *testing.T) {
 	t.Parallel()
 	r := startWithOldKeys(t, "faults")
-	r.rollBackRunningVolume(r.rolledBack)
+	r.rollBackRunningVolume(4*time.Second, r.rolledBack) // A node writes its record every 2 s while a peer is absent.
 	r.expectWaitForHolder()
 }

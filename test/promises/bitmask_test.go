@@ -28,6 +28,8 @@ type increment struct {
 	ID         string
 	KeyIndexes []int
 	Send       operation
+	// MayBePartial is set if "shard recover" lists ID in a cluster that is too old to complete transactions.
+	MayBePartial bool
 }
 
 type bitmaskRead struct {
@@ -211,7 +213,7 @@ func (r *record) checkBitmaskRead(group *bitmaskGroup, read, final bitmaskRead) 
 	var sentBits [bitmaskKeyCount]uint64
 	for bit, current := range group.Increments {
 		switch presentCount, absentCount := read.countKeys(bit, current); {
-		case presentCount > 0 && absentCount > 0:
+		case presentCount > 0 && absentCount > 0 && !current.MayBePartial:
 			r.addViolation("partial-transaction", "%s at %s has %x, which is a part of bit %d: %v at %s got %+v", read.Name, formatTime(read.Start), read.Values, bit, current.Send.Command, formatTime(current.Send.Start), current.Send.Reply)
 		case absentCount > 0 && current.Send.Reply.Text == "OK" && current.Send.End < read.Start:
 			r.addViolation("missing-transaction", "%s at %s lacks %v, which got OK at %s", read.Name, formatTime(read.Start), current.Send.Command, formatTime(current.Send.End))

@@ -18,6 +18,8 @@ type recoveryReport struct {
 	Shards        []recoveredShard
 	Transactions  []struct{ ID string }
 	UnlistedUntil time.Time `json:"unlisted_until"`
+	// precedesRedo is set below cluster version 3, where the command only lists partial transactions.
+	precedesRedo bool
 }
 
 type recoveredShard struct {
@@ -97,6 +99,9 @@ func (c *combinations) runRecovery(interrupt func(survivors []*server)) {
 		result = c.retryAdmin("shard", "recover", "--last-report") // An interrupted run has done the work.
 	}
 	report, reportTime := requireOutput[recoveryReport](c.t, result), getTime()
+	report.precedesRedo = requireOutput[struct {
+		Version int `json:"cluster_version"`
+	}](c.t, c.retryAdmin("status")).Version < 3
 	during.Report, c.maxForkCount = report, c.maxForkCount+1
 	for _, recovered := range report.Shards {
 		c.statistics.recordEvent(fmt.Sprint("recovered shard, from the repository: ", recovered.Source != ""), 0)
@@ -145,7 +150,7 @@ func (c *cluster) replayIncrements(w *workload, endTime time.Duration) {
 				useCounts[current.Send.Command[1]]++
 			}
 			for _, current := range group.Increments {
-				if send := &current.Send; send.Start < endTime && useCounts[send.Command[1]] == 1 {
+				if send := &current.Send; send.Start < endTime && !current.MayBePartial && useCounts[send.Command[1]] == 1 {
 					send.Reply = sender.sendUntilFinal(send.Command...)
 					send.End = getTime()
 				}
@@ -192,6 +197,8 @@ func (r *record) excuseReportedLosses(lossTime, reportTime time.Duration) {
 			for _, keyIndex := range current.KeyIndexes {
 				keys = append(keys, group.Prefixes[keyIndex])
 			}
+			current.MayBePartial = r.Report.precedesRedo &&
+				(slices.Contains(r.Report.Transactions, struct{ ID string }{current.ID}) || processStart.Add(send.Start).Before(r.Report.UnlistedUntil))
 			// A recovered shard can forget an id, so each increment counts as having its own.
 			current.ID += fmt.Sprint("/", bit)
 			if send.Reply.getErrorCode() == "IDCONFLICT" {

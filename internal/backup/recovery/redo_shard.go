@@ -153,7 +153,7 @@ func (s *suspectSearch) handleRedo(ctx context.Context, request redoRequest) (re
 	return response, err
 }
 
-// findCommits returns one page of the attempts that records shows as committed, and that match request.Filter.
+// findCommits returns one page of the attempts that records shows as committed or pending, and that match request.Filter.
 func (s *suspectSearch) findCommits(ctx context.Context, records record.Scanner, votes kv.Votes, request redoRequest) (page redoResponse, err error) {
 	filter, shardCount := request.Filter, s.getShardCount()
 	startSlot, _ := base.GetSlotRange(request.Group.Shard(), shardCount)
@@ -209,6 +209,12 @@ func (s *suspectSearch) findCommits(ctx context.Context, records record.Scanner,
 	})
 	if err != nil {
 		return page, err
+	}
+	// The shards that have applied an attempt may have its write set only without the writes.
+	for _, vote := range votes.Stored {
+		if found := granted[convertAttemptKey(vote.Key)]; found.mayLackPart && vote.State == record.VotePending && page.NextOffset == 0 && byteCount < maxPageBytes*3/2 {
+			page.Attempts, byteCount = append(page.Attempts, found.loggedAttempt), byteCount+found.measureBytes()
+		}
 	}
 	unrecorded, _, err = s.dropCleared(ctx, lookupRequest{Generation: request.Group.Generation(), Suspects: unrecorded}, filter.Leaders,
 		func(_ Suspect, outcome record.Outcome) bool { return outcome == record.OutcomeCommitted })

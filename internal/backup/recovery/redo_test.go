@@ -411,3 +411,22 @@ func TestRedoListsTheTransactionsWhoseWritesExceedItsMemory(t *testing.T) {
 		c.expectReport(report, "completed [{c}0], uncertain [], {c}1 is on 2 and not on 1, recorded: true, {c}2 is on 2 and not on 1, recorded: true")
 	})
 }
+
+// Shard 3 has applied the transaction without keeping its writes, and shard 2 has only an intent.
+func TestRedoTakesTheWritesFromAShardWithAnIntent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.isAlwaysLinear, c.nodes[3].isLost, c.nodes[2].evidenceLimit = true, true, kv.EvidenceLimit{ShareBytes: kv.MinEvidenceBytes, OmitsWrites: true}
+		for number := range 3 {
+			c.mustCommit(fmt.Sprint("{c}", number, " SET {d}filler ", strings.Repeat("x", 400_000)))
+		}
+		c.sendPayment(parsePayment("{b} INCRBY {b} 1 IFGE {c} 0 INCRBY {c} 1 INCRBY {d} 1"))
+		for c.readValue("{d}").Data == nil {
+			c.runEvents(1)
+		}
+		c.nodes[3].isLost, c.packets = false, nil
+		c.expectReport(c.recoverShard(1, 0), "completed [{b}], uncertain []")
+		c.runFor(time.Second)
+		c.expectValues("{b}", "1", "{c}", "1")
+	})
+}

@@ -149,7 +149,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 		c.handover.addFirstAction(job, &action)
 	} else {
 		job.phase, c.jobsByID[job.idHash] = phaseVoting, job
-		job.writeSet = c.encodeWriteSet(job)
+		job.setWriteSet(c.encodeWriteSet(job))
 		attemptCounters[job.schedule].Inc()
 	}
 	c.wakeSuccessors(job)
@@ -268,7 +268,7 @@ func (c *coordinator) requestVote(job *Transaction, target *part) {
 	}
 	if !job.isWithdrawn {
 		var hasPredecessor bool
-		sent.kind, sent.operations, sent.writeSet = messagePrepare, target.operations, job.writeSet
+		sent.kind, sent.operations, sent.writeSet = messagePrepare, target.operations, target.writeSet
 		job.restrictToGuards(target, &sent)
 		sent.predecessors, hasPredecessor = c.listPredecessorKeys(job, target.group)
 		target.isSpeculative = target.isSpeculative || (hasPredecessor && !target.isDirect)

@@ -35,7 +35,7 @@ func (c *coordinator) sendForward(job *Transaction) {
 	case job.stage == stageApplied && (own == nil || own.state == partGranted):
 		job.isForwardAwaited, last.state = false, partForwarded
 		last.delivery = delivery{target: c.findLeader(last.group), firstSendTime: c.now, resendTime: math.MaxInt64}
-		c.send(middle.target, &message{kind: messageForward, group: last.group, key: job.key, id: job.id, operations: last.operations, writeSet: job.writeSet})
+		c.send(middle.target, &message{kind: messageForward, group: last.group, key: job.key, id: job.id, operations: last.operations, writeSet: last.writeSet})
 	}
 }
 

@@ -148,6 +148,8 @@ type partAttempt struct {
 	isAcknowledged bool
 	// sequence is that of the grant.
 	sequence uint64
+	// writeSet is that of the attempt, possibly without the writes.
+	writeSet []byte
 	delivery
 }
 

@@ -12,6 +12,9 @@ import (
 const (
 	// maxCopiedWriteBytes bounds the writes of an attempt times the number of shards that store them.
 	maxCopiedWriteBytes = 1 << 20
+	// Up to minCopyCount shards store the writes, and more while all copies fit in smallCopyBytes.
+	minCopyCount   = 3
+	smallCopyBytes = 16 << 10
 	// maxClockDeviation is the difference from the time of a home at which this node's clock counts as wrong.
 	maxClockDeviation = 100 * time.Millisecond
 )
@@ -29,10 +32,7 @@ func (c *coordinator) encodeWriteSet(job *Transaction) []byte {
 	if c.getClusterVersion() < base.ClusterVersion3 {
 		return nil
 	}
-	copyCount := len(job.parts)
-	if job.findPart(job.group) == nil {
-		copyCount++
-	}
+	copyCount := min(job.countShards(), minCopyCount)
 	e := &c.writeSetEncoder
 	set, writes := record.WriteSet{Digest: job.digest, TimeMicros: c.estimateTime(job.group).UnixMicro(), Parts: e.parts[:0]}, e.writes[:0]
 	for index := range job.parts {
@@ -61,4 +61,32 @@ func (c *coordinator) estimateTime(home base.GroupID) time.Time {
 		}
 	}
 	return wallTime.Add(e.clockOffset)
+}
+
+// setWriteSet gives writeSet to the home and to as many other shards as the limits allow, which are
+// evenly spaced. The rest get it without the writes.
+func (t *Transaction) setWriteSet(writeSet []byte) {
+	t.writeSet = writeSet
+	otherCount, holderCount := t.countShards()-1, max(minCopyCount, smallCopyBytes/max(len(writeSet), 1))-1
+	summary := writeSet
+	if holderCount < otherCount && writeSet != nil {
+		summary = kv.OmitWrites(writeSet)
+	}
+	position := int(t.key.Slot)
+	for index := range t.parts {
+		next := &t.parts[index]
+		if next.writeSet = writeSet; next.group != t.group {
+			if position++; position*holderCount%otherCount >= holderCount {
+				next.writeSet = summary
+			}
+		}
+	}
+}
+
+// countShards includes the home.
+func (t *Transaction) countShards() int {
+	if t.findPart(t.group) == nil {
+		return len(t.parts) + 1
+	}
+	return len(t.parts)
 }

@@ -8,6 +8,7 @@ time between a restore without a safety snapshot and the next recovery point.
 **Cause.** Only replaced cuts marked a restore among the recovery points. The selection ignored the restores in the history.
 
 **Fix.** A time is refused if the last restore up to it replaced the generation of the selected cut with another cut. The error names both ids.
+The first version missed a restore in a later series.
 Points of two generations are no longer adjacent, so `snapshot window` shows a gap. The record of a restore has the time of its switch, and no longer that
 of its end, and the restore waits up to 3 s for its publication.
 `latest` still means the newest snapshot, whatever was restored since.

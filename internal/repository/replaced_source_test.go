@@ -40,3 +40,17 @@ func TestPointsOfTwoGenerationsHaveAGapBetweenThem(t *testing.T) {
 		t.Errorf("gaps = %v, expected one after the second point", gaps)
 	}
 }
+
+func TestRestoreInALaterSeriesReplacesOnlyEarlierCuts(t *testing.T) {
+	c, _ := newMapCluster(t)
+	source, replaced := c.publishCut(KindManual), c.publishCut(KindManual)
+	successor := newModelCluster(t, c.target, NewForkID("c", 1), 2)
+	successor.publish(Change{Events: []Event{{Kind: EventRestore, Time: replaced.CutTime.Add(time.Second), Snapshot: source.GetLink(), Generation: replaced.Generation + 1}}})
+	if _, err := c.target.ResolveRestoreSource(t.Context(), "@now", ""); !errors.Is(err, ErrTimeInGap) {
+		t.Errorf("error = %v, expected %v", err, ErrTimeInGap)
+	}
+	// The successor was a copy, because the original continues.
+	c.publishCut(KindManual)
+	_, err := c.target.ResolveRestoreSource(t.Context(), "@now", "")
+	mustSucceed(t, err)
+}

@@ -58,21 +58,41 @@ func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceC
 
 // checkNotReplaced fails if the last restore up to limit replaced the data of selected with that of another cut.
 func (r *Repository) checkNotReplaced(ctx context.Context, head Statement, selected Manifest, limit time.Time) error {
-	history := newSnapshotHistory(r, head)
-	if err := history.readUntil(ctx, func() bool { return history.sequenceNumber <= selected.SequenceNumber }); err != nil {
+	restores, err := r.listLaterRestores(ctx, head, selected)
+	restores = slices.DeleteFunc(restores, func(event Event) bool { return event.Time.After(limit) })
+	if err != nil || len(restores) == 0 {
 		return err
 	}
-	for _, event := range history.restores {
-		if event.Time.After(limit) {
-			continue
-		}
-		if event.Generation <= selected.Generation || event.Snapshot.ID == selected.ID {
-			break
-		}
-		return fmt.Errorf("%w: the last cut before it is %s, but a restore replaced its data at %s with %s of the repository %s; restore one of them by its id",
-			ErrTimeInGap, selected.ID, event.Time.Format(time.RFC3339), event.Snapshot.ID, event.Repository)
+	last := slices.MaxFunc(restores, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	if last.Snapshot.ID == selected.ID {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: the last cut before it is %s, but a restore replaced its data at %s with %s of the repository %s; restore one of them by its id",
+		ErrTimeInGap, selected.ID, last.Time.Format(time.RFC3339), last.Snapshot.ID, last.Repository)
+}
+
+// listLaterRestores returns each EventRestore after selected, in its series and in those under which its cluster has continued.
+func (r *Repository) listLaterRestores(ctx context.Context, head Statement, selected Manifest) ([]Event, error) {
+	history := newSnapshotHistory(r, head)
+	if err := history.readUntil(ctx, func() bool { return history.sequenceNumber <= selected.SequenceNumber }); err != nil {
+		return nil, err
+	}
+	restores := slices.DeleteFunc(history.restores, func(event Event) bool { return event.Generation <= selected.Generation })
+	successorIDs, err := r.ListSuccessors(ctx, getClusterID(selected.ID))
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range successorIDs {
+		// A record can only cause a refusal here, so it needs no trusted signature.
+		later, err := r.withoutSignatureChecks().ReadHistory(ctx, id)
+		if err != nil && !IsDamage(err) {
+			return nil, err
+		}
+		restores = append(restores, slices.DeleteFunc(later.Events, func(event Event) bool {
+			return event.Kind != EventRestore || event.Time.Before(selected.CutTime)
+		})...)
+	}
+	return restores, nil
 }
 
 // findGap reports whether recovery points are missing between selected and limit, and returns the next one if that is known.

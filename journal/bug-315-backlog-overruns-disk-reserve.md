@@ -14,6 +14,6 @@ That fix caused bug 484.
 
 **Rejected.** Always withholding entries would stop deletions from committing when a majority is full.
 
-**Cost.** If the backlog exceeds about half of the free space, the shard has no majority while another replica is down.
+**Cost.** If the backlog exceeds about three quarters of the free space, the shard has no majority while another replica is down.
 
 **Test.** `TestFullFollowerTakesOnlyTheBacklogThatFitsWhenAPeerStops`.

@@ -6,7 +6,9 @@
 
 **Cause.** The follower refused the rest of its backlog and requested states. Those had to leave a quarter of the reserve free, which the disk did not have to begin with.
 
-**Fix.** The states that a quorum needs may together take half of the space that they found, if that allows more. Missed entries get a sixteenth
+**Fix.** The states that a quorum needs may together take three quarters of the space that they found, if that allows more. Missed entries get a sixteenth
 of the space instead of a quarter, because new log segments took the space that the states needed.
 
-**Test.** `TestStatesForAQuorumTakeHalfOfLittleFreeSpace`.
+**Failed attempt.** With a limit of half, a backlog of 22 MB was still refused.
+
+**Test.** `TestStatesForAQuorumTakeMostOfLittleFreeSpace`.

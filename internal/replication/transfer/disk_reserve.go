@@ -13,8 +13,8 @@ import (
 // A node that lacks space may hold data that its peers have deleted. So it may stage the state of one replica at a time
 // in the disk's reserve, and installs that state if it frees space or the group has no quorum without it.
 const (
-	// Together, the states leave 1/keptReserveDivisor of the reserve free, or half of the space that they found if that is less.
-	// One that frees space may always take half of the available space.
+	// Together, the states leave 1/keptReserveDivisor of the reserve free, or of the space that they found if that is less.
+	// A single state leaves that part of the reserve, or half of the available space.
 	keptReserveDivisor = 4
 	// After a state was discarded, the group waits for retryDelayFactor times the duration of that attempt.
 	retryDelayFactor = 4
@@ -64,8 +64,8 @@ func (s *Service) admitState(ctx context.Context, request Request, size estimate
 	}
 	space := s.Engine.MeasureDiskSpace()
 	availableBytes := space.FreeBytes - s.Engine.GetFlushableBytes()
-	guard.growthLimitBytes = availableBytes - min(space.ReserveBytes/keptReserveDivisor, (availableBytes+s.growthBytes.Load())/2)
-	guard.limitBytes = max(guard.growthLimitBytes, availableBytes/2)
+	guard.growthLimitBytes = availableBytes - min(space.ReserveBytes, availableBytes+s.growthBytes.Load())/keptReserveDivisor
+	guard.limitBytes = max(availableBytes-space.ReserveBytes/keptReserveDivisor, availableBytes/2)
 	return guard, func() {
 		s.retryTimes.Delete(request.Group)
 		if !guard.isAccepted {
@@ -80,7 +80,7 @@ type spaceGuard struct {
 	service   *Service
 	request   Request
 	isPartial bool
-	// shortage is nil unless the state is staged in the reserve, where it may take limitBytes, or only
+	// shortage is nil unless the state is staged in the reserve, where it may take limitBytes, and at most
 	// growthLimitBytes if it frees no space.
 	shortage                     error
 	limitBytes, growthLimitBytes int64

@@ -96,7 +96,7 @@ func TestNearlyFullDiskInstallsOnlyWhatFreesSpaceOrAQuorumNeeds(t *testing.T) {
 	}
 }
 
-func TestStatesForAQuorumTakeHalfOfLittleFreeSpace(t *testing.T) {
+func TestStatesForAQuorumTakeMostOfLittleFreeSpace(t *testing.T) {
 	services := startServices(t, 240_000)
 	for _, service := range services {
 		changeKeys(t, service, 1, 0, 1)
@@ -105,13 +105,13 @@ func TestStatesForAQuorumTakeHalfOfLittleFreeSpace(t *testing.T) {
 	testkit.WaitUntil(t, "the flushed size is known", func() bool { return services[1].Engine.EstimateGroupBytes(testGroup) > 0 })
 	var errs []error
 	// The reported free space stays the same, so only the earlier states can cause a refusal.
-	for index := byte(2); index <= 3; index++ {
+	for index := byte(2); index <= 6; index++ {
 		changeKeys(t, services[0], index, 0, 1)
 		request := Request{Group: testGroup, From: 1, LocalIndex: uint64(index - 1), IsNeededForQuorum: true, CanUse: func(storage.Applied) bool { return true }}
 		errs = append(errs, services[1].Receive(t.Context(), request, func(state StagedState) error { return state.Loader.Install() }))
 	}
-	if errs[0] != nil || !errors.Is(errs[1], ErrUnusable) {
-		t.Errorf("errors = %v, expected none and then ErrUnusable", errs)
+	if errors.Join(errs[:3]...) != nil || !errors.Is(errs[4], ErrUnusable) {
+		t.Errorf("errors = %v, expected none for three states, and ErrUnusable for the fifth", errs)
 	}
 }
 

@@ -6,6 +6,12 @@
 
 **Cause.** The plan ignored the damaged periods, and read a FAILED snapshot as a recovery point.
 
-**Fix.** It steps back to the newest cut that is neither.
+**First attempt.** The plan stepped back to the newest cut without damage. An independent model showed that this lost writes, or refused, if only a
+healthy shard's pack was damaged.
 
-**Test.** membership `TestRecoverySkipsCutsThatTheScrubFoundDamaged`.
+**Fix.** If the newest cut is damaged, the plan reads the pieces of each shard that it would load. Only a shard with a damaged piece falls back, to the
+newest cut without that piece.
+
+**Cost.** In that case each plan reads those shards, one after another.
+
+**Tests.** membership `TestRecoverySkipsCutsThatTheScrubFoundDamaged`, `TestRecoveryLoadsAnIntactShardOfADamagedCut`.

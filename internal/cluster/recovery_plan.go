@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,6 +54,21 @@ type Backup struct {
 	LastNodeID     base.NodeID
 	// PrecedesEvidence is set for a cut of release 0.1, which kept no evidence of the transactions after it.
 	PrecedesEvidence bool
+	// FindIntact is set if the cut is damaged. It returns the newest cut in which one shard is intact, or the zero value.
+	FindIntact func(base.ShardID) (Backup, error)
+}
+
+// selectIntact returns the cut to compare with the survivors of a shard. It replaces the shard's entry in b.Positions
+// with that of the result.
+func (b Backup) selectIntact(id base.ShardID, survivors []ReplicaLog) (Backup, error) {
+	saved, isSaved := b.Positions[id]
+	if b.FindIntact == nil || id == topology.SystemShard || isSaved && saved.compare(findBestLog(survivors).getPosition()) <= 0 {
+		return b, nil
+	}
+	intact, err := b.FindIntact(id)
+	delete(b.Positions, id)
+	maps.Copy(b.Positions, intact.Positions)
+	return intact, err
 }
 
 // checkTopology fails if b shows that the survivors have missed a change that no plan can make up for.
@@ -151,9 +168,14 @@ func PlanRecovery(current *topology.Topology, logs map[base.NodeID][]ReplicaLog,
 			}
 			continue
 		}
-		recovery := chooseRecoverySource(current, id, survivors[id], backup)
+		newestTerm := backup.Positions[id].Term
+		intact, err := backup.selectIntact(id, survivors[id])
+		if err != nil {
+			return plan, fmt.Errorf("find an intact cut of %s: %w", current.GetGroupID(id), err)
+		}
+		recovery := chooseRecoverySource(current, id, survivors[id], intact)
 		// A node that restarts can raise its terms to the Unix time in milliseconds.
-		recovery.Term = max(recovery.Term, uint64(max(now.UnixMilli(), 0)))
+		recovery.Term = max(recovery.Term, newestTerm+recoveryGap, uint64(max(now.UnixMilli(), 0)))
 		if recovery.Node == 0 && (recovery.Source == "" || len(receivers) == 0) {
 			return plan, newInvalidRequestError("%s has neither a surviving replica, nor a backup and a node to load it; start one of its nodes %v, "+
 				"or restore a snapshot (into a new cluster, for the system group)", current.GetGroupID(id), absentNodes)

@@ -153,21 +153,6 @@ func CheckPointIntact(point Manifest, damaged []Gap) error {
 	return nil
 }
 
-// SkipDamagedPoints returns cutTime, or if that is of a damaged recovery point, the last earlier time at which
-// an intact cut can exist.
-func (s Statement) SkipDamagedPoints(cutTime time.Time) time.Time {
-	end := RunEnd{CutTime: cutTime}
-	gaps := selectOverlapping(s.DamagedPoints, []Run{{First: end, Last: end}})
-	index := slices.IndexFunc(s.Runs, func(run Run) bool { return !run.First.CutTime.After(cutTime) && !run.Last.CutTime.Before(cutTime) })
-	switch {
-	case len(gaps) == 0 || index < 0:
-		return cutTime
-	case gaps[0].From.Before(s.Runs[index].First.CutTime):
-		return s.Runs[index].First.CutTime.Add(-1)
-	}
-	return gaps[0].From
-}
-
 // LimitToIntactPoints returns coveredTime, unless the newest recovery points are damaged. It then returns the cut
 // time of the last intact one, or if there is none, of the oldest.
 func (s Statement) LimitToIntactPoints(coveredTime time.Time) time.Time {

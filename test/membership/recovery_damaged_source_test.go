@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +31,11 @@ func TestRecoverySkipsCutsThatTheScrubFoundDamaged(t *testing.T) {
 				output, _ := c.Run(t.Context(), "snapshot", "get", "@now", paymentKey, "--repository", c.Repository)
 				return strings.HasPrefix(string(output), "damaged")
 			})
+			if isSnapshot {
+				// These cuts inherit the damaged piece.
+				c.MustCreateSnapshot()
+				c.MustCreateSnapshot()
+			}
 			c.FindLeader(paymentKey).Kill()
 			paths, _ := filepath.Glob(filepath.Join(c.Repository, "data", "*", "*"))
 			for _, path := range paths {
@@ -41,6 +47,33 @@ func TestRecoverySkipsCutsThatTheScrubFoundDamaged(t *testing.T) {
 			requireFailure(t, err, 1, "damaged")
 			mustRecover(t, c)
 			expectPayment(t, c, "intact")
+		})
+	}
+}
+
+func TestRecoveryLoadsAnIntactShardOfADamagedCut(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []string{"5s", "0"} {
+		t.Run("recovery interval "+interval, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{ReplicaCount: 1})
+			c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", interval)
+			client := c.NewClient()
+			for index := range 100 {
+				c.Must(client.Set(t.Context(), fmt.Sprint("key:", index), "value", 0).Err())
+			}
+			setPayment(t, c, "acknowledged")
+			c.MustCreateSnapshot()
+			lost := c.FindLeader(paymentKey)
+			lost.Kill()
+			paths, _ := filepath.Glob(filepath.Join(c.Repository, "data", "*", fmt.Sprintf("n%d-*", lost.ID()%3+1)))
+			for _, path := range paths {
+				_ = os.Truncate(path, 1) // An abandoned upload may be gone.
+			}
+			_, err := c.RunAdmin(t.Context(), "snapshot", "scrub")
+			requireFailure(t, err, 1, "damaged")
+			mustRecover(t, c)
+			expectPayment(t, c, "acknowledged")
 		})
 	}
 }

@@ -12,12 +12,21 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
+// copyIdleRepository first finishes the expiry and the collection that follow a snapshot.
+func (c testCluster) copyIdleRepository(location string) {
+	clustertest.WaitUntil(c.t, func() error {
+		c.MustRunAdmin("snapshot", "prune")
+		c.Must(os.RemoveAll(location))
+		return os.CopyFS(location, os.DirFS(c.Repository))
+	})
+}
+
 func TestMoveToACopyWithoutAHistoryRecordIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
 	c.MustRunAdmin("snapshot", "hold", c.MustCreateSnapshot().ID)
 	location := c.Repository + ".copy"
-	c.Must(os.CopyFS(location, os.DirFS(c.Repository)))
+	c.copyIdleRepository(location)
 	paths, _ := filepath.Glob(filepath.Join(location, "history", "*", "*"))
 	c.Must(os.Remove(paths[len(paths)-2]))
 	c.expectCommandError(1, "is an incomplete copy", "snapshot", "settings", "--repository", location)
@@ -32,7 +41,7 @@ func TestMoveToACopyWithoutTheNewestHistoryRecordIsRefused(t *testing.T) {
 	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
 	c.MustRunAdmin("snapshot", "hold", c.MustCreateSnapshot().ID)
 	location := c.Repository + ".copy"
-	c.Must(os.CopyFS(location, os.DirFS(c.Repository)))
+	c.copyIdleRepository(location)
 	paths, _ := filepath.Glob(filepath.Join(location, "history", "*", "*"))
 	c.Must(os.Remove(paths[len(paths)-1]))
 	c.expectCommandError(1, "is an incomplete copy", "snapshot", "settings", "--repository", location)
@@ -42,7 +51,7 @@ func TestMoveNoticesAStatementThatIsPublishedDuringItsCheck(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
 	node, id, location := c.Nodes()[0], c.MustCreateSnapshot().ID, c.Repository+".copy"
-	c.Must(os.CopyFS(location, os.DirFS(c.Repository)))
+	c.copyIdleRepository(location)
 	c.SetFaultPoints(node, fault.Point{Name: "snapshot.move.checked", Action: fault.ActionSleep})
 	moved := make(chan error, 1)
 	go func() {

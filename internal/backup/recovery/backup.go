@@ -19,8 +19,8 @@ import (
 const sourceSeparator = "#"
 
 // readBackup describes the cluster's newest cut. The result has no positions if that is not of the current generation.
-func (s *Service) readBackup(ctx context.Context, current *topology.Topology, sourceCluster string) (backup cluster.Backup, err error) {
-	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
+func (s *Service) readBackup(planContext context.Context, current *topology.Topology, sourceCluster string) (backup cluster.Backup, err error) {
+	ctx, cancel := context.WithTimeout(planContext, repositoryTimeout)
 	defer cancel()
 	// Only the coordinator's plan re-forms shards. Another node lacks the catalog.
 	series, err := s.openSeries(ctx, current, s.Member.GetCoordinator() != nil, sourceCluster)
@@ -35,20 +35,27 @@ func (s *Service) readBackup(ctx context.Context, current *topology.Topology, so
 	if err != nil && !errors.Is(err, repository.ErrNoCandidate) {
 		return backup, err
 	}
-	backup.LastGeneration, err = series.readRestoredGeneration(ctx)
-	backup.LastGeneration = max(backup.LastGeneration, manifest.Generation)
-	if err != nil || manifest.Generation != current.Generation {
-		return backup, err
+	lastGeneration, err := series.readRestoredGeneration(ctx)
+	if err == nil && manifest.Generation == current.Generation {
+		var positions []repository.Shard
+		positions, err = series.source.ReadPositions(ctx, manifest)
+		backup = describeCut(manifest, positions)
+		if (err == nil || repository.IsDamage(err)) && series.isDamaged(ctx, manifest) {
+			backup.FindIntact, err = series.newIntactCutFinder(planContext, current.RepositoryURL, manifest), nil
+		}
 	}
-	positions, err := series.source.ReadPositions(ctx, manifest)
+	backup.LastGeneration = max(lastGeneration, manifest.Generation)
+	return backup, err
+}
+
+func describeCut(manifest repository.Manifest, shards []repository.Shard) cluster.Backup {
 	hash, _ := manifest.GetLink().Hash.MarshalText()
-	backup.ID, backup.CutTime, backup.Positions = manifest.ID+sourceSeparator+string(hash), manifest.CutStartTime, make(map[base.ShardID]cluster.LogPosition)
-	backup.PrecedesEvidence = manifest.Kind == ""
-	for _, shard := range positions {
+	backup := cluster.Backup{ID: manifest.ID + sourceSeparator + string(hash), CutTime: manifest.CutStartTime, Positions: map[base.ShardID]cluster.LogPosition{}, PrecedesEvidence: manifest.Kind == ""}
+	for _, shard := range shards {
 		backup.Positions[shard.ID] = cluster.LogPosition{Term: shard.Term, Index: shard.AppliedIndex}
 		backup.LastNodeID = max(backup.LastNodeID, shard.Node)
 	}
-	return backup, err
+	return backup
 }
 
 // openCut opens the cut that has the cluster.Backup.ID sourceID.
@@ -59,7 +66,7 @@ func openCut(ctx context.Context, source *repository.Repository, sourceID string
 		return nil, err
 	}
 	cut, err := contents.OpenLink(ctx, source, link)
-	if series, _, _ := repository.ParseID(id); repository.IsDamage(err) {
+	if series, _, _ := repository.ParseID(id); repository.IsDamage(err) || errors.Is(err, repository.ErrFailed) {
 		if head, _ := source.ReadHead(ctx, series); head.Manifest != nil && head.Manifest.GetLink() == link {
 			cut, err = contents.OpenManifest(ctx, source, *head.Manifest)
 		}

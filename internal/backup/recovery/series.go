@@ -20,7 +20,9 @@ import (
 // backupSeries is the series that has the cluster's newest cut.
 type backupSeries struct {
 	source *repository.Repository
-	id     string
+	// keys are those of source.
+	keys repository.Options
+	id   string
 	// head is the last statement that the cluster has published in it.
 	head repository.Statement
 	// mayBeAhead is set if the series can have decisions that the surviving nodes have missed.
@@ -49,6 +51,7 @@ func (s *Service) openSeries(ctx context.Context, current *topology.Topology, ha
 	if ownKey := keys.GetSigningPublicKey(); ownKey != nil && len(keys.PublicKeys) > 0 {
 		keys.PublicKeys = append(keys.PublicKeys, ownKey)
 	}
+	series.keys = keys
 	if series.source, err = repository.Open(ctx, current.RepositoryURL, keys); err != nil {
 		return nil, err
 	}
@@ -140,37 +143,22 @@ func getCutTime(head repository.Statement) time.Time {
 	return head.Manifest.CutTime
 }
 
-// readNewestCut returns the newest cut that the scrub has not found damaged.
-func (b *backupSeries) readNewestCut(ctx context.Context) (repository.Manifest, error) {
-	manifest, err := b.readLastCut(ctx)
-	for err == nil {
-		limit := b.head.SkipDamagedPoints(manifest.CutTime)
-		if limit.Equal(manifest.CutTime) {
-			// A FAILED snapshot can still be read as a recovery point.
-			if _, err := b.source.ReadManifest(ctx, manifest.ID); !errors.Is(err, repository.ErrFailed) {
-				break
-			}
-			limit = limit.Add(-1)
-		}
-		manifest, err = b.source.ResolveInSeries(ctx, "@"+limit.Format(time.RFC3339Nano), b.id)
-	}
-	return manifest, err
-}
-
-// readLastCut also returns a cut that no time selects, because a restore was running. If that restore
+// readNewestCut also returns a cut that no time selects, because a restore was running. If that restore
 // has failed, the cut has the live data.
-func (b *backupSeries) readLastCut(ctx context.Context) (repository.Manifest, error) {
+func (b *backupSeries) readNewestCut(ctx context.Context) (repository.Manifest, error) {
 	newest := b.head.Manifest
 	if newest == nil {
 		return b.source.ResolveInSeries(ctx, "@now", b.id)
 	}
 	manifest, readErr := b.source.ReadLinkedManifest(ctx, newest.GetLink())
-	isFailed := errors.Is(readErr, repository.ErrFailed)
-	if !isFailed && !repository.IsDamage(readErr) {
+	if errors.Is(readErr, repository.ErrFailed) {
+		return *newest, nil // Its damage may be in other shards.
+	}
+	if !repository.IsDamage(readErr) {
 		return manifest, readErr
 	}
 	manifest, err := b.source.ResolveInSeries(ctx, "@now", b.id)
-	if repository.IsDamage(err) && !errors.Is(err, repository.ErrNoCandidate) && !isFailed {
+	if repository.IsDamage(err) && !errors.Is(err, repository.ErrNoCandidate) {
 		// The cut was not deleted, and the head has a copy of its manifest.
 		return *newest, b.source.CheckObjectsExist(ctx, *newest)
 	}

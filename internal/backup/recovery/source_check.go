@@ -31,16 +31,22 @@ type sourceCheckRequest struct {
 // committed, a node that cannot would retry for ever.
 func (s *Service) checkSources(ctx context.Context, plan cluster.RecoveryPlan) error {
 	current := s.Member.GetTopology()
-	requests := map[base.NodeID]sourceCheckRequest{}
+	type reader struct {
+		node     base.NodeID
+		sourceID string
+	}
+	shards := map[reader][]base.ShardID{}
 	for _, shard := range plan.Shards {
 		if shard.Source != "" && current.ClusterVersion >= base.ClusterVersion3 {
-			requests[shard.Node] = sourceCheckRequest{current.RepositoryURL, shard.Source, append(requests[shard.Node].Shards, shard.ID)}
+			key := reader{shard.Node, shard.Source}
+			shards[key] = append(shards[key], shard.ID)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for node, request := range requests {
+	for key, ids := range shards {
+		node, request := key.node, sourceCheckRequest{current.RepositoryURL, key.sourceID, ids}
 		calls.Go(func() error {
 			if _, err := sourceCheckMethod.Call(ctx, s.Transport, node, request); err != nil {
 				return admin.Errorf(admin.ErrConflict, "node %d cannot load the newest cut (`stillpoint snapshot scrub` rules out a damaged one, and --ignore-repository uses only surviving replicas): %v", node, err)

@@ -75,6 +75,8 @@ type Plan struct {
 	ManifestHash repository.Hash `json:"manifest_hash"`
 	CutTime      time.Time       `json:"cut_time"`
 	Repository   string          `json:"repository"`
+	// MayHavePartialTransactions is that of the manifest. Later cuts of the restored data have it too.
+	MayHavePartialTransactions bool `json:"may_have_partial_transactions,omitempty"`
 	// Recipients can decrypt the snapshot. A cluster without recipients adopts them.
 	Recipients []string `json:"recipients,omitempty"`
 	// NodeCount counts the nodes that receive shards, and ReplicaCount the replicas of each shard.

@@ -214,6 +214,9 @@ func (c *Coordinator) changeState(previous State, next Operation, planned stored
 			return nil
 		case StateStarting:
 			change.update.Layout, change.update.Replacement, change.notice.UnfenceEpoch = &planned.Layout, &cluster.Replacement{}, 0
+			if next.MayHavePartialTransactions {
+				change.update.Puts = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(planned.Layout.Generation)}}
+			}
 		case StateRollingBack:
 			change.update.Replacement = &cluster.Replacement{}
 			if next.IsResumable {

@@ -61,6 +61,9 @@ A run of the first row did not recover while the host took half of the cores' ti
 Coalescing saves nothing on a link that carries under 100 packets a second. Where clients and transaction messages take nearly all of a node's packets, a backlog ends slowly: in
 simulation, 36 s were not enough. That is likely on 400 servers. After a real congestion, windows also keep refusing on cores that stay starved.
 
+A backlog keeps the queues longer than a barrier allows. Most attempts fail until it ends, and one snapshot took 44 s in a lasting overload
+(`TestKnownIssueLastingBacklogKeepsQueuesTooLongForABarrier`).
+
 A dead link is found about 1 s later. Read-only transactions and plain writes have no window.
 
 **Tests.** `TestPacketLimitedClusterCommitsDuringABurstAndRecovers` and the others in `txn/congestion_test.go`; `TestNodeThatAllOthersSuspectGetsABoundedProbeRate`;

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
@@ -65,4 +66,43 @@ func TestChangesNeedNoRepositoryWhileEveryNodeRuns(t *testing.T) {
 	c.MustRunAdmin("pause-writes", "--reason", "incident")
 	c.MustRunAdmin("snapshot", "retention", "--keep-last", "77")
 	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository+"-new")
+}
+
+func TestRecoveryKeepsTheChangesOfASeriesWithoutACut(t *testing.T) {
+	t.Parallel()
+	for name, missesFork := range map[string]bool{"known series": false, "missed series": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{})
+			c.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0")
+			setPayment(t, c, "acknowledged")
+			c.MustRun("repository", "hold", c.MustCreateSnapshot().ID, "--force", "--repository", c.Repository)
+			if missesFork {
+				killNodes(c, 3)
+			}
+			c.MustRunAdmin("snapshot", "retention", "--keep-last", "76")
+			var status snapshot.Status
+			client := newAdminClient(t, c)
+			testkit.WaitUntil(t, "a new series", func() bool {
+				status, _ = snapshot.StatusRoute.Call(t.Context(), client, admin.Empty{})
+				return !status.ForkTime.IsZero()
+			})
+			if !missesFork {
+				killNodes(c, 3)
+			}
+			c.MustRunAdmin("pause-writes", "--reason", "incident")
+			c.MustRunAdmin("snapshot", "retention", "--keep-last", "77")
+			killNodes(c, 1, 2)
+			if err := recoverFromReturnedNode(t, c, c.FindNode(3)); err != nil {
+				requireFailure(t, err, 1, status.Series+" has newer changes")
+				c.MustRunAdmin("shard", "recover", "--yes", "--source-cluster", status.Series)
+			}
+			expectPayment(t, c, "acknowledged")
+			settings, err := snapshot.GetSettingsRoute.Call(t.Context(), client, admin.Empty{})
+			c.Must(err)
+			if err := c.NewClient().Set(t.Context(), paymentKey, "later", 0).Err(); err == nil || settings.Retention.KeepLast != 77 {
+				t.Errorf("SET returned %v, and retention = %+v; expected a pause and keep_last = 77", err, settings.Retention)
+			}
+		})
+	}
 }

@@ -103,12 +103,25 @@ func (s *Service) writeNotice(ctx context.Context, location string, notice repos
 	return destination.WriteNotice(ctx, notice)
 }
 
+func (b *backupSeries) readNewestNotice(ctx context.Context) (newest repository.Notice, err error) {
+	for _, id := range b.ownIDs {
+		notice, err := b.source.ReadNotice(ctx, id)
+		if err != nil {
+			return newest, err
+		}
+		if notice.TopologyVersion > newest.TopologyVersion {
+			newest = notice
+		}
+	}
+	return newest, nil
+}
+
 // checkNotMoved fails if the cluster has left the repository without the knowledge of the survivors.
 func (b *backupSeries) checkNotMoved(ctx context.Context, current *topology.Topology) error {
 	if !b.mayBeAhead {
 		return nil
 	}
-	notice, err := b.source.ReadNotice(ctx, b.id)
+	notice, err := b.readNewestNotice(ctx)
 	if err == nil && notice.TopologyVersion > current.Version && notice.Repository != current.RepositoryURL {
 		return admin.Errorf(admin.ErrConflict, "the cluster has moved to the repository %q without the knowledge of the surviving nodes; "+
 			"give the address of a node that was running then, or else restore the newest cut of that repository into a new cluster", notice.Repository)
@@ -116,13 +129,16 @@ func (b *backupSeries) checkNotMoved(ctx context.Context, current *topology.Topo
 	return err
 }
 
-// adoptWritePause pauses writes if the re-formed system group has missed that.
-func (b *backupSeries) adoptWritePause(ctx context.Context, coordinator *cluster.Coordinator) error {
+// adoptWritePause pauses writes if the re-formed system group has missed that. isNamed is set if the operator has chosen the series.
+func (b *backupSeries) adoptWritePause(ctx context.Context, coordinator *cluster.Coordinator, isNamed bool) error {
 	known, err := coordinator.LoadNotice()
 	if err != nil {
 		return err
 	}
-	notice, err := b.source.ReadNotice(ctx, b.id)
+	if isNamed && known.WritePause == "" && known.TopologyVersion >= coordinator.GetTopology().GetShard(topology.SystemShard).RecoveryTerm {
+		known.TopologyVersion = 0 // The re-formed group has stored it without having read that series.
+	}
+	notice, err := b.readNewestNotice(ctx)
 	if err != nil || notice.WritePause == "" || notice.TopologyVersion <= known.TopologyVersion {
 		return err
 	}

@@ -23,6 +23,8 @@ type backupSeries struct {
 	// keys are those of source.
 	keys repository.Options
 	id   string
+	// ownIDs has id, and the later series of the cluster. Those can have settings and notices without a cut.
+	ownIDs []string
 	// head is the last statement that the cluster has published in it.
 	head repository.Statement
 	// mayBeAhead is set if the series can have decisions that the surviving nodes have missed.
@@ -120,6 +122,8 @@ func (b *backupSeries) selectID(ctx context.Context, current *topology.Topology,
 		}
 	}
 	switch _, isFound := heads[sourceCluster]; {
+	case isFound && heads[sourceCluster].Manifest == nil && heads[b.id].Manifest != nil && heads[sourceCluster].Time.After(heads[b.id].Time):
+		// It has only settings, and the known series has the cluster's newest cut.
 	case isFound:
 		b.id = sourceCluster
 	case sourceCluster != "":
@@ -132,6 +136,37 @@ func (b *backupSeries) selectID(ctx context.Context, current *topology.Topology,
 		b.ambiguity = admin.Errorf(admin.ErrConflict, "the newest cut is in series %s of the former repository; change back with `stillpoint snapshot settings --repository`, and give --source-cluster %[1]s", header.PreviousSeries)
 	case isPrevious && !b.mayBeAhead:
 		b.ambiguity = admin.Errorf(admin.ErrConflict, "series %s has no cut yet; give --source-cluster %s, unless its last cuts are those of a copy of the cluster", header.Series, b.id)
+	case b.mayBeAhead:
+		err = b.checkUnknownSeries(ctx, current, header, heads)
+	}
+	for _, id := range []string{b.id, header.Series, sourceCluster} {
+		if _, isFound := heads[id]; (isFound || id == b.id) && !slices.Contains(b.ownIDs, id) {
+			b.ownIDs = append(b.ownIDs, id)
+		}
+	}
+	return err
+}
+
+// checkUnknownSeries sets b.ambiguity if a series that continued after that of b has a change by an operator.
+func (b *backupSeries) checkUnknownSeries(ctx context.Context, current *topology.Topology, header catalog.Header, heads map[string]repository.Statement) error {
+	source, err := repository.Open(ctx, current.RepositoryURL, repository.Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = source.Close() }()
+	isUserPolicy := func(event repository.Event) bool { return event.Kind == repository.EventPolicy && event.User != "" }
+	for id, head := range heads {
+		if id == header.Series || head.Manifest != nil || !head.Time.After(heads[b.id].Time) {
+			continue
+		}
+		history, historyErr := source.ReadHistory(ctx, id)
+		notice, err := source.ReadNotice(ctx, id)
+		if err := cmp.Or(historyErr, err); err != nil {
+			return err
+		}
+		if notice.TopologyVersion != 0 || slices.ContainsFunc(history.Events, isUserPolicy) {
+			b.ambiguity = admin.Errorf(admin.ErrConflict, "series %s has newer changes of settings than series %s, which the survivors know, and may be that of a copy of the cluster; give the cluster's own with --source-cluster", id, b.id)
+		}
 	}
 	return nil
 }

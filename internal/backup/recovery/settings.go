@@ -43,7 +43,7 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 	}
 	if err == nil && series.mayBeAhead {
 		recorded, err = s.readSettings(ctx, series)
-		err = cmp.Or(err, series.adoptWritePause(ctx, coordinator))
+		err = cmp.Or(err, series.adoptWritePause(ctx, coordinator, sourceCluster != ""))
 	}
 	if errors.Is(err, base.ErrCorrupt) {
 		s.Logger.Error("the settings in the repository are damaged, so check `stillpoint snapshot settings`", "error", err)
@@ -58,17 +58,25 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 	return coordinator.MarkSettingsAsAdopted()
 }
 
-func (s *Service) readSettings(ctx context.Context, series *backupSeries) ([]catalog.RecordedSettings, error) {
+func (s *Service) readSettings(ctx context.Context, series *backupSeries) (recorded []catalog.RecordedSettings, err error) {
 	header, headerErr := s.Snapshots.GetCatalogHeader(ctx)
-	known, decodeErr := repository.DecodeStatement(header.Head.Encoded)
-	history, err := series.source.ReadHistory(ctx, series.id)
-	if err := cmp.Or(headerErr, decodeErr, err); err != nil {
+	head, err := repository.DecodeStatement(header.Head.Encoded)
+	if err := cmp.Or(headerErr, err); err != nil {
 		return nil, err
 	}
-	if header.Series != series.id {
-		known = repository.Statement{}
+	for _, id := range series.ownIDs {
+		var known repository.Statement
+		if id == header.Series {
+			known = head
+		}
+		history, readErr := series.source.ReadHistory(ctx, id)
+		missed, err := listMissedSettings(history, known)
+		if err := cmp.Or(readErr, err); err != nil {
+			return recorded, err
+		}
+		recorded = append(recorded, missed...)
 	}
-	return listMissedSettings(history, known)
+	return recorded, nil
 }
 
 // listMissedSettings returns the settings that history shows after known, which may be the zero statement.

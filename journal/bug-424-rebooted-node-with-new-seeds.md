@@ -4,8 +4,10 @@
 
 **Cause.** Such a node counts as a possible clone.
 
-**Fix.** A change from no `--join` to the node's own address is no change. A relocating node follows an inviter that has its new list.
+**Fix.** A change from no `--join` to the node's own address is no change. A relocating node also trusts each former peer that has the same list, so a majority restarts without its new seed. A majority of the voters at its former addresses forgets no address.
+
+The first version waited for an invitation with the same list, which only neighbours on the rings send. Another independent model found the two cases of a majority.
 
 **Open.** While no running node has the new list, the node's disk, flags and messages equal those of a clone at a dead node's address (bugs 293 and 423), which loses data if it joins. So it waits until one has, or until `--join` names a running node.
 
-**Test.** membership `TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt`, `TestKnownIssueRebootedSeedsThatNameOnlyEachOtherStayOut`.
+**Test.** membership `TestBareMajorityRestartsWithoutItsNewSeed`, `TestRebootedMajorityWithANewListKeepsTheRunningNode`, `TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt`, `TestKnownIssueRebootedSeedsThatNameOnlyEachOtherStayOut`.

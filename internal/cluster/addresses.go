@@ -123,39 +123,6 @@ func (b *addressBook) exchangeAddresses() {
 	}
 }
 
-// seedsMethod reports whether the callee may have forgotten the caller's address, and has the same result of resolveSeeds.
-var seedsMethod = transport.Method[[]string, bool]{Name: "cluster.compare_seeds"}
-
-func (b *addressBook) resolveSeeds(ctx context.Context) (aliases []string) {
-	for _, seed := range b.config.listSeeds() {
-		aliases = append(aliases, resolveAliases(ctx, seed)...)
-	}
-	slices.Sort(aliases)
-	return slices.Compact(aliases)
-}
-
-func (b *addressBook) handleSeeds(ctx context.Context, from base.NodeID, seeds []string) (bool, error) {
-	return from != 0 && b.GetTopology() != nil && b.mayBeCopy() && slices.Equal(seeds, b.resolveSeeds(ctx)), nil
-}
-
-// hasRelocatedSeed reports whether the cluster to which this node's --join list leads has started at new addresses.
-func (b *addressBook) hasRelocatedSeed() bool {
-	ctx, cancel := context.WithTimeout(b.ctx, callTimeout/2)
-	defer cancel()
-	seeds := b.resolveSeeds(ctx)
-	var isFound atomic.Bool
-	var calls sync.WaitGroup
-	for _, address := range b.config.JoinAddresses {
-		calls.Go(func() {
-			if isRelocated, _ := seedsMethod.CallAddress(ctx, b.transport, address, seeds); isRelocated {
-				isFound.Store(true)
-			}
-		})
-	}
-	calls.Wait()
-	return isFound.Load()
-}
-
 // getOwnClaim returns nothing for a stationary node. Its own cluster has its address, and a copy that has
 // taken the address of one of its seeds must not learn it.
 func (b *addressBook) getOwnClaim() addressClaims {
@@ -176,20 +143,27 @@ func (b *addressBook) exchangeClaims() {
 	}
 	slices.Sort(addresses)
 	var calls sync.WaitGroup
-	for _, address := range slices.Compact(addresses) {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(b.ctx, callTimeout)
-			defer cancel()
-			if b.isRelocating() {
-				_ = b.adoptAddresses(ctx, address) // The next round repeats it.
+	exchangeWith := func(address string) {
+		ctx, cancel := context.WithTimeout(b.ctx, callTimeout)
+		defer cancel()
+		if b.isRelocating() {
+			_ = b.adoptAddresses(ctx, address) // The next round repeats it.
+		}
+		claims, _ := addressMethod.CallAddress(ctx, b.transport, address, ownClaim)
+		for id, claimed := range claims {
+			if needed[id] {
+				calls.Go(func() { b.verifyClaim(id, claimed) })
 			}
-			claims, _ := addressMethod.CallAddress(ctx, b.transport, address, ownClaim)
-			for id, claimed := range claims {
-				if needed[id] {
-					calls.Go(func() { b.verifyClaim(id, claimed) })
-				}
-			}
-		})
+		}
+	}
+	addresses = slices.Compact(addresses)
+	for _, address := range addresses {
+		calls.Go(func() { exchangeWith(address) })
+	}
+	for address := range b.findFormerPeers() {
+		if !slices.Contains(addresses, address) {
+			calls.Go(func() { exchangeWith(address) })
+		}
 	}
 	calls.Wait()
 }

@@ -150,7 +150,7 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 		m.routines.Go(m.reporter.reportAwaitedNodes)
 	}
 	announceMethod.Handle(peerTransport, m.joiner.handleAnnounce)
-	describeMethod.Handle(peerTransport, m.handleDescribe)
+	describeMethod.Handle(peerTransport, m.joiner.handleDescribe)
 	foundMethod.Handle(peerTransport, m.joiner.handleFound)
 	joinMethod.Handle(peerTransport, m.handleJoin)
 	pollMethod.Handle(peerTransport, m.gossiper.handlePoll)

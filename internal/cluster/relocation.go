@@ -148,14 +148,6 @@ func (b *addressBook) adoptAddresses(ctx context.Context, address string) error 
 	return b.endRelocation()
 }
 
-// handleDescribe lets a node whose --join list has changed follow an inviter that has the new list too.
-func (m *Member) handleDescribe(ctx context.Context, from base.NodeID, request describeRequest) (description, error) {
-	if b := m.addresses; from != 0 && b.isRelocating() && b.startEvidence.hasNewSeeds && slices.Equal(m.config.listSeeds(), request.Seeds) {
-		_ = b.adoptAddresses(ctx, request.InviterAddress) // The next invitation repeats it.
-	}
-	return m.joiner.handleDescribe(ctx, from, request)
-}
-
 func (m *Member) handleJoin(ctx context.Context, from base.NodeID, request registration) ([]byte, error) {
 	if m.addresses.isRelocating() {
 		return nil, errRelocating
@@ -174,10 +166,12 @@ func (c *Coordinator) commitRelocation() error {
 		return nil
 	}
 	relocation := GetRelocation(c.GetTopology())
-	switch hasMoved := pending.FormerAddress != m.config.Endpoint.PeerAddress || slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted); {
-	case hasMoved && pending.IsCopy:
+	switch {
+	case pending.FormerAddress == m.config.Endpoint.PeerAddress && !slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted):
+		return m.addresses.endRelocation() // A majority of the voters has the addresses of the original.
+	case pending.IsCopy:
 		relocation = Relocation{ID: rand.Text(), CopyTime: fault.Now().UTC()}
-	case hasMoved && !m.addresses.startEvidence.isSameDirectory:
+	case !m.addresses.startEvidence.isSameDirectory:
 		// A cluster that may be the original keeps its records and its fence, which its absent nodes read.
 		relocation.MoveTime = fault.Now().UTC()
 	}

@@ -12,11 +12,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-// startCloneAtFirstAddress leaves production stopped. The clone's first node has the addresses of its original.
+// startCloneAtFirstAddress leaves production, which has moved once, stopped. The clone's first node has the addresses of its original.
 // The clone overwrites the records of production, so an operator accepts production's disks.
-func startCloneAtFirstAddress(t *testing.T) (production, clone rollback) {
+func startCloneAtFirstAddress(t *testing.T) (production, clone rollback, series string) {
 	production, clone = startWithOldKeys(t), rollback{Cluster: createStoppedServers(t, 3), t: t}
-	production.KillNodes()
+	moveRebootedCluster(t, production.Cluster)
+	series = getSeries(production.MustCreateSnapshot())
+	for _, node := range production.Nodes() {
+		production.Must(node.Terminate()) // It saves the topology.
+	}
 	for index, node := range clone.Nodes() {
 		clone.Must(copyDataDirectory(production.Nodes()[index], node))
 		clone.rolledBack = node
@@ -30,12 +34,12 @@ func startCloneAtFirstAddress(t *testing.T) (production, clone rollback) {
 	for _, node := range production.Nodes() {
 		production.MustRun("node", "accept-disk", "--data-dir", node.DataDirectory)
 	}
-	return production, clone
+	return production, clone, series
 }
 
 func TestCloneDoesNotQuarantineANodeThatReturnsToItsAddress(t *testing.T) {
 	t.Parallel()
-	production, clone := startCloneAtFirstAddress(t)
+	production, clone, _ := startCloneAtFirstAddress(t)
 	returned := production.Nodes()[0]
 	clone.Nodes()[0].Kill()
 	production.Must(production.StartNodes())
@@ -49,7 +53,7 @@ func TestCloneDoesNotQuarantineANodeThatReturnsToItsAddress(t *testing.T) {
 // A node that finds no coordinator asks its first seed for the topology.
 func TestNodeWithoutACoordinatorIgnoresACloneAtItsSeedAddress(t *testing.T) {
 	t.Parallel()
-	production, clone := startCloneAtFirstAddress(t)
+	production, clone, expected := startCloneAtFirstAddress(t)
 	production.Must(production.Nodes()[1].Start())
 	waitForLog(t, production.Nodes()[1], "cannot reach the coordinator")
 	time.Sleep(time.Second)
@@ -57,7 +61,7 @@ func TestNodeWithoutACoordinatorIgnoresACloneAtItsSeedAddress(t *testing.T) {
 	production.Must(production.Nodes()[2].Start())
 	production.expectKeys("old")
 	// The topology of the clone would make production leave its series.
-	if series, expected := getSeries(production.MustCreateSnapshot()), getStatus(t, production.Cluster).ClusterID; series != expected {
+	if series := getSeries(production.MustCreateSnapshot()); series != expected {
 		t.Errorf("series = %s, expected %s", series, expected)
 	}
 }
@@ -113,4 +117,45 @@ func TestLateNodesRejoinSeedsThatHaveExchangedAddresses(t *testing.T) {
 	waitUntilListed(t, c, seeds)
 	c.Must(c.StartNodes())
 	waitUntilChecked(t, c)
+}
+
+// moveRebootedCluster gives all nodes new addresses, after which the cluster counts as a possible copy.
+func moveRebootedCluster(t *testing.T, c *clustertest.Cluster) {
+	c.KillNodes()
+	for _, node := range c.Nodes() {
+		simulateReboot(t, c, node)
+		moveNode(node, clustertest.ReservePorts(t, 3))
+	}
+	setSeeds(c.Nodes(), c.Nodes()...)
+	c.Must(c.StartNodes())
+	waitUntilListed(t, c, c.Nodes())
+	waitUntilChecked(t, c)
+}
+
+func TestRebootedMajorityWithANewListKeepsTheRunningNode(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	moveRebootedCluster(t, c)
+	seeds := c.Nodes()[:2]
+	for _, node := range seeds {
+		c.Must(node.Terminate())
+		simulateReboot(t, c, node)
+	}
+	setSeeds(seeds, seeds...)
+	c.Must(c.StartNodes())
+	for _, node := range seeds {
+		waitUntilReady(t, node)
+	}
+	waitUntilChecked(t, c)
+}
+
+func TestBareMajorityRestartsWithoutItsNewSeed(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	r.KillNodes()
+	simulateReboot(t, r.Cluster, r.rolledBack)
+	simulateReboot(t, r.Cluster, r.lagging)
+	setSeeds(r.Nodes(), r.holder)
+	r.startOutdatedMajority()
+	r.expectKeys("old")
 }

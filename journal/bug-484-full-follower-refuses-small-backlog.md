@@ -9,6 +9,10 @@
 **Fix.** The states that a quorum needs may together take three quarters of the space that they found, if that allows more. Missed entries get a sixteenth
 of the space instead of a quarter, because new log segments took the space that the states needed.
 
-**Failed attempt.** With a limit of half, a backlog of 22 MB was still refused.
+Change logs now take at most a quarter of the remaining space. Their minimum exceeded it, so after a compaction each state was stored twice.
 
-**Test.** `TestStatesForAQuorumTakeMostOfLittleFreeSpace`.
+**Failed attempts.** With a limit of half, a backlog of 22 MB was still refused. Not preallocating log segments did not help.
+
+**Still open.** A backlog of 35 MB is refused, although it would fit. `TestKnownIssueBacklogThatBarelyFitsCompletesNoQuorum`.
+
+**Tests.** `TestStatesForAQuorumTakeMostOfLittleFreeSpace`, `TestChangeLogsLeaveMostOfTheLastFreeSpace`.

@@ -51,12 +51,13 @@ func (g *Group) trimChangeLog(space keyspace, lastIndex uint64) {
 }
 
 // computeChangeLogLimit returns the bytes that the change logs may take, given that they take usedBytes.
-// They give way before the disk is nearly full, but keep enough for recovery points to continue.
+// They give way before the disk is nearly full, but keep enough for recovery points to continue, unless
+// that would take most of the remaining space.
 func (s DiskSpace) computeChangeLogLimit(usedBytes int64) int64 {
 	if s.TotalBytes == 0 {
 		return math.MaxInt64
 	}
-	return max(min(s.TotalBytes/changeLogDiskDivisor, (s.FreeBytes+usedBytes-2*s.ReserveBytes)/2), min(s.ReserveBytes, s.computeBaseReserveBytes())/4)
+	return max(min(s.TotalBytes/changeLogDiskDivisor, (s.FreeBytes+usedBytes-2*s.ReserveBytes)/2), min(s.ReserveBytes, s.computeBaseReserveBytes(), s.FreeBytes+usedBytes)/4)
 }
 
 // trimChangeLogs removes runs, oldest first: those that no floor needs once they are too old or larger than

@@ -73,3 +73,11 @@ func TestValueDeletedAfterAFailedFlushIsNotFlushed(t *testing.T) {
 		t.Errorf("durable index = %d, flushable bytes = %d; expected 9 and 0", group.GetDurableIndex(), engine.GetFlushableBytes())
 	}
 }
+
+func TestChangeLogsLeaveMostOfTheLastFreeSpace(t *testing.T) {
+	const usedBytes = 20 << 20
+	space := DiskSpace{TotalBytes: 2000 << 20, ReserveBytes: 200 << 20, FreeBytes: 1 << 20}
+	if limitBytes := space.computeChangeLogLimit(usedBytes); limitBytes > usedBytes/2 {
+		t.Errorf("limit = %d bytes for %+v, expected at most %d", limitBytes, space, usedBytes/2)
+	}
+}

@@ -127,3 +127,16 @@ func TestThirdTransferOfAChainIsNotPaced(t *testing.T) {
 		}
 	}
 }
+
+// The changes take 500,000 of 600,000 free bytes. They are refused, so that deletions can still free the disk.
+func TestKnownIssueBacklogThatBarelyFitsCompletesNoQuorum(t *testing.T) {
+	services := startServices(t, 600_000)
+	for _, service := range services {
+		changeKeys(t, service, 1, 0, 1)
+		requireNoError(t, service.Engine.Flush())
+	}
+	testkit.WaitUntil(t, "the flushed size is known", func() bool { return services[1].Engine.EstimateGroupBytes(testGroup) > 0 })
+	changeKeys(t, services[0], 2, 0, 5)
+	request := Request{Group: testGroup, From: 1, LocalIndex: 1, IsNeededForQuorum: true, CanUse: func(storage.Applied) bool { return true }}
+	testkit.ExpectFailure(t, services[1].Receive(t.Context(), request, func(state StagedState) error { return state.Loader.Install() }))
+}

@@ -10,4 +10,4 @@ old key, with which it vanished. The report called the transaction completed.
 **Fix (partial).** The survivors' states are the same for a vote just before and just after the expiry, so no redo can tell them apart. The report
 now names, in `uncertain_keys`, each key whose value a redone write reads and whose expiry is within 4 s of that attempt's start.
 
-**Test.** `TestRedoReportsAKeyThatMayHaveExpiredBeforeTheLostVote`.
+**Test.** `TestRedoReportsAKeyThatMayHaveExpiredBeforeTheLostVote`, `TestKnownIssueRedoAddsACreditToAKeyThatHadJustExpired`.

@@ -158,6 +158,9 @@ func printRestore(output io.Writer, operation restore.Operation) {
 	if operation.State != restore.StateComplete {
 		return
 	}
+	if operation.MayHavePartialTransactions {
+		_, _ = fmt.Fprintf(output, "Warning: %s was taken after the loss of shards, and may contain partial transactions.\n", operation.SnapshotID)
+	}
 	duration := operation.EndTime.Sub(operation.StartTime).Round(time.Millisecond)
 	if operation.Request.DryRun {
 		_, _ = fmt.Fprintf(output, "Snapshot %s can be restored: verified %d keys, %s, in %v. Nothing was changed.\n",

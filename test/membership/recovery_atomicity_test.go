@@ -109,14 +109,19 @@ func TestCutsAreMarkedUntilTheRepairOfAPartialTransactionIsConfirmed(t *testing.
 	if report := mustRecover(t, c); len(report.Transactions) != 1 || len(report.CompletedIDs) > 0 {
 		t.Fatalf("report = %+v, expected only the transaction that is too large for a redo", report)
 	}
-	for _, expected := range []bool{true, false} {
+	expectMark := func(expected bool) {
+		t.Helper()
 		output, err := c.RunOnRepository(t.Context(), "snapshot", "show", c.MustCreateSnapshot().ID, "--json")
 		c.Must(err)
 		if actual := clustertest.DecodeJSON[map[string]any](t, output)["may_have_partial_transactions"] != nil; actual != expected {
 			t.Fatalf("may_have_partial_transactions = %t, expected %t", actual, expected)
 		}
-		c.MustRunAdmin("shard", "recover", "--confirm-repair")
 	}
+	expectMark(true)
+	c.MustRunAdmin("restore", "latest", "--replace")
+	expectMark(true)
+	c.MustRunAdmin("shard", "recover", "--confirm-repair")
+	expectMark(false)
 }
 
 // setAtomically sets keys to value in a transaction, whose id is the first key, and waits until all shards have logged that.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -429,4 +430,35 @@ func TestRedoTakesTheWritesFromAShardWithAnIntent(t *testing.T) {
 		c.runFor(time.Second)
 		c.expectValues("{b}", "1", "{c}", "1")
 	})
+}
+
+func TestKnownIssueRedoAddsACreditToAKeyThatHadJustExpired(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.mustCommit("{b}1 SET {b} 1 PEXPIRE {b} 1050")
+		entryCount := len(c.nodes[0].log)
+		c.sendPayment(parsePayment("{c}2 INCRBY {b} 5"))
+		c.now += 100 * time.Millisecond
+		c.runFor(time.Second)
+		c.expectValues("{b}", "5")
+		if c.recoverShard(1, entryCount); c.readValue("{b}").ExpiresAtMillis != 0 {
+			violation = errors.New("the redone credit expires with the former value")
+		}
+	})
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		const deposit = "{b}1 IFABSENT {b} SET {b} 100"
+		c, replayed := newRedoCluster(t, 0), parsePayment(deposit)
+		c.mustCommit(deposit, "{c}2 INCRBY {b} 5")
+		c.recoverShard(1, 0)
+		if c.replayPayments([]*payment{replayed}); !replayed.isCommitted {
+			violation = errors.New("the replay of the lost deposit is declined")
+		}
+	})
+	testkit.ExpectFailure(t, violation)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/admin"
@@ -89,7 +90,8 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	unavailableShards := found.listUnseenShards()
 	plan := Plan{
 		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository, Recipients: manifest.Recipients,
-		NodeCount: len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
+		MayHavePartialTransactions: manifest.MayHavePartialTransactions && current.ClusterVersion >= base.ClusterVersion3,
+		NodeCount:                  len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
 		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards),
 	}
 	if err := plan.checkRequest(request); err != nil {

@@ -6,10 +6,18 @@
 
 **Cause.** The fix of bug 53 sent all writes to each of some 60 shards, which turned 12 KB into 700 KB.
 
-**Fix.** The writes go to the home and two other shards, or to as many as fit in 16 KiB. The others get only the digest and the list of shards, so
-that each still shows which parts are missing. A redo also takes the writes from a shard that has only an intent.
+**Fix (partial).** The write set goes to the home and two other shards, or to as many as fit in 16 KiB. A redo also takes it from a shard that has only
+an intent. If all those shards are lost, the others list the transaction, as they do without write sets.
 
-**Cost.** A wide transaction stays partial, and is listed, if all shards with its writes are lost. On four shared cores, that load commits 7,200 and 8,000
-transactions, and 4% get `UNKNOWN`. Without write sets it committed 8,200 and 16,800, with no `UNKNOWN`. With six copies it committed 4,500.
+The load saturates four shared cores, so the figures vary widely. Each is one run of 15 s.
 
-**Tests.** `TestOnlyAFewShardsOfAWideTransactionGetItsWrites`, `TestRedoTakesTheWritesFromAShardWithAnIntent`.
+| Design | Committed | `UNKNOWN` |
+|---|---|---|
+| No write sets | 16,815, 8,216, 5,736, 4,400 | 0 |
+| Six copies, and the list of shards for the others | 4,542 | 607 |
+| Three copies, and that list | 7,231, 8,015, 3,607 | 337, 334, 1,358 |
+| **Three copies, and nothing for the others** (chosen; run in turn with the last two of the first row) | 7,130, 8,118 | 516, 32 |
+
+**Cost.** Such a transaction still logs its writes four times, and admission counts transactions and not bytes, so some get `UNKNOWN` under overload.
+
+**Tests.** `TestOnlyAFewShardsOfAWideTransactionGetItsWrites`, `TestRedoTakesTheWritesFromAShardWithAnIntent`, `TestRedoOfLargerTransactionsCompletesOrListsEach`.

@@ -38,6 +38,9 @@ type testCluster struct {
 	// remainingCallCount, if positive, counts down to a call of the redo that fails.
 	remainingCallCount               int
 	isAlwaysLinear, isAlwaysParallel bool
+	// paddingLength, if positive, is the size of a further value in each random payment.
+	paddingLength int
+	paymentCount  int
 }
 
 // testNode implements txn.Environment and kv.Store. Its id is that of its shard.

@@ -51,7 +51,7 @@ func (a *redoAttempt) findWitness(excluded base.ShardID) base.ShardID {
 // redoFindings is what a redo adds to the report.
 type redoFindings struct {
 	completedIDs, uncertainKeys []TransactionID
-	// covered has the commits whose write sets are known. A shard that has just retired one reports it as a suspect.
+	// covered has the attempts whose write sets are known. A shard that lacks one reports its attempt as a suspect.
 	covered map[attemptID]bool
 	// partial lists the transactions that the redo leaves partial.
 	partial []Suspect
@@ -98,6 +98,7 @@ func (p *redoPlan) addAttempts(attempts []*redoAttempt) error {
 	var incomplete, revoked []*redoAttempt
 	committedByID := make(map[string]*redoAttempt)
 	for _, attempt := range slices.Backward(attempts) {
+		p.covered[convertAttemptKey(attempt.Key)] = attempt.WriteSet != nil
 		if shard := p.findSoleWriter(attempt); shard != 0 && (committedByID[string(attempt.ID)] != nil || p.isAborted(attempt)) {
 			if retry := committedByID[string(attempt.ID)]; retry != nil && retry.replacedShard == 0 && retry.set.Digest == attempt.set.Digest && slices.Contains(retry.missingShards, shard) {
 				retry.replaced, retry.replacedShard = attempt.Key, shard
@@ -153,7 +154,7 @@ func (p *redoPlan) isAborted(attempt *redoAttempt) bool {
 	return home.HasLaterAttempt || home.Outcome == record.OutcomeFailed || !p.isPending[attempt.home] && home.Outcome != record.OutcomeStaged ||
 		slices.ContainsFunc(attempt.participants, func(shard base.ShardID) bool {
 			state := attempt.findState(shard)
-			return !state.hasGrant() && (state.HasWriteSet || !p.isPending[shard])
+			return !state.hasGrant() && (state.HasWriteSet || state.IsBelowWatermark || !p.isPending[shard])
 		})
 }
 
@@ -178,9 +179,10 @@ func (p *redoPlan) addAbort(attempt *redoAttempt) {
 func (p *redoPlan) addCommit(attempt *redoAttempt) {
 	outcome := attempt.findState(attempt.home).Outcome
 	needsRecord := attempt.WriteSet != nil && p.isPending[attempt.home] && outcome != record.OutcomeCommitted
-	p.covered[convertAttemptKey(attempt.Key)] = attempt.WriteSet != nil
 	if needsRecord {
 		p.addStep(attempt.home, kv.RedoRecord, attempt)
+	} else if outcome == 0 && attempt.findState(attempt.home).HasWriteSet {
+		p.addPartial(attempt, attempt.findWitness(attempt.home), attempt.home, false)
 	}
 	for _, shard := range attempt.participants {
 		state := attempt.findState(shard)

@@ -210,9 +210,9 @@ func (s *suspectSearch) findCommits(ctx context.Context, records record.Scanner,
 	if err != nil {
 		return page, err
 	}
-	// The shards that have applied an attempt may have its write set only without the writes.
+	// The shards that have applied an attempt may lack its write set, or the writes in it.
 	for _, vote := range votes.Stored {
-		if found := granted[convertAttemptKey(vote.Key)]; found.mayLackPart && vote.State == record.VotePending && page.NextOffset == 0 && byteCount < maxPageBytes*3/2 {
+		if found, isFound := granted[convertAttemptKey(vote.Key)]; isFound && vote.State == record.VotePending && page.NextOffset == 0 && byteCount < maxPageBytes*3/2 {
 			page.Attempts, byteCount = append(page.Attempts, found.loggedAttempt), byteCount+found.measureBytes()
 		}
 	}

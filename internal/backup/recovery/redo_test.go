@@ -68,6 +68,19 @@ func TestRedoLeavesEveryTransactionWholeOrAbsent(t *testing.T) {
 	}
 }
 
+// Only three of a transaction's four shards have its write set.
+func TestRedoOfLargerTransactionsCompletesOrListsEach(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newRedoCluster(t, seed)
+				c.paddingLength = 5000
+				checkRandomRedo(c)
+			})
+		})
+	}
+}
+
 func checkRandomRedo(c *testCluster) (completedCount int) {
 	payments, cutIndexes := c.sendRandomPayments(nil)
 	var unfinished Report
@@ -84,8 +97,11 @@ func checkRandomRedo(c *testCluster) (completedCount int) {
 			}
 			err = c.runRedo(&report, math.MaxInt)
 		}
-		if c.mustSucceed(err); len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero() {
+		if c.mustSucceed(err); len(report.Transactions) > 0 && c.paddingLength == 0 || !report.UnlistedUntil.IsZero() {
 			c.t.Fatalf("report = %+v, expected no partial transaction", report)
+		}
+		for _, suspect := range report.Transactions {
+			payments = slices.DeleteFunc(slices.Clone(payments), func(sent *payment) bool { return string(sent.id) == string(suspect.ID) })
 		}
 		unfinished, completedCount = Report{}, completedCount+len(report.CompletedIDs)
 		if c.resendRandomPayments(payments); remainingCount > 0 {

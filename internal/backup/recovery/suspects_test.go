@@ -39,6 +39,9 @@ func (c *testCluster) newPayment(number int) *payment {
 			added.operations = append(added.operations, kv.Operation{Code: kv.CodeSet, Key: []byte(shardTags[index]), Value: added.id})
 		}
 	}
+	if c.paddingLength > 0 {
+		added.operations = append(added.operations, kv.Operation{Code: kv.CodeSet, Key: append(slices.Clone(added.operations[0].Key), '+'), Value: make([]byte, c.paddingLength)})
+	}
 	return added
 }
 
@@ -126,7 +129,8 @@ func (c *testCluster) sendRandomPayments(payments []*payment) ([]*payment, map[b
 			c.runFor(2500 * time.Millisecond) // This releases all votes.
 		}
 		c.tickNodes()
-		payments = append(payments, c.newPayment(len(payments)))
+		payments = append(payments, c.newPayment(c.paymentCount))
+		c.paymentCount++
 		c.sendPayment(payments[len(payments)-1])
 		c.runEvents(c.random.IntN(30))
 	}

@@ -163,7 +163,7 @@ func (p *participant) handleEvents(group base.GroupID, events kv.Events) {
 		flags = 0
 	}
 	for _, resumed := range events.Resumed {
-		if resumed.Key.Coordinator != 0 {
+		if resumed.Key.Coordinator != 0 && !p.isRedoPending(group) {
 			p.send(resumed.Key.Coordinator, &message{kind: messageVote, flags: flags, group: group, key: resumed.Key, result: resumed.Result})
 		}
 	}

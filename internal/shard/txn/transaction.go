@@ -148,7 +148,7 @@ type partAttempt struct {
 	isAcknowledged bool
 	// sequence is that of the grant.
 	sequence uint64
-	// writeSet is that of the attempt, possibly without the writes.
+	// writeSet is that of the attempt, or nil.
 	writeSet []byte
 	delivery
 }

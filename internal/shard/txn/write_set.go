@@ -64,20 +64,16 @@ func (c *coordinator) estimateTime(home base.GroupID) time.Time {
 }
 
 // setWriteSet gives writeSet to the home and to as many other shards as the limits allow, which are
-// evenly spaced. The rest get it without the writes.
+// evenly spaced. If all of those are lost, a recovery can only list the attempt.
 func (t *Transaction) setWriteSet(writeSet []byte) {
 	t.writeSet = writeSet
 	otherCount, holderCount := t.countShards()-1, max(minCopyCount, smallCopyBytes/max(len(writeSet), 1))-1
-	summary := writeSet
-	if holderCount < otherCount && writeSet != nil {
-		summary = kv.OmitWrites(writeSet)
-	}
 	position := int(t.key.Slot)
 	for index := range t.parts {
 		next := &t.parts[index]
 		if next.writeSet = writeSet; next.group != t.group {
 			if position++; position*holderCount%otherCount >= holderCount {
-				next.writeSet = summary
+				next.writeSet = nil
 			}
 		}
 	}

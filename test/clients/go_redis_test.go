@@ -3,10 +3,7 @@ package clients
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,15 +42,14 @@ func (noRetryCommand) NoRetry() bool { return true }
 
 func (retryHook) DialHook(next redis.DialHook) redis.DialHook { return next }
 
-// ProcessHook hides the type of a connection's error, after which go-redis would resend a write that may have been applied.
+// ProcessHook hides the type of an error that is no reply. go-redis would resend the write, which may have been applied.
 // It also fails a redirected WATCH. After its last attempt, Watch would return nil without calling its function.
 func (h retryHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	return func(ctx context.Context, command redis.Cmder) error {
 		err := next(ctx, command)
-		var networkErr *net.OpError
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &networkErr) && networkErr.Op != "dial" {
+		if isReply := redis.HasErrorPrefix(err, ""); err != nil && !isReply && ctx.Err() == nil && !strings.HasPrefix(err.Error(), "UNKNOWN") {
 			h.client.ReloadState(ctx)
-			return errors.New("UNKNOWN " + err.Error())
+			return fmt.Errorf("UNKNOWN %s", err.Error())
 		}
 		if command.Name() == "watch" && redis.HasErrorPrefix(err, "MOVED") {
 			h.client.ReloadState(ctx)

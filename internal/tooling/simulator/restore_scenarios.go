@@ -313,6 +313,7 @@ func (w *restoreWorkload) runRestoreOverLostMajority(lostNodes []*node) {
 
 // runResumedRestore stops a staging node for longer than a restore waits, while the coordinator changes
 // more often than that. The restore must fail in time, and a repetition must keep what was staged.
+// With isFinalized, it must complete in that time instead.
 func (w *restoreWorkload) runResumedRestore() {
 	const outageDuration, termDuration = 60 * time.Second, 5 * time.Second
 	w.faults.onPoint = func(reached point, p *process) {
@@ -333,6 +334,10 @@ func (w *restoreWorkload) runResumedRestore() {
 		if p := w.findLeader(base.SystemGroup); p != nil && command.operationID != 0 {
 			w.crashNode(p.node, true, 100*time.Millisecond)
 		}
+	}
+	if w.isFinalized {
+		w.requireCompletion(command, 0)
+		return
 	}
 	failed := w.getOutcome(command)
 	if failed.State == restore.StateComplete {

@@ -90,7 +90,7 @@ type simulation struct {
 	Statistics
 
 	shardCount int
-	// isFinalized gives the topology base.ClusterVersion3.
+	// isFinalized gives the topology base.ClusterVersion3, at which a restore continues without a staging node.
 	isFinalized bool
 	// nodes[i] has id i+1. A node that lost its disk stays in the list, retired.
 	nodes         []*node
@@ -132,8 +132,6 @@ func runWorkload(seed uint64, trace io.Writer, createWorkload func(*simulation) 
 	}()
 	s.shardCount, s.lifecycle.keepCount = 2+s.random.IntN(4), s.random.IntN(3)
 	s.workload = createWorkload(s)
-	// Only at version 3 does a restore continue without a staging node. The low bits of seed select the workload.
-	s.isFinalized = seed/64%2 == 0
 	s.startCluster(3 + s.random.IntN(5))
 	s.runUntil(10*time.Second, "the new cluster to serve", s.isWhole)
 	s.workload.start()

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,9 @@ import (
 
 // maxRedoCallCount bounds the concurrent calls of a redo, and so the memory of their messages.
 const maxRedoCallCount = 32
+
+// maxRedoneCopyCount is the number of lost parts beyond which each shard gets only its own writes of a large write set.
+const maxRedoneCopyCount = 3
 
 // redoRun is one try to complete the transactions of re-formed shards. It derives everything from the
 // shards' states, and its steps are idempotent, so another run can follow after any failure.
@@ -33,6 +37,9 @@ type redoRun struct {
 	freeBytes int
 	// storeFindings must make its argument durable, because a later run cannot derive it again.
 	storeFindings func(redoFindings) error
+
+	// omitsLargeWrites is set once only reservedBytes are left.
+	omitsLargeWrites atomic.Bool
 
 	// mutex guards the remaining fields, and freeBytes.
 	mutex       sync.Mutex
@@ -124,7 +131,7 @@ func (r *redoRun) findAttempts(ctx context.Context) error {
 	return r.visitShards(ctx, slices.Sorted(maps.Keys(r.leaders)), func(ctx context.Context, shard base.ShardID) error {
 		var previous redoResponse
 		for {
-			page, err := r.callLeader(ctx, shard, redoRequest{Operation: operationFindCommits, Filter: &filter, Offset: previous.NextOffset})
+			page, err := r.callLeader(ctx, shard, redoRequest{Operation: operationFindCommits, Filter: &filter, Offset: previous.NextOffset, OmitsLargeWrites: r.omitsLargeWrites.Load()})
 			if err == nil && previous.NextOffset != 0 && page.EvidenceStartSequence != previous.EvidenceStartSequence {
 				return fmt.Errorf("the evidence before sequence %d was retired during the search", page.EvidenceStartSequence)
 			}
@@ -166,8 +173,9 @@ func (r *redoRun) addCommits(commits []loggedAttempt) (err error) {
 			r.isTruncated = true
 			continue
 		}
-		if r.freeBytes-logged.measureBytes() < r.reservedBytes && len(logged.WriteSet) > attemptOverheadBytes {
-			logged.WriteSet = kv.OmitWrites(logged.WriteSet)
+		if r.freeBytes-logged.measureBytes() < r.reservedBytes {
+			r.omitsLargeWrites.Store(true)
+			logged.omitLargeWrites()
 		}
 		attempt := r.getOrAddAttempt(logged)
 		if attempt.set.Parts != nil && len(logged.WriteSet) <= len(attempt.WriteSet) {
@@ -176,6 +184,7 @@ func (r *redoRun) addCommits(commits []loggedAttempt) (err error) {
 		if attempt.set, err = record.DecodeWriteSet(logged.WriteSet); err != nil {
 			return err
 		}
+		r.freeBytes -= len(logged.WriteSet) - len(attempt.WriteSet)
 		attempt.WriteSet, attempt.participants = logged.WriteSet, attempt.participants[:0]
 		for _, part := range attempt.set.Parts {
 			attempt.participants = append(attempt.participants, part.Shard)
@@ -249,6 +258,12 @@ func (r *redoRun) readStates(ctx context.Context, attempts []*redoAttempt) error
 func (r *redoRun) executeSteps(ctx context.Context, steps map[base.ShardID][]kv.RedoStep) (hasFindings bool, err error) {
 	err = r.visitShards(ctx, slices.Sorted(maps.Keys(steps)), func(ctx context.Context, shard base.ShardID) error {
 		for _, page := range splitIntoPages(steps[shard], func(step kv.RedoStep) int { return len(step.ID) + len(step.WriteSet) }) {
+			page = slices.Clone(page)
+			for index, step := range page {
+				if step.Kind == kv.RedoWrite && len(step.WriteSet) > attemptOverheadBytes && len(r.attempts[convertAttemptKey(step.Key)].missingShards) > maxRedoneCopyCount {
+					page[index].WriteSet = kv.OmitWrites(step.WriteSet, shard)
+				}
+			}
 			response, err := r.callLeader(ctx, shard, redoRequest{Operation: operationExecute, Steps: page})
 			if err != nil {
 				return err
@@ -262,11 +277,11 @@ func (r *redoRun) executeSteps(ctx context.Context, steps map[base.ShardID][]kv.
 	return hasFindings, err
 }
 
-// splitIntoPages ends each page at maxPageBytes, and counts attemptOverheadBytes for each element.
+// splitIntoPages ends each page at maxPageBytes, and counts elementOverheadBytes for each element.
 func splitIntoPages[T any](elements []T, measureBytes func(T) int) (pages [][]T) {
 	start, byteCount := 0, 0
 	for index, element := range elements {
-		if byteCount += attemptOverheadBytes + measureBytes(element); byteCount >= maxPageBytes || index == len(elements)-1 {
+		if byteCount += elementOverheadBytes + measureBytes(element); byteCount >= maxPageBytes || index == len(elements)-1 {
 			pages, start, byteCount = append(pages, elements[start:index+1]), index+1, 0
 		}
 	}

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// maxPageBytes is the size, by loggedAttempt.measureBytes, at which a response takes no more attempts.
-	maxPageBytes = 24 << 20
+	// maxPageBytes is the size at which a message takes no more attempts or steps. Each counts
+	// elementOverheadBytes, beside its id and write set.
+	maxPageBytes         = 4 << 20
+	elementOverheadBytes = 128
 	// attemptOverheadBytes is about the memory that a redo needs for an attempt, beside its id and write set.
 	attemptOverheadBytes = 1 << 10
 )
@@ -22,6 +24,7 @@ const (
 var (
 	redoMethod = transport.Method[redoRequest, redoResponse]{Name: "recovery.redo"}
 
+	errPageFull       = errors.New("the page has maxPageBytes")
 	errRedoSuperseded = errors.New("the node does not have the topology of this recovery")
 )
 
@@ -43,12 +46,14 @@ const (
 type redoRequest struct {
 	Operation redoOperation
 	// Epoch is that of topology.PendingRedo.
-	Epoch    uint64
-	Group    base.GroupID
-	Filter   *attemptFilter  `json:",omitempty"`
-	Offset   int             `json:",omitempty"`
-	Attempts []loggedAttempt `json:",omitempty"`
-	Steps    []kv.RedoStep   `json:",omitempty"`
+	Epoch  uint64
+	Group  base.GroupID
+	Filter *attemptFilter `json:",omitempty"`
+	Offset int            `json:",omitempty"`
+	// OmitsLargeWrites applies loggedAttempt.omitLargeWrites to the response.
+	OmitsLargeWrites bool            `json:",omitempty"`
+	Attempts         []loggedAttempt `json:",omitempty"`
+	Steps            []kv.RedoStep   `json:",omitempty"`
 }
 
 type redoResponse struct {
@@ -85,6 +90,12 @@ type loggedAttempt struct {
 }
 
 func (a *loggedAttempt) measureBytes() int { return attemptOverheadBytes + len(a.ID) + len(a.WriteSet) }
+
+func (a *loggedAttempt) omitLargeWrites() {
+	if len(a.WriteSet) > attemptOverheadBytes {
+		a.WriteSet = kv.OmitWrites(a.WriteSet, 0)
+	}
+}
 
 // attemptFilter selects the attempts that a re-formed shard may lack.
 type attemptFilter struct {
@@ -168,6 +179,7 @@ func (s *suspectSearch) findCommits(ctx context.Context, records record.Scanner,
 	}
 	type match struct {
 		loggedAttempt
+		pageBytes   int
 		mayLackPart bool
 	}
 	// Only the homes of unrecorded can lack those attempts.
@@ -175,7 +187,7 @@ func (s *suspectSearch) findCommits(ctx context.Context, records record.Scanner,
 	granted, unrecordedAttempts := make(map[attemptID]match), make(map[attemptID]loggedAttempt)
 	entryCount, byteCount := 0, 0
 	err = record.VisitAllEvidence(records, startSlot, func(evidence *record.Evidence) error {
-		if evidence.IsPending || page.NextOffset != 0 {
+		if evidence.IsPending {
 			return nil
 		}
 		entryCount++
@@ -187,8 +199,12 @@ func (s *suspectSearch) findCommits(ctx context.Context, records record.Scanner,
 				return filter.Leaders[part.Shard] != 0 && id.sequence >= filter.MinSequences[part.Shard][evidence.Coordinator]
 			})
 			if mayLackPart || filter.Leaders[home] != 0 && (hasVote[id] || evidence.TimeMillis >= filter.StartMillis-clockMargin.Milliseconds()) {
-				key := kv.NewAttemptKey(evidence.ID, evidence.Attempt, evidence.Coordinator)
-				granted[id] = match{loggedAttempt{key, bytes.Clone(evidence.ID), bytes.Clone(evidence.WriteSet)}, mayLackPart}
+				logged := loggedAttempt{kv.NewAttemptKey(evidence.ID, evidence.Attempt, evidence.Coordinator), bytes.Clone(evidence.ID), evidence.WriteSet}
+				if request.OmitsLargeWrites {
+					logged.omitLargeWrites()
+				}
+				logged.WriteSet = bytes.Clone(logged.WriteSet)
+				granted[id] = match{logged, elementOverheadBytes + len(logged.ID) + len(logged.WriteSet), mayLackPart}
 			}
 			return err
 		}
@@ -202,18 +218,19 @@ func (s *suspectSearch) findCommits(ctx context.Context, records record.Scanner,
 		} else {
 			unrecorded, unrecordedAttempts[id] = append(unrecorded, Suspect{ID: found.ID, Attempt: evidence.Attempt, MissingShard: home}), found.loggedAttempt
 		}
-		if byteCount += found.measureBytes(); byteCount >= maxPageBytes {
+		if byteCount += found.pageBytes; byteCount >= maxPageBytes {
 			page.NextOffset = entryCount
+			return errPageFull
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errPageFull) {
 		return page, err
 	}
 	// The shards that have applied an attempt may lack its write set, or the writes in it.
 	for _, vote := range votes.Stored {
-		if found, isFound := granted[convertAttemptKey(vote.Key)]; isFound && vote.State == record.VotePending && page.NextOffset == 0 && byteCount < maxPageBytes*3/2 {
-			page.Attempts, byteCount = append(page.Attempts, found.loggedAttempt), byteCount+found.measureBytes()
+		if found, isFound := granted[convertAttemptKey(vote.Key)]; isFound && vote.State == record.VotePending && page.NextOffset == 0 && byteCount < 8*maxPageBytes {
+			page.Attempts, byteCount = append(page.Attempts, found.loggedAttempt), byteCount+found.pageBytes
 		}
 	}
 	unrecorded, _, err = s.dropCleared(ctx, lookupRequest{Generation: request.Group.Generation(), Suspects: unrecorded}, filter.Leaders,

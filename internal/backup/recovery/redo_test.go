@@ -478,3 +478,11 @@ func TestKnownIssueGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T
 	})
 	testkit.ExpectFailure(t, violation)
 }
+
+func TestRedoChargesAWriteSetThatReplacesOneWithoutWrites(t *testing.T) {
+	run := redoRun{suspectSearch: &newRedoCluster(t, 0).search, freeBytes: 1 << 20, attempts: map[attemptID]*redoAttempt{}, maxSequences: map[base.NodeID]uint64{}}
+	writeSet := record.AppendWriteSet(nil, &record.WriteSet{Parts: []record.WriteSetPart{{Shard: 1, Writes: make([]byte, 300_000)}}})
+	if err := run.addCommits([]loggedAttempt{{WriteSet: kv.OmitWrites(writeSet, 0)}, {WriteSet: writeSet}}); err != nil || run.freeBytes > 1<<20-len(writeSet) {
+		t.Errorf("freeBytes = %d, error = %v, expected 1 MiB less the %d bytes of the write set", run.freeBytes, err, len(writeSet))
+	}
+}

@@ -122,7 +122,7 @@ func (c *Coordinator) salvageShards(ctx context.Context, operation Operation, pl
 	manifest := repository.Manifest{
 		ID: request.SnapshotID, Generation: request.Generation, ShardCount: len(sources), Recipients: request.Recipients,
 		CutTime: startTime, CutStartTime: operation.StartTime, CutEndTime: c.GetWallTime(),
-		MayHavePartialTransactions: salvage.StaleShardCount+salvage.MissingShardCount > 0,
+		MayHavePartialTransactions: salvage.StaleShardCount+salvage.MissingShardCount > 0 || current.MayHavePartialTransactions() || len(current.GetPendingRedo().Shards) > 0,
 	}
 	ctx, cancel := c.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()

@@ -38,15 +38,16 @@ func (m *Machine) storeWriteSet(action *Action) {
 	}
 }
 
-// OmitWrites returns a copy of an encoded record.WriteSet without the writes of its parts.
-func OmitWrites(writeSet []byte) []byte {
+// OmitWrites returns a copy of an encoded record.WriteSet without the writes of any shard but keptShard, which may be 0.
+func OmitWrites(writeSet []byte, keptShard base.ShardID) []byte {
 	set, err := record.DecodeWriteSet(writeSet)
 	if err != nil {
 		return writeSet
 	}
 	for index := range set.Parts {
-		part := &set.Parts[index]
-		part.Writes, part.OmitsWrites = nil, part.OmitsWrites || len(part.Writes) > 0
+		if part := &set.Parts[index]; part.Shard != keptShard {
+			part.Writes, part.OmitsWrites = nil, part.OmitsWrites || len(part.Writes) > 0
+		}
 	}
 	return record.AppendWriteSet(nil, &set)
 }
@@ -56,6 +57,6 @@ func OmitWritesOfAction(command []byte) []byte {
 	var action Action
 	decoder := base.NewDecoder(command[actionsOffset:])
 	action.read(&decoder)
-	action.WriteSet = OmitWrites(action.WriteSet)
+	action.WriteSet = OmitWrites(action.WriteSet, 0)
 	return AppendAction(nil, &action)
 }

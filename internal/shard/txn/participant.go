@@ -56,8 +56,8 @@ func (p *participant) handleVoteRequest(from base.NodeID, received *message) {
 	}
 	proposed := request{from: from, awaitsForward: received.flags&flagAwaitsForward != 0, middle: received.middle}
 	action := kv.Action{Kind: actionsByMessage[received.kind], Key: received.key, ID: received.id, Predecessors: received.predecessors, Operations: received.operations, WriteSet: received.writeSet}
-	if p.omitsWrites(received.group) {
-		action.WriteSet = kv.OmitWrites(action.WriteSet)
+	if len(action.WriteSet) > 0 && p.omitsWrites(received.group) {
+		action.WriteSet = kv.OmitWrites(action.WriteSet, 0)
 	}
 	p.proposer.addAction(received.group, &action, proposed, received.kind != messageRefuse, 0)
 }

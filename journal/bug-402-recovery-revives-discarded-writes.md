@@ -11,6 +11,6 @@ Before the next cut, one of them lost all replicas and was loaded from that cut.
 shard from an earlier cut with more entries has `unlisted_until`, which the operator sees before confirming, and later cuts are marked. The
 transaction stays partial, because its write set exists nowhere. A restore of that cut gives a consistent state.
 
-The same holds in the other direction, which was found by reading: a shard falls back to before a cut from which the last recovery loaded another one.
+The same holds in the other direction, which was found by reading: a shard falls back to before a cut from which the same or the last recovery loaded another one.
 
 **Test.** `TestFallbackToBeforeALoadedCutGivesATimeRange`, `TestCutWithWritesThatAnEarlierRecoveryDiscardedIsDetected`. The case ran once on ten real nodes without the fix, and once with it.

@@ -204,6 +204,7 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 			planned.UnlistedUntil = fault.Now().UTC()
 		}
 	}
+	planned.addMissingEvidence(Report{})
 	commitIndexes := make(map[base.ShardID]uint64)
 	for node, nodeLogs := range logs {
 		for _, log := range nodeLogs {
@@ -294,13 +295,15 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 
 func (r *Report) isPending() bool { return !r.IsFinal && !r.StartTime.IsZero() }
 
-// addMissingEvidence extends UnlistedUntil if r falls back to before a cut from which earlier has loaded
+// addMissingEvidence extends UnlistedUntil if r falls back to before a cut from which r or earlier has loaded
 // another shard. That shard has no evidence of the transactions in the cut.
 func (r *Report) addMissingEvidence(earlier Report) {
 	reformedIDs := r.listShardIDs()
-	for _, loaded := range earlier.Shards {
-		if earlier.Generation == r.Generation && loaded.Source != "" && loaded.CompleteTime.After(r.UnlistedUntil) &&
-			!slices.Contains(reformedIDs, loaded.ID) && hasLossFrom(r.RecoveryPlan, loaded.CompleteTime.Add(-time.Nanosecond)) {
+	unchanged := slices.DeleteFunc(slices.Clone(earlier.Shards), func(shard cluster.ShardRecovery) bool {
+		return earlier.Generation != r.Generation || slices.Contains(reformedIDs, shard.ID)
+	})
+	for _, loaded := range slices.Concat(r.Shards, unchanged) {
+		if loaded.Source != "" && loaded.CompleteTime.After(r.UnlistedUntil) && hasLossFrom(r.RecoveryPlan, loaded.CompleteTime.Add(-time.Nanosecond)) {
 			r.UnlistedUntil = loaded.CompleteTime.Add(clockMargin)
 		}
 	}

@@ -246,6 +246,10 @@ func TestFallbackToBeforeALoadedCutGivesATimeRange(t *testing.T) {
 		if report.addMissingEvidence(earlier); report.UnlistedUntil.After(cutTime) != (fallback > 0) {
 			t.Errorf("fallback of %v before the cut at %v: UnlistedUntil = %v", fallback, cutTime, report.UnlistedUntil)
 		}
+		report.Shards, report.UnlistedUntil = slices.Concat(earlier.Shards, report.Shards), time.Time{}
+		if report.addMissingEvidence(Report{}); report.UnlistedUntil.After(cutTime) != (fallback > 0) {
+			t.Errorf("fallback of %v within one recovery: UnlistedUntil = %v", fallback, report.UnlistedUntil)
+		}
 	}
 }
 

@@ -10,7 +10,8 @@ import "github.com/lirawell/stillpoint/internal/shard/kv"
 type guardCheck struct {
 	// checkedPart is the failed part. It is nil unless the current or next attempt is a guard check.
 	checkedPart *part
-	// isErrorVerified means that a guard check has found such an instant.
+	// isErrorVerified means that a guard check has found such an instant, or a guard that itself fails
+	// with an error, which no vote can lock.
 	isErrorVerified bool
 }
 
@@ -42,7 +43,7 @@ func (t *Transaction) restrictToGuards(target *part, sent *message) {
 func (c *coordinator) advanceGuardCheck(job *Transaction) {
 	checked, isReady := job.checkedPart, true
 	if job.isWithdrawn || checked.state == partGranted || job.countParts(partRefused, partRefused) > 0 {
-		job.isErrorVerified = checked.state == partRefused && job.failure != nil && job.failure.Number >= kv.MaxStepCount
+		job.isErrorVerified = job.failure != nil && job.failure.Number >= kv.MaxStepCount
 		job.checkedPart = nil
 		c.abortAttempt(job, aborted)
 		return

@@ -7,5 +7,7 @@
 | The order search timed out | It searched the cuts without the clients' reads. They are now one history (bug 11). |
 | `TestRollingRestartFailsNoWrite` | Bugs 76 and 95 could fail it, and are fixed. A hand-over on starved cores can still give `TRYAGAIN`. |
 | `TestRestoreResumesAfterAMemberRestarts` | Bugs 76 and 98 could fail it. The slow marks and the fence on slow disks are fixed. |
+| The mutant "applied index of a salvage source" survived | One of 20,000 simulator seeds exposed it, and unrelated changes altered that seed's run. A deterministic test now does. |
+| The demo's key count was a shard too high | A sum over nodes is not atomic across a change of leader. Each node's own count is exact meanwhile: `TestKeyCountOfANodeHasWholeShardsWhileLeadersMove`. |
 
-No cause is confirmed for the earlier failures of `TestExportSurvivesSlowSystemGroup`, the demo's key count, or the fault suite under starvation.
+No cause is confirmed for the earlier failures of `TestExportSurvivesSlowSystemGroup`, or of the fault suite under starvation.

@@ -26,10 +26,12 @@ func init() {
 		{"unfence after a failure", "backup/restore/core.go", "notice.UnfenceEpoch != 0 {", "false {", "every fence to be removed"},
 		{"erasure of staged shards", "backup/restore/stager.go", "if published.AbandonedGeneration <= current.Generation {", "if true {", "shards to be erased"},
 		{"fence epoch", "shard/kv/machine.go", "(epoch == m.header.FenceEpoch && !m.header.IsFenced)", "false", "every fence to be removed"},
-		{"applied index of a salvage source", "backup/restore/salvage.go", "if index < 0 {", "if true {", "the copy that restore"},
 	} {
 		add(m.name, m.file, m.original, m.replacement, m.expectedFailure, restoreSimulations)
 	}
+	// Only about one seed in 20,000 restarts a source between its selection and its export.
+	add("applied index of a salvage source", "backup/restore/salvage.go", "if index < 0 {", "if true {", "the exported index = 2",
+		[]string{"./internal/backup/restore", "-run", "TestRestartedSalvageSource"})
 	for _, m := range []struct{ name, file, original, replacement, expectedFailure string }{
 		{"count of missed snapshots", "backup/catalog/schedule.go", "m.catalog.Schedule.MissedCount += count", "", "misses, expected"},
 	} {

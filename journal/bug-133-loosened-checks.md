@@ -14,4 +14,5 @@
 | The load generator backs off for up to 1 s (e334b8a) | Stays, with the known issue of bug 71. |
 | Transactions that `shard recover` lost are excused (b2652e4) | No partial transaction is excused. One that is lost as a whole after `complete_until` still is, with the reads before the report; the journal of bug 53 shows why no fix can keep it. |
 | A restore test waited for a member that leads (0ff0d3b) | Removed with bug 76. |
-| `cut_time` may be 1 s off under a wrong clock (36a5741); the demo repeats `DBSIZE` (b54caf8) | Not yet reviewed. |
+| `cut_time` may be 1 s off under a wrong clock (36a5741) | Stays, because the promise gives that time by the coordinator's clock. An error of half a year is now accepted only in a run with a wrong clock. |
+| The demo repeats `DBSIZE` (b54caf8) | Stays, because no sum over nodes is promised. A new test checks each node's count while leaders move (bug 135). |

@@ -18,11 +18,11 @@ because it may not know that it has lost its vote.
 Otherwise they fail after 6 s, and say that the change applies and what would undo it. No fix can keep that change: the survivor and the
 repository are then the same as in a run without it. Pausing after every recovery of the system group would stop clusters that nobody had paused.
 
-An independent model then showed that a recovery read only the series with the newest cut, and so missed changes after a fork. It now reads the catalog's
+An independent model then showed that a recovery read only the series with the newest cut, and so missed changes and restores after a fork. It now reads the catalog's
 series too, and refuses if an unknown later series has an operator's change, until `--source-cluster` names the cluster's own.
 
 **Cost.** Exit status 1 for an applied change while a node is down and the repository, or after a move the former one, cannot be written.
 
 **Tests.** membership `TestRecoveryKeepsEveryAcknowledgedPause`, `TestRecoveryKeepsEveryAcknowledgedRetention`,
 `TestRecoveryLearnsOfEveryAcknowledgedChangeOfRepository`, `TestRecoveryKeepsTheChangesOfASeriesWithoutACut`,
-`TestChangesNeedNoRepositoryWhileEveryNodeRuns`.
+`TestRecoveryIsRefusedAfterARestoreInASeriesWithoutACut`, `TestChangesNeedNoRepositoryWhileEveryNodeRuns`.

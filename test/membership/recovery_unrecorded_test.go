@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
@@ -105,4 +106,24 @@ func TestRecoveryKeepsTheChangesOfASeriesWithoutACut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRecoveryIsRefusedAfterARestoreInASeriesWithoutACut(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	c.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0")
+	snapshotID := c.MustCreateSnapshot().ID
+	setPayment(t, c, "replaced")
+	c.MustRun("repository", "hold", snapshotID, "--force", "--repository", c.Repository)
+	killNodes(c, 3)
+	c.MustRunAdmin("restore", snapshotID, "--replace", "--safety-snapshot", "never")
+	var paths []string
+	testkit.WaitUntil(t, "the history of a new series", func() bool {
+		paths, _ = filepath.Glob(filepath.Join(c.Repository, "history", "*", "000000000001"))
+		return len(paths) == 2
+	})
+	killNodes(c, 1, 2)
+	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(3)), 1, "has newer changes")
+	_, err := c.RunAdmin(t.Context(), "shard", "recover", "--yes", "--source-cluster", filepath.Base(filepath.Dir(paths[1])))
+	requireFailure(t, err, 1, "a restore has replaced the data")
 }

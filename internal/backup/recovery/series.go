@@ -154,7 +154,9 @@ func (b *backupSeries) checkUnknownSeries(ctx context.Context, current *topology
 		return err
 	}
 	defer func() { _ = source.Close() }()
-	isUserPolicy := func(event repository.Event) bool { return event.Kind == repository.EventPolicy && event.User != "" }
+	isUserChange := func(event repository.Event) bool {
+		return event.Kind == repository.EventRestore || event.Kind == repository.EventPolicy && event.User != ""
+	}
 	for id, head := range heads {
 		if id == header.Series || head.Manifest != nil || !head.Time.After(heads[b.id].Time) {
 			continue
@@ -164,8 +166,8 @@ func (b *backupSeries) checkUnknownSeries(ctx context.Context, current *topology
 		if err := cmp.Or(historyErr, err); err != nil {
 			return err
 		}
-		if notice.TopologyVersion != 0 || slices.ContainsFunc(history.Events, isUserPolicy) {
-			b.ambiguity = admin.Errorf(admin.ErrConflict, "series %s has newer changes of settings than series %s, which the survivors know, and may be that of a copy of the cluster; give the cluster's own with --source-cluster", id, b.id)
+		if notice.TopologyVersion != 0 || slices.ContainsFunc(history.Events, isUserChange) {
+			b.ambiguity = admin.Errorf(admin.ErrConflict, "series %s has newer changes than series %s, which the survivors know, and may be that of a copy of the cluster; give the cluster's own with --source-cluster", id, b.id)
 		}
 	}
 	return nil
@@ -206,11 +208,16 @@ func (b *backupSeries) readRestoredGeneration(ctx context.Context) (generation b
 	if !b.mayBeAhead {
 		return 0, nil
 	}
-	history, err := b.source.ReadHistory(ctx, b.id)
-	for _, event := range history.Events {
-		if event.Kind == repository.EventRestore {
-			generation = event.Generation
+	for _, id := range b.ownIDs {
+		history, err := b.source.ReadHistory(ctx, id)
+		if err != nil {
+			return 0, err
+		}
+		for _, event := range history.Events {
+			if event.Kind == repository.EventRestore {
+				generation = max(generation, event.Generation)
+			}
 		}
 	}
-	return generation, err
+	return generation, nil
 }

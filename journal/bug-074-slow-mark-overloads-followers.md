@@ -12,7 +12,7 @@ It was marked slow, its followers led half as much again, and payments still fai
 its spare capacity ([71](bug-071-collapse-after-burst.md)). Those cores could not carry the original 4,000 a second.
 At this size the same congestion without any mark also fails: 876 payments in 12 s, against 16,021 before the fixes.
 
-Those runs preceded the coalescing of writes. With it, 18 nodes pass. 48 nodes at 600 payments a second failed once on 4 cores, without any mark. Their median latency was 66 to 83 ms before
-the congestion, so that run does not separate the network from the cores.
+Coalescing of writes did not cure it. With 48 nodes and 300 payments a second on 4 cores, 85 payments failed 30 to 42 s after the repair, against 87 without it, and no snapshot completed
+in either run.
 
 **Tests.** `TestSlowMarkEndsWithItsCauseAndGrowsIfPingsMissIt`. `TestKnownIssueResendsKeepAClusterWithLittleSpareCapacityOverloaded` shows what remains.

@@ -486,3 +486,22 @@ func TestRedoChargesAWriteSetThatReplacesOneWithoutWrites(t *testing.T) {
 		t.Errorf("freeBytes = %d, error = %v, expected 1 MiB less the %d bytes of the write set", run.freeBytes, err, len(writeSet))
 	}
 }
+
+// One of the three participants has no write set, and is the only one to vote.
+func TestKnownIssueAbsentWideTransactionIsListed(t *testing.T) {
+	var violation error
+	for _, lostIDs := range [][2]base.ShardID{{2, 3}, {2, 4}, {3, 4}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newRedoCluster(t, 0)
+			c.isAlwaysParallel, c.nodes[lostIDs[0]-1].isLost, c.nodes[lostIDs[1]-1].isLost = true, true, true
+			c.sendPayment(parsePayment("{b} SET {c} 1 SET {d} 1 SET {a} " + strings.Repeat("x", 6000)))
+			first, report := c.reformShard(lostIDs[0], 0), c.reformShard(lostIDs[1], 0)
+			report.addUnfinished(first)
+			c.mustSucceed(c.runRedo(&report, math.MaxInt))
+			if c.expectValues("{c}", "", "{d}", "", "{a}", ""); len(report.Transactions) > 0 {
+				violation = errors.New("the report lists a transaction that no shard has applied")
+			}
+		})
+	}
+	testkit.ExpectFailure(t, violation)
+}

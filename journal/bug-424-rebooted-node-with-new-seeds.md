@@ -4,7 +4,7 @@
 
 **Cause.** Such a node counts as a possible clone.
 
-**Fix.** A change from no `--join` to the node's own address is no change. A relocating node also trusts each former peer that has the same list, so a majority restarts without its new seed. A majority of the voters at its former addresses forgets no address.
+**Fix.** A change from no `--join` to the node's own address is no change. A relocating node also trusts each former peer that has the same list, so a majority restarts without its new seed. A majority of the voters at its former addresses forgets no address, unless `--join` has an unknown one.
 
 The first version waited for an invitation with the same list, which only neighbours on the rings send. Another independent model found the two cases of a majority.
 

@@ -54,14 +54,22 @@ func (m *Member) GetPeerAddress() string { return m.config.Endpoint.PeerAddress 
 // MayBeCopy reports whether an original with the same node ids may be running.
 func (m *Member) MayBeCopy() bool { return m.GetTopology() != nil && m.addresses.mayBeCopy() }
 
+// GetForkID identifies the cluster's last start as a possible copy. It is 0 if there was none.
+func (m *Member) GetForkID() uint64 {
+	if current := m.GetTopology(); current != nil {
+		return uint64(max(GetRelocation(current).GetForkTime().UnixMicro(), 0))
+	}
+	return 0
+}
+
 // CheckCaller keeps a cluster and its copy apart when both list one address. Their nodes have the same ids, so
 // a node is accepted only from the address at which this one calls it.
-func (m *Member) CheckCaller(node base.NodeID, address string) error {
+func (m *Member) CheckCaller(node base.NodeID, address string, forkID uint64) error {
 	current := m.GetTopology()
 	if current == nil {
 		return nil
 	}
-	if current.GetNode(node) == nil && node <= current.LastNodeID {
+	if current.GetNode(node) == nil && node <= current.LastNodeID && forkID == m.GetForkID() {
 		return nil // A former member must be able to learn that it has left.
 	}
 	if known := m.ResolveAddress(node); known != address {
@@ -76,6 +84,10 @@ func (b *addressBook) mayBeCopy() bool {
 
 func (b *addressBook) isUnlisted(address string) bool {
 	return !slices.ContainsFunc(b.GetTopology().Nodes, func(node *topology.Node) bool { return node.PeerAddress == address })
+}
+
+func (b *addressBook) isSeedUnlisted(seed string) bool {
+	return Config{Endpoint: b.config.Endpoint, JoinAddresses: []string{seed}}.classifySeeds(b.GetTopology()) == seedsUnlisted
 }
 
 // classifySeeds compares --join with the addresses of the other nodes in cached. Either may have host names.

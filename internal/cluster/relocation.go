@@ -167,8 +167,9 @@ func (c *Coordinator) commitRelocation() error {
 	}
 	relocation := GetRelocation(c.GetTopology())
 	switch {
-	case pending.FormerAddress == m.config.Endpoint.PeerAddress && !slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted):
-		return m.addresses.endRelocation() // A majority of the voters has the addresses of the original.
+	case pending.FormerAddress == m.config.Endpoint.PeerAddress && !slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted) &&
+		!slices.ContainsFunc(m.config.JoinAddresses, m.addresses.isSeedUnlisted):
+		return m.addresses.endRelocation() // The seeds and a majority of the voters have the addresses of the original.
 	case pending.IsCopy:
 		relocation = Relocation{ID: rand.Text(), CopyTime: fault.Now().UTC()}
 	case !m.addresses.startEvidence.isSameDirectory:

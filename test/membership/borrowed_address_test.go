@@ -18,9 +18,7 @@ func startCloneAtFirstAddress(t *testing.T) (production, clone rollback, series 
 	production, clone = startWithOldKeys(t), rollback{Cluster: createStoppedServers(t, 3), t: t}
 	moveRebootedCluster(t, production.Cluster)
 	series = getSeries(production.MustCreateSnapshot())
-	for _, node := range production.Nodes() {
-		production.Must(node.Terminate()) // It saves the topology.
-	}
+	production.KillNodes()
 	for index, node := range clone.Nodes() {
 		clone.Must(copyDataDirectory(production.Nodes()[index], node))
 		clone.rolledBack = node
@@ -158,4 +156,52 @@ func TestBareMajorityRestartsWithoutItsNewSeed(t *testing.T) {
 	setSeeds(r.Nodes(), r.holder)
 	r.startOutdatedMajority()
 	r.expectKeys("old")
+}
+
+func TestRemovalInACopyDoesNotRemoveTheOriginal(t *testing.T) {
+	t.Parallel()
+	production := rollback{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 4}), t: t}
+	copied := rollback{Cluster: createStoppedServers(t, 4), t: t}
+	production.writeKeys("production")
+	production.KillNodes()
+	for index, node := range copied.Nodes() {
+		copied.Must(copyDataDirectory(production.Nodes()[index], node))
+	}
+	moveNode(copied.Nodes()[0], getFirstPort(production.Nodes()[0]))
+	setSeeds(copied.Nodes(), copied.Nodes()...)
+	copied.Must(copied.StartNodes())
+	waitUntilChecked(t, copied.Cluster)
+	original, removed := production.Nodes()[3], copied.Nodes()[3]
+	removed.ExpectExit()
+	copied.MustRunAdmin("node", "remove", formatID(original.ID()))
+	waitForExit(t, removed)
+	production.Must(original.Start())
+	select {
+	case <-original.Exited():
+		t.Fatal("the original of the removed node has exited")
+	case <-time.After(4 * time.Second):
+	}
+	copied.KillNodes()
+	production.Must(production.StartNodes())
+	waitUntilChecked(t, production.Cluster)
+	production.expectKeys("production")
+}
+
+// The third server of the clone never starts, so only its address in --join shows that the cluster has moved.
+func TestMajorityOfClonesAtFormerAddressesStaysApartFromProduction(t *testing.T) {
+	t.Parallel()
+	production, clone := startWithOldKeys(t), rollback{Cluster: createStoppedServers(t, 3), t: t}
+	production.KillNodes()
+	for index, node := range clone.Nodes()[:2] {
+		clone.Must(copyDataDirectory(production.Nodes()[index], node))
+		clone.rolledBack = node
+		clone.hideCopy()
+		moveNode(node, getFirstPort(production.Nodes()[index]))
+	}
+	setSeeds(clone.Nodes(), clone.Nodes()...)
+	clone.Must(errors.Join(clone.Nodes()[0].Start(), clone.Nodes()[1].Start(), production.Nodes()[2].Start()))
+	clone.writeKeys("test")
+	if address := findNode(getStatus(t, clone.Cluster), 3).PeerAddress; address != "" {
+		t.Fatalf("the clone lists node 3 at %s, which belongs to production", address)
+	}
 }

@@ -61,6 +61,8 @@ type handshakeRequest struct {
 	address string
 	// mayBeCopy is the result of the caller's Options.MayBeCopy. It is an optional byte after address.
 	mayBeCopy bool
+	// forkID is the result of the caller's Options.GetForkID. It follows that byte.
+	forkID uint64
 }
 
 type handshakeStatus uint8
@@ -80,7 +82,7 @@ func (r handshakeRequest) encode(versions versionRange) []byte {
 	body = binary.AppendUvarint(binary.AppendUvarint(body, uint64(r.from)), uint64(r.to))
 	if body = base.AppendBytes(body, []byte(r.method)); r.address != "" {
 		if body = base.AppendBytes(body, []byte(r.address)); r.mayBeCopy {
-			body = append(body, 1)
+			body = binary.AppendUvarint(append(body, 1), r.forkID)
 		}
 	}
 	return body
@@ -100,6 +102,9 @@ func decodeHandshakeRequest(body []byte, versions versionRange) (handshakeReques
 	if decoder.Len() > 0 {
 		request.address = string(decoder.ReadBytes())
 		request.mayBeCopy = request.address != "" && decoder.Len() > 0 && decoder.ReadUint8() == 1
+	}
+	if request.mayBeCopy && decoder.Len() > 0 {
+		request.forkID = decoder.ReadUvarint()
 	}
 	if request.purpose > purposeProbe {
 		decoder.FailUnknown("handshake purpose", uint64(request.purpose))
@@ -170,9 +175,12 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 	case request.purpose == purposeStream && !hasStreamHandler:
 		status = statusUnknownMethod
 	default:
-		err = t.admitConnection(connection)
-		if err == nil && request.to != 0 && request.address != "" && t.options.CheckCaller != nil && (request.mayBeCopy || t.options.MayBeCopy()) {
-			err = t.options.CheckCaller(request.from, request.address)
+		// A node of another instance of the cluster must not learn of an exclusion, which it would take for its own.
+		if request.to != 0 && request.address != "" && t.options.CheckCaller != nil && (request.mayBeCopy || t.options.MayBeCopy()) {
+			err = t.options.CheckCaller(request.from, request.address, request.forkID)
+		}
+		if err == nil {
+			err = t.admitConnection(connection)
 		}
 		if err != nil {
 			status = statusRefused
@@ -218,7 +226,7 @@ func (t *Transport) dialAddress(ctx context.Context, address string, request han
 	self := t.identity.Load()
 	request.clusterID, request.from = self.clusterID, self.node
 	if t.getVersions().min >= base.ClusterVersion3 && t.options.CheckCaller != nil {
-		request.address, request.mayBeCopy = t.options.AdvertisedAddress, t.options.MayBeCopy()
+		request.address, request.mayBeCopy, request.forkID = t.options.AdvertisedAddress, t.options.MayBeCopy(), t.options.GetForkID()
 	}
 	if t.ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, net.ErrClosed)

@@ -62,8 +62,9 @@ type Options struct {
 	// refuses the peer. node is 0 for a peer without an id, and certificate is nil without TLS.
 	CheckPeer func(node base.NodeID, certificate *x509.Certificate) error
 	// CheckCaller, unless nil, can refuse a node that connects to this one by its id, if MayBeCopy holds for either
-	// of them. address is that node's AdvertisedAddress.
-	CheckCaller       func(node base.NodeID, address string) error
+	// of them. address and forkID are that node's AdvertisedAddress and GetForkID.
+	CheckCaller       func(node base.NodeID, address string, forkID uint64) error
+	GetForkID         func() uint64
 	MayBeCopy         func() bool
 	AdvertisedAddress string
 	// IdleTimeout closes a lane connection after one to two such periods without traffic. The default is 5 minutes.

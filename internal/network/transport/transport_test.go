@@ -370,7 +370,7 @@ func TestPeerWithoutATrustedCertificateIsRefused(t *testing.T) {
 
 func FuzzReadHandshake(f *testing.F) {
 	var seed bytes.Buffer
-	_ = writeHandshake(&seed, handshakeRequest{purposeStream, LaneBarrier, "cluster", 1, 2, "method", "host:1", true}.encode(testVersions))
+	_ = writeHandshake(&seed, handshakeRequest{purposeStream, LaneBarrier, "cluster", 1, 2, "method", "host:1", true, 7}.encode(testVersions))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body, err := readHandshake(bytes.NewReader(data))

@@ -6,6 +6,8 @@
 
 **Cause.** The plan reads only manifests and tables, which need no key.
 
-**Fix.** While planning, each node that is to load shards reads their headers, for up to 2 s. A failure refuses the plan. It needs cluster version 3.
+**Fix.** While planning, each node that is to load shards reads their headers, for up to 2 s. A failure refuses the plan.
+Release 0.2.0 lacks that call, and cannot open a FAILED snapshot, which made a mixed cluster wait in the same way. For such a node, the planning node
+checks that the cut can be opened as that release would. Its key is not checked.
 
-**Test.** membership `TestRecoveryIsRefusedIfItsNodeCannotDecryptTheCut`.
+**Test.** membership `TestRecoveryIsRefusedIfItsNodeCannotDecryptTheCut`; recovery `TestFormerReleaseIsGivenOnlyACutThatItCanOpen`.

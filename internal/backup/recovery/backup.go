@@ -58,15 +58,21 @@ func describeCut(manifest repository.Manifest, shards []repository.Shard) cluste
 	return backup
 }
 
-// openCut opens the cut that has the cluster.Backup.ID sourceID.
-func openCut(ctx context.Context, source *repository.Repository, sourceID string) (*contents.Snapshot, error) {
+func parseSourceID(sourceID string) (repository.Link, error) {
 	id, hash, _ := strings.Cut(sourceID, sourceSeparator)
 	link := repository.Link{ID: id}
-	if err := link.Hash.UnmarshalText([]byte(hash)); err != nil {
+	err := link.Hash.UnmarshalText([]byte(hash))
+	return link, err
+}
+
+// openCut opens the cut that has the cluster.Backup.ID sourceID.
+func openCut(ctx context.Context, source *repository.Repository, sourceID string) (*contents.Snapshot, error) {
+	link, err := parseSourceID(sourceID)
+	if err != nil {
 		return nil, err
 	}
 	cut, err := contents.OpenLink(ctx, source, link)
-	if series, _, _ := repository.ParseID(id); repository.IsDamage(err) || errors.Is(err, repository.ErrFailed) {
+	if series, _, _ := repository.ParseID(link.ID); repository.IsDamage(err) || errors.Is(err, repository.ErrFailed) {
 		if head, _ := source.ReadHead(ctx, series); head.Manifest != nil && head.Manifest.GetLink() == link {
 			cut, err = contents.OpenManifest(ctx, source, *head.Manifest)
 		}

@@ -3,7 +3,10 @@ package storage
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,4 +48,28 @@ func TestLongCommonPrefixesKeepIndexBlocksSmall(t *testing.T) {
 	}
 	requireNoError(t, errors.Join(engine.compactKeyspace(long.space), engine.compactKeyspace(short.space)))
 	checkFiles("compaction")
+}
+
+// After a checksum mismatch, Pebble computes the block's checksum again for each bit that might have flipped.
+func TestKnownIssueReadOfADamagedLargeBlockIsSlow(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	engine := mustOpenEngine(t, directory, Options{})
+	group := mustOpenGroup(t, engine, 1)
+	batch := group.NewBatch()
+	for key := range slices.Chunk(generateRandomBytes(200*9000), 9000) {
+		batch.Set(key, nil)
+	}
+	requireNoError(t, errors.Join(batch.Commit(Applied{Index: 1}), engine.Flush()))
+	flipBit(t, listFiles(directory, "*.sst")[1], 400_000)
+	startTime := time.Now()
+	err := group.View(func(reader Reader) error { return reader.Scan(nil, nil, func(_, _ []byte) bool { return true }) })
+	if !isCorruption(err) {
+		t.Fatalf("scan error = %v, expected corruption", err)
+	}
+	var violation error
+	if duration := time.Since(startTime); duration > 100*time.Millisecond {
+		violation = fmt.Errorf("the read has failed only after %v", duration)
+	}
+	testkit.ExpectFailure(t, violation)
 }

@@ -7,8 +7,8 @@
 
 **Cause.** Only the clone checked its callers, and a fetch from a seed was not checked at all.
 
-**Fix.** The handshake also says whether the caller may be a copy, and the callee then checks it too. A node whose address and seeds are unchanged ignores a seed's topology that has been relocated without it.
+**Fix.** The handshake also says whether the caller may be a copy, and the callee then checks it too. A node at its former address, with its former seeds or directory, ignores a seed's topology that has been relocated without it.
 
 **Cost.** One byte in the handshake.
 
-**Test.** membership `TestNodeWithoutACoordinatorIgnoresACloneAtItsSeedAddress`, `TestCloneDoesNotQuarantineANodeThatReturnsToItsAddress`.
+**Test.** membership `TestNodeWithAnEditedListIgnoresACloneAtItsSeedAddress`, `TestNodeWithoutACoordinatorIgnoresACloneAtItsSeedAddress`, `TestCloneDoesNotQuarantineANodeThatReturnsToItsAddress`.

@@ -76,7 +76,7 @@ func (b *addressBook) loadRelocation(isCopy bool) error {
 		b.formerTopology, b.startEvidence = cached, evidence
 		return errors.Join(b.saveRelocation(pending), b.clearLeaderReports())
 	}
-	b.isStationary.Store(evidence.hasSameSeeds && cached.ClusterVersion >= base.ClusterVersion3)
+	b.isStationary.Store((evidence.hasSameSeeds || evidence.isSameDirectory) && cached.ClusterVersion >= base.ClusterVersion3)
 	if data, _ := directory.ReadFile(relocationName); len(data) > 0 {
 		return directory.WriteFile(relocationName, nil)
 	}

@@ -2,12 +2,14 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -51,7 +53,18 @@ func TestCloneDoesNotQuarantineANodeThatReturnsToItsAddress(t *testing.T) {
 // A node that finds no coordinator asks its first seed for the topology.
 func TestNodeWithoutACoordinatorIgnoresACloneAtItsSeedAddress(t *testing.T) {
 	t.Parallel()
+	expectCloneToBeIgnored(t, 3)
+}
+
+func TestNodeWithAnEditedListIgnoresACloneAtItsSeedAddress(t *testing.T) {
+	t.Parallel()
+	skipWithoutInstanceID(t)
+	expectCloneToBeIgnored(t, 2)
+}
+
+func expectCloneToBeIgnored(t *testing.T, seedCount int) {
 	production, clone, expected := startCloneAtFirstAddress(t)
+	setSeeds(production.Nodes(), production.Nodes()[:seedCount]...)
 	production.Must(production.Nodes()[1].Start())
 	waitForLog(t, production.Nodes()[1], "cannot reach the coordinator")
 	time.Sleep(time.Second)
@@ -190,6 +203,19 @@ func TestRemovalInACopyDoesNotRemoveTheOriginal(t *testing.T) {
 // The third server of the clone never starts, so only its address in --join shows that the cluster has moved.
 func TestMajorityOfClonesAtFormerAddressesStaysApartFromProduction(t *testing.T) {
 	t.Parallel()
+	if err := checkMajorityOfClones(t, 3); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The clones equal two nodes that have rebooted with a shorter list.
+func TestKnownIssueMajorityOfClonesWithOnlyFormerAddressesJoinsProduction(t *testing.T) {
+	t.Parallel()
+	testkit.ExpectFailure(t, checkMajorityOfClones(t, 2))
+}
+
+// checkMajorityOfClones starts two of three clones at their former addresses, and fails if they list production's third node.
+func checkMajorityOfClones(t *testing.T, seedCount int) error {
 	production, clone := startWithOldKeys(t), rollback{Cluster: createStoppedServers(t, 3), t: t}
 	production.KillNodes()
 	for index, node := range clone.Nodes()[:2] {
@@ -198,10 +224,11 @@ func TestMajorityOfClonesAtFormerAddressesStaysApartFromProduction(t *testing.T)
 		clone.hideCopy()
 		moveNode(node, getFirstPort(production.Nodes()[index]))
 	}
-	setSeeds(clone.Nodes(), clone.Nodes()...)
+	setSeeds(clone.Nodes(), clone.Nodes()[:seedCount]...)
 	clone.Must(errors.Join(clone.Nodes()[0].Start(), clone.Nodes()[1].Start(), production.Nodes()[2].Start()))
 	clone.writeKeys("test")
 	if address := findNode(getStatus(t, clone.Cluster), 3).PeerAddress; address != "" {
-		t.Fatalf("the clone lists node 3 at %s, which belongs to production", address)
+		return fmt.Errorf("the clone lists node 3 at %s, which belongs to production", address)
 	}
+	return nil
 }

@@ -11,4 +11,6 @@
 
 **Cost.** One byte in the handshake.
 
-**Test.** membership `TestNodeWithAnEditedListIgnoresACloneAtItsSeedAddress`, `TestNodeWithoutACoordinatorIgnoresACloneAtItsSeedAddress`, `TestCloneDoesNotQuarantineANodeThatReturnsToItsAddress`.
+**Open.** A node of production whose `--join` changes with a reboot is relocating, and so follows a clone at one of those addresses. It is then quarantined. No fix was tried.
+
+**Test.** membership `TestKnownIssueRebootedNodeWithAnEditedListFollowsACloneAtItsSeedAddress`, `TestNodeWithAnEditedListIgnoresACloneAtItsSeedAddress`, `TestNodeWithoutACoordinatorIgnoresACloneAtItsSeedAddress`, `TestCloneDoesNotQuarantineANodeThatReturnsToItsAddress`.

@@ -8,4 +8,4 @@
 
 **Cost.** A node that missed such a start, and was then removed, is refused but does not erase its data.
 
-**Test.** membership `TestRemovalInACopyDoesNotRemoveTheOriginal`.
+**Test.** membership `TestRemovalInACopyDoesNotRemoveTheOriginal`, and for the cost cluster `TestKnownIssueRemovedNodeThatMissedAMoveIsNotTold`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -33,4 +34,22 @@ func TestSharedHostNameKeepsTheAddressesOfOtherServers(t *testing.T) {
 	if expected := []string{"127.0.0.2:1"}; !slices.Equal(actual, expected) {
 		t.Errorf("aliases = %v, expected %v", actual, expected)
 	}
+}
+
+// The caller equals a node of an original, whose counterpart a clone has removed.
+func TestKnownIssueRemovedNodeThatMissedAMoveIsNotTold(t *testing.T) {
+	moved := topology.New("cluster", 1, "")
+	id, removed := moved.AddNode(topology.Endpoint{PeerAddress: "moved"}), moved.AddNode(topology.Endpoint{PeerAddress: "removed"})
+	moved.SetShard(topology.SystemShard, topology.NewShard([]base.NodeID{id}))
+	moved.RemoveNode(removed)
+	if err := (Relocation{MoveTime: time.Unix(1, 0)}).buildUpdate().EditTopology(moved); err != nil {
+		t.Fatal(err)
+	}
+	m := &Member{localNode: &localNode{}}
+	m.addresses = &addressBook{localNode: m.localNode}
+	m.storeTopology(moved.Topology)
+	if err := m.CheckCaller(removed, "removed", m.GetForkID()); err != nil {
+		t.Fatalf("error for a node that took part in the move = %v, expected nil", err)
+	}
+	testkit.ExpectFailure(t, m.CheckCaller(removed, "removed", 0))
 }

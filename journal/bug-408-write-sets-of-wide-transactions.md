@@ -21,3 +21,4 @@ The load saturates four shared cores, so the figures vary widely. Each is one ru
 **Cost.** Such a transaction still logs its writes four times, and admission counts transactions and not bytes, so some get `UNKNOWN` under overload.
 
 **Tests.** `TestOnlyAFewShardsOfAWideTransactionGetItsWrites`, `TestRedoTakesTheWritesFromAShardWithAnIntent`, `TestRedoOfLargerTransactionsCompletesOrListsEach`.
+`TestKnownIssueCoordinatorAdmitsWriteSetsWithoutAByteLimit` shows the missing limit, which is the likely cause of the `UNKNOWN` replies.

@@ -505,3 +505,23 @@ func TestKnownIssueAbsentWideTransactionIsListed(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueCoordinatorAdmitsWriteSetsWithoutAByteLimit(t *testing.T) {
+	const defaultAccountBytes = 64 << 20 // The share of the default --memory for transactions in progress.
+	c, value, byteCount := newRedoCluster(t, 0), strings.Repeat("x", 300_000), 0
+	c.isAlwaysParallel = true
+	for number := range 300 {
+		c.sendPayment(parsePayment(fmt.Sprint("{b}", number, " SET {c}", number, " ", value)))
+	}
+	// The home has no key, so its log holds little but the write sets of undecided attempts.
+	c.packets = nil
+	c.runEvents(10_000)
+	for _, command := range c.nodes[0].log {
+		byteCount += len(command.Data)
+	}
+	var violation error
+	if byteCount > defaultAccountBytes {
+		violation = fmt.Errorf("%d MiB of write sets are in progress", byteCount>>20)
+	}
+	testkit.ExpectFailure(t, violation)
+}

@@ -23,6 +23,7 @@ var injectedReplies = map[string]string{
 	"txn pay":              "ERR max number of clients reached",
 	"multi":                "",
 	"set {b}state pending": "TRYAGAIN Not applied",
+	"set {a}fenced":        "LOADING Not applied",
 	"get {a}state":         "TRYAGAIN Not applied",
 }
 

@@ -7,6 +7,9 @@ from redis.backoff import NoBackoff
 from redis.cluster import ClusterNode, ClusterPipeline, PipelineStrategy, RedisCluster, TransactionStrategy
 from redis.retry import Retry
 
+# redis-py takes LOADING for a broken connection, and would report it for the applied commands of a pipeline too.
+redis._parsers.BaseParser.EXCEPTION_CLASSES["LOADING"] = redis.exceptions.TryAgainError
+
 
 class SingleAttemptPipeline(PipelineStrategy):
     """redis-py would resend a failed command after the later ones of its pipeline."""

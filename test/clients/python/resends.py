@@ -19,6 +19,7 @@ def set_watched_key(client: redis.RedisCluster, key: str) -> list:
 def main() -> None:
     client = connect(sys.argv[1:])
     client.pipeline().set("{a}state", "pending").set("{a}state", "paid").execute(raise_on_error=False)
+    assert client.pipeline().incr("{a}count").set("{a}fenced", 1).execute(raise_on_error=False)[0] == 1
     with contextlib.suppress(redis.ConnectionError):
         client.append("lost", "x")
     with contextlib.suppress(redis.ConnectionError):

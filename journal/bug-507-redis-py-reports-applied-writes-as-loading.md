@@ -4,7 +4,7 @@
 
 **Cause.** redis-py treats `LOADING` as a connection error, which replaces the results of all commands of the pipeline.
 
-**Fix.** The example maps `LOADING` to the error of `TRYAGAIN`.
+**Fix.** The example maps `LOADING` to the error of `CLUSTERDOWN`. That of `TRYAGAIN` was tried first. It reloads no slot map, so the client stayed on a starting node.
 
 **Cost.** The mapping holds for the whole process.
 

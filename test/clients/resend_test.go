@@ -24,6 +24,7 @@ var injectedReplies = map[string]string{
 	"multi":                "",
 	"set {b}state pending": "TRYAGAIN Not applied",
 	"set {a}fenced":        "LOADING Not applied",
+	"set starting":         "LOADING This node is starting",
 	"get {a}state":         "TRYAGAIN Not applied",
 }
 

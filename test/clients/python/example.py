@@ -8,7 +8,7 @@ from redis.cluster import ClusterNode, ClusterPipeline, PipelineStrategy, RedisC
 from redis.retry import Retry
 
 # redis-py takes LOADING for a broken connection, and would report it for the applied commands of a pipeline too.
-redis._parsers.BaseParser.EXCEPTION_CLASSES["LOADING"] = redis.exceptions.TryAgainError
+redis._parsers.BaseParser.EXCEPTION_CLASSES["LOADING"] = redis.exceptions.ClusterDownError
 
 
 class SingleAttemptPipeline(PipelineStrategy):

@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from collections.abc import Iterator
 from unittest import mock
 
 import redis
@@ -16,20 +17,28 @@ def set_watched_key(client: redis.RedisCluster, key: str) -> list:
         return pipeline.set(key, 1).execute()
 
 
+@contextlib.contextmanager
+def expect_slot_reload(client: redis.RedisCluster) -> Iterator[None]:
+    with mock.patch.object(client.nodes_manager, "initialize", wraps=client.nodes_manager.initialize) as reload_slots:
+        yield
+    reload_slots.assert_called()
+
+
 def main() -> None:
     client = connect(sys.argv[1:])
     client.pipeline().set("{a}state", "pending").set("{a}state", "paid").execute(raise_on_error=False)
-    assert client.pipeline().incr("{a}count").set("{a}fenced", 1).execute(raise_on_error=False)[0] == 1
+    with expect_slot_reload(client):
+        assert client.pipeline().incr("{a}count").set("{a}fenced", 1).execute(raise_on_error=False)[0] == 1
+    with expect_slot_reload(client):
+        client.set("starting", 1)
     with contextlib.suppress(redis.ConnectionError):
         client.append("lost", "x")
     with contextlib.suppress(redis.ConnectionError):
         set_watched_key(client, "watched")
     assert set_watched_key(client, "other") == ["OK"]
     transfer(client, "pay", "payer", "payee", 1)
-    with mock.patch.object(client.nodes_manager, "initialize", wraps=client.nodes_manager.initialize) as reload_slots:
-        with contextlib.suppress(redis.TimeoutError):
-            client.pipeline(transaction=True).set("unanswered", 1).execute()
-    reload_slots.assert_called()
+    with expect_slot_reload(client), contextlib.suppress(redis.TimeoutError):
+        client.pipeline(transaction=True).set("unanswered", 1).execute()
     client.nodes_manager.nodes_cache = {}  # The slot map is from a time at which the node led nothing.
     assert "payee" in client.scan_iter()
 

@@ -6,5 +6,4 @@
 
 **Open.** No fix was tried. The earlier fix stays, because without it a clone at a seed's address gets such a node quarantined.
 
-**Test.** None yet. It repeats on five nodes that all list each other: stop them, reattach the volumes of three at new addresses, and start those with a `--join` of themselves
-and the fourth. Start the other two 8 s later with all five addresses. The same steps with the simulated reboot of `test/membership` did not fail `status --check`.
+**Test.** membership `TestKnownIssueUnmovedNodesWithAnotherListStayOutAfterAMove`.

@@ -15,8 +15,10 @@ import (
 const (
 	// createWaitDuration is how long the coordinator keeps a call of CreateRoute open.
 	createWaitDuration = time.Second
-	// createCallTimeout abandons a call that was forwarded to a frozen coordinator.
-	createCallTimeout = 4 * time.Second
+	// createCallTimeout abandons a call that was forwarded to a frozen coordinator. It doubles after each
+	// timeout, because the first answer needs several commits, which take longer on slow disks.
+	createCallTimeout    = 4 * time.Second
+	maxCreateCallTimeout = 16 * time.Second
 	// Create gives up if no coordinator has answered for this long, before and after the first answer.
 	firstContactTimeout = 20 * time.Second
 	lostContactTimeout  = time.Minute
@@ -37,17 +39,21 @@ func Create(ctx context.Context, client *admin.Client, options CreateOptions) (C
 	request := CreateRequest{RequestID: rand.Text(), MaxAttempts: options.MaxAttempts}
 	route, deadline := CreateRoute, time.Now().Add(firstContactTimeout)
 	var requestTime time.Time
-	for {
-		callContext, cancel := context.WithTimeout(ctx, createCallTimeout)
+	for callTimeout := createCallTimeout; ; {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := route.Call(callContext, client, request)
 		cancel()
 		if err != nil {
 			if ctx.Err() != nil || isRefusal(err) || time.Now().After(deadline) {
 				return CreateResponse{}, fmt.Errorf("wait for the snapshot: %w", err)
 			}
+			if errors.Is(err, context.DeadlineExceeded) {
+				callTimeout = min(2*callTimeout, maxCreateCallTimeout)
+			}
 			time.Sleep(createRetryInterval)
 			continue
 		}
+		callTimeout = createCallTimeout
 		if requestTime.IsZero() {
 			requestTime = response.RequestTime
 		}

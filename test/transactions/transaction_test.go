@@ -93,6 +93,10 @@ func TestSnapshotDecidesAPendingTransactionByItsRecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			point, expected := interruption.point, strings.TrimPrefix(interruption.balance, "0")
 			c := startCluster(t, devcluster.Options{})
+			// After a cut a read of the intent needs the stalled coordinator, so none may precede the first GET.
+			// The snapshot ends after any scheduled cut that has begun.
+			c.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0")
+			c.MustCreateSnapshot()
 			coordinator := c.FindLeader("id")
 			first, second := c.findKey("first", coordinator), c.findKey("second", coordinator)
 			// The stalled coordinator answers no recovery request, so the intents stay.
@@ -103,6 +107,10 @@ func TestSnapshotDecidesAPendingTransactionByItsRecord(t *testing.T) {
 			c.expect("GET "+first, "nil")
 			if _, values := c.dumpSnapshot(); values[first] != expected || values[second] != expected {
 				t.Errorf("snapshot = %v, expected %q for both keys", values, expected)
+			}
+			reader := c.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 2 })
+			if value, err := reader.Get(t.Context(), first).Result(); value != expected && !redis.IsTryAgainError(err) {
+				t.Errorf("GET %s after the snapshot = %q, %v, expected %q or TRYAGAIN", first, value, err, expected)
 			}
 			c.SetFaultPlan(coordinator, fault.Plan{})
 			sender.Wait()

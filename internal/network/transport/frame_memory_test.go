@@ -15,6 +15,10 @@ func TestLargeMessagesOfManyPeersShareOneMemoryLimit(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, network *testNetwork) {
 		receiver := network.startNode(1)
 		receiver.LimitReceiveMemory(LaneTransaction, 2*payloadBytes)
+		// A frame that takes slowFrameDuration to arrive would move to this account, and make room for a third.
+		if !receiver.frameMemory[LaneTransaction].Load().slow.TryReserveBytes(2 * payloadBytes) {
+			t.Fatal("cannot fill the account of slow frames")
+		}
 		lengths, resume := make(chan int, senderCount), make(chan struct{})
 		receiver.Receive(LaneTransaction, func(_ base.NodeID, payload []byte) {
 			lengths <- len(payload)

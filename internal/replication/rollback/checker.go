@@ -91,6 +91,8 @@ type Checker struct {
 	Logger    *slog.Logger
 	// IsCopy is the result of CheckOrigin.
 	IsCopy bool
+	// HandleCopy, unless nil, is called before a disk that is a copy, or is behind the records, is confirmed.
+	HandleCopy func() error
 
 	transport *transport.Transport
 	log       atomic.Pointer[Log]
@@ -227,6 +229,11 @@ func (c *Checker) logWait(awaited []base.NodeID, reason waitReason) {
 func (c *Checker) finishCheck(awaited []base.NodeID, known evidence) error {
 	if len(awaited) > 0 {
 		c.Logger.Warn("an operator has accepted the disk without the confirmation of some nodes", "nodes", awaited)
+	}
+	if c.HandleCopy != nil && (c.IsCopy || c.isBehind()) {
+		if err := c.HandleCopy(); err != nil {
+			return err
+		}
 	}
 	if c.isBehind() {
 		if err := c.confirmRestoredState(known.areAllWitnesses(originBehind, originRestored, originUnknown)); err != nil {

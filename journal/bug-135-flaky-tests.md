@@ -8,6 +8,7 @@
 | `TestRollingRestartFailsNoWrite` | Bugs 76 and 95 could fail it, and are fixed. A hand-over on starved cores can still give `TRYAGAIN`. |
 | `TestRestoreResumesAfterAMemberRestarts` | Bugs 76 and 98 could fail it. The slow marks and the fence on slow disks are fixed. |
 | The mutant "applied index of a salvage source" survived | One of 20,000 simulator seeds exposed it, and unrelated changes altered that seed's run. A deterministic test now does. |
+| `TestSnapshotDecidesAPendingTransactionByItsRecord` | A scheduled recovery point fell between the grant and a `GET`, 27 ms after the fault point. The `GET` then has to ask the coordinator (bug 11), which the test stalls. A sleep of 6 s at that place fails the old test every time. It now turns the schedule off first, and also checks a `GET` after its snapshot. |
 | The demo's key count was a shard too high | A sum over nodes is not atomic across a change of leader. Each node's own count is exact meanwhile: `TestKeyCountOfANodeHasWholeShardsWhileLeadersMove`. |
 
 No cause is confirmed for the earlier failures of `TestExportSurvivesSlowSystemGroup`, or of the fault suite under starvation.

@@ -53,6 +53,7 @@ func Start(t testing.TB, options devcluster.Options, buildTags ...string) *Clust
 	if options.MemoryBytes == 0 && options.NodeCount <= 32 {
 		options.MemoryBytes = 256 << 20
 	}
+	avoidScheduledSnapshot(t)
 	cluster, err := devcluster.Start(NewContext(t), options)
 	if err != nil {
 		t.Fatalf("start cluster: %v", err)

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
@@ -146,22 +145,14 @@ func TestOutdatedViewOfOneNodeFailsNoSnapshot(t *testing.T) {
 	}
 	t.Parallel()
 	directory := t.TempDir()
-	wrapper := filepath.Join(directory, "stillpoint")
-	script := fmt.Sprintf("#!/bin/sh\ncd '%s'\n[ -e outdated ] && cd outdated\nexec '%s' \"$@\"\n", directory, clustertest.BuildBinary(t, "faults"))
-	// No child of a parallel test may inherit the open file, or running it fails with ETXTBSY.
-	syscall.ForkLock.RLock()
-	err := os.WriteFile(wrapper, []byte(script), 0o700)
-	syscall.ForkLock.RUnlock()
-	if err != nil {
-		t.Fatal(err)
-	}
+	wrapper := writeWrapper(t, directory, "[ -e outdated ] && cd outdated")
 	c := startClusterWithoutPoints(t, devcluster.Options{Binary: wrapper, Repository: "/proc/self/cwd/repository"})
 	c.writeKeys(0, 1000, "value")
 	c.MustCreateSnapshot()
 	c.Must(os.CopyFS(filepath.Join(directory, "outdated", "repository", "clusters"), os.DirFS(filepath.Join(directory, "repository", "clusters"))))
 	c.Must(c.listMembers()[0].Restart())
 	c.MustBecomeHealthy()
-	_, err = c.RunAdmin(t.Context(), "snapshot", "scrub") // It fails if the outdated node has become the coordinator.
+	_, err := c.RunAdmin(t.Context(), "snapshot", "scrub") // It fails if the outdated node has become the coordinator.
 	if status := c.getSnapshotStatus(); status.DamagedCount != 0 {
 		t.Errorf("the scrub has failed %d intact snapshots: %v", status.DamagedCount, err)
 	}

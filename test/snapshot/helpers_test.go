@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,6 +40,19 @@ func startClusterWithoutPoints(t *testing.T, options devcluster.Options) testClu
 	c := startCluster(t, options)
 	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
 	return c
+}
+
+// writeWrapper returns the path of a script that runs shellCommand in directory, and then the binary.
+func writeWrapper(t *testing.T, directory, shellCommand string) string {
+	path := filepath.Join(directory, "stillpoint")
+	script := fmt.Sprintf("#!/bin/sh\ncd '%s'\n%s\nexec '%s' \"$@\"\n", directory, shellCommand, clustertest.BuildBinary(t, "faults"))
+	// No child of a parallel test may inherit the open file, or running it fails with ETXTBSY.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	if err := os.WriteFile(path, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
 
 func (c testCluster) newAdminClient(nodes ...*devcluster.Node) *admin.Client {

@@ -124,12 +124,8 @@ func TestDifferentDirectoryOnEachNodeIsRefused(t *testing.T) {
 	}
 	t.Parallel()
 	directory := t.TempDir()
-	wrapper := filepath.Join(directory, "stillpoint")
 	// init refuses such a repository, so the directories differ only after a restart.
-	script := fmt.Sprintf("#!/bin/sh\ncd '%[1]s'\n[ -e split ] && mkdir $$ && cd $$\nexec '%[2]s' \"$@\"\n", directory, clustertest.BuildBinary(t, "faults"))
-	if err := os.WriteFile(wrapper, []byte(script), 0o700); err != nil {
-		t.Fatal(err)
-	}
+	wrapper := writeWrapper(t, directory, "[ -e split ] && mkdir $$ && cd $$")
 	c := startCluster(t, devcluster.Options{Binary: wrapper, Repository: "/proc/self/cwd/repository"})
 	c.writeKeys(0, 100, "value")
 	c.Must(os.WriteFile(filepath.Join(directory, "split"), nil, 0o600))

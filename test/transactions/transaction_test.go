@@ -221,7 +221,7 @@ func TestWrongClockAtStartDoesNotReclaimIDs(t *testing.T) {
 	})
 	startTime := time.Now()
 	c.expect("TXN id INCRBY a 1 INCRBY b 1", "OK")
-	c.Kill()
+	c.KillNodes()
 	for _, node := range c.Nodes() {
 		node.Environment = append(node.Environment, formatOffset(48*time.Hour))
 		c.Must(node.Start())

@@ -29,7 +29,7 @@ func (n *nodeModel) runLoad(duration time.Duration, countArrivals func() int) (r
 			n.backlog = append(n.backlog, n.now)
 		}
 		for ; len(n.backlog) > 0; n.backlog = n.backlog[1:] {
-			if n.limit.tryStart(n.now, true) {
+			if n.limit.tryStart(n.now, 1, true) {
 				n.running = append(n.running, modelTransaction{n.backlog[0], n.now})
 			} else if n.limit.mayWait(n.now) {
 				break
@@ -44,8 +44,8 @@ func (n *nodeModel) runLoad(duration time.Duration, countArrivals func() int) (r
 			minDelay += time.Duration(len(n.running)/n.capacity) * time.Millisecond
 		}
 		for count := 0; count < n.capacity && len(n.running) > 0 && n.now-n.running[0].startTime >= minDelay; count++ {
-			n.limit.finish(true)
-			n.limit.observeDelay(n.now, n.now-n.running[0].startTime, true)
+			n.limit.finish(1, true)
+			n.limit.observeDelay(n.now, n.now-n.running[0].startTime, 1, true)
 			result.delays, n.running = append(result.delays, n.now-n.running[0].arrivalTime), n.running[1:]
 		}
 	}
@@ -129,7 +129,7 @@ func TestClosedGateCausesNoRefusalOfTransactions(t *testing.T) {
 		// The gate closes while a transaction waits at the limit.
 		time.AfterFunc(saturationWaitTimeout/2, func() { pacer.SetGateClosed(true) })
 		for index := range 10 * minBurstCount {
-			if _, err := pacer.AdmitTransaction(true, func() {}); err != nil {
+			if _, err := pacer.AdmitTransaction(1, true, func() {}); err != nil {
 				t.Fatalf("transaction %d: %v", index, err)
 			}
 		}
@@ -139,18 +139,75 @@ func TestClosedGateCausesNoRefusalOfTransactions(t *testing.T) {
 func TestUnpipelinedReserveOutlastsAFallingLimit(t *testing.T) {
 	var limit transactionLimit
 	for range initialBurstCount {
-		limit.tryStart(0, true)
+		limit.tryStart(0, 1, true)
 	}
 	limit.saturation = saturation{endTime: time.Second, overloadLimit: minOverloadCount}
 	admittedCount := 0
-	for limit.tryStart(0, false) {
+	for limit.tryStart(0, 1, false) {
 		admittedCount++
 	}
 	if admittedCount != unpipelinedReserve {
 		t.Errorf("%d admitted beside stalled pipelines, expected %d", admittedCount, unpipelinedReserve)
 	}
-	limit.finish(false)
-	if !limit.tryStart(0, false) {
+	limit.finish(1, false)
+	if !limit.tryStart(0, 1, false) {
 		t.Error("a finished transaction did not return its share of the reserve")
+	}
+}
+
+// admitUntilRefused returns the permits of up to maxCount pipelined transactions.
+func admitUntilRefused(pacer *Pacer, weight, maxCount int) (permits []Permit) {
+	for len(permits) < maxCount {
+		permit, err := pacer.AdmitTransaction(weight, true, func() {})
+		if err != nil {
+			break
+		}
+		permits = append(permits, permit)
+	}
+	return permits
+}
+
+func TestStalledHeavyTransactionsCauseTheRefusalOfOnlyHeavyOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const weight, limit = 32, initialBurstCount / 32
+		pacer := New(Options{})
+		stalled := admitUntilRefused(pacer, weight, limit)
+		for index := range stalled {
+			stalled[index].MarkStalled()
+			stalled[index].MarkStalled()
+		}
+		if count := len(admitUntilRefused(pacer, weight, limit)); count != 0 {
+			t.Errorf("%d heavy transactions admitted beside the stalled ones, expected 0", count)
+		}
+		light := admitUntilRefused(pacer, 1, initialBurstCount)
+		if len(light) != initialBurstCount {
+			t.Errorf("%d light transactions admitted, expected %d", len(light), initialBurstCount)
+		}
+		for index := range light {
+			light[index].MarkStalled()
+		}
+		for index := range stalled {
+			stalled[index].Finish(false)
+		}
+		if count := len(admitUntilRefused(pacer, weight, 2*limit)); count != limit {
+			t.Errorf("%d heavy transactions admitted after the stall, expected %d", count, limit)
+		}
+	})
+}
+
+func TestClosedGateExemptsABoundedWeightOfHeavyTransactions(t *testing.T) {
+	const weight, expectedCount = 32, initialBurstCount / 2 / 32
+	var limit transactionLimit
+	for barrier := range 2 {
+		count := 0
+		for count <= expectedCount && limit.tryExempt(0, weight, true) {
+			count++
+		}
+		if isLightExempt := limit.tryExempt(0, 1, true); count != expectedCount || !isLightExempt {
+			t.Errorf("barrier %d: count = %d and isLightExempt = %v, expected %d and true", barrier, count, isLightExempt, expectedCount)
+		}
+		if limit.tryExempt(0, weight, false) {
+			t.Error("a transaction is exempt without a barrier")
+		}
 	}
 }

@@ -60,7 +60,8 @@ type saturation struct {
 	probeDelay time.Duration
 }
 
-// transactionLimit bounds the transactions that one node coordinates. It reads no clock.
+// transactionLimit bounds the transactions that one node coordinates. It reads no clock. Each count and rate
+// includes a transaction as many times as its weight.
 //
 // The burst limit is high, so that a bounded backlog causes no refusal. A backlog that persists at that
 // limit is overload, and the lower overload limit applies until the refusals end. journal/overload.md has
@@ -68,6 +69,10 @@ type saturation struct {
 type transactionLimit struct {
 	// activeCount includes unpipelinedCount.
 	activeCount, unpipelinedCount int
+	// stalledCount is for Permit.MarkStalled, and is not part of activeCount.
+	stalledCount int
+	// exemptCount sums the heavy transactions that have arrived during the current barrier.
+	exemptCount int
 	// wallTime is the Unix time, which the caller sets before observeDelay.
 	wallTime   time.Duration
 	saturation saturation
@@ -105,7 +110,28 @@ func (l *transactionLimit) getBurstLimit() int {
 	return max(count, minBurstCount)
 }
 
-func (l *transactionLimit) tryStart(now time.Duration, isPipelined bool) bool {
+// isBlockedByStalled starts no saturation, which would lower the limit of light transactions too.
+func (l *transactionLimit) isBlockedByStalled(weight int) bool {
+	return weight >= minHeavyWeight && l.stalledCount > 0 && l.activeCount+l.stalledCount >= max(l.getBurstLimit(), minBurstCount)
+}
+
+// tryExempt reports whether a transaction bypasses the limit, which a barrier alone could fill. Heavy ones do so only
+// up to what the node could finish in the longest hold. More would be refused without the barrier too.
+func (l *transactionLimit) tryExempt(now time.Duration, weight int, isHolding bool) bool {
+	if !isHolding {
+		l.exemptCount = 0
+	}
+	if !isHolding || l.isOverloaded(now) {
+		return false
+	}
+	if weight < minHeavyWeight {
+		return true
+	}
+	l.exemptCount += weight
+	return l.exemptCount <= l.getBurstLimit()/2
+}
+
+func (l *transactionLimit) tryStart(now time.Duration, weight int, isPipelined bool) bool {
 	limit := l.getBurstLimit()
 	if l.isOverloaded(now) {
 		limit = min(limit, l.saturation.overloadLimit)
@@ -120,9 +146,9 @@ func (l *transactionLimit) tryStart(now time.Duration, isPipelined bool) bool {
 	if l.activeCount == 0 && now-l.roundStart > 2*l.getRoundDuration() {
 		l.round, l.roundStart = transactionRound{}, now // Idle time is not part of a rate.
 	}
-	l.activeCount++
+	l.activeCount += weight
 	if !isPipelined {
-		l.unpipelinedCount++
+		l.unpipelinedCount += weight
 	}
 	return true
 }
@@ -134,30 +160,30 @@ func (l *transactionLimit) extendSaturation(now time.Duration) {
 	l.saturation.endTime = now + 2*l.getRoundDuration()
 }
 
-func (l *transactionLimit) finish(isPipelined bool) {
-	if l.activeCount == 0 {
+func (l *transactionLimit) finish(weight int, isPipelined bool) {
+	if l.activeCount < weight {
 		panic("a permit was released twice")
 	}
-	l.activeCount--
+	l.activeCount -= weight
 	if !isPipelined {
-		l.unpipelinedCount--
+		l.unpipelinedCount -= weight
 	}
 }
 
 // observeDelay records a transaction that finished at now. One that was not decided has timed out or
 // was refused, and adds nothing to the rate.
-func (l *transactionLimit) observeDelay(now, delay time.Duration, isDecided bool) {
+func (l *transactionLimit) observeDelay(now, delay time.Duration, weight int, isDecided bool) {
 	if isDecided {
-		l.round.decidedCount++
+		l.round.decidedCount += weight
 	} else if delay < slowDelay {
 		return
 	}
 	if l.baseDelay == 0 {
 		l.baseDelay = delay // The mean of the first round may already include a queue.
 	}
-	l.round.sampleCount++
-	l.round.delaySum += delay
-	l.saturation.finishedCount++
+	l.round.sampleCount += weight
+	l.round.delaySum += delay * time.Duration(weight)
+	l.saturation.finishedCount += weight
 	if now-l.roundStart >= l.getRoundDuration() {
 		l.endRound(now)
 	}

@@ -17,7 +17,7 @@ func (c *connection) admitWrite(call *call) (err error) {
 		return err
 	}
 	if call.kind == callTransaction {
-		call.permit, err = c.server.pacer.AdmitTransaction(c.pipeline.countRingCalls() > 0, c.submitBatch)
+		call.permit, err = c.server.pacer.AdmitTransaction(call.weight, c.pipeline.countRingCalls() > 0, c.submitBatch)
 		return err
 	}
 	group := call.request.Group

@@ -3,6 +3,7 @@ package frontend
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,4 +95,40 @@ func TestPauseRefusesNewAndDeferredWrites(t *testing.T) {
 		setPause([]byte(`{"paused":true,"exempt_users":["anonymous"]}`))
 		client.send("SET a 5").expect("+OK")
 	})
+}
+
+// startWideTransactions sends count transactions, each of which sets keyCount distinct keys to value.
+func (f *fixture) startWideTransactions(prefix string, count, keyCount int, value string) *testClient {
+	commands := make([]string, count)
+	for index := range commands {
+		commands[index] = fmt.Sprintf("TXN %s%d", prefix, index)
+		for key := range keyCount {
+			commands[index] += fmt.Sprintf(" SET %s%d:%d %s", prefix, index, key, value)
+		}
+	}
+	return f.connect().send(commands...)
+}
+
+func TestTransactionsCountTowardTheLimitsByTheirStepsAndBytes(t *testing.T) {
+	const weight, burstLimit = 16, 3072
+	for name, shape := range map[string]struct {
+		keyCount int
+		value    string
+	}{"steps": {51, "1"}, "bytes": {1, strings.Repeat("x", 16<<10)}} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+				depth := DefaultLimits.MaxPipelineDepth / weight
+				f.store.hold()
+				bulk := f.startWideTransactions("a", depth+1, shape.keyCount, shape.value)
+				f.expectHeld(depth)
+				excess := f.startWideTransactions("b", depth, shape.keyCount, shape.value)
+				time.Sleep(100 * time.Millisecond)
+				f.expectHeld(burstLimit / weight)
+				f.store.release()
+				admittedCount := burstLimit/weight - depth
+				excess.expect(slices.Concat(slices.Repeat([]string{"+OK"}, admittedCount), slices.Repeat([]string{"-TRYAGAIN"}, depth-admittedCount))...)
+				bulk.expect(slices.Repeat([]string{"+OK"}, depth+1)...)
+			})
+		})
+	}
 }

@@ -54,6 +54,9 @@ type call struct {
 	pendingValueBytes int
 	// byteCount is the memory charged for the call: its arguments, and later also its reply.
 	byteCount int
+	// weight is its share of the depth of its pipeline and, for a TXN, of the node's limit. One number serves both,
+	// so that a single connection is slowed down before it reaches that limit.
+	weight int
 	// largeTransactionBytes is its reservation in Server.largeTransactions.
 	largeTransactionBytes int64
 
@@ -120,6 +123,7 @@ func (c *connection) newCall() *call {
 		c.spareCalls = nil
 	}
 	call.version, call.arrivalTime, call.readNumber, call.byteCount = c.version, c.arrivalTime, c.readCount.Load(), callOverheadBytes
+	call.weight = 1
 	return call
 }
 

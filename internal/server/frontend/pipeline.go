@@ -27,10 +27,10 @@ type pipeline struct {
 	readerWakeup, writerWakeup sync.Cond
 	finished                   []*call
 	// ring holds the calls after finishedSequence, by sequence number modulo its length, which is a power of two.
-	ring            []*call
-	lastSequence    uint64 // written only by the reader
-	unfinishedCount int
-	queuedBytes     int
+	ring             []*call
+	lastSequence     uint64 // written only by the reader
+	unfinishedWeight int
+	queuedBytes      int
 	// unchargedBytes is the change of the calls' memory that the account does not reflect yet.
 	unchargedBytes int
 	// readyCalls are deferred calls whose dependencies are satisfied.
@@ -86,7 +86,7 @@ func (p *pipeline) add(added *call) (isFull bool) {
 	added.pipeline, added.sequence, added.isFinished = p, p.lastSequence, added.kind == callLocal
 	*p.getRingElement(added.sequence) = added
 	if !added.isFinished {
-		p.unfinishedCount++
+		p.unfinishedWeight += added.weight
 	} else if p.countRingCalls() == 1 {
 		p.skipFinishedCalls()
 	}
@@ -114,7 +114,7 @@ func (p *pipeline) hasCapacity(percent int) bool {
 	if p.queuedBytes > minShareBytes/4 && server.usesMemoryFraction(2) {
 		byteLimit = server.getShareBytes() / 2
 	}
-	depth := max(p.unfinishedCount, p.countRingCalls()/ringDepthFactor)
+	depth := max(p.unfinishedWeight, p.countRingCalls()/ringDepthFactor)
 	return 100*depth < percent*server.Limits.MaxPipelineDepth && p.queuedBytes/percent < byteLimit/100
 }
 
@@ -174,7 +174,7 @@ func (p *pipeline) finish(call *call, replyBytes int) {
 		call.setFailure(errEarlierWriteFailed) // The read had followed the failed write into the log.
 	}
 	call.isFinished = true
-	p.unfinishedCount--
+	p.unfinishedWeight -= call.weight
 	call.byteCount += replyBytes
 	p.signalEvent(call, eventSubmitted)
 	p.signalEvent(call, eventFinished)

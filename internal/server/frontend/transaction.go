@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -24,7 +25,8 @@ const (
 
 func handleTransaction(c *connection, call *call, arguments [][]byte) (err error) {
 	transaction := &call.transaction
-	call.byteCount += measureArguments(arguments)
+	argumentBytes := measureArguments(arguments)
+	call.byteCount += argumentBytes
 	if call.slot, err = commandsByName["txn"].findSlot(arguments); err != nil {
 		return err
 	}
@@ -36,6 +38,9 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	}
 	transaction.ID, transaction.IsReadOnly = arguments[1], transaction.Steps[0].Code == kv.CodeGet
 	call.kind, call.isWrite = callTransaction, !transaction.IsReadOnly
+	if call.isWrite {
+		call.weight = pace.ComputeTransactionWeight(len(transaction.Steps), argumentBytes)
+	}
 	transaction.Group, err = c.route(call.slot)
 	return err
 }

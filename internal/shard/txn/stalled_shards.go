@@ -27,7 +27,7 @@ func (c *coordinator) cancelStalledPermits() {
 	}
 	for index := 0; index < len(c.jobList) && len(stalled) > 0; index++ {
 		if job := c.jobList[index]; !job.isAnswered && slices.ContainsFunc(job.parts, func(listed part) bool { return stalled[listed.group] }) {
-			job.Permit.Cancel()
+			job.Permit.MarkStalled()
 		}
 	}
 }

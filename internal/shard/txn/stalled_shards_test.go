@@ -34,7 +34,7 @@ func expectNoRefusalByTheNode(t *testing.T, c *testCluster, keyPrefix string) {
 	const transactionsPerTick = 180
 	home, pacer := c.findNode([]byte("{d}")), pace.New(pace.Options{})
 	for number := range transactionsPerTick * int(backlogTimeout/TickInterval) {
-		permit, err := pacer.AdmitTransaction(true, func() {})
+		permit, err := pacer.AdmitTransaction(1, true, func() {})
 		if err != nil {
 			t.Fatalf("the node refuses every pipelined transaction at %v: %v", c.now, err)
 		}

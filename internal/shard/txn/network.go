@@ -64,7 +64,8 @@ type network struct {
 	handover  handover
 }
 
-// leaderHint overrides Environment.GetLeader for as long as that returns outdated.
+// leaderHint overrides Environment.GetLeader for as long as that returns outdated, and leader is not suspected.
+// It can come from a late vote of a former leader, and a suspected node gets no request that would correct it.
 type leaderHint struct{ leader, outdated base.NodeID }
 
 // lateAnswer arrived at answerTime, for a request that was first sent at sendTime.
@@ -250,7 +251,7 @@ func (n *network) sendToLeader(sent *message) {
 func (n *network) findLeader(group base.GroupID) base.NodeID {
 	leader := n.GetLeader(group)
 	if hint, found := n.leaderHints[group]; found {
-		if hint.outdated == leader {
+		if _, isSuspect := n.suspects[hint.leader]; hint.outdated == leader && !isSuspect {
 			return hint.leader
 		}
 		n.setLeaderHint(group, leaderHint{})

@@ -3,10 +3,9 @@ package storage
 import (
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,26 +49,27 @@ func TestLongCommonPrefixesKeepIndexBlocksSmall(t *testing.T) {
 	checkFiles("compaction")
 }
 
-// After a checksum mismatch, Pebble computes the block's checksum again for each bit that might have flipped.
-func TestKnownIssueReadOfADamagedLargeBlockIsSlow(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	engine := mustOpenEngine(t, directory, Options{})
-	group := mustOpenGroup(t, engine, 1)
-	batch := group.NewBatch()
-	for key := range slices.Chunk(generateRandomBytes(200*9000), 9000) {
-		batch.Set(key, nil)
+// After a checksum mismatch, Pebble computes the block's checksum again for each bit that might have flipped, which takes seconds.
+func TestDamagedLargeBlockFailsBeforePebbleSearchesIt(t *testing.T) {
+	for name, test := range map[string]struct{ keyBytes, valueBytes int }{"long keys": {9000, 0}, "large values": {10, 299_990}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := t.TempDir()
+			engine := mustOpenEngine(t, directory, Options{})
+			group := mustOpenGroup(t, engine, 1)
+			batch := group.NewBatch()
+			for record := range slices.Chunk(generateRandomBytes(1_800_000), test.keyBytes+test.valueBytes) {
+				batch.Set(record[:test.keyBytes], record[test.keyBytes:])
+			}
+			requireNoError(t, errors.Join(batch.Commit(Applied{Index: 1}), engine.Flush()))
+			flipBit(t, slices.Max(listFiles(directory, "*.sst")), 400_000)
+			err := group.View(func(reader Reader) error { return reader.Scan(nil, nil, func(_, _ []byte) bool { return true }) })
+			if !isCorruption(err) || group.GetDamage() == nil || group.IsReadableAgain() {
+				t.Fatalf("scan error = %v with damage %v, expected permanent corruption", err, group.GetDamage())
+			}
+			if strings.Contains(err.Error(), "checksum mismatch") {
+				t.Errorf("Pebble has checked the block: %v", err)
+			}
+		})
 	}
-	requireNoError(t, errors.Join(batch.Commit(Applied{Index: 1}), engine.Flush()))
-	flipBit(t, listFiles(directory, "*.sst")[1], 400_000)
-	startTime := time.Now()
-	err := group.View(func(reader Reader) error { return reader.Scan(nil, nil, func(_, _ []byte) bool { return true }) })
-	if !isCorruption(err) {
-		t.Fatalf("scan error = %v, expected corruption", err)
-	}
-	var violation error
-	if duration := time.Since(startTime); duration > 100*time.Millisecond {
-		violation = fmt.Errorf("the read has failed only after %v", duration)
-	}
-	testkit.ExpectFailure(t, violation)
 }

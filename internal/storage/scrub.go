@@ -54,13 +54,9 @@ func (e *Engine) scrubFile(info *pebble.SSTableInfo) error {
 		return err
 	}
 	evictFromPageCache(file) // Otherwise the scrub could verify memory instead of the disk.
-	err = e.files.VerifyFile(&scrubbedFile{File: file, engine: e})
+	err = e.files.VerifyFile(&scrubbedFile{File: file, engine: e}, info)
 	if e.lifetime.Err() == nil && isCorruption(err) {
-		if bounds := getFileBounds(info.Smallest.UserKey, info.Largest.UserKey); info.Virtual {
-			e.scanForDamage(bounds) // The damaged block may lie in an excised part of the file.
-		} else {
-			e.reportFileDamage(bounds, fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
-		}
+		e.reportFileDamage(getFileBounds(info.Smallest.UserKey, info.Largest.UserKey), fmt.Errorf("scrub %s: %w", path, markCorruption(err)))
 		return nil
 	}
 	return err

@@ -2,7 +2,6 @@ package pebbleutil
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 
@@ -136,13 +135,4 @@ func moveIterator[Version any, Flags ~uint8](seek func([]byte, Flags) Version, n
 		return seek(seekKey, 0)
 	}
 	return next()
-}
-
-// VerifyFile reads every block of the sstable in file, checks its checksum, and closes file.
-func (c *FileCache) VerifyFile(file sstable.ReadableFile) error {
-	reader, err := openReader(file, c.options.MakeReaderOptions())
-	if err != nil {
-		return err
-	}
-	return cmp.Or(reader.ValidateBlockChecksums(), reader.Close())
 }

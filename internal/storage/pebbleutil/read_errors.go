@@ -36,7 +36,7 @@ type checkedReadFile struct {
 }
 
 func (f *checkedReadFile) Read(buffer []byte) (int, error) {
-	count, err := f.ReadAt(buffer, f.offset)
+	count, err := f.readRange(buffer, f.offset)
 	f.offset += int64(count)
 	if count > 0 {
 		return count, nil // The next call returns err.
@@ -44,7 +44,16 @@ func (f *checkedReadFile) Read(buffer []byte) (int, error) {
 	return 0, err
 }
 
+// ReadAt reads a block or the footer of an sstable. All other files are read sequentially.
 func (f *checkedReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.readRange(buffer, offset)
+	if err == nil && count >= minPrecheckedBlockBytes {
+		err = checkBlockChecksum(buffer, offset)
+	}
+	return count, err
+}
+
+func (f *checkedReadFile) readRange(buffer []byte, offset int64) (int, error) {
 	count, err := durable.ReadAt(f.File, buffer, offset)
 	if errors.Is(err, base.ErrCorrupt) {
 		return count, &corruptionError{err, reopenedFile{f.fileSystem, f.path}, offset, len(buffer)}

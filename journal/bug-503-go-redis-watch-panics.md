@@ -6,4 +6,6 @@
 
 **Fix.** The hook leaves `MULTI` unwrapped. One wrapped command is enough to stop a resend.
 
+**Cost.** None. `MULTI` is never the only command of a pipeline.
+
 **Test.** clients `TestGoRedisRunsAWatchedTransaction`.

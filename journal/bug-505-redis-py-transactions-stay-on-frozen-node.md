@@ -6,4 +6,6 @@
 
 **Fix.** The example counts a timeout among the connection errors, which do.
 
+**Cost.** Each timeout of a transaction reloads the slot map, also if the node was only slow.
+
 **Test.** clients `TestRedisPyResendsOnlyTransfers`.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -30,7 +31,8 @@ func newClient(addresses []string) *redis.ClusterClient {
 	return redis.NewClusterClient(&redis.ClusterOptions{
 		ContextTimeoutEnabled: true, ClusterStateReloadInterval: 2 * time.Second, ClusterSlots: loadSlots,
 		NewClient: func(node *redis.Options) *redis.Client {
-			node.Addr = node.NodeAddress // With ClusterSlots, go-redis drops the host of a loopback address.
+			// With ClusterSlots, go-redis drops the host of a loopback address. A node from MOVED has no NodeAddress.
+			node.Addr = cmp.Or(node.NodeAddress, node.Addr)
 			return redis.NewClient(node)
 		},
 	})

@@ -25,7 +25,8 @@ func connectGoRedis(addresses []string) *redis.ClusterClient {
 		ClusterStateReloadInterval: 2 * time.Second,
 		ClusterSlots:               func(ctx context.Context) ([]redis.ClusterSlot, error) { return loadSlots(ctx, seeds) },
 		NewClient: func(node *redis.Options) *redis.Client {
-			node.Addr = node.NodeAddress // With ClusterSlots, go-redis drops the host of a loopback address.
+			// With ClusterSlots, go-redis drops the host of a loopback address. A node from MOVED has no NodeAddress.
+			node.Addr = cmp.Or(node.NodeAddress, node.Addr)
 			return redis.NewClient(node)
 		},
 	})
@@ -132,4 +133,15 @@ func TestGoRedis(t *testing.T) {
 			return cmp.Or(compareReply(single.Val(), single.Err(), value), compareReply(pipelined.Val(), err, value))
 		}
 	})
+}
+
+// go-redis sets no NodeAddress for a node that it learns from MOVED. No connection is opened here.
+func TestGoRedisNodeFromARedirectKeepsItsAddress(t *testing.T) {
+	const expected = "db4:7000"
+	client := connectGoRedis(nil)
+	node := client.Options().NewClient(&redis.Options{Addr: expected})
+	defer func() { _, _ = node.Close(), client.Close() }()
+	if address := node.Options().Addr; address != expected {
+		t.Errorf("address = %s, expected %s", address, expected)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,6 +65,18 @@ func checkNodeDriver(t *testing.T, example string) {
 func TestIORedis(t *testing.T)     { checkNodeDriver(t, "ioredis") }
 func TestNodeRedis(t *testing.T)   { checkNodeDriver(t, "node_redis") }
 func TestValkeyGlide(t *testing.T) { checkNodeDriver(t, "glide") }
+
+// node-redis connects to a node only for its first command, so no broken connection makes it reload the slot map.
+func TestIdleNodeRedisLeavesANodeThatStaysInItsStart(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	clustertest.WaitUntil(t, func() error { return cluster.NewClient().Set(t.Context(), "acct:payer", initialBalance, 0).Err() })
+	cluster.Must(cluster.WaitForStatus(clustertest.NewContext(t), func(status devcluster.Status) bool { return status.MisplacedLeaderCount == 0 }))
+	runRound := startDriver(t, cluster, "node", "node/rounds.js", "node_redis")
+	cluster.Must(runRound(t.Context(), -1))
+	restartLeaderIntoLoading(cluster, &sync.Mutex{}, func() int64 { return 0 })
+	clustertest.WaitUntil(t, func() error { return runRound(t.Context(), 0) })
+}
 
 func TestIORedisRoutesTransactionsDirectly(t *testing.T) {
 	t.Parallel()

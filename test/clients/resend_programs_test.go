@@ -19,7 +19,8 @@ func runBehindRefusingProxy(t *testing.T, program string, arguments ...string) *
 
 func TestRedisPyResendsOnlyTransfers(t *testing.T) {
 	runBehindRefusingProxy(t, findPython(), "-B", "python/resends.py").
-		expectValues(t, map[string]string{"{a}state": "paid", "lost": "x", "watched": "<nil>", "payee": "1"}, "set {a}state pending", "multi", "txn pay")
+		expectValues(t, map[string]string{"{a}state": "paid", "lost": "x", "watched": "<nil>", "moved": "1", "payee": "1"},
+			"set {a}state pending", "multi", "get moved", "exists moved", "txn pay")
 }
 
 func TestIORedisResendsOnlyTransfers(t *testing.T) {

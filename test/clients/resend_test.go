@@ -17,7 +17,7 @@ import (
 )
 
 // injectedReplies replace the reply to the first request with each prefix, which is not forwarded. An
-// empty one closes the connection.
+// empty one closes the connection. ADDRESS stands for that of the proxy.
 var injectedReplies = map[string]string{
 	"set {a}state pending": "TRYAGAIN Not applied",
 	"txn pay":              "ERR max number of clients reached",
@@ -26,6 +26,8 @@ var injectedReplies = map[string]string{
 	"set {a}fenced":        "LOADING Not applied",
 	"set starting":         "LOADING This node is starting",
 	"get {a}state":         "TRYAGAIN Not applied",
+	"get moved":            "MOVED 0 ADDRESS",
+	"exists moved":         "MOVED 0 ADDRESS",
 }
 
 // lostReplyPrefix starts the requests that are forwarded, and whose first reply is replaced by the end of the connection.
@@ -61,7 +63,7 @@ func (p *refusingProxy) findInjectedReply(request string) (reply string, isFound
 	for prefix, reply := range injectedReplies {
 		if strings.HasPrefix(request, prefix) {
 			_, isUsed := p.usedPrefixes.LoadOrStore(prefix, true)
-			return reply, !isUsed
+			return strings.ReplaceAll(reply, "ADDRESS", p.address), !isUsed
 		}
 	}
 	return "", false

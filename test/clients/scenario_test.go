@@ -3,6 +3,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,6 +44,25 @@ func freezeLeader(cluster *clustertest.Cluster, betweenRounds sync.Locker, getNe
 	betweenRounds.Lock()
 	defer betweenRounds.Unlock()
 	cluster.FindLeader(fmt.Sprint("pay:", getNextRound())).Pause()
+	return time.Now()
+}
+
+// restartLeaderIntoLoading makes the node that receives the next transfer answer LOADING for the rest of the test.
+// Its start blocks in the opening of a FIFO, as it would on a hanging disk.
+func restartLeaderIntoLoading(cluster *clustertest.Cluster, betweenRounds sync.Locker, getNextRound func() int64) time.Time {
+	betweenRounds.Lock()
+	defer betweenRounds.Unlock()
+	leader := cluster.FindLeader(fmt.Sprint("pay:", getNextRound()))
+	leader.Kill()
+	path := filepath.Join(leader.DataDirectory, "current", "engine", "synced-manifest-length")
+	cluster.Must(errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600), leader.Start()))
+	client := redis.NewClient(&redis.Options{Addr: leader.ClientAddress, MaxRetries: -1})
+	defer func() { _ = client.Close() }()
+	for startTime := time.Now(); !redis.IsLoadingError(client.Get(context.Background(), "key").Err()); time.Sleep(10 * time.Millisecond) {
+		if time.Since(startTime) > clustertest.Timeout {
+			cluster.Must(errors.New("the restarted node does not answer LOADING"))
+		}
+	}
 	return time.Now()
 }
 
@@ -136,6 +157,7 @@ func checkClient(t *testing.T, connect func(*clustertest.Cluster) roundFunc) {
 	t.Parallel()
 	t.Run("kill", func(t *testing.T) { checkScenario(t, killLeader, connect) })
 	t.Run("freeze", func(t *testing.T) { checkScenario(t, freezeLeader, connect) })
+	t.Run("loading", func(t *testing.T) { checkScenario(t, restartLeaderIntoLoading, connect) })
 }
 
 // checkScenario checks that each round transferred exactly once.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
@@ -20,6 +21,20 @@ func connectValkeyGo(addresses []string) (valkey.Client, error) {
 		DisableCache:  true,                                                                // Required: Stillpoint has no client tracking.
 		DisableRetry:  true,                                                                // A repeated read would see the writes behind it.
 		ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: 500 * time.Millisecond}, // A timeout does not reload the slot map.
+	})
+}
+
+// watchWithValkeyGo ends the watch in every case. valkey-go would leave it on the connection, where it fails a later EXEC.
+func watchWithValkeyGo(ctx context.Context, client valkey.Client, run func(valkey.DedicatedClient) error, keys ...string) error {
+	return client.Dedicated(func(connection valkey.DedicatedClient) error {
+		err := connection.Do(ctx, connection.B().Watch().Key(keys...).Build()).Error()
+		if err == nil {
+			err = run(connection)
+		}
+		if connection.Do(ctx, connection.B().Unwatch().Build()).Error() != nil {
+			connection.Close()
+		}
+		return err
 	})
 }
 
@@ -40,6 +55,29 @@ func transferWithValkeyGo(ctx context.Context, client valkey.Client, id, payer, 
 			return err
 		}
 		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestValkeyGoLeavesNoWatchOnAPooledConnection(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 4})
+	client, err := connectValkeyGo(cluster.ListClientAddresses())
+	cluster.Must(err)
+	defer client.Close()
+	ctx := clustertest.NewContext(t)
+	for _, isCancelled := range []bool{false, true} {
+		attempt, cancel := context.WithCancel(ctx)
+		// The keys a and b are in different shards.
+		cluster.Must(watchWithValkeyGo(attempt, client, func(valkey.DedicatedClient) error {
+			if isCancelled {
+				cancel()
+			}
+			return nil
+		}, "a"))
+		cancel()
+		cluster.Must(watchWithValkeyGo(ctx, client, func(connection valkey.DedicatedClient) error {
+			return connection.DoMulti(ctx, client.B().Multi().Build(), client.B().Set().Key("b").Value("1").Build(), client.B().Exec().Build())[2].Error()
+		}, "b"))
 	}
 }
 

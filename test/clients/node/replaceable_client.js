@@ -1,4 +1,4 @@
-// Connects through whichever address answers first, and does so again after a timeout or CLUSTERDOWN.
+// Connects through whichever address answers first, and does so again after a timeout, CLUSTERDOWN or the LOADING of a starting node.
 export async function connectReplaceable(addresses, { connect, send, close }) {
   async function connectToAny() {
     const attempts = addresses.map(connect);
@@ -22,7 +22,7 @@ export async function connectReplaceable(addresses, { connect, send, close }) {
     try {
       return await Promise.race([send(client, args), new Promise((_, reject) => (timer = setTimeout(reject, 2000, timeout)))]);
     } catch (error) {
-      if ((error === timeout || /CLUSTERDOWN/i.test(error.message)) && client === current) await (replacement ??= replaceClient());
+      if ((error === timeout || /CLUSTERDOWN|node is starting/i.test(error.message)) && client === current) await (replacement ??= replaceClient());
       throw error;
     } finally {
       clearTimeout(timer);

@@ -1,5 +1,5 @@
 // Usage: rounds.js EXAMPLE ADDRESS...
-// Runs one round of the scenario for each round number on stdin, and prints "ok" or the error.
+// Runs one round of the scenario for each round number on stdin, and prints "ok" or the error. A negative number sends nothing.
 import { createInterface } from "node:readline";
 import { Logger } from "@valkey/valkey-glide";
 import { transfer } from "./retry.js";
@@ -17,6 +17,7 @@ async function runPipeline(client, key, value) {
 }
 
 async function runRound(client, value) {
+  if (Number(value) < 0) return "ok";
   const key = `key:${value}`;
   await transfer(client, `pay:${value}`, "acct:payer", "acct:payee", 1);
   const refusal = await transfer(client, `refused:${value}`, "acct:empty", "acct:payee", 1).catch((error) => error.message.match(/^\w+/)[0]);

@@ -33,6 +33,7 @@ class SingleSocketTransaction(TransactionStrategy):
     def _get_client_and_connection_for_transaction(self) -> tuple:
         node, connection = super()._get_client_and_connection_for_transaction()
         if self._watching and self.watched_socket not in (None, connection._sock):
+            self.reset()  # As after every WatchError, the pipeline can start again.
             raise redis.WatchError("The connection of WATCH was replaced")
         self.watched_socket = connection._sock
         return node, connection
@@ -52,6 +53,10 @@ class Client(RedisCluster):
         pipeline.retry, pipeline.reinitialize_steps = Retry(NoBackoff(), 0), 1
         pipeline._execution_strategy = (SingleSocketTransaction if transaction else SingleAttemptPipeline)(pipeline)
         return pipeline
+
+    def _execute_pipeline_by_slot(self, command: str, slots_to_args: dict) -> list:
+        # This serves delete, exists and similar methods, which would not follow MOVED in a SingleAttemptPipeline.
+        return [self.execute_command(command, *args) for args in slots_to_args.values()]
 
     def scan_iter(self, *args: object, **options: object) -> Iterator[str]:
         self.nodes_manager.initialize()  # An old slot map lacks the nodes that led nothing then.

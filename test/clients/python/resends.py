@@ -17,6 +17,18 @@ def set_watched_key(client: redis.RedisCluster, key: str) -> list:
         return pipeline.set(key, 1).execute()
 
 
+def increment_in_watch_loop(client: redis.RedisCluster, key: str) -> None:
+    with client.pipeline(transaction=True) as pipeline:
+        for _ in range(5):
+            with contextlib.suppress(redis.WatchError, redis.exceptions.MovedError):
+                pipeline.watch(key)
+                pipeline.get(key)
+                pipeline.multi()
+                pipeline.incr(key).execute()
+                return
+    raise AssertionError("five attempts of the WATCH loop have failed")
+
+
 @contextlib.contextmanager
 def expect_slot_reload(client: redis.RedisCluster) -> Iterator[None]:
     with mock.patch.object(client.nodes_manager, "initialize", wraps=client.nodes_manager.initialize) as reload_slots:
@@ -36,6 +48,8 @@ def main() -> None:
     with contextlib.suppress(redis.ConnectionError):
         set_watched_key(client, "watched")
     assert set_watched_key(client, "other") == ["OK"]
+    increment_in_watch_loop(client, "moved")
+    assert client.exists("moved", "other") == 2
     transfer(client, "pay", "payer", "payee", 1)
     with expect_slot_reload(client), contextlib.suppress(redis.TimeoutError):
         client.pipeline(transaction=True).set("unanswered", 1).execute()

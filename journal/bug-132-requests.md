@@ -13,3 +13,11 @@ docs/guarantees.md now names this case, which lasts as long as the barrier.
 
 **32 MiB for a request, or for each shard.** The stronger statement was true: a `TXN` may write 32 MiB on each of its shards.
 docs/commands.md now says so.
+
+**A timeout above 1.5 s receives the reply, but `TRYAGAIN` can take 3 or 5 s.** The 1.5 s count from the start of a write. Before that it can wait for the
+earlier transactions of its connection, or for memory. Refusing it sooner would fail pipelines and large requests that succeed today, and replies keep
+their order in any case. docs/clients.md names both waits. The examples resend the same id after their timeout, so nothing is applied twice.
+
+**Any other error would recur, but that of the client limit does not.** Both pages list it as retryable, and the examples resend: [bug 22](bug-022-client-limit-taken-as-final.md).
+
+**The payments example answers 409 to a reused id.** That is now true: [bug 23](bug-023-payments-late-retry-declined.md).

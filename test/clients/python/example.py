@@ -1,6 +1,7 @@
 import contextlib
 import time
 from collections.abc import Iterator
+from types import SimpleNamespace
 
 import redis
 from redis.backoff import NoBackoff
@@ -14,13 +15,21 @@ redis._parsers.BaseParser.EXCEPTION_CLASSES["LOADING"] = redis.exceptions.Cluste
 class SingleAttemptPipeline(PipelineStrategy):
     """redis-py would resend a failed command after the later ones of its pipeline."""
 
+    def __init__(self, pipeline: ClusterPipeline) -> None:
+        super().__init__(pipeline)
+        # After a failed reload, redis-py would release the connections twice, and threads would get each other's replies.
+        self._nodes_manager = SimpleNamespace(initialize=self.reload_slots)
+
+    def reload_slots(self) -> None:
+        with contextlib.suppress(Exception):
+            self._pipe.nodes_manager.initialize()
+
     def send_cluster_commands(self, stack: list, raise_on_error: bool = True, allow_redirections: bool = True) -> list:
         try:
             return super().send_cluster_commands(stack, raise_on_error, allow_redirections=False)
         finally:
             if any(isinstance(command.result, ClusterPipeline.ERRORS_ALLOW_RETRY + RedisCluster.ERRORS_ALLOW_RETRY) for command in stack):
-                with contextlib.suppress(redis.exceptions.RedisClusterException):
-                    self._nodes_manager.initialize()
+                self.reload_slots()
 
 
 class SingleSocketTransaction(TransactionStrategy):

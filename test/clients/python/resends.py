@@ -1,6 +1,7 @@
 """Sends a pipeline, a write, two watched transactions and a transfer. The proxy of resend_test.go fails the first of each kind."""
 
 import contextlib
+import socket
 import sys
 from collections.abc import Iterator
 from unittest import mock
@@ -29,6 +30,24 @@ def increment_in_watch_loop(client: redis.RedisCluster, key: str) -> None:
     raise AssertionError("five attempts of the WATCH loop have failed")
 
 
+def check_failed_reload_releases_connections_once(client: redis.RedisCluster) -> None:
+    node, taken_connections = client.get_node_from_key("key"), []
+    pool = node.redis_connection.connection_pool
+
+    def fail_reload() -> None:
+        taken_connections.append(pool.get_connection())  # Another thread takes the connection that the pipeline has released.
+        raise redis.exceptions.RedisClusterException("no node answers")
+
+    with socket.socket() as refusing_socket, mock.patch.object(client.nodes_manager, "initialize", fail_reload):
+        refusing_socket.bind(("127.0.0.1", 0))
+        pipeline = client.pipeline()
+        for target in node, redis.cluster.ClusterNode(*refusing_socket.getsockname()):
+            pipeline.execute_command("GET", "key", target_nodes=[target])
+        with contextlib.suppress(redis.ConnectionError, redis.exceptions.RedisClusterException):
+            pipeline.execute()
+    assert pool.get_connection() is not taken_connections[0], "two threads have one connection"
+
+
 @contextlib.contextmanager
 def expect_slot_reload(client: redis.RedisCluster) -> Iterator[None]:
     with mock.patch.object(client.nodes_manager, "initialize", wraps=client.nodes_manager.initialize) as reload_slots:
@@ -50,6 +69,7 @@ def main() -> None:
     assert set_watched_key(client, "other") == ["OK"]
     increment_in_watch_loop(client, "moved")
     assert client.exists("moved", "other") == 2
+    check_failed_reload_releases_connections_once(client)
     transfer(client, "pay", "payer", "payee", 1)
     with expect_slot_reload(client), contextlib.suppress(redis.TimeoutError):
         client.pipeline(transaction=True).set("unanswered", 1).execute()

@@ -9,6 +9,8 @@
 The first version waited for an invitation with the same list, which only neighbours on the rings send. Another independent model found the two cases of a majority.
 
 **Open.** While no running node has the new list, the node's disk, flags and messages equal those of a clone at a dead node's address (bugs 293 and 423), which loses data if it joins. So it waits until one has, or until `--join` names a running node.
-A `shard recover` in that time excludes it. The black-box check shows that now and then with `-isolate -transitions recover-partition,recover-power-loss`.
 
-**Test.** membership `TestBareMajorityRestartsWithoutItsNewSeed`, `TestRebootedMajorityWithANewListKeepsTheRunningNode`, `TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt`, `TestKnownIssueRebootedSeedsThatNameOnlyEachOtherStayOut`.
+A `shard recover` in that time excluded it, and so discarded its writes. The command now refuses while a server with the node's data directory answers at its address, or has called as a relocating
+node within 30 s. It also refuses on the relocating node while a former peer answers, unless that node is a known copy. So a clone at a lost node's address must stop before a recovery.
+
+**Test.** membership `TestRecoveryRefusesToExcludeARunningNodeThatIsRelocating`, `TestBareMajorityRestartsWithoutItsNewSeed`, `TestRebootedMajorityWithANewListKeepsTheRunningNode`, `TestRebootedNodeBecomesTheOnlySeedAfterTheOthersNameIt`, `TestKnownIssueRebootedSeedsThatNameOnlyEachOtherStayOut`.

@@ -4,8 +4,9 @@
 
 **Cause.** The copy told any caller with the id of a former member that it was excluded, because it has no address to compare for such a node.
 
-**Fix.** The handshake carries the time of the cluster's last start as a possible copy. A former member learns of its exclusion only if that time is equal.
+**Fix.** The handshake carries the caller's fork. A former member learns of its exclusion only if it has left in that fork. The first fix compared with the current fork, so a node
+that was removed before a move of the whole cluster was never told, unlike in release 0.2.0.
 
-**Cost.** A node that missed such a start, and was then removed, is refused but does not erase its data.
+**Cost.** That of bug 509.
 
-**Test.** membership `TestRemovalInACopyDoesNotRemoveTheOriginal`, and for the cost cluster `TestKnownIssueRemovedNodeThatMissedAMoveIsNotTold`.
+**Test.** membership `TestRemovalInACopyDoesNotRemoveTheOriginal`, `TestRemovedNodeThatMissedAMoveExits`; cluster `TestOnlyServersOfTheSameForkHistoryAreAccepted`.

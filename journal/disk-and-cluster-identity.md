@@ -58,3 +58,39 @@ who may call it, and whose invitation it follows after a quarantine.
 The repository cannot tell a moved node from a clone. A stopped original writes nothing, so both find the record that matches their disk.
 Machine ids and disk serial numbers were rejected, because clones of virtual machines can share them. A clone of a running machine's
 memory shares the boot id too, and is recognized only by a running original.
+
+## Which fork may a node follow?
+
+A *fork* is a start of the cluster as a possible copy: a relocating node becomes the coordinator and forgets the former addresses. An original and its copy have no later fork in common.
+The topology lists its forks, the last one that each node has stored, and the one in which each node was removed.
+
+**Rule.** A copy can have any address from a node's past. So a node follows a fork that it has missed only if the operator has connected the two, by equal `--join` lists or by
+a seed that is new to the node, and only if the fork's history does not contradict it. It erases its data only for a removal in its own fork.
+
+| The node meets | Evidence | Outcome |
+|---|---|---|
+| Its cluster, after a restart, reboot or move of its own | Same fork, not relocating | Joins |
+| Peers that move together with it | Both relocating; equal lists, a new seed, or no seed that it lacks | Exchanges addresses |
+| Its cluster, which has moved without it | Later fork; equal lists, or a new seed | Joins |
+| A copy at a seed's address | Later fork, or relocating; other list, former address | Ignores it |
+| A copy with the same list, in which its own clone has run; or its cluster, with a disk from before the move | The fork has a report of this node | Ignores it |
+| The same, at the address that the fork lists, with equal lists or a new seed | As above | Quarantine |
+| A copy with the same list, without its clone | As for a cluster that has moved | Joins |
+| A copy, after its own cluster has forked too | The earlier fork is not in the history of the later | Ignores it |
+| Its cluster, which has removed it, and may have moved since | Removal in its own fork | Erases, exits |
+| Its cluster, which has moved and then removed it; or a copy that has | Removal in a later fork | Keeps its data; exits only for a new seed |
+
+A seed is new if the topology lacks it, and it is a host name or was not in the list when the node last reached a coordinator.
+
+### What no rule can decide
+
+Each pair leaves the same disks, flags, messages and repository, so a node acts alike in both.
+
+| One run | The other | Choice |
+|---|---|---|
+| A seed reboots with a new address, or a list that names no running node (bugs 296 and 424) | The original stops, and its clone starts with those flags (bugs 321 and 423) | Stays out, and blocks `shard recover` |
+| A majority of the voters reboots with a list of only themselves | Their clones start at their addresses with that list (bug 427) | Joins the running nodes |
+| A node misses a move, and has the list of the others | A copy without that node has all its seed addresses, and the same list | Joins |
+
+In the second pair, the other choice would cut off all other nodes after an edit of `--join`, however large the cluster. The clones can only start once production has lost those voters,
+and are then what an operator would start to replace them. Copied files wait for all their peers instead, and so do not join.

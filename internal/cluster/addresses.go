@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -41,6 +42,9 @@ type addressBook struct {
 	startEvidence  startEvidence
 	// isOriginalRunning is set once this process has found the original of this node, or of another in its cluster.
 	isOriginalRunning atomic.Bool
+	// formerSeeds is the result of listRegisteredSeeds at the start of this process.
+	formerSeeds     []string
+	instanceWarning rate.Sometimes
 }
 
 // ResolveAddress returns the peer address of id, or "" if it is unknown.
@@ -113,6 +117,7 @@ func (b *addressBook) needsAddresses() bool {
 // exchangeAddresses runs while needsAddresses holds, which normally ends before the first round.
 func (b *addressBook) exchangeAddresses() {
 	warning := rate.Sometimes{Interval: 10 * time.Second}
+	b.instanceWarning.Interval = warning.Interval
 	if b.isRelocating() {
 		b.exchangeClaims()
 	}
@@ -123,18 +128,8 @@ func (b *addressBook) exchangeAddresses() {
 	}
 }
 
-// getOwnClaim returns nothing for a stationary node. Its own cluster has its address, and a copy that has
-// taken the address of one of its seeds must not learn it.
-func (b *addressBook) getOwnClaim() addressClaims {
-	if b.isStationary.Load() && !b.isUnlisted(b.config.Endpoint.PeerAddress) && b.config.classifySeeds(b.GetTopology()) != seedsUnlisted && !b.hasRelocatedSeed() {
-		return nil
-	}
-	b.isStationary.Store(false)
-	return addressClaims{b.GetID(): b.config.Endpoint.PeerAddress}
-}
-
 func (b *addressBook) exchangeClaims() {
-	needed, ownClaim := findNeededNodes(b.GetTopology(), b.GetID()), b.getOwnClaim()
+	needed, ownClaim := findNeededNodes(b.GetTopology(), b.GetID()), addressClaims{b.GetID(): b.config.Endpoint.PeerAddress}
 	addresses := slices.Clone(b.config.JoinAddresses)
 	for id, isNeeded := range needed {
 		if address := b.resolveAddress(id); isNeeded && address != "" {
@@ -146,7 +141,14 @@ func (b *addressBook) exchangeClaims() {
 	exchangeWith := func(address string) {
 		ctx, cancel := context.WithTimeout(b.ctx, callTimeout)
 		defer cancel()
-		if b.isRelocating() {
+		hasMissedFork, err := b.checkInstance(ctx, address)
+		if errors.Is(err, errOtherInstance) {
+			b.instanceWarning.Do(func() { b.logger.Warn("ignoring a server", "address", address, "error", err) })
+		}
+		if err != nil {
+			return
+		}
+		if b.isRelocating() || hasMissedFork {
 			_ = b.adoptAddresses(ctx, address) // The next round repeats it.
 		}
 		claims, _ := addressMethod.CallAddress(ctx, b.transport, address, ownClaim)
@@ -160,7 +162,7 @@ func (b *addressBook) exchangeClaims() {
 	for _, address := range addresses {
 		calls.Go(func() { exchangeWith(address) })
 	}
-	for address := range b.findFormerPeers() {
+	for _, address := range b.findFormerPeers() {
 		if !slices.Contains(addresses, address) {
 			calls.Go(func() { exchangeWith(address) })
 		}

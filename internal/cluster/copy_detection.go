@@ -34,18 +34,10 @@ func (n *localNode) checkSameCopy(next *topology.Topology) error {
 	if n.isRegistered.Load() && !isListed && !GetRelocation(next).CopyTime.Equal(GetRelocation(n.GetTopology()).CopyTime) {
 		return errTopologyOfCopy
 	}
-	return nil
-}
-
-// isDeltaOfCopy reports whether a stationary node has received delta from a copy that has the address of one of its seeds.
-func (n *localNode) isDeltaOfCopy(delta []byte) bool {
-	current := n.GetTopology()
-	next, err := current.ApplyDelta(delta)
-	if err != nil || !n.isStationary.Load() || GetRelocation(next).GetForkTime().Equal(GetRelocation(current).GetForkTime()) {
-		return false
+	if self == nil && findExitFork(next, n.GetID()) != getForkID(n.GetTopology()) && getForkID(next) != getForkID(n.GetTopology()) {
+		return errTopologyOfCopy // The node would erase or quarantine its data for a removal that may be that of its clone.
 	}
-	self := next.GetNode(n.GetID())
-	return self == nil || self.PeerAddress != n.config.Endpoint.PeerAddress
+	return nil
 }
 
 // GetPeerAddress returns the peer address that this server advertises.
@@ -57,7 +49,7 @@ func (m *Member) MayBeCopy() bool { return m.GetTopology() != nil && m.addresses
 // GetForkID identifies the cluster's last start as a possible copy. It is 0 if there was none.
 func (m *Member) GetForkID() uint64 {
 	if current := m.GetTopology(); current != nil {
-		return uint64(max(GetRelocation(current).GetForkTime().UnixMicro(), 0))
+		return getForkID(current)
 	}
 	return 0
 }
@@ -69,11 +61,19 @@ func (m *Member) CheckCaller(node base.NodeID, address string, forkID uint64) er
 	if current == nil {
 		return nil
 	}
-	if current.GetNode(node) == nil && node <= current.LastNodeID && forkID == m.GetForkID() {
-		return nil // A former member must be able to learn that it has left.
+	if err := checkFork(current, node, forkID); err != nil || hasLeft(current, node) {
+		return err // A former member must be able to learn that it has left.
 	}
 	if known := m.ResolveAddress(node); known != address {
 		return fmt.Errorf("one of the servers may belong to a copy of the cluster, and node %d is known at %q, not at %q", node, known, address)
+	}
+	return nil
+}
+
+// CheckCallee keeps this node from calling the original of one of its peers, which can have the same address.
+func (m *Member) CheckCallee(node base.NodeID, forkID uint64) error {
+	if current := m.GetTopology(); current != nil {
+		return checkFork(current, node, forkID)
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -36,20 +35,29 @@ func TestSharedHostNameKeepsTheAddressesOfOtherServers(t *testing.T) {
 	}
 }
 
-// The caller equals a node of an original, whose counterpart a clone has removed.
-func TestKnownIssueRemovedNodeThatMissedAMoveIsNotTold(t *testing.T) {
-	moved := topology.New("cluster", 1, "")
-	id, removed := moved.AddNode(topology.Endpoint{PeerAddress: "moved"}), moved.AddNode(topology.Endpoint{PeerAddress: "removed"})
-	moved.SetShard(topology.SystemShard, topology.NewShard([]base.NodeID{id}))
-	moved.RemoveNode(removed)
-	if err := (Relocation{MoveTime: time.Unix(1, 0)}).buildUpdate().EditTopology(moved); err != nil {
-		t.Fatal(err)
+// The cluster has had the forks 10 and 20. Node 1 has stored the second, node 2 the first, and node 3 none.
+// Node 4 was removed before both, and node 5 between them.
+func TestOnlyServersOfTheSameForkHistoryAreAccepted(t *testing.T) {
+	editor := topology.New("cluster", 1, "")
+	for range 5 {
+		editor.AddNode(topology.Endpoint{})
 	}
-	m := &Member{localNode: &localNode{}}
-	m.addresses = &addressBook{localNode: m.localNode}
-	m.storeTopology(moved.Topology)
-	if err := m.CheckCaller(removed, "removed", m.GetForkID()); err != nil {
-		t.Fatalf("error for a node that took part in the move = %v, expected nil", err)
+	for index, forkID := range []int64{10, 20} {
+		removed, next := base.NodeID(4+index), Relocation{MoveTime: time.UnixMicro(forkID)}
+		editor.UpdateNode(removed, func(node *topology.Node) { node.Mode = topology.ModeRemoving })
+		editor.RemoveNode(removed)
+		recordFork(editor, next)
+		if err := next.buildUpdate().EditTopology(editor); err != nil {
+			t.Fatal(err)
+		}
+		history := readForkHistory(editor.Topology)
+		history[len(history)-1].Nodes = []base.NodeID{base.NodeID(2 - index)}
+		history.saveTo(editor)
 	}
-	testkit.ExpectFailure(t, m.CheckCaller(removed, "removed", 0))
+	for node, expected := range map[base.NodeID][]uint64{1: {20, 30}, 2: {10, 20, 30}, 3: {0, 10, 20, 30}, 4: {0}, 5: {10}} {
+		accepted := slices.DeleteFunc([]uint64{0, 5, 10, 15, 20, 30}, func(forkID uint64) bool { return checkFork(editor.Topology, node, forkID) != nil })
+		if !slices.Equal(accepted, expected) {
+			t.Errorf("accepted forks of node %d = %v, expected %v", node, accepted, expected)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/rollback"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 // checkedMember implements rollback.Cluster.
@@ -37,6 +38,15 @@ func (m checkedMember) AreAllNodesUp() bool {
 
 func (m checkedMember) UsesRecords() bool {
 	return m.GetTopology().ClusterVersion >= base.ClusterVersion3
+}
+
+func (m checkedMember) ReadForkID(state datadir.QuarantinedState) (forkID uint64, isKnown bool) {
+	data, _ := state.ReadTopology() // Decoding then fails too.
+	cached, err := decodeTopology(data)
+	if err != nil {
+		return 0, false
+	}
+	return getForkID(cached), true
 }
 
 func (m checkedMember) IsOriginalRunning() bool { return m.addresses.isOriginalRunning.Load() }

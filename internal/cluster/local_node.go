@@ -26,8 +26,6 @@ type localNode struct {
 	isChecking atomic.Bool
 	// isRegistered is set once a coordinator has accepted this process.
 	isRegistered atomic.Bool
-	// isStationary is set while nothing suggests that this node or its cluster has moved. It then claims no address.
-	isStationary atomic.Bool
 	// hasFoundLeaders is set once each local replica has known a leader.
 	hasFoundLeaders atomic.Bool
 	// awaitedNodes holds the argument of the last SetAwaitedNodes.
@@ -36,6 +34,10 @@ type localNode struct {
 	repositoryError atomic.Value
 	// unlistedInviter holds the result of the last recordInviter that had one.
 	unlistedInviter atomic.Pointer[unlistedInviter]
+	// separatedNodes holds a separatedNode for each base.NodeID.
+	separatedNodes sync.Map
+	// seedRefusal holds the error with which a server at a --join address has reported this node's removal.
+	seedRefusal atomic.Pointer[error]
 	// identityMutex serializes updateIdentity.
 	identityMutex sync.Mutex
 

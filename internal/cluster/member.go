@@ -98,7 +98,7 @@ func Open(config Config) (*Member, error) {
 		reporter: &reporter{localNode: n}, statusSections: make(map[string]StatusSection),
 	}
 	m.addresses = &addressBook{localNode: n, claims: make(addressClaims), overrides: make(map[base.NodeID]addressOverride)}
-	m.gossiper.addresses, n.checkSuccessor = m.addresses, n.checkSameCopy
+	m.gossiper.addresses, m.reporter.addresses, n.checkSuccessor = m.addresses, m.addresses, n.checkSameCopy
 	m.lease.Member, m.lease.originTime, m.reporter.lease = m, time.Now(), &m.lease
 	n.links.node, n.links.links = n, make(map[base.NodeID]linkState)
 	m.reporter.isSequenceReportDue = m.isSequenceReportDue
@@ -156,6 +156,7 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	pollMethod.Handle(peerTransport, m.gossiper.handlePoll)
 	addressMethod.Handle(peerTransport, m.addresses.handleClaims)
 	seedsMethod.Handle(peerTransport, m.addresses.handleSeeds)
+	instanceMethod.Handle(peerTransport, m.addresses.handleInstance)
 	pingMethod.Handle(peerTransport, func(context.Context, base.NodeID, struct{}) (struct{}, error) { return struct{}{}, nil })
 	serveRelay(peerTransport, pingMethod)
 	m.routines.Go(m.enforceExclusions)
@@ -164,6 +165,7 @@ func (m *Member) Listen(peerTransport *transport.Transport) {
 	m.serveDiskChecks()
 	handleAsCoordinator(m, registerMethod, (*Coordinator).handleRegister)
 	handleAsCoordinator(m, reportMethod, (*Coordinator).handleReport)
+	handleAsCoordinator(m, storedForkMethod, (*Coordinator).handleStoredFork)
 	handleAsCoordinator(m, leaseMethod, (*Coordinator).handleLease)
 	handleAsCoordinator(m, suspectMethod, (*Coordinator).handleSuspect)
 }
@@ -182,6 +184,7 @@ func (m *Member) Start() {
 	m.routines.Go(m.gossiper.watchReturnedLeaders)
 	m.routines.Go(m.runCoordinatorTerms)
 	m.routines.Go(m.reporter.sendReports)
+	m.routines.Go(m.reportStoredForks)
 	m.routines.Go(m.lease.renewFromCoordinator)
 	m.routines.Go(m.lease.renewFromRepository)
 	m.routines.Go(m.links.watchLinks)

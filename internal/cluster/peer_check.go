@@ -32,7 +32,7 @@ func (m *Member) CheckPeer(node base.NodeID, certificate *x509.Certificate) erro
 	case slices.Contains(current.LostNodes, node):
 		return fmt.Errorf("%w: %w", newExclusionError(node), ErrLost)
 	case isRevoked && slices.Contains(current.RemovedNodes, node):
-		return fmt.Errorf("%w, and %w: %w", newExclusionError(node), newHandOverError(current.Generation), ErrRemoved)
+		return newRemovalError(current, node)
 	case isRevoked:
 		return fmt.Errorf("certificate of %q: %w", certificate.Subject.CommonName, ErrRevoked)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -130,6 +131,9 @@ func (r *reconciler) handleInventory(ctx context.Context, from base.NodeID, know
 			return inventory{}, err
 		}
 	}
+	if err := r.checkSeparatedNodes(ctx, current); err != nil {
+		return inventory{}, err
+	}
 	result := inventory{Delta: current.EncodeDelta(knownVersion)}
 	for _, replica := range r.host.ListReplicas() {
 		if description, exists := r.host.DescribeLog(replica.Group); exists {
@@ -153,7 +157,9 @@ func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog,
 	var probes sync.WaitGroup
 	var present []base.NodeID
 	current := m.GetTopology()
-	for _, node := range current.Nodes {
+	refusals := make([]error, len(current.Nodes))
+	for index, node := range current.Nodes {
+		probes.Go(func() { refusals[index] = m.checkNodeStopped(ctx, node, m.ResolveAddress(node.ID)) })
 		probes.Go(func() {
 			for deadline := time.Now().Add(absenceTimeout); node.Mode != topology.ModeLost && time.Now().Before(deadline); {
 				if isDirect, isIndirect := m.links.probeNode(ctx, node.ID, callTimeout, callTimeout); isDirect || isIndirect {
@@ -169,6 +175,11 @@ func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog,
 		})
 	}
 	probes.Wait()
+	for index, node := range current.Nodes {
+		if refusals[index] != nil && !slices.Contains(present, node.ID) {
+			return nil, refusals[index]
+		}
+	}
 	logs := make(map[base.NodeID][]ReplicaLog)
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()

@@ -188,7 +188,7 @@ func (r *reporter) registerSelf() bool {
 		result, err := r.register(ctx, r.newRegistration())
 		cancel()
 		if err == nil {
-			r.isRegistered.Store(true)
+			r.addresses.finishRegistration()
 			err = r.host.CheckLogSequence(result.LogSequence)
 			if err != nil {
 				r.fail(err)
@@ -212,7 +212,10 @@ func (r *reporter) refreshFromJoinAddress(attempt int) {
 	ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
 	defer cancel()
 	address := r.config.JoinAddresses[attempt%len(r.config.JoinAddresses)]
-	if response, err := pollMethod.CallAddress(ctx, r.transport, address, pollCursor{Version: r.GetTopology().Version}); err == nil && !r.isDeltaOfCopy(response.Delta) {
+	if _, err := r.addresses.checkInstance(ctx, address); err != nil {
+		return
+	}
+	if response, err := pollMethod.CallAddress(ctx, r.transport, address, pollCursor{Version: r.GetTopology().Version}); err == nil {
 		_ = r.mergeTopology(response.Delta, response.Leaders) // The next attempt reports what remains wrong.
 	}
 }

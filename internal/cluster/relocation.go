@@ -68,6 +68,7 @@ func (b *addressBook) loadRelocation(isCopy bool) error {
 	if cached == nil {
 		return nil
 	}
+	b.formerSeeds = readLastRun(directory.ReadFile).listRegisteredSeeds()
 	evidence, pending, err := b.config.collectStartEvidence(directory.ReadFile, cached, cached.GetNode(b.GetID()), isCopy)
 	if err != nil {
 		return err
@@ -76,7 +77,6 @@ func (b *addressBook) loadRelocation(isCopy bool) error {
 		b.formerTopology, b.startEvidence = cached, evidence
 		return errors.Join(b.saveRelocation(pending), b.clearLeaderReports())
 	}
-	b.isStationary.Store((evidence.hasSameSeeds || evidence.isSameDirectory) && cached.ClusterVersion >= base.ClusterVersion3)
 	if data, _ := directory.ReadFile(relocationName); len(data) > 0 {
 		return directory.WriteFile(relocationName, nil)
 	}
@@ -128,6 +128,14 @@ func (b *addressBook) finishDiskCheck() {
 	b.saveLastRun()
 }
 
+// finishRegistration must follow the first registration of this process.
+func (b *addressBook) finishRegistration() {
+	b.relocationMutex.Lock()
+	defer b.relocationMutex.Unlock()
+	b.isRegistered.Store(true)
+	b.saveLastRun()
+}
+
 // adoptAddresses ends the relocation if the member at address is not relocating itself, and lists no
 // running original of this node.
 func (b *addressBook) adoptAddresses(ctx context.Context, address string) error {
@@ -140,6 +148,9 @@ func (b *addressBook) adoptAddresses(ctx context.Context, address string) error 
 		return err
 	}
 	if b.hasRunningOriginal(ctx, adopted, b.describeSelf()) {
+		if !b.isRelocating() {
+			return errTopologyOfCopy
+		}
 		return b.markAsCopy()
 	}
 	if err := b.mergeTopology(adopted.EncodeDelta(0), nil); err != nil {
@@ -166,19 +177,22 @@ func (c *Coordinator) commitRelocation() error {
 		return nil
 	}
 	relocation := GetRelocation(c.GetTopology())
+	// Fork ids must increase, whatever the clock of an earlier coordinator showed.
+	forkTime := time.UnixMicro(max(fault.Now().UnixMicro(), int64(relocation.getForkID())+1)).UTC()
 	switch {
 	case pending.FormerAddress == m.config.Endpoint.PeerAddress && !slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted) &&
 		!slices.ContainsFunc(m.config.JoinAddresses, m.addresses.isSeedUnlisted):
 		return m.addresses.endRelocation() // The seeds and a majority of the voters have the addresses of the original.
 	case pending.IsCopy:
-		relocation = Relocation{ID: rand.Text(), CopyTime: fault.Now().UTC()}
+		relocation = Relocation{ID: rand.Text(), CopyTime: forkTime}
 	case !m.addresses.startEvidence.isSameDirectory:
 		// A cluster that may be the original keeps its records and its fence, which its absent nodes read.
-		relocation.MoveTime = fault.Now().UTC()
+		relocation.MoveTime = forkTime
 	}
 	update := relocation.buildUpdate()
 	err := c.commit(&systemCommand{Puts: update.Puts}, func(editor *topology.Editor) error {
 		editor.SkipVersions(relocationGap)
+		recordFork(editor, relocation)
 		editor.UpdateNode(m.GetID(), func(node *topology.Node) { node.Endpoint = m.config.Endpoint })
 		for _, listed := range editor.Nodes {
 			if address := m.ResolveAddress(listed.ID); address != listed.PeerAddress && listed.ID != m.GetID() {

@@ -22,6 +22,18 @@ func newHandOverError(generation base.Generation) error {
 	return base.NewError(fmt.Sprint("handed_over_", generation), fmt.Sprintf("its replicas of generation %d are handed over", generation))
 }
 
+// errRemovedInMissedFork stops a node, but leaves its data directory unchanged.
+var errRemovedInMissedFork = fmt.Errorf("%w after that had started at new addresses without it; such a cluster may be a copy, so the node keeps its data directory unchanged", ErrRemoved)
+
+// newExitForkError tells a removed node the result of findExitFork.
+func newExitForkError(forkID uint64) error {
+	return base.NewError(fmt.Sprint("left_in_fork_", forkID), fmt.Sprintf("it has left in fork %d", forkID))
+}
+
+func newRemovalError(current *topology.Topology, node base.NodeID) error {
+	return fmt.Errorf("%w, %w, and %w: %w", newExclusionError(node), newExitForkError(findExitFork(current, node)), newHandOverError(current.Generation), ErrRemoved)
+}
+
 // checkMembership returns an error unless current lists this node.
 func (n *localNode) checkMembership(current *topology.Topology) error {
 	switch self := current.GetNode(n.GetID()); {
@@ -47,7 +59,13 @@ func (n *localNode) recordRemoval(current *topology.Topology) error {
 // checkRefusal returns ErrLost or ErrRemoved if callErr shows that the cluster has excluded this node,
 // and otherwise nil. It must follow Attach.
 func (n *localNode) checkRefusal(callErr error) error {
+	if refusal := n.seedRefusal.Load(); refusal != nil {
+		callErr = errors.Join(callErr, *refusal)
+	}
 	switch {
+	case errors.Is(callErr, errRemovedInMissedFork):
+		n.logger.Warn(errRemovedInMissedFork.Error())
+		return errRemovedInMissedFork
 	case callErr == nil || !errors.Is(callErr, newExclusionError(n.GetID())):
 		return nil
 	case errors.Is(callErr, ErrRemoved):

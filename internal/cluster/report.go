@@ -149,6 +149,7 @@ type reporter struct {
 	scheduler           schedulerSampler
 	isSequenceReportDue func(current *topology.Topology, reportedSequence uint64) bool
 	lease               *lease
+	addresses           *addressBook
 	isStopping          atomic.Bool
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
-// seedsMethod takes the caller's result of resolveSeeds. Nodes with equal seeds belong to the same instance of the cluster.
+// seedsMethod takes the caller's result of resolveSeeds. It serves builds that lack instanceMethod.
 var seedsMethod = transport.Method[[]string, seedComparison]{Name: "cluster.compare_seeds"}
 
 type seedComparison struct {
@@ -34,46 +34,44 @@ func (b *addressBook) handleSeeds(ctx context.Context, from base.NodeID, seeds [
 	return seedComparison{slices.Equal(seeds, b.resolveSeeds(ctx)), b.isRelocating(), GetRelocation(current).GetForkTime()}, nil
 }
 
-// findEqualSeeds returns, by address, the answers of the servers at addresses that have this node's seeds.
-func (b *addressBook) findEqualSeeds(addresses []string) map[string]seedComparison {
+// hasSeedOutside reports whether --join names a server that is neither this one nor at one of aliases.
+func (b *addressBook) hasSeedOutside(ctx context.Context, aliases []string) bool {
+	aliases = append(resolveAliases(ctx, b.config.Endpoint.PeerAddress), aliases...)
+	return slices.ContainsFunc(b.config.JoinAddresses, func(seed string) bool {
+		return !slices.ContainsFunc(resolveAliases(ctx, seed), func(alias string) bool { return slices.Contains(aliases, alias) })
+	})
+}
+
+// findFormerPeers returns the former addresses of a relocating node's peers at which a server has this node's seeds.
+func (b *addressBook) findFormerPeers() (addresses []string) {
+	pending := b.relocation.Load()
+	if pending == nil {
+		return nil
+	}
+	// The recovery of a known copy must not depend on the nodes of its original.
+	isKnownCopy := pending.IsCopy && b.startEvidence.isAtNewAddress || b.isOriginalRunning.Load()
 	ctx, cancel := context.WithTimeout(b.ctx, callTimeout/2)
 	defer cancel()
-	seeds, answers := b.resolveSeeds(ctx), make(map[string]seedComparison)
+	seeds := b.resolveSeeds(ctx)
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, address := range addresses {
+	for id, isNeeded := range findNeededNodes(b.formerTopology, b.GetID()) {
+		node := b.formerTopology.GetNode(id)
+		if !isNeeded || node == nil || node.PeerAddress == "" {
+			continue
+		}
 		calls.Go(func() {
-			if answer, _ := seedsMethod.CallAddress(ctx, b.transport, address, seeds); answer.IsEqual {
+			answer, err := b.askInstance(ctx, node.PeerAddress, seeds)
+			if err == nil && !isKnownCopy {
+				b.recordSeparatedNode(id, node.PeerAddress)
+			}
+			if answer.HasEqualSeeds {
 				mutex.Lock()
 				defer mutex.Unlock()
-				answers[address] = answer
+				addresses = append(addresses, node.PeerAddress)
 			}
 		})
 	}
 	calls.Wait()
-	return answers
-}
-
-// hasRelocatedSeed reports whether the cluster to which this node's --join list leads relocates without it.
-func (b *addressBook) hasRelocatedSeed() bool {
-	for _, answer := range b.findEqualSeeds(b.config.JoinAddresses) {
-		if answer.IsRelocating || !answer.ForkTime.Equal(GetRelocation(b.GetTopology()).GetForkTime()) {
-			return true
-		}
-	}
-	return false
-}
-
-// findFormerPeers returns the result of findEqualSeeds for the former addresses of a relocating node's peers.
-func (b *addressBook) findFormerPeers() map[string]seedComparison {
-	if !b.isRelocating() {
-		return nil
-	}
-	var addresses []string
-	for id, isNeeded := range findNeededNodes(b.formerTopology, b.GetID()) {
-		if node := b.formerTopology.GetNode(id); isNeeded && node != nil && node.PeerAddress != "" {
-			addresses = append(addresses, node.PeerAddress)
-		}
-	}
-	return b.findEqualSeeds(addresses)
+	return addresses
 }

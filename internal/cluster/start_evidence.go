@@ -20,6 +20,24 @@ type lastRun struct {
 	JoinAddresses []string `json:"join_addresses"`
 	// OriginalAddress is the peer address of a node whose cluster has never started as a possible copy.
 	OriginalAddress string `json:"original_address,omitempty"`
+	// RegisteredSeeds is set to the --join list of the last run that reached a coordinator, if this run has not.
+	RegisteredSeeds *[]string `json:"registered_seeds,omitempty"`
+}
+
+// listRegisteredSeeds returns the --join list of the last run that reached a coordinator. r may be nil.
+func (r *lastRun) listRegisteredSeeds() []string {
+	switch {
+	case r == nil:
+		return nil
+	case r.RegisteredSeeds != nil:
+		return *r.RegisteredSeeds
+	}
+	return r.JoinAddresses
+}
+
+func isHostName(address string) bool {
+	_, err := netip.ParseAddrPort(address)
+	return err != nil
 }
 
 func (c Config) describeRun() lastRun {
@@ -38,6 +56,9 @@ func (b *addressBook) saveLastRun() {
 	run := b.config.describeRun()
 	if !b.mayBeCopy() {
 		run.OriginalAddress = b.config.Endpoint.PeerAddress
+	}
+	if formerSeeds := append([]string{}, b.formerSeeds...); !b.isRegistered.Load() && !slices.Equal(formerSeeds, run.JoinAddresses) {
+		run.RegisteredSeeds = &formerSeeds
 	}
 	data, _ := json.Marshal(run) // It holds only strings.
 	if saved, _ := b.config.Directory.ReadFile(lastRunName); slices.Equal(saved, data) {
@@ -112,10 +133,7 @@ func (c Config) collectStartEvidence(readFile stateReader, cached *topology.Topo
 		evidence.hasSameSeeds = c.hasSeedsOf(previous)
 		evidence.hasNewSeeds = !evidence.hasSameSeeds
 	}
-	evidence.hasSeedNames = slices.ContainsFunc(c.JoinAddresses, func(seed string) bool {
-		_, err := netip.ParseAddrPort(seed)
-		return err != nil
-	})
+	evidence.hasSeedNames = slices.ContainsFunc(c.JoinAddresses, isHostName)
 	pending.IsCopy = pending.IsCopy || hasCopiedFiles && !evidence.isSameDirectory
 	// An ordinary restart does not depend on the seeds, and so makes no DNS query.
 	if evidence.isCopy = pending.IsCopy; !evidence.isAtNewAddress && evidence.isCopy {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -78,9 +79,10 @@ func (s *topologyStore) mergeTopology(delta, leaders []byte) error {
 // storeTopology publishes next. The caller holds topologyMutex.
 func (s *topologyStore) storeTopology(next *topology.Topology) {
 	// The cache makes an older release refuse the data directory, so it precedes any use of a higher cluster version.
-	if previous := s.GetTopology(); previous != nil && next.ClusterVersion > previous.ClusterVersion {
+	// A fork is durable before it is reported, because the cluster then refuses a disk that lacks it.
+	if previous := s.GetTopology(); previous != nil && (next.ClusterVersion > previous.ClusterVersion || !bytes.Equal(next.Documents[relocationKey], previous.Documents[relocationKey])) {
 		if err := s.saveTopology(next); err != nil {
-			slog.Error("cannot adopt the cluster version", "version", next.ClusterVersion, "error", err)
+			slog.Error("cannot adopt the cluster version or the relocation", "version", next.ClusterVersion, "error", err)
 			return // The next poll delivers it again.
 		}
 	}

@@ -233,21 +233,13 @@ func checkMajorityOfClones(t *testing.T, seedCount int) error {
 	return nil
 }
 
-// The node belongs where its new --join list leads, and one address of that list is the clone's.
-func TestKnownIssueRebootedNodeWithAnEditedListFollowsACloneAtItsSeedAddress(t *testing.T) {
+func TestRebootedNodeWithAnEditedListIgnoresACloneAtItsSeedAddress(t *testing.T) {
 	t.Parallel()
-	production, _, _ := startCloneAtFirstAddress(t)
+	production, clone, _ := startCloneAtFirstAddress(t)
 	node := production.Nodes()[1]
 	simulateReboot(t, production.Cluster, node)
 	setSeeds(production.Nodes(), production.Nodes()[:2]...)
 	production.Must(node.Start())
-	node.ExpectExit() // It may find that it has diverged from the clone.
-	var violation error
-	for deadline := time.Now().Add(30 * time.Second); violation == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if countLogLines(node, "is a copy of a node that is running")+countLogLines(node, "quarantined this node") > 0 {
-			violation = errors.New("the node of production takes the clone for its cluster")
-		}
-	}
-	node.Kill()
-	testkit.ExpectFailure(t, violation)
+	expectRefusal(t, node)
+	expectProductionToReturn(production, clone, "old")
 }

@@ -19,17 +19,11 @@ func TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing(t *testing.
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{}, "faults")
 	c.MustCreateSnapshot()
-	cutOff, survivor := partitionedCluster{Cluster: c, t: t, isolated: c.Nodes()[:2]}, c.Nodes()[2]
+	cutOff, survivor := partitionedCluster{Cluster: c, t: t}, c.Nodes()[2]
+	cutOff.isolateNodes(func(node *devcluster.Node) bool { return node != survivor })
 	for _, node := range cutOff.isolated {
-		c.SetFaultPoints(node, repositoryOutage)
+		c.SetFaultPlan(node, fault.Plan{Points: []fault.Point{repositoryOutage}, Links: []fault.Link{{Peer: survivor.ID(), DropPercent: 100}}})
 	}
-	// At a new address and with a silent --join address, the survivor exchanges nothing with the others.
-	survivor.Kill()
-	moveNode(survivor, clustertest.ReservePorts(t, 3))
-	setFlag(survivor, "--join", fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1)))
-	c.MustRun("node", "accept-disk", "--data-dir", survivor.DataDirectory)
-	c.Must(survivor.Start())
-	waitForLog(t, survivor, "an operator has accepted the disk")
 	c.MustRun("shard", "recover", "--yes", "--admin", survivor.AdminAddress)
 	var violation error
 	if cutOff.runOnIsolatedNodes("SET", "key", "lost") == nil {

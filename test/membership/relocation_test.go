@@ -254,7 +254,7 @@ func TestKnownIssueRebootedSeedsThatNameOnlyEachOtherStayOut(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnmovedNodesWithAnotherListStayOutAfterAMove(t *testing.T) {
+func TestUnmovedNodesWithAnotherListRejoinAfterAMove(t *testing.T) {
 	t.Parallel()
 	skipWithoutInstanceID(t)
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
@@ -263,7 +263,6 @@ func TestKnownIssueUnmovedNodesWithAnotherListStayOutAfterAMove(t *testing.T) {
 	c.KillNodes()
 	c.Must(c.StartNodes())
 	waitUntilChecked(t, c)
-	time.Sleep(3 * time.Second) // Each node stores its topology.
 	moved := c.Nodes()[:3]
 	rollback{Cluster: c, t: t}.saveVolumes(moved...)()
 	c.KillNodes()
@@ -276,15 +275,10 @@ func TestKnownIssueUnmovedNodesWithAnotherListStayOutAfterAMove(t *testing.T) {
 		c.Must(node.Start())
 	}
 	waitUntilListed(t, c, moved)
-	time.Sleep(8 * time.Second) // The relocation ends.
-	c.Must(c.StartNodes())
-	time.Sleep(10 * time.Second)
-	_, violation := c.Run(t.Context(), "status", "--check", "--admin", moved[0].AdminAddress)
-	// With equal lists, the outage must end.
-	setSeeds(c.Nodes(), moved...)
-	for _, node := range c.Nodes()[3:] {
-		c.Must(node.Restart())
+	for _, node := range moved {
+		waitUntilForkIsStored(t, node)
 	}
+	c.Must(c.StartNodes())
+	waitUntilListed(t, c, c.Nodes())
 	waitUntilChecked(t, c)
-	testkit.ExpectFailure(t, violation)
 }

@@ -157,7 +157,7 @@ func (t *Transport) call(ctx context.Context, host, method string, body []byte) 
 	case http.StatusOK:
 		return body, nil
 	case http.StatusNotFound:
-		return nil, errNoHandler
+		return nil, ErrNoHandler
 	case http.StatusMisdirectedRequest:
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, ErrOtherCluster)
 	}
@@ -168,13 +168,14 @@ func (t *Transport) call(ctx context.Context, host, method string, body []byte) 
 	return nil, remoteErr
 }
 
-var errNoHandler = fmt.Errorf("%w: the method has no handler yet", ErrUnreachable)
+// ErrNoHandler means that the callee is starting, or is of a release without the method.
+var ErrNoHandler = fmt.Errorf("%w: the method has no handler yet", ErrUnreachable)
 
-// runHandler returns errNoHandler or a *RemoteError on failure.
+// runHandler returns ErrNoHandler or a *RemoteError on failure.
 func (t *Transport) runHandler(ctx context.Context, from base.NodeID, method string, body []byte) ([]byte, error) {
 	handler, isPresent := t.callHandlers.Load(method)
 	if !isPresent {
-		return nil, errNoHandler
+		return nil, ErrNoHandler
 	}
 	body, err := handler.(callHandler)(ctx, from, body)
 	if err != nil {

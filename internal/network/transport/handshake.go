@@ -190,6 +190,8 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 	if err != nil {
 		reason, _ := json.Marshal(newRemoteError(err)) // It holds only strings.
 		response = append(response, reason...)
+	} else if status == statusAccepted && request.mayBeCopy && t.options.CheckCaller != nil {
+		response = binary.AppendUvarint(response, t.options.GetForkID())
 	}
 	writeErr := writeHandshake(connection, response)
 	_ = socket.SetDeadline(time.Time{})
@@ -243,7 +245,11 @@ func (t *Transport) dialAddress(ctx context.Context, address string, request han
 	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	stopWatching := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	err = connection.requestHandshake(request, t.getVersions())
+	suffix, err := connection.requestHandshake(request, t.getVersions())
+	// An earlier build does not send its fork id.
+	if forkID, length := binary.Uvarint(suffix); err == nil && length > 0 && request.to != 0 && request.mayBeCopy {
+		err = t.options.CheckCallee(request.to, forkID)
+	}
 	if err == nil {
 		err = t.admitConnection(connection)
 	}
@@ -258,22 +264,24 @@ func (t *Transport) dialAddress(ctx context.Context, address string, request han
 	return connection, nil
 }
 
-func (c *connection) requestHandshake(request handshakeRequest, versions versionRange) error {
+// requestHandshake returns what follows the node id in the response.
+func (c *connection) requestHandshake(request handshakeRequest, versions versionRange) (suffix []byte, err error) {
 	if err := writeHandshake(c, request.encode(versions)); err != nil {
-		return err
+		return nil, err
 	}
 	body, err := readHandshake(c)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(body) == 0 {
-		return errors.New("the peer refused the handshake; check that both nodes have TLS on or off")
+		return nil, errors.New("the peer refused the handshake; check that both nodes have TLS on or off")
 	}
 	decoder := base.NewDecoder(body)
 	versions.checkPeer(&decoder)
 	status := handshakeStatus(decoder.ReadUint8())
 	c.peer = base.NodeID(decoder.ReadUvarint())
-	return errors.Join(decoder.Err(), request.describeRefusal(status, decoder.ReadRest()))
+	suffix = decoder.ReadRest()
+	return suffix, errors.Join(decoder.Err(), request.describeRefusal(status, suffix))
 }
 
 // isPeerGone reports whether err shows that no process serves the other end. A process that is

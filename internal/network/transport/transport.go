@@ -63,7 +63,9 @@ type Options struct {
 	CheckPeer func(node base.NodeID, certificate *x509.Certificate) error
 	// CheckCaller, unless nil, can refuse a node that connects to this one by its id, if MayBeCopy holds for either
 	// of them. address and forkID are that node's AdvertisedAddress and GetForkID.
-	CheckCaller       func(node base.NodeID, address string, forkID uint64) error
+	CheckCaller func(node base.NodeID, address string, forkID uint64) error
+	// CheckCallee can refuse a node that this one calls by its id while MayBeCopy holds. It is set if CheckCaller is.
+	CheckCallee       func(node base.NodeID, forkID uint64) error
 	GetForkID         func() uint64
 	MayBeCopy         func() bool
 	AdvertisedAddress string

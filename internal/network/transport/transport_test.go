@@ -359,7 +359,7 @@ func TestPeerWithoutATrustedCertificateIsRefused(t *testing.T) {
 		}
 		stream, err := tls.Dial("tcp", callee.GetAddress(), config)
 		if err == nil {
-			err = (&connection{Conn: stream}).requestHandshake(handshakeRequest{purpose: purposeCall}, testVersions)
+			_, err = (&connection{Conn: stream}).requestHandshake(handshakeRequest{purpose: purposeCall}, testVersions)
 			_ = stream.Close()
 		}
 		if (err == nil) != (name == "own CA") {

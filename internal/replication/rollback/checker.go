@@ -76,6 +76,9 @@ type Cluster interface {
 	WriteRecord(ctx context.Context, value string, body []byte) (isPruned bool, err error)
 	// IsOriginalRunning reports whether this node has found that it belongs to a copy of a running cluster.
 	IsOriginalRunning() bool
+	// GetForkID tells the cluster from its copies. ReadForkID returns the value that a quarantined state had.
+	GetForkID() uint64
+	ReadForkID(state datadir.QuarantinedState) (forkID uint64, isKnown bool)
 	// AreAllNodesUp reports whether a coordinator has accepted this node, and lists no node as down.
 	AreAllNodesUp() bool
 	// ReportAwaited is called before each repetition of the check. repositoryError is empty unless the repository
@@ -297,7 +300,7 @@ func (c *Checker) askWitnesses(ctx context.Context, timeout time.Duration, testi
 			response, callErr := checkMethod.Call(ctx, c.transport, witness, request)
 			result := classifyResponse(response)
 			if node := cached.GetNode(witness); callErr != nil && node != nil {
-				sequence, err := quarantineMethod.CallAddress(ctx, c.transport, c.Cluster.ResolveAddress(witness), quarantineRequest{node.Token, c.Cluster.GetID()})
+				sequence, err := quarantineMethod.CallAddress(ctx, c.transport, c.Cluster.ResolveAddress(witness), quarantineRequest{node.Token, c.Cluster.GetID(), c.Cluster.GetForkID()})
 				if err == nil {
 					response.SeenSequence, result = sequence, testimonyNoObjection
 				}

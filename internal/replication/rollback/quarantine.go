@@ -17,6 +17,8 @@ var quarantineMethod = transport.Method[quarantineRequest, uint64]{Name: "rollba
 type quarantineRequest struct {
 	Token string
 	Node  base.NodeID
+	// ForkID is the caller's result of Cluster.GetForkID.
+	ForkID uint64 `json:",omitzero"`
 }
 
 var errNotQuarantined = errors.New("the server has no quarantined state of that node")
@@ -39,6 +41,9 @@ func (c *Checker) handleQuarantineCheck(_ context.Context, _ base.NodeID, reques
 	for _, state := range states {
 		if state.Identity.Token != request.Token {
 			continue
+		}
+		if forkID, isKnown := c.Cluster.ReadForkID(state); isKnown && forkID != request.ForkID {
+			continue // The state may have seen the sequences of a copy of the caller.
 		}
 		payload, err := state.ReadSeenSequences()
 		if err != nil {

@@ -8,7 +8,8 @@ import (
 func (n *Node) servePeers() {
 	n.Transport = transport.New(n.peerListener, transport.Options{
 		Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates, CheckPeer: n.Member.CheckPeer,
-		CheckCaller: n.Member.CheckCaller, MayBeCopy: n.Member.MayBeCopy, GetForkID: n.Member.GetForkID, AdvertisedAddress: n.Member.GetPeerAddress(),
+		CheckCaller: n.Member.CheckCaller, CheckCallee: n.Member.CheckCallee,
+		MayBeCopy: n.Member.MayBeCopy, GetForkID: n.Member.GetForkID, AdvertisedAddress: n.Member.GetPeerAddress(),
 	})
 	n.OnStop(func() { _ = n.Transport.Close() })
 	n.Member.Listen(n.Transport)

@@ -4,7 +4,7 @@
 
 **Cause.** Any peer that was in contact at the end of the disk's log could confirm it, although that peer had missed the node's next run.
 
-**Fix.** A node keeps a record in the repository: start number, log sequence, and whether it stopped. If a peer is silent, it starts only after it has read that record and written the new start. The start number is stored locally first, so a crash never leaves the record ahead of an intact disk. An unmounted directory does not count as "no record". `models/backup/witness.pml` has the protocol and three mutants.
+**Fix.** A node keeps a record in the repository: start number, log sequence, and whether it stopped. If a peer is silent, it starts only after it has read that record and written the new start. The start number is stored locally first, so a crash never leaves the record ahead of an intact disk. An unmounted directory does not count as "no record". `models/backup/witness.pml` has the protocol and four mutants.
 
 The record also holds the sequences that its node has seen, and a starting node reads those of its peers. So a node that could not reach the repository is exposed by a peer that could.
 

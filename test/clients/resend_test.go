@@ -26,6 +26,7 @@ var injectedReplies = map[string]string{
 	"set {a}fenced":        "LOADING Not applied",
 	"set starting":         "LOADING This node is starting",
 	"get {a}state":         "TRYAGAIN Not applied",
+	"get refused":          "TRYAGAIN Not applied",
 	"get moved":            "MOVED 0 ADDRESS",
 	"exists moved":         "MOVED 0 ADDRESS",
 }

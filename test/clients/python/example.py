@@ -55,7 +55,9 @@ class SingleSocketTransaction(TransactionStrategy):
 
 class Client(RedisCluster):
     # redis-py would also resend a write after a timeout or a broken connection, although it may have been applied.
-    ERRORS_ALLOW_RETRY = (redis.exceptions.ClusterDownError, redis.exceptions.SlotNotCoveredError)
+    ERRORS_ALLOW_RETRY = (redis.exceptions.ClusterDownError, redis.exceptions.SlotNotCoveredError, redis.exceptions.ClusterError)
+    # Its inner loop of resends can release a connection twice. MOVED and TRYAGAIN now end that loop with ClusterError.
+    RedisClusterRequestTTL = 1
 
     def pipeline(self, transaction: bool | None = None, shard_hint: None = None) -> ClusterPipeline:
         pipeline = super().pipeline(transaction, shard_hint)

@@ -48,6 +48,21 @@ def check_failed_reload_releases_connections_once(client: redis.RedisCluster) ->
     assert pool.get_connection() is not taken_connections[0], "two threads have one connection"
 
 
+def check_failed_resend_releases_its_connection_once(client: redis.RedisCluster) -> None:
+    pool, taken_connections = client.get_node_from_key("refused").redis_connection.connection_pool, []
+    get_connection = pool.get_connection
+
+    def fail_second_call(*_: object) -> redis.Connection:
+        taken_connections.append(get_connection())  # The second time, another thread takes the connection of the first attempt.
+        if len(taken_connections) == 2:
+            raise redis.ConnectionError("max number of clients reached")
+        return taken_connections[-1]
+
+    with mock.patch.object(pool, "get_connection", fail_second_call), contextlib.suppress(redis.ConnectionError):
+        client.get("refused")
+    assert all(get_connection() is not taken_connections[1] for _ in range(5)), "two threads have one connection"
+
+
 @contextlib.contextmanager
 def expect_slot_reload(client: redis.RedisCluster) -> Iterator[None]:
     with mock.patch.object(client.nodes_manager, "initialize", wraps=client.nodes_manager.initialize) as reload_slots:
@@ -70,6 +85,7 @@ def main() -> None:
     increment_in_watch_loop(client, "moved")
     assert client.exists("moved", "other") == 2
     check_failed_reload_releases_connections_once(client)
+    check_failed_resend_releases_its_connection_once(client)
     transfer(client, "pay", "payer", "payee", 1)
     with expect_slot_reload(client), contextlib.suppress(redis.TimeoutError):
         client.pipeline(transaction=True).set("unanswered", 1).execute()

@@ -69,6 +69,12 @@ func TestChangesNeedNoRepositoryWhileEveryNodeRuns(t *testing.T) {
 	c.MustRunAdmin("snapshot", "settings", "--repository", c.Repository+"-new")
 }
 
+// forceHold writes the next statement of the series of c, which must have no schedule. The cluster has to leave that series.
+func forceHold(c *clustertest.Cluster, snapshotID string) {
+	c.MustRunAdmin("snapshot", "prune") // The first cut is followed by a statement of expiry, which prune waits for.
+	c.MustRun("repository", "hold", snapshotID, "--force", "--repository", c.Repository)
+}
+
 func TestRecoveryKeepsTheChangesOfASeriesWithoutACut(t *testing.T) {
 	t.Parallel()
 	for name, missesFork := range map[string]bool{"known series": false, "missed series": true} {
@@ -77,7 +83,7 @@ func TestRecoveryKeepsTheChangesOfASeriesWithoutACut(t *testing.T) {
 			c := clustertest.Start(t, devcluster.Options{})
 			c.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0")
 			setPayment(t, c, "acknowledged")
-			c.MustRun("repository", "hold", c.MustCreateSnapshot().ID, "--force", "--repository", c.Repository)
+			forceHold(c, c.MustCreateSnapshot().ID)
 			if missesFork {
 				killNodes(c, 3)
 			}
@@ -114,7 +120,7 @@ func TestRecoveryIsRefusedAfterARestoreInASeriesWithoutACut(t *testing.T) {
 	c.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", "0")
 	snapshotID := c.MustCreateSnapshot().ID
 	setPayment(t, c, "replaced")
-	c.MustRun("repository", "hold", snapshotID, "--force", "--repository", c.Repository)
+	forceHold(c, snapshotID)
 	killNodes(c, 3)
 	c.MustRunAdmin("restore", snapshotID, "--replace", "--safety-snapshot", "never")
 	var paths []string

@@ -53,7 +53,7 @@ func setWritePause(command *cobra.Command, connection *adminFlags, pause fronten
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintln(output, message)
 		if len(result.UnconfirmedNodes) > 0 {
-			fmt.Fprintf(output, "Nodes %v did not confirm this. They apply it when they next reach the coordinator.\n", result.UnconfirmedNodes)
+			fmt.Fprintf(output, "Nodes %v did not confirm this. They learn of it from the coordinator or the repository.\n", result.UnconfirmedNodes)
 		}
 	})
 }

@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -41,6 +43,8 @@ type lease struct {
 	originTime        time.Time
 	expiryNanoseconds atomic.Int64
 	mutex             sync.Mutex
+	// missedPause holds the result of readMissedPause until the coordinator grants a lease.
+	missedPause atomic.Pointer[MissedPause]
 }
 
 func (l *lease) getRemainingTime() time.Duration {
@@ -68,6 +72,7 @@ func (l *lease) renewWith(confirm func() error) error {
 func (l *lease) askCoordinator() error {
 	ctx, cancel := context.WithTimeout(l.ctx, leaseDuration/2)
 	defer cancel()
+	pause := l.missedPause.Load()
 	delta, err := callCoordinator(ctx, l.localNode, leaseMethod, leaseRequest{l.GetTopology().Version})
 	if err == nil {
 		err = l.mergeTopology(delta, nil)
@@ -75,16 +80,21 @@ func (l *lease) askCoordinator() error {
 	if err == nil && !l.GetTopology().IsUp(l.GetID()) {
 		return errFenced
 	}
+	if err == nil {
+		l.missedPause.CompareAndSwap(pause, nil) // It may stem from a copy, or from a history that the cluster has abandoned.
+	}
 	return err
 }
 
 func (l *lease) askRepository() error {
 	current := l.GetTopology()
+	var pauseRead errgroup.Group
+	pauseRead.Go(func() error { return l.readMissedPause(current) })
 	published, err := l.readFence(l.ctx, current)
 	if err == nil && published.excludesNode(current, l.GetID()) {
-		return errFenced
+		err = errFenced
 	}
-	return err
+	return cmp.Or(err, pauseRead.Wait())
 }
 
 func (l *lease) renewFromCoordinator() {

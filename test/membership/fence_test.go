@@ -160,3 +160,16 @@ func TestMovedClusterKeepsItsFenceAndRedirectsOnlyToAddresses(t *testing.T) {
 		return len(paths) > 0
 	})
 }
+
+func TestCutOffMajorityAppliesAPauseOfWrites(t *testing.T) {
+	t.Parallel()
+	c := startPartitionedCluster(t, 5)
+	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", c.key, "old") })
+	c.MustRun("pause-writes", "--admin", c.connected[0].AdminAddress)
+	if c.runOnIsolatedNodes("SET", c.key, "paused") == nil {
+		t.Error("the cut-off majority has acknowledged a write during the pause")
+	}
+	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("GET", c.key) })
+	c.MustRun("resume-writes", "--admin", c.connected[0].AdminAddress)
+	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", c.key, "resumed") })
+}

@@ -35,7 +35,7 @@ type WritePause struct {
 // WritePauseResult is the response of SetWritePauseRoute.
 type WritePauseResult struct {
 	WritePause
-	// UnconfirmedNodes did not confirm the change. They apply it when they next reach the coordinator.
+	// UnconfirmedNodes did not confirm the change. They learn of it from the coordinator or the repository.
 	UnconfirmedNodes []base.NodeID `json:"unconfirmed_nodes"`
 }
 
@@ -52,17 +52,26 @@ var saveTopologyMethod = transport.Method[uint64, struct{}]{Name: "frontend.save
 // cachedWritePause is the decoded pause of one topology.
 type cachedWritePause struct {
 	topology *topology.Topology
+	missed   *cluster.MissedPause
 	WritePause
 }
 
 // GetWritePause returns the pause that this node applies. The result is read-only.
 func (s *Server) GetWritePause() *WritePause {
+	// A missed pause ends when the topology has it, so it must be read first.
+	missed := s.Membership.GetMissedPause()
 	current, cached := s.Membership.GetTopology(), s.writePause.Load()
-	if cached == nil || cached.topology != current {
-		cached = &cachedWritePause{topology: current}
-		if current != nil && current.Documents[writePauseKey] != nil {
+	if cached == nil || cached.topology != current || cached.missed != missed {
+		cached = &cachedWritePause{topology: current, missed: missed}
+		var document []byte
+		if missed != nil {
+			document = missed.Document
+		} else if current != nil {
+			document = current.Documents[writePauseKey]
+		}
+		if document != nil {
 			// A document that cannot be decoded pauses every user.
-			_ = json.Unmarshal(current.Documents[writePauseKey], &cached.WritePause)
+			_ = json.Unmarshal(document, &cached.WritePause)
 			cached.IsPaused = true
 		}
 		s.writePause.Store(cached)
@@ -98,6 +107,9 @@ func (s *Server) setWritePause(ctx context.Context, coordinator *cluster.Coordin
 	_, failedNodes := callAllNodes(ctx, s, saveTopologyMethod, coordinator.GetTopology().Version)
 	if pause.IsPaused {
 		err = coordinator.WaitUntilRecoverable(ctx, coordinator.IsPauseRecorded)
+	}
+	if err == nil {
+		err = coordinator.PublishPause(ctx, failedNodes)
 	}
 	return WritePauseResult{WritePause: pause, UnconfirmedNodes: failedNodes}, err
 }

@@ -1,0 +1,73 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// MissedPause is a pause of writes that a node without a coordinator has found in the repository.
+type MissedPause struct {
+	// Document is the value of WritePauseKey in the topology of version.
+	Document []byte
+	version  uint64
+}
+
+// getPauseName has the fork in it, so that the pause of a clone does not apply to its original.
+func getPauseName(current *topology.Topology) string {
+	return fmt.Sprint("write-pause-", getForkID(current))
+}
+
+// GetMissedPause returns a pause that replaces that of the topology, or nil. It is cheap.
+func (m *Member) GetMissedPause() *MissedPause {
+	if pause := m.lease.missedPause.Load(); pause != nil && pause.version > m.GetTopology().Version {
+		return pause
+	}
+	return nil
+}
+
+// readMissedPause must succeed before a lease from the repository begins.
+func (l *lease) readMissedPause(current *topology.Topology) error {
+	value, err := l.witness.readValue(l.ctx, current, getPauseName(current))
+	if value == "" {
+		return err
+	}
+	version, err := strconv.ParseUint(value, 10, 64)
+	if err != nil || version <= current.Version {
+		return err
+	}
+	document, err := l.witness.readBody(l.ctx, current, getPauseName(current), value)
+	switch {
+	case err != nil:
+	case len(document) == 0:
+		l.missedPause.Store(nil)
+	default:
+		l.missedPause.Store(&MissedPause{document, version})
+	}
+	return err
+}
+
+// PublishPause passes the current value of WritePauseKey on to unconfirmedNodes, which may hold leases from
+// the repository. For a pause it returns once each of them applies it or answers no client.
+func (c *Coordinator) PublishPause(ctx context.Context, unconfirmedNodes []base.NodeID) error {
+	current := c.GetTopology()
+	if !usesLeases(current) || !slices.ContainsFunc(unconfirmedNodes, func(id base.NodeID) bool { return !slices.Contains(current.LostNodes, id) }) {
+		return nil
+	}
+	document := current.Documents[WritePauseKey]
+	_, err := c.member.witness.writeValueWithBody(ctx, current, getPauseName(current), fmt.Sprintf("%020d", current.Version), document)
+	switch {
+	case document == nil:
+		return nil // After a failure, a node that is cut off refuses writes until it returns.
+	case err != nil:
+		return admin.Errorf(admin.ErrConflict, "the pause applies in the cluster, but nodes %v did not confirm it, and may keep taking writes, because the repository "+
+			"cannot record it (%v); repeat this command once the repository works, or those nodes run or are removed", unconfirmedNodes, err)
+	}
+	return syncutil.Sleep(ctx, fenceDuration)
+}

@@ -8,8 +8,12 @@
 
 A clone of whole volumes whose original is stopped has the same disks and messages as the original after a reboot at new addresses. At first it continued the series. Now both start a new one, and only a cluster that provably runs on its former directories does not. Both keep the records and the fence, which absent nodes of an original need (bugs 232 and 233).
 
-A copy at the original's addresses, with its `--join` lists, is a restart or a restore of the original by all evidence. It continues the series.
+At the original's addresses, a cluster starts a new series if the files of every voter that answers were copied to a new directory, which its birth time shows. The change time alone was rejected,
+because a `chown` at each mount would then start a new series at each restart of a cluster.
 
-**Cost.** A cluster whose nodes all get new addresses with a copy, a reboot or reattached volumes starts a new series. Its next backup is a full one, and retention no longer deletes the former series.
+What remains: a volume clone at the original's addresses, with its `--join` lists, has the same disks, flags and messages as the original after a reboot, which must continue the series.
+Copies of disks of release 0.2.0 have no recorded birth time.
 
-**Test.** membership `TestCopyLeavesTheSeriesToAStoppedOriginal`, `TestVolumeCloneLeavesTheSeriesToAStoppedOriginal`, `TestMovedOriginalKeepsItsSeries`, `TestKnownIssueCopyAtTheSameAddressesTakesTheSeries`.
+**Cost.** A cluster whose nodes all get new addresses with a copy, a reboot or reattached volumes starts a new series. So does one whose voters all restart from copied files. Its next backup is a full one, and retention no longer deletes the former series.
+
+**Test.** membership `TestCopyLeavesTheSeriesToAStoppedOriginal`, `TestVolumeCloneLeavesTheSeriesToAStoppedOriginal`, `TestMovedOriginalKeepsItsSeries`, `TestOnlyCopiedFilesOfAllVotersStartANewSeriesAtTheSameAddresses`, `TestKnownIssueVolumeCloneAtTheSameAddressesTakesTheSeries`.

@@ -43,7 +43,9 @@ type addressBook struct {
 	// isOriginalRunning is set once this process has found the original of this node, or of another in its cluster.
 	isOriginalRunning atomic.Bool
 	// formerSeeds is the result of listRegisteredSeeds at the start of this process.
-	formerSeeds     []string
+	formerSeeds []string
+	// hasNewDirectory is set if the files were copied to a new directory after the last process that reached a coordinator.
+	hasNewDirectory bool
 	instanceWarning rate.Sometimes
 }
 

@@ -29,7 +29,8 @@ type instanceAnswer struct {
 	// HasOtherSeeds is set if the callee's --join list names a server, other than the callee, that the caller's does not.
 	HasEqualSeeds, HasOtherSeeds bool
 	// Conflict is the callee's error of checkFork for the caller.
-	Conflict string
+	Conflict           string
+	IsUnregisteredCopy bool `json:",omitempty"`
 }
 
 func (b *addressBook) handleInstance(ctx context.Context, from base.NodeID, request instanceRequest) (instanceAnswer, error) {
@@ -43,7 +44,7 @@ func (b *addressBook) handleInstance(ctx context.Context, from base.NodeID, requ
 	if request.IsSeparated {
 		b.recordSeparatedNode(from, request.Address)
 	}
-	answer := instanceAnswer{Node: b.GetID(), ForkID: getForkID(current), IsRelocating: b.isRelocating()}
+	answer := instanceAnswer{Node: b.GetID(), ForkID: getForkID(current), IsRelocating: b.isRelocating(), IsUnregisteredCopy: b.isUnregisteredCopy()}
 	// At the node's present address, a disk from before the fork is an outdated one, which its peers then quarantine.
 	if err := checkFork(current, from, request.ForkID); err != nil && (!errors.Is(err, errForkJoined) || b.resolveAddress(from) != request.Address) {
 		answer.Conflict = err.Error()

@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
 // A node that may belong to a copy of the cluster has a topology that would then list the original's servers; see
@@ -51,6 +52,11 @@ func (r Relocation) GetForkTime() time.Time {
 	return r.CopyTime
 }
 
+// chooseNextForkTime makes fork ids increase, whatever the clock of an earlier coordinator showed.
+func (r Relocation) chooseNextForkTime() time.Time {
+	return time.UnixMicro(max(fault.Now().UnixMicro(), int64(r.getForkID())+1)).UTC()
+}
+
 func (r Relocation) buildUpdate() Update {
 	document, _ := json.Marshal(r) // It holds only a string and a valid time.
 	return Update{Puts: []Put{{Key: relocationKey, Value: document}}}
@@ -68,7 +74,9 @@ func (b *addressBook) loadRelocation(isCopy bool) error {
 	if cached == nil {
 		return nil
 	}
-	b.formerSeeds = readLastRun(directory.ReadFile).listRegisteredSeeds()
+	previous := readLastRun(directory.ReadFile)
+	b.formerSeeds = previous.listRegisteredSeeds()
+	b.hasNewDirectory = previous != nil && (previous.IsUnregisteredCopy || isCopy && datadir.HaveDifferentBirthTimes(previous.InstanceID, directory.ReadInstanceID()))
 	evidence, pending, err := b.config.collectStartEvidence(directory.ReadFile, cached, cached.GetNode(b.GetID()), isCopy)
 	if err != nil {
 		return err
@@ -174,20 +182,22 @@ func (c *Coordinator) commitRelocation() error {
 	}
 	pending := m.addresses.relocation.Load()
 	if pending == nil {
-		return nil
+		return c.forkAtFormerAddresses()
 	}
 	relocation := GetRelocation(c.GetTopology())
-	// Fork ids must increase, whatever the clock of an earlier coordinator showed.
-	forkTime := time.UnixMicro(max(fault.Now().UnixMicro(), int64(relocation.getForkID())+1)).UTC()
 	switch {
 	case pending.FormerAddress == m.config.Endpoint.PeerAddress && !slices.ContainsFunc(m.addresses.listVerifiedAddresses(), m.addresses.isUnlisted) &&
 		!slices.ContainsFunc(m.config.JoinAddresses, m.addresses.isSeedUnlisted):
-		return m.addresses.endRelocation() // The seeds and a majority of the voters have the addresses of the original.
+		// The seeds and a majority of the voters have the addresses of the original.
+		if err := c.forkAtFormerAddresses(); err != nil {
+			return err
+		}
+		return m.addresses.endRelocation()
 	case pending.IsCopy:
-		relocation = Relocation{ID: rand.Text(), CopyTime: forkTime}
+		relocation = Relocation{ID: rand.Text(), CopyTime: relocation.chooseNextForkTime()}
 	case !m.addresses.startEvidence.isSameDirectory:
 		// A cluster that may be the original keeps its records and its fence, which its absent nodes read.
-		relocation.MoveTime = forkTime
+		relocation.MoveTime = relocation.chooseNextForkTime()
 	}
 	update := relocation.buildUpdate()
 	err := c.commit(&systemCommand{Puts: update.Puts}, func(editor *topology.Editor) error {

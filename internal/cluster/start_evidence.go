@@ -22,6 +22,8 @@ type lastRun struct {
 	OriginalAddress string `json:"original_address,omitempty"`
 	// RegisteredSeeds is set to the --join list of the last run that reached a coordinator, if this run has not.
 	RegisteredSeeds *[]string `json:"registered_seeds,omitempty"`
+	// IsUnregisteredCopy is the result of isUnregisteredCopy.
+	IsUnregisteredCopy bool `json:"is_unregistered_copy,omitempty"`
 }
 
 // listRegisteredSeeds returns the --join list of the last run that reached a coordinator. r may be nil.
@@ -54,6 +56,7 @@ func (b *addressBook) saveLastRun() {
 		return
 	}
 	run := b.config.describeRun()
+	run.IsUnregisteredCopy = b.isUnregisteredCopy()
 	if !b.mayBeCopy() {
 		run.OriginalAddress = b.config.Endpoint.PeerAddress
 	}

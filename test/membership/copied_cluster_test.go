@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -195,4 +196,30 @@ func TestVolumeClonesServeAlthoughOneOriginalIsStopped(t *testing.T) {
 	copied.expectKeys("production")
 	copied.writeKeys("test")
 	production.expectKeys("later")
+}
+
+func TestOnlyCopiedFilesOfAllVotersStartANewSeriesAtTheSameAddresses(t *testing.T) {
+	t.Parallel()
+	skipWithoutInstanceID(t)
+	for _, copiedCount := range []int{0, 2, 3} {
+		t.Run(fmt.Sprint(copiedCount), func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{})
+			series := getSeries(c.MustCreateSnapshot())
+			waitUntilChecked(t, c)
+			c.KillNodes()
+			for index, node := range c.Nodes() {
+				if backup := filepath.Join(t.TempDir(), "backup"); index < copiedCount {
+					c.Must(errors.Join(node.SaveDisk(backup), node.RollBackDisk(backup)))
+				} else {
+					c.Must(os.Chmod(filepath.Join(node.DataDirectory, "current", "origin.stamp"), 0o640))
+				}
+			}
+			c.Must(c.StartNodes())
+			waitUntilChecked(t, c)
+			if actual := getSeries(c.MustCreateSnapshot()); (actual != series) != (copiedCount == 3) {
+				t.Errorf("series = %s, expected another than %s only if all nodes are copies", actual, series)
+			}
+		})
+	}
 }

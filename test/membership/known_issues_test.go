@@ -3,7 +3,6 @@ package membership
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -74,15 +73,17 @@ func TestKnownIssueMajorityWaitsAfterCrashesAtDifferentTimes(t *testing.T) {
 	testkit.ExpectFailure(t, r.NewClient().Get(t.Context(), "key:0").Err())
 }
 
-func TestKnownIssueCopyAtTheSameAddressesTakesTheSeries(t *testing.T) {
+// The clone equals its original after a reboot.
+func TestKnownIssueVolumeCloneAtTheSameAddressesTakesTheSeries(t *testing.T) {
 	t.Parallel()
-	c, backup := clustertest.Start(t, devcluster.Options{NodeCount: 1}), filepath.Join(t.TempDir(), "backup")
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
 	series, node := getSeries(c.MustCreateSnapshot()), c.Nodes()[0]
-	c.Must(errors.Join(node.SaveDisk(backup), node.RollBackDisk(backup), node.Start()))
+	simulateReboot(t, c, node)
+	c.Must(node.Start())
 	waitForStatus(t, c, isSettled)
 	var violation error
 	if getSeries(c.MustCreateSnapshot()) == series {
-		violation = fmt.Errorf("the copy continued series %s", series)
+		violation = fmt.Errorf("the clone continued series %s", series)
 	}
 	testkit.ExpectFailure(t, violation)
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -118,4 +120,48 @@ func TestRecordOfASilentPeerExposesARolledBackVolume(t *testing.T) {
 	r := startWithOldKeys(t, "faults")
 	r.rollBackRunningVolume(4*time.Second, r.rolledBack) // A node writes its record every 2 s while a peer is absent.
 	r.expectWaitForHolder()
+}
+
+// No node starts, stops or misses a peer between the volume snapshots and the crash of all nodes.
+func TestPeriodicRecordsExposeOldVolumesOfAHealthyCluster(t *testing.T) {
+	t.Parallel()
+	r, backups := startWithOldKeys(t, "faults"), t.TempDir()
+	waitUntilChecked(t, r.Cluster)
+	outdated := []*devcluster.Node{r.rolledBack, r.lagging}
+	for _, node := range r.Nodes() {
+		node.Pause()
+	}
+	for _, node := range outdated {
+		r.Must(exec.Command("cp", "-a", node.DataDirectory, filepath.Join(backups, fmt.Sprint(node.Index))).Run())
+	}
+	for _, node := range r.Nodes() {
+		node.Resume()
+	}
+	r.writeKeys("new")
+	// The records that the pause may have caused are dropped, so that only periodic ones count.
+	time.Sleep(3 * time.Second)
+	pattern := filepath.Join(r.Repository, "witness", "*", "nodes", "*", "*")
+	paths, err := filepath.Glob(pattern)
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	r.Must(err)
+	for _, node := range r.Nodes() {
+		r.SetFaultPlan(node, fault.Plan{ClockOffset: 4 * time.Minute})
+	}
+	testkit.WaitUntil(t, "a record of each node", func() bool {
+		paths, _ = filepath.Glob(pattern + "-false")
+		return len(paths) >= 3
+	})
+	r.KillNodes()
+	for _, node := range outdated {
+		r.restoreVolume(node, filepath.Join(backups, fmt.Sprint(node.Index)))
+		r.Must(node.Start())
+	}
+	for _, node := range outdated {
+		waitForLog(t, node, "the repository shows that the disk was rolled back")
+	}
+	if value, err := r.NewClient().Get(t.Context(), "key:0").Result(); err == nil {
+		t.Errorf("key:0 = %q from two old volumes, expected an error", value)
+	}
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // An absent peer cannot know whether a node ran on without it. So each node keeps a record in the
-// repository: of its start, of its stop, and of its progress while a peer is absent. The body of the
+// repository: of its start, of its stop, and of its progress, often while a peer is absent. The body of the
 // record holds the sequences that the node has seen, so it also speaks for peers that cannot write theirs.
 // models/backup/witness.pml checks the protocol.
 const (
@@ -29,6 +29,10 @@ const (
 	recordInterval       = 2 * time.Second
 	// unprunedRecordInterval replaces recordInterval if former records cannot be deleted.
 	unprunedRecordInterval = time.Minute
+	// periodicRecordInterval applies while no peer is absent, and bounds the age of old volumes that confirm each other.
+	// unprunedPeriodicInterval replaces it if former records cannot be deleted.
+	periodicRecordInterval   = 2 * time.Minute
+	unprunedPeriodicInterval = time.Hour
 	// optionalRecordTimeout bounds the delay of a start or stop that does not depend on the repository.
 	optionalRecordTimeout = time.Second
 	// jointStartTimeout bounds the wait for the repository of peers that start together and all answer.
@@ -184,6 +188,8 @@ func (c *Checker) isRecordForeign(ctx context.Context) bool {
 func (c *Checker) RecordProgress(ctx context.Context) {
 	var recordedAbsences []base.NodeID
 	dueTime, checkTime := time.Time{}, time.Now()
+	// All nodes write at the same multiple of the interval, so that copies of all disks are either all behind or all current.
+	periodicTime := fault.Now().Truncate(periodicRecordInterval).Add(2 * periodicRecordInterval)
 	for hasRecord := c.hasRecordedStart; syncutil.Sleep(ctx, contactCheckInterval) == nil; {
 		absences := c.listAbsentPeers()
 		if time.Since(checkTime) > recordCheckInterval && c.startNumber != 0 {
@@ -191,13 +197,21 @@ func (c *Checker) RecordProgress(ctx context.Context) {
 				c.startNumber, hasRecord = 0, false
 			}
 		}
+		// The second condition follows a backward step of the clock.
+		isPeriodicDue := fault.Now().After(periodicTime) || periodicTime.Sub(fault.Now()) > unprunedPeriodicInterval
 		hasNewAbsence := slices.ContainsFunc(absences, func(node base.NodeID) bool { return !slices.Contains(recordedAbsences, node) })
-		if recordedAbsences = absences; hasNewAbsence || (len(absences) > 0 || !hasRecord) && time.Now().After(dueTime) {
+		if recordedAbsences = absences; hasNewAbsence || (len(absences) > 0 || !hasRecord || isPeriodicDue) && time.Now().After(dueTime) {
 			isPruned, err := c.writeRecord(ctx, false)
 			if errors.Is(err, ErrRecordDeferred) {
 				continue
 			}
 			hasRecord, dueTime = err == nil && c.startNumber != 0, time.Now().Add(recordInterval)
+			if interval := periodicRecordInterval; err == nil && isPeriodicDue {
+				if !isPruned {
+					interval = unprunedPeriodicInterval
+				}
+				periodicTime = fault.Now().Truncate(interval).Add(interval)
+			}
 			if err == nil && !isPruned && !hasNewAbsence {
 				dueTime = time.Now().Add(unprunedRecordInterval)
 			}

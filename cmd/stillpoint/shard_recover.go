@@ -139,6 +139,10 @@ func printRecoveredShards(output io.Writer, report recovery.Report) {
 				shard.ID, shard.DamagedNodes, recovery.DumpDirectoryName)
 		}
 	}
+	printPartialCount(output, report)
+}
+
+func printPartialCount(output io.Writer, report recovery.Report) {
 	_, _ = fmt.Fprintf(output, "\nPossibly partial transactions that need a manual repair: %d\n", len(report.Transactions))
 	if !report.UnlistedUntil.IsZero() {
 		_, _ = fmt.Fprintf(output, "The list is incomplete: others up to %s may be partial too.\n", report.UnlistedUntil.Format(time.RFC3339))
@@ -146,11 +150,18 @@ func printRecoveredShards(output io.Writer, report recovery.Report) {
 }
 
 func printRecovery(output io.Writer, report recovery.Report) {
-	if len(report.Shards) == 0 {
+	if !report.CopyStartTime.IsZero() {
+		_, _ = fmt.Fprintf(output, "Shards started from copies of their disks at %s.\n", report.CopyStartTime.Format(time.RFC3339))
+	}
+	switch {
+	case len(report.Shards) > 0:
+		printRecoveredShards(output, report)
+	case report.CopyStartTime.IsZero():
 		_, _ = fmt.Fprintln(output, "Every shard has a majority. Nothing was changed.")
 		return
+	default:
+		printPartialCount(output, report)
 	}
-	printRecoveredShards(output, report)
 	if len(report.Transactions) > 0 {
 		_, _ = fmt.Fprintln(output, "\nID\tAPPLIED ON SHARD\tMAY BE MISSING ON\tA RESEND APPLIES")
 	}
@@ -168,7 +179,7 @@ func printRecovery(output io.Writer, report recovery.Report) {
 	if report.IsFinal && (len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero()) {
 		_, _ = fmt.Fprintln(output, "\nRepair the partial transactions, and then run `stillpoint shard recover --confirm-repair`.")
 	}
-	if !report.StartTime.IsZero() {
+	if !report.StartTime.IsZero() || !report.CopyStartTime.IsZero() {
 		_, _ = fmt.Fprintf(output, "\nCompleted transactions, which need no repair: %d\n", len(report.CompletedIDs)+report.OmittedIDCount)
 	}
 	if len(report.UncertainKeys) > 0 {
@@ -176,6 +187,9 @@ func printRecovery(output io.Writer, report recovery.Report) {
 	}
 	for _, key := range report.UncertainKeys {
 		_, _ = fmt.Fprintf(output, "%q\n", []byte(key))
+	}
+	if len(report.Shards) == 0 {
+		return
 	}
 	if report.Shards[0].ID == topology.SystemShard {
 		_, _ = fmt.Fprintln(output, "\nThe system group can lack its last changes, and backup may continue in a new series; see `stillpoint status`.")

@@ -37,13 +37,17 @@ func (r rollback) restoreAllVolumes() {
 	restoreVolumes := r.saveVolumes(r.Nodes()...)
 	startTime := time.Now()
 	r.Must(r.StartNodes())
+	r.waitForStartRecords(startTime)
+	r.KillNodes()
+	restoreVolumes()
+}
+
+func (r rollback) waitForStartRecords(startTime time.Time) {
 	status := getStatus(r.t, r.Cluster)
 	testkit.WaitUntil(r.t, "each node to record its start", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(status.Repository, "witness", status.ClusterID, "nodes", "*", "*e"))
 		return len(paths) == len(r.Nodes()) && !slices.ContainsFunc(paths, func(path string) bool { return filepath.Base(path) < fmt.Sprintf("%020d", startTime.UnixMilli()) })
 	})
-	r.KillNodes()
-	restoreVolumes()
 }
 
 func (r rollback) expectJointRollbackWait(pair []*devcluster.Node) {

@@ -111,9 +111,7 @@ func TestCutsAreMarkedUntilTheRepairOfAPartialTransactionIsConfirmed(t *testing.
 	}
 	expectMark := func(expected bool) {
 		t.Helper()
-		output, err := c.RunOnRepository(t.Context(), "snapshot", "show", c.MustCreateSnapshot().ID, "--json")
-		c.Must(err)
-		if actual := clustertest.DecodeJSON[map[string]any](t, output)["may_have_partial_transactions"] != nil; actual != expected {
+		if actual := hasPartialTransactionMark(t, c); actual != expected {
 			t.Fatalf("may_have_partial_transactions = %t, expected %t", actual, expected)
 		}
 	}
@@ -122,6 +120,13 @@ func TestCutsAreMarkedUntilTheRepairOfAPartialTransactionIsConfirmed(t *testing.
 	expectMark(true)
 	c.MustRunAdmin("shard", "recover", "--confirm-repair")
 	expectMark(false)
+}
+
+// hasPartialTransactionMark takes a snapshot, and reports whether it has may_have_partial_transactions.
+func hasPartialTransactionMark(t *testing.T, c *clustertest.Cluster) bool {
+	output, err := c.RunOnRepository(t.Context(), "snapshot", "show", c.MustCreateSnapshot().ID, "--json")
+	c.Must(err)
+	return clustertest.DecodeJSON[map[string]any](t, output)["may_have_partial_transactions"] != nil
 }
 
 // setAtomically sets keys to value in a transaction, whose id is the first key, and waits until all shards have logged that.

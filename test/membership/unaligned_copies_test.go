@@ -2,45 +2,102 @@ package membership
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
 
-func TestKnownIssueCopiesFromDifferentInstantsHavePartialTransactions(t *testing.T) {
-	t.Parallel()
-	// A peer stores the log position of node 1 periodically. If that falls between the copies, it exposes the older one.
-	for range 10 {
-		if c, keys := startFromUnalignedCopies(t); len(listQuarantine(c.Nodes()[0])) == 0 {
-			testkit.ExpectFailure(t, checkAtomicity(t, c, keys...))
-		}
-	}
-	t.Fatal("the copy of node 1 was found outdated in all 10 clusters")
+// unalignedCopies is a stopped cluster with copies of all disks. That of laterNode is from after a transaction
+// on keys, and the others are from before it. laterNode shares no group, so it exposes none of those as outdated.
+type unalignedCopies struct {
+	rollback
+	laterNode *devcluster.Node
+	// keys has one of laterNode first.
+	keys []string
 }
 
-// startFromUnalignedCopies copies node 1 before a transaction on keys, and the others after it. It returns
-// once that node serves or is quarantined.
-func startFromUnalignedCopies(t *testing.T) (c *clustertest.Cluster, keys []string) {
-	c = startUnreplicatedCluster(t)
-	keys = []string{findHashTag(c, 2), findHashTag(c, 1)}
-	c.FindNode(1).Pause()
-	for _, node := range c.Nodes() {
+func createUnalignedCopies(t *testing.T, value string) unalignedCopies {
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 4, ReplicaCount: 1}, "faults")
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
+	voters := getStatus(t, c).SystemVoters
+	u := unalignedCopies{rollback: rollback{Cluster: c, t: t}}
+	u.laterNode = c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *devcluster.Node) bool { return !slices.Contains(voters, node.ID()) })]
+	u.keys = []string{findHashTag(c, u.laterNode.ID()), findHashTag(c, voters[0])}
+	copyDisk := func(node *devcluster.Node) {
 		c.Must(os.CopyFS(node.DataDirectory+"-copy", os.DirFS(node.DataDirectory)))
-		if node.ID() == 1 {
-			node.Resume()
-			setAtomically(t, c, "1", keys...)
-			killNodes(c, 3, 2, 1)
+	}
+	killNodes(c, append(voters, u.laterNode.ID())...)
+	for _, id := range voters {
+		copyDisk(c.FindNode(id))
+	}
+	startTime := time.Now()
+	c.Must(c.StartNodes())
+	u.waitForStartRecords(startTime)
+	setAtomically(t, c, value, u.keys...)
+	killNodes(c, append(voters, u.laterNode.ID())...)
+	copyDisk(u.laterNode)
+	return u
+}
+
+// deleteRecords leaves no sign in the repository that the nodes have run on after the copies.
+func (u unalignedCopies) deleteRecords() {
+	u.Must(os.RemoveAll(filepath.Join(u.Repository, "witness")))
+}
+
+func (u unalignedCopies) startFromCopies(areVolumeSnapshots bool) {
+	for _, node := range u.Nodes() {
+		if areVolumeSnapshots {
+			u.restoreVolume(node, node.DataDirectory+"-copy")
+		} else {
+			u.Must(node.RollBackDisk(node.DataDirectory + "-copy"))
 		}
 	}
-	for _, node := range c.Nodes() {
-		c.Must(os.RemoveAll(node.DataDirectory))
-		c.Must(os.Rename(node.DataDirectory+"-copy", node.DataDirectory))
+	u.Must(u.StartNodes())
+}
+
+func TestStartFromCopiesOfDifferentInstantsCompletesTransactions(t *testing.T) {
+	t.Parallel()
+	for name, areVolumeSnapshots := range map[string]bool{"copied files": false, "volume snapshots": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := createUnalignedCopies(t, "1")
+			if !areVolumeSnapshots {
+				u.deleteRecords()
+			}
+			u.startFromCopies(areVolumeSnapshots)
+			u.Must(checkAtomicity(t, u.Cluster, u.keys...))
+			if report := mustReadLastReport(t, u.Cluster); report.CopyStartTime.IsZero() || len(report.CompletedIDs) != 1 || len(report.Transactions) > 0 {
+				t.Errorf("report = %+v, expected one completed transaction, and none to repair", report)
+			}
+		})
 	}
-	c.Must(c.StartNodes())
-	client := c.NewClient()
-	testkit.WaitUntil(t, "node 1 to serve or to be quarantined", func() bool {
-		return len(listQuarantine(c.Nodes()[0])) > 0 || client.Exists(t.Context(), keys[1]).Err() == nil
-	})
-	return c, keys
+}
+
+func TestStartFromCopiesReportsATransactionThatItCannotComplete(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, strings.Repeat("x", 1<<20))
+	u.startFromCopies(false)
+	if checkAtomicity(t, u.Cluster, u.keys...) == nil {
+		t.Fatal("the transaction is whole or absent, expected it to be too large for a redo")
+	}
+	if output := string(u.MustRunAdmin("shard", "recover", "--last-report")); !strings.Contains(output, u.keys[0]) {
+		t.Errorf("the report lacks the id %s:\n%s", u.keys[0], output)
+	}
+	if !hasPartialTransactionMark(t, u.Cluster) {
+		t.Error("the next snapshot lacks may_have_partial_transactions")
+	}
+}
+
+func TestKnownIssueVolumeSnapshotsWithoutALaterRecordHavePartialTransactions(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, "1")
+	u.deleteRecords()
+	u.startFromCopies(true)
+	testkit.ExpectFailure(t, checkAtomicity(t, u.Cluster, u.keys...))
 }

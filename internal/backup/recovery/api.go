@@ -32,6 +32,8 @@ type Report struct {
 	User      string    `json:"user,omitempty"`
 	StartTime time.Time `json:"start_time,omitzero"`
 	EndTime   time.Time `json:"end_time,omitzero"`
+	// CopyStartTime is set if shards have started from copies of all their disks, and had a redo without being re-formed.
+	CopyStartTime time.Time `json:"copy_start_time,omitzero"`
 	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.
 	CompletedIDs   []TransactionID `json:"completed_ids,omitempty"`
 	OmittedIDCount int             `json:"omitted_id_count,omitempty"`

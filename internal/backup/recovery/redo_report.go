@@ -71,8 +71,12 @@ func compactNames(names []TransactionID) (kept []TransactionID, omittedCount int
 }
 
 // runRedo completes the transactions of pending.Shards, and then lets those shards serve.
-func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo, report Report) error {
+func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator, pending topology.PendingRedo) error {
 	if err := fault.Inject("recovery.redo"); err != nil {
+		return err
+	}
+	report, err := loadReport(coordinator) // It is at least as new as pending.
+	if err != nil {
 		return err
 	}
 	leaders := listLeaders(coordinator)
@@ -105,6 +109,13 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 		})
 	}
 	if err := run.completeTransactions(ctx); err != nil {
+		return err
+	}
+	var reformed []base.ShardID
+	if report.isPending() {
+		reformed = report.listShardIDs()
+	}
+	if err := run.listUnrecorded(ctx, reformed); err != nil {
 		return err
 	}
 	return runUnlessSuperseded(func() error { return coordinator.Update(cluster.Update{Deletes: []string{topology.PendingRedoKey}}) })

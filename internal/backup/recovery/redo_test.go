@@ -32,14 +32,18 @@ func (c *testCluster) beginRedo(report Report) {
 	c.pending.Shards = slices.Compact(slices.Sorted(slices.Values(c.pending.Shards)))
 }
 
-// runRedo lets the shards serve, unless it fails.
-func (c *testCluster) runRedo(report *Report, freeBytes int) error {
-	run := redoRun{suspectSearch: &c.search, PendingRedo: c.pending, leaders: testReaders, hasAllEvidence: true, freeBytes: freeBytes}
+func (c *testCluster) newRedoRun(report *Report, freeBytes int) *redoRun {
+	run := &redoRun{suspectSearch: &c.search, PendingRedo: c.pending, leaders: testReaders, hasAllEvidence: true, freeBytes: freeBytes}
 	run.storeFindings = func(findings redoFindings) error {
 		report.addFindings(findings)
 		return nil
 	}
-	if err := run.completeTransactions(c.t.Context()); err != nil {
+	return run
+}
+
+// runRedo lets the shards serve, unless it fails.
+func (c *testCluster) runRedo(report *Report, freeBytes int) error {
+	if err := c.newRedoRun(report, freeBytes).completeTransactions(c.t.Context()); err != nil {
 		return err
 	}
 	c.pending = topology.PendingRedo{}
@@ -112,6 +116,12 @@ func checkRandomRedo(c *testCluster) (completedCount int) {
 		}
 	}
 	c.runFor(8 * time.Second)
+	c.expectAtomicReplay(payments)
+	return completedCount
+}
+
+// expectAtomicReplay checks that each of payments is whole or absent, and is applied once after its replay.
+func (c *testCluster) expectAtomicReplay(payments []*payment) {
 	for _, sent := range payments {
 		if counters := slices.Compact(c.readCounters(sent)); len(counters) != 1 || counters[0] != "" && counters[0] != "1" {
 			c.t.Errorf("transaction %s has the counters %q, expected 1 on all shards or on none", sent.id, c.readCounters(sent))
@@ -123,7 +133,6 @@ func checkRandomRedo(c *testCluster) (completedCount int) {
 			c.t.Errorf("replayed transaction %s: OK = %t, counters = %q, expected OK and 1 each", sent.id, sent.isCommitted, counters)
 		}
 	}
-	return completedCount
 }
 
 // parsePayment parses the arguments of a TXN.

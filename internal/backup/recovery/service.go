@@ -47,6 +47,7 @@ type Config struct {
 	DataDirectory string
 	Transport     *transport.Transport
 	Admin         *admin.Server
+	CopyMarker    *CopyMarker
 	Snapshots     *snapshot.Service
 	Store         *kv.Service
 	Transactions  *txn.Service
@@ -61,16 +62,20 @@ type Service struct {
 	Config
 	search suspectSearch
 	dumps  dumpBudget
+	// getEvidenceMillis caches readEvidenceMillis.
+	getEvidenceMillis func() int64
 	// mutex serializes the changes of the stored report, and changes is notified when a recovery starts or fails to.
 	mutex   sync.Mutex
 	changes syncutil.Notifier
 }
 
 // Register adds the routes, the peer calls and the coordinator's task. Call it before Member.Start.
-func Register(config Config) {
+func Register(config Config) *Service {
 	s := &Service{Config: config}
 	s.Keys = s.Snapshots.AddDamageReporter(s.Keys)
-	s.search = suspectSearch{s}
+	s.search, s.getEvidenceMillis = suspectSearch{s}, sync.OnceValue(s.readEvidenceMillis)
+	cluster.HandleFromMember(s.Transport, markerMethod, s.handleMarkerRequest)
+	cluster.HandleFromMember(s.Transport, scheduleMethod, s.handleScheduleRequest)
 	cluster.HandleFromMember(s.Transport, searchMethod, s.search.handleSearch)
 	cluster.HandleFromMember(s.Transport, lookupMethod, s.search.handleLookup)
 	cluster.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
@@ -88,11 +93,14 @@ func Register(config Config) {
 		if err != nil {
 			return report, err
 		}
-		if report.StartTime.IsZero() {
+		if !report.CopyStartTime.IsZero() {
+			report.IsFinal = !report.isPending() && len(coordinator.GetTopology().GetPendingRedo().Shards) == 0
+		} else if report.StartTime.IsZero() {
 			err = admin.Errorf(admin.ErrNotFound, "the cluster has never recovered a shard")
 		}
 		return report, cmp.Or(coordinator.Confirm(), err)
 	})
+	return s
 }
 
 func (s *Service) getShardCount() int { return s.Member.GetTopology().GetShardCount() }
@@ -126,7 +134,12 @@ func (s *Service) callRedo(ctx context.Context, node base.NodeID, request redoRe
 	return redoMethod.Call(ctx, s.Transport, node, request)
 }
 
-func (s *Service) getRedoEpoch() uint64 { return s.Member.GetTopology().GetPendingRedo().Epoch }
+func (s *Service) getRedoEpoch() uint64 {
+	if s.CopyMarker.IsSet() {
+		return 0 // The pending redo may not list all shards of this node yet.
+	}
+	return s.Member.GetTopology().GetPendingRedo().Epoch
+}
 
 func (s *Service) executeCommand(group base.GroupID, command []byte) (kv.Result, error) {
 	timeMillis := s.Store.EstimateTimeMillis(group)
@@ -347,7 +360,7 @@ func (s *Service) finalizeReports(ctx context.Context, coordinator *cluster.Coor
 			continue
 		}
 		if err == nil && len(pending.Shards) > 0 {
-			err = s.runRedo(ctx, coordinator, pending, report)
+			err = s.runRedo(ctx, coordinator, pending)
 		} else if err == nil {
 			err = s.finalizeReport(ctx, coordinator, report)
 		}

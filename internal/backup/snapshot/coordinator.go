@@ -117,9 +117,10 @@ func (c *coordinator) readWallTime() time.Time {
 
 // describeCluster lists the nodes that are down, slow or short of CPU last, so that they are no relays. They may still lead shards.
 func (c *coordinator) describeCluster() catalog.Cluster {
+	isCopyMarked := c.config.IsCopyMarked() // It is cleared after the topology has changed.
 	topology := c.system.GetTopology()
 	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
-		IsRecovering: c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0}
+		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0}
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
 	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
 		for _, replica := range topology.GetShard(shard).Replicas {

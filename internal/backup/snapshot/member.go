@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -73,6 +74,9 @@ func (m *member) GetServingTerm(group base.GroupID) (uint64, bool) {
 func (m *member) ListGroups() (groups []base.GroupID, err error) {
 	if err := m.injectFault(PointMemberPrepare); err != nil {
 		return nil, err
+	}
+	if m.config.IsCopyMarked() {
+		return nil, errors.New("the disk is a copy, whose transactions are not checked yet")
 	}
 	return m.config.Host.ListStableGroups(), nil
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Store     *kv.Service
 	Transport *transport.Transport
 	Pacer     *pace.Pacer
+	// IsCopyMarked is recovery.CopyMarker.IsSet.
+	IsCopyMarked func() bool
 	// Memory holds the buffers of uploads and of the scrub.
 	Memory *memory.Account
 	Keys   repository.Options

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/recovery"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/pace"
@@ -49,6 +50,7 @@ type Node struct {
 	Transport      *transport.Transport
 	Admin          *admin.Server
 	Member         *cluster.Member
+	CopyMarker     *recovery.CopyMarker
 	Pacer          *pace.Pacer
 	Engine         *storage.Engine
 	Host           *multiraft.Host

@@ -20,6 +20,9 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.Member.Join(ctx); err != nil {
 		return err
 	}
+	if err := n.loadCopyMarker(); err != nil {
+		return err
+	}
 	if err := n.openEngine(); err != nil {
 		return err
 	}
@@ -36,8 +39,9 @@ func (n *Node) start(ctx context.Context) error {
 	n.startStore()
 	n.createRepositoryDirectory()
 	n.startSnapshots()
-	n.startRestores()
+	recoveries := n.startRestores()
 	n.startHost()
+	n.Go(recoveries.ResolveCopyMarker)
 
 	n.serveClients()
 	n.serveConsole()

@@ -11,7 +11,7 @@ func (n *Node) openStore() {
 	n.Store = kv.NewService(kv.Config{
 		Engine: n.Engine, IntentMemory: n.Budget.Intents, Pacer: n.Pacer, Logger: n.Logger,
 		GetShardCount:     func() int { return n.Member.GetTopology().GetShardCount() },
-		IsRedoPending:     func(group base.GroupID) bool { return n.Member.GetTopology().IsRedoPending(group) },
+		IsRedoPending:     n.CopyMarker.IsRedoPending,
 		GetClusterVersion: func() base.ClusterVersion { return n.Member.GetTopology().ClusterVersion },
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine
@@ -26,7 +26,7 @@ func (n *Node) startStore() {
 		return replica != nil && replica.IsFenced()
 	})
 	n.Transactions = txn.NewService(txn.Config{
-		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport,
+		Node: n.Member.GetID(), Store: n.Store, Host: n.Host, Transport: n.Transport, IsRedoPending: n.CopyMarker.IsRedoPending,
 		GetTopology: n.Member.GetTopology, Retention: n.Config.TransactionRetention, Memory: n.Budget.Transactions, Logger: n.Logger,
 	})
 	n.OnStop(n.Transactions.Close)

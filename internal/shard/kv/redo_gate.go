@@ -8,7 +8,7 @@ import (
 )
 
 // ErrRedoPending refuses a request for a shard for which Config.IsRedoPending holds.
-var ErrRedoPending = fmt.Errorf("`shard recover` is completing the transactions of a shard: %w", multiraft.ErrNotProposed)
+var ErrRedoPending = fmt.Errorf("`shard recover`, or a start from copies of the disks, is completing the transactions of a shard: %w", multiraft.ErrNotProposed)
 
 func (s *Service) isRedoPending(group base.GroupID) bool {
 	return s.config.IsRedoPending != nil && s.config.IsRedoPending(group)

@@ -58,6 +58,16 @@ func AppendEvidenceHeader(buffer []byte, timeMillis int64) []byte {
 	return binary.AppendVarint(append(buffer, formatVersion), timeMillis)
 }
 
+// DecodeEvidenceMillis returns the time in the header of a record of KindEvidence, or 0 if that is invalid.
+func DecodeEvidenceMillis(data []byte) int64 {
+	decoder := base.NewDecoder(data)
+	decoder.ReadVersion("evidence", formatVersion)
+	if timeMillis := decoder.ReadVarint(); decoder.Err() == nil {
+		return timeMillis
+	}
+	return 0
+}
+
 // AppendParticipantEvidence appends the entry of a committed grant with sequence.
 func AppendParticipantEvidence(buffer, id []byte, attempt Attempt, sequence uint64) []byte {
 	return binary.AppendUvarint(AppendAttempt(base.AppendBytes(append(buffer, byte(EvidenceOfParticipant)), id), attempt), sequence)

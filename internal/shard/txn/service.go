@@ -38,6 +38,8 @@ type Config struct {
 	Host        *multiraft.Host
 	Transport   *transport.Transport
 	GetTopology func() *topology.Topology
+	// IsRedoPending is that of kv.Config.
+	IsRedoPending func(base.GroupID) bool
 	// Retention is how long a transaction id is remembered.
 	Retention time.Duration
 	// Memory bounds the received packets that wait for the Core, and its commands in flight. Nil means no bound.
@@ -94,7 +96,7 @@ func NewService(config Config) *Service {
 		}
 		return 0
 	})
-	s.core.SetPendingRedoSource(func(group base.GroupID) bool { return config.GetTopology().IsRedoPending(group) })
+	s.core.SetPendingRedoSource(config.IsRedoPending)
 	coordinating.role, participating.role = s.core.coordinatorRole, s.core.participantRole
 	coordinating.executor, participating.executor = newExecutors(coordinating.runBatch, participating.runBatch)
 	s.runners = [roleCount]*roleRunner{roleCoordinator: coordinating, roleParticipant: participating}

@@ -1,0 +1,271 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// Disks that were copied at different instants can each have another part of a transaction. A shard whose
+// replicas are all copies is therefore treated like a re-formed one: it stays silent until its redo.
+
+const (
+	// markerCallTimeout bounds the delay that a silent node adds to the start of a copy.
+	markerCallTimeout = time.Second
+	// scheduleCallTimeout covers the wait for txn.AbandonmentTimeout, and the calls of other nodes before this one.
+	scheduleCallTimeout = 30 * time.Second
+)
+
+// Both methods need base.ClusterVersion3.
+var (
+	markerMethod = transport.Method[struct{}, markerState]{Name: "recovery.get_copy_marker"}
+	// scheduleMethod asks the coordinator for the redo of the given shards, and returns the version of a topology that has it.
+	scheduleMethod = transport.Method[[]base.ShardID, uint64]{Name: "recovery.schedule_redo"}
+)
+
+// markerState describes the CopyMarker of one node.
+type markerState struct {
+	// LastNodeID is 0 unless the marker is set.
+	LastNodeID base.NodeID
+	// EvidenceMillis is the time of the newest evidence on a copy, and so precedes the instant of that copy.
+	EvidenceMillis int64
+	// TopologyVersion is at least that of the topology with which the marker was cleared.
+	TopologyVersion uint64
+}
+
+// markerStates has an entry for each node that has answered.
+type markerStates map[base.NodeID]markerState
+
+// classifyShard reports whether shard has a replica on a copy and none on a running original, which would have exposed an
+// outdated copy. A node that has joined since the copy is no original. silentNode, unless 0, may be one.
+func (states markerStates) classifyShard(current *topology.Topology, shard base.ShardID) (isCopied bool, silentNode base.NodeID) {
+	nodes, lastNodeID := listReplicaNodes(current, shard), base.NodeID(0)
+	for _, node := range nodes {
+		lastNodeID = max(lastNodeID, states[node].LastNodeID)
+	}
+	for _, node := range nodes {
+		switch state, hasAnswered := states[node]; {
+		case node > lastNodeID:
+		case hasAnswered && state.LastNodeID == 0:
+			return false, 0
+		case !hasAnswered && current.IsUp(node):
+			silentNode = node
+		}
+	}
+	return lastNodeID != 0, silentNode
+}
+
+func listReplicaNodes(current *topology.Topology, shard base.ShardID) (nodes []base.NodeID) {
+	for _, replica := range slices.Concat(current.GetShard(shard).Replicas, current.GetShard(shard).Departing) {
+		nodes = append(nodes, replica.Node())
+	}
+	return nodes
+}
+
+func (s *Service) handleMarkerRequest(context.Context, struct{}) (state markerState, err error) {
+	if state.LastNodeID = base.NodeID(s.CopyMarker.lastNodeID.Load()); state.LastNodeID != 0 {
+		state.EvidenceMillis = s.getEvidenceMillis()
+	}
+	state.TopologyVersion = s.Member.GetTopology().Version
+	return state, nil
+}
+
+func (s *Service) listLocalShards(current *topology.Topology) []base.ShardID {
+	return slices.DeleteFunc(slices.Clone(current.ListNodeGroups(s.Member.GetID())), func(shard base.ShardID) bool { return shard == topology.SystemShard })
+}
+
+// readEvidenceMillis skips the replicas that it cannot read, which only makes the result earlier.
+func (s *Service) readEvidenceMillis() (timeMillis int64) {
+	current := s.Member.GetTopology()
+	for _, shard := range s.listLocalShards(current) {
+		if replica := s.Store.GetReplica(current.GetGroupID(shard)); replica != nil {
+			startSlot, _ := base.GetSlotRange(shard, current.GetShardCount())
+			_ = replica.ViewRecords(func(reader storage.Reader) error {
+				return reader.ScanReverse(record.AppendKey(nil, startSlot, record.KindEvidence, nil), record.AppendKey(nil, startSlot, record.KindEvidence+1, nil), func(_, data []byte) bool {
+					timeMillis = max(timeMillis, record.DecodeEvidenceMillis(data))
+					return false
+				})
+			})
+		}
+	}
+	return timeMillis
+}
+
+// collectMarkerStates asks the nodes of shards.
+func (s *Service) collectMarkerStates(ctx context.Context, current *topology.Topology, shards []base.ShardID) markerStates {
+	ctx, cancel := context.WithTimeout(ctx, markerCallTimeout)
+	defer cancel()
+	var nodes []base.NodeID
+	for _, shard := range shards {
+		nodes = append(nodes, listReplicaNodes(current, shard)...)
+	}
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	states := markerStates{}
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		calls.Go(func() {
+			if state, err := markerMethod.Call(ctx, s.Transport, node, struct{}{}); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				states[node] = state
+			}
+		})
+	}
+	calls.Wait()
+	return states
+}
+
+// ResolveCopyMarker returns once the CopyMarker is not set, or ctx ends.
+func (s *Service) ResolveCopyMarker(ctx context.Context) {
+	for startTime := time.Now(); s.CopyMarker.IsSet() && ctx.Err() == nil; {
+		if err := s.clearCopyMarker(ctx); err != nil {
+			if time.Since(startTime) > scheduleCallTimeout && ctx.Err() == nil {
+				s.Logger.Warn("the disk is a copy, and its shards do not serve until the coordinator has scheduled the check of their transactions", "error", err)
+				startTime = time.Now()
+			}
+			_ = syncutil.Sleep(ctx, pollInterval)
+		}
+	}
+}
+
+func (s *Service) clearCopyMarker(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, scheduleCallTimeout)
+	defer cancel()
+	current := s.Member.GetTopology()
+	shards := s.listLocalShards(current)
+	states, version := s.collectMarkerStates(ctx, current, shards), uint64(0)
+	if _, hasAnswered := states[s.Member.GetID()]; !hasAnswered && len(shards) > 0 {
+		return fmt.Errorf("this node has not read its replicas within %v", markerCallTimeout)
+	}
+	for state := range maps.Values(states) {
+		version = max(version, state.TopologyVersion)
+	}
+	shards = slices.DeleteFunc(shards, func(shard base.ShardID) bool {
+		isCopied, _ := states.classifyShard(current, shard)
+		return !isCopied
+	})
+	if len(shards) > 0 {
+		if err := s.Member.CallCoordinator(ctx, func(ctx context.Context, node base.NodeID) (err error) {
+			version, err = scheduleMethod.Call(ctx, s.Transport, node, shards)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	for changed := s.Member.Changes(); s.Member.GetTopology().Version < version; changed = s.Member.Changes() {
+		select {
+		case <-changed:
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("wait for topology version %d: %w", version, ctx.Err())
+		}
+	}
+	if err := s.Member.SaveTopology(); err != nil {
+		return err
+	}
+	return s.CopyMarker.clear()
+}
+
+// handleScheduleRequest schedules the redo of all copied shards at once, so that later callers find theirs listed.
+func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.ShardID) (version uint64, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	coordinator := s.Member.GetCoordinator()
+	report, err := loadReport(coordinator)
+	if err != nil {
+		return 0, err
+	}
+	current := coordinator.GetTopology()
+	var unlisted, copied []base.ShardID
+	for shard := range current.Shards {
+		if !current.IsRedoPending(current.GetGroupID(shard)) {
+			unlisted = append(unlisted, shard)
+		}
+	}
+	if !slices.ContainsFunc(requested, func(shard base.ShardID) bool { return slices.Contains(unlisted, shard) }) {
+		return current.Version, coordinator.Confirm()
+	}
+	states, hasOriginal := s.collectMarkerStates(ctx, current, unlisted), false
+	for _, shard := range unlisted {
+		isCopied, silentNode := states.classifyShard(current, shard)
+		if isCopied && silentNode != 0 {
+			return 0, fmt.Errorf("node %d of shard %d has not said whether its disk is a copy", silentNode, shard)
+		}
+		if isCopied {
+			copied = append(copied, shard)
+		}
+	}
+	if len(copied) == 0 {
+		return current.Version, coordinator.Confirm()
+	}
+	startMillis := int64(math.MaxInt64)
+	for state := range maps.Values(states) {
+		if hasOriginal = hasOriginal || state.LastNodeID == 0; state.LastNodeID != 0 {
+			startMillis = min(startMillis, state.EvidenceMillis)
+		}
+	}
+	if hasOriginal && len(copied) < len(unlisted) {
+		// The other shards may still run attempts that these have granted before they stopped.
+		if err := syncutil.Sleep(ctx, txn.AbandonmentTimeout); err != nil {
+			return 0, err
+		}
+	}
+	if err := s.scheduleRedo(coordinator, current, report, copied, startMillis); err != nil {
+		return 0, err
+	}
+	return coordinator.GetTopology().Version, nil
+}
+
+// scheduleRedo adds shards of current to the pending redo. It keeps previous, the last report, while that is still needed.
+func (s *Service) scheduleRedo(coordinator *cluster.Coordinator, current *topology.Topology, previous Report, shards []base.ShardID, startMillis int64) error {
+	if generation := coordinator.GetTopology().Generation; generation != current.Generation {
+		return fmt.Errorf("a restore has replaced generation %d by %d", current.Generation, generation)
+	}
+	pending, report := coordinator.GetTopology().GetPendingRedo(), Report{Transactions: []Suspect{}}
+	if len(pending.Shards) > 0 || previous.isPending() || current.MayHavePartialTransactions() {
+		report = previous
+	}
+	if len(pending.Shards) > 0 {
+		startMillis = min(startMillis, pending.StartMillis)
+	}
+	if report.CopyStartTime = fault.Now(); !report.isPending() {
+		report.Generation = current.Generation
+	}
+	next := topology.PendingRedo{
+		Generation: current.Generation, Epoch: max(pending.Epoch+1, uint64(report.CopyStartTime.UnixMilli())), StartMillis: startMillis, Shards: append(pending.Shards, shards...),
+	}
+	defer s.changes.Notify()
+	s.Logger.Warn("shards have started from copies of all their disks, and serve once their transactions are checked; see `stillpoint shard recover --last-report`", "shard_count", len(shards))
+	return storeReport(coordinator, report, cluster.Update{Puts: []cluster.Put{{Key: topology.PendingRedoKey, Value: next.Encode()}}})
+}
+
+// listUnrecorded must follow the redo. It stores the transactions that a shard has applied without their write sets, and that
+// their homes lack. It skips the homes in reformed, because `shard recover` has searched for those.
+func (r *redoRun) listUnrecorded(ctx context.Context, reformed []base.ShardID) error {
+	report := Report{Generation: r.Generation}
+	for _, shard := range r.Shards {
+		if !slices.Contains(reformed, shard) {
+			report.Shards = append(report.Shards, cluster.ShardRecovery{ID: shard, CompleteTime: time.UnixMilli(r.StartMillis), CompleteIndex: math.MaxUint64})
+		}
+	}
+	if err := r.searchAllShards(ctx, &report, r.leaders); err != nil || len(report.Transactions) == 0 {
+		return err
+	}
+	return r.storeFindings(redoFindings{partial: slices.DeleteFunc(report.Transactions, func(suspect Suspect) bool {
+		return suspect.IsPending || !isIncomplete(report.RecoveryPlan, suspect.MissingShard)
+	})})
+}

@@ -1,0 +1,81 @@
+package recovery
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// The copies of every fourth run are from one instant. In every other run, one shard of a transaction can lack its write set.
+func TestRedoOfCopiesCompletesOrListsEveryTransaction(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newRedoCluster(t, seed)
+				c.paddingLength = int(seed%2) * 5000
+				checkRandomCopies(c, seed%8 < 2)
+			})
+		})
+	}
+}
+
+func checkRandomCopies(c *testCluster, isAligned bool) {
+	payments, _ := c.sendRandomPayments(nil)
+	c.pending = topology.PendingRedo{Generation: 1, Epoch: 1, Shards: []base.ShardID{1, 2, 3, 4}}
+	for _, original := range c.nodes {
+		entryCount := len(original.log)
+		if original.isLost = true; !isAligned {
+			entryCount = max(entryCount-c.random.IntN(1<<c.random.IntN(7)), 0)
+		}
+		copied := c.startNode(original.id, original.term+1, original.log[:entryCount])
+		copied.core.SetRecoveryTermSource(func(base.GroupID) uint64 { return 0 })
+	}
+	acknowledged := slices.DeleteFunc(slices.Clone(payments), func(sent *payment) bool { return !sent.isCommitted })
+	c.resendRandomPayments(payments)
+	var report Report
+	run := c.newRedoRun(&report, math.MaxInt)
+	c.mustSucceed(run.completeTransactions(c.t.Context()))
+	c.mustSucceed(run.listUnrecorded(c.t.Context(), nil))
+	if c.pending = (topology.PendingRedo{}); len(report.Transactions) > 0 && (isAligned || c.paddingLength == 0) || isAligned && len(report.CompletedIDs) > 0 {
+		c.t.Fatalf("report = %+v, expected no partial transaction", report)
+	}
+	c.runFor(8 * time.Second)
+	for _, sent := range acknowledged {
+		if counters := c.readCounters(sent); isAligned && slices.Contains(counters, "") {
+			c.t.Errorf("acknowledged transaction %s has the counters %q, expected 1 each", sent.id, counters)
+		}
+	}
+	c.expectAtomicReplay(slices.DeleteFunc(payments, func(sent *payment) bool {
+		return slices.ContainsFunc(report.Transactions, func(suspect Suspect) bool { return string(suspect.ID) == string(sent.id) })
+	}))
+}
+
+func TestOnlyAShardWithoutARunningOriginalIsCopied(t *testing.T) {
+	editor := topology.New("test", 3, "")
+	for id := range base.NodeID(4) {
+		editor.Nodes = append(editor.Nodes, &topology.Node{ID: id + 1, IsDown: id == 1})
+	}
+	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3, 4}}})
+	copied := markerState{LastNodeID: 3}
+	for _, test := range []struct {
+		states           markerStates
+		isCopyExpected   bool
+		expectedSilentID base.NodeID
+	}{
+		{markerStates{1: copied, 2: copied, 3: copied}, true, 0},
+		{markerStates{1: copied, 2: copied, 3: {}}, false, 0},
+		{markerStates{1: copied, 3: copied, 4: {}}, true, 0},
+		{markerStates{1: copied, 2: copied}, true, 3},
+		{markerStates{}, false, 0},
+	} {
+		if isCopied, silentID := test.states.classifyShard(editor.Topology, 1); isCopied != test.isCopyExpected || silentID != test.expectedSilentID {
+			t.Errorf("classifyShard of %v = %t, %d, expected %t, %d", test.states, isCopied, silentID, test.isCopyExpected, test.expectedSilentID)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
+)
+
+// copyMarkerName is the file of a CopyMarker. It is empty or absent unless the marker is set.
+const copyMarkerName = "copy-marker"
+
+// CopyMarker is set from a start on a copied or rolled-back disk until the topology lists each local shard that needs
+// a redo. The copies of other nodes may be from other instants, so all shards act as if they awaited one meanwhile.
+type CopyMarker struct {
+	directory   *datadir.Directory
+	getTopology func() *topology.Topology
+	// lastNodeID is that of the copied topology, or 0 if the marker is not set.
+	lastNodeID atomic.Uint32
+}
+
+// LoadCopyMarker reads the marker of a node that has joined a cluster.
+func LoadCopyMarker(directory *datadir.Directory, getTopology func() *topology.Topology) (*CopyMarker, error) {
+	m := &CopyMarker{directory: directory, getTopology: getTopology}
+	data, err := directory.ReadFile(copyMarkerName)
+	switch {
+	case errors.Is(err, base.ErrCorrupt):
+		return m, m.Set()
+	case errors.Is(err, fs.ErrNotExist), err == nil && len(data) == 0:
+		return m, nil
+	case err != nil:
+		return nil, err
+	}
+	lastNodeID, err := strconv.ParseUint(string(data), 10, 32)
+	if err != nil {
+		return nil, fmt.Errorf("parse %s: %w", copyMarkerName, err)
+	}
+	m.lastNodeID.Store(uint32(lastNodeID))
+	return m, nil
+}
+
+// Set is durable, and must precede the start of replication. It does nothing before base.ClusterVersion3, which has no redo.
+func (m *CopyMarker) Set() error {
+	current := m.getTopology()
+	if m.IsSet() || current.ClusterVersion < base.ClusterVersion3 {
+		return nil
+	}
+	m.lastNodeID.Store(uint32(current.LastNodeID))
+	return m.directory.WriteFile(copyMarkerName, strconv.AppendUint(nil, uint64(current.LastNodeID), 10))
+}
+
+// IsSet does no I/O.
+func (m *CopyMarker) IsSet() bool { return m.lastNodeID.Load() != 0 }
+
+func (m *CopyMarker) clear() error {
+	err := m.directory.WriteFile(copyMarkerName, nil)
+	if err == nil {
+		m.lastNodeID.Store(0)
+	}
+	return err
+}
+
+// IsRedoPending reports whether group must stay silent, because it may lack parts of transactions.
+func (m *CopyMarker) IsRedoPending(group base.GroupID) bool {
+	return m.IsSet() || m.getTopology().IsRedoPending(group)
+}

@@ -192,8 +192,10 @@ func (m *Machine) evaluateExactly(operations []Operation, effect *record.Effect,
 		case CodeIfAtLeast, CodeIfAtMost:
 			if isInteger {
 				evaluateBounds(operations[index:index+1], counter, counter, outcome)
-			} else {
+			} else if !operation.acceptsNonInteger {
 				outcome.addError(operation, replyNotInteger)
+			} else if effect.Kind == record.EffectBound {
+				effect.Kind = record.EffectRead // An increment must not share the key.
 			}
 		case CodeSet:
 			after, exists = record.Value{Data: operation.Value}, true

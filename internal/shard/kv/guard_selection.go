@@ -2,12 +2,16 @@ package kv
 
 import "github.com/lirawell/stillpoint/internal/base"
 
-// SelectGuards returns the encoding of only the guards among the valid TXN operations in encoded.
-func SelectGuards(encoded []byte) (guards []byte) {
+// SelectGuards returns the encoding of only the guards among the valid TXN operations in encoded. With
+// acceptsNonIntegers, which needs base.ClusterVersion3, an IFGE or IFLE locks a value that is no integer instead of failing.
+func SelectGuards(encoded []byte, acceptsNonIntegers bool) (guards []byte) {
 	decoder := base.NewDecoder(encoded)
 	for _, operation := range readTransactionOperations(&decoder, nil) {
-		if operation.Code.IsGuard() {
+		if start := len(guards); operation.Code.IsGuard() {
 			guards = AppendTransactionOperation(guards, &operation, int(operation.position))
+			if acceptsNonIntegers && operation.Code.Commutes() {
+				guards[start] |= nonIntegerFlag
+			}
 		}
 	}
 	return guards

@@ -90,7 +90,9 @@ type Operation struct {
 	// MayOvertake marks an increment of a TXN that can reach its shard before an earlier increment of
 	// Key from the same connection. A vote on it is StatusExpiring if Key has an expiry or is near an overflow.
 	MayOvertake bool
-	Flags       Flags
+	// acceptsNonInteger makes an IFGE or IFLE of a TXN true for a value that is no integer. See SelectGuards.
+	acceptsNonInteger bool
+	Flags             Flags
 	// position is the index of a decoded TXN operation in its TXN.
 	position     uint16
 	Key          []byte

@@ -69,8 +69,11 @@ func AppendTransactionOperation(buffer []byte, operation *Operation, position in
 	return binary.AppendVarint(base.AppendBytes(base.AppendBytes(buffer, operation.Key), operation.Value), operation.Integer)
 }
 
-// overtakeFlag stores Operation.MayOvertake in the first byte of an encoded TXN operation.
-const overtakeFlag = 0x80
+// These flags store Operation.MayOvertake and Operation.acceptsNonInteger in the first byte of an encoded TXN operation.
+const (
+	overtakeFlag   = 0x80
+	nonIntegerFlag = 0x40
+)
 
 // AppendFlaggedOperation is like AppendTransactionOperation, and also encodes operation.MayOvertake.
 func AppendFlaggedOperation(buffer []byte, operation *Operation, position int) []byte {
@@ -96,7 +99,7 @@ func RemoveOvertakeFlags(encoded []byte) []byte {
 func readTransactionOperations(decoder *base.Decoder, operations []Operation) []Operation {
 	for count := 0; decoder.Len() > 0; count++ {
 		firstByte, position := decoder.ReadUint8(), decoder.ReadUvarint()
-		number := firstByte &^ overtakeFlag
+		number := firstByte &^ (overtakeFlag | nonIntegerFlag)
 		if number == 0 || int(number) > len(TransactionSyntaxes) {
 			decoder.FailUnknown("transaction operation", uint64(number))
 			break
@@ -106,7 +109,7 @@ func readTransactionOperations(decoder *base.Decoder, operations []Operation) []
 		}
 		operations = append(operations, Operation{
 			Code: TransactionSyntaxes[number-1].Code, position: uint16(position), Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Integer: decoder.ReadVarint(),
-			Flags: TransactionSyntaxes[number-1].Flags, MayOvertake: firstByte&overtakeFlag != 0,
+			Flags: TransactionSyntaxes[number-1].Flags, MayOvertake: firstByte&overtakeFlag != 0, acceptsNonInteger: firstByte&nonIntegerFlag != 0,
 		})
 	}
 	return operations

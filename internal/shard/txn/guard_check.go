@@ -1,18 +1,23 @@
 package txn
 
-import "github.com/lirawell/stillpoint/internal/shard/kv"
+import (
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
+)
 
 // If several shards with guards fail, no order of their votes locks those guards. A guard check then
-// finds out whether an error and all guards hold at one instant. It is an attempt that requests only the
+// finds out whether there is an instant with an error and no false guard. It is an attempt that requests only the
 // guards of the other shards, and then the vote of one failed shard. It is never staged, so it cannot commit.
 
 // guardCheck is the state of that procedure for one Transaction.
 type guardCheck struct {
 	// checkedPart is the failed part. It is nil unless the current or next attempt is a guard check.
 	checkedPart *part
-	// isErrorVerified means that a guard check has found such an instant, or a guard that itself fails
-	// with an error, which no vote can lock.
+	// isErrorVerified means that a guard check has found such an instant. Before base.ClusterVersion3, it may
+	// instead have found a guard that itself fails with an error, which no vote can lock then.
 	isErrorVerified bool
+	// acceptsNonIntegers is the argument of kv.SelectGuards.
+	acceptsNonIntegers bool
 }
 
 // findPartToCheck returns a refused part of t if its error needs a guard check, and otherwise nil.
@@ -35,13 +40,14 @@ func (t *Transaction) restrictToGuards(target *part, sent *message) {
 		return
 	}
 	if target != t.checkedPart {
-		sent.operations = kv.SelectGuards(sent.operations)
+		sent.operations = kv.SelectGuards(sent.operations, t.acceptsNonIntegers)
 	}
 }
 
 // advanceGuardCheck replaces advanceAttempt.
 func (c *coordinator) advanceGuardCheck(job *Transaction) {
 	checked, isReady := job.checkedPart, true
+	job.acceptsNonIntegers = c.getClusterVersion() >= base.ClusterVersion3
 	if job.isWithdrawn || checked.state == partGranted || job.countParts(partRefused, partRefused) > 0 {
 		job.isErrorVerified = job.failure != nil && job.failure.Number >= kv.MaxStepCount
 		job.checkedPart = nil

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -55,9 +54,8 @@ func TestErrorsOfGuardsOnSeveralShardsAreFinal(t *testing.T) {
 	}
 }
 
-func TestKnownIssueErrorsOfGuardsOnTwoShardsHideAFalseGuard(t *testing.T) {
-	var violation error
-	for seed := uint64(0); seed < 2000 && violation == nil; seed++ {
+func TestErrorsOfGuardsOnTwoShardsHideNoFalseGuard(t *testing.T) {
+	for seed := range uint64(2000) {
 		c := newTestCluster(t, seed, 4)
 		values := []string{"0", "1.5"}
 		c.expectReply(c.setKeys("{d}set", "a", values[1], "b", values[0]), time.Second, "OK", nil)
@@ -71,8 +69,7 @@ func TestKnownIssueErrorsOfGuardsOnTwoShardsHideAFalseGuard(t *testing.T) {
 			}
 		}
 		if strings.HasPrefix(reply.text, "ERR") {
-			violation = fmt.Errorf("seed %d: reply = %q, expected GUARDFAILED", seed, reply.text)
+			t.Fatalf("seed %d: reply = %q, expected GUARDFAILED", seed, reply.text)
 		}
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -98,6 +98,14 @@ func TestReformedShardRefusesClientsUntilItsRedoHasSurvivedACrash(t *testing.T) 
 	}
 }
 
+func TestRecoveryPlansAgainIfAReplicaCannotBeSearched(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
+	killNodes(c, 3)
+	c.SetFaultPoints(c.FindNode(1), fault.Point{Name: "recovery.read", Action: fault.ActionFail, TriggerLimit: 1})
+	c.MustRunAdmin("shard", "recover", "--dry-run")
+}
+
 func TestCutsAreMarkedUntilTheRepairOfAPartialTransactionIsConfirmed(t *testing.T) {
 	t.Parallel()
 	c := startUnreplicatedCluster(t)

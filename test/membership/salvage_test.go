@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -33,6 +36,27 @@ func TestSalvageCopyLeavesOutAnUnreadableSurvivor(t *testing.T) {
 		t.Errorf("salvage = %+v, expected one missing shard", salvage)
 	}
 	waitForLog(t, survivor, "saved the readable keys")
+}
+
+// The reader of a salvage copy takes a transaction for aborted if a shard that is not stale lacks its vote or record.
+func TestShardsThatAwaitTheirRedoAreStaleInASalvageCopy(t *testing.T) {
+	t.Parallel()
+	c := startUnreplicatedCluster(t)
+	killNodes(c, 3)
+	for _, id := range []base.NodeID{1, 2} {
+		c.SetFaultPoints(c.FindNode(id), fault.Point{Name: "recovery.redo", Action: fault.ActionFail})
+	}
+	recovered := startRecovery(t, c)
+	clustertest.WaitUntil(t, func() error {
+		_, err := c.RunAdmin(t.Context(), "shard", "recover", "--last-report")
+		return err
+	})
+	waitForStatus(t, c, func(status cluster.Status) bool { return status.UnavailableShardCount == 0 })
+	shardCount := len(mustReadLastReport(t, c).Shards)
+	if _, salvage := dumpSalvageCopy(t, c); salvage.StaleShardCount != shardCount {
+		t.Errorf("salvage = %+v, expected %d stale shards", salvage, shardCount)
+	}
+	c.Must(<-recovered)
 }
 
 func TestKnownIssueSalvageCopyHasPartialTransactions(t *testing.T) {

@@ -41,6 +41,11 @@ type Report struct {
 	UncertainKeys []TransactionID `json:"uncertain_keys,omitempty"`
 	// IsFinal is set once every shard serves and Transactions has been checked against their states.
 	IsFinal bool `json:"is_final"`
+	// HasRedo is set once the redo of the shards has started.
+	HasRedo bool `json:"has_redo,omitempty"`
+
+	// watermarks is set by searchAllShards.
+	watermarks survivorWatermarks
 }
 
 // IsRunning implements admin.ProgressReporter.

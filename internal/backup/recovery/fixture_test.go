@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -33,14 +34,21 @@ type testCluster struct {
 	// lookupDelay is the simulated time that each lookup takes.
 	lookupDelay time.Duration
 	// version is base.MinClusterVersion unless the shards keep write sets.
-	version base.ClusterVersion
-	pending topology.PendingRedo
+	version    base.ClusterVersion
+	pending    topology.PendingRedo
+	watermarks survivorWatermarks
+	// mayHavePartialTransactions is set after a redo that has left an UnlistedUntil.
+	mayHavePartialTransactions bool
+	// redoCallDelay is the time, outside the simulation, that each call of a redo takes.
+	redoCallDelay time.Duration
 	// remainingCallCount, if positive, counts down to a call of the redo that fails.
 	remainingCallCount               int
 	isAlwaysLinear, isAlwaysParallel bool
 	// paddingLength, if positive, is the size of a further value in each random payment.
 	paddingLength int
 	paymentCount  int
+	// allowsReverts is set if a redo may have to revert a direct write.
+	allowsReverts bool
 }
 
 // testNode implements txn.Environment and kv.Store. Its id is that of its shard.
@@ -55,6 +63,9 @@ type testNode struct {
 	isLost        bool
 	proposals     []func()
 	evidenceLimit kv.EvidenceLimit
+	// isDeposed makes the node add its proposals to uncommitted, without a result.
+	isDeposed   bool
+	uncommitted []multiraft.Command
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
@@ -199,11 +210,17 @@ func (n *testNode) ListReplicaNodes(group base.GroupID) []base.NodeID {
 }
 
 func (n *testNode) ConfirmLeadership(_ base.GroupID, _ uint64, done func(error)) {
-	n.queueInput(&n.packets, func() { done(nil) })
+	if !n.isDeposed {
+		n.queueInput(&n.packets, func() { done(nil) })
+	}
 }
 
 func (n *testNode) Propose(_ base.GroupID, command []byte, _ bool, done func(kv.Result, error)) {
 	n.queueInput(&n.proposals, func() {
+		if n.isDeposed {
+			n.uncommitted = append(n.uncommitted, multiraft.Command{Data: slices.Clone(command), Index: uint64(len(n.log) + len(n.uncommitted) + 1), Term: n.term})
+			return
+		}
 		done(kv.DecodeResult(n.applyCommand(multiraft.Command{Data: slices.Clone(command), Index: uint64(len(n.log) + 1), Term: n.term, NeedsReply: true})))
 	})
 }
@@ -218,6 +235,9 @@ func (c *testCluster) getClusterVersion() base.ClusterVersion { return base.MaxC
 func (c *testCluster) getRedoEpoch() uint64 { return c.pending.Epoch }
 
 func (c *testCluster) callRedo(ctx context.Context, _ base.NodeID, request redoRequest) (redoResponse, error) {
+	if err := syncutil.Sleep(ctx, c.redoCallDelay); err != nil {
+		return redoResponse{}, err
+	}
 	c.runFor(c.lookupDelay)
 	if c.remainingCallCount--; c.remainingCallCount == 0 {
 		request.Steps = request.Steps[:c.random.IntN(len(request.Steps)+1)]

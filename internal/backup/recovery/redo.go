@@ -33,6 +33,10 @@ type redoRun struct {
 	leaders map[base.ShardID]base.NodeID
 	// hasAllEvidence is that of redoPlan.
 	hasAllEvidence bool
+	// listed has the suspects of the report.
+	listed []Suspect
+	// watermarks loses the entries that findAttempts cannot use.
+	watermarks survivorWatermarks
 	// freeBytes is the memory that is left for attempts.
 	freeBytes int
 	// storeFindings must make its argument durable, because a later run cannot derive it again.
@@ -52,10 +56,14 @@ type redoRun struct {
 }
 
 func (r *redoRun) completeTransactions(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
-	defer cancel()
 	if err := r.findAttempts(ctx); err != nil {
 		return err
+	}
+	for _, suspect := range r.listed {
+		// The key lacks its coordinator, which matters only to a shard that has a vote, or to the redo of a write set.
+		if suspect.IsPending && !slices.Contains(r.Shards, suspect.MissingShard) {
+			r.getOrAddAttempt(loggedAttempt{Key: kv.NewAttemptKey(suspect.ID, suspect.Attempt, 0), ID: suspect.ID})
+		}
 	}
 	plan, err := r.planRedo(ctx)
 	if err != nil {
@@ -99,6 +107,8 @@ func (r *redoRun) visitShards(ctx context.Context, shards []base.ShardID, visit 
 }
 
 func (r *redoRun) callLeader(ctx context.Context, shard base.ShardID, request redoRequest) (redoResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
 	request.Epoch, request.Group = r.Epoch, base.NewGroupID(r.Generation, shard)
 	return r.callRedo(ctx, r.leaders[shard], request)
 }
@@ -115,7 +125,14 @@ func (r *redoRun) findAttempts(ctx context.Context) error {
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		minSequences := response.Votes.Watermarks
+		minSequences, group := response.Votes.Watermarks, base.NewGroupID(r.Generation, shard)
+		if committed, isKnown := r.watermarks[group]; isKnown && committed.EvidenceStartSequence == response.EvidenceStartSequence {
+			for coordinator, sequence := range minSequences {
+				minSequences[coordinator] = min(sequence, committed.Sequences[coordinator])
+			}
+		} else if err == nil {
+			delete(r.watermarks, group) // The shard may have retired the evidence of attempts above them.
+		}
 		for _, vote := range response.Votes.Stored {
 			minSequences[vote.Key.Coordinator] = min(minSequences[vote.Key.Coordinator], vote.Key.Sequence)
 			if vote.State == record.VotePending {
@@ -216,7 +233,7 @@ func (r *redoRun) planRedo(ctx context.Context) (plan redoPlan, err error) {
 	if err := r.readStates(ctx, attempts); err != nil {
 		return plan, err
 	}
-	plan = redoPlan{generation: r.Generation, shardCount: r.getShardCount(), isPending: make(map[base.ShardID]bool), hasAllEvidence: r.hasAllEvidence}
+	plan = redoPlan{generation: r.Generation, shardCount: r.getShardCount(), isPending: make(map[base.ShardID]bool), hasAllEvidence: r.hasAllEvidence, watermarks: r.watermarks}
 	plan.isTruncated = r.isTruncated
 	for _, shard := range r.Shards {
 		plan.isPending[shard] = true

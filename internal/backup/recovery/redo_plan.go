@@ -51,7 +51,7 @@ func (a *redoAttempt) findWitness(excluded base.ShardID) base.ShardID {
 // redoFindings is what a redo adds to the report.
 type redoFindings struct {
 	completedIDs, uncertainKeys []TransactionID
-	// covered has the attempts whose write sets are known. A shard that lacks one reports its attempt as a suspect.
+	// covered has the attempts whose write sets are known, and those that cannot become partial. A shard that lacks one reports its attempt as a suspect.
 	covered map[attemptID]bool
 	// partial lists the transactions that the redo leaves partial.
 	partial []Suspect
@@ -67,6 +67,7 @@ type redoPlan struct {
 	isPending  map[base.ShardID]bool
 	// hasAllEvidence is false if a shard can lack the evidence of a part that it has applied.
 	hasAllEvidence bool
+	watermarks     survivorWatermarks
 
 	steps map[base.ShardID][]kv.RedoStep
 	// releases must follow the steps of all shards, because a released vote counts as applied.
@@ -76,7 +77,7 @@ type redoPlan struct {
 
 func (p *redoPlan) addStep(shard base.ShardID, kind kv.RedoKind, attempt *redoAttempt) {
 	step := kv.RedoStep{Kind: kind, Key: attempt.Key, ID: attempt.ID}
-	if kind >= kv.RedoWrite {
+	if kind >= kv.RedoWrite && kind <= kv.RedoRecord {
 		step.WriteSet = attempt.WriteSet
 	}
 	if shard == attempt.replacedShard {
@@ -98,7 +99,7 @@ func (p *redoPlan) addAttempts(attempts []*redoAttempt) error {
 	var incomplete, revoked []*redoAttempt
 	committedByID := make(map[string]*redoAttempt)
 	for _, attempt := range slices.Backward(attempts) {
-		p.covered[convertAttemptKey(attempt.Key)] = attempt.WriteSet != nil
+		p.covered[convertAttemptKey(attempt.Key)] = attempt.WriteSet != nil || p.isUnapplied(attempt)
 		if shard := p.findSoleWriter(attempt); shard != 0 && (committedByID[string(attempt.ID)] != nil || p.isAborted(attempt)) {
 			if retry := committedByID[string(attempt.ID)]; retry != nil && retry.replacedShard == 0 && retry.set.Digest == attempt.set.Digest && slices.Contains(retry.missingShards, shard) {
 				retry.replaced, retry.replacedShard = attempt.Key, shard
@@ -106,7 +107,7 @@ func (p *redoPlan) addAttempts(attempts []*redoAttempt) error {
 				revoked = append(revoked, attempt)
 			}
 			p.addAbort(attempt)
-		} else if p.isCommitted(attempt) {
+		} else if p.isCommitted(attempt, committedByID[string(attempt.ID)] != nil) {
 			committedByID[string(attempt.ID)] = attempt
 			if p.addCommit(attempt); len(attempt.missingShards) > 0 {
 				incomplete = append(incomplete, attempt)
@@ -125,10 +126,25 @@ func (p *redoPlan) addAttempts(attempts []*redoAttempt) error {
 	}
 	for _, attempt := range incomplete {
 		for _, shard := range attempt.missingShards {
+			if attempt.findState(shard).IsBelowWatermark {
+				p.addStep(shard, kv.RedoRefuse, attempt)
+			}
 			p.addStep(shard, kv.RedoWrite, attempt)
 		}
 	}
 	return nil
+}
+
+// isUnapplied reports whether no participant has applied attempt, and its healthy home has yet to decide it from their votes.
+func (p *redoPlan) isUnapplied(attempt *redoAttempt) bool {
+	return !p.isPending[attempt.home] && attempt.findState(attempt.home).Outcome == record.OutcomeStaged &&
+		!slices.ContainsFunc(attempt.states, func(state shardState) bool { return state.IsApplied })
+}
+
+// isAboveCommittedWatermark reports whether shard has the evidence of attempt if it has applied that, whatever its watermark.
+func (p *redoPlan) isAboveCommittedWatermark(attempt *redoAttempt, shard base.ShardID) bool {
+	committed, isKnown := p.watermarks[base.NewGroupID(p.generation, shard)]
+	return isKnown && attempt.Key.Sequence >= committed.Sequences[attempt.Key.Coordinator]
 }
 
 // findSoleWriter returns the re-formed shard whose vote is the only sign that attempt has committed, or 0.
@@ -158,10 +174,12 @@ func (p *redoPlan) isAborted(attempt *redoAttempt) bool {
 		})
 }
 
-func (p *redoPlan) isCommitted(attempt *redoAttempt) bool {
+// isCommitted applies the recovery rule. If hasLaterCommit, another attempt of the id has committed since, so a
+// staged record of this one is from the log of a deposed leader.
+func (p *redoPlan) isCommitted(attempt *redoAttempt, hasLaterCommit bool) bool {
 	outcome := attempt.findState(attempt.home).Outcome
 	return outcome == record.OutcomeCommitted || slices.ContainsFunc(attempt.states, func(state shardState) bool { return state.IsApplied }) ||
-		outcome == record.OutcomeStaged && !slices.ContainsFunc(attempt.participants, func(shard base.ShardID) bool { return !attempt.findState(shard).hasGrant() })
+		outcome == record.OutcomeStaged && !hasLaterCommit && !slices.ContainsFunc(attempt.participants, func(shard base.ShardID) bool { return !attempt.findState(shard).hasGrant() })
 }
 
 func (p *redoPlan) addAbort(attempt *redoAttempt) {
@@ -186,7 +204,7 @@ func (p *redoPlan) addCommit(attempt *redoAttempt) {
 	}
 	for _, shard := range attempt.participants {
 		state := attempt.findState(shard)
-		isMissing := !state.hasGrant() && !state.IsBelowWatermark
+		isMissing := !state.hasGrant() && (!state.IsBelowWatermark || p.isAboveCommittedWatermark(attempt, shard))
 		if attempt.WriteSet != nil && (state.HasSkippedWrites || isMissing && !p.isPending[shard]) {
 			p.addPartial(attempt, attempt.findWitness(shard), shard, true)
 		}

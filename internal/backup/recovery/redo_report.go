@@ -42,7 +42,7 @@ func (r *Report) addFindings(findings redoFindings) {
 	isCovered := func(suspect Suspect) bool { return findings.covered[newAttemptID(suspect.ID, suspect.Attempt)] }
 	result := searchResult{Suspects: slices.DeleteFunc(r.Transactions, isCovered), UnlistedUntil: r.UnlistedUntil}
 	result.addResult(searchResult{Suspects: findings.partial})
-	r.Transactions, r.UnlistedUntil = result.Suspects, result.UnlistedUntil
+	r.Transactions, r.UnlistedUntil, r.HasRedo = result.Suspects, result.UnlistedUntil, true
 	isPartial := make(map[string]bool)
 	for _, suspect := range findings.partial {
 		isPartial[string(suspect.ID)] = true
@@ -98,6 +98,10 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 		return update()
 	}
 	run := redoRun{suspectSearch: &s.search, PendingRedo: pending, leaders: leaders, hasAllEvidence: report.UnlistedUntil.IsZero(), freeBytes: int(s.MemoryBytes / 4)}
+	run.listed = report.Transactions
+	if run.watermarks, err = loadWatermarks(coordinator); err != nil {
+		return err
+	}
 	run.storeFindings = func(findings redoFindings) error {
 		return runUnlessSuperseded(func() error {
 			stored, err := loadReport(coordinator)
@@ -118,5 +122,7 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 	if err := run.listUnrecorded(ctx, reformed); err != nil {
 		return err
 	}
-	return runUnlessSuperseded(func() error { return coordinator.Update(cluster.Update{Deletes: []string{topology.PendingRedoKey}}) })
+	return runUnlessSuperseded(func() error {
+		return coordinator.Update(cluster.Update{Deletes: []string{topology.PendingRedoKey, watermarksKey}})
+	})
 }

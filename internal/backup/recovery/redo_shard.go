@@ -32,7 +32,7 @@ var (
 type redoOperation uint8
 
 const (
-	// operationReadVotes returns Votes.
+	// operationReadVotes returns Votes and EvidenceStartSequence.
 	operationReadVotes redoOperation = iota + 1
 	// operationFindCommits returns the Attempts that match Filter, from the one with the index Offset on.
 	operationFindCommits
@@ -153,7 +153,9 @@ func (s *suspectSearch) handleRedo(ctx context.Context, request redoRequest) (re
 		switch {
 		case err != nil:
 		case request.Operation == operationReadVotes:
-			response.Votes = votes
+			var header record.Header
+			header, err = record.ReadHeader(records, startSlot)
+			response.Votes, response.EvidenceStartSequence = votes, header.EvidenceStartSequence
 		case request.Operation == operationFindCommits && request.Filter != nil:
 			response, err = s.findCommits(ctx, records, votes, request)
 		default:
@@ -292,8 +294,8 @@ func (s *attemptState) addEvidence(evidence *record.Evidence) {
 	}
 }
 
-// dropRedoable removes the suspects of which records, a state of shard, has the write set. The redo
-// completes those, or else lists them.
+// dropRedoable removes the suspects of which records, a state of shard, has the write set or a revocation. The redo
+// completes or reverts those, or else lists them.
 func dropRedoable(records record.Scanner, shard base.ShardID, shardCount int, suspects []Suspect) ([]Suspect, error) {
 	if len(suspects) == 0 {
 		return nil, nil
@@ -304,7 +306,7 @@ func dropRedoable(records record.Scanner, shard base.ShardID, shardCount int, su
 	}
 	startSlot, _ := base.GetSlotRange(shard, shardCount)
 	err := record.VisitAllEvidence(records, startSlot, func(evidence *record.Evidence) error {
-		if evidence.Kind == record.EvidenceOfWriteSet {
+		if evidence.Kind == record.EvidenceOfWriteSet || evidence.Kind == record.EvidenceOfRevocation {
 			delete(remaining, newAttemptID(evidence.ID, evidence.Attempt))
 		}
 		return nil

@@ -23,17 +23,26 @@ import (
 
 func newRedoCluster(t *testing.T, seed uint64) *testCluster {
 	c := newTestCluster(t, seed)
-	c.version, c.lookupDelay = base.ClusterVersion3, txn.TickInterval
+	c.version, c.lookupDelay, c.watermarks = base.ClusterVersion3, txn.TickInterval, survivorWatermarks{}
 	return c
 }
 
 func (c *testCluster) beginRedo(report Report) {
 	c.pending = planPendingRedo(report, Report{}, c.pending)
+	for _, shard := range report.Shards {
+		group := base.NewGroupID(1, shard.ID)
+		if _, isUnfinished := c.watermarks[group]; shard.Source != "" {
+			delete(c.watermarks, group)
+		} else if watermarks, isKnown := report.watermarks[group]; isKnown && !isUnfinished && !c.mayHavePartialTransactions {
+			c.watermarks[group] = watermarks
+		}
+	}
 	c.pending.Shards = slices.Compact(slices.Sorted(slices.Values(c.pending.Shards)))
 }
 
 func (c *testCluster) newRedoRun(report *Report, freeBytes int) *redoRun {
 	run := &redoRun{suspectSearch: &c.search, PendingRedo: c.pending, leaders: testReaders, hasAllEvidence: true, freeBytes: freeBytes}
+	run.listed, run.watermarks = slices.Clone(report.Transactions), c.watermarks
 	run.storeFindings = func(findings redoFindings) error {
 		report.addFindings(findings)
 		return nil
@@ -46,7 +55,7 @@ func (c *testCluster) runRedo(report *Report, freeBytes int) error {
 	if err := c.newRedoRun(report, freeBytes).completeTransactions(c.t.Context()); err != nil {
 		return err
 	}
-	c.pending = topology.PendingRedo{}
+	c.pending, c.watermarks, c.mayHavePartialTransactions = topology.PendingRedo{}, survivorWatermarks{}, !report.UnlistedUntil.IsZero()
 	return c.search.searchReformedShards(c.t.Context(), report, testReaders)
 }
 
@@ -123,7 +132,9 @@ func checkRandomRedo(c *testCluster) (completedCount int) {
 // expectAtomicReplay checks that each of payments is whole or absent, and is applied once after its replay.
 func (c *testCluster) expectAtomicReplay(payments []*payment) {
 	for _, sent := range payments {
-		if counters := slices.Compact(c.readCounters(sent)); len(counters) != 1 || counters[0] != "" && counters[0] != "1" {
+		// A reverted increment leaves 0.
+		isAbsent := func(counter string) bool { return counter == "" || counter == "0" && c.allowsReverts }
+		if counters := slices.DeleteFunc(c.readCounters(sent), isAbsent); len(counters) > 0 && slices.ContainsFunc(c.readCounters(sent), func(counter string) bool { return counter != "1" }) {
 			c.t.Errorf("transaction %s has the counters %q, expected 1 on all shards or on none", sent.id, c.readCounters(sent))
 		}
 	}
@@ -165,12 +176,17 @@ func (c *testCluster) mustCommit(transactions ...string) {
 
 // reformShard keeps the first entryCount entries of shard, which then awaits the redo.
 func (c *testCluster) reformShard(shard base.ShardID, entryCount int) Report {
+	return c.reformFromUncommittedLog(shard, 0, entryCount)
+}
+
+// reformFromUncommittedLog is like reformShard for a survivor that knows commitIndex of those entries to be committed.
+func (c *testCluster) reformFromUncommittedLog(shard base.ShardID, commitIndex, entryCount int) Report {
 	lost := c.nodes[shard-1]
 	lost.isLost = true
 	c.runFor(5 * time.Second)
 	report := Report{Generation: 1}
-	report.Shards = []cluster.ShardRecovery{{ID: shard, LastIndex: uint64(entryCount), Term: lost.term + 1<<20}}
-	c.startNode(lost.id, lost.term, nil).isLost = true
+	report.Shards = []cluster.ShardRecovery{{ID: shard, CompleteIndex: uint64(commitIndex), CommitIndex: uint64(commitIndex), LastIndex: uint64(entryCount), Term: lost.term + 1<<20}}
+	c.startNode(lost.id, lost.term, lost.log[:commitIndex]).isLost = true
 	c.mustSucceed(c.search.searchAllShards(c.t.Context(), &report, testReaders))
 	c.startNode(lost.id, report.Shards[0].Term, lost.log[:entryCount])
 	c.beginRedo(report)
@@ -403,6 +419,19 @@ func TestRedoReportsAKeyThatMayHaveExpiredBeforeTheLostVote(t *testing.T) {
 	})
 }
 
+func TestRedoReportsAKeyThatADeposedLeaderHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.mustCommit("{b}1 SET {b} 7 PEXPIRE {b} 10000")
+		committedLog := slices.Clone(c.nodes[0].log)
+		c.mustCommit("{c}2 INCRBY {b} 1 PEXPIRE {b} 60000")
+		c.runFor(10 * time.Second)
+		deposed := c.startNode(1, 1, committedLog)
+		c.mustCommit("{b}3 IFABSENT {b}")
+		c.expectReport(c.recoverShard(1, len(deposed.log)), "completed [{c}2], uncertain [{b}]")
+	})
+}
+
 // In the cut, shard 2 has applied the transaction, and its home has it staged.
 func TestSecondRecoveryFromOneCutFindsTheGrantsOfTheFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -488,6 +517,64 @@ func TestKnownIssueGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T
 	testkit.ExpectFailure(t, violation)
 }
 
+// Shard 1 has granted {c}2, and its deposed leader has logged the release. The successor then grants the earlier {c}1.
+func TestRedoCompletesAnAttemptBelowAnUncommittedWatermark(t *testing.T) {
+	for failingCall := range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			c := newRedoCluster(t, 0)
+			c.isAlwaysParallel = true
+			c.sendPayment(parsePayment("{c}1 INCRBY {b}1 1 INCRBY {c}1 1"))
+			delayed := c.packets
+			c.packets, c.isAlwaysLinear = nil, true
+			c.sendPayment(parsePayment("{c}2 INCRBY {b}2 1"))
+			c.runEvents(10_000)
+			c.expectValues("{b}1", "", "{b}2", "1")
+			committedLog := slices.Clone(c.nodes[0].log)
+			votes, err := kv.ReadVotes(c.nodes[0].records, 0)
+			c.mustSucceed(err)
+			c.packets = append(c.packets, delayed...)
+			c.runFor(3 * time.Second)
+			c.expectValues("{b}1", "1", "{c}1", "1")
+			deposed := c.startNode(1, 1, committedLog)
+			_, err = c.executeCommand(deposed.replica.GetGroup(), kv.AppendAction(nil, &kv.Action{Kind: kv.ActionRelease, Key: votes.Stored[0].Key}))
+			c.mustSucceed(err)
+			report := c.reformFromUncommittedLog(1, len(committedLog), len(deposed.log))
+			if c.remainingCallCount = failingCall; c.runRedo(&report, math.MaxInt) != nil {
+				c.mustSucceed(c.runRedo(&report, math.MaxInt))
+			}
+			c.expectReport(report, "completed [{c}1], uncertain []")
+			c.expectValues("{b}1", "1", "{b}2", "1")
+		})
+	}
+}
+
+// The sole writer has no write set, so its own search finds the write that the redo has reverted.
+func TestRevertedWriteOfAWideTransactionIsNotListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, sent := newRedoCluster(t, 0), parsePayment("{b}1 INCRBY {a} 5")
+		group, writes := c.nodes[3].replica.GetGroup(), kv.AppendTransactionOperation(nil, &sent.operations[0], 0)
+		key := kv.NewAttemptKey(sent.id, record.Attempt{Term: 1, Sequence: 1}, 1)
+		_, err := c.executeCommand(group, kv.AppendAction(nil, &kv.Action{Kind: kv.ActionWrite, Key: key, ID: sent.id, Operations: writes}))
+		c.mustSucceed(err)
+		report := c.reformShard(4, 1)
+		writeSet := record.AppendWriteSet(nil, &record.WriteSet{Parts: []record.WriteSetPart{{Shard: 4, Writes: writes}}})
+		_, err = c.executeCommand(group, kv.EncodeRedoCommand([]kv.RedoStep{{Kind: kv.RedoUndo, Key: key, ID: sent.id, WriteSet: writeSet}}))
+		c.mustSucceed(err)
+		c.mustSucceed(c.runRedo(&report, math.MaxInt))
+		c.expectValues("{a}", "0")
+		c.expectReport(report, "completed [], uncertain []")
+	})
+}
+
+func TestRedoOutlastsTheTimeoutOfOneCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.mustCommit("{c}1 INCRBY {b} 1")
+		c.redoCallDelay = searchTimeout / 2
+		c.expectReport(c.recoverShard(1, 0), "completed [{c}1], uncertain []")
+	})
+}
+
 func TestRedoChargesAWriteSetThatReplacesOneWithoutWrites(t *testing.T) {
 	run := redoRun{suspectSearch: &newRedoCluster(t, 0).search, freeBytes: 1 << 20, attempts: map[attemptID]*redoAttempt{}, maxSequences: map[base.NodeID]uint64{}}
 	writeSet := record.AppendWriteSet(nil, &record.WriteSet{Parts: []record.WriteSetPart{{Shard: 1, Writes: make([]byte, 300_000)}}})
@@ -497,8 +584,7 @@ func TestRedoChargesAWriteSetThatReplacesOneWithoutWrites(t *testing.T) {
 }
 
 // One of the three participants has no write set, and is the only one to vote.
-func TestKnownIssueAbsentWideTransactionIsListed(t *testing.T) {
-	var violation error
+func TestAbsentWideTransactionIsNotListed(t *testing.T) {
 	for _, lostIDs := range [][2]base.ShardID{{2, 3}, {2, 4}, {3, 4}} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newRedoCluster(t, 0)
@@ -508,29 +594,8 @@ func TestKnownIssueAbsentWideTransactionIsListed(t *testing.T) {
 			report.addUnfinished(first)
 			c.mustSucceed(c.runRedo(&report, math.MaxInt))
 			if c.expectValues("{c}", "", "{d}", "", "{a}", ""); len(report.Transactions) > 0 {
-				violation = errors.New("the report lists a transaction that no shard has applied")
+				t.Errorf("suspects = %+v, expected none for a transaction that no shard has applied", report.Transactions)
 			}
 		})
 	}
-	testkit.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueCoordinatorAdmitsWriteSetsWithoutAByteLimit(t *testing.T) {
-	const defaultAccountBytes = 64 << 20 // The share of the default --memory for transactions in progress.
-	c, value, byteCount := newRedoCluster(t, 0), strings.Repeat("x", 300_000), 0
-	c.isAlwaysParallel = true
-	for number := range 300 {
-		c.sendPayment(parsePayment(fmt.Sprint("{b}", number, " SET {c}", number, " ", value)))
-	}
-	// The home has no key, so its log holds little but the write sets of undecided attempts.
-	c.packets = nil
-	c.runEvents(10_000)
-	for _, command := range c.nodes[0].log {
-		byteCount += len(command.Data)
-	}
-	var violation error
-	if byteCount > defaultAccountBytes {
-		violation = fmt.Errorf("%d MiB of write sets are in progress", byteCount>>20)
-	}
-	testkit.ExpectFailure(t, violation)
 }

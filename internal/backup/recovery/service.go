@@ -33,6 +33,7 @@ const (
 	reportKey         = "recovery/report"
 	repositoryTimeout = time.Minute
 	pollInterval      = 200 * time.Millisecond
+	maxSearchTryCount = 3
 	// decisionTimeout is how long a report waits for the recovered shards' pending transactions.
 	decisionTimeout = 15 * time.Second
 	// restoreEndTimeout is how long a recovery waits for a restore to end, as one does after the system group is re-formed.
@@ -110,6 +111,9 @@ func (s *Service) getClusterVersion() base.ClusterVersion {
 }
 
 func (s *Service) readShard(group base.GroupID, read func(record.Scanner) error) error {
+	if err := fault.Inject("recovery.read"); err != nil {
+		return err
+	}
 	pin, err := s.Engine.Pin([]base.GroupID{group})
 	if err != nil {
 		return err
@@ -163,15 +167,21 @@ func loadReport(coordinator *cluster.Coordinator) (report Report, err error) {
 	if coordinator == nil {
 		return report, cluster.ErrNotCoordinator
 	}
-	document, isFound, err := coordinator.Get(reportKey)
+	err = loadCompressed(coordinator, reportKey, &report)
+	return report, err
+}
+
+// loadCompressed leaves target unchanged if the document key is absent.
+func loadCompressed(coordinator *cluster.Coordinator, key string, target any) error {
+	document, isFound, err := coordinator.Get(key)
 	if !isFound || err != nil {
-		return report, err
+		return err
 	}
 	value, err := s2.Decode(nil, document.Value)
-	if err == nil {
-		err = json.Unmarshal(value, &report)
+	if err != nil {
+		return err
 	}
-	return report, err
+	return json.Unmarshal(value, target)
 }
 
 func storeReport(coordinator *cluster.Coordinator, report Report, update cluster.Update) error {
@@ -229,11 +239,20 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 	return planned, err
 }
 
-func (s *Service) planRecovery(ctx context.Context, options Options) (Report, error) {
-	planned, err := s.planGroups(ctx, options)
-	if err == nil {
-		err = s.search.searchAllShards(ctx, &planned.Report, planned.readers)
+// planAndSearch plans again if the search fails, because a replica can move away after it was chosen as a reader.
+func (s *Service) planAndSearch(ctx context.Context, options Options) (planned plannedRecovery, err error) {
+	for tryCount := 1; ; tryCount++ {
+		if planned, err = s.planGroups(ctx, options); err != nil {
+			return planned, err
+		}
+		if err = s.search.searchAllShards(ctx, &planned.Report, planned.readers); err == nil || tryCount == maxSearchTryCount || ctx.Err() != nil {
+			return planned, err
+		}
 	}
+}
+
+func (s *Service) planRecovery(ctx context.Context, options Options) (Report, error) {
+	planned, err := s.planAndSearch(ctx, options)
 	return planned.Report, err
 }
 
@@ -261,12 +280,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 			return Report{}, cluster.ErrRestoreRunning
 		}
 	}
-	planned, err := s.planGroups(ctx, request.Options)
+	planned, err := s.planAndSearch(ctx, request.Options)
 	if err == nil {
 		err = request.checkPlan(planned.RecoveryPlan)
-	}
-	if err == nil {
-		err = s.search.searchAllShards(ctx, &planned.Report, planned.readers)
 	}
 	if err == nil && !request.IgnoresRepository {
 		err = s.adoptSettings(ctx, coordinator, request.SourceCluster)
@@ -279,7 +295,11 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	report.addMissingEvidence(previous)
 	update := cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
 	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 && s.getClusterVersion() >= base.ClusterVersion3 {
-		update.Puts = []cluster.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}}
+		watermarks, err := mergeWatermarks(coordinator, report)
+		if err != nil {
+			return report, err
+		}
+		update.Puts = []cluster.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}, watermarks}
 		if request.IgnoresRepository {
 			update.Puts = append(update.Puts, recordUncheckedRecoveries(planned.topology, planned.RecoveryPlan))
 		}

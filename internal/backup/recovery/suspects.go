@@ -65,8 +65,10 @@ type searchRequest struct {
 	IsReformed bool
 	// Attempts, unless empty, limits the result to the recorded suspects among these attempts of each home.
 	Attempts map[base.ShardID][]record.Attempt
-	// NeedsTerms asks for searchResult.AttemptTerms. It needs base.ClusterVersion3.
+	// NeedsTerms asks for searchResult.AttemptTerms and Watermarks. It needs base.ClusterVersion3.
 	NeedsTerms bool `json:",omitempty"`
+	// HasRedo is that of the Report.
+	HasRedo bool `json:",omitempty"`
 }
 
 type searchResult struct {
@@ -74,6 +76,7 @@ type searchResult struct {
 	UnlistedUntil time.Time
 	// AttemptTerms holds the highest term of each home's attempts.
 	AttemptTerms map[base.ShardID]uint64 `json:",omitempty"`
+	Watermarks   survivorWatermarks      `json:",omitempty"`
 }
 
 func (r *searchResult) addAttemptTerm(home base.ShardID, term uint64) {
@@ -109,6 +112,10 @@ func (r *searchResult) addResult(other searchResult) {
 	for home, term := range other.AttemptTerms {
 		r.addAttemptTerm(home, term)
 	}
+	if r.Watermarks == nil && len(other.Watermarks) > 0 {
+		r.Watermarks = survivorWatermarks{}
+	}
+	maps.Copy(r.Watermarks, other.Watermarks)
 	if other.UnlistedUntil.After(r.UnlistedUntil) {
 		r.UnlistedUntil = other.UnlistedUntil
 	}
@@ -134,7 +141,7 @@ func (s *suspectSearch) searchReformedShards(ctx context.Context, report *Report
 
 // searchShards adds the suspects of request.Shards to report, from which it takes Plan and Generation.
 func (s *suspectSearch) searchShards(ctx context.Context, report *Report, request searchRequest) error {
-	request.Plan, request.Generation = report.RecoveryPlan, report.Generation
+	request.Plan, request.Generation, request.HasRedo = report.RecoveryPlan, report.Generation, report.HasRedo
 	if !request.IsReformed {
 		// No attempt is that of a re-formed shard yet, whatever its term.
 		request.Plan.Shards = slices.Clone(report.Shards)
@@ -166,7 +173,7 @@ func (s *suspectSearch) searchShards(ctx context.Context, report *Report, reques
 	if err := calls.Wait(); err != nil {
 		return fmt.Errorf("search for partial transactions: %w", err)
 	}
-	report.Transactions, report.UnlistedUntil = total.Suspects, total.UnlistedUntil
+	report.Transactions, report.UnlistedUntil, report.watermarks = total.Suspects, total.UnlistedUntil, total.Watermarks
 	for index, shard := range report.Shards {
 		if term := total.AttemptTerms[shard.ID]; term >= shard.Term {
 			report.Shards[index].Term = term + kv.ReformedTermGap
@@ -191,6 +198,11 @@ func (s *suspectSearch) handleSearch(ctx context.Context, request searchRequest)
 			if err == nil && request.NeedsTerms {
 				err = visitAttemptTerms(reader, shard, s.getShardCount(), result.addAttemptTerm)
 			}
+			if err == nil && request.NeedsTerms && hasUncommittedEnd(request.Plan, shard) {
+				var watermarks committedWatermarks
+				watermarks, err = readWatermarks(reader, shard, s.getShardCount())
+				result.Watermarks = survivorWatermarks{base.NewGroupID(request.Generation, shard): watermarks}
+			}
 			if err != nil || !hasLossFrom(request.Plan, time.Time{}) {
 				return err
 			}
@@ -200,6 +212,10 @@ func (s *suspectSearch) handleSearch(ctx context.Context, request searchRequest)
 			}
 			return err
 		})
+		if request.HasRedo && isIncomplete(request.Plan, shard) {
+			// The redo has decided every intent from before the recovery.
+			result.Suspects = slices.DeleteFunc(result.Suspects, func(suspect Suspect) bool { return suspect.IsPending })
+		}
 		if len(request.Attempts) > 0 {
 			result.Suspects = slices.DeleteFunc(result.Suspects, func(suspect Suspect) bool {
 				return !suspect.IsRecorded || !slices.Contains(request.Attempts[shard], suspect.Attempt)

@@ -194,6 +194,10 @@ func (c *Core) fenceShard(group base.GroupID, epoch uint64) (hasKeys bool, err e
 	if err := fault.Inject("restore.member.fence"); err != nil {
 		return false, err
 	}
+	// The readers of a salvage copy take a fenced shard to have all its votes and records.
+	if c.Member.GetTopology().IsRedoPending(group) {
+		return false, kv.ErrRedoPending
+	}
 	// On slow disks each command times out before it is applied, so no repetition would have a result.
 	if isFenced, hasKeys, err := c.readFence(group, epoch); isFenced && err == nil {
 		return hasKeys, nil

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -75,10 +74,8 @@ func (m *member) ListGroups() (groups []base.GroupID, err error) {
 	if err := m.injectFault(PointMemberPrepare); err != nil {
 		return nil, err
 	}
-	if m.config.IsCopyMarked() {
-		return nil, errors.New("the disk is a copy, whose transactions are not checked yet")
-	}
-	return m.config.Host.ListStableGroups(), nil
+	// An attempt can have started before the recovery.
+	return slices.DeleteFunc(m.config.Host.ListStableGroups(), m.config.IsRedoPending), nil
 }
 
 // timedHold reports the duration of a hold when it is released.

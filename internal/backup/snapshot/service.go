@@ -34,8 +34,9 @@ type Config struct {
 	Store     *kv.Service
 	Transport *transport.Transport
 	Pacer     *pace.Pacer
-	// IsCopyMarked is recovery.CopyMarker.IsSet.
-	IsCopyMarked func() bool
+	// IsCopyMarked and IsRedoPending are IsSet and IsRedoPending of the node's recovery.CopyMarker.
+	IsCopyMarked  func() bool
+	IsRedoPending func(base.GroupID) bool
 	// Memory holds the buffers of uploads and of the scrub.
 	Memory *memory.Account
 	Keys   repository.Options

@@ -19,6 +19,7 @@ type confirmationQueue struct {
 	confirmations   []pendingConfirmation
 	confirmedRounds []confirmedRound
 	needsRequest    bool
+	resumeCheck     resumeCheck
 }
 
 type pendingConfirmation struct {

@@ -157,6 +157,7 @@ func NewCore(config CoreConfig, recovery *Recovery) (*Core, error) {
 func (c *Core) Flush() {
 	c.now = c.Environment.GetElapsed()
 	if c.now >= c.nextTickTime {
+		c.notePause()
 		c.runTick()
 	}
 	if c.nextWaitTime != 0 && c.now >= c.nextWaitTime {

@@ -95,7 +95,7 @@ func (q *proposalQueue) proposeWaiting() {
 	}
 	if !q.isRemoved && !q.isHalted && q.isLeader() && q.membership.hasQuorum(q.core.isUp) && q.node.BasicStatus().LeadTransferee == raft.None {
 		q.refuseIfDiskFull()
-		for len(q.queued) > 0 && (q.group == base.SystemGroup || q.hasQueueSpace()) {
+		for len(q.queued) > 0 && (q.group == base.SystemGroup || q.quorumChecks.passResumeCheck() && q.hasQueueSpace()) {
 			if !q.proposeEntry() {
 				break
 			}

@@ -75,7 +75,7 @@ func (s *Service) StartCutClocks() CutClocks {
 	defer s.shardsMutex.RUnlock()
 	for group, local := range s.shards {
 		dueMillis := local.expiry.findEarliestMillis()
-		if dueMillis == noExpiry {
+		if dueMillis == noExpiry || s.isRedoPending(group) {
 			continue
 		}
 		term, isServing := s.host.GetServingTerm(group)

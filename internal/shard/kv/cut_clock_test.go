@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
@@ -108,6 +109,20 @@ func TestCutClockFailsUnlessItsTimeIsLogged(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if _, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); !errors.Is(err, ErrClockBehind) {
 			t.Errorf("error = %v, expected ErrClockBehind", err)
+		}
+	})
+}
+
+func TestCutLeavesTheClockOfAShardThatAwaitsItsRedo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newTestHost(t)
+		h.expect("OK", newSet("key", "v", FlagExpireAfter, 1000))
+		h.Close()
+		h.config.IsRedoPending = func(base.GroupID) bool { return true }
+		h.Start(testReplication{h})
+		time.Sleep(2 * time.Second)
+		if clockMillis, err := h.StartCutClocks().WaitForTime(t.Context(), testGroup); err != nil || clockMillis != 0 {
+			t.Errorf("clock of the cut = %d, %v, expected none", clockMillis, err)
 		}
 	})
 }

@@ -29,6 +29,8 @@ const (
 	RedoRelease RedoKind = 6
 	// RedoSeal raises the watermark of Key.Coordinator above Key.Sequence, so that no later redo covers those attempts.
 	RedoSeal RedoKind = 7
+	// RedoRefuse stores a refusal unless the attempt has a vote, so that RedoWrite applies it although it is below the watermark.
+	RedoRefuse RedoKind = 8
 )
 
 // RedoStep is one change by which `shard recover` makes the transactions of a re-formed shard atomic again.
@@ -46,6 +48,10 @@ type RedoStep struct {
 
 // maxVoteDelayMillis is well above the time after which an attempt without all its votes is withdrawn.
 const maxVoteDelayMillis = 4000
+
+// maxClockLeadMillis is how far the entries before a vote normally take the clock beyond the start of its attempt.
+// The uncommitted entries of a deposed leader can take it further, and delete keys that the vote has found.
+const maxClockLeadMillis = 100
 
 // maxRedoCommandBytes is the size at which a redo command takes no more steps.
 const maxRedoCommandBytes = 256 << 10
@@ -65,10 +71,10 @@ func EncodeRedoCommand(steps []RedoStep) []byte {
 
 func readRedoStep(decoder *base.Decoder) RedoStep {
 	step := RedoStep{Kind: RedoKind(decoder.ReadUint8()), Key: ReadAttemptKey(decoder), Replaced: ReadAttemptKey(decoder), ID: decoder.ReadBytes(), WriteSet: decoder.ReadBytes()}
-	if step.Kind < RedoCommit || step.Kind > RedoSeal {
+	if step.Kind < RedoCommit || step.Kind > RedoRefuse {
 		decoder.FailUnknown("redo step", uint64(step.Kind))
 	}
-	if step.Kind >= RedoWrite && step.Kind <= RedoRecord && (step.Key.Coordinator == 0 || step.Key.Slot != base.ComputeSlot(step.ID)) {
+	if (step.Kind >= RedoWrite && step.Kind <= RedoRecord || step.Kind == RedoRefuse) && (step.Key.Coordinator == 0 || step.Key.Slot != base.ComputeSlot(step.ID)) {
 		decoder.Fail("attempt key")
 	}
 	return step
@@ -103,6 +109,12 @@ func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasFindings
 		return false
 	case RedoSeal:
 		m.raiseWatermark(key)
+		return false
+	case RedoRefuse:
+		if m.votes.find(key) == nil {
+			m.beginRequest(0)
+			m.storeVote(&Action{Key: key, ID: step.ID}, &record.Intent{State: record.VoteRefused})
+		}
 		return false
 	}
 	set, err := record.DecodeWriteSet(step.WriteSet)
@@ -174,7 +186,10 @@ func (m *Machine) noteUncertainExpiries(action *Action, operations []Operation, 
 		if operation.Code == CodeSet || operation.Code == CodeDeleteIf || slices.ContainsFunc(operations[:index], hasSameKey) {
 			continue
 		}
-		if value, _ := m.loadValue(operation.Key); value.ExpiresAtMillis > max(startMillis-maxVoteDelayMillis, 0) && value.ExpiresAtMillis < startMillis+maxVoteDelayMillis {
+		value, isStored := m.loadValue(operation.Key)
+		isNearExpiry := value.ExpiresAtMillis > max(startMillis-maxVoteDelayMillis, 0) && value.ExpiresAtMillis < startMillis+maxVoteDelayMillis
+		mayHaveExpiredSince := m.header.ClockMillis > startMillis+maxClockLeadMillis && (!isStored || value.ExpiresAtMillis > startMillis && value.IsExpired(m.header.ClockMillis))
+		if isNearExpiry || mayHaveExpiredSince {
 			m.evidence, isFound = record.AppendExpiryEvidence(m.evidence, action.ID, action.Key.GetAttempt(m.group), operation.Key), true
 		}
 	}

@@ -100,8 +100,8 @@ func readTransactionOperations(decoder *base.Decoder, operations []Operation) []
 	for count := 0; decoder.Len() > 0; count++ {
 		firstByte, position := decoder.ReadUint8(), decoder.ReadUvarint()
 		number := firstByte &^ (overtakeFlag | nonIntegerFlag)
-		if number == 0 || int(number) > len(TransactionSyntaxes) {
-			decoder.FailUnknown("transaction operation", uint64(number))
+		if number == 0 || int(number) > len(TransactionSyntaxes) || firstByte&nonIntegerFlag != 0 && !TransactionSyntaxes[number-1].Code.Commutes() {
+			decoder.FailUnknown("transaction operation", uint64(firstByte&^overtakeFlag))
 			break
 		}
 		if position >= MaxStepCount || count >= MaxStepCount {

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -42,6 +43,7 @@ func TestGenerateFixture(t *testing.T) {
 		NodeCount: 1, ShardCount: shardCount, Repository: generatorRepository,
 		ServerArguments: func(int) []string { return []string{"--signing-key-file", filepath.Join(keys, "signing.key")} },
 	})
+	requireMaxClusterVersion(t, cluster)
 	// A copy of the data directory must not write to generatorRepository, or scrub it.
 	cluster.MustRunAdmin("snapshot", "schedule", "--interval", "0")
 	cluster.MustRunAdmin("snapshot", "settings", "--scrub-interval", "0")
@@ -77,6 +79,16 @@ func TestGenerateFixture(t *testing.T) {
 	mustSucceed(t, os.WriteFile(filepath.Join(output, expectationName), append(encoded, '\n'), 0o600))
 }
 
+// requireMaxClusterVersion checks that the cluster writes the newest formats of this release.
+func requireMaxClusterVersion(t *testing.T, cluster *clustertest.Cluster) {
+	status := clustertest.DecodeJSON[struct {
+		Version base.ClusterVersion `json:"cluster_version"`
+	}](t, cluster.MustRunAdmin("status", "--json"))
+	if status.Version != base.MaxClusterVersion {
+		t.Fatalf("cluster version = %d, expected %d", status.Version, base.MaxClusterVersion)
+	}
+}
+
 // writeRound writes, overwrites, deletes, expires and transfers, and records that in current.
 func writeRound(t *testing.T, cluster *clustertest.Cluster, round int, current *state) {
 	const openingBalance, keyCount = 1000, 120
@@ -99,6 +111,10 @@ func writeRound(t *testing.T, cluster *clustertest.Cluster, round int, current *
 	}
 	setKey(fmt.Sprint("key:", round), entry{Value: fmt.Sprint("round ", round)})
 	setKey(fmt.Sprint("session:", round), entry{"expiring", time.Date(2200+round, 1, 1, 0, 0, 0, 0, time.UTC)})
+	// PEXPIREAT in a TXN is a log format of cluster version 3.
+	leaseKey, lease := fmt.Sprint("lease:", round), entry{"held", time.Date(2210+round, 1, 1, 0, 0, 0, 0, time.UTC)}
+	mustSucceed(t, client.Do(ctx, "TXN", fmt.Sprint("grant:", round), "SET", leaseKey, lease.Value, "PEXPIREAT", leaseKey, lease.ExpiresAt.UnixMilli()).Err())
+	current.Entries[leaseKey] = lease
 	deletedKey := fmt.Sprint("key:", keyCount-1-round)
 	mustSucceed(t, client.Del(ctx, deletedKey).Err())
 	delete(current.Entries, deletedKey)

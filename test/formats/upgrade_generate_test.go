@@ -57,6 +57,9 @@ func crashClusterUnderLoad(t *testing.T, binary string) {
 	_, err := devcluster.RunCommand(ctx, binary, nil, "key", "generate", "signing", "--dir", crashDirectory)
 	mustSucceed(t, err)
 	cluster := startCrashCluster(t, binary)
+	if *previousBinary == "" {
+		requireMaxClusterVersion(t, cluster)
+	}
 	cluster.MustRunAdmin("snapshot", "schedule", "--interval", "0")
 	client := cluster.NewClient(func(options *redis.ClusterOptions) { options.PoolSize, options.MaxRedirects = 500, 1 })
 	for account := range uint32(crashLedger.AccountCount) {

@@ -35,6 +35,9 @@ What remains: at 75 GB on each of 400 nodes the check covers under 1%, and no ba
 and a week of merges there needs 270,000 listings. Recovery points read no pack. Corruption that nothing has read there is found by the next scrub.
 Continuing each check in the background was rejected, because that is an hourly scrub, which `--scrub-interval` already offers.
 
+No complete fix exists. A repository reveals the corruption of a byte only to a read of that byte, and a stored checksum does not change with it. A cut can therefore exclude it only by
+reading or writing all of its bytes: 30 TB every 5 s for recovery points, which are promised to be incremental. Even then a byte can be corrupted between its read and the decision.
+
 **Cost.** Those seconds, which also extend the `LOADING` of a restore with a safety snapshot, the reads, and up to 20 listings a second.
 
 **Tests.** snapshot `TestSnapshotDoesNotBuildOnACorruptPack`, `TestSnapshotDoesNotBuildOnACorruptLargePiece`,

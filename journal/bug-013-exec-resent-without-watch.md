@@ -13,4 +13,9 @@ connection of its `WATCH`. The node-redis and valkey-glide examples refuse `WATC
 **Attempts, cost and limits.** No server can fix a library that is used without the examples: on a new connection it sends exactly the bytes of a
 `MULTI` that never had a `WATCH`, which must succeed. During a pause of writes, a watched `EXEC` now returns null, so its loop should back off.
 
+The server does know which watches have lost their connection, so it could refuse the next `MULTI` of their slot. That was rejected. It cannot tell the resend from another client's `MULTI`,
+which would take the refusal and let the resend pass. So it would have to refuse every unwatched `MULTI` of the slot for as long as a library may still resend, and nothing bounds that time.
+A client that merely disconnects after `WATCH` would then end `MULTI` on its slot.
+
 **Test.** frontend `TestWatchedExecGetsNullInPlaceOfARefusal`; clients `TestRedisPyResendsOnlyTransfers`, `TestIORedisResendsOnlyTransfers`.
+`TestKnownIssueLibraryWithDefaultSettingsResendsExecWithoutItsWatch` is the expected failure.

@@ -17,6 +17,13 @@ local clock was also trusted within 250 ms of the quorum's, which is now 50 ms.
 Expiring keys by the lower bound alone made them late by the one-way latency with all clocks correct, as a model that tested the fix found. The local clock is at most a round trip
 ahead, and the commit of an expiry takes as long. That argument fails for the two ticks after such a delay ends.
 
+**What stays open.** No choice of the time can fix that. Take a leader whose clock is right and whose incoming messages have all been 300 ms late, and one whose clock is 300 ms ahead and
+whose outgoing messages have been as late. Both have received the same bytes at the same local times. A key that is due by the local clock must be gone for the first, and must
+stay for the second. The failed attempt above chose the second answer, and the present code chooses the first.
+
+Only waiting tells them apart: a replica could hold back each committed entry until a majority's clocks are known to have reached its time. That was designed and not built. Every replica
+needs the rule, because a follower can succeed the leader at once. It would also put a clock into the path of every write, and the replication layer does not know the time in a command.
+
 **Rejected.** Adding TTLs to the later of the local clock and the shard's time would let one wrong clock postpone expiry even when all replicas are up.
 
 **Cost.** One small item per tick to a peer whose bounds are over 50 ms apart. While every message since a node's start has been delayed, a TTL is longer by up to
@@ -25,3 +32,4 @@ their difference. Bounds within 75 ms of each other count as equal.
 
 **Tests.** multiraft `TestNetworkDelayDoesNotMoveAGroupsTime`, `TestGroupTimeAndItsMaxLagEncloseTheCorrectTime`; txn `TestEachShardAddsItsMaxTimeLagToTTLs`;
 transactions `TestTTLIsCompleteIfALeaderWithAWrongClockHearsOnlyDelayedBatches`.
+`TestKnownIssueLeaderWithAFastClockLeadsWhenADelayEnds` is the expected failure.

@@ -391,6 +391,8 @@ def main():
         contents = resolve_contents(read_shards(arguments.repository, manifest, arguments.identity), "salvage-" in manifest["id"], statistics)
     except (OSError, ValueError, LookupError, subprocess.CalledProcessError, zstandard.ZstdError) as error:
         sys.exit(f"cannot read snapshot {arguments.id}: {error}")
+    if manifest.get("may_have_partial_transactions"):
+        print(f"warning: {manifest['id']} may contain partial transactions", file=sys.stderr)
     logical_bytes = sum(len(key) + len(data) for key, (_, data) in contents.items())
     summary = {"id": manifest["id"], "key_count": len(contents), "logical_bytes": logical_bytes, "content_digest": compute_digest(contents)}
     print(json.dumps(summary | statistics))

@@ -88,9 +88,13 @@ func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repositor
 		}
 	}
 	if manifest.MayHavePartialTransactions {
-		command.PrintErrf("stillpoint: warning: %s was taken after the loss of shards, and may contain partial transactions\n", manifest.ID)
+		printPartialWarning(command, manifest.ID)
 	}
 	return contents.OpenManifest(command.Context(), source, manifest)
+}
+
+func printPartialWarning(command *cobra.Command, cutID string) {
+	command.PrintErrf("stillpoint: warning: %s was taken after the loss of shards, and may contain partial transactions\n", cutID)
 }
 
 // prefixFlags select the keys that a command reads.

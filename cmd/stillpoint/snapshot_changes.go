@@ -40,7 +40,8 @@ before: {"cut_time", "value"} or {"cut_time", "deleted": true}. Bytes and expiry
 			if err != nil {
 				return err
 			}
-			return contents.VisitChanges(command.Context(), source, window.ClusterID, key, from, to, func(state contents.KeyState) error {
+			printWarning := func(cutID string) { printPartialWarning(command, cutID) }
+			return contents.VisitChanges(command.Context(), source, window.ClusterID, key, from, to, printWarning, func(state contents.KeyState) error {
 				_, err := command.OutOrStdout().Write(append(state.AppendJSON(nil), '\n'))
 				return err
 			})

@@ -48,6 +48,8 @@ type PeriodSnapshot struct {
 	CutTime      time.Time `json:"cut_time"`
 	ManifestHash Hash      `json:"manifest_hash"`
 	Error        string    `json:"error,omitempty"`
+	// MayHavePartialTransactions is that of the manifest.
+	MayHavePartialTransactions bool `json:"may_have_partial_transactions,omitempty"`
 }
 
 // PeriodGap is the time [From, To), in which an intact snapshot is missing.
@@ -88,7 +90,7 @@ func (r *Repository) VerifyPeriod(ctx context.Context, period Period) (PeriodRep
 		if period.Progress != nil {
 			period.Progress(index, len(manifests))
 		}
-		result := PeriodSnapshot{ID: manifest.ID, CutTime: manifest.CutTime, ManifestHash: manifest.GetLink().Hash}
+		result := PeriodSnapshot{ID: manifest.ID, CutTime: manifest.CutTime, ManifestHash: manifest.GetLink().Hash, MayHavePartialTransactions: manifest.MayHavePartialTransactions}
 		if err := verifier.verifySnapshot(ctx, manifest); IsDamage(err) {
 			result.Error = err.Error()
 		} else if err != nil {

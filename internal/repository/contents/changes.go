@@ -37,9 +37,12 @@ func (k KeyState) AppendJSON(buffer []byte) []byte {
 }
 
 // VisitChanges calls visit, oldest first, for each recovery point from from to to at which key differs
-// from the cut before. Before the oldest cut of the cluster, the key counts as absent.
-func VisitChanges(ctx context.Context, source *repository.Repository, clusterID string, key []byte, from, to time.Time, visit func(KeyState) error) error {
-	reader := changeReader{ctx: ctx, source: source.WithReaderCaches(changesCacheBytes), key: key, visit: visit}
+// from the cut before. Before the oldest cut of the cluster, the key counts as absent. reportPartial gets the first of each
+// run of points that may have partial transactions.
+func VisitChanges(ctx context.Context, source *repository.Repository, clusterID string, key []byte, from, to time.Time,
+	reportPartial func(cutID string), visit func(KeyState) error,
+) error {
+	reader := changeReader{ctx: ctx, source: source.WithReaderCaches(changesCacheBytes), key: key, reportPartial: reportPartial, visit: visit}
 	baseline, err := source.ResolveInSeries(ctx, "@"+from.Add(-time.Nanosecond).Format(time.RFC3339Nano), clusterID)
 	if err == nil {
 		reader.previous, err = reader.readState(baseline)
@@ -60,6 +63,10 @@ type changeReader struct {
 	visit    func(KeyState) error
 	previous KeyState
 	batch    []repository.Manifest
+
+	reportPartial func(cutID string)
+	// isInPartialRun is MayHavePartialTransactions of the last added point.
+	isInPartialRun bool
 }
 
 func (c *changeReader) readState(manifest repository.Manifest) (KeyState, error) {
@@ -72,7 +79,10 @@ func (c *changeReader) readState(manifest repository.Manifest) (KeyState, error)
 }
 
 func (c *changeReader) addPoint(manifest repository.Manifest) error {
-	c.batch = append(c.batch, manifest)
+	if manifest.MayHavePartialTransactions && !c.isInPartialRun {
+		c.reportPartial(manifest.ID)
+	}
+	c.batch, c.isInPartialRun = append(c.batch, manifest), manifest.MayHavePartialTransactions
 	if len(c.batch) < changesParallelism {
 		return nil
 	}

@@ -98,7 +98,7 @@ func TestChangesFollowOneKeyAndCostFewReadsPerPoint(t *testing.T) {
 		builder.Publish()
 	}
 	listChanges := func(first, last int) (lines []string) {
-		mustSucceed(t, VisitChanges(t.Context(), source, "c", []byte("key"), getCutTime(first), getCutTime(last), func(state KeyState) error {
+		mustSucceed(t, VisitChanges(t.Context(), source, "c", []byte("key"), getCutTime(first), getCutTime(last), nil, func(state KeyState) error {
 			lines = append(lines, string(state.AppendJSON(nil)))
 			return nil
 		}))
@@ -148,7 +148,7 @@ func BenchmarkRemoteChain(b *testing.B) {
 	}
 	for _, key := range []string{"hot", "absent"} {
 		run("Changes/"+key, func() error {
-			return VisitChanges(ctx, source, "c", []byte(key), time.Unix(0, 0), time.Now(), func(KeyState) error { return nil })
+			return VisitChanges(ctx, source, "c", []byte(key), time.Unix(0, 0), time.Now(), nil, func(KeyState) error { return nil })
 		})
 		run("Get/"+key, func() error { _, _, err := mustOpen(b, source, "@now").Get(ctx, []byte(key)); return err })
 	}

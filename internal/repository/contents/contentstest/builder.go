@@ -22,6 +22,8 @@ type Builder struct {
 	Kind repository.Kind
 	// CutTime, if not zero, is that of the following cuts.
 	CutTime time.Time
+	// MayHavePartialTransactions is that of the following cuts.
+	MayHavePartialTransactions bool
 
 	t             testing.TB
 	target        *repository.Repository
@@ -98,6 +100,7 @@ func (b *Builder) Publish() string {
 	now := cmp.Or(b.CutTime, time.Now())
 	manifest := repository.Manifest{
 		ID: id, Kind: b.Kind, Generation: 1, ShardCount: len(b.shards), CutTime: now, CutStartTime: now, CutEndTime: now, Recipients: b.Recipients,
+		MayHavePartialTransactions: b.MayHavePartialTransactions,
 	}
 	b.PublishChange(repository.Change{Time: now, Cut: &repository.Cut{Manifest: manifest, Shards: b.shards, IsRecoveryPoint: true}})
 	for index := range b.shards {

@@ -18,5 +18,8 @@ out would break the first promise. Adding the other needs the redo of bug 53, wh
 restore gives a consistent safety snapshot instead. The copy's manifest has `may_have_partial_transactions`, and its readers print a warning.
 `TestKnownIssueSalvageCopyHasPartialTransactions` shows it.
 
+A redo inside the export would not close this. A shard without a reachable replica is empty in the copy, and the other shards keep write sets for only 10 minutes. The restore cannot run `shard recover` itself either,
+because that excludes nodes for good, and a failed or cancelled restore must leave the cluster as it was.
+
 **Test.** `TestStagedAttemptIsCommittedByAllOfItsGrants`, `TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks`, and the
 simulator, whose `checkSalvageCopy` no longer fills those keys in.

@@ -58,8 +58,7 @@ The report lists these, and cuts have `may_have_partial_transactions` until `sha
 | A refused direct write did more than increment | The previous value is gone. |
 | The attempts exceed a quarter of the coordinator's `--memory`, at about 1.2 KiB each, or a sixth if they are large | They are ordered in memory. |
 
-One case is not detected, and was not reproduced: a deposed leader logs the release of a later attempt of the same coordinator, and its
-successor then grants an earlier one. The survivor's watermark then counts the earlier one as applied.
+The uncommitted entries of a survivor that was a deposed leader caused bugs 621 to 624.
 
 **Cost.** Each shard of a transaction logs and stores its write set: about 70 bytes, the id, and all written keys and values. The re-formed
 shards serve only once every shard has a leader and has been searched.

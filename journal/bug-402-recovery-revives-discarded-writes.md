@@ -13,4 +13,8 @@ transaction stays partial, because its write set exists nowhere. A restore of th
 
 The same holds in the other direction, which was found by reading: a shard falls back to before a cut from which the same or the last recovery loaded another one.
 
-**Test.** `TestFallbackToBeforeALoadedCutGivesATimeRange`, `TestCutWithWritesThatAnEarlierRecoveryDiscardedIsDetected`. The case ran once on ten real nodes without the fix, and once with it.
+The redo has nothing to work with: the shard that has lost its part has no evidence, and a key in a cut does not name the transaction that wrote it. Loading the other shard
+from the cut too would roll back a healthy shard. An older cut may not exist, and would lose acknowledged writes that the newest one has.
+
+**Test.** `TestFallbackToBeforeALoadedCutGivesATimeRange`, `TestCutWithWritesThatAnEarlierRecoveryDiscardedIsDetected`.
+`TestKnownIssueCutRevivesHalfOfADiscardedTransaction` shows what stays open. The case ran once on ten real nodes without the fix, and once with it.

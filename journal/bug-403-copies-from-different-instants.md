@@ -18,7 +18,7 @@ What the redo cannot complete is in `shard recover --last-report`, and marks lat
 | Send log positions with each message of a transaction, and expose every outdated copy | All nodes but the last one copied would be quarantined. |
 | Run the redo after every crash of the whole cluster | No shard would serve until all have a leader. |
 
-**What stays open.** A volume snapshot keeps its files' identities. If the repository has no later record of its node either, the start has the same local evidence
+**What stays open.** A volume snapshot keeps its files' identities. Nodes write a record every 2 minutes. If the repository has no later one, the start has the same local evidence
 as one after a power loss, and only the search itself could tell them apart (`TestKnownIssueVolumeSnapshotsWithoutALaterRecordHavePartialTransactions`).
 
 **Cost.** A start from copies of all disks, or after a `chown` of all, serves only once there is a coordinator and every shard has a leader. A single copied node

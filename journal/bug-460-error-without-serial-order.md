@@ -9,10 +9,13 @@ was an integer whenever the status was open. 0.2.0 does that too.
 
 That is not enough if several shards with guards fail. An attempt that is never staged then locks only the other guards, and repeats one failed vote.
 
-**What failed, and remains.** A guard can itself be the error, as `IFGE` on `10.50` is, and no vote can then lock it. The first version repeated such a transaction for ever, as a model that tested it
-found (`TestErrorsOfGuardsOnSeveralShardsAreFinal`). The error is now final after three attempts have met it. If two shards fail and their keys change during those, the reply can still be `ERR`
-instead of `GUARDFAILED` (`TestKnownIssueErrorsOfGuardsOnTwoShardsHideAFalseGuard`).
+A guard can itself be the error, as `IFGE` on `10.50` is. In that attempt `IFGE` and `IFLE` therefore lock a value that is no integer instead of failing. This flag of the
+logged operation needs cluster version 3.
+
+**What failed.** The first version repeated such a transaction for ever, as a model that tested it found (`TestErrorsOfGuardsOnSeveralShardsAreFinal`). The second made the error final after
+three attempts, which could still hide a false guard. That rule remains until `upgrade finalize`.
 
 **Cost.** Such an error takes one to three more attempts.
 
-**Tests.** txn `TestErrorIsFinalOnlyIfTheGuardsHeldAtItsTime`, `TestErrorsBesideATrueGuardAreFinal`, `TestErrorsOnTwoGuardedShardsHideNoFalseGuard`.
+**Tests.** txn `TestErrorIsFinalOnlyIfTheGuardsHeldAtItsTime`, `TestErrorsBesideATrueGuardAreFinal`, `TestErrorsOnTwoGuardedShardsHideNoFalseGuard`,
+`TestErrorsOfGuardsOnTwoShardsHideNoFalseGuard`.

@@ -199,7 +199,11 @@ func (r *reconciler) recoverFromLocalState(group base.GroupID, shard *topology.S
 	if _, exists := r.host.GetStatus(group); !exists {
 		return fmt.Errorf("recover %v: the surviving replica is gone", group)
 	}
-	return r.host.RecoverReplica(group, shard.RecoveredReplica, shard.RecoveryTerm)
+	var succession multiraft.Succession
+	if history := r.GetTopology().GetLostHistories()[group]; history.RecoveryTerm == shard.RecoveryTerm {
+		succession = multiraft.Succession{LeaderTerm: history.LeaderTerm, CommitIndex: history.CommitIndex}
+	}
+	return r.host.RecoverReplicaAfter(succession, group, shard.RecoveredReplica, shard.RecoveryTerm)
 }
 
 // findLoadedPlacement returns the placement of group if this node must re-form it from the repository.

@@ -44,8 +44,9 @@ type Report struct {
 	// HasRedo is set once the redo of the shards has started.
 	HasRedo bool `json:"has_redo,omitempty"`
 
-	// watermarks is set by searchAllShards.
-	watermarks survivorWatermarks
+	// The remaining fields are those of the searchResult of searchAllShards.
+	attemptTerms map[base.ShardID]uint64
+	watermarks   survivorWatermarks
 }
 
 // IsRunning implements admin.ProgressReporter.

@@ -123,6 +123,6 @@ func (s *Service) runRedo(ctx context.Context, coordinator *cluster.Coordinator,
 		return err
 	}
 	return runUnlessSuperseded(func() error {
-		return coordinator.Update(cluster.Update{Deletes: []string{topology.PendingRedoKey, watermarksKey}})
+		return coordinator.Update(cluster.Update{Deletes: []string{topology.PendingRedoKey, topology.LostHistoriesKey, watermarksKey}})
 	})
 }

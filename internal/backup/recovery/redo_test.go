@@ -517,6 +517,28 @@ func TestKnownIssueGuardOfAReplayedTransactionSeesALaterRedoneWrite(t *testing.T
 	testkit.ExpectFailure(t, violation)
 }
 
+// The first recovery ignores the repository, and loses the transaction as a whole. The second loads shard 1 from a cut that has it.
+func TestKnownIssueCutRevivesHalfOfADiscardedTransaction(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		c := newRedoCluster(t, 0)
+		c.mustCommit("{b}1 SET {b} 1 SET {c} 1")
+		c.runFor(3 * time.Second)
+		cutLog := c.nodes[0].log
+		first, report := c.reformShard(1, 0), c.reformShard(2, 0)
+		report.addUnfinished(first)
+		c.mustSucceed(c.runRedo(&report, math.MaxInt))
+		c.expectValues("{b}", "", "{c}", "")
+		c.nodes[0].log = cutLog
+		report = c.reformShard(1, len(cutLog))
+		maps.DeleteFunc(c.nodes[0].records, func(key string, _ []byte) bool { return new(record.Header).IsOmitted([]byte(key)) })
+		if c.mustSucceed(c.runRedo(&report, math.MaxInt)); string(c.readValue("{b}").Data) != string(c.readValue("{c}").Data) {
+			violation = errors.New("only the shard from the cut has its part of the transaction")
+		}
+	})
+	testkit.ExpectFailure(t, violation)
+}
+
 // Shard 1 has granted {c}2, and its deposed leader has logged the release. The successor then grants the earlier {c}1.
 func TestRedoCompletesAnAttemptBelowAnUncommittedWatermark(t *testing.T) {
 	for failingCall := range 20 {

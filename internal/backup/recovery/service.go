@@ -299,7 +299,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		if err != nil {
 			return report, err
 		}
-		update.Puts = []cluster.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}, watermarks}
+		update.Puts = []cluster.Put{{Key: topology.PendingRedoKey, Value: pending.Encode()}, watermarks, recordLostHistories(coordinator.GetTopology(), report)}
 		if request.IgnoresRepository {
 			update.Puts = append(update.Puts, recordUncheckedRecoveries(planned.topology, planned.RecoveryPlan))
 		}

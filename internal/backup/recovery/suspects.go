@@ -173,7 +173,8 @@ func (s *suspectSearch) searchShards(ctx context.Context, report *Report, reques
 	if err := calls.Wait(); err != nil {
 		return fmt.Errorf("search for partial transactions: %w", err)
 	}
-	report.Transactions, report.UnlistedUntil, report.watermarks = total.Suspects, total.UnlistedUntil, total.Watermarks
+	report.Transactions, report.UnlistedUntil = total.Suspects, total.UnlistedUntil
+	report.attemptTerms, report.watermarks = total.AttemptTerms, total.Watermarks
 	for index, shard := range report.Shards {
 		if term := total.AttemptTerms[shard.ID]; term >= shard.Term {
 			report.Shards[index].Term = term + kv.ReformedTermGap

@@ -38,11 +38,35 @@ func (c *Core) DescribeLog(group base.GroupID) (description LogDescription, exis
 	return description, true
 }
 
+// Succession is what other nodes know about the log of a lost group. The zero value is nothing.
+type Succession struct {
+	// LeaderTerm is the highest term in which the group had a leader.
+	LeaderTerm uint64
+	// CommitIndex is an index up to which the local entries are committed.
+	CommitIndex uint64
+}
+
+// findLastValidIndex excludes the uncommitted entries of a leader that has had a successor. Clients may have been told
+// that those requests failed, and that others succeeded instead. Only the process that proposed them knows that it
+// has acknowledged none.
+func (r *replica) findLastValidIndex(succession Succession) uint64 {
+	lastIndex := r.log.getLastIndex()
+	if lastTerm := r.getTermBound(lastIndex); succession.LeaderTerm <= lastTerm || r.proposals.lastProposedTerm != lastTerm || r.lastIndex != lastIndex {
+		return r.lastIndex
+	}
+	return min(max(succession.CommitIndex, r.hardState.Commit), lastIndex)
+}
+
 // RecoverReplica re-forms a group that has lost its majority for good. The local replica takes its
 // whole log as committed and becomes id, the only voter, in minTerm or later. The former members
 // address its old id, so it ignores them. Without a local replica, the group starts from applied,
 // the state in the engine. done is completed once the change is durable.
-func (c *Core) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uint64, applied storage.Applied, done Completer) (err error) {
+func (c *Core) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uint64, applied storage.Applied, done Completer) error {
+	return c.RecoverReplicaAfter(Succession{}, group, id, minTerm, applied, done)
+}
+
+// RecoverReplicaAfter is like RecoverReplica, but discards the entries that succession makes doubtful.
+func (c *Core) RecoverReplicaAfter(succession Succession, group base.GroupID, id base.ReplicaID, minTerm uint64, applied storage.Applied, done Completer) (err error) {
 	c.now = c.Environment.GetElapsed()
 	r := c.replicas[group]
 	switch {
@@ -58,8 +82,12 @@ func (c *Core) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uin
 		return fmt.Errorf("recover %s: %w", group, err)
 	}
 	r.processOutput()
+	lastValidIndex := r.findLastValidIndex(succession)
+	if lastValidIndex < r.lastIndex {
+		c.Logger.Warn("discarding the uncommitted entries of a deposed leader", "group", group.String(), "first_index", lastValidIndex+1, "last_index", r.lastIndex)
+	}
 	change := raftpb.ConfChangeV2{Context: base.AppendUvarints(nil, r.membership.targetVersion, uint64(id))}
-	entry := raftpb.Entry{Type: raftpb.EntryConfChangeV2, Index: r.lastIndex + 1, Term: max(r.hardState.Term+1, minTerm)}
+	entry := raftpb.Entry{Type: raftpb.EntryConfChangeV2, Index: lastValidIndex + 1, Term: max(r.hardState.Term+1, minTerm)}
 	entry.Data, _ = change.Marshal() // It cannot fail.
 	// Until the frame is durable, r only keeps the group in the log's checkpoints.
 	r.isRemoved, r.install, r.role, r.leader = true, &Offer{isAccepted: true}, raft.StateFollower, 0
@@ -103,6 +131,11 @@ func (h *Host) DescribeLog(group base.GroupID) (description LogDescription, exis
 
 // RecoverReplica is Core.RecoverReplica. It does nothing if the replica already is id.
 func (h *Host) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uint64) error {
+	return h.RecoverReplicaAfter(Succession{}, group, id, minTerm)
+}
+
+// RecoverReplicaAfter is the same for Core.RecoverReplicaAfter.
+func (h *Host) RecoverReplicaAfter(succession Succession, group base.GroupID, id base.ReplicaID, minTerm uint64) error {
 	defer h.replicas.lockLifecycle(group)()
 	if hosted := h.replicas.get(group); hosted == nil {
 		opened, err := h.openNewReplica(group, id)
@@ -115,7 +148,7 @@ func (h *Host) RecoverReplica(group base.GroupID, id base.ReplicaID, minTerm uin
 	}
 	hosted := h.replicas.get(group)
 	err := h.runDurably(func(core *Core, done Completer) error {
-		return core.RecoverReplica(group, id, minTerm, hosted.storage.GetApplied(), done)
+		return core.RecoverReplicaAfter(succession, group, id, minTerm, hosted.storage.GetApplied(), done)
 	})
 	if err == nil {
 		hosted.id = id

@@ -21,6 +21,8 @@ type proposalQueue struct {
 	committedCount int
 	// proposedBytes is the replica's part of uncommittedBytes.
 	proposedBytes int64
+	// lastProposedTerm is that of the last entry that this process has proposed, or 0.
+	lastProposedTerm uint64
 }
 
 // proposedEntry is a log entry whose proposers wait on this node.
@@ -148,6 +150,7 @@ func (q *proposalQueue) proposeEntry() bool {
 	if q.node.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(q.id), Entries: entries}) != nil {
 		return false
 	}
+	q.lastProposedTerm = entries[0].Term
 	q.markDirty()
 	q.pruneDecided()
 	q.proposed = append(q.proposed, &proposedEntry{

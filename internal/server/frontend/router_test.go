@@ -135,3 +135,11 @@ func TestCutOffNodeSendsClientsToOtherNodesAndCountsItsSlotsAsFailed(t *testing.
 		t.Fatalf("CLUSTER INFO = %s, %v, expected 16384 failed slots", reply, err)
 	}
 }
+
+func TestNodeWithoutATopologyRefusesTransactions(t *testing.T) {
+	f := newFourNodeFixture(t)
+	f.cluster.topology.Store(nil)
+	client := f.connect()
+	client.send("TXN id PEXPIREAT a 4000000000000", "TXN id SET a 1", "TXN id GET a", "WATCH a").expect("-CLUSTERDOWN", "-CLUSTERDOWN", "-CLUSTERDOWN", "-CLUSTERDOWN")
+	f.connect().send("MULTI", "SET a 1", "SET b 1", "EXEC", "PING").expect("+OK", "", "", "-", "+PONG")
+}

@@ -33,8 +33,14 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	if transaction.Steps, err = parseSteps(transaction.Steps, arguments[2:]); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(transaction.Steps, func(step kv.Operation) bool { return step.Flags != 0 }) && c.server.Membership.GetTopology().ClusterVersion < base.ClusterVersion3 {
-		return errUnfinalizedOperation
+	if slices.ContainsFunc(transaction.Steps, func(step kv.Operation) bool { return step.Flags != 0 }) {
+		current, err := c.server.router.getTopology()
+		if err != nil {
+			return err
+		}
+		if current.ClusterVersion < base.ClusterVersion3 {
+			return errUnfinalizedOperation
+		}
 	}
 	transaction.ID, transaction.IsReadOnly = arguments[1], transaction.Steps[0].Code == kv.CodeGet
 	call.kind, call.isWrite = callTransaction, !transaction.IsReadOnly

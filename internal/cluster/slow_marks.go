@@ -14,6 +14,9 @@ const (
 	// slowRepetitionInterval of the end of its mark, the new mark lasts slowDurationFactor times as long.
 	slowRepetitionInterval = time.Minute
 	slowDurationFactor     = 3
+	// A mark gives its node's followers half as much load again. In an overloaded network they would be blamed
+	// next, and so on without end. So marks are then congestedMarkInterval apart, in which a backlog can end.
+	congestedMarkInterval = 45 * time.Second
 )
 
 // slowMark describes the last time that Node.IsSlow was set. A wrong clock only changes its duration.
@@ -40,6 +43,12 @@ func (s slowMarks) findMark(node base.NodeID) slowMark {
 		return s[index]
 	}
 	return slowMark{}
+}
+
+// isTooEarly reports whether a new mark must wait. A longer one than congestedMarkInterval is not for a delay.
+func (s slowMarks) isTooEarly(minDuration time.Duration, isOverloaded bool, now time.Time) bool {
+	return isOverloaded && minDuration < congestedMarkInterval &&
+		slices.ContainsFunc(s, func(mark slowMark) bool { return now.Sub(mark.StartTime).Abs() < congestedMarkInterval })
 }
 
 func setSlowFlag(editor *topology.Editor, node base.NodeID, isSlow bool) {

@@ -93,3 +93,22 @@ func TestSearchFindsOnlyTheNodesThatAreAlwaysLate(t *testing.T) {
 		t.Errorf("late nodes = %v, expected only node %d", lateNodes, alwaysLate)
 	}
 }
+
+func TestOverloadedNetworkMarksNoFollowerWhileItCarriesTheBacklogOfAMark(t *testing.T) {
+	m := slowMarkModel{managerModel: newManagerModel(12, 24)}
+	if m.marks.isTooEarly(testMarkDuration, true, m.getWallTime()) {
+		t.Fatal("the first mark has to wait")
+	}
+	m.blameNode(1)
+	for _, step := range []struct {
+		age, minDuration       time.Duration
+		isOverloaded, expected bool
+	}{
+		{time.Second, testMarkDuration, true, true}, {30 * time.Second, testMarkDuration, true, true}, {time.Minute, testMarkDuration, true, false},
+		{time.Second, testMarkDuration, false, false}, {time.Second, maxSlowDuration, true, false},
+	} {
+		if actual := m.marks.isTooEarly(step.minDuration, step.isOverloaded, m.getWallTime().Add(step.age)); actual != step.expected {
+			t.Errorf("isTooEarly = %v for %+v", actual, step)
+		}
+	}
+}

@@ -15,18 +15,25 @@ const slowMarksKey = "slow_marks"
 
 // SetSlow moves all leaderships, the system group's included, off node, or if that is 0, off the nodes
 // that always answer much later than the others. A mark lasts for minDuration, and then until its node answers
-// in time. A group keeps its leader if it has no other replica that can lead.
+// in time. A group keeps its leader if it has no other replica that can lead. In an overloaded network it
+// does nothing for a delay within congestedMarkInterval of the last mark.
 func (c *Coordinator) SetSlow(node base.NodeID, minDuration time.Duration) error {
+	isOverloaded := c.IsNetworkOverloaded()
+	if marks, err := c.readSlowMarks(); err != nil || marks.isTooEarly(minDuration, isOverloaded, time.Now()) {
+		return err
+	}
 	var lateNodes []base.NodeID
 	if node == 0 {
 		lateNodes = c.findLateNodes()
+	} else if isOverloaded && minDuration < congestedMarkInterval {
+		lateNodes = append(c.findLateNodes(), node) // The others would otherwise wait for one interval each.
 	} else if measured, limit := c.compareRoundTrips([]base.NodeID{node}); measured[node].minimum >= limit {
 		lateNodes = []base.NodeID{node}
 	}
 	var command systemCommand
 	return c.commit(&command, func(editor *topology.Editor) error {
 		marks, err := c.readSlowMarks()
-		if err != nil {
+		if err != nil || marks.isTooEarly(minDuration, isOverloaded, time.Now()) {
 			return err
 		}
 		encoded, err := json.Marshal(marks.markNodes(editor, node, lateNodes, minDuration, time.Now()))
@@ -35,6 +42,9 @@ func (c *Coordinator) SetSlow(node base.NodeID, minDuration time.Duration) error
 		return err
 	})
 }
+
+// IsNetworkOverloaded reports whether this node has recently refused a transaction because the network is congested.
+func (c *Coordinator) IsNetworkOverloaded() bool { return c.member.transport.IsCoalescingWrites() }
 
 func (c *Coordinator) readSlowMarks() (marks slowMarks, err error) {
 	document, isFound, err := c.Get(slowMarksKey)

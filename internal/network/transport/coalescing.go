@@ -19,6 +19,19 @@ func (t *Transport) CoalesceWrites(duration time.Duration) {
 	})
 }
 
+// IsCoalescingWrites reports whether the duration of the last CoalesceWrites has yet to end.
+func (t *Transport) IsCoalescingWrites() (isCoalescing bool) {
+	now := time.Now()
+	t.links.Range(func(_, value any) bool {
+		l := value.(*link)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		isCoalescing = now.Before(l.coalescing.endTime)
+		return !isCoalescing
+	})
+	return isCoalescing
+}
+
 // writeCoalescer spaces the writes of one link until endTime, which is zero while it is off.
 type writeCoalescer struct{ endTime, nextWriteTime time.Time }
 

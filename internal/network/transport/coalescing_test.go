@@ -12,7 +12,11 @@ func TestCoalescingSpacesWritesAndKeepsTheirOrder(t *testing.T) {
 		received := collectMessages(network.startNode(2), LaneRaft)
 		mustWarm(t, sender, LaneRaft, 2)
 		mustWarm(t, sender, LaneBarrier, 2)
+		wasCoalescing := sender.IsCoalescingWrites()
 		sender.CoalesceWrites(time.Hour)
+		if isCoalescing := sender.IsCoalescingWrites(); wasCoalescing || !isCoalescing {
+			t.Errorf("IsCoalescingWrites() = %v before and %v after CoalesceWrites, expected false and true", wasCoalescing, isCoalescing)
+		}
 		startTime := time.Now()
 		for range roundCount {
 			for index := range byte(messageCount) {

@@ -49,6 +49,8 @@ type Cluster struct {
 	// IsRecovering is set until re-formed shards have decided their pending transactions. They do so from
 	// evidence, which backups omit, so an earlier cut could split one.
 	IsRecovering bool
+	// IsNetworkOverloaded is set while transactions are refused because the network is congested.
+	IsNetworkOverloaded bool
 	// MayHavePartialTransactions is copied to the manifest of each cut.
 	MayHavePartialTransactions bool
 	// ListReplicas returns the nodes that store a shard.

@@ -6,11 +6,14 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 const (
 	initialBackoff = 50 * time.Millisecond
 	maxBackoff     = 2 * time.Second
+	// maxDrainWait is how long an attempt waits for short queues in an overloaded network, after searchDelayCount aborts for a delay.
+	maxDrainWait = 3 * time.Second
 	// holdIntervalMargin covers differences in clock rate and a late ACQUIRE of an aborted attempt.
 	holdIntervalMargin = 10 * time.Millisecond
 	// slowBlameCount is the number of aborts, with no successful cut between them, that mark a member slow.
@@ -100,6 +103,11 @@ func (m *Manager) planNextStart(attempt *Attempt) {
 	m.backoff = min(max(2*m.backoff, initialBackoff), maxBackoff)
 	// The jitter comes on top of the hold interval, or retries could lock on to a periodic stall.
 	m.nextStartTime = max(m.nextStartTime, m.now.Monotonic) + m.backoff/2 + time.Duration(m.random.Int64N(int64(m.backoff)))
+	// Some attempts keep their jitter, because a periodic stall could coincide with the drains.
+	delay := pace.ComputeDrainDelay(m.now.Wall.Add(m.nextStartTime - m.now.Monotonic))
+	if m.cluster.IsNetworkOverloaded && m.delayCount >= searchDelayCount && delay < maxDrainWait {
+		m.nextStartTime += delay
+	}
 }
 
 // blameMember marks a member slow after repeated aborts. An abort names only one of many slow members,

@@ -122,6 +122,7 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 	description := catalog.Cluster{Generation: topology.Generation, ShardCount: topology.GetShardCount(), IsReplacing: topology.IsReplacing,
 		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0}
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
+	description.IsNetworkOverloaded = c.system.IsNetworkOverloaded()
 	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
 		for _, replica := range topology.GetShard(shard).Replicas {
 			nodes = append(nodes, replica.Node())

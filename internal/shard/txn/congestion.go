@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/pace"
 )
 
 // A network that drops packets stalls connections, so their nodes are suspected and attempts fail within
@@ -41,6 +42,8 @@ const (
 	coalescingRenewalInterval = time.Second
 	// coalescingDelay is the mean that it adds to two rounds of replication. A higher target would let queues overflow.
 	coalescingDelay = 20 * time.Millisecond
+	// A backlog is lasting once the windows have refused attempts for lastingBacklogDuration, without a gap of maxBacklogGap.
+	lastingBacklogDuration, maxBacklogGap = 15 * time.Second, time.Second
 )
 
 // writeCoalescer is an optional part of an Environment.
@@ -61,7 +64,7 @@ type congestionControl struct {
 	// windows is nil without congestion. congestionTime is that of its last evidence.
 	windows                               map[windowKey]*congestionWindow
 	congestionTime, refusalTime, tickTime time.Duration
-	coalescingEndTime                     time.Duration
+	backlogStartTime, coalescingEndTime   time.Duration
 }
 
 type suspicion struct {
@@ -111,9 +114,12 @@ func (c *coordinator) tryAdmitAttempt(job *Transaction) bool {
 	if len(c.congestion.windows) == 0 {
 		return c.limits.tryAdmit(job)
 	}
+	isDraining := c.congestion.refusalTime-c.congestion.backlogStartTime >= lastingBacklogDuration && pace.IsDraining(c.GetWallTime())
 	for index := range job.parts {
 		switch window := c.findWindow(job.parts[index].group); {
 		case window == nil || c.now < window.batchEndTime:
+		case isDraining && c.now-window.refusalTime < maxWindowPause:
+			return false
 		case float64(window.requestCount) >= window.size || window.excess > 0:
 			c.noteRefusal(window)
 			return false
@@ -136,6 +142,9 @@ func (c *coordinator) tryAdmitAttempt(job *Transaction) bool {
 // noteRefusal also coalesces the node's writes. Most packets are those of replication, so that frees
 // more capacity than the clients' resends take.
 func (c *coordinator) noteRefusal(window *congestionWindow) {
+	if c.now-c.congestion.refusalTime >= maxBacklogGap {
+		c.congestion.backlogStartTime = c.now
+	}
 	window.refusalTime, c.congestion.refusalTime = c.now, c.now
 	if coalescer, isCoalescer := c.Environment.(writeCoalescer); isCoalescer && c.now+windowRetention >= c.congestion.coalescingEndTime+coalescingRenewalInterval {
 		c.congestion.coalescingEndTime = c.now + windowRetention

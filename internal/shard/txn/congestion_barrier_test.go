@@ -1,14 +1,11 @@
 package txn
 
 import (
-	"fmt"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/pace"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 // barrierNode always has a recent barrier, and records until when it coalesces its writes.
@@ -50,22 +47,22 @@ func TestOnlyAFullWindowRefusesAndStartsCoalescing(t *testing.T) {
 	c.expectReply(c.credit("{d}next", "a"), 0, "OK", nil)
 }
 
-// A barrier needs a round trip of at most 30 ms to every leader, and a request makes 20 attempts.
-func TestKnownIssueLastingBacklogKeepsQueuesTooLongForABarrier(t *testing.T) {
+// A barrier needs a round trip of at most 30 ms to every leader.
+func TestLastingBacklogDrainsItsQueuesWhenADelayedSnapshotStarts(t *testing.T) {
 	t.Parallel()
 	const maxQueueLength = int(cappedPacketsPerTick * 30 * time.Millisecond / TickInterval)
+	const normalRate, attemptCount = 24, 4
 	c := newCappedNetwork(t, 24)
-	c.offerLoad(96, 8*time.Second)
-	lateCount := 0
-	for range 20 {
-		c.offerLoad(96, 200*time.Millisecond)
-		if slices.ContainsFunc(c.receivers, func(receiver *cappedReceiver) bool { return len(receiver.queue) > maxQueueLength }) {
-			lateCount++
+	c.offerLoad(4*normalRate, lastingBacklogDuration+2*time.Second)
+	for attempt := range attemptCount {
+		rate := c.offerLoad(4*normalRate, pace.ComputeDrainDelay(c.nodes[0].GetWallTime()))
+		if attempt > 0 && rate < 0.6*normalRate {
+			t.Errorf("before attempt %d: %.1f commits a tick, expected at least %.1f", attempt, rate, 0.6*normalRate)
+		}
+		for _, receiver := range c.receivers {
+			if length := len(receiver.queue); length > maxQueueLength {
+				t.Errorf("attempt %d: node %d has a queue of %d packets, expected at most %d", attempt, receiver.id, length, maxQueueLength)
+			}
 		}
 	}
-	var violation error
-	if lateCount > 10 {
-		violation = fmt.Errorf("in %d of 20 attempts, a node had a queue of over 30 ms, expected at most 10", lateCount)
-	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -43,7 +43,7 @@ const (
 	// coalescingDelay is the mean that it adds to two rounds of replication. A higher target would let queues overflow.
 	coalescingDelay = 20 * time.Millisecond
 	// A backlog is lasting once the windows have refused attempts for lastingBacklogDuration, without a gap of maxBacklogGap.
-	lastingBacklogDuration, maxBacklogGap = 15 * time.Second, time.Second
+	lastingBacklogDuration, maxBacklogGap = 30 * time.Second, time.Second
 )
 
 // writeCoalescer is an optional part of an Environment.

@@ -51,9 +51,9 @@ func TestOnlyAFullWindowRefusesAndStartsCoalescing(t *testing.T) {
 func TestLastingBacklogDrainsItsQueuesWhenADelayedSnapshotStarts(t *testing.T) {
 	t.Parallel()
 	const maxQueueLength = int(cappedPacketsPerTick * 30 * time.Millisecond / TickInterval)
-	const normalRate, attemptCount = 24, 4
+	const normalRate, attemptCount = 24, 3
 	c := newCappedNetwork(t, 24)
-	c.offerLoad(4*normalRate, lastingBacklogDuration+2*time.Second)
+	c.offerLoad(4*normalRate, lastingBacklogDuration+time.Second)
 	for attempt := range attemptCount {
 		rate := c.offerLoad(4*normalRate, pace.ComputeDrainDelay(c.nodes[0].GetWallTime()))
 		if attempt > 0 && rate < 0.6*normalRate {

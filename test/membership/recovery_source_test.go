@@ -1,11 +1,13 @@
 package membership
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
@@ -50,8 +52,18 @@ func TestRecoveryIsRefusedIfItsChosenNodeFailsMeanwhile(t *testing.T) {
 }
 
 func TestRecoveryFollowsAChangeOfRepositoryThatOnlyItsVoterMissed(t *testing.T) {
+	expectRecoveryFromMissedRepository(t)
+}
+
+// The request to recover the shards arrives before the new coordinator has committed the change of repository.
+func TestRecoveryWaitsUntilAMissedChangeOfRepositoryIsCommitted(t *testing.T) {
+	expectRecoveryFromMissedRepository(t, fault.Point{Name: "snapshot.catalog.store", Action: fault.ActionSleep, Duration: 3 * time.Second, TriggerLimit: 1})
+}
+
+// expectRecoveryFromMissedRepository restarts the surviving voter with points.
+func expectRecoveryFromMissedRepository(t *testing.T, points ...fault.Point) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 4})
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 4}, "faults")
 	c.MustCreateSnapshot()
 	voters := getStatus(t, c).SystemVoters
 	killNodes(c, voters[0])
@@ -61,7 +73,11 @@ func TestRecoveryFollowsAChangeOfRepositoryThatOnlyItsVoterMissed(t *testing.T) 
 	setPayment(t, c, "acknowledged")
 	series, _, _ := strings.Cut(c.MustCreateSnapshot().ID, "-")
 	killNodes(c, voters[1:]...)
-	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(voters[0])), 1, series+" has a newer cut")
+	plan, err := json.Marshal(fault.Plan{Points: points})
+	c.Must(err)
+	survivor := c.FindNode(voters[0])
+	survivor.Environment = append(survivor.Environment, fault.PlanVariable+"="+string(plan))
+	requireFailure(t, recoverFromReturnedNode(t, c, survivor), 1, series+" has a newer cut")
 	c.MustRunAdmin("shard", "recover", "--yes", "--source-cluster", series)
 	expectPayment(t, c, "acknowledged")
 }

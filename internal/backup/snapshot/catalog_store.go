@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -104,7 +105,7 @@ func appendDecoded[Element any](list []Element, document cluster.Document) ([]El
 // storeCatalog writes the difference between previous and next in one atomic update.
 func storeCatalog(system *cluster.Coordinator, previous, next *catalog.Catalog) error {
 	update, err := encodeCatalogChanges(previous, next)
-	if err != nil {
+	if err := cmp.Or(err, fault.Inject("snapshot.catalog.store")); err != nil {
 		return err
 	}
 	if next.Repository != system.GetTopology().RepositoryURL {

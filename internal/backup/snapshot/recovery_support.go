@@ -7,9 +7,12 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
-// GetCatalogHeader returns the header of the catalog. It works only on the coordinator.
+// GetCatalogHeader returns the header once every earlier change of the catalog is durable, including the change of
+// repository with which the term of a re-formed system group can begin. It works only on the coordinator.
 func (s *Service) GetCatalogHeader(ctx context.Context) (catalog.Header, error) {
-	return runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) { return c.getHeader(), nil })
+	return runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
+		return c.update(ctx, func(catalog.Clock) ([]catalog.Action, error) { return nil, nil })
+	})
 }
 
 // AdoptSettings durably applies catalog.Settings.AdoptNewer to each of recorded. It works only on the coordinator.

@@ -164,8 +164,7 @@ func (c *connection) fillReader() error {
 			if !c.multi.isOpen && bytes.EqualFold(name, []byte("watch")) {
 				c.multi.recordRefusedWatch(call)
 			} else {
-				call.isWrite, call.keyUses = true, append(call.keyUses, keyUse{hash: untrackedKeysHash})
-				c.pipeline.recordLocalRefusal(call, err, false)
+				c.pipeline.recordUntrackedRefusal(call, err)
 			}
 			c.enqueue(call)
 			return nil

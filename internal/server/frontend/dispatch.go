@@ -100,6 +100,7 @@ func (c *connection) dispatch(arguments [][]byte) {
 		}
 	default:
 		if err := c.execute(call, command, arguments); err != nil {
+			err = c.pipeline.checkRedirect(call, err)
 			c.pipeline.recordLocalRefusal(call, err, true)
 			call.setError(err)
 		}

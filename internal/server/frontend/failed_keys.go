@@ -1,11 +1,13 @@
 package frontend
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
 	"sync/atomic"
 
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -33,8 +35,8 @@ const (
 type failure struct {
 	// lastReadNumber is the last socket read before the reply. It is math.MaxUint64 until then.
 	lastReadNumber atomic.Uint64
-	// isLoading means that a restore was the reason, which later calls report too.
-	isLoading bool
+	// err is the reason. Later calls report a restore too.
+	err error
 }
 
 func newFailure() *failure {
@@ -87,6 +89,35 @@ func (p *pipeline) recordLocalRefusal(refused *call, err error, refusesReads boo
 	p.recordFailureLocked(refused, err, refusesReads)
 }
 
+// recordUntrackedRefusal is recordLocalRefusal for a request that was discarded for lack of memory, so that its keys are unknown.
+func (p *pipeline) recordUntrackedRefusal(refused *call, err error) {
+	refused.isWrite, refused.keyUses = true, append(refused.keyUses, keyUse{hash: untrackedKeysHash})
+	p.recordLocalRefusal(refused, err, false)
+}
+
+// checkRedirect returns err, unless it redirects next past a failed write of one of its keys. A client follows a redirect
+// at once, and keeps the order only of commands that it sends to one node. A TXN is routed by its id, and so is exempt.
+func (p *pipeline) checkRedirect(next *call, err error) error {
+	redirect, isRedirect := errors.AsType[*redirectError](err)
+	if !isRedirect || !p.failedKeys.isInUse.Load() || next.kind == callTransaction || next.failure != nil {
+		return err
+	}
+	next.collectKeyUses()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	next.sequence = p.lastSequence + 1
+	for _, use := range next.keyUses {
+		cause, isFound := p.failedKeys.findCause(next, use)
+		if !isFound || errors.Is(cause.last.err, multiraft.ErrNotLeader) { // The writer redirects that one too.
+			continue
+		}
+		if earlier, isRedirect := errors.AsType[*redirectError](cause.last.err); !isRedirect || earlier.leader.ID != redirect.leader.ID {
+			return cmp.Or(p.checkFailedKeysLocked(next), err)
+		}
+	}
+	return err
+}
+
 // recordFailureLocked records the keys of the write failed, unless err is final.
 func (p *pipeline) recordFailureLocked(failed *call, err error, refusesReads bool) {
 	if _, isInherited := errors.AsType[inheritedError](err); isInherited {
@@ -94,7 +125,7 @@ func (p *pipeline) recordFailureLocked(failed *call, err error, refusesReads boo
 	}
 	if isRefusal(err, true) || errors.Is(translateError(err, true), errUnknown) {
 		failed.failure = newFailure()
-		failed.failure.isLoading = errors.Is(err, kv.ErrLoading)
+		failed.failure.err = err
 		p.addFailedKeys(failed, failedKey{last: failed.failure, lastSequence: failed.sequence, refusesReads: refusesReads})
 	}
 }
@@ -160,7 +191,7 @@ func (p *pipeline) checkFailedKeysLocked(next *call) error {
 		// This refusal ends with its cause. Otherwise those of a busy key would never end.
 		p.addFailedKeys(next, cause)
 	}
-	if cause.last.isLoading {
+	if errors.Is(cause.last.err, kv.ErrLoading) {
 		return inheritedError{kv.ErrLoading}
 	}
 	return inheritedError{errEarlierWriteFailed}

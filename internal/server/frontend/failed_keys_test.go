@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
@@ -148,4 +149,63 @@ func TestMultiAndExecAreNotDiscardedForLackOfMemory(t *testing.T) {
 			client.send("PING").expect("+PONG")
 		})
 	}
+}
+
+// Node 1 leads the slot of {b} at first.
+func TestRefusedMultiRefusesLaterWritesOfAllItsKeys(t *testing.T) {
+	runSimulatedOnThreeNodes(t, func(f *fixture) {
+		f.store.hold()
+		client := f.connect().send("SET {b}held 1", "MULTI", "SET {b}before 1")
+		f.expectHeld(1)
+		f.cluster.setLeader(1, 2, 0)
+		client.send("SET {b}refused 1")
+		synctest.Wait()
+		f.cluster.setLeader(1, 1, 0)
+		client.send("SET {b}after 1", "EXEC", "SET {b}before 2", "SET {b}refused 2", "SET {b}after 2", "SET {b}other 2")
+		synctest.Wait()
+		f.store.release()
+		client.expect("+OK", "+OK", "+QUEUED", "-MOVED", "+QUEUED", "-EXECABORT", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", "+OK")
+	})
+}
+
+// A client follows each redirect at once, so a later command must not be sent to another node than an earlier one.
+func TestRedirectDoesNotLetACommandPassAFailedWriteOfItsKey(t *testing.T) {
+	runSimulatedOnThreeNodes(t, func(f *fixture) {
+		f.store.hold()
+		client := f.connect().send("SET {b}held 1")
+		f.expectHeld(1)
+		f.setWritePause(true)
+		client.send("SET {b}paused 1")
+		synctest.Wait()
+		f.setWritePause(false)
+		f.cluster.setLeader(1, 2, 0)
+		client.send("SET {b}paused 2", "SET {b}moved 1", "SET {b}moved 2")
+		synctest.Wait()
+		f.cluster.setLeader(1, 3, 0)
+		client.send("SET {b}moved 3", "SET {b}other 1")
+		synctest.Wait()
+		f.store.release()
+		client.expect("+OK", "-TRYAGAIN", "-TRYAGAIN", "-MOVED", "-MOVED", "-TRYAGAIN", "-MOVED")
+		client.send("SET {b}moved 4").expect("-MOVED")
+	})
+}
+
+func runSimulatedOnThreeNodes(t *testing.T, test func(*fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the timers of closed connections end.
+		test(newFixture(t, newFakeCluster(3, 3), Limits{}, auth.Security{}))
+	})
+}
+
+func TestMultiThatWasDiscardedForMemoryRefusesLaterWrites(t *testing.T) {
+	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+		f.store.hold()
+		client := f.connect().send("SET held 1", "MULTI", "SET a 1")
+		f.expectHeld(1)
+		f.server.listConnections()[0].multi.discardQueue(errNoMemory)
+		client.send("EXEC", "SET a 2")
+		synctest.Wait()
+		f.store.release()
+		client.expect("+OK", "+OK", "+QUEUED", "-TRYAGAIN", "-TRYAGAIN")
+	})
 }

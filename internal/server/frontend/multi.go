@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -28,7 +29,9 @@ type multiState struct {
 	// hasError is set once a command was rejected instead of queued.
 	hasError bool
 	// refusal is the reply to EXEC if the queue was discarded.
-	refusal       error
+	refusal error
+	// routeErr is the last refusal of a queued command's slot. That command stays in queue, so that EXEC knows all keys.
+	routeErr      error
 	queue         []queuedCommand
 	queuedSlots   slotSet
 	queuedBytes   int
@@ -155,15 +158,10 @@ func handleUnwatch(c *connection, call *call, _ [][]byte) error {
 
 func (c *connection) queueCommand(call *call, command *command, arguments [][]byte) error {
 	if err := c.appendToQueue(command, arguments); err != nil {
-		if !isRefusal(err, false) {
+		// After a WATCH only EXEC fails, for the reason that call.isWatchFailure gives.
+		if !isRefusal(err, false) || !c.multi.isWatched() {
 			return err
 		}
-		c.recordRefusedCommands(call, err, append(c.multi.queue, queuedCommand{command, arguments})...)
-		c.multi.queue = nil
-		if !c.multi.isWatched() {
-			return err
-		}
-		c.multi.discardQueue(err) // Only EXEC fails, for the reason that call.isWatchFailure gives.
 	}
 	call.reply = resp.AppendSimpleString(call.reply, "QUEUED")
 	return nil
@@ -186,6 +184,7 @@ func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
 	if command.inMulti == multiForbidden {
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", command.name)
 	}
+	var routeErr error
 	if command.code != 0 && command.keys.getLastKeyIndex(arguments) > 0 {
 		slot, err := command.findSlot(arguments)
 		if err != nil {
@@ -193,9 +192,7 @@ func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
 		}
 		// For a key outside the watched shard, EXEC gives CROSSSLOT wherever that key is.
 		if watched := c.multi.watchedSlots; !watched.hasSlot || watched == c.selectShard(slot) {
-			if _, err := c.route(slot); err != nil {
-				return err
-			}
+			_, routeErr = c.route(slot)
 		}
 		c.multi.queuedSlots.add(slotSet{slot: slot, hasSlot: true})
 	}
@@ -209,7 +206,8 @@ func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
 		queued.arguments[index] = bytes.Clone(argument)
 	}
 	c.multi.queue, c.multi.queuedBytes, c.multi.argumentCount = append(c.multi.queue, queued), queuedBytes, argumentCount
-	return nil
+	c.multi.routeErr = cmp.Or(routeErr, c.multi.routeErr)
+	return routeErr
 }
 
 func handleExec(c *connection, call *call, _ [][]byte) (err error) {
@@ -225,9 +223,16 @@ func handleExec(c *connection, call *call, _ [][]byte) (err error) {
 	} else {
 		slots = shards
 	}
-	switch {
-	case c.multi.refusal != nil:
+	if c.multi.refusal != nil {
+		c.pipeline.recordUntrackedRefusal(call, c.multi.refusal)
 		return c.multi.refusal
+	}
+	if c.multi.routeErr != nil {
+		c.recordRefusedCommands(call, c.multi.routeErr, c.multi.queue...)
+	}
+	switch {
+	case c.multi.routeErr != nil && call.isWatched:
+		return c.multi.routeErr
 	case c.multi.hasError:
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
 	case c.multi.refusedWatch != nil:

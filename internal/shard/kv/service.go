@@ -276,6 +276,23 @@ func (s *Service) Watch(group base.GroupID, keys [][]byte) (Watch, error) {
 // Unwatch releases watches without waiting.
 func (s *Service) Unwatch(watches []Watch) {
 	for _, released := range watches {
-		s.proposeAndIgnore(released.group, encodeNumberCommand(commandUnwatch, released.sequence))
+		s.proposeUnwatch(released.group, released.sequence)
 	}
+}
+
+// unwatchRetryDelay follows a refused or undecided release of a watch.
+const unwatchRetryDelay = time.Second
+
+// proposeUnwatch repeats the release while this node leads group. A later leader drops the watch by itself.
+func (s *Service) proposeUnwatch(group base.GroupID, sequence uint64) {
+	s.Propose(group, encodeNumberCommand(commandUnwatch, sequence), true, func(_ Result, err error) {
+		if err == nil {
+			return
+		}
+		time.AfterFunc(unwatchRetryDelay, func() {
+			if s.lifetime.Err() == nil && s.isServing(group) {
+				s.proposeUnwatch(group, sequence)
+			}
+		})
+	})
 }

@@ -56,6 +56,7 @@ class OrderedCluster extends Cluster {
 export async function connect(addresses) {
   const cluster = new OrderedCluster(addresses, { slotsRefreshTimeout: 700, redisOptions: { commandTimeout: 1800 } });
   async function send(name, ...args) {
+    if (/^multi$/i.test(name)) throw new Error("ERR the commands behind MULTI can take another connection; use cluster.multi");
     try {
       if (/^(un)?watch$/i.test(name)) return await cluster[name.toLowerCase()](...args);
       return await cluster.sendCommand(new RoutedCommand(name, args, { replyEncoding: "utf8" }));

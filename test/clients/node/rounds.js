@@ -22,6 +22,7 @@ async function runRound(client, value) {
   await transfer(client, `pay:${value}`, "acct:payer", "acct:payee", 1);
   const refusal = await transfer(client, `refused:${value}`, "acct:empty", "acct:payee", 1).catch((error) => error.message.match(/^\w+/)[0]);
   const isRejected = await transfer(client, `invalid:${value}`, "acct:payer", "acct:payee", 0.5, 3600000).catch((error) => /not an integer/.test(error.message));
+  if (!(await client.send("MULTI").catch((error) => error.message)).includes("another connection")) return "wrong reply to MULTI";
   await client.send("SET", key, value);
   const replies = [refusal, isRejected, await client.send("GET", key), ...(await runPipeline(client, key, value))].join(" ");
   return replies === `GUARDFAILED true ${value} OK OK ${value}` ? "ok" : `wrong reply ${replies}`;

@@ -63,7 +63,7 @@ func (m *Member) AddStatusSection(name string, section StatusSection) {
 // HandleRoutes serves this package's routes on server.
 func (m *Member) HandleRoutes(server *admin.Server) {
 	InitRoute.Handle(server, func(ctx context.Context, request InitRequest) (result InitResult, err error) {
-		request.RepositoryURL, err = repository.NormalizeLocation(request.RepositoryURL)
+		request.RepositoryURL, err = repository.NormalizeRequestLocation(request.RepositoryURL)
 		if err != nil {
 			return result, admin.Errorf(admin.ErrInvalid, "%w", err)
 		}

@@ -18,6 +18,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
@@ -139,6 +140,14 @@ func IsSameLocation(first, second string) bool { return driver.IsSameLocation(fi
 
 // NormalizeLocation validates location and returns either an absolute path or an s3:// URL.
 func NormalizeLocation(location string) (string, error) { return driver.Normalize(location) }
+
+// NormalizeRequestLocation is NormalizeLocation for a server. It refuses a relative path, which the sender means from another directory.
+func NormalizeRequestLocation(location string) (string, error) {
+	if location != "" && !strings.Contains(location, "://") && !filepath.IsAbs(location) {
+		return "", fmt.Errorf("repository location is %q, expected an absolute path or a URL", location)
+	}
+	return NormalizeLocation(location)
+}
 
 // JoinLocation returns the location of the subdirectory name of a normalized location.
 func JoinLocation(location, name string) string {

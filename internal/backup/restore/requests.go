@@ -37,7 +37,7 @@ func (r *Request) normalize(defaultRepository string) (err error) {
 	if r.SnapshotID == "" || len(r.RequestID) > maxRequestIDBytes {
 		return admin.Errorf(admin.ErrInvalid, "snapshot_id is required, and request_id is limited to %d bytes", maxRequestIDBytes)
 	}
-	r.Repository, err = repository.NormalizeLocation(cmp.Or(r.Repository, defaultRepository))
+	r.Repository, err = repository.NormalizeRequestLocation(cmp.Or(r.Repository, defaultRepository))
 	if err != nil {
 		return admin.Errorf(admin.ErrInvalid, "%w", err)
 	}
@@ -159,6 +159,9 @@ func (c *Coordinator) findOperation(ctx context.Context, selector Selector) (Ope
 
 // HandleWait answers WaitRoute.
 func (c *Coordinator) HandleWait(ctx context.Context, selector Selector) (Operation, error) {
+	if selector != (Selector{ID: selector.ID}) {
+		return Operation{}, admin.Errorf(admin.ErrInvalid, "request_id and start_request_id are unknown here; give the id of the operation")
+	}
 	changed := c.changes.Changes()
 	operation, err := c.findOperation(ctx, selector)
 	if err != nil || operation.State.IsFinal() {

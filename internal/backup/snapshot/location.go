@@ -102,7 +102,7 @@ func (c *coordinator) checkRepository(ctx context.Context, location string) erro
 
 // changeRepository continues the cluster's sequence at location if that has all of it, and otherwise starts another.
 func (c *coordinator) changeRepository(ctx context.Context, location string) error {
-	location, err := repository.NormalizeLocation(location)
+	location, err := repository.NormalizeRequestLocation(location)
 	if err != nil {
 		return admin.Errorf(admin.ErrInvalid, "%v", err)
 	}

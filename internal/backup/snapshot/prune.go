@@ -53,6 +53,9 @@ func resolveID(stored *catalog.Catalog, id string) (string, error) {
 }
 
 func (c *coordinator) deleteSnapshots(ctx context.Context, request DeleteRequest) (DeleteResponse, error) {
+	if len(request.IDs) == 0 {
+		return DeleteResponse{}, admin.Errorf(admin.ErrInvalid, "ids is required")
+	}
 	stored, err := c.waitForSnapshotList(ctx, request.Repository)
 	if err != nil {
 		return DeleteResponse{}, err

@@ -99,9 +99,22 @@ func (l *lease) askRepository() error {
 
 func (l *lease) renewFromCoordinator() {
 	l.routines.Go(l.prepareReformChecks)
+	l.routines.Go(l.reportMissingLease)
 	for delay := time.Duration(0); syncutil.Sleep(l.ctx, delay) == nil; {
 		if delay = leaseRenewalInterval; l.renewWith(l.askCoordinator) != nil {
 			delay = max(leaseRetryInterval, computeSpread(l.GetTopology()))
+		}
+	}
+}
+
+// reportMissingLease keeps leaderships away from a node that would refuse their clients. The first lease of an ordinary
+// start precedes the first check, and that of a new node is awaited, so that neither moves a leadership.
+func (l *lease) reportMissingLease() {
+	for wasMissing := false; syncutil.Sleep(l.ctx, leaseRetryInterval) == nil; {
+		isNewNode := l.identity.ClusterID == "" && l.expiryNanoseconds.Load() == 0
+		if isMissing := usesLeases(l.GetTopology()) && l.getRemainingTime() <= 0 && !isNewNode; isMissing != wasMissing {
+			l.host.SetLeaseMissing(isMissing)
+			wasMissing = isMissing
 		}
 	}
 }

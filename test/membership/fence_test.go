@@ -12,6 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster"
@@ -172,4 +173,24 @@ func TestCutOffMajorityAppliesAPauseOfWrites(t *testing.T) {
 	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("GET", c.key) })
 	c.MustRun("resume-writes", "--admin", c.connected[0].AdminAddress)
 	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", c.key, "resumed") })
+}
+
+// Without a coordinator, only the leader's follower can renew its lease.
+func TestNodeWithoutALeasePassesItsLeadershipsOn(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5}, "faults")
+	c.MustCreateSnapshot()
+	waitUntilChecked(t, c)
+	shards := c.MustListShards()
+	leader, key := c.FindNode(shards[0].Leader), findKeyOfShard(shards[0].ID, len(shards))
+	follower := c.FindNode(shards[0].Replicas[slices.IndexFunc(shards[0].Replicas, func(id base.NodeID) bool { return id != shards[0].Leader })])
+	c.SetFaultPoints(leader, repositoryOutage)
+	for _, node := range c.Nodes() {
+		if node != leader && node != follower {
+			node.Kill()
+		}
+	}
+	waitForLog(t, leader, "refusing clients, because neither the coordinator nor the repository")
+	served := partitionedCluster{t: t, isolated: []*devcluster.Node{follower}}
+	clustertest.WaitUntil(t, func() error { return served.runOnIsolatedNodes("SET", key, "value") })
 }

@@ -42,7 +42,7 @@ const (
 	flagNeedsPeer
 	// flagRebuilding means that the sender is receiving or applying what it missed while it was down.
 	flagRebuilding
-	// flagSlowDisk means that the sender should lead only where no voter has a faster disk.
+	// flagSlowDisk means that the sender should lead only where no other voter can, because its disk is slow or it has no lease.
 	flagSlowDisk
 	knownPeerFlags = 1<<iota - 1
 )
@@ -98,6 +98,8 @@ type peerTable struct {
 
 	startTime               time.Duration
 	hasStarted, isAvailable bool
+	// isLeaseMissing is the argument of the last Host.SetLeaseMissing.
+	isLeaseMissing bool
 }
 
 func (c *Core) startPeers(seenSequences map[base.NodeID]uint64) {
@@ -150,7 +152,7 @@ func (t *peerTable) getLocalFlags() (flags peerFlags) {
 	if t.core.isHandingOver {
 		flags |= flagHandingOver
 	}
-	if t.core.now < t.core.slowDiskUntil {
+	if t.core.now < t.core.slowDiskUntil || t.isLeaseMissing {
 		flags |= flagSlowDisk
 	}
 	if t.core.now < t.core.rebuildingUntil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
@@ -32,13 +31,17 @@ func (m *Member) GetMissedPause() *MissedPause {
 	return nil
 }
 
+// readPauseValue returns zeros for an absent value.
+func (m *Member) readPauseValue(ctx context.Context, current *topology.Topology) (value string, number, version uint64, err error) {
+	if value, err = m.witness.readValue(ctx, current, getPauseName(current)); value != "" {
+		_, err = fmt.Sscanf(value, "%d-%d", &number, &version)
+	}
+	return value, number, version, err
+}
+
 // readMissedPause must succeed before a lease from the repository begins.
 func (l *lease) readMissedPause(current *topology.Topology) error {
-	value, err := l.witness.readValue(l.ctx, current, getPauseName(current))
-	if value == "" {
-		return err
-	}
-	version, err := strconv.ParseUint(value, 10, 64)
+	value, _, version, err := l.readPauseValue(l.ctx, current)
 	if err != nil || version <= current.Version {
 		return err
 	}
@@ -60,8 +63,17 @@ func (c *Coordinator) PublishPause(ctx context.Context, unconfirmedNodes []base.
 	if !usesLeases(current) || !slices.ContainsFunc(unconfirmedNodes, func(id base.NodeID) bool { return !slices.Contains(current.LostNodes, id) }) {
 		return nil
 	}
+	// The number replaces a value of a copy, or of an abandoned history, whose version can be higher. The topology is
+	// read after it, so that the later of two concurrent changes sorts last.
+	_, number, _, err := c.member.readPauseValue(ctx, current)
+	if confirmErr := c.Confirm(); confirmErr != nil {
+		return confirmErr
+	}
+	current = c.GetTopology()
 	document := current.Documents[WritePauseKey]
-	_, err := c.member.witness.writeValueWithBody(ctx, current, getPauseName(current), fmt.Sprintf("%020d", current.Version), document)
+	if err == nil {
+		_, err = c.member.witness.writeValueWithBody(ctx, current, getPauseName(current), fmt.Sprintf("%020d-%020d", number+1, current.Version), document)
+	}
 	switch {
 	case document == nil:
 		return nil // After a failure, a node that is cut off refuses writes until it returns.

@@ -166,6 +166,10 @@ func TestCutOffMajorityAppliesAPauseOfWrites(t *testing.T) {
 	t.Parallel()
 	c := startPartitionedCluster(t, 5)
 	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", c.key, "old") })
+	// A copy at the same addresses has resumed writes, at a higher topology version.
+	directories, err := filepath.Glob(filepath.Join(c.Repository, "witness", "*"))
+	directory := filepath.Join(directories[0], "write-pause-0")
+	c.Must(errors.Join(err, os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%020d", 1, 1_000_000)), nil, 0o600)))
 	c.MustRun("pause-writes", "--admin", c.connected[0].AdminAddress)
 	if c.runOnIsolatedNodes("SET", c.key, "paused") == nil {
 		t.Error("the cut-off majority has acknowledged a write during the pause")

@@ -13,7 +13,7 @@
 
 The first fix only compared the two `--join` lists. It missed a copy's only seed and `--cluster`, and kept out a server whose only seed was obsolete.
 
-**Cost.** In a cluster that has once started as a possible copy, a node at a new address is refused until its claim is verified. The second and third part need cluster version 3.
+**Cost.** In a cluster that has once started as a possible copy, a node at a new address is refused until its claim is verified.
 An empty server with `--cluster` still joins either cluster, as documented.
 
 **Test.** membership `TestOnlySeedOfACopyAtADeadAddressStaysApartFromProduction`; cluster `TestQuarantinedServerFollowsOnlyInvitationsOfItsOwnInstance`.

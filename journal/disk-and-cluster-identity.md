@@ -82,7 +82,7 @@ a seed that is new to the node, and only if the fork's history does not contradi
 
 A seed is new if the topology lacks it, and it is a host name or was not in the list when the node last reached a coordinator.
 
-### What no rule can decide
+### Runs that look alike
 
 Each pair leaves the same disks, flags, messages and repository, so a node acts alike in both.
 

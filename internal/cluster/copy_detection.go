@@ -16,6 +16,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 // maxLookupCount bounds the concurrent DNS queries.
@@ -70,6 +71,23 @@ func (m *Member) CheckCaller(node base.NodeID, address string, forkID uint64) er
 	return nil
 }
 
+// CheckEarlierRelease accepts a caller that states no address if node runs such a release at its known address. It also accepts a call by
+// address, with which a moved node introduces itself, if this process knows that node's address in the original, and finds nobody there.
+func (m *Member) CheckEarlierRelease(node base.NodeID, isByAddress bool) error {
+	ctx, cancel := context.WithTimeout(m.ctx, callTimeout)
+	defer cancel()
+	if known := m.ResolveAddress(node); known != "" {
+		if _, err := instanceMethod.CallAddress(ctx, m.transport, known, instanceRequest{}); errors.Is(err, transport.ErrNoHandler) {
+			return nil
+		}
+	}
+	if former := m.addresses.formerTopology; isByAddress && former != nil && getForkID(former) == 0 && former.GetNode(node) != nil &&
+		!m.addresses.hasRunningOriginal(m.ctx, former, description{Endpoint: topology.Endpoint{Token: former.GetNode(node).Token}}) {
+		return nil
+	}
+	return fmt.Errorf("%w: the caller is of an earlier release, and node %d is not known to run one", errOtherInstance, node)
+}
+
 // CheckCallee keeps this node from calling the original of one of its peers, which can have the same address.
 func (m *Member) CheckCallee(node base.NodeID, forkID uint64) error {
 	if current := m.GetTopology(); current != nil {
@@ -87,7 +105,11 @@ func (b *addressBook) isUnlisted(address string) bool {
 }
 
 func (b *addressBook) isSeedUnlisted(seed string) bool {
-	return Config{Endpoint: b.config.Endpoint, JoinAddresses: []string{seed}}.classifySeeds(b.GetTopology()) == seedsUnlisted
+	return b.config.isSeedUnlisted(b.GetTopology(), seed)
+}
+
+func (c Config) isSeedUnlisted(cached *topology.Topology, seed string) bool {
+	return Config{Endpoint: c.Endpoint, JoinAddresses: []string{seed}}.classifySeeds(cached) == seedsUnlisted
 }
 
 // classifySeeds compares --join with the addresses of the other nodes in cached. Either may have host names.

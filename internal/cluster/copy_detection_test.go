@@ -1,13 +1,16 @@
 package cluster
 
 import (
+	"context"
 	"errors"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 func TestRegisteredNodeRefusesTheTopologyOfACopy(t *testing.T) {
@@ -58,6 +61,46 @@ func TestOnlyServersOfTheSameForkHistoryAreAccepted(t *testing.T) {
 		accepted := slices.DeleteFunc([]uint64{0, 5, 10, 15, 20, 30}, func(forkID uint64) bool { return checkFork(editor.Topology, node, forkID) != nil })
 		if !slices.Equal(accepted, expected) {
 			t.Errorf("accepted forks of node %d = %v, expected %v", node, accepted, expected)
+		}
+	}
+}
+
+// A transport without CheckCaller states no address, like that of release 0.2.
+func TestCopyAcceptsAnEarlierReleaseOnlyFromNodesThatRunOne(t *testing.T) {
+	startTransport := func(id base.NodeID, options transport.Options) *transport.Transport {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		peers := transport.New(listener, options)
+		t.Cleanup(func() { _ = peers.Close() })
+		peers.SetIdentity("cluster", id)
+		pingMethod.Handle(peers, func(context.Context, base.NodeID, struct{}) (struct{}, error) { return struct{}{}, nil })
+		return peers
+	}
+	m := &Member{localNode: &localNode{ctx: t.Context()}}
+	m.addresses = &addressBook{localNode: m.localNode}
+	m.transport = startTransport(1, transport.Options{
+		CheckCaller: m.CheckCaller, CheckCallee: m.CheckCallee, CheckEarlierRelease: m.CheckEarlierRelease, MayBeCopy: m.MayBeCopy, GetForkID: m.GetForkID,
+	})
+	options := transport.Options{Resolve: func(base.NodeID) string { return m.transport.GetAddress() }}
+	earlier, upgraded := startTransport(2, options), startTransport(3, options)
+	instanceMethod.Handle(upgraded, func(context.Context, base.NodeID, instanceRequest) (instanceAnswer, error) {
+		return instanceAnswer{}, nil
+	})
+	copied := topology.New("cluster", 1, "")
+	for _, address := range []string{m.transport.GetAddress(), earlier.GetAddress(), upgraded.GetAddress(), ""} {
+		copied.AddNode(topology.Endpoint{PeerAddress: address})
+	}
+	if err := (Relocation{CopyTime: time.Unix(1, 0)}).buildUpdate().EditTopology(copied); err != nil {
+		t.Fatal(err)
+	}
+	m.storeTopology(copied.Topology)
+	for caller, isAccepted := range map[*transport.Transport]bool{earlier: true, startTransport(3, options): false, startTransport(4, options): false} {
+		_, nodeErr := pingMethod.Call(t.Context(), caller, 1, struct{}{})
+		_, addressErr := pingMethod.CallAddress(t.Context(), caller, m.transport.GetAddress(), struct{}{})
+		if (nodeErr == nil) != isAccepted || (addressErr == nil) != isAccepted {
+			t.Errorf("errors for node %d = %v and %v, expected acceptance = %t", caller.GetNodeID(), nodeErr, addressErr, isAccepted)
 		}
 	}
 }

@@ -141,6 +141,8 @@ func (c Config) collectStartEvidence(readFile stateReader, cached *topology.Topo
 	// An ordinary restart does not depend on the seeds, and so makes no DNS query.
 	if evidence.isCopy = pending.IsCopy; !evidence.isAtNewAddress && evidence.isCopy {
 		evidence.seeds = c.classifySeeds(cached)
+		// Release 0.2 has not stored its list, so any unknown seed of copied files may be a new one.
+		evidence.hasNewSeeds = evidence.hasNewSeeds || !evidence.hasSameSeeds && slices.ContainsFunc(c.JoinAddresses, func(seed string) bool { return c.isSeedUnlisted(cached, seed) })
 	}
 	return evidence, pending, nil
 }

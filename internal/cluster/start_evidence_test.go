@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
@@ -90,6 +91,7 @@ func TestServerThatMayBelongToACopyIsRelocating(t *testing.T) {
 		{name: "copy at a new address", address: "7", join: "7 8", lastJoin: "2", hasCopiedFiles: true, expected: true},
 		{name: "copy at a former address", join: "1 8", lastJoin: "2", hasCopiedFiles: true, expected: true},
 		{name: "copy of release 0.2 at a former address", join: "1 8", lastJoin: "unknown", hasCopiedFiles: true, expected: true},
+		{name: "copy of release 0.2 with two former addresses", join: "1 2 8", lastJoin: "unknown", hasCopiedFiles: true, expected: true},
 		{name: "clone at a former address, or moved seeds after a reboot", join: "8", lastJoin: "2", expected: true},
 		{name: "moved seeds", join: "8", lastJoin: "2", isSameDirectory: true},
 		{name: "chown and moved seeds", join: "8", lastJoin: "2", hasCopiedFiles: true, isSameDirectory: true},
@@ -110,6 +112,15 @@ func TestServerThatMayBelongToACopyIsRelocating(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The clone equals a node that is upgraded while its only seed is obsolete.
+func TestKnownIssueVolumeCloneOfRelease02AtAFormerAddressIsNotRelocating(t *testing.T) {
+	var violation error
+	if !(startCase{join: "1 8", lastJoin: "unknown"}).openAddressBook(t).isRelocating() {
+		violation = errors.New("the clone calls the addresses of its original")
+	}
+	testkit.ExpectFailure(t, violation)
 }
 
 func TestQuarantinedServerFollowsOnlyInvitationsOfItsOwnInstance(t *testing.T) {

@@ -57,7 +57,7 @@ type handshakeRequest struct {
 	from      base.NodeID
 	to        base.NodeID // 0 accepts any node
 	method    string
-	// address is the caller's advertised peer address. It is an optional suffix, sent from cluster version 3 on.
+	// address is the caller's advertised peer address. It is an optional suffix, which release 0.2 neither sends nor reads.
 	address string
 	// mayBeCopy is the result of the caller's Options.MayBeCopy. It is an optional byte after address.
 	mayBeCopy bool
@@ -176,7 +176,11 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 		status = statusUnknownMethod
 	default:
 		// A node of another instance of the cluster must not learn of an exclusion, which it would take for its own.
-		if request.to != 0 && request.address != "" && t.options.CheckCaller != nil && (request.mayBeCopy || t.options.MayBeCopy()) {
+		switch {
+		case t.options.CheckCaller == nil || connection.peer == 0:
+		case request.address == "" && t.options.MayBeCopy():
+			err = t.options.CheckEarlierRelease(request.from, request.to == 0)
+		case request.address != "" && request.to != 0 && (request.mayBeCopy || t.options.MayBeCopy()):
 			err = t.options.CheckCaller(request.from, request.address, request.forkID)
 		}
 		if err == nil {
@@ -227,7 +231,7 @@ func (r handshakeRequest) describeRefusal(status handshakeStatus, reason []byte)
 func (t *Transport) dialAddress(ctx context.Context, address string, request handshakeRequest) (*connection, error) {
 	self := t.identity.Load()
 	request.clusterID, request.from = self.clusterID, self.node
-	if t.getVersions().min >= base.ClusterVersion3 && t.options.CheckCaller != nil {
+	if t.options.CheckCaller != nil {
 		request.address, request.mayBeCopy, request.forkID = t.options.AdvertisedAddress, t.options.MayBeCopy(), t.options.GetForkID()
 	}
 	if t.ctx.Err() != nil {

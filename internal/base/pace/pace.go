@@ -78,9 +78,9 @@ type Pacer struct {
 	controller controller
 	queues     [priorityCount]queue
 
-	gate         gateClock
-	transactions transactionAdmission
-	shards       [base.SlotCount]atomic.Pointer[groupAdmission]
+	gate                            gateClock
+	transactions, heavyTransactions transactionAdmission
+	shards                          [base.SlotCount]atomic.Pointer[groupAdmission]
 	// nextSampleTime is a reading of gate.
 	nextSampleTime atomic.Int64
 }

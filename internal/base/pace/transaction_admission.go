@@ -15,9 +15,9 @@ const maxBulkLoadCount = 4096
 const (
 	// A transaction has a weight of 1 for every stepsPerWeight steps and every bytesPerWeight bytes.
 	stepsPerWeight, bytesPerWeight = 4, 1 << 10
-	// maxWeight is far below minBurstCount, so that a few transactions of any size cause no refusal of others.
+	// maxWeight lets several transactions of any size run at once.
 	maxWeight = 256
-	// minHeavyWeight is the weight from which a transaction of a stalled shard still counts. See Permit.MarkStalled.
+	// minHeavyWeight is the weight from which transactions have a limit of their own, so that they cause no refusal of transfers.
 	minHeavyWeight = 8
 )
 
@@ -27,10 +27,17 @@ func ComputeTransactionWeight(stepCount, byteCount int) int {
 	return min(max(stepCount/stepsPerWeight+byteCount/bytesPerWeight, 1), maxWeight)
 }
 
-// transactionAdmission is the runtime of the node's transactionLimit.
+// transactionAdmission is the runtime of one transactionLimit of the node.
 type transactionAdmission struct {
 	mutex sync.Mutex
 	limit transactionLimit
+}
+
+func (p *Pacer) getTransactionAdmission(weight int) *transactionAdmission {
+	if weight >= minHeavyWeight {
+		return &p.heavyTransactions
+	}
+	return &p.transactions
 }
 
 // Permit is one admitted transaction. Its methods do nothing for nil, for the zero value, and after
@@ -41,7 +48,6 @@ type Permit struct {
 	weight      int
 	holdCount   uint32
 	isPipelined bool
-	isStalled   bool
 }
 
 // AdmitTransaction admits one transaction before any work is done for it, or returns ErrOverloaded.
@@ -51,13 +57,12 @@ func (p *Pacer) AdmitTransaction(weight int, isPipelined bool, beforeWait func()
 	if p == nil {
 		return Permit{}, nil
 	}
-	for a := &p.transactions; ; time.Sleep(permitPollInterval) {
+	for a := p.getTransactionAdmission(weight); ; time.Sleep(permitPollInterval) {
 		now, isHolding := p.gate.read()
 		a.mutex.Lock()
 		isExempt := a.limit.tryExempt(now, weight, isHolding)
-		isBlocked := a.limit.isBlockedByStalled(weight)
-		isCounted := !isExempt && !isBlocked && a.limit.tryStart(now, weight, isPipelined)
-		mayWait := !isBlocked && a.limit.mayWait(now)
+		isCounted := !isExempt && a.limit.tryStart(now, weight, isPipelined)
+		mayWait := a.limit.mayWait(now)
 		a.mutex.Unlock()
 		switch {
 		case isExempt:
@@ -79,11 +84,12 @@ func (p *Pacer) ObserveFullPipeline() {
 		return
 	}
 	now, isHolding := p.gate.read()
-	a := &p.transactions
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !isHolding && a.limit.activeCount > maxBulkLoadCount {
-		a.limit.extendSaturation(now)
+	for _, a := range [...]*transactionAdmission{&p.transactions, &p.heavyTransactions} {
+		a.mutex.Lock()
+		if !isHolding && a.limit.activeCount > maxBulkLoadCount {
+			a.limit.extendSaturation(now)
+		}
+		a.mutex.Unlock()
 	}
 }
 
@@ -92,7 +98,7 @@ func (p *Permit) Finish(isDecided bool) {
 	if p == nil || p.pacer == nil {
 		return
 	}
-	pacer, a := p.pacer, &p.pacer.transactions
+	pacer, a := p.pacer, p.pacer.getTransactionAdmission(p.weight)
 	p.pacer = nil
 	now, _ := pacer.gate.read()
 	wallTime := time.Duration(time.Now().UnixNano())
@@ -102,12 +108,10 @@ func (p *Permit) Finish(isDecided bool) {
 		delay = max(delay, a.limit.lastDelay) // Replication continues behind the gate, while its clock stands still.
 	}
 	a.limit.wallTime = wallTime
-	p.releaseWeight(&a.limit)
-	if isDecided || !p.isStalled {
-		a.limit.observeDelay(now, delay, p.weight, isDecided)
-	}
+	a.limit.finish(p.weight, p.isPipelined)
+	a.limit.observeDelay(now, delay, p.weight, isDecided)
 	a.mutex.Unlock()
-	if isDecided && !hasMetBarrier && !p.isStalled {
+	if isDecided && !hasMetBarrier {
 		pacer.sampleWrite(now, delay)
 	}
 }
@@ -117,35 +121,17 @@ func (p *Permit) Cancel() {
 	if p == nil || p.pacer == nil {
 		return
 	}
-	a := &p.pacer.transactions
+	a := p.pacer.getTransactionAdmission(p.weight)
 	p.pacer = nil
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	p.releaseWeight(&a.limit)
+	a.limit.finish(p.weight, p.isPipelined)
 }
 
-// MarkStalled keeps a transaction whose shard does not answer from causing the refusal of light ones. A heavy one still
-// counts against other heavy ones until Finish, because a backlog of those also leaves their shards silent.
+// MarkStalled keeps a light transaction whose shard does not answer from causing the refusal of others. A heavy one
+// still counts, because a backlog of those also leaves their shards silent.
 func (p *Permit) MarkStalled() {
-	if p == nil || p.pacer == nil || p.isStalled {
-		return
-	}
-	if p.weight < minHeavyWeight {
+	if p != nil && p.weight < minHeavyWeight {
 		p.Cancel()
-		return
-	}
-	a := &p.pacer.transactions
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	p.releaseWeight(&a.limit)
-	p.isStalled = true
-	a.limit.stalledCount += p.weight
-}
-
-func (p *Permit) releaseWeight(limit *transactionLimit) {
-	if p.isStalled {
-		limit.stalledCount -= p.weight
-	} else {
-		limit.finish(p.weight, p.isPipelined)
 	}
 }

@@ -167,32 +167,36 @@ func admitUntilRefused(pacer *Pacer, weight, maxCount int) (permits []Permit) {
 	return permits
 }
 
-func TestStalledHeavyTransactionsCauseTheRefusalOfOnlyHeavyOnes(t *testing.T) {
+func TestHeavyTransactionsCauseTheRefusalOfOnlyHeavyOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const weight, limit = 32, initialBurstCount / 32
 		pacer := New(Options{})
-		stalled := admitUntilRefused(pacer, weight, limit)
-		for index := range stalled {
-			stalled[index].MarkStalled()
-			stalled[index].MarkStalled()
+		heavy := admitUntilRefused(pacer, weight, 2*limit)
+		if count := len(admitUntilRefused(pacer, 1, initialBurstCount)); len(heavy) != limit || count != initialBurstCount {
+			t.Errorf("%d heavy and %d light transactions admitted, expected %d and %d", len(heavy), count, limit, initialBurstCount)
+		}
+		for index := range heavy {
+			heavy[index].MarkStalled()
 		}
 		if count := len(admitUntilRefused(pacer, weight, limit)); count != 0 {
 			t.Errorf("%d heavy transactions admitted beside the stalled ones, expected 0", count)
 		}
-		light := admitUntilRefused(pacer, 1, initialBurstCount)
-		if len(light) != initialBurstCount {
-			t.Errorf("%d light transactions admitted, expected %d", len(light), initialBurstCount)
-		}
-		for index := range light {
-			light[index].MarkStalled()
-		}
-		for index := range stalled {
-			stalled[index].Finish(false)
+		for index := range heavy {
+			heavy[index].Finish(false)
 		}
 		if count := len(admitUntilRefused(pacer, weight, 2*limit)); count != limit {
 			t.Errorf("%d heavy transactions admitted after the stall, expected %d", count, limit)
 		}
 	})
+}
+
+func TestSixteenUnpipelinedTransactionsOfAnySizeAreAdmitted(t *testing.T) {
+	var limit transactionLimit
+	for index := range 16 {
+		if !limit.tryStart(0, maxWeight, false) {
+			t.Fatalf("transaction %d was refused", index)
+		}
+	}
 }
 
 func TestClosedGateExemptsABoundedWeightOfHeavyTransactions(t *testing.T) {

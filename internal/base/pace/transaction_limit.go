@@ -15,6 +15,8 @@ const (
 	// Connections with no request in progress can always run unpipelinedReserve transactions, so that deep
 	// pipelines cannot starve them, even after the limit has fallen below the count of stalled transactions.
 	unpipelinedReserve = 512
+	// maxUnpipelinedWeight is the most that one transaction takes of that reserve, which thus holds 16 of any size.
+	maxUnpipelinedWeight = 32
 	// saturationWaitTimeout is the start of a saturation, during which the excess waits and is not refused.
 	saturationWaitTimeout = 90 * time.Millisecond
 
@@ -67,10 +69,8 @@ type saturation struct {
 // limit is overload, and the lower overload limit applies until the refusals end. journal/overload.md has
 // the measurements.
 type transactionLimit struct {
-	// activeCount includes unpipelinedCount.
+	// activeCount includes the transactions of unpipelinedCount.
 	activeCount, unpipelinedCount int
-	// stalledCount is for Permit.MarkStalled, and is not part of activeCount.
-	stalledCount int
 	// exemptCount sums the heavy transactions that have arrived during the current barrier.
 	exemptCount int
 	// wallTime is the Unix time, which the caller sets before observeDelay.
@@ -110,11 +110,6 @@ func (l *transactionLimit) getBurstLimit() int {
 	return max(count, minBurstCount)
 }
 
-// isBlockedByStalled starts no saturation, which would lower the limit of light transactions too.
-func (l *transactionLimit) isBlockedByStalled(weight int) bool {
-	return weight >= minHeavyWeight && l.stalledCount > 0 && l.activeCount+l.stalledCount >= max(l.getBurstLimit(), minBurstCount)
-}
-
 // tryExempt reports whether a transaction bypasses the limit, which a barrier alone could fill. Heavy ones do so only
 // up to what the node could finish in the longest hold. More would be refused without the barrier too.
 func (l *transactionLimit) tryExempt(now time.Duration, weight int, isHolding bool) bool {
@@ -148,7 +143,7 @@ func (l *transactionLimit) tryStart(now time.Duration, weight int, isPipelined b
 	}
 	l.activeCount += weight
 	if !isPipelined {
-		l.unpipelinedCount += weight
+		l.unpipelinedCount += min(weight, maxUnpipelinedWeight)
 	}
 	return true
 }
@@ -166,7 +161,7 @@ func (l *transactionLimit) finish(weight int, isPipelined bool) {
 	}
 	l.activeCount -= weight
 	if !isPipelined {
-		l.unpipelinedCount -= weight
+		l.unpipelinedCount -= min(weight, maxUnpipelinedWeight)
 	}
 }
 

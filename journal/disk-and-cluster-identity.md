@@ -80,7 +80,7 @@ a seed that is new to the node, and only if the fork's history does not contradi
 | Its cluster, which has removed it, and may have moved since | Removal in its own fork | Erases, exits |
 | Its cluster, which has moved and then removed it; or a copy that has | Removal in a later fork | Keeps its data; exits only for a new seed |
 
-A seed is new if the topology lacks it, and it is a host name or was not in the list when the node last reached a coordinator.
+A seed is new if the topology lacks it, and it was not in the list when the node last reached a coordinator. A host name of that list counts too, if the topology lacks all seeds.
 
 ### Runs that look alike
 

@@ -99,9 +99,16 @@ func (b *addressBook) checkInstance(ctx context.Context, address string) (hasMis
 	return false, fmt.Errorf("%w: it has started with a new address or --join list, and that list differs from this node's; if it belongs to this node's cluster, give both the same list", errOtherInstance)
 }
 
-// isNewSeed reports whether address is in --join, and cannot stem from a time when it was that of a member.
+// isNewSeed reports whether address is in --join, and cannot stem from a time when it was that of a member. A host name
+// of the former list can stand for a moved member or for a retired one, so it counts only if no seed is at a known address.
 func (b *addressBook) isNewSeed(address string) bool {
-	return slices.Contains(b.config.JoinAddresses, address) && (isHostName(address) || !slices.Contains(b.formerSeeds, address)) && b.isSeedUnlisted(address)
+	switch {
+	case !slices.Contains(b.config.JoinAddresses, address):
+		return false
+	case slices.Contains(b.formerSeeds, address):
+		return isHostName(address) && b.config.classifySeeds(b.GetTopology()) == seedsUnlisted
+	}
+	return b.isSeedUnlisted(address)
 }
 
 // recordSeedRefusal passes a removal that callErr reports on to checkRefusal, and returns the error for checkInstance.

@@ -81,5 +81,23 @@ func (c *Coordinator) PublishPause(ctx context.Context, unconfirmedNodes []base.
 		return admin.Errorf(admin.ErrConflict, "the pause applies in the cluster, but nodes %v did not confirm it, and may keep taking writes, because the repository "+
 			"cannot record it (%v); repeat this command once the repository works, or those nodes run or are removed", unconfirmedNodes, err)
 	}
+	if nodes := findMajorityOutsideFork(current, unconfirmedNodes); nodes != nil {
+		return admin.Errorf(admin.ErrConflict, "the pause applies in the cluster, but nodes %v hold the majority of a shard, and have been absent since the cluster "+
+			"started at new addresses, so they keep taking writes if they are running; stop them, or give them the --join list of the others and repeat this command", nodes)
+	}
 	return syncutil.Sleep(ctx, fenceDuration)
+}
+
+// findMajorityOutsideFork returns those of nodes that form the majority of one shard, and may not read getPauseName(current).
+func findMajorityOutsideFork(current *topology.Topology, nodes []base.NodeID) []base.NodeID {
+	history, forkID := readForkHistory(current), getForkID(current)
+	for id, shard := range current.Shards {
+		outside := slices.DeleteFunc(listNodes(slices.Concat(shard.Replicas, shard.Departing)), func(node base.NodeID) bool {
+			return !slices.Contains(nodes, node) || history.findStoredFork(node) == forkID
+		})
+		if id != topology.SystemShard && 2*len(outside) > len(shard.Replicas) {
+			return outside
+		}
+	}
+	return nil
 }

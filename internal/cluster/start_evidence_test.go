@@ -160,3 +160,21 @@ func TestQuarantinedServerFollowsOnlyInvitationsOfItsOwnInstance(t *testing.T) {
 		})
 	}
 }
+
+// The first address of join is the one that is tested.
+func TestOnlySeedsThatCannotBeRetiredMembersAreNew(t *testing.T) {
+	for _, test := range []startCase{
+		{name: "added address", join: "9 2", lastJoin: "2", expected: true},
+		{name: "added name", join: "localhost:9 2", lastJoin: "2", expected: true},
+		{name: "added member", join: "3 2", lastJoin: "2"},
+		{name: "retired address", join: "9", lastJoin: "9"},
+		{name: "retired name", join: "localhost:9 localhost:2", lastJoin: "localhost:2 localhost:9"},
+		{name: "names of moved seeds", join: "localhost:9 localhost:8", lastJoin: "localhost:8 localhost:9", expected: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if actual := test.openAddressBook(t).isNewSeed(expandAddresses(test.join)[0]); actual != test.expected {
+				t.Errorf("isNewSeed() = %t, expected %t", actual, test.expected)
+			}
+		})
+	}
+}

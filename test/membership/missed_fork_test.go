@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -258,4 +259,26 @@ func TestRecoveryRefusesToExcludeARunningNodeThatIsRelocating(t *testing.T) {
 			r.expectKeys("old")
 		})
 	}
+}
+
+func TestPauseFailsWhileAMajorityHasMissedAMove(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	c.MustCreateSnapshot()
+	waitUntilChecked(t, c)
+	absent := c.MustListShards()[0].Replicas[:2]
+	moved := slices.DeleteFunc(c.Nodes(), func(node *devcluster.Node) bool { return slices.Contains(absent, node.ID()) })
+	c.KillNodes()
+	for _, node := range moved {
+		simulateReboot(t, c, node)
+		moveNode(node, clustertest.ReservePorts(t, 3))
+		c.MustRun("node", "accept-disk", "--data-dir", node.DataDirectory)
+	}
+	setSeeds(moved, moved...)
+	for _, node := range moved {
+		c.Must(node.Start())
+	}
+	waitUntilListed(t, c, moved)
+	_, err := c.RunAdmin(t.Context(), "pause-writes")
+	requireFailure(t, err, 1, "keep taking writes if they are running")
 }

@@ -26,7 +26,9 @@ func connectGoRedis(addresses []string) *redis.ClusterClient {
 		ClusterSlots:               func(ctx context.Context) ([]redis.ClusterSlot, error) { return loadSlots(ctx, seeds) },
 		NewClient: func(node *redis.Options) *redis.Client {
 			// With ClusterSlots, go-redis drops the host of a loopback address. A node from MOVED has no NodeAddress.
-			node.Addr = cmp.Or(node.NodeAddress, node.Addr)
+			if node.NodeAddress != "" {
+				node.Addr = node.NodeAddress
+			}
 			return redis.NewClient(node)
 		},
 	})

@@ -58,6 +58,14 @@ The report lists these, and cuts have `may_have_partial_transactions` until `sha
 | A refused direct write did more than increment | The previous value is gone. |
 | The attempts exceed a quarter of the coordinator's `--memory`, at about 1.2 KiB each, or a sixth if they are large | They are ordered in memory. |
 
+A build without the limit of 1 MiB was tried on five nodes of 512 MiB that shared four cores, for 6 s a row. It fails transactions that commit today, so the limit stays.
+
+| Transaction, clients | With the limit | Without |
+|---|---|---|
+| 2 values of 1 MiB, 4 | 297 `OK` | 60 `OK`, 4 `TRYAGAIN` |
+| 4 values of 4 MB, 1 | 24 `OK` in 0.24 s each | 3 `OK` in 1.2 s each, 2 `TRYAGAIN` |
+| 4 values of 4 MB, 4 | 23 `OK` | 5 `OK`, 2 `UNKNOWN`, 1 `TRYAGAIN` |
+
 The uncommitted entries of a survivor that was a deposed leader caused bugs 621 to 624.
 
 **Cost.** Each shard of a transaction logs and stores its write set: about 70 bytes, the id, and all written keys and values. The re-formed

@@ -219,7 +219,10 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 		if readErr != nil {
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
 		}
-		planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, backup, fault.Now())
+		err = planned.planWithBackup(current, logs, backup, func() (_ map[base.NodeID][]cluster.ReplicaLog, err error) {
+			logs, err = s.Member.CollectLogs(ctx)
+			return logs, err
+		})
 		if err == nil {
 			err = s.checkSources(ctx, planned.RecoveryPlan)
 		}

@@ -1,0 +1,80 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// A cluster that has started from old copies of its disks finds the later cuts of its original in the repository.
+// A shard from such a cut has parts of transactions that the healthy shards never had, and no evidence of them.
+
+// groupLogsByShard returns the logs of the replicas that current lists.
+func groupLogsByShard(current *topology.Topology, logs map[base.NodeID][]cluster.ReplicaLog) map[base.ShardID][]cluster.ReplicaLog {
+	logsByShard := make(map[base.ShardID][]cluster.ReplicaLog)
+	for node, nodeLogs := range logs {
+		for _, log := range nodeLogs {
+			if shard := log.Group.Shard(); current.HasGroup(log.Group) && current.GetShard(shard).FindReplica(node) != 0 && len(log.Voters) > 0 {
+				logsByShard[shard] = append(logsByShard[shard], log)
+			}
+		}
+	}
+	return logsByShard
+}
+
+// isCutAbandoned reports whether backup has entries that a majority of a healthy shard lacks, although no recovery has
+// rolled that back. Only logs from after the cut prove it.
+func isCutAbandoned(current *topology.Topology, logs map[base.NodeID][]cluster.ReplicaLog, plan cluster.RecoveryPlan, backup cluster.Backup) bool {
+	for id, shardLogs := range groupLogsByShard(current, logs) {
+		shard, saved := current.GetShard(id), backup.Positions[id]
+		hasEntries := slices.ContainsFunc(shardLogs, func(log cluster.ReplicaLog) bool { return log.LastIndex >= saved.Index })
+		if !hasEntries && 2*len(shardLogs) > len(shard.Replicas) && saved.Term >= shard.RecoveryTerm && !isIncomplete(plan, id) {
+			return true
+		}
+	}
+	return false
+}
+
+// restrictToShardsWithoutSurvivors returns backup without the shards that have an intact replica in logs.
+func restrictToShardsWithoutSurvivors(current *topology.Topology, logs map[base.NodeID][]cluster.ReplicaLog, backup cluster.Backup) cluster.Backup {
+	logsByShard := groupLogsByShard(current, logs)
+	hasSurvivor := func(shard base.ShardID) bool {
+		return slices.ContainsFunc(logsByShard[shard], func(log cluster.ReplicaLog) bool { return !log.IsDamaged })
+	}
+	backup.Positions = maps.Clone(backup.Positions)
+	maps.DeleteFunc(backup.Positions, func(shard base.ShardID, _ cluster.LogPosition) bool { return hasSurvivor(shard) })
+	if findIntact := backup.FindIntact; findIntact != nil {
+		backup.FindIntact = func(shard base.ShardID) (cluster.Backup, error) {
+			if hasSurvivor(shard) {
+				return cluster.Backup{}, nil
+			}
+			return findIntact(shard)
+		}
+	}
+	return backup
+}
+
+// planWithBackup is cluster.PlanRecovery, except that it loads a shard from an abandoned cut only as a last resort, which
+// sets Report.UnlistedUntil. If it needs logs from after the cut, it calls collectLogs.
+func (r *Report) planWithBackup(current *topology.Topology, logs map[base.NodeID][]cluster.ReplicaLog, backup cluster.Backup,
+	collectLogs func() (map[base.NodeID][]cluster.ReplicaLog, error),
+) (err error) {
+	if r.RecoveryPlan, err = cluster.PlanRecovery(current, logs, backup, fault.Now()); err != nil || !isCutAbandoned(current, logs, r.RecoveryPlan, backup) {
+		return err
+	}
+	if logs, err = collectLogs(); err != nil {
+		return err
+	}
+	if r.RecoveryPlan, err = cluster.PlanRecovery(current, logs, backup, fault.Now()); err != nil || !isCutAbandoned(current, logs, r.RecoveryPlan, backup) {
+		return err
+	}
+	r.RecoveryPlan, err = cluster.PlanRecovery(current, logs, restrictToShardsWithoutSurvivors(current, logs, backup), fault.Now())
+	if slices.ContainsFunc(r.Shards, func(shard cluster.ShardRecovery) bool { return shard.Source != "" }) {
+		r.UnlistedUntil = fault.Now().UTC()
+	}
+	return err
+}

@@ -9,6 +9,9 @@ A `MULTI` that was discarded for lack of memory protected none of its earlier ke
 
 **Fix.** The refused command stays in the queue, and `EXEC` records all keys. That of a discarded `MULTI` refuses all writes that are pipelined behind it, as a discarded request does.
 
+**A fault of the fix.** Its first version also added the refused slot to those of the `MULTI`, so `EXEC` crashed a node that had no topology yet. An independent model that tested it found that,
+and so did `TestNodeWithoutATopologyRefusesTransactions`.
+
 **Cost.** A refused `MULTI` keeps its memory until `EXEC`.
 
 **Tests.** frontend `TestRefusedMultiRefusesLaterWritesOfAllItsKeys`, `TestMultiThatWasDiscardedForMemoryRefusesLaterWrites`.

@@ -194,7 +194,8 @@ func (c *connection) appendToQueue(command *command, arguments [][]byte) error {
 		if watched := c.multi.watchedSlots; !watched.hasSlot || watched == c.selectShard(slot) {
 			_, routeErr = c.route(slot)
 		}
-		c.multi.queuedSlots.add(slotSet{slot: slot, hasSlot: true})
+		// selectShard needs a topology, which only a routed slot or a watch proves.
+		c.multi.queuedSlots.add(slotSet{slot: slot, hasSlot: routeErr == nil})
 	}
 	queuedBytes := c.multi.queuedBytes + measureArguments(arguments)
 	argumentCount := c.multi.argumentCount + len(arguments)

@@ -165,3 +165,26 @@ func TestPeriodicRecordsExposeOldVolumesOfAHealthyCluster(t *testing.T) {
 		t.Errorf("key:0 = %q from two old volumes, expected an error", value)
 	}
 }
+
+// The test writes the records of an original that runs on while its copies start.
+func TestCopiesServeAlthoughTheOriginalWritesRecordsDuringTheirStart(t *testing.T) {
+	t.Parallel()
+	r := startWithOldKeys(t)
+	var directories []string
+	testkit.WaitUntil(t, "each node to have a record", func() bool {
+		directories, _ = filepath.Glob(filepath.Join(r.Repository, "witness", "*", "nodes", "*"))
+		return len(directories) == 3
+	})
+	r.KillNodes()
+	for _, node := range r.Nodes() {
+		backup := filepath.Join(t.TempDir(), "backup")
+		r.Must(errors.Join(node.SaveDisk(backup), node.RollBackDisk(backup)))
+	}
+	r.Must(r.holder.Start())
+	waitForLog(t, r.holder, waitingMessage)
+	for _, directory := range directories {
+		r.Must(os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%020d-false", time.Now().UnixMilli(), 0)), nil, 0o600))
+	}
+	r.Must(r.StartNodes())
+	r.expectKeys("old")
+}

@@ -102,6 +102,8 @@ type Checker struct {
 	// recordState holds the recordState of lastRecord.
 	recordState atomic.Uint32
 	lastRecord  record
+	// behindPeerCount is the number of peers that were behind their records at the last rereadRecord.
+	behindPeerCount int
 	// startNumber is that of this process, once it is durable.
 	startNumber      uint64
 	hasRecordedStart bool
@@ -193,6 +195,7 @@ func (c *Checker) collectEvidence(testimonies map[base.NodeID]testimony, origins
 // weighEvidence returns the nodes for which the disk still waits, and why. If it returns none although a
 // peer has not answered, the repository has a record of this start.
 func (c *Checker) weighEvidence(ctx context.Context, testimonies map[base.NodeID]testimony, origins map[base.NodeID]diskOrigin) (awaited []base.NodeID, reason waitReason) {
+	c.rereadRecord(ctx, c.collectEvidence(testimonies, origins))
 	known := c.collectEvidence(testimonies, origins)
 	silentPeers := known.listSilentPeers()
 	hasAnswer := len(silentPeers) < len(known.Peers)

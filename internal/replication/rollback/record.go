@@ -110,6 +110,23 @@ func (c *Checker) readRecord(ctx context.Context, log Log, peers []base.NodeID) 
 	if recordState(c.recordState.Load()) != recordUnread || !c.Cluster.UsesRecords() {
 		return nil
 	}
+	return c.compareWithRecords(ctx, log, peers)
+}
+
+// rereadRecord repeats a successful readRecord whenever a further peer is behind its record. The original of a
+// copy can have written its records after this node read them, and before that peer did.
+func (c *Checker) rereadRecord(ctx context.Context, known evidence) {
+	behindCount := len(known.listPeersWith(originBehind, originRolledBack))
+	if behindCount > c.behindPeerCount && (known.record == recordConsistent || known.record == recordFinal) && c.Cluster.UsesRecords() {
+		ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
+		defer cancel()
+		if c.compareWithRecords(ctx, *c.log.Load(), known.listUnconfirmedPeers()) == nil {
+			c.behindPeerCount = behindCount
+		}
+	}
+}
+
+func (c *Checker) compareWithRecords(ctx context.Context, log Log, peers []base.NodeID) error {
 	history := log.GetHistory()
 	var isPeerAhead atomic.Bool
 	var reads errgroup.Group

@@ -144,7 +144,7 @@ func (t *Transport) call(ctx context.Context, host, method string, body []byte) 
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	request.Header.Set(clusterHeader, t.identity.Load().clusterID)
-	response, err := t.callClient.RoundTrip(request)
+	response, err := t.callClient.Load().RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
@@ -207,13 +207,21 @@ func (t *Transport) serveCall(writer http.ResponseWriter, request *http.Request)
 	_, _ = writer.Write(body)
 }
 
-func (t *Transport) startCalls() {
-	t.callClient = &http.Transport{
+// replaceCallClient keeps later calls off every existing connection, including those that are in use.
+func (t *Transport) replaceCallClient() {
+	previous := t.callClient.Swap(&http.Transport{
 		DialContext:         t.dialForCall,
 		MaxIdleConnsPerHost: 4,
 		IdleConnTimeout:     callIdleTimeout,
 		DisableCompression:  true,
+	})
+	if previous != nil {
+		previous.CloseIdleConnections()
 	}
+}
+
+func (t *Transport) startCalls() {
+	t.replaceCallClient()
 	t.callListener = &connectionQueue{transport: t, connections: make(chan net.Conn)}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(t.serveCall),

@@ -100,7 +100,7 @@ type Transport struct {
 	streamHandlers sync.Map // method name to StreamHandler
 	callHandlers   sync.Map // method name to callHandler
 	poller         *poller
-	callClient     *http.Transport
+	callClient     atomic.Pointer[http.Transport]
 	callListener   *connectionQueue
 	refusalLog     rate.Sometimes
 
@@ -134,7 +134,7 @@ func New(listener net.Listener, options Options) *Transport {
 // SetIdentity sets the ids that later handshakes present. Peers with another clusterID are refused.
 func (t *Transport) SetIdentity(clusterID string, node base.NodeID) {
 	t.identity.Store(&identity{clusterID, node})
-	t.callClient.CloseIdleConnections()
+	t.replaceCallClient() // A callee knows the caller by the handshake of the connection.
 }
 
 // SetClusterVersion makes later handshakes refuse peers that support only versions below version.

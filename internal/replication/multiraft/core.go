@@ -165,6 +165,7 @@ func (c *Core) Flush() {
 		c.updateAvailability()
 		for _, r := range c.ordered {
 			r.election.runElectionTimer()
+			r.proposals.expireProposals()
 		}
 	}
 	c.processDirty()

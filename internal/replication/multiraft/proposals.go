@@ -30,7 +30,9 @@ type proposedEntry struct {
 	index, term uint64
 	byteCount   int64
 	proposeTime time.Duration
-	proposals   []*Proposal
+	// deadline is DecisionTimeout after the submission of its oldest proposal.
+	deadline  time.Duration
+	proposals []*Proposal
 	// isDecided is set by whichever comes first: the apply task, or the Core with an error.
 	isDecided atomic.Bool
 }
@@ -155,7 +157,7 @@ func (q *proposalQueue) proposeEntry() bool {
 	q.pruneDecided()
 	q.proposed = append(q.proposed, &proposedEntry{
 		index: entries[0].Index, term: entries[0].Term, byteCount: int64(len(data)),
-		proposeTime: q.core.now, proposals: proposals,
+		proposeTime: q.core.now, deadline: q.queued[0].submitTime + DecisionTimeout, proposals: proposals,
 	})
 	q.queued = slices.Delete(q.queued, 0, count)
 	q.addUncommitted(int64(len(data)))
@@ -213,7 +215,13 @@ func (q *proposalQueue) pruneDecided() {
 func (q *proposalQueue) expireProposals() {
 	for _, entry := range q.proposed {
 		// The coordinator waits for the outcome, because an unknown one would end its term.
-		if q.group == base.SystemGroup || !q.core.isExpired(entry.proposeTime, DecisionTimeout) {
+		if q.group == base.SystemGroup {
+			break
+		}
+		if remaining := entry.deadline - q.core.now; remaining >= waitInterval {
+			if remaining < 2*tickInterval {
+				q.core.scheduleWait(remaining) // The next tick could be too late.
+			}
 			break
 		}
 		q.core.failEntry(entry, ErrUnknown)

@@ -131,13 +131,14 @@ func (c *Coordinator) maintainFence() {
 		_ = c.member.witness.accessKey(c.ctx, c.GetTopology(), fenceName, markNewCluster)
 	}
 	var alignmentTime time.Time
+	isPauseAligned := false
 	for syncutil.Sleep(c.ctx, retryInterval) == nil {
 		if !usesLeases(c.GetTopology()) {
 			continue
 		}
 		c.fenceFormerRepositories(c.ctx)
 		if time.Since(alignmentTime) >= fenceAlignmentInterval && c.alignFence() == nil {
-			alignmentTime = time.Now()
+			alignmentTime, isPauseAligned = time.Now(), isPauseAligned || c.alignPause() == nil
 		}
 	}
 }

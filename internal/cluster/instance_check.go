@@ -26,7 +26,7 @@ type instanceAnswer struct {
 	Node         base.NodeID
 	ForkID       uint64
 	IsRelocating bool
-	// HasOtherSeeds is set if the callee's --join list names a server, other than the callee, that the caller's does not.
+	// HasOtherSeeds is set if the callee has a new seed that is neither the caller nor one of the caller's seeds.
 	HasEqualSeeds, HasOtherSeeds bool
 	// Conflict is the callee's error of checkFork for the caller.
 	Conflict           string
@@ -50,8 +50,8 @@ func (b *addressBook) handleInstance(ctx context.Context, from base.NodeID, requ
 		answer.Conflict = err.Error()
 	}
 	if len(request.Seeds) > 0 {
-		answer.HasEqualSeeds = slices.Equal(request.Seeds, b.resolveSeeds(ctx))
-		answer.HasOtherSeeds = !answer.HasEqualSeeds && b.hasSeedOutside(ctx, request.Seeds)
+		answer.HasEqualSeeds = b.hasEqualSeeds(ctx, request.Seeds, request.Address)
+		answer.HasOtherSeeds = !answer.HasEqualSeeds && b.hasNewSeedOutside(ctx, append(resolveAliases(ctx, request.Address), request.Seeds...))
 	}
 	return answer, nil
 }
@@ -94,7 +94,7 @@ func (b *addressBook) checkInstance(ctx context.Context, address string) (hasMis
 	case !hasMissedFork && !answer.IsRelocating, answer.HasEqualSeeds, b.isNewSeed(address):
 		return hasMissedFork, nil
 	case !hasMissedFork && !answer.HasOtherSeeds && (b.isRelocating() || b.isUnlisted(b.config.Endpoint.PeerAddress)):
-		return false, nil // Both nodes are moving, and the other one can find no server that this one does not name.
+		return false, nil // Both nodes are moving, and the other one names no unknown server that this one does not.
 	}
 	return false, fmt.Errorf("%w: it has started with a new address or --join list, and that list differs from this node's; if it belongs to this node's cluster, give both the same list", errOtherInstance)
 }

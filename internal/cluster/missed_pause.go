@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -56,6 +57,30 @@ func (l *lease) readMissedPause(current *topology.Topology) error {
 	return err
 }
 
+// writePauseValue returns the document that it has written, or has failed to write.
+func (c *Coordinator) writePauseValue(ctx context.Context) (document []byte, err error) {
+	// The number replaces a value of a copy, or of an abandoned history, whose version can be higher. The topology is
+	// read after it, so that the later of two concurrent changes sorts last.
+	_, number, _, err := c.member.readPauseValue(ctx, c.GetTopology())
+	if c.Confirm() != nil {
+		return nil, ErrNotCoordinator
+	}
+	current := c.GetTopology()
+	if document = current.Documents[WritePauseKey]; err == nil {
+		_, err = c.member.witness.writeValueWithBody(ctx, current, getPauseName(current), fmt.Sprintf("%020d-%020d", number+1, current.Version), document)
+	}
+	return document, err
+}
+
+// alignPause replaces the value of a copy, or of a history that the cluster has abandoned by starting from older disks.
+func (c *Coordinator) alignPause() error {
+	_, _, version, err := c.member.readPauseValue(c.ctx, c.GetTopology())
+	if err == nil && version > c.GetTopology().Version {
+		_, err = c.writePauseValue(c.ctx)
+	}
+	return err
+}
+
 // PublishPause passes the current value of WritePauseKey on to unconfirmedNodes, which may hold leases from
 // the repository. For a pause it returns once each of them applies it or answers no client.
 func (c *Coordinator) PublishPause(ctx context.Context, unconfirmedNodes []base.NodeID) error {
@@ -63,18 +88,10 @@ func (c *Coordinator) PublishPause(ctx context.Context, unconfirmedNodes []base.
 	if !usesLeases(current) || !slices.ContainsFunc(unconfirmedNodes, func(id base.NodeID) bool { return !slices.Contains(current.LostNodes, id) }) {
 		return nil
 	}
-	// The number replaces a value of a copy, or of an abandoned history, whose version can be higher. The topology is
-	// read after it, so that the later of two concurrent changes sorts last.
-	_, number, _, err := c.member.readPauseValue(ctx, current)
-	if confirmErr := c.Confirm(); confirmErr != nil {
-		return confirmErr
-	}
-	current = c.GetTopology()
-	document := current.Documents[WritePauseKey]
-	if err == nil {
-		_, err = c.member.witness.writeValueWithBody(ctx, current, getPauseName(current), fmt.Sprintf("%020d-%020d", number+1, current.Version), document)
-	}
+	document, err := c.writePauseValue(ctx)
 	switch {
+	case errors.Is(err, ErrNotCoordinator):
+		return err
 	case document == nil:
 		return nil // After a failure, a node that is cut off refuses writes until it returns.
 	case err != nil:

@@ -34,11 +34,23 @@ func (b *addressBook) handleSeeds(ctx context.Context, from base.NodeID, seeds [
 	return seedComparison{slices.Equal(seeds, b.resolveSeeds(ctx)), b.isRelocating(), GetRelocation(current).GetForkTime()}, nil
 }
 
-// hasSeedOutside reports whether --join names a server that is neither this one nor at one of aliases.
-func (b *addressBook) hasSeedOutside(ctx context.Context, aliases []string) bool {
-	aliases = append(resolveAliases(ctx, b.config.Endpoint.PeerAddress), aliases...)
+// hasEqualSeeds compares --join with seeds, the result of resolveSeeds on the server at address. Either list may leave out its own server.
+func (b *addressBook) hasEqualSeeds(ctx context.Context, seeds []string, address string) bool {
+	addServer := func(aliases []string, address string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(aliases, resolveAliases(ctx, address)))))
+	}
+	own := b.resolveSeeds(ctx)
+	if slices.Equal(own, seeds) {
+		return true
+	}
+	own = addServer(own, b.config.Endpoint.PeerAddress)
+	return slices.Equal(own, seeds) || slices.Equal(own, addServer(seeds, address))
+}
+
+// hasNewSeedOutside reports whether isNewSeed holds for a --join address that has none of aliases.
+func (b *addressBook) hasNewSeedOutside(ctx context.Context, aliases []string) bool {
 	return slices.ContainsFunc(b.config.JoinAddresses, func(seed string) bool {
-		return !slices.ContainsFunc(resolveAliases(ctx, seed), func(alias string) bool { return slices.Contains(aliases, alias) })
+		return !slices.ContainsFunc(resolveAliases(ctx, seed), func(alias string) bool { return slices.Contains(aliases, alias) }) && b.isNewSeed(seed)
 	})
 }
 

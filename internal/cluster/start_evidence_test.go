@@ -178,3 +178,26 @@ func TestOnlySeedsThatCannotBeRetiredMembersAreNew(t *testing.T) {
 		})
 	}
 }
+
+// The callee has port 1, and the caller port 2 and the list inviterJoin. Each of lastJoin and join is that of the callee.
+func TestSeedsOfACalleeAreComparedWithoutItsOwnAddress(t *testing.T) {
+	for _, test := range []struct {
+		startCase
+		hasOtherSeeds bool
+	}{
+		{startCase{name: "equal", join: "1 3", inviterJoin: "1 3", expected: true}, false},
+		{startCase{name: "each lists the others", join: "2 3", inviterJoin: "1 3", expected: true}, false},
+		{startCase{name: "caller is no seed", join: "3", inviterJoin: "1 3", expected: true}, false},
+		{startCase{name: "only seed of a copy", join: "1", inviterJoin: "1 2"}, false},
+		{startCase{name: "ring", join: "3", inviterJoin: "1"}, false},
+		{startCase{name: "ring with an obsolete seed", join: "3 9", lastJoin: "9", inviterJoin: "1"}, false},
+		{startCase{name: "copy", join: "1 8", inviterJoin: "1 2 3"}, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			answer, err := test.openAddressBook(t).handleInstance(t.Context(), 2, instanceRequest{Address: "127.0.0.1:2", Seeds: expandAddresses(test.inviterJoin)})
+			if err != nil || answer.HasEqualSeeds != test.expected || answer.HasOtherSeeds != test.hasOtherSeeds {
+				t.Errorf("answer = %+v with error %v, expected HasEqualSeeds = %t and HasOtherSeeds = %t", answer, err, test.expected, test.hasOtherSeeds)
+			}
+		})
+	}
+}

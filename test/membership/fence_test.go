@@ -198,3 +198,19 @@ func TestNodeWithoutALeasePassesItsLeadershipsOn(t *testing.T) {
 	served := partitionedCluster{t: t, isolated: []*devcluster.Node{follower}}
 	clustertest.WaitUntil(t, func() error { return served.runOnIsolatedNodes("SET", key, "value") })
 }
+
+func TestCoordinatorReplacesThePauseOfAnAbandonedHistory(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	c.MustCreateSnapshot()
+	directory := filepath.Join(c.Repository, "witness", getStatus(t, c).ClusterID, "write-pause-0")
+	c.KillNodes()
+	c.Must(errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, fmt.Sprintf("%020d-%020d", 1, 1_000_000)), []byte("{}"), 0o600), c.StartNodes()))
+	testkit.WaitUntil(t, "a later value without a pause", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(directory, fmt.Sprintf("%020d-*", 2)))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			document, err := os.ReadFile(path)
+			return err == nil && len(document) == 0
+		})
+	})
+}

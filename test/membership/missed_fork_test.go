@@ -282,3 +282,23 @@ func TestPauseFailsWhileAMajorityHasMissedAMove(t *testing.T) {
 	_, err := c.RunAdmin(t.Context(), "pause-writes")
 	requireFailure(t, err, 1, "keep taking writes if they are running")
 }
+
+// Each list names the next two nodes, and loses an obsolete address with the reboot. So no two lists are equal, and no seed is new.
+func TestClusterWithDifferentListsRestartsAfterAnEdit(t *testing.T) {
+	t.Parallel()
+	skipWithoutInstanceID(t)
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
+	obsolete := &devcluster.Node{PeerAddress: fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))}
+	ring := slices.Repeat(c.Nodes(), 2)
+	for _, extraSeeds := range [][]*devcluster.Node{{obsolete}, nil} {
+		waitUntilChecked(t, c)
+		c.KillNodes()
+		for index, node := range c.Nodes() {
+			if setSeeds(ring[index:index+1], slices.Concat(ring[index+1:index+3], extraSeeds)...); extraSeeds == nil {
+				simulateReboot(t, c, node)
+			}
+		}
+		c.Must(c.StartNodes())
+	}
+	waitUntilChecked(t, c)
+}

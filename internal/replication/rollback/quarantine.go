@@ -42,7 +42,7 @@ func (c *Checker) handleQuarantineCheck(_ context.Context, _ base.NodeID, reques
 		if state.Identity.Token != request.Token {
 			continue
 		}
-		if forkID, isKnown := c.Cluster.ReadForkID(state); isKnown && forkID != request.ForkID {
+		if forkID, isKnown := c.Cluster.ReadForkID(state); isKnown && forkID > request.ForkID {
 			continue // The state may have seen the sequences of a copy of the caller.
 		}
 		payload, err := state.ReadSeenSequences()

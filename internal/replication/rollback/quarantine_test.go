@@ -27,7 +27,7 @@ func TestQuarantinedStateAnswersOnlyWithEvidence(t *testing.T) {
 	defer func() { must(t, directory.Close()) }()
 	identity, err := directory.LoadIdentity()
 	must(t, err)
-	checker, request := Checker{Directory: directory, Cluster: forkedCluster{}}, quarantineRequest{Token: identity.Token, Node: 2, ForkID: 9}
+	checker, request := Checker{Directory: directory, Cluster: forkedCluster{}}, quarantineRequest{Token: identity.Token, Node: 2, ForkID: 10}
 	if _, err := checker.handleQuarantineCheck(t.Context(), 0, request); !errors.Is(err, errNotQuarantined) {
 		t.Errorf("error before the quarantine = %v, expected %v", err, errNotQuarantined)
 	}
@@ -42,6 +42,6 @@ func TestQuarantinedStateAnswersOnlyWithEvidence(t *testing.T) {
 	}
 	request.ForkID = 0
 	if _, err := checker.handleQuarantineCheck(t.Context(), 0, request); !errors.Is(err, errNotQuarantined) {
-		t.Errorf("error for a caller of another fork = %v, expected %v", err, errNotQuarantined)
+		t.Errorf("error for a caller of an earlier fork = %v, expected %v", err, errNotQuarantined)
 	}
 }

@@ -40,6 +40,7 @@ func damageValue(t *testing.T, c *clustertest.Cluster, node *devcluster.Node, va
 				_, err = file.WriteAt([]byte{pattern[0] ^ 1}, int64(offset))
 				c.Must(err)
 				c.Must(file.Close())
+				t.Logf("flipped a bit at offset %d of %s", offset, path)
 			}
 		}
 		log, _ := os.ReadFile(node.LogPath)
@@ -53,6 +54,10 @@ func TestDamageDuringTheInstallationOfChangesCostsOneReplica(t *testing.T) {
 	returning, values := c.Nodes()[2], map[string][]byte{}
 	writeRandomValues(t, c, values, "old:", 10, 1<<20)
 	waitForStatus(t, c, isSettled)
+	// A replica counts as current while it is a second behind, or has not applied its log.
+	testkit.WaitUntil(t, "the node to apply the values", func() bool {
+		return c.MustReadMetric(returning, "stillpoint_storage_flushed_bytes_total")+c.MustReadMetric(returning, "stillpoint_storage_unflushed_bytes") >= 10<<20
+	})
 	c.Must(returning.Terminate())
 	for range 50 { // 150 MiB is over twice what the log retains.
 		writeRandomValues(t, c, values, "new:", 3, 1<<20)

@@ -56,15 +56,55 @@ been backlogged for 4 s. Clients give up after 10 s, so it cannot be much under 
 
 A run of the first row did not recover while the host took half of the cores' time. Its latency was 100 ms before the burst.
 
+### On an idle machine
+
+The machine had 32 cores, and each run had 6 to 32 of them. One run each, with the same burst and clients. A zone was killed 4 s into the burst, and a hot account took a fifth of the payments.
+"Served" is the time from the burst's end until 4 s have passed without a failure or a backlog, and "snapshot" until one that was requested after it has completed.
+
+| Nodes; payments/s | Cap | Variant | Commits/s in the burst | Served, s | Snapshot, s |
+|---|---|---|---|---|---|
+| 24; 1,000 | 1.4 × median | The original script | | Both within 15 | |
+| | 1.2 × busiest | | 2,020 | 12 | 14 |
+| | 1.2 × busiest | Hot account | 3,672 | 6 | 9 |
+| | 1.6 × median | Zone lost | 1,759 | 14 | 10 |
+| 48; 2,000 | 1.4 × median | | 2,882 | 16 | 20 |
+| | 1.2 × busiest | | 3,888 | 16 | 6 |
+| | 1.2 × busiest | Hot account | 7,556 | 8 | 9 |
+| | 1.6 × median | Zone lost | 2,050 | 20 | 10 |
+| 48; 4,000 | 1.4 × median | The original script, no control | | Both within 12 | |
+| 96; 4,000 | 1.2 × busiest | | 10,506 | 20 | 12 |
+| | 1.6 × median | | 7,938 | 30 | 15 |
+| | 1.4 × busiest | Hot account and zone lost | 15,663 | 4 | 8 |
+
+Each other row had a control without the burst, in which no payment failed. Every checked snapshot agreed with the clients' record: all of them, or the last three on 96 nodes. The cores were over 90% busy in the bursts.
+A hot account raises the busiest node's rate and so the cap, which makes those rows easy. In the last one the cap hardly applied.
+
+## Snapshots during a backlog
+
+A backlog keeps the barrier's round trip at 60 to 120 ms, and a cut may refuse no write. So a node that has refused for 30 s admits nothing to its congested peers for 0.6 s around each multiple of 5 s on the wall clock,
+whether or not a cut is due. After five aborts for a delay, most attempts start at such a time.
+
+24 nodes took four times their load for 80 s, twice with each build.
+
+| | Before | With drains and [spaced marks](bug-642-slow-marks-cascade.md) |
+|---|---|---|
+| The first delayed snapshot took | 81 s; 82 s | 37 s; 38 s |
+| Later ones in the overload took | None started | 9 to 30 s |
+| Commits a second | 1,749; 1,709 | 1,795; 1,791 |
+
+Drains after 15 s slowed the simulated recovery from a burst of 10 s. Letting a barrier go on despite one slow node did not help, because the round trips also exceed the longest hold.
+
 ## What remains
 
 Coalescing saves nothing on a link that carries under 100 packets a second. Where clients and transaction messages take nearly all of a node's packets, a backlog ends slowly: in
 simulation, 36 s were not enough. That is likely on 400 servers. After a real congestion, windows also keep refusing on cores that stay starved.
 
-A backlog keeps the queues longer than a barrier allows. Most attempts fail until it ends, and one snapshot took 44 s in a lasting overload
-(`TestKnownIssueLastingBacklogKeepsQueuesTooLongForABarrier`).
+Most attempts still fail in the first 30 s of a backlog (`TestKnownIssueBacklogBeforeItsFirstDrainKeepsQueuesTooLongForABarrier`). Drains need clocks that agree within about 100 ms, and stop no plain write.
+
+After a burst of 40 s, the simulated cluster does not recover, with or without drains: the backlog of stalled packets grows without bound at two nodes. The model neither merges nor discards those as TCP does, and real processes recovered.
 
 A dead link is found about 1 s later. Read-only transactions and plain writes have no window.
 
 **Tests.** `TestPacketLimitedClusterCommitsDuringABurstAndRecovers` and the others in `txn/congestion_test.go`; `TestNodeThatAllOthersSuspectGetsABoundedProbeRate`;
-`TestOnlyAFullWindowRefusesAndStartsCoalescing`; `TestCoalescingSpacesWritesAndKeepsTheirOrder`. Open: `TestKnownIssueResendsKeepAClusterWithLittleSpareCapacityOverloaded`.
+`TestOnlyAFullWindowRefusesAndStartsCoalescing`; `TestCoalescingSpacesWritesAndKeepsTheirOrder`;
+`TestLastingBacklogDrainsItsQueuesWhenADelayedSnapshotStarts`; `TestDelayedRequestInAnOverloadedNetworkCompletesInTheNextDrains`. Open: `TestKnownIssueResendsKeepAClusterWithLittleSpareCapacityOverloaded`.

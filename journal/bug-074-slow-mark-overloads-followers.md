@@ -7,12 +7,24 @@ It was marked slow, its followers led half as much again, and payments still fai
 
 **Fix.** It now ends 10 s after it began, once the node answers in time ([73](bug-073-stale-slow-marks.md)).
 
-**Result: partial.** With 18 nodes and 1,500 payments a second, none failed. With 48 nodes at 1,500 to 2,000 a second on 8 cores, the mark ended about 10 s after the repair, but
-2 to 13% of the payments still failed after 30 s, in every run, also at a cap of 1.2, and twice a node was marked again. The clients' resends took about 200 of a node's 1,200 packets a second, which was
-its spare capacity ([71](bug-071-collapse-after-burst.md)). Those cores could not carry the original 4,000 a second.
-At this size the same congestion without any mark also fails: 876 payments in 12 s, against 16,021 before the fixes.
+A further cause was that [marks cascaded](bug-642-slow-marks-cascade.md).
 
-Coalescing of writes did not cure it. With 48 nodes and 300 payments a second on 4 cores, 85 payments failed 30 to 42 s after the repair, against 87 without it, and no snapshot completed
-in either run.
+**Result.** The original case, 48 nodes at 4,000 payments a second, passed on 16 idle cores: twice at its cap of 1.08, once at 1.03, and once as the control. No payment failed, and the p99 was 39 to 58 ms.
+The build without the second fix passed too, in one run. Earlier failures on 48 nodes had 4 to 10 shared cores, and 300 to 2,000 payments a second.
+
+**What remains.** At 600 payments a second, the load was still not served 30 s after the repair, in three runs on busy cores without the second fix. A capture showed why. The coordinator stayed at its cap of 900 packets a second, while
+the median node received under 500.
+
+| Packets a second at the coordinator | Before the congestion | After it |
+|---|---|---|
+| Replication | 430 | 290 |
+| Reports and leases | 130 | 170 |
+| Transactions | 140 | 170 |
+| Clients | 20 | 160 |
+| Barriers, pings and new connections | 0 | 80 |
+
+At that load two nodes exchange half a request a second, which the smallest window still admits. So the windows shed nothing, and their refusals only cause resends.
+
+**What failed.** Sharing the quorum checks of leases, and sending fewer reports to a late coordinator, saved about 150 packets a second, but that case did not recover sooner in one run. Neither was kept.
 
 **Tests.** `TestSlowMarkEndsWithItsCauseAndGrowsIfPingsMissIt`. `TestKnownIssueResendsKeepAClusterWithLittleSpareCapacityOverloaded` shows what remains.

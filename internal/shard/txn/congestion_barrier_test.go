@@ -1,11 +1,14 @@
 package txn
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/pace"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 // barrierNode always has a recent barrier, and records until when it coalesces its writes.
@@ -65,4 +68,24 @@ func TestLastingBacklogDrainsItsQueuesWhenADelayedSnapshotStarts(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A barrier needs a round trip of at most 30 ms to every leader. A backlog is drained only after lastingBacklogDuration.
+func TestKnownIssueBacklogBeforeItsFirstDrainKeepsQueuesTooLongForABarrier(t *testing.T) {
+	t.Parallel()
+	const maxQueueLength = int(cappedPacketsPerTick * 30 * time.Millisecond / TickInterval)
+	c := newCappedNetwork(t, 24)
+	c.offerLoad(96, 8*time.Second)
+	lateCount := 0
+	for range 20 {
+		c.offerLoad(96, 200*time.Millisecond)
+		if slices.ContainsFunc(c.receivers, func(receiver *cappedReceiver) bool { return len(receiver.queue) > maxQueueLength }) {
+			lateCount++
+		}
+	}
+	var violation error
+	if lateCount > 10 {
+		violation = fmt.Errorf("in %d of 20 attempts, a node had a queue of over 30 ms, expected at most 10", lateCount)
+	}
+	testkit.ExpectFailure(t, violation)
 }

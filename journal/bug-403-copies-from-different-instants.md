@@ -13,6 +13,8 @@ need no agreement before their groups start. The coordinator lists each shard wi
 clears its marker once it has that topology. A node with a marker refuses the redo's calls, so no run can take its shards for healthy ones.
 What the redo cannot complete is in `shard recover --last-report`, and marks later cuts.
 
+The first version listed whole transactions from before `upgrade finalize` whose homes had not logged the outcome yet, as a model that tested it found. It now skips one that is staged with all votes.
+
 | Rejected option | Reason |
 |---|---|
 | Send log positions with each message of a transaction, and expose every outdated copy | All nodes but the last one copied would be quarantined. |

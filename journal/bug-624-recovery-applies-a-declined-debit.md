@@ -9,7 +9,9 @@
 **Fix (partial).** The recovery records the highest term in which the shard had a leader, from the topology and from the attempts that other shards have seen. A survivor that led an earlier term discards its uncommitted entries, except for those in a cut.
 Its successor may have committed the first of them. Those are then lost like the successor's own writes, and are after `complete_until`.
 
-**What stays open.** A node logs its commit index only with later entries. After a restart, its last acknowledged write therefore looks like an entry that never committed, and so does that of a follower. Discarding it would erase the last copy
+The first version could choose a follower with the same log among five replicas, as a model that tested it found. The plan now prefers the former leader (`TestRecoveryPrefersTheProposerOfEqualLogs`).
+
+**What stays open.** A node logs its commit index only with later entries. After a restart, its last acknowledged write therefore looks like an entry that never committed, and so does that of a follower whose leader is lost too. Discarding it would erase the last copy
 of an acknowledged write after an ordinary crash, so such a survivor keeps its whole log (`TestKnownIssueRecoveryKeepsTheUncommittedEntriesOfARestartedLeader`).
 
 **Test.** `TestRecoveryDiscardsOnlyTheUncommittedEntriesOfADeposedLeader`.

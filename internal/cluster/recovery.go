@@ -137,6 +137,7 @@ func (r *reconciler) handleInventory(ctx context.Context, from base.NodeID, know
 	result := inventory{Delta: current.EncodeDelta(knownVersion)}
 	for _, replica := range r.host.ListReplicas() {
 		if description, exists := r.host.DescribeLog(replica.Group); exists {
+			description.IsProposer = description.IsProposer && current.ClusterVersion >= base.ClusterVersion3
 			result.Logs = append(result.Logs, NewReplicaLog(replica, description))
 		}
 	}

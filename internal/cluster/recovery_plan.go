@@ -198,10 +198,11 @@ func (l ReplicaLog) getPosition() LogPosition { return LogPosition{l.LastTerm, l
 // hasState reports whether the replica is intact and has had its first state transfer.
 func (l ReplicaLog) hasState() bool { return len(l.Voters) > 0 && !l.IsDamaged }
 
-// findBestLog returns the most up-to-date of the survivors that have a state, or the zero value.
+// findBestLog returns the most up-to-date of the survivors that have a state, or the zero value. Of equal logs it prefers
+// that of the proposer, which alone can discard the entries that never committed.
 func findBestLog(survivors []ReplicaLog) (best ReplicaLog) {
 	for _, log := range survivors {
-		if log.hasState() && (best.Replica == 0 || log.getPosition().compare(best.getPosition()) > 0) {
+		if order := log.getPosition().compare(best.getPosition()); log.hasState() && (best.Replica == 0 || order > 0 || order == 0 && log.IsProposer) {
 			best = log
 		}
 	}

@@ -118,3 +118,14 @@ func TestBackupFromBeforeAnEarlierRecoveryProvesNoIndex(t *testing.T) {
 		t.Errorf("plan = %+v, %v; expected the backup with CompleteIndex 0", plan, err)
 	}
 }
+
+func TestRecoveryPrefersTheProposerOfEqualLogs(t *testing.T) {
+	follower := ReplicaLog{LogDescription: multiraft.LogDescription{LastTerm: 1, LastIndex: 9}, Replica: 1, Voters: []base.ReplicaID{1, 2, 3, 4, 5}}
+	leader := follower
+	leader.Replica, leader.IsProposer = 2, true
+	for _, survivors := range [][]ReplicaLog{{follower, leader}, {leader, follower}} {
+		if best := findBestLog(survivors); best.Replica != leader.Replica {
+			t.Errorf("best log = %+v, expected that of the leader", best)
+		}
+	}
+}

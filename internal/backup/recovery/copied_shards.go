@@ -15,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/shard/txn"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -265,7 +266,22 @@ func (r *redoRun) listUnrecorded(ctx context.Context, reformed []base.ShardID) e
 	if err := r.searchAllShards(ctx, &report, r.leaders); err != nil || len(report.Transactions) == 0 {
 		return err
 	}
+	attemptsByID := make(map[attemptID]*redoAttempt)
+	for _, suspect := range report.Transactions {
+		key := kv.NewAttemptKey(suspect.ID, suspect.Attempt, 0)
+		attemptsByID[convertAttemptKey(key)] = &redoAttempt{loggedAttempt: loggedAttempt{Key: key, ID: suspect.ID}, home: suspect.MissingShard}
+	}
+	if err := r.readAllStates(ctx, slices.Collect(maps.Values(attemptsByID))); err != nil {
+		return err
+	}
 	return r.storeFindings(redoFindings{partial: slices.DeleteFunc(report.Transactions, func(suspect Suspect) bool {
-		return suspect.IsPending || !isIncomplete(report.RecoveryPlan, suspect.MissingShard)
+		return suspect.IsPending || !isIncomplete(report.RecoveryPlan, suspect.MissingShard) || attemptsByID[newAttemptID(suspect.ID, suspect.Attempt)].isStagedWithAllVotes()
 	})})
+}
+
+// isStagedWithAllVotes reports whether the home will commit a as soon as it serves.
+func (a *redoAttempt) isStagedWithAllVotes() bool {
+	return a.findState(a.home).Outcome == record.OutcomeStaged && !slices.ContainsFunc(a.participants, func(shard base.ShardID) bool {
+		return !a.findState(shard).HasVote || !a.findState(shard).hasGrant()
+	})
 }

@@ -12,14 +12,17 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// The copies of every fourth run are from one instant. In every other run, one shard of a transaction can lack its write set.
+// The copies of three in eight runs are from one instant. In every other run, one shard of a transaction can lack its write set.
 func TestRedoOfCopiesCompletesOrListsEveryTransaction(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newRedoCluster(t, seed)
 				c.paddingLength = int(seed%2) * 5000
-				checkRandomCopies(c, seed%8 < 2)
+				if seed%8 == 0 {
+					c.version = base.MinClusterVersion // The transactions precede `upgrade finalize`.
+				}
+				checkRandomCopies(c, seed%8 < 3)
 			})
 		})
 	}
@@ -27,6 +30,7 @@ func TestRedoOfCopiesCompletesOrListsEveryTransaction(t *testing.T) {
 
 func checkRandomCopies(c *testCluster, isAligned bool) {
 	payments, _ := c.sendRandomPayments(nil)
+	c.version = base.ClusterVersion3
 	c.pending = topology.PendingRedo{Generation: 1, Epoch: 1, Shards: []base.ShardID{1, 2, 3, 4}}
 	for _, original := range c.nodes {
 		entryCount := len(original.log)

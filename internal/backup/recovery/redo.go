@@ -220,17 +220,7 @@ func (r *redoRun) planRedo(ctx context.Context) (plan redoPlan, err error) {
 	slices.SortFunc(attempts, func(a, b *redoAttempt) int {
 		return cmp.Or(cmp.Compare(a.home, b.home), cmp.Compare(a.Key.Term, b.Key.Term), cmp.Compare(a.Key.Sequence, b.Key.Sequence))
 	})
-	if err := r.readStates(ctx, attempts); err != nil {
-		return plan, err
-	}
-	for _, attempt := range attempts {
-		for _, participant := range attempt.findState(attempt.home).Participants {
-			if shard := base.FindShard(participant.Slot, r.getShardCount()); !slices.Contains(attempt.participants, shard) {
-				attempt.participants = append(attempt.participants, shard)
-			}
-		}
-	}
-	if err := r.readStates(ctx, attempts); err != nil {
+	if err := r.readAllStates(ctx, attempts); err != nil {
 		return plan, err
 	}
 	plan = redoPlan{generation: r.Generation, shardCount: r.getShardCount(), isPending: make(map[base.ShardID]bool), hasAllEvidence: r.hasAllEvidence, watermarks: r.watermarks}
@@ -242,6 +232,21 @@ func (r *redoRun) planRedo(ctx context.Context) (plan redoPlan, err error) {
 		return plan, err
 	}
 	return plan, r.storeFindings(plan.redoFindings)
+}
+
+// readAllStates is readStates, also for the participants that only the home lists.
+func (r *redoRun) readAllStates(ctx context.Context, attempts []*redoAttempt) error {
+	if err := r.readStates(ctx, attempts); err != nil {
+		return err
+	}
+	for _, attempt := range attempts {
+		for _, participant := range attempt.findState(attempt.home).Participants {
+			if shard := base.FindShard(participant.Slot, r.getShardCount()); !slices.Contains(attempt.participants, shard) {
+				attempt.participants = append(attempt.participants, shard)
+			}
+		}
+	}
+	return r.readStates(ctx, attempts)
 }
 
 // readStates adds the missing states of the home and the participants to each of attempts.

@@ -19,6 +19,8 @@ type LogDescription struct {
 	// the replica has been current since the process started.
 	LastContactTime time.Time
 	IsDamaged       bool
+	// IsProposer is set if this process has proposed the last entry. Peers below base.ClusterVersion3 reject the field.
+	IsProposer bool `json:",omitempty"`
 }
 
 // DescribeLog describes the durable log of the local replica of group, if there is one.
@@ -31,6 +33,7 @@ func (c *Core) DescribeLog(group base.GroupID) (description LogDescription, exis
 	description = LogDescription{
 		Term: r.hardState.Term, LastIndex: lastIndex, LastTerm: r.getTermBound(lastIndex), CommitIndex: r.getCommittedIndex(), IsDamaged: r.isDamaged,
 	}
+	description.IsProposer = lastIndex != 0 && r.proposals.lastProposedTerm == description.LastTerm
 	if r.lag.currentMillis != 0 {
 		// A lag is noticed after up to twice maxLag, and a silent leader after peerTimeout.
 		description.LastContactTime = time.UnixMilli(r.lag.currentMillis).Add(-2*maxLag - peerTimeout).UTC()

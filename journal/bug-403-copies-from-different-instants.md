@@ -14,6 +14,8 @@ clears its marker once it has that topology. A node with a marker refuses the re
 What the redo cannot complete is in `shard recover --last-report`, and marks later cuts.
 
 The first version listed whole transactions from before `upgrade finalize` whose homes had not logged the outcome yet, as a model that tested it found. It now skips one that is staged with all votes.
+It also made copies of a cleanly stopped cluster wait for every shard, as another found. A disk whose node recorded its stop in that state now causes no redo. It does not count as an original either, because
+that node may have stopped before the others were copied.
 
 | Rejected option | Reason |
 |---|---|
@@ -23,8 +25,9 @@ The first version listed whole transactions from before `upgrade finalize` whose
 **What stays open.** A volume snapshot keeps its files' identities. Nodes write a record every 2 minutes. If the repository has no later one, the start has the same local evidence
 as one after a power loss, and only the search itself could tell them apart (`TestKnownIssueVolumeSnapshotsWithoutALaterRecordHavePartialTransactions`).
 
-**Cost.** A start from copies of all disks, or after a `chown` of all, serves only once there is a coordinator and every shard has a leader. A single copied node
+**Cost.** A start from copies of all disks, or after a `chown` of all, serves only once there is a coordinator and every shard has a leader, unless the nodes had stopped cleanly and have not run since.
+If a shard has lost its majority, none serves before `shard recover`. A single copied node
 refuses requests for one round trip to its peers, or 1 s if one is silent. Other restarts only look for one more file.
 
 **Tests.** `TestStartFromCopiesOfDifferentInstantsCompletesTransactions`, `TestStartFromCopiesReportsATransactionThatItCannotComplete`,
-`TestRedoOfCopiesCompletesOrListsEveryTransaction`.
+`TestRedoOfCopiesCompletesOrListsEveryTransaction`, `TestOnlyAShardWithoutARunningOriginalIsCopied`.

@@ -42,6 +42,8 @@ var (
 type markerState struct {
 	// LastNodeID is 0 unless the marker is set.
 	LastNodeID base.NodeID
+	// IsFinal is set for a copy that lacks nothing of its node. That node may have stopped before the others were copied.
+	IsFinal bool
 	// EvidenceMillis is the time of the newest evidence on a copy, and so precedes the instant of that copy.
 	EvidenceMillis int64
 	// TopologyVersion is at least that of the topology with which the marker was cleared.
@@ -51,12 +53,12 @@ type markerState struct {
 // markerStates has an entry for each node that has answered.
 type markerStates map[base.NodeID]markerState
 
-// classifyShard reports whether shard has a replica on a copy and none on a running original, which would have exposed an
-// outdated copy. A node that has joined since the copy is no original. silentNode, unless 0, may be one.
+// classifyShard reports whether shard has a replica on a copy that is not final, and none on a running original, which would
+// have exposed an outdated copy. A node that has joined since the copy is no original. silentNode, unless 0, may change the result.
 func (states markerStates) classifyShard(current *topology.Topology, shard base.ShardID) (isCopied bool, silentNode base.NodeID) {
 	nodes, lastNodeID := listReplicaNodes(current, shard), base.NodeID(0)
 	for _, node := range nodes {
-		lastNodeID = max(lastNodeID, states[node].LastNodeID)
+		lastNodeID, isCopied = max(lastNodeID, states[node].LastNodeID), isCopied || states[node].LastNodeID != 0 && !states[node].IsFinal
 	}
 	for _, node := range nodes {
 		switch state, hasAnswered := states[node]; {
@@ -67,7 +69,7 @@ func (states markerStates) classifyShard(current *topology.Topology, shard base.
 			silentNode = node
 		}
 	}
-	return lastNodeID != 0, silentNode
+	return isCopied, silentNode
 }
 
 func listReplicaNodes(current *topology.Topology, shard base.ShardID) (nodes []base.NodeID) {
@@ -79,7 +81,7 @@ func listReplicaNodes(current *topology.Topology, shard base.ShardID) (nodes []b
 
 func (s *Service) handleMarkerRequest(context.Context, struct{}) (state markerState, err error) {
 	if state.LastNodeID = base.NodeID(s.CopyMarker.lastNodeID.Load()); state.LastNodeID != 0 {
-		state.EvidenceMillis = s.getEvidenceMillis()
+		state.IsFinal, state.EvidenceMillis = s.CopyMarker.isFinal, s.getEvidenceMillis()
 	}
 	state.TopologyVersion = s.Member.GetTopology().Version
 	return state, nil
@@ -156,8 +158,8 @@ func (s *Service) clearCopyMarker(ctx context.Context) error {
 		version = max(version, state.TopologyVersion)
 	}
 	shards = slices.DeleteFunc(shards, func(shard base.ShardID) bool {
-		isCopied, _ := states.classifyShard(current, shard)
-		return !isCopied
+		isCopied, silentNode := states.classifyShard(current, shard)
+		return !isCopied && silentNode == 0
 	})
 	if len(shards) > 0 {
 		if err := s.Member.CallCoordinator(ctx, func(ctx context.Context, node base.NodeID) (err error) {
@@ -203,7 +205,7 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 	states, hasOriginal := s.collectMarkerStates(ctx, current, unlisted), false
 	for _, shard := range unlisted {
 		isCopied, silentNode := states.classifyShard(current, shard)
-		if isCopied && silentNode != 0 {
+		if silentNode != 0 {
 			return 0, fmt.Errorf("node %d of shard %d has not said whether its disk is a copy", silentNode, shard)
 		}
 		if isCopied {

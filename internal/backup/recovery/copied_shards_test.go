@@ -66,7 +66,7 @@ func TestOnlyAShardWithoutARunningOriginalIsCopied(t *testing.T) {
 		editor.Nodes = append(editor.Nodes, &topology.Node{ID: id + 1, IsDown: id == 1})
 	}
 	editor.SetLayout(topology.Layout{Generation: 1, Shards: [][]base.NodeID{{1, 2, 3, 4}}})
-	copied := markerState{LastNodeID: 3}
+	copied, final := markerState{LastNodeID: 3}, markerState{LastNodeID: 3, IsFinal: true}
 	for _, test := range []struct {
 		states           markerStates
 		isCopyExpected   bool
@@ -77,6 +77,9 @@ func TestOnlyAShardWithoutARunningOriginalIsCopied(t *testing.T) {
 		{markerStates{1: copied, 3: copied, 4: {}}, true, 0},
 		{markerStates{1: copied, 2: copied}, true, 3},
 		{markerStates{}, false, 0},
+		{markerStates{1: final, 3: final}, false, 0},
+		{markerStates{1: final, 3: copied}, true, 0},
+		{markerStates{1: final}, false, 3},
 	} {
 		if isCopied, silentID := test.states.classifyShard(editor.Topology, 1); isCopied != test.isCopyExpected || silentID != test.expectedSilentID {
 			t.Errorf("classifyShard of %v = %t, %d, expected %t, %d", test.states, isCopied, silentID, test.isCopyExpected, test.expectedSilentID)

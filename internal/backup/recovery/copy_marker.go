@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -12,8 +13,11 @@ import (
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
-// copyMarkerName is the file of a CopyMarker. It is empty or absent unless the marker is set.
-const copyMarkerName = "copy-marker"
+const (
+	// copyMarkerName is the file of a CopyMarker. It is empty or absent unless the marker is set.
+	copyMarkerName = "copy-marker"
+	finalSuffix    = " final"
+)
 
 // CopyMarker is set from a start on a copied or rolled-back disk until the topology lists each local shard that needs
 // a redo. The copies of other nodes may be from other instants, so all shards act as if they awaited one meanwhile.
@@ -22,6 +26,8 @@ type CopyMarker struct {
 	getTopology func() *topology.Topology
 	// lastNodeID is that of the copied topology, or 0 if the marker is not set.
 	lastNodeID atomic.Uint32
+	// isFinal means that the copy has the last state of its node. It does not change once replication has started.
+	isFinal bool
 }
 
 // LoadCopyMarker reads the marker of a node that has joined a cluster.
@@ -30,13 +36,15 @@ func LoadCopyMarker(directory *datadir.Directory, getTopology func() *topology.T
 	data, err := directory.ReadFile(copyMarkerName)
 	switch {
 	case errors.Is(err, base.ErrCorrupt):
-		return m, m.Set()
+		return m, m.Set(false)
 	case errors.Is(err, fs.ErrNotExist), err == nil && len(data) == 0:
 		return m, nil
 	case err != nil:
 		return nil, err
 	}
-	lastNodeID, err := strconv.ParseUint(string(data), 10, 32)
+	number, isFinal := strings.CutSuffix(string(data), finalSuffix)
+	m.isFinal = isFinal
+	lastNodeID, err := strconv.ParseUint(number, 10, 32)
 	if err != nil {
 		return nil, fmt.Errorf("parse %s: %w", copyMarkerName, err)
 	}
@@ -45,13 +53,17 @@ func LoadCopyMarker(directory *datadir.Directory, getTopology func() *topology.T
 }
 
 // Set is durable, and must precede the start of replication. It does nothing before base.ClusterVersion3, which has no redo.
-func (m *CopyMarker) Set() error {
+func (m *CopyMarker) Set(isFinal bool) error {
 	current := m.getTopology()
-	if m.IsSet() || current.ClusterVersion < base.ClusterVersion3 {
+	if m.IsSet() && !m.isFinal || current.ClusterVersion < base.ClusterVersion3 {
 		return nil
 	}
 	m.lastNodeID.Store(uint32(current.LastNodeID))
-	return m.directory.WriteFile(copyMarkerName, strconv.AppendUint(nil, uint64(current.LastNodeID), 10))
+	data := strconv.AppendUint(nil, uint64(current.LastNodeID), 10)
+	if m.isFinal = isFinal; isFinal {
+		data = append(data, finalSuffix...)
+	}
+	return m.directory.WriteFile(copyMarkerName, data)
 }
 
 // IsSet does no I/O.

@@ -26,7 +26,7 @@ that node may have stopped before the others were copied.
 as one after a power loss, and only the search itself could tell them apart (`TestKnownIssueVolumeSnapshotsWithoutALaterRecordHavePartialTransactions`).
 
 **Cost.** A start from copies of all disks, or after a `chown` of all, serves only once there is a coordinator and every shard has a leader, unless the nodes had stopped cleanly and have not run since.
-If a shard has lost its majority, none serves before `shard recover`. A single copied node
+If a shard has lost its majority, none serves before `shard recover`, because that shard may have the other part of any transaction (`TestKnownIssueCopiesOfACrashedClusterWaitForALostShard`). A single copied node
 refuses requests for one round trip to its peers, or 1 s if one is silent. Other restarts only look for one more file.
 
 **Tests.** `TestStartFromCopiesOfDifferentInstantsCompletesTransactions`, `TestStartFromCopiesReportsATransactionThatItCannotComplete`,

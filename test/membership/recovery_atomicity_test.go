@@ -130,6 +130,14 @@ func TestCutsAreMarkedUntilTheRepairOfAPartialTransactionIsConfirmed(t *testing.
 	expectMark(false)
 }
 
+// waitForReport returns once shards have been re-formed, or listed for a redo.
+func waitForReport(t *testing.T, c *clustertest.Cluster) {
+	clustertest.WaitUntil(t, func() error {
+		_, err := c.RunAdmin(t.Context(), "shard", "recover", "--last-report")
+		return err
+	})
+}
+
 // hasPartialTransactionMark takes a snapshot, and reports whether it has may_have_partial_transactions.
 func hasPartialTransactionMark(t *testing.T, c *clustertest.Cluster) bool {
 	output, err := c.RunOnRepository(t.Context(), "snapshot", "show", c.MustCreateSnapshot().ID, "--json")

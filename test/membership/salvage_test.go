@@ -47,10 +47,7 @@ func TestShardsThatAwaitTheirRedoAreStaleInASalvageCopy(t *testing.T) {
 		c.SetFaultPoints(c.FindNode(id), fault.Point{Name: "recovery.redo", Action: fault.ActionFail})
 	}
 	recovered := startRecovery(t, c)
-	clustertest.WaitUntil(t, func() error {
-		_, err := c.RunAdmin(t.Context(), "shard", "recover", "--last-report")
-		return err
-	})
+	waitForReport(t, c)
 	waitForStatus(t, c, func(status cluster.Status) bool { return status.UnavailableShardCount == 0 })
 	shardCount := len(mustReadLastReport(t, c).Shards)
 	if _, salvage := dumpSalvageCopy(t, c); salvage.StaleShardCount != shardCount {

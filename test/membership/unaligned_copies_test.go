@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -92,6 +93,18 @@ func TestStartFromCopiesReportsATransactionThatItCannotComplete(t *testing.T) {
 	if !hasPartialTransactionMark(t, u.Cluster) {
 		t.Error("the next snapshot lacks may_have_partial_transactions")
 	}
+}
+
+func TestKnownIssueCopiesOfACrashedClusterWaitForALostShard(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, "1")
+	for _, node := range u.Nodes() {
+		if node != u.laterNode {
+			u.Must(errors.Join(node.RollBackDisk(node.DataDirectory+"-copy"), node.Start()))
+		}
+	}
+	waitForReport(t, u.Cluster)
+	testkit.ExpectFailure(t, u.NewClient().Exists(t.Context(), u.keys[1]).Err())
 }
 
 func TestKnownIssueVolumeSnapshotsWithoutALaterRecordHavePartialTransactions(t *testing.T) {

@@ -12,7 +12,7 @@ A further cause was that [marks cascaded](bug-642-slow-marks-cascade.md).
 **Result.** The original case, 48 nodes at 4,000 payments a second, passed on 16 idle cores: twice at its cap of 1.08, once at 1.03, and once as the control. No payment failed, and the p99 was 39 to 58 ms.
 The build without the second fix passed too, in one run. Earlier failures on 48 nodes had 4 to 10 shared cores, and 300 to 2,000 payments a second.
 
-**What remains.** At 600 payments a second, the load was still not served 30 s after the repair, in three runs on busy cores without the second fix. A capture showed why. The coordinator stayed at its cap of 900 packets a second, while
+**What remains.** At 600 payments a second, the load was still not served 30 s after the repair, in three runs on busy cores without the second fix, and in one with it. A capture showed why. The coordinator stayed at its cap of 900 packets a second, while
 the median node received under 500.
 
 | Packets a second at the coordinator | Before the congestion | After it |

@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -109,7 +110,8 @@ func TestSnapshotDecidesAPendingTransactionByItsRecord(t *testing.T) {
 				t.Errorf("snapshot = %v, expected %q for both keys", values, expected)
 			}
 			reader := c.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 2 })
-			if value, err := reader.Get(t.Context(), first).Result(); value != expected && !redis.IsTryAgainError(err) {
+			value, err := reader.Get(t.Context(), first).Result()
+			if formatReply(value, err) != cmp.Or(expected, "nil") && !redis.IsTryAgainError(err) {
 				t.Errorf("GET %s after the snapshot = %q, %v, expected %q or TRYAGAIN", first, value, err, expected)
 			}
 			c.SetFaultPlan(coordinator, fault.Plan{})

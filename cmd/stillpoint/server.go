@@ -69,7 +69,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "comma-separated peer `addresses` of a few servers; give every server the same list")
 	flags.StringVar(&config.ClusterID, "cluster", "", "`id` of the only cluster that this server may belong to; set it after init")
 	flags.StringVar(&config.Zone, "zone", "", "failure `domain`; the replicas of a shard are placed in different ones")
-	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "`budget` for the resident memory of the process; at least 128MiB, and 512MiB for a strict bound")
+	flags.StringVar(&memory, "memory", fmt.Sprintf("%dGiB", node.DefaultMemoryBytes>>30), "`budget` for the resident memory of the process; at least 128MiB, and 512MiB to stay within it plus 10%")
 	flags.DurationVar(&config.TransactionRetention, "transaction-retention", txn.DefaultRetention, "`duration` for which a resent TXN id gets its first outcome; use the same value on all nodes")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-after", node.DefaultRebuildDelay, "`duration` for which a node may be down before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", storage.DefaultScrubInterval, "`duration` in which all local files are read and checked; 0 turns that off")

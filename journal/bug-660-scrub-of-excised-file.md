@@ -9,6 +9,8 @@ A read would still have failed its checksum, so no answer was wrong. The repair 
 
 **Fix.** The scrub reads the filter, the other shared blocks, and the index and data blocks of the remaining keys with a reader that has no cache.
 
+No scrub reads Pebble's value blocks. They hold only overwritten versions that a pin retained, so they are no part of a replica's current state.
+
 **Cost.** None.
 
 **Test.** storage `TestScrubFindsDamageInThePartOfAFileThatAnExcisionLeaves`.

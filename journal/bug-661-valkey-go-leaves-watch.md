@@ -7,6 +7,7 @@
 **Cause.** valkey-go returns the connection to its pool with the watch. The next `EXEC` then has watched keys in two shards, which no shard can check atomically.
 
 **Fix.** The example has `watchWithValkeyGo`, which ends the watch or closes the connection.
+Its first version took the `QUEUED` of an unfinished `MULTI` for success, as a model that read it noticed.
 
 **Rejected.** Null instead of the error would make a transaction that really watches two shards repeat for ever, as in bug 229.
 

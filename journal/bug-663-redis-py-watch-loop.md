@@ -9,6 +9,8 @@ redis-py sends `delete` and similar methods as a pipeline, and the example's pip
 
 **Fix.** The refusal resets the pipeline. Those methods send single commands.
 
+**A wrong guess.** A model that read the fix expected an `AttributeError` if another thread loads a new slot map during a watch. A trial passed: every pool of a process claims to own the connection, so redis-py keeps it.
+
 **Cost.** They need one round trip for each slot of their keys.
 
 **Test.** clients `TestRedisPyResendsOnlyTransfers`.

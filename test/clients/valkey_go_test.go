@@ -31,7 +31,8 @@ func watchWithValkeyGo(ctx context.Context, client valkey.Client, run func(valke
 		if err == nil {
 			err = run(connection)
 		}
-		if connection.Do(ctx, connection.B().Unwatch().Build()).Error() != nil {
+		// Inside an unfinished MULTI, the reply is QUEUED.
+		if reply, _ := connection.Do(ctx, connection.B().Unwatch().Build()).ToString(); reply != "OK" {
 			connection.Close()
 		}
 		return err
@@ -65,12 +66,15 @@ func TestValkeyGoLeavesNoWatchOnAPooledConnection(t *testing.T) {
 	cluster.Must(err)
 	defer client.Close()
 	ctx := clustertest.NewContext(t)
-	for _, isCancelled := range []bool{false, true} {
+	for _, ending := range []string{"return", "cancel", "open MULTI"} {
 		attempt, cancel := context.WithCancel(ctx)
 		// The keys a and b are in different shards.
-		cluster.Must(watchWithValkeyGo(attempt, client, func(valkey.DedicatedClient) error {
-			if isCancelled {
+		cluster.Must(watchWithValkeyGo(attempt, client, func(connection valkey.DedicatedClient) error {
+			switch ending {
+			case "cancel":
 				cancel()
+			case "open MULTI":
+				return connection.Do(ctx, client.B().Multi().Build()).Error()
 			}
 			return nil
 		}, "a"))

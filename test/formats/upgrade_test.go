@@ -49,8 +49,18 @@ func TestClusterKilledUnderLoadUpgrades(t *testing.T) {
 		clustertest.BuildBinary(t)
 		lockCrashDirectory(t)
 		extractArchive(t, filepath.Join(directory, crashArchiveName), crashDirectory)
+		removeCopyEvidence(t)
 		checkUpgrade(t)
 	})
+}
+
+// removeCopyEvidence makes the extracted directories count as the originals, as they do in an upgrade. From release 0.2.1 on,
+// which records its last run, copied directories start a new backup series.
+func removeCopyEvidence(t *testing.T) {
+	paths, _ := filepath.Glob(filepath.Join(crashDirectory, "*", "current", "last-run"))
+	for _, path := range paths {
+		mustSucceed(t, os.Remove(filepath.Join(filepath.Dir(path), "origin")))
+	}
 }
 
 // lockCrashDirectory gives the test an empty crashDirectory and its ports, which other test processes use too.

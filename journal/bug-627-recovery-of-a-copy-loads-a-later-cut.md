@@ -8,6 +8,7 @@
 
 **Fix.** If a healthy shard's log ends before its position in the cut, the plan uses the cut only for shards without an intact replica, and then reports `unlisted_until`. It first collects the logs again, because the cut may be newer than the first ones.
 
-The comparison misses a copy in which every healthy shard has logged more than the original. Such a copy has elected leaders in later terms, so its survivors are preferred anyway.
+That missed a copy in which every healthy shard had logged more than the original, as the same tester found. Its survivors have later terms and are preferred anyway, but a shard without one was loaded without a warning.
+The search now also compares the term of each healthy shard's entry at its position in the cut. It cannot if every one has compacted that entry.
 
-**Test.** `TestPlanPrefersSurvivorsToACutThatHealthyShardsLack`.
+**Test.** `TestPlanPrefersSurvivorsToACutThatHealthyShardsLack`, `TestSearchFindsAHealthyShardThatHasReplacedAnEntryOfTheCut`.

@@ -8,6 +8,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
 // A cluster that has started from old copies of its disks finds the later cuts of its original in the repository.
@@ -77,4 +78,23 @@ func (r *Report) planWithBackup(current *topology.Topology, logs map[base.NodeID
 		r.UnlistedUntil = fault.Now().UTC()
 	}
 	return err
+}
+
+// listHealthyPositions returns the positions in backup of the shards that no recovery has rolled back, if r loads any shard.
+// The search then finds a healthy shard that has outgrown an abandoned cut.
+func (r *Report) listHealthyPositions(current *topology.Topology, backup cluster.Backup) map[base.ShardID]cluster.LogPosition {
+	if current.ClusterVersion < base.ClusterVersion3 || len(r.listSources()) == 0 {
+		return nil
+	}
+	positions := maps.Clone(backup.Positions)
+	maps.DeleteFunc(positions, func(shard base.ShardID, saved cluster.LogPosition) bool {
+		return int(shard) > current.GetShardCount() || saved.Term < current.GetShard(shard).RecoveryTerm || isIncomplete(r.RecoveryPlan, shard)
+	})
+	return positions
+}
+
+// hasReplacedEntry reports false if the local replica has compacted the entry.
+func (s *Service) hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool {
+	nearest := s.Host.FindNearestCommitted([]multiraft.EntryID{{Group: group, Index: saved.Index}})
+	return len(nearest) > 0 && nearest[0].Index == saved.Index && nearest[0].Term > saved.Term
 }

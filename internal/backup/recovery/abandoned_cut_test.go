@@ -48,3 +48,14 @@ func TestPlanPrefersSurvivorsToACutThatHealthyShardsLack(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchFindsAHealthyShardThatHasReplacedAnEntryOfTheCut(t *testing.T) {
+	for savedTerm, isUnlistedExpected := range map[uint64]bool{1: true, 2: false} {
+		c := newCommittedCluster(t, 2)
+		report := Report{Generation: 1, cutPositions: map[base.ShardID]cluster.LogPosition{1: {Term: savedTerm, Index: 1}}}
+		report.Shards = []cluster.ShardRecovery{{ID: 3, Source: "cut"}}
+		if c.mustSucceed(c.search.searchAllShards(t.Context(), &report, testReaders)); report.UnlistedUntil.IsZero() == isUnlistedExpected {
+			t.Errorf("term %d in the cut: UnlistedUntil = %v, expected one: %t", savedTerm, report.UnlistedUntil, isUnlistedExpected)
+		}
+	}
+}

@@ -44,6 +44,8 @@ type Report struct {
 	// HasRedo is set once the redo of the shards has started.
 	HasRedo bool `json:"has_redo,omitempty"`
 
+	// cutPositions is that of searchRequest.
+	cutPositions map[base.ShardID]cluster.LogPosition
 	// The remaining fields are those of the searchResult of searchAllShards.
 	attemptTerms map[base.ShardID]uint64
 	watermarks   survivorWatermarks

@@ -12,6 +12,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -231,6 +232,10 @@ func (n *testNode) Send(to base.NodeID, packet []byte) {
 }
 
 func (c *testCluster) getClusterVersion() base.ClusterVersion { return base.MaxClusterVersion }
+
+func (c *testCluster) hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool {
+	return c.nodes[group.Shard()-1].log[saved.Index-1].Term > saved.Term
+}
 
 func (c *testCluster) getRedoEpoch() uint64 { return c.pending.Epoch }
 

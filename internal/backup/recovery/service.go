@@ -223,7 +223,7 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 			logs, err = s.Member.CollectLogs(ctx)
 			return logs, err
 		})
-		if err == nil {
+		if planned.cutPositions = planned.listHealthyPositions(current, backup); err == nil {
 			err = s.checkSources(ctx, planned.RecoveryPlan)
 		}
 		if backup.PrecedesEvidence && hasLossFrom(planned.RecoveryPlan, backup.CutTime) || loadsDiscardedWrites(current, planned.RecoveryPlan, backup) {

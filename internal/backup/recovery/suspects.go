@@ -41,6 +41,8 @@ type searchEnvironment interface {
 	getShardCount() int
 	getClusterVersion() base.ClusterVersion
 	readShard(group base.GroupID, read func(record.Scanner) error) error
+	// hasReplacedEntry reports whether the local replica of group has committed an entry of a later term at saved.Index.
+	hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool
 	decideAttempts(home base.GroupID, ids [][]byte)
 	callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error)
 	callLookup(ctx context.Context, node base.NodeID, request lookupRequest) ([]record.Outcome, error)
@@ -67,6 +69,8 @@ type searchRequest struct {
 	Attempts map[base.ShardID][]record.Attempt
 	// NeedsTerms asks for searchResult.AttemptTerms and Watermarks. It needs base.ClusterVersion3.
 	NeedsTerms bool `json:",omitempty"`
+	// CutPositions has entries that each of these shards must have committed. It needs base.ClusterVersion3.
+	CutPositions map[base.ShardID]cluster.LogPosition `json:",omitempty"`
 	// HasRedo is that of the Report.
 	HasRedo bool `json:",omitempty"`
 }
@@ -127,7 +131,7 @@ func (s *suspectSearch) searchAllShards(ctx context.Context, report *Report, rea
 	if len(report.Shards) == 0 {
 		return nil
 	}
-	return s.searchShards(ctx, report, searchRequest{Shards: slices.Sorted(maps.Keys(readers)), Readers: readers, NeedsTerms: s.getClusterVersion() >= base.ClusterVersion3})
+	return s.searchShards(ctx, report, searchRequest{Shards: slices.Sorted(maps.Keys(readers)), Readers: readers, CutPositions: report.cutPositions, NeedsTerms: s.getClusterVersion() >= base.ClusterVersion3})
 }
 
 // searchReformedShards completes report once its shards serve. They have then applied their whole logs,
@@ -213,6 +217,9 @@ func (s *suspectSearch) handleSearch(ctx context.Context, request searchRequest)
 			}
 			return err
 		})
+		if saved, isSaved := request.CutPositions[shard]; isSaved && s.hasReplacedEntry(base.NewGroupID(request.Generation, shard), saved) {
+			result.UnlistedUntil = fault.Now().UTC()
+		}
 		if request.HasRedo && isIncomplete(request.Plan, shard) {
 			// The redo has decided every intent from before the recovery.
 			result.Suspects = slices.DeleteFunc(result.Suspects, func(suspect Suspect) bool { return suspect.IsPending })

@@ -19,6 +19,8 @@ const (
 	maxWeight = 256
 	// minHeavyWeight is the weight from which transactions have a limit of their own, so that they cause no refusal of transfers.
 	minHeavyWeight = 8
+	// heavyWaitTimeout replaces saturationWaitTimeout for pipelined heavy transactions, of which two short pipelines fill the limit.
+	heavyWaitTimeout = time.Second
 )
 
 // ComputeTransactionWeight returns the number of transfers that cost about as much as a transaction with
@@ -52,7 +54,8 @@ type Permit struct {
 
 // AdmitTransaction admits one transaction before any work is done for it, or returns ErrOverloaded.
 // weight is from ComputeTransactionWeight. isPipelined means that its connection has an earlier request in
-// progress. It blocks only during the first 90 ms of a saturation, not counting barriers, and calls beforeWait first.
+// progress. It blocks only during the first 90 ms of a saturation, or heavyWaitTimeout, not counting barriers,
+// and calls beforeWait first.
 func (p *Pacer) AdmitTransaction(weight int, isPipelined bool, beforeWait func()) (Permit, error) {
 	if p == nil {
 		return Permit{}, nil
@@ -62,7 +65,7 @@ func (p *Pacer) AdmitTransaction(weight int, isPipelined bool, beforeWait func()
 		a.mutex.Lock()
 		isExempt := a.limit.tryExempt(now, weight, isHolding)
 		isCounted := !isExempt && a.limit.tryStart(now, weight, isPipelined)
-		mayWait := a.limit.mayWait(now)
+		mayWait := a.limit.mayWait(now) || isPipelined && weight >= minHeavyWeight && now-a.limit.saturation.startTime < heavyWaitTimeout
 		a.mutex.Unlock()
 		switch {
 		case isExempt:

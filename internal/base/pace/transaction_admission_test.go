@@ -182,7 +182,7 @@ func TestHeavyTransactionsCauseTheRefusalOfOnlyHeavyOnes(t *testing.T) {
 			t.Errorf("%d heavy transactions admitted beside the stalled ones, expected 0", count)
 		}
 		for index := range heavy {
-			heavy[index].Finish(false)
+			heavy[index].Cancel()
 		}
 		if count := len(admitUntilRefused(pacer, weight, 2*limit)); count != limit {
 			t.Errorf("%d heavy transactions admitted after the stall, expected %d", count, limit)

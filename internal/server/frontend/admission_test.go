@@ -122,7 +122,7 @@ func TestTransactionsCountTowardTheLimitsByTheirStepsAndBytes(t *testing.T) {
 				bulk := f.startWideTransactions("a", depth+1, shape.keyCount, shape.value)
 				f.expectHeld(depth)
 				excess := f.startWideTransactions("b", depth, shape.keyCount, shape.value)
-				time.Sleep(100 * time.Millisecond)
+				time.Sleep(2 * time.Second)
 				f.expectHeld(burstLimit / weight)
 				f.store.release()
 				admittedCount := burstLimit/weight - depth
@@ -131,4 +131,16 @@ func TestTransactionsCountTowardTheLimitsByTheirStepsAndBytes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBurstOfTwoPipelinesOfHeavyTransactionsWaits(t *testing.T) {
+	runSimulated(t, Limits{}, func(_ *testing.T, f *fixture) {
+		const count, keyCount = 128, 51
+		f.store.hold()
+		first, second := f.startWideTransactions("a", count, keyCount, "1"), f.startWideTransactions("b", count, keyCount, "1")
+		time.Sleep(400 * time.Millisecond)
+		f.store.release()
+		first.expect(slices.Repeat([]string{"+OK"}, count)...)
+		second.expect(slices.Repeat([]string{"+OK"}, count)...)
+	})
 }

@@ -96,7 +96,9 @@ type Proposal struct {
 	// IsEssential exempts the command from ErrDiskFull. Set it for commands that free space or
 	// finish work that is already accepted.
 	IsEssential bool
-	Done        Completer
+	// OrderToken, unless it is 0, makes a refusal of this proposal also refuse the later queued ones with the same token.
+	OrderToken uint64
+	Done       Completer
 
 	// Reply and Err hold the outcome when Done is called.
 	Reply []byte

@@ -227,6 +227,7 @@ func (c *Core) runTick() {
 		}
 		r.quorumChecks.tickConfirmations()
 		if r.isLeader() {
+			r.quorumChecks.passResumeCheck() // It starts the check after a pause, which could outlast the wait of the next proposal.
 			r.leadership.tickLeader(&handOverBudget)
 			isIdle = isIdle && r.leadership.isQuiescent
 		} else {

@@ -105,11 +105,12 @@ func (q *proposalQueue) proposeWaiting() {
 			}
 		}
 	}
-	expiredCount := 0
-	for expiredCount < len(q.queued) && q.core.isExpired(q.queued[expiredCount].submitTime, ProposeTimeout-waitInterval) {
-		expiredCount++
+	isExpired := func(batch *proposalBatch, _ *Proposal) bool {
+		return q.core.isExpired(batch.submitTime, ProposeTimeout-waitInterval)
 	}
-	q.failQueued(expiredCount, ErrNotProposed)
+	if len(q.queued) > 0 && isExpired(q.queued[0], nil) {
+		q.refuseQueued(ErrNotProposed, isExpired)
+	}
 }
 
 func (q *proposalQueue) hasQueueSpace() bool {
@@ -125,13 +126,21 @@ func (q *proposalQueue) refuseIfDiskFull() {
 	if q.group == base.SystemGroup || !q.core.isDiskFull && q.membership.hasQuorum(q.core.isWritable) {
 		return
 	}
+	q.refuseQueued(ErrDiskFull, func(_ *proposalBatch, proposal *Proposal) bool { return !proposal.IsEssential })
+}
+
+// refuseQueued fails the queued proposals that satisfy isRefused, and the later ones with the OrderToken of any of them.
+func (q *proposalQueue) refuseQueued(err error, isRefused func(*proposalBatch, *Proposal) bool) {
+	isTokenRefused := map[uint64]bool{}
 	q.queued = slices.DeleteFunc(q.queued, func(batch *proposalBatch) bool {
 		count := len(batch.proposals)
 		batch.proposals = slices.DeleteFunc(batch.proposals, func(proposal *Proposal) bool {
-			if !proposal.IsEssential {
-				q.core.failProposals([]*Proposal{proposal}, ErrDiskFull)
+			if !isRefused(batch, proposal) && !isTokenRefused[proposal.OrderToken] {
+				return false
 			}
-			return !proposal.IsEssential
+			isTokenRefused[proposal.OrderToken] = proposal.OrderToken != 0
+			q.core.failProposals([]*Proposal{proposal}, err)
+			return true
 		})
 		if len(batch.proposals) > 0 && len(batch.proposals) < count {
 			batch.encode()

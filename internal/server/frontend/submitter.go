@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -45,6 +46,8 @@ func (s *submitter) add(call *call) {
 			return
 		}
 	}
+	// The shard's queue must not let a call pass a refused write of its slot. Connection ids start at 1.
+	call.request.OrderToken = uint64(s.connection.id)*base.SlotCount + uint64(call.slot)
 	s.batch = append(s.batch, &call.request)
 }
 

@@ -28,7 +28,9 @@ type Request struct {
 	// IsOrdered sends a read through the log, so that it sees all writes submitted before it.
 	// Other reads take their values during Submit.
 	IsOrdered bool
-	Done      multiraft.Completer
+	// OrderToken is that of multiraft.Proposal.
+	OrderToken uint64
+	Done       multiraft.Completer
 
 	// Replies has one element for each operation if Err is nil.
 	Replies []Reply
@@ -149,6 +151,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 		Group:       request.Group,
 		Command:     AppendOperationsCommand(request.proposal.Command[:0], timeMillis, operations, request.Watches),
 		IsEssential: !slices.ContainsFunc(request.Operations, func(operation Operation) bool { return needsDiskSpace(operation, timeMillis) }),
+		OrderToken:  request.OrderToken,
 		Done:        (*proposedRequest)(request),
 	}
 	SetCommandVersion(request.proposal.Command, s.getClusterVersion())

@@ -21,12 +21,17 @@ func (n *localNode) recordSeparatedNode(id base.NodeID, address string) {
 	n.separatedNodes.Store(id, separatedNode{address, time.Now()})
 }
 
-// checkNodeStopped fails if a server with the data directory of node, or a copy of it, answers at address.
+// checkNodeStopped fails if node does not answer calls by its id, but a server with its data directory, or a copy of it, answers at address.
 func (n *localNode) checkNodeStopped(ctx context.Context, node *topology.Node, address string) error {
-	if address == "" || node.Mode == topology.ModeLost {
+	isRunning := func() bool {
+		server, _ := n.describeServer(ctx, address, describeRequest{})
+		return server.IsMember && server.Endpoint.Token == node.Token
+	}
+	if address == "" || node.Mode == topology.ModeLost || !isRunning() {
 		return nil
 	}
-	if server, _ := n.describeServer(ctx, address, describeRequest{}); !server.IsMember || server.Endpoint.Token != node.Token {
+	// The second description rules out a node that has just stopped or been cut off.
+	if isDirect, isIndirect := n.links.probeNode(ctx, node.ID, callTimeout, callTimeout); isDirect || isIndirect || !isRunning() {
 		return nil
 	}
 	return newInvalidRequestError("node %d is running at the peer address %s, but it and node %d take each other for servers of different copies of the cluster, "+
@@ -40,12 +45,7 @@ func (n *localNode) checkSeparatedNodes(ctx context.Context, current *topology.T
 	for _, node := range current.Nodes {
 		value, _ := n.separatedNodes.Load(node.ID)
 		if separated, _ := value.(separatedNode); time.Since(separated.contactTime) < invitationLifetime {
-			checks.Go(func() error {
-				if isDirect, isIndirect := n.links.probeNode(ctx, node.ID, callTimeout, callTimeout); isDirect || isIndirect {
-					return nil
-				}
-				return n.checkNodeStopped(ctx, node, separated.address)
-			})
+			checks.Go(func() error { return n.checkNodeStopped(ctx, node, separated.address) })
 		}
 	}
 	return checks.Wait()

@@ -197,6 +197,9 @@ func (t *Transport) serveCall(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	from := request.Context().Value(peerContextKey{}).(base.NodeID)
+	if from == 0 && request.Header.Get(clusterHeader) != "" {
+		writer.Header().Set("Connection", "close") // The handshake preceded this node's join, and so identified neither end.
+	}
 	body, err = t.runHandler(request.Context(), from, strings.TrimPrefix(request.URL.Path, "/"), body)
 	if remoteErr, isRemote := errors.AsType[*RemoteError](err); isRemote {
 		writer.WriteHeader(http.StatusInternalServerError)

@@ -40,3 +40,16 @@ func TestCallAfterSetIdentityUsesNoConnectionThatWasBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestCallAfterTheCalleeHasJoinedUsesNoEarlierConnection(t *testing.T) {
+	network := &testNetwork{TB: t}
+	caller, callee := network.startNode(1), network.startNode(0)
+	method := Method[struct{}, base.NodeID]{Name: "test.caller"}
+	method.Handle(callee, func(_ context.Context, from base.NodeID, _ struct{}) (base.NodeID, error) { return from, nil })
+	for _, expected := range []base.NodeID{0, 1} {
+		if from, err := method.CallAddress(t.Context(), caller, callee.GetAddress(), struct{}{}); err != nil || from != expected {
+			t.Fatalf("caller = %d with error %v, expected %d", from, err, expected)
+		}
+		callee.SetIdentity("cluster", 2)
+	}
+}

@@ -4,12 +4,13 @@
 
 **Cause.** The handshake carried the caller's address only from cluster version 3 on, and a caller without one was not checked. Release 0.2.0 also stores no `--join` list to compare with.
 
-**Fix.** The address is sent at every cluster version; release 0.2.0 ignores it. A possible copy accepts a caller without an address only if that node runs an earlier release at its known address.
-Copied files without a stored list relocate if any seed is unknown. The first attempt checked only calls by node id, and failed, because a restarting node of 0.2.0 claims its address at its seeds.
+**Fix.** The address is sent at every cluster version; release 0.2.0 ignores it. Copied files without a stored list relocate if any seed is unknown. That keeps a copy of files apart from a production that runs this release.
 
-**Cost.** If a cluster starts at new addresses before `upgrade finalize`, a node that runs 0.2.0 may afterwards be unable to move, or to return from before that start, until it is upgraded.
+**Cost.** Restored files of 0.2.0 with an obsolete seed need a running seed.
 
-**Open.** A volume clone at a former address has no sign of a copy and no stored list. It equals a node that is upgraded with obsolete seeds, which must rejoin. So do copied files whose seeds all have former addresses.
-A node of 0.2.0 that returns to an address which the copy has used also accepts the copy's calls.
+**Open.** A production that still runs 0.2.0 merges with such a copy. An attempt made a possible copy refuse callers without an address, unless that node ran 0.2.0 at its known address. It kept the two apart, and was undone:
+another independent model showed that a power loss during the upgrade, with an edited `--join`, then split the cluster, after which `shard recover` lost writes. An unmoved node of 0.2.0 sends the same messages in both cases.
 
-**Test.** cluster `TestCopyAcceptsAnEarlierReleaseOnlyFromNodesThatRunOne`, `TestServerThatMayBelongToACopyIsRelocating`, `TestKnownIssueVolumeCloneOfRelease02AtAFormerAddressIsNotRelocating`.
+A volume clone at a former address has no sign of a copy and no stored list. It equals a node that is upgraded with obsolete seeds, which must rejoin. So do copied files whose seeds all have former addresses.
+
+**Test.** cluster `TestServerThatMayBelongToACopyIsRelocating`, `TestKnownIssueCopyAcceptsCallsOfAnOriginalThatRunsRelease02`, `TestKnownIssueVolumeCloneOfRelease02AtAFormerAddressIsNotRelocating`.

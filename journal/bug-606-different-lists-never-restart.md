@@ -4,7 +4,8 @@
 
 **Cause.** Two relocating nodes exchanged addresses only if the callee named no server that the caller did not, which is meant to exclude a copy that has not forked yet.
 
-**Fix.** Only a seed that is new to the callee counts, because a copy must name its own servers. Lists that differ only in leaving out their own servers count as equal.
+**Fix.** Only a seed that is new to the callee counts, because a copy must name its own servers. Lists that differ only in leaving out their own servers count as equal,
+unless the callee is its own only seed. The first version missed a caller that adds itself to the common list, as a further independent model found.
 
 **Cost.** A relocating node can merge with a relocating copy whose seeds all have former addresses.
 

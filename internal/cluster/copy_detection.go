@@ -16,7 +16,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/topology"
-	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
 // maxLookupCount bounds the concurrent DNS queries.
@@ -69,23 +68,6 @@ func (m *Member) CheckCaller(node base.NodeID, address string, forkID uint64) er
 		return fmt.Errorf("one of the servers may belong to a copy of the cluster, and node %d is known at %q, not at %q", node, known, address)
 	}
 	return nil
-}
-
-// CheckEarlierRelease accepts a caller that states no address if node runs such a release at its known address. It also accepts a call by
-// address, with which a moved node introduces itself, if this process knows that node's address in the original, and finds nobody there.
-func (m *Member) CheckEarlierRelease(node base.NodeID, isByAddress bool) error {
-	ctx, cancel := context.WithTimeout(m.ctx, callTimeout)
-	defer cancel()
-	if known := m.ResolveAddress(node); known != "" {
-		if _, err := instanceMethod.CallAddress(ctx, m.transport, known, instanceRequest{}); errors.Is(err, transport.ErrNoHandler) {
-			return nil
-		}
-	}
-	if former := m.addresses.formerTopology; isByAddress && former != nil && getForkID(former) == 0 && former.GetNode(node) != nil &&
-		!m.addresses.hasRunningOriginal(m.ctx, former, description{Endpoint: topology.Endpoint{Token: former.GetNode(node).Token}}) {
-		return nil
-	}
-	return fmt.Errorf("%w: the caller is of an earlier release, and node %d is not known to run one", errOtherInstance, node)
 }
 
 // CheckCallee keeps this node from calling the original of one of its peers, which can have the same address.

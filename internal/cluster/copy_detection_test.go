@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
@@ -65,8 +66,9 @@ func TestOnlyServersOfTheSameForkHistoryAreAccepted(t *testing.T) {
 	}
 }
 
-// A transport without CheckCaller states no address, like that of release 0.2.
-func TestCopyAcceptsAnEarlierReleaseOnlyFromNodesThatRunOne(t *testing.T) {
+// A transport without CheckCaller states no address, like that of release 0.2. The caller equals a node of the
+// callee's own cluster that was absent during its start at new addresses.
+func TestKnownIssueCopyAcceptsCallsOfAnOriginalThatRunsRelease02(t *testing.T) {
 	startTransport := func(id base.NodeID, options transport.Options) *transport.Transport {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -81,26 +83,20 @@ func TestCopyAcceptsAnEarlierReleaseOnlyFromNodesThatRunOne(t *testing.T) {
 	m := &Member{localNode: &localNode{ctx: t.Context()}}
 	m.addresses = &addressBook{localNode: m.localNode}
 	m.transport = startTransport(1, transport.Options{
-		CheckCaller: m.CheckCaller, CheckCallee: m.CheckCallee, CheckEarlierRelease: m.CheckEarlierRelease, MayBeCopy: m.MayBeCopy, GetForkID: m.GetForkID,
+		CheckCaller: m.CheckCaller, CheckCallee: m.CheckCallee, MayBeCopy: m.MayBeCopy, GetForkID: m.GetForkID,
 	})
-	options := transport.Options{Resolve: func(base.NodeID) string { return m.transport.GetAddress() }}
-	earlier, upgraded := startTransport(2, options), startTransport(3, options)
-	instanceMethod.Handle(upgraded, func(context.Context, base.NodeID, instanceRequest) (instanceAnswer, error) {
-		return instanceAnswer{}, nil
-	})
+	original := startTransport(2, transport.Options{Resolve: func(base.NodeID) string { return m.transport.GetAddress() }})
 	copied := topology.New("cluster", 1, "")
-	for _, address := range []string{m.transport.GetAddress(), earlier.GetAddress(), upgraded.GetAddress(), ""} {
+	for _, address := range []string{m.transport.GetAddress(), ""} {
 		copied.AddNode(topology.Endpoint{PeerAddress: address})
 	}
 	if err := (Relocation{CopyTime: time.Unix(1, 0)}).buildUpdate().EditTopology(copied); err != nil {
 		t.Fatal(err)
 	}
 	m.storeTopology(copied.Topology)
-	for caller, isAccepted := range map[*transport.Transport]bool{earlier: true, startTransport(3, options): false, startTransport(4, options): false} {
-		_, nodeErr := pingMethod.Call(t.Context(), caller, 1, struct{}{})
-		_, addressErr := pingMethod.CallAddress(t.Context(), caller, m.transport.GetAddress(), struct{}{})
-		if (nodeErr == nil) != isAccepted || (addressErr == nil) != isAccepted {
-			t.Errorf("errors for node %d = %v and %v, expected acceptance = %t", caller.GetNodeID(), nodeErr, addressErr, isAccepted)
-		}
+	var violation error
+	if _, err := pingMethod.Call(t.Context(), original, 1, struct{}{}); err == nil {
+		violation = errors.New("the copy has accepted a node whose address it has forgotten")
 	}
+	testkit.ExpectFailure(t, violation)
 }

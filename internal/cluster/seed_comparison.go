@@ -44,7 +44,8 @@ func (b *addressBook) hasEqualSeeds(ctx context.Context, seeds []string, address
 		return true
 	}
 	own = addServer(own, b.config.Endpoint.PeerAddress)
-	return slices.Equal(own, seeds) || slices.Equal(own, addServer(seeds, address))
+	return slices.Equal(own, seeds) || slices.Equal(own, addServer(seeds, address)) ||
+		len(b.config.listSeeds()) > 1 && slices.Equal(addServer(own, address), seeds) // A copy's only seed can have a former address.
 }
 
 // hasNewSeedOutside reports whether isNewSeed holds for a --join address that has none of aliases.

@@ -188,6 +188,7 @@ func TestSeedsOfACalleeAreComparedWithoutItsOwnAddress(t *testing.T) {
 		{startCase{name: "equal", join: "1 3", inviterJoin: "1 3", expected: true}, false},
 		{startCase{name: "each lists the others", join: "2 3", inviterJoin: "1 3", expected: true}, false},
 		{startCase{name: "caller is no seed", join: "3", inviterJoin: "1 3", expected: true}, false},
+		{startCase{name: "caller adds itself", join: "1 3", inviterJoin: "1 2 3", expected: true}, false},
 		{startCase{name: "only seed of a copy", join: "1", inviterJoin: "1 2"}, false},
 		{startCase{name: "ring", join: "3", inviterJoin: "1"}, false},
 		{startCase{name: "ring with an obsolete seed", join: "3 9", lastJoin: "9", inviterJoin: "1"}, false},

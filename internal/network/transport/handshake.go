@@ -176,11 +176,7 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, handshakeReque
 		status = statusUnknownMethod
 	default:
 		// A node of another instance of the cluster must not learn of an exclusion, which it would take for its own.
-		switch {
-		case t.options.CheckCaller == nil || connection.peer == 0:
-		case request.address == "" && t.options.MayBeCopy():
-			err = t.options.CheckEarlierRelease(request.from, request.to == 0)
-		case request.address != "" && request.to != 0 && (request.mayBeCopy || t.options.MayBeCopy()):
+		if request.to != 0 && request.address != "" && t.options.CheckCaller != nil && (request.mayBeCopy || t.options.MayBeCopy()) {
 			err = t.options.CheckCaller(request.from, request.address, request.forkID)
 		}
 		if err == nil {

@@ -64,8 +64,6 @@ type Options struct {
 	// CheckCaller, unless nil, can refuse a node that connects to this one by its id, if MayBeCopy holds for either
 	// of them. address and forkID are that node's AdvertisedAddress and GetForkID.
 	CheckCaller func(node base.NodeID, address string, forkID uint64) error
-	// CheckEarlierRelease replaces it for a node that states no address, also if that calls by address. It is set if CheckCaller is.
-	CheckEarlierRelease func(node base.NodeID, isByAddress bool) error
 	// CheckCallee can refuse a node that this one calls by its id while MayBeCopy holds. It is set if CheckCaller is.
 	CheckCallee       func(node base.NodeID, forkID uint64) error
 	GetForkID         func() uint64

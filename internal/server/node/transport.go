@@ -8,7 +8,7 @@ import (
 func (n *Node) servePeers() {
 	n.Transport = transport.New(n.peerListener, transport.Options{
 		Resolve: n.Member.ResolveAddress, Certificates: n.Security.Certificates, CheckPeer: n.Member.CheckPeer,
-		CheckCaller: n.Member.CheckCaller, CheckCallee: n.Member.CheckCallee, CheckEarlierRelease: n.Member.CheckEarlierRelease,
+		CheckCaller: n.Member.CheckCaller, CheckCallee: n.Member.CheckCallee,
 		MayBeCopy: n.Member.MayBeCopy, GetForkID: n.Member.GetForkID, AdvertisedAddress: n.Member.GetPeerAddress(),
 	})
 	n.OnStop(func() { _ = n.Transport.Close() })

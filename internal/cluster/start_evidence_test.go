@@ -202,3 +202,17 @@ func TestSeedsOfACalleeAreComparedWithoutItsOwnAddress(t *testing.T) {
 		})
 	}
 }
+
+// Release 0.2 has not stored its list, so the obsolete seed equals a new server of a copy.
+func TestKnownIssueObsoleteSeedOfRelease02CountsAsNew(t *testing.T) {
+	book := startCase{join: "3 9", lastJoin: "unknown", hasCopiedFiles: true}.openAddressBook(t)
+	answer, err := book.handleInstance(t.Context(), 2, instanceRequest{Address: "127.0.0.1:2", Seeds: expandAddresses("1 8")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if answer.HasOtherSeeds {
+		violation = errors.New("a relocating caller with another obsolete seed ignores this node")
+	}
+	testkit.ExpectFailure(t, violation)
+}

@@ -9,6 +9,7 @@
 **Fix.** Such a command gets `TRYAGAIN`, unless the earlier write was redirected to the same node.
 
 **Limit.** The check runs when the command arrives. It does not cover an earlier write that is still in flight then, or a `TXN`, which is routed by its id.
+No fix was tried for that. `TestKnownIssueRedirectPassesAWriteThatIsRefusedLater` shows it.
 
 **Cost.** A few more `TRYAGAIN` replies in place of `MOVED` during a change of leader.
 

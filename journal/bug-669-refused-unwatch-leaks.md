@@ -8,7 +8,7 @@
 
 **Fix.** The leader repeats it every second until it commits.
 
-**Limit.** A `WATCH` that times out and commits later still stays, because the node never learns its number.
+**Limit.** A `WATCH` that times out and commits later still stays, because the node never learns its number. No fix was tried. `TestKnownIssueWatchThatCommitsAfterItsTimeoutStays` shows it.
 
 **Cost.** One timer for each refused release.
 

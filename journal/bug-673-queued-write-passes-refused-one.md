@@ -11,7 +11,8 @@ A resend of the first write then undoes the second.
 
 **Rejected.** Refusing the whole queue would cost the writes of other connections in an overload.
 
-**Limit.** A write that is between the front end and the queue at the moment of the refusal still passes, as does one that waits in the log for a locked key. Neither has a test.
+**Limit.** A write that is between the front end and the queue at the moment of the refusal still passes. No fix was tried for that, and
+`TestKnownIssueProposalInTransitPassesARefusedOneWithItsToken` shows it. A write that already waits in the log for a locked key continues too, as docs/commands.md says.
 
 **Cost.** Queued writes of other keys of that slot and connection are refused too, also deletions on a full disk.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
 func (n *scriptedNode) proposeWithToken(orderToken uint64, isEssential bool) *Proposal {
@@ -56,4 +57,23 @@ func TestLeaderAcceptsAWriteLongAfterAPauseAtAHighLatency(t *testing.T) {
 	if c.runFor(time.Second); proposal.Err != nil || leader.getCount(testGroup) != 1 {
 		t.Errorf("error = %v, count = %d, expected one applied command", proposal.Err, leader.getCount(testGroup))
 	}
+}
+
+// The proposer learns of a refusal only through TakeCompleted, so it can submit its next command in between.
+func TestKnownIssueProposalInTransitPassesARefusedOneWithItsToken(t *testing.T) {
+	c := newScriptedCluster(t, 1)
+	leader := c.nodes[0]
+	leader.isDiskFull = true
+	first := leader.proposeWithToken(1, false)
+	leader.Flush()
+	second := leader.proposeWithToken(1, true)
+	c.runFor(2 * waitInterval)
+	if !errors.Is(first.Err, ErrDiskFull) {
+		t.Fatalf("error of the first proposal = %v, expected ErrDiskFull", first.Err)
+	}
+	var violation error
+	if second.Err == nil {
+		violation = errors.New("the second proposal was applied, although it was submitted before the refusal of the first was reported")
+	}
+	testkit.ExpectFailure(t, violation)
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -208,4 +209,22 @@ func TestMultiThatWasDiscardedForMemoryRefusesLaterWrites(t *testing.T) {
 		f.store.release()
 		client.expect("+OK", "+OK", "+QUEUED", "-TRYAGAIN", "-TRYAGAIN")
 	})
+}
+
+func TestKnownIssueRedirectPassesAWriteThatIsRefusedLater(t *testing.T) {
+	var violation error
+	runSimulatedOnThreeNodes(t, func(f *fixture) {
+		f.store.hold()
+		client := f.connect().send("SET b 1")
+		f.expectHeld(1)
+		f.cluster.setLeader(1, 2, 0)
+		client.send("SET b 2")
+		synctest.Wait()
+		f.store.finishHeld(0, kv.ErrConflict)
+		client.expect("-TRYAGAIN")
+		if reply, _ := client.replies.ReadReply(); !strings.HasPrefix(reply.String(), "-TRYAGAIN") {
+			violation = fmt.Errorf("reply behind the refused write = %s, expected TRYAGAIN", reply)
+		}
+	})
+	testkit.ExpectFailure(t, violation)
 }

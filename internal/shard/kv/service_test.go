@@ -29,6 +29,8 @@ type testHost struct {
 	isHolding, isDeposed atomic.Bool
 	maxTimeLagMillis     atomic.Int64
 	refusesProposals     atomic.Bool
+	// reportsUnknown makes applied proposals end as if they had timed out before their commit.
+	reportsUnknown atomic.Bool
 }
 
 func newTestHost(t *testing.T) *testHost {
@@ -68,6 +70,9 @@ func (h *testHost) applyProposals() {
 		proposal.Err = errors.Join(proposal.Err, batch.Commit(storage.Applied{Index: index, Term: 1}))
 		h.gate.Unlock()
 		h.machine.Publish()
+		if h.reportsUnknown.Load() {
+			proposal.Reply, proposal.Err = nil, multiraft.ErrUnknown
+		}
 		proposal.Done.Complete()
 	}
 }

@@ -314,8 +314,12 @@ func (c *coordinator) runOnce(ctx context.Context, requestID string, change func
 
 // waitForPublication returns the header once the repository records what the catalog has decided.
 // It gives up if the repository is slow or fails: the decisions stand, and are published later.
-func (c *coordinator) waitForPublication(ctx context.Context) (header catalog.Header) {
-	ctx, cancel := context.WithTimeout(ctx, publicationWaitDuration)
+func (c *coordinator) waitForPublication(ctx context.Context) catalog.Header {
+	return c.waitForPublicationWithTimeout(ctx, publicationWaitDuration)
+}
+
+func (c *coordinator) waitForPublicationWithTimeout(ctx context.Context, timeout time.Duration) (header catalog.Header) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_ = c.waitUntil(ctx, func() bool {
 		header = c.manager.GetHeader()

@@ -139,6 +139,10 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if s.isFull {
+		// Readers of the repository see a cut before the catalog lists it.
+		s.waitForPublicationWithTimeout(ctx, catalog.CommitTimeout)
+	}
 	// A snapshot that was decided before the newest cut was checked can share its damage, and so can a point that
 	// was held before its period was reported.
 	steps := []func(context.Context) error{s.checkMounted, s.checkInitialCut, s.checkSnapshots, s.checkNewestCut, s.checkSnapshots, s.checkPoints, s.checkSnapshots}
@@ -147,10 +151,12 @@ func (s *scrubber) runPass(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if s.isFull {
-		s.recordScrub(catalog.ScrubState{FinishTime: s.readClock().Wall})
+	if !s.isFull {
+		s.waitForPublication(ctx)
+		return nil
 	}
-	s.waitForPublication(ctx)
+	s.recordScrub(catalog.ScrubState{FinishTime: s.readClock().Wall})
+	s.waitForPublicationWithTimeout(ctx, catalog.CommitTimeout) // `shard recover` reads the result from the repository.
 	return nil
 }
 

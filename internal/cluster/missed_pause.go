@@ -85,7 +85,10 @@ func (c *Coordinator) alignPause() error {
 // the repository. For a pause it returns once each of them applies it or answers no client.
 func (c *Coordinator) PublishPause(ctx context.Context, unconfirmedNodes []base.NodeID) error {
 	current := c.GetTopology()
-	if !usesLeases(current) || !slices.ContainsFunc(unconfirmedNodes, func(id base.NodeID) bool { return !slices.Contains(current.LostNodes, id) }) {
+	if !usesLeases(current) {
+		return checkPauseWithoutLeases(current, unconfirmedNodes)
+	}
+	if !slices.ContainsFunc(unconfirmedNodes, func(id base.NodeID) bool { return !slices.Contains(current.LostNodes, id) }) {
 		return nil
 	}
 	document, err := c.writePauseValue(ctx)
@@ -105,15 +108,27 @@ func (c *Coordinator) PublishPause(ctx context.Context, unconfirmedNodes []base.
 	return syncutil.Sleep(ctx, fenceDuration)
 }
 
+// checkPauseWithoutLeases fails if current has a pause, and unconfirmedNodes can commit writes without learning of it.
+func checkPauseWithoutLeases(current *topology.Topology, unconfirmedNodes []base.NodeID) error {
+	if nodes := findShardMajority(current, unconfirmedNodes); nodes != nil && current.Documents[WritePauseKey] != nil {
+		return admin.Errorf(admin.ErrConflict, "the pause applies in the cluster, but nodes %v hold the majority of a shard and did not confirm it; before `upgrade finalize` "+
+			"they keep taking writes if they are running; stop them, or reconnect them and repeat this command", nodes)
+	}
+	return nil
+}
+
 // findMajorityOutsideFork returns those of nodes that form the majority of one shard, and may not read getPauseName(current).
 func findMajorityOutsideFork(current *topology.Topology, nodes []base.NodeID) []base.NodeID {
 	history, forkID := readForkHistory(current), getForkID(current)
+	return findShardMajority(current, slices.DeleteFunc(slices.Clone(nodes), func(node base.NodeID) bool { return history.findStoredFork(node) == forkID }))
+}
+
+// findShardMajority returns those of nodes that form the majority of one shard, or nil.
+func findShardMajority(current *topology.Topology, nodes []base.NodeID) []base.NodeID {
 	for id, shard := range current.Shards {
-		outside := slices.DeleteFunc(listNodes(slices.Concat(shard.Replicas, shard.Departing)), func(node base.NodeID) bool {
-			return !slices.Contains(nodes, node) || history.findStoredFork(node) == forkID
-		})
-		if id != topology.SystemShard && 2*len(outside) > len(shard.Replicas) {
-			return outside
+		holders := slices.DeleteFunc(listNodes(slices.Concat(shard.Replicas, shard.Departing)), func(node base.NodeID) bool { return !slices.Contains(nodes, node) })
+		if id != topology.SystemShard && 2*len(holders) > len(shard.Replicas) {
+			return holders
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
@@ -263,10 +264,35 @@ func TestRecoveryRefusesToExcludeARunningNodeThatIsRelocating(t *testing.T) {
 
 func TestPauseFailsWhileAMajorityHasMissedAMove(t *testing.T) {
 	t.Parallel()
+	expectPauseToFailAfterAMove(t)
+}
+
+// The absent nodes equal the original of a clone, which the clone must not pause.
+func TestKnownIssueMajorityThatMissedAMoveTakesWritesDuringAPause(t *testing.T) {
+	t.Parallel()
+	c := expectPauseToFailAfterAMove(t)
+	for _, node := range c.isolated {
+		c.MustRun("node", "accept-disk", "--data-dir", node.DataDirectory)
+		c.Must(node.Start())
+	}
+	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("EXISTS", c.key) })
+	var violation error
+	for deadline := time.Now().Add(20 * time.Second); violation == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if c.runOnIsolatedNodes("SET", c.key, "paused") == nil {
+			violation = errors.New("the absent majority has acknowledged a write during the pause")
+		}
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
+// expectPauseToFailAfterAMove leaves the isolated nodes stopped.
+func expectPauseToFailAfterAMove(t *testing.T) partitionedCluster {
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 5})
 	c.MustCreateSnapshot()
 	waitUntilChecked(t, c)
-	absent := c.MustListShards()[0].Replicas[:2]
+	shards := c.MustListShards()
+	absent := shards[0].Replicas[:2]
+	isolated := []*devcluster.Node{c.FindNode(absent[0]), c.FindNode(absent[1])}
 	moved := slices.DeleteFunc(c.Nodes(), func(node *devcluster.Node) bool { return slices.Contains(absent, node.ID()) })
 	c.KillNodes()
 	for _, node := range moved {
@@ -281,6 +307,7 @@ func TestPauseFailsWhileAMajorityHasMissedAMove(t *testing.T) {
 	waitUntilListed(t, c, moved)
 	_, err := c.RunAdmin(t.Context(), "pause-writes")
 	requireFailure(t, err, 1, "keep taking writes if they are running")
+	return partitionedCluster{Cluster: c, t: t, key: findKeyOfShard(shards[0].ID, len(shards)), isolated: isolated, connected: moved}
 }
 
 // Each list names the next two nodes, and loses an obsolete address with the reboot. So no two lists are equal, and no seed is new.

@@ -46,7 +46,9 @@ type addressBook struct {
 	formerSeeds []string
 	// hasNewDirectory is set if the files were copied to a new directory after the last process that reached a coordinator.
 	hasNewDirectory bool
-	instanceWarning rate.Sometimes
+	// isCopyOfRelease02 is set if this process has started on copied files without a lastRun.
+	isCopyOfRelease02 bool
+	instanceWarning   rate.Sometimes
 }
 
 // ResolveAddress returns the peer address of id, or "" if it is unknown.

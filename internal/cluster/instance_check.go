@@ -31,6 +31,13 @@ type instanceAnswer struct {
 	// Conflict is the callee's error of checkFork for the caller.
 	Conflict           string
 	IsUnregisteredCopy bool `json:",omitempty"`
+	// IsStartingCopyOfRelease02 is the result of isStartingCopyOfRelease02.
+	IsStartingCopyOfRelease02 bool `json:",omitempty"`
+}
+
+// isStartingCopyOfRelease02 reports whether this node runs on copied files of release 0.2, and has not found its peers yet.
+func (b *addressBook) isStartingCopyOfRelease02() bool {
+	return b.isCopyOfRelease02 && (b.isRelocating() || b.isChecking.Load())
 }
 
 func (b *addressBook) handleInstance(ctx context.Context, from base.NodeID, request instanceRequest) (instanceAnswer, error) {
@@ -45,6 +52,7 @@ func (b *addressBook) handleInstance(ctx context.Context, from base.NodeID, requ
 		b.recordSeparatedNode(from, request.Address)
 	}
 	answer := instanceAnswer{Node: b.GetID(), ForkID: getForkID(current), IsRelocating: b.isRelocating(), IsUnregisteredCopy: b.isUnregisteredCopy()}
+	answer.IsStartingCopyOfRelease02 = b.isStartingCopyOfRelease02()
 	// At the node's present address, a disk from before the fork is an outdated one, which its peers then quarantine.
 	if err := checkFork(current, from, request.ForkID); err != nil && (!errors.Is(err, errForkJoined) || b.resolveAddress(from) != request.Address) {
 		answer.Conflict = err.Error()
@@ -95,6 +103,8 @@ func (b *addressBook) checkInstance(ctx context.Context, address string) (hasMis
 		return hasMissedFork, nil
 	case !hasMissedFork && !answer.HasOtherSeeds && (b.isRelocating() || b.isUnlisted(b.config.Endpoint.PeerAddress)):
 		return false, nil // Both nodes are moving, and the other one names no unknown server that this one does not.
+	case !hasMissedFork && answer.IsStartingCopyOfRelease02 && b.isStartingCopyOfRelease02():
+		return false, nil // Neither node has a stored list, so their unknown seeds may be obsolete ones.
 	}
 	return false, fmt.Errorf("%w: it has started with a new address or --join list, and that list differs from this node's; if it belongs to this node's cluster, give both the same list", errOtherInstance)
 }

@@ -81,6 +81,7 @@ func (b *addressBook) loadRelocation(isCopy bool) error {
 	if err != nil {
 		return err
 	}
+	b.isCopyOfRelease02 = evidence.isCopy && previous == nil && cached.ClusterVersion < base.ClusterVersion3
 	if evidence.mayBelongToCopy() {
 		b.formerTopology, b.startEvidence = cached, evidence
 		return errors.Join(b.saveRelocation(pending), b.clearLeaderReports())

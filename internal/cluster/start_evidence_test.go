@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/storage/datadir"
 )
 
@@ -203,16 +205,40 @@ func TestSeedsOfACalleeAreComparedWithoutItsOwnAddress(t *testing.T) {
 	}
 }
 
-// Release 0.2 has not stored its list, so the obsolete seed equals a new server of a copy.
-func TestKnownIssueObsoleteSeedOfRelease02CountsAsNew(t *testing.T) {
-	book := startCase{join: "3 9", lastJoin: "unknown", hasCopiedFiles: true}.openAddressBook(t)
-	answer, err := book.handleInstance(t.Context(), 2, instanceRequest{Address: "127.0.0.1:2", Seeds: expandAddresses("1 8")})
-	if err != nil {
-		t.Fatal(err)
+// Release 0.2 has not stored its list, so the callee's obsolete seed equals a new server of a copy.
+func TestOnlyCopiesOfRelease02IgnoreEachOthersUnknownSeeds(t *testing.T) {
+	startTransport := func(t *testing.T, id base.NodeID) *transport.Transport {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		peers := transport.New(listener, transport.Options{})
+		t.Cleanup(func() { _ = peers.Close() })
+		peers.SetIdentity("cluster", id)
+		return peers
 	}
-	var violation error
-	if answer.HasOtherSeeds {
-		violation = errors.New("a relocating caller with another obsolete seed ignores this node")
+	for _, test := range []struct {
+		startCase
+		calleeLastJoin string
+		isChecking     bool
+	}{
+		{startCase{name: "another obsolete seed", join: "8", lastJoin: "unknown", hasCopiedFiles: true, expected: true}, "unknown", true},
+		{startCase{name: "new address", address: "7", lastJoin: "unknown", hasCopiedFiles: true, expected: true}, "unknown", false},
+		{startCase{name: "no obsolete seed", lastJoin: "unknown", hasCopiedFiles: true, expected: true}, "unknown", true},
+		{startCase{name: "caller has found its peers", lastJoin: "unknown", hasCopiedFiles: true}, "unknown", false},
+		{startCase{name: "caller is a moved original", address: "7", lastJoin: "unknown"}, "unknown", true},
+		{startCase{name: "caller has a stored list", address: "7", lastJoin: "2", hasCopiedFiles: true}, "unknown", true},
+		{startCase{name: "callee has a stored list", address: "7", lastJoin: "unknown", hasCopiedFiles: true}, "3", true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			caller, callee := test.openAddressBook(t), startCase{join: "3 9", lastJoin: test.calleeLastJoin, hasCopiedFiles: true}.openAddressBook(t)
+			caller.transport, callee.transport = startTransport(t, 2), startTransport(t, 1)
+			instanceMethod.Handle(callee.transport, callee.handleInstance)
+			caller.isChecking.Store(test.isChecking)
+			_, err := caller.checkInstance(t.Context(), callee.transport.GetAddress())
+			if (err == nil) != test.expected || err != nil && !errors.Is(err, errOtherInstance) {
+				t.Errorf("checkInstance() = %v, expected acceptance = %t", err, test.expected)
+			}
+		})
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -131,6 +131,9 @@ func (j *joiner) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address str
 		<-ctx.Done()
 		return nil
 	}
+	if err := j.checkSeedInstance(ctx, address); err != nil {
+		return err
+	}
 	request := j.newRegistration()
 	request.IsMember = !j.namesCluster() // The callee then does not add the server.
 	data, err := joinMethod.CallAddress(ctx, j.transport, address, request)

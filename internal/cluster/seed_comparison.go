@@ -2,15 +2,18 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
-// seedsMethod takes the caller's result of resolveSeeds. It serves builds that lack instanceMethod.
+// seedsMethod takes the caller's result of resolveSeeds. It serves servers that have not joined, and builds that lack instanceMethod.
 var seedsMethod = transport.Method[[]string, seedComparison]{Name: "cluster.compare_seeds"}
 
 type seedComparison struct {
@@ -18,20 +21,45 @@ type seedComparison struct {
 	ForkTime              time.Time
 }
 
-func (b *addressBook) resolveSeeds(ctx context.Context) (aliases []string) {
-	for _, seed := range b.config.listSeeds() {
+func (n *localNode) resolveSeeds(ctx context.Context) (aliases []string) {
+	for _, seed := range n.config.listSeeds() {
 		aliases = append(aliases, resolveAliases(ctx, seed)...)
 	}
 	slices.Sort(aliases)
 	return slices.Compact(aliases)
 }
 
-func (b *addressBook) handleSeeds(ctx context.Context, from base.NodeID, seeds []string) (seedComparison, error) {
+func (b *addressBook) handleSeeds(ctx context.Context, _ base.NodeID, seeds []string) (seedComparison, error) {
 	current := b.GetTopology()
-	if from == 0 || current == nil {
+	if current == nil {
 		return seedComparison{}, errCallerNotMember
 	}
-	return seedComparison{slices.Equal(seeds, b.resolveSeeds(ctx)), b.isRelocating(), GetRelocation(current).GetForkTime()}, nil
+	return seedComparison{len(seeds) > 0 && slices.Equal(seeds, b.resolveSeeds(ctx)), b.isRelocating(), GetRelocation(current).GetForkTime()}, nil
+}
+
+// checkSeedInstance fails if the member at address may belong to a copy and has another --join list, while a seed
+// in another fork has this server's list. A failed call is no such evidence.
+func (j *joiner) checkSeedInstance(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	member, _ := seedsMethod.CallAddress(ctx, j.transport, address, nil)
+	if member.ForkTime.IsZero() {
+		return nil
+	}
+	seeds := j.resolveSeeds(ctx)
+	if comparison, _ := seedsMethod.CallAddress(ctx, j.transport, address, seeds); comparison.IsEqual {
+		return nil
+	}
+	var calls errgroup.Group
+	for _, seed := range j.config.JoinAddresses {
+		calls.Go(func() error {
+			if other, _ := seedsMethod.CallAddress(ctx, j.transport, seed, seeds); other.IsEqual && !other.ForkTime.Equal(member.ForkTime) {
+				return fmt.Errorf("%w: it has started at new addresses without the seed %s, which has this server's --join list; remove one of the two from --join", errOtherInstance, seed)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
 }
 
 // hasEqualSeeds compares --join with seeds, the result of resolveSeeds on the server at address. Either list may leave out its own server.

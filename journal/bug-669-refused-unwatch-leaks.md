@@ -7,9 +7,9 @@
 **Cause.** The release was proposed once, and an overloaded shard can refuse it.
 
 **Fix.** The leader repeats it every second until it commits.
+A `WATCH` that timed out and committed later also stayed, because the node never learned its number. The shard now lists the watches that its node proposed,
+and releases one that no running `WATCH` can claim any more. The log format is unchanged.
 
-**Limit.** A `WATCH` that times out and commits later still stays, because the node never learns its number. No fix was tried. `TestKnownIssueWatchThatCommitsAfterItsTimeoutStays` shows it.
+**Cost.** One timer for each refused release, and three short critical sections for each `WATCH`.
 
-**Cost.** One timer for each refused release.
-
-**Test.** kv `TestRefusedUnwatchIsRepeated`.
+**Tests.** kv `TestRefusedUnwatchIsRepeated`, `TestWatchThatCommitsAfterItsTimeoutIsReleased`, `TestWatchIsAbandonedOnlyIfNoRunningCallCanClaimIt`.

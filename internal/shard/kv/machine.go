@@ -34,6 +34,8 @@ type Machine struct {
 	watches                 map[uint64]*watch
 	watchesByKey            map[string]map[uint64]*watch
 	watchMemoryBytes        int64
+	// addedWatches has the sequences of the watches that this node proposed, until shard.Publish takes them.
+	addedWatches []uint64
 	// watchTerm is that of all watches.
 	watchTerm     atomic.Uint64
 	intentCount   int

@@ -266,7 +266,9 @@ func (s *Service) Watch(group base.GroupID, keys [][]byte) (Watch, error) {
 	if outcomes := local.encodeKnownOutcomes(keys); outcomes != nil {
 		s.proposeAndIgnore(group, outcomes)
 	}
+	callNumber := local.watchClaims.beginCall()
 	result, err := s.Execute(group, data)
+	local.releaseWatches(local.watchClaims.finishCall(callNumber, result.Number))
 	if errors.Is(err, multiraft.ErrUnknown) {
 		err = multiraft.ErrNotProposed // A watch changes no key, so a retry is safe.
 	}

@@ -23,6 +23,7 @@ type shard struct {
 	chargedIntentBytes atomic.Int64
 	// These are its parts of Service.watchMemoryBytes.
 	storedWatchBytes, proposedWatchBytes atomic.Int64
+	watchClaims                          watchClaims
 	// publishedClockMillis is the replicated clock as of the last Publish.
 	publishedClockMillis atomic.Int64
 
@@ -45,6 +46,10 @@ func newShard(service *Service, machine *Machine, stored *storage.Group) *shard 
 func (s *shard) Publish() {
 	s.Machine.Publish()
 	s.setWatchMemory(s.watchMemoryBytes)
+	if len(s.addedWatches) > 0 {
+		s.releaseWatches(s.watchClaims.addWatches(s.addedWatches))
+		s.addedWatches = nil
+	}
 	s.chargeIntentMemory(s.intentBytes &^ (intentChargeBytes - 1))
 	if clockMillis := s.header.ClockMillis; clockMillis != s.publishedClockMillis.Load() {
 		s.publishedClockMillis.Store(clockMillis)

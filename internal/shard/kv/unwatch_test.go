@@ -1,9 +1,8 @@
 package kv
 
 import (
-	"fmt"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
@@ -21,7 +20,7 @@ func TestRefusedUnwatchIsRepeated(t *testing.T) {
 	testkit.WaitUntil(t, "the watch is released", func() bool { return h.watchMemoryBytes.Load() == 0 })
 }
 
-func TestKnownIssueWatchThatCommitsAfterItsTimeoutStays(t *testing.T) {
+func TestWatchThatCommitsAfterItsTimeoutIsReleased(t *testing.T) {
 	t.Parallel()
 	h := newTestHost(t)
 	h.reportsUnknown.Store(true)
@@ -29,10 +28,25 @@ func TestKnownIssueWatchThatCommitsAfterItsTimeoutStays(t *testing.T) {
 		t.Fatal("WATCH has succeeded, expected a refusal")
 	}
 	h.reportsUnknown.Store(false)
-	time.Sleep(2 * unwatchRetryDelay)
-	var violation error
-	if byteCount := h.watchMemoryBytes.Load(); byteCount != 0 {
-		violation = fmt.Errorf("a refused WATCH keeps %d bytes, expected 0", byteCount)
+	testkit.WaitUntil(t, "the watch is released", func() bool { return h.watchMemoryBytes.Load() == 0 })
+}
+
+func TestWatchIsAbandonedOnlyIfNoRunningCallCanClaimIt(t *testing.T) {
+	var claims watchClaims
+	expectAbandoned := func(actual []uint64, expected ...uint64) {
+		t.Helper()
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("abandoned watches = %v, expected %v", actual, expected)
+		}
 	}
-	testkit.ExpectFailure(t, violation)
+	expectAbandoned(claims.finishCall(claims.beginCall(), 0))
+	expectAbandoned(claims.addWatches([]uint64{10}), 10)
+
+	timedOut, slow := claims.beginCall(), claims.beginCall()
+	expectAbandoned(claims.finishCall(timedOut, 0))
+	expectAbandoned(claims.addWatches([]uint64{11, 12}))
+	later := claims.beginCall()
+	expectAbandoned(claims.addWatches([]uint64{13}))
+	expectAbandoned(claims.finishCall(slow, 12), 11)
+	expectAbandoned(claims.finishCall(later, 13))
 }

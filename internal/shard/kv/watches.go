@@ -57,6 +57,9 @@ func (m *Machine) addWatch(term uint64, keys [][]byte) Result {
 		return Result{Status: StatusConflict}
 	}
 	m.fail(m.indexWatch(m.storeNumbered(record.KindWatch, encoded), encoded))
+	if m.needsReply {
+		m.addedWatches = append(m.addedWatches, sequence)
+	}
 	return Result{Number: sequence}
 }
 

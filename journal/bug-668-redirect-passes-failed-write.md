@@ -6,11 +6,14 @@
 
 **Cause.** Routing came before the check for failed writes of the key.
 
-**Fix.** Such a command gets `TRYAGAIN`, unless the earlier write was redirected to the same node.
+**Fix.** Such a command gets `TRYAGAIN`, unless the earlier write was redirected to the same node. The reply writer decides, because only it knows all earlier replies.
 
-**Limit.** The check runs when the command arrives. It does not cover an earlier write that is still in flight then, or a `TXN`, which is routed by its id.
-No fix was tried for that. `TestKnownIssueRedirectPassesAWriteThatIsRefusedLater` shows it.
+**Failed attempt.** A check on arrival missed an earlier write that was still in flight, a command that was redirected after its submission, and a command queued in `MULTI`.
 
-**Cost.** A few more `TRYAGAIN` replies in place of `MOVED` during a change of leader.
+**Limit.** A `TXN` is routed by its id, so it is always redirected.
 
-**Test.** frontend `TestRedirectDoesNotLetACommandPassAFailedWriteOfItsKey`.
+**Cost.** A few more `TRYAGAIN` replies in place of `MOVED` during a change of leader, and a second map of failed keys. A command queued in `MULTI` is checked against its
+whole slot, because a client resends the whole `MULTI` after the first redirect.
+
+**Tests.** frontend `TestRedirectDoesNotLetACommandPassAFailedWriteOfItsKey`, `TestRedirectDoesNotPassAWriteThatFailsLater`, `TestSubmittedWriteIsNotRedirectedPastARefusedOne`,
+`TestBusyKeyIsRedirectedAfterTheReplyOfItsRefusedWrite`.

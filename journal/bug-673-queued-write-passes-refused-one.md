@@ -7,13 +7,16 @@ A resend of the first write then undoes the second.
 
 **Cause.** The front end refuses what it has not submitted yet. The second write was already in the leader's queue, which refused proposals one by one.
 
-**Fix.** A proposal has a token for its connection and slot. A refusal in the queue also refuses the later proposals with that token. Neither case appeared in a rerun of its script.
+**Fix.** The queue reports each failure to the connection at once (`OrderChecker.RecordFailure`), and repeats the connection's check of failed keys just before
+a proposal enters the log (`CheckOrder`). That also covers a write that is between the front end and the queue at the moment of the refusal.
+
+**Failed attempt.** A token for the connection and slot missed writes in transit, and refused other keys (bug 801).
 
 **Rejected.** Refusing the whole queue would cost the writes of other connections in an overload.
 
-**Limit.** A write that is between the front end and the queue at the moment of the refusal still passes. No fix was tried for that, and
-`TestKnownIssueProposalInTransitPassesARefusedOneWithItsToken` shows it. A write that already waits in the log for a locked key continues too, as docs/commands.md says.
+**Limit.** A write that already waits in the log for a locked key continues, as docs/commands.md says.
 
-**Cost.** Queued writes of other keys of that slot and connection are refused too, also deletions on a full disk.
+**Cost.** One indirect call and one atomic load for each proposal, while its connection has no failed write.
 
-**Tests.** multiraft `TestExpiredProposalRefusesTheQueuedOnesWithItsToken`, `TestFullDiskRefusesAnEssentialProposalBehindARefusedOneWithItsToken`.
+**Tests.** multiraft `TestExpiredProposalRefusesTheQueuedOnesOfItsKey`, `TestFullDiskRefusesAnEssentialProposalBehindARefusedOneOfItsKey`,
+`TestProposalInTransitDoesNotPassARefusedOneOfItsKey`.

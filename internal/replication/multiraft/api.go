@@ -88,6 +88,15 @@ type CompleterFunc func()
 // Complete calls f.
 func (f CompleterFunc) Complete() { f() }
 
+// OrderChecker keeps a proposal from passing an earlier one that it depends on and that has failed.
+// The Core calls its methods before Done. They must neither block nor submit requests.
+type OrderChecker interface {
+	// RecordFailure reports the error of the proposal before any other proposal enters the log.
+	RecordFailure(err error)
+	// CheckOrder is called just before the proposal enters the log. An error refuses the proposal.
+	CheckOrder() error
+}
+
 // Proposal asks a group to replicate and apply one command. The caller may reuse the proposal
 // and its Command buffer once Done has been called.
 type Proposal struct {
@@ -96,9 +105,9 @@ type Proposal struct {
 	// IsEssential exempts the command from ErrDiskFull. Set it for commands that free space or
 	// finish work that is already accepted.
 	IsEssential bool
-	// OrderToken, unless it is 0, makes a refusal of this proposal also refuse the later queued ones with the same token.
-	OrderToken uint64
-	Done       Completer
+	// Order may be nil.
+	Order OrderChecker
+	Done  Completer
 
 	// Reply and Err hold the outcome when Done is called.
 	Reply []byte

@@ -66,6 +66,9 @@ func (c *Core) proposeBatches(batches []*proposalBatch) {
 func (c *Core) failProposals(proposals []*Proposal, err error) {
 	for _, proposal := range proposals {
 		proposal.Reply, proposal.Err = nil, err
+		if proposal.Order != nil {
+			proposal.Order.RecordFailure(err)
+		}
 		c.completed = append(c.completed, proposal.Done)
 	}
 }
@@ -105,12 +108,11 @@ func (q *proposalQueue) proposeWaiting() {
 			}
 		}
 	}
-	isExpired := func(batch *proposalBatch, _ *Proposal) bool {
-		return q.core.isExpired(batch.submitTime, ProposeTimeout-waitInterval)
+	expiredCount := 0
+	for expiredCount < len(q.queued) && q.core.isExpired(q.queued[expiredCount].submitTime, ProposeTimeout-waitInterval) {
+		expiredCount++
 	}
-	if len(q.queued) > 0 && isExpired(q.queued[0], nil) {
-		q.refuseQueued(ErrNotProposed, isExpired)
-	}
+	q.failQueued(expiredCount, ErrNotProposed)
 }
 
 func (q *proposalQueue) hasQueueSpace() bool {
@@ -126,34 +128,54 @@ func (q *proposalQueue) refuseIfDiskFull() {
 	if q.group == base.SystemGroup || !q.core.isDiskFull && q.membership.hasQuorum(q.core.isWritable) {
 		return
 	}
-	q.refuseQueued(ErrDiskFull, func(_ *proposalBatch, proposal *Proposal) bool { return !proposal.IsEssential })
-}
-
-// refuseQueued fails the queued proposals that satisfy isRefused, and the later ones with the OrderToken of any of them.
-func (q *proposalQueue) refuseQueued(err error, isRefused func(*proposalBatch, *Proposal) bool) {
-	isTokenRefused := map[uint64]bool{}
 	q.queued = slices.DeleteFunc(q.queued, func(batch *proposalBatch) bool {
-		count := len(batch.proposals)
-		batch.proposals = slices.DeleteFunc(batch.proposals, func(proposal *Proposal) bool {
-			if !isRefused(batch, proposal) && !isTokenRefused[proposal.OrderToken] {
-				return false
-			}
-			isTokenRefused[proposal.OrderToken] = proposal.OrderToken != 0
-			q.core.failProposals([]*Proposal{proposal}, err)
-			return true
-		})
-		if len(batch.proposals) > 0 && len(batch.proposals) < count {
-			batch.encode()
-		}
+		q.filterBatch(batch, checkEssential)
 		return len(batch.proposals) == 0
 	})
 }
 
+func checkEssential(proposal *Proposal) error {
+	if proposal.IsEssential {
+		return nil
+	}
+	return ErrDiskFull
+}
+
+func checkOrder(proposal *Proposal) error {
+	if proposal.Order == nil {
+		return nil
+	}
+	return proposal.Order.CheckOrder()
+}
+
+// filterBatch fails and removes the proposals of batch for which check returns an error.
+func (q *proposalQueue) filterBatch(batch *proposalBatch, check func(*Proposal) error) {
+	count := len(batch.proposals)
+	batch.proposals = slices.DeleteFunc(batch.proposals, func(proposal *Proposal) bool {
+		err := check(proposal)
+		if err != nil {
+			q.core.failProposals([]*Proposal{proposal}, err)
+		}
+		return err != nil
+	})
+	if len(batch.proposals) == 0 {
+		batch.data = batch.data[:len(entryPrefix)]
+	} else if len(batch.proposals) < count {
+		batch.encode()
+	}
+}
+
 // proposeEntry proposes the first queued batch as one entry, with as many later ones as fit.
 func (q *proposalQueue) proposeEntry() bool {
+	q.filterBatch(q.queued[0], checkOrder)
 	count, data, proposals := 1, q.queued[0].data, q.queued[0].proposals
+	if len(proposals) == 0 {
+		q.queued = slices.Delete(q.queued, 0, 1)
+		return true
+	}
 	for ; count < len(q.queued) && len(data)+len(q.queued[count].data) <= maxEntryBytes; count++ {
 		batch := q.queued[count]
+		q.filterBatch(batch, checkOrder)
 		data, proposals = append(data, batch.data[len(entryPrefix):]...), append(proposals, batch.proposals...)
 	}
 	// Raft assigns the term and the index in place.

@@ -6,22 +6,41 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 )
 
-func (n *scriptedNode) proposeWithToken(orderToken uint64, isEssential bool) *Proposal {
-	proposal := &Proposal{Group: testGroup, Command: []byte{0}, OrderToken: orderToken, IsEssential: isEssential, Done: CompleterFunc(func() {})}
+// keyOrder refuses the proposals of one key behind one that has failed.
+type keyOrder struct {
+	previous *keyOrder
+	err      error
+}
+
+func (o *keyOrder) RecordFailure(err error) { o.err = err }
+
+func (o *keyOrder) CheckOrder() error {
+	if o.previous == nil {
+		return nil
+	}
+	return o.previous.err
+}
+
+// proposeAfter proposes a command that depends on previous, which may be nil.
+func (n *scriptedNode) proposeAfter(previous *Proposal, isEssential bool) *Proposal {
+	order := &keyOrder{}
+	if previous != nil {
+		order.previous = previous.Order.(*keyOrder)
+	}
+	proposal := &Proposal{Group: testGroup, Command: []byte{0}, Order: order, IsEssential: isEssential, Done: CompleterFunc(func() {})}
 	n.Propose(proposal)
 	return proposal
 }
 
-func TestExpiredProposalRefusesTheQueuedOnesWithItsToken(t *testing.T) {
+func TestExpiredProposalRefusesTheQueuedOnesOfItsKey(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	leader := c.nodes[0]
 	leader.uncommittedBytes += 2 * leader.QueueBytes
-	first := leader.proposeWithToken(1, false)
+	first := leader.proposeAfter(nil, false)
 	c.runFor(ProposeTimeout / 2)
-	second, other := leader.proposeWithToken(1, false), leader.proposeWithToken(2, false)
+	second, other := leader.proposeAfter(first, false), leader.proposeAfter(nil, false)
 	c.runUntil(ProposeTimeout, "the first refusal", func() bool { return first.Err != nil })
 	leader.uncommittedBytes -= 2 * leader.QueueBytes
 	c.runFor(2 * waitInterval)
@@ -30,12 +49,13 @@ func TestExpiredProposalRefusesTheQueuedOnesWithItsToken(t *testing.T) {
 	}
 }
 
-func TestFullDiskRefusesAnEssentialProposalBehindARefusedOneWithItsToken(t *testing.T) {
+func TestFullDiskRefusesAnEssentialProposalBehindARefusedOneOfItsKey(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	leader := c.nodes[0]
 	leader.isDiskFull = true
-	before, refused := leader.proposeWithToken(1, true), leader.proposeWithToken(1, false)
-	after, other := leader.proposeWithToken(1, true), leader.proposeWithToken(2, true)
+	before := leader.proposeAfter(nil, true)
+	refused := leader.proposeAfter(before, false)
+	after, other := leader.proposeAfter(refused, true), leader.proposeAfter(nil, true)
 	c.runFor(2 * waitInterval)
 	if before.Err != nil || !errors.Is(refused.Err, ErrDiskFull) || !errors.Is(after.Err, ErrDiskFull) || other.Err != nil {
 		t.Errorf("errors = %v, %v, %v and %v, expected ErrDiskFull for the second and third", before.Err, refused.Err, after.Err, other.Err)
@@ -60,20 +80,18 @@ func TestLeaderAcceptsAWriteLongAfterAPauseAtAHighLatency(t *testing.T) {
 }
 
 // The proposer learns of a refusal only through TakeCompleted, so it can submit its next command in between.
-func TestKnownIssueProposalInTransitPassesARefusedOneWithItsToken(t *testing.T) {
+func TestProposalInTransitDoesNotPassARefusedOneOfItsKey(t *testing.T) {
 	c := newScriptedCluster(t, 1)
 	leader := c.nodes[0]
 	leader.isDiskFull = true
-	first := leader.proposeWithToken(1, false)
+	first := leader.proposeAfter(nil, false)
 	leader.Flush()
-	second := leader.proposeWithToken(1, true)
+	second := leader.proposeAfter(first, true)
 	c.runFor(2 * waitInterval)
 	if !errors.Is(first.Err, ErrDiskFull) {
 		t.Fatalf("error of the first proposal = %v, expected ErrDiskFull", first.Err)
 	}
-	var violation error
-	if second.Err == nil {
-		violation = errors.New("the second proposal was applied, although it was submitted before the refusal of the first was reported")
+	if !errors.Is(second.Err, ErrDiskFull) || leader.getCount(testGroup) != 0 {
+		t.Errorf("error of the second proposal = %v with %d applied commands, expected ErrDiskFull and 0", second.Err, leader.getCount(testGroup))
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -132,7 +132,7 @@ func takeCalls() *callList {
 	list, _ := callPool.Get().(*callList)
 	if list == nil {
 		added := &call{}
-		added.request.Done, added.transaction.Done = added, added
+		added.request.Done, added.request.Order, added.transaction.Done = added, added, added
 		added.request.Operations, added.request.Replies = added.firstOperation[:0], added.firstReply[:0]
 		list = emptyListPool.Get().(*callList)
 		list.calls[0], list.count = added, 1
@@ -243,7 +243,7 @@ func (c *call) discardReply() {
 
 // setError makes the call a local one that replies with err.
 func (c *call) setError(err error) {
-	c.kind, c.valueCount = callLocal, 0
+	c.kind, c.valueCount, c.request.Err = callLocal, 0, err
 	if c.isWatchFailure(err) {
 		c.reply = resp.AppendNullArray(c.reply[:0], c.version)
 	} else {
@@ -257,7 +257,7 @@ func (c *call) isWatchFailure(err error) bool {
 	return c.isWatched && (errors.Is(err, kv.ErrWatchFailed) || isRefusal(err, c.isWrite))
 }
 
-// getServiceError returns the error of a finished call that is not local.
+// getServiceError returns the error of a finished call. That of a local one comes from setError.
 func (c *call) getServiceError() error {
 	if c.kind == callTransaction {
 		return c.transaction.Err

@@ -100,7 +100,9 @@ func (c *connection) dispatch(arguments [][]byte) {
 		}
 	default:
 		if err := c.execute(call, command, arguments); err != nil {
-			err = c.pipeline.checkRedirect(call, err)
+			if findRedirect(err) != nil {
+				call.collectKeyUses()
+			}
 			c.pipeline.recordLocalRefusal(call, err, true)
 			call.setError(err)
 		}

@@ -1,13 +1,11 @@
 package frontend
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"math"
 	"sync/atomic"
 
-	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -20,7 +18,10 @@ import (
 const errEarlierWriteFailed = replyError("TRYAGAIN Not applied: an earlier pipelined write of one of its keys was refused or is undecided")
 
 // inheritedError is the refusal of a call because of an earlier failure.
-type inheritedError struct{ error }
+type inheritedError struct {
+	error
+	cause *failure
+}
 
 func (e inheritedError) Unwrap() error { return e.error }
 
@@ -36,7 +37,8 @@ type failure struct {
 	// lastReadNumber is the last socket read before the reply. It is math.MaxUint64 until then.
 	lastReadNumber atomic.Uint64
 	// err is the reason. Later calls report a restore too.
-	err error
+	err          error
+	refusesReads bool
 }
 
 func newFailure() *failure {
@@ -95,37 +97,26 @@ func (p *pipeline) recordUntrackedRefusal(refused *call, err error) {
 	p.recordLocalRefusal(refused, err, false)
 }
 
-// checkRedirect returns err, unless it redirects next past a failed write of one of its keys. A client follows a redirect
-// at once, and keeps the order only of commands that it sends to one node. A TXN is routed by its id, and so is exempt.
-func (p *pipeline) checkRedirect(next *call, err error) error {
-	redirect, isRedirect := errors.AsType[*redirectError](err)
-	if !isRedirect || !p.failedKeys.isInUse.Load() || next.kind == callTransaction || next.failure != nil {
-		return err
+// RecordFailure implements multiraft.OrderChecker.
+func (c *call) RecordFailure(err error) {
+	if c.isWrite {
+		c.pipeline.mutex.Lock()
+		defer c.pipeline.mutex.Unlock()
+		c.pipeline.recordFailureLocked(c, err, true)
 	}
-	next.collectKeyUses()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	next.sequence = p.lastSequence + 1
-	for _, use := range next.keyUses {
-		cause, isFound := p.failedKeys.findCause(next, use)
-		if !isFound || errors.Is(cause.last.err, multiraft.ErrNotLeader) { // The writer redirects that one too.
-			continue
-		}
-		if earlier, isRedirect := errors.AsType[*redirectError](cause.last.err); !isRedirect || earlier.leader.ID != redirect.leader.ID {
-			return cmp.Or(p.checkFailedKeysLocked(next), err)
-		}
-	}
-	return err
 }
 
-// recordFailureLocked records the keys of the write failed, unless err is final.
+// CheckOrder implements multiraft.OrderChecker. The keys of a call that uses the log were collected before its submission.
+func (c *call) CheckOrder() error { return c.pipeline.checkFailedKeys(c) }
+
+// recordFailureLocked records the keys of the write failed, unless err is final or they are recorded.
 func (p *pipeline) recordFailureLocked(failed *call, err error, refusesReads bool) {
-	if _, isInherited := errors.AsType[inheritedError](err); isInherited {
+	if _, isInherited := errors.AsType[inheritedError](err); isInherited || failed.failure != nil {
 		return
 	}
 	if isRefusal(err, true) || errors.Is(translateError(err, true), errUnknown) {
 		failed.failure = newFailure()
-		failed.failure.err = err
+		failed.failure.err, failed.failure.refusesReads = err, refusesReads
 		p.addFailedKeys(failed, failedKey{last: failed.failure, lastSequence: failed.sequence, refusesReads: refusesReads})
 	}
 }
@@ -192,9 +183,9 @@ func (p *pipeline) checkFailedKeysLocked(next *call) error {
 		p.addFailedKeys(next, cause)
 	}
 	if errors.Is(cause.last.err, kv.ErrLoading) {
-		return inheritedError{kv.ErrLoading}
+		return inheritedError{kv.ErrLoading, cause.last}
 	}
-	return inheritedError{errEarlierWriteFailed}
+	return inheritedError{errEarlierWriteFailed, cause.last}
 }
 
 func (k *failedKeys) findCause(next *call, use keyUse) (cause failedKey, isFound bool) {

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -211,20 +210,93 @@ func TestMultiThatWasDiscardedForMemoryRefusesLaterWrites(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRedirectPassesAWriteThatIsRefusedLater(t *testing.T) {
-	var violation error
+func TestRedirectDoesNotPassAWriteThatFailsLater(t *testing.T) {
+	for name, test := range map[string]struct {
+		err                error
+		commands, expected []string
+	}{
+		"refused":    {kv.ErrConflict, []string{"SET b 2", "GET b", "SET {b}other 1"}, []string{"-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", "-MOVED"}},
+		"undecided":  {multiraft.ErrUnknown, []string{"GET b", "SET b 2"}, []string{"-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN"}},
+		"redirected": {multiraft.ErrNotLeader, []string{"SET b 2"}, []string{"-MOVED", "-MOVED"}},
+		"applied":    {nil, []string{"SET b 2"}, []string{"+OK", "-MOVED"}},
+		"transitive": {kv.ErrConflict, []string{"DEL b {b}c", "SET {b}c 1"}, []string{"-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN"}},
+		"queued": {
+			kv.ErrConflict,
+			[]string{"MULTI", "SET {b}c 1", "SET b 2", "EXEC", "SET {b}c 2", "MULTI", "SET a 1", "EXEC"},
+			[]string{"-TRYAGAIN", "+OK", "-TRYAGAIN", "-TRYAGAIN", "-EXECABORT", "-TRYAGAIN", "+OK", "-MOVED", "-EXECABORT"},
+		},
+		"queued behind a redirect": {
+			multiraft.ErrNotLeader,
+			[]string{"MULTI", "SET b 2", "EXEC", "SET b 3"},
+			[]string{"-MOVED", "+OK", "-MOVED", "-EXECABORT", "-MOVED"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulatedOnThreeNodes(t, func(f *fixture) {
+				f.store.hold()
+				client := f.connect().send("SET b 1")
+				f.expectHeld(1)
+				f.cluster.setLeader(1, 2, 0)
+				client.send(test.commands...)
+				synctest.Wait()
+				f.store.finishHeld(0, test.err)
+				client.expect(test.expected...)
+				client.send("SET b 4").expect("-MOVED")
+			})
+		})
+	}
+}
+
+func TestSubmittedWriteIsNotRedirectedPastARefusedOne(t *testing.T) {
 	runSimulatedOnThreeNodes(t, func(f *fixture) {
 		f.store.hold()
-		client := f.connect().send("SET b 1")
-		f.expectHeld(1)
+		client := f.connect().send("SET b 1", "SET b 2")
+		f.expectHeld(2)
+		f.cluster.setLeader(1, 2, 0)
+		f.store.finishHeld(0, multiraft.ErrNotProposed)
+		f.store.finishHeld(0, multiraft.ErrNotLeader)
+		client.expect("-TRYAGAIN", "-TRYAGAIN")
+	})
+}
+
+func TestBusyKeyIsRedirectedAfterTheReplyOfItsRefusedWrite(t *testing.T) {
+	runSimulatedOnThreeNodes(t, func(f *fixture) {
+		f.store.hold()
+		client := f.connect().send("SET b 1", "SET {b}held 1")
+		f.expectHeld(2)
 		f.cluster.setLeader(1, 2, 0)
 		client.send("SET b 2")
 		synctest.Wait()
 		f.store.finishHeld(0, kv.ErrConflict)
 		client.expect("-TRYAGAIN")
-		if reply, _ := client.replies.ReadReply(); !strings.HasPrefix(reply.String(), "-TRYAGAIN") {
-			violation = fmt.Errorf("reply behind the refused write = %s, expected TRYAGAIN", reply)
-		}
+		client.send("SET b 3")
+		synctest.Wait()
+		f.store.release()
+		client.expect("+OK", "-TRYAGAIN", "-MOVED")
 	})
-	testkit.ExpectFailure(t, violation)
+}
+
+// The queue of a shard reports a refusal before it completes the request, and checks later requests before it proposes them.
+func TestRefusalInTheQueueRefusesOnlyLaterRequestsOfItsKeys(t *testing.T) {
+	runSimulated(t, Limits{}, func(t *testing.T, f *fixture) {
+		f.store.hold()
+		commands := []string{"DEL {t}a {t}b", "SET {t}a 1", "GET {t}b", "DEL {t}b", "DEL {t}a {t}c", "DEL {t}c"}
+		client := f.connect().send(commands...)
+		f.expectHeld(len(commands))
+		synctest.Wait()
+		getOrder := func(index int) multiraft.OrderChecker {
+			return f.server.listConnections()[0].pipeline.findInRing(uint64(index + 1)).request.Order
+		}
+		getOrder(1).RecordFailure(multiraft.ErrDiskFull)
+		errs := []error{getOrder(0).CheckOrder(), multiraft.ErrDiskFull}
+		for index := len(errs); index < len(commands); index++ {
+			errs = append(errs, getOrder(index).CheckOrder())
+		}
+		for _, err := range errs {
+			f.store.finishHeld(0, err)
+		}
+		f.store.release()
+		client.expect("+OK", "-TRYAGAIN", `""`, "+OK", "-TRYAGAIN", "-TRYAGAIN")
+		client.send("DEL {t}a", "DEL {t}c").expect("+OK", "+OK")
+	})
 }

@@ -160,6 +160,12 @@ func (c *connection) queueCommand(call *call, command *command, arguments [][]by
 	if err := c.appendToQueue(command, arguments); err != nil {
 		// After a WATCH only EXEC fails, for the reason that call.isWatchFailure gives.
 		if !isRefusal(err, false) || !c.multi.isWatched() {
+			if redirect := findRedirect(err); redirect != nil {
+				// A client resends the whole MULTI, whose other keys are not known yet.
+				_ = call.addOperation(command, arguments) // An invalid command uses no key.
+				call.collectKeyUses()
+				call.keyUses = append(call.keyUses, keyUse{hash: hashSlot(redirect.slot)})
+			}
 			return err
 		}
 	}
@@ -170,8 +176,9 @@ func (c *connection) queueCommand(call *call, command *command, arguments [][]by
 // recordRefusedCommands records the keys of commands as those of the refused call.
 func (c *connection) recordRefusedCommands(refused *call, err error, commands ...queuedCommand) {
 	for _, queued := range commands {
-		if queued.command.code != 0 {
-			_ = refused.addOperation(queued.command, queued.arguments) // An invalid command writes no key.
+		// An invalid command writes no key.
+		if queued.command.code != 0 && refused.addOperation(queued.command, queued.arguments) == nil {
+			refused.slot, _ = queued.command.findSlot(queued.arguments) // appendToQueue has checked the keys.
 		}
 	}
 	c.pipeline.recordLocalRefusal(refused, err, true)

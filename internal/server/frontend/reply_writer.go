@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"slices"
@@ -28,6 +29,7 @@ type replyWriter struct {
 	buffer       []byte
 	encodedBytes int       // sum of byteCount of the calls in buffer
 	deadlineTime time.Time // when the write deadline was last set
+	redirects    redirectOrder
 
 	// Calls of one socket read share an arrival time, so metrics are updated once per run of them.
 	arrivalTime time.Time
@@ -127,19 +129,23 @@ func (w *replyWriter) appendEncoded(data []byte) {
 }
 
 func (w *replyWriter) encodeReply(call *call) {
-	if call.failure != nil {
-		call.failure.lastReadNumber.Store(w.connection.readCount.Load())
+	err, isRedirectRefused := call.getServiceError(), false
+	if err != nil || call.failure != nil {
+		err = w.resolveRoute(call, err)
+		isRedirectRefused = w.redirects.recordReply(call, err, w.connection.readCount.Load())
+	} else if w.redirects.entries != nil && call.readNumber > w.redirects.lastReadNumber {
+		w.redirects = redirectOrder{}
 	}
 	switch {
 	case w.connection.isAborted.Load():
+	case isRedirectRefused:
+		w.encodeFailure(call, errEarlierWriteFailed)
 	case call.kind == callLocal:
 		w.appendEncoded(call.reply)
-	case call.kind == callTransaction && call.transaction.Err != nil:
-		w.encodeFailure(call, call.transaction.Err)
+	case err != nil:
+		w.encodeFailure(call, err)
 	case call.kind == callTransaction:
 		w.appendReply(call.version, &call.transaction.Reply)
-	case call.request.Err != nil:
-		w.encodeFailure(call, call.request.Err)
 	case call.kind == callOperation:
 		w.appendReply(call.version, &call.request.Replies[0])
 	case len(call.reply) > 0:
@@ -167,14 +173,17 @@ func (w *replyWriter) encodeFailure(call *call, err error) {
 		w.buffer = resp.AppendNullArray(w.buffer, call.version)
 		return
 	}
-	if errors.Is(err, multiraft.ErrNotLeader) {
-		// Leadership changed after routing. The call is not submitted again even if it has returned
-		// to this node, because later calls of the connection could then overtake it.
-		if _, routeErr := w.connection.server.router.waitForRoute(call.slot, call.arrivalTime); routeErr != nil {
-			err = routeErr
-		}
-	}
 	w.buffer = appendErrorReply(w.buffer, translateError(err, call.isWrite))
+}
+
+// resolveRoute returns err, or the router's reply if leadership changed after routing. The call is not submitted
+// again even if leadership has returned to this node, because later calls of the connection could then overtake it.
+func (w *replyWriter) resolveRoute(call *call, err error) error {
+	if call.kind == callLocal || !errors.Is(err, multiraft.ErrNotLeader) || call.isWatchFailure(err) || w.connection.isAborted.Load() {
+		return err
+	}
+	_, routeErr := w.connection.server.router.waitForRoute(call.slot, call.arrivalTime)
+	return cmp.Or(routeErr, err)
 }
 
 func (w *replyWriter) countCall(call *call) {

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -46,8 +45,6 @@ func (s *submitter) add(call *call) {
 			return
 		}
 	}
-	// The shard's queue must not let a call pass a refused write of its slot. Connection ids start at 1.
-	call.request.OrderToken = uint64(s.connection.id)*base.SlotCount + uint64(call.slot)
 	s.batch = append(s.batch, &call.request)
 }
 

@@ -28,13 +28,13 @@ type Request struct {
 	// IsOrdered sends a read through the log, so that it sees all writes submitted before it.
 	// Other reads take their values during Submit.
 	IsOrdered bool
-	// OrderToken is that of multiraft.Proposal.
-	OrderToken uint64
-	Done       multiraft.Completer
+	// Order is that of multiraft.Proposal.
+	Order multiraft.OrderChecker
+	Done  multiraft.Completer
 
 	// Replies has one element for each operation if Err is nil.
 	Replies []Reply
-	// Err is an error of package multiraft, ErrLoading, ErrConflict, ErrWatchFailed or an I/O error.
+	// Err is an error of package multiraft or of Order, ErrLoading, ErrConflict, ErrWatchFailed or an I/O error.
 	Err error
 
 	service      *Service
@@ -151,7 +151,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 		Group:       request.Group,
 		Command:     AppendOperationsCommand(request.proposal.Command[:0], timeMillis, operations, request.Watches),
 		IsEssential: !slices.ContainsFunc(request.Operations, func(operation Operation) bool { return needsDiskSpace(operation, timeMillis) }),
-		OrderToken:  request.OrderToken,
+		Order:       request.Order,
 		Done:        (*proposedRequest)(request),
 	}
 	SetCommandVersion(request.proposal.Command, s.getClusterVersion())

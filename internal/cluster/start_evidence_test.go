@@ -207,16 +207,6 @@ func TestSeedsOfACalleeAreComparedWithoutItsOwnAddress(t *testing.T) {
 
 // Release 0.2 has not stored its list, so the callee's obsolete seed equals a new server of a copy.
 func TestOnlyCopiesOfRelease02IgnoreEachOthersUnknownSeeds(t *testing.T) {
-	startTransport := func(t *testing.T, id base.NodeID) *transport.Transport {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		peers := transport.New(listener, transport.Options{})
-		t.Cleanup(func() { _ = peers.Close() })
-		peers.SetIdentity("cluster", id)
-		return peers
-	}
 	for _, test := range []struct {
 		startCase
 		calleeLastJoin string
@@ -231,14 +221,39 @@ func TestOnlyCopiesOfRelease02IgnoreEachOthersUnknownSeeds(t *testing.T) {
 		{startCase{name: "callee has a stored list", address: "7", lastJoin: "unknown", hasCopiedFiles: true}, "3", true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			caller, callee := test.openAddressBook(t), startCase{join: "3 9", lastJoin: test.calleeLastJoin, hasCopiedFiles: true}.openAddressBook(t)
-			caller.transport, callee.transport = startTransport(t, 2), startTransport(t, 1)
-			instanceMethod.Handle(callee.transport, callee.handleInstance)
-			caller.isChecking.Store(test.isChecking)
-			_, err := caller.checkInstance(t.Context(), callee.transport.GetAddress())
+			err := checkCallee(t, test.startCase, startCase{join: "3 9", lastJoin: test.calleeLastJoin, hasCopiedFiles: true}, test.isChecking)
 			if (err == nil) != test.expected || err != nil && !errors.Is(err, errOtherInstance) {
 				t.Errorf("checkInstance() = %v, expected acceptance = %t", err, test.expected)
 			}
 		})
 	}
+}
+
+// The callee equals a clone at the address of a stopped node, whose list has only former addresses.
+func TestKnownIssueUnchangedNodeIgnoresARebootedSeedWithAnotherList(t *testing.T) {
+	err := checkCallee(t, startCase{join: "2", lastJoin: "2"}, startCase{join: "3", lastJoin: "2"}, true)
+	if err != nil && !errors.Is(err, errOtherInstance) {
+		t.Fatal(err)
+	}
+	testkit.ExpectFailure(t, err)
+}
+
+// checkCallee returns the error of the caller's checkInstance. isChecking is the caller's.
+func checkCallee(t *testing.T, callerCase, calleeCase startCase, isChecking bool) error {
+	startTransport := func(id base.NodeID) *transport.Transport {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		peers := transport.New(listener, transport.Options{})
+		t.Cleanup(func() { _ = peers.Close() })
+		peers.SetIdentity("cluster", id)
+		return peers
+	}
+	caller, callee := callerCase.openAddressBook(t), calleeCase.openAddressBook(t)
+	caller.transport, callee.transport = startTransport(2), startTransport(1)
+	instanceMethod.Handle(callee.transport, callee.handleInstance)
+	caller.isChecking.Store(isChecking)
+	_, err := caller.checkInstance(t.Context(), callee.transport.GetAddress())
+	return err
 }

@@ -25,7 +25,8 @@ func TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing(t *testing.
 	}
 	c.MustRun("shard", "recover", "--yes", "--admin", survivor.AdminAddress)
 	var violation error
-	if cutOff.runOnIsolatedNodes("SET", "key", "lost") == nil {
+	// A stall or an election can fail a single write.
+	if devcluster.WaitUntil(clustertest.NewContext(t), func() error { return cutOff.runOnIsolatedNodes("SET", "key", "lost") }) == nil {
 		violation = errors.New("the replaced majority acknowledged a write")
 	}
 	testkit.ExpectFailure(t, violation)

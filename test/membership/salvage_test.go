@@ -23,6 +23,8 @@ func dumpSalvageCopy(t *testing.T, c *clustertest.Cluster) (dump string, salvage
 func TestSalvageCopyLeavesOutAnUnreadableSurvivor(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{ReplicaCount: 2, ShardCount: 1, ServerArguments: scrubEverySecond})
+	// A cut after the restart could read the value into the survivor's block cache, where it would stay readable.
+	c.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
 	c.MustCreateSnapshot()
 	replicas, values := c.MustListShards()[0].Replicas, map[string][]byte{}
 	writeRandomValues(t, c, values, "{key}", 10, 20_000)

@@ -144,8 +144,29 @@ func printRecoveredShards(output io.Writer, report recovery.Report) {
 
 func printPartialCount(output io.Writer, report recovery.Report) {
 	_, _ = fmt.Fprintf(output, "\nPossibly partial transactions that need a manual repair: %d\n", len(report.Transactions))
-	if !report.UnlistedUntil.IsZero() {
-		_, _ = fmt.Fprintf(output, "The list is incomplete: others up to %s may be partial too.\n", report.UnlistedUntil.Format(time.RFC3339))
+	printUnlistedUntil(output, report.UnlistedUntil)
+}
+
+func printUnlistedUntil(output io.Writer, unlistedUntil time.Time) {
+	if !unlistedUntil.IsZero() {
+		_, _ = fmt.Fprintf(output, "The list is incomplete: others up to %s may be partial too.\n", unlistedUntil.Format(time.RFC3339))
+	}
+}
+
+func printSuspects(output io.Writer, suspects []recovery.Suspect) {
+	if len(suspects) > 0 {
+		_, _ = fmt.Fprintln(output, "\nID\tAPPLIED ON SHARD\tMAY BE MISSING ON\tA RESEND APPLIES")
+	}
+	for _, suspect := range suspects {
+		resend := "everything again"
+		if suspect.IsRecorded {
+			resend = "nothing"
+		}
+		appliedShard := fmt.Sprint(suspect.CommittedShard)
+		if suspect.IsPending {
+			appliedShard += " (possibly)"
+		}
+		_, _ = fmt.Fprintf(output, "%q\t%s\t%d\t%s\n", []byte(suspect.ID), appliedShard, suspect.MissingShard, resend)
 	}
 }
 
@@ -162,21 +183,13 @@ func printRecovery(output io.Writer, report recovery.Report) {
 	default:
 		printPartialCount(output, report)
 	}
-	if len(report.Transactions) > 0 {
-		_, _ = fmt.Fprintln(output, "\nID\tAPPLIED ON SHARD\tMAY BE MISSING ON\tA RESEND APPLIES")
+	printSuspects(output, report.Transactions)
+	if len(report.EarlierTransactions) > 0 || !report.EarlierUnlistedUntil.IsZero() {
+		_, _ = fmt.Fprintf(output, "\nTransactions of earlier reports whose repair is unconfirmed, or may be lost: %d\n", len(report.EarlierTransactions))
+		printUnlistedUntil(output, report.EarlierUnlistedUntil)
+		printSuspects(output, report.EarlierTransactions)
 	}
-	for _, suspect := range report.Transactions {
-		resend := "everything again"
-		if suspect.IsRecorded {
-			resend = "nothing"
-		}
-		appliedShard := fmt.Sprint(suspect.CommittedShard)
-		if suspect.IsPending {
-			appliedShard += " (possibly)"
-		}
-		_, _ = fmt.Fprintf(output, "%q\t%s\t%d\t%s\n", []byte(suspect.ID), appliedShard, suspect.MissingShard, resend)
-	}
-	if report.IsFinal && (len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero()) {
+	if report.IsFinal && report.NeedsRepair() {
 		_, _ = fmt.Fprintln(output, "\nRepair the partial transactions, and then run `stillpoint shard recover --confirm-repair`.")
 	}
 	if !report.StartTime.IsZero() || !report.CopyStartTime.IsZero() {

@@ -34,6 +34,11 @@ type Report struct {
 	EndTime   time.Time `json:"end_time,omitzero"`
 	// CopyStartTime is set if shards have started from copies of all their disks, and had a redo without being re-formed.
 	CopyStartTime time.Time `json:"copy_start_time,omitzero"`
+	// EarlierTransactions and EarlierUnlistedUntil are from earlier reports. Their repair is unconfirmed, or may be lost.
+	EarlierTransactions  []Suspect `json:"earlier_transactions,omitempty"`
+	EarlierUnlistedUntil time.Time `json:"earlier_unlisted_until,omitzero"`
+	// RepairTime is when the operator last confirmed a repair, possibly that of an earlier report.
+	RepairTime time.Time `json:"repair_time,omitzero"`
 	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.
 	CompletedIDs   []TransactionID `json:"completed_ids,omitempty"`
 	OmittedIDCount int             `json:"omitted_id_count,omitempty"`

@@ -241,6 +241,8 @@ func (s *Service) scheduleRedo(coordinator *cluster.Coordinator, current *topolo
 	pending, report := coordinator.GetTopology().GetPendingRedo(), Report{Transactions: []Suspect{}}
 	if len(pending.Shards) > 0 || previous.isPending() || current.MayHavePartialTransactions() {
 		report = previous
+	} else {
+		report.addUnrepaired(previous, false, time.UnixMilli(startMillis).Before)
 	}
 	if len(pending.Shards) > 0 {
 		startMillis = min(startMillis, pending.StartMillis)
@@ -265,7 +267,7 @@ func (r *redoRun) listUnrecorded(ctx context.Context, reformed []base.ShardID) e
 			report.Shards = append(report.Shards, cluster.ShardRecovery{ID: shard, CompleteTime: time.UnixMilli(r.StartMillis), CompleteIndex: math.MaxUint64})
 		}
 	}
-	if err := r.searchAllShards(ctx, &report, r.leaders); err != nil || len(report.Transactions) == 0 {
+	if err := r.searchAllShards(ctx, &report, r.leaders); err != nil || !report.NeedsRepair() {
 		return err
 	}
 	attemptsByID := make(map[attemptID]*redoAttempt)
@@ -276,7 +278,7 @@ func (r *redoRun) listUnrecorded(ctx context.Context, reformed []base.ShardID) e
 	if err := r.readAllStates(ctx, slices.Collect(maps.Values(attemptsByID))); err != nil {
 		return err
 	}
-	return r.storeFindings(redoFindings{partial: slices.DeleteFunc(report.Transactions, func(suspect Suspect) bool {
+	return r.storeFindings(redoFindings{unlistedUntil: report.UnlistedUntil, partial: slices.DeleteFunc(report.Transactions, func(suspect Suspect) bool {
 		return suspect.IsPending || !isIncomplete(report.RecoveryPlan, suspect.MissingShard) || attemptsByID[newAttemptID(suspect.ID, suspect.Attempt)].isStagedWithAllVotes()
 	})})
 }

@@ -38,8 +38,8 @@ type testCluster struct {
 	version    base.ClusterVersion
 	pending    topology.PendingRedo
 	watermarks survivorWatermarks
-	// mayHavePartialTransactions is set after a redo that has left an UnlistedUntil.
-	mayHavePartialTransactions bool
+	// lastReport is that of the last finished redo. Its repair is never confirmed.
+	lastReport Report
 	// redoCallDelay is the time, outside the simulation, that each call of a redo takes.
 	redoCallDelay time.Duration
 	// remainingCallCount, if positive, counts down to a call of the redo that fails.

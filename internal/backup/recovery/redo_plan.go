@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -57,6 +58,8 @@ type redoFindings struct {
 	partial []Suspect
 	// isTruncated means that the attempts did not fit in memory, so that others stay partial too.
 	isTruncated bool
+	// unlistedUntil is that of the Report.
+	unlistedUntil time.Time
 }
 
 // redoPlan has the steps that make attempts whole or absent. It changes only the shards that await the redo:

@@ -41,7 +41,7 @@ func planPendingRedo(plan Report, previous Report, unfinished topology.PendingRe
 func (r *Report) addFindings(findings redoFindings) {
 	isCovered := func(suspect Suspect) bool { return findings.covered[newAttemptID(suspect.ID, suspect.Attempt)] }
 	result := searchResult{Suspects: slices.DeleteFunc(r.Transactions, isCovered), UnlistedUntil: r.UnlistedUntil}
-	result.addResult(searchResult{Suspects: findings.partial})
+	result.addResult(searchResult{Suspects: findings.partial, UnlistedUntil: findings.unlistedUntil})
 	r.Transactions, r.UnlistedUntil, r.HasRedo = result.Suspects, result.UnlistedUntil, true
 	isPartial := make(map[string]bool)
 	for _, suspect := range findings.partial {

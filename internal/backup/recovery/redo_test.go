@@ -28,12 +28,14 @@ func newRedoCluster(t *testing.T, seed uint64) *testCluster {
 }
 
 func (c *testCluster) beginRedo(report Report) {
+	report.addUnrepaired(c.lastReport, c.lastReport.NeedsRepair(), nil)
+	report.dropDoubtfulWatermarks()
 	c.pending = planPendingRedo(report, Report{}, c.pending)
 	for _, shard := range report.Shards {
 		group := base.NewGroupID(1, shard.ID)
 		if _, isUnfinished := c.watermarks[group]; shard.Source != "" {
 			delete(c.watermarks, group)
-		} else if watermarks, isKnown := report.watermarks[group]; isKnown && !isUnfinished && !c.mayHavePartialTransactions {
+		} else if watermarks, isKnown := report.watermarks[group]; isKnown && !isUnfinished {
 			c.watermarks[group] = watermarks
 		}
 	}
@@ -55,7 +57,7 @@ func (c *testCluster) runRedo(report *Report, freeBytes int) error {
 	if err := c.newRedoRun(report, freeBytes).completeTransactions(c.t.Context()); err != nil {
 		return err
 	}
-	c.pending, c.watermarks, c.mayHavePartialTransactions = topology.PendingRedo{}, survivorWatermarks{}, !report.UnlistedUntil.IsZero()
+	c.pending, c.watermarks, c.lastReport = topology.PendingRedo{}, survivorWatermarks{}, *report
 	return c.search.searchReformedShards(c.t.Context(), report, testReaders)
 }
 
@@ -540,11 +542,12 @@ func TestKnownIssueCutRevivesHalfOfADiscardedTransaction(t *testing.T) {
 }
 
 // Shard 1 has granted {c}2, and its deposed leader has logged the release. The successor then grants the earlier {c}1.
+// In the second half of the runs, cuts are marked for a transaction of an earlier report.
 func TestRedoCompletesAnAttemptBelowAnUncommittedWatermark(t *testing.T) {
-	for failingCall := range 20 {
+	for runIndex := range 40 {
 		synctest.Test(t, func(t *testing.T) {
-			c := newRedoCluster(t, 0)
-			c.isAlwaysParallel = true
+			c, failingCall := newRedoCluster(t, 0), runIndex%20
+			c.isAlwaysParallel, c.lastReport.Transactions = true, make([]Suspect, runIndex/20)
 			c.sendPayment(parsePayment("{c}1 INCRBY {b}1 1 INCRBY {c}1 1"))
 			delayed := c.packets
 			c.packets, c.isAlwaysLinear = nil, true

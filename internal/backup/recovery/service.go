@@ -191,7 +191,7 @@ func storeReport(coordinator *cluster.Coordinator, report Report, update cluster
 	}
 	update.Puts = append(update.Puts, cluster.Put{Key: reportKey, Value: s2.EncodeBetter(nil, value)})
 	if !report.isPending() {
-		update.Deletes = []string{cluster.PendingRecoveryKey}
+		update.Deletes = append(update.Deletes, cluster.PendingRecoveryKey)
 	} else {
 		update.Puts = append(update.Puts, cluster.Put{Key: cluster.PendingRecoveryKey})
 	}
@@ -296,6 +296,16 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		return report, err
 	}
 	report.addMissingEvidence(previous)
+	// The stored report of a start from copies is never IsFinal.
+	current, finished := coordinator.GetTopology(), previous
+	isUnfinished := previous.Generation == report.Generation && (previous.isPending() || !previous.IsFinal && len(current.GetPendingRedo().Shards) > 0)
+	isUnconfirmed := current.MayHavePartialTransactions()
+	if isUnfinished {
+		finished = Report{EarlierTransactions: previous.EarlierTransactions, EarlierUnlistedUntil: previous.EarlierUnlistedUntil, RepairTime: previous.RepairTime}
+		isUnconfirmed = finished.NeedsRepair()
+	}
+	report.addUnrepaired(finished, isUnconfirmed, func(repairTime time.Time) bool { return hasLossFrom(planned.RecoveryPlan, repairTime) })
+	report.dropDoubtfulWatermarks()
 	update := cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
 	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 && s.getClusterVersion() >= base.ClusterVersion3 {
 		watermarks, err := mergeWatermarks(coordinator, report)
@@ -307,7 +317,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 			update.Puts = append(update.Puts, recordUncheckedRecoveries(planned.topology, planned.RecoveryPlan))
 		}
 	}
-	if !previous.IsFinal && previous.Generation == report.Generation {
+	if isUnfinished {
 		report.addUnfinished(previous)
 	}
 	defer s.changes.Notify()
@@ -423,9 +433,15 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 }
 
 // storeProgress stores report. Unless cuts still wait for it, it marks them if transactions may be partial.
+// After a restore, the mark is that of the restored cut.
 func (s *Service) storeProgress(coordinator *cluster.Coordinator, report Report) error {
+	mark, _, err := coordinator.Get(topology.PartialTransactionsKey)
+	if err != nil {
+		return err
+	}
 	var update cluster.Update
-	if !report.isPending() && (len(report.Transactions) > 0 || !report.UnlistedUntil.IsZero()) && s.getClusterVersion() >= base.ClusterVersion3 {
+	if !report.isPending() && report.NeedsRepair() && report.Generation == coordinator.GetTopology().Generation && s.getClusterVersion() >= base.ClusterVersion3 {
+		update.Conditions = []cluster.Condition{{Key: topology.PartialTransactionsKey, Version: mark.Version}}
 		update.Puts = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(report.Generation)}}
 	}
 	return storeReport(coordinator, report, update)
@@ -442,5 +458,10 @@ func (s *Service) confirmRepair(context.Context, admin.Empty) (admin.Empty, erro
 	if report.isPending() {
 		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the report of the last recovery is not final yet")
 	}
-	return admin.Empty{}, coordinator.Update(cluster.Update{Deletes: []string{topology.PartialTransactionsKey}})
+	update := cluster.Update{Deletes: []string{topology.PartialTransactionsKey}}
+	if !coordinator.GetTopology().MayHavePartialTransactions() {
+		return admin.Empty{}, coordinator.Update(update)
+	}
+	report.RepairTime = fault.Now().UTC()
+	return admin.Empty{}, storeReport(coordinator, report, update)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -48,6 +49,14 @@ func hasUncommittedEnd(plan cluster.RecoveryPlan, shard base.ShardID) bool {
 	})
 }
 
+// dropDoubtfulWatermarks applies if the end of a log may have the seal of a redo that left transactions out, which the
+// operator may have repaired. The redo can then miss a lost part.
+func (r *Report) dropDoubtfulWatermarks() {
+	if len(r.watermarks) > 0 && !r.EarlierUnlistedUntil.IsZero() {
+		r.watermarks, r.UnlistedUntil = nil, fault.Now().UTC()
+	}
+}
+
 func loadWatermarks(coordinator *cluster.Coordinator) (watermarks survivorWatermarks, err error) {
 	err = loadCompressed(coordinator, watermarksKey, &watermarks)
 	return watermarks, err
@@ -60,10 +69,7 @@ func mergeWatermarks(coordinator *cluster.Coordinator, plan Report) (cluster.Put
 		return cluster.Put{}, err
 	}
 	merged := survivorWatermarks{}
-	// Otherwise the end of a log may have the seal of a redo that left transactions out.
-	if !coordinator.GetTopology().MayHavePartialTransactions() {
-		maps.Copy(merged, plan.watermarks)
-	}
+	maps.Copy(merged, plan.watermarks)
 	for group, watermarks := range earlier {
 		isLoaded := slices.ContainsFunc(plan.Shards, func(shard cluster.ShardRecovery) bool { return shard.ID == group.Shard() && shard.Source != "" })
 		if !isLoaded && coordinator.GetTopology().IsRedoPending(group) {

@@ -1,0 +1,169 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
+)
+
+// repeatedLoss is like startUnreplicatedCluster, but its system group keeps a majority without nodes 4 and 5.
+type repeatedLoss struct {
+	*clustertest.Cluster
+	t *testing.T
+	// lostTags has a hash tag on each of those.
+	lostTags   []string
+	healthyTag string
+}
+
+func startForRepeatedLoss(t *testing.T) repeatedLoss {
+	r := repeatedLoss{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 5, ReplicaCount: 1, ShardCount: 10}, "faults"), t: t}
+	r.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
+	r.MustCreateSnapshot()
+	r.lostTags, r.healthyTag = []string{findHashTag(r.Cluster, 4), findHashTag(r.Cluster, 5)}, findHashTag(r.Cluster, 1)
+	return r
+}
+
+// loseLargePart commits the transaction healthyTag+name, which is too large for a redo, and kills the node of its other part.
+func (r repeatedLoss) loseLargePart(node base.NodeID, name string) {
+	waitForStatus(r.t, r.Cluster, func(status cluster.Status) bool { return status.MovingShardCount == 0 })
+	setAtomically(r.t, r.Cluster, strings.Repeat("x", 1<<20), r.healthyTag+name, findHashTag(r.Cluster, node)+name)
+	killNodes(r.Cluster, node)
+}
+
+func (r repeatedLoss) listRunningNodes() []*devcluster.Node {
+	return slices.DeleteFunc(slices.Clone(r.Nodes()), func(node *devcluster.Node) bool { return !node.IsRunning() })
+}
+
+func (r repeatedLoss) setFaultPoints(points ...fault.Point) {
+	for _, node := range r.listRunningNodes() {
+		r.SetFaultPoints(node, points...)
+	}
+}
+
+// restartFromCopies returns once the redo of the copies has ended.
+func (r repeatedLoss) restartFromCopies() {
+	nodes := r.listRunningNodes()
+	r.KillNodes()
+	for _, node := range nodes {
+		directory := r.t.TempDir() + "/copy"
+		r.Must(node.SaveDisk(directory))
+		r.Must(node.RollBackDisk(directory))
+	}
+	for _, node := range nodes {
+		r.Must(node.Start())
+	}
+	r.Must(checkAtomicity(r.t, r.Cluster, r.healthyTag))
+}
+
+func (r repeatedLoss) expectListed(name string, isExpected bool) {
+	r.t.Helper()
+	if output := string(r.MustRunAdmin("shard", "recover", "--last-report")); strings.Contains(output, r.healthyTag+name) != isExpected {
+		r.t.Errorf("the report lists %s: %t, expected %t:\n%s", name, !isExpected, isExpected, output)
+	}
+}
+
+func (r repeatedLoss) expectMark(isExpected bool) {
+	r.t.Helper()
+	if hasPartialTransactionMark(r.t, r.Cluster) != isExpected {
+		r.t.Errorf("may_have_partial_transactions = %t, expected %t", !isExpected, isExpected)
+	}
+}
+
+func TestRecoveryOfAReplacedGenerationKeepsTheMarkOfTheRestoredCut(t *testing.T) {
+	t.Parallel()
+	r := startForRepeatedLoss(t)
+	r.loseLargePart(4, "first")
+	mustRecover(t, r.Cluster)
+	r.expectMark(true)
+	r.loseLargePart(5, "second")
+	r.setFaultPoints(fault.Point{Name: "recovery.redone", Action: fault.ActionFail})
+	recovered := startRecovery(t, r.Cluster)
+	testkit.WaitUntil(t, "the second redo to store its findings", func() bool {
+		report := mustReadLastReport(t, r.Cluster)
+		return report.HasRedo && !report.IsFinal
+	})
+	r.MustRunAdmin("restore", "latest", "--replace")
+	r.Must(<-recovered)
+	r.expectMark(true)
+}
+
+func TestSecondRecoveryKeepsTheUnrepairedTransactions(t *testing.T) {
+	t.Parallel()
+	r := startForRepeatedLoss(t)
+	r.loseLargePart(4, "first")
+	mustRecover(t, r.Cluster)
+	r.expectMark(true)
+	killNodes(r.Cluster, 5)
+	mustRecover(t, r.Cluster)
+	r.expectListed("first", true)
+	r.restartFromCopies()
+	r.expectListed("first", true)
+	r.expectMark(true)
+}
+
+func TestRecoveryThatLosesARepairListsItsTransactionAgain(t *testing.T) {
+	t.Parallel()
+	r := startForRepeatedLoss(t)
+	r.loseLargePart(4, "first")
+	mustRecover(t, r.Cluster)
+	shard := base.FindShard(base.ComputeSlot([]byte(r.lostTags[0])), len(r.MustListShards()))
+	if node := r.MustListShards()[shard-1].Replicas[0]; node != 5 {
+		r.MustRunAdmin("shard", "move", fmt.Sprint(shard), "--from", fmt.Sprint(node), "--to", "5")
+	}
+	r.expectMark(true)
+	setAtomically(t, r.Cluster, "repaired", r.lostTags[0]+"first")
+	r.MustRunAdmin("shard", "recover", "--confirm-repair")
+	killNodes(r.Cluster, 5)
+	mustRecover(t, r.Cluster)
+	if checkAtomicity(t, r.Cluster, r.healthyTag+"first", r.lostTags[0]+"first") == nil {
+		t.Fatal("the transaction is whole, expected its repair to be lost")
+	}
+	r.expectListed("first", true)
+	r.expectMark(true)
+}
+
+func TestRecoveryOmitsTheRepairedTransactionsOfAStartFromCopies(t *testing.T) {
+	t.Parallel()
+	u := createUnalignedCopies(t, strings.Repeat("x", 1<<20))
+	u.startFromCopies(false)
+	setAtomically(t, u.Cluster, "repaired", u.keys[1])
+	u.MustRunAdmin("shard", "recover", "--confirm-repair")
+	u.MustCreateSnapshot()
+	killNodes(u.Cluster, u.laterNode.ID())
+	if report := mustRecover(t, u.Cluster); len(report.Transactions) > 0 || hasPartialTransactionMark(t, u.Cluster) {
+		t.Errorf("report = %+v, expected no transaction to repair, and no mark", report)
+	}
+}
+
+func TestSalvageCopyIsMarkedUntilTheReportOfARecoveryIsFinal(t *testing.T) {
+	t.Parallel()
+	r := startForRepeatedLoss(t)
+	r.loseLargePart(4, "first")
+	finalize := fault.Point{Name: "recovery.finalize", Action: fault.ActionFail}
+	staging := fault.Point{Name: "restore.coordinator.STAGING", Action: fault.ActionSleep}
+	r.setFaultPoints(finalize, staging, fault.Point{Name: "recovery.redo", Action: fault.ActionFail})
+	recovered := startRecovery(t, r.Cluster)
+	waitForReport(t, r.Cluster)
+	restored := make(chan []byte, 1)
+	go func() {
+		output, _ := r.RunAdmin(t.Context(), "restore", "latest", "--replace", "--json")
+		restored <- output
+	}()
+	waitForStatus(t, r.Cluster, func(status cluster.Status) bool { return status.Sections["restore"] != nil })
+	r.setFaultPoints(finalize)
+	salvage := clustertest.DecodeJSON[restore.Operation](t, <-restored).Salvage
+	if output := r.MustRun("snapshot", "show", "latest", "--json", "--repository", salvage.Repository); !strings.Contains(string(output), "may_have_partial_transactions") {
+		t.Errorf("the salvage copy %+v lacks may_have_partial_transactions", salvage)
+	}
+	r.setFaultPoints()
+	r.Must(<-recovered)
+}

@@ -16,5 +16,12 @@ The same holds in the other direction, which was found by reading: a shard falls
 The redo has nothing to work with: the shard that has lost its part has no evidence, and a key in a cut does not name the transaction that wrote it. Loading the other shard
 from the cut too would roll back a healthy shard. An older cut may not exist, and would lose acknowledged writes that the newest one has.
 
+Both were tried on the in-process cluster of the tests, and apply to bug 627 as well. Each makes the transaction atomic, and silently loses another acknowledged write:
+
+| Attempt | The transaction | Lost write |
+|---|---|---|
+| Load the older cut | Absent | One from between the cuts, which the first recovery had kept |
+| Load both shards from the newest cut | Whole | One of the healthy shard, from after the first recovery |
+
 **Test.** `TestFallbackToBeforeALoadedCutGivesATimeRange`, `TestCutWithWritesThatAnEarlierRecoveryDiscardedIsDetected`.
 `TestKnownIssueCutRevivesHalfOfADiscardedTransaction` shows what stays open. The case ran once on ten real nodes without the fix, and once with it.

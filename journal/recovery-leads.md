@@ -1,0 +1,15 @@
+# Leads on repeated recoveries, copies and restores
+
+A model tried these leads of earlier testers on real processes with one replica for each shard, unless noted.
+
+| Lead | Result |
+|---|---|
+| A start from copies overwrites an unrepaired list | Not while cuts are marked (`TestSecondRecoveryKeepsTheUnrepairedTransactions`). A second recovery did, which led to bugs 840 to 842. |
+| A start from copies after evidence has expired | Bug 845 |
+| A start from copies during a restore | No wrong answer in seven combinations of instants. A redo also completes transactions on a fenced shard. Shards can stay unavailable (bug 847). |
+| A recovery from a deposed leader while cuts are marked | Bug 846, on the in-process cluster |
+| A cancelled restore during a pending redo | No fault in six runs under load, cancelled in three phases, before and after the redo was allowed to run. Each completed over 180 transactions, and none was partial or lost. |
+| A completed restore during a pending redo | Bugs 843 and 844 |
+
+Not tried: a list from before `upgrade finalize` sets no mark, so the next report replaces it. A report also knows the loaded cuts of only the
+last recovery (bug 402), and a start from copies replaces that one. An attempt to exploit this stopped because the copies begin a new series, whose coordinator cannot delete the loaded cut.

@@ -29,6 +29,9 @@ const (
 	markerCallTimeout = time.Second
 	// scheduleCallTimeout covers the wait for txn.AbandonmentTimeout, and the calls of other nodes before this one.
 	scheduleCallTimeout = 30 * time.Second
+	// replayTimeout bounds the wait for the local replicas to apply their logs, which a damaged one never does.
+	replayTimeout      = 5 * time.Second
+	replayPollInterval = 5 * time.Millisecond
 )
 
 // Both methods need base.ClusterVersion3.
@@ -93,9 +96,12 @@ func (s *Service) listLocalShards(current *topology.Topology) []base.ShardID {
 
 // readEvidenceMillis skips the replicas that it cannot read, which only makes the result earlier.
 func (s *Service) readEvidenceMillis() (timeMillis int64) {
-	current := s.Member.GetTopology()
+	current, deadline := s.Member.GetTopology(), time.Now().Add(replayTimeout)
 	for _, shard := range s.listLocalShards(current) {
 		if replica := s.Store.GetReplica(current.GetGroupID(shard)); replica != nil {
+			for log, _ := s.Host.DescribeLog(replica.GetGroup()); replica.GetAppliedIndex() < log.CommitIndex && time.Now().Before(deadline); {
+				time.Sleep(replayPollInterval)
+			}
 			startSlot, _ := base.GetSlotRange(shard, current.GetShardCount())
 			_ = replica.ViewRecords(func(reader storage.Reader) error {
 				return reader.ScanReverse(record.AppendKey(nil, startSlot, record.KindEvidence, nil), record.AppendKey(nil, startSlot, record.KindEvidence+1, nil), func(_, data []byte) bool {

@@ -8,6 +8,8 @@
 
 **Fix.** The report has `unlisted_until` if a shard has retired evidence from after the newest evidence of any copy. The transaction stays partial, because its write set exists nowhere.
 
+The first version also marked copies of one instant of a busy cluster. In 28 of 240 reads, a replica had not replayed its log, so its evidence looked old. A copied node now waits for the replay, for at most 5 s.
+
 **Cost.** That evidence is the only bound on the instant of a copy. If a node has had no transaction across shards for 10 minutes, cuts can be marked although nothing is partial. Copies of a cleanly stopped cluster are not affected.
 
 **Test.** `TestCopyFromBeforeRetiredEvidenceGivesATimeRange`.

@@ -129,7 +129,7 @@ type valueVisitor func(key []byte, value record.Value, isExpired bool) bool
 
 // scanValues visits the values of selection in one state of local, for a listing. resumeKey is as in ScanRecords.
 func (s *Service) scanValues(local *shard, selection RecordRange, visit valueVisitor) (resumeKey []byte, err error) {
-	err = s.viewRange(local, Selection{KeyPrefix: selection.NamePrefix, IsListing: true}, func(reader storage.Reader) (err error) {
+	err = s.viewRange(local, Selection{KeyPrefix: selection.NamePrefix, IsListing: true}, func(reader *View) (err error) {
 		resumeKey, err = local.visitValues(reader, selection, visit)
 		return err
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
-	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // ErrUndecided means that a read could not learn the outcome of a transaction on one of its keys.
@@ -35,7 +34,7 @@ type viewSource struct {
 	// clockMillis is the replicated clock if hasClock is set.
 	clockMillis int64
 	hasClock    bool
-	// dueKeys lists the returned keys that expire between clockMillis and nowMillis.
+	// dueKeys lists the returned keys whose expiry is not after nowMillis.
 	dueKeys     [][]byte
 	largeValues largeValueExpiries
 }
@@ -45,6 +44,7 @@ func (v *viewSource) getValue(key []byte) (record.Value, bool) {
 		return record.Value{}, false
 	}
 	v.keyBuffer = record.AppendValueKey(v.keyBuffer[:0], key)
+	overdueCount := v.view.overdueCount
 	data, found, err := v.view.Get(v.keyBuffer)
 	var value record.Value
 	if found {
@@ -63,7 +63,7 @@ func (v *viewSource) getValue(key []byte) (record.Value, bool) {
 	if !found || value.IsExpired(v.clockMillis) {
 		return record.Value{}, false
 	}
-	if value.IsExpired(v.nowMillis) {
+	if value.IsExpired(v.nowMillis) || v.view.overdueCount > overdueCount {
 		v.dueKeys = append(v.dueKeys, key)
 	}
 	return value, true
@@ -148,7 +148,7 @@ func (s *Service) takeValues(local *shard, term uint64, request *Request, batch 
 
 // viewRange calls read with the state of local as clients see it, for the range of selection. The
 // caller confirms the leadership afterwards.
-func (s *Service) viewRange(local *shard, selection Selection, read func(storage.Reader) error) error {
+func (s *Service) viewRange(local *shard, selection Selection, read func(*View) error) error {
 	term, isServing := s.host.GetServingTerm(local.group)
 	if !isServing {
 		return multiraft.ErrNotLeader

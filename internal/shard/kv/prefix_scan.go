@@ -8,7 +8,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
-	"github.com/lirawell/stillpoint/internal/storage"
 )
 
 // PrefixScan selects keys and values of one slot.
@@ -39,7 +38,7 @@ type prefixResult struct {
 	// elements alternates keys and values. It is incomplete if byteCount exceeds the limit of the scan.
 	elements  []Reply
 	byteCount int
-	// dueKeys have expired at nowMillis, the leader's time, but not by the replicated clock.
+	// dueKeys may have expired at nowMillis, the leader's time, and have intents whose outcomes must be logged first.
 	dueKeys   [][]byte
 	nowMillis int64
 }
@@ -82,6 +81,7 @@ func (s *Service) SubmitPrefixScan(maxReadBytes int, request *Request, scan Pref
 
 func (s *Service) scanPrefix(local *shard, scan PrefixScan, maxBytes int, mayExpire bool) (result prefixResult, err error) {
 	result.nowMillis = s.EstimateTimeMillis(local.group)
+	hasDueKey := false
 	visit := func(key []byte, value record.Value, isExpired bool) bool {
 		if isExpired {
 			return true
@@ -92,14 +92,14 @@ func (s *Service) scanPrefix(local *shard, scan PrefixScan, maxBytes int, mayExp
 		}
 		pair := slices.Concat(key, value.Data)
 		result.elements = append(result.elements, Reply{Kind: ReplyBulk, Bytes: pair[:len(key)]}, Reply{Kind: ReplyBulk, Bytes: pair[len(key):]})
-		if value.IsExpired(result.nowMillis) {
-			result.dueKeys = append(result.dueKeys, pair[:len(key)])
-		}
+		hasDueKey = hasDueKey || value.IsExpired(result.nowMillis)
 		return int64(len(result.elements)/2) < scan.Count
 	}
-	err = s.viewRange(local, Selection{KeyPrefix: scan.Prefix}, func(reader storage.Reader) error {
+	err = s.viewRange(local, Selection{KeyPrefix: scan.Prefix}, func(reader *View) error {
 		_, err := local.visitValues(reader, scan.selectRecords(), visit)
-		if err == nil && mayExpire && len(result.dueKeys) > 0 {
+		if err == nil && mayExpire && (hasDueKey || reader.overdueCount > 0) {
+			// Without its due keys, the page extends to keys that this scan has not read.
+			result.dueKeys = reader.listKeysWithIntents()
 			return errKeyIsDue
 		}
 		return err

@@ -46,6 +46,8 @@ type View struct {
 	earliestExpiry int64
 	// clockMillis is the replicated clock if cutClock is set.
 	clockMillis int64
+	// overdueCount counts the values read that only an intent keeps from having expired.
+	overdueCount int
 }
 
 // patch is the combined effect of the intents on one key.
@@ -193,9 +195,21 @@ func (v *View) Get(recordKey []byte) ([]byte, bool, error) {
 		if err != nil {
 			return nil, false, err
 		}
-		value.ExpiresAtMillis = max(value.ExpiresAtMillis, header.ClockMillis+1)
+		if value.IsExpired(header.ClockMillis) {
+			value.ExpiresAtMillis = header.ClockMillis + 1
+			v.overdueCount++
+		}
 	}
 	return record.AppendValue(nil, value), true, nil
+}
+
+// listKeysWithIntents returns the selected keys that have an intent, including those that were not read.
+func (v *View) listKeysWithIntents() (keys [][]byte) {
+	for recordKey := range v.patches {
+		_, _, key, _ := record.ParseKey([]byte(recordKey)) // addPatch encoded it.
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 // Scan implements storage.Reader.

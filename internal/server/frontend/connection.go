@@ -183,6 +183,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if err := c.server.ctx.Err(); err != nil {
 		return 0, err
 	}
+	if c.server.tlsConfig == nil {
+		c.markReadsDispatched()
+	}
 	count, err := c.readSocket(buffer)
 	if c.server.tlsConfig == nil {
 		c.countRead(count, len(buffer))

@@ -300,3 +300,23 @@ func TestRefusalInTheQueueRefusesOnlyLaterRequestsOfItsKeys(t *testing.T) {
 		client.send("DEL {t}a", "DEL {t}c").expect("+OK", "+OK")
 	})
 }
+
+func TestRedirectOfUnknownKeysDoesNotPassAFailedTransaction(t *testing.T) {
+	runSimulatedOnThreeNodes(t, func(f *fixture) {
+		f.store.hold()
+		client := f.connect().send("TXN b SET a 1", "MULTI", "SET {a}other 1", "SET a 2", "EXEC")
+		synctest.Wait()
+		f.store.finishHeld(0, multiraft.ErrUnknown)
+		client.expect("-UNKNOWN", "+OK", "-TRYAGAIN", "-TRYAGAIN", "-EXECABORT")
+	})
+}
+
+func TestIdleConnectionReleasesItsFailedKeys(t *testing.T) {
+	runSimulatedOnThreeNodes(t, func(f *fixture) {
+		f.connect().send("SET a 1").expect("-MOVED")
+		synctest.Wait()
+		if f.server.listConnections()[0].pipeline.failedKeys.isInUse.Load() {
+			t.Error("failedKeys.isInUse = true, expected false")
+		}
+	})
+}

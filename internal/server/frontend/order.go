@@ -41,6 +41,9 @@ func (a keyAccess) canOverlap(other keyAccess) bool {
 type keyUse struct {
 	hash   uint64
 	access keyAccess
+	// slot is set only for a key of a TXN.
+	hasSlot bool
+	slot    base.Slot
 	// operationIndex is the position of the key among the operations of a TXN.
 	operationIndex int32
 }
@@ -245,7 +248,7 @@ func (c *call) appendKeyUses(uses []keyUse) []keyUse {
 		} else if operation.Code.Commutes() {
 			access = accessIncrement
 		}
-		uses = append(uses, keyUse{maphash.Bytes(keySeed, operation.Key), access, int32(index)})
+		uses = append(uses, keyUse{maphash.Bytes(keySeed, operation.Key), access, true, base.ComputeSlot(operation.Key), int32(index)})
 	}
 	slices.SortFunc(uses, func(left, right keyUse) int {
 		return cmp.Or(cmp.Compare(left.hash, right.hash), cmp.Compare(right.access, left.access))

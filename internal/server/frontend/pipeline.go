@@ -22,6 +22,8 @@ type pipeline struct {
 	connection *connection
 	// finishedSequence is the sequence number up to which all calls have finished.
 	finishedSequence atomic.Uint64
+	// dispatchedReadCount is below the readNumber of every call that has not been added yet.
+	dispatchedReadCount atomic.Uint64
 
 	mutex                      sync.Mutex
 	readerWakeup, writerWakeup sync.Cond
@@ -205,10 +207,15 @@ func (p *pipeline) waitUntilFinished(sequence uint64) {
 
 // takeFinished blocks until the oldest call has finished, and removes it and the finished calls behind it.
 // It takes ownership of the buffer spare. The result is empty once the pipeline is closed and empty.
-func (p *pipeline) takeFinished(spare []*call) (calls []*call) {
+// It releases failedKeys and redirects when no call can depend on them any more.
+func (p *pipeline) takeFinished(spare []*call, redirects *redirectOrder) (calls []*call) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.finished) == 0 && (p.countRingCalls() > 0 || !p.isClosed || p.isSubmittingDeferred) {
+		if p.countRingCalls() == 0 && p.dispatchedReadCount.Load() == p.connection.readCount.Load() {
+			*redirects, p.failedKeys.entries, p.failedKeys.pruneCount = redirectOrder{}, nil, 0
+			p.failedKeys.isInUse.Store(false)
+		}
 		p.writerWakeup.Wait()
 	}
 	calls, p.finished = p.finished, spare[:0]

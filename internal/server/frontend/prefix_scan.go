@@ -43,6 +43,7 @@ func handlePrefixScan(c *connection, call *call, arguments [][]byte) error {
 	c.waitForCalls(c.order.lastSequence)
 	call.request.Group, err = c.route(slot)
 	if err != nil {
+		call.keyUses = append(call.keyUses, keyUse{hash: untrackedKeysHash})
 		return err
 	}
 	call.kind, call.slot, call.prefixScan = callOperation, slot, scan

@@ -8,7 +8,7 @@ const maxJoinedReadBytes = 1 << 20
 // countRead counts a read of the TCP socket into a buffer of bufferBytes. If the previous read left input
 // behind, which the client sent without waiting for a reply, both count as one.
 func (c *connection) countRead(byteCount, bufferBytes int) {
-	isContinuation := c.hasFilledBuffer || c.reader != nil && c.reader.GetAnnouncedBytes() > 0
+	isContinuation := c.expectsContinuation()
 	c.hasFilledBuffer, c.joinedReadBytes = byteCount == bufferBytes, c.joinedReadBytes+byteCount
 	if !isContinuation || c.joinedReadBytes > maxJoinedReadBytes {
 		c.joinedReadBytes = 0
@@ -23,7 +23,26 @@ type countedSocket struct {
 }
 
 func (s countedSocket) Read(buffer []byte) (int, error) {
+	s.connection.markReadsDispatched()
 	count, err := s.Conn.Read(buffer)
 	s.connection.countRead(count, len(buffer))
 	return count, err
+}
+
+func (c *connection) expectsContinuation() bool {
+	return c.hasFilledBuffer || c.reader != nil && c.reader.GetAnnouncedBytes() > 0
+}
+
+// markReadsDispatched precedes a socket read. It lets the writer of an idle connection release the failed keys.
+func (c *connection) markReadsDispatched() {
+	if c.expectsContinuation() {
+		return
+	}
+	p := &c.pipeline
+	p.dispatchedReadCount.Store(c.readCount.Load())
+	if p.failedKeys.isInUse.Load() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.writerWakeup.Signal()
+	}
 }

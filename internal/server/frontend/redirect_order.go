@@ -67,8 +67,13 @@ func (o *redirectOrder) recordReply(failed *call, err error, readCount uint64) (
 		for _, use := range failed.keyUses {
 			o.addEntry(use.hash, reply, failed.readNumber)
 		}
+		reply.refusesReads = true // A queued read can belong to a MULTI that writes.
+		for _, use := range failed.keyUses {
+			if use.hasSlot {
+				o.addEntry(hashSlot(use.slot), reply, failed.readNumber)
+			}
+		}
 		if isRoutedByKey {
-			reply.refusesReads = true // A queued read can belong to a MULTI that writes.
 			o.addEntry(hashSlot(failed.slot), reply, failed.readNumber)
 		}
 	}

@@ -40,7 +40,7 @@ type replyWriter struct {
 func (w *replyWriter) run() {
 	var calls []*call
 	for {
-		calls = w.connection.pipeline.takeFinished(calls)
+		calls = w.connection.pipeline.takeFinished(calls, &w.redirects)
 		if len(calls) == 0 {
 			return
 		}

@@ -95,6 +95,10 @@ func (r *Report) listHealthyPositions(current *topology.Topology, backup cluster
 
 // hasReplacedEntry reports false if the local replica has compacted the entry.
 func (s *Service) hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool {
-	nearest := s.Host.FindNearestCommitted([]multiraft.EntryID{{Group: group, Index: saved.Index}})
-	return len(nearest) > 0 && nearest[0].Index == saved.Index && nearest[0].Term > saved.Term
+	return hasOtherTerm(s.Host.FindNearestCommitted([]multiraft.EntryID{{Group: group, Index: saved.Index}}), saved)
+}
+
+// hasOtherTerm also holds for an earlier term, which a copy has if its original has elected a leader after it.
+func hasOtherTerm(nearest []multiraft.EntryID, saved cluster.LogPosition) bool {
+	return len(nearest) > 0 && nearest[0].Index == saved.Index && nearest[0].Term != saved.Term
 }

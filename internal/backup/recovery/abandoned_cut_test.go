@@ -50,7 +50,7 @@ func TestPlanPrefersSurvivorsToACutThatHealthyShardsLack(t *testing.T) {
 }
 
 func TestSearchFindsAHealthyShardThatHasReplacedAnEntryOfTheCut(t *testing.T) {
-	for savedTerm, isUnlistedExpected := range map[uint64]bool{1: true, 2: false} {
+	for savedTerm, isUnlistedExpected := range map[uint64]bool{1: true, 2: false, 3: true} {
 		c := newCommittedCluster(t, 2)
 		report := Report{Generation: 1, cutPositions: map[base.ShardID]cluster.LogPosition{1: {Term: savedTerm, Index: 1}}}
 		report.Shards = []cluster.ShardRecovery{{ID: 3, Source: "cut"}}

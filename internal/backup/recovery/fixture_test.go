@@ -234,7 +234,7 @@ func (n *testNode) Send(to base.NodeID, packet []byte) {
 func (c *testCluster) getClusterVersion() base.ClusterVersion { return base.MaxClusterVersion }
 
 func (c *testCluster) hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool {
-	return c.nodes[group.Shard()-1].log[saved.Index-1].Term > saved.Term
+	return hasOtherTerm([]multiraft.EntryID{{Index: saved.Index, Term: c.nodes[group.Shard()-1].log[saved.Index-1].Term}}, saved)
 }
 
 func (c *testCluster) getRedoEpoch() uint64 { return c.pending.Epoch }

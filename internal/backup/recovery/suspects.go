@@ -41,7 +41,7 @@ type searchEnvironment interface {
 	getShardCount() int
 	getClusterVersion() base.ClusterVersion
 	readShard(group base.GroupID, read func(record.Scanner) error) error
-	// hasReplacedEntry reports whether the local replica of group has committed an entry of a later term at saved.Index.
+	// hasReplacedEntry reports whether the local replica of group has committed an entry of another term at saved.Index.
 	hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool
 	decideAttempts(home base.GroupID, ids [][]byte)
 	callSearch(ctx context.Context, node base.NodeID, request searchRequest) (searchResult, error)

@@ -12,3 +12,6 @@ joined the copy in 2 of 4 starts. A write that it acknowledged was then only in 
 **Open.** The server still joins the copy if no seed with its list answers. It then equals a server that is added to a moved cluster with an outdated list.
 
 **Test.** membership `TestEmptyServerIgnoresACopyAtAStaleSeedAddress`, `TestKnownIssueEmptyServerJoinsACopyWhileItsOtherSeedsAreSilent`.
+
+**Further limit.** An independent model that tested the fix found that the other seed must run 0.2.1 and have exactly the same list. `checkSeedInstance` drops the error of an older seed,
+and `handleSeeds` uses `slices.Equal`, not `hasEqualSeeds`. A change of both passed its unit test, but had no clean run of the membership tests, and was left out.

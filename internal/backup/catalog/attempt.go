@@ -58,6 +58,8 @@ type run struct {
 	cut            *repository.Cut
 	// isCutDuringRestore is read when the cut is validated, because the export can take hours.
 	isCutDuringRestore bool
+	// hasSeenPartialMark outlasts a repair that is confirmed after the barrier, and that the cut may therefore lack.
+	hasSeenPartialMark bool
 }
 
 func (m *Manager) getAttempt() *Attempt {
@@ -129,7 +131,7 @@ func (m *Manager) recordAttempt() {
 	if c.hasChain() {
 		attempt.BaseID = c.Head.Cut.ID
 	}
-	m.run = run{step: stepRecording, requiredVersion: m.version, plan: plan, start: m.now}
+	m.run = run{step: stepRecording, requiredVersion: m.version, plan: plan, start: m.now, hasSeenPartialMark: m.cluster.MayHavePartialTransactions}
 	m.pointAttemptCount++ // A snapshot is also a point.
 	if c.countPendingRequests() == 0 {
 		m.point = &attempt
@@ -252,7 +254,7 @@ func (m *Manager) describeCut(shards []repository.Shard, isReplaced, hasChanges 
 	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && hasHadRecords, FollowsGap: m.isAfterGap(attempt.CutTime),
 		Manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount, Kind: repository.KindPoint,
 			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: m.plan.Recipients,
-			MayHavePartialTransactions: m.cluster.MayHavePartialTransactions, Predecessor: c.findLegacyPredecessor()}}
+			MayHavePartialTransactions: m.hasSeenPartialMark, Predecessor: c.findLegacyPredecessor()}}
 	for _, request := range c.Requests {
 		switch {
 		case request.LastNumber != attempt.Number || cut.Manifest.Kind == repository.KindSafety:

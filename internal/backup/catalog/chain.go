@@ -140,6 +140,7 @@ func (m *Manager) planMerge(index int) (planned export.Range, urgency float64) {
 // all of them after a restore, and a shard's after its recovery.
 func (m *Manager) refreshCluster() {
 	m.cluster = m.config.GetCluster()
+	m.hasSeenPartialMark = m.hasSeenPartialMark || m.cluster.MayHavePartialTransactions
 	if len(m.catalog.Chains) != m.cluster.ShardCount || m.catalog.Generation != m.cluster.Generation {
 		m.resetAllChains("a restore has replaced the data")
 		m.catalog.Generation, m.shards, m.deferredCount = m.cluster.Generation, make([]shardState, m.cluster.ShardCount), 0

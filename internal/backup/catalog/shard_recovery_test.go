@@ -26,3 +26,19 @@ func TestNoCutIsTakenUntilARecoveryIsFinal(t *testing.T) {
 		t.Errorf("request is %s (%s) after %d new cuts, expected a snapshot and recovery points", outcome.State, outcome.Reason, len(c.listCuts())-cutCount)
 	}
 }
+
+func TestCutIsMarkedIfTheRepairIsConfirmedAfterItsBarrier(t *testing.T) {
+	c := newTestCluster(t)
+	getCluster := c.manager.config.GetCluster
+	c.manager.config.GetCluster = func() Cluster {
+		cluster := getCluster()
+		cluster.MayHavePartialTransactions = len(c.holdTimes) == 0
+		return cluster
+	}
+	for index, expected := range []bool{true, false} {
+		c.takeSnapshot()
+		if isMarked := c.listCuts()[index].Manifest.MayHavePartialTransactions; isMarked != expected {
+			t.Errorf("cut %d: MayHavePartialTransactions = %v, expected %v", index, isMarked, expected)
+		}
+	}
+}

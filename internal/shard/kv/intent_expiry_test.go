@@ -48,3 +48,36 @@ func TestPrefixScanReturnsNoDueKeyUnderACommittedIntent(t *testing.T) {
 		})
 	}
 }
+
+func TestSessionWaitsForADueKeyOnlyIfALogEntryCanExpireIt(t *testing.T) {
+	for _, test := range []struct {
+		name                                          string
+		isDecided, isAdvanced, mayExpire, expectsWait bool
+	}{
+		{name: "first read", mayExpire: true, expectsWait: true},
+		{name: "barrier", isDecided: true},
+		{name: "undecided intent after the clock was advanced", isAdvanced: true, mayExpire: true},
+		{name: "known outcome after the clock was advanced", isDecided: true, isAdvanced: true, mayExpire: true, expectsWait: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHostWithDueIntents(t)
+			replica := h.GetReplica(testGroup)
+			h.expect("OK", newSet("a", "1", FlagExpireAfter, 20))
+			h.mustExecute(encodeTestAction(1, ActionPrepare, "INCRBY a 1"))
+			if test.isDecided {
+				replica.StoreOutcome(getTestAttempt(1), true)
+			}
+			time.Sleep(60 * time.Millisecond)
+			h.expect("OK", newSet("other", "1", FlagExpireAfter, 1000))
+			session, nowMillis := replica.OpenReadSession([][]byte{[]byte("a")}), h.EstimateTimeMillis(testGroup)
+			defer session.Close()
+			if test.isAdvanced {
+				nowMillis = 0
+			}
+			read, err := session.Read(nowMillis, 100, test.mayExpire)
+			if err != nil || (len(read.ExpiryCommands) > 0) != test.expectsWait {
+				t.Errorf("%s: %d expiry commands, err = %v, expectsWait = %v", test.name, len(read.ExpiryCommands), err, test.expectsWait)
+			}
+		})
+	}
+}

@@ -127,8 +127,9 @@ type SessionRead struct {
 }
 
 // Read reads the keys, possibly from disk. Its calls must not overlap each other.
-// nowMillis is the leader's estimate of the shard's time, or 0 to read due keys too.
-func (s *ReadSession) Read(nowMillis int64, byteLimit int) (read SessionRead, err error) {
+// nowMillis is the leader's estimate of the shard's time, or 0 once the clock has been advanced for this
+// session. Only a known outcome can then make a key expire. Without mayExpire, it reads due keys too.
+func (s *ReadSession) Read(nowMillis int64, byteLimit int, mayExpire bool) (read SessionRead, err error) {
 	source := viewSource{startSlot: s.replica.startSlot, budget: MaxReplyBytes, nowMillis: nowMillis}
 	err = s.replica.View(&source.view, &Selection{Operations: s.operations, Term: math.MaxUint64, session: s}, func(view *View) error {
 		foundCount := 0
@@ -144,7 +145,7 @@ func (s *ReadSession) Read(nowMillis int64, byteLimit int) (read SessionRead, er
 		}
 		read.IsChanged, read.Undecided = s.isChanged || foundCount != s.foundCount, view.Undecided
 		s.foundCount, s.isChanged = foundCount, false
-		if source.err == nil && len(source.dueKeys) > 0 {
+		if source.err == nil && mayExpire && len(source.dueKeys) > 0 && (nowMillis != 0 || s.replica.encodeKnownOutcomes(source.dueKeys) != nil) {
 			return errKeyIsDue
 		}
 		return source.err

@@ -172,9 +172,9 @@ func TestReadSessionNoticesACommitDuringItsRead(t *testing.T) {
 	})}
 	p.expect("1", newIncrement("a", 1))
 	session := NewReplica(p.leader, store).OpenReadSession([][]byte{[]byte("a")})
-	first, firstErr := session.Read(0, 100)
+	first, firstErr := session.Read(0, 100, true)
 	store.preempt()
-	second, secondErr := session.Read(0, 100)
+	second, secondErr := session.Read(0, 100, true)
 	if firstErr != nil || secondErr != nil || formatReplies(first.Values) != "1" || formatReplies(second.Values) != "2" || !second.IsChanged {
 		t.Errorf("reads = %+v, %v and %+v, %v, expected a change from 1 to 2", first, firstErr, second, secondErr)
 	}
@@ -285,7 +285,7 @@ func TestUnappliedEntriesAreInvisible(t *testing.T) {
 	session, batch := p.replica.OpenReadSession([][]byte{[]byte("a")}), maps.Clone(p.records)
 	expectChange := func(expected bool) {
 		t.Helper()
-		if read, err := session.Read(0, 100); err != nil || read.IsChanged != expected {
+		if read, err := session.Read(0, 100, true); err != nil || read.IsChanged != expected {
 			t.Fatalf("read = %+v, %v, expected IsChanged to be %t", read, err, expected)
 		}
 	}

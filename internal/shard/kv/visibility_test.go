@@ -104,12 +104,12 @@ func TestReadSessionReportsAChangeAcrossTheStartOfACut(t *testing.T) {
 	p := newReplicaPair(t)
 	session := p.replica.OpenReadSession([][]byte{[]byte("a")})
 	defer session.Close()
-	if _, err := session.Read(0, 100); err != nil {
+	if _, err := session.Read(0, 100, true); err != nil {
 		t.Fatal(err)
 	}
 	for _, value := range []string{"1", "2"} {
 		p.expect("OK", newSet("a", value, 0, 0))
-		if read, err := session.Read(0, 100); err != nil || !read.IsChanged {
+		if read, err := session.Read(0, 100, true); err != nil || !read.IsChanged {
 			t.Fatalf("read after SET a %s = %+v, %v, expected a change", value, read, err)
 		}
 		p.replica.store = cuttingStore{p}

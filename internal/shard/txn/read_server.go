@@ -106,11 +106,12 @@ func (s *readServer) readKeys(session *readSession, request *message) {
 		var read kv.SessionRead
 		var err error
 		nowMillis, byteLimit := s.GetTimeMillis(session.key.group), int(min(request.byteLimit, kv.MaxTransactionReplyBytes))
-		if session.hasExpired || s.HasRecentBarrier() {
+		mayExpire := !s.HasRecentBarrier()
+		if session.hasExpired {
 			nowMillis = 0
 		}
 		session.isReading = true
-		s.RunRead(func() { read, err = session.Read(nowMillis, byteLimit) }, func() {
+		s.RunRead(func() { read, err = session.Read(nowMillis, byteLimit, mayExpire) }, func() {
 			next := session.next
 			session.isReading, session.next = false, nil
 			s.updateTime()

@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
@@ -14,6 +15,8 @@ const (
 	maxRequestReadBytes = 256 << 20
 	// readBytesPerOutputByte makes such a request the last one of its entry.
 	readBytesPerOutputByte = maxRequestReadBytes / maxEntryOutputBytes
+	// maxUntriedLoadCount is the number of values that cannot exceed maxRequestReadBytes.
+	maxUntriedLoadCount = maxRequestReadBytes / MaxValueBytes
 )
 
 // statusReadTooLarge is like StatusTooLarge, for maxRequestReadBytes. No action has it, so no peer gets it.
@@ -23,6 +26,24 @@ var (
 	errReadTooLarge   = errors.New("request reads more than the limit of 256 MiB")
 	replyReadTooLarge = NewErrorReply("ERR " + errReadTooLarge.Error())
 )
+
+// padForTrial makes checkRequestLimits try a request that writes, if one of its reads could fail at
+// maxRequestReadBytes. That function counts operations, not keys, and existing logs depend on its rule.
+// So this one appends EXISTS operations without keys, which every version applies alike.
+func padForTrial(operations []Operation) []Operation {
+	operationCount, loadCount, mayFailRead := 0, 0, false
+	for index := range operations {
+		if operation := &operations[index]; !isBlindWrite(*operation) {
+			// MSETEX can load the key of a pair twice, so its values count too.
+			operationCount, loadCount = operationCount+1, loadCount+max(1, len(operation.Keys))
+			mayFailRead = mayFailRead || (!operation.Code.IsWrite() && loadCount > maxUntriedLoadCount)
+		}
+	}
+	if !mayFailRead || operationCount > maxUntriedLoadCount || !hasWrite(operations) {
+		return operations
+	}
+	return slices.Concat(operations, slices.Repeat([]Operation{{Code: CodeExists}}, maxUntriedLoadCount+1-operationCount))
+}
 
 // largeValueExpiries has the expiry times, or 0, of the large values that a command has loaded and not
 // written since. A request can name one key a million times, and must not load its value each time.

@@ -91,6 +91,8 @@ type Machine struct {
 	needsReply bool
 	// isVersion3 means that the command has commandVersion3.
 	isVersion3 bool
+	// stopsAtReadLimit makes a trial, which has then failed, load nothing beyond maxRequestReadBytes.
+	stopsAtReadLimit bool
 	// nowMillis is the time of the executing request: at least header.ClockMillis.
 	nowMillis int64
 	budget    replyBudget

@@ -74,7 +74,7 @@ func (m *Machine) executeOperation(operation *Operation) Reply {
 }
 
 // checkRequestLimits tries operations on a copy of the state if they could write or load too much, so
-// that a MULTI is never cut short.
+// that a MULTI is never cut short. See padForTrial for operations with many keys.
 func (m *Machine) checkRequestLimits(operations []Operation) Status {
 	rewriteCount, loadCount := 0, 0
 	for index := range operations {
@@ -90,10 +90,11 @@ func (m *Machine) checkRequestLimits(operations []Operation) Status {
 		}
 	}
 	// The arguments of a request take at most the other half of the limit.
-	if rewriteCount*MaxValueBytes <= maxRequestOutputBytes/2 && loadCount*MaxValueBytes <= maxRequestReadBytes {
+	if rewriteCount*MaxValueBytes <= maxRequestOutputBytes/2 && loadCount <= maxUntriedLoadCount {
 		return StatusDone
 	}
 	trial := &Machine{startSlot: m.startSlot, header: m.header, nowMillis: m.nowMillis, budget: m.budget, writer: trialWriter{m.writer, map[string][]byte{}}}
+	trial.stopsAtReadLimit = m.isVersion3
 	status := StatusDone
 	for index := 0; index < len(operations) && trial.entryOutputBytes <= maxRequestOutputBytes; index++ {
 		trial.executeOperation(&operations[index])

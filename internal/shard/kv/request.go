@@ -39,6 +39,7 @@ type Request struct {
 
 	service      *Service
 	submitTime   time.Time
+	replyCount   int // without the replies of padForTrial
 	proposal     multiraft.Proposal
 	confirmation multiraft.Confirmation
 }
@@ -147,9 +148,10 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 		request.finish(ErrWatchFailed)
 		return
 	}
+	request.replyCount = len(operations)
 	request.proposal = multiraft.Proposal{
 		Group:       request.Group,
-		Command:     AppendOperationsCommand(request.proposal.Command[:0], timeMillis, operations, request.Watches),
+		Command:     AppendOperationsCommand(request.proposal.Command[:0], timeMillis, padForTrial(operations), request.Watches),
 		IsEssential: !slices.ContainsFunc(request.Operations, func(operation Operation) bool { return needsDiskSpace(operation, timeMillis) }),
 		Order:       request.Order,
 		Done:        (*proposedRequest)(request),
@@ -199,6 +201,7 @@ func (r *Request) finishWithResult(result Result) {
 	err := ConvertStatus(result.Status)
 	if err == nil {
 		r.Replies, err = DecodeReplies(r.Replies, result.Payload)
+		r.Replies = r.Replies[:min(len(r.Replies), r.replyCount)]
 	}
 	r.finish(err)
 }

@@ -19,6 +19,9 @@ func (m *Machine) formatValueKey(key []byte) []byte {
 
 // loadValue returns the stored value of key, even if it has expired.
 func (m *Machine) loadValue(key []byte) (record.Value, bool) {
+	if m.stopsAtReadLimit && m.readBytes > maxRequestReadBytes {
+		return record.Value{}, false
+	}
 	data, found, err := m.writer.Get(m.formatValueKey(key))
 	if err != nil || !found {
 		m.fail(err)

@@ -29,6 +29,10 @@ const (
 	maxTimeMillis = 9_999_999_999_999
 )
 
+// firstStep is in the transaction id of a deposit and of an authorization. A decline stores no state, so
+// only a shared id shows that its payment id is in use.
+const firstStep = "authorize"
+
 // namePattern excludes braces and colons, which would change a key's slot or meaning, and the internal accounts.
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][\w-]{0,63}$`)
 
@@ -141,7 +145,7 @@ func (l *Ledger) AddDeposit(ctx context.Context, deposit Deposit) error {
 		return err
 	}
 	key, value := encodeEntry(deposit.Account, "deposit", deposit.Movement, deposit.Amount)
-	return l.sendStep(ctx, receipt{paymentID: deposit.PaymentID, key: key, value: value}, newTransaction(formatTransactionID(deposit.PaymentID, "deposit")).
+	return l.sendStep(ctx, receipt{paymentID: deposit.PaymentID, key: key, value: value}, newTransaction(formatTransactionID(deposit.PaymentID, firstStep)).
 		addOperation("IFABSENT", formatStateKey(deposit.PaymentID)).
 		addOperation("SET", formatStateKey(deposit.PaymentID), "deposited").
 		addPosting(externalAccount, "deposit", deposit.Movement, -deposit.Amount).
@@ -159,7 +163,7 @@ func (l *Ledger) AuthorizePayment(ctx context.Context, hold Authorization) error
 	encoded, _ := json.Marshal(hold)
 	expected := receipt{paymentID: hold.PaymentID, key: formatHoldKey(hold.PaymentID), value: string(encoded)}
 	// Only the cluster knows when the validity starts, so the hold enters its queue at the front.
-	return l.sendStep(ctx, expected, newTransaction(formatTransactionID(hold.PaymentID, "authorize")).
+	return l.sendStep(ctx, expected, newTransaction(formatTransactionID(hold.PaymentID, firstStep)).
 		addOperation("IFABSENT", formatStateKey(hold.PaymentID)).
 		addOperation("IFNE", formatStatusKey(hold.Payer), "frozen").
 		addOperation("IFGE", formatAvailableKey(hold.Payer), hold.Amount).

@@ -126,3 +126,34 @@ func TestHoldStaysQueuedIfItsStateIsNotYetVisible(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPaymentIDOfAFirstStepCannotBeReused(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	s, now := testService{t, &Ledger{client: cluster.NewClient()}, cluster}, time.Now()
+	s.expectStatus("the funding", postRequest(s, "/deposits", Deposit{Movement{"funding", 1000, now}, "alice"}), http.StatusOK)
+	steps := map[string]func(paymentID string, extraAmount int64) int{
+		"deposit": func(paymentID string, extraAmount int64) int {
+			return postRequest(s, "/deposits", Deposit{Movement{paymentID, 10 + extraAmount, now}, "alice"})
+		},
+		"accepted": func(paymentID string, extraAmount int64) int {
+			return postRequest(s, "/authorizations", Authorization{Movement{paymentID, 10 + extraAmount, now}, "alice", "shop", 600_000})
+		},
+		"declined": func(paymentID string, extraAmount int64) int {
+			return postRequest(s, "/authorizations", Authorization{Movement{paymentID, 5000 + extraAmount, now}, "alice", "shop", 600_000})
+		},
+	}
+	for first, expected := range map[string]int{"deposit": http.StatusOK, "accepted": http.StatusOK, "declined": http.StatusPaymentRequired} {
+		for second, sendSecond := range steps {
+			paymentID := first + "-" + second
+			s.expectStatus("the first step of "+paymentID, steps[first](paymentID, 0), expected)
+			s.expectStatus("the second step of "+paymentID, sendSecond(paymentID, 1), http.StatusConflict)
+			expectedCapture := http.StatusPaymentRequired
+			if first == "accepted" {
+				expectedCapture = http.StatusOK
+			}
+			s.expectStatus("the capture of "+paymentID, postRequest(s, "/captures", Movement{paymentID, 5, now}), expectedCapture)
+			s.expectStatus("the retry of "+paymentID, steps[first](paymentID, 0), expected)
+		}
+	}
+}

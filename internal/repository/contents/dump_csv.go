@@ -38,6 +38,10 @@ func (c *csvEncoder) addEntry(entry Entry) error {
 	var cells [6]string
 	cells[0], cells[2] = formatCells(entry.Key)
 	cells[1], cells[3] = formatCells(entry.Value)
+	if entry.ExpiresAtMillis == 0 && len(bytes.TrimSpace(entry.Key))+len(bytes.TrimSpace(entry.Value)) == 0 {
+		// The record must differ from a blank row of a spreadsheet, even if the key is empty.
+		cells[0], cells[2] = "", "'"+base64.StdEncoding.EncodeToString(entry.Key)
+	}
 	if entry.ExpiresAtMillis != 0 {
 		cells[4] = string(appendExpiryTime(nil, entry))
 	}

@@ -25,6 +25,7 @@ func createDumpSnapshot(t *testing.T) (*Snapshot, model) {
 	} {
 		expected[text] = modelValue{text, int64(index%2) * 1798761600123}
 	}
+	expected[" "] = modelValue{data: "\t"}
 	for index := range 20_000 {
 		expected[fmt.Sprint("acct:", index)] = modelValue{data: fmt.Sprint(index - 100)}
 	}
@@ -57,6 +58,9 @@ func TestCSVIsLosslessAndHasNoFormula(t *testing.T) {
 			if len(cell) < 100 && formula.MatchString(cell) && !number.MatchString(cell) {
 				t.Errorf("cell %q is a formula", cell)
 			}
+		}
+		if strings.TrimSpace(strings.Join(row, "")) == "" {
+			t.Errorf("row %q is blank", row)
 		}
 		value := modelValue{data: joinCells(t, row[1], row[3])}
 		if expiryTime, err := time.Parse(time.RFC3339, row[4]); err == nil {

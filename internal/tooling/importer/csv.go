@@ -17,6 +17,12 @@ import (
 // columnNames is in the order of the fields of recordFields.
 var columnNames = []string{"key", "key_base64", "value", "value_base64", "expires_at", "expires_at_ms"}
 
+// dumpColumnNames is the header of a dump. Only there can a blank row be a record.
+var dumpColumnNames = []string{"key", "value", "key_base64", "value_base64", "expires_at", "expires_at_ms"}
+
+var errAmbiguousBlankRow = errors.New("the row is blank, or a key of only white space in a dump of version 0.2.0; " +
+	"delete the row, or dump the snapshot again with this version")
+
 // findDelimiter returns the first delimiter in the header, whose names contain none.
 func findDelimiter(start []byte) rune {
 	if index := bytes.IndexAny(start, ",;\t|"); index >= 0 {
@@ -76,9 +82,11 @@ func (d *csvDecoder) decodeRecord() (Record, error) {
 			return Record{}, err
 		}
 		d.lineNumber, _ = d.rows.FieldPos(0)
-		// A row of empty cells is a blank row of a spreadsheet, or the empty key in a dump.
-		if d.hasColumn("key_base64") || slices.ContainsFunc(row, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+		if slices.ContainsFunc(row, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
 			return d.parseRow(row)
+		}
+		if d.rows.Comma == ',' && len(row) == len(d.header) && slices.Equal(d.header, dumpColumnNames) {
+			return Record{}, errAmbiguousBlankRow
 		}
 	}
 }

@@ -159,3 +159,25 @@ func TestUTF16GivesTheSameRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestBlankRowIsNoRecord(t *testing.T) {
+	for _, start := range []string{"key,value,expires_at\na,1,", "key,key_base64,value\na,,1", "key_base64,value_base64\nYQ==,MQ==", "key_base64,value\nYQ==,1"} {
+		for _, blankRow := range []string{"", " ", ",", ",,", ",,,,,", " ,\t, ", `""`, `"",""`, `"","",""`, "\u00a0,"} {
+			for _, delimiter := range []string{",", ";"} {
+				input := strings.ReplaceAll(start+"\r\n"+blankRow+"\r\n"+blankRow, ",", delimiter)
+				if actual, _, err := readRecords(input); err != nil || !slices.Equal(actual, []Record{{Key: "a", Value: "1"}}) {
+					t.Errorf("input %q: records = %+v, %v, expected only the key a", input, actual, err)
+				}
+			}
+		}
+	}
+}
+
+func TestBlankRowInADumpIsRefused(t *testing.T) {
+	for _, blankRow := range []string{",,,,,", " ,,,,,"} {
+		actual, _, err := readRecords("key,value,key_base64,value_base64,expires_at,expires_at_ms\n,,',,,\n \n,,'IA==,,,\n" + blankRow)
+		if !errors.Is(err, errAmbiguousBlankRow) || !slices.Equal(actual, []Record{{}, {Key: " "}}) {
+			t.Errorf("row %q: records = %+v, %v, expected two keys and errAmbiguousBlankRow", blankRow, actual, err)
+		}
+	}
+}

@@ -8,6 +8,8 @@
 
 **Fix.** The reply writer releases them when every reply is written and the next request must come from a new socket read.
 
-**Limit.** They stay while the connection is idle inside a request, or after a read that exactly filled its buffer.
+**Second attempt.** They stayed while the connection was idle inside a request, or after a read that exactly filled its buffer, because the next read then counts as part of the last one. Releasing them would let that read pass a failed write. So after one idle second, over 256 keys are merged into one entry that stands for every key.
 
-**Test.** frontend `TestIdleConnectionReleasesItsFailedKeys`.
+**Cost.** The commands of that next read can get `TRYAGAIN` although their own keys did not fail.
+
+**Test.** frontend `TestIdleConnectionReleasesItsFailedKeys` and `TestConnectionThatIdlesInsideARequestMergesItsFailedKeys`.

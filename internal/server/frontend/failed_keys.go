@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -16,6 +17,12 @@ import (
 // admitted, because a pause of writes or an overload must not stop them.
 
 const errEarlierWriteFailed = replyError("TRYAGAIN Not applied: an earlier pipelined write of one of its keys was refused or is undecided")
+
+// A connection that is idle for failedKeyMergeDelay keeps at most maxIdleFailedKeyCount keys, which are not charged.
+const (
+	maxIdleFailedKeyCount = 256
+	failedKeyMergeDelay   = time.Second
+)
 
 // inheritedError is the refusal of a call because of an earlier failure.
 type inheritedError struct {
@@ -66,6 +73,13 @@ type failedKeys struct {
 	isInUse    atomic.Bool
 	entries    map[uint64]failedKey
 	pruneCount int
+}
+
+// mergeEntries replaces the failed writes by one whose keys are unknown, which refuses at least the same calls.
+func (k *failedKeys) mergeEntries() {
+	if merged, exists := k.entries[anyKeyHash]; exists {
+		k.entries, k.pruneCount = map[uint64]failedKey{anyKeyHash: merged, untrackedKeysHash: merged}, 0
+	}
 }
 
 func (a keyAccess) isCommutative() bool { return a == accessIncrement || a == accessBound }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/network/resp"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -318,5 +319,63 @@ func TestIdleConnectionReleasesItsFailedKeys(t *testing.T) {
 		if f.server.listConnections()[0].pipeline.failedKeys.isInUse.Load() {
 			t.Error("failedKeys.isInUse = true, expected false")
 		}
+	})
+}
+
+func TestConnectionThatIdlesInsideARequestMergesItsFailedKeys(t *testing.T) {
+	deletion := "DEL b"
+	for index := range 2 * maxIdleFailedKeyCount {
+		deletion += fmt.Sprint(" {b}", index)
+	}
+	for name, test := range map[string]struct {
+		leader   base.NodeID
+		err      error
+		expected [2]string
+	}{
+		"refused":                 {1, kv.ErrConflict, [2]string{"-TRYAGAIN", "-TRYAGAIN"}},
+		"refused before a change": {2, kv.ErrConflict, [2]string{"-TRYAGAIN", "-TRYAGAIN"}},
+		"redirected":              {2, multiraft.ErrNotLeader, [2]string{"-MOVED", "-MOVED"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulatedOnThreeNodes(t, func(f *fixture) {
+				f.store.hold()
+				client := f.connect().send(deletion).sendBytes([]byte("*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$2\r\n1"))
+				f.expectHeld(1)
+				f.cluster.setLeader(1, test.leader, 0)
+				f.store.finishHeld(0, test.err)
+				f.store.release()
+				client.expect(test.expected[0])
+				time.Sleep(2 * failedKeyMergeDelay)
+				p := &f.server.listConnections()[0].pipeline
+				p.mutex.Lock()
+				keyCount := len(p.failedKeys.entries)
+				p.mutex.Unlock()
+				if keyCount > maxIdleFailedKeyCount {
+					t.Errorf("keyCount = %d, expected at most %d", keyCount, maxIdleFailedKeyCount)
+				}
+				client.sendBytes([]byte("2\r\n")).expect(test.expected[1])
+				client.send("SET b 3").expect(map[base.NodeID]string{1: "+OK", 2: "-MOVED"}[test.leader])
+			})
+		})
+	}
+}
+
+func TestRefusedRedirectDoesNotEndTheRefusalsOfAnotherFailure(t *testing.T) {
+	runSimulatedOnThreeNodes(t, func(f *fixture) {
+		f.cluster.setLeader(3, 1, 0)
+		f.store.hold()
+		client := f.connect().send("SET b 1", "SET {a}undecided 1")
+		f.expectHeld(2)
+		f.cluster.setLeader(1, 2, 0)
+		client.send("SET b 2")
+		synctest.Wait()
+		f.store.finishHeld(0, kv.ErrConflict)
+		client.expect("-TRYAGAIN")
+		client.send("TXN a SET {a}other 1", "DEL {a}other {a}undecided")
+		f.expectHeld(2)
+		f.store.finishHeld(0, multiraft.ErrUnknown)
+		client.expect("-UNKNOWN", "-TRYAGAIN")
+		f.store.release()
+		client.expect("", "-TRYAGAIN")
 	})
 }

@@ -3,6 +3,7 @@ package frontend
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -207,19 +208,40 @@ func (p *pipeline) waitUntilFinished(sequence uint64) {
 
 // takeFinished blocks until the oldest call has finished, and removes it and the finished calls behind it.
 // It takes ownership of the buffer spare. The result is empty once the pipeline is closed and empty.
-// It releases failedKeys and redirects when no call can depend on them any more.
+// It releases failedKeys and redirects when no call can depend on them any more, and merges their
+// entries if the connection is idle although the rest of a socket read may follow.
 func (p *pipeline) takeFinished(spare []*call, redirects *redirectOrder) (calls []*call) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	var mergeTimer *time.Timer
+	var mergeTime time.Time
 	for len(p.finished) == 0 && (p.countRingCalls() > 0 || !p.isClosed || p.isSubmittingDeferred) {
-		if p.countRingCalls() == 0 && p.dispatchedReadCount.Load() == p.connection.readCount.Load() {
+		switch {
+		case p.countRingCalls() > 0:
+		case p.dispatchedReadCount.Load() == p.connection.readCount.Load():
 			*redirects, p.failedKeys.entries, p.failedKeys.pruneCount = redirectOrder{}, nil, 0
 			p.failedKeys.isInUse.Store(false)
+		case max(len(p.failedKeys.entries), p.failedKeys.pruneCount, len(redirects.entries), redirects.pruneCount) <= maxIdleFailedKeyCount:
+		case mergeTimer == nil:
+			mergeTime = time.Now().Add(failedKeyMergeDelay)
+			mergeTimer = time.AfterFunc(failedKeyMergeDelay, p.wakeWriter)
+		case !time.Now().Before(mergeTime):
+			p.failedKeys.mergeEntries()
+			redirects.mergeEntries()
 		}
 		p.writerWakeup.Wait()
 	}
+	if mergeTimer != nil {
+		mergeTimer.Stop()
+	}
 	calls, p.finished = p.finished, spare[:0]
 	return calls
+}
+
+func (p *pipeline) wakeWriter() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.writerWakeup.Signal()
 }
 
 // release frees the memory of calls whose replies were written.

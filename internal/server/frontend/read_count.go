@@ -41,8 +41,6 @@ func (c *connection) markReadsDispatched() {
 	p := &c.pipeline
 	p.dispatchedReadCount.Store(c.readCount.Load())
 	if p.failedKeys.isInUse.Load() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.writerWakeup.Signal()
+		p.wakeWriter()
 	}
 }

@@ -61,7 +61,8 @@ func (o *redirectOrder) recordReply(failed *call, err error, readCount uint64) (
 		}
 	}
 	if failed.failure != nil {
-		failed.failure.lastReadNumber.Store(reply.lastReadNumber)
+		// In failedKeys this failure stands for the earlier ones too, so it must not end before them.
+		failed.failure.lastReadNumber.Store(max(reply.lastReadNumber, o.lastReadNumber))
 	}
 	if failed.isWrite && (failed.failure != nil || isInherited) {
 		for _, use := range failed.keyUses {
@@ -95,6 +96,17 @@ func (o *redirectOrder) findPassedWrite(next *call, redirect *redirectError, use
 	}
 	isFound = len(next.keyUses) > 0 && isPassed(untrackedKeysHash) || usesWholeSlot && isPassed(hashSlot(redirect.slot))
 	return earlier, isFound
+}
+
+// mergeEntries is like that of failedKeys. Only entries of the last socket read can concern a later call.
+func (o *redirectOrder) mergeEntries() {
+	merged := redirectOrder{}
+	for _, entry := range o.entries {
+		if entry.lastReadNumber == o.lastReadNumber {
+			merged.addEntry(untrackedKeysHash, entry, o.lastReadNumber)
+		}
+	}
+	*o = merged
 }
 
 // addEntry adds the reply of a call from the socket read with readNumber. No later call has a lower one.

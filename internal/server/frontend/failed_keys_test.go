@@ -309,6 +309,10 @@ func TestRedirectOfUnknownKeysDoesNotPassAFailedTransaction(t *testing.T) {
 		synctest.Wait()
 		f.store.finishHeld(0, multiraft.ErrUnknown)
 		client.expect("-UNKNOWN", "+OK", "-TRYAGAIN", "-TRYAGAIN", "-EXECABORT")
+		client.send("TXN b SET a 1", "PREFIXSCAN {a}")
+		synctest.Wait()
+		f.store.finishHeld(0, multiraft.ErrUnknown)
+		client.expect("-UNKNOWN", "-TRYAGAIN")
 	})
 }
 

@@ -82,7 +82,7 @@ func TestRefusalsAndDryRunChangeNothing(t *testing.T) {
 		t.Fatalf("dry run = %+v, expected %d keys and no fence", operation, keyCount)
 	}
 
-	packPath := findLargestFile(t, filepath.Join(cluster.Repository, "data"))
+	packPath := cluster.findLargestPack(snapshotID)
 	pack, err := os.ReadFile(packPath)
 	cluster.Must(err)
 	pack[len(pack)/2] ^= 1

@@ -2,12 +2,12 @@
 package restore_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +19,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 )
@@ -191,17 +192,16 @@ func (c testCluster) watchForMixedContents() {
 	c.t.Cleanup(func() { cancel(); reader.Wait() })
 }
 
-// findLargestFile returns the path of the largest file below directory.
-func findLargestFile(t *testing.T, directory string) (largestPath string) {
-	var largestSize int64
-	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if info, statErr := os.Stat(path); statErr == nil && !entry.IsDir() && info.Size() > largestSize {
-			largestPath, largestSize = path, info.Size()
-		}
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return largestPath
+// findLargestPack returns the path of the largest pack of a snapshot. The repository also has those of later recovery points.
+func (c testCluster) findLargestPack(snapshotID string) string {
+	ctx := clustertest.NewContext(c.t)
+	store, err := repository.Open(ctx, c.Repository, repository.Options{})
+	c.Must(err)
+	defer func() { _ = store.Close() }()
+	manifest, err := store.ReadManifest(ctx, snapshotID)
+	c.Must(err)
+	shards, err := store.ReadShards(ctx, manifest)
+	c.Must(err)
+	largest := slices.MaxFunc(repository.ListPacks(shards), func(a, b repository.Pack) int { return cmp.Compare(a.Size, b.Size) })
+	return filepath.Join(c.Repository, largest.GetPath())
 }

@@ -143,23 +143,41 @@ func TestReplicaRemovedBetweenCutAndExport(t *testing.T) {
 	c.writeKeys(0, 400, "before the cut")
 	faultedNode := c.FindLeader("key:0")
 	c.SetFaultPoints(faultedNode, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
-	wait := c.startSnapshot(0)
+	// By default, three stalled exports fail a request. The fault point stalls one every barrier.StallTimeout.
+	wait := c.startSnapshot(catalog.DefaultMaxAttempts)
 	c.waitUntilTriggered(faultedNode, snapshot.PointMemberExport)
 	for _, shard := range c.MustListShards() {
 		if shard.Leader == faultedNode.ID() {
 			c.Must(c.moveReplica(clustertest.NewContext(t), shard, true))
 		}
 	}
+	writeStartTime := time.Now()
 	c.writeKeys(400, 100, "after the cut")
+	writeEndTime := time.Now()
 	c.SetFaultPlan(faultedNode, fault.Plan{})
 	outcome := wait()
-	// On a loaded machine the move can outlast the stall timeout, and the retry has a later cut.
-	expectedCount := int64(400)
-	if slices.ContainsFunc(outcome.Attempts, func(attempt catalog.Attempt) bool { return attempt.Cause == barrier.CauseRepository }) {
-		expectedCount = 500
+	if outcome.State != catalog.StateComplete {
+		t.Fatalf("outcome = %+v, expected COMPLETE", outcome)
 	}
-	if keyCount := c.MustVerifySnapshot(outcome.ID).KeyCount; keyCount != expectedCount {
-		t.Errorf("key count = %d, expected %d after the attempts %+v", keyCount, expectedCount, outcome.Attempts)
+	// On a loaded machine the moves can outlast barrier.StallTimeout. Only that permits a later cut.
+	minCount, maxCount := int64(400), int64(400)
+	for _, attempt := range outcome.Attempts {
+		if attempt.Cause != barrier.CauseRepository {
+			continue
+		}
+		if attempt.Member != faultedNode.ID() || !strings.Contains(attempt.Reason, "made no progress") {
+			t.Errorf("attempt = %+v, expected no repository failure other than the stall of node %d", attempt, faultedNode.ID())
+		}
+		last := outcome.Attempts[len(outcome.Attempts)-1]
+		if last.BarrierTime.After(writeEndTime) {
+			minCount = 500
+		}
+		if last.ValidationTime.After(writeStartTime) {
+			maxCount = 500
+		}
+	}
+	if keyCount := c.MustVerifySnapshot(outcome.ID).KeyCount; keyCount < minCount || keyCount > maxCount {
+		t.Errorf("key count = %d, expected %d to %d after the attempts %+v", keyCount, minCount, maxCount, outcome.Attempts)
 	}
 }
 

@@ -80,6 +80,8 @@ func TestDeletionFailsIfTheClusterLeavesItsSeries(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1})
 	deletedID, heldID := c.MustCreateSnapshot().ID, c.MustCreateSnapshot().ID
+	// A statement of expiry follows a snapshot, and would make the forced hold fail. prune waits for it.
+	c.MustRunAdmin("snapshot", "prune")
 	c.MustRun("repository", "hold", heldID, "--force", "--repository", c.Repository)
 	c.expectCommandError(1, "stillpoint repository", "snapshot", "delete", deletedID)
 }

@@ -46,16 +46,16 @@ func newUnreadableReplicaError(replica ReplicaState) error {
 func (c *Coordinator) salvageUntilStable(ctx context.Context, operation Operation, planned storedPlacement) (salvage Salvage, err error) {
 	request := ShardQueryRequest{Action: actionFence, Generation: planned.ReplacedGeneration, Epoch: operation.ID}
 	var unreadable []ReplicaState
-	for round, copyCount := 0, 0; ctx.Err() == nil; round++ {
+	for round := 0; ctx.Err() == nil; round++ {
 		found := c.queryShards(ctx, request, fenceTimeout, (*shardQueryResult).isEveryNodeTried)
 		unfenced := slices.DeleteFunc(slices.Clone(planned.UnavailableShards), func(shard base.ShardID) bool { return found.isSeen[shard-1] })
 		if round > 0 && len(unfenced) == len(planned.UnavailableShards) {
 			break
 		}
 		planned.UnavailableShards = unfenced
-		for isRepeated := true; isRepeated; copyCount++ {
+		for isRepeated := true; isRepeated; c.salvageCopyCount++ {
 			knownCount := len(unreadable)
-			salvage, err = c.salvageShards(ctx, operation, planned, copyCount, &unreadable)
+			salvage, err = c.salvageShards(ctx, operation, planned, c.salvageCopyCount, &unreadable)
 			isRepeated = len(unreadable) > knownCount
 		}
 		if err != nil {

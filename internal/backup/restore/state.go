@@ -107,6 +107,8 @@ type Coordinator struct {
 	updatePermit chan struct{}
 	// changes is notified after an operation has started or changed its State.
 	changes syncutil.Notifier
+	// salvageCopyCount numbers the directories of salvage copies, also across repetitions of a phase. Only Run uses it.
+	salvageCopyCount int
 
 	progressMutex sync.Mutex
 	// progress belongs to the operation progressID.

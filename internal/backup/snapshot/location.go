@@ -11,17 +11,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 const (
-	probeTimeout      = 20 * time.Second
-	probeParallelism  = 64
-	copyCheckDuration = 5 * time.Second
-	maxMoveTryCount   = 10
+	probeTimeout       = 20 * time.Second
+	probeRetryInterval = 100 * time.Millisecond
+	probeParallelism   = 64
+	copyCheckDuration  = 5 * time.Second
+	maxMoveTryCount    = 10
 )
 
 var errSequenceAdvanced = errors.New("the cluster has published further statements during each check of the new location")
@@ -85,12 +88,7 @@ func (c *coordinator) checkRepository(ctx context.Context, location string) erro
 			if node.IsDown || node.ID == c.member.id {
 				continue
 			}
-			calls.Go(func() error {
-				if _, err := probeMethod.Call(ctx, c.config.Transport, node.ID, probeRequest{location, name}); err != nil {
-					return fmt.Errorf("node %d: %w", node.ID, err)
-				}
-				return nil
-			})
+			calls.Go(func() error { return c.probeNode(ctx, node.ID, probeRequest{location, name}) })
 		}
 		return calls.Wait()
 	})
@@ -98,6 +96,21 @@ func (c *coordinator) checkRepository(ctx context.Context, location string) erro
 		return admin.Errorf(admin.ErrInvalid, "the repository %s does not work: %v", location, err)
 	}
 	return nil
+}
+
+// probeNode repeats request until node answers it or is no longer up. A node is listed as up before it has
+// registered its handlers, and for a moment after it has failed.
+func (c *coordinator) probeNode(ctx context.Context, node base.NodeID, request probeRequest) error {
+	for {
+		_, err := probeMethod.Call(ctx, c.config.Transport, node, request)
+		_, isRemote := errors.AsType[*transport.RemoteError](err)
+		if listed := c.system.GetTopology().GetNode(node); err == nil || !isRemote && (listed == nil || listed.IsDown) {
+			return nil
+		}
+		if isRemote || syncutil.Sleep(ctx, probeRetryInterval) != nil {
+			return fmt.Errorf("node %d: %w", node, err)
+		}
+	}
 }
 
 // changeRepository continues the cluster's sequence at location if that has all of it, and otherwise starts another.

@@ -189,7 +189,9 @@ func printRecovery(output io.Writer, report recovery.Report) {
 		printUnlistedUntil(output, report.EarlierUnlistedUntil)
 		printSuspects(output, report.EarlierTransactions)
 	}
-	if report.IsFinal && report.NeedsRepair() {
+	if report.IsReplaced {
+		_, _ = fmt.Fprintln(output, "\nA restore has replaced the data of this report. If the restored cut is marked as having partial transactions, use the last report from before that cut.")
+	} else if report.IsFinal && report.NeedsRepair() {
 		_, _ = fmt.Fprintln(output, "\nRepair the partial transactions, and then run `stillpoint shard recover --confirm-repair`.")
 	}
 	if !report.StartTime.IsZero() || !report.CopyStartTime.IsZero() {

@@ -167,3 +167,67 @@ func TestSalvageCopyIsMarkedUntilTheReportOfARecoveryIsFinal(t *testing.T) {
 	r.setFaultPoints()
 	r.Must(<-recovered)
 }
+
+// startWithRepairedTransaction returns a marked snapshot with the partial transaction "first", which is then repaired.
+func startWithRepairedTransaction(t *testing.T) (r repeatedLoss, markedID string) {
+	r = startForRepeatedLoss(t)
+	r.loseLargePart(4, "first")
+	mustRecover(t, r.Cluster)
+	markedID = r.MustCreateSnapshot().ID
+	setAtomically(t, r.Cluster, "repaired", r.lostTags[0]+"first")
+	r.MustRunAdmin("shard", "recover", "--confirm-repair")
+	return r, markedID
+}
+
+func TestRestoreOfAnEarlierMarkedCutReplacesTheListOfALaterRecovery(t *testing.T) {
+	t.Parallel()
+	r, markedID := startWithRepairedTransaction(t)
+	r.MustCreateSnapshot()
+	r.loseLargePart(5, "second")
+	mustRecover(t, r.Cluster)
+	r.MustRunAdmin("restore", markedID, "--replace")
+	if output := string(r.MustRunAdmin("shard", "recover", "--last-report")); !strings.Contains(output, "A restore has replaced") {
+		t.Errorf("the report does not mention the restore:\n%s", output)
+	}
+	r.restartFromCopies()
+	r.expectListed("second", false)
+	if report := mustReadLastReport(t, r.Cluster); report.EarlierUnlistedUntil.IsZero() {
+		t.Errorf("report = %+v, expected earlier_unlisted_until for the transaction of the restored cut", report)
+	}
+	r.expectMark(true)
+}
+
+func TestRecoveryAfterTheRestoreOfAnEarlierMarkedCutHasATimeRange(t *testing.T) {
+	t.Parallel()
+	r, markedID := startWithRepairedTransaction(t)
+	r.MustCreateSnapshot()
+	r.loseLargePart(5, "second")
+	mustRecover(t, r.Cluster)
+	added := r.MustAddNode()
+	r.MustRunAdmin("restore", markedID, "--replace")
+	r.MustCreateSnapshot()
+	killNodes(r.Cluster, added.ID())
+	if report := mustRecover(t, r.Cluster); len(report.EarlierTransactions) > 0 || report.EarlierUnlistedUntil.IsZero() {
+		t.Errorf("report = %+v, expected no transaction of the replaced data, and earlier_unlisted_until", report)
+	}
+}
+
+func TestRecoveryAfterTheRestoreOfALaterMarkedCutKeepsTheList(t *testing.T) {
+	t.Parallel()
+	r, markedID := startWithRepairedTransaction(t)
+	r.MustRunAdmin("restore", markedID, "--replace")
+	r.MustCreateSnapshot()
+	killNodes(r.Cluster, 5)
+	if report := mustRecover(t, r.Cluster); len(report.EarlierTransactions) != 1 || !report.EarlierUnlistedUntil.IsZero() {
+		t.Errorf("report = %+v, expected one earlier transaction, and no time range", report)
+	}
+}
+
+func TestStartFromCopiesOmitsTheRepairOfReplacedData(t *testing.T) {
+	t.Parallel()
+	r, _ := startWithRepairedTransaction(t)
+	r.MustRunAdmin("restore", r.MustCreateSnapshot().ID, "--replace")
+	r.restartFromCopies()
+	r.expectListed("first", false)
+	r.expectMark(false)
+}

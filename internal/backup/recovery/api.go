@@ -46,6 +46,8 @@ type Report struct {
 	UncertainKeys []TransactionID `json:"uncertain_keys,omitempty"`
 	// IsFinal is set once every shard serves and Transactions has been checked against their states.
 	IsFinal bool `json:"is_final"`
+	// IsReplaced is set in the response of ReportRoute if a restore has replaced the data that the report describes.
+	IsReplaced bool `json:"is_replaced,omitempty"`
 	// HasRedo is set once the redo of the shards has started.
 	HasRedo bool `json:"has_redo,omitempty"`
 

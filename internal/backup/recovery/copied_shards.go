@@ -233,29 +233,31 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 			return 0, err
 		}
 	}
-	if err := s.scheduleRedo(coordinator, current, report, copied, startMillis); err != nil {
+	if err := s.scheduleRedo(ctx, coordinator, current, report, copied, startMillis); err != nil {
 		return 0, err
 	}
 	return coordinator.GetTopology().Version, nil
 }
 
 // scheduleRedo adds shards of current to the pending redo. It keeps previous, the last report, while that is still needed.
-func (s *Service) scheduleRedo(coordinator *cluster.Coordinator, current *topology.Topology, previous Report, shards []base.ShardID, startMillis int64) error {
+func (s *Service) scheduleRedo(ctx context.Context, coordinator *cluster.Coordinator, current *topology.Topology, previous Report, shards []base.ShardID, startMillis int64) error {
 	if generation := coordinator.GetTopology().Generation; generation != current.Generation {
 		return fmt.Errorf("a restore has replaced generation %d by %d", current.Generation, generation)
 	}
-	pending, report := coordinator.GetTopology().GetPendingRedo(), Report{Transactions: []Suspect{}}
-	if len(pending.Shards) > 0 || previous.isPending() || current.MayHavePartialTransactions() {
+	finished, _, err := s.selectFindings(ctx, coordinator, current, previous)
+	if err != nil {
+		return err
+	}
+	pending, report := coordinator.GetTopology().GetPendingRedo(), Report{Generation: current.Generation, Transactions: []Suspect{}}
+	if previous.Generation == current.Generation && (len(pending.Shards) > 0 || previous.isPending() || current.MayHavePartialTransactions()) {
 		report = previous
 	} else {
-		report.addUnrepaired(previous, false, time.UnixMilli(startMillis).Before)
+		report.addUnrepaired(finished, current.MayHavePartialTransactions(), time.UnixMilli(startMillis).Before)
 	}
 	if len(pending.Shards) > 0 {
 		startMillis = min(startMillis, pending.StartMillis)
 	}
-	if report.CopyStartTime = fault.Now(); !report.isPending() {
-		report.Generation = current.Generation
-	}
+	report.CopyStartTime = fault.Now()
 	next := topology.PendingRedo{
 		Generation: current.Generation, Epoch: max(pending.Epoch+1, uint64(report.CopyStartTime.UnixMilli())), StartMillis: startMillis, Shards: append(pending.Shards, shards...),
 	}

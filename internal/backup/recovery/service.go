@@ -88,7 +88,7 @@ func Register(config Config) *Service {
 	SystemGroupRoute.Handle(s.Admin, s.recoverSystemGroup)
 	StartRoute.Handle(s.Admin, s.startRecovery)
 	ConfirmRepairRoute.Handle(s.Admin, s.confirmRepair)
-	ReportRoute.Handle(s.Admin, func(context.Context, admin.Empty) (Report, error) {
+	ReportRoute.Handle(s.Admin, func(ctx context.Context, _ admin.Empty) (Report, error) {
 		coordinator := s.Member.GetCoordinator()
 		report, err := loadReport(coordinator)
 		if err != nil {
@@ -98,6 +98,11 @@ func Register(config Config) *Service {
 			report.IsFinal = !report.isPending() && len(coordinator.GetTopology().GetPendingRedo().Shards) == 0
 		} else if report.StartTime.IsZero() {
 			err = admin.Errorf(admin.ErrNotFound, "the cluster has never recovered a shard")
+		}
+		if err == nil {
+			var isExact bool
+			_, isExact, err = s.selectFindings(ctx, coordinator, coordinator.GetTopology(), report)
+			report.IsReplaced = !isExact
 		}
 		return report, cmp.Or(coordinator.Confirm(), err)
 	})
@@ -297,7 +302,11 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	}
 	report.addMissingEvidence(previous)
 	// The stored report of a start from copies is never IsFinal.
-	current, finished := coordinator.GetTopology(), previous
+	current := coordinator.GetTopology()
+	finished, _, err := s.selectFindings(ctx, coordinator, current, previous)
+	if err != nil {
+		return report, err
+	}
 	isUnfinished := previous.Generation == report.Generation && (previous.isPending() || !previous.IsFinal && len(current.GetPendingRedo().Shards) > 0)
 	isUnconfirmed := current.MayHavePartialTransactions()
 	if isUnfinished {

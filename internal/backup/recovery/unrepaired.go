@@ -1,15 +1,59 @@
 package recovery
 
 import (
+	"cmp"
+	"context"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/restore"
+	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/cluster"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
 // NeedsRepair reports whether r lists partial transactions, or a period that may have some.
 func (r *Report) NeedsRepair() bool {
 	return len(r.Transactions)+len(r.EarlierTransactions) > 0 || !r.UnlistedUntil.IsZero() || !r.EarlierUnlistedUntil.IsZero()
+}
+
+// selectFindings returns the findings of report for the data of current. isExact is false if a restore has replaced
+// the data of report by other data.
+func (s *Service) selectFindings(ctx context.Context, coordinator *cluster.Coordinator, current *topology.Topology, report Report) (findings Report, isExact bool, err error) {
+	if report.Generation == current.Generation {
+		return report, true, nil
+	}
+	restored, err := restore.FindRestoredPlan(coordinator, current.Generation)
+	var status snapshot.Status
+	if err == nil && restored.MayHavePartialTransactions {
+		status, err = s.Snapshots.GetStatus(ctx)
+	}
+	findings, isExact = report.selectRestoredFindings(current, status.Series, restored)
+	return findings, isExact, err
+}
+
+// selectRestoredFindings is selectFindings after a restore. restored is zero if it is unknown, and series is the cluster's own.
+func (r *Report) selectRestoredFindings(current *topology.Topology, series string, restored restore.Plan) (findings Report, isExact bool) {
+	isKnown := restored.SnapshotID != ""
+	// Only the first restore after r proves that a later cut has the data of r.
+	isExact = current.Generation == r.Generation+1 && !r.isPending() && restored.CutTime.After(r.EndTime) && restored.CutTime.After(r.CopyStartTime) &&
+		restored.Repository == current.RepositoryURL && strings.HasPrefix(restored.SnapshotID, series+"-")
+	switch {
+	case isKnown && !restored.MayHavePartialTransactions:
+		return Report{}, false
+	case isExact:
+		return *r, true
+	}
+	findings = Report{EarlierUnlistedUntil: fault.Now().UTC(), RepairTime: r.RepairTime}
+	if !isKnown || strings.HasPrefix(restored.SnapshotID, current.ClusterID) {
+		findings.EarlierTransactions = r.EarlierTransactions
+		if !isKnown || restored.CutTime.After(cmp.Or(r.StartTime, r.CopyStartTime)) {
+			findings.Transactions = r.Transactions
+		}
+	}
+	return findings, false
 }
 
 // addUnrepaired takes over the findings of previous, which r replaces, if their repair isUnconfirmed or

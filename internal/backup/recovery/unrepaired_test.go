@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
@@ -67,5 +68,34 @@ func TestCopyFromBeforeRetiredEvidenceGivesATimeRange(t *testing.T) {
 				t.Errorf("UnlistedUntil = %v, expected a time: %t", report.UnlistedUntil, isCopiedBefore)
 			}
 		})
+	}
+}
+
+func TestFindingsFollowTheRestoredCut(t *testing.T) {
+	startTime := time.Unix(1000, 0)
+	report := Report{Generation: 1, StartTime: startTime, EndTime: startTime.Add(time.Second), IsFinal: true, Transactions: []Suspect{{ID: []byte("last")}}, EarlierTransactions: []Suspect{{ID: []byte("earlier")}}}
+	newPlan := func(id string, delay time.Duration, isMarked bool) restore.Plan {
+		return restore.Plan{SnapshotID: id, CutTime: startTime.Add(delay), Repository: "/backups", MayHavePartialTransactions: isMarked}
+	}
+	for name, test := range map[string]struct {
+		restored           restore.Plan
+		generation         base.Generation
+		expectedCount      int
+		isUnlistedExpected bool
+	}{
+		"later cut":                {newPlan("own-1", time.Minute, true), 2, 2, false},
+		"unmarked cut":             {newPlan("own-1", time.Minute, false), 2, 0, false},
+		"earlier cut":              {newPlan("own-1", -time.Minute, true), 2, 1, true},
+		"second restore":           {newPlan("own-1", time.Minute, true), 3, 2, true},
+		"cut of a copy":            {newPlan("own0copy-1", time.Minute, true), 2, 2, true},
+		"cut of another cluster":   {newPlan("other-1", time.Minute, true), 2, 0, true},
+		"missing from the history": {restore.Plan{}, 2, 2, true},
+	} {
+		current := topology.New("own", 1, "/backups")
+		current.Generation = test.generation
+		findings, _ := report.selectRestoredFindings(current.Topology, "own", test.restored)
+		if count := len(findings.Transactions) + len(findings.EarlierTransactions); count != test.expectedCount || findings.EarlierUnlistedUntil.IsZero() == test.isUnlistedExpected {
+			t.Errorf("%s: %d transactions, EarlierUnlistedUntil = %v, expected %d, and a time: %t", name, count, findings.EarlierUnlistedUntil, test.expectedCount, test.isUnlistedExpected)
+		}
 	}
 }

@@ -1,6 +1,6 @@
 # A report took over the findings of data that a restore had replaced
 
-**Found by** a model that read the fixes of bugs 840 to 846, and reproduced by another on real processes.
+**Found by** a model that read the fixes of bugs 840 to 846, and reproduced by another on real processes. An independent model that tested `shard recover` found it too, as part of bug 931.
 
 **Symptom.** A marked snapshot was restored after a later recovery. The next recovery or start from copies listed the transaction of that later recovery, which the restored data lacked as a whole.
 It omitted the partial transaction of the snapshot, and had no time range.

@@ -39,6 +39,8 @@ type Report struct {
 	EarlierUnlistedUntil time.Time `json:"earlier_unlisted_until,omitzero"`
 	// RepairTime is when the operator last confirmed a repair, possibly that of an earlier report.
 	RepairTime time.Time `json:"repair_time,omitzero"`
+	// UnlistedRepairTime is the last RepairTime of findings that the report does not list.
+	UnlistedRepairTime time.Time `json:"unlisted_repair_time,omitzero"`
 	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.
 	CompletedIDs   []TransactionID `json:"completed_ids,omitempty"`
 	OmittedIDCount int             `json:"omitted_id_count,omitempty"`

@@ -251,6 +251,7 @@ func (s *Service) scheduleRedo(ctx context.Context, coordinator *cluster.Coordin
 	pending, report := coordinator.GetTopology().GetPendingRedo(), Report{Generation: current.Generation, Transactions: []Suspect{}}
 	if previous.Generation == current.Generation && (len(pending.Shards) > 0 || previous.isPending() || current.MayHavePartialTransactions()) {
 		report = previous
+		report.addUnlistedRepair(time.UnixMilli(startMillis).Before)
 	} else {
 		report.addUnrepaired(finished, current.MayHavePartialTransactions(), time.UnixMilli(startMillis).Before)
 	}

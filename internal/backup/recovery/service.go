@@ -310,7 +310,7 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	isUnfinished := previous.Generation == report.Generation && (previous.isPending() || !previous.IsFinal && len(current.GetPendingRedo().Shards) > 0)
 	isUnconfirmed := current.MayHavePartialTransactions()
 	if isUnfinished {
-		finished = Report{EarlierTransactions: previous.EarlierTransactions, EarlierUnlistedUntil: previous.EarlierUnlistedUntil, RepairTime: previous.RepairTime}
+		finished = Report{EarlierTransactions: previous.EarlierTransactions, EarlierUnlistedUntil: previous.EarlierUnlistedUntil, RepairTime: previous.RepairTime, UnlistedRepairTime: previous.UnlistedRepairTime}
 		isUnconfirmed = finished.NeedsRepair()
 	}
 	report.addUnrepaired(finished, isUnconfirmed, func(repairTime time.Time) bool { return hasLossFrom(planned.RecoveryPlan, repairTime) })

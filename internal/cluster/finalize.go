@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -11,17 +12,32 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// finalizeUpgrade returns once the data directory of every running node has version.
-func (c *Coordinator) finalizeUpgrade(ctx context.Context, version base.ClusterVersion) error {
-	err := c.editTopology(func(editor *topology.Editor) error {
+// FinalizeHandler calls commit, which stores documents together with the change to base.ClusterVersion3.
+type FinalizeHandler func(ctx context.Context, coordinator *Coordinator, commit func(documents []Put) error) error
+
+// SetFinalizeHandler must precede Start.
+func (m *Member) SetFinalizeHandler(handler FinalizeHandler) { m.finalizeHandler = handler }
+
+func (c *Coordinator) commitClusterVersion(version base.ClusterVersion, documents []Put) error {
+	return c.commit(&systemCommand{Puts: documents}, func(editor *topology.Editor) error {
 		err := raiseClusterVersion(editor, version)
 		for _, node := range editor.Nodes {
 			if err == nil && editor.IsChanged && node.IsDown && !node.Mode.IsLeaving() {
 				return newInvalidRequestError("node %d is down, and could return with the previous release; start or remove it first", node.ID)
 			}
 		}
-		return err
+		return cmp.Or(err, Update{Puts: documents}.EditTopology(editor))
 	})
+}
+
+// finalizeUpgrade returns once the data directory of every running node has version.
+func (c *Coordinator) finalizeUpgrade(ctx context.Context, version base.ClusterVersion) (err error) {
+	commit := func(documents []Put) error { return c.commitClusterVersion(version, documents) }
+	if handler := c.member.finalizeHandler; handler != nil && version >= base.ClusterVersion3 {
+		err = handler(ctx, c, commit)
+	} else {
+		err = commit(nil)
+	}
 	if err != nil {
 		return err
 	}

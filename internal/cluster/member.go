@@ -76,6 +76,7 @@ type Member struct {
 	coordinator      atomic.Pointer[Coordinator]
 	coordinatorTasks []func(context.Context, *Coordinator)
 	statusSections   map[string]StatusSection
+	finalizeHandler  FinalizeHandler
 }
 
 // Open loads the identity and the cached topology. The error wraps base.ErrCorrupt if they are damaged.

@@ -82,6 +82,7 @@ func Register(config Config) *Service {
 	cluster.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
 	cluster.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
+	s.Member.SetFinalizeHandler(s.markUnrepaired)
 	s.Member.RunAsCoordinator(s.finalizeReports)
 	s.Member.RunAsCoordinator(s.preserveSettings)
 	PlanRoute.Handle(s.Admin, s.planRecovery)
@@ -314,6 +315,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		isUnconfirmed = finished.NeedsRepair()
 	}
 	report.addUnrepaired(finished, isUnconfirmed, func(repairTime time.Time) bool { return hasLossFrom(planned.RecoveryPlan, repairTime) })
+	if current.ClusterVersion < base.ClusterVersion3 && finished.NeedsRepair() {
+		report.UnlistedUntil = fault.Now().UTC() // That version has no field for the former findings, or for their repair.
+	}
 	report.dropDoubtfulWatermarks()
 	update := cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
 	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 && s.getClusterVersion() >= base.ClusterVersion3 {
@@ -466,6 +470,9 @@ func (s *Service) confirmRepair(context.Context, admin.Empty) (admin.Empty, erro
 	}
 	if report.isPending() {
 		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the report of the last recovery is not final yet")
+	}
+	if report.NeedsRepair() && s.getClusterVersion() < base.ClusterVersion3 {
+		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the cluster cannot record a repair before `stillpoint upgrade finalize`; confirm it afterwards")
 	}
 	update := cluster.Update{Deletes: []string{topology.PartialTransactionsKey}}
 	if !coordinator.GetTopology().MayHavePartialTransactions() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -27,7 +28,7 @@ func (s *Service) selectFindings(ctx context.Context, coordinator *cluster.Coord
 	}
 	restored, err := restore.FindRestoredPlan(coordinator, current.Generation)
 	var status snapshot.Status
-	if err == nil && restored.MayHavePartialTransactions {
+	if err == nil && restored.SnapshotID != "" {
 		status, err = s.Snapshots.GetStatus(ctx)
 	}
 	findings, isExact = report.selectRestoredFindings(current, status.Series, restored)
@@ -41,10 +42,10 @@ func (r *Report) selectRestoredFindings(current *topology.Topology, series strin
 	isExact = current.Generation == r.Generation+1 && !r.isPending() && restored.CutTime.After(r.EndTime) && restored.CutTime.After(r.CopyStartTime) &&
 		restored.Repository == current.RepositoryURL && strings.HasPrefix(restored.SnapshotID, series+"-")
 	switch {
-	case isKnown && !restored.MayHavePartialTransactions:
-		return Report{}, false
-	case isExact:
+	case isExact && (restored.MayHavePartialTransactions || current.ClusterVersion < base.ClusterVersion3):
 		return *r, true
+	case isKnown && !restored.MayHavePartialTransactions, !isKnown && current.ClusterVersion < base.ClusterVersion3:
+		return Report{}, false
 	}
 	findings = Report{EarlierUnlistedUntil: fault.Now().UTC(), RepairTime: r.RepairTime}
 	if !isKnown || strings.HasPrefix(restored.SnapshotID, current.ClusterID) {
@@ -54,6 +55,24 @@ func (r *Report) selectRestoredFindings(current *topology.Topology, series strin
 		}
 	}
 	return findings, false
+}
+
+// markUnrepaired is a cluster.FinalizeHandler. It marks later cuts if a report from before the upgrade needs a repair.
+func (s *Service) markUnrepaired(ctx context.Context, coordinator *cluster.Coordinator, commit func([]cluster.Put) error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := coordinator.GetTopology()
+	report, err := loadReport(coordinator)
+	if err == nil {
+		report, _, err = s.selectFindings(ctx, coordinator, current, report)
+	}
+	switch {
+	case err != nil:
+		return err
+	case current.ClusterVersion >= base.ClusterVersion3 || report.isPending() || !report.NeedsRepair():
+		return commit(nil)
+	}
+	return commit([]cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}})
 }
 
 // addUnrepaired takes over the findings of previous, which r replaces, if their repair isUnconfirmed or

@@ -92,7 +92,7 @@ func TestFindingsFollowTheRestoredCut(t *testing.T) {
 		"missing from the history": {restore.Plan{}, 2, 2, true},
 	} {
 		current := topology.New("own", 1, "/backups")
-		current.Generation = test.generation
+		current.Generation, current.ClusterVersion = test.generation, base.ClusterVersion3
 		findings, _ := report.selectRestoredFindings(current.Topology, "own", test.restored)
 		if count := len(findings.Transactions) + len(findings.EarlierTransactions); count != test.expectedCount || findings.EarlierUnlistedUntil.IsZero() == test.isUnlistedExpected {
 			t.Errorf("%s: %d transactions, EarlierUnlistedUntil = %v, expected %d, and a time: %t", name, count, findings.EarlierUnlistedUntil, test.expectedCount, test.isUnlistedExpected)

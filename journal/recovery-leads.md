@@ -10,6 +10,6 @@ A model tried these leads of earlier testers on real processes with one replica 
 | A recovery from a deposed leader while cuts are marked | Bug 846, on the in-process cluster |
 | A cancelled restore during a pending redo | No fault in six runs under load, cancelled in three phases, before and after the redo was allowed to run. Each completed over 180 transactions, and none was partial or lost. |
 | A completed restore during a pending redo | Bugs 843 and 844 |
-
-Not tried: a list from before `upgrade finalize` sets no mark, so the next report replaces it. A report also knows the loaded cuts of only the
-last recovery (bug 402), and a start from copies replaces that one. An attempt to exploit this stopped because the copies begin a new series, whose coordinator cannot delete the loaded cut.
+| A list from before `upgrade finalize` sets no mark | Bug 932 |
+| A report knows the loaded cuts of only the last recovery | Bug 952 |
+| One copy is from before a cut that a recovery loaded, and the others are from after that recovery | No wrong answer in two runs, with a copy of a killed and of a paused node. The older copy was quarantined. |

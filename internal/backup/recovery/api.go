@@ -41,6 +41,8 @@ type Report struct {
 	RepairTime time.Time `json:"repair_time,omitzero"`
 	// UnlistedRepairTime is the last RepairTime of findings that the report does not list.
 	UnlistedRepairTime time.Time `json:"unlisted_repair_time,omitzero"`
+	// EarlierCutTimes has the time of the cut from which an earlier recovery has last loaded each shard. It needs base.ClusterVersion3.
+	EarlierCutTimes map[base.ShardID]time.Time `json:"earlier_cut_times,omitempty"`
 	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.
 	CompletedIDs   []TransactionID `json:"completed_ids,omitempty"`
 	OmittedIDCount int             `json:"omitted_id_count,omitempty"`

@@ -253,6 +253,7 @@ func (s *Service) scheduleRedo(ctx context.Context, coordinator *cluster.Coordin
 		report = previous
 		report.addUnlistedRepair(time.UnixMilli(startMillis).Before)
 	} else {
+		report.EarlierCutTimes = previous.listCutTimes(current.Generation)
 		report.addUnrepaired(finished, current.MayHavePartialTransactions(), time.UnixMilli(startMillis).Before)
 	}
 	if len(pending.Shards) > 0 {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -301,7 +302,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	if err != nil || report.IsFinal {
 		return report, err
 	}
-	report.addMissingEvidence(previous)
+	if report.addMissingEvidence(previous); s.getClusterVersion() >= base.ClusterVersion3 {
+		report.EarlierCutTimes = previous.listCutTimes(report.Generation)
+	}
 	// The stored report of a start from copies is never IsFinal.
 	current := coordinator.GetTopology()
 	finished, _, err := s.selectFindings(ctx, coordinator, current, previous)
@@ -354,16 +357,31 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 
 func (r *Report) isPending() bool { return !r.IsFinal && !r.StartTime.IsZero() }
 
-// addMissingEvidence extends UnlistedUntil if r falls back to before a cut from which r or earlier has loaded
+// listCutTimes returns the time of the cut from which each shard of generation was last loaded, by r or before it.
+func (r *Report) listCutTimes(generation base.Generation) map[base.ShardID]time.Time {
+	cutTimes := make(map[base.ShardID]time.Time)
+	if r.Generation != generation {
+		return cutTimes
+	}
+	maps.Copy(cutTimes, r.EarlierCutTimes)
+	for _, shard := range slices.Backward(r.Shards) {
+		if shard.Source != "" {
+			cutTimes[shard.ID] = shard.CompleteTime
+		}
+	}
+	return cutTimes
+}
+
+// addMissingEvidence extends UnlistedUntil if r falls back to before a cut from which r or any earlier recovery has loaded
 // another shard. That shard has no evidence of the transactions in the cut.
 func (r *Report) addMissingEvidence(earlier Report) {
-	reformedIDs := r.listShardIDs()
-	unchanged := slices.DeleteFunc(slices.Clone(earlier.Shards), func(shard cluster.ShardRecovery) bool {
-		return earlier.Generation != r.Generation || slices.Contains(reformedIDs, shard.ID)
-	})
-	for _, loaded := range slices.Concat(r.Shards, unchanged) {
-		if loaded.Source != "" && loaded.CompleteTime.After(r.UnlistedUntil) && hasLossFrom(r.RecoveryPlan, loaded.CompleteTime.Add(-time.Nanosecond)) {
-			r.UnlistedUntil = loaded.CompleteTime.Add(clockMargin)
+	cutTimes := earlier.listCutTimes(r.Generation)
+	maps.Copy(cutTimes, r.listCutTimes(r.Generation))
+	for loaded, cutTime := range cutTimes {
+		if cutTime.After(r.UnlistedUntil) && slices.ContainsFunc(r.Shards, func(shard cluster.ShardRecovery) bool {
+			return shard.ID != loaded && shard.ID != topology.SystemShard && !shard.IsComplete && shard.CompleteTime.Before(cutTime)
+		}) {
+			r.UnlistedUntil = cutTime.Add(clockMargin)
 		}
 	}
 }

@@ -253,6 +253,25 @@ func TestFallbackToBeforeALoadedCutGivesATimeRange(t *testing.T) {
 	}
 }
 
+func TestLoadedCutCountsUntilItsShardIsLoadedAgain(t *testing.T) {
+	cutTime := time.Unix(1000, 0)
+	earlier, olderTime := Report{EarlierCutTimes: map[base.ShardID]time.Time{1: cutTime}}, cutTime.Add(-time.Second)
+	for name, test := range map[string]struct {
+		shards             []cluster.ShardRecovery
+		isUnlistedExpected bool
+	}{
+		"another shard":         {[]cluster.ShardRecovery{{ID: 2, CompleteTime: olderTime}}, true},
+		"the loaded shard":      {[]cluster.ShardRecovery{{ID: 1, CompleteTime: olderTime}}, false},
+		"both from survivors":   {[]cluster.ShardRecovery{{ID: 1, CompleteTime: cutTime}, {ID: 2, CompleteTime: olderTime}}, true},
+		"both from another cut": {[]cluster.ShardRecovery{{ID: 1, Source: "cut", CompleteTime: olderTime}, {ID: 2, Source: "cut", CompleteTime: olderTime}}, false},
+	} {
+		report := Report{RecoveryPlan: cluster.RecoveryPlan{Shards: test.shards}}
+		if report.addMissingEvidence(earlier); report.UnlistedUntil.IsZero() == test.isUnlistedExpected {
+			t.Errorf("%s: UnlistedUntil = %v, expected a time: %t", name, report.UnlistedUntil, test.isUnlistedExpected)
+		}
+	}
+}
+
 func TestTruncatedListGivesATimeRange(t *testing.T) {
 	var added, total searchResult
 	for number := range maxSuspectCount + 1 {

@@ -1,0 +1,40 @@
+package membership
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestFallbackToBeforeACutThatAnOlderRecoveryLoadedIsMarked(t *testing.T) {
+	t.Parallel()
+	r := startForRepeatedLoss(t)
+	pattern := filepath.Join(r.Repository, "data", "*", "n5-*")
+	intactPaths, _ := filepath.Glob(pattern)
+	setAtomically(t, r.Cluster, "1", r.lostTags...)
+	client := r.NewClient()
+	for index := range 100 {
+		r.Must(client.Set(t.Context(), fmt.Sprint("key:", index), "value", 0).Err()) // Each shard gets a new piece.
+	}
+	series, _, _ := strings.Cut(r.MustCreateSnapshot().ID, "-")
+	killNodes(r.Cluster, 4)
+	mustRecover(t, r.Cluster)
+	paths, _ := filepath.Glob(pattern)
+	for _, path := range paths {
+		if !slices.Contains(intactPaths, path) {
+			r.Must(os.Truncate(path, 1))
+		}
+	}
+	_, err := r.RunAdmin(t.Context(), "snapshot", "scrub")
+	requireFailure(t, err, 1, "damaged")
+	r.restartFromCopies()
+	killNodes(r.Cluster, 5)
+	r.MustRunAdmin("shard", "recover", "--yes", "--source-cluster", series)
+	if checkAtomicity(t, r.Cluster, r.lostTags...) == nil {
+		t.Fatal("the transaction is whole or absent, expected the shards of node 5 to fall back to the first snapshot")
+	}
+	r.expectMark(true)
+}

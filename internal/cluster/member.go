@@ -221,7 +221,12 @@ func (m *Member) CheckServing() error {
 // its groups tolerate the stop of another node.
 func (m *Member) CheckReady() error {
 	if awaited := m.listAwaitedNodes(); len(awaited) > 0 {
-		return fmt.Errorf("this node waits for nodes %v to confirm that its disk is current", awaited)
+		if repositoryError, _ := m.repositoryError.Load().(string); repositoryError != "" {
+			return fmt.Errorf("this node waits for nodes %v, or the repository, to confirm that its disk is current; mount or repair the repository, or, "+
+				"only if it is lost, run `stillpoint node accept-disk` on this node", awaited)
+		}
+		return fmt.Errorf("this node waits for nodes %v to confirm that its disk is current; start them, or, only if they are lost "+
+			"and this disk was not rolled back, run `stillpoint node accept-disk` on this node", awaited)
 	}
 	if !m.hasFoundLeaders.Load() {
 		return errors.New("some replicas of this node have not found their leader yet")

@@ -107,6 +107,16 @@ func TestRecoveryIsRefusedIfItsSurvivorMissedARestore(t *testing.T) {
 	requireFailure(t, recoverFromReturnedNode(t, c, c.FindNode(3)), 1, "a restore has replaced the data")
 }
 
+func TestRecoveryOnAWaitingSurvivorNamesAcceptDisk(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	killNodes(c, 1, 2, 3)
+	survivor := c.FindNode(3)
+	c.Must(survivor.Start())
+	_, err := c.Run(t.Context(), "shard", "recover", "--dry-run", "--admin", survivor.AdminAddress)
+	requireFailure(t, err, 1, "run `stillpoint node accept-disk` on this node")
+}
+
 func TestRecoveryIsRefusedWithAnUnmountedRepository(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{})

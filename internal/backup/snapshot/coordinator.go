@@ -56,6 +56,10 @@ type coordinator struct {
 	stored catalog.Catalog
 	// isPresenceCheckSlow is set if listing the packs of a cut exceeds maxPresenceCheckDuration.
 	isPresenceCheckSlow atomic.Bool
+	// pointDamageCount is how often a scrub has recorded further recovery points as damaged.
+	pointDamageCount atomic.Uint64
+	// pointDamageMutex serializes the changes of the damaged periods, because each replaces the whole list.
+	pointDamageMutex sync.Mutex
 }
 
 func (s *Service) runCoordinator(ctx context.Context, system *cluster.Coordinator) {

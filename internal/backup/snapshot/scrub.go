@@ -10,6 +10,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
@@ -114,6 +115,10 @@ type scrubber struct {
 	previousKeys, initialKeys map[base.ShardID][]pieceKey
 	// isChecked has the ids of the snapshots of this pass. A hold can add one with a lower number at any time.
 	isChecked map[string]bool
+	// wasDamaged and initialPointDamageCount date from the start of the pass. It may have read an object before
+	// damage that another pass has recorded since, so it must not undo that record.
+	wasDamaged              map[string]bool
+	initialPointDamageCount uint64
 	// knownDamage describes an object of a snapshot that was already FAILED.
 	knownDamage string
 	report      ScrubReport
@@ -122,15 +127,18 @@ type scrubber struct {
 func (c *coordinator) scrub(ctx context.Context, scope scrubScope) (ScrubReport, error) {
 	header := c.getHeader()
 	s := &scrubber{coordinator: c, scrubScope: scope, target: header.GetTarget(), checker: c.newPieceChecker(&header, false), isChecked: map[string]bool{},
-		previousKeys: map[base.ShardID][]pieceKey{}, report: ScrubReport{FailedIDs: []string{}}}
+		previousKeys: map[base.ShardID][]pieceKey{}, wasDamaged: map[string]bool{}, initialPointDamageCount: c.pointDamageCount.Load(), report: ScrubReport{FailedIDs: []string{}}}
 	for _, snapshot := range c.getCatalog().Snapshots {
-		s.isChecked[snapshot.ID] = snapshot.Number <= scope.checkedNumber
+		s.isChecked[snapshot.ID], s.wasDamaged[snapshot.ID] = snapshot.Number <= scope.checkedNumber, snapshot.IsDamaged
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	err := s.runPass(ctx)
 	s.report.DamagedIDs, s.report.Damage = listDamagedIDs(new(c.getCatalog()), nil), cmp.Or(s.report.Damage, s.knownDamage)
+	if len(s.report.DamagedIDs)+len(s.report.AllDamagedPoints) > 0 {
+		s.report.Damage = cmp.Or(s.report.Damage, "another scrub has found the damage")
+	}
 	return s.report, err
 }
 
@@ -179,7 +187,7 @@ func (s *scrubber) checkInitialCut(ctx context.Context) error {
 	if err == nil && s.suspectedPaths != nil {
 		s.setClearedPaths(s.suspectedPaths)
 	}
-	return err
+	return cmp.Or(err, fault.Inject("snapshot.scrub.initial_cut_checked"))
 }
 
 func (s *scrubber) checkSnapshots(ctx context.Context) error {
@@ -217,7 +225,7 @@ func (s *scrubber) checkSnapshot(ctx context.Context, snapshot catalog.Snapshot)
 	if snapshot.IsDamaged {
 		s.knownDamage = cmp.Or(s.knownDamage, damage)
 	}
-	if err != nil || (damage != "") == snapshot.IsDamaged || damage == "" && s.suspectedPaths != nil {
+	if err != nil || (damage != "") == snapshot.IsDamaged || damage == "" && (s.suspectedPaths != nil || !s.wasDamaged[snapshot.ID]) {
 		return err
 	}
 	if damage != "" {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/repository"
 )
 
@@ -73,19 +74,34 @@ func (s *scrubber) findDamagedPoints(ctx context.Context) ([]repository.Gap, err
 }
 
 func (s *scrubber) recordDamagedPoints(ctx context.Context, gaps []repository.Gap, damage string) error {
+	if err := fault.Inject("snapshot.scrub.points_checked"); err != nil {
+		return err
+	}
+	s.pointDamageMutex.Lock()
+	defer s.pointDamageMutex.Unlock()
+	// The events are read first, because they can be published at any time.
+	events := listUnpublishedEvents(new(s.getHeader()))
 	// The objects of points that expired during the pass look lost.
 	head, err := s.readHead()
 	gaps = head.SelectUnexpired(gaps)
-	if !s.isFull {
+	s.report.DamagedPoints = head.SelectUnrecorded(gaps)
+	for _, event := range events {
+		if event.Kind == repository.EventPointDamage {
+			head.DamagedPoints = head.SelectUnexpired(event.Gaps)
+		}
+	}
+	if !s.isFull || s.pointDamageCount.Load() != s.initialPointDamageCount {
 		gaps = slices.Concat(head.DamagedPoints, slices.DeleteFunc(gaps, func(gap repository.Gap) bool { return slices.Contains(head.DamagedPoints, gap) }))
 	}
 	if len(gaps) == 0 {
 		damage = ""
 	}
-	s.report.DamagedPoints, s.report.Damage = head.SelectUnrecorded(gaps), cmp.Or(s.report.Damage, damage)
-	s.report.AllDamagedPoints = gaps
+	s.report.AllDamagedPoints, s.report.Damage = gaps, cmp.Or(s.report.Damage, damage)
 	if err != nil || slices.Equal(gaps, head.DamagedPoints) {
 		return err
+	}
+	if len(head.SelectUnrecorded(gaps)) > 0 {
+		s.pointDamageCount.Add(1)
 	}
 	if len(gaps) > 0 {
 		s.config.Logger.Error("recovery points are damaged; see `stillpoint snapshot window`", "period_count", len(gaps), "error", damage)

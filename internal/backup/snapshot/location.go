@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,11 +21,12 @@ import (
 )
 
 const (
-	probeTimeout       = 20 * time.Second
-	probeRetryInterval = 100 * time.Millisecond
-	probeParallelism   = 64
-	copyCheckDuration  = 5 * time.Second
-	maxMoveTryCount    = 10
+	probeTimeout         = 20 * time.Second
+	probeRetryInterval   = 100 * time.Millisecond
+	probeParallelism     = 64
+	copyCheckParallelism = 8
+	copyCheckBatchLength = 1 << 16
+	maxMoveTryCount      = 10
 )
 
 var errSequenceAdvanced = errors.New("the cluster has published further statements during each check of the new location")
@@ -160,7 +162,7 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string, 
 	case err != nil || head.Number < stored.Head.Number || stored.Upgrade != nil || head.Number == 0 && stored.Decision != nil:
 		return false, nil
 	case checksCopy && location != stored.Repository:
-		if err := cmp.Or(checkCopy(ctx, store, head, stored.Snapshots), c.checkCopiedRecords(ctx, store, &stored.Header)); err != nil {
+		if err := cmp.Or(c.checkCopy(ctx, store, head, stored.Snapshots), c.checkCopiedRecords(ctx, store, &stored.Header)); err != nil {
 			return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
 		}
 	}
@@ -195,21 +197,68 @@ func (c *coordinator) hasFewerProblems(ctx context.Context, header *catalog.Head
 	return err == nil && len(problems) < count
 }
 
-// checkCopy checks that the objects of the newest cut exist, and those of as many snapshots as copyCheckDuration allows.
-func checkCopy(ctx context.Context, store *repository.Repository, head repository.Statement, snapshots []catalog.Snapshot) (err error) {
+// checkCopy checks that the objects of every cut exist, other than those that are known to be damaged. store can
+// be the current repository at another address, from which cuts are deleted meanwhile.
+func (c *coordinator) checkCopy(ctx context.Context, store *repository.Repository, head repository.Statement, snapshots []catalog.Snapshot) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(copyCheckParallelism)
 	if head.Manifest != nil {
-		err = store.CheckObjectsExist(ctx, *head.Manifest)
+		if err := store.CheckObjectsExist(ctx, *head.Manifest); err != nil {
+			return err
+		}
 	}
-	startTime := time.Now()
+	checks.Go(func() error { return checkCopiedPoints(ctx, store, head) })
 	for _, snapshot := range slices.Backward(snapshots) {
-		if err != nil || snapshot.IsDamaged || time.Since(startTime) > copyCheckDuration {
+		if snapshot.IsDamaged {
 			continue
 		}
-		var manifest repository.Manifest
-		manifest, err = store.ReadLinkedManifest(ctx, snapshot.Link)
-		if err == nil {
-			err = store.CheckObjectsExist(ctx, manifest)
+		checks.Go(func() error {
+			manifest, err := store.ReadLinkedManifest(ctx, snapshot.Link)
+			if err == nil {
+				err = store.CheckObjectsExist(ctx, manifest)
+			}
+			if repository.IsDamage(err) {
+				if _, isListed := new(c.getCatalog()).FindSnapshot(snapshot.ID); !isListed {
+					return nil
+				}
+			}
+			return err
+		})
+	}
+	return checks.Wait()
+}
+
+// checkCopiedPoints fails if store lacks an object of a recovery point that head lists as intact.
+func checkCopiedPoints(ctx context.Context, store *repository.Repository, head repository.Statement) error {
+	pending, isMissing := map[repository.Pack]bool{}, map[repository.Pack]bool{}
+	checkPending := func() error {
+		packs, err := store.FindMissingPacks(ctx, slices.Collect(maps.Keys(pending)))
+		for _, pack := range packs {
+			isMissing[pack] = true
 		}
+		clear(pending)
+		return err
+	}
+	statementErr, err := store.VisitPointPieces(ctx, head, func(_ *repository.Manifest, pieces []repository.Piece) error {
+		for _, piece := range pieces {
+			pending[piece.Pack] = true
+		}
+		if len(pending) < copyCheckBatchLength {
+			return nil
+		}
+		return checkPending()
+	})
+	if err := cmp.Or(err, checkPending()); err != nil || statementErr == nil && len(isMissing) == 0 {
+		return err
+	}
+	gaps, err := store.FindDamagedPoints(ctx, head, func(piece repository.Piece) bool { return isMissing[piece.Pack] })
+	if err != nil {
+		return err
+	}
+	// The objects of points that have expired meanwhile look lost.
+	head, err = store.ReadHead(ctx, head.ClusterID)
+	if count := len(head.SelectUnrecorded(gaps)); count > 0 {
+		return fmt.Errorf("it lacks objects of the recovery points of %d periods", count)
 	}
 	return err
 }

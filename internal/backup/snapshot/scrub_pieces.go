@@ -28,8 +28,10 @@ const (
 	scrubParallelism = 8
 	// scrubConfirmationDelay separates the two failed reads that count as damage.
 	scrubConfirmationDelay = time.Second
-	// A node has scrubBatchTimeout for a batch, plus a second for each minScrubBytesPerSecond.
+	// A node has scrubBatchTimeout for a batch, plus a second for each minScrubBytesPerSecond, plus
+	// scrubPieceTimeout for the requests of each piece.
 	scrubBatchTimeout      = time.Minute
+	scrubPieceTimeout      = 4 * time.Second
 	minScrubBytesPerSecond = 512 << 10
 )
 
@@ -180,8 +182,12 @@ func (p *pieceChecker) waitForBatches(ctx context.Context) error {
 	return p.err
 }
 
+func computeBatchTimeout(pieceCount int, byteCount int64) time.Duration {
+	return scrubBatchTimeout + time.Duration(byteCount/minScrubBytesPerSecond)*time.Second + time.Duration(pieceCount)*scrubPieceTimeout/scrubParallelism
+}
+
 func (p *pieceChecker) sendBatch(ctx context.Context) {
-	request, timeout, node := p.batch, scrubBatchTimeout+time.Duration(p.batchBytes/minScrubBytesPerSecond)*time.Second, <-p.idleNodes
+	request, timeout, node := p.batch, computeBatchTimeout(len(p.batch.Pieces), p.batchBytes), <-p.idleNodes
 	byteCount := p.batchBytes
 	p.batch.Pieces, p.batchBytes = nil, 0
 	p.calls.Go(func() {

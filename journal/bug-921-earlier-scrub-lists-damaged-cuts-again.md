@@ -1,6 +1,6 @@
 # A long scrub listed damaged cuts again
 
-**Found by** an independent model that tested the operator's tools.
+**Found by** an independent model that tested backups.
 
 **Symptom.** A pack was corrupted after a full pass had read it. A restore or a second scrub found that, and the snapshot became FAILED.
 The first pass then listed it as COMPLETE again and exited with status 0. It also erased the damaged periods of recovery points.
@@ -17,3 +17,4 @@ The next pass finds that.
 **Cost.** A cut that fails and is repaired during a pass is listed by the next pass.
 
 **Test.** snapshot `TestEarlierScrubDoesNotListADamagedSnapshotAgain` and `TestEarlierScrubDoesNotListDamagedPointsAgain`.
+On release builds, a pass at 1 MiB/s overlapped a fast one: before the fix it listed the snapshot, or the points, again and exited with 0; now it exits with 1.

@@ -81,7 +81,29 @@ func (r *Repository) CheckAddedObjects(ctx context.Context, statement Statement)
 	if number, err := r.findHeadNumber(ctx, statement.ClusterID); err != nil || number != statement.Number-1 {
 		return err
 	}
-	pieces, err := r.ListAddedPieces(ctx, *manifest)
+	return r.checkAddedPacksExist(ctx, *manifest)
+}
+
+// CheckPointsAfter returns an error if a recovery point of head in a statement after number lacks that
+// statement, a table or a pack that it added.
+func (r *Repository) CheckPointsAfter(ctx context.Context, head Statement, number uint64) error {
+	var numbers []uint64
+	for _, run := range head.Runs {
+		for next := max(run.First.Number, number+1); next <= run.Last.Number; next++ {
+			numbers = append(numbers, next)
+		}
+	}
+	return runParallel(ctx, len(numbers), func(ctx context.Context, index int) error {
+		statement, err := r.readPointStatement(ctx, head.ClusterID, numbers[index])
+		if err != nil || statement.Manifest.SequenceNumber != statement.Number {
+			return err
+		}
+		return r.checkAddedPacksExist(ctx, *statement.Manifest)
+	})
+}
+
+func (r *Repository) checkAddedPacksExist(ctx context.Context, manifest Manifest) error {
+	pieces, err := r.ListAddedPieces(ctx, manifest)
 	if err != nil {
 		return err
 	}

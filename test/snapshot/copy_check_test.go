@@ -3,6 +3,8 @@ package snapshot_test
 import (
 	"crypto/rand"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -49,5 +51,45 @@ func TestMoveToACopyWithoutAPackOfARecoveryPointIsRefused(t *testing.T) {
 	c.MustRunAdmin("snapshot", "settings", "--repository", location)
 	if actual := c.getSnapshotStatus().Series; actual != series {
 		t.Errorf("series = %s after the move, expected %s", actual, series)
+	}
+}
+
+func TestMoveChecksCutsThatArePublishedDuringItsCheck(t *testing.T) {
+	t.Parallel()
+	for name, recoveryInterval := range map[string]string{"snapshot": "0", "point": "1s"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
+			c.MustRunAdmin("snapshot", "schedule", "--interval", "0", "--recovery-interval", recoveryInterval)
+			c.writeKeys(0, 200, "value")
+			c.MustCreateSnapshot()
+			// The symbolic link stands for a copy that receives each statement at once.
+			node, location, moved := c.Nodes()[0], c.Repository+".copy", make(chan error, 1)
+			c.Must(os.Symlink(c.Repository, location))
+			c.SetFaultPoints(node, fault.Point{Name: "snapshot.move.checked", Action: fault.ActionSleep})
+			go func() {
+				_, err := c.RunAdmin(t.Context(), "snapshot", "settings", "--repository", location)
+				moved <- err
+			}()
+			c.waitUntilTriggered(node, "snapshot.move.checked")
+			pattern := filepath.Join(location, "data", "*", "n*")
+			checkedPaths, _ := filepath.Glob(pattern)
+			c.writeKeys(200, 1, "value")
+			if name == "point" {
+				c.waitForPoint()
+			} else {
+				c.MustCreateSnapshot()
+			}
+			paths, _ := filepath.Glob(pattern)
+			for _, path := range paths {
+				if !slices.Contains(checkedPaths, path) {
+					c.Must(os.RemoveAll(path))
+				}
+			}
+			c.SetFaultPoints(node)
+			if err := <-moved; err == nil || !strings.Contains(err.Error(), "is an incomplete copy") {
+				t.Errorf("the move = %v, expected it to refuse an incomplete copy", err)
+			}
+		})
 	}
 }

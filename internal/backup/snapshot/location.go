@@ -125,9 +125,10 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 		return err
 	}
 	// location may lack a statement that is decided or published during the check.
-	for tryIndex := range maxMoveTryCount {
+	var previous *catalog.Catalog
+	for range maxMoveTryCount {
 		checked := c.getCatalog()
-		hasSequence, err := c.canContinueSequence(ctx, location, &checked, tryIndex == 0)
+		hasSequence, err := c.canContinueSequence(ctx, location, &checked, previous)
 		if err := cmp.Or(err, fault.Inject("snapshot.move.checked")); err != nil {
 			return err
 		}
@@ -141,13 +142,15 @@ func (c *coordinator) changeRepository(ctx context.Context, location string) err
 		if !errors.Is(err, errSequenceAdvanced) {
 			return err
 		}
+		previous = &checked
 	}
 	return admin.Errorf(admin.ErrUnavailable, "%v", errSequenceAdvanced)
 }
 
 // canContinueSequence reports whether location has the published statements and the objects of the decided one.
-// With checksCopy it refuses a copy that has the statements and lacks objects of their cuts, because that may still be in progress.
-func (c *coordinator) canContinueSequence(ctx context.Context, location string, stored *catalog.Catalog, checksCopy bool) (bool, error) {
+// It refuses a copy that has the statements and lacks objects of their cuts, because that may still be in progress.
+// previous, unless nil, is the catalog whose cuts an earlier call has checked.
+func (c *coordinator) canContinueSequence(ctx context.Context, location string, stored *catalog.Catalog, previous *catalog.Catalog) (bool, error) {
 	store, decided, err := c.openStatement(ctx, catalog.Target{Repository: location}, cmp.Or(stored.Decision, &catalog.Decision{}).Statement)
 	if err != nil {
 		return false, err
@@ -161,10 +164,18 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string, 
 		return false, err
 	case err != nil || head.Number < stored.Head.Number || stored.Upgrade != nil || head.Number == 0 && stored.Decision != nil:
 		return false, nil
-	case checksCopy && location != stored.Repository:
-		if err := cmp.Or(c.checkCopy(ctx, store, head, stored.Snapshots), c.checkCopiedRecords(ctx, store, &stored.Header)); err != nil {
-			return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
-		}
+	case location == stored.Repository:
+	case previous == nil:
+		err = cmp.Or(c.checkCopy(ctx, store, head, stored.Snapshots), c.checkCopiedRecords(ctx, store, &stored.Header))
+	default:
+		added := slices.DeleteFunc(slices.Clone(stored.Snapshots), func(snapshot catalog.Snapshot) bool {
+			checked, isListed := previous.FindSnapshot(snapshot.ID)
+			return isListed && !checked.IsDamaged
+		})
+		err = cmp.Or(c.checkCopiedSnapshots(ctx, store, added), store.CheckPointsAfter(ctx, head, previous.Head.Number))
+	}
+	if err != nil {
+		return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
 	}
 	if head.Number > 0 && store.CheckCluster(ctx, stored.Series) != nil {
 		return true, store.MarkCluster(ctx, stored.Series)
@@ -200,14 +211,21 @@ func (c *coordinator) hasFewerProblems(ctx context.Context, header *catalog.Head
 // checkCopy checks that the objects of every cut exist, other than those that are known to be damaged. store can
 // be the current repository at another address, from which cuts are deleted meanwhile.
 func (c *coordinator) checkCopy(ctx context.Context, store *repository.Repository, head repository.Statement, snapshots []catalog.Snapshot) error {
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(copyCheckParallelism)
 	if head.Manifest != nil {
 		if err := store.CheckObjectsExist(ctx, *head.Manifest); err != nil {
 			return err
 		}
 	}
-	checks.Go(func() error { return checkCopiedPoints(ctx, store, head) })
+	if err := c.checkCopiedSnapshots(ctx, store, snapshots); err != nil {
+		return err
+	}
+	return checkCopiedPoints(ctx, store, head)
+}
+
+// checkCopiedSnapshots fails if store lacks an object of one of snapshots that is neither damaged nor deleted.
+func (c *coordinator) checkCopiedSnapshots(ctx context.Context, store *repository.Repository, snapshots []catalog.Snapshot) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(copyCheckParallelism)
 	for _, snapshot := range slices.Backward(snapshots) {
 		if snapshot.IsDamaged {
 			continue

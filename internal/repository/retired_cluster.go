@@ -54,6 +54,15 @@ func (c *RetiredCluster) ResolveID(ctx context.Context, selector string) (string
 	return manifest.ID, err
 }
 
+// finishHead stores the records of the newest statement, whose writer may have died. A decision that reads
+// manifests or deletion records must call it first.
+func (c *RetiredCluster) finishHead(ctx context.Context) error {
+	if c.Head.Number == 0 {
+		return nil
+	}
+	return c.repository.PublishStatement(ctx, c.Head)
+}
+
 func (c *RetiredCluster) publish(ctx context.Context, change Change) error {
 	change.Time, change.isRetired = time.Now(), true
 	for index := range change.Events {
@@ -70,6 +79,9 @@ func (c *RetiredCluster) publish(ctx context.Context, change Change) error {
 
 // AddHold exempts a cut from deletion. A recovery point becomes a snapshot.
 func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) error {
+	if err := c.finishHead(ctx); err != nil {
+		return err
+	}
 	manifest, err := c.repository.ResolveInSeries(ctx, selector, c.ID)
 	if err == nil {
 		err = checkOwnID(c.ID, manifest.ID)
@@ -101,6 +113,9 @@ func (c *RetiredCluster) RemoveHold(ctx context.Context, id, reason string) erro
 // DeleteCuts deletes the snapshots ids, and all recovery points if deletesPoints. It refuses a held
 // snapshot. Repeating it finishes an interrupted deletion.
 func (c *RetiredCluster) DeleteCuts(ctx context.Context, ids []string, deletesPoints bool, reason string) (freedBytes int64, err error) {
+	if err := c.finishHead(ctx); err != nil {
+		return 0, err
+	}
 	retained, err := c.listRetained(ctx)
 	if err != nil {
 		return 0, err

@@ -40,8 +40,8 @@ func upgradeCatalog(stored *catalog.Catalog, encodedHeader []byte) error {
 	return nil
 }
 
-// listLegacySnapshots also returns, as damaged, those that are unreadable, held or a predecessor and
-// not listed. Their objects stay.
+// listLegacySnapshots also returns, as damaged, those that are unreadable, or that are held, the latest or a
+// predecessor and not listed. Their objects stay.
 func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (snapshots []catalog.Snapshot, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, collectionTimeout)
 	defer cancel()
@@ -88,6 +88,15 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 			snapshot.Kind, snapshot.IsReplaced = repository.KindSafety, true
 		}
 		add(snapshot)
+	}
+	if action.LatestID != "" && !isKnown[action.LatestID] {
+		isDeleted, err := store.IsDeleted(ctx, action.LatestID)
+		if err != nil {
+			return nil, err
+		}
+		if !isDeleted {
+			damagedIDs = append(damagedIDs, action.LatestID)
+		}
 	}
 	missingIDs, err := store.FindMissingPredecessors(ctx, listing.Manifests, append(slices.Collect(maps.Keys(isKnown)), damagedIDs...))
 	for _, hold := range c.getHeader().Holds {

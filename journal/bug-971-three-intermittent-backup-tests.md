@@ -28,5 +28,6 @@ With slow repository writes, the head was statement 6 after the snapshot, 7 afte
 the default limit of a request. The test also expected any retry to have the later writes, although a retry can be cut before them.
 A delay of 52 s before the moves showed the first failure, and one of 20 s the second.
 
-**Fix.** The request permits 20 attempts, and no repository failure other than that stall. Without a stall the snapshot must have exactly the
+**Fix.** The test keeps the default limits on attempts, and permits no repository failure other than a stall that starts while the fault point is set.
+A first version permitted later stalls too, which an independent model found in its review. Without a stall the snapshot must have exactly the
 first 400 keys, as before. After one, the times of the last barrier give the key count. It passed with delays of 14, 20, 31 and 52 s.

@@ -144,7 +144,7 @@ func TestReplicaRemovedBetweenCutAndExport(t *testing.T) {
 	faultedNode := c.FindLeader("key:0")
 	c.SetFaultPoints(faultedNode, fault.Point{Name: snapshot.PointMemberExport, Action: fault.ActionSleep})
 	// By default, three stalled exports fail a request. The fault point stalls one every barrier.StallTimeout.
-	wait := c.startSnapshot(catalog.DefaultMaxAttempts)
+	wait := c.startSnapshot(catalog.MaxAttemptsLimit)
 	c.waitUntilTriggered(faultedNode, snapshot.PointMemberExport)
 	for _, shard := range c.MustListShards() {
 		if shard.Leader == faultedNode.ID() {
@@ -155,18 +155,23 @@ func TestReplicaRemovedBetweenCutAndExport(t *testing.T) {
 	c.writeKeys(400, 100, "after the cut")
 	writeEndTime := time.Now()
 	c.SetFaultPlan(faultedNode, fault.Plan{})
+	faultEndTime := time.Now()
 	outcome := wait()
 	if outcome.State != catalog.StateComplete {
 		t.Fatalf("outcome = %+v, expected COMPLETE", outcome)
 	}
 	// On a loaded machine the moves can outlast barrier.StallTimeout. Only that permits a later cut.
 	minCount, maxCount := int64(400), int64(400)
+	delayedCount := 0
 	for _, attempt := range outcome.Attempts {
+		if attempt.MemberCount > 0 && (attempt.Cause == barrier.CauseSlowMember || attempt.Cause == barrier.CauseHoldBroken) {
+			delayedCount++
+		}
 		if attempt.Cause != barrier.CauseRepository {
 			continue
 		}
-		if attempt.Member != faultedNode.ID() || !strings.Contains(attempt.Reason, "made no progress") {
-			t.Errorf("attempt = %+v, expected no repository failure other than the stall of node %d", attempt, faultedNode.ID())
+		if attempt.Member != faultedNode.ID() || !strings.Contains(attempt.Reason, "made no progress") || attempt.StartTime.After(faultEndTime) {
+			t.Errorf("attempt = %+v, expected no repository failure other than the injected stall of node %d", attempt, faultedNode.ID())
 		}
 		last := outcome.Attempts[len(outcome.Attempts)-1]
 		if last.BarrierTime.After(writeEndTime) {
@@ -175,6 +180,9 @@ func TestReplicaRemovedBetweenCutAndExport(t *testing.T) {
 		if last.ValidationTime.After(writeStartTime) {
 			maxCount = 500
 		}
+	}
+	if len(outcome.Attempts)-delayedCount > catalog.DefaultMaxAttempts {
+		t.Errorf("attempts = %+v, expected at most %d other than those with a delayed barrier", outcome.Attempts, catalog.DefaultMaxAttempts)
 	}
 	if keyCount := c.MustVerifySnapshot(outcome.ID).KeyCount; keyCount < minCount || keyCount > maxCount {
 		t.Errorf("key count = %d, expected %d to %d after the attempts %+v", keyCount, minCount, maxCount, outcome.Attempts)

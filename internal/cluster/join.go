@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -105,7 +106,7 @@ func (j *joiner) joinThrough(ctx context.Context, joinMutex *sync.Mutex, getAddr
 			if err == nil {
 				continue
 			}
-			if delay == retryInterval && err.Error() != lastMessage && ctx.Err() == nil {
+			if (delay == retryInterval || errors.Is(err, errOtherInstance)) && err.Error() != lastMessage && ctx.Err() == nil {
 				lastMessage = err.Error()
 				j.logger.Warn("cannot join yet", "address", address, "error", err)
 			}
@@ -136,15 +137,19 @@ func (j *joiner) tryJoin(ctx context.Context, joinMutex *sync.Mutex, address str
 	}
 	request := j.newRegistration()
 	request.IsMember = !j.namesCluster() // The callee then does not add the server.
-	data, err := joinMethod.CallAddress(ctx, j.transport, address, request)
-	if err != nil {
-		return err
-	}
-	joined, err := decompressTopology(data)
+	joined, err := j.requestJoin(ctx, address, request)
 	if err != nil {
 		return err
 	}
 	return j.adoptTopology(joined)
+}
+
+func (j *joiner) requestJoin(ctx context.Context, address string, request registration) (*topology.Topology, error) {
+	data, err := joinMethod.CallAddress(ctx, j.transport, address, request)
+	if err != nil {
+		return nil, err
+	}
+	return decompressTopology(data)
 }
 
 func (j *joiner) chooseLearnedAddress() string {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/network/transport"
 )
 
@@ -37,29 +39,72 @@ func (b *addressBook) handleSeeds(ctx context.Context, _ base.NodeID, seeds []st
 	return seedComparison{len(seeds) > 0 && slices.Equal(seeds, b.resolveSeeds(ctx)), b.isRelocating(), GetRelocation(current).GetForkTime()}, nil
 }
 
-// checkSeedInstance fails if the member at address may belong to a copy and has another --join list, while a seed
-// in another fork has this server's list. A failed call is no such evidence.
+// checkSeedInstance fails if the member at address may belong to a copy and has another --join list, while
+// checkOtherSeed fails for another seed.
 func (j *joiner) checkSeedInstance(ctx context.Context, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	member, _ := seedsMethod.CallAddress(ctx, j.transport, address, nil)
-	if member.ForkTime.IsZero() {
+	member, err := j.compareSeeds(ctx, address, nil)
+	if _, isRemote := errors.AsType[*transport.RemoteError](err); err != nil && !isRemote && !errors.Is(err, transport.ErrNoHandler) {
+		return err // The other errors are those of an earlier build, whose topology shows its fork.
+	}
+	switch {
+	case member.IsRelocating:
+		return errRelocating // It may fork before the next call.
+	case err == nil && member.ForkTime.IsZero():
 		return nil
 	}
-	seeds := j.resolveSeeds(ctx)
-	if comparison, _ := seedsMethod.CallAddress(ctx, j.transport, address, seeds); comparison.IsEqual {
+	lookupCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if comparison, _ := j.compareSeeds(ctx, address, j.resolveSeeds(lookupCtx)); comparison.IsEqual {
 		return nil
+	}
+	candidate, err := j.fetchTopology(ctx, address)
+	if err != nil || getForkID(candidate) == 0 {
+		return err
 	}
 	var calls errgroup.Group
 	for _, seed := range j.config.JoinAddresses {
-		calls.Go(func() error {
-			if other, _ := seedsMethod.CallAddress(ctx, j.transport, seed, seeds); other.IsEqual && !other.ForkTime.Equal(member.ForkTime) {
-				return fmt.Errorf("%w: it has started at new addresses without the seed %s, which has this server's --join list; remove one of the two from --join", errOtherInstance, seed)
-			}
-			return nil
-		})
+		if seed != address {
+			calls.Go(func() error { return j.checkOtherSeed(ctx, seed, candidate) })
+		}
 	}
 	return calls.Wait()
+}
+
+// checkOtherSeed fails if seed may belong to the original of candidate, the topology of a cluster that has forked.
+func (j *joiner) checkOtherSeed(ctx context.Context, seed string, candidate *topology.Topology) error {
+	forkTime, isOutsideFork := GetRelocation(candidate).GetForkTime(), false
+	other, err := j.fetchTopology(ctx, seed)
+	switch _, isRemote := errors.AsType[*transport.RemoteError](err); {
+	case err == nil:
+		isOutsideFork = other.ClusterID == candidate.ClusterID && getForkID(other) != getForkID(candidate)
+	case isRemote:
+		comparison, _ := j.compareSeeds(ctx, seed, nil)
+		isOutsideFork = comparison.IsRelocating && !comparison.ForkTime.Equal(forkTime)
+	case slices.ContainsFunc(candidate.Nodes, func(node *topology.Node) bool { return node.PeerAddress == j.config.Endpoint.PeerAddress }):
+		// A wiped or quarantined member returns without an operator, even if one of its seeds is obsolete.
+	case j.config.isSeedUnlisted(candidate, seed):
+		return fmt.Errorf("%w: it has started at new addresses without the seed %s, which does not answer; "+
+			"start that seed, or remove one of the two from --join", errOtherInstance, seed)
+	}
+	if isOutsideFork {
+		return fmt.Errorf("%w: it has started at new addresses without the seed %s; remove one of the two from --join", errOtherInstance, seed)
+	}
+	return nil
+}
+
+func (j *joiner) compareSeeds(ctx context.Context, address string, seeds []string) (seedComparison, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return seedsMethod.CallAddress(ctx, j.transport, address, seeds)
+}
+
+// fetchTopology works with every release. It fails for a relocating member, and for one of another cluster than --cluster names.
+func (j *joiner) fetchTopology(ctx context.Context, address string) (*topology.Topology, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := j.newRegistration()
+	request.IsMember = true // The callee then does not add the server.
+	return j.requestJoin(ctx, address, request)
 }
 
 // hasEqualSeeds compares --join with seeds, the result of resolveSeeds on the server at address. Either list may leave out its own server.

@@ -3,7 +3,12 @@ package membership
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
@@ -14,9 +19,15 @@ import (
 func TestEmptyServerIgnoresACopyAtAStaleSeedAddress(t *testing.T) {
 	t.Parallel()
 	production, empty := startCopyAtStaleSeed(t)
+	// The list differs from that of production, and has no silent seed.
+	setFlag(empty, "--join", empty.Command[slices.Index(empty.Command, "--join")+1]+","+empty.PeerAddress)
 	production.Must(production.Nodes()[0].Start())
 	waitForLog(t, production.Nodes()[0], "ignoring a server")
 	production.Must(checkCopyIsIgnored(t, empty))
+	expectJoinOfProduction(t, production, empty)
+}
+
+func expectJoinOfProduction(t *testing.T, production *clustertest.Cluster, empty *devcluster.Node) {
 	production.Must(production.StartNodes())
 	waitUntilReady(t, empty)
 	if address := findNode(getStatus(t, production), 4).PeerAddress; address != empty.PeerAddress {
@@ -24,11 +35,11 @@ func TestEmptyServerIgnoresACopyAtAStaleSeedAddress(t *testing.T) {
 	}
 }
 
-// The server equals one that is added, with an outdated list, to a cluster that has moved.
-func TestKnownIssueEmptyServerJoinsACopyWhileItsOtherSeedsAreSilent(t *testing.T) {
+func TestEmptyServerIgnoresACopyWhileItsOtherSeedsAreSilent(t *testing.T) {
 	t.Parallel()
-	_, empty := startCopyAtStaleSeed(t)
-	testkit.ExpectFailure(t, checkCopyIsIgnored(t, empty))
+	production, empty := startCopyAtStaleSeed(t)
+	production.Must(checkCopyIsIgnored(t, empty))
+	expectJoinOfProduction(t, production, empty)
 }
 
 // startCopyAtStaleSeed leaves production and empty stopped. Their --join list has the first node of a running copy.
@@ -63,4 +74,40 @@ func checkCopyIsIgnored(t *testing.T, empty *devcluster.Node) error {
 		return errors.New("the empty server has joined the copy")
 	}
 	return nil
+}
+
+// The same evidence arises if the running server belongs to production and the others are outdated disks, which must not serve.
+func TestKnownIssueCopiesWaitWhileAnotherCopyHasTheAddressOfTheirMovedNode(t *testing.T) {
+	t.Parallel()
+	first, second := startWithOldKeys(t), createStoppedServers(t, 3)
+	first.KillNodes()
+	for index, node := range first.Nodes() {
+		first.Must(errors.Join(copyDataDirectory(node, second.Nodes()[index]), copyDataDirectory(second.Nodes()[index], node)))
+	}
+	moved, borrower := first.Nodes()[0], second.Nodes()[0]
+	moveNode(borrower, getFirstPort(moved))
+	moveNode(moved, clustertest.ReservePorts(t, 3))
+	setSeeds(second.Nodes(), second.Nodes()...)
+	setSeeds(first.Nodes(), first.Nodes()[1:]...)
+	for _, node := range first.Nodes()[1:] {
+		// Release 0.2 stores no --join list.
+		first.Must(os.Remove(filepath.Join(node.DataDirectory, "current", "last-run")))
+	}
+	second.Must(second.StartNodes())
+	waitUntilListed(t, second, second.Nodes())
+	for _, node := range second.Nodes() {
+		waitUntilForkIsStored(t, node)
+	}
+	first.Must(first.StartNodes())
+	time.Sleep(5 * time.Second)
+	client := redis.NewClient(&redis.Options{Addr: moved.ClientAddress, MaxRetries: -1})
+	defer client.Close()
+	var violation error
+	if err := client.Get(t.Context(), "key:0").Err(); err != nil && !redis.HasErrorPrefix(err, "MOVED") {
+		violation = err
+	}
+	// The stop of one server must end the outage.
+	borrower.Kill()
+	first.expectKeys("old")
+	testkit.ExpectFailure(t, violation)
 }

@@ -45,7 +45,7 @@ type call struct {
 	isReplyShared bool
 	slot          base.Slot
 	arrivalTime   time.Time
-	// readNumber counts the socket reads up to the one that completed the request.
+	// readNumber is the number of the socket read that completed the request. See countRead.
 	readNumber uint64
 	admission  pace.Admission
 	// valueCount is the number of stored values that the reply can contain.

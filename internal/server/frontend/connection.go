@@ -39,7 +39,7 @@ type connection struct {
 	cancel                context.CancelFunc
 	pipeline              pipeline
 	memoryBytes           atomic.Int64
-	readCount             atomic.Uint64 // socket reads that have returned
+	readCount             atomic.Uint64 // number of the last socket read; see countRead
 	isAborted             atomic.Bool
 	readStall, writeStall stallTimer
 	// publishedSession is a recent copy of session, guarded by sessionMutex.
@@ -59,6 +59,7 @@ type connection struct {
 	// hasFilledBuffer describes the last socket read. See countRead.
 	hasFilledBuffer bool
 	joinedReadBytes int
+	totalReadBytes  uint64
 
 	submitter submitter
 	// admittedGroups have admitted the plain writes of the submitter's batch.
@@ -104,6 +105,7 @@ func (c *connection) serve() {
 	c.addMemory(-c.input.reservedBytes)
 	c.pipeline.close()
 	<-writerDone
+	c.pipeline.releaseFailedKeyCharges()
 	if c.isClosing {
 		closeAfterReplies(c.socket)
 	} else {

@@ -24,6 +24,9 @@ const (
 	failedKeyMergeDelay   = time.Second
 )
 
+// failedKeyBytes is the average memory of an entry of failedKeys or redirectOrder.
+const failedKeyBytes = 64
+
 // inheritedError is the refusal of a call because of an earlier failure.
 type inheritedError struct {
 	error
@@ -41,7 +44,7 @@ const (
 
 // failure is a call that was refused for a temporary reason, or is undecided.
 type failure struct {
-	// lastReadNumber is the last socket read before the reply. It is math.MaxUint64 until then.
+	// lastReadNumber bounds the socket reads whose input arrived before the reply. It is math.MaxUint64 until then.
 	lastReadNumber atomic.Uint64
 	// err is the reason. Later calls report a restore too.
 	err          error
@@ -80,6 +83,44 @@ func (k *failedKeys) mergeEntries() {
 	if merged, exists := k.entries[anyKeyHash]; exists {
 		k.entries, k.pruneCount = map[uint64]failedKey{anyKeyHash: merged, untrackedKeysHash: merged}, 0
 	}
+}
+
+// chargeFailedKeys replaces the charge *chargedCount of one map by keyCount. It reports whether that map must be
+// merged, because those of all connections exceed half the size of Config.Memory. They are not charged to
+// that account, because a request that waits for it may be the one that releases them.
+func (s *Server) chargeFailedKeys(chargedCount *int, keyCount int) (mustMerge bool) {
+	if keyCount <= maxIdleFailedKeyCount {
+		keyCount = 0
+	}
+	if keyCount != *chargedCount {
+		s.failedKeyCount.Add(int64(keyCount - *chargedCount))
+		*chargedCount = keyCount
+	}
+	return keyCount > 0 && s.failedKeyCount.Load()*failedKeyBytes > s.Memory.GetLimitBytes()/2
+}
+
+// limitFailedKeys follows every change of the size of p.failedKeys. The caller holds p.mutex.
+func (p *pipeline) limitFailedKeys() {
+	keys, server := &p.failedKeys, p.connection.server
+	if server.chargeFailedKeys(&p.chargedKeyCount, max(len(keys.entries), keys.pruneCount)) {
+		keys.mergeEntries()
+		server.chargeFailedKeys(&p.chargedKeyCount, 0)
+	}
+}
+
+// limitRedirects is limitFailedKeys for the writer's redirects. It needs no mutex.
+func (p *pipeline) limitRedirects(redirects *redirectOrder) {
+	server := p.connection.server
+	if server.chargeFailedKeys(&p.chargedRedirectCount, max(len(redirects.entries), redirects.pruneCount)) {
+		redirects.mergeEntries()
+		server.chargeFailedKeys(&p.chargedRedirectCount, 0)
+	}
+}
+
+// releaseFailedKeyCharges follows the end of the writer.
+func (p *pipeline) releaseFailedKeyCharges() {
+	p.connection.server.chargeFailedKeys(&p.chargedKeyCount, 0)
+	p.connection.server.chargeFailedKeys(&p.chargedRedirectCount, 0)
 }
 
 func (a keyAccess) isCommutative() bool { return a == accessIncrement || a == accessBound }
@@ -161,6 +202,7 @@ func (p *pipeline) addFailedKeys(failed *call, cause failedKey) {
 	for _, use := range failed.keyUses {
 		addKey(use)
 	}
+	p.limitFailedKeys()
 }
 
 // checkFailedKeys returns an inheritedError if next, which is about to be submitted, must be refused.
@@ -179,6 +221,7 @@ func (p *pipeline) checkFailedKeysLocked(next *call) error {
 	if !keys.entries[anyKeyHash].last.coversRead(p.getOldestReadNumber(next)) {
 		keys.entries, keys.pruneCount = nil, 0
 		keys.isInUse.Store(false)
+		p.limitFailedKeys()
 		return nil
 	}
 	cause, isFound := keys.findCause(next, keyUse{hash: untrackedKeysHash})

@@ -383,3 +383,65 @@ func TestRefusedRedirectDoesNotEndTheRefusalsOfAnotherFailure(t *testing.T) {
 		client.expect("", "-TRYAGAIN")
 	})
 }
+
+func TestFailureIsSentBeforeALaterReplyWaitsForALeader(t *testing.T) {
+	runSimulatedOnThreeNodes(t, func(f *fixture) {
+		f.cluster.setLeader(3, 1, 0)
+		f.store.hold()
+		client, startTime := f.connect().send("SET a 1", "SET b 1"), time.Now()
+		f.expectHeld(2)
+		f.cluster.setLeader(1, 0, 0)
+		f.store.finishHeld(1, multiraft.ErrNotLeader)
+		f.store.finishHeld(0, kv.ErrConflict)
+		client.expect("-TRYAGAIN")
+		if delay := time.Since(startTime); delay != 0 {
+			t.Errorf("delay of the failure = %s, expected 0: a write that arrives meanwhile passes it", delay)
+		}
+		client.expect("-TRYAGAIN")
+	})
+}
+
+func TestFailedKeysOfBusyConnectionsAreBounded(t *testing.T) {
+	const maxKeyCount, keysPerCommand = testMemoryBytes / 2 / failedKeyBytes, 1000
+	deletion := "DEL b"
+	for index := range keysPerCommand {
+		deletion += fmt.Sprint(" {b}", index)
+	}
+	for name, test := range map[string]struct {
+		otherKeyCount int64 // of other connections
+		leader        base.NodeID
+		// expected is the reply to a write of a key that has not failed.
+		expected string
+	}{
+		"below the limit":          {0, 1, "+OK"},
+		"redirect below the limit": {0, 2, "-MOVED"},
+		"at the limit":             {maxKeyCount, 1, "-TRYAGAIN"},
+		"redirect at the limit":    {maxKeyCount, 2, "-TRYAGAIN"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulatedOnThreeNodes(t, func(f *fixture) {
+				f.server.failedKeyCount.Store(test.otherKeyCount)
+				f.store.hold()
+				client := f.connect().send(deletion).sendBytes([]byte("SET b"))
+				f.expectHeld(1)
+				f.cluster.setLeader(1, test.leader, 0)
+				f.store.finishHeld(0, kv.ErrConflict)
+				f.store.release()
+				client.expect("-TRYAGAIN")
+				synctest.Wait()
+				keyCount := len(f.server.listConnections()[0].pipeline.failedKeys.entries)
+				chargedCount := f.server.failedKeyCount.Load() - test.otherKeyCount
+				if isKept := test.otherKeyCount == 0; keyCount > maxIdleFailedKeyCount != isKept || chargedCount > 2*keysPerCommand != isKept {
+					t.Errorf("keyCount = %d and chargedCount = %d, expected isKept = %t", keyCount, chargedCount, isKept)
+				}
+				client.sendBytes([]byte(" 2\r\nSET {b}other 2\r\n")).expect("-TRYAGAIN", test.expected)
+				client.send("SET b 3").expect(map[base.NodeID]string{1: "+OK", 2: "-MOVED"}[test.leader])
+				synctest.Wait()
+				if chargedCount := f.server.failedKeyCount.Add(-test.otherKeyCount); chargedCount != 0 {
+					t.Errorf("chargedCount of the idle connection = %d, expected 0", chargedCount)
+				}
+				client.sendBytes([]byte(deletion + "\r\nSET b")).expect("") // The fixture checks the charge after Close.
+			})
+		})
+	}
+}

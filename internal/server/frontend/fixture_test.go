@@ -293,6 +293,9 @@ func newFixture(t testing.TB, cluster *fakeCluster, limits Limits, security auth
 		if memoryBytes := f.server.Memory.GetUsedBytes(); memoryBytes != 0 {
 			t.Errorf("memory after Close = %d bytes, expected 0", memoryBytes)
 		}
+		if keyCount := f.server.failedKeyCount.Load(); keyCount != 0 {
+			t.Errorf("failedKeyCount after Close = %d, expected 0", keyCount)
+		}
 	})
 	return f
 }

@@ -41,6 +41,8 @@ type pipeline struct {
 	isSubmittingDeferred bool
 	isClosed             bool
 	failedKeys           failedKeys
+	// chargedKeyCount and chargedRedirectCount are the parts of Server.failedKeyCount. The latter belongs to the writer.
+	chargedKeyCount, chargedRedirectCount int
 }
 
 func (p *pipeline) initialize(connection *connection) {
@@ -218,7 +220,7 @@ func (p *pipeline) takeFinished(spare []*call, redirects *redirectOrder) (calls 
 	for len(p.finished) == 0 && (p.countRingCalls() > 0 || !p.isClosed || p.isSubmittingDeferred) {
 		switch {
 		case p.countRingCalls() > 0:
-		case p.dispatchedReadCount.Load() == p.connection.readCount.Load():
+		case p.dispatchedReadCount.Load() >= max(p.connection.readCount.Load(), redirects.lastReadNumber):
 			*redirects, p.failedKeys.entries, p.failedKeys.pruneCount = redirectOrder{}, nil, 0
 			p.failedKeys.isInUse.Store(false)
 		case max(len(p.failedKeys.entries), p.failedKeys.pruneCount, len(redirects.entries), redirects.pruneCount) <= maxIdleFailedKeyCount:
@@ -229,6 +231,8 @@ func (p *pipeline) takeFinished(spare []*call, redirects *redirectOrder) (calls 
 			p.failedKeys.mergeEntries()
 			redirects.mergeEntries()
 		}
+		p.limitFailedKeys()
+		p.limitRedirects(redirects)
 		p.writerWakeup.Wait()
 	}
 	if mergeTimer != nil {

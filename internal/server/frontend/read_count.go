@@ -6,14 +6,16 @@ import "net"
 const maxJoinedReadBytes = 1 << 20
 
 // countRead counts a read of the TCP socket into a buffer of bufferBytes. If the previous read left input
-// behind, which the client sent without waiting for a reply, both count as one.
+// behind, which the client sent without waiting for a reply, both count as one. The number of a read is the
+// 1-based offset of its first byte in the stream, so it can be compared with getTotalReceivedBytes.
 func (c *connection) countRead(byteCount, bufferBytes int) {
 	isContinuation := c.expectsContinuation()
 	c.hasFilledBuffer, c.joinedReadBytes = byteCount == bufferBytes, c.joinedReadBytes+byteCount
 	if !isContinuation || c.joinedReadBytes > maxJoinedReadBytes {
 		c.joinedReadBytes = 0
-		c.readCount.Add(1)
+		c.readCount.Store(c.totalReadBytes + 1)
 	}
+	c.totalReadBytes += uint64(byteCount)
 }
 
 // countedSocket counts the reads below TLS, which returns one record however many have arrived.
@@ -39,7 +41,7 @@ func (c *connection) markReadsDispatched() {
 		return
 	}
 	p := &c.pipeline
-	p.dispatchedReadCount.Store(c.readCount.Load())
+	p.dispatchedReadCount.Store(c.totalReadBytes)
 	if p.failedKeys.isInUse.Load() {
 		p.wakeWriter()
 	}

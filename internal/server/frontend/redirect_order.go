@@ -16,6 +16,8 @@ type redirectOrder struct {
 	pruneCount int
 	// lastReadNumber is the highest of entries.
 	lastReadNumber uint64
+	// minReadNumber is at most the readNumber of every call that has not been answered.
+	minReadNumber uint64
 }
 
 // failedReply describes the replies of the failed writes of one key or slot.
@@ -98,12 +100,12 @@ func (o *redirectOrder) findPassedWrite(next *call, redirect *redirectError, use
 	return earlier, isFound
 }
 
-// mergeEntries is like that of failedKeys. Only entries of the last socket read can concern a later call.
+// mergeEntries is like that of failedKeys.
 func (o *redirectOrder) mergeEntries() {
 	merged := redirectOrder{}
 	for _, entry := range o.entries {
-		if entry.lastReadNumber == o.lastReadNumber {
-			merged.addEntry(untrackedKeysHash, entry, o.lastReadNumber)
+		if entry.lastReadNumber >= o.minReadNumber {
+			merged.addEntry(untrackedKeysHash, entry, o.minReadNumber)
 		}
 	}
 	*o = merged
@@ -111,6 +113,7 @@ func (o *redirectOrder) mergeEntries() {
 
 // addEntry adds the reply of a call from the socket read with readNumber. No later call has a lower one.
 func (o *redirectOrder) addEntry(hash uint64, added failedReply, readNumber uint64) {
+	o.minReadNumber = readNumber
 	if o.entries == nil {
 		o.entries = map[uint64]failedReply{}
 	}

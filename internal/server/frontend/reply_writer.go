@@ -30,6 +30,9 @@ type replyWriter struct {
 	encodedBytes int       // sum of byteCount of the calls in buffer
 	deadlineTime time.Time // when the write deadline was last set
 	redirects    redirectOrder
+	// totalReceivedBytes is a result of getTotalReceivedBytes. It is current until the writer may have blocked.
+	totalReceivedBytes     uint64
+	isReceivedCountCurrent bool
 
 	// Calls of one socket read share an arrival time, so metrics are updated once per run of them.
 	arrivalTime time.Time
@@ -90,7 +93,7 @@ func (w *replyWriter) flush() {
 
 func (w *replyWriter) writeBuffer() {
 	w.writeBytes(w.buffer)
-	w.buffer = w.buffer[:0]
+	w.buffer, w.isReceivedCountCurrent = w.buffer[:0], false
 }
 
 // writeBytes gives the client Limits.WriteTimeout for each progressBytes.
@@ -128,13 +131,25 @@ func (w *replyWriter) appendEncoded(data []byte) {
 	}
 }
 
+// getLastReadNumber returns failure.lastReadNumber for the reply of failed. It includes the input that
+// is still in the kernel, for example because the reader waits for an earlier call.
+func (w *replyWriter) getLastReadNumber(failed *call) uint64 {
+	if failed.failure != nil && !w.isReceivedCountCurrent {
+		w.totalReceivedBytes = max(w.totalReceivedBytes, getTotalReceivedBytes(w.connection.tcpSocket))
+		w.isReceivedCountCurrent = true
+	}
+	return max(w.totalReceivedBytes, w.connection.readCount.Load())
+}
+
 func (w *replyWriter) encodeReply(call *call) {
 	err, isRedirectRefused := call.getServiceError(), false
 	if err != nil || call.failure != nil {
 		err = w.resolveRoute(call, err)
-		isRedirectRefused = w.redirects.recordReply(call, err, w.connection.readCount.Load())
+		isRedirectRefused = w.redirects.recordReply(call, err, w.getLastReadNumber(call))
+		w.connection.pipeline.limitRedirects(&w.redirects)
 	} else if w.redirects.entries != nil && call.readNumber > w.redirects.lastReadNumber {
 		w.redirects = redirectOrder{}
+		w.connection.pipeline.limitRedirects(&w.redirects)
 	}
 	switch {
 	case w.connection.isAborted.Load():
@@ -182,7 +197,11 @@ func (w *replyWriter) resolveRoute(call *call, err error) error {
 	if call.kind == callLocal || !errors.Is(err, multiraft.ErrNotLeader) || call.isWatchFailure(err) || w.connection.isAborted.Load() {
 		return err
 	}
-	_, routeErr := w.connection.server.router.waitForRoute(call.slot, call.arrivalTime)
+	_, routeErr := w.connection.server.router.findRoute(call.slot)
+	if errors.Is(routeErr, errNoLeader) {
+		w.writeBuffer() // The failures that are encoded do not cover the input that arrives during the wait.
+		_, routeErr = w.connection.server.router.waitForRoute(call.slot, call.arrivalTime)
+	}
 	return cmp.Or(routeErr, err)
 }
 

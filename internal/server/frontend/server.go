@@ -124,6 +124,7 @@ type Server struct {
 	// largeTransactions bounds the bytes of the large TXNs in progress, which Memory counts too.
 	largeTransactions                  *memory.Account
 	memoryWaiterCount, connectionCount atomic.Int64
+	failedKeyCount                     atomic.Int64 // see chargeFailedKeys
 	isEvictionScheduled                atomic.Bool
 	writePause                         atomic.Pointer[cachedWritePause]
 	load                               loadSampler

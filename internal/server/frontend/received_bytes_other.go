@@ -1,0 +1,8 @@
+//go:build !linux
+
+package frontend
+
+import "net"
+
+// getTotalReceivedBytes returns 0, so only on Linux a failed write covers input that has not been read.
+func getTotalReceivedBytes(net.Conn) uint64 { return 0 }

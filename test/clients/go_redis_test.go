@@ -67,6 +67,8 @@ func (retryHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.Proce
 	return func(ctx context.Context, commands []redis.Cmder) error {
 		var wrapped []redis.Cmder
 		for _, command := range commands {
+			// After a broken connection, go-redis would report the MOVED of an earlier attempt for an applied write.
+			command.SetErr(nil)
 			if command.Name() != "multi" { // go-redis needs the type of this one.
 				command = noRetryCommand{command}
 			}

@@ -28,6 +28,7 @@ var injectedReplies = map[string]string{
 	"get {a}state":         "TRYAGAIN Not applied",
 	"get refused":          "TRYAGAIN Not applied",
 	"get moved":            "MOVED 0 ADDRESS",
+	"append lost-moved":    "MOVED 0 ADDRESS",
 	"exists moved":         "MOVED 0 ADDRESS",
 }
 
@@ -151,6 +152,23 @@ func TestGoRedisDoesNotResendAWriteWhoseReplyWasLost(t *testing.T) {
 		t.Errorf("error of APPEND = %v, expected UNKNOWN", err)
 	}
 	proxy.expectValues(t, map[string]string{"lost": "x"})
+}
+
+func TestGoRedisDoesNotReportARedirectThatItHasFollowed(t *testing.T) {
+	proxy := startRefusingProxy(t)
+	client, ctx := connectGoRedis([]string{proxy.address}), clustertest.NewContext(t)
+	defer func() { _ = client.Close() }()
+	// Both are redirected. The connection of the second attempt ends before its first reply.
+	pipeline := client.Pipeline()
+	pipeline.Append(ctx, "lost-moved", "x")
+	pipeline.Get(ctx, "moved")
+	commands, _ := pipeline.Exec(ctx)
+	for _, command := range commands {
+		if err := command.Err(); err == nil || redis.HasErrorPrefix(err, "") {
+			t.Errorf("error of %s = %v, expected that of the connection", command.Name(), err)
+		}
+	}
+	proxy.expectValues(t, map[string]string{"lost-moved": "x"}, "append lost-moved", "get moved")
 }
 
 func TestGoRedisRunsAWatchedTransaction(t *testing.T) {

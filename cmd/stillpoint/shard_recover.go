@@ -177,7 +177,7 @@ func printRecovery(output io.Writer, report recovery.Report) {
 	switch {
 	case len(report.Shards) > 0:
 		printRecoveredShards(output, report)
-	case report.CopyStartTime.IsZero():
+	case report.CopyStartTime.IsZero() && report.EarlierUnlistedUntil.IsZero():
 		_, _ = fmt.Fprintln(output, "Every shard has a majority. Nothing was changed.")
 		return
 	default:

@@ -54,6 +54,8 @@ type Backup struct {
 	LastNodeID     base.NodeID
 	// PrecedesEvidence is set for a cut of release 0.1, which kept no evidence of the transactions after it.
 	PrecedesEvidence bool
+	// MayHavePartialTransactions is that of the cut's manifest.
+	MayHavePartialTransactions bool
 	// FindIntact is set if the cut is damaged. It returns the newest cut in which one shard is intact, or the zero value.
 	FindIntact func(base.ShardID) (Backup, error)
 }

@@ -2,6 +2,8 @@ package membership
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -230,4 +232,87 @@ func TestStartFromCopiesOmitsTheRepairOfReplacedData(t *testing.T) {
 	r.restartFromCopies()
 	r.expectListed("first", false)
 	r.expectMark(false)
+}
+
+// startWithMissedRecovery leaves a partial transaction while the voter 3 is down. Node 5 is lost, and nodes 1 and 2 are the other voters.
+func startWithMissedRecovery(t *testing.T) repeatedLoss {
+	r := repeatedLoss{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 5, ReplicaCount: 1, ShardCount: 2}), t: t}
+	r.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0", "--interval", "0")
+	r.pinShard(1, 4)
+	r.pinShard(2, 5)
+	r.MustCreateSnapshot()
+	r.healthyTag = findHashTag(r.Cluster, 4)
+	killNodes(r.Cluster, 3)
+	r.loseLargePart(5, "first")
+	mustRecover(t, r.Cluster)
+	return r
+}
+
+// pinShard moves shard to target at least once, which keeps the balancer from moving it.
+func (r repeatedLoss) pinShard(shard base.ShardID, target base.NodeID) {
+	testkit.WaitUntil(r.t, "the move of a shard", func() bool {
+		source, next := r.MustListShards()[shard-1].Replicas[0], target
+		if source == target {
+			next = 1
+		}
+		_, err := r.RunAdmin(r.t.Context(), "shard", "move", fmt.Sprint(shard), "--from", fmt.Sprint(source), "--to", fmt.Sprint(next))
+		return err == nil && next == target
+	})
+}
+
+// expectMissedRecovery re-forms the system group from node 3.
+func (r repeatedLoss) expectMissedRecovery() {
+	r.t.Helper()
+	var output []byte
+	survivor := r.FindNode(3)
+	r.Must(survivor.Start())
+	clustertest.WaitUntil(r.t, func() (err error) {
+		acceptDiskIfWaiting(r.t, r.Cluster, survivor)
+		output, err = r.Run(r.t.Context(), "shard", "recover", "--yes", "--admin", survivor.AdminAddress)
+		return err
+	})
+	lastReport, _ := r.RunAdmin(r.t.Context(), "shard", "recover", "--last-report")
+	for _, report := range []string{string(output), string(lastReport)} {
+		if !strings.Contains(report, "The list is incomplete") || !strings.Contains(report, "--confirm-repair") {
+			r.t.Errorf("the report has no time range for the recovery that node 3 has missed:\n%s", report)
+		}
+	}
+	r.expectMark(true)
+}
+
+func TestReformedSystemGroupTakesTheMarkFromTheNewestCut(t *testing.T) {
+	t.Parallel()
+	r := startWithMissedRecovery(t)
+	r.expectMark(true)
+	killNodes(r.Cluster, 1, 2, 4)
+	r.expectMissedRecovery()
+}
+
+func TestRecoveryOfOnlyTheSystemGroupReportsAMissedRecovery(t *testing.T) {
+	t.Parallel()
+	r := startWithMissedRecovery(t)
+	r.pinShard(2, 4)
+	killNodes(r.Cluster, 1, 2)
+	r.expectMissedRecovery()
+}
+
+func TestFallbackToAMarkedCutAfterAMissedRepairIsReported(t *testing.T) {
+	t.Parallel()
+	r := startWithMissedRecovery(t)
+	r.expectMark(true)
+	r.MustRunAdmin("shard", "recover", "--confirm-repair")
+	pattern := filepath.Join(r.Repository, "data", "*", "n*")
+	intactPaths, _ := filepath.Glob(pattern)
+	setAtomically(t, r.Cluster, "repaired", r.healthyTag+"repair")
+	r.expectMark(false)
+	paths, _ := filepath.Glob(pattern)
+	for _, path := range paths {
+		if !slices.Contains(intactPaths, path) {
+			r.Must(os.Truncate(path, 1))
+		}
+	}
+	_, err := r.RunAdmin(t.Context(), "snapshot", "scrub")
+	requireFailure(t, err, 1, "damaged")
+	killNodes(r.Cluster, 1, 2, 4)
+	r.expectMissedRecovery()
 }

@@ -51,6 +51,7 @@ func (s *Service) readBackup(planContext context.Context, current *topology.Topo
 func describeCut(manifest repository.Manifest, shards []repository.Shard) cluster.Backup {
 	hash, _ := manifest.GetLink().Hash.MarshalText()
 	backup := cluster.Backup{ID: manifest.ID + sourceSeparator + string(hash), CutTime: manifest.CutStartTime, Positions: map[base.ShardID]cluster.LogPosition{}, PrecedesEvidence: manifest.Kind == ""}
+	backup.MayHavePartialTransactions = manifest.MayHavePartialTransactions
 	for _, shard := range shards {
 		backup.Positions[shard.ID] = cluster.LogPosition{Term: shard.Term, Index: shard.AppliedIndex}
 		backup.LastNodeID = max(backup.LastNodeID, shard.Node)

@@ -96,7 +96,7 @@ func Register(config Config) *Service {
 		if err != nil {
 			return report, err
 		}
-		if !report.CopyStartTime.IsZero() {
+		if !report.CopyStartTime.IsZero() || report.StartTime.IsZero() && !report.EarlierUnlistedUntil.IsZero() {
 			report.IsFinal = !report.isPending() && len(coordinator.GetTopology().GetPendingRedo().Shards) == 0
 		} else if report.StartTime.IsZero() {
 			err = admin.Errorf(admin.ErrNotFound, "the cluster has never recovered a shard")
@@ -211,6 +211,8 @@ type plannedRecovery struct {
 	topology *topology.Topology
 	// readers holds the node with the most advanced replica of each shard.
 	readers map[base.ShardID]base.NodeID
+	// isCutMarked is the result of trackMarkedCuts.
+	isCutMarked map[string]bool
 }
 
 func (s *Service) planGroups(ctx context.Context, options Options) (planned plannedRecovery, err error) {
@@ -219,13 +221,14 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 		return planned, err
 	}
 	current := s.Member.GetTopology()
-	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID)}
+	planned = plannedRecovery{Report{Generation: current.Generation, Transactions: []Suspect{}}, current, make(map[base.ShardID]base.NodeID), nil}
 	planned.RecoveryPlan, err = cluster.PlanRecovery(current, logs, cluster.Backup{}, fault.Now())
 	if !options.IgnoresRepository && (err != nil || len(planned.Shards) > 0) {
 		backup, readErr := s.readBackup(ctx, current, options.SourceCluster)
 		if readErr != nil {
 			return planned, fmt.Errorf("read the repository, which may be newer than the surviving replicas (--ignore-repository recovers without it): %w", readErr)
 		}
+		planned.isCutMarked = trackMarkedCuts(&backup)
 		err = planned.planWithBackup(current, logs, backup, func() (_ map[base.NodeID][]cluster.ReplicaLog, err error) {
 			logs, err = s.Member.CollectLogs(ctx)
 			return logs, err
@@ -295,11 +298,14 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		err = request.checkPlan(planned.RecoveryPlan)
 	}
 	if err == nil && !request.IgnoresRepository {
-		err = s.adoptSettings(ctx, coordinator, request.SourceCluster)
+		err = s.adoptSettings(ctx, coordinator, request.SourceCluster, true)
+	}
+	if err == nil {
+		previous, err = loadReport(coordinator) // adoptPartialMark may have changed it.
 	}
 	report := planned.Report
 	report.RequestID, report.User, report.StartTime, report.IsFinal = request.RequestID, admin.GetUserName(ctx), fault.Now(), len(report.Shards) == 0
-	if err != nil || report.IsFinal {
+	if err != nil || report.IsFinal && !coordinator.GetTopology().MayHavePartialTransactions() {
 		return report, err
 	}
 	if report.addMissingEvidence(previous); s.getClusterVersion() >= base.ClusterVersion3 {
@@ -311,6 +317,11 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	if err != nil {
 		return report, err
 	}
+	if report.IsFinal {
+		// At most the system group was lost. The stored report stays, and the response has its findings.
+		report.addUnrepaired(finished, true, func(time.Time) bool { return false })
+		return report, nil
+	}
 	isUnfinished := previous.Generation == report.Generation && (previous.isPending() || !previous.IsFinal && len(current.GetPendingRedo().Shards) > 0)
 	isUnconfirmed := current.MayHavePartialTransactions()
 	if isUnfinished {
@@ -318,6 +329,9 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		isUnconfirmed = finished.NeedsRepair()
 	}
 	report.addUnrepaired(finished, isUnconfirmed, func(repairTime time.Time) bool { return hasLossFrom(planned.RecoveryPlan, repairTime) })
+	if !isUnconfirmed && current.ClusterVersion >= base.ClusterVersion3 {
+		report.addMarkedSources(planned.isCutMarked)
+	}
 	if current.ClusterVersion < base.ClusterVersion3 && finished.NeedsRepair() {
 		report.UnlistedUntil = fault.Now().UTC() // That version has no field for the former findings, or for their repair.
 	}
@@ -454,9 +468,11 @@ func (s *Service) finalizeReport(ctx context.Context, coordinator *cluster.Coord
 	report.Transactions, report.IsFinal, report.EndTime = result.Suspects, true, fault.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if stored, err := loadReport(coordinator); err != nil || !stored.StartTime.Equal(report.StartTime) {
+	stored, err := loadReport(coordinator)
+	if err != nil || !stored.StartTime.Equal(report.StartTime) {
 		return err
 	}
+	report.EarlierUnlistedUntil = stored.EarlierUnlistedUntil // adoptPartialMark may have changed it.
 	if err := s.releaseHolds(ctx, coordinator); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coordinator) {
 	defer s.recordNotices(ctx, coordinator)
 	for delay := pollInterval; ; delay = min(2*delay, 5*time.Second) {
-		err := s.adoptSettings(ctx, coordinator, "")
+		err := s.adoptSettings(ctx, coordinator, "", false)
 		if err == nil || syncutil.Sleep(ctx, delay) != nil {
 			return
 		}
@@ -28,15 +28,16 @@ func (s *Service) preserveSettings(ctx context.Context, coordinator *cluster.Coo
 	}
 }
 
-// adoptSettings gives a re-formed system group the changes of keys, schedule and retention, and the pause of
-// writes, that it has missed. sourceCluster is that of Options.
-func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator, sourceCluster string) error {
+// adoptSettings gives a re-formed system group the changes of keys, schedule and retention, the pause of writes, and the mark
+// of cuts that it has missed. sourceCluster is that of Options. isLocked is set if the caller holds s.mutex.
+func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordinator, sourceCluster string, isLocked bool) error {
 	if !coordinator.MayLackSettings() && sourceCluster == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, repositoryTimeout)
 	defer cancel()
 	var recorded []catalog.RecordedSettings
+	var newest *repository.Manifest
 	series, err := s.openSeries(ctx, coordinator.GetTopology(), true, sourceCluster)
 	if err == nil {
 		defer series.close()
@@ -44,6 +45,7 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 	if err == nil && series.mayBeAhead {
 		recorded, err = s.readSettings(ctx, series)
 		err = cmp.Or(err, series.adoptWritePause(ctx, coordinator, sourceCluster != ""))
+		newest = series.head.Manifest
 	}
 	if errors.Is(err, base.ErrCorrupt) {
 		s.Logger.Error("the settings in the repository are damaged, so check `stillpoint snapshot settings`", "error", err)
@@ -51,6 +53,13 @@ func (s *Service) adoptSettings(ctx context.Context, coordinator *cluster.Coordi
 	}
 	if err == nil {
 		err = s.Snapshots.AdoptSettings(ctx, recorded)
+	}
+	if err == nil && mayLackReport(coordinator, newest) {
+		if !isLocked {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+		}
+		err = adoptPartialMark(coordinator, newest)
 	}
 	if err != nil {
 		return err

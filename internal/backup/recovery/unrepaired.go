@@ -13,6 +13,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // NeedsRepair reports whether r lists partial transactions, or a period that may have some.
@@ -73,6 +74,56 @@ func (s *Service) markUnrepaired(ctx context.Context, coordinator *cluster.Coord
 		return commit(nil)
 	}
 	return commit([]cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}})
+}
+
+// mayLackReport reports whether a re-formed system group may have missed the report behind the mark of the topology, or behind
+// that of newest, the cluster's newest cut, which may be nil.
+func mayLackReport(coordinator *cluster.Coordinator, newest *repository.Manifest) bool {
+	current := coordinator.GetTopology()
+	if current.MayHavePartialTransactions() {
+		return coordinator.MayLackSettings()
+	}
+	return newest != nil && newest.MayHavePartialTransactions && newest.Generation == current.Generation && current.ClusterVersion >= base.ClusterVersion3
+}
+
+// adoptPartialMark marks later cuts and sets EarlierUnlistedUntil if mayLackReport holds, unless a known repair has followed
+// newest. The caller holds Service.mutex.
+func adoptPartialMark(coordinator *cluster.Coordinator, newest *repository.Manifest) error {
+	report, err := loadReport(coordinator)
+	if err != nil || !mayLackReport(coordinator, newest) {
+		return err
+	}
+	current := coordinator.GetTopology()
+	if !current.MayHavePartialTransactions() && (newest == nil || report.RepairTime.After(newest.CutStartTime)) {
+		return nil
+	}
+	if report.StartTime.IsZero() && report.CopyStartTime.IsZero() {
+		report.Generation, report.Transactions = current.Generation, append([]Suspect{}, report.Transactions...)
+	}
+	report.EarlierUnlistedUntil = fault.Now().UTC()
+	return storeReport(coordinator, report, cluster.Update{Puts: []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}}})
+}
+
+// trackMarkedCuts returns the mark of each cut by its cluster.Backup.ID. Later calls of backup.FindIntact extend the result.
+func trackMarkedCuts(backup *cluster.Backup) map[string]bool {
+	isMarked := map[string]bool{backup.ID: backup.MayHavePartialTransactions}
+	if findIntact := backup.FindIntact; findIntact != nil {
+		backup.FindIntact = func(shard base.ShardID) (cluster.Backup, error) {
+			intact, err := findIntact(shard)
+			isMarked[intact.ID] = intact.MayHavePartialTransactions
+			return intact, err
+		}
+	}
+	return isMarked
+}
+
+// addMarkedSources sets EarlierUnlistedUntil if r loads a shard from a marked cut that no known repair has followed.
+func (r *Report) addMarkedSources(isMarked map[string]bool) {
+	for _, shard := range r.Shards {
+		if isMarked[shard.Source] && !r.RepairTime.After(shard.CompleteTime) {
+			r.EarlierUnlistedUntil = fault.Now().UTC()
+		}
+	}
 }
 
 // addUnrepaired takes over the findings of previous, which r replaces, if their repair isUnconfirmed or

@@ -1,12 +1,24 @@
-# Copies from different phases of a restore leave shards unavailable (open)
+# Copies from different phases of a restore leave shards unavailable (partly open)
 
 **Found by** a model that followed earlier testers' leads on `shard recover`.
 
-**Symptom.** With one replica for each shard, the system group's disks and another disk were copied in different phases of a restore. In six of seven combinations, some or all shards still refused reads 45 s after the start.
-None gave a wrong answer.
+**Symptom.** With one replica for each shard, the system group's disks and another disk were copied in different phases of a restore. The table has one run of each combination, up to 23 s after the start.
 
-**Cause.** A later copy has the fence or the topology of a restore that the system group lacks. An earlier copy lacks the shards that the restore counts as staged.
+| System group's copies | Other copy: before the restore | Before staging | Fenced | After the switch |
+|---|---|---|---|---|
+| Before the restore | Serves | Serves | `LOADING` (fixed) | Unavailable |
+| Before staging | Serves | Serves | Serves | Unavailable |
+| Fenced | Unavailable | Unavailable | Serves | Serves, but the restore fails (bug 954, fixed) |
+| After the switch | Unavailable | Unavailable | Unavailable | Serves |
 
-**Status.** No fix was tried. Ending the restore, as after a recovery of the system group, would lift a fence, but cannot supply a generation that some copies lack. Restore a snapshot into a new cluster instead.
+**Cause.** A later copy has the fence or the topology of a restore that the system group lacks. An earlier copy lacks the shards that the restore counts as staged, or is outdated for the new generation.
 
-**Test.** `TestKnownIssueCopyKeepsTheFenceOfALaterRestore`.
+**Fix.** Unless a restore is running, the coordinator ends all fences when it schedules the redo of copied shards. It skips 1,000 restore ids for that, as after a recovery of the system group.
+
+**What stays open.** Seven combinations end in a generation that some copy cannot serve. Only a new read of the snapshot supplies it. `restore --replace` did that in place in all seven, in three of them after the running restore had ended.
+Two other changes were rejected on reading, without being built:
+
+- Rolling back every restore at a start from copies would cure the two combinations in the row "Fenced". But a later copy that starts last has erased its old shards, and the rollback would erase its new ones with their acknowledged writes.
+- Returning from a fenced state to `STAGING` would let an earlier, unfenced copy acknowledge writes after the safety snapshot.
+
+**Test.** `TestStartFromCopiesRemovesTheFenceOfALaterRestore`, and `TestKnownIssueEarlierCopyLacksTheShardsOfARestore` for the rest.

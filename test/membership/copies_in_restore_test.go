@@ -4,36 +4,99 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 )
 
-func TestKnownIssueCopyKeepsTheFenceOfALaterRestore(t *testing.T) {
-	t.Parallel()
+// startForRestore returns a running cluster with a snapshot, and with copies of all disks from before it.
+func startForRestore(t *testing.T) unalignedCopies {
 	u := createUnalignedCopies(t, "1")
 	u.Must(u.StartNodes())
 	u.Must(checkAtomicity(t, u.Cluster, u.keys...))
 	u.MustCreateSnapshot()
+	return u
+}
+
+// killBehindFence starts a restore, and kills all nodes once it has fenced the shard of keys[0].
+func (u unalignedCopies) killBehindFence() {
 	for _, node := range u.Nodes() {
 		u.SetFaultPoints(node, fault.Point{Name: "restore.coordinator.fenced", Action: fault.ActionSleep})
 	}
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(u.t.Context())
 	defer cancel()
 	var command sync.WaitGroup
 	command.Go(func() { _, _ = u.RunAdmin(ctx, "restore", "latest", "--replace") })
 	client := u.NewClient(func(options *redis.ClusterOptions) { options.MaxRedirects = 1 })
-	testkit.WaitUntil(t, "the fence", func() bool { return redis.HasErrorPrefix(client.Exists(t.Context(), u.keys[0]).Err(), "LOADING") })
+	testkit.WaitUntil(u.t, "the fence", func() bool { return redis.HasErrorPrefix(client.Exists(ctx, u.keys[0]).Err(), "LOADING") })
 	u.KillNodes()
 	cancel()
 	command.Wait()
-	copyDirectory := u.laterNode.DataDirectory + "-copy"
-	u.Must(errors.Join(os.RemoveAll(copyDirectory), u.laterNode.SaveDisk(copyDirectory)))
+}
+
+func (u unalignedCopies) replaceCopies(nodes ...*devcluster.Node) {
+	u.KillNodes()
+	for _, node := range nodes {
+		u.Must(errors.Join(os.RemoveAll(node.DataDirectory+"-copy"), node.SaveDisk(node.DataDirectory+"-copy")))
+	}
+}
+
+func (u unalignedCopies) expectCompleteRestore() {
+	u.t.Helper()
+	testkit.WaitUntil(u.t, "the end of the restore", func() bool {
+		history, _ := u.RunAdmin(u.t.Context(), "restore", "history")
+		if strings.Contains(string(history), "FAILED") {
+			u.t.Fatalf("the restore has failed, expected it to be complete:\n%s", history)
+		}
+		return strings.Contains(string(history), "COMPLETE")
+	})
+}
+
+func TestStartFromCopiesRemovesTheFenceOfALaterRestore(t *testing.T) {
+	t.Parallel()
+	u := startForRestore(t)
+	u.killBehindFence()
+	u.replaceCopies(u.laterNode)
 	u.startFromCopies(false)
-	u.Must(checkAtomicity(t, u.Cluster, u.keys[1]))
-	testkit.ExpectFailure(t, u.NewClient().Exists(t.Context(), u.keys[0]).Err())
+	u.Must(checkAtomicity(t, u.Cluster, u.keys...))
+}
+
+func TestRestoreIsCompleteIfALaterCopyHasItsSwitch(t *testing.T) {
+	t.Parallel()
+	u := startForRestore(t)
+	u.killBehindFence()
+	u.replaceCopies(u.Nodes()...)
+	u.Must(u.StartNodes())
+	u.expectCompleteRestore()
+	u.Must(u.laterNode.Terminate())
+	u.replaceCopies(u.laterNode)
+	u.startFromCopies(false)
+	u.expectCompleteRestore()
+	u.Must(checkAtomicity(t, u.Cluster, u.keys...))
+}
+
+func TestKnownIssueEarlierCopyLacksTheShardsOfARestore(t *testing.T) {
+	t.Parallel()
+	u := startForRestore(t)
+	u.MustRunAdmin("restore", "latest", "--replace")
+	key := findHashTag(u.Cluster, u.laterNode.ID())
+	for _, node := range u.Nodes() {
+		if node != u.laterNode {
+			u.replaceCopies(node)
+		}
+	}
+	u.startFromCopies(false)
+	client := u.NewClient()
+	err := client.Exists(t.Context(), key).Err()
+	for deadline := time.Now().Add(15 * time.Second); err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		err = client.Exists(t.Context(), key).Err()
+	}
+	testkit.ExpectFailure(t, err)
 }

@@ -303,7 +303,7 @@ func TestFallbackToAMarkedCutAfterAMissedRepairIsReported(t *testing.T) {
 	r.MustRunAdmin("shard", "recover", "--confirm-repair")
 	pattern := filepath.Join(r.Repository, "data", "*", "n*")
 	intactPaths, _ := filepath.Glob(pattern)
-	setAtomically(t, r.Cluster, "repaired", r.healthyTag+"repair")
+	setAtomically(t, r.Cluster, "repaired", "a", "b") // Both shards get a new piece.
 	r.expectMark(false)
 	paths, _ := filepath.Glob(pattern)
 	for _, path := range paths {

@@ -233,6 +233,9 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 			return 0, err
 		}
 	}
+	if err := s.Restores.RemoveUnknownFences(coordinator); err != nil {
+		return 0, err
+	}
 	if err := s.scheduleRedo(ctx, coordinator, current, report, copied, startMillis); err != nil {
 		return 0, err
 	}

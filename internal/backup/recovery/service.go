@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
@@ -50,6 +51,7 @@ type Config struct {
 	Transport     *transport.Transport
 	Admin         *admin.Server
 	CopyMarker    *CopyMarker
+	Restores      *restore.Service
 	Snapshots     *snapshot.Service
 	Store         *kv.Service
 	Transactions  *txn.Service

@@ -12,7 +12,22 @@ const (
 )
 
 func (c *Coordinator) isMisaligned(state storedState) bool {
-	return state.RecoveryTerm != c.term.GetTopology().GetShard(topology.SystemShard).RecoveryTerm
+	current, running := c.term.GetTopology(), state.getRunning()
+	// After a start from copies, the topology can be from a disk that was copied after the switch.
+	hasMissedSwitch := running != nil && !running.Request.DryRun && running.State.canRollBack() && running.Generation == current.Generation
+	return hasMissedSwitch || state.RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm
+}
+
+// removeUnknownFences ends the fences of restores that the stored state lacks. It erases no staged shard, and does
+// nothing while a restore is running, because that may need its fence.
+func (c *Coordinator) removeUnknownFences() error {
+	return c.updateState(func(change *stateChange) error {
+		if change.getRunning() == nil {
+			change.notice.EndedID = max(change.getLast().ID, change.notice.EndedID) + unknownOperationCount
+			change.notice.UnfenceEpoch = change.notice.EndedID
+		}
+		return nil
+	})
 }
 
 // realignState ends whatever restore was running when the system group lost its majority. After `shard

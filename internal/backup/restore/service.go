@@ -111,6 +111,11 @@ func (s *Service) selectPacer(isPaced bool) *pace.Pacer {
 // Run is Core.Run.
 func (s *Service) Run(ctx context.Context) { s.core.Run(ctx) }
 
+// RemoveUnknownFences is for a start from copies of the disks, in which a shard can be newer than the system group.
+func (s *Service) RemoveUnknownFences(term *cluster.Coordinator) error {
+	return s.core.GetCoordinator(term).removeUnknownFences()
+}
+
 func handleOnCoordinator[Request, Response any](s *Service, route admin.Route[Request, Response],
 	handle func(*Coordinator, context.Context, Request) (Response, error),
 ) {

@@ -71,7 +71,7 @@ func (c *Coordinator) HandleStart(ctx context.Context, request Request) (Operati
 		} else if !isFound || change.getLast().ID != lastID {
 			return admin.Errorf(admin.ErrUnavailable, "another restore started during planning")
 		}
-		// The notice is ahead of the state only after `shard recover` has re-formed the system group.
+		// The notice is ahead of the state only after `shard recover` has re-formed the system group, or a start from copies.
 		operation.ID = max(lastID, change.notice.EndedID) + 1
 		if !request.DryRun {
 			if err := c.assignGeneration(change, &operation, &planned); err != nil {

@@ -34,9 +34,14 @@ func TestFinalizeMarksTheCutsOfAnUnrepairedReport(t *testing.T) {
 			t.Errorf("may_have_partial_transactions = %t, expected %t", !isExpected, isExpected)
 		}
 	}
+	unmarkedID := cluster.MustCreateSnapshot().ID
 	cluster.MustRunAdmin("upgrade", "finalize")
 	expectMark(true)
 	cluster.MustRunAdmin("shard", "recover", "--confirm-repair")
 	cluster.MustRunAdmin("upgrade", "finalize")
 	expectMark(false)
+	cluster.MustRunAdmin("restore", cluster.MustCreateSnapshot().ID, "--replace")
+	expectMark(false)
+	cluster.MustRunAdmin("restore", unmarkedID, "--replace")
+	expectMark(true)
 }

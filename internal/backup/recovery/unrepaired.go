@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -39,13 +40,18 @@ func (s *Service) selectFindings(ctx context.Context, coordinator *cluster.Coord
 // selectRestoredFindings is selectFindings after a restore. restored is zero if it is unknown, and series is the cluster's own.
 func (r *Report) selectRestoredFindings(current *topology.Topology, series string, restored restore.Plan) (findings Report, isExact bool) {
 	isKnown := restored.SnapshotID != ""
+	// A report of release 0.2.0 has no EndTime.
+	isLater := restored.CutTime.After(cmp.Or(r.EndTime, r.StartTime)) && restored.CutTime.After(r.CopyStartTime)
+	// A restore before base.ClusterVersion3 has no mark, whatever its cut holds.
+	isMarked := restored.MayHavePartialTransactions || current.IsUnmarkedCut(restored.SnapshotID, current.Generation, restored.CutTime) ||
+		current.ClusterVersion < base.ClusterVersion3 && r.NeedsRepair() && isLater && strings.HasPrefix(restored.SnapshotID, current.ClusterID)
 	// Only the first restore after r proves that a later cut has the data of r.
-	isExact = current.Generation == r.Generation+1 && !r.isPending() && restored.CutTime.After(r.EndTime) && restored.CutTime.After(r.CopyStartTime) &&
+	isExact = current.Generation == r.Generation+1 && !r.isPending() && isLater &&
 		restored.Repository == current.RepositoryURL && strings.HasPrefix(restored.SnapshotID, series+"-")
 	switch {
-	case isExact && (restored.MayHavePartialTransactions || current.ClusterVersion < base.ClusterVersion3):
+	case isExact && (isMarked || current.ClusterVersion < base.ClusterVersion3):
 		return *r, true
-	case isKnown && !restored.MayHavePartialTransactions, !isKnown && current.ClusterVersion < base.ClusterVersion3:
+	case isKnown && !isMarked, !isKnown && current.ClusterVersion < base.ClusterVersion3:
 		return Report{}, false
 	}
 	findings = Report{EarlierUnlistedUntil: fault.Now().UTC(), RepairTime: r.RepairTime}
@@ -58,22 +64,36 @@ func (r *Report) selectRestoredFindings(current *topology.Topology, series strin
 	return findings, false
 }
 
-// markUnrepaired is a cluster.FinalizeHandler. It marks later cuts if a report from before the upgrade needs a repair.
+// markUnrepaired is a cluster.FinalizeHandler. If a report from before the upgrade needs a repair, it marks later cuts,
+// and records the earlier ones that have followed the report.
 func (s *Service) markUnrepaired(ctx context.Context, coordinator *cluster.Coordinator, commit func([]cluster.Put) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := coordinator.GetTopology()
 	report, err := loadReport(coordinator)
-	if err == nil {
-		report, _, err = s.selectFindings(ctx, coordinator, current, report)
-	}
 	switch {
 	case err != nil:
 		return err
 	case current.ClusterVersion >= base.ClusterVersion3 || report.isPending() || !report.NeedsRepair():
 		return commit(nil)
+	case current.IsReplacing:
+		return cluster.ErrRestoreRunning // Its plan has no mark.
 	}
-	return commit([]cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}})
+	findings, _, err := s.selectFindings(ctx, coordinator, current, report)
+	if err != nil {
+		return err
+	}
+	var documents []cluster.Put
+	cuts := topology.UnmarkedCuts{StartTime: report.StartTime, EndTime: fault.Now(), LastGeneration: report.Generation}
+	if findings.NeedsRepair() {
+		cuts.LastGeneration = current.Generation
+		documents = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}}
+	}
+	value, err := json.Marshal(cuts)
+	if err != nil {
+		return err
+	}
+	return commit(append(documents, cluster.Put{Key: topology.UnmarkedCutsKey, Value: value}))
 }
 
 // mayLackReport reports whether a re-formed system group may have missed the report behind the mark of the topology, or behind

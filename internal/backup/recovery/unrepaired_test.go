@@ -116,3 +116,25 @@ func TestLossOfAnUnlistedRepairGivesATimeRange(t *testing.T) {
 		}
 	}
 }
+
+func TestFindingsOfAReportWithoutEndTimeFollowARestoreBeforeFinalize(t *testing.T) {
+	report := Report{Generation: 1, StartTime: time.Unix(1000, 0), IsFinal: true, Transactions: []Suspect{{ID: []byte("id")}}}
+	for name, test := range map[string]struct {
+		id               string
+		delay            time.Duration
+		generation       base.Generation
+		isRepairExpected bool
+	}{
+		"earlier cut":                       {"own-1", -time.Minute, 2, false},
+		"later cut":                         {"own-1", time.Minute, 2, true},
+		"later cut and skipped generations": {"own-1", time.Minute, 65538, true},
+		"cut of another cluster":            {"other-1", time.Minute, 2, false},
+	} {
+		current := topology.New("own", 1, "/backups")
+		current.Generation, current.ClusterVersion = test.generation, base.ClusterVersion3-1
+		restored := restore.Plan{SnapshotID: test.id, CutTime: report.StartTime.Add(test.delay), Repository: "/backups"}
+		if findings, _ := report.selectRestoredFindings(current.Topology, "own", restored); findings.NeedsRepair() != test.isRepairExpected {
+			t.Errorf("%s: findings = %+v, expected a repair: %t", name, findings, test.isRepairExpected)
+		}
+	}
+}

@@ -88,9 +88,10 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		return node.Mode != topology.ModeActive || !found.isResponsive[node.ID]
 	})
 	unavailableShards := found.listUnseenShards()
+	isMarked := manifest.MayHavePartialTransactions || current.IsUnmarkedCut(manifest.ID, manifest.Generation, manifest.CutTime)
 	plan := Plan{
 		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository, Recipients: manifest.Recipients,
-		MayHavePartialTransactions: manifest.MayHavePartialTransactions && current.ClusterVersion >= base.ClusterVersion3,
+		MayHavePartialTransactions: isMarked && current.ClusterVersion >= base.ClusterVersion3,
 		NodeCount:                  len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
 		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards),
 	}

@@ -6,13 +6,12 @@ All had reboots or copied files, and lists that differed between the nodes. No r
 **Cause.** A node with a new list on a possibly cloned volume is relocating. Nodes that are not relocating ignore it, unless they have its list or name it anew. It calls only its own seeds, which may all be relocating too.
 Two relocating nodes also ignored each other if each list had a new, unknown address that the other lacked, even if both lists named all members.
 
-**Fix.** Two such nodes exchange addresses if each names the other, both have their listed addresses, and neither has found a moved node or a running original. A stale seed leads only from an original to its copy, so it cannot explain both directions.
-Of 400 further restarts with edited lists, 10 left a node out, and in 7 of those no node served. Now 5 or 6 do, depending on timing, and in 2 no node serves. The rule needs cluster version 3, and the advertised spelling of the addresses.
+**Failed attempt.** Commit 0ffe66f let two such nodes exchange addresses if each named the other, both had their listed addresses, and neither had found a moved node or a running original.
+Of 400 further restarts with edited lists, 10 left a node out, and in 7 of those no node served. With that commit 5 did, and in 2 no node served. One list for all repaired those 5.
+It was reverted, because it traded safety for availability. It also admitted a relocating clone at a former address that names a relocating node of production, and is named by it.
 
-**Cost.** None for a copy whose list has only its own servers. A copy that names a running server of the original counts as a moved node, and now also does so in this case, in which the two unknown seeds had kept it out.
-
-**Open.** Each of the 6 has a node to which the lists of the others do not lead. To that node, their disks, flags and messages equal those of clones at the addresses of stopped nodes, whose lists have only their own servers.
-A dead address equals a clone that has not started yet. Accepting those clones lost writes in bugs 425 and 427, so the node waits. The log advises equal lists.
+**Open.** The disks, flags and messages of the ignored nodes equal those of clones at the addresses of stopped nodes. A dead address equals a clone that has not started yet.
+So each rule that connects more of these nodes also admits a clone. That lost writes in bugs 425 and 427, so the nodes wait. The log advises equal lists.
 Accepting a callee once all members answer at their listed addresses was rejected: that also holds in `TestMajorityOfClonesAtFormerAddressesStaysApartFromProduction`.
 
-**Test.** cluster `TestRelocatingNodesThatNameEachOtherIgnoreTheirUnknownSeeds`, `TestKnownIssueUnchangedNodeIgnoresARebootedSeedWithAnotherList`.
+**Test.** cluster `TestKnownIssueUnchangedNodeIgnoresARebootedSeedWithAnotherList` shows the cause.

@@ -71,7 +71,6 @@ a seed that is new to the node, and only if the fork's history does not contradi
 |---|---|---|
 | Its cluster, after a restart, reboot or move of its own | Same fork, not relocating | Joins |
 | Peers that move together with it | Both relocating; equal lists, a new seed, or the other has no new seed that it lacks | Exchanges addresses |
-| Peers that restart with edited lists, as it does | Both at their listed addresses, and each names the other | Exchanges addresses |
 | Peers that start from copied files of 0.2.0, as it does | Neither has a stored list | Exchanges addresses |
 | Its cluster, which has moved without it | Later fork; equal lists, or a new seed | Joins |
 | A copy at a seed's address | Later fork, or relocating; other list, former address | Ignores it |

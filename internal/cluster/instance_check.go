@@ -33,24 +33,11 @@ type instanceAnswer struct {
 	IsUnregisteredCopy bool `json:",omitempty"`
 	// IsStartingCopyOfRelease02 is the result of isStartingCopyOfRelease02.
 	IsStartingCopyOfRelease02 bool `json:",omitempty"`
-	// IsCallerUnmovedSeed is the result of isUnmovedSeed for the caller.
-	IsCallerUnmovedSeed bool `json:",omitempty"`
 }
 
 // isStartingCopyOfRelease02 reports whether this node runs on copied files of release 0.2, and has not found its peers yet.
 func (b *addressBook) isStartingCopyOfRelease02() bool {
 	return b.isCopyOfRelease02 && (b.isRelocating() || b.isChecking.Load())
-}
-
-// isUnmovedSeed reports whether address is in --join and is the listed one of node, while this node and all
-// that it has found are at their listed addresses too. It is false before cluster version 3.
-func (b *addressBook) isUnmovedSeed(node base.NodeID, address string) bool {
-	current := b.GetTopology()
-	isListedAt := func(id base.NodeID, address string) bool {
-		return current.GetNode(id) != nil && current.GetNode(id).PeerAddress == address
-	}
-	return current.ClusterVersion >= base.ClusterVersion3 && slices.Contains(b.config.JoinAddresses, address) && isListedAt(node, address) &&
-		isListedAt(b.GetID(), b.config.Endpoint.PeerAddress) && !b.isOriginalRunning.Load() && !slices.ContainsFunc(b.listVerifiedAddresses(), b.isUnlisted)
 }
 
 func (b *addressBook) handleInstance(ctx context.Context, from base.NodeID, request instanceRequest) (instanceAnswer, error) {
@@ -73,7 +60,6 @@ func (b *addressBook) handleInstance(ctx context.Context, from base.NodeID, requ
 	if len(request.Seeds) > 0 {
 		answer.HasEqualSeeds = b.hasEqualSeeds(ctx, request.Seeds, request.Address)
 		answer.HasOtherSeeds = !answer.HasEqualSeeds && b.hasNewSeedOutside(ctx, append(resolveAliases(ctx, request.Address), request.Seeds...))
-		answer.IsCallerUnmovedSeed = b.isUnmovedSeed(from, request.Address)
 	}
 	return answer, nil
 }
@@ -119,8 +105,6 @@ func (b *addressBook) checkInstance(ctx context.Context, address string) (hasMis
 		return false, nil // Both nodes are moving, and the other one names no unknown server that this one does not.
 	case !hasMissedFork && answer.IsStartingCopyOfRelease02 && b.isStartingCopyOfRelease02():
 		return false, nil // Neither node has a stored list, so their unknown seeds may be obsolete ones.
-	case !hasMissedFork && answer.IsCallerUnmovedSeed && b.isUnmovedSeed(answer.Node, address):
-		return false, nil // Each names the other. An original can name its copy by a stale seed, but a copy names only its own servers.
 	}
 	return false, fmt.Errorf("%w: it has started with a new address or --join list, and that list differs from this node's; if it belongs to this node's cluster, give both the same list", errOtherInstance)
 }

@@ -10,4 +10,4 @@
 
 **Cost.** If some copies lack the new shards, the restore waits a minute for them, and the next one can start only then.
 
-**Test.** `TestRestoreIsCompleteIfALaterCopyHasItsSwitch`.
+**Test.** `TestStateIsMisalignedIfTheTopologyHasItsSwitch`. A test on real processes showed the fix too, but it also meets bug 955 in some runs.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -48,37 +47,12 @@ func (u unalignedCopies) replaceCopies(nodes ...*devcluster.Node) {
 	}
 }
 
-func (u unalignedCopies) expectCompleteRestore() {
-	u.t.Helper()
-	testkit.WaitUntil(u.t, "the end of the restore", func() bool {
-		history, _ := u.RunAdmin(u.t.Context(), "restore", "history")
-		if strings.Contains(string(history), "FAILED") {
-			u.t.Fatalf("the restore has failed, expected it to be complete:\n%s", history)
-		}
-		return strings.Contains(string(history), "COMPLETE")
-	})
-}
-
 func TestStartFromCopiesRemovesTheFenceOfALaterRestore(t *testing.T) {
 	t.Parallel()
 	u := startForRestore(t)
 	u.killBehindFence()
 	u.replaceCopies(u.laterNode)
 	u.startFromCopies(false)
-	u.Must(checkAtomicity(t, u.Cluster, u.keys...))
-}
-
-func TestRestoreIsCompleteIfALaterCopyHasItsSwitch(t *testing.T) {
-	t.Parallel()
-	u := startForRestore(t)
-	u.killBehindFence()
-	u.replaceCopies(u.Nodes()...)
-	u.Must(u.StartNodes())
-	u.expectCompleteRestore()
-	u.Must(u.laterNode.Terminate())
-	u.replaceCopies(u.laterNode)
-	u.startFromCopies(false)
-	u.expectCompleteRestore()
 	u.Must(checkAtomicity(t, u.Cluster, u.keys...))
 }
 

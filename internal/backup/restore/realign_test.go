@@ -30,3 +30,25 @@ func TestStateFollowsTheTopologyAfterTheSystemGroupIsRecovered(t *testing.T) {
 		}
 	}
 }
+
+type fixedTopologyTerm struct {
+	Term
+	topology *topology.Topology
+}
+
+func (t fixedTopologyTerm) GetTopology() *topology.Topology { return t.topology }
+
+func TestStateIsMisalignedIfTheTopologyHasItsSwitch(t *testing.T) {
+	for _, state := range []State{StateStaging, StateFencing, StateSafetySnapshot, StateStarting, StateComplete} {
+		for _, generation := range []base.Generation{1, 2} {
+			editor := topology.New("test", 1, "")
+			editor.SetShard(topology.SystemShard, &topology.Shard{})
+			editor.Generation = generation
+			coordinator := Coordinator{term: fixedTopologyTerm{topology: editor.Topology}}
+			expected := generation == 2 && state != StateStarting && state != StateComplete
+			if coordinator.isMisaligned(storedState{Operations: []Operation{{ID: 1, State: state, Generation: 2}}}) != expected {
+				t.Errorf("isMisaligned = %t in state %s and generation %d, expected %t", !expected, state, generation, expected)
+			}
+		}
+	}
+}

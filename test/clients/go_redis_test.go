@@ -29,6 +29,7 @@ func connectGoRedis(addresses []string) *redis.ClusterClient {
 			if node.NodeAddress != "" {
 				node.Addr = node.NodeAddress
 			}
+			node.MaxRetries = -1 // These resends would bypass retryHook.
 			return redis.NewClient(node)
 		},
 	})

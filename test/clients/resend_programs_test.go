@@ -28,3 +28,17 @@ func TestIORedisResendsOnlyTransfers(t *testing.T) {
 		expectValues(t, map[string]string{"{a}state": "paid", "{b}state": "paid", "lost": "x", "lost-pipelined": "x", "watched": "<nil>", "payee": "1"},
 			"set {a}state pending", "set {b}state pending", "multi", "txn pay")
 }
+
+const glideWritesProgram = `
+import { connect } from "./node/glide.js";
+import { transfer } from "./node/retry.js";
+const client = await connect(process.argv.slice(1));
+await Promise.allSettled([client.send("SET", "{a}state", "pending"), client.send("SET", "{a}state", "paid")]);
+await transfer(client, "pay", "payer", "payee", 1);
+client.close();
+`
+
+func TestGlideResendsOnlyTransfers(t *testing.T) {
+	runBehindRefusingProxy(t, "node", "--input-type=module", "--eval", glideWritesProgram).
+		expectValues(t, map[string]string{"{a}state": "paid", "payee": "1"}, "set {a}state pending", "txn pay")
+}

@@ -24,6 +24,7 @@ var injectedReplies = map[string]string{
 	"multi":                "",
 	"set {b}state pending": "TRYAGAIN Not applied",
 	"set {a}fenced":        "LOADING Not applied",
+	"set {a}revoked":       "NOAUTH Authentication required.",
 	"set starting":         "LOADING This node is starting",
 	"get {a}state":         "TRYAGAIN Not applied",
 	"get refused":          "TRYAGAIN Not applied",
@@ -152,6 +153,15 @@ func TestGoRedisDoesNotResendAWriteWhoseReplyWasLost(t *testing.T) {
 		t.Errorf("error of APPEND = %v, expected UNKNOWN", err)
 	}
 	proxy.expectValues(t, map[string]string{"lost": "x"})
+}
+
+func TestGoRedisNodeDoesNotResendWithMaxRetries(t *testing.T) {
+	client := connectGoRedis(nil)
+	node := client.Options().NewClient(&redis.Options{Addr: "db1:7000", MaxRetries: 3}) // No connection is opened.
+	defer func() { _, _ = node.Close(), client.Close() }()
+	if retryCount := node.Options().MaxRetries; retryCount != 0 {
+		t.Errorf("MaxRetries = %d, expected 0", retryCount)
+	}
 }
 
 func TestGoRedisDoesNotReportARedirectThatItHasFollowed(t *testing.T) {

@@ -1,4 +1,4 @@
-import { GlideClusterClient } from "@valkey/valkey-glide";
+import { ClusterBatch, GlideClusterClient } from "@valkey/valkey-glide";
 import { connectReplaceable } from "./replaceable_client.js";
 
 export function connect(addresses) {
@@ -7,7 +7,13 @@ export function connect(addresses) {
       const { hostname, port } = new URL(`redis://${address}`);
       return GlideClusterClient.createClient({ addresses: [{ host: hostname, port: Number(port) }], requestTimeout: 3000 });
     },
-    send: (client, args) => client.customCommand(args, { route: { type: "primarySlotKey", key: args[1] } }),
+    // Outside a batch, valkey-glide would resend a refused command after later ones.
+    send: async (client, args) => {
+      const route = { type: "primarySlotKey", key: args[1] };
+      const [reply] = await client.exec(new ClusterBatch(false).customCommand(args), false, { route });
+      if (reply instanceof Error) throw reply;
+      return reply;
+    },
     close: (client) => client.close(),
   });
 }

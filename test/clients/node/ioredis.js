@@ -26,30 +26,36 @@ class OrderedCluster extends Cluster {
   }
 
   // It would also send MULTI on another connection than its WATCH, where it runs unconditionally.
-  #watchedNode;
+  #watchRoutes = new Set();
 
-  async watch(...keys) {
-    if (!this.#watchedNode) await this.exists(...keys); // Updates the slot map.
-    const [address] = this.slots[new Command("watch", keys).getSlot()];
-    const node = this.#takeWatchedNode() ?? this.nodes().find(({ options }) => `${options.host}:${options.port}` === address);
-    if (!node) throw new Error(`TRYAGAIN no connection to ${address}`);
-    const reply = await node.watch(...keys);
-    this.#watchedNode = node;
-    return reply;
+  watch(...args) {
+    const callback = typeof args.at(-1) === "function" ? args.pop() : undefined;
+    const command = new Command("watch", args, { replyEncoding: "utf8", keyPrefix: this.options.keyPrefix }, callback);
+    const route = { slot: command.getSlot() }; // ioredis sets route.redis to the connection, and follows no redirect.
+    this.#watchRoutes.add(route);
+    return super.sendCommand(command, undefined, route).catch((error) => {
+      this.#watchRoutes.delete(route);
+      this.refreshSlotsCache();
+      if (!callback) throw error;
+    });
   }
 
   multi(...args) {
-    return this.#takeWatchedNode()?.multi(...args) ?? super.multi(...args);
+    if (this.#watchRoutes.size === 0) return super.multi(...args);
+    const [node, ...otherNodes] = new Set([...this.#watchRoutes].map((route) => route.redis));
+    if (!node || otherNodes.length > 0) {
+      this.unwatch().catch(() => {});
+      throw new Error("TRYAGAIN the watches are not on one connection; repeat the transaction from its first WATCH");
+    }
+    this.#watchRoutes.clear();
+    return node.multi(...args);
   }
 
   async unwatch() {
-    return this.#takeWatchedNode()?.unwatch() ?? "OK";
-  }
-
-  #takeWatchedNode() {
-    const node = this.#watchedNode;
-    this.#watchedNode = undefined;
-    return node;
+    const replies = [...this.#watchRoutes].map((route) => super.sendCommand(new Command("unwatch"), undefined, route));
+    this.#watchRoutes.clear();
+    await Promise.all(replies);
+    return "OK";
   }
 }
 

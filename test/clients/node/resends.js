@@ -1,4 +1,4 @@
-// Sends pipelines, single writes, two watched transactions and a transfer. The proxy of resend_test.go fails the first of each kind.
+// Sends pipelines, single writes, watched transactions and a transfer. The proxy of resend_test.go fails the first of each kind.
 import assert from "node:assert";
 import { connect } from "./ioredis.js";
 import { transfer } from "./retry.js";
@@ -16,6 +16,20 @@ function waitForConnection() {
   return client.cluster.ping().catch(waitForConnection);
 }
 
+async function checkWatchPrecedesLaterCommands() {
+  await Promise.all([client.cluster.watch("changed"), client.cluster.set("changed", 1)]);
+  assert.equal(await client.cluster.multi().set("changed", 2).exec(), null);
+}
+
+async function checkWatchesOnTwoConnectionsFailMulti() {
+  await client.cluster.watch("{redirected}first");
+  await assert.rejects(client.cluster.watch("redirected"), /MOVED/);
+  await client.cluster.set("{redirected}first", 1);
+  await client.cluster.append("lost-watch", "x").catch(() => {});
+  await waitForConnection();
+  await assert.rejects(setWatchedKey("{redirected}second"), /TRYAGAIN/);
+}
+
 await client.cluster.pipeline().set("{a}state", "pending").set("{a}state", "paid").exec();
 await Promise.allSettled([client.send("SET", "{b}state", "pending"), client.send("SET", "{b}state", "paid")]);
 await client.cluster.append("lost", "x").catch(() => {});
@@ -24,6 +38,8 @@ await client.cluster.pipeline().append("lost-pipelined", "x").exec();
 await waitForConnection();
 await setWatchedKey("watched").catch(() => {});
 await waitForConnection();
+await checkWatchPrecedesLaterCommands();
+await checkWatchesOnTwoConnectionsFailMulti();
 assert.deepEqual(await setWatchedKey("other"), [[null, "OK"]]);
 await transfer(client, "pay", "payer", "payee", 1);
 client.close();

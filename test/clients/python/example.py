@@ -26,10 +26,16 @@ class SingleAttemptPipeline(PipelineStrategy):
 
     def send_cluster_commands(self, stack: list, raise_on_error: bool = True, allow_redirections: bool = True) -> list:
         try:
-            return super().send_cluster_commands(stack, raise_on_error, allow_redirections=False)
+            super().send_cluster_commands(stack, raise_on_error=False, allow_redirections=False)
         finally:
             if any(isinstance(command.result, ClusterPipeline.ERRORS_ALLOW_RETRY + RedisCluster.ERRORS_ALLOW_RETRY) for command in stack):
                 self.reload_slots()
+        for command in stack:
+            if isinstance(command.result, redis.AuthenticationError):  # One NOAUTH replaces the replies of applied commands too.
+                command.result = redis.ConnectionError("UNKNOWN the login ended during the pipeline")
+        if raise_on_error:
+            self._raise_first_error(stack, time.monotonic())
+        return [command.result for command in stack]
 
 
 class SingleSocketTransaction(TransactionStrategy):

@@ -75,6 +75,8 @@ def main() -> None:
     client.pipeline().set("{a}state", "pending").set("{a}state", "paid").execute(raise_on_error=False)
     with expect_slot_reload(client):
         assert client.pipeline().incr("{a}count").set("{a}fenced", 1).execute(raise_on_error=False)[0] == 1
+    applied_reply = client.pipeline().incr("{a}count").set("{a}revoked", 1).execute(raise_on_error=False)[0]
+    assert str(applied_reply).startswith("UNKNOWN"), f"the applied INCR got {applied_reply!r}"
     with expect_slot_reload(client):
         client.set("starting", 1)
     with contextlib.suppress(redis.ConnectionError):

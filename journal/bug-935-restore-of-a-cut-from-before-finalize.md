@@ -9,6 +9,6 @@
 **Fix.** `upgrade finalize` records the period and the generations of the cuts that have followed an unrepaired report, and a restore treats those as marked. Before it, every later cut of the cluster counts so.
 
 **Cost.** With such a report, `upgrade finalize` refuses during a restore. After two restores before the upgrade, cuts can be marked although they are whole.
-Existing manifests cannot change, so another cluster restores them without a mark. Cuts from before the last report are not covered either.
+Existing manifests cannot change, so another cluster restores them without a mark.
 
 **Test.** `TestFinalizeMarksTheCutsOfAnUnrepairedReport`, `TestFindingsOfAReportWithoutEndTimeFollowARestoreBeforeFinalize`.

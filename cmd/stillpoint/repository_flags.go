@@ -87,7 +87,7 @@ func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repositor
 			command.PrintErrf("stillpoint: warning: the cluster, or a copy of it, has written under the ids %s; this is %s\n", strings.Join(ids, ", "), manifest.ID)
 		}
 	}
-	if manifest.MayHavePartialTransactions {
+	if manifest.MayHavePartialTransactions || manifest.IsSalvageCopy() {
 		printPartialWarning(command, manifest.ID)
 	}
 	return contents.OpenManifest(command.Context(), source, manifest)

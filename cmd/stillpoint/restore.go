@@ -158,7 +158,7 @@ func printRestore(output io.Writer, operation restore.Operation) {
 	if operation.State != restore.StateComplete {
 		return
 	}
-	if operation.MayHavePartialTransactions {
+	if operation.HasPartialMark() {
 		_, _ = fmt.Fprintf(output, "Warning: %s was taken after the loss of shards, and may contain partial transactions.\n", operation.SnapshotID)
 	}
 	duration := operation.EndTime.Sub(operation.StartTime).Round(time.Millisecond)

@@ -43,8 +43,8 @@ func (r *Report) selectRestoredFindings(current *topology.Topology, series strin
 	// A report of release 0.2.0 has no EndTime.
 	isLater := restored.CutTime.After(cmp.Or(r.EndTime, r.StartTime)) && restored.CutTime.After(r.CopyStartTime)
 	// A restore before base.ClusterVersion3 has no mark, whatever its cut holds.
-	isMarked := restored.MayHavePartialTransactions || current.IsUnmarkedCut(restored.SnapshotID, current.Generation, restored.CutTime) ||
-		current.ClusterVersion < base.ClusterVersion3 && r.NeedsRepair() && isLater && strings.HasPrefix(restored.SnapshotID, current.ClusterID)
+	isMarked := restored.HasPartialMark() || current.IsUnmarkedCut(restored.SnapshotID, current.Generation, restored.CutTime) ||
+		current.ClusterVersion < base.ClusterVersion3 && r.NeedsRepair() && restored.CutTime.After(r.getUnmarkedStartTime()) && strings.HasPrefix(restored.SnapshotID, current.ClusterID)
 	// Only the first restore after r proves that a later cut has the data of r.
 	isExact = current.Generation == r.Generation+1 && !r.isPending() && isLater &&
 		restored.Repository == current.RepositoryURL && strings.HasPrefix(restored.SnapshotID, series+"-")
@@ -64,6 +64,15 @@ func (r *Report) selectRestoredFindings(current *topology.Topology, series strin
 	return findings, false
 }
 
+// getUnmarkedStartTime returns the time after which cuts may have the findings of r, a report from before base.ClusterVersion3.
+// It is zero if r has UnlistedUntil, which can stand for an earlier report.
+func (r *Report) getUnmarkedStartTime() time.Time {
+	if !r.UnlistedUntil.IsZero() {
+		return time.Time{}
+	}
+	return r.StartTime
+}
+
 // markUnrepaired is a cluster.FinalizeHandler. If a report from before the upgrade needs a repair, it marks later cuts,
 // and records the earlier ones that have followed the report.
 func (s *Service) markUnrepaired(ctx context.Context, coordinator *cluster.Coordinator, commit func([]cluster.Put) error) error {
@@ -74,9 +83,9 @@ func (s *Service) markUnrepaired(ctx context.Context, coordinator *cluster.Coord
 	switch {
 	case err != nil:
 		return err
-	case current.ClusterVersion >= base.ClusterVersion3 || report.isPending() || !report.NeedsRepair():
+	case current.ClusterVersion >= base.ClusterVersion3 || report.isPending():
 		return commit(nil)
-	case current.IsReplacing:
+	case current.IsReplacing && report.NeedsRepair():
 		return cluster.ErrRestoreRunning // Its plan has no mark.
 	}
 	findings, _, err := s.selectFindings(ctx, coordinator, current, report)
@@ -84,10 +93,13 @@ func (s *Service) markUnrepaired(ctx context.Context, coordinator *cluster.Coord
 		return err
 	}
 	var documents []cluster.Put
-	cuts := topology.UnmarkedCuts{StartTime: report.StartTime, EndTime: fault.Now(), LastGeneration: report.Generation}
+	cuts := topology.UnmarkedCuts{StartTime: report.getUnmarkedStartTime(), EndTime: fault.Now(), LastGeneration: report.Generation}
 	if findings.NeedsRepair() {
 		cuts.LastGeneration = current.Generation
 		documents = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}}
+	}
+	if !report.NeedsRepair() {
+		return commit(documents) // Any findings are those of a restored salvage copy.
 	}
 	value, err := json.Marshal(cuts)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -134,6 +135,26 @@ func TestFindingsOfAReportWithoutEndTimeFollowARestoreBeforeFinalize(t *testing.
 		current.Generation, current.ClusterVersion = test.generation, base.ClusterVersion3-1
 		restored := restore.Plan{SnapshotID: test.id, CutTime: report.StartTime.Add(test.delay), Repository: "/backups"}
 		if findings, _ := report.selectRestoredFindings(current.Topology, "own", restored); findings.NeedsRepair() != test.isRepairExpected {
+			t.Errorf("%s: findings = %+v, expected a repair: %t", name, findings, test.isRepairExpected)
+		}
+	}
+}
+
+func TestRestoreBeforeFinalizeOfACutWithUnknownFindingsNeedsARepair(t *testing.T) {
+	startTime := time.Unix(1000, 0)
+	for name, test := range map[string]struct {
+		report           Report
+		series           string
+		isRepairExpected bool
+	}{
+		"snapshot":                   {Report{}, "own", false},
+		"salvage copy":               {Report{}, "own" + repository.SalvageSuffix, true},
+		"cut between two recoveries": {Report{Generation: 1, StartTime: startTime, UnlistedUntil: startTime, IsFinal: true}, "own", true},
+	} {
+		current := topology.New("own", 1, "/backups")
+		current.Generation, current.ClusterVersion = 2, base.ClusterVersion3-1
+		restored := restore.Plan{SnapshotID: repository.FormatID(test.series, 1), CutTime: startTime.Add(-time.Minute), Repository: "/backups"}
+		if findings, _ := test.report.selectRestoredFindings(current.Topology, "own", restored); findings.NeedsRepair() != test.isRepairExpected {
 			t.Errorf("%s: findings = %+v, expected a repair: %t", name, findings, test.isRepairExpected)
 		}
 	}

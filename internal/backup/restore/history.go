@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 // FindRestoredPlan returns the plan of the restore that created generation. It is zero if the history lacks that restore.
@@ -15,4 +16,9 @@ func FindRestoredPlan(term Term, generation base.Generation) (Plan, error) {
 		}
 	}
 	return Plan{}, err
+}
+
+// HasPartialMark is MayHavePartialTransactions, and also holds for a salvage copy that was restored before base.ClusterVersion3.
+func (p Plan) HasPartialMark() bool {
+	return p.MayHavePartialTransactions || repository.Manifest{ID: p.SnapshotID}.IsSalvageCopy()
 }

@@ -88,7 +88,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		return node.Mode != topology.ModeActive || !found.isResponsive[node.ID]
 	})
 	unavailableShards := found.listUnseenShards()
-	isMarked := manifest.MayHavePartialTransactions || current.IsUnmarkedCut(manifest.ID, manifest.Generation, manifest.CutTime)
+	isMarked := manifest.MayHavePartialTransactions || manifest.IsSalvageCopy() || current.IsUnmarkedCut(manifest.ID, manifest.Generation, manifest.CutTime)
 	plan := Plan{
 		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository, Recipients: manifest.Recipients,
 		MayHavePartialTransactions: isMarked && current.ClusterVersion >= base.ClusterVersion3,

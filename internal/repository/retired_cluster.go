@@ -117,6 +117,9 @@ func (c *RetiredCluster) DeleteCuts(ctx context.Context, ids []string, deletesPo
 		return 0, err
 	}
 	retained, err := c.listRetained(ctx)
+	if err == nil {
+		err = c.addUnrecordedSnapshots(ctx, retained, ids)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -143,6 +146,29 @@ func (c *RetiredCluster) DeleteCuts(ctx context.Context, ids []string, deletesPo
 		return 0, err
 	}
 	return c.repository.Collect(ctx, Collection{Head: c.Head, Retained: slices.Collect(maps.Values(retained)), Deleted: deleted})
+}
+
+// addUnrecordedSnapshots adds to retained those of deletedIDs that have only a shard table of format 1, and fails
+// if there is another. In that format no record names the newest snapshot, so if its manifest is absent, it
+// looks like an attempt that was never published.
+func (c *RetiredCluster) addUnrecordedSnapshots(ctx context.Context, retained map[string]Link, deletedIDs []string) error {
+	if c.Head.Manifest != nil || c.Head.NewestSnapshot.ID != "" {
+		return nil
+	}
+	return c.repository.ListObjects(ctx, c.ID+"-", func(object Object) error {
+		id := object.SnapshotID
+		if _, isRetained := retained[id]; isRetained || object.Name != ShardTableName || id != FormatID(c.ID, getAttemptNumber(id)) {
+			return nil
+		}
+		if isDeleted, err := c.repository.IsDeleted(ctx, id); isDeleted || err != nil {
+			return err
+		}
+		if !slices.Contains(deletedIDs, id) {
+			return fmt.Errorf("snapshot %s has data but no manifest, and may need the objects of earlier snapshots; restore its manifest, or add its id to this deletion", id)
+		}
+		retained[id] = Link{ID: id}
+		return nil
+	})
 }
 
 func (c *RetiredCluster) checkDeleted(ctx context.Context, id string) error {

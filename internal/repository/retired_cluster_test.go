@@ -2,6 +2,8 @@ package repository
 
 import (
 	"errors"
+	"os"
+	"strings"
 	"testing"
 )
 
@@ -26,4 +28,25 @@ func TestRetiredClusterFinishesAnInterruptedDeletionFirst(t *testing.T) {
 	if err != nil || len(cluster.Head.Events) > 0 {
 		t.Errorf("the repeated deletion added the events %+v with error %v, expected none", cluster.Head.Events, err)
 	}
+}
+
+func TestRetiredClusterKeepsTheNewestSnapshotOfFormat1WithoutItsManifest(t *testing.T) {
+	const clusterID = "jrl3cisb2qun"
+	const earlierID, absentID = clusterID + "-000003", clusterID + "-000004"
+	ctx, directory := t.Context(), t.TempDir()
+	mustSucceed(t, os.CopyFS(directory, os.DirFS("../../test/formats/testdata/0.1.0/repository")))
+	options := generateSigningOptions(t)
+	options.PublicKeys = nil
+	target := mustOpen(t, directory, options)
+	deleteObject(t, target.driver, snapshotPrefix+absentID+manifestSuffix)
+	cluster, err := target.OpenRetiredCluster(ctx, clusterID, "auditor")
+	mustSucceed(t, err)
+	if _, err := cluster.DeleteCuts(ctx, []string{earlierID}, false, "expired"); err == nil || !strings.Contains(err.Error(), absentID+" has data but no manifest") {
+		t.Fatalf("DeleteCuts = %v, expected a refusal that names %s", err, absentID)
+	}
+	for range 2 {
+		_, err = cluster.DeleteCuts(ctx, []string{earlierID, absentID}, false, "expired")
+		mustSucceed(t, err)
+	}
+	mustSucceed(t, target.ListObjects(ctx, absentID+"/", func(object Object) error { return errors.New(object.getPath() + " was not deleted") }))
 }

@@ -128,22 +128,48 @@ func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
 	return listing, nil
 }
 
-// FindMissingPredecessors returns the predecessors of manifests that are not in listedIDs and have
-// no deletion record. Something other than their cluster has removed their manifests.
-func (r *Repository) FindMissingPredecessors(ctx context.Context, manifests []Manifest, listedIDs []string) ([]string, error) {
-	listedIDs = slices.Sorted(slices.Values(listedIDs))
-	var ids []string
-	for _, manifest := range manifests {
-		if _, isListed := slices.BinarySearch(listedIDs, manifest.Predecessor.ID); !isListed && manifest.Predecessor.ID != "" {
-			ids = append(ids, manifest.Predecessor.ID)
+// FindMissingPredecessors returns those of ids, and of the predecessors of a cluster's snapshots of format 1,
+// that have neither a manifest nor a deletion record. Something other than the cluster has removed their manifests.
+// Where no readable record names a predecessor, each earlier attempt with a shard table may be it.
+func (r *Repository) FindMissingPredecessors(ctx context.Context, clusterID string, ids []string) ([]string, error) {
+	entries, err := r.readAllSeriesEntries(ctx, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	ids, hasRecord, hasUnverifiedDeletion := slices.Clone(ids), map[string]bool{}, map[string]bool{}
+	var unlinkedIDs []string
+	for _, entry := range entries {
+		switch {
+		case entry.kind == failureKind:
+			continue
+		case entry.err != nil && !IsDamage(entry.err) && !isUnverified(entry.err):
+			return nil, entry.err
+		case entry.err != nil || entry.link.Hash == (Hash{}):
+			unlinkedIDs = append(unlinkedIDs, entry.link.ID)
+			hasUnverifiedDeletion[entry.link.ID] = entry.err != nil && entry.kind == deletionKind
+		case entry.kind == deletionKind && hasUnverifiedDeletion[entry.predecessor.ID]: // Its signing key may be a former one.
+		default:
+			ids = append(ids, entry.predecessor.ID)
+		}
+		hasRecord[entry.link.ID] = true
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool {
+		return hasRecord[id] && !hasUnverifiedDeletion[id] || getClusterID(id) != clusterID
+	})
+	for _, id := range slices.Concat(ids, unlinkedIDs) {
+		for number := getAttemptNumber(id); number > 1; number-- {
+			earlierID := FormatID(clusterID, number-1)
+			if hasRecord[earlierID] || slices.Contains(ids, earlierID) {
+				break
+			}
+			hasTable, err := r.hasObject(ctx, Object{SnapshotID: earlierID, Name: ShardTableName}.getPath())
+			if err != nil {
+				return nil, err
+			}
+			if hasTable {
+				ids = append(ids, earlierID)
+			}
 		}
 	}
-	err := runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
-		_, isDeleted, err := r.readDeletion(ctx, ids[index], false)
-		if isDeleted {
-			ids[index] = ""
-		}
-		return err
-	})
-	return slices.DeleteFunc(ids, func(id string) bool { return id == "" }), err
+	return ids, nil
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
@@ -89,19 +88,10 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 		}
 		add(snapshot)
 	}
-	if action.LatestID != "" && !isKnown[action.LatestID] {
-		isDeleted, err := store.IsDeleted(ctx, action.LatestID)
-		if err != nil {
-			return nil, err
-		}
-		if !isDeleted {
-			damagedIDs = append(damagedIDs, action.LatestID)
-		}
-	}
-	missingIDs, err := store.FindMissingPredecessors(ctx, listing.Manifests, append(slices.Collect(maps.Keys(isKnown)), damagedIDs...))
 	for _, hold := range c.getHeader().Holds {
-		missingIDs = append(missingIDs, hold.ID)
+		damagedIDs = append(damagedIDs, hold.ID)
 	}
+	missingIDs, err := store.FindMissingPredecessors(ctx, action.Series, append([]string{action.LatestID}, damagedIDs...))
 	for _, id := range slices.Concat(damagedIDs, missingIDs) {
 		add(catalog.Snapshot{Link: repository.Link{ID: id}, IsDamaged: true})
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/repository"
@@ -20,6 +22,8 @@ const (
 	// leaderPlacementTimeout bounds the further wait for those leaders to be the preferred ones.
 	leaderPlacementTimeout = 10 * time.Second
 	statusPollInterval     = 100 * time.Millisecond
+	// downNodeTimeout bounds the wait for a node of a new cluster that is down.
+	downNodeTimeout = time.Minute
 )
 
 func init() { registerCommand("", newInitCommand) }
@@ -74,9 +78,13 @@ and wait until every shard serves. Running it again with the same flags changes 
 		if err := waitUntilServing(command, client); err != nil {
 			return fmt.Errorf("cluster %s is initialized, but does not serve every shard: %w", result.ClusterID, err)
 		}
-		if _, err := snapshot.CheckRepositoryRoute.Call(command.Context(), client, admin.Empty{}); err != nil {
+		untestedIDs, err := checkRepositoryOnNodes(command, client, !result.WasInitialized)
+		if err != nil {
 			return fmt.Errorf("cluster %s is initialized, but its repository does not work; repair it, or give another with "+
 				"`stillpoint snapshot settings --repository`: %w", result.ClusterID, err)
+		}
+		if len(untestedIDs) > 0 {
+			return fmt.Errorf("cluster %s is initialized, but nodes %v are down and have not tested the repository; run init again once they are up", result.ClusterID, untestedIDs)
 		}
 		return printResult(command, result, func(output io.Writer) {
 			verb := "is initialized"
@@ -87,6 +95,38 @@ and wait until every shard serves. Running it again with the same flags changes 
 		})
 	}
 	return command
+}
+
+// checkRepositoryOnNodes tests the repository from the nodes that are up. With needsAllNodes it repeats that until no
+// node was down before or after a test, and returns those that are still down after downNodeTimeout.
+func checkRepositoryOnNodes(command *cobra.Command, client *admin.Client, needsAllNodes bool) ([]base.NodeID, error) {
+	display := newProgress(command)
+	defer display.Finish()
+	ctx, deadline := command.Context(), time.Now().Add(downNodeTimeout)
+	for isTested := false; ; {
+		status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
+		var downIDs []base.NodeID
+		for _, node := range status.Nodes {
+			if needsAllNodes && node.State == cluster.StateDown {
+				downIDs = append(downIDs, node.ID)
+			}
+		}
+		switch {
+		case err != nil || isTested && len(downIDs) == 0:
+			return nil, err
+		case len(downIDs) == 0:
+			_, err = snapshot.CheckRepositoryRoute.Call(ctx, client, admin.Empty{})
+		case time.Now().After(deadline):
+			return downIDs, nil
+		default:
+			display.Update("nodes %v are down", downIDs)
+			err = syncutil.Sleep(ctx, statusPollInterval)
+		}
+		if err != nil {
+			return nil, err
+		}
+		isTested = len(downIDs) == 0
+	}
 }
 
 func waitUntilServing(command *cobra.Command, client *admin.Client) error {

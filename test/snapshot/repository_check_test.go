@@ -1,6 +1,8 @@
 package snapshot_test
 
 import (
+	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
@@ -33,6 +35,12 @@ func TestRepositoryCheckSkipsANodeThatIsMarkedDownMeanwhile(t *testing.T) {
 	c.FindNode(coordinator.ID()%3 + 1).Pause()
 	_, err := snapshot.UpdateSettingsRoute.Call(clustertest.NewContext(t), client, snapshot.SettingsChange{Repository: &location})
 	c.Must(err)
+	clustertest.WaitUntil(t, func() error {
+		if paths, _ := filepath.Glob(filepath.Join(location, "probes", "*")); len(paths) > 0 {
+			return fmt.Errorf("test objects = %v, expected the check to end before its timeout and delete them", paths)
+		}
+		return nil
+	})
 	c.Repository = location
 	c.MustVerifySnapshot(c.MustCreateSnapshot().ID)
 }

@@ -103,6 +103,9 @@ func (c *coordinator) checkRepository(ctx context.Context, location string) erro
 // probeNode repeats request until node answers it or is no longer up. A node is listed as up before it has
 // registered its handlers, and for a moment after it has failed.
 func (c *coordinator) probeNode(ctx context.Context, node base.NodeID, request probeRequest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.cancelWhenDown(ctx, cancel, node)
 	for {
 		_, err := probeMethod.Call(ctx, c.config.Transport, node, request)
 		_, isRemote := errors.AsType[*transport.RemoteError](err)

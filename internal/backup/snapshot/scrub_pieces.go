@@ -244,17 +244,20 @@ func (c *coordinator) confirmDamages(ctx context.Context, request scrubRequest, 
 	return nil
 }
 
+// cancelWhenDown calls cancel once node is down or removed. It returns when ctx ends.
+func (c *coordinator) cancelWhenDown(ctx context.Context, cancel context.CancelFunc, node base.NodeID) {
+	for syncutil.Sleep(ctx, time.Second) == nil {
+		if entry := c.system.GetTopology().GetNode(node); entry == nil || entry.IsDown {
+			cancel()
+		}
+	}
+}
+
 // callScrubbingNode ends early if the node falls silent.
 func (c *coordinator) callScrubbingNode(ctx context.Context, node base.NodeID, request scrubRequest, timeout time.Duration) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	go func() {
-		for syncutil.Sleep(ctx, time.Second) == nil {
-			if entry := c.system.GetTopology().GetNode(node); entry == nil || entry.IsDown {
-				cancel()
-			}
-		}
-	}()
+	go c.cancelWhenDown(ctx, cancel, node)
 	damages, err := scrubMethod.Call(ctx, c.config.Transport, node, request)
 	if err == nil && len(damages) != len(request.Pieces) {
 		err = fmt.Errorf("node %d checked %d pieces, expected %d", node, len(damages), len(request.Pieces))

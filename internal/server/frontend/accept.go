@@ -93,6 +93,9 @@ func (s *Server) refuseConnection(tcpSocket net.Conn) {
 		defer time.AfterFunc(2*lingerTimeout, func() { _ = tcpSocket.Close() }).Stop()
 		socket := s.addTLS(s.ctx, tcpSocket)
 		if performHandshake(socket) == nil {
+			// valkey-go can panic at a reply that precedes its first request.
+			_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+			_, _ = socket.Read(make([]byte, 1<<10))
 			_, _ = socket.Write(resp.AppendError(nil, "ERR max number of clients reached"))
 		}
 		closeAfterReplies(socket)

@@ -60,6 +60,20 @@ func TestConnectionLimit(t *testing.T) {
 	})
 }
 
+// valkey-go can panic at a reply that precedes its first request.
+func TestRefusalOfAConnectionFollowsItsFirstRequest(t *testing.T) {
+	runSimulated(t, Limits{MaxConnectionCount: 1}, func(t *testing.T, f *fixture) {
+		f.connect().send("PING").expect("+PONG")
+		refused := f.connect()
+		_ = refused.socket.SetReadDeadline(time.Now().Add(lingerTimeout / 2))
+		if byteCount, _ := refused.socket.Read(make([]byte, 1)); byteCount > 0 {
+			t.Fatal("the server has replied before the first request")
+		}
+		_ = refused.socket.SetReadDeadline(time.Now().Add(time.Millisecond))
+		refused.send("PING").expect("-ERR max number of clients reached")
+	})
+}
+
 func TestPipelineDepthLimit(t *testing.T) {
 	runSimulated(t, Limits{MaxPipelineDepth: 10}, func(t *testing.T, f *fixture) {
 		f.store.hold()

@@ -57,6 +57,11 @@ func (e *nodeEnvironment) HasRecentBarrier() bool {
 	return time.Since(e.Host.GetLastHoldTime()) < barrierBacklogTime
 }
 
+// HasBarrierSince implements barrierTimeSource.
+func (e *nodeEnvironment) HasBarrierSince(elapsed time.Duration) bool {
+	return !e.Host.GetLastHoldTime().Before(e.startTime.Add(elapsed))
+}
+
 // GetMaxTimeLagMillis implements timeLagSource.
 func (e *nodeEnvironment) GetMaxTimeLagMillis(group base.GroupID) int64 {
 	return e.Host.GetMaxTimeLagMillis(group)

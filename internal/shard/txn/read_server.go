@@ -91,6 +91,18 @@ func (s *readServer) sendResult(to base.NodeID, request *message, reply message)
 	s.send(to, &reply)
 }
 
+// barrierTimeSource is an Environment whose HasRecentBarrier stays true after the barrier.
+type barrierTimeSource interface {
+	// HasBarrierSince reports whether the apply gate has been closed at or after elapsed, a result of GetElapsed.
+	HasBarrierSince(elapsed time.Duration) bool
+}
+
+// overlapsBarrier reports whether session returns due keys, because it must not wait for a barrier.
+func (s *readServer) overlapsBarrier(session *readSession) bool {
+	source, isSource := s.Environment.(barrierTimeSource)
+	return s.HasRecentBarrier() && (!isSource || source.HasBarrierSince(session.startTime))
+}
+
 func (s *readServer) readKeys(session *readSession, request *message) {
 	switch {
 	case session.isClosed:
@@ -106,7 +118,7 @@ func (s *readServer) readKeys(session *readSession, request *message) {
 		var read kv.SessionRead
 		var err error
 		nowMillis, byteLimit := s.GetTimeMillis(session.key.group), int(min(request.byteLimit, kv.MaxTransactionReplyBytes))
-		mayExpire := !s.HasRecentBarrier()
+		mayExpire := !s.overlapsBarrier(session)
 		if session.hasExpired {
 			nowMillis = 0
 		}
@@ -200,7 +212,7 @@ func (s *readServer) closeSession(session *readSession) {
 
 func (s *readServer) tick() (isActive bool) {
 	for _, session := range s.sessionList {
-		if session.postponed != nil && s.HasRecentBarrier() {
+		if session.postponed != nil && s.overlapsBarrier(session) {
 			s.resumeRequest(session)
 		}
 		switch {

@@ -53,6 +53,27 @@ func TestReadOnlyTransactionReturnsNoDueKeyWhileProposalsAreRefused(t *testing.T
 	c.expectReply(read, resendTimeout, ";", nil)
 }
 
+func TestReadOnlyTransactionReturnsADueKeyOnlyIfItOverlapsABarrier(t *testing.T) {
+	for barrierEndDelay, expected := range map[time.Duration]string{-time.Millisecond: ";", time.Hour: "a;"} {
+		c, key := newTestCluster(t, 0, 4), []byte("a")
+		c.begin(new(testConnection), "a", []kv.Operation{{Code: kv.CodeSet, Key: key, Value: key}, {Code: kv.CodeExpire, Key: key, Integer: 10}}, new(testReply).finish)
+		c.runFor(100 * time.Millisecond)
+		leader := &recentBarrierNode{testNode: c.findNode(key), endTime: c.now + barrierEndDelay}
+		leader.core = NewCore(leader.id, leader, testRetention)
+		c.expectReply(c.readKeys("a"), resendTimeout, expected, nil)
+	}
+}
+
+// recentBarrierNode has a barrier until endTime, and its backlog afterwards.
+type recentBarrierNode struct {
+	*testNode
+	endTime time.Duration
+}
+
+func (*recentBarrierNode) HasRecentBarrier() bool { return true }
+
+func (n *recentBarrierNode) HasBarrierSince(elapsed time.Duration) bool { return n.endTime >= elapsed }
+
 // refusingNode refuses all proposals until endTime, and still confirms its leadership.
 type refusingNode struct {
 	*testNode

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"testing"
 
@@ -65,6 +66,24 @@ func TestStagedAttemptIsCommittedByAllOfItsGrants(t *testing.T) {
 			t.Errorf("%+v: IsIntentCommitted = %t, %v", test, actual, err)
 		}
 	}
+}
+
+// Another rule would change the contents of stored cuts.
+func TestKnownIssueCutKeepsAnOverdueKeyOfACommittedTransaction(t *testing.T) {
+	id, key := []byte("t"), []byte("k")
+	home, own := &ShardState{Header: Header{Buckets: Buckets{OpenBucket: 9}}}, &ShardState{Header: Header{ClockMillis: 2000}}
+	cut := testCut{testkit.MapStore{}, map[base.Slot]*ShardState{base.ComputeSlot(id): home, 0: own}}
+	intent := Intent{ID: id, Attempt: exampleAttempt, Coordinator: 1, ClockMillis: 100, Effects: []Effect{{Kind: EffectIncrement, Key: key}}}
+	_ = own.AddRecord(KindIntent, AppendIntent(nil, &intent))
+	cut.Set(Bucket(9).AppendKey(nil, base.ComputeSlot(id), id), AppendTransaction(nil, &Transaction{Outcome: OutcomeCommitted, Attempt: exampleAttempt}))
+	if isCommitted, err := IsIntentCommitted(cut, &intent); !isCommitted || err != nil {
+		t.Fatalf("IsIntentCommitted = %t, %v, expected true", isCommitted, err)
+	}
+	var violation error
+	if clockMillis := own.GetClockMillis(key); clockMillis != own.Header.ClockMillis {
+		violation = fmt.Errorf("GetClockMillis = %d, expected %d", clockMillis, own.Header.ClockMillis)
+	}
+	testkit.ExpectFailure(t, violation)
 }
 
 func TestSalvageCopyCommitsOnlyTheLastAttemptOfAnIDThatItsHomeLacks(t *testing.T) {

@@ -8,6 +8,6 @@
 
 **Fix.** The node waits for the first bytes of a request, for up to 1 s, before it writes the error.
 
-**Cost.** A client that sends nothing gets the error after 1 s, and holds one of the 64 places for refusals for 2 s instead of 1 s. An application that stalls for that second can still panic.
+**Cost.** A client that sends nothing gets the error after 1 s, and holds one of the 64 permits for refusals for 2 s instead of 1 s. An application that stalls for that second can still panic.
 
 **Test.** frontend `TestRefusalOfAConnectionFollowsItsFirstRequest`. The finder's script panicked at once before, and now passes 3 of 3 runs.

@@ -207,10 +207,23 @@ func (l *Ledger) CapturePayment(ctx context.Context, capture Movement) error {
 		addPosting(feeAccount, "fee", capture, fee))
 }
 
+// checkParameterLengths keeps the keys of a read within the cluster's limit on their size.
+func checkParameterLengths(parameters ...string) error {
+	for _, parameter := range parameters {
+		if len(parameter) > maxRequestBytes {
+			return fmt.Errorf("%w: a parameter has %d bytes, expected at most %d", errInvalid, len(parameter), maxRequestBytes)
+		}
+	}
+	return nil
+}
+
 // GetBalances returns the balances of accounts at one instant, whatever their shards.
 func (l *Ledger) GetBalances(ctx context.Context, accounts []string) (map[string]Balance, error) {
 	if len(accounts) == 0 || len(accounts) > pageSize {
 		return nil, fmt.Errorf("%w: %d accounts, expected 1 to %d", errInvalid, len(accounts), pageSize)
+	}
+	if err := checkParameterLengths(accounts...); err != nil {
+		return nil, err
 	}
 	read := newTransaction(formatAvailableKey(accounts[0])) // The id of a read only selects the node.
 	for _, account := range accounts {
@@ -231,6 +244,9 @@ func (l *Ledger) GetBalances(ctx context.Context, accounts []string) (map[string
 
 // GetStatement returns one page of the entries of account. after is empty, or the Next of the previous page.
 func (l *Ledger) GetStatement(ctx context.Context, account, after string) (Statement, error) {
+	if err := checkParameterLengths(account, after); err != nil {
+		return Statement{}, err
+	}
 	prefix := formatEntryKeyPrefix(account)
 	arguments := []any{"PREFIXSCAN", prefix, "REV", "COUNT", pageSize}
 	if after != "" {

@@ -163,3 +163,14 @@ func TestLedgerBalancesWhileCapturesRaceWithExpiryAndANodeDies(t *testing.T) {
 		}
 	}
 }
+
+func TestReadWithAnOversizedParameterIsInvalid(t *testing.T) {
+	handler, oversized := newHandler(startService(t).Ledger), strings.Repeat("a", 17<<10)
+	for _, path := range []string{"/balances?account=a&account=", "/statements/", "/statements/a?after="} {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path+oversized, nil))
+		if response.Code != http.StatusBadRequest {
+			t.Errorf("status of %s = %d, expected %d", path, response.Code, http.StatusBadRequest)
+		}
+	}
+}

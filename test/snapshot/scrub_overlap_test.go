@@ -57,7 +57,13 @@ func TestEarlierScrubDoesNotListDamagedPointsAgain(t *testing.T) {
 	c.writeKeys(0, 200, "value")
 	c.waitForPoint()
 	c.runOverlappingScrubs("snapshot.scrub.points_checked", c.findExclusivePack(c.listPoints()), func(isDamaged bool) {
-		window := clustertest.DecodeJSON[repository.RecoveryWindow](t, c.MustRun("snapshot", "window", "--json", "--repository", c.Repository))
+		output, err := c.Run(t.Context(), "snapshot", "window", "--json", "--repository", c.Repository)
+		// All points can need the pack, until the next one is published.
+		if isDamaged && err != nil && strings.Contains(err.Error(), "has found every recovery point") {
+			return
+		}
+		c.Must(err)
+		window := clustertest.DecodeJSON[repository.RecoveryWindow](t, output)
 		if isDamaged != (len(window.Damaged) > 0) {
 			t.Errorf("window = %+v, expected damaged periods: %t", window, isDamaged)
 		}

@@ -1,0 +1,18 @@
+# Snapshots of 0.1 from before a change of signing key were reported as damaged
+
+**Found by** an independent model that tested the fixes of bugs 924 and 925. Partly fixed.
+
+**Symptom.** A cluster of 0.1 rotated its signing key, or turned signing on, and was upgraded. Every scrub exited with 1, and called the manifests
+of the earlier, intact snapshots replaced.
+
+**Cause.** 0.1 did not record former keys, so the upgrade took those manifests for forged. 0.2.0 did the same, but its scrub reported only new damage.
+
+**Fix.** The upgrade also trusts a manifest whose hash an authentic manifest or deletion record has as its predecessor.
+
+**Still open.** That chain ends at a deletion record from before the change, because no later hash covers it. That deleted snapshot and the
+retained ones before it are still FAILED in the catalog. Their objects stay, and they can be verified. Trusting such a record would let anyone with
+write access add or remove snapshots. For a rotation, give the nodes the former key with `--public-key` at the upgrade.
+
+**Cost.** If a manifest is unreadable, the upgrade reads the manifests and deletion records once more.
+
+**Test.** repository `TestHashesAuthenticateOnlyEarlierManifestsOfAFormerKey` and `TestKnownIssueDeletionByAFormerKeyOfRelease01FailsEarlierSnapshots`.

@@ -10,7 +10,8 @@ of the earlier, intact snapshots replaced.
 **Fix.** The upgrade also trusts a manifest whose hash an authentic manifest or deletion record has as its predecessor.
 
 **Still open.** That chain ends at a deletion record from before the change, because no later hash covers it. That deleted snapshot and the
-retained ones before it are still FAILED in the catalog. Their objects stay, and they can be verified. Trusting such a record would let anyone with
+retained ones before it are still FAILED in the catalog. They stay listed and can be verified, but the scrub does not read their packs, and retention skips them.
+Trusting such a record would let anyone with
 write access add or remove snapshots. For a rotation, give the nodes the former key with `--public-key` at the upgrade.
 
 **Cost.** If a manifest is unreadable, the upgrade reads the manifests and deletion records once more.

@@ -92,20 +92,28 @@ func (s *Service) markUnrepaired(ctx context.Context, coordinator *cluster.Coord
 	if err != nil {
 		return err
 	}
-	var documents []cluster.Put
-	cuts := topology.UnmarkedCuts{StartTime: report.getUnmarkedStartTime(), EndTime: fault.Now(), LastGeneration: report.Generation}
-	if findings.NeedsRepair() {
-		cuts.LastGeneration = current.Generation
-		documents = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(current.Generation)}}
-	}
-	if !report.NeedsRepair() {
-		return commit(documents) // Any findings are those of a restored salvage copy.
-	}
-	value, err := json.Marshal(cuts)
+	restored, err := restore.FindRestoredPlan(coordinator, current.Generation)
 	if err != nil {
 		return err
 	}
-	return commit(append(documents, cluster.Put{Key: topology.UnmarkedCutsKey, Value: value}))
+	return commit(report.buildFinalizeDocuments(findings, restored, current.Generation))
+}
+
+// buildFinalizeDocuments returns the mark and the topology.UnmarkedCuts. findings and restored are those of generation.
+func (r *Report) buildFinalizeDocuments(findings Report, restored restore.Plan, generation base.Generation) (documents []cluster.Put) {
+	if !r.NeedsRepair() && !findings.NeedsRepair() {
+		return nil
+	}
+	cuts := topology.UnmarkedCuts{StartTime: r.getUnmarkedStartTime(), EndTime: fault.Now(), LastGeneration: r.Generation}
+	if !r.NeedsRepair() {
+		cuts.StartTime = restored.CutTime // The findings are those of a restored salvage copy.
+	}
+	if findings.NeedsRepair() {
+		cuts.LastGeneration = generation
+		documents = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(generation)}}
+	}
+	value, _ := json.Marshal(cuts) // It has only valid times and an integer.
+	return append(documents, cluster.Put{Key: topology.UnmarkedCutsKey, Value: value})
 }
 
 // mayLackReport reports whether a re-formed system group may have missed the report behind the mark of the topology, or behind

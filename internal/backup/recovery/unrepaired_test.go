@@ -159,3 +159,13 @@ func TestRestoreBeforeFinalizeOfACutWithUnknownFindingsNeedsARepair(t *testing.T
 		}
 	}
 }
+
+func TestFinalizeRecordsTheCutsOfARestoredSalvageCopy(t *testing.T) {
+	cutTime, current := time.Unix(1000, 0), topology.New("own", 1, "/backups")
+	for _, document := range new(Report).buildFinalizeDocuments(Report{EarlierUnlistedUntil: cutTime}, restore.Plan{CutTime: cutTime}, 2) {
+		current.SetDocument(document.Key, document.Value)
+	}
+	if !current.IsUnmarkedCut("own-2", 2, cutTime.Add(time.Minute)) || current.IsUnmarkedCut("own-1", 1, cutTime.Add(-time.Minute)) {
+		t.Errorf("documents = %s, expected them to cover exactly the cuts after the salvage copy", current.Documents)
+	}
+}

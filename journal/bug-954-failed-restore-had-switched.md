@@ -8,6 +8,7 @@
 
 **Fix.** It also does so whenever the topology has the generation of the running restore, which then continues in `STARTING`.
 
-**Cost.** If some copies lack the new shards, the restore waits a minute for them, and the next one can start only then.
+**Cost.** If some copies lack the new shards, the restore waits a minute for them, and the next one can start only then. The completed restore does not name its safety snapshot.
+The fix needs the later copy to start with the voters (bug 955).
 
 **Test.** `TestStateIsMisalignedIfTheTopologyHasItsSwitch`. A test on real processes showed the fix too, but it also meets bug 955 in some runs.

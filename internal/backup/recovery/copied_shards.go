@@ -239,7 +239,11 @@ func (s *Service) handleScheduleRequest(ctx context.Context, requested []base.Sh
 	if err := s.scheduleRedo(ctx, coordinator, current, report, copied, startMillis); err != nil {
 		return 0, err
 	}
-	return coordinator.GetTopology().Version, nil
+	scheduled := coordinator.GetTopology()
+	if !scheduled.IsRedoPending(scheduled.GetGroupID(copied[0])) {
+		return 0, fmt.Errorf("topology version %d lacks the redo of shard %d, and may be that of a later copy", scheduled.Version, copied[0])
+	}
+	return scheduled.Version, nil
 }
 
 // scheduleRedo adds shards of current to the pending redo. It keeps previous, the last report, while that is still needed.

@@ -1,6 +1,8 @@
 package restore
 
 import (
+	"fmt"
+
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
@@ -10,6 +12,10 @@ const (
 	unknownGenerationCount = 1 << 16
 	unknownOperationCount  = 1000
 )
+
+// copiedOperationCount exceeds the restores between two copies of one set of disks. It is far below unknownOperationCount,
+// which must also cover the starts from copies that a re-formed system group has missed.
+const copiedOperationCount = 10
 
 func (c *Coordinator) isMisaligned(state storedState) bool {
 	current, running := c.term.GetTopology(), state.getRunning()
@@ -21,13 +27,21 @@ func (c *Coordinator) isMisaligned(state storedState) bool {
 // removeUnknownFences ends the fences of restores that the stored state lacks. It erases no staged shard, and does
 // nothing while a restore is running, because that may need its fence.
 func (c *Coordinator) removeUnknownFences() error {
-	return c.updateState(func(change *stateChange) error {
+	var epoch uint64
+	if err := c.updateState(func(change *stateChange) error {
 		if change.getRunning() == nil {
-			change.notice.EndedID = max(change.getLast().ID, change.notice.EndedID) + unknownOperationCount
-			change.notice.UnfenceEpoch = change.notice.EndedID
+			epoch = max(change.getLast().ID, change.notice.EndedID) + copiedOperationCount
+			change.notice.EndedID, change.notice.UnfenceEpoch = epoch, epoch
 		}
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
+	published, err := readNotice(c.term.GetTopology())
+	if err == nil && published.UnfenceEpoch < epoch {
+		err = fmt.Errorf("the topology of a later copy has replaced the one with unfence epoch %d", epoch)
+	}
+	return err
 }
 
 // realignState ends whatever restore was running when the system group lost its majority. After `shard

@@ -1,9 +1,13 @@
 package restore
 
 import (
+	"errors"
+	"log/slog"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
@@ -37,6 +41,19 @@ type fixedTopologyTerm struct {
 }
 
 func (t fixedTopologyTerm) GetTopology() *topology.Topology { return t.topology }
+func (fixedTopologyTerm) Update(cluster.Update) error       { return nil }
+
+func (fixedTopologyTerm) Get(string) (cluster.Document, bool, error) {
+	return cluster.Document{}, false, nil
+}
+
+func TestRemovalOfFencesFailsIfTheTopologyLacksItsNotice(t *testing.T) {
+	editor := topology.New("test", 1, "")
+	editor.SetShard(topology.SystemShard, &topology.Shard{})
+	if NewCore(Environment{Scheduler: runtimeScheduler{}}).GetCoordinator(fixedTopologyTerm{topology: editor.Topology}).removeUnknownFences() == nil {
+		t.Error("removeUnknownFences = nil, expected an error that makes the caller repeat it")
+	}
+}
 
 func TestStateIsMisalignedIfTheTopologyHasItsSwitch(t *testing.T) {
 	for _, state := range []State{StateStaging, StateFencing, StateSafetySnapshot, StateStarting, StateComplete} {
@@ -51,4 +68,40 @@ func TestStateIsMisalignedIfTheTopologyHasItsSwitch(t *testing.T) {
 			}
 		}
 	}
+}
+
+// memoryTerm keeps its documents in the topology.
+type memoryTerm struct {
+	Term
+	editor *topology.Editor
+}
+
+func (t memoryTerm) GetTopology() *topology.Topology { return t.editor.Topology }
+
+func (t memoryTerm) Get(key string) (cluster.Document, bool, error) {
+	value, isFound := t.editor.Documents[key]
+	return cluster.Document{Value: value}, isFound, nil
+}
+
+func (t memoryTerm) Update(update cluster.Update) error {
+	for _, put := range update.Puts {
+		t.editor.SetDocument(put.Key, put.Value)
+	}
+	return nil
+}
+
+func TestKnownIssueCancelledStagingKeepsTheFenceOfALaterCopy(t *testing.T) {
+	editor := topology.New("test", 1, "")
+	editor.SetShard(topology.SystemShard, &topology.Shard{})
+	editor.SetDocument(stateKey, encodeDocument(stateKey, storedState{Operations: []Operation{{ID: 1, State: StateStaging, Generation: 2}}}).Value)
+	coordinator := NewCore(Environment{Scheduler: runtimeScheduler{}, Logger: slog.New(slog.DiscardHandler)}).GetCoordinator(memoryTerm{editor: editor})
+	err := errors.Join(coordinator.removeUnknownFences(), coordinator.changeState(StateStaging, Operation{ID: 1, State: StateRollingBack, Generation: 2}, storedPlacement{}))
+	published, readErr := readNotice(editor.Topology)
+	if err := errors.Join(err, readErr); err != nil {
+		t.Fatal(err)
+	}
+	if published.UnfenceEpoch == 0 {
+		err = errors.New("UnfenceEpoch = 0, so a later copy keeps the fence of restore 1")
+	}
+	testkit.ExpectFailure(t, err)
 }

@@ -45,3 +45,16 @@ func TestKnownIssueDeletionByAFormerKeyOfRelease01FailsEarlierSnapshots(t *testi
 	}
 	testkit.ExpectFailure(t, violation)
 }
+
+func TestRetiredClusterKnowsTheHashesOfUnsignedPredecessors(t *testing.T) {
+	directory, options := t.TempDir(), generateSigningOptions(t)
+	manifests := publishSeries(t, mustOpen(t, directory, Options{}), "cluster", 1, 2, 3)
+	target, newest := mustOpen(t, directory, options), manifests[2]
+	deleteObject(t, target.driver, snapshotPrefix+newest.ID+manifestSuffix)
+	mustSucceed(t, driver.WriteObject(t.Context(), target.driver, snapshotPrefix+newest.ID+manifestSuffix, newest.stored.encode(options.SigningKey)))
+	// As in format 1, no history supplies the hashes.
+	retained, err := (&RetiredCluster{ID: "cluster", repository: target}).listRetained(t.Context())
+	if expected := manifests[0].GetLink(); err != nil || retained[expected.ID] != expected {
+		t.Errorf("retained = %v with error %v, expected %v among them", retained, err, expected)
+	}
+}

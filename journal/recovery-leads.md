@@ -13,3 +13,4 @@ A model tried these leads of earlier testers on real processes with one replica 
 | A list from before `upgrade finalize` sets no mark | Bug 932 |
 | A report knows the loaded cuts of only the last recovery | Bug 952 |
 | One copy is from before a cut that a recovery loaded, and the others are from after that recovery | No wrong answer in two runs, with a copy of a killed and of a paused node. The older copy was quarantined. |
+| A shard is loaded from a cut with a higher fence epoch than the system group knows | Read, not run. Restores would fail until their id passes that epoch. A start from copies therefore skips 10 ids, well within the 1,000 of a re-formed system group. A cut of another instance can still have a higher epoch. |

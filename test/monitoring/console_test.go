@@ -37,15 +37,30 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		running.MustCreateSnapshot()
 	}
+	// A recovery point would mark the paused node as slow before the snapshot, which then has no failed attempt.
+	running.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "0")
 	time.Sleep(2 * time.Second)
-	slow, failedID := abortAttemptByPause(t, running, coordinator)
+	slow := running.Nodes()[(coordinator.Index+1)%6]
+	slow.Pause()
+	_, err := running.Run(clustertest.NewContext(t), "snapshot", "create", "--admin", coordinator.AdminAddress)
+	running.Must(err)
+	slow.Resume()
+	running.MustRunAdmin("snapshot", "schedule", "--recovery-interval", "5s")
 	time.Sleep(4 * time.Second)
 	running.MustCreateSnapshot()
 	time.Sleep(3 * time.Second)
 
 	page.waitUntil(`count("#latency circle.complete") >= 6 && count("#latency circle.failed") > 0 && count("#history .complete") === count("#snapshots tbody tr")`)
 	page.waitUntil(`document.querySelector("#latency path.p99").getAttribute("d").split("L").length > 15 && getText("#timeline").includes("EXPORT")`)
-	page.click("#latency circle.failed", failedID)
+	// On a loaded machine, other attempts fail too.
+	attempts := clustertest.DecodeJSON[[]catalog.Attempt](t, running.MustRunAdmin("snapshot", "history", "--json"))
+	index := slices.IndexFunc(attempts, func(attempt catalog.Attempt) bool {
+		return attempt.State == catalog.StateFailed && attempt.Member == slow.ID()
+	})
+	if index < 0 {
+		t.Fatalf("attempts = %+v, expected one that failed because of node %d", attempts, slow.ID())
+	}
+	page.click("#latency circle.failed", attempts[index].ID)
 	page.waitUntil(fmt.Sprintf(`getText("#timeline").includes("aborted: node %d") && count("#timeline .reason") === 1`, slow.ID()))
 	page.waitUntil(`count(".node.up") === 6 && count("#error[hidden]") === 1`)
 	page.saveScreenshot("console.png")
@@ -64,31 +79,6 @@ func TestConsoleShowsLatencySnapshotsAndSlowMember(t *testing.T) {
 	page.waitUntil(fmt.Sprintf(`count(".node.down") === 1 && getText("#node-details").includes(%q)`, slow.ClientAddress))
 	coordinator.Kill()
 	page.waitUntil(`count("#error[hidden]") === 0 && count("#summary.stale") === 1`)
-}
-
-// abortAttemptByPause pauses a member during a snapshot, and returns it with the id of the attempt that failed because of it.
-// No attempt fails if a recovery point or an election has already excluded that member, so it then pauses another one.
-func abortAttemptByPause(t *testing.T, running *clustertest.Cluster, coordinator *devcluster.Node) (slow *devcluster.Node, attemptID string) {
-	t.Helper()
-	var attempts []catalog.Attempt
-	for offset := 1; offset <= 3; offset++ {
-		slow = running.Nodes()[(coordinator.Index+offset)%len(running.Nodes())]
-		slow.Pause()
-		_, err := running.Run(clustertest.NewContext(t), "snapshot", "create", "--admin", coordinator.AdminAddress)
-		running.Must(err)
-		slow.Resume()
-		// On a loaded machine, other attempts fail too.
-		attempts = clustertest.DecodeJSON[[]catalog.Attempt](t, running.MustRunAdmin("snapshot", "history", "--json"))
-		index := slices.IndexFunc(attempts, func(attempt catalog.Attempt) bool {
-			return attempt.State == catalog.StateFailed && attempt.Member == slow.ID()
-		})
-		if index >= 0 {
-			return slow, attempts[index].ID
-		}
-		t.Logf("no attempt failed because of the paused node %d", slow.ID())
-	}
-	t.Fatalf("attempts = %+v, expected one that failed because of a paused node", attempts)
-	return nil, ""
 }
 
 func TestConsoleShowsARestoreAndTheMemberThatItWaitsFor(t *testing.T) {

@@ -11,4 +11,5 @@
 **Cost.** If some copies lack the new shards, the restore waits a minute for them, and the next one can start only then. The completed restore does not name its safety snapshot.
 The fix needs the later copy to start with the voters (bug 955).
 
-**Test.** `TestStateIsMisalignedIfTheTopologyHasItsSwitch`. A test on real processes showed the fix too, but it also meets bug 955 in some runs.
+**Test.** `TestStateIsMisalignedIfTheTopologyHasItsSwitch` and `TestCoordinatorContinuesARestoreAfterAMissedSwitch`, which an independent model wrote because the first misses both callers.
+A test on real processes showed the fix too, but it also meets bug 955 in some runs. So CI does not check that such a restore completes with whole transactions.

@@ -7,9 +7,8 @@
 
 **Cause.** The collection needs the hash or a trusted signature of the neighboring snapshots. Only direct predecessors of signed records had a hash.
 
-**Fix.** It follows the chain of hashes, as the upgrade does since bug 985. As there, that chain ends at a deletion record from before the change,
-so the command can still fail below one.
+**Failed attempt.** In fd8180d, the command followed the chain of hashes. It could then free the data of a retained snapshot (bug 988), so that was undone.
 
-**Cost.** With such manifests, the command reads the series once more.
+**Open.** The command refuses to collect, which keeps all data.
 
-**Test.** repository `TestRetiredClusterKnowsTheHashesOfUnsignedPredecessors`.
+**Test.** repository `TestKnownIssueRetiredClusterLacksTheHashesOfUnsignedPredecessors`.

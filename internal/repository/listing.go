@@ -128,38 +128,6 @@ func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
 	return listing, nil
 }
 
-// AddLinkedManifests moves to listing.Manifests those of a cluster that no trusted key has signed, but whose
-// hash an authentic manifest or deletion record has as its predecessor.
-func (r *Repository) AddLinkedManifests(ctx context.Context, clusterID string, listing *Listing) error {
-	if len(listing.Unreadable) == 0 {
-		return nil
-	}
-	entries, err := r.readAllSeriesEntries(ctx, clusterID)
-	if err != nil {
-		return err
-	}
-	isLinked := map[Link]bool{}
-	for _, entry := range slices.Backward(entries) {
-		index := slices.IndexFunc(listing.Unreadable, func(manifest UnreadableManifest) bool { return manifest.ID == entry.link.ID })
-		switch {
-		case entry.err == nil:
-			isLinked[entry.predecessor] = true
-		case !IsDamage(entry.err) && !isUnverified(entry.err):
-			return entry.err
-		case entry.kind == manifestKind && errors.Is(entry.err, ErrBadSignature) && index >= 0:
-			manifest, err := r.withoutSignatureChecks().readSnapshotManifest(ctx, entry.link.ID)
-			if err != nil && !IsDamage(err) && !errors.Is(err, ErrFailed) {
-				return err
-			}
-			if err == nil && isLinked[manifest.GetLink()] {
-				isLinked[manifest.Predecessor] = true
-				listing.Manifests, listing.Unreadable = slices.Insert(listing.Manifests, 0, manifest), slices.Delete(listing.Unreadable, index, index+1)
-			}
-		}
-	}
-	return nil
-}
-
 // FindMissingPredecessors returns those of ids, and of the predecessors of a cluster's snapshots of format 1,
 // that have neither a manifest nor a deletion record. Something other than the cluster has removed their manifests.
 // Where no readable record names a predecessor, each earlier attempt with a shard table may be it.

@@ -188,21 +188,11 @@ func (c *RetiredCluster) listRetained(ctx context.Context) (map[string]Link, err
 		return nil, err
 	}
 	retained := make(map[string]Link)
-	var listing Listing
 	for _, entry := range entries {
-		if entry.kind == manifestKind && errors.Is(entry.err, ErrBadSignature) {
-			listing.Unreadable = append(listing.Unreadable, UnreadableManifest{ID: entry.link.ID, Err: entry.err})
-		}
 		if _, isKnown := retained[entry.link.ID]; !isKnown {
 			retained[entry.link.ID] = entry.link
 		}
 		retained[entry.predecessor.ID] = entry.predecessor
-	}
-	if err := c.repository.AddLinkedManifests(ctx, c.ID, &listing); err != nil {
-		return nil, err
-	}
-	for _, manifest := range listing.Manifests {
-		retained[manifest.ID] = manifest.GetLink()
 	}
 	delete(retained, "")
 	needsSignature := slices.ContainsFunc(entries, func(entry seriesEntry) bool { return entry.isSigned })

@@ -119,8 +119,6 @@ type scrubber struct {
 	// damage that another pass has recorded since, so it must not undo that record.
 	wasDamaged              map[string]bool
 	initialPointDamageCount uint64
-	// listing has the authentic manifests, once findLinkedManifest has needed them.
-	listing *repository.Listing
 	// knownDamage describes an object of a snapshot that was already FAILED.
 	knownDamage string
 	report      ScrubReport
@@ -271,30 +269,11 @@ func (s *scrubber) readManifest(ctx context.Context, link repository.Link) (mani
 	}
 	manifest, err = store.ReadFailedManifest(ctx, link.ID)
 	if errors.Is(err, repository.ErrBadSignature) {
-		return s.findLinkedManifest(ctx, store, link.ID)
-	}
-	if err == nil && hasHash && manifest.GetLink() != link {
+		err = fmt.Errorf("no trusted key has signed the manifest of snapshot %s; if a former key did, start the nodes with that as --public-key: %w", link.ID, base.ErrCorrupt)
+	} else if err == nil && hasHash && manifest.GetLink() != link {
 		err = fmt.Errorf("the manifest of snapshot %s has been replaced: %w", link.ID, base.ErrCorrupt)
 	}
 	return manifest, err
-}
-
-// findLinkedManifest returns a manifest that no key of store has signed, if an authentic one links to it.
-func (s *scrubber) findLinkedManifest(ctx context.Context, store *repository.Repository, id string) (repository.Manifest, error) {
-	if s.listing == nil {
-		listing, err := store.ListSnapshots(ctx)
-		if err == nil {
-			err = store.AddLinkedManifests(ctx, s.target.Series, &listing)
-		}
-		if err != nil {
-			return repository.Manifest{}, err
-		}
-		s.listing = &listing
-	}
-	if index := slices.IndexFunc(s.listing.Manifests, func(manifest repository.Manifest) bool { return manifest.ID == id }); index >= 0 {
-		return s.listing.Manifests[index], nil
-	}
-	return repository.Manifest{}, fmt.Errorf("no trusted key has signed the manifest of snapshot %s; if a former key did, start the nodes with that as --public-key: %w", id, base.ErrCorrupt)
 }
 
 // visitShards visits the chains of a cut. It returns the error as damage if it proves loss twice.

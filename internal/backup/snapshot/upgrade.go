@@ -55,10 +55,6 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 		}
 	}
 	listing, err := store.ListSnapshots(ctx)
-	if err == nil {
-		// Version 0.1 did not record its former signing keys.
-		err = store.AddLinkedManifests(ctx, action.Series, &listing)
-	}
 	if err != nil {
 		return nil, err
 	}

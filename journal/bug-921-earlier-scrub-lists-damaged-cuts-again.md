@@ -12,7 +12,7 @@ points were recorded as damaged since then, it adds its periods to the list and 
 build on the events that are not published yet.
 
 **Limit.** A pass can still list a cut again that was damaged at its start, was read intact, and was damaged a second time before the pass ended.
-The next pass finds that.
+The next pass finds that. snapshot `TestKnownIssueScrubListsASnapshotThatWasDamagedAgainDuringItsPass` shows it.
 
 **Cost.** A cut that fails and is repaired during a pass is listed by the next pass.
 

@@ -11,6 +11,7 @@
 A call ends when its node is marked down, so the change of repository took 4.3 s.
 
 **Limit.** A repeated `init` still skips nodes that are down, because provisioning tools run it on clusters in any state.
+cmd/stillpoint `TestKnownIssueRepeatedInitSkipsANodeThatIsDown` shows it.
 
 **Cost.** `init` exits with 1 if a node dies while it runs, although the cluster serves.
 

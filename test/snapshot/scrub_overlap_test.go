@@ -1,6 +1,7 @@
 package snapshot_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base/fault"
+	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
@@ -91,4 +93,33 @@ func (c testCluster) findExclusivePack(cuts []repository.Manifest, excludedCuts 
 	}
 	c.t.Fatalf("%d cuts have no pack that %d others lack", len(cuts), len(excludedCuts))
 	return ""
+}
+
+func TestKnownIssueScrubListsASnapshotThatWasDamagedAgainDuringItsPass(t *testing.T) {
+	t.Parallel()
+	const pointName = "snapshot.scrub.initial_cut_checked"
+	c := startClusterWithoutPoints(t, devcluster.Options{NodeCount: 1, ShardCount: 1})
+	c.writeKeys(0, 200, "value")
+	id := c.MustCreateSnapshot().ID
+	node, path, ctx, ended := c.Nodes()[0], c.findPack(id), clustertest.NewContext(t), make(chan error, 1)
+	data, err := os.ReadFile(path)
+	c.Must(err)
+	c.flipByte(path)
+	c.expectCommandError(1, "damaged", "snapshot", "scrub")
+	c.Must(os.WriteFile(path, data, 0o600))
+	c.SetFaultPoints(node, fault.Point{Name: pointName, Action: fault.ActionSleep, TriggerLimit: 1})
+	go func() {
+		_, err := c.RunAdmin(ctx, "snapshot", "scrub")
+		ended <- err
+	}()
+	c.waitUntilTriggered(node, pointName)
+	c.flipByte(path)
+	c.expectCommandError(1, "damaged", "snapshot", "scrub")
+	c.SetFaultPoints(node)
+	var violation error
+	if <-ended == nil {
+		c.expectListed(id)
+		violation = fmt.Errorf("the first scrub lists snapshot %s again, expected the damage that the second found to stay recorded", id)
+	}
+	testkit.ExpectFailure(t, violation)
 }

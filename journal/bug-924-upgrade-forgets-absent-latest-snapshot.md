@@ -12,6 +12,7 @@ snapshots removed its objects. With the manifest back, it was listed as COMPLETE
 known snapshot, unless that id is deleted too. Keeping those objects silently would make a deletion free less than it should.
 
 **Limit.** A catalog that 0.2.0 has upgraded is not repaired. `repository delete` does not look for such tables once the series has a cut of 0.2.
+repository `TestKnownIssueDeletionDamagesASnapshotThatRelease02Forgot` shows what a deletion does with such a catalog.
 
 **Cost.** `repository delete` lists the data objects of a series of 0.1. If that cluster died just before it published a snapshot, the operator must name that id once.
 

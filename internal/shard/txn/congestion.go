@@ -13,7 +13,7 @@ import (
 // 200 ms. Few are then in flight, but clients retry them at many times the rate that the network carries,
 // and none commits. A node that is suspected, answers and is suspected again is the evidence of that, if TCP
 // confirms it. The coordinator then refuses, before it sends anything, what exceeds a window for each late node.
-// journal/bug-071-collapse-after-burst.md has the measurements.
+// journal/bugs/071-collapse-after-burst.md has the measurements.
 
 const (
 	// repeatedSuspicionInterval is the longest time between two suspicions of one node that means congestion.

@@ -8,7 +8,7 @@
 
 The record also holds the sequences that its node has seen, and a starting node reads those of its peers. So a node that could not reach the repository is exposed by a peer that could.
 
-What remains ([proof](disk-and-cluster-identity.md#what-no-rule-can-decide)): after the volume was saved, neither the confirming peer nor the repository received anything from or about the node, and all other peers are unreachable. The disk, the peer and the repository are then in exactly the states of a power loss at the instant of the snapshot, after which a bare majority must serve. Closing it needs a write to all peers or to the repository before each acknowledgement, so one dead node and a repository outage would stop a shard.
+What remains ([proof](../disk-and-cluster-identity.md#what-no-rule-can-decide)): after the volume was saved, neither the confirming peer nor the repository received anything from or about the node, and all other peers are unreachable. The disk, the peer and the repository are then in exactly the states of a power loss at the instant of the snapshot, after which a bare majority must serve. Closing it needs a write to all peers or to the repository before each acknowledgement, so one dead node and a repository outage would stop a shard.
 
 **Cost.** A node that restarts while a peer is silent waits if the repository cannot be read and written. Peers of an absent node write one small object every 2 s. A start lists and reads one object for each peer. It needs cluster version 3.
 

@@ -5,9 +5,9 @@ It was marked slow, its followers led half as much again, and payments still fai
 
 **Cause.** The mark lasted 10 minutes, whatever became of its cause.
 
-**Fix.** It now ends 10 s after it began, once the node answers in time ([73](bug-073-stale-slow-marks.md)).
+**Fix.** It now ends 10 s after it began, once the node answers in time ([73](073-stale-slow-marks.md)).
 
-A further cause was that [marks cascaded](bug-642-slow-marks-cascade.md).
+A further cause was that [marks cascaded](642-slow-marks-cascade.md).
 
 **Result.** The original case, 48 nodes at 4,000 payments a second, passed on 16 idle cores: twice at its cap of 1.08, once at 1.03, and once as the control. No payment failed, and the p99 was 39 to 58 ms.
 The build without the second fix passed too, in one run. Earlier failures on 48 nodes had 4 to 10 shared cores, and 300 to 2,000 payments a second.

@@ -1,7 +1,7 @@
 # 71: after a burst, a packet-limited cluster committed nothing
 
 Found by an independent model that tested overload. 24 nodes took 1,000 payments a second, each capped at 1.4 times its packet rate. After 10 s at four
-times the load, no payment succeeded and no snapshot completed for as long as the normal load continued. [400 servers](collapse-at-400-servers.md) had
+times the load, no payment succeeded and no snapshot completed for as long as the normal load continued. [400 servers](../collapse-at-400-servers.md) had
 collapsed too. No fix has run at that size.
 
 ## Cause
@@ -22,7 +22,7 @@ sender and both intermediaries probe again.
 
 ## Fix
 
-1. A node that is suspected briefly, answers, and is suspected again means congestion, if [TCP confirms it](bug-462-pauses-taken-for-congestion.md). The coordinator then keeps a window for each late node, which can be far
+1. A node that is suspected briefly, answers, and is suspected again means congestion, if [TCP confirms it](462-pauses-taken-for-congestion.md). The coordinator then keeps a window for each late node, which can be far
    below one request, and refuses the excess before it sends anything (`txn/congestion.go`).
 2. It repeats requests a quarter as often meanwhile.
 3. For 5 s after a refusal, the node writes to each peer at most once in 10 ms, except on the barrier's lane (`transport/coalescing.go`). On 18 nodes, a node's two
@@ -86,7 +86,7 @@ whether or not a cut is due. After five aborts for a delay, most attempts start 
 
 24 nodes took four times their load for 80 s, twice with each build.
 
-| | Before | With drains and [spaced marks](bug-642-slow-marks-cascade.md) |
+| | Before | With drains and [spaced marks](642-slow-marks-cascade.md) |
 |---|---|---|
 | The first delayed snapshot took | 81 s; 82 s | 37 s; 38 s |
 | Later ones in the overload took | None started | 9 to 30 s |

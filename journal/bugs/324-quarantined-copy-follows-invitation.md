@@ -4,7 +4,7 @@
 
 **Cause.** Production still called that address, so the server quarantined its disk. It then followed production's invitation, because a copy has the same cluster id.
 
-**Fix.** One rule now covers each path between the two clusters; see [the rules](disk-and-cluster-identity.md).
+**Fix.** One rule now covers each path between the two clusters; see [the rules](../disk-and-cluster-identity.md).
 
 - A node stores its `--join` list. It is relocating if that has changed, unless it provably runs on the same directory.
 - The handshake carries the caller's address. A cluster that may be a copy refuses a node that it knows at another one, so production causes no quarantine.

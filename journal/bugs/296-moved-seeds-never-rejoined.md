@@ -8,6 +8,6 @@
 
 **Cost.** One small file. Only Linux offers the proof.
 
-**Open.** After a reboot, or on a reattached volume, moved seeds still need an unmoved node in `--join`. Their disks, their messages and the repository equal those of clones; see [the rules](disk-and-cluster-identity.md).
+**Open.** After a reboot, or on a reattached volume, moved seeds still need an unmoved node in `--join`. Their disks, their messages and the repository equal those of clones; see [the rules](../disk-and-cluster-identity.md).
 
 **Test.** membership `TestMovedSeedsRejoinTheRunningNodes`, with one, two and four seeds; `TestKnownIssueMovedSeedNeedsAnUnmovedNodeInJoin`.

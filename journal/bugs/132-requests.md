@@ -18,6 +18,6 @@ docs/commands.md now says so.
 earlier transactions of its connection, or for memory. Refusing it sooner would fail pipelines and large requests that succeed today, and replies keep
 their order in any case. docs/clients.md names both waits. The examples resend the same id after their timeout, so nothing is applied twice.
 
-**Any other error would recur, but that of the client limit does not.** Both pages list it as retryable, and the examples resend: [bug 22](bug-022-client-limit-taken-as-final.md).
+**Any other error would recur, but that of the client limit does not.** Both pages list it as retryable, and the examples resend: [bug 22](022-client-limit-taken-as-final.md).
 
-**The payments example answers 409 to a reused id.** That is now true: [bug 23](bug-023-payments-late-retry-declined.md).
+**The payments example answers 409 to a reused id.** That is now true: [bug 23](023-payments-late-retry-declined.md).

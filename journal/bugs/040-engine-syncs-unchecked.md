@@ -2,7 +2,7 @@
 
 **Found by** a model that compared the documents with the code. No loss was observed.
 
-**Cause.** Only the Raft log checked ext4's journal after a sync ([false-sync.md](false-sync.md)). With `engine/` on another file system, a false
+**Cause.** Only the Raft log checked ext4's journal after a sync ([false-sync.md](../false-sync.md)). With `engine/` on another file system, a false
 sync of a flush let the log be truncated. Separately, errors on the manifest's length file were ignored, so that later damage could pass for a torn write.
 
 **Fix.** Each sync of the manifest, and each ingestion, checks the journal of the engine's own file system. An error on the length file fails the manifest's sync.

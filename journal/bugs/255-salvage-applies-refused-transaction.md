@@ -4,7 +4,7 @@
 
 **Symptom.** With the id's shard lost, the copy had the credit of a transfer that another healthy shard had refused.
 
-**Cause.** The rule of bug-037-salvage-drops-healthy-write.md read only the intent's own shard, to spare a lookup the votes of all shards.
+**Cause.** The rule of 037-salvage-drops-healthy-write.md read only the intent's own shard, to spare a lookup the votes of all shards.
 
 **Fix.** A refusal or a later grant on any shard aborts the intent.
 

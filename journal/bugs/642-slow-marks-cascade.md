@@ -9,7 +9,7 @@ marked in turn. One node led 90 shards instead of 30. Each mark that ended was f
 slow nodes, so that several do not wait one interval each, and it does not triple.
 
 **Result.** With 24 nodes and an overload of 80 s, the load was served again after 18 s in two runs. Before, it took 32 s and over 36 s. The new build also had the
-[drains](bug-071-collapse-after-burst.md#snapshots-during-a-backlog), and the two were not measured apart.
+[drains](071-collapse-after-burst.md#snapshots-during-a-backlog), and the two were not measured apart.
 
 **Cost.** In an overloaded network, a second slow node keeps its leaderships, and can prevent snapshots, for up to 45 s. An overload by plain writes alone, or of the CPU, is not recognized.
 

@@ -17,13 +17,13 @@ Pebble reports the bounds of a damaged file, not of the block. The engine now re
 After their repair it excises their keyspaces, which leaves the rest as virtual files. If no read fails, or the excision or a flush needs the block, all groups of the file
 are repaired as before. That covers an index, a filter and a block that is still cached. A block can also hold several small groups, and then costs all of them.
 
-**Cost.** The scrub must check a virtual file without its excised part: [bug 660](bug-660-scrub-of-excised-file.md).
+**Cost.** The scrub must check a virtual file without its excised part: [bug 660](660-scrub-of-excised-file.md).
 
 **Test.** `TestDamagedBlockOfASharedFileCostsOnlyItsGroups`.
 
 ## What stays open
 
 No fix is possible for an existing file. One checksum covers a block, so after a mismatch no byte of it is trustworthy, and every group with a key in it has lost that key.
-The index of a small file is one such block for all its groups. For new files only a file for each group helps, which was [tried and rejected](bug-132-disks.md).
+The index of a small file is one such block for all its groups. For new files only a file for each group helps, which was [tried and rejected](132-disks.md).
 
 **Test.** `TestKnownIssueDamagedSharedBlockCostsSeveralGroups`.

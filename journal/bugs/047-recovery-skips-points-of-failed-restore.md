@@ -9,6 +9,6 @@
 **Fix.** The source is the cut of the series' last statement, whatever its kind. While the system group has never been re-formed, that is
 the catalog's statement, so a copy's cuts are never loaded. Otherwise a later series counts if it began after the known one ended.
 
-The last rule proved wrong; see bug-207-recovery-loads-cut-of-copy.md.
+The last rule proved wrong; see 207-recovery-loads-cut-of-copy.md.
 
 **Test.** `TestRecoveryUsesTheCutsOfAFailedRestore`.

@@ -31,7 +31,7 @@ The remaining `UNKNOWN` replies had three causes. A build that logged the number
 3. A barrier exempted every transaction that arrived during its hold.
 
 **Fix.** A transaction has a weight of one for every 4 steps and every KiB, up to 256, in the node's limit and in the depth of its pipeline. From a weight of 8 it is *heavy*.
-Heavy ones have [a limit of their own](bug-643-heavy-transactions-refuse-transfers.md), keep counting while their shard is silent, and a barrier exempts at most half of that limit.
+Heavy ones have [a limit of their own](643-heavy-transactions-refuse-transfers.md), keep counting while their shard is silent, and a barrier exempts at most half of that limit.
 
 Three nodes shared five cores, with 90 shards, for 10 s. All six runs ran at once on an otherwise idle machine.
 
@@ -43,7 +43,7 @@ Three nodes shared five cores, with 90 shards, for 10 s. All six runs ran at onc
 
 Alone on those cores, the first load had no `UNKNOWN` in four runs. The others had none in one run each. Release 0.2.0 had 4,130, 1,175 and 0, in one run each on a busy machine.
 
-**What remains.** On saturated cores a node still stalls now and then for over 160 ms, which [gives `UNKNOWN`](bug-095-rolling-restart-gives-unknown.md). A few transactions also exceeded 1.5 s there.
+**What remains.** On saturated cores a node still stalls now and then for over 160 ms, which [gives `UNKNOWN`](095-rolling-restart-gives-unknown.md). A few transactions also exceeded 1.5 s there.
 
 **Cost.** A closed loop of heavy transactions gets `TRYAGAIN` at a lower concurrency. Those of a shard that does not answer can cause the refusal of other heavy ones.
 

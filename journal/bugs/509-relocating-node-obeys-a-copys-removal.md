@@ -5,7 +5,7 @@ Those two nodes of production then rebooted before the other seeds, at new addre
 
 **Cause.** A relocating node adopted the topology of whatever cluster answered at a seed's address. Only calls by node id were checked.
 
-**Fix.** A node obeys a removal only if it happened in the [fork](disk-and-cluster-identity.md#which-fork-may-a-node-follow) that its own disk has. The topology
+**Fix.** A node obeys a removal only if it happened in the [fork](../disk-and-cluster-identity.md#which-fork-may-a-node-follow) that its own disk has. The topology
 records the fork of each removal. Each call by address that reveals the caller's address or fetches a topology now follows the check of bug 425.
 
 Leaving out only the hand-over marker was rejected: the node would still mark itself as removed, and never start again.

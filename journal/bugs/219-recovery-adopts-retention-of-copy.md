@@ -4,7 +4,7 @@
 
 **Symptom.** Production took over a drill's `--keep-last 1`, and deleted its own snapshots.
 
-**Cause.** The adoption of settings used the wrong guess of bug-207-recovery-loads-cut-of-copy.md.
+**Cause.** The adoption of settings used the wrong guess of 207-recovery-loads-cut-of-copy.md.
 
 **Fix.** Settings come only from the series that the catalog or the operator names.
 

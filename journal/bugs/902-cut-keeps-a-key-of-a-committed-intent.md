@@ -11,7 +11,7 @@
 **Open.** The other options were rejected before they were built:
 
 - Judging a committed intent by the shard's clock changes the contents of stored cuts.
-- Lowering or raising the [clock of the cut](expiry-in-cuts.md) does not reach such a key. The cut would need a new stored list of the intents whose outcome the leader knew.
+- Lowering or raising the [clock of the cut](../expiry-in-cuts.md) does not reach such a key. The cut would need a new stored list of the intents whose outcome the leader knew.
 - Replying only after all outcomes are logged adds a round of replication to each cross-shard transaction.
 - A cut that waits for the outcomes does not end under load, because new ones arrive.
 

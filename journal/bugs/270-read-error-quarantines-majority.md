@@ -1,6 +1,6 @@
 # A passing read error at a start quarantined intact nodes
 
-**Found by** an independent model that tested the fix of [bug 85](bug-085-unreadable-block-crash-loop.md), which caused it. Two of three nodes got `EIO` from their logs during one start.
+**Found by** an independent model that tested the fix of [bug 85](085-unreadable-block-crash-loop.md), which caused it. Two of three nodes got `EIO` from their logs during one start.
 Both quarantined their state, and none of 200 acknowledged keys was readable. Release 0.2.0 exits and starts again.
 
 **Cause.** The fix took two failed reads as proof of permanent damage. No number of attempts is.

@@ -1,6 +1,6 @@
 # A quarantined or uninformed witness hid a joint rollback
 
-**Found by** the model that listed all cases for [the rules](disk-and-cluster-identity.md), by reading. It was not reproduced on real processes.
+**Found by** the model that listed all cases for [the rules](../disk-and-cluster-identity.md), by reading. It was not reproduced on real processes.
 
 **Cause.** A quarantined witness counted as restored, so two rolled-back peers took it for a start from copies of all disks. And a node that could not read its record answered as intact after 15 s, although its peer was known to be behind.
 

@@ -9,6 +9,6 @@
 **Cost.** A node whose `--join` changes with a reboot needs one of its seeds to be running.
 
 **Open.** Clones still join production if all their seeds and a majority of the voters have former addresses, and elect a coordinator before another clone starts. They equal nodes that have rebooted with a shorter list;
-[the rules](disk-and-cluster-identity.md#runs-that-look-alike) give the reason for that choice. Copies of disks of release 0.2.0 are bug 604.
+[the rules](../disk-and-cluster-identity.md#runs-that-look-alike) give the reason for that choice. Copies of disks of release 0.2.0 are bug 604.
 
 **Test.** membership `TestKnownIssueMajorityOfClonesWithOnlyFormerAddressesJoinsProduction`, `TestCopyWithTwoFormerAddressesStaysApartFromProduction`.

@@ -4,7 +4,7 @@
 
 **Cause.** A `chown` looks like a copy, so the first node answers as restored, and the others conclude that the cluster starts from copies of all disks.
 
-**Fix.** Only a disk that is behind the repository's records answers as restored; see [the rules](disk-and-cluster-identity.md). Comparing inodes and birth times was rejected, because a real copy would remain.
+**Fix.** Only a disk that is behind the repository's records answers as restored; see [the rules](../disk-and-cluster-identity.md). Comparing inodes and birth times was rejected, because a real copy would remain.
 
 **Cost.** Copies of all disks need `node accept-disk` if only some nodes have run since, unless their original answers.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The intact node still answered as restored, because of the marker file, or because its process had started from a copy. The others concluded that the whole cluster started from copies.
 
-**Fix.** A copy alone no longer counts as restored. A restored node stores the start number of each caller's record, and is an intact witness of a caller whose record is later; see [the rules](disk-and-cluster-identity.md).
+**Fix.** A copy alone no longer counts as restored. A restored node stores the start number of each caller's record, and is an intact witness of a caller whose record is later; see [the rules](../disk-and-cluster-identity.md).
 
 The first fix removed the marker, and ended the restored state once the caller's log sequence had advanced. That missed a witness that had received nothing, and reopened bug 295.
 

@@ -52,8 +52,8 @@ The report lists these, and cuts have `may_have_partial_transactions` until `sha
 | Case | Reason |
 |---|---|
 | The lost part brings the writes, times the shards, above 1 MiB | Any one shard can be the only survivor, so each needs a copy. |
-| All shards that hold the writes of a [wide transaction](bug-408-write-sets-of-wide-transactions.md) are lost | The copies would grow with the square of the shard count. |
-| The transaction precedes `upgrade finalize`, or its evidence has expired or [lacked disk space](bug-404-write-sets-fill-the-disk.md) | There is no write set. |
+| All shards that hold the writes of a [wide transaction](408-write-sets-of-wide-transactions.md) are lost | The copies would grow with the square of the shard count. |
+| The transaction precedes `upgrade finalize`, or its evidence has expired or [lacked disk space](404-write-sets-fill-the-disk.md) | There is no write set. |
 | An increment meets a non-integer or overflows | It depended on a lost write that no other shard saw. |
 | A refused direct write did more than increment | The previous value is gone. |
 | The attempts exceed a quarter of the coordinator's `--memory`, at about 1.2 KiB each, or a sixth if they are large | They are ordered in memory. |

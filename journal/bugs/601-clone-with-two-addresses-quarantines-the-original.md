@@ -1,6 +1,6 @@
 # A clone with two former addresses quarantined a node of production
 
-**Found by** the model that fixed bug 509, while it listed the cases for [the rules](disk-and-cluster-identity.md#which-fork-may-a-node-follow).
+**Found by** the model that fixed bug 509, while it listed the cases for [the rules](../disk-and-cluster-identity.md#which-fork-may-a-node-follow).
 Two clones had the addresses of their originals. One stopped, and its original returned to that address.
 
 **Cause.** The handshake compared only the caller's address, which was right in both directions. The clone then showed the original a log sequence that it lacked.

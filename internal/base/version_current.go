@@ -3,4 +3,4 @@
 package base
 
 // MaxClusterVersion is the version of a cluster that this build creates.
-const MaxClusterVersion ClusterVersion = 3
+const MaxClusterVersion ClusterVersion = 4

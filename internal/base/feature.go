@@ -1,0 +1,21 @@
+package base
+
+// Feature is a set of commands, stored formats and peer messages that earlier releases cannot read
+// or would apply differently. Its value is the lowest cluster version in which a node may write them.
+type Feature ClusterVersion
+
+// The features that need more than MinClusterVersion.
+const (
+	// FeatureTransactionChecksum is the sum in each shard header, the flag of counted attempts, the
+	// total in manifests and the state PARTIAL.
+	FeatureTransactionChecksum Feature = 4
+
+	// FeatureStartClaims is the claim that a quorum of witnesses accepts before a process votes.
+	FeatureStartClaims Feature = 4
+
+	// FeatureIncarnations is the claim of the cluster coordinator in the repository.
+	FeatureIncarnations Feature = 4
+)
+
+// Supports reports whether the nodes of a cluster at version v may use feature.
+func (v ClusterVersion) Supports(feature Feature) bool { return v >= ClusterVersion(feature) }

@@ -6,16 +6,18 @@
 package durable
 
 import (
-	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // File is an *os.File or a vfs.File.
 type File interface {
 	Sync() error
 	Fd() uintptr
+	Close() error
 }
 
 // Sync is fsync followed by CheckJournal.
@@ -27,7 +29,7 @@ func Sync(file File) error {
 }
 
 // SyncAndClose syncs and closes the result of an open call, or returns openErr.
-func SyncAndClose(file *os.File, openErr error) error {
+func SyncAndClose(file File, openErr error) error {
 	if openErr != nil {
 		return openErr
 	}
@@ -42,14 +44,5 @@ func Rename(oldPath, newPath string) error {
 	return SyncAndClose(os.Open(filepath.Dir(newPath)))
 }
 
-// MkdirAll is os.MkdirAll, and syncs the parent of each directory that it creates.
-func MkdirAll(path string, mode os.FileMode) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if err := cmp.Or(MkdirAll(parent, mode), os.MkdirAll(path, mode)); err != nil {
-		return err
-	}
-	return SyncAndClose(os.Open(parent))
-}
+// MkdirAll is CreateDirectory on the file system of the operating system.
+func MkdirAll(path string, _ os.FileMode) error { return CreateDirectory(vfs.Default, path) }

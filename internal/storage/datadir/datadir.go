@@ -12,6 +12,7 @@
 package datadir
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -21,6 +22,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/durable"
@@ -54,27 +57,31 @@ type Identity struct {
 
 // Directory is a locked data directory.
 type Directory struct {
-	path     string
-	lockFile *os.File
+	path       string
+	lockFile   vfs.File
+	fileSystem vfs.FS
 }
 
 // Lock creates the directory at path if necessary and locks it against other processes.
-func Lock(path string) (*Directory, error) {
+func Lock(path string) (*Directory, error) { return LockOn(vfs.Default, path) }
+
+// LockOn is Lock for a directory on fileSystem.
+func LockOn(fileSystem vfs.FS, path string) (*Directory, error) {
 	if owner := findOwningAccount(path); owner != nil && os.Geteuid() == 0 && owner.Uid != 0 {
 		return nil, fmt.Errorf("the data directory %s belongs to user %d, who could not use files that root creates; run the server as that user", path, owner.Uid)
 	}
-	if err := durable.MkdirAll(path, 0o700); err != nil {
+	if err := durable.CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	lockFile, err := os.OpenFile(filepath.Join(path, "LOCK"), os.O_RDWR|os.O_CREATE, 0o600)
+	lockFile, err := fileSystem.OpenReadWrite(filepath.Join(path, "LOCK"), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory: %w", err)
 	}
-	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil && lockFile.Fd() != vfs.InvalidFd {
 		_ = lockFile.Close()
 		return nil, fmt.Errorf("lock data directory %s: another server is using it: %w", path, err)
 	}
-	return &Directory{path: path, lockFile: lockFile}, nil
+	return &Directory{path: path, lockFile: lockFile, fileSystem: fileSystem}, nil
 }
 
 // LockExisting is Lock for a directory that must already hold a node's complete state.
@@ -96,6 +103,9 @@ func LockExisting(path string) (*Directory, Identity, error) {
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lockFile.Close() }
 
+// GetFileSystem returns the file system through which every file of the directory is accessed.
+func (d *Directory) GetFileSystem() vfs.FS { return d.fileSystem }
+
 // GetPath returns the path of name inside the node's current state, which Quarantine moves as a whole.
 func (d *Directory) GetPath(name string) string { return GetStatePath(d.path, name) }
 
@@ -111,13 +121,13 @@ func (d *Directory) GetEnginePath() string { return d.GetPath(engineName) }
 // LoadIdentity returns the stored identity, creating one in a new directory. The error wraps
 // base.ErrCorrupt if the identity is damaged or part of the node's state is missing.
 func (d *Directory) LoadIdentity() (Identity, error) {
-	identity, err := readIdentity(d.GetPath(identityName))
+	identity, err := readIdentity(d.fileSystem, d.GetPath(identityName))
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !isNew {
 		return identity, err
 	}
 	for _, name := range [...]string{topologyName, logName, engineName} {
-		_, err := os.Stat(d.GetPath(name))
+		_, err := d.fileSystem.Stat(d.GetPath(name))
 		if isNew && err == nil {
 			return identity, fmt.Errorf("%s is missing: %w", d.GetPath(identityName), base.ErrCorrupt)
 		}
@@ -129,14 +139,14 @@ func (d *Directory) LoadIdentity() (Identity, error) {
 		return identity, d.checkOwnerFiles(identity)
 	}
 	identity = Identity{FormatVersion: formatVersion, Token: rand.Text()}
-	if err := os.MkdirAll(d.GetPath(""), 0o700); err != nil {
+	if err := d.fileSystem.MkdirAll(d.GetPath(""), 0o700); err != nil {
 		return identity, err
 	}
-	return identity, errors.Join(d.SaveIdentity(identity), syncDirectory(d.path), syncDirectory(filepath.Join(d.path, "..")))
+	return identity, errors.Join(d.SaveIdentity(identity), d.syncDirectory(d.path), d.syncDirectory(filepath.Join(d.path, "..")))
 }
 
-func readIdentity(path string) (Identity, error) {
-	payload, err := readChecksummedFile(path)
+func readIdentity(fileSystem vfs.FS, path string) (Identity, error) {
+	payload, err := readChecksummedFile(fileSystem, path)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -157,12 +167,12 @@ func (d *Directory) SaveIdentity(identity Identity) error {
 	if err != nil {
 		return err
 	}
-	return writeChecksummedFile(d.GetPath(identityName), payload)
+	return writeChecksummedFile(d.fileSystem, d.GetPath(identityName), payload)
 }
 
 // ReadTopology returns the payload last given to SaveTopology, or nil if there is none.
 func (d *Directory) ReadTopology() ([]byte, error) {
-	payload, err := readChecksummedFile(d.GetPath(topologyName))
+	payload, err := readChecksummedFile(d.fileSystem, d.GetPath(topologyName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -171,21 +181,21 @@ func (d *Directory) ReadTopology() ([]byte, error) {
 
 // SaveTopology durably replaces the cached topology. Calls must not be concurrent.
 func (d *Directory) SaveTopology(payload []byte) error {
-	return writeChecksummedFile(d.GetPath(topologyName), payload)
+	return writeChecksummedFile(d.fileSystem, d.GetPath(topologyName), payload)
 }
 
 // Quarantine atomically moves the node's state aside, and returns its new path. The next
 // LoadIdentity creates a new identity.
 func (d *Directory) Quarantine() (string, error) {
 	parent := filepath.Join(d.path, quarantineName)
-	if err := os.MkdirAll(parent, 0o700); err != nil {
+	if err := d.fileSystem.MkdirAll(parent, 0o700); err != nil {
 		return "", err
 	}
 	path := filepath.Join(parent, time.Now().UTC().Format("20060102T150405.000000000Z"))
-	if err := os.Rename(d.GetPath(""), path); err != nil {
+	if err := d.fileSystem.Rename(d.GetPath(""), path); err != nil {
 		return "", err
 	}
-	return path, errors.Join(syncDirectory(parent), syncDirectory(d.path))
+	return path, errors.Join(d.syncDirectory(parent), d.syncDirectory(d.path))
 }
 
 // QuarantinedState is one result of Quarantine.
@@ -193,18 +203,27 @@ type QuarantinedState struct {
 	Path string
 	// Identity is zero if it is unreadable.
 	Identity Identity
+	// fileSystem is nil for that of the operating system.
+	fileSystem vfs.FS
 }
+
+// GetStateAt returns the state at path on the directory's file system, without reading its identity.
+func (d *Directory) GetStateAt(path string) QuarantinedState {
+	return QuarantinedState{Path: path, fileSystem: d.fileSystem}
+}
+
+func (s QuarantinedState) getFileSystem() vfs.FS { return cmp.Or(s.fileSystem, vfs.Default) }
 
 // ListQuarantine returns the quarantined states.
 func (d *Directory) ListQuarantine() ([]QuarantinedState, error) {
-	entries, err := os.ReadDir(filepath.Join(d.path, quarantineName))
+	names, err := durable.ListSorted(d.fileSystem, filepath.Join(d.path, quarantineName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	states := make([]QuarantinedState, len(entries))
-	for index, entry := range entries {
-		states[index].Path = filepath.Join(d.path, quarantineName, entry.Name())
-		states[index].Identity, _ = readIdentity(filepath.Join(states[index].Path, identityName))
+	states := make([]QuarantinedState, len(names))
+	for index, name := range names {
+		states[index] = d.GetStateAt(filepath.Join(d.path, quarantineName, name))
+		states[index].Identity, _ = readIdentity(d.fileSystem, filepath.Join(states[index].Path, identityName))
 	}
 	return states, nil
 }

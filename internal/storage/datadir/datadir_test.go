@@ -81,7 +81,7 @@ func TestQuarantineKeepsTheStateAndYieldsANewIdentity(t *testing.T) {
 		t.Errorf("identity = %+v and topology = %q, expected a new node", identity, cached)
 	}
 	states, err := directory.ListQuarantine()
-	if err != nil || len(states) != 1 || states[0] != (QuarantinedState{path, original}) {
+	if err != nil || len(states) != 1 || states[0] != (QuarantinedState{path, original, directory.fileSystem}) {
 		t.Errorf("quarantine = %+v (error %v), expected the original identity at %s", states, err, path)
 	}
 }

@@ -2,11 +2,11 @@ package datadir
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
-	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/durable"
@@ -20,8 +20,8 @@ func formatTrailer(payload []byte) []byte {
 	return fmt.Appendf(nil, "\n%08x\n", crc32.ChecksumIEEE(payload))
 }
 
-func readChecksummedFile(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+func readChecksummedFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	data, err := durable.ReadFile(fileSystem, path)
 	if err != nil {
 		return nil, err
 	}
@@ -33,30 +33,20 @@ func readChecksummedFile(path string) ([]byte, error) {
 }
 
 // writeChecksummedFile atomically and durably replaces the file at path.
-func writeChecksummedFile(path string, payload []byte) error {
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, payloadErr := file.Write(payload)
-	_, trailerErr := file.Write(formatTrailer(payload))
-	if err := errors.Join(payloadErr, trailerErr, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return syncDirectory(filepath.Dir(path))
+func writeChecksummedFile(fileSystem vfs.FS, path string, payload []byte) error {
+	return durable.ReplaceFile(fileSystem, path, slices.Concat(payload, formatTrailer(payload)))
 }
 
-func syncDirectory(path string) error { return durable.SyncAndClose(os.Open(path)) }
+func (d *Directory) syncDirectory(path string) error {
+	return durable.SyncAndClose(d.fileSystem.OpenDir(path))
+}
 
 // ReadFile returns the payload of a file of WriteFile. Damage causes an error that wraps base.ErrCorrupt.
 func (d *Directory) ReadFile(name string) ([]byte, error) {
-	return readChecksummedFile(d.GetPath(name))
+	return readChecksummedFile(d.fileSystem, d.GetPath(name))
 }
 
 // WriteFile atomically and durably replaces a checksummed file in the node's current state.
 func (d *Directory) WriteFile(name string, payload []byte) error {
-	return writeChecksummedFile(d.GetPath(name), payload)
+	return writeChecksummedFile(d.fileSystem, d.GetPath(name), payload)
 }

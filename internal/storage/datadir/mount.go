@@ -27,6 +27,13 @@ func (d *Directory) GetMountPoint() string {
 	return path
 }
 
+// isSameFile is os.SameFile for the results of vfs.FS.Stat. It is true on a file system without inodes.
+func isSameFile(first, second os.FileInfo) bool {
+	firstStatus, hasInode := first.Sys().(*syscall.Stat_t)
+	secondStatus, _ := second.Sys().(*syscall.Stat_t)
+	return !hasInode || firstStatus.Dev == secondStatus.Dev && firstStatus.Ino == secondStatus.Ino
+}
+
 // WatchPresence returns an error once a restart would no longer find the state that the node is
 // using, because it was deleted, moved, unmounted or mounted over. It returns nil when ctx ends.
 func (d *Directory) WatchPresence(ctx context.Context) error {
@@ -34,8 +41,8 @@ func (d *Directory) WatchPresence(ctx context.Context) error {
 	for ctx.Err() == nil {
 		for _, name := range [...]string{logName, engineName} {
 			path := d.GetPath(filepath.Join(name, ownerName))
-			info, err := os.Stat(path)
-			if err == nil && originals[name] != nil && !os.SameFile(info, originals[name]) {
+			info, err := d.fileSystem.Stat(path)
+			if err == nil && originals[name] != nil && !isSameFile(info, originals[name]) {
 				err = fmt.Errorf("%s was replaced", path)
 			}
 			if err != nil {

@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 )
 
@@ -10,25 +9,25 @@ const seenSequencesName = "seen-sequences"
 
 // ReadTopology returns the topology that the state's node had cached.
 func (s QuarantinedState) ReadTopology() ([]byte, error) {
-	return readChecksummedFile(filepath.Join(s.Path, topologyName))
+	return readChecksummedFile(s.getFileSystem(), filepath.Join(s.Path, topologyName))
 }
 
 // ReadFile returns the payload of a file that the state's node had stored with Directory.WriteFile.
 func (s QuarantinedState) ReadFile(name string) ([]byte, error) {
-	return readChecksummedFile(filepath.Join(s.Path, name))
+	return readChecksummedFile(s.getFileSystem(), filepath.Join(s.Path, name))
 }
 
 // EraseData deletes the state's log and engine, and keeps what identifies its node.
 func (s QuarantinedState) EraseData() error {
-	return errors.Join(os.RemoveAll(filepath.Join(s.Path, logName)), os.RemoveAll(filepath.Join(s.Path, engineName)))
+	return errors.Join(s.getFileSystem().RemoveAll(filepath.Join(s.Path, logName)), s.getFileSystem().RemoveAll(filepath.Join(s.Path, engineName)))
 }
 
 // SaveSeenSequences stores what the state's node knew about its peers' logs.
 func (s QuarantinedState) SaveSeenSequences(payload []byte) error {
-	return writeChecksummedFile(filepath.Join(s.Path, seenSequencesName), payload)
+	return writeChecksummedFile(s.getFileSystem(), filepath.Join(s.Path, seenSequencesName), payload)
 }
 
 // ReadSeenSequences returns the payload of SaveSeenSequences.
 func (s QuarantinedState) ReadSeenSequences() ([]byte, error) {
-	return readChecksummedFile(filepath.Join(s.Path, seenSequencesName))
+	return readChecksummedFile(s.getFileSystem(), filepath.Join(s.Path, seenSequencesName))
 }

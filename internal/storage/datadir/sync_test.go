@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestSyncSkipsLostAndFound(t *testing.T) {
@@ -12,7 +14,7 @@ func TestSyncSkipsLostAndFound(t *testing.T) {
 	if err := os.Symlink("absent", filepath.Join(directory, "lost+found")); err != nil {
 		t.Fatal(err)
 	}
-	if err := syncTree(directory); err != nil {
+	if err := syncTree(vfs.Default, directory); err != nil {
 		t.Fatal(err)
 	}
 }

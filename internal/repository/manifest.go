@@ -11,6 +11,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // Link names a manifest and fixes its contents. The zero Link names none.
@@ -43,6 +44,8 @@ type Manifest struct {
 	ShardCount int             `json:"shard_count"`
 	// MayHavePartialTransactions is true for a salvage copy, and while the report of a recovery awaits its repair.
 	MayHavePartialTransactions bool `json:"may_have_partial_transactions,omitempty"`
+	// TransactionChecksum is the total of the cut. It is nil in a salvage copy, and without base.FeatureTransactionChecksum.
+	TransactionChecksum *record.Checksum `json:"transaction_checksum,omitempty"`
 	// The cut fell between CutStartTime and CutEndTime. All three are by the coordinator's clock.
 	CutTime      time.Time `json:"cut_time"`
 	CutStartTime time.Time `json:"cut_start_time"`
@@ -89,6 +92,21 @@ func (m Manifest) GetSnapshotKind() Kind {
 
 // IsSalvageCopy reports whether the manifest is that of a salvage copy, which is not one instant.
 func (m Manifest) IsSalvageCopy() bool { return strings.HasSuffix(getClusterID(m.ID), SalvageSuffix) }
+
+// IsPartial reports whether the cut may have only a part of some transaction.
+func (m Manifest) IsPartial() bool { return m.GetRestoredChecksum() != 0 }
+
+// GetRestoredChecksum returns the total of the transaction checksum with which a restore of the cut starts.
+func (m Manifest) GetRestoredChecksum() record.Checksum {
+	switch {
+	case m.TransactionChecksum != nil && *m.TransactionChecksum != 0:
+		return *m.TransactionChecksum
+	case m.MayHavePartialTransactions || m.IsSalvageCopy():
+		return record.UnknownTotal
+	default:
+		return 0
+	}
+}
 
 // isSelectable reports whether Latest or a time may stand for the cut.
 func (m Manifest) isSelectable() bool { return m.Kind != KindSafety && !m.IsReplaced }

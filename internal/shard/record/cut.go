@@ -30,6 +30,8 @@ type ShardState struct {
 	lastGrants map[string]Attempt
 	// clocks has the lowest Intent.ClockMillis of each key with a pending intent.
 	clocks map[string]int64
+	// countedGrants has the grants for which ComputeChecksum corrects.
+	countedGrants []countedGrant
 }
 
 type grantKey struct {
@@ -56,6 +58,7 @@ func (s *ShardState) AddRecord(kind Kind, data []byte) (err error) {
 	if intent.State.IsGrant() && s.lastGrants[string(intent.ID)].Compare(intent.Attempt) < 0 {
 		s.lastGrants[string(intent.ID)] = intent.Attempt
 	}
+	s.addCountedGrant(&intent)
 	if intent.State == VotePending {
 		s.Intents = append(s.Intents, intent)
 		for index := range intent.Effects {

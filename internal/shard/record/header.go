@@ -17,6 +17,7 @@ const (
 	headerIsFenced
 	headerIsOpenBucketEmpty
 	headerHasIDs
+	headerHasChecksum
 	headerFlagLimit
 )
 
@@ -43,6 +44,10 @@ type Header struct {
 	// the Unix time EvidenceStartMillis.
 	EvidenceStartSequence uint64
 	EvidenceStartMillis   int64
+	// TransactionSum is the shard's part of the transaction checksum, and ShareNumber the number of the last
+	// command that added a share to it. Both are 0 without base.FeatureTransactionChecksum.
+	TransactionSum Checksum
+	ShareNumber    uint64
 }
 
 // HasStoredIDs reports whether the shard has ever stored a transaction id. Release 0.1 shows that only by
@@ -66,8 +71,13 @@ func AppendHeader(buffer []byte, header Header) []byte {
 	if header.HasIDs {
 		flags |= headerHasIDs
 	}
-	isLegacy := !header.HasIDs && !header.IsOpenBucketEmpty && header.OpenBucket == 0 && header.OpenedMillis == 0 && len(header.ClosedBuckets) == 0 &&
-		header.EvidenceStartSequence == 0 && header.EvidenceStartMillis == 0
+	hasChecksum := header.TransactionSum != 0 || header.ShareNumber != 0
+	if hasChecksum {
+		flags |= headerHasChecksum
+	}
+	hasBuckets := header.OpenBucket != 0 || header.OpenedMillis != 0 || len(header.ClosedBuckets) > 0
+	hasRetiredEvidence := header.EvidenceStartSequence != 0 || header.EvidenceStartMillis != 0
+	isLegacy := flags&^(headerHasExpiries|headerIsFenced) == 0 && !hasBuckets && !hasRetiredEvidence
 	buffer = binary.AppendVarint(append(buffer, selectVersion(isLegacy), flags), header.ClockMillis)
 	buffer = AppendAttempt(binary.AppendUvarint(buffer, header.FenceEpoch), header.ReclaimedAttempt)
 	buffer = binary.AppendVarint(binary.AppendVarint(buffer, header.Retention.NowMillis), header.Retention.NextMillis)
@@ -79,6 +89,9 @@ func AppendHeader(buffer []byte, header Header) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(header.ClosedBuckets)))
 	for _, closed := range header.ClosedBuckets {
 		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(closed.Bucket)), closed.ClosedMillis)
+	}
+	if hasChecksum {
+		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(header.TransactionSum)), header.ShareNumber)
 	}
 	return buffer
 }
@@ -103,6 +116,9 @@ func DecodeHeader(data []byte) (Header, error) {
 	header.Buckets = Buckets{IsOpenBucketEmpty: flags&headerIsOpenBucketEmpty != 0, OpenBucket: Bucket(decoder.ReadUvarint()), OpenedMillis: decoder.ReadVarint()}
 	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
 		header.ClosedBuckets = append(header.ClosedBuckets, ClosedBucket{Bucket: Bucket(decoder.ReadUvarint()), ClosedMillis: decoder.ReadVarint()})
+	}
+	if flags&headerHasChecksum != 0 {
+		header.TransactionSum, header.ShareNumber = Checksum(decoder.ReadUint64()), decoder.ReadUvarint()
 	}
 	return header, decoder.Err()
 }

@@ -1,0 +1,127 @@
+package record
+
+import (
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+)
+
+// countedGrant is a pending or applied grant of a counted attempt.
+type countedGrant struct {
+	id        []byte
+	attempt   Attempt
+	slot      base.Slot
+	isApplied bool
+}
+
+func (g *countedGrant) computeTerm() Checksum {
+	return ComputeTerm(base.ComputeSlot(g.id), g.attempt, g.slot)
+}
+
+func (s *ShardState) addCountedGrant(vote *Intent) {
+	if vote.State.IsGrant() && vote.Attempt.IsCounted() {
+		s.countedGrants = append(s.countedGrants, countedGrant{slices.Clone(vote.ID), vote.Attempt, vote.Participant.Slot, vote.State == VoteCommitted})
+	}
+}
+
+// ChecksumQuery asks the shard that owns Slot about Attempt. With an ID, it asks the home for the record.
+// Without one, it asks a participant for its vote.
+type ChecksumQuery struct {
+	Slot, HomeSlot base.Slot
+	Attempt        Attempt
+	ID             []byte `json:",omitzero"`
+}
+
+// ChecksumAnswer is the zero value if the shard has no record or no grant of the attempt.
+type ChecksumAnswer struct {
+	IsCommitted bool `json:",omitzero"`
+	// StagedSlots has the first slot of each participant, if the record is staged.
+	StagedSlots []base.Slot `json:",omitzero"`
+	IsGranted   bool        `json:",omitzero"`
+}
+
+// AnswerChecksumQueries returns one answer for each of queries. It reads only the shards that they ask.
+func AnswerChecksumQueries(cut Cut, queries []ChecksumQuery) (answers []ChecksumAnswer, err error) {
+	answers = make([]ChecksumAnswer, len(queries))
+	for index := 0; index < len(queries) && err == nil; index++ {
+		answers[index], err = queries[index].ReadAnswer(cut)
+	}
+	return answers, err
+}
+
+// ReadAnswer answers q from the shard of cut that owns q.Slot.
+func (q *ChecksumQuery) ReadAnswer(cut Cut) (answer ChecksumAnswer, err error) {
+	state, err := cut.GetShardState(q.Slot)
+	if err != nil {
+		return answer, err
+	}
+	if q.ID == nil {
+		return ChecksumAnswer{IsGranted: state.grants[grantKey{q.HomeSlot, q.Attempt}]}, nil
+	}
+	data, _, err := state.Header.FindTransaction(cut, nil, q.ID)
+	if data == nil {
+		return answer, err
+	}
+	transaction, err := DecodeTransaction(data)
+	if transaction.IsStaged(q.Attempt) {
+		for _, participant := range transaction.Participants {
+			answer.StagedSlots = append(answer.StagedSlots, participant.Slot)
+		}
+	}
+	answer.IsCommitted = transaction.Outcome == OutcomeCommitted && transaction.Attempt == q.Attempt
+	return answer, err
+}
+
+// ComputeChecksum returns what the shards with states contribute to the total of their cut: the sums in their
+// headers, corrected to what they would be once the recovery rule has resolved every attempt.
+//
+//   - An intent whose record is committed adds its term, which the home has already subtracted.
+//   - An applied grant whose record is staged and has all grants subtracts its term, which the home has yet to do.
+//
+// sendQueries returns AnswerChecksumQueries of the same cut, and is called twice. A later state of any
+// shard would give a wrong total.
+func ComputeChecksum(states []*ShardState, sendQueries func([]ChecksumQuery) ([]ChecksumAnswer, error)) (sum Checksum, err error) {
+	var grants []countedGrant
+	for _, state := range states {
+		sum += state.Header.TransactionSum
+		grants = append(grants, state.countedGrants...)
+	}
+	recordQueries := make([]ChecksumQuery, len(grants))
+	for index, grant := range grants {
+		homeSlot := base.ComputeSlot(grant.id)
+		recordQueries[index] = ChecksumQuery{Slot: homeSlot, HomeSlot: homeSlot, Attempt: grant.attempt, ID: grant.id}
+	}
+	records, err := sendQueries(recordQueries)
+	if err != nil {
+		return 0, err
+	}
+	var voteQueries []ChecksumQuery
+	for index, grant := range grants {
+		if grant.isApplied {
+			for _, slot := range records[index].StagedSlots {
+				voteQueries = append(voteQueries, ChecksumQuery{Slot: slot, HomeSlot: recordQueries[index].HomeSlot, Attempt: grant.attempt})
+			}
+		}
+	}
+	votes, err := sendQueries(voteQueries)
+	if err != nil {
+		return 0, err
+	}
+	for index, grant := range grants {
+		if !grant.isApplied && records[index].IsCommitted {
+			sum += grant.computeTerm()
+		}
+		if voteCount := len(records[index].StagedSlots); grant.isApplied && voteCount > 0 {
+			if !slices.ContainsFunc(votes[:voteCount], func(vote ChecksumAnswer) bool { return !vote.IsGranted }) {
+				sum -= grant.computeTerm()
+			}
+			votes = votes[voteCount:]
+		}
+	}
+	return sum, nil
+}
+
+// ComputeCutChecksum is ComputeChecksum for a caller that can read all shards of cut.
+func ComputeCutChecksum(cut Cut, states ...*ShardState) (Checksum, error) {
+	return ComputeChecksum(states, func(queries []ChecksumQuery) ([]ChecksumAnswer, error) { return AnswerChecksumQueries(cut, queries) })
+}

@@ -50,7 +50,7 @@ On SIGTERM the node hands its leaderships over before it exits.`,
 			if err != nil {
 				return err
 			}
-			err = node.Run(command.Context(), config)
+			err = node.Run(command.Context(), config, node.NewSystemEnvironment())
 			if !errors.Is(err, node.ErrQuarantined) {
 				return err
 			}

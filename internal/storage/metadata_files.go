@@ -71,7 +71,7 @@ func (e *Engine) prepareMetadataRetry(err error) bool {
 	switch {
 	case !isTransient(err):
 		return false
-	case base.IsDiskFull(err) && releaseReserveFile(e.options.FileSystem, e.directory):
+	case base.IsDiskFull(err) && ReleaseReserveFile(e.options.FileSystem, e.directory):
 		return true
 	case e.snapshot.Load() == nil:
 		// Nothing could interrupt a wait in Open.

@@ -17,9 +17,7 @@ const (
 )
 
 // ReleaseReserveFile frees the space that the engine in directory has kept for a start on a full disk.
-func ReleaseReserveFile(directory string) { releaseReserveFile(vfs.Default, directory) }
-
-func releaseReserveFile(fileSystem vfs.FS, directory string) (wasReleased bool) {
+func ReleaseReserveFile(fileSystem vfs.FS, directory string) (wasReleased bool) {
 	path := fileSystem.PathJoin(directory, reserveFileName)
 	_, err := fileSystem.Stat(path)
 	return err == nil && fileSystem.Remove(path) == nil

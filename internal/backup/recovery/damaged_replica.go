@@ -8,10 +8,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/durable"
@@ -175,18 +176,18 @@ func (s *Service) dumpReplica(ctx context.Context, group base.GroupID, replica b
 	if !s.Member.GetTopology().HasGroup(group) {
 		directory = filepath.Join(s.DataDirectory, replacedDirectoryName)
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := s.FileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	path := filepath.Join(directory, fmt.Sprintf("shard-%d-%d-%x%s", group.Shard(), group.Generation(), uint64(replica), extension))
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := s.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	err = errors.Join(writeDump(file), durable.SyncAndClose(file, nil),
-		durable.SyncAndClose(os.Open(directory)), durable.SyncAndClose(os.Open(s.DataDirectory)))
+		durable.SyncAndClose(s.FileSystem.OpenDir(directory)), durable.SyncAndClose(s.FileSystem.OpenDir(s.DataDirectory)))
 	if err != nil {
-		return errors.Join(err, os.Remove(path))
+		return errors.Join(err, s.FileSystem.Remove(path))
 	}
 	s.Logger.Warn("saved the readable keys of a replica before discarding it, because it may have writes that the cluster lacks", "group", group.String(), "path", path)
 	return nil

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/lirawell/stillpoint/internal/backup/restore"
@@ -47,6 +48,7 @@ type Config struct {
 	Member        *cluster.Member
 	Host          *multiraft.Host
 	Engine        *storage.Engine
+	FileSystem    vfs.FS
 	DataDirectory string
 	Transport     *transport.Transport
 	Admin         *admin.Server

@@ -44,6 +44,8 @@ type ClientOptions struct {
 	User, Password string
 	// RetryTimeout limits how long one call retries while the cluster is unavailable. The default is 20 s.
 	RetryTimeout time.Duration
+	// Dial, if set, replaces net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client calls routes on whichever of its addresses responds. It is safe for concurrent use.
@@ -60,8 +62,11 @@ type Client struct {
 // NewClient validates options. It does not connect.
 func NewClient(options ClientOptions) (*Client, error) {
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, 20*time.Second)
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{Timeout: probeTimeout}).DialContext
+	}
 	client := &Client{options: options, http: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: probeTimeout}).DialContext,
+		DialContext:         options.Dial,
 		TLSClientConfig:     options.TLS,
 		TLSHandshakeTimeout: 2 * probeTimeout,
 		IdleConnTimeout:     idleTimeout / 2,

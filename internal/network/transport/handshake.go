@@ -233,7 +233,7 @@ func (t *Transport) dialAddress(ctx context.Context, address string, request han
 	if t.ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, net.ErrClosed)
 	}
-	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	raw, err := t.connectSocket(ctx, address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}

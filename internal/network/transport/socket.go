@@ -68,16 +68,35 @@ func (t *socketTransfer) run(poll func(func(uintptr) bool) error, data []byte, m
 	return t.count, t.err
 }
 
+// MemoryConn is a connection of a simulated network. Its syscall.RawConn has no valid descriptor.
+type MemoryConn interface {
+	net.Conn
+	syscall.Conn
+	// TryRead and TryWrite behave as read and write on a nonblocking descriptor.
+	TryRead(descriptor uintptr, buffer []byte) (int, error)
+	TryWrite(descriptor uintptr, data []byte) (int, error)
+}
+
+func (t *Transport) connectSocket(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return t.options.Dial(ctx, "tcp", address)
+}
+
 func (t *Transport) newSocket(connection net.Conn) *socket {
 	s := &socket{Conn: connection}
-	s.raw, _ = connection.(*net.TCPConn).SyscallConn() // fails only for a nil connection
+	s.raw, _ = connection.(syscall.Conn).SyscallConn() // fails only for a nil connection
 	stopWatching := context.AfterFunc(t.ctx, func() { _ = connection.Close() })
 	s.unregister = func() {
 		stopWatching()
 		t.admitted.Delete(s)
 	}
-	s.reader.initialize(readNonblocking)
-	s.writer.initialize(writeNonblocking)
+	read, write := readNonblocking, writeNonblocking
+	if simulated, isSimulated := connection.(MemoryConn); isSimulated {
+		read, write = simulated.TryRead, simulated.TryWrite
+	}
+	s.reader.initialize(read)
+	s.writer.initialize(write)
 	return s
 }
 

@@ -54,6 +54,8 @@ var ErrIncompatibleVersion = errors.New("the nodes run incompatible releases")
 
 // Options configures a Transport.
 type Options struct {
+	// Dial returns a *net.TCPConn or a MemoryConn. The default is that of net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Resolve returns the peer address of a node, or "" if it is unknown. It is called before each dial.
 	Resolve func(base.NodeID) string
 	// Certificates turns on mutual TLS if it is not nil.
@@ -109,11 +111,14 @@ type Transport struct {
 	handshaking []*socket
 }
 
-// New starts to serve on listener, which must be a TCP listener. Until SetIdentity, only
-// Method.CallAddress works, in either direction.
+// New starts to serve on listener, whose connections are like those of Options.Dial. Until
+// SetIdentity, only Method.CallAddress works, in either direction.
 func New(listener net.Listener, options Options) *Transport {
 	if options.IdleTimeout == 0 {
 		options.IdleTimeout = 5 * time.Minute
+	}
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
 	}
 	t := &Transport{options: options, listener: listener, incarnation: rand.Uint64(), suspects: map[base.NodeID]struct{}{}}
 	t.refusalLog.Interval = 10 * time.Second

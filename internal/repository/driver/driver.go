@@ -59,6 +59,9 @@ type Writer interface {
 	Abort()
 }
 
+// OpenFunc is the type of OpenWithAccount.
+type OpenFunc func(ctx context.Context, location string, uploadMemory *memory.Account) (Driver, error)
+
 // Open returns the driver for location. It does not contact the store.
 func Open(ctx context.Context, location string) (Driver, error) {
 	return OpenWithAccount(ctx, location, nil)

@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -282,7 +283,7 @@ func newFixture(t testing.TB, cluster *fakeCluster, limits Limits, security auth
 	f := &fixture{t: t, cluster: cluster, store: &fakeStore{values: map[string][]byte{}, shardCount: cluster.GetTopology().GetShardCount()}}
 	f.listener, f.pacer = bufconn.Listen(socketBufferBytes), pace.New(pace.Options{})
 	f.server = NewServer(Config{
-		Membership: cluster, CoveragePath: filepath.Join(t.TempDir(), "coverage"), Limits: limits,
+		Membership: cluster, FileSystem: vfs.Default, CoveragePath: filepath.Join(t.TempDir(), "coverage"), Limits: limits,
 		Memory: memory.NewAccount(testMemoryBytes), Security: security, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.server.Attach(cluster, f.store, fakeTransactions{f.store}, f.pacer)

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/durable"
@@ -77,7 +78,7 @@ func (c *scanCoverage) decode(bitmap []byte) {
 
 // loadCoverage covers the slots that the previous process at this node's address covered.
 func (s *Server) loadCoverage() {
-	bitmap, err := os.ReadFile(s.CoveragePath)
+	bitmap, err := durable.ReadFile(s.FileSystem, s.CoveragePath)
 	if !errors.Is(err, fs.ErrNotExist) || s.hasFormerNode() {
 		s.router.coverage.decode(bitmap)
 	}
@@ -101,7 +102,7 @@ func (s *Server) trackCoverage() {
 		changes := s.router.leadership.Changes()
 		servedGroups = s.renewCoverage(servedGroups)
 		if bitmap := s.router.coverage.encode(); !bytes.Equal(bitmap, storedBitmap) {
-			if err := overwriteFile(s.CoveragePath, bitmap); err != nil {
+			if err := overwriteFile(s.FileSystem, s.CoveragePath, bitmap); err != nil {
 				s.Logger.Warn("cannot store the slots that SCAN covers", "error", err)
 			} else {
 				storedBitmap = bitmap
@@ -137,8 +138,8 @@ func (s *Server) renewCoverage(previousGroups map[base.GroupID]bool) (servedGrou
 }
 
 // overwriteFile writes data in place, which needs no free space once the file exists.
-func overwriteFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+func overwriteFile(fileSystem vfs.FS, path string, data []byte) error {
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -97,8 +98,10 @@ type Config struct {
 	Transport  *transport.Transport
 	// CoveragePath names the file that keeps the slots that SCAN covers across a restart.
 	CoveragePath string
-	Security     auth.Security
-	Limits       Limits
+	// FileSystem holds CoveragePath.
+	FileSystem vfs.FS
+	Security   auth.Security
+	Limits     Limits
 	// Memory holds the requests and replies of all connections, as memory.go describes.
 	Memory *memory.Account
 	Logger *slog.Logger

@@ -40,7 +40,7 @@ func Dump(ctx context.Context, dataDirectory string, output io.Writer) (err erro
 	if cached == nil {
 		return cmp.Or(err, cluster.ErrNotInitialized)
 	}
-	n := &Node{Config: Config{MemoryBytes: DefaultMemoryBytes}, Budget: newBudget(DefaultMemoryBytes), Logger: slog.Default(), Directory: directory}
+	n := &Node{Config: Config{MemoryBytes: DefaultMemoryBytes}, Environment: NewSystemEnvironment(), Budget: newBudget(DefaultMemoryBytes), Logger: slog.Default(), Directory: directory}
 	defer n.stop()
 	if err := n.openEngine(); err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 func (n *Node) openEngine() (err error) {
 	n.Pacer = pace.New(pace.Options{})
 	n.Engine, err = storage.Open(n.Directory.GetEnginePath(), storage.Options{
-		MemoryBytes: n.Budget.EngineBytes, Pacer: n.Pacer, GetExpiry: record.GetExpiry, ScrubInterval: n.Config.ScrubInterval,
+		FileSystem: n.Environment.FileSystem, MemoryBytes: n.Budget.EngineBytes, Pacer: n.Pacer, GetExpiry: record.GetExpiry, ScrubInterval: n.Config.ScrubInterval,
 	})
 	if err != nil {
 		return err

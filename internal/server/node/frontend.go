@@ -22,7 +22,7 @@ const redirectDuration = time.Second
 // error instead of a timeout.
 func (n *Node) listenForClients() {
 	n.Frontend = frontend.NewServer(frontend.Config{
-		Membership: n.Member, Transport: n.Transport, CoveragePath: n.Directory.GetPath("scan-coverage"),
+		Membership: n.Member, Transport: n.Transport, FileSystem: n.Environment.FileSystem, CoveragePath: n.Directory.GetPath("scan-coverage"),
 		Security: n.Security, Limits: n.Config.ClientLimits, Memory: n.Budget.Clients, Logger: n.Logger,
 	})
 	n.reportClientState()
@@ -44,10 +44,10 @@ func (n *Node) serveClients() {
 
 // reportClientState adds the front end's metrics, its status section and the load of each shard.
 func (n *Node) reportClientState() {
-	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+	promauto.With(n.Environment.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stillpoint_client_memory_bytes", Help: "Memory held by the requests and replies of all client connections.",
 	}, func() float64 { return float64(n.Budget.Clients.GetUsedBytes()) })
-	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+	promauto.With(n.Environment.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stillpoint_writes_paused", Help: "1 while an operator has paused writes.",
 	}, func() float64 {
 		if n.Frontend.GetWritePause().IsPaused {

@@ -11,7 +11,7 @@ func (n *Node) bindListeners() (endpoint topology.Endpoint, err error) {
 	var listeners [3]net.Listener
 	var advertised [3]string
 	for index, address := range [...]string{n.Config.ClientAddress, n.Config.PeerAddress, n.Config.AdminAddress} {
-		if listeners[index], err = net.Listen("tcp", address); err != nil {
+		if listeners[index], err = n.Environment.Listen("tcp", address); err != nil {
 			return endpoint, err
 		}
 		n.OnStop(func() { _ = listeners[index].Close() })

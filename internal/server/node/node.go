@@ -42,6 +42,7 @@ var ErrQuarantined = errors.New("the data directory's state was quarantined")
 // Node holds the subsystems of a running server. start says when each field is set.
 type Node struct {
 	Config         Config
+	Environment    Environment
 	Budget         Budget
 	Logger         *slog.Logger
 	Security       auth.Security
@@ -105,22 +106,24 @@ func (n *Node) AddStatusSection(name string, section cluster.StatusSection) {
 	n.Member.AddStatusSection(name, section)
 }
 
-// Run runs a server until ctx ends or the server fails. It may be called once per process.
-func Run(ctx context.Context, config Config) error {
-	setMemoryLimit(config.MemoryBytes)
-	go adjustGCPercent(ctx)
-	n := &Node{Config: config, Budget: newBudget(config.MemoryBytes), Logger: slog.Default(), failures: make(chan error, 1)}
+// Run runs a server until ctx ends or the server fails.
+func Run(ctx context.Context, config Config, environment Environment) error {
+	if environment.OwnsProcess {
+		setMemoryLimit(config.MemoryBytes)
+		go adjustGCPercent(ctx)
+	}
+	n := &Node{Config: config, Environment: environment, Budget: newBudget(config.MemoryBytes), Logger: environment.Logger, failures: make(chan error, 1)}
 	securityContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	var err error
 	if n.Security, err = auth.Open(securityContext, config.Security, config.ClientAddress, config.PeerAddress, config.AdminAddress); err != nil {
 		return err
 	}
-	if n.Directory, err = datadir.Lock(config.DataDirectory); err != nil {
+	if n.Directory, err = datadir.LockOn(environment.FileSystem, config.DataDirectory); err != nil {
 		return err
 	}
 	defer func() { _ = n.Directory.Close() }()
-	storage.ReleaseReserveFile(n.Directory.GetEnginePath())
+	storage.ReleaseReserveFile(environment.FileSystem, n.Directory.GetEnginePath())
 	err = n.start(ctx)
 	if err == nil {
 		err = n.waitForStop(ctx)
@@ -136,7 +139,7 @@ func Run(ctx context.Context, config Config) error {
 			return errors.Join(err, fmt.Errorf("quarantine the data directory: %w", quarantineErr))
 		}
 		if n.Host != nil {
-			if saveErr := rollback.SaveEvidence(datadir.QuarantinedState{Path: path}, n.Host); saveErr != nil {
+			if saveErr := rollback.SaveEvidence(n.Directory.GetStateAt(path), n.Host); saveErr != nil {
 				n.Logger.Warn("the quarantined state cannot confirm the disks of restarting peers", "error", saveErr)
 			}
 		}

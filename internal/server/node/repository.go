@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 
 	"github.com/lirawell/stillpoint/internal/cluster"
-	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // createRepositoryDirectory makes the coordinator create a directory repository, so that listing it
@@ -19,7 +18,7 @@ func (n *Node) createRepositoryDirectory() {
 		}
 		// The goroutine keeps a hung mount from blocking the end of the coordinator's term.
 		go func() {
-			if err := driver.CreateDirectory(location); err != nil {
+			if err := n.Environment.CreateRepositoryDirectory(location); err != nil {
 				n.Logger.Warn("cannot create the repository directory; snapshots will fail", "error", err)
 			}
 		}()

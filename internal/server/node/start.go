@@ -46,7 +46,9 @@ func (n *Node) start(ctx context.Context) error {
 	n.serveClients()
 	n.serveConsole()
 	n.exportDiskMetrics()
-	n.releaseIdleMemory()
+	if n.Environment.OwnsProcess {
+		n.releaseIdleMemory()
+	}
 	n.Admin.SetStarting(false)
 	n.Logger.Info("serving", "node", n.Member.GetID(), "client_address", n.ClientListener.Addr().String())
 	return nil

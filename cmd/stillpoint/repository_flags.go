@@ -75,7 +75,7 @@ func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repositor
 	if err := repository.ValidateSelector(selector); err != nil && isTime {
 		return nil, usageError{err}
 	}
-	manifest, err := source.Resolve(command.Context(), selector, f.sourceCluster)
+	manifest, err := repository.NewSelector(source).Resolve(command.Context(), selector, f.sourceCluster)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func (f *retiredClusterFlags) openCluster(command *cobra.Command, source *reposi
 			clusterID = owner
 		}
 	}
-	clusterID, err := source.ResolveCluster(command.Context(), clusterID)
+	clusterID, err := repository.NewSelector(source).ResolveCluster(command.Context(), clusterID)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func (f *retiredClusterFlags) openCluster(command *cobra.Command, source *reposi
 			return nil, err
 		}
 	}
-	return source.OpenRetiredCluster(command.Context(), clusterID, userName)
+	return repository.OpenRetiredCluster(command.Context(), source, clusterID, userName)
 }
 
 func (f *retiredClusterFlags) checkSilence(cluster *repository.RetiredCluster) error {

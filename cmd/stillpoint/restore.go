@@ -126,7 +126,7 @@ func (o restoreOptions) buildRequest(command *cobra.Command) (request restore.Re
 	}
 	if len(o.repository.keyFiles.PublicKeyFiles) > 0 {
 		err = o.repository.withRepository(command, func(source *repository.Repository) error {
-			manifest, err := source.ResolveRestoreSource(command.Context(), request.SnapshotID, request.SourceCluster)
+			manifest, err := repository.NewSelector(source).ResolveRestoreSource(command.Context(), request.SnapshotID, request.SourceCluster)
 			request.SnapshotID, request.ManifestHash, request.SkipsSignatureCheck = manifest.ID, manifest.GetLink().Hash, true
 			return err
 		})

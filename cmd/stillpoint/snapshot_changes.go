@@ -33,7 +33,7 @@ before: {"cut_time", "value"} or {"cut_time", "deleted": true}. Bytes and expiry
 			return err
 		}
 		return flags.withRepository(command, func(source *repository.Repository) error {
-			window, err := source.ReadRecoveryWindow(command.Context(), flags.sourceCluster)
+			window, err := repository.NewSelector(source).ReadRecoveryWindow(command.Context(), flags.sourceCluster)
 			if err == nil {
 				err = checkPeriodCoverage(command, window, from, to)
 			}

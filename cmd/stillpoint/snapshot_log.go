@@ -46,7 +46,7 @@ The exit status is 1 if a record is missing, altered or not validly signed. The 
 			}
 			events, problems := []loggedEvent{}, []error(nil)
 			for _, clusterID := range clusterIDs {
-				history, err := source.ReadFullHistory(command.Context(), clusterID)
+				history, err := repository.NewAuditor(source).ReadFullHistory(command.Context(), clusterID)
 				problems = append(append(problems, history.Problems...), err)
 				for _, event := range history.Events {
 					events = append(events, loggedEvent{clusterID, event})

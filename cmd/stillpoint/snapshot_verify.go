@@ -66,7 +66,7 @@ func runSnapshotVerify(command *cobra.Command, source *repository.Repository, se
 		return err
 	}
 	if len(flags.keyFiles.PublicKeyFiles) > 0 {
-		report, err := source.VerifySeries(command.Context(), opened.Manifest.ID)
+		report, err := repository.NewAuditor(source).VerifySeries(command.Context(), opened.Manifest.ID)
 		if err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ func runSnapshotVerify(command *cobra.Command, source *repository.Repository, se
 }
 
 func checkDeleteMarkers(command *cobra.Command, source *repository.Repository, clusterID string) error {
-	isChecked, err := source.CheckDeleteMarkers(command.Context(), clusterID)
+	isChecked, err := repository.NewAuditor(source).CheckDeleteMarkers(command.Context(), clusterID)
 	if err == nil && !isChecked {
 		command.PrintErrln("stillpoint: warning: delete markers are not checked, because the credentials lack s3:ListBucketVersions")
 	}

@@ -21,7 +21,7 @@ func runPeriodVerification(command *cobra.Command, flags *repositoryFlags, perio
 		return err
 	}
 	return flags.withRepository(command, func(source *repository.Repository) error {
-		clusterID, err := source.ResolveCluster(command.Context(), flags.sourceCluster)
+		clusterID, err := repository.NewSelector(source).ResolveCluster(command.Context(), flags.sourceCluster)
 		if err != nil {
 			return err
 		}
@@ -30,7 +30,7 @@ func runPeriodVerification(command *cobra.Command, flags *repositoryFlags, perio
 			return markerErr
 		}
 		display := newProgress(command)
-		report, err := source.VerifyPeriod(command.Context(), repository.Period{
+		report, err := repository.NewAuditor(source).VerifyPeriod(command.Context(), repository.Period{
 			ClusterID: clusterID, From: from, To: to, Now: time.Now(), Interval: interval,
 			Progress: func(finishedCount, totalCount int) {
 				display.Update("checked %d of %d snapshots", finishedCount, totalCount)

@@ -28,7 +28,7 @@ with the id of its last point.`,
 	flags := addRepositoryFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.withRepository(command, func(source *repository.Repository) error {
-			window, err := source.ReadRecoveryWindow(command.Context(), flags.sourceCluster)
+			window, err := repository.NewSelector(source).ReadRecoveryWindow(command.Context(), flags.sourceCluster)
 			if err != nil {
 				return err
 			}

@@ -34,7 +34,7 @@ func BenchmarkListing(b *testing.B) {
 	})
 	b.Run("Latest", func(b *testing.B) {
 		for b.Loop() {
-			_, err := source.Resolve(b.Context(), Latest, "")
+			_, err := NewSelector(source).Resolve(b.Context(), Latest, "")
 			mustSucceed(b, err)
 		}
 	})
@@ -121,7 +121,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 			return cluster.target.VisitShards(b.Context(), manifest, func(Shard) error { return nil })
 		},
 		"Collect": func() error {
-			_, err := cluster.target.Collect(b.Context(), Collection{Head: cluster.head, IsDryRun: true})
+			_, err := NewCollector(cluster.target).Collect(b.Context(), Collection{Head: cluster.head, IsDryRun: true})
 			return err
 		},
 	} {

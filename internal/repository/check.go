@@ -15,10 +15,20 @@ import (
 // CheckBufferBytes is the size of one read of a check. It is a whole number of age chunks.
 const CheckBufferBytes = 16 * ageChunkBytes
 
+// PackChecker checks the stored bytes of packs and pieces. It needs no decryption key.
+type PackChecker struct {
+	objects objectStore
+	// bufferCount is the argument of WithCheckBuffers, or 0.
+	bufferCount int
+}
+
+// NewPackChecker returns the PackChecker of source.
+func NewPackChecker(source *Repository) PackChecker { return PackChecker{objects: source.objectStore} }
+
 // FindMissingPacks returns those of packs that are absent or have the wrong size. It makes one
 // listing per attempt that wrote them. An unmounted directory makes all packs appear missing, so the
 // result is a reason not to build on them, but not proof of loss.
-func (r *Repository) FindMissingPacks(ctx context.Context, packs []Pack) ([]Pack, error) {
+func (c PackChecker) FindMissingPacks(ctx context.Context, packs []Pack) ([]Pack, error) {
 	packsByAttempt := make(map[string][]Pack)
 	for _, pack := range packs {
 		packsByAttempt[pack.SnapshotID] = append(packsByAttempt[pack.SnapshotID], pack)
@@ -27,7 +37,7 @@ func (r *Repository) FindMissingPacks(ctx context.Context, packs []Pack) ([]Pack
 	missing := make([][]Pack, len(ids))
 	err := runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
 		sizes := make(map[string]int64)
-		err := r.ListObjects(ctx, ids[index]+"/", func(object Object) error {
+		err := c.objects.ListObjects(ctx, ids[index]+"/", func(object Object) error {
 			sizes[object.Name] = object.Size
 			return nil
 		})
@@ -44,20 +54,20 @@ func (r *Repository) FindMissingPacks(ctx context.Context, packs []Pack) ([]Pack
 }
 
 // CheckPackSize returns an error unless pack has its recorded size, without which readers refuse all of its pieces.
-func (r *Repository) CheckPackSize(ctx context.Context, pack Pack) error {
+func (c PackChecker) CheckPackSize(ctx context.Context, pack Pack) error {
 	if strings.HasPrefix(pack.Name, ShardTableName) {
 		return nil // A table is one piece, and no reader checks its size.
 	}
-	count, err := r.readObject(ctx, pack.GetPath(), make([]byte, 2), pack.Size-1)
+	count, err := c.objects.readObject(ctx, pack.GetPath(), make([]byte, 2), pack.Size-1)
 	if err == nil && count != 1 {
 		return fmt.Errorf("%s does not have the expected size of %d bytes: %w", pack.GetPath(), pack.Size, base.ErrCorrupt)
 	}
-	return r.confirmNotFound(ctx, err)
+	return c.objects.confirmNotFound(ctx, err)
 }
 
 // CheckPack reads all of pack and checks its size and checksum. It needs no decryption key. wait, if
 // not nil, is called before each read with its size. IsDamage tells loss from an outage.
-func (r *Repository) CheckPack(ctx context.Context, pack Pack, wait Pacer) error {
+func (c PackChecker) CheckPack(ctx context.Context, pack Pack, wait Pacer) error {
 	path, err := formatDataName(pack.SnapshotID, pack.Name)
 	if err != nil {
 		return err
@@ -70,9 +80,9 @@ func (r *Repository) CheckPack(ctx context.Context, pack Pack, wait Pacer) error
 		if err := wait.waitForBytes(ctx, len(buffer)); err != nil {
 			return err
 		}
-		count, err = r.driver.ReadAt(ctx, path, buffer, size)
+		count, err = c.objects.driver.ReadAt(ctx, path, buffer, size)
 		if err != nil {
-			return r.confirmNotFound(ctx, err)
+			return c.objects.confirmNotFound(ctx, err)
 		}
 		checksum = crc32.Update(checksum, castagnoliTable, buffer[:count])
 	}
@@ -123,17 +133,17 @@ func addChunkChecksum(pieceChecksum, chunkChecksum uint32) uint32 {
 
 // CheckPiece reads and checks the stored bytes that piece needs, and no others. It needs no decryption
 // key. wait, if not nil, is called before each read. IsDamage tells loss from an outage.
-func (r *Repository) CheckPiece(ctx context.Context, piece Piece, wait Pacer) (err error) {
+func (c PackChecker) CheckPiece(ctx context.Context, piece Piece, wait Pacer) (err error) {
 	if piece.Checksum == 0 {
-		return r.checkFormat1Piece(ctx, piece, wait)
+		return c.checkFormat1Piece(ctx, piece, wait)
 	}
 	var checksum uint32
 	if piece.Pack.KeyID == "" {
-		err = r.readStoredRange(ctx, piece.Pack, piece.Offset, piece.Offset+piece.Length, wait, func(data []byte) {
+		err = c.readStoredRange(ctx, piece.Pack, piece.Offset, piece.Offset+piece.Length, wait, func(data []byte) {
 			checksum = crc32.Update(checksum, castagnoliTable, data)
 		})
 	} else {
-		checksum, err = r.computeEncryptedChecksum(ctx, piece, wait)
+		checksum, err = c.computeEncryptedChecksum(ctx, piece, wait)
 	}
 	if err == nil && checksum != piece.Checksum {
 		return fmt.Errorf("checksum mismatch in the piece at offset %d of %s: %w", piece.Offset, piece.Pack.GetPath(), base.ErrCorrupt)
@@ -141,9 +151,9 @@ func (r *Repository) CheckPiece(ctx context.Context, piece Piece, wait Pacer) (e
 	return err
 }
 
-func (r *Repository) computeEncryptedChecksum(ctx context.Context, piece Piece, wait Pacer) (checksum uint32, err error) {
+func (c PackChecker) computeEncryptedChecksum(ctx context.Context, piece Piece, wait Pacer) (checksum uint32, err error) {
 	for _, chunks := range listChunkRanges(piece) {
-		err := r.readStoredRange(ctx, piece.Pack, piece.Pack.getChunkOffset(chunks.start), piece.Pack.getChunkOffset(chunks.end), wait, func(data []byte) {
+		err := c.readStoredRange(ctx, piece.Pack, piece.Pack.getChunkOffset(chunks.start), piece.Pack.getChunkOffset(chunks.end), wait, func(data []byte) {
 			for chunk := range slices.Chunk(data, ageChunkBytes) {
 				checksum = addChunkChecksum(checksum, crc32.Checksum(chunk, castagnoliTable))
 			}
@@ -155,23 +165,22 @@ func (r *Repository) computeEncryptedChecksum(ctx context.Context, piece Piece, 
 	return checksum, nil
 }
 
-// WithCheckBuffers returns a view of r whose CheckPiece reads bufferCount ranges of CheckBufferBytes concurrently.
-func (r *Repository) WithCheckBuffers(bufferCount int) *Repository {
-	view := *r
-	view.checkBufferCount = bufferCount
-	return &view
+// WithCheckBuffers returns a checker whose CheckPiece reads bufferCount ranges of CheckBufferBytes concurrently.
+func (c PackChecker) WithCheckBuffers(bufferCount int) PackChecker {
+	c.bufferCount = bufferCount
+	return c
 }
 
 // readStoredRange passes the bytes [start, end) of pack to visit, CheckBufferBytes at a time.
-func (r *Repository) readStoredRange(ctx context.Context, pack Pack, start, end int64, wait Pacer, visit func([]byte)) error {
-	buffer := make([]byte, min(max(end-start, 0), int64(max(r.checkBufferCount, 1))*CheckBufferBytes))
+func (c PackChecker) readStoredRange(ctx context.Context, pack Pack, start, end int64, wait Pacer, visit func([]byte)) error {
+	buffer := make([]byte, min(max(end-start, 0), int64(max(c.bufferCount, 1))*CheckBufferBytes))
 	for offset := start; offset < end; offset += int64(len(buffer)) {
 		parts := slices.Collect(slices.Chunk(buffer[:min(end-offset, int64(len(buffer)))], CheckBufferBytes))
 		err := runParallel(ctx, len(parts), func(ctx context.Context, index int) error {
 			if err := wait.waitForBytes(ctx, len(parts[index])); err != nil {
 				return err
 			}
-			return r.readExactly(ctx, pack.GetPath(), parts[index], offset+int64(index)*CheckBufferBytes)
+			return c.objects.readExactly(ctx, pack.GetPath(), parts[index], offset+int64(index)*CheckBufferBytes)
 		})
 		if err != nil {
 			return err
@@ -185,11 +194,11 @@ func (r *Repository) readStoredRange(ctx context.Context, pack Pack, start, end 
 
 // checkFormat1Piece checks a piece without a checksum. Its hashes need the plaintext, so an encrypted
 // one is judged by its whole pack.
-func (r *Repository) checkFormat1Piece(ctx context.Context, piece Piece, wait Pacer) error {
+func (c PackChecker) checkFormat1Piece(ctx context.Context, piece Piece, wait Pacer) error {
 	if piece.Pack.KeyID != "" {
-		return r.CheckPack(ctx, piece.Pack, wait)
+		return c.CheckPack(ctx, piece.Pack, wait)
 	}
-	reader := r.NewIterator(ctx, []Piece{piece}).heap[0]
+	reader := PieceReader{objects: c.objects}.NewIterator(ctx, []Piece{piece}).heap[0]
 	if err := reader.open(); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ func TestConcurrentReadsCheckEveryByteOfAPiece(t *testing.T) {
 	pack := Pack{SnapshotID: FormatID("c", 1), Name: "n1-0", Size: int64(len(data))}
 	piece := Piece{Pack: pack, Offset: 5, Length: pack.Size - 10, Checksum: crc32.Checksum(data[5:len(data)-5], castagnoliTable)}
 	store.objects[pack.GetPath()] = data
-	checker := New(store, Options{}).WithCheckBuffers(3)
+	checker := NewPackChecker(New(store, Options{})).WithCheckBuffers(3)
 	for offset, isInPiece := range map[int]bool{4: false, 5: true, 4 * CheckBufferBytes: true, len(data) - 6: true, len(data) - 5: false} {
 		data[offset] ^= 1
 		if err := checker.CheckPiece(t.Context(), piece, nil); IsDamage(err) != isInPiece || err != nil && !isInPiece {

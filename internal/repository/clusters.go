@@ -83,16 +83,16 @@ func selectCluster[Result any](ctx context.Context, r *Repository, series map[st
 }
 
 // ResolveCluster returns sourceCluster, or the id of the only cluster that has published a cut.
-func (r *Repository) ResolveCluster(ctx context.Context, sourceCluster string) (string, error) {
-	series, _, err := r.listSeries(ctx)
+func (s Selector) ResolveCluster(ctx context.Context, sourceCluster string) (string, error) {
+	series, _, err := s.repository.listSeries(ctx)
 	if err != nil {
 		return "", err
 	}
-	id, err := selectCluster(ctx, r, series, sourceCluster, func(ctx context.Context, clusterID string) (*string, error) {
+	id, err := selectCluster(ctx, s.repository, series, sourceCluster, func(ctx context.Context, clusterID string) (*string, error) {
 		if len(series[clusterID]) > 0 {
 			return &clusterID, nil
 		}
-		if head, err := r.ReadHead(ctx, clusterID); head.Manifest == nil && !head.IsRetired {
+		if head, err := s.repository.ReadHead(ctx, clusterID); head.Manifest == nil && !head.IsRetired {
 			return nil, err
 		}
 		return &clusterID, nil
@@ -107,9 +107,9 @@ func (r *Repository) ResolveCluster(ctx context.Context, sourceCluster string) (
 }
 
 // ReadRecoveryWindow returns the window of sourceCluster, or of the only cluster with recovery points.
-func (r *Repository) ReadRecoveryWindow(ctx context.Context, sourceCluster string) (RecoveryWindow, error) {
-	window, err := selectCluster(ctx, r, nil, sourceCluster, func(ctx context.Context, clusterID string) (*RecoveryWindow, error) {
-		head, err := r.ReadHead(ctx, clusterID)
+func (s Selector) ReadRecoveryWindow(ctx context.Context, sourceCluster string) (RecoveryWindow, error) {
+	window, err := selectCluster(ctx, s.repository, nil, sourceCluster, func(ctx context.Context, clusterID string) (*RecoveryWindow, error) {
+		head, err := s.repository.ReadHead(ctx, clusterID)
 		if len(head.Runs) == 0 {
 			return nil, err
 		}

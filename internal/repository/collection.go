@@ -15,6 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// Collector deletes the objects that published statements have discarded.
+type Collector struct{ repository *Repository }
+
+// NewCollector returns the Collector of source.
+func NewCollector(source *Repository) Collector { return Collector{source} }
+
 // Collection describes what Collect may delete.
 type Collection struct {
 	// Head is a statement for which PublishStatement has succeeded. Its recovery points stay, and so does
@@ -38,19 +44,20 @@ type Collection struct {
 // The cuts that refer to an object are consecutive, since each cut builds on the one before and a
 // dropped piece never returns. So an object of a discarded cut is garbage unless the nearest retained
 // cut before or after it refers to it. Nothing is garbage merely because it is unreferenced.
-func (r *Repository) Collect(ctx context.Context, collection Collection) (freedBytes int64, err error) {
-	c := &collector{Collection: collection, repository: r}
-	if err := c.collect(ctx); err != nil {
-		return c.freedBytes.Load(), fmt.Errorf("collect the garbage of cluster %s: %w", collection.Head.ClusterID, err)
+func (c Collector) Collect(ctx context.Context, collection Collection) (freedBytes int64, err error) {
+	pass := &collectionPass{Collection: collection, repository: c.repository}
+	if err := pass.collect(ctx); err != nil {
+		return pass.freedBytes.Load(), fmt.Errorf("collect the garbage of cluster %s: %w", collection.Head.ClusterID, err)
 	}
-	return c.freedBytes.Load(), nil
+	return pass.freedBytes.Load(), nil
 }
 
 // maxListedObjectCount is the number of listed objects from which a collection deletes packs before it lists more.
 // A day of recovery points of 400 nodes has 7 million.
 const maxListedObjectCount = 1 << 15
 
-type collector struct {
+// collectionPass is one call of Collect.
+type collectionPass struct {
 	Collection
 	repository *Repository
 	freedBytes atomic.Int64
@@ -76,7 +83,7 @@ type discardedCut struct {
 	isUnverified bool
 }
 
-func (c *collector) collect(ctx context.Context) error {
+func (c *collectionPass) collect(ctx context.Context) error {
 	for _, link := range c.Deleted {
 		if err := checkOwnID(c.Head.ClusterID, link.ID); err != nil {
 			return err
@@ -89,7 +96,7 @@ func (c *collector) collect(ctx context.Context) error {
 	if err := c.repository.checkHeadNumber(ctx, c.Head.ClusterID, c.Head.Number, maxSequenceNumber); err != nil {
 		return err
 	}
-	expired, err := c.repository.withoutSignatureChecks().readExpiredStatements(ctx, c.Head)
+	expired, err := NewCollector(c.repository.withoutSignatureChecks()).readExpiredStatements(ctx, c.Head)
 	if err != nil {
 		return err
 	}
@@ -101,7 +108,7 @@ func (c *collector) collect(ctx context.Context) error {
 		return err
 	}
 	err = runParallel(ctx, len(c.Deleted), func(ctx context.Context, index int) error {
-		return c.repository.deleteManifest(ctx, c.Deleted[index].ID)
+		return newMarkerStore(c.repository).deleteManifest(ctx, c.Deleted[index].ID)
 	})
 	if err != nil {
 		return err
@@ -113,7 +120,7 @@ func (c *collector) collect(ctx context.Context) error {
 }
 
 // addDeletedSnapshots returns the expired and the deleted cuts, ordered by attempt number.
-func (c *collector) addDeletedSnapshots(ctx context.Context, expired []discardedCut) ([]discardedCut, error) {
+func (c *collectionPass) addDeletedSnapshots(ctx context.Context, expired []discardedCut) ([]discardedCut, error) {
 	deleted := make([]discardedCut, len(c.Deleted))
 	err := runParallel(ctx, len(deleted), func(ctx context.Context, index int) error {
 		deleted[index].id = c.Deleted[index].ID
@@ -132,7 +139,7 @@ func (c *collector) addDeletedSnapshots(ctx context.Context, expired []discarded
 }
 
 // listRetainedCuts returns the retained cuts, ordered by attempt number.
-func (c *collector) listRetainedCuts() []retainedCut {
+func (c *collectionPass) listRetainedCuts() []retainedCut {
 	var cuts []retainedCut
 	if newest := c.Head.Manifest; newest != nil {
 		cuts = append(cuts, newRetainedCut(*newest))
@@ -140,7 +147,7 @@ func (c *collector) listRetainedCuts() []retainedCut {
 	for _, run := range c.Head.Runs {
 		for _, end := range []RunEnd{run.First, run.Last} {
 			cuts = append(cuts, retainedCut{end.ID, func(ctx context.Context) (Manifest, error) {
-				return c.repository.withoutSignatureChecks().readRunEnd(ctx, c.Head.ClusterID, end)
+				return NewCollector(c.repository.withoutSignatureChecks()).readRunEnd(ctx, c.Head.ClusterID, end)
 			}})
 		}
 	}
@@ -154,7 +161,7 @@ func (c *collector) listRetainedCuts() []retainedCut {
 }
 
 // deleteGarbage handles each group of discarded cuts that lie between the same two retained ones.
-func (c *collector) deleteGarbage(ctx context.Context, discarded []discardedCut) error {
+func (c *collectionPass) deleteGarbage(ctx context.Context, discarded []discardedCut) error {
 	retained := c.listRetainedCuts()
 	groups := make(map[int][]discardedCut)
 	for _, cut := range discarded {
@@ -205,7 +212,7 @@ func (k keptObjects) hasObject(key objectKey, _ Object) bool {
 
 // deleteGroup deletes the objects that the cuts of group refer to, as far as they can still be read, except
 // kept. The tables stay until all packs are gone, since a repetition needs them.
-func (c *collector) deleteGroup(ctx context.Context, group []discardedCut, kept keptObjects) error {
+func (c *collectionPass) deleteGroup(ctx context.Context, group []discardedCut, kept keptObjects) error {
 	garbage := make(objectSet)
 	var refusal error
 	// deletePacks spares those in shared, which the next cut could list again.
@@ -271,7 +278,7 @@ func (c *collector) deleteGroup(ctx context.Context, group []discardedCut, kept 
 
 // listOwnObjects returns the tables of cut and the packs that it adopted. If its own table is lost, the
 // packs that its attempt wrote take their place.
-func (c *collector) listOwnObjects(ctx context.Context, cut discardedCut) (objectSet, error) {
+func (c *collectionPass) listOwnObjects(ctx context.Context, cut discardedCut) (objectSet, error) {
 	objects := make(objectSet)
 	if cut.manifest != nil && !cut.manifest.isFormat1() {
 		objects.addTables(cut.manifest.Tables)
@@ -290,7 +297,7 @@ func (c *collector) listOwnObjects(ctx context.Context, cut discardedCut) (objec
 
 // keepEarlierReferences keeps the objects of the retained cut before a group. If that cut is too damaged
 // to name them, it keeps every object that was written before it.
-func (c *collector) keepEarlierReferences(ctx context.Context, kept *keptObjects, retained retainedCut) error {
+func (c *collectionPass) keepEarlierReferences(ctx context.Context, kept *keptObjects, retained retainedCut) error {
 	err := c.keepReferences(ctx, kept, retained, false)
 	if IsDamage(err) {
 		kept.lastNumber = getAttemptNumber(retained.id)
@@ -301,7 +308,7 @@ func (c *collector) keepEarlierReferences(ctx context.Context, kept *keptObjects
 
 // keepLaterReferences does the same for the retained cut after a group. If that one is damaged, it keeps
 // all objects of the group's last cut, which has every one that the two share.
-func (c *collector) keepLaterReferences(ctx context.Context, kept *keptObjects, retained retainedCut, last discardedCut) error {
+func (c *collectionPass) keepLaterReferences(ctx context.Context, kept *keptObjects, retained retainedCut, last discardedCut) error {
 	err := c.keepReferences(ctx, kept, retained, true)
 	if IsDamage(err) && last.manifest != nil && !last.isUnverified {
 		err = c.keepReferences(ctx, kept, newRetainedCut(*last.manifest), true)
@@ -315,7 +322,7 @@ func (c *collector) keepLaterReferences(ctx context.Context, kept *keptObjects, 
 
 // keepObjectsOutsideGroup restricts a group whose cuts may name any object to those that were written between
 // its two retained cuts. A merge from that time may have been adopted only after the second one.
-func (c *collector) keepObjectsOutsideGroup(ctx context.Context, kept *keptObjects, earlier, later []retainedCut) error {
+func (c *collectionPass) keepObjectsOutsideGroup(ctx context.Context, kept *keptObjects, earlier, later []retainedCut) error {
 	if len(earlier) > 0 {
 		kept.lastNumber = max(kept.lastNumber, getAttemptNumber(earlier[len(earlier)-1].id))
 	}
@@ -326,7 +333,7 @@ func (c *collector) keepObjectsOutsideGroup(ctx context.Context, kept *keptObjec
 	return errors.Join(c.keepLaterReferences(ctx, kept, later[min(1, len(later)-1)], discardedCut{}), c.keepLaterReferences(ctx, kept, later[len(later)-1], discardedCut{}))
 }
 
-func (c *collector) keepReferences(ctx context.Context, kept *keptObjects, retained retainedCut, isLater bool) error {
+func (c *collectionPass) keepReferences(ctx context.Context, kept *keptObjects, retained retainedCut, isLater bool) error {
 	manifest, err := retained.load(ctx)
 	if err == nil {
 		err = c.repository.addReferences(ctx, manifest, kept.references)
@@ -339,7 +346,7 @@ func (c *collector) keepReferences(ctx context.Context, kept *keptObjects, retai
 }
 
 // deleteObjects continues after a refusal, since an object lock may cover only some of objects.
-func (c *collector) deleteObjects(ctx context.Context, objects []Object) error {
+func (c *collectionPass) deleteObjects(ctx context.Context, objects []Object) error {
 	var refusals errgroup.Group
 	err := runParallel(ctx, len(objects), func(ctx context.Context, index int) error {
 		object := objects[index]
@@ -366,26 +373,26 @@ func (c *collector) deleteObjects(ctx context.Context, objects []Object) error {
 // DeleteUploads deletes everything that the attempts or upload jobs ids wrote or began to write. Each id
 // must be in the AbandonedUploads of a published statement: before that, a copy of the cluster could
 // still adopt its objects.
-func (r *Repository) DeleteUploads(ctx context.Context, ids []string) error {
+func (c Collector) DeleteUploads(ctx context.Context, ids []string) error {
 	return runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
 		clusterID, _, err := ParseID(ids[index])
 		if err == nil {
-			err = r.CheckCluster(ctx, clusterID)
+			err = c.repository.CheckCluster(ctx, clusterID)
 		}
 		if err == nil {
-			err = r.driver.AbortUploads(ctx, dataPrefix+ids[index]+"/", func(string) bool { return true })
+			err = c.repository.driver.AbortUploads(ctx, dataPrefix+ids[index]+"/", func(string) bool { return true })
 		}
 		if err != nil {
 			return err
 		}
 		var objects []Object
-		err = r.ListObjects(ctx, ids[index]+"/", func(object Object) error {
+		err = c.repository.ListObjects(ctx, ids[index]+"/", func(object Object) error {
 			objects = append(objects, object)
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		return (&collector{repository: r}).deleteObjects(ctx, objects)
+		return (&collectionPass{repository: c.repository}).deleteObjects(ctx, objects)
 	})
 }

@@ -63,7 +63,7 @@ func TestCollectionDoesNotListAllExpiredPacksIntoMemory(t *testing.T) {
 		c.publish(Change{Cut: cut})
 	}
 	c.publish(Change{OldestNumber: c.head.Number})
-	_, err := c.target.Collect(t.Context(), Collection{Head: c.head})
+	_, err := NewCollector(c.target).Collect(t.Context(), Collection{Head: c.head})
 	mustSucceed(t, err)
 	if count := store.deletedPackCount.Load(); count != pointCount*backlogNodeCount || store.maxPendingCount == 0 || store.maxPendingCount > 50_000 {
 		t.Errorf("deleted %d packs and held %d at once, expected %d and 1 to 50,000", count, store.maxPendingCount, pointCount*backlogNodeCount)

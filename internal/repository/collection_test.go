@@ -43,7 +43,7 @@ func (l *lifecycle) runStep() {
 	switch draw := l.random.IntN(100); {
 	case draw < 5 && len(l.points) > 0:
 		l.points = l.points[l.random.IntN(len(l.points)):]
-		number, err := l.target.FindOldestNumber(ctx, l.head, l.points[0].CutTime.Add(-time.Nanosecond))
+		number, err := NewCollector(l.target).FindOldestNumber(ctx, l.head, l.points[0].CutTime.Add(-time.Nanosecond))
 		mustSucceed(l.t, err)
 		l.publish(Change{OldestNumber: number})
 	case draw < 14 && len(l.snapshots) > 0:
@@ -65,7 +65,7 @@ func (l *lifecycle) runStep() {
 			ids = append(ids, pack.SnapshotID)
 		}
 		l.publish(Change{AbandonedUploads: ids})
-		mustSucceed(l.t, l.target.DeleteUploads(ctx, ids))
+		mustSucceed(l.t, NewCollector(l.target).DeleteUploads(ctx, ids))
 	case draw < 25:
 		l.changeCoordinator()
 	case draw < 35:
@@ -89,7 +89,7 @@ func (l *lifecycle) collect(maxDeletionCount int) {
 	for _, manifest := range l.snapshots {
 		collection.Retained = append(collection.Retained, manifest.GetLink())
 	}
-	_, err := l.target.Collect(l.t.Context(), collection)
+	_, err := NewCollector(l.target).Collect(l.t.Context(), collection)
 	l.store.beforeDelete = nil
 	if err == nil {
 		l.deleted = nil
@@ -164,7 +164,7 @@ func TestCollectionKeepsASnapshotWhoseMetadataIsBrieflyAbsent(t *testing.T) {
 		}
 		data := store.objects[name]
 		delete(store.objects, name)
-		if freedBytes, err := cluster.target.Collect(t.Context(), Collection{Head: cluster.head, Retained: []Link{held.GetLink()}}); err != nil || freedBytes == 0 {
+		if freedBytes, err := NewCollector(cluster.target).Collect(t.Context(), Collection{Head: cluster.head, Retained: []Link{held.GetLink()}}); err != nil || freedBytes == 0 {
 			t.Fatalf("without %s, the collection freed %d bytes with error %v, expected those of the expired points", name, freedBytes, err)
 		}
 		store.objects[name] = data
@@ -188,7 +188,7 @@ func TestStatementAtAFreedNumberPermitsNoDeletion(t *testing.T) {
 	mustSucceed(t, err)
 	store.objects[forged.getObjectName()] = forged.getEnvelope().encode(nil)
 	collection.Head = cluster.head
-	_, err = cluster.target.Collect(t.Context(), collection)
+	_, err = NewCollector(cluster.target).Collect(t.Context(), collection)
 	mustSucceed(t, err)
 	cluster.expectResolved(old.ID, old)
 }
@@ -211,7 +211,7 @@ func TestSnapshotCanBeDeletedFromAFullDirectory(t *testing.T) {
 		t.Fatalf("error = %v, expected a full disk before the decision", err)
 	}
 	cluster.publish(Change{Events: []Event{{Kind: EventDeletion, Snapshot: old}}, OldestNumber: cluster.head.Number})
-	if freedBytes, err := cluster.target.Collect(t.Context(), Collection{Head: cluster.head, Retained: []Link{newest}, Deleted: []Link{old}}); err != nil || freedBytes == 0 {
+	if freedBytes, err := NewCollector(cluster.target).Collect(t.Context(), Collection{Head: cluster.head, Retained: []Link{newest}, Deleted: []Link{old}}); err != nil || freedBytes == 0 {
 		t.Fatalf("freed %d bytes with error %v, expected those of %s", freedBytes, err, old.ID)
 	}
 }
@@ -233,7 +233,7 @@ func TestSnapshotsOfFormat1CanBeDeletedInAnyOrder(t *testing.T) {
 				collection.Retained = append(collection.Retained, listing.Manifests[index].GetLink())
 				mustSucceed(t, source.addReferences(t.Context(), listing.Manifests[index], expected))
 			}
-			_, err := source.Collect(t.Context(), collection)
+			_, err := NewCollector(source).Collect(t.Context(), collection)
 			mustSucceed(t, err)
 			actual := objectSet{}
 			mustSucceed(t, source.ListObjects(t.Context(), cluster.id+"-", func(object Object) error {

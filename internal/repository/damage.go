@@ -2,50 +2,9 @@ package repository
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"regexp"
 	"slices"
-	"strings"
-	"time"
-
-	"github.com/lirawell/stillpoint/internal/base/syncutil"
-	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
-
-// errUnreadable means that one object cannot be read although others can, as with a bad sector.
-var errUnreadable = errors.New("the object is unreadable")
-
-// rereadDelay separates the two failed reads that make an object unreadable. The second has rereadTryCount tries.
-const (
-	rereadDelay    = 200 * time.Millisecond
-	rereadTryCount = 4
-)
-
-// readObject is ReadAt of the driver. It returns errUnreadable if an I/O error, a refusal or a server error repeats
-// while the object of its cluster can be read. The failure of a whole store says nothing about the data.
-func (r *Repository) readObject(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
-	for isRepeated := false; ; isRepeated = true {
-		count, err := r.driver.ReadAt(ctx, name, buffer, offset)
-		if err == nil || !driver.IsObjectError(err) || r.CheckCluster(ctx, findObjectCluster(name)) != nil {
-			return count, err
-		}
-		if isRepeated {
-			return 0, fmt.Errorf("%s: %w: %w", name, errUnreadable, err)
-		}
-		if err := syncutil.Sleep(ctx, rereadDelay); err != nil {
-			return 0, err
-		}
-		ctx = driver.WithTryLimit(ctx, rereadTryCount)
-	}
-}
-
-// findObjectCluster returns the cluster id with which the second part of an object's name starts.
-func findObjectCluster(name string) string {
-	_, rest, _ := strings.Cut(name, "/")
-	part, _, _ := strings.Cut(rest, "/")
-	return getClusterID(part)
-}
 
 var objectPathPattern = regexp.MustCompile(`(?:data|sequence)/[0-9a-z-]+/[0-9A-Za-z_-]+|snapshots/[0-9a-z-]+\.manifest`)
 
@@ -71,22 +30,28 @@ func (r *Repository) CheckSequence(ctx context.Context, clusterID string, headNu
 	return r.checkHeadNumber(ctx, clusterID, headNumber, maxSequenceNumber)
 }
 
+// CutChecker finds the cuts that need a missing or damaged object. It reads no pack.
+type CutChecker struct{ repository *Repository }
+
+// NewCutChecker returns the CutChecker of source.
+func NewCutChecker(source *Repository) CutChecker { return CutChecker{source} }
+
 // CheckAddedObjects returns an error for which IsDamage is true if statement is not in the repository
 // yet, and decides a cut whose tables or new packs are not there either.
-func (r *Repository) CheckAddedObjects(ctx context.Context, statement Statement) error {
+func (c CutChecker) CheckAddedObjects(ctx context.Context, statement Statement) error {
 	manifest := statement.Manifest
 	if manifest == nil || manifest.SequenceNumber != statement.Number {
 		return nil
 	}
-	if number, err := r.findHeadNumber(ctx, statement.ClusterID); err != nil || number != statement.Number-1 {
+	if number, err := c.repository.findHeadNumber(ctx, statement.ClusterID); err != nil || number != statement.Number-1 {
 		return err
 	}
-	return r.checkAddedPacksExist(ctx, *manifest)
+	return c.checkAddedPacksExist(ctx, *manifest)
 }
 
 // CheckPointsAfter returns an error if a recovery point of head in a statement after number lacks that
 // statement, a table or a pack that it added.
-func (r *Repository) CheckPointsAfter(ctx context.Context, head Statement, number uint64) error {
+func (c CutChecker) CheckPointsAfter(ctx context.Context, head Statement, number uint64) error {
 	var numbers []uint64
 	for _, run := range head.Runs {
 		for next := max(run.First.Number, number+1); next <= run.Last.Number; next++ {
@@ -94,28 +59,28 @@ func (r *Repository) CheckPointsAfter(ctx context.Context, head Statement, numbe
 		}
 	}
 	return runParallel(ctx, len(numbers), func(ctx context.Context, index int) error {
-		statement, err := r.readPointStatement(ctx, head.ClusterID, numbers[index])
+		statement, err := c.repository.readPointStatement(ctx, head.ClusterID, numbers[index])
 		if err != nil || statement.Manifest.SequenceNumber != statement.Number {
 			return err
 		}
-		return r.checkAddedPacksExist(ctx, *statement.Manifest)
+		return c.checkAddedPacksExist(ctx, *statement.Manifest)
 	})
 }
 
-func (r *Repository) checkAddedPacksExist(ctx context.Context, manifest Manifest) error {
-	pieces, err := r.ListAddedPieces(ctx, manifest)
+func (c CutChecker) checkAddedPacksExist(ctx context.Context, manifest Manifest) error {
+	pieces, err := c.repository.ListAddedPieces(ctx, manifest)
 	if err != nil {
 		return err
 	}
 	for _, table := range manifest.Tables {
 		pieces = append(pieces, table.getPiece())
 	}
-	return r.checkPacksExist(ctx, ListPacks([]Shard{{Pieces: pieces}}))
+	return c.checkPacksExist(ctx, ListPacks([]Shard{{Pieces: pieces}}))
 }
 
 // CheckObjectsExist returns an error unless all tables and packs of manifest exist. It reads no pack.
-func (r *Repository) CheckObjectsExist(ctx context.Context, manifest Manifest) error {
-	objects, err := r.ListReferences(ctx, manifest)
+func (c CutChecker) CheckObjectsExist(ctx context.Context, manifest Manifest) error {
+	objects, err := c.repository.ListReferences(ctx, manifest)
 	if err != nil {
 		return err
 	}
@@ -123,11 +88,11 @@ func (r *Repository) CheckObjectsExist(ctx context.Context, manifest Manifest) e
 	for _, object := range objects {
 		packs = append(packs, Pack{SnapshotID: object.SnapshotID, Name: object.Name, Size: object.Size})
 	}
-	return r.checkPacksExist(ctx, packs)
+	return c.checkPacksExist(ctx, packs)
 }
 
-func (r *Repository) checkPacksExist(ctx context.Context, packs []Pack) error {
-	missing, err := r.FindMissingPacks(ctx, packs)
+func (c CutChecker) checkPacksExist(ctx context.Context, packs []Pack) error {
+	missing, err := NewPackChecker(c.repository).FindMissingPacks(ctx, packs)
 	if len(missing) > 0 {
 		return &MissingPacksError{missing}
 	}

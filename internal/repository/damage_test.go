@@ -71,7 +71,7 @@ func TestDamagedExpiredStatementLeaksNoEarlierCut(t *testing.T) {
 	}
 	store.objects[formatStatementName("c", points[2].SequenceNumber)][100] ^= 1
 	c.publish(Change{OldestNumber: c.head.Number})
-	_, err := c.target.Collect(t.Context(), Collection{Head: c.head, Retained: []Link{retained.GetLink()}})
+	_, err := NewCollector(c.target).Collect(t.Context(), Collection{Head: c.head, Retained: []Link{retained.GetLink()}})
 	mustSucceed(t, err)
 	for name := range store.objects {
 		if strings.Contains(name, points[0].ID) || strings.Contains(name, points[1].ID) {

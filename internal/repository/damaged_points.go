@@ -13,8 +13,8 @@ import (
 // VisitPointPieces calls visit for each readable recovery point of head, oldest first, with the pieces and
 // shard tables that it needs and that the point before it did not. It may call visit several times for one
 // point. It skips what a damaged table lists, since the check of that table reports it.
-func (r *Repository) VisitPointPieces(ctx context.Context, head Statement, visit func(point *Manifest, pieces []Piece) error) (statementErr, err error) {
-	err = r.visitPointPairs(ctx, head, func(previous, point *Manifest, readErr error) error {
+func (c CutChecker) VisitPointPieces(ctx context.Context, head Statement, visit func(point *Manifest, pieces []Piece) error) (statementErr, err error) {
+	err = c.visitPointPairs(ctx, head, func(previous, point *Manifest, readErr error) error {
 		if readErr != nil {
 			statementErr = readErr
 			return nil
@@ -29,7 +29,7 @@ func (r *Repository) VisitPointPieces(ctx context.Context, head Statement, visit
 			return err
 		}
 		var visitErr error
-		err := r.visitNewEntries(ctx, previous, point, func(shard Shard) error {
+		err := c.visitNewEntries(ctx, previous, point, func(shard Shard) error {
 			visitErr = visit(point, shard.Pieces)
 			return visitErr
 		})
@@ -43,7 +43,7 @@ func (r *Repository) VisitPointPieces(ctx context.Context, head Statement, visit
 
 // FindDamagedPoints returns the Event.Gaps of the recovery points of head that cannot be read, or that need a
 // piece or a shard table for which isDamaged is true.
-func (r *Repository) FindDamagedPoints(ctx context.Context, head Statement, isDamaged func(Piece) bool) (gaps []Gap, err error) {
+func (c CutChecker) FindDamagedPoints(ctx context.Context, head Statement, isDamaged func(Piece) bool) (gaps []Gap, err error) {
 	// damagedPieces has those in the chains of the previous point. It is nil if they are unknown.
 	var damagedPieces map[base.ShardID][]Piece
 	applyEntry := func(shard Shard) error {
@@ -59,7 +59,7 @@ func (r *Repository) FindDamagedPoints(ctx context.Context, head Statement, isDa
 	}
 	var gap Gap
 	isInGap := false
-	err = r.visitPointPairs(ctx, head, func(previous, point *Manifest, readErr error) error {
+	err = c.visitPointPairs(ctx, head, func(previous, point *Manifest, readErr error) error {
 		if readErr != nil || slices.ContainsFunc(point.Tables, func(table TableReference) bool { return isDamaged(table.getPiece()) }) {
 			damagedPieces, isInGap = nil, true
 			return nil
@@ -67,7 +67,7 @@ func (r *Repository) FindDamagedPoints(ctx context.Context, head Statement, isDa
 		if previous == nil || damagedPieces == nil {
 			previous, damagedPieces = nil, map[base.ShardID][]Piece{}
 		}
-		switch err := r.visitNewEntries(ctx, previous, point, applyEntry); {
+		switch err := c.visitNewEntries(ctx, previous, point, applyEntry); {
 		case IsDamage(err):
 			damagedPieces, isInGap = nil, true
 		case err != nil:
@@ -92,22 +92,22 @@ func (r *Repository) FindDamagedPoints(ctx context.Context, head Statement, isDa
 }
 
 // visitNewEntries visits the entries that point adds to previous, or its whole chains if that is nil.
-func (r *Repository) visitNewEntries(ctx context.Context, previous, point *Manifest, visit func(Shard) error) error {
+func (c CutChecker) visitNewEntries(ctx context.Context, previous, point *Manifest, visit func(Shard) error) error {
 	if previous == nil {
-		return r.VisitShards(ctx, *point, visit)
+		return c.repository.VisitShards(ctx, *point, visit)
 	}
-	return r.visitOwnEntries(ctx, *point, visit)
+	return c.repository.visitOwnEntries(ctx, *point, visit)
 }
 
 // visitPointPairs calls visit with each recovery point of head, and with the cut before it if that is a readable
 // point too. For a damaged statement, it passes only readErr.
-func (r *Repository) visitPointPairs(ctx context.Context, head Statement, visit func(previous, point *Manifest, readErr error) error) error {
+func (c CutChecker) visitPointPairs(ctx context.Context, head Statement, visit func(previous, point *Manifest, readErr error) error) error {
 	var previous *Manifest
 	for _, run := range head.Runs {
 		if !run.FollowsPoint {
 			previous = nil
 		}
-		err := r.visitRun(ctx, head.ClusterID, run, func(point *Manifest, readErr error) error {
+		err := c.repository.visitRun(ctx, head.ClusterID, run, func(point *Manifest, readErr error) error {
 			err := visit(previous, point, readErr)
 			previous = point
 			return err

@@ -12,14 +12,14 @@ import (
 // scrubPoints checks the recovery points as a cluster does, and publishes the result.
 func (c *modelCluster) scrubPoints() {
 	isDamaged := map[Piece]bool{}
-	_, err := c.target.VisitPointPieces(c.t.Context(), c.head, func(_ *Manifest, pieces []Piece) error {
+	_, err := NewCutChecker(c.target).VisitPointPieces(c.t.Context(), c.head, func(_ *Manifest, pieces []Piece) error {
 		for _, piece := range pieces {
-			isDamaged[piece] = IsDamage(c.target.CheckPiece(c.t.Context(), piece, nil))
+			isDamaged[piece] = IsDamage(NewPackChecker(c.target).CheckPiece(c.t.Context(), piece, nil))
 		}
 		return nil
 	})
 	mustSucceed(c.t, err)
-	gaps, err := c.target.FindDamagedPoints(c.t.Context(), c.head, func(piece Piece) bool { return isDamaged[piece] })
+	gaps, err := NewCutChecker(c.target).FindDamagedPoints(c.t.Context(), c.head, func(piece Piece) bool { return isDamaged[piece] })
 	mustSucceed(c.t, err)
 	c.publish(Change{Events: []Event{{Kind: EventPointDamage, Gaps: gaps}}})
 }

@@ -19,9 +19,9 @@ type expiredStatements struct {
 
 // readExpiredStatements follows the chain of hashes back from the oldest unexpired statement. An object at
 // an expired number proves nothing by itself, since any writer can take a freed name.
-func (r *Repository) readExpiredStatements(ctx context.Context, head Statement) (expired expiredStatements, err error) {
+func (c Collector) readExpiredStatements(ctx context.Context, head Statement) (expired expiredStatements, err error) {
 	var numbers []uint64
-	err = r.driver.List(ctx, sequencePrefix+head.ClusterID+"/", func(name string, _ int64) error {
+	err = c.repository.driver.List(ctx, sequencePrefix+head.ClusterID+"/", func(name string, _ int64) error {
 		finalName, _, isTemporary := strings.Cut(name, ".")
 		if number := parseStatementName(head.ClusterID, finalName); number != 0 && number < head.OldestNumber {
 			expired.names = append(expired.names, name)
@@ -42,7 +42,7 @@ func (r *Repository) readExpiredStatements(ctx context.Context, head Statement) 
 	}
 	links := make([]link, len(numbers))
 	err = runParallel(ctx, len(numbers), func(ctx context.Context, index int) error {
-		statement, err := r.readStatement(ctx, head.ClusterID, numbers[index])
+		statement, err := c.repository.readStatement(ctx, head.ClusterID, numbers[index])
 		links[index] = link{statement.GetHash(), statement.PreviousHash, statement.Manifest}
 		if IsDamage(err) {
 			return nil
@@ -67,8 +67,8 @@ func (r *Repository) readExpiredStatements(ctx context.Context, head Statement) 
 }
 
 // readRunEnd returns the manifest at one end of a run.
-func (r *Repository) readRunEnd(ctx context.Context, clusterID string, end RunEnd) (Manifest, error) {
-	statement, err := r.readPointStatement(ctx, clusterID, end.Number)
+func (c Collector) readRunEnd(ctx context.Context, clusterID string, end RunEnd) (Manifest, error) {
+	statement, err := c.repository.readPointStatement(ctx, clusterID, end.Number)
 	if err != nil {
 		return Manifest{}, err
 	}

@@ -22,7 +22,7 @@ func TestKnownIssueDeletionDamagesASnapshotThatRelease02Forgot(t *testing.T) {
 	for _, link := range deleted {
 		cluster.publish(Change{Events: []Event{{Kind: EventDeletion, Snapshot: link}}})
 	}
-	_, err = source.Collect(ctx, Collection{Head: cluster.head, Deleted: deleted})
+	_, err = NewCollector(source).Collect(ctx, Collection{Head: cluster.head, Deleted: deleted})
 	mustSucceed(t, err)
 	expectListed(t, source, newest.ID)
 	stored := objectSet{}

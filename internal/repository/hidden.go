@@ -17,8 +17,8 @@ var ErrHidden = fmt.Errorf("a delete marker hides the object; remove the marker 
 
 // checkNoneHidden returns ErrHidden if a marker hides an object under prefix whose name is below limit,
 // which may be empty, unless isExcused accepts it.
-func (r *Repository) checkNoneHidden(ctx context.Context, prefix, limit string, isExcused func(ctx context.Context, name string) (bool, error)) error {
-	names, err := r.driver.ListHidden(ctx, prefix, limit)
+func (a Auditor) checkNoneHidden(ctx context.Context, prefix, limit string, isExcused func(ctx context.Context, name string) (bool, error)) error {
+	names, err := a.repository.driver.ListHidden(ctx, prefix, limit)
 	if err != nil {
 		return err
 	}
@@ -33,25 +33,25 @@ func (r *Repository) checkNoneHidden(ctx context.Context, prefix, limit string, 
 }
 
 // checkEndNotHidden checks that no marker hides what a cluster published after head.
-func (r *Repository) checkEndNotHidden(ctx context.Context, clusterID string, headNumber uint64) error {
-	err := r.checkNoneHidden(ctx, sequencePrefix+clusterID+"/", formatStatementName(clusterID, headNumber), func(ctx context.Context, name string) (bool, error) {
+func (a Auditor) checkEndNotHidden(ctx context.Context, clusterID string, headNumber uint64) error {
+	err := a.checkNoneHidden(ctx, sequencePrefix+clusterID+"/", formatStatementName(clusterID, headNumber), func(ctx context.Context, name string) (bool, error) {
 		// A running cluster may have passed the statement and collected it since.
-		number, err := r.findHeadNumber(ctx, clusterID)
+		number, err := a.repository.findHeadNumber(ctx, clusterID)
 		return parseStatementName(clusterID, name) <= number, err
 	})
 	if err != nil || headNumber > 0 {
 		return err
 	}
-	return r.checkManifestsNotHidden(ctx, clusterID)
+	return a.checkManifestsNotHidden(ctx, clusterID)
 }
 
-func (r *Repository) checkManifestsNotHidden(ctx context.Context, clusterID string) error {
-	return r.checkNoneHidden(ctx, snapshotPrefix+clusterID+"-", "", func(ctx context.Context, name string) (bool, error) {
+func (a Auditor) checkManifestsNotHidden(ctx context.Context, clusterID string) error {
+	return a.checkNoneHidden(ctx, snapshotPrefix+clusterID+"-", "", func(ctx context.Context, name string) (bool, error) {
 		id, isManifest := strings.CutSuffix(name[len(snapshotPrefix):], manifestSuffix)
 		if !isManifest || checkOwnID(clusterID, id) != nil {
 			return true, nil
 		}
-		_, isDeleted, err := r.readDeletion(ctx, id, false)
+		_, isDeleted, err := newMarkerStore(a.repository).readDeletion(ctx, id, false)
 		return isDeleted, err
 	})
 }
@@ -59,17 +59,17 @@ func (r *Repository) checkManifestsNotHidden(ctx context.Context, clusterID stri
 // CheckDeleteMarkers returns ErrHidden if a delete marker hides a snapshot without a deletion record, the
 // end of the sequence or any history of the cluster, or a whole cluster. isChecked is false if the
 // credentials may not list versions.
-func (r *Repository) CheckDeleteMarkers(ctx context.Context, clusterID string) (isChecked bool, err error) {
-	headNumber, err := r.findHeadNumber(ctx, clusterID)
+func (a Auditor) CheckDeleteMarkers(ctx context.Context, clusterID string) (isChecked bool, err error) {
+	headNumber, err := a.repository.findHeadNumber(ctx, clusterID)
 	if err != nil {
 		return false, err
 	}
-	err = r.checkManifestsNotHidden(ctx, clusterID)
+	err = a.checkManifestsNotHidden(ctx, clusterID)
 	if err != nil {
 		return errors.Is(err, ErrHidden), ignoreError(err, ErrAccessDenied)
 	}
 	return true, errors.Join(
-		r.checkEndNotHidden(ctx, clusterID, headNumber),
-		r.checkNoneHidden(ctx, historyPrefix+clusterID+"/", "", nil),
-		r.checkNoneHidden(ctx, clusterPrefix, "", nil))
+		a.checkEndNotHidden(ctx, clusterID, headNumber),
+		a.checkNoneHidden(ctx, historyPrefix+clusterID+"/", "", nil),
+		a.checkNoneHidden(ctx, clusterPrefix, "", nil))
 }

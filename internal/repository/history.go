@@ -236,8 +236,8 @@ func (s *ClusterState) applyEvents(events []Event) {
 
 // ReadFullHistory is ReadHistory, preceded by the snapshots and deletions that the cluster recorded in
 // format 1, which has no history.
-func (r *Repository) ReadFullHistory(ctx context.Context, clusterID string) (History, error) {
-	history, entries, err := r.readHistoryAndEntries(ctx, clusterID)
+func (a Auditor) ReadFullHistory(ctx context.Context, clusterID string) (History, error) {
+	history, entries, err := a.readHistoryAndEntries(ctx, clusterID)
 	if err != nil {
 		return History{}, err
 	}
@@ -269,18 +269,18 @@ func (h History) listUnrecorded(entries []seriesEntry) []seriesEntry {
 }
 
 // readHistoryAndEntries reports each entry of format 2 that the history lacks, because the end of the history was then removed.
-func (r *Repository) readHistoryAndEntries(ctx context.Context, clusterID string) (History, []seriesEntry, error) {
-	history, err := r.ReadHistory(ctx, clusterID)
+func (a Auditor) readHistoryAndEntries(ctx context.Context, clusterID string) (History, []seriesEntry, error) {
+	history, err := a.repository.ReadHistory(ctx, clusterID)
 	if err != nil {
 		return History{}, nil, err
 	}
-	entries, err := r.readAllSeriesEntries(ctx, clusterID)
+	entries, err := a.readAllSeriesEntries(ctx, clusterID)
 	unrecorded := slices.DeleteFunc(history.listUnrecorded(entries), func(entry seriesEntry) bool { return entry.isFormat1 })
 	if err != nil || len(unrecorded) == 0 || len(history.Problems) > 0 {
 		return history, entries, err
 	}
 	// A running cluster may have added them since.
-	later, err := r.ReadHistory(ctx, clusterID)
+	later, err := a.repository.ReadHistory(ctx, clusterID)
 	for _, entry := range later.listUnrecorded(unrecorded) {
 		history.Problems = append(history.Problems, fmt.Errorf("the history lacks the %s event of %s, so its end has been removed: %w", entry.event.Kind, entry.link.ID, ErrNotFound))
 	}

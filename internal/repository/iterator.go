@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -30,15 +31,27 @@ type Iterator struct {
 	err       error
 }
 
+// PieceReader reads, decrypts and verifies the records of pieces.
+type PieceReader struct {
+	objects    objectStore
+	identities []age.Identity
+	caches     readerCaches
+}
+
+// NewPieceReader returns a reader with the identities and the caches of source.
+func NewPieceReader(source *Repository) PieceReader {
+	return PieceReader{source.objectStore, source.options.Identities, source.caches}
+}
+
 // NewIterator returns an iterator that is positioned before the first record of pieces, which are
 // ordered oldest first. It reads nothing until the first call of Next or SeekGE. Its reads start at one
 // block and grow while it skips none.
-func (r *Repository) NewIterator(ctx context.Context, pieces []Piece) *Iterator {
+func (p PieceReader) NewIterator(ctx context.Context, pieces []Piece) *Iterator {
 	iterator := &Iterator{ctx: ctx, heap: make([]*pieceIterator, len(pieces))}
 	for index, windowBytes := range divideBuffer(pieces, defaultBufferBytes) {
 		iterator.heap[index] = &pieceIterator{
 			piece:      pieces[index],
-			reader:     packReader{ctx: ctx, repository: r, pack: pieces[index].Pack},
+			reader:     packReader{ctx: ctx, source: &p, pack: pieces[index].Pack},
 			chainIndex: index,
 			frames:     frameReader{maxWindowBytes: windowBytes},
 		}
@@ -49,31 +62,31 @@ func (r *Repository) NewIterator(ctx context.Context, pieces []Piece) *Iterator 
 // NewScanIterator is NewIterator for a caller that reads every record from its first position to
 // upperBound, which may be nil. It reads ahead in the background, but not beyond upperBound, and its
 // buffers take about bufferBytes.
-func (r *Repository) NewScanIterator(ctx context.Context, pieces []Piece, upperBound []byte, bufferBytes int64) *Iterator {
-	iterator := r.NewIterator(ctx, pieces)
+func (p PieceReader) NewScanIterator(ctx context.Context, pieces []Piece, upperBound []byte, bufferBytes int64) *Iterator {
+	iterator := p.NewIterator(ctx, pieces)
 	for index, windowBytes := range divideBuffer(pieces, bufferBytes/2) {
 		iterator.heap[index].frames = frameReader{maxWindowBytes: windowBytes, isScan: true, upperBound: upperBound}
 	}
-	r.shareSmallReads(iterator.heap)
+	p.shareSmallReads(iterator.heap)
 	return iterator
 }
 
 // NewLookupIterator is NewIterator for a caller that reads a few records, and keeps their blocks in the
-// caches of r.
-func (r *Repository) NewLookupIterator(ctx context.Context, pieces []Piece) *Iterator {
-	iterator := r.NewIterator(ctx, pieces)
+// caches of p.
+func (p PieceReader) NewLookupIterator(ctx context.Context, pieces []Piece) *Iterator {
+	iterator := p.NewIterator(ctx, pieces)
 	for _, piece := range iterator.heap {
-		piece.blockCache = r.caches.blocks
+		piece.blockCache = p.caches.blocks
 	}
 	return iterator
 }
 
 // LookUpRecord returns the value of key in a chain. It reads the newest pieces first, and stops at the
 // first that have the key.
-func (r *Repository) LookUpRecord(ctx context.Context, pieces []Piece, key []byte) (value []byte, found bool, err error) {
+func (p PieceReader) LookUpRecord(ctx context.Context, pieces []Piece, key []byte) (value []byte, found bool, err error) {
 	for count := 1; len(pieces) > 0; count = min(2*count, 4*openParallelism) {
 		start := max(0, len(pieces)-count)
-		iterator := r.NewLookupIterator(ctx, pieces[start:])
+		iterator := p.NewLookupIterator(ctx, pieces[start:])
 		if iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key) {
 			return iterator.Value(), !iterator.IsTombstone(), nil
 		}

@@ -83,7 +83,7 @@ func (r *Repository) readListedManifests(ctx context.Context, ids []string, mayH
 	return manifests, errs, runParallel(ctx, len(ids), func(ctx context.Context, index int) error {
 		manifest, err := r.ReadFailedManifest(ctx, ids[index])
 		if mayHaveFailed[ids[index]] && !errors.Is(err, ErrNotFound) {
-			err = cmp.Or(r.checkNotFailed(ctx, ids[index], manifest.stored.isSigned), err)
+			err = cmp.Or(newMarkerStore(r).checkNotFailed(ctx, ids[index], manifest.stored.isSigned), err)
 		}
 		manifests[index], errs[index] = manifest, err
 		return nil
@@ -132,7 +132,7 @@ func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
 // that have neither a manifest nor a deletion record. Something other than the cluster has removed their manifests.
 // Where no readable record names a predecessor, each earlier attempt with a shard table may be it.
 func (r *Repository) FindMissingPredecessors(ctx context.Context, clusterID string, ids []string) ([]string, error) {
-	entries, err := r.readAllSeriesEntries(ctx, clusterID)
+	entries, err := NewAuditor(r).readAllSeriesEntries(ctx, clusterID)
 	if err != nil {
 		return nil, err
 	}

@@ -217,7 +217,7 @@ func (r *Repository) ReadFailedManifest(ctx context.Context, id string) (Manifes
 	if err != nil && !IsDamage(err) && !isUnverified(err) {
 		return Manifest{}, err
 	}
-	if err := r.checkNotDeleted(ctx, id, manifest.stored.isSigned); err != nil {
+	if err := newMarkerStore(r).checkNotDeleted(ctx, id, manifest.stored.isSigned); err != nil {
 		return Manifest{}, err
 	}
 	return manifest, err
@@ -227,7 +227,7 @@ func (r *Repository) ReadFailedManifest(ctx context.Context, id string) (Manifes
 func (r *Repository) readSnapshotManifest(ctx context.Context, id string) (Manifest, error) {
 	manifest, err := r.ReadFailedManifest(ctx, id)
 	if err == nil {
-		err = r.checkNotFailed(ctx, id, manifest.stored.isSigned)
+		err = newMarkerStore(r).checkNotFailed(ctx, id, manifest.stored.isSigned)
 	}
 	if err != nil {
 		return Manifest{}, err

@@ -72,7 +72,7 @@ func expectListed(t *testing.T, source *Repository, expectedIDs ...string) Listi
 	if len(ids) == 0 {
 		return listing
 	}
-	if latest, err := source.Resolve(t.Context(), Latest, getClusterID(ids[len(ids)-1])); latest.ID != ids[len(ids)-1] {
+	if latest, err := NewSelector(source).Resolve(t.Context(), Latest, getClusterID(ids[len(ids)-1])); latest.ID != ids[len(ids)-1] {
 		t.Fatalf("latest = %q with error %v, expected the last of %v", latest.ID, err, ids)
 	}
 	return listing
@@ -125,7 +125,7 @@ func TestDamagedManifestBlocksNothingElse(t *testing.T) {
 		damaged := bytes.Clone(original)
 		damaged[offset] ^= 1
 		mustSucceed(t, os.WriteFile(path, damaged, 0o600))
-		if _, err := reader.Resolve(t.Context(), "c-000002", ""); !IsDamage(err) {
+		if _, err := NewSelector(reader).Resolve(t.Context(), "c-000002", ""); !IsDamage(err) {
 			t.Fatalf("bit flip at offset %d: error = %v, expected damage", offset, err)
 		}
 	}
@@ -133,12 +133,12 @@ func TestDamagedManifestBlocksNothingElse(t *testing.T) {
 		t.Errorf("unreadable manifests = %v, expected c-000002", unreadable)
 	}
 	mustSucceed(t, appendEvent(t, source, EventDeletion, "c-000002", ""))
-	mustSucceed(t, source.deleteManifest(t.Context(), "c-000002"))
-	if report, err := source.VerifySeries(t.Context(), "c-000003"); err != nil || !slices.Equal(report.UnlinkedIDs, []string{"c-000002"}) {
+	mustSucceed(t, newMarkerStore(source).deleteManifest(t.Context(), "c-000002"))
+	if report, err := NewAuditor(source).VerifySeries(t.Context(), "c-000003"); err != nil || !slices.Equal(report.UnlinkedIDs, []string{"c-000002"}) {
 		t.Errorf("series report = %+v with error %v, expected c-000002 to be unlinked", report, err)
 	}
 	mustSucceed(t, os.Truncate(filepath.Join(directory, formatManifestName("c-000003")), 0))
-	if latest, err := reader.Resolve(t.Context(), Latest, ""); err == nil {
+	if latest, err := NewSelector(reader).Resolve(t.Context(), Latest, ""); err == nil {
 		t.Errorf("latest = %s, expected an error instead of an older snapshot", latest.ID)
 	}
 }
@@ -154,7 +154,7 @@ func TestFailedAndDeletedSnapshotsLeaveTheList(t *testing.T) {
 		t.Errorf("failed ids = %v, expected c-000002", failedIDs)
 	}
 	for id, expected := range map[string]error{"c-000002": ErrFailed, "c-000003": ErrNotFound, "c-000004": ErrNotFound} {
-		if _, err := source.Resolve(t.Context(), id, ""); !errors.Is(err, expected) {
+		if _, err := NewSelector(source).Resolve(t.Context(), id, ""); !errors.Is(err, expected) {
 			t.Errorf("%s: error = %v, expected %v", id, err, expected)
 		}
 	}
@@ -171,11 +171,11 @@ func TestUnmountedDirectoryIsNotDamage(t *testing.T) {
 	mustSucceed(t, err)
 	for _, directory := range []string{t.TempDir(), filepath.Join(t.TempDir(), "absent")} {
 		unmounted := mustOpen(t, directory, Options{})
-		_, manifestErr := unmounted.Resolve(t.Context(), manifest.ID, "")
+		_, manifestErr := NewSelector(unmounted).Resolve(t.Context(), manifest.ID, "")
 		_, shardsErr := unmounted.ReadShards(t.Context(), manifest)
 		_, chainErr := readChain(t.Context(), unmounted, shards[0].Pieces)
-		packErr := unmounted.CheckPack(t.Context(), shards[0].Pieces[0].Pack, nil)
-		_, collectErr := unmounted.Collect(t.Context(), Collection{Head: head})
+		packErr := NewPackChecker(unmounted).CheckPack(t.Context(), shards[0].Pieces[0].Pack, nil)
+		_, collectErr := NewCollector(unmounted).Collect(t.Context(), Collection{Head: head})
 		_, stageErr := unmounted.NewSequenceWriter("c").Stage(t.Context(), head, Change{})
 		for index, err := range []error{manifestErr, shardsErr, chainErr, packErr, collectErr, stageErr, unmounted.CheckCluster(t.Context(), "c")} {
 			if err == nil || IsDamage(err) {
@@ -241,9 +241,9 @@ func TestSeriesDetectsTampering(t *testing.T) {
 			manifests := publishSeries(t, source, "c", 1, 2, 3, 4)
 			publishSeries(t, mustOpen(t, directory, Options{}), "unsigned", 1)
 			mustSucceed(t, appendEvent(t, source, EventDeletion, "c-000002", "retention"))
-			mustSucceed(t, source.deleteManifest(t.Context(), "c-000002"))
+			mustSucceed(t, newMarkerStore(source).deleteManifest(t.Context(), "c-000002"))
 			test.tamper(t, source.driver, manifests)
-			report, err := source.VerifySeries(t.Context(), "c-000004")
+			report, err := NewAuditor(source).VerifySeries(t.Context(), "c-000004")
 			if !errors.Is(err, test.expected) {
 				t.Fatalf("error = %v, expected %v", err, test.expected)
 			}
@@ -299,7 +299,7 @@ func TestHostileShardTablesAreRefusedInBoundedMemory(t *testing.T) {
 			t.Errorf("%s: error = %v after allocating %d bytes, expected ErrCorrupt and under 8 MiB", name, err, allocated)
 		}
 	}
-	if _, err := mustOpen(t, t.TempDir(), Options{}).Resolve(t.Context(), "../c-000001", ""); err == nil || IsDamage(err) {
+	if _, err := NewSelector(mustOpen(t, t.TempDir(), Options{})).Resolve(t.Context(), "../c-000001", ""); err == nil || IsDamage(err) {
 		t.Errorf("error = %v, expected an invalid id", err)
 	}
 }

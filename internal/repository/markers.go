@@ -14,6 +14,11 @@ import (
 // A marker is a deletion record or a failure record. Either takes a snapshot off the list, so one that
 // cannot be verified counts for nothing. VerifySeries reports it.
 
+// markerStore reads and writes markers.
+type markerStore struct{ repository *Repository }
+
+func newMarkerStore(source *Repository) markerStore { return markerStore{source} }
+
 // Deletion is the record that replaces a deleted manifest in the series of its cluster.
 type Deletion struct {
 	ID     string    `json:"id"`
@@ -45,28 +50,28 @@ func (f failureRecord) getObjectName() string {
 
 // readMarker fills body and reports whether the marker exists and counts. Even for a reader without
 // public keys, a marker needs a signature if its manifest has one.
-func (r *Repository) readMarker(ctx context.Context, kind, id, name string, needsSignature bool, body document) (bool, error) {
-	stored, err := r.readEnvelope(ctx, kind, getClusterID(id), name, body)
+func (m markerStore) readMarker(ctx context.Context, kind, id, name string, needsSignature bool, body document) (bool, error) {
+	stored, err := m.repository.readEnvelope(ctx, kind, getClusterID(id), name, body)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, driver.ErrNoDirectory) || isUnverified(err) {
 		return false, nil
 	}
 	return err == nil && (stored.isSigned || !needsSignature), err
 }
 
-func (r *Repository) readDeletion(ctx context.Context, id string, needsSignature bool) (deletion Deletion, isDeleted bool, err error) {
-	isDeleted, err = r.readMarker(ctx, deletionKind, id, Deletion{ID: id}.getObjectName(), needsSignature, &deletion)
+func (m markerStore) readDeletion(ctx context.Context, id string, needsSignature bool) (deletion Deletion, isDeleted bool, err error) {
+	isDeleted, err = m.readMarker(ctx, deletionKind, id, Deletion{ID: id}.getObjectName(), needsSignature, &deletion)
 	return deletion, isDeleted, err
 }
 
 // IsDeleted reports whether id has a deletion record, and so can never be listed again.
 func (r *Repository) IsDeleted(ctx context.Context, id string) (bool, error) {
-	_, isDeleted, err := r.readDeletion(ctx, id, false)
+	_, isDeleted, err := newMarkerStore(r).readDeletion(ctx, id, false)
 	return isDeleted, err
 }
 
 // checkNotDeleted returns errDeleted if the snapshot id has a deletion record.
-func (r *Repository) checkNotDeleted(ctx context.Context, id string, needsSignature bool) error {
-	deletion, isDeleted, err := r.readDeletion(ctx, id, needsSignature)
+func (m markerStore) checkNotDeleted(ctx context.Context, id string, needsSignature bool) error {
+	deletion, isDeleted, err := m.readDeletion(ctx, id, needsSignature)
 	if isDeleted {
 		return fmt.Errorf("%s, at %s with the reason %q: %w", id, deletion.Time.Format(time.RFC3339), deletion.Reason, errDeleted)
 	}
@@ -74,9 +79,9 @@ func (r *Repository) checkNotDeleted(ctx context.Context, id string, needsSignat
 }
 
 // listFailureRecords returns the possible names of the failure records of a snapshot, oldest first.
-func (r *Repository) listFailureRecords(ctx context.Context, id string) ([]string, error) {
+func (m markerStore) listFailureRecords(ctx context.Context, id string) ([]string, error) {
 	names := []string{failureRecord{ID: id}.getObjectName()}
-	err := r.driver.List(ctx, failurePrefix+id+"/", func(name string, _ int64) error {
+	err := m.repository.driver.List(ctx, failurePrefix+id+"/", func(name string, _ int64) error {
 		if !strings.HasSuffix(name, ".tmp") {
 			names = append(names, name)
 		}
@@ -87,14 +92,14 @@ func (r *Repository) listFailureRecords(ctx context.Context, id string) ([]strin
 }
 
 // checkNotFailed returns ErrFailed if the newest failure record of the snapshot id reports damage.
-func (r *Repository) checkNotFailed(ctx context.Context, id string, needsSignature bool) error {
-	names, err := r.listFailureRecords(ctx, id)
+func (m markerStore) checkNotFailed(ctx context.Context, id string, needsSignature bool) error {
+	names, err := m.listFailureRecords(ctx, id)
 	if err != nil {
 		return err
 	}
 	for _, name := range slices.Backward(names) {
 		var record failureRecord
-		switch isValid, err := r.readMarker(ctx, failureKind, id, name, needsSignature, &record); {
+		switch isValid, err := m.readMarker(ctx, failureKind, id, name, needsSignature, &record); {
 		case err != nil || isValid && record.IsRepaired:
 			return err
 		case isValid:
@@ -104,15 +109,15 @@ func (r *Repository) checkNotFailed(ctx context.Context, id string, needsSignatu
 	return nil
 }
 
-func (r *Repository) writeFailureRecord(ctx context.Context, record failureRecord) error {
-	return ignoreError(r.writeDocument(ctx, failureKind, getClusterID(record.ID), record), driver.ErrExists)
+func (m markerStore) writeFailureRecord(ctx context.Context, record failureRecord) error {
+	return ignoreError(m.repository.writeDocument(ctx, failureKind, getClusterID(record.ID), record), driver.ErrExists)
 }
 
 // writeDeletionRecord is idempotent. It links the record into the series only through a manifest that
 // has deletion.ManifestHash or a valid signature, so that a replaced manifest is never signed.
-func (r *Repository) writeDeletionRecord(ctx context.Context, deletion Deletion) error {
-	manifest, err := r.loadLinkedManifest(ctx, Link{deletion.ID, deletion.ManifestHash})
-	switch err := r.confirmNotFound(ctx, err); {
+func (m markerStore) writeDeletionRecord(ctx context.Context, deletion Deletion) error {
+	manifest, err := m.repository.loadLinkedManifest(ctx, Link{deletion.ID, deletion.ManifestHash})
+	switch err := m.repository.confirmNotFound(ctx, err); {
 	case err == nil:
 		deletion.ManifestHash, deletion.Predecessor = manifest.GetLink().Hash, manifest.Predecessor
 	case IsDamage(err) || isUnverified(err):
@@ -120,29 +125,29 @@ func (r *Repository) writeDeletionRecord(ctx context.Context, deletion Deletion)
 	default:
 		return err
 	}
-	err = r.writeDocument(ctx, deletionKind, getClusterID(deletion.ID), deletion)
+	err = m.repository.writeDocument(ctx, deletionKind, getClusterID(deletion.ID), deletion)
 	if !errors.Is(err, driver.ErrExists) {
 		return err
 	}
-	_, isValid, err := r.withoutSignatureChecks().readDeletion(ctx, deletion.ID, manifest.stored.isSigned)
+	_, isValid, err := newMarkerStore(m.repository.withoutSignatureChecks()).readDeletion(ctx, deletion.ID, manifest.stored.isSigned)
 	if err != nil || isValid {
 		return err
 	}
 	// Something other than the cluster has taken the name.
-	if err := r.deleteObject(ctx, deletion.getObjectName()); err != nil {
+	if err := m.repository.deleteObject(ctx, deletion.getObjectName()); err != nil {
 		return ignoreError(err, ErrAccessDenied)
 	}
-	return ignoreError(r.writeDocument(ctx, deletionKind, getClusterID(deletion.ID), deletion), driver.ErrExists)
+	return ignoreError(m.repository.writeDocument(ctx, deletionKind, getClusterID(deletion.ID), deletion), driver.ErrExists)
 }
 
 // deleteManifest removes the manifest of a snapshot that has a deletion record, and its failure records.
-func (r *Repository) deleteManifest(ctx context.Context, id string) error {
-	names, err := r.listFailureRecords(ctx, id)
+func (m markerStore) deleteManifest(ctx context.Context, id string) error {
+	names, err := m.listFailureRecords(ctx, id)
 	if err != nil {
 		return err
 	}
 	for _, name := range append(names, formatManifestName(id)) {
-		if err := r.deleteObject(ctx, name); err != nil {
+		if err := m.repository.deleteObject(ctx, name); err != nil {
 			return err
 		}
 	}

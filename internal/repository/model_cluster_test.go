@@ -275,7 +275,7 @@ func (c *modelCluster) publishCut(kind Kind) Manifest {
 func (c *modelCluster) checkContents(manifest Manifest) error {
 	actual := recordSet{}
 	err := c.target.VisitShards(c.t.Context(), manifest, func(shard Shard) error {
-		iterator := c.target.NewIterator(c.t.Context(), shard.Pieces)
+		iterator := NewPieceReader(c.target).NewIterator(c.t.Context(), shard.Pieces)
 		for iterator.Next() {
 			if !iterator.IsTombstone() {
 				actual[string(iterator.Key())] = bytes.Clone(iterator.Value())
@@ -293,7 +293,7 @@ func formatTimeSelector(limit time.Time) string { return "@" + limit.Format(time
 
 func (c *modelCluster) expectResolved(selector string, expected Manifest) {
 	c.t.Helper()
-	manifest, err := c.target.Resolve(c.t.Context(), selector, "")
+	manifest, err := NewSelector(c.target).Resolve(c.t.Context(), selector, "")
 	if err != nil || manifest.GetLink() != expected.GetLink() {
 		c.t.Fatalf("%s = %q with error %v, expected %s", selector, manifest.ID, err, expected.ID)
 	}

@@ -2,12 +2,8 @@ package repository
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
-	"strings"
-
-	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // Object is a pack, a shard table, or the temporary file of an unfinished one.
@@ -15,22 +11,6 @@ type Object struct {
 	SnapshotID string
 	Name       string
 	Size       int64
-}
-
-// ListObjects visits the objects of one cluster if prefix is its id and "-", or of one attempt if
-// prefix is its id and "/". An error from visit ends the listing and is returned.
-func (r *Repository) ListObjects(ctx context.Context, prefix string, visit func(Object) error) error {
-	err := r.driver.List(ctx, dataPrefix+prefix, func(path string, size int64) error {
-		snapshotID, name, _ := strings.Cut(path[len(dataPrefix):], "/")
-		if _, err := formatDataName(snapshotID, name); err == nil {
-			return visit(Object{SnapshotID: snapshotID, Name: name, Size: size})
-		}
-		return nil
-	})
-	if errors.Is(err, driver.ErrNoDirectory) {
-		return nil
-	}
-	return err
 }
 
 func (o Object) getPath() string { return dataPrefix + o.SnapshotID + "/" + o.Name }

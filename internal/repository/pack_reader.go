@@ -14,9 +14,9 @@ import (
 
 // packReader reads the plaintext of a pack. It is not safe for concurrent use.
 type packReader struct {
-	ctx        context.Context
-	repository *Repository
-	pack       Pack
+	ctx    context.Context
+	source *PieceReader
+	pack   Pack
 
 	// The remaining fields are used only if the pack is encrypted.
 	decrypter io.ReaderAt
@@ -41,7 +41,7 @@ type chunkKey struct {
 
 func (p *packReader) readPlaintext(buffer []byte, offset int64) error {
 	if p.pack.KeyID == "" {
-		return p.repository.readExactly(p.ctx, p.pack.GetPath(), buffer, offset)
+		return p.source.objects.readExactly(p.ctx, p.pack.GetPath(), buffer, offset)
 	}
 	if p.decrypter == nil {
 		if err := p.openDecrypter(); err != nil {
@@ -58,7 +58,7 @@ func (p *packReader) readPlaintext(buffer []byte, offset int64) error {
 }
 
 func (p *packReader) openDecrypter() error {
-	identities := p.repository.options.Identities
+	identities := p.source.identities
 	if len(identities) == 0 {
 		return fmt.Errorf("%w: the pack is encrypted for key id %s; pass --identity-file", ErrWrongKey, p.pack.KeyID)
 	}
@@ -90,7 +90,7 @@ func (p *packReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	if p.allowance < 0 {
 		return 0, fmt.Errorf("age header exceeds %d bytes", maxAgeOpenBytes)
 	}
-	chunks := p.repository.caches.chunks
+	chunks := p.source.caches.chunks
 	isShared := chunks != nil && (p.decrypter == nil || offset == p.firstChunk || offset == p.lastChunk)
 	if !isShared {
 		data, err := p.readCiphertext(offset, length)
@@ -110,12 +110,12 @@ func (p *packReader) ReadAt(buffer []byte, offset int64) (int, error) {
 func (p *packReader) readCiphertext(offset, length int64) ([]byte, error) {
 	if offset < p.windowOffset || offset+length > p.windowOffset+int64(len(p.window)) {
 		end := p.lastChunk
-		if p.decrypter != nil && p.repository.caches.chunks.getValue(chunkKey{p.pack, end}) == nil {
+		if p.decrypter != nil && p.source.caches.chunks.getValue(chunkKey{p.pack, end}) == nil {
 			end += ageChunkBytes
 		}
 		windowLength := int(max(length, min(end, p.pack.Size)-offset))
 		p.window, p.windowOffset = slices.Grow(p.window[:0], windowLength)[:windowLength], offset
-		p.readErr = p.repository.readExactly(p.ctx, p.pack.GetPath(), p.window, offset)
+		p.readErr = p.source.objects.readExactly(p.ctx, p.pack.GetPath(), p.window, offset)
 		if p.readErr != nil {
 			p.window = nil
 			return nil, p.readErr

@@ -61,7 +61,7 @@ type PeriodGap struct {
 // VerifyPeriod checks that each interval of a period has a snapshot, that every snapshot of the period is
 // intact, and that the series and the history of the cluster are. It reads a piece once, however many
 // snapshots share it. What it finds is in the report; an error means that it could not finish.
-func (r *Repository) VerifyPeriod(ctx context.Context, period Period) (PeriodReport, error) {
+func (a Auditor) VerifyPeriod(ctx context.Context, period Period) (PeriodReport, error) {
 	if period.To.After(period.Now) {
 		period.To = period.Now.UTC()
 	}
@@ -69,7 +69,7 @@ func (r *Repository) VerifyPeriod(ctx context.Context, period Period) (PeriodRep
 		return PeriodReport{}, fmt.Errorf("the period must start in the past, and have at most %d intervals of %s", maxIntervalCount, period.Interval)
 	}
 	report := PeriodReport{ClusterID: period.ClusterID, From: period.From, To: period.To, Snapshots: []PeriodSnapshot{}, Gaps: []PeriodGap{}, Problems: []string{}}
-	series, history, problems, err := r.inspectSeries(ctx, period.ClusterID)
+	series, history, problems, err := a.inspectSeries(ctx, period.ClusterID)
 	if err != nil {
 		return PeriodReport{}, err
 	}
@@ -77,7 +77,7 @@ func (r *Repository) VerifyPeriod(ctx context.Context, period Period) (PeriodRep
 	for _, problem := range problems {
 		report.Problems = append(report.Problems, problem.Error())
 	}
-	listing, err := r.ListSnapshots(ctx)
+	listing, err := a.repository.ListSnapshots(ctx)
 	if err != nil {
 		return PeriodReport{}, err
 	}
@@ -85,7 +85,7 @@ func (r *Repository) VerifyPeriod(ctx context.Context, period Period) (PeriodRep
 	manifests := slices.DeleteFunc(slices.Clone(listing.Manifests), func(manifest Manifest) bool {
 		return getClusterID(manifest.ID) != period.ClusterID || manifest.CutTime.Before(period.From) || !manifest.CutTime.Before(end)
 	})
-	verifier := pieceVerifier{repository: r.WithReaderCaches(verifierCacheBytes)}
+	verifier := pieceVerifier{repository: a.repository.WithReaderCaches(verifierCacheBytes)}
 	for index, manifest := range manifests {
 		if period.Progress != nil {
 			period.Progress(index, len(manifests))

@@ -15,7 +15,7 @@ func TestPeriodFailsASnapshotWhosePackHasGrown(t *testing.T) {
 		}
 	}
 	endTime := manifest.CutTime.Add(time.Second)
-	report, err := c.target.VerifyPeriod(t.Context(), Period{ClusterID: "c", From: manifest.CutTime, To: endTime, Now: endTime, Interval: time.Hour})
+	report, err := NewAuditor(c.target).VerifyPeriod(t.Context(), Period{ClusterID: "c", From: manifest.CutTime, To: endTime, Now: endTime, Interval: time.Hour})
 	if err != nil || len(report.Snapshots) != 1 || report.Snapshots[0].Error == "" {
 		t.Errorf("report = %+v with error %v, expected one damaged snapshot", report, err)
 	}

@@ -27,7 +27,7 @@ func TestPeriodNamesEachGapAndReadsSharedPiecesOnce(t *testing.T) {
 		}))
 	}
 	verify := func(to time.Time) PeriodReport {
-		report, err := cluster.target.VerifyPeriod(t.Context(), Period{ClusterID: "c", From: getHour(0), To: to, Now: getHour(10).Add(time.Second), Interval: time.Hour})
+		report, err := NewAuditor(cluster.target).VerifyPeriod(t.Context(), Period{ClusterID: "c", From: getHour(0), To: to, Now: getHour(10).Add(time.Second), Interval: time.Hour})
 		mustSucceed(t, err)
 		return report
 	}

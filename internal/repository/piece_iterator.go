@@ -35,7 +35,7 @@ type pieceIterator struct {
 }
 
 func (p *pieceIterator) open() (err error) {
-	p.root, err = p.reader.repository.caches.roots.LoadValue(p.piece, func() (*root, error) { return loadRoot(&p.reader, p.piece) })
+	p.root, err = p.reader.source.caches.roots.LoadValue(p.piece, func() (*root, error) { return loadRoot(&p.reader, p.piece) })
 	if err != nil {
 		p.fail(err)
 		return p.err

@@ -73,7 +73,7 @@ func writePack(t testing.TB, target *Repository, id string, recipients []string,
 
 func readChain(ctx context.Context, source *Repository, pieces []Piece) (recordSet, error) {
 	records := recordSet{}
-	iterator := source.NewIterator(ctx, pieces)
+	iterator := NewPieceReader(source).NewIterator(ctx, pieces)
 	for iterator.Next() {
 		records[string(iterator.Key())] = append([]byte{}, iterator.Value()...)
 	}
@@ -105,7 +105,7 @@ func TestChainYieldsNewestRecordOfEachKey(t *testing.T) {
 				sets[index] = generateRecords(random, []int{0, 1, 50, 4000}[random.IntN(4)], 200)
 				maps.Copy(expected, sets[index])
 			}
-			iterator := source.NewIterator(t.Context(), writePack(t, source, FormatID("c", seed), recipients, sets...))
+			iterator := NewPieceReader(source).NewIterator(t.Context(), writePack(t, source, FormatID("c", seed), recipients, sets...))
 			keys := slices.Sorted(maps.Keys(expected))
 			for index := -1; index < len(keys); {
 				var isValid bool
@@ -163,14 +163,14 @@ func TestDamageAnywhereInPackIsDetected(t *testing.T) {
 		path := filepath.Join(directory, pack.GetPath())
 		original, err := os.ReadFile(path)
 		mustSucceed(t, err)
-		mustSucceed(t, source.CheckPack(t.Context(), pack, nil))
+		mustSucceed(t, NewPackChecker(source).CheckPack(t.Context(), pack, nil))
 		expectDamage := func(description string) {
 			t.Helper()
 			// Damage in the age header can be indistinguishable from a wrong key.
 			if _, err := readChain(t.Context(), source, pieces); !IsDamage(err) && !errors.Is(err, ErrWrongKey) {
 				t.Fatalf("%s: read error = %v, expected damage", description, err)
 			}
-			if err := mustOpen(t, directory, Options{}).CheckPack(t.Context(), pack, nil); !IsDamage(err) {
+			if err := NewPackChecker(mustOpen(t, directory, Options{})).CheckPack(t.Context(), pack, nil); !IsDamage(err) {
 				t.Fatalf("%s: CheckPack error = %v, expected damage", description, err)
 			}
 		}
@@ -184,7 +184,7 @@ func TestDamageAnywhereInPackIsDetected(t *testing.T) {
 			expectDamage(fmt.Sprintf("bit flip at offset %d", offset))
 		}
 		mustSucceed(t, os.WriteFile(path, append(bytes.Clone(original), 0), 0o600))
-		if err := source.CheckPack(t.Context(), pack, nil); !IsDamage(err) {
+		if err := NewPackChecker(source).CheckPack(t.Context(), pack, nil); !IsDamage(err) {
 			t.Errorf("appended byte: CheckPack error = %v, expected damage", err)
 		}
 		mustSucceed(t, os.WriteFile(path, original[:len(original)-1], 0o600))
@@ -214,11 +214,11 @@ func TestCheckPieceJudgesExactlyTheBytesThatAReaderNeeds(t *testing.T) {
 			mustSucceed(t, os.WriteFile(path, damaged, 0o600))
 			for index, piece := range pieces {
 				_, readErr := readChain(t.Context(), source, []Piece{piece})
-				if err := keyless.CheckPiece(t.Context(), piece, nil); IsDamage(err) != (readErr != nil) {
+				if err := NewPackChecker(keyless).CheckPiece(t.Context(), piece, nil); IsDamage(err) != (readErr != nil) {
 					t.Fatalf("bit flip at offset %d: piece %d has the check error %v and the read error %v", offset, index, err, readErr)
 				}
 				piece.Checksum = 0
-				if err := keyless.CheckPiece(t.Context(), piece, nil); IsDamage(err) != (readErr != nil || recipients != nil) {
+				if err := NewPackChecker(keyless).CheckPiece(t.Context(), piece, nil); IsDamage(err) != (readErr != nil || recipients != nil) {
 					t.Fatalf("bit flip at offset %d: piece %d of format 1 has the check error %v and the read error %v", offset, index, err, readErr)
 				}
 			}
@@ -240,7 +240,7 @@ func TestManyLongKeysWithACommonPrefixFitOnePiece(t *testing.T) {
 	mustSucceed(t, writer.FinishPiece(1))
 	pieces, err := writer.Commit()
 	mustSucceed(t, err)
-	iterator := source.NewIterator(t.Context(), pieces)
+	iterator := NewPieceReader(source).NewIterator(t.Context(), pieces)
 	for index := 0; index < recordCount; index += 43 {
 		if !iterator.SeekGE(formatKey(index)) || !bytes.Equal(iterator.Key(), formatKey(index)) {
 			t.Fatalf("record %d is not found: %v", index, iterator.Err())
@@ -268,13 +268,13 @@ func TestLookupReadsFewBytesAndOutageIsNotDamage(t *testing.T) {
 		store := &observedStore{Driver: mustOpen(t, t.TempDir(), options).driver}
 		source := New(store, options)
 		pieces := writePack(t, source, "c-000001", recipients, generateRecords(rand.New(rand.NewPCG(1, 0)), 6000, 8000))
-		iterator := source.NewIterator(t.Context(), pieces)
+		iterator := NewPieceReader(source).NewIterator(t.Context(), pieces)
 		if !iterator.SeekGE([]byte("key:3")) || store.readBytes.Load() > pieces[0].Length/20 {
 			t.Errorf("a lookup read %d of %d bytes with error %v, expected under 5%%", store.readBytes.Load(), pieces[0].Length, iterator.Err())
 		}
 		store.isDown.Store(true)
 		iterator.SeekGE([]byte("key:8"))
-		for _, err := range []error{iterator.Err(), source.CheckPack(t.Context(), pieces[0].Pack, nil)} {
+		for _, err := range []error{iterator.Err(), NewPackChecker(source).CheckPack(t.Context(), pieces[0].Pack, nil)} {
 			if err == nil || IsDamage(err) {
 				t.Errorf("error during an outage = %v, expected one that is not damage", err)
 			}
@@ -364,7 +364,7 @@ func FuzzPiece(f *testing.F) {
 			return
 		}
 		for key, value := range records {
-			iterator := source.NewIterator(t.Context(), []Piece{piece})
+			iterator := NewPieceReader(source).NewIterator(t.Context(), []Piece{piece})
 			if !iterator.SeekGE([]byte(key)) || string(iterator.Key()) != key || !bytes.Equal(iterator.Value(), value) {
 				t.Fatalf("a lookup of %q disagrees with the scan: %v", key, iterator.Err())
 			}

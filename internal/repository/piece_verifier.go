@@ -42,7 +42,7 @@ func (v *pieceVerifier) verifySnapshot(ctx context.Context, manifest Manifest) e
 			result := new(error)
 			results[key], v.readBytes = result, v.readBytes+piece.Length
 			if sizeChecks[piece.Pack] == nil {
-				sizeChecks[piece.Pack] = sync.OnceValue(func() error { return v.repository.CheckPackSize(ctx, piece.Pack) })
+				sizeChecks[piece.Pack] = sync.OnceValue(func() error { return NewPackChecker(v.repository).CheckPackSize(ctx, piece.Pack) })
 			}
 			checkSize := sizeChecks[piece.Pack]
 			reads.Go(func() error {
@@ -68,7 +68,7 @@ func (v *pieceVerifier) verifySnapshot(ctx context.Context, manifest Manifest) e
 }
 
 func (v *pieceVerifier) verifyPiece(ctx context.Context, piece Piece) error {
-	iterator := v.repository.NewScanIterator(ctx, []Piece{piece}, nil, verifierBufferBytes)
+	iterator := NewPieceReader(v.repository).NewScanIterator(ctx, []Piece{piece}, nil, verifierBufferBytes)
 	for iterator.Next() {
 	}
 	return iterator.Err()

@@ -192,7 +192,7 @@ func acceptUntil(limit time.Time) func(RunEnd) bool {
 
 // FindOldestNumber returns the Change.OldestNumber that expires the recovery points up to before, except
 // the one that was the newest at that time.
-func (r *Repository) FindOldestNumber(ctx context.Context, head Statement, before time.Time) (uint64, error) {
+func (c Collector) FindOldestNumber(ctx context.Context, head Statement, before time.Time) (uint64, error) {
 	index := slices.IndexFunc(head.Runs, func(run Run) bool { return run.Last.CutTime.After(before) })
 	switch {
 	case index < 0 && len(head.Runs) > 0 && head.Runs[len(head.Runs)-1].Last.ID == head.Manifest.ID:
@@ -205,7 +205,7 @@ func (r *Repository) FindOldestNumber(ctx context.Context, head Statement, befor
 	case head.Runs[index].First.CutTime.After(before):
 		return head.Runs[index].First.Number, nil
 	}
-	point, err := r.withoutSignatureChecks().searchRun(ctx, head.ClusterID, head.Runs[index], acceptUntil(before))
+	point, err := c.repository.withoutSignatureChecks().searchRun(ctx, head.ClusterID, head.Runs[index], acceptUntil(before))
 	if IsDamage(err) {
 		err = nil
 	}

@@ -12,7 +12,7 @@ func TestRestoreRefusesATimeAtWhichTheDataOfItsCutWasReplaced(t *testing.T) {
 	c, _ := newMapCluster(t)
 	expectError := func(selector string, expected error) {
 		t.Helper()
-		if _, err := c.target.ResolveRestoreSource(t.Context(), selector, ""); !errors.Is(err, expected) {
+		if _, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), selector, ""); !errors.Is(err, expected) {
 			t.Errorf("error of %s = %v, expected %v", selector, err, expected)
 		}
 	}
@@ -46,11 +46,11 @@ func TestRestoreInALaterSeriesReplacesOnlyEarlierCuts(t *testing.T) {
 	source, replaced := c.publishCut(KindManual), c.publishCut(KindManual)
 	successor := newModelCluster(t, c.target, NewForkID("c", 1), 2)
 	successor.publish(Change{Events: []Event{{Kind: EventRestore, Time: replaced.CutTime.Add(time.Second), Snapshot: source.GetLink(), Generation: replaced.Generation + 1}}})
-	if _, err := c.target.ResolveRestoreSource(t.Context(), "@now", ""); !errors.Is(err, ErrTimeInGap) {
+	if _, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), "@now", ""); !errors.Is(err, ErrTimeInGap) {
 		t.Errorf("error = %v, expected %v", err, ErrTimeInGap)
 	}
 	// The successor was a copy, because the original continues.
 	c.publishCut(KindManual)
-	_, err := c.target.ResolveRestoreSource(t.Context(), "@now", "")
+	_, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), "@now", "")
 	mustSucceed(t, err)
 }

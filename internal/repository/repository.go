@@ -90,16 +90,15 @@ func (o Options) GetSigningPublicKey() ed25519.PublicKey {
 	return o.SigningKey.Public().(ed25519.PublicKey)
 }
 
-// Repository is a client of one repository. It is safe for concurrent use.
+// Repository reads and writes the manifests, the shard tables and the history of one repository. Selector, Auditor,
+// CutChecker, PackChecker, PieceReader, Collector and Prober build on it. All are safe for concurrent use.
 type Repository struct {
-	driver   driver.Driver
+	objectStore
 	options  Options
 	caches   readerCaches
 	policies *policyCache
 	// hasReserve is true for a directory, which can fill up.
 	hasReserve bool
-	// checkBufferCount is the argument of WithCheckBuffers, or 0.
-	checkBufferCount int
 }
 
 // Open returns a client of the repository at location, which is a directory path, a file:// URL or
@@ -116,7 +115,7 @@ func Open(ctx context.Context, location string, options Options) (*Repository, e
 
 // New returns a client of the repository in store.
 func New(store driver.Driver, options Options) *Repository {
-	return &Repository{driver: store, options: options, policies: new(policyCache)}
+	return &Repository{objectStore: objectStore{store}, options: options, policies: new(policyCache)}
 }
 
 // WithCache returns a client for a reader of many consecutive snapshots, which share most pieces.
@@ -159,44 +158,6 @@ func JoinLocation(location, name string) string {
 
 // Close releases the connections of the client.
 func (r *Repository) Close() error { return r.driver.Close() }
-
-// readExactly fills buffer from offset in the object name. A shorter object is corrupt.
-func (r *Repository) readExactly(ctx context.Context, name string, buffer []byte, offset int64) error {
-	count, err := r.readObject(ctx, name, buffer, offset)
-	if err != nil {
-		return r.confirmNotFound(ctx, err)
-	}
-	if count < len(buffer) {
-		return fmt.Errorf("%s is truncated: it has less than %d bytes: %w", name, offset+int64(len(buffer)), base.ErrCorrupt)
-	}
-	return nil
-}
-
-// confirmNotFound returns err, except that ErrNotFound becomes ErrEmpty if no object exists at all.
-func (r *Repository) confirmNotFound(ctx context.Context, err error) error {
-	if !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	if listErr := r.driver.List(ctx, "", func(string, int64) error { return err }); listErr != nil {
-		return listErr
-	}
-	return ErrEmpty
-}
-
-// hasObject reports whether the object name exists.
-func (r *Repository) hasObject(ctx context.Context, name string) (bool, error) {
-	_, err := r.driver.ReadAt(ctx, name, make([]byte, 1), 0)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, driver.ErrNoDirectory) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// deleteObject is Delete of the driver, for callers that count no bytes.
-func (r *Repository) deleteObject(ctx context.Context, name string) error {
-	_, err := r.driver.Delete(ctx, name)
-	return err
-}
 
 // runParallel calls task for each index below count, requestParallelism at a time, until one fails.
 func runParallel(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {

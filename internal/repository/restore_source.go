@@ -24,16 +24,16 @@ var ErrTimeInGap = errors.New("the time is in a gap of the recovery points")
 
 // ResolveRestoreSource is Resolve, except that it refuses a time at which a recovery point was due and is missing,
 // or at which a restore had replaced the data of the cut before it.
-func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
-	manifest, err := r.Resolve(ctx, selector, sourceCluster)
+func (s Selector) ResolveRestoreSource(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
+	manifest, err := s.Resolve(ctx, selector, sourceCluster)
 	text, isTime := strings.CutPrefix(selector, "@")
 	limit, _ := ParseTime(text) // Resolve has checked it.
 	if err != nil || !isTime {
 		return manifest, err
 	}
-	head, err := cutSearch{repository: r, limit: limit}.readHead(ctx, getClusterID(manifest.ID))
+	head, err := cutSearch{repository: s.repository, limit: limit}.readHead(ctx, getClusterID(manifest.ID))
 	if err == nil {
-		err = r.checkNotReplaced(ctx, head, manifest, limit)
+		err = s.checkNotReplaced(ctx, head, manifest, limit)
 	}
 	if err != nil {
 		return Manifest{}, fmt.Errorf("resolve %s: %w", selector, err)
@@ -43,7 +43,7 @@ func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceC
 	}
 	next, isInGap := head.findGap(limit, manifest, idlePointInterval)
 	if isInGap && next.ID == "" {
-		next, isInGap = head.findGap(limit, manifest, max(r.readPointInterval(ctx, head), idlePointInterval))
+		next, isInGap = head.findGap(limit, manifest, max(s.readPointInterval(ctx, head), idlePointInterval))
 	}
 	if !isInGap {
 		return manifest, nil
@@ -57,8 +57,8 @@ func (r *Repository) ResolveRestoreSource(ctx context.Context, selector, sourceC
 }
 
 // checkNotReplaced fails if the last restore up to limit replaced the data of selected with that of another cut.
-func (r *Repository) checkNotReplaced(ctx context.Context, head Statement, selected Manifest, limit time.Time) error {
-	restores, err := r.listLaterRestores(ctx, head, selected)
+func (s Selector) checkNotReplaced(ctx context.Context, head Statement, selected Manifest, limit time.Time) error {
+	restores, err := s.listLaterRestores(ctx, head, selected)
 	restores = slices.DeleteFunc(restores, func(event Event) bool { return event.Time.After(limit) })
 	if err != nil || len(restores) == 0 {
 		return err
@@ -72,19 +72,19 @@ func (r *Repository) checkNotReplaced(ctx context.Context, head Statement, selec
 }
 
 // listLaterRestores returns each EventRestore after selected, in its series and in those under which its cluster has continued.
-func (r *Repository) listLaterRestores(ctx context.Context, head Statement, selected Manifest) ([]Event, error) {
-	history := newSnapshotHistory(r, head)
+func (s Selector) listLaterRestores(ctx context.Context, head Statement, selected Manifest) ([]Event, error) {
+	history := newSnapshotHistory(s.repository, head)
 	if err := history.readUntil(ctx, func() bool { return history.sequenceNumber <= selected.SequenceNumber }); err != nil {
 		return nil, err
 	}
 	restores := slices.DeleteFunc(history.restores, func(event Event) bool { return event.Generation <= selected.Generation })
-	successorIDs, err := r.ListSuccessors(ctx, getClusterID(selected.ID))
+	successorIDs, err := s.repository.ListSuccessors(ctx, getClusterID(selected.ID))
 	if err != nil {
 		return nil, err
 	}
 	for _, id := range successorIDs {
 		// A record can only cause a refusal here, so it needs no trusted signature.
-		later, err := r.withoutSignatureChecks().ReadHistory(ctx, id)
+		later, err := s.repository.withoutSignatureChecks().ReadHistory(ctx, id)
 		if err != nil && !IsDamage(err) {
 			return nil, err
 		}
@@ -119,8 +119,8 @@ func (s Statement) findGap(limit time.Time, selected Manifest, pointInterval tim
 }
 
 // readPointInterval returns the recovery_interval of the last policy in the history, or 0 if that is unknown.
-func (r *Repository) readPointInterval(ctx context.Context, head Statement) time.Duration {
-	history := newSnapshotHistory(r, head)
+func (s Selector) readPointInterval(ctx context.Context, head Statement) time.Duration {
+	history := newSnapshotHistory(s.repository, head)
 	var policy struct {
 		RecoveryInterval string `json:"recovery_interval"`
 	}

@@ -25,7 +25,7 @@ func TestRestoreRefusesATimeInAGap(t *testing.T) {
 		formatTimeSelector(last.CutTime.Add(time.Minute)):        nil,
 		formatTimeSelector(last.CutTime.Add(time.Hour)):          {last.ID},
 	} {
-		_, err := c.target.ResolveRestoreSource(t.Context(), selector, "")
+		_, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), selector, "")
 		if (err == nil) != (namedIDs == nil) || slices.ContainsFunc(namedIDs, func(id string) bool { return !strings.Contains(err.Error(), id) }) {
 			t.Errorf("error of %s = %v, expected one that names %v", selector, err, namedIDs)
 		}
@@ -72,7 +72,7 @@ func TestRestoreRefusesAGapWhoseStartHasExpired(t *testing.T) {
 	c.publishChangedCut(KindPoint, func(cut *Cut) { cut.FollowsGap = true })
 	c.publish(Change{OldestNumber: c.head.Number})
 	for startTime, expected := range map[time.Time]error{snapshot.CutTime: nil, before.CutTime: ErrTimeInGap} {
-		if _, err := c.target.ResolveRestoreSource(t.Context(), formatTimeSelector(startTime.Add(3*time.Second)), ""); !errors.Is(err, expected) {
+		if _, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), formatTimeSelector(startTime.Add(3*time.Second)), ""); !errors.Is(err, expected) {
 			t.Errorf("error 3 s after %v = %v, expected %v", startTime, err, expected)
 		}
 	}
@@ -83,7 +83,7 @@ func TestRestoreAcceptsATimeBeforeTheNextPointIsDue(t *testing.T) {
 	c.publish(Change{Events: []Event{{Kind: EventPolicy, Policy: []byte(`{"recovery_interval":"10m0s"}`)}}})
 	point := c.publishCut(KindPoint)
 	for delay, expected := range map[time.Duration]error{9 * time.Minute: nil, 11 * time.Minute: ErrTimeInGap} {
-		if _, err := c.target.ResolveRestoreSource(t.Context(), formatTimeSelector(point.CutTime.Add(delay)), ""); !errors.Is(err, expected) {
+		if _, err := NewSelector(c.target).ResolveRestoreSource(t.Context(), formatTimeSelector(point.CutTime.Add(delay)), ""); !errors.Is(err, expected) {
 			t.Errorf("error %v after the last point = %v, expected %v", delay, err, expected)
 		}
 	}

@@ -24,20 +24,20 @@ type RetiredCluster struct {
 }
 
 // OpenRetiredCluster reads the history of a cluster. user is recorded with each decision.
-func (r *Repository) OpenRetiredCluster(ctx context.Context, clusterID, user string) (*RetiredCluster, error) {
+func OpenRetiredCluster(ctx context.Context, r *Repository, clusterID, user string) (*RetiredCluster, error) {
 	state, err := r.ReadClusterState(ctx, clusterID)
 	if err != nil {
 		return nil, err
 	}
 	// A hidden record could be a hold, or a snapshot that needs what a deletion would free.
-	if _, err := r.CheckDeleteMarkers(ctx, clusterID); err != nil {
+	if _, err := NewAuditor(r).CheckDeleteMarkers(ctx, clusterID); err != nil {
 		return nil, err
 	}
 	cluster := &RetiredCluster{ClusterState: state, ID: clusterID, repository: r, user: user}
 	switch {
 	case state.Head.Number == 0:
 		// An unreadable newest snapshot must not keep it from being deleted.
-		newest, _ := r.ResolveInSeries(ctx, Latest, clusterID)
+		newest, _ := NewSelector(r).ResolveInSeries(ctx, Latest, clusterID)
 		cluster.LastActivityTime = newest.CutTime
 	case !state.Head.IsRetired:
 		cluster.LastActivityTime = state.Head.Time
@@ -50,7 +50,7 @@ func (c *RetiredCluster) ResolveID(ctx context.Context, selector string) (string
 	if _, _, err := ParseID(selector); err == nil {
 		return selector, nil
 	}
-	manifest, err := c.repository.ResolveInSeries(ctx, selector, c.ID)
+	manifest, err := NewSelector(c.repository).ResolveInSeries(ctx, selector, c.ID)
 	return manifest.ID, err
 }
 
@@ -82,7 +82,7 @@ func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) e
 	if err := c.finishHead(ctx); err != nil {
 		return err
 	}
-	manifest, err := c.repository.ResolveInSeries(ctx, selector, c.ID)
+	manifest, err := NewSelector(c.repository).ResolveInSeries(ctx, selector, c.ID)
 	if err == nil {
 		err = checkOwnID(c.ID, manifest.ID)
 	}
@@ -93,7 +93,7 @@ func (c *RetiredCluster) AddHold(ctx context.Context, selector, reason string) e
 	_, err = c.repository.ReadFailedManifest(ctx, manifest.ID)
 	if errors.Is(err, ErrNotFound) && !errors.Is(err, errDeleted) {
 		events = slices.Insert(events, 0, Event{Kind: EventSnapshot, Point: &manifest})
-		err = cmp.Or(CheckPointIntact(manifest, c.Head.DamagedPoints), c.repository.CheckObjectsExist(ctx, manifest))
+		err = cmp.Or(CheckPointIntact(manifest, c.Head.DamagedPoints), NewCutChecker(c.repository).CheckObjectsExist(ctx, manifest))
 	}
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (c *RetiredCluster) DeleteCuts(ctx context.Context, ids []string, deletesPo
 	if err := c.publish(ctx, change); err != nil {
 		return 0, err
 	}
-	return c.repository.Collect(ctx, Collection{Head: c.Head, Retained: slices.Collect(maps.Values(retained)), Deleted: deleted})
+	return NewCollector(c.repository).Collect(ctx, Collection{Head: c.Head, Retained: slices.Collect(maps.Values(retained)), Deleted: deleted})
 }
 
 // addUnrecordedSnapshots adds to retained those of deletedIDs that have only a shard table of format 1, and fails
@@ -173,7 +173,7 @@ func (c *RetiredCluster) addUnrecordedSnapshots(ctx context.Context, retained ma
 
 func (c *RetiredCluster) checkDeleted(ctx context.Context, id string) error {
 	if checkOwnID(c.ID, id) == nil {
-		if _, isDeleted, err := c.repository.readDeletion(ctx, id, false); isDeleted || err != nil {
+		if _, isDeleted, err := newMarkerStore(c.repository).readDeletion(ctx, id, false); isDeleted || err != nil {
 			return err
 		}
 	}
@@ -183,7 +183,7 @@ func (c *RetiredCluster) checkDeleted(ctx context.Context, id string) error {
 // listRetained returns the snapshots that are not deleted, by id. Those of format 1 are not in the history,
 // so it adds each snapshot that a manifest or a record names, even if its own manifest is absent.
 func (c *RetiredCluster) listRetained(ctx context.Context) (map[string]Link, error) {
-	entries, err := c.repository.readAllSeriesEntries(ctx, c.ID)
+	entries, err := NewAuditor(c.repository).readAllSeriesEntries(ctx, c.ID)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ func TestRetiredClusterFinishesAnInterruptedDeletionFirst(t *testing.T) {
 		head, err := target.ReadHead(ctx, "cluster")
 		mustSucceed(t, err)
 		deleteObject(t, target.driver, head.getHistoryRecord().getObjectName())
-		cluster, err := target.OpenRetiredCluster(ctx, "cluster", "auditor")
+		cluster, err := OpenRetiredCluster(ctx, target, "cluster", "auditor")
 		mustSucceed(t, err)
 		return cluster
 	}
@@ -39,7 +39,7 @@ func TestRetiredClusterKeepsTheNewestSnapshotOfFormat1WithoutItsManifest(t *test
 	options.PublicKeys = nil
 	target := mustOpen(t, directory, options)
 	deleteObject(t, target.driver, snapshotPrefix+absentID+manifestSuffix)
-	cluster, err := target.OpenRetiredCluster(ctx, clusterID, "auditor")
+	cluster, err := OpenRetiredCluster(ctx, target, clusterID, "auditor")
 	mustSucceed(t, err)
 	if _, err := cluster.DeleteCuts(ctx, []string{earlierID}, false, "expired"); err == nil || !strings.Contains(err.Error(), absentID+" has data but no manifest") {
 		t.Fatalf("DeleteCuts = %v, expected a refusal that names %s", err, absentID)

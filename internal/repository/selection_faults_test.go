@@ -26,15 +26,15 @@ func (c *modelCluster) publishChangedCut(kind Kind, change func(*Cut)) Manifest 
 
 func (c *modelCluster) expectRefused(selector string) {
 	c.t.Helper()
-	if manifest, err := c.target.Resolve(c.t.Context(), selector, ""); err == nil {
+	if manifest, err := NewSelector(c.target).Resolve(c.t.Context(), selector, ""); err == nil {
 		c.t.Errorf("%s = %s, expected an error", selector, manifest.ID)
 	}
 }
 
 func (c *modelCluster) expectSeriesProblem(id string) {
 	c.t.Helper()
-	_, verifyErr := c.target.VerifySeries(c.t.Context(), id)
-	if history, err := c.target.ReadFullHistory(c.t.Context(), c.id); verifyErr == nil || err != nil || len(history.Problems) == 0 {
+	_, verifyErr := NewAuditor(c.target).VerifySeries(c.t.Context(), id)
+	if history, err := NewAuditor(c.target).ReadFullHistory(c.t.Context(), c.id); verifyErr == nil || err != nil || len(history.Problems) == 0 {
 		c.t.Errorf("VerifySeries returns %v, and the history has the problems %v and the error %v; expected both to report a problem", verifyErr, history.Problems, err)
 	}
 }
@@ -83,7 +83,7 @@ func TestEverySeriesIsRefusedOnceALaterOneHasANewerCut(t *testing.T) {
 		c.publishCut(KindManual)
 	}
 	for index, id := range ids {
-		if _, err := target.Resolve(t.Context(), Latest, id); errors.Is(err, ErrAmbiguous) != (index < 2) {
+		if _, err := NewSelector(target).Resolve(t.Context(), Latest, id); errors.Is(err, ErrAmbiguous) != (index < 2) {
 			t.Errorf("error of latest in series %d = %v, expected a refusal except in the last", index, err)
 		}
 	}
@@ -98,7 +98,7 @@ func TestDamagedHeadIsNoForkAndHidesNoHistory(t *testing.T) {
 		t.Errorf("history = %+v with error %v, expected one event and one problem", history, err)
 	}
 	c.publishCut(KindPoint)
-	_, err := c.target.VerifySeries(t.Context(), id)
+	_, err := NewAuditor(c.target).VerifySeries(t.Context(), id)
 	mustSucceed(t, err)
 }
 
@@ -162,7 +162,7 @@ func TestGapOfAPeriodNamesTheSeriesThatHasItsSnapshots(t *testing.T) {
 	publishSeries(t, target, "c", 0)
 	publishSeries(t, target, laterID, 1, 2)
 	from := firstCutTime.Truncate(time.Hour)
-	report, err := target.VerifyPeriod(t.Context(), Period{ClusterID: "c", From: from, To: maxTime, Now: from.Add(3 * time.Hour), Interval: time.Hour})
+	report, err := NewAuditor(target).VerifyPeriod(t.Context(), Period{ClusterID: "c", From: from, To: maxTime, Now: from.Add(3 * time.Hour), Interval: time.Hour})
 	if err != nil || len(report.Gaps) != 1 || !strings.Contains(report.Gaps[0].Reason, laterID) {
 		t.Errorf("gaps = %v with error %v, expected one that names %s", report.Gaps, err, laterID)
 	}

@@ -41,6 +41,12 @@ func ValidateSelector(selector string) (err error) {
 	return err
 }
 
+// Selector finds the cut or the cluster that a user means.
+type Selector struct{ repository *Repository }
+
+// NewSelector returns the Selector of source.
+func NewSelector(source *Repository) Selector { return Selector{source} }
+
 // Resolve returns the manifest that selector stands for:
 //
 //   - an id: that COMPLETE snapshot or recovery point;
@@ -51,17 +57,17 @@ func ValidateSelector(selector string) (err error) {
 // clusters have a candidate, unless sourceCluster selects one. If the cut that they would stand for is
 // unreadable they fail, because silently using an older one would lose data. For the same reason they
 // return ErrAmbiguous if sourceCluster has continued under another id, which has a newer candidate.
-func (r *Repository) Resolve(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
-	manifest, err := r.ResolveInSeries(ctx, selector, sourceCluster)
+func (s Selector) Resolve(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
+	manifest, err := s.ResolveInSeries(ctx, selector, sourceCluster)
 	if err != nil || manifest.ID == selector || getClusterID(manifest.ID) != sourceCluster {
 		return manifest, err
 	}
-	clusterIDs, err := r.ListSuccessors(ctx, sourceCluster)
+	clusterIDs, err := s.repository.ListSuccessors(ctx, sourceCluster)
 	if err != nil {
 		return Manifest{}, err
 	}
 	for _, clusterID := range clusterIDs {
-		newer, err := r.ResolveInSeries(ctx, selector, clusterID)
+		newer, err := s.ResolveInSeries(ctx, selector, clusterID)
 		if err == nil && newer.CutTime.After(manifest.CutTime) {
 			return Manifest{}, fmt.Errorf("resolve %s: %w: cluster %s has continued as %s, which has a newer cut at %s; give --source-cluster %[4]s, or the id %[6]s for the cut at %[7]s",
 				selector, ErrAmbiguous, sourceCluster, clusterID, newer.CutTime.Format(time.RFC3339), manifest.ID, manifest.CutTime.Format(time.RFC3339))
@@ -74,7 +80,7 @@ func (r *Repository) Resolve(ctx context.Context, selector, sourceCluster string
 }
 
 // ResolveInSeries is Resolve for a caller that means one series, whatever its cluster has written since.
-func (r *Repository) ResolveInSeries(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
+func (s Selector) ResolveInSeries(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
 	if err := ValidateSelector(selector); err != nil {
 		return Manifest{}, err
 	}
@@ -83,18 +89,18 @@ func (r *Repository) ResolveInSeries(ctx context.Context, selector, sourceCluste
 		if sourceCluster != "" && !isOfCluster(getClusterID(selector), sourceCluster) {
 			return Manifest{}, fmt.Errorf("snapshot %s is not of the source cluster %.100q", selector, sourceCluster)
 		}
-		return r.ReadManifest(ctx, selector)
+		return s.repository.ReadManifest(ctx, selector)
 	}
-	search := cutSearch{repository: r, limit: maxTime, includesPoints: isTime}
+	search := cutSearch{repository: s.repository, limit: maxTime, includesPoints: isTime}
 	if isTime {
 		search.limit, _ = ParseTime(text)
 	}
 	var err error
-	search.series, search.mayHaveFailed, err = r.listSeries(ctx)
+	search.series, search.mayHaveFailed, err = s.repository.listSeries(ctx)
 	if err != nil {
 		return Manifest{}, err
 	}
-	manifest, err := selectCluster(ctx, r, search.series, sourceCluster, search.findNewest, func(manifest *Manifest) string {
+	manifest, err := selectCluster(ctx, s.repository, search.series, sourceCluster, search.findNewest, func(manifest *Manifest) string {
 		return fmt.Sprintf("%s, cut at %s", manifest.ID, manifest.CutTime.Format(time.RFC3339))
 	})
 	switch {
@@ -132,7 +138,7 @@ func (s cutSearch) isCandidate(manifest Manifest) bool {
 func (s cutSearch) findNewest(ctx context.Context, clusterID string) (newest *Manifest, err error) {
 	head, err := s.readHead(ctx, clusterID)
 	if err == nil && (head.Manifest == nil || head.Manifest.CutTime.Before(s.limit)) {
-		err = ignoreError(s.repository.checkEndNotHidden(ctx, clusterID, head.Number), ErrAccessDenied)
+		err = ignoreError(NewAuditor(s.repository).checkEndNotHidden(ctx, clusterID, head.Number), ErrAccessDenied)
 	}
 	if err == nil && s.includesPoints {
 		newest, err = s.repository.readPoint(ctx, head.withoutReplacedRuns(), acceptUntil(s.limit))
@@ -191,7 +197,7 @@ func (s cutSearch) findNewerSnapshot(ctx context.Context, ids []string, found *M
 					startID = manifest.Predecessor.ID
 				}
 			case err == nil && s.isCandidate(*manifest):
-				if isSafety, err := s.repository.IsFormat1SafetySnapshot(ctx, *manifest); !isSafety {
+				if isSafety, err := NewSelector(s.repository).IsFormat1SafetySnapshot(ctx, *manifest); !isSafety {
 					return manifest, startID, cmp.Or(unreadableErr, err)
 				}
 			case err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrFailed) && !s.isRuledOut(ctx, ids[start+index]):
@@ -235,11 +241,11 @@ func (s cutSearch) findPredecessor(ctx context.Context, head Statement, id strin
 	if !IsDamage(manifestErr) {
 		return manifest.Predecessor, manifestErr
 	}
-	deletion, isDeleted, err := s.repository.readDeletion(ctx, id, false)
+	deletion, isDeleted, err := newMarkerStore(s.repository).readDeletion(ctx, id, false)
 	if isDeleted || err != nil {
 		return deletion.Predecessor, err
 	}
-	if err := s.repository.checkNotFailed(ctx, id, false); err != nil {
+	if err := newMarkerStore(s.repository).checkNotFailed(ctx, id, false); err != nil {
 		return Link{}, ignoreError(err, ErrFailed)
 	}
 	return Link{}, fmt.Errorf("the newer snapshot %s is missing and has no deletion record; choose an id from `stillpoint snapshot list`: %w", id, manifestErr)

@@ -111,6 +111,6 @@ func (s cutSearch) findRecordedSnapshot(ctx context.Context, found *Manifest) (*
 }
 
 func (s cutSearch) hasFailedSinceHead(ctx context.Context, id string) bool {
-	names, err := s.repository.listFailureRecords(ctx, id)
+	names, err := newMarkerStore(s.repository).listFailureRecords(ctx, id)
 	return err == nil && len(names) > 1 && names[len(names)-1] > failureRecord{ID: id, SequenceNumber: s.head.Number}.getObjectName()
 }

@@ -18,7 +18,7 @@ func TestSourceClusterDoesNotSelectASeriesThatTheClusterHasLeft(t *testing.T) {
 	continued.now = continued.now.Add(90 * 24 * time.Hour)
 	newer := continued.publishCut(KindScheduled)
 	for _, selector := range []string{Latest, "@now"} {
-		manifest, err := target.Resolve(t.Context(), selector, "c")
+		manifest, err := NewSelector(target).Resolve(t.Context(), selector, "c")
 		if !errors.Is(err, ErrAmbiguous) || !strings.Contains(err.Error(), "--source-cluster "+continued.id) || !strings.Contains(err.Error(), old.ID) {
 			t.Errorf("%s = %q with error %v, expected a refusal with both choices", selector, manifest.ID, err)
 		}
@@ -26,7 +26,7 @@ func TestSourceClusterDoesNotSelectASeriesThatTheClusterHasLeft(t *testing.T) {
 	for _, test := range []struct{ selector, sourceCluster, expectedID string }{
 		{Latest, continued.id, newer.ID}, {old.ID, "c", old.ID}, {formatTimeSelector(old.CutTime.Add(time.Hour)), "c", old.ID},
 	} {
-		if manifest, err := target.Resolve(t.Context(), test.selector, test.sourceCluster); manifest.ID != test.expectedID {
+		if manifest, err := NewSelector(target).Resolve(t.Context(), test.selector, test.sourceCluster); manifest.ID != test.expectedID {
 			t.Errorf("%+v = %q with error %v", test, manifest.ID, err)
 		}
 	}
@@ -49,7 +49,7 @@ func TestSafetySnapshotOfFormat1IsNotLatest(t *testing.T) {
 		writeFormat1Snapshot(t, target, FormatID(clusterID, 1), record.Header{FenceEpoch: 1})
 		writeFormat1Snapshot(t, target, FormatID(clusterID, 2), record.Header{FenceEpoch: 2, IsFenced: true})
 		for _, selector := range []string{Latest, "@now"} {
-			if manifest, err := target.Resolve(t.Context(), selector, ""); manifest.ID != FormatID(clusterID, expectedNumber) {
+			if manifest, err := NewSelector(target).Resolve(t.Context(), selector, ""); manifest.ID != FormatID(clusterID, expectedNumber) {
 				t.Errorf("%s = %q with error %v, expected snapshot %d", selector, manifest.ID, err, expectedNumber)
 			}
 		}

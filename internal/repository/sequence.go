@@ -168,9 +168,9 @@ func (r *Repository) applyEvents(ctx context.Context, statement Statement) error
 		case event.Kind == EventSnapshot:
 			return r.writeManifest(ctx, *statement.Manifest)
 		case event.Kind == EventDeletion:
-			return r.writeDeletionRecord(ctx, Deletion{ID: id, Time: event.Time, Reason: event.Reason, ManifestHash: event.Snapshot.Hash})
+			return newMarkerStore(r).writeDeletionRecord(ctx, Deletion{ID: id, Time: event.Time, Reason: event.Reason, ManifestHash: event.Snapshot.Hash})
 		case (event.Kind == EventDamage || event.Kind == EventRepair) && lastFailureIndexes[id] == index:
-			return r.writeFailureRecord(ctx, failureRecord{id, statement.Number, event.Time, event.Reason, event.Kind == EventRepair})
+			return newMarkerStore(r).writeFailureRecord(ctx, failureRecord{id, statement.Number, event.Time, event.Reason, event.Kind == EventRepair})
 		}
 		return nil
 	})

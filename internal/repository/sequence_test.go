@@ -43,7 +43,7 @@ func TestOnlyOneForkExtendsTheSequence(t *testing.T) {
 		mustSucceed(t, err)
 		for range leadCount {
 			original.publish(Change{Cut: original.prepareCut(KindPoint), OldestNumber: original.head.Number})
-			_, err := original.target.Collect(t.Context(), Collection{Head: original.head})
+			_, err := NewCollector(original.target).Collect(t.Context(), Collection{Head: original.head})
 			mustSucceed(t, err)
 		}
 		for _, err := range []error{copied.target.PublishStatement(t.Context(), decided), copied.tryPublish(Change{})} {
@@ -77,7 +77,7 @@ func TestForkThatWritesAFreedNumberLoses(t *testing.T) {
 	copied.target = New(pausingDriver{store, func() {
 		original.publishCut(KindPoint)
 		original.publish(Change{OldestNumber: original.head.Number + 1})
-		_, err := original.target.Collect(t.Context(), Collection{Head: original.head})
+		_, err := NewCollector(original.target).Collect(t.Context(), Collection{Head: original.head})
 		mustSucceed(t, err)
 	}}, Options{})
 	if err := copied.tryPublish(Change{}); !errors.Is(err, ErrForked) {
@@ -138,7 +138,7 @@ func TestMetadataOfAPointDoesNotGrowWithTheSequence(t *testing.T) {
 		}
 	}
 	store.readCount = 0
-	if manifest, err := cluster.target.Resolve(t.Context(), formatTimeSelector(points[333].CutTime), ""); manifest.ID != points[333].ID || store.readCount > 13 {
+	if manifest, err := NewSelector(cluster.target).Resolve(t.Context(), formatTimeSelector(points[333].CutTime), ""); manifest.ID != points[333].ID || store.readCount > 13 {
 		t.Errorf("found %q with error %v in %d reads, expected %s in at most 13", manifest.ID, err, store.readCount, points[333].ID)
 	}
 }
@@ -160,11 +160,11 @@ func TestLatestAndTimeSkipDataThatARestoreReplaced(t *testing.T) {
 	cluster.expectResolved(formatTimeSelector(safety.CutTime), point)
 	cluster.expectResolved(safety.ID, safety)
 	cluster.expectResolved(point.ID, point)
-	if _, err := cluster.target.Resolve(t.Context(), formatTimeSelector(snapshot.CutTime.Add(-1)), ""); !errors.Is(err, ErrNotFound) {
+	if _, err := NewSelector(cluster.target).Resolve(t.Context(), formatTimeSelector(snapshot.CutTime.Add(-1)), ""); !errors.Is(err, ErrNotFound) {
 		t.Errorf("error before the first cut = %v, expected ErrNotFound", err)
 	}
 	after := cluster.publishCut(KindPoint)
-	window, err := cluster.target.ReadRecoveryWindow(t.Context(), "")
+	window, err := NewSelector(cluster.target).ReadRecoveryWindow(t.Context(), "")
 	if err != nil || window.EarliestTime != snapshot.CutTime || window.LatestTime != after.CutTime || !slices.Equal(window.Gaps, []Gap{{point.CutTime, after.CutTime}}) {
 		t.Errorf("window = %+v with error %v, expected one gap around the restore", window, err)
 	}
@@ -179,12 +179,12 @@ func TestDeletedSnapshotStaysARecoveryPointUntilItExpires(t *testing.T) {
 	deleted := cluster.publishCut(KindManual)
 	clear(cluster.decidedIndexes)
 	cluster.publish(Change{Cut: cluster.prepareCut(KindPoint), Events: []Event{{Kind: EventDeletion, Snapshot: deleted.GetLink()}}})
-	_, err := cluster.target.Collect(t.Context(), Collection{Head: cluster.head, Deleted: []Link{deleted.GetLink()}})
+	_, err := NewCollector(cluster.target).Collect(t.Context(), Collection{Head: cluster.head, Deleted: []Link{deleted.GetLink()}})
 	mustSucceed(t, err)
 	cluster.expectResolved(formatTimeSelector(deleted.CutTime), deleted)
 	_, err = cluster.target.ReadLinkedManifest(t.Context(), deleted.GetLink())
 	mustSucceed(t, err)
-	_, idErr := cluster.target.Resolve(t.Context(), deleted.ID, "")
+	_, idErr := NewSelector(cluster.target).Resolve(t.Context(), deleted.ID, "")
 	cluster.publish(Change{OldestNumber: cluster.head.Number})
 	_, expiredErr := cluster.target.ReadLinkedManifest(t.Context(), deleted.GetLink())
 	if !errors.Is(idErr, ErrNotFound) || !errors.Is(expiredErr, ErrNotFound) {
@@ -236,7 +236,7 @@ func TestDamagedStatementCostsOnlyTheTimesThatItDecides(t *testing.T) {
 		name := formatStatementName("c", uint64(damagedIndex+1))
 		store.objects[name][50] ^= 1
 		for index, point := range points {
-			manifest, err := cluster.target.Resolve(t.Context(), formatTimeSelector(point.CutTime.Add(time.Second)), "")
+			manifest, err := NewSelector(cluster.target).Resolve(t.Context(), formatTimeSelector(point.CutTime.Add(time.Second)), "")
 			if mayFail := index == damagedIndex || index == damagedIndex-1; manifest.ID != point.ID && (err == nil || !mayFail) {
 				t.Fatalf("with statement %d damaged, point %d = %q with error %v, expected %s", damagedIndex+1, index+1, manifest.ID, err, point.ID)
 			}
@@ -256,16 +256,16 @@ func TestSharedRepositoryNeedsASourceCluster(t *testing.T) {
 	production.expectResolved(Latest, snapshot)
 	drillSnapshot := drill.publishCut(KindScheduled)
 	for _, selector := range []string{Latest, "@now"} {
-		if _, err := source.Resolve(t.Context(), selector, ""); !errors.Is(err, ErrAmbiguous) || !strings.Contains(err.Error(), snapshot.ID) || !strings.Contains(err.Error(), drill.id) {
+		if _, err := NewSelector(source).Resolve(t.Context(), selector, ""); !errors.Is(err, ErrAmbiguous) || !strings.Contains(err.Error(), snapshot.ID) || !strings.Contains(err.Error(), drill.id) {
 			t.Errorf("%s: error = %v, expected ErrAmbiguous with both choices", selector, err)
 		}
 		for clusterID, expectedID := range map[string]string{"production": snapshot.ID, "drill": drillSnapshot.ID, drill.id: drillSnapshot.ID, "prod": ""} {
-			if manifest, err := source.Resolve(t.Context(), selector, clusterID); manifest.ID != expectedID {
+			if manifest, err := NewSelector(source).Resolve(t.Context(), selector, clusterID); manifest.ID != expectedID {
 				t.Errorf("%s of %s = %q with error %v, expected %q", selector, clusterID, manifest.ID, err, expectedID)
 			}
 		}
 	}
-	if _, err := source.Resolve(t.Context(), snapshot.ID, "drill"); err == nil {
+	if _, err := NewSelector(source).Resolve(t.Context(), snapshot.ID, "drill"); err == nil {
 		t.Error("an id of another cluster than the source cluster was accepted")
 	}
 }
@@ -297,7 +297,7 @@ func TestLatestRefusesToSkipARemovedManifest(t *testing.T) {
 	publishSeries(t, source, "c", 1, 2, 3)
 	for _, id := range []string{"c-000003", "c-000002"} {
 		deleteObject(t, source.driver, formatManifestName(id))
-		if latest, err := source.Resolve(t.Context(), Latest, ""); err == nil || !strings.Contains(err.Error(), "c-000003") {
+		if latest, err := NewSelector(source).Resolve(t.Context(), Latest, ""); err == nil || !strings.Contains(err.Error(), "c-000003") {
 			t.Errorf("latest = %q with error %v, expected an error that names c-000003", latest.ID, err)
 		}
 	}
@@ -312,7 +312,7 @@ func TestClusterKeysRequireSignaturesOfThatClusterOnly(t *testing.T) {
 	}})
 	expectListed(t, reader, "other-000001", own.ID)
 	replaceEnvelope(t, store, manifestKind, own.getObjectName(), own, nil)
-	if _, err := reader.Resolve(t.Context(), own.ID, ""); !errors.Is(err, ErrBadSignature) {
+	if _, err := NewSelector(reader).Resolve(t.Context(), own.ID, ""); !errors.Is(err, ErrBadSignature) {
 		t.Errorf("error = %v, expected ErrBadSignature", err)
 	}
 }
@@ -326,7 +326,7 @@ func TestHistoryOutlivesItsStatements(t *testing.T) {
 	}})
 	cluster.publish(Change{Events: []Event{{Kind: EventRelease, Snapshot: first, Reason: "audit"}, {Kind: EventDeletion, Snapshot: first}}})
 	cluster.publish(Change{Cut: cluster.prepareCut(KindPoint), OldestNumber: maxSequenceNumber})
-	_, err := cluster.target.Collect(t.Context(), Collection{Head: cluster.head, Retained: []Link{second}, Deleted: []Link{first}})
+	_, err := NewCollector(cluster.target).Collect(t.Context(), Collection{Head: cluster.head, Retained: []Link{second}, Deleted: []Link{first}})
 	mustSucceed(t, err)
 	state, err := cluster.target.ReadClusterState(t.Context(), "c")
 	if err != nil || len(state.Snapshots) != 1 || state.Snapshots[0].Snapshot != second || len(state.Holds) != 1 || state.Holds[0].Snapshot != second || state.Policy == nil {
@@ -360,7 +360,7 @@ func TestUnknownVersionsAndKindsAreNotDamage(t *testing.T) {
 	} {
 		stored.kind = statementKind
 		store.objects[cluster.head.getObjectName()] = stored.encode(nil)
-		if _, err := cluster.target.Resolve(t.Context(), "@now", ""); !errors.Is(err, base.ErrUnknownVersion) || IsDamage(err) {
+		if _, err := NewSelector(cluster.target).Resolve(t.Context(), "@now", ""); !errors.Is(err, base.ErrUnknownVersion) || IsDamage(err) {
 			t.Errorf("error = %v, expected ErrUnknownVersion and no damage", err)
 		}
 	}
@@ -390,7 +390,7 @@ func FuzzStatement(f *testing.F) {
 		store.objects[formatStatementName("c", 1)] = envelope{kind: statementKind, version: formatVersion, document: data}.encode(nil)
 		source := New(store, Options{})
 		_, _ = source.ReadHistory(t.Context(), "c")
-		if manifest, err := source.Resolve(t.Context(), "@now", ""); err == nil && (manifest.validate() != nil || getClusterID(manifest.ID) != "c") {
+		if manifest, err := NewSelector(source).Resolve(t.Context(), "@now", ""); err == nil && (manifest.validate() != nil || getClusterID(manifest.ID) != "c") {
 			t.Fatalf("accepted the invalid manifest %+v", manifest)
 		}
 	})

@@ -263,7 +263,7 @@ func (w *SequenceWriter) checkCut(ctx context.Context, previous *Manifest, cut C
 			return err
 		}
 	}
-	return w.repository.checkPacksExist(ctx, selectNewestPacks(packs))
+	return NewCutChecker(w.repository).checkPacksExist(ctx, selectNewestPacks(packs))
 }
 
 // selectNewestPacks returns the packs of the last maxCheckedUploadCount uploads. It reuses the memory of packs.

@@ -13,6 +13,12 @@ import (
 // maxSeriesProblemCount bounds the problems that one error of VerifySeries names.
 const maxSeriesProblemCount = 10
 
+// Auditor verifies that the manifests, the markers and the history of a cluster are complete and agree.
+type Auditor struct{ repository *Repository }
+
+// NewAuditor returns the Auditor of source.
+func NewAuditor(source *Repository) Auditor { return Auditor{source} }
+
 // SeriesReport summarizes the published snapshots of one cluster.
 type SeriesReport struct {
 	// ManifestCount includes the snapshots that are marked FAILED.
@@ -44,15 +50,15 @@ type seriesEntry struct {
 // the snapshot id. Each must be signed by one of Options.PublicKeys, and each predecessor must be
 // present with the stated hash, as a manifest or as a deletion record. So must each snapshot that the
 // history of the cluster names.
-func (r *Repository) VerifySeries(ctx context.Context, id string) (SeriesReport, error) {
+func (a Auditor) VerifySeries(ctx context.Context, id string) (SeriesReport, error) {
 	clusterID, _, err := ParseID(id)
 	if err != nil {
 		return SeriesReport{}, err
 	}
-	if len(r.options.PublicKeys) == 0 {
+	if len(a.repository.options.PublicKeys) == 0 {
 		return SeriesReport{}, errors.New("verifying a series requires a public key")
 	}
-	report, _, problems, err := r.inspectSeries(ctx, clusterID)
+	report, _, problems, err := a.inspectSeries(ctx, clusterID)
 	if len(problems) > 0 {
 		return report, fmt.Errorf("the series of cluster %s has %d problems:\n%w", clusterID, len(problems),
 			errors.Join(problems[:min(len(problems), maxSeriesProblemCount)]...))
@@ -61,8 +67,8 @@ func (r *Repository) VerifySeries(ctx context.Context, id string) (SeriesReport,
 }
 
 // ListSeriesProblems returns the problems that VerifySeries would report, and one if the head's history record is missing.
-func (r *Repository) ListSeriesProblems(ctx context.Context, clusterID string) ([]error, error) {
-	_, history, problems, err := r.inspectSeries(ctx, clusterID)
+func (a Auditor) ListSeriesProblems(ctx context.Context, clusterID string) ([]error, error) {
+	_, history, problems, err := a.inspectSeries(ctx, clusterID)
 	if history.unpublishedCount > 0 {
 		problems = append(problems, fmt.Errorf("history record %d: %w", history.Head.History.Number, ErrNotFound))
 	}
@@ -70,8 +76,8 @@ func (r *Repository) ListSeriesProblems(ctx context.Context, clusterID string) (
 }
 
 // inspectSeries does the checks of VerifySeries. Without public keys it checks only the hashes.
-func (r *Repository) inspectSeries(ctx context.Context, clusterID string) (SeriesReport, History, []error, error) {
-	history, entries, err := r.readHistoryAndEntries(ctx, clusterID)
+func (a Auditor) inspectSeries(ctx context.Context, clusterID string) (SeriesReport, History, []error, error) {
+	history, entries, err := a.readHistoryAndEntries(ctx, clusterID)
 	if err != nil {
 		return SeriesReport{}, History{}, nil, err
 	}
@@ -80,25 +86,25 @@ func (r *Repository) inspectSeries(ctx context.Context, clusterID string) (Serie
 }
 
 // readAllSeriesEntries returns the manifests and records of a cluster, ordered by attempt number.
-func (r *Repository) readAllSeriesEntries(ctx context.Context, clusterID string) ([]seriesEntry, error) {
+func (a Auditor) readAllSeriesEntries(ctx context.Context, clusterID string) ([]seriesEntry, error) {
 	// A deletion stores its record before it removes the manifest and the failure records, so reading in
 	// the opposite order finds at least one of the two.
-	manifests, err := r.readSeriesEntries(ctx, snapshotPrefix, clusterID)
+	manifests, err := a.readSeriesEntries(ctx, snapshotPrefix, clusterID)
 	if err != nil {
 		return nil, err
 	}
-	failures, err := r.readFailureEntries(ctx, clusterID)
+	failures, err := a.readFailureEntries(ctx, clusterID)
 	if err != nil {
 		return nil, err
 	}
-	deletions, err := r.readSeriesEntries(ctx, deletionPrefix, clusterID)
+	deletions, err := a.readSeriesEntries(ctx, deletionPrefix, clusterID)
 	entries := slices.Concat(manifests, deletions, failures)
 	slices.SortStableFunc(entries, func(a, b seriesEntry) int { return compareIDs(a.link.ID, b.link.ID) })
 	return entries, err
 }
 
-func (r *Repository) readSeriesEntries(ctx context.Context, directory, clusterID string) ([]seriesEntry, error) {
-	idsBySuffix, err := r.listIDs(ctx, directory, clusterID+"-")
+func (a Auditor) readSeriesEntries(ctx context.Context, directory, clusterID string) ([]seriesEntry, error) {
+	idsBySuffix, err := a.repository.listIDs(ctx, directory, clusterID+"-")
 	if err != nil {
 		return nil, err
 	}
@@ -111,17 +117,17 @@ func (r *Repository) readSeriesEntries(ctx context.Context, directory, clusterID
 		}
 	}
 	err = runParallel(ctx, len(entries), func(ctx context.Context, index int) error {
-		r.readSeriesEntry(ctx, &entries[index])
+		a.readSeriesEntry(ctx, &entries[index])
 		return nil
 	})
 	return slices.DeleteFunc(entries, func(entry seriesEntry) bool { return errors.Is(entry.err, ErrNotFound) }), err
 }
 
-func (r *Repository) readSeriesEntry(ctx context.Context, entry *seriesEntry) {
+func (a Auditor) readSeriesEntry(ctx context.Context, entry *seriesEntry) {
 	id := entry.link.ID
 	switch entry.kind {
 	case manifestKind:
-		manifest, err := r.loadManifest(ctx, id)
+		manifest, err := a.repository.loadManifest(ctx, id)
 		entry.predecessor, entry.isSigned, entry.err = manifest.Predecessor, manifest.stored.isSigned, err
 		if err == nil {
 			entry.link, entry.event = manifest.GetLink(), Event{Kind: EventSnapshot, Time: manifest.CutEndTime}
@@ -130,19 +136,19 @@ func (r *Repository) readSeriesEntry(ctx context.Context, entry *seriesEntry) {
 		}
 	case deletionKind:
 		var deletion Deletion
-		stored, err := r.readEnvelope(ctx, deletionKind, getClusterID(id), Deletion{ID: id}.getObjectName(), &deletion)
+		stored, err := a.repository.readEnvelope(ctx, deletionKind, getClusterID(id), Deletion{ID: id}.getObjectName(), &deletion)
 		entry.link.Hash, entry.predecessor, entry.isSigned, entry.err = deletion.ManifestHash, deletion.Predecessor, stored.isSigned, err
 		entry.event = Event{Kind: EventDeletion, Time: deletion.Time, Reason: deletion.Reason, Snapshot: entry.link}
 		entry.isFormat1 = stored.version == 1
 	default:
-		_, entry.err = r.readEnvelope(ctx, failureKind, getClusterID(id), failureRecord{ID: id}.getObjectName(), new(failureRecord))
+		_, entry.err = a.repository.readEnvelope(ctx, failureKind, getClusterID(id), failureRecord{ID: id}.getObjectName(), new(failureRecord))
 	}
 }
 
 // readFailureEntries returns the numbered failure records of a cluster, oldest first for each snapshot.
-func (r *Repository) readFailureEntries(ctx context.Context, clusterID string) ([]seriesEntry, error) {
+func (a Auditor) readFailureEntries(ctx context.Context, clusterID string) ([]seriesEntry, error) {
 	var names []string
-	err := r.driver.List(ctx, failurePrefix+clusterID+"-", func(name string, _ int64) error {
+	err := a.repository.driver.List(ctx, failurePrefix+clusterID+"-", func(name string, _ int64) error {
 		if !strings.HasSuffix(name, ".tmp") {
 			names = append(names, name)
 		}
@@ -155,7 +161,7 @@ func (r *Repository) readFailureEntries(ctx context.Context, clusterID string) (
 	entries := make([]seriesEntry, len(names))
 	err = runParallel(ctx, len(names), func(ctx context.Context, index int) error {
 		var record failureRecord
-		_, err := r.readEnvelope(ctx, failureKind, clusterID, names[index], &record)
+		_, err := a.repository.readEnvelope(ctx, failureKind, clusterID, names[index], &record)
 		entries[index] = seriesEntry{kind: failureKind, link: Link{ID: record.ID}, isRepaired: record.IsRepaired, sequenceNumber: record.SequenceNumber, event: Event{Kind: EventDamage}, err: err}
 		if record.IsRepaired {
 			entries[index].event.Kind = EventRepair

@@ -9,19 +9,19 @@ const (
 // shareSmallReads makes a scan read the small pieces of a long chain through a block cache. Each recovery
 // point adds such a piece, and its pack has those of the adjacent shards, which a pass reads next.
 // Otherwise a pass takes one request for every shard and point.
-func (r *Repository) shareSmallReads(chain []*pieceIterator) {
+func (p PieceReader) shareSmallReads(chain []*pieceIterator) {
 	var small []*pieceIterator
 	for _, opened := range chain {
-		if opened.piece.Length <= maxSmallPieceBytes && len(small) < r.caches.maxSmallPieceCount {
+		if opened.piece.Length <= maxSmallPieceBytes && len(small) < p.caches.maxSmallPieceCount {
 			small = append(small, opened)
 		}
 	}
 	if len(small) < minSmallPieceCount {
 		return
 	}
-	sharing := *r
-	sharing.driver = r.caches.smallPieces
+	sharing := p
+	sharing.objects.driver = p.caches.smallPieces
 	for _, opened := range small {
-		opened.reader.repository = &sharing
+		opened.reader.source = &sharing
 	}
 }

@@ -36,7 +36,7 @@ func TestPassOverManyRecoveryPointsReadsEachSmallPackOnce(t *testing.T) {
 		source = source.WithReaderCaches(128 << 20)
 		store.readCount.Store(0)
 		for shard, chain := range chains {
-			iterator, recordCount := source.NewScanIterator(t.Context(), chain, nil, defaultBufferBytes), 0
+			iterator, recordCount := NewPieceReader(source).NewScanIterator(t.Context(), chain, nil, defaultBufferBytes), 0
 			for iterator.Next() && string(iterator.Key()) == string(iterator.Value()) {
 				recordCount++
 			}

@@ -69,7 +69,7 @@ func (r *Repository) writeTable(ctx context.Context, id, name string, produce fu
 	if errors.Is(err, driver.ErrExists) {
 		// Without a checksum, the check compares the hashes.
 		piece.Checksum = 0
-		if checkErr := r.CheckPiece(ctx, piece, nil); !IsDamage(checkErr) {
+		if checkErr := NewPackChecker(r).CheckPiece(ctx, piece, nil); !IsDamage(checkErr) {
 			err = checkErr
 		}
 	}
@@ -79,9 +79,9 @@ func (r *Repository) writeTable(ctx context.Context, id, name string, produce fu
 // visitEntries combines the entries of the shards first to last in tables, which are oldest first.
 func (r *Repository) visitEntries(ctx context.Context, tables []TableReference, first, last base.ShardID, visit func(Shard) error) error {
 	iterators := make([]*Iterator, len(tables))
-	newIterator := r.NewIterator
+	newIterator := NewPieceReader(r).NewIterator
 	if first == last {
-		newIterator = r.NewLookupIterator
+		newIterator = NewPieceReader(r).NewLookupIterator
 	}
 	// The iterators outlive this call, so they use ctx.
 	err := runParallel(ctx, len(tables), func(_ context.Context, index int) error {

@@ -76,7 +76,7 @@ func (r *Repository) startTableMerge(manifest Manifest) *tableMerge {
 		for variant := 0; errors.Is(merge.err, driver.ErrExists); variant++ {
 			key := getMergeOutputKey(inputs, variant)
 			// A coordinator that was killed during this merge has left its file. A failure only keeps that file.
-			_ = r.deleteTemporaryFiles(ctx, 0, dataPrefix+path.Join(key.snapshotID, key.name))
+			_ = NewCollector(r).deleteTemporaryFiles(ctx, 0, dataPrefix+path.Join(key.snapshotID, key.name))
 			merge.output, merge.err = r.writeTable(ctx, key.snapshotID, key.name, func(add func(Shard) error) error {
 				return r.visitEntries(ctx, inputs, 1, base.ShardID(manifest.ShardCount), add)
 			})

@@ -10,18 +10,18 @@ import (
 
 // DeleteTemporaryFiles removes what a killed coordinator of the cluster began to write outside its
 // uploads, if it is still there after gracePeriod. A write that loses its file fails, and is repeated.
-func (r *Repository) DeleteTemporaryFiles(ctx context.Context, clusterID string, gracePeriod time.Duration) error {
+func (c Collector) DeleteTemporaryFiles(ctx context.Context, clusterID string, gracePeriod time.Duration) error {
 	prefixes := []string{probePrefix}
 	for _, directory := range []string{snapshotPrefix, deletionPrefix, failurePrefix, sequencePrefix, historyPrefix, clusterPrefix, reservePrefix, signedPrefix} {
 		prefixes = append(prefixes, directory+clusterID)
 	}
-	return r.deleteTemporaryFiles(ctx, gracePeriod, prefixes...)
+	return c.deleteTemporaryFiles(ctx, gracePeriod, prefixes...)
 }
 
-func (r *Repository) deleteTemporaryFiles(ctx context.Context, gracePeriod time.Duration, prefixes ...string) error {
+func (c Collector) deleteTemporaryFiles(ctx context.Context, gracePeriod time.Duration, prefixes ...string) error {
 	var names []string
 	for _, prefix := range prefixes {
-		err := r.driver.List(ctx, prefix, func(name string, _ int64) error {
+		err := c.repository.driver.List(ctx, prefix, func(name string, _ int64) error {
 			if strings.HasSuffix(name, ".tmp") {
 				names = append(names, name)
 			}
@@ -34,5 +34,5 @@ func (r *Repository) deleteTemporaryFiles(ctx context.Context, gracePeriod time.
 	if err := syncutil.Sleep(ctx, gracePeriod); err != nil {
 		return err
 	}
-	return runParallel(ctx, len(names), func(ctx context.Context, index int) error { return r.deleteObject(ctx, names[index]) })
+	return runParallel(ctx, len(names), func(ctx context.Context, index int) error { return c.repository.deleteObject(ctx, names[index]) })
 }

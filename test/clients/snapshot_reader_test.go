@@ -109,7 +109,7 @@ func TestPythonReaderComputesSameDigest(t *testing.T) {
 func hasBase(t *testing.T, cluster *clustertest.Cluster, id string) bool {
 	source, err := repository.Open(t.Context(), cluster.Repository, repository.Options{})
 	cluster.Must(err)
-	manifest, err := source.Resolve(t.Context(), id, "")
+	manifest, err := repository.NewSelector(source).Resolve(t.Context(), id, "")
 	cluster.Must(err)
 	shards, err := source.ReadShards(t.Context(), manifest)
 	cluster.Must(err)

@@ -197,7 +197,7 @@ func (f *fixture) checkSnapshot() (readRatio float64) {
 		if applied, err := pin.GetApplied(group); err != nil || applied.Index != shard.AppliedIndex || applied.Term != shard.Term {
 			f.Fatalf("shard %d is at index %d and term %d, expected %+v; error %v", shard.ID, shard.AppliedIndex, shard.Term, applied, err)
 		}
-		iterator := f.repository.NewIterator(f.Context(), shard.Pieces)
+		iterator := repository.NewPieceReader(f.repository).NewIterator(f.Context(), shard.Pieces)
 		findNextValue := func() bool {
 			for iterator.Next() {
 				if !iterator.IsTombstone() {

@@ -49,7 +49,7 @@ func (s intactCutSearch) findBackup(ctx context.Context) (cluster.Backup, error)
 		var damagedPiece repository.Piece
 		for index := len(shard.Pieces) - 1; index >= 0 && damage == nil; index-- {
 			damagedPiece = shard.Pieces[index]
-			damage = cmp.Or(s.source.CheckPackSize(ctx, damagedPiece.Pack), s.source.WithCheckBuffers(checkBufferCount).CheckPiece(ctx, damagedPiece, nil))
+			damage = cmp.Or(repository.NewPackChecker(s.source).CheckPackSize(ctx, damagedPiece.Pack), repository.NewPackChecker(s.source).WithCheckBuffers(checkBufferCount).CheckPiece(ctx, damagedPiece, nil))
 		}
 		if !repository.IsDamage(damage) {
 			return describeCut(*manifest, []repository.Shard{shard}), damage
@@ -85,7 +85,7 @@ func (s intactCutSearch) findCutBefore(ctx context.Context, endTime time.Time, h
 
 // resolveTime returns nil if the generation has no cut up to limit.
 func (s intactCutSearch) resolveTime(ctx context.Context, limit time.Time) (*repository.Manifest, error) {
-	manifest, err := s.source.ResolveInSeries(ctx, "@"+limit.UTC().Format(time.RFC3339Nano), s.series)
+	manifest, err := repository.NewSelector(s.source).ResolveInSeries(ctx, "@"+limit.UTC().Format(time.RFC3339Nano), s.series)
 	switch {
 	case errors.Is(err, repository.ErrNoCandidate):
 		return nil, nil

@@ -185,7 +185,7 @@ func getCutTime(head repository.Statement) time.Time {
 func (b *backupSeries) readNewestCut(ctx context.Context) (repository.Manifest, error) {
 	newest := b.head.Manifest
 	if newest == nil {
-		return b.source.ResolveInSeries(ctx, "@now", b.id)
+		return repository.NewSelector(b.source).ResolveInSeries(ctx, "@now", b.id)
 	}
 	manifest, readErr := b.source.ReadLinkedManifest(ctx, newest.GetLink())
 	if errors.Is(readErr, repository.ErrFailed) {
@@ -194,10 +194,10 @@ func (b *backupSeries) readNewestCut(ctx context.Context) (repository.Manifest, 
 	if !repository.IsDamage(readErr) {
 		return manifest, readErr
 	}
-	manifest, err := b.source.ResolveInSeries(ctx, "@now", b.id)
+	manifest, err := repository.NewSelector(b.source).ResolveInSeries(ctx, "@now", b.id)
 	if repository.IsDamage(err) && !errors.Is(err, repository.ErrNoCandidate) {
 		// The cut was not deleted, and the head has a copy of its manifest.
-		return *newest, b.source.CheckObjectsExist(ctx, *newest)
+		return *newest, repository.NewCutChecker(b.source).CheckObjectsExist(ctx, *newest)
 	}
 	return manifest, err
 }

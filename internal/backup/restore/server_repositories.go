@@ -34,7 +34,7 @@ func (r serverRepositories) ReadManifest(ctx context.Context, request Request) (
 		return manifest, err
 	}
 	defer func() { _ = source.Close() }()
-	manifest, err = source.ResolveRestoreSource(ctx, request.SnapshotID, request.SourceCluster)
+	manifest, err = repository.NewSelector(source).ResolveRestoreSource(ctx, request.SnapshotID, request.SourceCluster)
 	switch {
 	case errors.Is(err, repository.ErrBadSignature) && len(r.service.Keys.PublicKeys) > 0:
 		return manifest, fmt.Errorf("%w; the servers restore only what a key of their own --public-key setting has signed, so add the other cluster's key to that setting", err)

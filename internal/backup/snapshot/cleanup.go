@@ -29,7 +29,7 @@ func (c *coordinator) reclaimUploads(action catalog.Reclaim) error {
 	if err := c.system.CheckFence(); err != nil {
 		return err
 	}
-	return store.DeleteUploads(ctx, action.IDs)
+	return repository.NewCollector(store).DeleteUploads(ctx, action.IDs)
 }
 
 // deleteTemporaryFiles follows a takeover. Only a directory has temporary files.
@@ -42,7 +42,7 @@ func (c *coordinator) deleteTemporaryFiles() error {
 	if err != nil {
 		return err
 	}
-	return store.DeleteTemporaryFiles(c.ctx, header.Series, publicationWaitDuration)
+	return repository.NewCollector(store).DeleteTemporaryFiles(c.ctx, header.Series, publicationWaitDuration)
 }
 
 func (c *coordinator) findOldestNumber(action catalog.FindExpired) (uint64, error) {
@@ -55,7 +55,7 @@ func (c *coordinator) findOldestNumber(action catalog.FindExpired) (uint64, erro
 	if err := store.CheckCluster(ctx, action.Series); err != nil {
 		return 0, err
 	}
-	switch canDelete, err := store.CanDelete(repository.RequireCluster(ctx, action.Series)); {
+	switch canDelete, err := repository.NewProber(store).CanDelete(repository.RequireCluster(ctx, action.Series)); {
 	case err != nil:
 		return 0, err
 	case !canDelete:
@@ -63,7 +63,7 @@ func (c *coordinator) findOldestNumber(action catalog.FindExpired) (uint64, erro
 	case head.Manifest == nil || len(head.Runs) == 0 && head.Manifest.SequenceNumber <= head.OldestNumber:
 		return 0, nil // Another statement would only expire this one.
 	}
-	return store.FindOldestNumber(ctx, head, action.Before)
+	return repository.NewCollector(store).FindOldestNumber(ctx, head, action.Before)
 }
 
 func (c *coordinator) collect(ctx context.Context, action catalog.Collect, isDryRun bool) (freedBytes int64, err error) {
@@ -76,7 +76,7 @@ func (c *coordinator) collect(ctx context.Context, action catalog.Collect, isDry
 	if err := c.system.CheckFence(); err != nil {
 		return 0, err
 	}
-	return store.Collect(ctx, repository.Collection{Head: head, Retained: action.Retained, Deleted: action.Deleted, IsDryRun: isDryRun,
+	return repository.NewCollector(store).Collect(ctx, repository.Collection{Head: head, Retained: action.Retained, Deleted: action.Deleted, IsDryRun: isDryRun,
 		Wait: func(ctx context.Context, byteCount int) error {
 			if err := fault.Inject(PointCoordinatorDelete); err != nil {
 				return err

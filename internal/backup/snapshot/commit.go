@@ -140,7 +140,7 @@ func (c *coordinator) publish(action catalog.Publish) error {
 	}
 	// Only the first try directly follows the checks of Stage. A later one may reach a copy of the repository.
 	if staged == nil || *staged != (stagedStatement{c.system.GetTerm(), action.Target, statement.GetHash()}) {
-		if err := store.CheckAddedObjects(ctx, statement); repository.IsDamage(err) {
+		if err := repository.NewCutChecker(store).CheckAddedObjects(ctx, statement); repository.IsDamage(err) {
 			return fmt.Errorf("the repository lacks objects of the decided cut; bring them back, or start a new series with `stillpoint snapshot settings --repository`: %w", err)
 		} else if err != nil {
 			return err

@@ -133,7 +133,7 @@ func findMissingPacks(ctx context.Context, store *repository.Repository, manifes
 		return damage, err
 	}
 	damage.listingCount = len(isListed)
-	packs, err := store.FindMissingPacks(ctx, slices.Collect(maps.Keys(shardsByPack)))
+	packs, err := repository.NewPackChecker(store).FindMissingPacks(ctx, slices.Collect(maps.Keys(shardsByPack)))
 	for _, pack := range packs {
 		damage.addPack(pack, "the repository lacks "+pack.GetPath(), shardsByPack[pack]...)
 	}

@@ -84,7 +84,7 @@ func (c *coordinator) resolveHeldCut(ctx context.Context, stored *catalog.Catalo
 		return "", nil, err
 	}
 	defer func() { _ = store.Close() }()
-	manifest, err := store.ResolveInSeries(ctx, selector, stored.Series)
+	manifest, err := repository.NewSelector(store).ResolveInSeries(ctx, selector, stored.Series)
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "this cluster has no snapshot or recovery point %.100q: %v", selector, err)
 	}

@@ -60,11 +60,11 @@ func (s *Service) runWithProbe(ctx context.Context, location string, run func(st
 	if err != nil {
 		return err
 	}
-	name, err := store.WriteProbe(ctx)
+	name, err := repository.NewProber(store).WriteProbe(ctx)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = store.DeleteProbe(ctx, name) }() // A repository need not permit deletion.
+	defer func() { _ = repository.NewProber(store).DeleteProbe(ctx, name) }() // A repository need not permit deletion.
 	return run(store, name)
 }
 
@@ -73,7 +73,7 @@ func (s *Service) answerProbe(ctx context.Context, request probeRequest) (admin.
 	if err != nil {
 		return admin.Empty{}, err
 	}
-	if err := store.ReadProbe(ctx, request.Name); err != nil {
+	if err := repository.NewProber(store).ReadProbe(ctx, request.Name); err != nil {
 		return admin.Empty{}, err
 	}
 	return admin.Empty{}, s.runWithProbe(ctx, request.Repository, func(*repository.Repository, string) error { return nil })
@@ -160,7 +160,7 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string, 
 	}
 	head, err := store.ReadHead(ctx, stored.Series)
 	if err == nil {
-		err = store.CheckAddedObjects(ctx, decided)
+		err = repository.NewCutChecker(store).CheckAddedObjects(ctx, decided)
 	}
 	switch {
 	case err != nil && !repository.IsDamage(err):
@@ -175,7 +175,7 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string, 
 			checked, isListed := previous.FindSnapshot(snapshot.ID)
 			return isListed && !checked.IsDamaged
 		})
-		err = cmp.Or(c.checkCopiedSnapshots(ctx, store, added), store.CheckPointsAfter(ctx, head, previous.Head.Number))
+		err = cmp.Or(c.checkCopiedSnapshots(ctx, store, added), repository.NewCutChecker(store).CheckPointsAfter(ctx, head, previous.Head.Number))
 	}
 	if err != nil {
 		return false, admin.Errorf(admin.ErrConflict, "%s is an incomplete copy of the repository: %v", location, err)
@@ -189,7 +189,7 @@ func (c *coordinator) canContinueSequence(ctx context.Context, location string, 
 // checkCopiedRecords fails if copied lacks manifests or records of the series that the current repository can still supply.
 func (c *coordinator) checkCopiedRecords(ctx context.Context, copied *repository.Repository, header *catalog.Header) error {
 	startTime := time.Now()
-	problems, err := copied.ListSeriesProblems(ctx, header.Series)
+	problems, err := repository.NewAuditor(copied).ListSeriesProblems(ctx, header.Series)
 	if err != nil || len(problems) == 0 {
 		return err
 	}
@@ -207,7 +207,7 @@ func (c *coordinator) hasFewerProblems(ctx context.Context, header *catalog.Head
 	if err != nil || store.CheckSequence(ctx, header.Series, header.Head.Number) != nil {
 		return false
 	}
-	problems, err := store.ListSeriesProblems(ctx, header.Series)
+	problems, err := repository.NewAuditor(store).ListSeriesProblems(ctx, header.Series)
 	return err == nil && len(problems) < count
 }
 
@@ -215,7 +215,7 @@ func (c *coordinator) hasFewerProblems(ctx context.Context, header *catalog.Head
 // be the current repository at another address, from which cuts are deleted meanwhile.
 func (c *coordinator) checkCopy(ctx context.Context, store *repository.Repository, head repository.Statement, snapshots []catalog.Snapshot) error {
 	if head.Manifest != nil {
-		if err := store.CheckObjectsExist(ctx, *head.Manifest); err != nil {
+		if err := repository.NewCutChecker(store).CheckObjectsExist(ctx, *head.Manifest); err != nil {
 			return err
 		}
 	}
@@ -236,7 +236,7 @@ func (c *coordinator) checkCopiedSnapshots(ctx context.Context, store *repositor
 		checks.Go(func() error {
 			manifest, err := store.ReadLinkedManifest(ctx, snapshot.Link)
 			if err == nil {
-				err = store.CheckObjectsExist(ctx, manifest)
+				err = repository.NewCutChecker(store).CheckObjectsExist(ctx, manifest)
 			}
 			if repository.IsDamage(err) {
 				if _, isListed := new(c.getCatalog()).FindSnapshot(snapshot.ID); !isListed {
@@ -253,14 +253,14 @@ func (c *coordinator) checkCopiedSnapshots(ctx context.Context, store *repositor
 func checkCopiedPoints(ctx context.Context, store *repository.Repository, head repository.Statement) error {
 	pending, isMissing := map[repository.Pack]bool{}, map[repository.Pack]bool{}
 	checkPending := func() error {
-		packs, err := store.FindMissingPacks(ctx, slices.Collect(maps.Keys(pending)))
+		packs, err := repository.NewPackChecker(store).FindMissingPacks(ctx, slices.Collect(maps.Keys(pending)))
 		for _, pack := range packs {
 			isMissing[pack] = true
 		}
 		clear(pending)
 		return err
 	}
-	statementErr, err := store.VisitPointPieces(ctx, head, func(_ *repository.Manifest, pieces []repository.Piece) error {
+	statementErr, err := repository.NewCutChecker(store).VisitPointPieces(ctx, head, func(_ *repository.Manifest, pieces []repository.Piece) error {
 		for _, piece := range pieces {
 			pending[piece.Pack] = true
 		}
@@ -272,7 +272,7 @@ func checkCopiedPoints(ctx context.Context, store *repository.Repository, head r
 	if err := cmp.Or(err, checkPending()); err != nil || statementErr == nil && len(isMissing) == 0 {
 		return err
 	}
-	gaps, err := store.FindDamagedPoints(ctx, head, func(piece repository.Piece) bool { return isMissing[piece.Pack] })
+	gaps, err := repository.NewCutChecker(store).FindDamagedPoints(ctx, head, func(piece repository.Piece) bool { return isMissing[piece.Pack] })
 	if err != nil {
 		return err
 	}

@@ -156,7 +156,7 @@ func (c *coordinator) checkMergedPacks(action catalog.Merge, results []export.Re
 	for _, result := range results {
 		shards = append(shards, result.Shard)
 	}
-	missing, err := store.FindMissingPacks(ctx, repository.ListPacks(shards))
+	missing, err := repository.NewPackChecker(store).FindMissingPacks(ctx, repository.ListPacks(shards))
 	if len(missing) > 0 {
 		return &repository.MissingPacksError{Packs: missing}
 	}

@@ -73,7 +73,7 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 			damages[index] = ""
 			checkSize := sizeChecks[piece.Pack]
 			if checkSize == nil {
-				checkSize = sync.OnceValue(func() error { return store.CheckPackSize(ctx, piece.Pack) })
+				checkSize = sync.OnceValue(func() error { return repository.NewPackChecker(store).CheckPackSize(ctx, piece.Pack) })
 				sizeChecks[piece.Pack] = checkSize
 			}
 			bufferCount := int64(1)
@@ -87,7 +87,7 @@ func (s *Service) scrubPieces(ctx context.Context, request scrubRequest) ([]stri
 				defer s.scrubMemory.ReleaseBytes(bufferCount * repository.CheckBufferBytes)
 				err := checkSize()
 				if err == nil {
-					err = store.WithCheckBuffers(int(bufferCount)).CheckPiece(ctx, piece, wait)
+					err = repository.NewPackChecker(store).WithCheckBuffers(int(bufferCount)).CheckPiece(ctx, piece, wait)
 				}
 				if repository.IsDamage(err) {
 					damages[index], err = err.Error(), nil

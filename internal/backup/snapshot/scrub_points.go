@@ -35,7 +35,7 @@ func (s *scrubber) checkPoints(ctx context.Context) error {
 // readPoints checks all objects of the recovery points of head, and describes one damaged object of this pass.
 func (s *scrubber) readPoints(ctx context.Context, head repository.Statement) (damage string, err error) {
 	var previous *repository.Manifest
-	statementErr, err := s.store.VisitPointPieces(ctx, head, func(point *repository.Manifest, pieces []repository.Piece) (err error) {
+	statementErr, err := repository.NewCutChecker(s.store).VisitPointPieces(ctx, head, func(point *repository.Manifest, pieces []repository.Piece) (err error) {
 		if point != previous {
 			previous = point
 			if _, isSnapshot := new(s.getCatalog()).FindSnapshot(point.ID); !isSnapshot {
@@ -69,7 +69,7 @@ func (s *scrubber) findDamagedPoints(ctx context.Context) ([]repository.Gap, err
 	if err != nil {
 		return nil, err
 	}
-	gaps, err := s.store.FindDamagedPoints(ctx, head, func(piece repository.Piece) bool { return s.checker.damages[computePieceKey(&piece)] != "" })
+	gaps, err := repository.NewCutChecker(s.store).FindDamagedPoints(ctx, head, func(piece repository.Piece) bool { return s.checker.damages[computePieceKey(&piece)] != "" })
 	return gaps, errors.Join(err, s.checkMounted(ctx))
 }
 

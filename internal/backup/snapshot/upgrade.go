@@ -78,7 +78,7 @@ func (c *coordinator) listLegacySnapshots(action catalog.ListLegacySnapshots) (s
 	for _, manifest := range slices.Backward(listing.SelectCluster(action.Series).Manifests) {
 		snapshot := catalog.Snapshot{Link: manifest.GetLink(), CutTime: manifest.CutTime, Kind: manifest.GetSnapshotKind()}
 		if isSafety {
-			isSafety, err = store.IsFormat1SafetySnapshot(ctx, manifest)
+			isSafety, err = repository.NewSelector(store).IsFormat1SafetySnapshot(ctx, manifest)
 			if err != nil {
 				return nil, err
 			}

@@ -43,7 +43,7 @@ func VisitChanges(ctx context.Context, source *repository.Repository, clusterID 
 	reportPartial func(cutID string), visit func(KeyState) error,
 ) error {
 	reader := changeReader{ctx: ctx, source: source.WithReaderCaches(changesCacheBytes), key: key, reportPartial: reportPartial, visit: visit}
-	baseline, err := source.ResolveInSeries(ctx, "@"+from.Add(-time.Nanosecond).Format(time.RFC3339Nano), clusterID)
+	baseline, err := repository.NewSelector(source).ResolveInSeries(ctx, "@"+from.Add(-time.Nanosecond).Format(time.RFC3339Nano), clusterID)
 	if err == nil {
 		reader.previous, err = reader.readState(baseline)
 	}

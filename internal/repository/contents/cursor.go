@@ -65,9 +65,9 @@ func (s *Snapshot) newCursor(ctx context.Context, slots slotRange, pattern readP
 		c.upperBound = record.AppendKey(nil, slots.end, record.KindHeader, nil)
 	}
 	if pattern == readsEveryRecord {
-		c.iterator = s.repository.NewScanIterator(ctx, c.shard.Pieces, c.upperBound, scanBufferBytes)
+		c.iterator = repository.NewPieceReader(s.repository).NewScanIterator(ctx, c.shard.Pieces, c.upperBound, scanBufferBytes)
 	} else {
-		c.iterator = s.repository.NewIterator(ctx, c.shard.Pieces)
+		c.iterator = repository.NewPieceReader(s.repository).NewIterator(ctx, c.shard.Pieces)
 	}
 	return c
 }

@@ -28,7 +28,7 @@ func newCandidateKeys(ctx context.Context, before, after *cursor) *candidateKeys
 		return nil
 	}
 	unshared := slices.Concat(beforePieces[sharedCount:], afterPieces[sharedCount:])
-	return &candidateKeys{before: before, after: after, unshared: after.snapshot.repository.NewIterator(ctx, unshared)}
+	return &candidateKeys{before: before, after: after, unshared: repository.NewPieceReader(after.snapshot.repository).NewIterator(ctx, unshared)}
 }
 
 // skipUnchanged makes both cursors skip to the first key after recordKey that can differ. It returns

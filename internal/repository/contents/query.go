@@ -52,7 +52,7 @@ func (s *Snapshot) AnswerQuery(ctx context.Context, query Query) ([]StoredRecord
 	if err != nil {
 		return nil, err
 	}
-	data, found, err := s.repository.LookUpRecord(ctx, shard.Pieces, query.RecordKey)
+	data, found, err := repository.NewPieceReader(s.repository).LookUpRecord(ctx, shard.Pieces, query.RecordKey)
 	if !found {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (s *Snapshot) AnswerQuery(ctx context.Context, query Query) ([]StoredRecord
 func (s *Snapshot) readHeaderAndVotes(ctx context.Context, shard repository.Shard) (records []StoredRecord, err error) {
 	firstSlot, byteCount := s.getSlotRange(shard.ID).start, int64(0)
 	upperBound := record.AppendKey(nil, firstSlot, record.KindValue, nil)
-	iterator := s.repository.NewLookupIterator(ctx, shard.Pieces)
+	iterator := repository.NewPieceReader(s.repository).NewLookupIterator(ctx, shard.Pieces)
 	for iterator.Next() && bytes.Compare(iterator.Key(), upperBound) < 0 {
 		slot, kind, name, err := record.ParseKey(iterator.Key())
 		switch {

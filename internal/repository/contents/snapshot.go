@@ -52,7 +52,7 @@ type Entry struct {
 
 // Open opens the cut that selector stands for: an id, repository.Latest or @TIME.
 func Open(ctx context.Context, source *repository.Repository, selector string) (*Snapshot, error) {
-	manifest, err := source.Resolve(ctx, selector, "")
+	manifest, err := repository.NewSelector(source).Resolve(ctx, selector, "")
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (s *Snapshot) CheckPacks(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("snapshot %s: %w", s.Manifest.ID, err)
 	}
-	missing, err := s.repository.FindMissingPacks(ctx, slices.Collect(maps.Keys(packs)))
+	missing, err := repository.NewPackChecker(s.repository).FindMissingPacks(ctx, slices.Collect(maps.Keys(packs)))
 	if len(missing) > 0 {
 		return fmt.Errorf("snapshot %s is damaged: %s is missing or does not have the expected size of %d bytes: %w",
 			s.Manifest.ID, missing[0].GetPath(), missing[0].Size, base.ErrCorrupt)
@@ -159,7 +159,7 @@ func (s *Snapshot) OpenShardState(id base.ShardID) base.Source {
 		if err != nil {
 			return err
 		}
-		iterator := s.repository.NewScanIterator(ctx, shard.Pieces, nil, scanBufferBytes)
+		iterator := repository.NewPieceReader(s.repository).NewScanIterator(ctx, shard.Pieces, nil, scanBufferBytes)
 		for iterator.Next() {
 			if iterator.IsTombstone() || state.Header.IsOmitted(iterator.Key()) {
 				continue

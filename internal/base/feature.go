@@ -15,6 +15,9 @@ const (
 
 	// FeatureIncarnations is the claim of the cluster coordinator in the repository.
 	FeatureIncarnations Feature = 4
+
+	// FeatureWitnessRegisters is the storage of records, fences and notices in numbered objects alone.
+	FeatureWitnessRegisters Feature = 4
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

@@ -75,6 +75,10 @@ func (c cancellable) Create(ctx context.Context, name string) (Writer, error) {
 	return &cancellableWriter{ctx: ctx, writer: writer}, nil
 }
 
+func (c cancellable) Replace(ctx context.Context, name string, data []byte) error {
+	return runBlockingAction(ctx, func() error { return c.Driver.Replace(ctx, name, data) })
+}
+
 func (c cancellable) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
 	return runBlocking(ctx, func() (int, error) { return c.Driver.ReadAt(ctx, name, buffer, offset) }, nil)
 }

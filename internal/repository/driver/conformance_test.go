@@ -20,6 +20,7 @@ func runConformanceSuite(t *testing.T, openStore func(t *testing.T) driver.Drive
 	for name, test := range map[string]func(*testing.T, driver.Driver){
 		"ReadsRanges":              testReadsRanges,
 		"NeverOverwrites":          testNeverOverwrites,
+		"ReplacesObject":           testReplacesObject,
 		"OneConcurrentWriterWins":  testOneConcurrentWriterWins,
 		"UncommittedIsInvisible":   testUncommittedIsInvisible,
 		"CancelledIsNotCommitted":  testCancelledIsNotCommitted,
@@ -228,5 +229,15 @@ func testFindsFirstAcceptedName(t *testing.T, store driver.Driver) {
 		if first, err := store.FindFirst(t.Context(), directory, func(name string) bool { return len(name) == 5 }); first != expected || err != nil {
 			t.Errorf("first name in %s = %q with error %v, expected %q", directory, first, err, expected)
 		}
+	}
+}
+
+func testReplacesObject(t *testing.T, store driver.Driver) {
+	for _, data := range []string{"first version", "second"} {
+		mustSucceed(t, store.Replace(t.Context(), "a/b/c", []byte(data)))
+		expectObject(t, store, "a/b/c", []byte(data))
+	}
+	if sizes := listSizes(t, store, ""); len(sizes) != 1 {
+		t.Fatalf("objects = %v, expected one", sizes)
 	}
 }

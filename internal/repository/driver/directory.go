@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -45,6 +46,26 @@ func (d directory) Close() error { return nil }
 func (d directory) AbortUploads(context.Context, string, func(string) bool) error { return nil }
 
 func (d directory) Create(ctx context.Context, name string) (Writer, error) {
+	return d.createFile(ctx, name)
+}
+
+func (d directory) Replace(ctx context.Context, name string, data []byte) error {
+	writer, err := d.createFile(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer writer.Abort()
+	_, err = writer.Write(data)
+	if err := errors.Join(durable.SyncAndClose(writer.file, err), ctx.Err()); err != nil {
+		return err
+	}
+	if err := writer.root.Rename(writer.temporaryName, name); err != nil {
+		return err
+	}
+	return writer.syncParents()
+}
+
+func (d directory) createFile(ctx context.Context, name string) (*fileWriter, error) {
 	root, err := d.openRootForWriting(ctx)
 	if err != nil {
 		return nil, err
@@ -231,13 +252,17 @@ func (w *fileWriter) Commit() error {
 	if err := w.root.Remove(w.temporaryName); err != nil {
 		return err
 	}
+	return cmp.Or(w.syncParents(), linkErr)
+}
+
+func (w *fileWriter) syncParents() error {
 	for parent := w.name; parent != "."; {
 		parent = path.Dir(parent)
 		if err := durable.SyncAndClose(w.root.Open(parent)); err != nil {
 			return err
 		}
 	}
-	return linkErr
+	return nil
 }
 
 // isLinked reports whether the name refers to this writer's file. On NFS, link can report a failure

@@ -1,4 +1,4 @@
-// Package driver stores immutable objects in a directory or an S3 bucket.
+// Package driver stores objects in a directory or an S3 bucket.
 package driver
 
 import (
@@ -24,16 +24,19 @@ var (
 	ErrAccessDenied = fs.ErrPermission
 )
 
-// Driver is a store of immutable objects with slash-separated names. It is safe for concurrent use.
+// Driver is a store of objects with slash-separated names. It is safe for concurrent use.
 // A call returns when its context ends; the buffer of such a call must not be used again.
 type Driver interface {
 	// Create starts an object, which is visible under name only after Commit.
 	Create(ctx context.Context, name string) (Writer, error)
+	// Replace atomically and durably stores the small object data under name, whether or not that exists. A
+	// write-once store returns ErrAccessDenied.
+	Replace(ctx context.Context, name string, data []byte) error
 	// ReadAt fills buffer from offset. The count is less than len(buffer) only if the object ends.
 	ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error)
 	// List visits, in any order, all objects whose names start with prefix. The directory driver
 	// also visits uncommitted objects, under names that end in ".tmp". An error from visit ends the
-	// listing and is returned.
+	// listing and is returned. An S3 server can omit objects, so only ReadAt proves that one is absent.
 	List(ctx context.Context, prefix string, visit func(name string, size int64) error) error
 	// FindFirst returns the lowest name that starts with directory, which ends in a slash, and that
 	// isAccepted accepts. It returns "" if there is none. Accepted names must have equal lengths.

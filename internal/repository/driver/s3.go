@@ -1,13 +1,13 @@
 package driver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 
@@ -175,77 +175,14 @@ func getBodyLength(output *s3.GetObjectOutput, offset int64) (int64, error) {
 	return max(0, last-first+1), nil
 }
 
-func (s *s3Bucket) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
-	return s.listPages(ctx, prefix, s3PageSize, visit)
-}
-
-func (s *s3Bucket) listPages(ctx context.Context, prefix string, pageSize int32, visit func(name string, size int64) error) error {
-	var token *string
-	for {
-		page, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (*s3.ListObjectsV2Output, error) {
-			return s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucketName, Prefix: s.getKey(prefix), MaxKeys: &pageSize, ContinuationToken: token})
+func (s *s3Bucket) Replace(ctx context.Context, name string, data []byte) error {
+	// A parallel try could outlive this call, and overwrite the data of the next one.
+	_, _, err := runRequest(ctx, s, sequential, func(ctx context.Context) (*s3.PutObjectOutput, error) {
+		return s.client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &s.bucketName, Key: s.getKey(name), ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID, Body: bytes.NewReader(data),
 		})
-		if err != nil {
-			return translateS3Error("list "+prefix, err)
-		}
-		for _, object := range page.Contents {
-			if err := visit(strings.TrimPrefix(aws.ToString(object.Key), s.keyPrefix), aws.ToInt64(object.Size)); err != nil {
-				return err
-			}
-		}
-		// A page can be empty and still have a successor.
-		token = page.NextContinuationToken
-		if aws.ToString(token) == "" {
-			return nil
-		}
-	}
-}
-
-func (s *s3Bucket) FindFirst(ctx context.Context, directory string, isAccepted func(string) bool) (first string, err error) {
-	visitedCount := 0
-	err = s.listPages(ctx, directory, s3SearchPageSize, func(name string, _ int64) error {
-		if isAccepted(name) {
-			if name < first {
-				return fmt.Errorf("the server lists %s after %s; a repository needs listings in ascending order", name, first)
-			}
-			first = cmp.Or(first, name)
-		}
-		// The rest of the page costs nothing, and shows a server that does not sort.
-		if visitedCount++; first != "" && visitedCount%s3SearchPageSize == 0 {
-			return io.EOF
-		}
-		return nil
 	})
-	if err != nil && err != io.EOF { //nolint:errorlint // A broken connection wraps io.EOF.
-		return "", err
-	}
-	return first, nil
-}
-
-func (s *s3Bucket) ListHidden(ctx context.Context, prefix, limit string) (names []string, err error) {
-	isBelowLimit := func(key *string) bool { return limit == "" || aws.ToString(key) < s.keyPrefix+limit }
-	var keyMarker, versionMarker *string
-	for {
-		page, _, err := runRequest(ctx, s, hedged, func(ctx context.Context) (*s3.ListObjectVersionsOutput, error) {
-			return s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: &s.bucketName, Prefix: s.getKey(prefix), KeyMarker: keyMarker, VersionIdMarker: versionMarker})
-		})
-		// Servers without versioning answer in several ways.
-		if slices.Contains([]string{"NotImplemented", "MethodNotAllowed", "InvalidArgument", "InvalidRequest"}, getS3ErrorCode(err)) {
-			return nil, nil
-		}
-		if err != nil {
-			return nil, translateS3Error("list the versions of "+prefix, err)
-		}
-		for _, marker := range page.DeleteMarkers {
-			if aws.ToBool(marker.IsLatest) && isBelowLimit(marker.Key) {
-				names = append(names, strings.TrimPrefix(aws.ToString(marker.Key), s.keyPrefix))
-			}
-		}
-		keyMarker, versionMarker = page.NextKeyMarker, page.NextVersionIdMarker
-		if !aws.ToBool(page.IsTruncated) || keyMarker == nil || !isBelowLimit(keyMarker) {
-			return names, nil
-		}
-	}
+	return translateS3Error("replace "+name, err)
 }
 
 func (s *s3Bucket) Delete(ctx context.Context, name string) (bool, error) {

@@ -1,0 +1,92 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+// Release 0.2.1 names an object after the version of its value, and finds the highest by a listing. Such values are
+// written beside the registers until the upgrade is finalized, and cannot change afterwards.
+
+func isTemporary(name string) bool { return strings.HasSuffix(name, ".tmp") }
+
+func (s session) listVersions(ctx context.Context, name string) (versions []string, err error) {
+	directory := s.getPrefix() + name + "/"
+	err = s.driver.List(ctx, directory, func(listed string, _ int64) error {
+		if !isTemporary(listed) {
+			versions = append(versions, strings.TrimPrefix(listed, directory))
+		}
+		return nil
+	})
+	return versions, err
+}
+
+func (s session) readListedValue(name string) (value Value, err error) {
+	key := objectKey{s.location, s.getPrefix() + name + "/"}
+	if cached, isCached := s.client.listedValues.Load(key); isCached {
+		return cached.(Value), nil
+	}
+	versions, err := s.listVersions(s.ctx, name)
+	if err == nil && len(versions) == 0 {
+		versions, err = s.listVersions(driver.WithVersionListing(s.ctx), name)
+	}
+	switch {
+	case err != nil:
+	case len(versions) == 0:
+		_, err = s.findMarker()
+	default:
+		value.Version = slices.Max(versions)
+		value.Body, err = s.readObject(key.name + value.Version)
+	}
+	if errors.Is(err, driver.ErrNotFound) {
+		return s.readListedValue(name) // Its writer has replaced it since the listing.
+	}
+	if err == nil && !s.writesListedValues {
+		s.client.listedValues.Store(key, value)
+	}
+	return value, err
+}
+
+// readBothFormats reads the register name and the listed value of that name concurrently.
+func readBothFormats[Contents any](s session, name string) (last entry[Contents], listed Value, err error) {
+	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		listed, err = s.readListedValue(name)
+		return err
+	})
+	reads.Go(func() (err error) {
+		last, err = readLastEntry[Contents](s, name)
+		return err
+	})
+	err = reads.Wait()
+	return last, listed, err
+}
+
+// writeListedValue does nothing once the upgrade is finalized.
+func (s session) writeListedValue(name string, value Value) error {
+	if !s.writesListedValues {
+		return nil
+	}
+	directory := s.getPrefix() + name + "/"
+	ctx, err := s.requireMarker()
+	if err == nil {
+		err = s.createIfAbsent(ctx, directory+value.Version, value.Body)
+	}
+	if err != nil {
+		return err
+	}
+	// Former versions only take space, and the credentials need not permit their deletion.
+	versions, _ := s.listVersions(ctx, name)
+	for _, version := range versions {
+		if version < value.Version && err == nil {
+			_, err = s.driver.Delete(ctx, directory+version)
+		}
+	}
+	return nil
+}

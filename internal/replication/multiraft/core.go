@@ -63,8 +63,6 @@ type CoreConfig struct {
 	GetActivityCount func(base.NodeID) uint64
 	// GetSendProgress, unless nil, is transport.Transport.GetSendProgress.
 	GetSendProgress func(base.NodeID) transport.SendProgress
-	// GetClusterVersion, unless nil, keeps the log readable for the releases that support that version.
-	GetClusterVersion func() base.ClusterVersion
 	// RetainedLogBytes is the size above which old log segments are removed.
 	RetainedLogBytes int64
 	// MinEntryBytes is the least that an entry counts towards that size, which bounds the log's index.

@@ -24,11 +24,6 @@ const copyFlagLastPart = 1
 
 func (c *entryCopy) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.locations)) }
 
-// canCopyInParts reports whether every release that may open the log knows recordCopiedEntries.
-func (c *Core) canCopyInParts() bool {
-	return c.GetClusterVersion == nil || c.GetClusterVersion() >= base.ClusterVersion3
-}
-
 // writeCopyPart logs entries, which continue f.copy. If isLastPart, the frame must also rewrite the uncommitted entries.
 func (f *fetcher) writeCopyPart(entries []raftpb.Entry, isLastPart bool) {
 	w, flags := &f.core.logWriter, uint8(0)

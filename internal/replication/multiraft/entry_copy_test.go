@@ -82,16 +82,6 @@ func TestHaltedFollowerKeepsEntriesUnlessAPeerHasAppliedLaterOnes(t *testing.T) 
 	}
 }
 
-func TestEntriesAreNotCopiedInPartsBeforeClusterVersion3(t *testing.T) {
-	c := haltAllReplicas(t, 8)
-	leader := c.nodes[0]
-	leader.RetainedLogBytes, leader.GetClusterVersion = scriptedQueueBytes, func() base.ClusterVersion { return base.MinClusterVersion }
-	c.runFor(2 * time.Second)
-	if fetcher := &leader.replicas[testGroup].fetcher; fetcher.copiedBytes != 0 || len(fetcher.copy.locations) != 0 {
-		t.Errorf("copied bytes = %d, entries of an unfinished copy = %d; expected none", fetcher.copiedBytes, len(fetcher.copy.locations))
-	}
-}
-
 // The leader applies the entries too, but may be just as unable to flush them.
 func TestFollowerThatCannotFlushKeepsEntriesUntilAnIntactLeaderHasThem(t *testing.T) {
 	c := newScriptedCluster(t, 1)

@@ -57,7 +57,7 @@ func (f *fetcher) startMove() {
 	}
 	firstIndex := f.copy.getNextIndex()
 	locations, byteCount := f.log.sliceLocations(firstIndex, f.log.appliedIndex, f.core.QueueBytes)
-	if len(locations) == 0 || byteCount >= f.core.QueueBytes && !f.core.canCopyInParts() {
+	if len(locations) == 0 {
 		return
 	}
 	f.movingBytes = byteCount
@@ -67,7 +67,7 @@ func (f *fetcher) startMove() {
 
 func (f *fetcher) finishMove(entries []raftpb.Entry) {
 	isLastPart := entries[len(entries)-1].Index == f.log.appliedIndex
-	if !f.isDamaged || f.install != nil || f.lastWrite > f.core.finishedWriteCount || !isLastPart && !f.core.canCopyInParts() {
+	if !f.isDamaged || f.install != nil || f.lastWrite > f.core.finishedWriteCount {
 		return
 	}
 	if !isLastPart || len(f.copy.locations) > 0 {

@@ -19,7 +19,7 @@ type LogDescription struct {
 	// the replica has been current since the process started.
 	LastContactTime time.Time
 	IsDamaged       bool
-	// IsProposer is set if this process has proposed the last entry. Peers below base.ClusterVersion3 reject the field.
+	// IsProposer is set if this process has proposed the last entry.
 	IsProposer bool `json:",omitempty"`
 }
 

@@ -46,8 +46,6 @@ type Config struct {
 	ReplicationMemory, ApplyMemory, TransferMemory *memory.Account
 	OpenStateMachine                               OpenStateMachineFunc
 	Logger                                         *slog.Logger
-	// GetClusterVersion is that of CoreConfig. It must not block.
-	GetClusterVersion func() base.ClusterVersion
 	// logFileSystem lets a test block or fail the syncs of the log.
 	logFileSystem vfs.FS
 }
@@ -128,7 +126,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.core, err = NewCore(CoreConfig{
 		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, GetActivityCount: config.Transport.GetActivityCount,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetClusterVersion: config.GetClusterVersion,
+		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSendProgress:  config.Transport.GetSendProgress,
 		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes, config.Engine.GetDiskSpace().ReserveBytes),
 	}, recovery)

@@ -1,10 +1,8 @@
 package frontend
 
 import (
-	"slices"
 	"strings"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/pace"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
@@ -19,8 +17,7 @@ var transactionSyntaxes = func() map[string]kv.TransactionSyntax {
 }()
 
 const (
-	errMixedTransaction     = replyError("ERR a TXN with GET can have no other operation")
-	errUnfinalizedOperation = replyError("ERR PEXPIREAT in a TXN needs cluster version 3; run 'stillpoint upgrade finalize'")
+	errMixedTransaction = replyError("ERR a TXN with GET can have no other operation")
 )
 
 func handleTransaction(c *connection, call *call, arguments [][]byte) (err error) {
@@ -32,15 +29,6 @@ func handleTransaction(c *connection, call *call, arguments [][]byte) (err error
 	}
 	if transaction.Steps, err = parseSteps(transaction.Steps, arguments[2:]); err != nil {
 		return err
-	}
-	if slices.ContainsFunc(transaction.Steps, func(step kv.Operation) bool { return step.Flags != 0 }) {
-		current, err := c.server.router.getTopology()
-		if err != nil {
-			return err
-		}
-		if current.ClusterVersion < base.ClusterVersion3 {
-			return errUnfinalizedOperation
-		}
 	}
 	transaction.ID, transaction.IsReadOnly = arguments[1], transaction.Steps[0].Code == kv.CodeGet
 	call.kind, call.isWrite = callTransaction, !transaction.IsReadOnly

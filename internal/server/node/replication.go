@@ -18,7 +18,6 @@ func (n *Node) openHost() (err error) {
 		ApplyMemory:       n.Budget.Apply,
 		TransferMemory:    n.Budget.Transfers,
 		Logger:            n.Logger,
-		GetClusterVersion: func() base.ClusterVersion { return n.Member.GetTopology().ClusterVersion },
 		OpenStateMachine: func(group base.GroupID, reader storage.Reader) (multiraft.StateMachine, error) {
 			if group == base.SystemGroup {
 				return n.Member.OpenStateMachine(reader)

@@ -25,7 +25,7 @@ func init() {
 		{"check for a cancellation", "backup/restore/state.go", "|| running.State != previous {", "{", "from ROLLING_BACK to"},
 		{"unfence after a failure", "backup/restore/core.go", "notice.UnfenceEpoch != 0 {", "false {", "every fence to be removed"},
 		{"erasure of staged shards", "backup/restore/stager.go", "if published.AbandonedGeneration <= current.Generation {", "if true {", "shards to be erased"},
-		{"fence epoch", "shard/kv/machine.go", "(epoch == m.header.FenceEpoch && !m.header.IsFenced)", "false", "every fence to be removed"},
+		{"fence epoch", "shard/kv/fence.go", "(epoch == m.records.header.FenceEpoch && !m.records.header.IsFenced)", "false", "every fence to be removed"},
 	} {
 		add(m.name, m.file, m.original, m.replacement, m.expectedFailure, restoreSimulations)
 	}

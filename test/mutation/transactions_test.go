@@ -10,8 +10,8 @@ func init() {
 	const kv, txn = "internal/shard/kv/", "internal/shard/txn/"
 	mutants = append(mutants,
 		mutant{"granted guard constrains later debits", kv + "escrow.go", "!keyLock.keepsBounds(low+effect.Debit, high+effect.Credit)", "false", machineTests},
-		mutant{"watermark bars a late duplicate", kv + "votes.go", "; key.Sequence < watermark {", "; false {", ledgerTests},
-		mutant{"staging only in the term of the attempt", kv + "transaction_ids.go", "case m.term != action.Key.Term:", "case false:", machineTests},
+		mutant{"watermark bars a late duplicate", kv + "vote_table.go", "; key.Sequence < watermark {", "; false {", ledgerTests},
+		mutant{"staging only in the term of the attempt", kv + "id_table.go", "case t.exec.term != action.Key.Term:", "case false:", machineTests},
 		mutant{"vote counts once applied", kv + "replica.go", "existing.index <= appliedIndex", "existing.index <= appliedIndex+1", machineTests},
 		mutant{"read probes an inherited intent", kv + "visibility.go", "granted.term < selection.Term:", "selection.session != nil:", ledgerTests},
 		mutant{"read probes an intent before a later commit", kv + "visibility.go", "|| granted.index <= keyLock.lastCommitIndex", "", machineTests},

@@ -255,7 +255,7 @@ func (c *testCluster) callRedo(ctx context.Context, _ base.NodeID, request redoR
 func (c *testCluster) executeCommand(group base.GroupID, command []byte) (kv.Result, error) {
 	n := c.nodes[group.Shard()-1]
 	kv.SetActionsTime(command, n.GetTimeMillis(group))
-	return kv.DecodeResult(n.applyCommand(multiraft.Command{Data: kv.SetCommandVersion(command, c.version), Index: uint64(len(n.log) + 1), Term: n.term, NeedsReply: true}))
+	return kv.DecodeResult(n.applyCommand(multiraft.Command{Data: kv.SetCommandVersion(command), Index: uint64(len(n.log) + 1), Term: n.term, NeedsReply: true}))
 }
 
 func (c *testCluster) decideAttempts(home base.GroupID, ids [][]byte) {

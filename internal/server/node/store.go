@@ -10,9 +10,8 @@ import (
 func (n *Node) openStore() {
 	n.Store = kv.NewService(kv.Config{
 		Engine: n.Engine, IntentMemory: n.Budget.Intents, Pacer: n.Pacer, Logger: n.Logger,
-		GetShardCount:     func() int { return n.Member.GetTopology().GetShardCount() },
-		IsRedoPending:     n.CopyMarker.IsRedoPending,
-		GetClusterVersion: func() base.ClusterVersion { return n.Member.GetTopology().ClusterVersion },
+		GetShardCount: func() int { return n.Member.GetTopology().GetShardCount() },
+		IsRedoPending: n.CopyMarker.IsRedoPending,
 	})
 	n.OpenStateMachine = n.Store.OpenStateMachine
 }

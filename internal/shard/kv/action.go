@@ -90,7 +90,7 @@ type Action struct {
 	// Operations is written by AppendTransactionOperation.
 	Operations []byte
 	// WriteSet, unless empty, is an encoded record.WriteSet that a grant or a staged record adds to the
-	// evidence. It needs base.ClusterVersion3.
+	// evidence.
 	WriteSet []byte
 }
 
@@ -181,40 +181,42 @@ func (a *Action) read(decoder *base.Decoder) {
 	case ActionPrepare, ActionWrite:
 		a.Predecessors, a.Operations = ReadAttemptKeys(decoder), decoder.ReadBytes()
 	}
-	if (a.Kind < ActionAbort && a.Key.Coordinator == 0) || (a.Kind < ActionCommit && a.Key.Slot != base.ComputeSlot(a.ID)) {
+	lacksCoordinator := a.Kind < ActionAbort && a.Key.Coordinator == 0
+	hasWrongSlot := a.Kind < ActionCommit && a.Key.Slot != base.ComputeSlot(a.ID)
+	if lacksCoordinator || hasWrongSlot {
 		decoder.Fail("attempt key")
 	}
 }
 
 // executeActions runs the actions of c in order. The Payload of the result lists their results.
 func (m *Machine) executeActions(c *command) Result {
-	m.acquireLookahead()
-	defer m.releaseLookahead()
+	m.exec.acquireLookahead()
+	defer m.exec.releaseLookahead()
 	var results []byte
 	decoder, timeMillis := base.NewDecoder(c.actions), c.timeMillis
-	if m.needsReply {
+	if m.exec.needsReply {
 		results = make([]byte, 0, min(len(c.actions)/3, 4096)+resultTrailerLength)
 	}
-	for decoder.Len() > 0 && m.err == nil {
+	for decoder.Len() > 0 && m.exec.err == nil {
 		cpucache.PrefetchElements(c.actions[len(c.actions)-decoder.Len():], prefetchedCommandBytes)
-		actions := m.lookahead.decodeActions(&decoder, timeMillis)
+		actions := m.exec.lookahead.decodeActions(&decoder, timeMillis)
 		m.prefetchActions(actions)
-		for index := 0; index < len(actions) && m.err == nil; index++ {
+		for index := 0; index < len(actions) && m.exec.err == nil; index++ {
 			next := &actions[index]
 			m.beginRequest(timeMillis)
 			result := Result{Status: StatusOutOfOrder}
 			if timeMillis != 0 || len(next.operations) == 0 {
 				result = m.executeAction(next)
 			}
-			if m.needsReply && next.action.Kind.HasResult() {
+			if m.exec.needsReply && next.action.Kind.HasResult() {
 				results = AppendResult(results, result)
 			}
 			next.clearReferences()
 		}
 	}
-	m.fail(decoder.Err())
-	m.storeWatermarks()
-	m.storeEvidence()
+	m.exec.fail(decoder.Err())
+	m.votes.storeWatermarks()
+	m.evidence.store()
 	return Result{Payload: results}
 }
 
@@ -223,9 +225,9 @@ func (m *Machine) executeAction(c *command) Result {
 	case ActionExecute:
 		return m.executeOrWait(c, nil)
 	case ActionStage:
-		return m.stageAttempt(action)
+		return m.ids.stage(action)
 	case ActionFinalize:
-		return m.finalizeAttempt(action)
+		return m.ids.finalize(action)
 	case ActionPrepare, ActionWrite:
 		return m.requestVote(c)
 	case ActionRefuse:
@@ -237,7 +239,7 @@ func (m *Machine) executeAction(c *command) Result {
 	case ActionCommit:
 		m.resolveIntent(action.Key, true)
 	case ActionRelease:
-		m.releaseVote(action.Key)
+		m.votes.release(action.Key)
 	}
 	return Result{}
 }

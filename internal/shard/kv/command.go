@@ -54,6 +54,10 @@ func isPlainSet(operations []Operation, watches []Watch) bool {
 	return len(operations) == 1 && operations[0].Code == CodeSet && operations[0].Flags == 0 && len(watches) == 0
 }
 
+func isSetCommand(data []byte) bool {
+	return len(data) >= 2 && commandKind(data[1]) == commandSet && isKnownCommandVersion(data[0])
+}
+
 // appendSetCommand encodes a plain SET as its finished record, which replicas store unchanged.
 func appendSetCommand(buffer, key, value []byte) []byte {
 	buffer = binary.AppendUvarint(appendCommandKind(buffer, commandSet), uint64(record.PrefixLength+len(key)))

@@ -5,16 +5,14 @@ import (
 	"fmt"
 	"math"
 	"testing"
-
-	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// runInBothVersions passes check the result that release 0.2.0 has at cluster version 2, and the other one at version 3.
+// runInBothVersions passes check the expected result of each command version.
 func runInBothVersions(t *testing.T, version2Result, version3Result string, check func(p *replicaPair, expected string)) {
-	for version, expected := range map[base.ClusterVersion]string{2: version2Result, base.ClusterVersion3: version3Result} {
+	for version, expected := range map[byte]string{commandVersion: version2Result, commandVersion3: version3Result} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			p := newReplicaPair(t)
-			p.clusterVersion = version
+			p.commandVersion = version
 			check(p, expected)
 		})
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // The replicated clock of a slow shard lags by the time that its entries take to commit. A cut must not
-// simply use the leader's time instead: an entry in flight may still extend a due key, and a read may
+// use the leader's time instead: an entry in flight may still extend a due key, and a read may
 // still return it. So the leader logs the time of the cut, and until that entry is applied it records
 // the earliest expiry time of any value that a command uses. No client can see the keys that expire
 // before both times again, so the cut treats them as expired (journal/expiry-in-cuts.md).
@@ -85,7 +85,7 @@ func (s *Service) StartCutClocks() CutClocks {
 		}
 		clock := &cutClock{startMillis: startMillis, done: make(chan struct{})}
 		clock.millis.Store(nowMillis)
-		local.cutClock.Store(clock)
+		local.values.cutClock.Store(clock)
 		clocks[group] = clock
 		s.background.Go(func() {
 			clock.err = s.finishCutClock(local, clock, term, nowMillis)
@@ -126,7 +126,7 @@ func (s *Service) finishCutClock(local *shard, clock *cutClock, term uint64, cut
 			return err
 		}
 	}
-	if local.stored.GetApplied().Term != term || local.cutClock.Load() != clock {
+	if local.stored.GetApplied().Term != term || local.values.cutClock.Load() != clock {
 		return multiraft.ErrNotLeader
 	}
 	// An intent keeps its key alive after this, even one that has not read it.

@@ -11,6 +11,15 @@ import (
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
+// evaluator decides the operations of a TXN from the values and the locks of their keys. It changes
+// nothing that clients see: its caller applies the effects, or stores them in an intent.
+type evaluator struct {
+	exec    *execution
+	records *shardRecords
+	values  *valueTable
+	locks   *lockTable
+}
+
 // evaluation is the outcome of the operations of one transaction on one shard.
 type evaluation struct {
 	// effects is valid until the next evaluation.
@@ -63,32 +72,32 @@ func formatArgument(argument []byte) string {
 // evaluateOperations sorts operations by key and evaluates those of each key. A false guard decides
 // the outcome even if another key has intents. It never overtakes a waiter, which may be an earlier
 // transaction of the same connection.
-func (m *Machine) evaluateOperations(operations []Operation, self *waiter) evaluation {
-	for index := 0; index < len(operations) && m.waiterBytes > 0; index++ {
-		if keyLock := m.locks.find(operations[index].Key); keyLock != nil && keyLock.hasEarlierWaiter(self) {
+func (e *evaluator) evaluateOperations(operations []Operation, self *waiter) evaluation {
+	for index := 0; index < len(operations) && e.locks.waiterCount > 0; index++ {
+		if keyLock := e.locks.find(operations[index].Key); keyLock != nil && keyLock.hasEarlierWaiter(self) {
 			return evaluation{isBlocked: true}
 		}
 	}
 	slices.SortStableFunc(operations, func(left, right Operation) int { return bytes.Compare(left.Key, right.Key) })
-	outcome := evaluation{effects: m.effects[:0]}
+	outcome := evaluation{effects: e.exec.effects[:0]}
 	for len(operations) > 0 {
 		count := 1
 		for count < len(operations) && bytes.Equal(operations[count].Key, operations[0].Key) {
 			count++
 		}
-		m.evaluateKey(operations[:count], &outcome)
+		e.evaluateKey(operations[:count], &outcome)
 		operations = operations[count:]
 	}
 	if outcome.failure != nil && outcome.failureRank < MaxStepCount {
 		outcome.isBlocked = false
 	}
-	m.effects = outcome.effects
+	e.exec.effects = outcome.effects
 	return outcome
 }
 
-func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
+func (e *evaluator) evaluateKey(operations []Operation, outcome *evaluation) {
 	effect, needsValue := summarizeOperations(operations)
-	keyLock := m.locks.find(effect.Key)
+	keyLock := e.locks.find(effect.Key)
 	hasHolders := keyLock != nil && keyLock.holderCount > 0
 	if hasHolders && !canShareKey(keyLock.kind, effect.Kind) {
 		outcome.isBlocked = true
@@ -96,30 +105,30 @@ func (m *Machine) evaluateKey(operations []Operation, outcome *evaluation) {
 	}
 	var value record.Value
 	var found bool
-	if needsValue || (m.isVersion3 && operations[len(operations)-1].Code == CodeDeleteIf) {
-		value, found = m.loadValue(effect.Key)
+	if needsValue || (e.exec.isVersion3 && operations[len(operations)-1].Code == CodeDeleteIf) {
+		value, found = e.values.loadValue(effect.Key)
 	}
-	if found && m.observeExpiry(value.ExpiresAtMillis) {
+	if found && e.values.observeExpiry(value.ExpiresAtMillis) {
 		if hasHolders {
 			// The holders are ordered before the expiry, and this transaction after it.
 			outcome.isBlocked = true
 			return
 		}
-		m.deleteValueRecord(effect.Key)
+		e.values.deleteRecord(effect.Key)
 		value, found = record.Value{}, false
 	}
-	if slices.ContainsFunc(operations, func(operation Operation) bool { return operation.MayOvertake }) &&
-		(value.ExpiresAtMillis != 0 || (m.isVersion3 && isNearOverflow(value, &effect, keyLock))) {
-		outcome.isExpiring = true
+	if slices.ContainsFunc(operations, func(operation Operation) bool { return operation.MayOvertake }) {
+		dependsOnOrder := value.ExpiresAtMillis != 0 || (e.exec.isVersion3 && isNearOverflow(value, &effect, keyLock))
+		outcome.isExpiring = outcome.isExpiring || dependsOnOrder
 	}
 	if hasHolders && effect.Kind.IsEscrow() {
 		counter, _ := parseCounter(value, found)
 		evaluateEscrow(operations, &effect, counter, keyLock, outcome)
 	} else {
-		m.evaluateExactly(operations, &effect, value, found, outcome)
+		e.evaluateExactly(operations, &effect, value, found, outcome)
 	}
 	outcome.outputBytes, outcome.keyBytes = outcome.outputBytes+len(effect.Value.Data), outcome.keyBytes+len(effect.Key)
-	if outcome.outputBytes > maxRequestOutputBytes || (m.isVersion3 && outcome.outputBytes+outcome.keyBytes > maxEffectBytes) {
+	if outcome.outputBytes > maxRequestOutputBytes || (e.exec.isVersion3 && outcome.outputBytes+outcome.keyBytes > maxEffectBytes) {
 		outcome.addError(&operations[0], replyOutputTooLarge)
 	} else {
 		outcome.effects = append(outcome.effects, effect)
@@ -175,7 +184,7 @@ func summarizeOperations(operations []Operation) (effect record.Effect, needsVal
 }
 
 // evaluateExactly runs operations on a value that no intent can change.
-func (m *Machine) evaluateExactly(operations []Operation, effect *record.Effect, before record.Value, existed bool, outcome *evaluation) {
+func (e *evaluator) evaluateExactly(operations []Operation, effect *record.Effect, before record.Value, existed bool, outcome *evaluation) {
 	counter, isInteger := parseCounter(before, existed)
 	if effect.Kind.IsEscrow() && isInteger && isRangeRepresentable(counter, counter, effect) {
 		evaluateBounds(operations, counter, counter, outcome)
@@ -202,11 +211,12 @@ func (m *Machine) evaluateExactly(operations []Operation, effect *record.Effect,
 		case CodeDeleteIf:
 			after, exists = record.Value{}, false
 		case CodeExpire:
-			after.ExpiresAtMillis = m.computeExpiry(operation)
-			if !exists || operation.Integer <= 0 || (operation.Flags&FlagExpireAt != 0 && operation.Integer <= m.nowMillis) {
+			after.ExpiresAtMillis = e.values.computeExpiry(operation)
+			hasPassed := operation.Integer <= 0 || (operation.Flags&FlagExpireAt != 0 && operation.Integer <= e.exec.nowMillis)
+			if !exists || hasPassed {
 				after, exists = record.Value{}, false
-			} else if !m.header.HasExpiries {
-				m.advanceClock() // A cut may commit the intent, and its header must then allow for the expiry.
+			} else if !e.records.header.HasExpiries {
+				e.values.advanceClock() // A cut may commit the intent, and its header must then allow for the expiry.
 			}
 		case CodeIncrement:
 			var reply Reply
@@ -221,7 +231,7 @@ func (m *Machine) evaluateExactly(operations []Operation, effect *record.Effect,
 		}
 		hasExisted = hasExisted || exists
 	}
-	if effect.IsWrite() && m.isVersion3 && !hasExisted {
+	if effect.IsWrite() && e.exec.isVersion3 && !hasExisted {
 		effect.Kind = record.EffectRead // It must only keep the key missing, and breaks no watch.
 	}
 	if effect.IsWrite() {

@@ -3,7 +3,6 @@ package kv
 import (
 	"context"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +55,7 @@ func (e *expiryState) findEarliestMillis() int64 {
 func (s *shard) initializeExpiry() {
 	s.expiry.roundMillis.Store(noExpiry)
 	s.expiry.lastSeenTime = time.Now()
-	if !s.header.HasExpiries {
+	if !s.records.header.HasExpiries {
 		s.expiry.earliestMillis.Store(noExpiry)
 	}
 }
@@ -100,7 +99,7 @@ func (s *Service) runExpiryTimer(ctx context.Context) {
 func (s *Service) startRoundIfDue(ctx context.Context, local *shard, backlogPermits *semaphore.Weighted) time.Duration {
 	expiry := &local.expiry
 	earliestMillis := expiry.earliestMillis.Load()
-	if earliestMillis == noExpiry || local.isFenced.Load() || expiry.roundMillis.Load() != noExpiry {
+	if earliestMillis == noExpiry || local.records.isFenced.Load() || expiry.roundMillis.Load() != noExpiry {
 		return idleTimerInterval
 	}
 	if s.isRedoPending(local.group) {
@@ -158,13 +157,7 @@ func (s *Service) reclaimBatch(local *shard) (hasBacklog bool, nextMillis int64,
 		return false, 0, err
 	}
 	reclaimedKeyCounter.Add(float64(len(keys)))
-	return nextMillis <= nowMillis && local.hasUnlockedKey(keys), nextMillis, nil
-}
-
-func (s *shard) hasUnlockedKey(keys [][]byte) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(keys, func(key []byte) bool { return s.locks.find(key) == nil })
+	return nextMillis <= nowMillis && local.locks.hasUnlockedKey(keys), nextMillis, nil
 }
 
 func (s *Service) dropIfRemoved(local *shard) {

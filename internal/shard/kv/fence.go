@@ -40,3 +40,30 @@ func hasUnexpiredKey(reader storage.Reader, start, end base.Slot, clockMillis in
 	})
 	return isFound, err
 }
+
+// fence refuses all further client commands. Number is 1 if the shard holds keys.
+func (m *Machine) fence(epoch uint64) Result {
+	if epoch < m.records.header.FenceEpoch || (epoch == m.records.header.FenceEpoch && !m.records.header.IsFenced) {
+		return Result{Status: StatusConflict}
+	}
+	m.records.header.FenceEpoch, m.records.header.IsFenced = epoch, true
+	m.records.storeHeader()
+	m.refuseWaiters(m.waiters.listSequences(), StatusFenced)
+	hasKeys := m.votes.intentCount > 0
+	if !hasKeys && m.exec.needsReply {
+		var err error
+		hasKeys, err = hasUnexpiredKey(m.exec.writer, m.startSlot, m.endSlot, m.records.header.ClockMillis)
+		m.exec.fail(err)
+	}
+	if hasKeys {
+		return Result{Number: 1}
+	}
+	return Result{}
+}
+
+func (m *Machine) unfence(epoch uint64) {
+	if epoch >= m.records.header.FenceEpoch {
+		m.records.header.FenceEpoch, m.records.header.IsFenced = epoch, false
+		m.records.storeHeader()
+	}
+}

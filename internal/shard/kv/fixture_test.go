@@ -30,11 +30,11 @@ type replicaPair struct {
 	replica                  *Replica
 	term                     uint64
 	events                   Events
-	clusterVersion           base.ClusterVersion
+	commandVersion           byte
 }
 
 func newReplicaPair(t testing.TB) *replicaPair {
-	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, term: 1, timeMillis: 1_000_000, clusterVersion: base.MaxClusterVersion}
+	pair := &replicaPair{t: t, records: testkit.MapStore{}, followerRecords: testkit.MapStore{}, term: 1, timeMillis: 1_000_000, commandVersion: commandVersion3}
 	pair.leader = pair.openMachine(pair.records)
 	pair.leader.HandleEvents = func(_ base.GroupID, events Events) { pair.events = events }
 	pair.replica = NewReplica(pair.leader, pair)
@@ -54,11 +54,15 @@ func (p *replicaPair) GetApplied() storage.Applied {
 	return storage.Applied{Index: p.index, Term: p.term}
 }
 
+func (p *replicaPair) copyWithVersion(command []byte) []byte {
+	return append([]byte{p.commandVersion}, command[1:]...)
+}
+
 func (p *replicaPair) apply(data []byte) (result Result) {
 	p.t.Helper()
 	p.index++
 	if !legacy.IsLegacy(data) {
-		data = SetCommandVersion(bytes.Clone(data), p.clusterVersion)
+		data = p.copyWithVersion(data)
 	}
 	input := bytes.Clone(data)
 	reply, err := p.leader.Apply(p.records, multiraft.Command{Data: input, Index: p.index, Term: p.term, NeedsReply: true})
@@ -107,7 +111,9 @@ func (p *replicaPair) expectResumed(expected ...string) {
 func (p *replicaPair) expectNothingPending() {
 	p.t.Helper()
 	m := p.leader
-	if count := m.locks.count + len(m.waiters) + len(m.waitingAttempts) + m.intentCount + len(m.watches) + len(m.watchesByKey) + m.waiterBytes + m.watchBytes; count != 0 {
+	waiterSize := len(m.waiters.bySequence) + len(m.waiters.byAttempt) + m.waiters.byteCount + m.locks.waiterCount
+	watchSize := len(m.watches.bySequence) + len(m.watches.byKey) + m.watches.byteCount
+	if m.locks.count+m.votes.intentCount+waiterSize+watchSize != 0 {
 		p.t.Fatalf("machine = %+v, expected no locks, waiters, intents or watches", m)
 	}
 	var release []byte

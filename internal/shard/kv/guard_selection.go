@@ -3,7 +3,7 @@ package kv
 import "github.com/lirawell/stillpoint/internal/base"
 
 // SelectGuards returns the encoding of only the guards among the valid TXN operations in encoded. With
-// acceptsNonIntegers, which needs base.ClusterVersion3, an IFGE or IFLE locks a value that is no integer instead of failing.
+// acceptsNonIntegers, an IFGE or IFLE locks a value that is no integer instead of failing.
 func SelectGuards(encoded []byte, acceptsNonIntegers bool) (guards []byte) {
 	decoder := base.NewDecoder(encoded)
 	for _, operation := range readTransactionOperations(&decoder, nil) {

@@ -1,10 +1,7 @@
 package kv
 
 import (
-	"bytes"
-	"hash/maphash"
 	"iter"
-	"math/bits"
 
 	"github.com/lirawell/stillpoint/internal/base/cpucache"
 )
@@ -87,72 +84,4 @@ func (t *hashTable[Element]) all() iter.Seq[*Element] {
 			}
 		}
 	}
-}
-
-// voteTable has the votes of a shard, by attempt.
-type voteTable struct{ hashTable[vote] }
-
-func (k AttemptKey) computeHash() uint64 {
-	high, low := bits.Mul64(k.Sequence+uint64(k.Coordinator)<<32, 0x9e3779b97f4a7c15)
-	return high ^ low>>32 | hashMarker
-}
-
-// find returns nil if key has no vote.
-func (t *voteTable) find(key AttemptKey) *vote {
-	found, _ := t.findPosition(key)
-	return found
-}
-
-func (t *voteTable) findPosition(key AttemptKey) (found *vote, position uint64) {
-	hash := key.computeHash()
-	for position = hash; t.count > 0 && t.getSlot(position).hash != 0; position++ {
-		if slot := t.getSlot(position); slot.hash == hash && slot.element.key == key {
-			return &slot.element, position
-		}
-	}
-	return nil, 0
-}
-
-// lockTable has the locks of a shard, by key.
-type lockTable struct{ hashTable[*lock] }
-
-var keyHashSeed = maphash.MakeSeed()
-
-func computeKeyHash(key []byte) uint64 { return maphash.Bytes(keyHashSeed, key) | hashMarker }
-
-// find returns nil if key has no lock.
-func (t *lockTable) find(key []byte) *lock {
-	if t.count == 0 {
-		return nil
-	}
-	return t.findHashed(computeKeyHash(key), key)
-}
-
-func (t *lockTable) findHashed(hash uint64, key []byte) *lock {
-	for position := hash; t.count > 0 && t.getSlot(position).hash != 0; position++ {
-		if slot := t.getSlot(position); slot.hash == hash && bytes.Equal(slot.element.key, key) {
-			return slot.element
-		}
-	}
-	return nil
-}
-
-// findCandidate returns some lock with hash, or nil. It reads no lock.
-func (t *lockTable) findCandidate(hash uint64) *lock {
-	for position := hash; t.count > 0 && t.getSlot(position).hash != 0; position++ {
-		if slot := t.getSlot(position); slot.hash == hash {
-			return slot.element
-		}
-	}
-	return nil
-}
-
-func (t *lockTable) removeLock(removed *lock) {
-	position := removed.hash
-	for ; t.getSlot(position).element != removed; position++ {
-		if t.getSlot(position).hash == 0 {
-			panic("a lock was removed twice")
-		}
-	}
-	t.remove(position)
 }

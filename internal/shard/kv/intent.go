@@ -5,7 +5,6 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
@@ -32,27 +31,6 @@ type intent struct {
 
 var intentPool = sync.Pool{New: func() any { return new(intent) }}
 
-// newIntent copies stored, except for the keys of its effects, which acquireLocks replaces.
-func (m *Machine) newIntent(key AttemptKey, stored *record.Intent) *intent {
-	added, byteCount := m.lookahead.takeIntent(), len(stored.ID)
-	for index := range stored.Effects {
-		byteCount += len(stored.Effects[index].Value.Data)
-	}
-	data := append(slices.Grow(added.inlineData[:0], byteCount), stored.ID...)
-	added.key, added.id, added.sequence, added.clockMillis = key, data, stored.Participant.Sequence, stored.ClockMillis
-	added.term, added.index = m.term, m.index
-	if m.needsReply && m.GetBarrierVersion != nil {
-		added.barrierVersion = m.GetBarrierVersion()
-	}
-	added.holders = slices.Grow(added.firstHolder[:0], len(stored.Effects))[:len(stored.Effects)]
-	for index := range stored.Effects {
-		effect, start := &added.holders[index].effect, len(data)
-		*effect, data = stored.Effects[index], append(data, stored.Effects[index].Value.Data...)
-		effect.Value.Data = data[start:]
-	}
-	return added
-}
-
 // measureBytes returns about the memory of i, with a lock for each of its keys.
 func (i *intent) measureBytes() int64 {
 	byteCount := int(unsafe.Sizeof(*i)) + len(i.id)
@@ -63,39 +41,101 @@ func (i *intent) measureBytes() int64 {
 	return int64(byteCount)
 }
 
-// intentChargeBytes is the unit in which a replica charges its intents, so that few entries write the shared account.
-const intentChargeBytes = 16 << 10
+// newIntent copies stored, except for the keys of its effects, which lockTable.acquireLocked replaces.
+func (t *voteTable) newIntent(key AttemptKey, stored *record.Intent) *intent {
+	added, byteCount := t.exec.lookahead.takeIntent(), len(stored.ID)
+	for index := range stored.Effects {
+		byteCount += len(stored.Effects[index].Value.Data)
+	}
+	data := append(slices.Grow(added.inlineData[:0], byteCount), stored.ID...)
+	added.key, added.id, added.sequence, added.clockMillis = key, data, stored.Participant.Sequence, stored.ClockMillis
+	added.term, added.index = t.exec.term, t.exec.index
+	if t.exec.needsReply {
+		added.barrierVersion = t.getBarrierVersion()
+	}
+	added.holders = slices.Grow(added.firstHolder[:0], len(stored.Effects))[:len(stored.Effects)]
+	for index := range stored.Effects {
+		effect, start := &added.holders[index].effect, len(data)
+		*effect, data = stored.Effects[index], append(data, stored.Effects[index].Value.Data...)
+		effect.Value.Data = data[start:]
+	}
+	return added
+}
 
-func (s *shard) chargeIntentMemory(byteCount int64) {
-	if byteCount == s.chargedIntentBytes.Load() {
+// settle replaces the intent of voted by a vote that holds no keys. The caller applies its effects.
+func (t *voteTable) settle(voted *vote, isCommitted bool) {
+	resolved, number := voted.intent, voted.number
+	t.endIntent(voted, isCommitted)
+	if resolved.key.Coordinator == 0 {
+		t.records.deleteNumbered(record.KindIntent, number)
 		return
 	}
-	increase := byteCount - s.chargedIntentBytes.Swap(byteCount)
-	if increase > 0 {
-		s.service.config.IntentMemory.ChargeBytes(increase)
-	} else {
-		s.service.config.IntentMemory.ReleaseBytes(-increase)
+	t.writeRecord(number, &record.Intent{
+		State: resolved.state, Coordinator: resolved.key.Coordinator, ID: resolved.id, Attempt: resolved.key.GetAttempt(t.records.group),
+		Participant: record.Participant{Slot: t.records.startSlot, Sequence: resolved.sequence},
+	})
+}
+
+// endIntent unlocks the keys of an intent for later commands. Readers see it until Publish. An intent
+// of version 1 leaves no vote.
+func (t *voteTable) endIntent(voted *vote, isCommitted bool) {
+	resolved := voted.intent
+	t.mutex.Lock()
+	resolved.state, resolved.resolveIndex = record.VoteRefused, t.exec.index
+	if isCommitted {
+		resolved.state = record.VoteCommitted
+	}
+	t.setOutcomeLocked(voted, isCommitted)
+	voted.intent, voted.state = nil, resolved.state
+	if resolved.key.Coordinator == 0 {
+		t.removeLocked(resolved.key)
+	}
+	t.mutex.Unlock()
+	t.locks.release(resolved)
+	t.intentCount--
+	t.unpublished = append(t.unpublished, resolved)
+}
+
+func (t *voteTable) setOutcomeLocked(decided *vote, isCommitted bool) {
+	if decided.outcome != 0 {
+		return
+	}
+	decided.outcome = record.OutcomeAborted
+	if isCommitted {
+		decided.outcome = record.OutcomeCommitted
+		t.sessions.noteCommitLocked(decided.intent)
 	}
 }
 
-// releaseIntentMemory ends the charges of a replica that is replaced or removed. s may be nil.
-func (s *shard) releaseIntentMemory() {
-	if s != nil {
-		s.chargeIntentMemory(0)
-		s.setWatchMemory(0)
+// getOutcomeLocked returns the outcome of granted, or 0 if it is not known yet.
+func (t *voteTable) getOutcomeLocked(granted *intent) record.Outcome {
+	switch granted.state {
+	case record.VotePending:
+		return t.find(granted.key).outcome
+	case record.VoteCommitted:
+		return record.OutcomeCommitted
+	default:
+		return record.OutcomeAborted
 	}
 }
 
-// HasIntentMemory reports whether the leader of group may propose actions that add intents. A committed
-// intent must be applied, so only a leader can bound them. Once Config.IntentMemory is full, a shard
-// keeps an equal share of it, so that the stuck transactions of a few shards do not stop all others.
-func (s *Service) HasIntentMemory(group base.GroupID) bool {
-	account := s.config.IntentMemory
-	if !account.IsFull() {
-		return true
+// publish drops the resolved intents, which no new view contains.
+func (t *voteTable) publish() {
+	if len(t.unpublished) == 0 {
+		return
 	}
-	s.shardsMutex.RLock()
-	defer s.shardsMutex.RUnlock()
-	local := s.shards[group]
-	return local == nil || local.chargedIntentBytes.Load() < account.GetLimitBytes()/int64(len(s.shards))
+	for _, resolved := range t.unpublished {
+		t.locks.prefetchUnlink(resolved)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, resolved := range t.unpublished {
+		t.intentBytes -= resolved.measureBytes()
+		t.locks.unlinkLocked(resolved)
+		*resolved = intent{}
+		intentPool.Put(resolved)
+	}
+	t.unlinkedCount.Add(uint64(len(t.unpublished)))
+	clear(t.unpublished)
+	t.unpublished = t.unpublished[:0]
 }

@@ -91,7 +91,7 @@ func (s *Service) CountKeys(ctx context.Context, generation base.Generation) (to
 func (s *Service) invalidateChangedRanges(ctx context.Context, local *shard) error {
 	cached := &local.keyCount
 	// The outcome of an intent can become visible without a write. One that has ended by now is among the changes.
-	for _, key := range local.listLockedKeys() {
+	for _, key := range local.locks.listKeys() {
 		cached.invalidateKey(record.AppendValueKey(nil, []byte(key)))
 	}
 	pin, err := s.config.Engine.PinChanges([]base.GroupID{local.group})

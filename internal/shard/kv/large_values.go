@@ -27,9 +27,9 @@ var (
 	replyReadTooLarge = NewErrorReply("ERR " + errReadTooLarge.Error())
 )
 
-// padForTrial makes checkRequestLimits try a request that writes, if one of its reads could fail at
-// maxRequestReadBytes. That function counts operations, not keys, and existing logs depend on its rule.
-// So this one appends EXISTS operations without keys, which every version applies alike.
+// padForTrial keeps a request that writes atomic if one of its reads could fail at maxRequestReadBytes.
+// checkRequestLimits tries a request by its number of operations, not of keys, and that rule is part of the
+// log format. So padForTrial appends EXISTS operations without keys until the request is tried.
 func padForTrial(operations []Operation) []Operation {
 	operationCount, loadCount, mayFailRead := 0, 0, false
 	for index := range operations {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -82,7 +81,7 @@ func applyOnLargeValues(t *testing.T, operations []Operation) (result Result, st
 		p.records[string(record.AppendValueKey(nil, key))] = encoded
 	}
 	store = &byteCountingStore{MapStore: p.records}
-	command := SetCommandVersion(AppendOperationsCommand(nil, p.timeMillis, operations, nil), p.clusterVersion)
+	command := p.copyWithVersion(AppendOperationsCommand(nil, p.timeMillis, operations, nil))
 	reply, err := p.leader.Apply(store, multiraft.Command{Data: command, Index: p.index + 1, Term: p.term, NeedsReply: true})
 	if err == nil {
 		result, err = DecodeResult(reply)
@@ -147,7 +146,6 @@ func TestLoggedMultiWithoutPaddingIsStillApplied(t *testing.T) {
 
 func TestServiceTriesAMultiWithManyKeysAndHidesItsPadding(t *testing.T) {
 	h := newTestHost(t)
-	h.config.GetClusterVersion = func() base.ClusterVersion { return base.ClusterVersion3 }
 	h.expect("OK", newSet("0", strings.Repeat("v", MaxValueBytes), 0, 0))
 	deletion := Operation{Code: CodeDelete, Keys: listNumberKeys(100)}
 	lengths := slices.Repeat([]Operation{newOperation(CodeLength, "0")}, 60)

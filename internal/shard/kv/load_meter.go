@@ -31,7 +31,7 @@ func (m *LoadMeter) MeasureLoad(service *Service, group base.GroupID) (readsPerS
 	if m.samples == nil {
 		m.samples = map[base.ShardID]loadSample{}
 	}
-	previous, current := m.samples[group.Shard()], loadSample{time.Now(), local.readCount.Load(), local.writeCount.Load()}
+	previous, current := m.samples[group.Shard()], loadSample{time.Now(), local.readCount.Load(), local.values.writeCount.Load()}
 	m.samples[group.Shard()] = current
 	seconds := max(current.time.Sub(previous.time), time.Millisecond).Seconds()
 	// A replica that was replaced counts from zero again.

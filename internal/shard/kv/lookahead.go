@@ -39,19 +39,6 @@ type lookahead struct {
 
 var lookaheadPool = sync.Pool{New: func() any { return new(lookahead) }}
 
-func (m *Machine) acquireLookahead() {
-	l, _ := lookaheadPool.Get().(*lookahead)
-	l.reader, _ = m.writer.(storage.HintedReader)
-	m.lookahead, m.commandBuffers, l.buffers = l, l.buffers, m.commandBuffers
-}
-
-func (m *Machine) releaseLookahead() {
-	m.trim()
-	m.lookahead.reader, m.commandBuffers, m.lookahead.buffers = nil, m.lookahead.buffers, m.commandBuffers
-	lookaheadPool.Put(m.lookahead)
-	m.lookahead = nil
-}
-
 // decodeActions returns the next actions, up to the first invalid one. They are valid until the next call.
 func (l *lookahead) decodeActions(decoder *base.Decoder, timeMillis int64) []command {
 	count := 0
@@ -78,7 +65,7 @@ func (c *command) clearReferences() {
 
 // prefetchActions has one stage for each pointer that the actions follow.
 func (m *Machine) prefetchActions(actions []command) {
-	l := m.lookahead
+	l := m.exec.lookahead
 	l.keyHashes, l.resolved = l.keyHashes[:0], l.resolved[:0]
 	for index := range actions {
 		m.prefetchSlots(&actions[index])
@@ -116,16 +103,16 @@ func (m *Machine) prefetchActions(actions []command) {
 }
 
 func (m *Machine) prefetchSlots(c *command) {
-	l := m.lookahead
+	l := m.exec.lookahead
 	switch action := &c.action; {
 	case action.Kind > ActionFinalize:
 		m.votes.prefetch(action.Key.computeHash())
 	case l.reader == nil:
 	case action.Kind == ActionFinalize:
-		m.keyBuffer = m.header.OpenBucket.AppendKey(m.keyBuffer[:0], action.Key.Slot, action.ID)
-		l.hints.AddKey(m.keyBuffer)
+		m.exec.keyBuffer = m.records.header.OpenBucket.AppendKey(m.exec.keyBuffer[:0], action.Key.Slot, action.ID)
+		l.hints.AddKey(m.exec.keyBuffer)
 	default:
-		firstKey, lastKey := m.formatIDBounds(action)
+		firstKey, lastKey := m.ids.formatBounds(action)
 		l.reader.HintID(&l.hints, firstKey, lastKey)
 	}
 	for index := range c.operations {
@@ -143,9 +130,9 @@ func (m *Machine) prefetchSlots(c *command) {
 }
 
 func (m *Machine) hintValue(key []byte) {
-	if m.lookahead.reader != nil {
-		m.keyBuffer = record.AppendValueKey(m.keyBuffer[:0], key)
-		m.lookahead.hints.AddKey(m.keyBuffer)
+	if m.exec.lookahead.reader != nil {
+		m.exec.keyBuffer = record.AppendValueKey(m.exec.keyBuffer[:0], key)
+		m.exec.lookahead.hints.AddKey(m.exec.keyBuffer)
 	}
 }
 

@@ -67,8 +67,8 @@ func TestRequestsPastTheOutputLimitOfAnEntryRunInLaterEntries(t *testing.T) {
 		for _, resumed := range p.events.Resumed {
 			results = append(results, resumed.Result)
 		}
-		if p.leader.entryOutputBytes > maxEntryOutputBytes+MaxValueBytes {
-			t.Fatalf("entry %d wrote %d bytes", p.index, p.leader.entryOutputBytes)
+		if p.leader.exec.entryOutputBytes > maxEntryOutputBytes+MaxValueBytes {
+			t.Fatalf("entry %d wrote %d bytes", p.index, p.leader.exec.entryOutputBytes)
 		}
 	}
 	applyEntry(slices.Repeat([][]byte{AppendOperationsCommand(nil, 0, []Operation{{Code: CodeAppend, Key: []byte("a"), Value: []byte("v")}}, nil)}, requestCount)...)

@@ -154,10 +154,12 @@ func readOperation(decoder *base.Decoder) Operation {
 	if flags&^uint64(knownFlags) != 0 {
 		decoder.FailUnknown("operation flags", flags)
 	}
-	if (code < CodeGet || code > CodeTTLMillis) && (code < CodeSet || code > CodeRename) {
+	isRead, isWrite := code >= CodeGet && code <= CodeTTLMillis, code >= CodeSet && code <= CodeRename
+	if !isRead && !isWrite {
 		decoder.FailUnknown("operation code", uint64(code))
 	}
-	if (code == CodeMultiSet || code == CodeMultiSetIfAbsent || code == CodeMultiSetExpire) && len(operation.Keys)%2 != 0 {
+	hasPairs := code == CodeMultiSet || code == CodeMultiSetIfAbsent || code == CodeMultiSetExpire
+	if hasPairs && len(operation.Keys)%2 != 0 {
 		decoder.Fail("list of keys and values")
 	}
 	if (code == CodeCopy || code == CodeRename) && len(operation.Keys) != 2 {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -30,14 +32,14 @@ var replyOutputTooLarge = NewErrorReply("ERR " + ErrOutputTooLarge.Error())
 
 // beginRequest resets the limits of one request, which has the time timeMillis.
 func (m *Machine) beginRequest(timeMillis int64) {
-	m.nowMillis, m.budget, m.readBytes = max(m.header.ClockMillis, timeMillis), MaxReplyBytes, 0
+	m.exec.nowMillis, m.values.readBytes = max(m.records.header.ClockMillis, timeMillis), 0
 }
 
 // tryOperations executes c, unless it has to wait. self is the waiter of c, or nil on arrival. Even
 // a read waits for an intent, whose commit a client may have seen before it is logged here.
 func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBlocked bool) {
 	if !m.areWatchesIntact(c.watches) {
-		m.removeWatches(c.watches)
+		m.watches.releaseAll(c.watches)
 		return Result{Status: StatusWatchFailed}, false
 	}
 	if m.locks.count > 0 {
@@ -50,27 +52,20 @@ func (m *Machine) tryOperations(c *command, self *waiter) (result Result, isBloc
 	if isBlocked {
 		return Result{}, true
 	}
-	m.removeWatches(c.watches)
+	m.watches.releaseAll(c.watches)
 	if status := m.checkRequestLimits(c.operations); status != StatusDone {
 		return Result{Status: status}, false
 	}
-	replies := make([]Reply, 0, 4)
+	replies, executor := make([]Reply, 0, 4), operationExecutor{&m.values, MaxReplyBytes}
 	// Followers execute reads too, because a read that meets an expired key advances the clock.
 	for index := range c.operations {
-		reply := m.executeOperation(&c.operations[index])
-		if m.needsReply || (self != nil && self.needsReply) {
+		reply := executor.executeOperation(&c.operations[index])
+		if m.exec.needsReply || (self != nil && self.needsReply) {
 			replies = append(replies, reply)
 		}
 	}
-	m.entryOutputBytes += MaxReplyBytes - int(m.budget)
+	m.exec.entryOutputBytes += MaxReplyBytes - int(executor.budget)
 	return Result{Payload: EncodeReplies(replies)}, false
-}
-
-func (m *Machine) executeOperation(operation *Operation) Reply {
-	if operation.Code.IsWrite() {
-		return m.executeWrite(operation)
-	}
-	return executeRead(m, operation, &m.budget)
 }
 
 // checkRequestLimits tries operations on a copy of the state if they could write or load too much, so
@@ -78,7 +73,7 @@ func (m *Machine) executeOperation(operation *Operation) Reply {
 func (m *Machine) checkRequestLimits(operations []Operation) Status {
 	rewriteCount, loadCount := 0, 0
 	for index := range operations {
-		if m.isVersion3 && !isBlindWrite(operations[index]) {
+		if m.exec.isVersion3 && !isBlindWrite(operations[index]) {
 			loadCount++
 		}
 		switch code := operations[index].Code; code {
@@ -93,21 +88,21 @@ func (m *Machine) checkRequestLimits(operations []Operation) Status {
 	if rewriteCount*MaxValueBytes <= maxRequestOutputBytes/2 && loadCount <= maxUntriedLoadCount {
 		return StatusDone
 	}
-	trial := &Machine{startSlot: m.startSlot, header: m.header, nowMillis: m.nowMillis, budget: m.budget, writer: trialWriter{m.writer, map[string][]byte{}}}
-	trial.stopsAtReadLimit = m.isVersion3
+	trial := m.values.newTrial()
+	executor := operationExecutor{trial, MaxReplyBytes}
 	status := StatusDone
-	for index := 0; index < len(operations) && trial.entryOutputBytes <= maxRequestOutputBytes; index++ {
-		trial.executeOperation(&operations[index])
-		if m.isVersion3 && trial.readBytes > maxRequestReadBytes {
+	for index := 0; index < len(operations) && trial.exec.entryOutputBytes <= maxRequestOutputBytes; index++ {
+		executor.executeOperation(&operations[index])
+		if m.exec.isVersion3 && trial.readBytes > maxRequestReadBytes {
 			status = statusReadTooLarge
-			m.entryOutputBytes += maxEntryOutputBytes
+			m.exec.entryOutputBytes += maxEntryOutputBytes
 			break
 		}
 	}
-	m.fail(trial.err)
-	m.noteLiveExpiry(trial.earliestLiveExpiry)
-	m.entryOutputBytes += trial.entryOutputBytes
-	if trial.entryOutputBytes > maxRequestOutputBytes {
+	m.exec.fail(trial.exec.err)
+	m.values.noteLiveExpiry(trial.earliestLiveExpiry)
+	m.exec.entryOutputBytes += trial.exec.entryOutputBytes
+	if trial.exec.entryOutputBytes > maxRequestOutputBytes {
 		return StatusTooLarge
 	}
 	return status
@@ -145,4 +140,48 @@ func measureReplies(replies []Reply) (byteCount int) {
 		byteCount += 1 + binary.MaxVarintLen64 + len(replies[index].Bytes) + measureReplies(replies[index].Elements)
 	}
 	return byteCount
+}
+
+// reclaimExpired keeps the record of a key with an intent, which does not expire.
+func (m *Machine) reclaimExpired(keys [][]byte) {
+	_ = fault.Inject("kv.reclaim") // Only a delay is meaningful here.
+	m.values.advanceClock()
+	for _, key := range keys {
+		value, found := m.values.loadValue(key)
+		if !found || value.ExpiresAtMillis == 0 {
+			continue
+		}
+		if value.IsExpired(m.records.header.ClockMillis) && !m.locks.hasIntent(key) {
+			m.values.deleteRecord(key)
+		} else {
+			m.values.noteWrittenExpiry(value.ExpiresAtMillis)
+		}
+	}
+}
+
+// executeWatch returns the sequence of the new watch. term is that of the client's leader.
+func (m *Machine) executeWatch(term uint64, keys [][]byte) Result {
+	if m.records.header.IsFenced {
+		return Result{Status: StatusFenced}
+	}
+	m.watches.removeOutdated(term)
+	var expiresAtMillis int64
+	for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal) {
+		getValue := m.values.getValue
+		if m.exec.isVersion3 && m.locks.hasIntent(key) {
+			getValue = m.values.loadValue // Reads still return a due key that has an intent.
+		}
+		value, _ := getValue(key)
+		expiresAtMillis = selectEarlierExpiry(expiresAtMillis, value.ExpiresAtMillis)
+	}
+	return m.watches.add(term, keys, expiresAtMillis)
+}
+
+func (m *Machine) areWatchesIntact(references []Watch) bool {
+	for _, reference := range references {
+		if existing := m.watches.bySequence[reference.sequence]; existing == nil || m.values.observeExpiry(existing.expiresAtMillis) {
+			return false
+		}
+	}
+	return true
 }

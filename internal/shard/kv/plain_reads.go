@@ -77,6 +77,9 @@ func (v *viewSource) hasKey(key []byte) bool {
 	return found
 }
 
+// hasDueKey reports whether the reads have succeeded, and returned a due key.
+func (v *viewSource) hasDueKey() bool { return v.err == nil && len(v.dueKeys) > 0 }
+
 // exceedsReadLimit is false, because a read outside the log delays no other request.
 func (*viewSource) exceedsReadLimit() bool { return false }
 
@@ -139,7 +142,7 @@ func (s *Service) takeValues(local *shard, term uint64, request *Request, batch 
 		for index := range request.Operations {
 			request.Replies = append(request.Replies, executeRead(source, &request.Operations[index], &source.budget))
 		}
-		if source.err == nil && len(source.dueKeys) > 0 && mayExpire && !s.hasHeldSince(request.submitTime) {
+		if mayExpire && source.hasDueKey() && !s.hasHeldSince(request.submitTime) {
 			return errKeyIsDue
 		}
 		return source.err

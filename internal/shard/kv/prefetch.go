@@ -82,7 +82,8 @@ func (p *entryPrefetcher) estimateDiskWait(duration time.Duration, countBlocks f
 }
 
 func (p *entryPrefetcher) tryStart() bool {
-	if p.score.Load() < minUsefulScore && rand.N(prefetchSampleInterval) != 0 || p.activeCount.Load() >= maxEntryPrefetchCount {
+	isSelected := p.score.Load() >= minUsefulScore || rand.N(prefetchSampleInterval) == 0
+	if !isSelected || p.activeCount.Load() >= maxEntryPrefetchCount {
 		return false
 	}
 	p.activeCount.Add(1)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/lirawell/stillpoint/internal/base"
 )
 
 // Duplicate and late actions, in any order and across terms, fences and restarts, must not stop a replica.
@@ -14,7 +12,7 @@ func TestRandomCommandsBreakNoInvariant(t *testing.T) {
 	for seed := range uint64(200) {
 		p, random := newReplicaPair(t), rand.New(rand.NewPCG(seed, 0))
 		for step := range 300 {
-			p.clusterVersion, p.timeMillis = base.ClusterVersion(2+random.IntN(2)), p.timeMillis+1
+			p.commandVersion, p.timeMillis = byte(2+random.IntN(2)), p.timeMillis+1
 			action := newTestAction(1+step/4+random.IntN(8), ActionPrepare, "")
 			for position := range 1 + random.IntN(3) {
 				operation := parseOperations(fmt.Sprintf(formats[random.IntN(1+random.IntN(len(formats)))], 'a'+random.IntN(3)))[0]

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -34,10 +35,11 @@ type ReadSession struct {
 	isStarving bool
 }
 
-// readSessions is the part of a Machine that serves ReadSessions. The mutex of the Machine guards it.
-type readSessions struct {
-	sessionsByKey map[string][]*ReadSession
-	sessionCount  atomic.Int32
+// sessionTable has the open ReadSessions of a replica. It is not replicated, and every access needs the mutex.
+type sessionTable struct {
+	mutex *sync.Mutex
+	byKey map[string][]*ReadSession
+	count atomic.Int32
 	// executingIndex is the highest index that Apply has started.
 	executingIndex atomic.Uint64
 	// holding lists the sessions that have a read hold, oldest hold first.
@@ -47,29 +49,26 @@ type readSessions struct {
 	readHoldCount *atomic.Int32
 }
 
-func (m *Machine) noteWrite(key []byte) {
-	m.unpublishedWriteCount++
-	if m.sessionCount.Load() == 0 {
-		return
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, session := range m.sessionsByKey[string(key)] {
-		session.writeIndex = m.index
+// noteWrite records that the entry at index has written key.
+func (t *sessionTable) noteWrite(key []byte, index uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, session := range t.byKey[string(key)] {
+		session.writeIndex = index
 	}
 }
 
-func (m *Machine) noteCommitLocked(committed *intent) {
+func (t *sessionTable) noteCommitLocked(committed *intent) {
 	for index := range committed.holders {
 		held := &committed.holders[index]
 		if !held.effect.IsWrite() {
 			continue
 		}
-		held.lock.lastCommitIndex = m.executingIndex.Load()
-		if m.sessionCount.Load() == 0 {
+		held.lock.lastCommitIndex = t.executingIndex.Load()
+		if t.count.Load() == 0 {
 			continue
 		}
-		for _, session := range m.sessionsByKey[string(held.effect.Key)] {
+		for _, session := range t.byKey[string(held.effect.Key)] {
 			session.hasNewCommit = true
 		}
 	}
@@ -82,12 +81,12 @@ func (r *Replica) OpenReadSession(keys [][]byte) *ReadSession {
 	defer r.mutex.Unlock()
 	for index, key := range keys {
 		session.operations[index] = Operation{Code: CodeGet, Key: key}
-		r.sessionsByKey[string(key)] = append(r.sessionsByKey[string(key)], session)
+		r.sessions.byKey[string(key)] = append(r.sessions.byKey[string(key)], session)
 	}
-	r.sessionCount.Add(1)
+	r.sessions.count.Add(1)
 	r.readCount.Add(1)
 	// The entries that are executed but not applied yet may have written the keys unobserved.
-	session.writeIndex = r.executingIndex.Load()
+	session.writeIndex = r.sessions.executingIndex.Load()
 	return session
 }
 
@@ -99,12 +98,12 @@ func (s *ReadSession) Close() {
 	defer r.mutex.Unlock()
 	for index := range s.operations {
 		key := string(s.operations[index].Key)
-		r.sessionsByKey[key] = slices.DeleteFunc(r.sessionsByKey[key], func(other *ReadSession) bool { return other == s })
-		if len(r.sessionsByKey[key]) == 0 {
-			delete(r.sessionsByKey, key)
+		r.sessions.byKey[key] = slices.DeleteFunc(r.sessions.byKey[key], func(other *ReadSession) bool { return other == s })
+		if len(r.sessions.byKey[key]) == 0 {
+			delete(r.sessions.byKey, key)
 		}
 	}
-	r.sessionCount.Add(-1)
+	r.sessions.count.Add(-1)
 }
 
 // observeLocked can run several times for one Read, which resets isChanged.
@@ -145,7 +144,7 @@ func (s *ReadSession) Read(nowMillis int64, byteLimit int, mayExpire bool) (read
 		}
 		read.IsChanged, read.Undecided = s.isChanged || foundCount != s.foundCount, view.Undecided
 		s.foundCount, s.isChanged = foundCount, false
-		if source.err == nil && mayExpire && len(source.dueKeys) > 0 && (nowMillis != 0 || s.replica.encodeKnownOutcomes(source.dueKeys) != nil) {
+		if mayExpire && source.hasDueKey() && (nowMillis != 0 || s.replica.encodeKnownOutcomes(source.dueKeys) != nil) {
 			return errKeyIsDue
 		}
 		return source.err
@@ -169,9 +168,9 @@ func (s *ReadSession) StartHold() {
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.lastHoldNumber++
-	s.holdNumber, s.holdEnded, r.holding = r.lastHoldNumber, make(chan struct{}), append(r.holding, s)
-	r.readHoldCount.Add(1)
+	r.sessions.lastHoldNumber++
+	s.holdNumber, s.holdEnded, r.sessions.holding = r.sessions.lastHoldNumber, make(chan struct{}), append(r.sessions.holding, s)
+	r.sessions.readHoldCount.Add(1)
 }
 
 // MarkStarving makes the plain writes that time out on a read hold of the session fail, instead of passing it.
@@ -187,26 +186,26 @@ func (s *ReadSession) EndHold() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if s.holdNumber != 0 {
-		s.holdNumber, r.holding = 0, slices.DeleteFunc(r.holding, func(other *ReadSession) bool { return other == s })
+		s.holdNumber, r.sessions.holding = 0, slices.DeleteFunc(r.sessions.holding, func(other *ReadSession) bool { return other == s })
 		close(s.holdEnded)
-		r.readHoldCount.Add(-1)
+		r.sessions.readHoldCount.Add(-1)
 	}
 }
 
 // FindReadHold returns the number of the newest read hold on a key of the encoded command, or 0.
 func (r *Replica) FindReadHold(encoded []byte) (holdNumber uint64) {
-	if r.readHoldCount.Load() == 0 {
+	if r.sessions.readHoldCount.Load() == 0 {
 		return 0
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if decoded := new(command); len(r.holding) > 0 && decoded.decode(encoded) == nil {
+	if decoded := new(command); len(r.sessions.holding) > 0 && decoded.decode(encoded) == nil {
 		decoded.visitKeys(func(key []byte) {
-			for _, session := range r.sessionsByKey[string(key)] {
+			for _, session := range r.sessions.byKey[string(key)] {
 				holdNumber = max(holdNumber, session.holdNumber)
 			}
 			slot := base.ComputeSlot(key)
-			for _, session := range r.holding {
+			for _, session := range r.sessions.holding {
 				if session.holdsSlot && session.slot == slot {
 					holdNumber = max(holdNumber, session.holdNumber)
 				}
@@ -220,16 +219,16 @@ func (r *Replica) FindReadHold(encoded []byte) (holdNumber uint64) {
 func (r *Replica) HasReadHold(holdNumber uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.holding) > 0 && r.holding[0].holdNumber <= holdNumber
+	return len(r.sessions.holding) > 0 && r.sessions.holding[0].holdNumber <= holdNumber
 }
 
 // listReadHolds returns the channels that the read holds on the keys of operations close at their end.
 func (r *Replica) listReadHolds(operations []Operation) (holds []chan struct{}, hasStarvingRead bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index := 0; index < len(operations) && len(r.holding) > 0; index++ {
+	for index := 0; index < len(operations) && len(r.sessions.holding) > 0; index++ {
 		operations[index].VisitKeys(func(key []byte) {
-			for _, session := range r.sessionsByKey[string(key)] {
+			for _, session := range r.sessions.byKey[string(key)] {
 				if session.holdNumber != 0 {
 					holds, hasStarvingRead = append(holds, session.holdEnded), hasStarvingRead || session.isStarving
 				}

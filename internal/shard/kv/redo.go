@@ -56,7 +56,7 @@ const maxClockLeadMillis = 100
 // maxRedoCommandBytes is the size at which a redo command takes no more steps.
 const maxRedoCommandBytes = 256 << 10
 
-// EncodeRedoCommand returns a command with the first of steps, which needs base.ClusterVersion3 and
+// EncodeRedoCommand returns a command with the first of steps, which needs
 // SetActionsTime. Its Result.Number counts the executed steps, and its status is StatusFailed if one of
 // them has left record.EvidenceOfSkippedWrites or record.EvidenceOfUncertainExpiry.
 func EncodeRedoCommand(steps []RedoStep) []byte {
@@ -74,7 +74,8 @@ func readRedoStep(decoder *base.Decoder) RedoStep {
 	if step.Kind < RedoCommit || step.Kind > RedoRefuse {
 		decoder.FailUnknown("redo step", uint64(step.Kind))
 	}
-	if (step.Kind >= RedoWrite && step.Kind <= RedoRecord || step.Kind == RedoRefuse) && (step.Key.Coordinator == 0 || step.Key.Slot != base.ComputeSlot(step.ID)) {
+	storesAttempt := (step.Kind >= RedoWrite && step.Kind <= RedoRecord) || step.Kind == RedoRefuse
+	if storesAttempt && (step.Key.Coordinator == 0 || step.Key.Slot != base.ComputeSlot(step.ID)) {
 		decoder.Fail("attempt key")
 	}
 	return step
@@ -83,15 +84,15 @@ func readRedoStep(decoder *base.Decoder) RedoStep {
 func (m *Machine) executeRedo(c *command) (result Result) {
 	decoder := base.NewDecoder(c.actions)
 	if decoder.Len() > 0 {
-		m.evidence = m.beginEvidence() // It has the time of the command, which the steps set back.
+		m.evidence.begin() // The record has the time of the command, which the steps set back.
 	}
-	for ; decoder.Len() > 0 && m.err == nil && m.entryOutputBytes < maxEntryOutputBytes; result.Number++ {
+	for ; decoder.Len() > 0 && m.exec.err == nil && m.exec.entryOutputBytes < maxEntryOutputBytes; result.Number++ {
 		if step := readRedoStep(&decoder); decoder.Err() == nil && m.executeRedoStep(&step, c.timeMillis) {
 			result.Status = StatusFailed
 		}
 	}
-	m.fail(decoder.Err())
-	m.storeWatermarks()
+	m.exec.fail(decoder.Err())
+	m.votes.storeWatermarks()
 	return result
 }
 
@@ -99,27 +100,27 @@ func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasFindings
 	switch key := step.Key; step.Kind {
 	case RedoCommit, RedoAbort:
 		if applied := m.votes.find(key); applied != nil && applied.state == record.VoteCommitted {
-			m.evidence = record.AppendParticipantEvidence(m.evidence, step.ID, key.GetAttempt(m.group), applied.sequence)
+			m.evidence.addParticipant(step.ID, key.GetAttempt(m.group), applied.sequence)
 		}
 		m.beginRequest(0)
 		m.resolveIntent(key, step.Kind == RedoCommit)
 		return false
 	case RedoRelease:
-		m.releaseVote(key)
+		m.votes.release(key)
 		return false
 	case RedoSeal:
-		m.raiseWatermark(key)
+		m.votes.raiseWatermark(key)
 		return false
 	case RedoRefuse:
 		if m.votes.find(key) == nil {
 			m.beginRequest(0)
-			m.storeVote(&Action{Key: key, ID: step.ID}, &record.Intent{State: record.VoteRefused})
+			m.votes.storeRefusal(&Action{Key: key, ID: step.ID})
 		}
 		return false
 	}
 	set, err := record.DecodeWriteSet(step.WriteSet)
 	if err != nil {
-		m.fail(err)
+		m.exec.fail(err)
 		return false
 	}
 	// Expiry is evaluated at the time of the attempt, so the shard's clock must not have passed that.
@@ -130,7 +131,7 @@ func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasFindings
 	case RedoUndo:
 		return m.revokeGrant(step.Key, step.ID) && m.applyWriteSet(action, &set, true)
 	default:
-		m.redoRecord(action, &set)
+		m.ids.redoRecord(action, &set)
 		return false
 	}
 }
@@ -138,12 +139,12 @@ func (m *Machine) executeRedoStep(step *RedoStep, timeMillis int64) (hasFindings
 // redoGrant does nothing if the shard has applied the attempt. Without a vote, the watermark shows that:
 // a shard whose watermark had passed the attempt would have refused it.
 func (m *Machine) redoGrant(action *Action, set *record.WriteSet, replaced AttemptKey) (hasFindings bool) {
-	if result, _ := m.findVote(action.Key); result.Status == StatusPrepared || result.Status == StatusCommitted || result.Status == StatusReclaimed {
+	if result, _ := m.votes.findResult(action.Key); result.Status == StatusPrepared || result.Status == StatusCommitted || result.Status == StatusReclaimed {
 		return false
 	}
 	hasFindings = !m.revokeGrant(replaced, action.ID) && m.applyWriteSet(action, set, false)
-	m.storeWriteSet(action)
-	m.replaceVote(action, record.VoteCommitted)
+	m.evidence.addWriteSet(action)
+	m.votes.replace(action, record.VoteCommitted)
 	return hasFindings
 }
 
@@ -152,17 +153,10 @@ func (m *Machine) revokeGrant(key AttemptKey, id []byte) bool {
 	if existing := m.votes.find(key); existing == nil || existing.state != record.VoteCommitted || key.Slot != base.ComputeSlot(id) {
 		return false
 	}
-	m.evidence = record.AppendRedoEvidence(m.evidence, record.EvidenceOfRevocation, id, key.GetAttempt(m.group))
-	m.replaceVote(&Action{Key: key, ID: id}, record.VoteRefused)
+	revoked := &Action{Key: key, ID: id}
+	m.evidence.addRedoFinding(record.EvidenceOfRevocation, revoked)
+	m.votes.replace(revoked, record.VoteRefused)
 	return true
-}
-
-// replaceVote needs an attempt without an intent.
-func (m *Machine) replaceVote(action *Action, state record.VoteState) {
-	if existing := m.votes.find(action.Key); existing != nil {
-		m.deleteVote(existing)
-	}
-	m.storeVote(action, &record.Intent{State: state})
 }
 
 // applyWriteSet applies the part of this shard in set. It reports whether it has left evidence that the result may be wrong.
@@ -174,7 +168,7 @@ func (m *Machine) applyWriteSet(action *Action, set *record.WriteSet, isInverted
 			return hasFindings
 		}
 	}
-	m.evidence = record.AppendRedoEvidence(m.evidence, record.EvidenceOfSkippedWrites, action.ID, action.Key.GetAttempt(m.group))
+	m.evidence.addRedoFinding(record.EvidenceOfSkippedWrites, action)
 	return true
 }
 
@@ -186,11 +180,14 @@ func (m *Machine) noteUncertainExpiries(action *Action, operations []Operation, 
 		if operation.Code == CodeSet || operation.Code == CodeDeleteIf || slices.ContainsFunc(operations[:index], hasSameKey) {
 			continue
 		}
-		value, isStored := m.loadValue(operation.Key)
+		value, isStored := m.values.loadValue(operation.Key)
 		isNearExpiry := value.ExpiresAtMillis > max(startMillis-maxVoteDelayMillis, 0) && value.ExpiresAtMillis < startMillis+maxVoteDelayMillis
-		mayHaveExpiredSince := m.header.ClockMillis > startMillis+maxClockLeadMillis && (!isStored || value.ExpiresAtMillis > startMillis && value.IsExpired(m.header.ClockMillis))
+		clockMillis := m.records.header.ClockMillis
+		hasExpiredSince := value.ExpiresAtMillis > startMillis && value.IsExpired(clockMillis)
+		mayHaveExpiredSince := clockMillis > startMillis+maxClockLeadMillis && (!isStored || hasExpiredSince)
 		if isNearExpiry || mayHaveExpiredSince {
-			m.evidence, isFound = record.AppendExpiryEvidence(m.evidence, action.ID, action.Key.GetAttempt(m.group), operation.Key), true
+			m.evidence.addUncertainExpiry(action, operation.Key)
+			isFound = true
 		}
 	}
 	return isFound
@@ -204,28 +201,10 @@ func (m *Machine) applyWrites(operations []Operation, isInverted bool) (isApplie
 		}
 		operations[index].Integer *= -1
 	}
-	outcome := m.evaluateOperations(operations, nil)
+	outcome := m.evaluator.evaluateOperations(operations, nil)
 	if outcome.isBlocked || outcome.failure != nil {
 		return false
 	}
 	m.applyEffects(outcome.effects)
 	return true
-}
-
-func (m *Machine) redoRecord(action *Action, set *record.WriteSet) {
-	attempt := action.Key.GetAttempt(m.group)
-	existing, data, bucket := m.claimID(action)
-	if existing.IsFinal() && existing.Attempt.Compare(attempt) >= 0 {
-		return
-	}
-	if data != nil {
-		m.deleteTransaction(action, bucket)
-	}
-	m.storeTransaction(action, &record.Transaction{Outcome: record.OutcomeCommitted, Attempt: attempt, Digest: set.Digest})
-	participants := make([]record.Participant, len(set.Parts))
-	for index, part := range set.Parts {
-		participants[index].Slot, _ = base.GetSlotRange(part.Shard, m.shardCount)
-	}
-	m.storeWriteSet(action)
-	m.evidence = record.AppendHomeEvidence(m.evidence, action.ID, attempt, participants)
 }

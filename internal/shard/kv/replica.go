@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
@@ -25,10 +26,14 @@ type Store interface {
 type Replica struct {
 	*Machine
 	store Store
+	// readCount counts the reads that this replica has served.
+	readCount atomic.Int64
 }
 
 // NewReplica returns the replica whose machine is applied to store.
-func NewReplica(machine *Machine, store Store) *Replica { return &Replica{machine, store} }
+func NewReplica(machine *Machine, store Store) *Replica {
+	return &Replica{Machine: machine, store: store}
+}
 
 // GetAppliedIndex returns the index of the applied state.
 func (r *Replica) GetAppliedIndex() uint64 { return r.store.GetApplied().Index }
@@ -37,7 +42,7 @@ func (r *Replica) GetAppliedIndex() uint64 { return r.store.GetApplied().Index }
 func (r *Replica) GetApplied() storage.Applied { return r.store.GetApplied() }
 
 // IsFenced reports whether a restore keeps clients out of the shard.
-func (r *Replica) IsFenced() bool { return r.isFenced.Load() }
+func (r *Replica) IsFenced() bool { return r.records.isFenced.Load() }
 
 // ViewRecords calls read with the applied records, without any outcome that is only in memory.
 func (r *Replica) ViewRecords(read func(storage.Reader) error) error { return r.store.View(read) }
@@ -57,7 +62,7 @@ func (r *Replica) FindVote(key AttemptKey) (result Result, found bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if existing := r.votes.find(key); existing != nil && existing.index <= appliedIndex {
-		return r.getVoteResult(existing), true
+		return r.votes.getResult(existing), true
 	}
 	return Result{}, false
 }
@@ -77,11 +82,11 @@ func (r *Replica) StoreOutcome(key AttemptKey, isCommitted bool) StoredOutcome {
 	voted := r.votes.find(key)
 	if voted == nil || voted.intent == nil {
 		// The watermark can pass a waiting attempt, which then still gets its vote.
-		isReleased := key.Sequence < r.watermarks[key.Coordinator] && r.waitingAttempts[key] == nil
+		isReleased := key.Sequence < r.votes.watermarks[key.Coordinator] && r.waiters.find(key) == nil
 		return StoredOutcome{HasVoted: voted != nil || isReleased}
 	}
-	r.setOutcomeLocked(voted, isCommitted)
-	hasWaiters := r.waiterBytes > 0 && slices.ContainsFunc(voted.intent.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
+	r.votes.setOutcomeLocked(voted, isCommitted)
+	hasWaiters := r.locks.waiterCount > 0 && slices.ContainsFunc(voted.intent.holders, func(held holder) bool { return len(held.lock.queue) > 0 })
 	return StoredOutcome{HasVoted: true, HasIntent: true, HasWaiters: hasWaiters}
 }
 
@@ -95,7 +100,7 @@ func (r *Replica) encodeKnownOutcomes(keys [][]byte) (command []byte) {
 			continue
 		}
 		for held := keyLock.firstHolder; held != nil; held = held.next {
-			switch r.getOutcomeLocked(held.intent) {
+			switch r.votes.getOutcomeLocked(held.intent) {
 			case record.OutcomeCommitted:
 				command = AppendAction(command, &Action{Kind: ActionCommit, Key: held.intent.key})
 			case record.OutcomeAborted:
@@ -151,12 +156,12 @@ func (r *Replica) ListPending(selection PendingSelection) (list []Pending, total
 			list = append(list, stored.intent.describe())
 		}
 	}
-	for _, queued := range r.waiters {
+	for _, queued := range r.waiters.bySequence {
 		if queued.index <= selection.MaxIndex || queued.term < selection.Term {
 			list = append(list, Pending{Key: queued.command.action.Key, ID: queued.command.action.ID, Sequence: queued.sequence, IsWaiting: true})
 		}
 	}
-	totalCount = r.votes.count + len(r.waiters)
+	totalCount = r.votes.count + len(r.waiters.bySequence)
 	r.mutex.Unlock()
 	slices.SortFunc(list, func(left, right Pending) int { return cmp.Compare(left.Sequence, right.Sequence) })
 	return list, totalCount

@@ -156,7 +156,7 @@ func (s *Service) startProposal(request *Request, batch *submission) {
 		Order:       request.Order,
 		Done:        (*proposedRequest)(request),
 	}
-	SetCommandVersion(request.proposal.Command, s.getClusterVersion())
+	SetCommandVersion(request.proposal.Command)
 	batch.proposals = append(batch.proposals, &request.proposal)
 }
 

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/shard/record"
@@ -46,34 +45,11 @@ func readRetirement(decoder *base.Decoder) Retirement {
 	return Retirement{ClosedByMillis: decoder.ReadVarint(), EvidenceStartSequence: decoder.ReadUvarint(), EvidenceStartMillis: decoder.ReadVarint()}
 }
 
-func (m *Machine) advanceRetentionClock(advance Advance) {
-	header := &m.header
-	if header.Retention.NextMillis != advance.EndMillis {
-		return
-	}
-	header.Retention = record.RetentionClock{NowMillis: advance.EndMillis, NextMillis: advance.EndMillis + advance.NextIntervalMillis}
-	if advance.NextBucket > header.OpenBucket && !header.IsOpenBucketEmpty {
-		closed := append(slices.Clone(header.ClosedBuckets), record.ClosedBucket{Bucket: header.OpenBucket, ClosedMillis: advance.EndMillis})
-		header.Buckets = record.Buckets{OpenBucket: advance.NextBucket, OpenedMillis: advance.EndMillis, IsOpenBucketEmpty: true, ClosedBuckets: closed}
-	}
-	m.storeHeader()
-}
-
 // retireRecords discards ranges from their very start, because a replica that caught up from a
 // peer's changes has missed the earlier discards.
 func (m *Machine) retireRecords(retirement Retirement) Result {
-	header, retiredCount := &m.header, uint64(0)
-	for len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis <= retirement.ClosedByMillis {
-		header.ClosedBuckets = header.ClosedBuckets[1:]
-		retiredCount++
-	}
-	for slot := m.startSlot; slot < m.endSlot && retiredCount > 0; slot++ {
-		m.writer.DiscardRange(record.Bucket(0).AppendKey(nil, slot, nil), header.GetOldestBucket().AppendKey(nil, slot, nil))
-	}
-	if sequence := min(retirement.EvidenceStartSequence, m.index<<record.SequenceShift); sequence > header.EvidenceStartSequence {
-		header.EvidenceStartSequence, header.EvidenceStartMillis = sequence, retirement.EvidenceStartMillis
-		m.writer.DiscardRange(record.AppendEvidenceKey(nil, m.startSlot, 0), record.AppendEvidenceKey(nil, m.startSlot, sequence))
-	}
-	m.storeHeader()
+	retiredCount := m.ids.retire(retirement.ClosedByMillis)
+	m.evidence.retire(retirement)
+	m.records.storeHeader()
 	return Result{Number: retiredCount}
 }

@@ -45,8 +45,6 @@ type Config struct {
 	Engine *storage.Engine
 	// GetShardCount must be valid whenever a state machine is opened.
 	GetShardCount func() int
-	// GetClusterVersion must be valid after Start. Nil means base.MinClusterVersion.
-	GetClusterVersion func() base.ClusterVersion
 	// IsRedoPending, if not nil, reports whether a re-formed shard still lacks parts of transactions.
 	IsRedoPending func(base.GroupID) bool
 	// IntentMemory is charged for the intents of all replicas. Nil means no bound.
@@ -180,7 +178,7 @@ func (s *Service) getServingShard(group base.GroupID) (local *shard, term uint64
 	if local == nil || !isServing {
 		return nil, 0, multiraft.ErrNotLeader
 	}
-	if local.isFenced.Load() {
+	if local.records.isFenced.Load() {
 		return nil, 0, ErrLoading
 	}
 	if s.isRedoPending(group) {
@@ -199,7 +197,7 @@ func (s *Service) EstimateTimeMillis(group base.GroupID) int64 {
 
 // Propose replicates command, and calls done with its result. done must not block.
 func (s *Service) Propose(group base.GroupID, command []byte, isEssential bool, done func(Result, error)) {
-	proposal := &multiraft.Proposal{Group: group, Command: SetCommandVersion(command, s.getClusterVersion()), IsEssential: isEssential}
+	proposal := &multiraft.Proposal{Group: group, Command: SetCommandVersion(command), IsEssential: isEssential}
 	proposal.Done = multiraft.CompleterFunc(func() { done(takeResult(proposal)) })
 	s.host.Propose(proposal)
 }

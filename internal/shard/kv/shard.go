@@ -34,7 +34,7 @@ type shard struct {
 }
 
 func newShard(service *Service, machine *Machine, stored *storage.Group) *shard {
-	machine.HandleEvents, machine.readHoldCount = service.handleEvents, &service.readHoldCount
+	machine.HandleEvents, machine.sessions.readHoldCount = service.handleEvents, &service.readHoldCount
 	machine.GetBarrierVersion = func() int64 { return service.host.GetLastHoldTime().UnixNano() }
 	local := &shard{Replica: NewReplica(machine, groupStore{stored}), stored: stored, service: service}
 	local.initializeExpiry()
@@ -45,13 +45,12 @@ func newShard(service *Service, machine *Machine, stored *storage.Group) *shard 
 // Publish implements multiraft.StateMachine.
 func (s *shard) Publish() {
 	s.Machine.Publish()
-	s.setWatchMemory(s.watchMemoryBytes)
-	if len(s.addedWatches) > 0 {
-		s.releaseWatches(s.watchClaims.addWatches(s.addedWatches))
-		s.addedWatches = nil
+	s.setWatchMemory(s.watches.memoryBytes)
+	if proposed := s.watches.takeProposed(); len(proposed) > 0 {
+		s.releaseWatches(s.watchClaims.addWatches(proposed))
 	}
-	s.chargeIntentMemory(s.intentBytes &^ (intentChargeBytes - 1))
-	if clockMillis := s.header.ClockMillis; clockMillis != s.publishedClockMillis.Load() {
+	s.chargeIntentMemory(s.votes.intentBytes &^ (intentChargeBytes - 1))
+	if clockMillis := s.records.header.ClockMillis; clockMillis != s.publishedClockMillis.Load() {
 		s.publishedClockMillis.Store(clockMillis)
 		s.clockMutex.Lock()
 		if clockMillis > s.extrapolateClockLocked() {
@@ -59,7 +58,7 @@ func (s *shard) Publish() {
 		}
 		s.clockMutex.Unlock()
 	}
-	if expiry := s.takeEarliestExpiry(); expiry != math.MaxInt64 {
+	if expiry := s.values.takeEarliestExpiry(); expiry != math.MaxInt64 {
 		s.noteExpiry(expiry)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // read wait. Later ones fail at once, until a probe in the background is answered. A lost shard stalls
 // many intents, so that read also starts background probes of all other intents on the node.
 
-// For outageRetention after any probe of the node has failed, reads wait for outageProbeTimeout only.
+// A node is in an outage for outageRetention after each failed probe. Its reads then wait at most outageProbeTimeout for a probe.
 const outageRetention, outageProbeTimeout = 2 * time.Second, 50 * time.Millisecond
 
 // probeSweepInterval is the least time between two runs of probeAllIntents.
@@ -26,12 +26,12 @@ const (
 )
 
 // visitProbeStates calls visit, with the mutex, for each of intents that has no outcome.
-func (m *Machine) visitProbeStates(intents []Pending, visit func(pending Pending, state *probeState)) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (t *voteTable) visitProbeStates(intents []Pending, visit func(pending Pending, state *probeState)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for _, pending := range intents {
-		if voted := m.votes.find(pending.Key); voted != nil && voted.intent != nil && voted.outcome == 0 {
-			visit(pending, &voted.intent.probeState)
+		if undecided := t.findUndecidedLocked(pending.Key); undecided != nil {
+			visit(pending, &undecided.probeState)
 		}
 	}
 }
@@ -39,7 +39,7 @@ func (m *Machine) visitProbeStates(intents []Pending, visit func(pending Pending
 // hasStalledIntent reports whether one of intents has an unanswered probe, and repeats those that have failed.
 func (s *shard) hasStalledIntent(intents []Pending) (isStalled bool) {
 	var failed []Pending
-	s.visitProbeStates(intents, func(pending Pending, state *probeState) {
+	s.votes.visitProbeStates(intents, func(pending Pending, state *probeState) {
 		isStalled = isStalled || *state != probeStateResponsive
 		if *state == probeStateFailed {
 			*state, failed = probeStateOverdue, append(failed, pending)
@@ -64,7 +64,7 @@ func (s *shard) startProbe(intents []Pending) <-chan error {
 		}
 		// The result comes first, so that probeIntents cannot overwrite finalState.
 		done <- err
-		s.visitProbeStates(intents, func(_ Pending, state *probeState) { *state = finalState })
+		s.votes.visitProbeStates(intents, func(_ Pending, state *probeState) { *state = finalState })
 	})
 	return done
 }
@@ -82,7 +82,9 @@ func (s *shard) probeIntents(intents []Pending) error {
 		if !slices.ContainsFunc(intents, s.IsUndecided) {
 			return errOutdatedView
 		}
-		if failureTime := s.service.probeFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < outageRetention && time.Since(startTime) >= outageProbeTimeout {
+		failureTime := s.service.probeFailureTime.Load()
+		isInOutage := failureTime != nil && time.Since(*failureTime) < outageRetention
+		if isInOutage && time.Since(startTime) >= outageProbeTimeout {
 			s.markOverdue(intents, done)
 			s.service.probeAllIntents()
 			return ErrUndecided
@@ -92,7 +94,7 @@ func (s *shard) probeIntents(intents []Pending) error {
 
 // markOverdue makes the reads of intents fail at once, unless their probe has sent its result to done.
 func (s *shard) markOverdue(intents []Pending, done <-chan error) {
-	s.visitProbeStates(intents, func(_ Pending, state *probeState) {
+	s.votes.visitProbeStates(intents, func(_ Pending, state *probeState) {
 		if len(done) == 0 {
 			*state = probeStateOverdue
 		}
@@ -111,7 +113,7 @@ func (s *Service) probeAllIntents() {
 		}
 		var unprobed []Pending
 		all, _ := local.ListPending(PendingSelection{MaxIndex: math.MaxUint64})
-		local.visitProbeStates(all, func(pending Pending, state *probeState) {
+		local.votes.visitProbeStates(all, func(pending Pending, state *probeState) {
 			if *state == probeStateResponsive {
 				unprobed = append(unprobed, pending)
 			}

@@ -49,7 +49,6 @@ var TransactionSyntaxes = [...]TransactionSyntax{
 	{Name: "IFNE", Code: CodeIfNotEqual, HasValue: true},
 	{Name: "IFEXISTS", Code: CodeIfPresent},
 	{Name: "PEXPIRE", Code: CodeExpire, HasInteger: true},
-	// An operation with Flags needs base.ClusterVersion3.
 	{Name: "PEXPIREAT", Code: CodeExpire, Flags: FlagExpireAt, HasInteger: true},
 }
 
@@ -100,7 +99,8 @@ func readTransactionOperations(decoder *base.Decoder, operations []Operation) []
 	for count := 0; decoder.Len() > 0; count++ {
 		firstByte, position := decoder.ReadUint8(), decoder.ReadUvarint()
 		number := firstByte &^ (overtakeFlag | nonIntegerFlag)
-		if number == 0 || int(number) > len(TransactionSyntaxes) || firstByte&nonIntegerFlag != 0 && !TransactionSyntaxes[number-1].Code.Commutes() {
+		isKnown := number > 0 && int(number) <= len(TransactionSyntaxes)
+		if !isKnown || (firstByte&nonIntegerFlag != 0 && !TransactionSyntaxes[number-1].Code.Commutes()) {
 			decoder.FailUnknown("transaction operation", uint64(firstByte&^overtakeFlag))
 			break
 		}

@@ -33,15 +33,15 @@ func (m *Machine) applyLegacyCommand(writer storage.Writer, data []byte) (err er
 			return err
 		}
 	}
-	m.fail(state.machine.Apply(legacyWriter{writer, m}, data, m.index))
-	return m.err
+	m.exec.fail(state.machine.Apply(legacyWriter{writer, m}, data, m.exec.index))
+	return m.exec.err
 }
 
 // finishUpgrade deletes the waiters and watches of version 1, whose clients were disconnected by the
 // upgrade. Its intents stay until recovery decides them.
 func (m *Machine) finishUpgrade() {
 	for number, kind := range m.legacy.clientRecords {
-		m.deleteNumbered(kind, number)
+		m.records.deleteNumbered(kind, number)
 	}
 	m.legacy = nil
 }
@@ -57,10 +57,10 @@ func (w legacyWriter) Set(key, data []byte) {
 	w.Writer.Set(key, data)
 	if kind := record.Kind(key[2]); kind.IsShardLevel() {
 		_, err := w.machine.loadShardRecord(key, bytes.Clone(data))
-		w.machine.fail(err)
+		w.machine.exec.fail(err)
 	} else if kind == record.KindValue {
 		value, _ := record.DecodeValue(data)
-		w.machine.noteWrittenExpiry(value.ExpiresAtMillis)
+		w.machine.values.noteWrittenExpiry(value.ExpiresAtMillis)
 	}
 }
 
@@ -71,10 +71,10 @@ func (w legacyWriter) Delete(key []byte) {
 		return
 	}
 	m, number := w.machine, binary.BigEndian.Uint32(key[record.PrefixLength:])
-	m.recordNumbers.release(number)
+	m.records.numbers.release(number)
 	if key, isIntent := m.legacy.intents[number]; isIntent {
 		// No client reads before the replay has ended, so the outcome does not matter.
-		m.endIntent(m.votes.find(key), false)
+		m.votes.endIntent(m.votes.find(key), false)
 	}
 	delete(m.legacy.intents, number)
 	delete(m.legacy.clientRecords, number)

@@ -59,20 +59,20 @@ type patch struct {
 // View calls read with the latest state of the selected keys. It reuses view.
 func (r *Replica) View(view *View, selection *Selection, read func(*View) error) error {
 	for {
-		unlinkedCount, index := r.unlinkedCount.Load(), uint64(0)
-		hasIntents := r.grantedCount.Load() != unlinkedCount || selection.session != nil
+		unlinkedCount, index := r.votes.unlinkedCount.Load(), uint64(0)
+		hasIntents := r.votes.grantedCount.Load() != unlinkedCount || selection.session != nil
 		if hasIntents {
 			index = r.GetAppliedIndex()
 		}
-		clock := r.cutClock.Load()
+		clock := r.values.cutClock.Load()
 		reportsExpiries := !selection.IsListing && clock.beginView()
 		err := r.store.View(func(reader storage.Reader) error {
 			*view = View{Reader: reader, startSlot: r.startSlot, earliestExpiry: noExpiry}
-			isConsistent := r.grantedCount.Load() == unlinkedCount
+			isConsistent := r.votes.grantedCount.Load() == unlinkedCount
 			if hasIntents {
 				isConsistent = r.captureIntents(view, selection, index)
 			}
-			if !isConsistent || r.cutClock.Load() != clock {
+			if !isConsistent || r.values.cutClock.Load() != clock {
 				return errOutdatedView
 			}
 			if reportsExpiries {
@@ -137,7 +137,7 @@ func (r *Replica) addPatch(v *View, keyLock *lock, index uint64, selection *Sele
 			continue
 		}
 		added.clockMillis = min(added.clockMillis, granted.clockMillis)
-		switch outcome := r.getOutcomeLocked(granted); {
+		switch outcome := r.votes.getOutcomeLocked(granted); {
 		case !held.effect.IsWrite():
 		case outcome == record.OutcomeCommitted:
 			// Only increments share a key. Their sum can exceed int64, but not after adding the value.
@@ -263,7 +263,10 @@ func (p *patchMerger) visitNextPatch() {
 
 // visitPatchesBefore visits the patched keys that precede endKey, or all of them if it is nil.
 func (p *patchMerger) visitPatchesBefore(endKey []byte) {
-	for !p.isStopped && len(p.keys) > 0 && (endKey == nil || (p.keys[0] != string(endKey) && (p.keys[0] < string(endKey)) == (p.direction > 0))) {
+	isBeforeEnd := func(key string) bool {
+		return endKey == nil || (key != string(endKey) && (key < string(endKey)) == (p.direction > 0))
+	}
+	for !p.isStopped && len(p.keys) > 0 && isBeforeEnd(p.keys[0]) {
 		p.visitNextPatch()
 	}
 }

@@ -50,7 +50,8 @@ func (v *viewSource) hasOneReply(operations []Operation) bool {
 	v.local.mutex.Lock()
 	defer v.local.mutex.Unlock()
 	voted := v.local.votes.find(v.view.Undecided[0].Key)
-	return found && voted != nil && voted.intent != nil && slices.ContainsFunc(voted.intent.holders, func(held holder) bool {
+	hasIntent := voted != nil && voted.intent != nil
+	return found && hasIntent && slices.ContainsFunc(voted.intent.holders, func(held holder) bool {
 		return held.effect.Kind == record.EffectSet && bytes.Equal(held.effect.Key, key) && bytes.Equal(held.effect.Value.Data, value.Data)
 	})
 }
@@ -103,8 +104,7 @@ func (r *intentResolver) resolveIntents(view *View, selection *Selection) error 
 func (r *Replica) IsUndecided(pending Pending) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	voted := r.votes.find(pending.Key)
-	return voted != nil && voted.intent != nil && voted.outcome == 0
+	return r.votes.findUndecidedLocked(pending.Key) != nil
 }
 
 func (r *intentResolver) renewHold(slot base.Slot) {

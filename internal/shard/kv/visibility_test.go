@@ -96,7 +96,7 @@ func checkReadOfBusyKeys(t *testing.T, probeDuration time.Duration) {
 type cuttingStore struct{ *replicaPair }
 
 func (s cuttingStore) View(read func(storage.Reader) error) error {
-	s.leader.cutClock.CompareAndSwap(nil, new(cutClock))
+	s.leader.values.cutClock.CompareAndSwap(nil, new(cutClock))
 	return s.replicaPair.View(read)
 }
 

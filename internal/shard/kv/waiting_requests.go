@@ -109,7 +109,7 @@ func (s *Service) checkWaitingRequests(deadline time.Duration) {
 		} else if remaining := multiraft.DecisionTimeout - time.Since(entry.request.submitTime); remaining > 0 {
 			s.scheduleCheckLocked(key, min(2*conflictTimeout, remaining))
 			cancellations = append(cancellations, &multiraft.Proposal{
-				Group: key.group, Command: SetCommandVersion(EncodeCancelCommand(key.sequence), s.getClusterVersion()),
+				Group: key.group, Command: SetCommandVersion(EncodeCancelCommand(key.sequence)),
 				IsEssential: true, Done: multiraft.CompleterFunc(func() {}),
 			})
 		} else {

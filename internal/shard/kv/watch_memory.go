@@ -6,7 +6,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 )
 
-// watchedKeyOverheadBytes is about the memory of one key in Machine.watchesByKey and in its watch.
+// watchedKeyOverheadBytes is about the memory of one key in watchTable.byKey and in its watch.
 const watchedKeyOverheadBytes = 320
 
 var errWatchMemoryFull = fmt.Errorf("%w: watched keys would exceed their share of --memory", multiraft.ErrNotProposed)
@@ -37,7 +37,7 @@ func (s *Service) hasWatchMemory(local *shard, term uint64) bool {
 		return true
 	}
 	limitBytes, shardBytes := s.config.IntentMemory.GetLimitBytes(), local.proposedWatchBytes.Load()
-	if local.watchTerm.Load() == term { // Otherwise the WATCH drops them.
+	if local.watches.term.Load() == term { // Otherwise the WATCH drops them.
 		shardBytes += local.storedWatchBytes.Load()
 	}
 	s.shardsMutex.RLock()

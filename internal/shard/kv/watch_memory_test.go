@@ -28,7 +28,7 @@ func TestAnyCommandDropsTheWatchesOfAnEarlierTerm(t *testing.T) {
 		p.startWatch("a")
 		p.term++
 		p.expect("OK", newSet("b", "1", 0, 0))
-		if actual := fmt.Sprint(len(p.leader.watches)); actual != expected {
+		if actual := fmt.Sprint(len(p.leader.watches.bySequence)); actual != expected {
 			p.t.Errorf("watch count = %s, expected %s", actual, expected)
 		}
 	})

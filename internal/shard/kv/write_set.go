@@ -30,14 +30,6 @@ func DecodeWrites(encoded []byte) ([]Operation, error) {
 	return operations, decoder.Err()
 }
 
-// storeWriteSet adds the WriteSet of action, if it has one, to the evidence.
-func (m *Machine) storeWriteSet(action *Action) {
-	if len(action.WriteSet) > 0 {
-		m.evidence = record.AppendWriteSetEvidence(m.beginEvidence(), action.ID, action.Key.GetAttempt(m.group), action.Key.Coordinator, action.WriteSet)
-		m.entryOutputBytes += len(action.WriteSet)
-	}
-}
-
 // OmitWrites returns a copy of an encoded record.WriteSet without the writes of any shard but keptShard, which may be 0.
 func OmitWrites(writeSet []byte, keptShard base.ShardID) []byte {
 	set, err := record.DecodeWriteSet(writeSet)

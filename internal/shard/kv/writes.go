@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"strconv"
 
@@ -16,59 +15,72 @@ const (
 	readingFlags = conditionFlags | FlagGet | FlagKeepExpiry
 )
 
-func (m *Machine) executeWrite(operation *Operation) Reply {
+// operationExecutor runs the operations of one request, other than a TXN, on keys that have no intents.
+type operationExecutor struct {
+	values *valueTable
+	budget replyBudget
+}
+
+func (e *operationExecutor) executeOperation(operation *Operation) Reply {
+	if operation.Code.IsWrite() {
+		return e.executeWrite(operation)
+	}
+	return executeRead(e.values, operation, &e.budget)
+}
+
+func (e *operationExecutor) executeWrite(operation *Operation) Reply {
 	switch operation.Code {
 	case CodeSet:
-		return m.executeSet(operation)
+		return e.executeSet(operation)
 	case CodeMultiSet:
-		m.setPairs(operation.Keys)
+		e.setPairs(operation.Keys)
 		return ReplyOK
 	case CodeMultiSetIfAbsent:
-		return m.executeMultiSet(Operation{Keys: operation.Keys, Flags: FlagIfAbsent})
+		return e.executeMultiSet(Operation{Keys: operation.Keys, Flags: FlagIfAbsent})
 	case CodeMultiSetExpire:
-		return m.executeMultiSet(*operation)
+		return e.executeMultiSet(*operation)
 	case CodeCopy:
-		return m.executeCopy(operation)
+		return e.executeCopy(operation)
 	case CodeRename:
-		return m.executeRename(operation)
+		return e.executeRename(operation)
 	case CodeDelete:
 		var count int64
 		for _, key := range operation.Keys {
-			if m.hasKey(key) {
-				m.deleteValue(key)
+			if e.values.hasKey(key) {
+				e.values.deleteValue(key)
 				count++
 			}
 		}
 		return newIntegerReply(count)
 	default:
-		value, found := m.getValue(operation.Key)
-		return m.updateValue(operation, value, found)
+		value, found := e.values.getValue(operation.Key)
+		return e.updateValue(operation, value, found)
 	}
 }
 
 // updateValue executes a write that depends on the current value of its one key.
-func (m *Machine) updateValue(operation *Operation, value record.Value, found bool) Reply {
+func (e *operationExecutor) updateValue(operation *Operation, value record.Value, found bool) Reply {
 	key := operation.Key
 	switch operation.Code {
 	case CodeSetIfAbsent:
 		if !found {
-			m.setValue(key, record.Value{Data: operation.Value})
+			e.values.setValue(key, record.Value{Data: operation.Value})
 		}
 		return newBooleanReply(!found)
 	case CodeGetDelete:
-		reply := m.budget.newValueReply(value.Data, found)
+		reply := e.budget.newValueReply(value.Data, found)
 		if reply.Kind == ReplyBulk {
-			m.deleteValue(key)
+			e.values.deleteValue(key)
 		}
 		return reply
 	case CodeGetExpire:
-		reply := m.budget.newValueReply(value.Data, found)
+		reply := e.budget.newValueReply(value.Data, found)
 		switch {
 		case reply.Kind != ReplyBulk:
 		case operation.Flags&(FlagExpireAfter|FlagExpireAt) != 0:
-			m.setExpiringValue(key, value.Data, m.computeExpiry(operation))
+			e.values.setExpiringValue(key, value.Data, e.values.computeExpiry(operation))
 		case operation.Flags&FlagPersist != 0 && value.ExpiresAtMillis != 0:
-			m.setValue(key, record.Value{Data: value.Data})
+			e.values.setValue(key, record.Value{Data: value.Data})
 		}
 		return reply
 	case CodeAppend:
@@ -76,101 +88,101 @@ func (m *Machine) updateValue(operation *Operation, value record.Value, found bo
 			return replyValueTooLarge
 		}
 		value.Data = slices.Concat(value.Data, operation.Value)
-		m.setValue(key, value)
+		e.values.setValue(key, value)
 		return newIntegerReply(int64(len(value.Data)))
 	case CodeDeleteIf:
 		isDeleted := found && isConditionTrue(operation, value, found)
 		if isDeleted {
-			m.deleteValue(key)
+			e.values.deleteValue(key)
 		}
 		return newBooleanReply(isDeleted)
 	case CodeIncrement:
 		incremented, reply := incrementValue(value, found, operation.Integer)
 		if reply.Kind != ReplyError {
-			m.setValue(key, incremented)
+			e.values.setValue(key, incremented)
 		}
 		return reply
 	case CodeExpire:
-		expiresAtMillis := m.computeExpiry(operation)
+		expiresAtMillis := e.values.computeExpiry(operation)
 		isChanged := found && isExpiryConditionTrue(operation.Flags, value.ExpiresAtMillis, expiresAtMillis)
 		if isChanged {
-			m.setExpiringValue(key, value.Data, expiresAtMillis)
+			e.values.setExpiringValue(key, value.Data, expiresAtMillis)
 		}
 		return newBooleanReply(isChanged)
 	default:
 		if value.ExpiresAtMillis != 0 {
-			m.setValue(key, record.Value{Data: value.Data})
+			e.values.setValue(key, record.Value{Data: value.Data})
 		}
 		return newBooleanReply(value.ExpiresAtMillis != 0)
 	}
 }
 
-func (m *Machine) executeSet(operation *Operation) Reply {
+func (e *operationExecutor) executeSet(operation *Operation) Reply {
 	var previous record.Value
 	var found bool
 	if operation.Flags&readingFlags != 0 {
-		previous, found = m.getValue(operation.Key)
+		previous, found = e.values.getValue(operation.Key)
 	}
 	reply, isAllowed := ReplyOK, isConditionTrue(operation, previous, found)
 	if operation.Flags&FlagGet != 0 {
-		reply = m.budget.newValueReply(previous.Data, found)
+		reply = e.budget.newValueReply(previous.Data, found)
 	} else if !isAllowed {
 		reply = Reply{Kind: ReplyNull}
 	}
 	switch {
 	case !isAllowed || reply.Kind == ReplyError:
 	case operation.Flags&(FlagExpireAfter|FlagExpireAt) != 0:
-		m.setExpiringValue(operation.Key, operation.Value, m.computeExpiry(operation))
+		e.values.setExpiringValue(operation.Key, operation.Value, e.values.computeExpiry(operation))
 	case operation.Flags&FlagKeepExpiry != 0:
-		m.setValue(operation.Key, record.Value{Data: operation.Value, ExpiresAtMillis: previous.ExpiresAtMillis})
+		e.values.setValue(operation.Key, record.Value{Data: operation.Value, ExpiresAtMillis: previous.ExpiresAtMillis})
 	default:
-		m.setValue(operation.Key, record.Value{Data: operation.Value})
+		e.values.setValue(operation.Key, record.Value{Data: operation.Value})
 	}
 	return reply
 }
 
 // executeMultiSet sets all pairs of operation if its condition is true for each key, and otherwise none.
-func (m *Machine) executeMultiSet(operation Operation) Reply {
+func (e *operationExecutor) executeMultiSet(operation Operation) Reply {
 	for index := 0; index < len(operation.Keys) && operation.Flags&conditionFlags != 0; index += 2 {
-		if !isConditionTrue(&operation, record.Value{}, m.hasKey(operation.Keys[index])) {
+		if !isConditionTrue(&operation, record.Value{}, e.values.hasKey(operation.Keys[index])) {
 			return newBooleanReply(false)
 		}
 	}
 	operation.Flags &^= conditionFlags
 	for pair := range slices.Chunk(operation.Keys, 2) {
 		operation.Key, operation.Value = pair[0], pair[1]
-		m.executeSet(&operation)
+		e.executeSet(&operation)
 	}
 	return newBooleanReply(true)
 }
 
 // isDestinationWritable evaluates the FlagIfAbsent of CodeCopy or CodeRename.
-func (m *Machine) isDestinationWritable(operation *Operation) bool {
+func (e *operationExecutor) isDestinationWritable(operation *Operation) bool {
 	if operation.Flags&FlagIfAbsent == 0 {
 		return true
 	}
-	return !m.hasKey(operation.Keys[1])
+	return !e.values.hasKey(operation.Keys[1])
 }
 
-func (m *Machine) executeCopy(operation *Operation) Reply {
-	value, found := m.getValue(operation.Keys[0])
-	isCopied := found && m.isDestinationWritable(operation)
+func (e *operationExecutor) executeCopy(operation *Operation) Reply {
+	value, found := e.values.getValue(operation.Keys[0])
+	isCopied := found && e.isDestinationWritable(operation)
 	if isCopied {
-		m.setValue(operation.Keys[1], value)
+		e.values.setValue(operation.Keys[1], value)
 	}
 	return newBooleanReply(isCopied)
 }
 
-func (m *Machine) executeRename(operation *Operation) Reply {
+func (e *operationExecutor) executeRename(operation *Operation) Reply {
 	source, destination := operation.Keys[0], operation.Keys[1]
-	value, found := m.getValue(source)
+	value, found := e.values.getValue(source)
 	if !found {
 		return NewErrorReply("ERR no such key")
 	}
-	isRenamed := !bytes.Equal(source, destination) && m.isDestinationWritable(operation)
+	isRenamed := !bytes.Equal(source, destination) && e.isDestinationWritable(operation)
 	if isRenamed {
-		m.setValue(destination, value)
-		m.deleteValue(source)
+		e.values.setValue(destination, value)
+		e.values.deleteValue(source)
 	}
 	if operation.Flags&FlagIfAbsent != 0 {
 		return newBooleanReply(isRenamed)
@@ -178,30 +190,10 @@ func (m *Machine) executeRename(operation *Operation) Reply {
 	return ReplyOK
 }
 
-func (m *Machine) setPairs(pairs [][]byte) {
+func (e *operationExecutor) setPairs(pairs [][]byte) {
 	for index := 0; index < len(pairs); index += 2 {
-		m.setValue(pairs[index], record.Value{Data: pairs[index+1]})
+		e.values.setValue(pairs[index], record.Value{Data: pairs[index+1]})
 	}
-}
-
-// setExpiringValue deletes key if expiresAtMillis has already passed.
-func (m *Machine) setExpiringValue(key, data []byte, expiresAtMillis int64) {
-	if expiresAtMillis <= m.nowMillis {
-		m.deleteValue(key)
-	} else {
-		m.setValue(key, record.Value{Data: data, ExpiresAtMillis: expiresAtMillis})
-	}
-}
-
-func (m *Machine) computeExpiry(operation *Operation) int64 {
-	if operation.Flags&FlagExpireAt != 0 {
-		return operation.Integer
-	}
-	// nowMillis is not negative, so the sum can only overflow upwards.
-	if sum, ok := base.AddIntegers(m.nowMillis, operation.Integer); ok {
-		return sum
-	}
-	return math.MaxInt64
 }
 
 func isConditionTrue(operation *Operation, value record.Value, found bool) bool {

@@ -11,7 +11,7 @@ func (c *Core) SetClusterVersionSource(getClusterVersion func() base.ClusterVers
 	c.coordinatorRole.network.getClusterVersion, c.participantRole.network.getClusterVersion = getClusterVersion, getClusterVersion
 }
 
-// Propose is Environment.Propose with the highest command version that all nodes can apply.
+// Propose is Environment.Propose with the current command version.
 func (n *network) Propose(group base.GroupID, command []byte, isEssential bool, done func(kv.Result, error)) {
-	n.Environment.Propose(group, kv.SetCommandVersion(command, n.getClusterVersion()), isEssential, done)
+	n.Environment.Propose(group, kv.SetCommandVersion(command), isEssential, done)
 }

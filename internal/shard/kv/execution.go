@@ -1,0 +1,66 @@
+package kv
+
+import (
+	"cmp"
+
+	"github.com/lirawell/stillpoint/internal/shard/record"
+	"github.com/lirawell/stillpoint/internal/storage"
+)
+
+// execution describes the entry, the command and the request that a Machine is applying. Its tables share it.
+type execution struct {
+	// term and index are those of the entry. entryOutputBytes counts toward maxEntryOutputBytes.
+	term, index      uint64
+	entryOutputBytes int
+
+	// The remaining fields are valid during one call of Apply.
+	writer storage.Writer
+	// lookahead is nil unless the command is a list of actions.
+	lookahead  *lookahead
+	err        error
+	needsReply bool
+	// isVersion3 means that the command has commandVersion3.
+	isVersion3 bool
+	// nowMillis is the time of the request: at least the replicated clock.
+	nowMillis int64
+	commandBuffers
+}
+
+// commandBuffers is the scratch space of one command.
+type commandBuffers struct {
+	effects                          []record.Effect
+	keyBuffer, valueBuffer, evidence []byte
+	// valueKey is the last result of formatValueKey.
+	valueKey []byte
+}
+
+// trim drops the references to log buffers, and what a node with many shards cannot afford to keep for each.
+func (b *commandBuffers) trim() {
+	const maxBufferBytes = 1 << 10
+	if cap(b.effects) > maxRetainedListLength {
+		b.effects = nil
+	}
+	clear(b.effects[:cap(b.effects)])
+	if max(cap(b.keyBuffer), cap(b.valueBuffer), cap(b.valueKey)) > maxBufferBytes {
+		b.keyBuffer, b.valueBuffer, b.valueKey = nil, nil, nil
+	}
+	if cap(b.evidence) > 16*maxBufferBytes {
+		b.evidence = nil
+	}
+}
+
+// fail keeps the first error, which Apply returns.
+func (e *execution) fail(err error) { e.err = cmp.Or(e.err, err) }
+
+func (e *execution) acquireLookahead() {
+	l, _ := lookaheadPool.Get().(*lookahead)
+	l.reader, _ = e.writer.(storage.HintedReader)
+	e.lookahead, e.commandBuffers, l.buffers = l, l.buffers, e.commandBuffers
+}
+
+func (e *execution) releaseLookahead() {
+	e.trim()
+	e.lookahead.reader, e.commandBuffers, e.lookahead.buffers = nil, e.lookahead.buffers, e.commandBuffers
+	lookaheadPool.Put(e.lookahead)
+	e.lookahead = nil
+}

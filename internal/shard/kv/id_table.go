@@ -1,0 +1,166 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
+)
+
+// idTable has the transaction records of the ids whose home is this shard. An id is in at most one of the
+// buckets that the header lists.
+type idTable struct {
+	exec     *execution
+	records  *shardRecords
+	evidence *evidenceLog
+}
+
+// stage returns StatusDone if the attempt is staged, and otherwise the record in force.
+func (t *idTable) stage(action *Action) Result {
+	staged := record.Transaction{
+		Outcome: record.OutcomeStaged, Attempt: action.Key.GetAttempt(t.records.group), Digest: action.Digest,
+		Coordinator: action.Key.Coordinator, Participants: action.Participants,
+	}
+	switch existing, data, _ := t.claim(action); {
+	case existing.IsStaged(staged.Attempt):
+	case t.records.header.IsFenced:
+		return Result{Status: StatusFenced}
+	case data != nil:
+		return Result{Status: StatusRecorded, Payload: data}
+	case t.exec.term != action.Key.Term:
+		// The leader of an intermediate term may have reported the attempt as aborted.
+		return Result{Status: StatusConflict}
+	default:
+		t.store(action, &staged)
+		t.evidence.addWriteSet(action)
+	}
+	return Result{}
+}
+
+// finalize returns StatusDone if it changed the record, and otherwise the record in force.
+func (t *idTable) finalize(action *Action) Result {
+	transaction, data, bucket := t.claim(action)
+	if !transaction.IsStaged(action.Key.GetAttempt(t.records.group)) {
+		return Result{Status: StatusRecorded, Payload: data}
+	}
+	// The final record goes to the open bucket, so the time that an id was staged does not count.
+	if action.Outcome == record.OutcomeAborted || bucket != t.records.header.OpenBucket {
+		t.delete(action, bucket)
+	}
+	if action.Outcome != record.OutcomeAborted {
+		transaction.Outcome, transaction.Failure, transaction.Participants = action.Outcome, action.Failure, nil
+		t.store(action, &transaction)
+	}
+	if action.Outcome == record.OutcomeCommitted {
+		t.evidence.addHome(action.ID, transaction.Attempt, action.Participants)
+	}
+	return Result{}
+}
+
+// claim returns the record of the id of action with its encoding, which is nil if the id is free.
+// It deletes an aborted record of version 1, so that an id is never in two buckets.
+func (t *idTable) claim(action *Action) (transaction record.Transaction, data []byte, bucket record.Bucket) {
+	if action.Kind != ActionFinalize && t.isAbsent(action) {
+		return record.Transaction{}, nil, 0
+	}
+	t.exec.keyBuffer = slices.Grow(t.exec.keyBuffer[:0], len(action.ID)+8)
+	data, bucket, err := t.records.header.FindTransaction(t.exec.writer, t.exec.keyBuffer, action.ID)
+	if data != nil {
+		transaction, err = record.DecodeTransaction(data)
+	}
+	t.exec.fail(err)
+	if transaction.Outcome == record.OutcomeAborted {
+		t.delete(action, bucket)
+		return record.Transaction{}, nil, 0
+	}
+	return transaction, data, bucket
+}
+
+// isAbsent spares a new id the lookups in all buckets. It may report false for any id.
+func (t *idTable) isAbsent(action *Action) bool {
+	if t.exec.lookahead == nil || t.exec.lookahead.reader == nil {
+		return false
+	}
+	firstKey, lastKey := t.formatBounds(action)
+	return t.exec.lookahead.reader.IsIDAbsent(&t.exec.lookahead.hints, firstKey, lastKey)
+}
+
+// formatBounds returns the record keys of the id of action in the oldest and in the open bucket.
+func (t *idTable) formatBounds(action *Action) (firstKey, lastKey []byte) {
+	firstKey = t.records.header.GetOldestBucket().AppendKey(t.exec.keyBuffer[:0], action.Key.Slot, action.ID)
+	t.exec.keyBuffer = t.records.header.OpenBucket.AppendKey(firstKey, action.Key.Slot, action.ID)
+	return firstKey, t.exec.keyBuffer[len(firstKey):]
+}
+
+func (t *idTable) store(action *Action, transaction *record.Transaction) {
+	t.exec.keyBuffer = t.records.header.OpenBucket.AppendKey(t.exec.keyBuffer[:0], action.Key.Slot, action.ID)
+	t.exec.valueBuffer = record.AppendTransaction(t.exec.valueBuffer[:0], transaction)
+	t.exec.writer.Set(t.exec.keyBuffer, t.exec.valueBuffer)
+	if t.records.header.IsOpenBucketEmpty || !t.records.header.HasIDs {
+		t.records.header.IsOpenBucketEmpty, t.records.header.HasIDs = false, true
+		t.records.storeHeader()
+	}
+}
+
+func (t *idTable) delete(action *Action, bucket record.Bucket) {
+	t.exec.keyBuffer = bucket.AppendKey(t.exec.keyBuffer[:0], action.Key.Slot, action.ID)
+	t.exec.writer.Delete(t.exec.keyBuffer)
+}
+
+// ReadTransaction returns the record of id in the shard that starts at startSlot. It has no outcome
+// if there is no record.
+func ReadTransaction(records record.Getter, startSlot base.Slot, id []byte) (record.Transaction, error) {
+	header, err := record.ReadHeader(records, startSlot)
+	if err != nil {
+		return record.Transaction{}, err
+	}
+	data, _, err := header.FindTransaction(records, nil, id)
+	if data == nil {
+		return record.Transaction{}, err
+	}
+	return record.DecodeTransaction(data)
+}
+
+func (t *idTable) redoRecord(action *Action, set *record.WriteSet) {
+	attempt := action.Key.GetAttempt(t.records.group)
+	existing, data, bucket := t.claim(action)
+	if existing.IsFinal() && existing.Attempt.Compare(attempt) >= 0 {
+		return
+	}
+	if data != nil {
+		t.delete(action, bucket)
+	}
+	t.store(action, &record.Transaction{Outcome: record.OutcomeCommitted, Attempt: attempt, Digest: set.Digest})
+	participants := make([]record.Participant, len(set.Parts))
+	for index, part := range set.Parts {
+		participants[index].Slot, _ = base.GetSlotRange(part.Shard, t.records.shardCount)
+	}
+	t.evidence.addWriteSet(action)
+	t.evidence.addHome(action.ID, attempt, participants)
+}
+
+func (t *idTable) advanceRetentionClock(advance Advance) {
+	header := &t.records.header
+	if header.Retention.NextMillis != advance.EndMillis {
+		return
+	}
+	header.Retention = record.RetentionClock{NowMillis: advance.EndMillis, NextMillis: advance.EndMillis + advance.NextIntervalMillis}
+	if advance.NextBucket > header.OpenBucket && !header.IsOpenBucketEmpty {
+		closed := append(slices.Clone(header.ClosedBuckets), record.ClosedBucket{Bucket: header.OpenBucket, ClosedMillis: advance.EndMillis})
+		header.Buckets = record.Buckets{OpenBucket: advance.NextBucket, OpenedMillis: advance.EndMillis, IsOpenBucketEmpty: true, ClosedBuckets: closed}
+	}
+	t.records.storeHeader()
+}
+
+// retire drops the buckets that were closed up to closedByMillis, and returns their number.
+func (t *idTable) retire(closedByMillis int64) (retiredCount uint64) {
+	header := &t.records.header
+	for len(header.ClosedBuckets) > 0 && header.ClosedBuckets[0].ClosedMillis <= closedByMillis {
+		header.ClosedBuckets = header.ClosedBuckets[1:]
+		retiredCount++
+	}
+	for slot := t.records.startSlot; slot < t.records.endSlot && retiredCount > 0; slot++ {
+		t.exec.writer.DiscardRange(record.Bucket(0).AppendKey(nil, slot, nil), header.GetOldestBucket().AppendKey(nil, slot, nil))
+	}
+	return retiredCount
+}

@@ -72,7 +72,12 @@ type Options struct {
 	UploadMemory *memory.Account
 	// OnDamage, if set, receives the damage that a writer or a collection has met and worked around. It must not block.
 	OnDamage func(error)
+	// OpenDriver, if set, replaces driver.OpenWithAccount.
+	OpenDriver driver.OpenFunc
 }
+
+// WithoutKeys returns options that reach the same stores, and neither sign, verify nor decrypt.
+func (o Options) WithoutKeys() Options { return Options{OpenDriver: o.OpenDriver} }
 
 // getPublicKeys returns the keys of which one must have signed the records of a cluster.
 func (o Options) getPublicKeys(clusterID string) []ed25519.PublicKey {
@@ -104,7 +109,10 @@ type Repository struct {
 // Open returns a client of the repository at location, which is a directory path, a file:// URL or
 // an s3:// URL. It does not contact the repository.
 func Open(ctx context.Context, location string, options Options) (*Repository, error) {
-	store, err := driver.OpenWithAccount(ctx, location, options.UploadMemory)
+	if options.OpenDriver == nil {
+		options.OpenDriver = driver.OpenWithAccount
+	}
+	store, err := options.OpenDriver(ctx, location, options.UploadMemory)
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (s *Service) openSeries(ctx context.Context, current *topology.Topology, ha
 			return nil, err
 		}
 	}
-	series = &backupSeries{mayBeAhead: !hasCatalog || current.GetShard(topology.SystemShard).RecoveredReplica != 0}
+	series = &backupSeries{keys: s.Keys, mayBeAhead: !hasCatalog || current.GetShard(topology.SystemShard).RecoveredReplica != 0}
 	if err := series.selectID(ctx, current, header, sourceCluster); err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (s *Service) openSeries(ctx context.Context, current *topology.Topology, ha
 // readHeads returns the head of each series of the cluster and of its copies. header is zero if it is unknown.
 func (b *backupSeries) readHeads(ctx context.Context, current *topology.Topology, header catalog.Header) (map[string]repository.Statement, error) {
 	// A series that the cluster has left may be signed with a former key. openSeries verifies the selected one.
-	source, err := repository.Open(ctx, current.RepositoryURL, repository.Options{})
+	source, err := repository.Open(ctx, current.RepositoryURL, b.keys.WithoutKeys())
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func (b *backupSeries) selectID(ctx context.Context, current *topology.Topology,
 
 // checkUnknownSeries sets b.ambiguity if a series that continued after that of b has a change by an operator.
 func (b *backupSeries) checkUnknownSeries(ctx context.Context, current *topology.Topology, header catalog.Header, heads map[string]repository.Statement) error {
-	source, err := repository.Open(ctx, current.RepositoryURL, repository.Options{})
+	source, err := repository.Open(ctx, current.RepositoryURL, b.keys.WithoutKeys())
 	if err != nil {
 		return err
 	}

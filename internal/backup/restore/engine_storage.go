@@ -86,7 +86,7 @@ func (s engineStorage) ExportReplicas(ctx context.Context, request SalvageReques
 	defer cancel(nil)
 	stallTimer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("the export made no progress for %v", stallTimeout)) })
 	defer stallTimer.Stop()
-	destination, err := repository.Open(ctx, request.Repository, repository.Options{})
+	destination, err := repository.Open(ctx, request.Repository, s.Keys.WithoutKeys())
 	if err != nil {
 		return nil, err
 	}

@@ -79,7 +79,7 @@ func (s *Service) runManager(ctx context.Context, system *cluster.Coordinator, s
 	defer c.cancel()
 	topology := system.GetTopology()
 	c.manager = catalog.NewManager(catalog.Config{
-		Node: s.member.id, Term: system.GetTerm(), Seed: rand.Uint64(), GetCluster: c.describeCluster,
+		Node: s.member.id, Term: system.GetTerm(), Seed: s.config.Seed, GetCluster: c.describeCluster,
 		Target:          catalog.Target{Repository: topology.RepositoryURL, Series: topology.ClusterID},
 		NewUploadID:     func(series string, number uint64) string { return repository.NewID(series, number, rand.Uint32()) },
 		NewSeries:       func() string { return repository.NewForkID(topology.ClusterID, rand.Uint32()) },

@@ -41,6 +41,8 @@ type Config struct {
 	Memory *memory.Account
 	Keys   repository.Options
 	Logger *slog.Logger
+	// Seed is that of catalog.Config.
+	Seed uint64
 }
 
 // Service is the snapshot runtime of one node.

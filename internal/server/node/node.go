@@ -112,6 +112,7 @@ func Run(ctx context.Context, config Config, environment Environment) error {
 		setMemoryLimit(config.MemoryBytes)
 		go adjustGCPercent(ctx)
 	}
+	config.SnapshotKeys.OpenDriver = environment.OpenRepositoryDriver
 	n := &Node{Config: config, Environment: environment, Budget: newBudget(config.MemoryBytes), Logger: environment.Logger, failures: make(chan error, 1)}
 	securityContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,8 @@ type Options struct {
 	// ConfirmCommand, if set, follows each batch of writes, which then complete with its reply.
 	// Valkey needs WAITAOF here in order to acknowledge only replicated, synced writes.
 	ConfirmCommand []byte
+	// Dial, if set, replaces net.Dialer and tls.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Request is one command. The client owns it from Send until it calls OnDone.

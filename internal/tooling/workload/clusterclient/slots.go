@@ -38,9 +38,12 @@ type slotRange struct {
 
 // dial connects and authenticates.
 func (c *Client) dial(ctx context.Context, address string) (socket net.Conn, err error) {
-	if c.options.TLS != nil {
+	switch {
+	case c.options.Dial != nil:
+		socket, err = c.options.Dial(ctx, "tcp", address)
+	case c.options.TLS != nil:
 		socket, err = (&tls.Dialer{Config: c.options.TLS}).DialContext(ctx, "tcp", address)
-	} else {
+	default:
 		socket, err = (&net.Dialer{}).DialContext(ctx, "tcp", address)
 	}
 	if err != nil || c.options.User == "" {

@@ -1,0 +1,202 @@
+package device
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
+)
+
+const minStoreDelay = 500 * time.Microsecond
+
+var errStoreUnavailable = errors.New("the simulated repository is unavailable")
+
+// StoreFault disturbs the requests of the hosts that Selects accepts.
+type StoreFault struct {
+	Selects func(host string) bool
+	// FailedFraction of the requests fail before they take effect, and as many of the others afterwards.
+	FailedFraction float64
+	// MaxDelay bounds a random delay of each request, and of each response.
+	MaxDelay time.Duration
+	// OnCommit, if set, runs after an object has been stored, and before its writer learns of that.
+	OnCommit func(host string)
+}
+
+// Store is a repository's object store.
+type Store struct {
+	mutex   sync.Mutex
+	objects map[string][]byte
+	faults  map[*StoreFault]struct{}
+}
+
+// NewStore returns an empty store.
+func NewStore() *Store {
+	return &Store{objects: map[string][]byte{}, faults: map[*StoreFault]struct{}{}}
+}
+
+// AddFault applies fault until remove is called.
+func (s *Store) AddFault(fault StoreFault) (remove func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.faults[&fault] = struct{}{}
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.faults, &fault)
+	}
+}
+
+// StoreClient is the driver.Driver of one process.
+type StoreClient struct {
+	store          *Store
+	host           string
+	isDisconnected bool
+}
+
+// NewClient returns the client of a new process on host. With the host "", it has neither delays nor faults.
+func (s *Store) NewClient(host string) *StoreClient { return &StoreClient{store: s, host: host} }
+
+// Disconnect fails all later requests. Those in flight can still take effect.
+func (c *StoreClient) Disconnect() {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	c.isDisconnected = true
+}
+
+func (c *StoreClient) listFaults() (faults []StoreFault) {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	if c.isDisconnected {
+		return []StoreFault{{FailedFraction: 1}}
+	}
+	for fault := range c.store.faults {
+		if fault.Selects(c.host) {
+			faults = append(faults, *fault)
+		}
+	}
+	return faults
+}
+
+// transmitMessage waits while one request or response is in flight.
+func (c *StoreClient) transmitMessage(ctx context.Context) (err error) {
+	if c.host == "" {
+		return nil
+	}
+	delay := minStoreDelay + rand.N(minStoreDelay)
+	for _, fault := range c.listFaults() {
+		delay += rand.N(fault.MaxDelay + 1)
+		if rand.Float64() < fault.FailedFraction {
+			err = errStoreUnavailable
+		}
+	}
+	return errors.Join(syncutil.Sleep(ctx, delay), err)
+}
+
+func (c *StoreClient) runRequest(ctx context.Context, execute func(objects map[string][]byte) error) error {
+	if err := c.transmitMessage(ctx); err != nil {
+		return err
+	}
+	c.store.mutex.Lock()
+	err := execute(c.store.objects)
+	c.store.mutex.Unlock()
+	return cmp.Or(c.transmitMessage(ctx), err)
+}
+
+// The following methods implement driver.Driver.
+
+func (c *StoreClient) Create(ctx context.Context, name string) (driver.Writer, error) {
+	return &objectWriter{ctx: ctx, client: c, name: name}, nil
+}
+
+func (c *StoreClient) Replace(ctx context.Context, name string, data []byte) error {
+	return c.runRequest(ctx, func(objects map[string][]byte) error {
+		objects[name] = bytes.Clone(data)
+		return nil
+	})
+}
+
+func (c *StoreClient) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (count int, err error) {
+	err = c.runRequest(ctx, func(objects map[string][]byte) error {
+		data, isFound := objects[name]
+		if !isFound {
+			return fmt.Errorf("%s: %w", name, driver.ErrNotFound)
+		}
+		count = copy(buffer, data[min(int(offset), len(data)):])
+		return nil
+	})
+	return count, err
+}
+
+func (c *StoreClient) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+	sizes := map[string]int64{}
+	err := c.runRequest(ctx, func(objects map[string][]byte) error {
+		for name, data := range objects {
+			if strings.HasPrefix(name, prefix) {
+				sizes[name] = int64(len(data))
+			}
+		}
+		return nil
+	})
+	for name, size := range sizes {
+		if err == nil {
+			err = visit(name, size)
+		}
+	}
+	return err
+}
+
+func (c *StoreClient) FindFirst(ctx context.Context, directory string, isAccepted func(string) bool) (first string, err error) {
+	err = c.List(ctx, directory, func(name string, _ int64) error {
+		if (first == "" || name < first) && isAccepted(name) {
+			first = name
+		}
+		return nil
+	})
+	return first, err
+}
+
+func (c *StoreClient) Delete(ctx context.Context, name string) (isFreed bool, err error) {
+	err = c.runRequest(ctx, func(objects map[string][]byte) error {
+		_, isFreed = objects[name]
+		delete(objects, name)
+		return nil
+	})
+	return isFreed, err
+}
+
+func (*StoreClient) ListHidden(context.Context, string, string) ([]string, error)  { return nil, nil }
+func (*StoreClient) AbortUploads(context.Context, string, func(string) bool) error { return nil }
+func (*StoreClient) Close() error                                                  { return nil }
+
+type objectWriter struct {
+	bytes.Buffer
+	ctx    context.Context
+	client *StoreClient
+	name   string
+}
+
+func (*objectWriter) Abort() {}
+
+func (w *objectWriter) Commit() error {
+	err := w.client.runRequest(w.ctx, func(objects map[string][]byte) error {
+		if _, exists := objects[w.name]; exists {
+			return fmt.Errorf("%s: %w", w.name, driver.ErrExists)
+		}
+		objects[w.name] = w.Bytes()
+		return nil
+	})
+	for _, fault := range w.client.listFaults() {
+		if err == nil && fault.OnCommit != nil {
+			fault.OnCommit(w.client.host)
+		}
+	}
+	return err
+}

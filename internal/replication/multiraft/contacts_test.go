@@ -31,3 +31,17 @@ func TestPausedNodeKeepsItsContactsUntilTheyCanAnswer(t *testing.T) {
 		t.Errorf("contacts = %v, expected only node 1", paused.contacts.Nodes)
 	}
 }
+
+func TestCutOffNodeKeepsThePeersOfItsLastContact(t *testing.T) {
+	for gap, expected := range map[time.Duration][]base.NodeID{100 * time.Millisecond: {1, 3}, 2 * time.Second: {1}} {
+		c := newScriptedCluster(t, 1)
+		c.runFor(3 * time.Second)
+		c.nodes[2].isDead = true
+		c.runFor(gap)
+		c.nodes[0].isDead = true
+		c.runFor(time.Minute)
+		if actual := c.nodes[1].contacts.Nodes; !slices.Equal(actual, expected) {
+			t.Errorf("contacts after failures %v apart = %v, expected %v", gap, actual, expected)
+		}
+	}
+}

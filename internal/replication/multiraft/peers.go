@@ -196,8 +196,12 @@ func (t *peerTable) listContacts() (nodes []base.NodeID) {
 		t.getPeer(node).contactUntil = t.core.now + startupTimeout + peerTimeout
 	}
 	t.initialContacts = nil
+	var lastContactTime time.Duration
 	for _, p := range t.orderedPeers {
-		if t.core.now < p.contactUntil {
+		lastContactTime = max(lastContactTime, p.contactUntil-peerTimeout)
+	}
+	for _, p := range t.orderedPeers {
+		if min(t.core.now, lastContactTime) < p.contactUntil {
 			nodes = append(nodes, p.id)
 		}
 	}

@@ -15,8 +15,8 @@ type EntryID struct {
 	Index, Term uint64
 }
 
-// Contacts lists the peers that were exchanging messages with a node when it wrote the last frame
-// of its log. Had the node run on for a second, each of them would have seen a later sequence.
+// Contacts lists the peers that were exchanging messages with a node when it last heard any, up to the
+// end of its log. Had the node replicated for another second, one of its witnesses would know a later sequence.
 type Contacts struct {
 	Nodes []base.NodeID
 	// IsRecorded is unset for an empty log and for a log of release 0.1.

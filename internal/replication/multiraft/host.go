@@ -46,8 +46,10 @@ type Config struct {
 	ReplicationMemory, ApplyMemory, TransferMemory *memory.Account
 	OpenStateMachine                               OpenStateMachineFunc
 	Logger                                         *slog.Logger
-	// logFileSystem lets a test block or fail the syncs of the log.
-	logFileSystem vfs.FS
+	// Seed, unless 0, fixes the random election timeouts.
+	Seed uint64
+	// LogFileSystem holds LogDirectory. The default is that of the operating system.
+	LogFileSystem vfs.FS
 }
 
 // Host runs a Core on the real log, network and engine. Its methods are safe for concurrent use.
@@ -126,7 +128,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.core, err = NewCore(CoreConfig{
 		Node: config.Node, Environment: hostEnvironment{h}, Logger: config.Logger, GetActivityCount: config.Transport.GetActivityCount,
-		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random:           rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.Node))),
 		GetSendProgress:  config.Transport.GetSendProgress,
 		RetainedLogBytes: retainedLogBytes, MinEntryBytes: minEntryBytes, QueueBytes: computeQueueBytes(config.MemoryBytes, config.Engine.GetDiskSpace().ReserveBytes),
 	}, recovery)
@@ -168,7 +170,7 @@ func (h *Host) replayLog(segmentBytes int64) (*Recovery, error) {
 		appliedByGroup[id] = group.GetApplied()
 	}
 	recovery := NewRecovery(func(group base.GroupID) storage.Applied { return appliedByGroup[group] })
-	h.log, err = raftlog.Open(h.config.LogDirectory, raftlog.Options{SegmentBytes: segmentBytes, FileSystem: h.config.logFileSystem, Stopping: h.lifetime.Done()}, recovery.Replay)
+	h.log, err = raftlog.Open(h.config.LogDirectory, raftlog.Options{SegmentBytes: segmentBytes, FileSystem: h.config.LogFileSystem, Stopping: h.lifetime.Done()}, recovery.Replay)
 	if err != nil {
 		return nil, fmt.Errorf("open the Raft log: %w", err)
 	}

@@ -84,7 +84,7 @@ func (c *testCluster) startNode(id base.NodeID) *Host {
 	host, err := Open(Config{
 		Node: id, LogDirectory: filepath.Join(c.getDirectory(id), "log"), Engine: engine, Transport: peers, Logger: slog.New(slog.DiscardHandler),
 		OpenStateMachine: func(base.GroupID, storage.Reader) (StateMachine, error) { return counterMachine{}, nil },
-		logFileSystem:    c.logFileSystem,
+		LogFileSystem:    c.logFileSystem,
 	})
 	must(c.t, err)
 	host.Start()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/server/frontend"
@@ -25,6 +26,8 @@ const (
 type Config struct {
 	// Release is the version of the program.
 	Release string
+	// MaxClusterVersion, unless 0, is the highest cluster version that the server announces. No flag sets it.
+	MaxClusterVersion base.ClusterVersion
 	// ClusterID, if set, is the only cluster that the server may belong to.
 	ClusterID     string
 	DataDirectory string

@@ -10,6 +10,8 @@ func (n *Node) openHost() (err error) {
 	if n.Host, err = multiraft.Open(multiraft.Config{
 		Node:              n.Member.GetID(),
 		LogDirectory:      n.Directory.GetLogPath(),
+		LogFileSystem:     n.Environment.FileSystem,
+		Seed:              n.Environment.Seed,
 		Engine:            n.Engine,
 		Transport:         n.Transport,
 		Pacer:             n.Pacer,

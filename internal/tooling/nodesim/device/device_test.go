@@ -74,8 +74,8 @@ func TestFailedStoreRequestMayHaveTakenEffect(t *testing.T) {
 		store, effects := NewStore(), map[bool]bool{}
 		store.AddFault(StoreFault{Selects: func(string) bool { return true }, FailedFraction: 0.5})
 		for range 200 {
-			err := driver.WriteObject(t.Context(), store.NewClient("192.0.2.1"), "object", nil)
-			wasStored, _ := store.NewClient("").Delete(t.Context(), "object")
+			err := driver.WriteObject(t.Context(), storeDriver{StoreClient: store.NewClient("192.0.2.1")}, "object", nil)
+			wasStored, _ := storeDriver{StoreClient: store.NewClient("")}.Delete(t.Context(), "object")
 			if err != nil {
 				effects[wasStored] = true
 			} else if !wasStored {

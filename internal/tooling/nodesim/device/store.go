@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
@@ -54,7 +55,7 @@ func (s *Store) AddFault(fault StoreFault) (remove func()) {
 	}
 }
 
-// StoreClient is the driver.Driver of one process.
+// StoreClient is one process's access to the store.
 type StoreClient struct {
 	store          *Store
 	host           string
@@ -100,6 +101,17 @@ func (c *StoreClient) transmitMessage(ctx context.Context) (err error) {
 	return errors.Join(syncutil.Sleep(ctx, delay), err)
 }
 
+// OpenDriver is a driver.OpenFunc.
+func (c *StoreClient) OpenDriver(_ context.Context, location string, _ *memory.Account) (driver.Driver, error) {
+	return storeDriver{c, strings.TrimSuffix(location, "/") + "/"}, nil
+}
+
+// storeDriver accesses the objects whose names start with root.
+type storeDriver struct {
+	*StoreClient
+	root string
+}
+
 func (c *StoreClient) runRequest(ctx context.Context, execute func(objects map[string][]byte) error) error {
 	if err := c.transmitMessage(ctx); err != nil {
 		return err
@@ -112,20 +124,20 @@ func (c *StoreClient) runRequest(ctx context.Context, execute func(objects map[s
 
 // The following methods implement driver.Driver.
 
-func (c *StoreClient) Create(ctx context.Context, name string) (driver.Writer, error) {
-	return &objectWriter{ctx: ctx, client: c, name: name}, nil
+func (c storeDriver) Create(ctx context.Context, name string) (driver.Writer, error) {
+	return &objectWriter{ctx: ctx, client: c.StoreClient, name: c.root + name}, nil
 }
 
-func (c *StoreClient) Replace(ctx context.Context, name string, data []byte) error {
+func (c storeDriver) Replace(ctx context.Context, name string, data []byte) error {
 	return c.runRequest(ctx, func(objects map[string][]byte) error {
-		objects[name] = bytes.Clone(data)
+		objects[c.root+name] = bytes.Clone(data)
 		return nil
 	})
 }
 
-func (c *StoreClient) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (count int, err error) {
+func (c storeDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (count int, err error) {
 	err = c.runRequest(ctx, func(objects map[string][]byte) error {
-		data, isFound := objects[name]
+		data, isFound := objects[c.root+name]
 		if !isFound {
 			return fmt.Errorf("%s: %w", name, driver.ErrNotFound)
 		}
@@ -135,12 +147,12 @@ func (c *StoreClient) ReadAt(ctx context.Context, name string, buffer []byte, of
 	return count, err
 }
 
-func (c *StoreClient) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
+func (c storeDriver) List(ctx context.Context, prefix string, visit func(name string, size int64) error) error {
 	sizes := map[string]int64{}
 	err := c.runRequest(ctx, func(objects map[string][]byte) error {
 		for name, data := range objects {
-			if strings.HasPrefix(name, prefix) {
-				sizes[name] = int64(len(data))
+			if strings.HasPrefix(name, c.root+prefix) {
+				sizes[name[len(c.root):]] = int64(len(data))
 			}
 		}
 		return nil
@@ -153,7 +165,7 @@ func (c *StoreClient) List(ctx context.Context, prefix string, visit func(name s
 	return err
 }
 
-func (c *StoreClient) FindFirst(ctx context.Context, directory string, isAccepted func(string) bool) (first string, err error) {
+func (c storeDriver) FindFirst(ctx context.Context, directory string, isAccepted func(string) bool) (first string, err error) {
 	err = c.List(ctx, directory, func(name string, _ int64) error {
 		if (first == "" || name < first) && isAccepted(name) {
 			first = name
@@ -163,18 +175,18 @@ func (c *StoreClient) FindFirst(ctx context.Context, directory string, isAccepte
 	return first, err
 }
 
-func (c *StoreClient) Delete(ctx context.Context, name string) (isFreed bool, err error) {
+func (c storeDriver) Delete(ctx context.Context, name string) (isFreed bool, err error) {
 	err = c.runRequest(ctx, func(objects map[string][]byte) error {
-		_, isFreed = objects[name]
-		delete(objects, name)
+		_, isFreed = objects[c.root+name]
+		delete(objects, c.root+name)
 		return nil
 	})
 	return isFreed, err
 }
 
-func (*StoreClient) ListHidden(context.Context, string, string) ([]string, error)  { return nil, nil }
-func (*StoreClient) AbortUploads(context.Context, string, func(string) bool) error { return nil }
-func (*StoreClient) Close() error                                                  { return nil }
+func (storeDriver) ListHidden(context.Context, string, string) ([]string, error)  { return nil, nil }
+func (storeDriver) AbortUploads(context.Context, string, func(string) bool) error { return nil }
+func (storeDriver) Close() error                                                  { return nil }
 
 type objectWriter struct {
 	bytes.Buffer

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/lirawell/stillpoint/internal/backup/recovery"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/syncutil"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -23,6 +25,7 @@ func init() { registerCommand("shard", newShardRecoverCommand) }
 type recoverOptions struct {
 	recovery.Options
 	isConfirmed, isDryRun, showsLastReport, confirmsRepair bool
+	stoppedNodes                                           []uint
 }
 
 func newShardRecoverCommand() *cobra.Command {
@@ -44,6 +47,7 @@ from when each shard may lack writes, and each transaction that it could not com
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only print the plan")
 	flags.BoolVar(&options.showsLastReport, "last-report", false, "only print the report of the last recovery")
 	flags.BoolVar(&options.confirmsRepair, "confirm-repair", false, "only declare the reported partial transactions repaired, so that later cuts are not marked")
+	flags.UintSliceVar(&options.stoppedNodes, "stopped-nodes", nil, "`ids` of lost nodes that do not answer, and that you know to be stopped; needed to re-form the system group")
 	flags.BoolVar(&options.IgnoresRepository, "ignore-repository", false, "use only the surviving replicas")
 	flags.StringVar(&options.SourceCluster, "source-cluster", "", "use the cuts of the series with this `ID`, if the command cannot tell the cluster's own from a copy's")
 	command.MarkFlagsMutuallyExclusive("ignore-repository", "source-cluster")
@@ -84,6 +88,12 @@ func runRecovery(command *cobra.Command, client *admin.Client, options recoverOp
 	table := tabwriter.NewWriter(command.ErrOrStderr(), 0, 0, 2, ' ', 0)
 	printRecoveredShards(table, plan)
 	_ = table.Flush()
+	request := recovery.NewRequest(plan, options.Options)
+	request.StoppedNodes = slices.DeleteFunc(slices.Clone(plan.SilentNodes), func(id base.NodeID) bool { return !slices.Contains(options.stoppedNodes, uint(id)) })
+	if unnamed := plan.ListUnnamedNodes(request.StoppedNodes); len(unnamed) > 0 {
+		return plan, fmt.Errorf("nothing was changed: nodes %v may only be cut off, and would then keep serving old values and acknowledging writes that the cluster never gets; "+
+			"stop them or power their machines off, and then run:\n\n  %s", unnamed, formatRecoverCommand(command, plan.SilentNodes))
+	}
 	if !options.isConfirmed {
 		if _, isTerminal := getTerminal(command.InOrStdin()); !isTerminal {
 			return plan, errors.New("nothing was changed; give --yes to carry out this plan")
@@ -92,7 +102,6 @@ func runRecovery(command *cobra.Command, client *admin.Client, options recoverOp
 			return plan, err
 		}
 	}
-	request := recovery.NewRequest(plan, options.Options)
 	systemPlan, isSystemGroupLost := plan.SelectSystemGroup()
 	if isSystemGroupLost {
 		if _, err := recovery.SystemGroupRoute.Call(ctx, client, request); err != nil {
@@ -116,6 +125,29 @@ func runRecovery(command *cobra.Command, client *admin.Client, options recoverOp
 	report.Shards = slices.Concat(systemPlan.Shards, report.Shards)
 	report.LostNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(systemPlan.LostNodes, report.LostNodes))))
 	return report, nil
+}
+
+// formatRecoverCommand returns the running command as a shell would need it, with stoppedNodes as --stopped-nodes.
+func formatRecoverCommand(command *cobra.Command, stoppedNodes []base.NodeID) string {
+	words := []string{command.CommandPath()}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		value := flag.Value.String()
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			value = strings.Join(list.GetSlice(), ",")
+		}
+		if strings.ContainsAny(value, " \t\n\"'`$&|;<>()[]{}*?!#~\\") {
+			value = "'" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+		}
+		switch {
+		case flag.Name == "stopped-nodes":
+		case flag.NoOptDefVal == "":
+			words = append(words, "--"+flag.Name, cmp.Or(value, "''"))
+		case value == flag.NoOptDefVal:
+			words = append(words, "--"+flag.Name)
+		}
+	})
+	ids := strings.Fields(strings.Trim(fmt.Sprint(stoppedNodes), "[]"))
+	return strings.Join(append(words, "--stopped-nodes", strings.Join(ids, ",")), " ")
 }
 
 func printRecoveredShards(output io.Writer, report recovery.Report) {

@@ -23,7 +23,7 @@ func TestRecoveryWaitsForACutOffSideWhoseRepositoryIsSlow(t *testing.T) {
 		c.SetFaultPlan(node, fault.Plan{Links: links, Points: []fault.Point{newRepositoryDelay(4500 * time.Millisecond)}})
 	}
 	clustertest.WaitUntil(t, func() error { return c.runOnIsolatedNodes("SET", c.key, "old") })
-	c.MustRun("shard", "recover", "--yes", "--admin", c.connected[0].AdminAddress)
+	c.MustRun("shard", "recover", "--yes", "--admin", c.connected[0].AdminAddress, "--stopped-nodes", formatID(c.isolated[0].ID())+","+formatID(c.isolated[1].ID()))
 	if c.runOnIsolatedNodes("GET", c.key) == nil || c.runOnIsolatedNodes("SET", c.key, "lost") == nil {
 		t.Error("the cut-off majority still serves the replaced shard")
 	}

@@ -69,7 +69,7 @@ func TestCutOffMajorityStopsBeforeItsShardIsReplaced(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount int
 		command   string
-	}{{5, "restore latest --replace"}, {5, "shard recover"}, {3, "shard recover"}} {
+	}{{5, "restore latest --replace"}, {5, "shard recover"}, {3, "shard recover --stopped-nodes 1,2,3"}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			c := startPartitionedCluster(t, test.nodeCount)

@@ -14,24 +14,6 @@ import (
 
 var repositoryOutage = fault.Point{Name: "repository.access", Action: fault.ActionFail}
 
-func TestKnownIssueCutOffSystemMajorityWithoutRepositoryKeepsServing(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{}, "faults")
-	c.MustCreateSnapshot()
-	cutOff, survivor := partitionedCluster{Cluster: c, t: t}, c.Nodes()[2]
-	cutOff.isolateNodes(func(node *devcluster.Node) bool { return node != survivor })
-	for _, node := range cutOff.isolated {
-		c.SetFaultPlan(node, fault.Plan{Points: []fault.Point{repositoryOutage}, Links: []fault.Link{{Peer: survivor.ID(), DropPercent: 100}}})
-	}
-	c.MustRun("shard", "recover", "--yes", "--admin", survivor.AdminAddress)
-	var violation error
-	// A stall or an election can fail a single write.
-	if devcluster.WaitUntil(clustertest.NewContext(t), func() error { return cutOff.runOnIsolatedNodes("SET", "key", "lost") }) == nil {
-		violation = errors.New("the replaced majority acknowledged a write")
-	}
-	testkit.ExpectFailure(t, violation)
-}
-
 func TestKnownIssueVolumeRollbackThatNoWitnessSaw(t *testing.T) {
 	t.Parallel()
 	for name, isImmediate := range map[string]bool{"crash before the first record": true, "outage of the repository": false} {

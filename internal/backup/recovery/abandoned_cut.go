@@ -83,7 +83,7 @@ func (r *Report) planWithBackup(current *topology.Topology, logs map[base.NodeID
 // listHealthyPositions returns the positions in backup of the shards that no recovery has rolled back, if r loads any shard.
 // The search then finds a healthy shard that has outgrown an abandoned cut.
 func (r *Report) listHealthyPositions(current *topology.Topology, backup cluster.Backup) map[base.ShardID]cluster.LogPosition {
-	if current.ClusterVersion < base.ClusterVersion3 || len(r.listSources()) == 0 {
+	if len(r.listSources()) == 0 {
 		return nil
 	}
 	positions := maps.Clone(backup.Positions)

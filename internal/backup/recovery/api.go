@@ -26,6 +26,8 @@ type Report struct {
 	Transactions []Suspect `json:"transactions"`
 	// UnlistedUntil, if set, means that transactions up to that time may be partial without being listed.
 	UnlistedUntil time.Time `json:"unlisted_until,omitzero"`
+	// SilentNodes are the lost nodes that may still be running. Only a plan that re-forms the system group has them.
+	SilentNodes []base.NodeID `json:"silent_nodes,omitempty"`
 
 	// The remaining fields are zero in a plan.
 	RequestID string    `json:"request_id,omitempty"`
@@ -41,7 +43,7 @@ type Report struct {
 	RepairTime time.Time `json:"repair_time,omitzero"`
 	// UnlistedRepairTime is the last RepairTime of findings that the report does not list.
 	UnlistedRepairTime time.Time `json:"unlisted_repair_time,omitzero"`
-	// EarlierCutTimes has the time of the cut from which an earlier recovery has last loaded each shard. It needs base.ClusterVersion3.
+	// EarlierCutTimes has the time of the cut from which an earlier recovery has last loaded each shard.
 	EarlierCutTimes map[base.ShardID]time.Time `json:"earlier_cut_times,omitempty"`
 	// CompletedIDs lists the transactions whose lost parts the recovery has redone, except for OmittedIDCount of them.
 	CompletedIDs   []TransactionID `json:"completed_ids,omitempty"`
@@ -72,6 +74,8 @@ type Request struct {
 	// The recovery is refused if it would exclude other nodes than LostNodes, or re-form other groups than Shards.
 	LostNodes []base.NodeID  `json:"lost_nodes"`
 	Shards    []base.ShardID `json:"shards"`
+	// StoppedNodes are stopped for good, by the operator's word. They must include Report.SilentNodes.
+	StoppedNodes []base.NodeID `json:"stopped_nodes,omitempty"`
 	Options
 }
 

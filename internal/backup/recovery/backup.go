@@ -11,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -100,7 +101,7 @@ func (s *Service) loadShard(ctx context.Context, group base.GroupID, sourceID st
 	if err != nil {
 		return nil, err
 	}
-	err = cut.OpenShardState(shard.ID)(ctx, loader.AddRecord)
+	err = removeFence(cut.OpenShardState(shard.ID))(ctx, loader.AddRecord)
 	if err == nil {
 		err = loader.Finish(storage.Applied{Index: shard.AppliedIndex, Term: shard.Term})
 	}
@@ -109,4 +110,23 @@ func (s *Service) loadShard(ctx context.Context, group base.GroupID, sourceID st
 		return nil, err
 	}
 	return loader, nil
+}
+
+// removeFence returns state without its fence and its fence epoch. They belong to the restores of the cluster
+// that took the cut, whose ids this cluster may never have used.
+func removeFence(state base.Source) base.Source {
+	return func(ctx context.Context, visit func(base.Record) error) error {
+		return state(ctx, func(stored base.Record) error {
+			if _, kind, _, err := record.ParseKey(stored.Key); err != nil || kind != record.KindHeader {
+				return cmp.Or(err, visit(stored))
+			}
+			header, err := record.DecodeHeader(stored.Value)
+			if err != nil {
+				return err
+			}
+			header.IsFenced, header.FenceEpoch = false, 0
+			stored.Value = record.AppendHeader(nil, header)
+			return visit(stored)
+		})
+	}
 }

@@ -34,7 +34,6 @@ const (
 	replayPollInterval = 5 * time.Millisecond
 )
 
-// Both methods need base.ClusterVersion3.
 var (
 	markerMethod = transport.Method[struct{}, markerState]{Name: "recovery.get_copy_marker"}
 	// scheduleMethod asks the coordinator for the redo of the given shards, and returns the version of a topology that has it.

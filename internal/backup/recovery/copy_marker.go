@@ -52,10 +52,10 @@ func LoadCopyMarker(directory *datadir.Directory, getTopology func() *topology.T
 	return m, nil
 }
 
-// Set is durable, and must precede the start of replication. It does nothing before base.ClusterVersion3, which has no redo.
+// Set is durable, and must precede the start of replication.
 func (m *CopyMarker) Set(isFinal bool) error {
 	current := m.getTopology()
-	if m.IsSet() && !m.isFinal || current.ClusterVersion < base.ClusterVersion3 {
+	if m.IsSet() && !m.isFinal {
 		return nil
 	}
 	m.lastNodeID.Store(uint32(current.LastNodeID))

@@ -231,8 +231,6 @@ func (n *testNode) Send(to base.NodeID, packet []byte) {
 	receiver.queueInput(&n.packets, func() { n.mustSucceed(receiver.core.Receive(n.id, packet)) })
 }
 
-func (c *testCluster) getClusterVersion() base.ClusterVersion { return base.MaxClusterVersion }
-
 func (c *testCluster) hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool {
 	return hasOtherTerm([]multiraft.EntryID{{Index: saved.Index, Term: c.nodes[group.Shard()-1].log[saved.Index-1].Term}}, saved)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// uncheckedRecoveriesKey names a list of uncheckedRecovery. It needs base.ClusterVersion3.
+// uncheckedRecoveriesKey names a list of uncheckedRecovery.
 const uncheckedRecoveriesKey = cluster.SharedPrefix + "unchecked-recoveries"
 
 // uncheckedRecovery describes a shard that was re-formed with Options.IgnoresRepository, and so possibly

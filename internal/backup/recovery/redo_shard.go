@@ -42,7 +42,7 @@ const (
 	operationExecute
 )
 
-// redoRequest goes to the leader of Group. It needs base.ClusterVersion3.
+// redoRequest goes to the leader of Group.
 type redoRequest struct {
 	Operation redoOperation
 	// Epoch is that of topology.PendingRedo.

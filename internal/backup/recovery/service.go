@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -51,6 +52,7 @@ type Config struct {
 	FileSystem    vfs.FS
 	DataDirectory string
 	Transport     *transport.Transport
+	Dial          func(ctx context.Context, network, address string) (net.Conn, error)
 	Admin         *admin.Server
 	CopyMarker    *CopyMarker
 	Restores      *restore.Service
@@ -87,7 +89,6 @@ func Register(config Config) *Service {
 	cluster.HandleFromMember(s.Transport, redoMethod, s.search.handleRedo)
 	cluster.HandleFromMember(s.Transport, sourceCheckMethod, s.handleSourceCheck)
 	s.Member.SetRecoveryHandlers(s.loadShard, s.dumpReplica)
-	s.Member.SetFinalizeHandler(s.markUnrepaired)
 	s.Member.RunAsCoordinator(s.finalizeReports)
 	s.Member.RunAsCoordinator(s.preserveSettings)
 	PlanRoute.Handle(s.Admin, s.planRecovery)
@@ -116,10 +117,6 @@ func Register(config Config) *Service {
 }
 
 func (s *Service) getShardCount() int { return s.Member.GetTopology().GetShardCount() }
-
-func (s *Service) getClusterVersion() base.ClusterVersion {
-	return s.Member.GetTopology().ClusterVersion
-}
 
 func (s *Service) readShard(group base.GroupID, read func(record.Scanner) error) error {
 	if err := fault.Inject("recovery.read"); err != nil {
@@ -245,6 +242,9 @@ func (s *Service) planGroups(ctx context.Context, options Options) (planned plan
 		}
 	}
 	planned.addMissingEvidence(Report{})
+	if _, isLost := planned.SelectSystemGroup(); isLost {
+		planned.SilentNodes = s.listSilentNodes(ctx, current, planned.LostNodes)
+	}
 	commitIndexes := make(map[base.ShardID]uint64)
 	for node, nodeLogs := range logs {
 		for _, log := range nodeLogs {
@@ -277,6 +277,9 @@ func (s *Service) recoverSystemGroup(ctx context.Context, request Request) (admi
 	planned, err := s.planGroups(ctx, request.Options)
 	if err == nil {
 		err = request.checkPlan(planned.RecoveryPlan)
+	}
+	if unnamed := planned.ListUnnamedNodes(request.StoppedNodes); err == nil && len(unnamed) > 0 {
+		err = admin.Errorf(admin.ErrConflict, "nodes %v may still be running, and stopped_nodes lacks them; stop them, and run the command again", unnamed)
 	}
 	if plan, isLost := planned.SelectSystemGroup(); err == nil && isLost {
 		err = s.Member.ReformSystemGroup(ctx, planned.topology, plan)
@@ -312,9 +315,8 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 	if err != nil || report.IsFinal && !coordinator.GetTopology().MayHavePartialTransactions() {
 		return report, err
 	}
-	if report.addMissingEvidence(previous); s.getClusterVersion() >= base.ClusterVersion3 {
-		report.EarlierCutTimes = previous.listCutTimes(report.Generation)
-	}
+	report.addMissingEvidence(previous)
+	report.EarlierCutTimes = previous.listCutTimes(report.Generation)
 	// The stored report of a start from copies is never IsFinal.
 	current := coordinator.GetTopology()
 	finished, _, err := s.selectFindings(ctx, coordinator, current, previous)
@@ -333,15 +335,12 @@ func (s *Service) startRecovery(ctx context.Context, request Request) (Report, e
 		isUnconfirmed = finished.NeedsRepair()
 	}
 	report.addUnrepaired(finished, isUnconfirmed, func(repairTime time.Time) bool { return hasLossFrom(planned.RecoveryPlan, repairTime) })
-	if !isUnconfirmed && current.ClusterVersion >= base.ClusterVersion3 {
+	if !isUnconfirmed {
 		report.addMarkedSources(planned.isCutMarked)
-	}
-	if current.ClusterVersion < base.ClusterVersion3 && finished.NeedsRepair() {
-		report.UnlistedUntil = fault.Now().UTC() // That version has no field for the former findings, or for their repair.
 	}
 	report.dropDoubtfulWatermarks()
 	update := cluster.Update{Recovery: &planned.RecoveryPlan, RecoveryVersion: planned.topology.Version}
-	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 && s.getClusterVersion() >= base.ClusterVersion3 {
+	if pending := planPendingRedo(report, previous, coordinator.GetTopology().GetPendingRedo()); len(pending.Shards) > 0 {
 		watermarks, err := mergeWatermarks(coordinator, report)
 		if err != nil {
 			return report, err
@@ -430,7 +429,7 @@ func (s *Service) finalizeReports(ctx context.Context, coordinator *cluster.Coor
 		changed := s.changes.Changes()
 		report, err := loadReport(coordinator)
 		if err == nil {
-			err = s.releaseAbandonedHolds(ctx, coordinator)
+			err = cmp.Or(s.markUnrepairedReport(coordinator), s.releaseAbandonedHolds(ctx, coordinator))
 		}
 		// A re-formed system group can have the topology of a recovery without its report.
 		pending := coordinator.GetTopology().GetPendingRedo()
@@ -491,7 +490,7 @@ func (s *Service) storeProgress(coordinator *cluster.Coordinator, report Report)
 		return err
 	}
 	var update cluster.Update
-	if !report.isPending() && report.NeedsRepair() && report.Generation == coordinator.GetTopology().Generation && s.getClusterVersion() >= base.ClusterVersion3 {
+	if !report.isPending() && report.NeedsRepair() && report.Generation == coordinator.GetTopology().Generation {
 		update.Conditions = []cluster.Condition{{Key: topology.PartialTransactionsKey, Version: mark.Version}}
 		update.Puts = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(report.Generation)}}
 	}
@@ -508,9 +507,6 @@ func (s *Service) confirmRepair(context.Context, admin.Empty) (admin.Empty, erro
 	}
 	if report.isPending() {
 		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the report of the last recovery is not final yet")
-	}
-	if report.NeedsRepair() && s.getClusterVersion() < base.ClusterVersion3 {
-		return admin.Empty{}, admin.Errorf(admin.ErrConflict, "the cluster cannot record a repair before `stillpoint upgrade finalize`; confirm it afterwards")
 	}
 	update := cluster.Update{Deletes: []string{topology.PartialTransactionsKey}}
 	if !coordinator.GetTopology().MayHavePartialTransactions() {

@@ -18,7 +18,6 @@ import (
 // sourceCheckDuration is the time after which a node checks no further shard.
 const sourceCheckDuration = 2 * time.Second
 
-// sourceCheckMethod needs a node that supports base.ClusterVersion3.
 var sourceCheckMethod = transport.Method[sourceCheckRequest, admin.Empty]{Name: "recovery.check_source"}
 
 // sourceCheckRequest names the shards that one node is to load from the cut SourceID.
@@ -48,9 +47,6 @@ func (s *Service) checkSources(ctx context.Context, plan cluster.RecoveryPlan) e
 	for key, ids := range shards {
 		node, request := key.node, sourceCheckRequest{current.RepositoryURL, key.sourceID, ids}
 		calls.Go(func() error {
-			if listed := current.GetNode(node); current.ClusterVersion < base.ClusterVersion3 && (listed == nil || listed.MaxClusterVersion < base.ClusterVersion3) {
-				return s.checkSourceOfFormerRelease(ctx, node, request)
-			}
 			if _, err := sourceCheckMethod.Call(ctx, s.Transport, node, request); err != nil {
 				return admin.Errorf(admin.ErrConflict, "node %d cannot load the newest cut (`stillpoint snapshot scrub` rules out a damaged one, and --ignore-repository uses only surviving replicas): %v", node, err)
 			}
@@ -58,24 +54,6 @@ func (s *Service) checkSources(ctx context.Context, plan cluster.RecoveryPlan) e
 		})
 	}
 	return calls.Wait()
-}
-
-// checkSourceOfFormerRelease fails if release 0.2.0 could not open the cut, which it finds only as a COMPLETE
-// snapshot or as a recovery point.
-func (s *Service) checkSourceOfFormerRelease(ctx context.Context, node base.NodeID, request sourceCheckRequest) error {
-	source, err := repository.Open(ctx, request.Repository, s.Keys)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = source.Close() }()
-	link, err := parseSourceID(request.SourceID)
-	if err == nil {
-		_, err = source.ReadLinkedManifest(ctx, link)
-	}
-	if err != nil {
-		return admin.Errorf(admin.ErrConflict, "node %d runs a former release, which cannot load the newest cut; upgrade it, and run the command again: %v", node, err)
-	}
-	return nil
 }
 
 func (s *Service) handleSourceCheck(ctx context.Context, request sourceCheckRequest) (admin.Empty, error) {

@@ -39,7 +39,6 @@ var (
 // searchEnvironment gives a suspectSearch the local replicas and the other nodes.
 type searchEnvironment interface {
 	getShardCount() int
-	getClusterVersion() base.ClusterVersion
 	readShard(group base.GroupID, read func(record.Scanner) error) error
 	// hasReplacedEntry reports whether the local replica of group has committed an entry of another term at saved.Index.
 	hasReplacedEntry(group base.GroupID, saved cluster.LogPosition) bool
@@ -67,9 +66,9 @@ type searchRequest struct {
 	IsReformed bool
 	// Attempts, unless empty, limits the result to the recorded suspects among these attempts of each home.
 	Attempts map[base.ShardID][]record.Attempt
-	// NeedsTerms asks for searchResult.AttemptTerms and Watermarks. It needs base.ClusterVersion3.
+	// NeedsTerms asks for searchResult.AttemptTerms and Watermarks.
 	NeedsTerms bool `json:",omitempty"`
-	// CutPositions has entries that each of these shards must have committed. It needs base.ClusterVersion3.
+	// CutPositions has entries that each of these shards must have committed.
 	CutPositions map[base.ShardID]cluster.LogPosition `json:",omitempty"`
 	// HasRedo is that of the Report.
 	HasRedo bool `json:",omitempty"`
@@ -131,7 +130,7 @@ func (s *suspectSearch) searchAllShards(ctx context.Context, report *Report, rea
 	if len(report.Shards) == 0 {
 		return nil
 	}
-	return s.searchShards(ctx, report, searchRequest{Shards: slices.Sorted(maps.Keys(readers)), Readers: readers, CutPositions: report.cutPositions, NeedsTerms: s.getClusterVersion() >= base.ClusterVersion3})
+	return s.searchShards(ctx, report, searchRequest{Shards: slices.Sorted(maps.Keys(readers)), Readers: readers, CutPositions: report.cutPositions, NeedsTerms: true})
 }
 
 // searchReformedShards completes report once its shards serve. They have then applied their whole logs,

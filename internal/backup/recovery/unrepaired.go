@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -42,16 +41,14 @@ func (r *Report) selectRestoredFindings(current *topology.Topology, series strin
 	isKnown := restored.SnapshotID != ""
 	// A report of release 0.2.0 has no EndTime.
 	isLater := restored.CutTime.After(cmp.Or(r.EndTime, r.StartTime)) && restored.CutTime.After(r.CopyStartTime)
-	// A restore before base.ClusterVersion3 has no mark, whatever its cut holds.
-	isMarked := restored.HasPartialMark() || current.IsUnmarkedCut(restored.SnapshotID, current.Generation, restored.CutTime) ||
-		current.ClusterVersion < base.ClusterVersion3 && r.NeedsRepair() && restored.CutTime.After(r.getUnmarkedStartTime()) && strings.HasPrefix(restored.SnapshotID, current.ClusterID)
+	isMarked := restored.HasPartialMark() || current.IsUnmarkedCut(restored.SnapshotID, current.Generation, restored.CutTime)
 	// Only the first restore after r proves that a later cut has the data of r.
 	isExact = current.Generation == r.Generation+1 && !r.isPending() && isLater &&
 		restored.Repository == current.RepositoryURL && strings.HasPrefix(restored.SnapshotID, series+"-")
 	switch {
-	case isExact && (isMarked || current.ClusterVersion < base.ClusterVersion3):
+	case isExact && isMarked:
 		return *r, true
-	case isKnown && !isMarked, !isKnown && current.ClusterVersion < base.ClusterVersion3:
+	case isKnown && !isMarked:
 		return Report{}, false
 	}
 	findings = Report{EarlierUnlistedUntil: fault.Now().UTC(), RepairTime: r.RepairTime}
@@ -64,58 +61,6 @@ func (r *Report) selectRestoredFindings(current *topology.Topology, series strin
 	return findings, false
 }
 
-// getUnmarkedStartTime returns the time after which cuts may have the findings of r, a report from before base.ClusterVersion3.
-// It is zero if r has UnlistedUntil, which can stand for an earlier report.
-func (r *Report) getUnmarkedStartTime() time.Time {
-	if !r.UnlistedUntil.IsZero() {
-		return time.Time{}
-	}
-	return r.StartTime
-}
-
-// markUnrepaired is a cluster.FinalizeHandler. If a report from before the upgrade needs a repair, it marks later cuts,
-// and records the earlier ones that have followed the report.
-func (s *Service) markUnrepaired(ctx context.Context, coordinator *cluster.Coordinator, commit func([]cluster.Put) error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current := coordinator.GetTopology()
-	report, err := loadReport(coordinator)
-	switch {
-	case err != nil:
-		return err
-	case current.ClusterVersion >= base.ClusterVersion3 || report.isPending():
-		return commit(nil)
-	case current.IsReplacing && report.NeedsRepair():
-		return cluster.ErrRestoreRunning // Its plan has no mark.
-	}
-	findings, _, err := s.selectFindings(ctx, coordinator, current, report)
-	if err != nil {
-		return err
-	}
-	restored, err := restore.FindRestoredPlan(coordinator, current.Generation)
-	if err != nil {
-		return err
-	}
-	return commit(report.buildFinalizeDocuments(findings, restored, current.Generation))
-}
-
-// buildFinalizeDocuments returns the mark and the topology.UnmarkedCuts. findings and restored are those of generation.
-func (r *Report) buildFinalizeDocuments(findings Report, restored restore.Plan, generation base.Generation) (documents []cluster.Put) {
-	if !r.NeedsRepair() && !findings.NeedsRepair() {
-		return nil
-	}
-	cuts := topology.UnmarkedCuts{StartTime: r.getUnmarkedStartTime(), EndTime: fault.Now(), LastGeneration: r.Generation}
-	if !r.NeedsRepair() {
-		cuts.StartTime = restored.CutTime // The findings are those of a restored salvage copy.
-	}
-	if findings.NeedsRepair() {
-		cuts.LastGeneration = generation
-		documents = []cluster.Put{{Key: topology.PartialTransactionsKey, Value: topology.EncodePartialTransactions(generation)}}
-	}
-	value, _ := json.Marshal(cuts) // It has only valid times and an integer.
-	return append(documents, cluster.Put{Key: topology.UnmarkedCutsKey, Value: value})
-}
-
 // mayLackReport reports whether a re-formed system group may have missed the report behind the mark of the topology, or behind
 // that of newest, the cluster's newest cut, which may be nil.
 func mayLackReport(coordinator *cluster.Coordinator, newest *repository.Manifest) bool {
@@ -123,7 +68,7 @@ func mayLackReport(coordinator *cluster.Coordinator, newest *repository.Manifest
 	if current.MayHavePartialTransactions() {
 		return coordinator.MayLackSettings()
 	}
-	return newest != nil && newest.MayHavePartialTransactions && newest.Generation == current.Generation && current.ClusterVersion >= base.ClusterVersion3
+	return newest != nil && newest.MayHavePartialTransactions && newest.Generation == current.Generation
 }
 
 // adoptPartialMark marks later cuts and sets EarlierUnlistedUntil if mayLackReport holds, unless a known repair has followed

@@ -10,7 +10,6 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/restore"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
-	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
 )
 
@@ -115,57 +114,5 @@ func TestLossOfAnUnlistedRepairGivesATimeRange(t *testing.T) {
 		if fourth.addUnrepaired(third, false, lossTime.Before); len(fourth.EarlierTransactions) != 1 || fourth.EarlierUnlistedUntil.IsZero() == isLost {
 			t.Errorf("loss from %v: report = %+v, expected one earlier transaction, and a time: %t", lossTime, fourth, isLost)
 		}
-	}
-}
-
-func TestFindingsOfAReportWithoutEndTimeFollowARestoreBeforeFinalize(t *testing.T) {
-	report := Report{Generation: 1, StartTime: time.Unix(1000, 0), IsFinal: true, Transactions: []Suspect{{ID: []byte("id")}}}
-	for name, test := range map[string]struct {
-		id               string
-		delay            time.Duration
-		generation       base.Generation
-		isRepairExpected bool
-	}{
-		"earlier cut":                       {"own-1", -time.Minute, 2, false},
-		"later cut":                         {"own-1", time.Minute, 2, true},
-		"later cut and skipped generations": {"own-1", time.Minute, 65538, true},
-		"cut of another cluster":            {"other-1", time.Minute, 2, false},
-	} {
-		current := topology.New("own", 1, "/backups")
-		current.Generation, current.ClusterVersion = test.generation, base.ClusterVersion3-1
-		restored := restore.Plan{SnapshotID: test.id, CutTime: report.StartTime.Add(test.delay), Repository: "/backups"}
-		if findings, _ := report.selectRestoredFindings(current.Topology, "own", restored); findings.NeedsRepair() != test.isRepairExpected {
-			t.Errorf("%s: findings = %+v, expected a repair: %t", name, findings, test.isRepairExpected)
-		}
-	}
-}
-
-func TestRestoreBeforeFinalizeOfACutWithUnknownFindingsNeedsARepair(t *testing.T) {
-	startTime := time.Unix(1000, 0)
-	for name, test := range map[string]struct {
-		report           Report
-		series           string
-		isRepairExpected bool
-	}{
-		"snapshot":                   {Report{}, "own", false},
-		"salvage copy":               {Report{}, "own" + repository.SalvageSuffix, true},
-		"cut between two recoveries": {Report{Generation: 1, StartTime: startTime, UnlistedUntil: startTime, IsFinal: true}, "own", true},
-	} {
-		current := topology.New("own", 1, "/backups")
-		current.Generation, current.ClusterVersion = 2, base.ClusterVersion3-1
-		restored := restore.Plan{SnapshotID: repository.FormatID(test.series, 1), CutTime: startTime.Add(-time.Minute), Repository: "/backups"}
-		if findings, _ := test.report.selectRestoredFindings(current.Topology, "own", restored); findings.NeedsRepair() != test.isRepairExpected {
-			t.Errorf("%s: findings = %+v, expected a repair: %t", name, findings, test.isRepairExpected)
-		}
-	}
-}
-
-func TestFinalizeRecordsTheCutsOfARestoredSalvageCopy(t *testing.T) {
-	cutTime, current := time.Unix(1000, 0), topology.New("own", 1, "/backups")
-	for _, document := range new(Report).buildFinalizeDocuments(Report{EarlierUnlistedUntil: cutTime}, restore.Plan{CutTime: cutTime}, 2) {
-		current.SetDocument(document.Key, document.Value)
-	}
-	if !current.IsUnmarkedCut("own-2", 2, cutTime.Add(time.Minute)) || current.IsUnmarkedCut("own-1", 1, cutTime.Add(-time.Minute)) {
-		t.Errorf("documents = %s, expected them to cover exactly the cuts after the salvage copy", current.Documents)
 	}
 }

@@ -18,7 +18,7 @@ func FindRestoredPlan(term Term, generation base.Generation) (Plan, error) {
 	return Plan{}, err
 }
 
-// HasPartialMark is MayHavePartialTransactions, and also holds for a salvage copy that was restored before base.ClusterVersion3.
+// HasPartialMark is MayHavePartialTransactions, and also holds for a salvage copy that was restored at cluster version 2.
 func (p Plan) HasPartialMark() bool {
 	return p.MayHavePartialTransactions || repository.Manifest{ID: p.SnapshotID}.IsSalvageCopy()
 }

@@ -20,7 +20,7 @@ import (
 const (
 	copyMethod = "restore.copy"
 	flagPaced  = 1
-	// flagHasSource is followed by StageRequest.encodeSource. It needs base.ClusterVersion3.
+	// flagHasSource is followed by StageRequest.encodeSource.
 	flagHasSource = 2
 
 	statusPending = "pending"
@@ -105,11 +105,8 @@ func (s *stagedShard) receiveGroup(ctx context.Context, source base.NodeID) erro
 	if s.job.request.IsPaced {
 		flags = flagPaced
 	}
-	var status, stagedSource []byte
-	if s.job.service.Member.GetTopology().ClusterVersion >= base.ClusterVersion3 {
-		flags, stagedSource = flags|flagHasSource, s.job.request.encodeSource()
-	}
-	err = stream.WriteChunk(slices.Concat(base.AppendUvarints(nil, uint64(s.group)), []byte{flags}, stagedSource))
+	var status []byte
+	err = stream.WriteChunk(slices.Concat(base.AppendUvarints(nil, uint64(s.group)), []byte{flags | flagHasSource}, s.job.request.encodeSource()))
 	for err == nil && string(status) != statusStaged {
 		status, err = stream.ReadChunk()
 	}

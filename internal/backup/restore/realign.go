@@ -24,15 +24,21 @@ func (c *Coordinator) isMisaligned(state storedState) bool {
 	return hasMissedSwitch || state.RecoveryTerm != current.GetShard(topology.SystemShard).RecoveryTerm
 }
 
-// removeUnknownFences ends the fences of restores that the stored state lacks. It erases no staged shard, and does
-// nothing while a restore is running, because that may need its fence.
+// endUnknownFences waits for the end of a running restore, because that may need its fence.
+func (s *stateChange) endUnknownFences() {
+	if s.MayHaveUnknownFences && s.getRunning() == nil {
+		s.notice.EndedID = max(s.getLast().ID, s.notice.EndedID) + copiedOperationCount
+		s.notice.UnfenceEpoch, s.MayHaveUnknownFences = s.notice.EndedID, false
+	}
+}
+
+// removeUnknownFences ends the fences of restores that the stored state lacks. It erases no staged shard.
 func (c *Coordinator) removeUnknownFences() error {
 	var epoch uint64
 	if err := c.updateState(func(change *stateChange) error {
-		if change.getRunning() == nil {
-			epoch = max(change.getLast().ID, change.notice.EndedID) + copiedOperationCount
-			change.notice.EndedID, change.notice.UnfenceEpoch = epoch, epoch
-		}
+		change.MayHaveUnknownFences = true
+		change.endUnknownFences()
+		epoch = change.notice.UnfenceEpoch
 		return nil
 	}); err != nil {
 		return err

@@ -26,10 +26,7 @@ func (c *Coordinator) replanStaging(ctx context.Context, operation *Operation, p
 	newFailure := func(obstacle string) error {
 		return fmt.Errorf("%w; %s, so run the restore again to place the shards without it", lost, obstacle)
 	}
-	switch {
-	case c.term.GetTopology().ClusterVersion < base.ClusterVersion3:
-		return newFailure("the upgrade is not finalized")
-	case planned.Revision >= maxRevision:
+	if planned.Revision >= maxRevision {
 		return newFailure(fmt.Sprintf("%d nodes were lost before", maxRevision))
 	}
 	request := operation.Request

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster/placement"
 	"github.com/lirawell/stillpoint/internal/network/admin"
@@ -91,7 +90,7 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 	isMarked := manifest.MayHavePartialTransactions || manifest.IsSalvageCopy() || current.IsUnmarkedCut(manifest.ID, manifest.Generation, manifest.CutTime)
 	plan := Plan{
 		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository, Recipients: manifest.Recipients,
-		MayHavePartialTransactions: isMarked && current.ClusterVersion >= base.ClusterVersion3,
+		MayHavePartialTransactions: isMarked,
 		NodeCount:                  len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
 		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards),
 	}

@@ -31,7 +31,7 @@ type StageRequest struct {
 	Shards       []AssignedShard
 	// IsPaced is set if the cluster has keys, and so clients whose latency matters.
 	IsPaced bool
-	// Revision is that of the placement from which Shards is taken. Any but 0 needs base.ClusterVersion3.
+	// Revision is that of the placement from which Shards is taken.
 	Revision int `json:",omitempty"`
 }
 

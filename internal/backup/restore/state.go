@@ -40,6 +40,8 @@ type storedState struct {
 	Retained *Operation `json:"retained,omitempty"`
 	// RecoveryTerm is that of the system group when the state was last aligned with the topology.
 	RecoveryTerm uint64 `json:"recovery_term,omitempty"`
+	// MayHaveUnknownFences is set from a start from copies until no restore is running.
+	MayHaveUnknownFences bool `json:"may_have_unknown_fences,omitempty"`
 	// Requests holds the recent requests, oldest first.
 	Requests []storedRequest `json:"requests,omitempty"`
 }
@@ -186,6 +188,7 @@ func (c *Coordinator) updateState(edit func(*stateChange) error) error {
 	if err := edit(&change); err != nil {
 		return err
 	}
+	change.endUnknownFences()
 	change.update.Puts = append(change.update.Puts, encodeDocument(stateKey, change.storedState))
 	if change.notice != published {
 		change.update.Puts = append(change.update.Puts, encodeDocument(noticeKey, change.notice))

@@ -11,7 +11,7 @@ import (
 )
 
 // PartialTransactionsKey names the document of Topology.Documents that exists from a recovery that has left
-// partial transactions until the operator confirms their repair. It needs base.ClusterVersion3.
+// partial transactions until the operator confirms their repair.
 const PartialTransactionsKey = "shared/partial-transactions"
 
 // EncodePartialTransactions returns that document for the data of generation.

@@ -6,7 +6,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 )
 
-// PendingRedoKey names the document of Topology.Documents that holds an encoded PendingRedo. It needs base.ClusterVersion3.
+// PendingRedoKey names the document of Topology.Documents that holds an encoded PendingRedo.
 const PendingRedoKey = "shared/pending-redo"
 
 // The document has three 8-byte numbers, and then one bit for each shard id.

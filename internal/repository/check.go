@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // CheckBufferBytes is the size of one read of a check. It is a whole number of age chunks.
@@ -41,16 +42,31 @@ func (c PackChecker) FindMissingPacks(ctx context.Context, packs []Pack) ([]Pack
 			sizes[object.Name] = object.Size
 			return nil
 		})
-		missing[index] = slices.DeleteFunc(packsByAttempt[ids[index]], func(pack Pack) bool {
+		if err != nil {
+			return err
+		}
+		missing[index], err = c.confirmMissingPacks(ctx, slices.DeleteFunc(packsByAttempt[ids[index]], func(pack Pack) bool {
 			size, isPresent := sizes[pack.Name]
 			return isPresent && size == pack.Size
-		})
+		}))
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return slices.Concat(missing...), nil
+}
+
+// confirmMissingPacks removes those of packs that a read of their last byte finds, although a listing has omitted them.
+func (c PackChecker) confirmMissingPacks(ctx context.Context, packs []Pack) ([]Pack, error) {
+	err := runParallel(ctx, len(packs), func(ctx context.Context, index int) error {
+		count, err := c.objects.driver.ReadAt(ctx, packs[index].GetPath(), make([]byte, 2), max(packs[index].Size-1, 0))
+		if count == 1 {
+			packs[index] = Pack{}
+		}
+		return ignoreError(ignoreError(err, ErrNotFound), driver.ErrNoDirectory)
+	})
+	return slices.DeleteFunc(packs, func(pack Pack) bool { return pack == Pack{} }), err
 }
 
 // CheckPackSize returns an error unless pack has its recorded size, without which readers refuse all of its pieces.

@@ -47,6 +47,12 @@ func (r *Repository) listClusters(ctx context.Context, series map[string][]strin
 		}
 		return nil
 	})
+	if err == nil && isClusterID(sourceCluster) && !slices.Contains(ids, sourceCluster) {
+		if err = r.CheckCluster(ctx, sourceCluster); err == nil {
+			ids = append(ids, sourceCluster)
+		}
+		err = ignoreError(err, ErrSequenceMissing)
+	}
 	ids = slices.DeleteFunc(ids, func(id string) bool { return sourceCluster != "" && !isOfCluster(id, sourceCluster) })
 	slices.Sort(ids)
 	return slices.Compact(ids), err

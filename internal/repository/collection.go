@@ -113,6 +113,11 @@ func (c *collectionPass) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(expired.names) > 0 {
+		if err := c.repository.writeAnchor(ctx, c.Head); err != nil {
+			return err
+		}
+	}
 	err = runParallel(ctx, len(expired.names), func(ctx context.Context, index int) error {
 		return c.repository.deleteObject(ctx, expired.names[index])
 	})

@@ -42,6 +42,9 @@ func (r *Repository) openHistory(ctx context.Context, clusterID string) (history
 		}
 		return nil
 	})
+	if listErr == nil {
+		lastNumber, listErr = driver.FindLastNumber(lastNumber, func(number uint64) (bool, error) { return r.hasObject(ctx, formatHistoryName(clusterID, number)) })
+	}
 	head, err := r.ReadHead(ctx, clusterID)
 	reader := r.newHistoryReader(head)
 	switch listErr = ignoreError(listErr, driver.ErrNoDirectory); {

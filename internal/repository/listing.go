@@ -5,10 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // Listing is the result of ListSnapshots.
@@ -42,7 +43,7 @@ type UnreadableManifest struct {
 // start with idPrefix are listed. Objects with other names are ignored.
 func (r *Repository) listIDs(ctx context.Context, directory, idPrefix string) (map[string][]string, error) {
 	idsBySuffix := make(map[string][]string)
-	err := r.driver.List(ctx, directory+idPrefix, func(name string, _ int64) error {
+	err := r.driver.List(driver.WithVersionListing(ctx), directory+idPrefix, func(name string, _ int64) error {
 		id, extension, _ := strings.Cut(name[len(directory):], ".")
 		if _, _, err := ParseID(id); err == nil {
 			idsBySuffix["."+extension] = append(idsBySuffix["."+extension], id)
@@ -69,7 +70,7 @@ func (r *Repository) listSeries(ctx context.Context) (series map[string][]string
 	for _, id := range idsBySuffix[failureSuffix] {
 		mayHaveFailed[id] = true
 	}
-	return series, mayHaveFailed, r.driver.List(ctx, failurePrefix, func(name string, _ int64) error {
+	return series, mayHaveFailed, r.driver.List(driver.WithVersionListing(ctx), failurePrefix, func(name string, _ int64) error {
 		id, _, _ := strings.Cut(name[len(failurePrefix):], "/")
 		mayHaveFailed[id] = true
 		return nil
@@ -90,6 +91,39 @@ func (r *Repository) readListedManifests(ctx context.Context, ids []string, mayH
 	})
 }
 
+// isListingLinked reports whether the sorted ids include the newest snapshot of the cluster, and each predecessor of
+// their manifests that exists. An unreadable head proves nothing, and must not keep the manifests from being listed.
+func (r *Repository) isListingLinked(ctx context.Context, clusterID string, ids []string, manifests []Manifest) bool {
+	isListed := func(id string) bool {
+		_, isFound := slices.BinarySearchFunc(ids, id, compareIDs)
+		return isFound || id == ""
+	}
+	head, _ := r.withoutSignatureChecks().ReadHead(ctx, clusterID)
+	return isListed(head.NewestSnapshot.ID) && runParallel(ctx, len(manifests), func(ctx context.Context, index int) error {
+		if id := manifests[index].Predecessor.ID; !isListed(id) {
+			if isPresent, _ := r.hasObject(ctx, formatManifestName(id)); isPresent {
+				return driver.ErrExists
+			}
+		}
+		return nil
+	}) == nil
+}
+
+// addRecordedIDs returns the sorted union of ids and the snapshots that the cluster's history has not deleted, and
+// adds those that it has found damaged to mayHaveFailed.
+func (r *Repository) addRecordedIDs(ctx context.Context, clusterID string, ids []string, mayHaveFailed map[string]bool) ([]string, error) {
+	history, err := r.withoutSignatureChecks().ReadHistory(ctx, clusterID)
+	for _, record := range history.failureRecords {
+		mayHaveFailed[record.ID] = true
+	}
+	var state ClusterState
+	state.applyEvents(history.Events)
+	for _, event := range state.Snapshots {
+		ids = append(ids, event.Snapshot.ID)
+	}
+	return slices.Compact(slices.SortedFunc(slices.Values(ids), compareIDs)), err
+}
+
 // ListSnapshots reads all manifests. The snapshots of one cluster are ordered by attempt number,
 // whatever its clock did, and those of different clusters are interleaved by cut time.
 func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
@@ -97,11 +131,20 @@ func (r *Repository) ListSnapshots(ctx context.Context) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
+	clusterIDs, err := r.listClusters(ctx, series, "")
+	if err != nil {
+		return Listing{}, err
+	}
 	var listing Listing
 	sortTimes := make(map[string]time.Time)
-	for _, clusterID := range slices.Sorted(maps.Keys(series)) {
+	for _, clusterID := range clusterIDs {
 		ids := series[clusterID]
 		manifests, errs, err := r.readListedManifests(ctx, ids, mayHaveFailed)
+		if err == nil && !r.isListingLinked(ctx, clusterID, ids, manifests) {
+			if ids, err = r.addRecordedIDs(ctx, clusterID, ids, mayHaveFailed); err == nil && len(ids) > len(manifests) {
+				manifests, errs, err = r.readListedManifests(ctx, ids, mayHaveFailed)
+			}
+		}
 		if err != nil {
 			return Listing{}, err
 		}

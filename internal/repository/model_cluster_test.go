@@ -56,6 +56,13 @@ func (w *mapWriter) Commit() error {
 	return nil
 }
 
+func (m *mapDriver) Replace(_ context.Context, name string, data []byte) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.objects[name] = data
+	return nil
+}
+
 func (m *mapDriver) cloneObjects() map[string][]byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

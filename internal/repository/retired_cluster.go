@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // RetiredCluster makes the decisions of a cluster that no longer exists, by appending to its sequence. If
@@ -155,7 +157,7 @@ func (c *RetiredCluster) addUnrecordedSnapshots(ctx context.Context, retained ma
 	if c.Head.Manifest != nil || c.Head.NewestSnapshot.ID != "" {
 		return nil
 	}
-	return c.repository.ListObjects(ctx, c.ID+"-", func(object Object) error {
+	return c.repository.ListObjects(driver.WithVersionListing(ctx), c.ID+"-", func(object Object) error {
 		id := object.SnapshotID
 		if _, isRetained := retained[id]; isRetained || object.Name != ShardTableName || id != FormatID(c.ID, getAttemptNumber(id)) {
 			return nil

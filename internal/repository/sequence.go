@@ -17,15 +17,6 @@ var (
 	ErrSequenceMissing = errors.New("the repository is not mounted, or is not the one that the cluster has written to")
 )
 
-// findHeadNumber returns the highest number in the sequence of a cluster, or 0.
-func (r *Repository) findHeadNumber(ctx context.Context, clusterID string) (uint64, error) {
-	if !isClusterID(clusterID) {
-		return 0, fmt.Errorf("cluster id %.100q is not 1 to 64 digits and lowercase letters", clusterID)
-	}
-	name, err := r.driver.FindFirst(ctx, sequencePrefix+clusterID+"/", func(name string) bool { return parseStatementName(clusterID, name) != 0 })
-	return parseStatementName(clusterID, name), ignoreError(err, driver.ErrNoDirectory)
-}
-
 func (r *Repository) readStatement(ctx context.Context, clusterID string, number uint64) (Statement, error) {
 	var document statementDocument
 	stored, err := r.readEnvelope(ctx, statementKind, clusterID, formatStatementName(clusterID, number), &document)
@@ -33,22 +24,6 @@ func (r *Repository) readStatement(ctx context.Context, clusterID string, number
 		return Statement{}, err
 	}
 	return document.getStatement(stored.document)
-}
-
-// ReadHead returns the newest statement of a cluster, or the zero Statement if it has none.
-func (r *Repository) ReadHead(ctx context.Context, clusterID string) (Statement, error) {
-	for previousNumber := uint64(0); ; {
-		number, err := r.findHeadNumber(ctx, clusterID)
-		if err != nil || number == 0 {
-			return Statement{}, err
-		}
-		// A running cluster can replace the head and collect it between the two requests.
-		head, err := r.readStatement(ctx, clusterID, number)
-		if !errors.Is(err, ErrNotFound) || number == previousNumber {
-			return head, err
-		}
-		previousNumber = number
-	}
 }
 
 // CheckCluster returns ErrSequenceMissing unless the cluster has published a statement in this repository.
@@ -77,19 +52,6 @@ func GetClustersDirectory(location string) string {
 // RequireCluster returns a context in which no object is stored in a directory that lacks the cluster.
 func RequireCluster(ctx context.Context, clusterID string) context.Context {
 	return driver.WithRequiredObject(ctx, clusterPrefix+clusterID)
-}
-
-// checkHeadNumber returns an error unless the number of the head is from lowest to highest.
-func (r *Repository) checkHeadNumber(ctx context.Context, clusterID string, lowest, highest uint64) error {
-	switch number, err := r.findHeadNumber(ctx, clusterID); {
-	case err != nil:
-		return err
-	case number < lowest:
-		return fmt.Errorf("%w: the sequence of cluster %s ends at statement %d, expected %d", ErrSequenceMissing, clusterID, number, lowest)
-	case number > highest:
-		return fmt.Errorf("%w: the sequence of cluster %s ends at statement %d, expected %d", ErrForked, clusterID, number, highest)
-	}
-	return nil
 }
 
 // checkStatementHash returns ErrForked if the stored statement number has another hash. If it is damaged,

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // maxSeriesProblemCount bounds the problems that one error of VerifySeries names.
@@ -148,7 +149,7 @@ func (a Auditor) readSeriesEntry(ctx context.Context, entry *seriesEntry) {
 // readFailureEntries returns the numbered failure records of a cluster, oldest first for each snapshot.
 func (a Auditor) readFailureEntries(ctx context.Context, clusterID string) ([]seriesEntry, error) {
 	var names []string
-	err := a.repository.driver.List(ctx, failurePrefix+clusterID+"-", func(name string, _ int64) error {
+	err := a.repository.driver.List(driver.WithVersionListing(ctx), failurePrefix+clusterID+"-", func(name string, _ int64) error {
 		if !strings.HasSuffix(name, ".tmp") {
 			names = append(names, name)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
 // These bound the checks before a cut is decided. The scrub covers what they have no time for.
@@ -22,6 +23,8 @@ const (
 	maxPresenceCheckDuration = time.Second
 	pointCheckDivisor        = 10
 	pointListingInterval     = 50 * time.Millisecond
+	// billedListingInterval replaces pointListingInterval for S3, which bills a listing like an upload.
+	billedListingInterval = time.Second
 	// Together, the nodes may read a snapshot as fast as pieceCheckNodeCount nodes scrub, but each at most
 	// maxPieceCheckSpeedup times as fast.
 	pieceCheckNodeCount  = 128
@@ -78,7 +81,11 @@ func (c *coordinator) checkPointObjects(ctx context.Context, store *repository.R
 		return nil
 	}
 	missing, isComplete, err := findMissingPacksInTime(ctx, store, manifest, maxPresenceCheckDuration)
-	delay := max(pointCheckDivisor*(c.getMonotonicTime()-startTime), time.Duration(missing.listingCount)*pointListingInterval)
+	listingInterval := pointListingInterval
+	if driver.IsS3(c.getHeader().Repository) {
+		listingInterval = billedListingInterval
+	}
+	delay := max(pointCheckDivisor*(c.getMonotonicTime()-startTime), time.Duration(missing.listingCount)*listingInterval)
 	switch {
 	case !isComplete:
 		delay = scrubCheckInterval

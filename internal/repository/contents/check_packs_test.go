@@ -3,6 +3,7 @@ package contents
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/repository/driver"
 )
 
-// emptyListingDriver lists nothing, after latency.
+// emptyListingDriver lists nothing, after latency, and has no pack.
 type emptyListingDriver struct {
 	driver.Driver
 	latency time.Duration
@@ -21,6 +22,13 @@ type emptyListingDriver struct {
 
 func (d emptyListingDriver) List(ctx context.Context, _ string, _ func(string, int64) error) error {
 	return syncutil.Sleep(ctx, d.latency)
+}
+
+func (d emptyListingDriver) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) (int, error) {
+	if strings.HasPrefix(name, "data/") && !strings.Contains(name, repository.ShardTableName) {
+		return 0, driver.ErrNotFound
+	}
+	return d.Driver.ReadAt(ctx, name, buffer, offset)
 }
 
 func TestBoundedCheckReportsMissingPacksButNoTimeout(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/tooling/importer"
@@ -103,9 +104,12 @@ func connectForImport(ctx context.Context, flags *adminFlags) (*importer.Writer,
 	if err != nil {
 		return nil, err
 	}
+	if status.ClusterVersion < base.MinClusterVersion {
+		return nil, fmt.Errorf("the cluster version is %d, expected at least %d; upgrade the cluster first", status.ClusterVersion, base.MinClusterVersion)
+	}
 	options := redis.ClusterOptions{Addrs: listLiveClientAddresses(status), TLSConfig: loaded.tls, Username: loaded.user, Password: loaded.password}
 	logging.Disable() // Import reports the errors that outlast its retries.
-	return importer.NewWriter(options, status.ShardCount, status.ClusterVersion), nil
+	return importer.NewWriter(options, status.ShardCount), nil
 }
 
 // listLiveClientAddresses omits the nodes that are down, whose addresses may now be another cluster's.

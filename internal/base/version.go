@@ -8,8 +8,8 @@ import "fmt"
 type ClusterVersion uint8
 
 // MinClusterVersion and MaxClusterVersion bound the versions in which this build takes part. Data of
-// version 1, which release 0.1 wrote, is converted to version 2 on reading.
-const MinClusterVersion ClusterVersion = 2
+// an earlier version is read as MinClusterVersion, so all nodes of such a cluster must stop for the upgrade.
+const MinClusterVersion ClusterVersion = 3
 
 // ClusterVersion3 is the lowest version in which a node may write the commands, formats and messages
 // that release 0.2.0 cannot read or would apply differently.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster"
 	"github.com/lirawell/stillpoint/internal/tooling/devcluster/clustertest"
 	"github.com/lirawell/stillpoint/internal/tooling/importer"
@@ -35,7 +34,7 @@ func (c interceptedConnection) Write(data []byte) (int, error) {
 
 func runImport(t *testing.T, cluster *clustertest.Cluster, input string, dial func(context.Context, string, string) (net.Conn, error)) {
 	status := cluster.MustGetStatus()
-	writer := importer.NewWriter(redis.ClusterOptions{Addrs: cluster.ListClientAddresses(), Dialer: dial}, status.ShardCount, base.MaxClusterVersion)
+	writer := importer.NewWriter(redis.ClusterOptions{Addrs: cluster.ListClientAddresses(), Dialer: dial}, status.ShardCount)
 	defer func() { _ = writer.Close() }()
 	_, err := importer.Import(clustertest.NewContext(t), writer, importer.NewReader(strings.NewReader(input), nil), func(importer.Result) {}, nil)
 	cluster.Must(err)

@@ -22,7 +22,7 @@ type forwardedRequest struct {
 	Pattern  string `json:"pattern"`
 	UserName string `json:"user_name"`
 	Body     []byte `json:"body"`
-	// HeaderID is the value of requestHeader. It needs base.ClusterVersion3.
+	// HeaderID is the value of requestHeader.
 	HeaderID string `json:"header_id,omitempty"`
 }
 
@@ -52,9 +52,7 @@ func (s *Server) dispatchRequest(ctx context.Context, route *registeredRoute, bo
 	go s.cancelOnNewCoordinator(ctx, coordinator, cancel)
 	go s.cancelOnSilence(ctx, coordinator, cancel)
 	forwarded := forwardedRequest{Pattern: route.getPattern(), UserName: GetUserName(ctx), Body: body}
-	if s.options.GetClusterVersion != nil && s.options.GetClusterVersion() >= base.ClusterVersion3 {
-		forwarded.HeaderID, _ = ctx.Value(headerIDContextKey{}).(string)
-	}
+	forwarded.HeaderID, _ = ctx.Value(headerIDContextKey{}).(string)
 	response, err := forwardMethod.Call(ctx, s.options.Transport, coordinator, forwarded)
 	switch {
 	case errors.Is(err, transport.ErrUnreachable):

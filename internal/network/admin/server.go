@@ -46,8 +46,6 @@ type Options struct {
 	GetCoordinator func() base.NodeID
 	// GetClusterID returns the id of the node's cluster, or "" before it has joined one.
 	GetClusterID func() string
-	// GetClusterVersion returns the version of the node's cluster. It may be nil.
-	GetClusterVersion func() base.ClusterVersion
 	// UpdateRequestLog atomically edits the coordinator's recent requests, oldest first. It may be nil.
 	UpdateRequestLog func(edit func([]LoggedRequest) (_ []LoggedRequest, isChanged bool)) error
 	// CheckReady returns why /readyz fails, or nil.

@@ -141,7 +141,7 @@ func (t *Topology) readHeader(decoder *deltaDecoder, sinceVersion uint64) {
 	}
 	t.ClusterVersion = base.MinClusterVersion
 	if !decoder.isLegacy {
-		t.ClusterVersion = base.ClusterVersion(decoder.ReadUint8())
+		t.ClusterVersion = max(base.ClusterVersion(decoder.ReadUint8()), base.MinClusterVersion)
 		if err := t.ClusterVersion.CheckSupport(); err != nil {
 			decoder.FailWith(err)
 		}

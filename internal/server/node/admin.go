@@ -3,7 +3,6 @@ package node
 import (
 	"net"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/server/console"
@@ -13,15 +12,14 @@ import (
 func (n *Node) serveAdmin() {
 	adminHost, _, _ := net.SplitHostPort(n.Config.AdminAddress)
 	n.Admin = admin.NewServer(admin.Options{
-		Security:          n.Security,
-		AllowedHosts:      []string{n.Config.AdvertiseHost, adminHost},
-		Transport:         n.Transport,
-		GetCoordinator:    n.getCoordinatorID,
-		GetClusterID:      n.getClusterID,
-		GetClusterVersion: func() base.ClusterVersion { return n.Member.GetTopology().ClusterVersion },
-		UpdateRequestLog:  (&requestLog{member: n.Member}).updateLog,
-		CheckReady:        n.checkReady,
-		RetryableErrors:   []error{cluster.ErrNotCoordinator},
+		Security:         n.Security,
+		AllowedHosts:     []string{n.Config.AdvertiseHost, adminHost},
+		Transport:        n.Transport,
+		GetCoordinator:   n.getCoordinatorID,
+		GetClusterID:     n.getClusterID,
+		UpdateRequestLog: (&requestLog{member: n.Member}).updateLog,
+		CheckReady:       n.checkReady,
+		RetryableErrors:  []error{cluster.ErrNotCoordinator},
 	})
 	n.Admin.SetStarting(true)
 	n.Member.HandleRoutes(n.Admin)

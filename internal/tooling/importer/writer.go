@@ -34,13 +34,12 @@ type Writer struct {
 	client *redis.ClusterClient
 	// idPrefixes has, for each shard, a hash tag of that shard and the random name of this import.
 	idPrefixes       map[base.ShardID]string
-	version          base.ClusterVersion
 	transactionCount int
 	attemptDuration  time.Duration
 }
 
 // NewWriter connects with the addresses and credentials of options to a cluster of shardCount shards.
-func NewWriter(options redis.ClusterOptions, shardCount int, version base.ClusterVersion) *Writer {
+func NewWriter(options redis.ClusterOptions, shardCount int) *Writer {
 	dial := redis.NewDialer(&redis.Options{DialTimeout: dialTimeout, TLSConfig: options.TLSConfig})
 	if options.Dialer != nil {
 		dial = options.Dialer
@@ -55,7 +54,7 @@ func NewWriter(options redis.ClusterOptions, shardCount int, version base.Cluste
 	// The retries of go-redis would redial a dead node without reloading the slot map.
 	options.MaxRedirects, options.DialerRetries, options.DialTimeout = -1, 1, dialTimeout
 	options.ContextTimeoutEnabled, options.ReadTimeout = true, retryTimeout
-	writer, name := &Writer{client: redis.NewClusterClient(&options), version: version, idPrefixes: map[base.ShardID]string{}}, rand.Text()
+	writer, name := &Writer{client: redis.NewClusterClient(&options), idPrefixes: map[base.ShardID]string{}}, rand.Text()
 	writer.client.OnNewNode(func(node *redis.Client) { node.AddHook(commandTimeoutHook{}) })
 	for number := 0; len(writer.idPrefixes) < shardCount; number++ {
 		prefix := fmt.Sprintf("{%d}import:%s:", number, name)
@@ -101,11 +100,9 @@ type request struct {
 	recordCount, byteCount int
 }
 
-// writeRecords writes records, whose keys are distinct. Below base.ClusterVersion3 a TXN takes only a
-// time to live, which ends a little late. A SET that requires the imported value then stores the exact expiry.
-func (w *Writer) writeRecords(ctx context.Context, records map[string]Record) (err error) {
-	var transactions, expiries []*request
-	var now time.Time
+// writeRecords writes records, whose keys are distinct.
+func (w *Writer) writeRecords(ctx context.Context, records map[string]Record) error {
+	var transactions []*request
 	openTransactions := map[base.ShardID]*request{}
 	for key, record := range records {
 		shard := base.FindShard(base.ComputeSlot([]byte(key)), len(w.idPrefixes))
@@ -117,38 +114,11 @@ func (w *Writer) writeRecords(ctx context.Context, records map[string]Record) (e
 		}
 		open.arguments = append(open.arguments, "set", key, record.Value)
 		open.recordCount, open.byteCount = open.recordCount+1, open.byteCount+len(key)+len(record.Value)
-		if record.ExpiresAtMillis == 0 {
-			continue
-		}
-		if w.version >= base.ClusterVersion3 {
+		if record.ExpiresAtMillis != 0 {
 			open.arguments = append(open.arguments, "pexpireat", key, record.ExpiresAtMillis)
-			continue
 		}
-		if now.IsZero() {
-			if now, err = w.readClusterTime(ctx); err != nil {
-				return fmt.Errorf("read the cluster's time: %w", err)
-			}
-		}
-		open.arguments = append(open.arguments, "pexpire", key, computeTimeToLive(record.ExpiresAtMillis, now))
-		expiries = append(expiries, &request{position: record.Position, arguments: []any{"set", key, record.Value, "ifeq", record.Value, "pxat", record.ExpiresAtMillis}})
 	}
-	if err := w.sendRequests(ctx, transactions); err != nil {
-		return err
-	}
-	return w.sendRequests(ctx, expiries)
-}
-
-// computeTimeToLive bounds the result, so that the server can add it to any time.
-func computeTimeToLive(expiresAtMillis int64, now time.Time) int64 {
-	return min(expiresAtMillis-now.UnixMilli(), 1<<62)
-}
-
-func (w *Writer) readClusterTime(ctx context.Context) (now time.Time, err error) {
-	err = w.retryAttempts(ctx, func(ctx context.Context) (err error) {
-		now, err = w.client.Time(ctx).Result()
-		return err
-	})
-	return now, err
+	return w.sendRequests(ctx, transactions)
 }
 
 // sendRequests sends each of pending until it is acknowledged.
@@ -179,7 +149,7 @@ func (w *Writer) sendPipeline(ctx context.Context, requests []*request) (failed 
 	}
 	_, pipelineErr := pipeline.Exec(ctx)
 	for index, command := range commands {
-		if command.Val() == "OK" || errors.Is(command.Err(), redis.Nil) {
+		if command.Val() == "OK" {
 			continue
 		}
 		failed = append(failed, requests[index])

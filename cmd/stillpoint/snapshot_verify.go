@@ -27,7 +27,8 @@ func newSnapshotVerifyCommand() *cobra.Command {
 		Use:   "verify [ID]",
 		Short: "Read and check every byte of a snapshot, or of all snapshots of a period",
 		Long: `Read and check every byte of a snapshot, and print a digest of its keys, values and expiry times.
-The digest does not depend on the shard count or the file layout.
+The digest does not depend on the shard count or the file layout. Also recompute the transaction
+checksum, which shows whether every transaction is whole.
 
 With --public-key, also check the signatures of all snapshots of the same cluster, and that none is
 missing from the series without a signed record of its deletion.
@@ -81,8 +82,20 @@ func runSnapshotVerify(command *cobra.Command, source *repository.Repository, se
 	return printResult(command, result, func(output io.Writer) {
 		_, _ = fmt.Fprintf(output, "Snapshot:\t%s is intact\nCut time:\t%s\nKeys:\t%d\nLogical size:\t%s\nContent digest:\t%s\nManifest hash:\t%s\n",
 			result.ID, result.CutTime.Format(time.RFC3339Nano), result.KeyCount, formatBytes(result.LogicalBytes), result.ContentDigest, result.ManifestHash)
+		fmt.Fprintf(output, "Transactions:\t%s\n", describeTransactions(result.Verification))
 		printSeries(output, result.Series)
 	})
+}
+
+func describeTransactions(verification contents.Verification) string {
+	switch {
+	case !verification.HasWholeTransactions:
+		return "some may be partial"
+	case verification.TransactionChecksum == "":
+		return "not checked; the cut has no transaction checksum"
+	default:
+		return "all whole"
+	}
 }
 
 func checkDeleteMarkers(command *cobra.Command, source *repository.Repository, clusterID string) error {

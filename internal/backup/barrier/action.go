@@ -41,7 +41,8 @@ type CloseGate struct {
 // OpenGate opens the apply gate if it is closed.
 type OpenGate struct{}
 
-// Pin freezes a view of the applied state of the shards. The answer is Node.OnPinned.
+// Pin freezes a view of the applied state of the shards for Export, and another, the state pin, for ComputeSum,
+// as far as Attempt.Checksum calls for them. The answer is Node.OnPinned.
 type Pin struct {
 	Attempt     AttemptID
 	Generation  base.Generation

@@ -59,6 +59,7 @@ type AttemptID struct {
 	Coordinator base.NodeID
 	// IsRecoveryPoint is set if the attempt serves no snapshot request. The protocol is the same.
 	IsRecoveryPoint bool
+	Checksum        ChecksumMode
 }
 
 func (a AttemptID) isAfter(other AttemptID) bool {

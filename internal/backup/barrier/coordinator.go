@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // maxSlowestCount is the number of slow members recorded for each phase.
@@ -47,6 +48,8 @@ type Status struct {
 	MemberCount int
 	LongestHold Measurement
 	PieceCount  int
+	// Checksum is the total of the transaction checksum. It is nil until all members have reported their sums.
+	Checksum *record.Checksum
 	// Progress is the sum over the members.
 	Progress
 }
@@ -68,6 +71,7 @@ type memberState struct {
 	progress     Progress
 	responseTime time.Duration
 	isFinished   bool
+	hasSum       bool
 }
 
 // Coordinator drives one attempt from PREPARE to the coverage check.
@@ -101,6 +105,9 @@ type Coordinator struct {
 	// holdTimeout is plan.HoldTimeout, extended if the probes were slow.
 	holdTimeout   time.Duration
 	finishedCount int
+	// partialTotal is the total of the sumCount members that have reported their sums.
+	partialTotal record.Checksum
+	sumCount     int
 }
 
 // NewCoordinator starts an attempt and returns its first messages.
@@ -213,8 +220,7 @@ func (c *Coordinator) receiveRefusal(now time.Duration, member *memberState, mes
 		if c.confirmations.kind == KindReady && message.Round == c.round {
 			c.probeFailure = &message.Failure
 		}
-	case member.isFinished:
-		// Its pieces are durable, so the attempt no longer depends on it.
+	case !c.dependsOn(member):
 	case c.status.GetPhase() == PhaseAcquire && message.Failure.Cause == CauseHoldBroken && now >= c.deadline:
 		c.abortForStraggler(now, "ACQUIRE", c.holdTimeout) // This member only waited for the straggler.
 	default:

@@ -41,7 +41,8 @@ func (c *Coordinator) startExport(now time.Duration) {
 
 func (c *Coordinator) sendPoll(now time.Duration) {
 	c.deadline = now + pollInterval
-	c.sendToTree(Message{Kind: KindExport, ExportPlan: c.plan.ExportPlan}, func(member *memberState) Assignment { return Assignment{PieceCount: len(member.pieces)} })
+	c.sendToTree(Message{Kind: KindExport, ExportPlan: c.plan.ExportPlan, Leaders: c.listLeaders()},
+		func(member *memberState) Assignment { return Assignment{PieceCount: len(member.pieces)} })
 }
 
 func (c *Coordinator) pollExport(now time.Duration) {
@@ -54,14 +55,14 @@ func (c *Coordinator) pollExport(now time.Duration) {
 		relay := c.membersByNode[nodes[0]]
 		for _, node := range nodes {
 			switch member := c.membersByNode[node]; {
-			case member.isFinished:
+			case !c.dependsOn(member):
 			case now-member.responseTime > memberSilenceLimit:
 				if now-relay.responseTime > memberSilenceLimit-2*pollInterval {
 					node = relay.node
 				}
 				c.abort(newFailure(node, CauseMemberLost, "no response for %v during the export", memberSilenceLimit))
 				return
-			case elapsed > c.plan.ExportTimeout:
+			case elapsed > c.plan.ExportTimeout && !member.isFinished:
 				c.abort(newFailure(node, CauseRepository, "the export to the repository did not finish within the export timeout of %v", c.plan.ExportTimeout))
 				return
 			}
@@ -75,6 +76,7 @@ func (c *Coordinator) receiveProgress(now time.Duration, member *memberState, pr
 		return
 	}
 	member.responseTime = now
+	c.addSum(member, progress.Sum)
 	knownCount := len(member.pieces) - progress.FirstPieceIndex
 	if member.isFinished || knownCount < 0 || knownCount > len(progress.Pieces) {
 		return
@@ -107,6 +109,9 @@ func (c *Coordinator) receiveProgress(now time.Duration, member *memberState, pr
 // checkCoverage verifies that each shard has exactly one piece, from the leader and the term that
 // were validated.
 func (c *Coordinator) checkCoverage() *Failure {
+	if c.plan.Attempt.Checksum == ChecksumOnly {
+		return nil
+	}
 	describe := func(node base.NodeID, format string, arguments ...any) *Failure {
 		failure := newFailure(node, CauseCoverage, format, arguments...)
 		return &failure

@@ -45,6 +45,9 @@ type Server interface {
 	StartValidation(attempt AttemptID, leaderships []GroupTerm)
 	// StartExport uploads from the pin. Export names the answers.
 	StartExport(Export)
+	// StartSum and ReleaseStatePin carry out ComputeSum and UnpinState.
+	StartSum(ComputeSum)
+	ReleaseStatePin()
 }
 
 // Executor carries out the actions of a Node on a Server. It is not safe for concurrent use, and
@@ -65,10 +68,11 @@ func (e *Executor) Handle(event func(now time.Duration) []Action) {
 	}
 }
 
-// Close opens the gate and releases the pin.
+// Close opens the gate and releases the pins.
 func (e *Executor) Close() {
 	e.openGate()
 	e.server.ReleasePin()
+	e.server.ReleaseStatePin()
 }
 
 // execute starts one action. If that has an immediate answer, it returns the actions that follow from it.
@@ -96,6 +100,10 @@ func (e *Executor) execute(action Action) []Action {
 		e.server.StartValidation(action.Attempt, leaderships)
 	case Export:
 		e.server.StartExport(action)
+	case ComputeSum:
+		e.server.StartSum(action)
+	case UnpinState:
+		e.server.ReleaseStatePin()
 	case Unpin:
 		e.server.ReleasePin()
 	}
@@ -145,7 +153,8 @@ func (e *Executor) pinShards(action Pin) []Action {
 		// A follower's merge can end at an entry that the leader has yet to apply. If the log lacks
 		// that entry, it was rolled back, which the coordinator learns from the export.
 		group := base.NewGroupID(action.Generation, leadership.Shard)
-		if err == nil && e.server.GetPinnedIndex(group) < leadership.AfterIndex && e.server.GetLastIndex(group) >= leadership.AfterIndex {
+		isIncrement := err == nil && leadership.AfterIndex > 0
+		if isIncrement && e.server.GetPinnedIndex(group) < leadership.AfterIndex && e.server.GetLastIndex(group) >= leadership.AfterIndex {
 			err = fmt.Errorf("%w: shard %d has not applied index %d", errBehindChain, leadership.Shard, leadership.AfterIndex)
 		}
 	}

@@ -23,6 +23,8 @@ func (*scriptedServer) GetServingTerm(base.GroupID) (uint64, bool) { return 1, t
 func (*scriptedServer) StartValidation(AttemptID, []GroupTerm)     {}
 func (*scriptedServer) GetLastIndex(base.GroupID) uint64           { return 7 }
 func (*scriptedServer) StartExport(Export)                         {}
+func (*scriptedServer) StartSum(ComputeSum)                        {}
+func (*scriptedServer) ReleaseStatePin()                           {}
 func (s *scriptedServer) SendMessage(send Send)                    { s.failure = send.Message.Failure }
 func (s *scriptedServer) GetPinnedIndex(base.GroupID) uint64       { return s.appliedIndex }
 func (s *scriptedServer) ReleasePin()                              { s.isPinned = false }

@@ -54,12 +54,11 @@ func (n *Node) acceptProbe(now time.Duration, from base.NodeID, request *Message
 		return
 	}
 	n.parent = from
-	switch {
-	case request.Assignments[0].Incarnation != n.incarnation:
+	if request.Assignments[0].Incarnation != n.incarnation {
 		n.fail(CauseMemberLost, "the member restarted during the attempt")
 		return
-	case now < n.nextHoldTime:
-		n.fail(CauseHoldRate, "the member held writes less than %v ago", MinHoldInterval)
+	}
+	if n.failIfHoldIsEarly(now) {
 		return
 	}
 	n.step, n.round, n.deadline = stepProbed, request.Round, now+prepareLease
@@ -71,8 +70,17 @@ func (n *Node) acceptProbe(now time.Duration, from base.NodeID, request *Message
 	n.collect(now, Message{Kind: KindReady, Round: n.round, Origin: n.id})
 }
 
+// failIfHoldIsEarly enforces MinHoldInterval, and reports whether it has failed the attempt.
+func (n *Node) failIfHoldIsEarly(now time.Duration) bool {
+	isEarly := now < *n.nextHoldTime
+	if isEarly {
+		n.fail(CauseHoldRate, "the member held writes less than %v ago", MinHoldInterval)
+	}
+	return isEarly
+}
+
 func (n *Node) acquire(now time.Duration) {
-	n.step, n.holdStartTime, n.nextHoldTime = stepClosingGate, now, now+MinHoldInterval
+	n.step, n.holdStartTime, *n.nextHoldTime = stepClosingGate, now, now+MinHoldInterval
 	n.deadline = now + n.holdTimeout
 	n.actions = append(n.actions, CloseGate{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships, Timeout: n.deadline - now})
 }
@@ -100,7 +108,7 @@ func (n *Node) OnGateClosed(now time.Duration, attempt AttemptID, appliedTerms [
 }
 
 func (n *Node) cut() {
-	n.step = stepPinning
+	n.step, n.hasStatePin = stepPinning, n.attempt.Checksum != ChecksumNone
 	n.actions = append(n.actions, Pin{Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
 }
 
@@ -144,12 +152,26 @@ func (n *Node) acceptPoll(now time.Duration, poll *Message) {
 	}
 	n.deadline = now + ExportLease
 	if n.step == stepValidated {
-		n.step, n.progressTime = stepExporting, now
-		n.actions = append(n.actions, Export{Plan: poll.ExportPlan, Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
+		n.startExport(now, poll)
 		return
+	}
+	if len(poll.Leaders) == 0 {
+		n.unpinState()
 	}
 	n.sentPieceCount = min(poll.Assignments[0].PieceCount, len(n.pieces))
 	n.sendProgress()
+}
+
+func (n *Node) startExport(now time.Duration, poll *Message) {
+	if n.hasStatePin {
+		n.actions = append(n.actions, ComputeSum{Attempt: n.attempt, Leaders: poll.Leaders})
+	}
+	if n.attempt.Checksum == ChecksumOnly {
+		n.step = stepExported
+		return
+	}
+	n.step, n.progressTime = stepExporting, now
+	n.actions = append(n.actions, Export{Plan: poll.ExportPlan, Attempt: n.attempt, Generation: n.generation, Leaderships: n.leaderships})
 }
 
 // OnExportProgress reports that the export is alive. pieces, which may be empty, have become
@@ -181,7 +203,7 @@ func (n *Node) sendProgress() {
 		start, end := n.sentPieceCount, min(n.sentPieceCount+maxPiecesPerMessage, len(n.pieces))
 		n.sentPieceCount, isLast = end, end == len(n.pieces)
 		n.send(n.parent, Message{Kind: KindProgress, FirstPieceIndex: start, Pieces: n.pieces[start:end:end],
-			Progress: n.progress, IsFinished: isLast && n.step == stepExported})
+			Progress: n.progress, Sum: n.sum, IsFinished: isLast && n.step == stepExported && !n.isSumPending()})
 	}
 }
 
@@ -199,9 +221,13 @@ func (n *Node) expire(now time.Duration) {
 
 // fail ends the attempt on this node at once, and tells the coordinator, which ends it on the others.
 func (n *Node) fail(cause Cause, format string, arguments ...any) {
+	n.refuse(newFailure(n.id, cause, format, arguments...))
+}
+
+func (n *Node) refuse(failure Failure) {
 	parent := n.parent
 	n.endAttempt()
-	n.send(parent, Message{Kind: KindRefusal, Failure: newFailure(n.id, cause, format, arguments...)})
+	n.send(parent, Message{Kind: KindRefusal, Failure: failure})
 }
 
 func (n *Node) endAttempt() {
@@ -214,5 +240,6 @@ func (n *Node) endAttempt() {
 	if n.step >= stepPinning && n.step < stepExported {
 		n.actions = append(n.actions, Unpin{})
 	}
+	n.unpinState()
 	n.attemptState = attemptState{}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // Kind is the type of a message.
@@ -68,6 +69,8 @@ type Message struct {
 	Assignments []Assignment
 	// ExportPlan is set in KindExport.
 	ExportPlan []byte
+	// Leaders is ComputeSum.Leaders. KindExport has it until all members have reported their sums.
+	Leaders []base.NodeID
 
 	// Origin is the node that a response comes from, before any relay.
 	Origin      base.NodeID
@@ -82,6 +85,9 @@ type Message struct {
 	Pieces          []Piece
 	FirstPieceIndex int
 	Progress
+	// Sum is the result of ComputeSum, or nil.
+	Sum *record.Checksum
+	// IsFinished means that the message has the last piece, and Sum if the attempt needs one.
 	IsFinished bool
 }
 
@@ -108,7 +114,7 @@ func (m *Message) Encode() []byte {
 	for _, piece := range m.Pieces {
 		buffer = base.AppendBytes(appendIntegers(buffer, uint64(piece.Shard), piece.Term, uint64(piece.DeferredBytes)), piece.Descriptor)
 	}
-	return buffer
+	return m.appendChecksumFields(buffer)
 }
 
 func encodeFlag(isSet bool) uint64 {
@@ -169,6 +175,7 @@ func DecodeMessage(data []byte) (Message, error) {
 			Shard: base.ShardID(decoder.ReadUvarint()), Term: decoder.ReadUvarint(), DeferredBytes: int64(decoder.ReadUvarint()), Descriptor: decoder.ReadBytes(),
 		})
 	}
+	message.readChecksumFields(&decoder)
 	if message.Kind < KindPrepare || message.Kind > KindRefusal || decoder.Len() != 0 {
 		decoder.Fail("barrier message")
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // Node is one server's side of the procedure. This file relays messages; member.go acts on them.
@@ -12,8 +13,9 @@ type Node struct {
 	id          base.NodeID
 	incarnation uint64
 	// attempt is the newest attempt seen. It is over if step is stepIdle.
-	attempt      AttemptID
-	nextHoldTime time.Duration
+	attempt AttemptID
+	// nextHoldTime is shared with the result of NewSibling.
+	nextHoldTime *time.Duration
 	actions      []Action
 	attemptState
 }
@@ -44,12 +46,16 @@ type attemptState struct {
 	sentPieceCount int
 	progress       Progress
 	progressTime   time.Duration
+
+	hasStatePin bool
+	// sum is nil until OnSumComputed.
+	sum *record.Checksum
 }
 
 // NewNode returns an idle node. incarnation must differ from that of every earlier run of the same
 // server, so that duplicates of old messages cannot make a restarted member pin a second time.
 func NewNode(id base.NodeID, incarnation uint64) *Node {
-	return &Node{id: id, incarnation: incarnation}
+	return &Node{id: id, incarnation: incarnation, nextHoldTime: new(time.Duration)}
 }
 
 // GetAttempt returns the newest attempt that the node has seen.
@@ -157,6 +163,9 @@ func (n *Node) receiveHoldRequest(now time.Duration, from base.NodeID, message *
 }
 
 func (n *Node) receiveAcquire(now time.Duration, request Message) {
+	if n.failIfHoldIsEarly(now) { // The sibling may have held since the probe.
+		return
+	}
 	n.windowStartTime = min(request.Time, now)
 	window := computeHoldWindow(n.holdTimeout)
 	n.holdTimeout = min(request.HoldTimeout, MaxHoldTimeout, n.windowStartTime+window-now)

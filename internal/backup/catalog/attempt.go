@@ -168,7 +168,7 @@ func (m *Manager) startBarrier() {
 	m.afterIndexes = m.listAfterIndexes()
 	exportPlan, _ := json.Marshal(m.plan) // It has only strings and integers.
 	coordinator, sends := barrier.NewCoordinator(m.now.Monotonic, barrier.Plan{
-		Attempt:    barrier.AttemptID{Term: m.config.Term, Number: m.getAttempt().Number, Coordinator: m.config.Node, IsRecoveryPoint: m.point != nil},
+		Attempt:    barrier.AttemptID{Term: m.config.Term, Number: m.getAttempt().Number, Coordinator: m.config.Node, IsRecoveryPoint: m.point != nil, Checksum: m.cluster.Checksum},
 		Generation: m.cluster.Generation, ShardCount: m.cluster.ShardCount, AfterIndexes: m.afterIndexes, ExportPlan: exportPlan,
 		Candidates: m.orderCandidates(m.cluster.Candidates), KnownLeaders: m.cluster.KnownLeaders,
 		HoldTimeout: time.Duration(settings.HoldTimeout), ExportTimeout: time.Duration(settings.ExportTimeout), MaxFlatFanOut: settings.MaxFlatFanOut,
@@ -254,7 +254,7 @@ func (m *Manager) describeCut(shards []repository.Shard, isReplaced, hasChanges 
 	cut := &repository.Cut{Shards: shards, IsRecoveryPoint: c.Settings.RecoveryInterval != 0 && hasHadRecords, FollowsGap: m.isAfterGap(attempt.CutTime),
 		Manifest: repository.Manifest{ID: attempt.ID, Generation: attempt.Generation, ShardCount: attempt.ShardCount, Kind: repository.KindPoint,
 			CutTime: attempt.CutTime, CutStartTime: attempt.BarrierTime, CutEndTime: attempt.ValidationTime, IsReplaced: isReplaced, Recipients: m.plan.Recipients,
-			MayHavePartialTransactions: m.hasSeenPartialMark, Predecessor: c.findLegacyPredecessor()}}
+			MayHavePartialTransactions: m.hasSeenPartialMark, TransactionChecksum: m.coordinator.GetStatus().Checksum, Predecessor: c.findLegacyPredecessor()}}
 	for _, request := range c.Requests {
 		switch {
 		case request.LastNumber != attempt.Number || cut.Manifest.Kind == repository.KindSafety:

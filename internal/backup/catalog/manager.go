@@ -53,6 +53,8 @@ type Cluster struct {
 	IsNetworkOverloaded bool
 	// MayHavePartialTransactions is copied to the manifest of each cut.
 	MayHavePartialTransactions bool
+	// Checksum is the mode of the attempts that start now.
+	Checksum barrier.ChecksumMode
 	// ListReplicas returns the nodes that store a shard.
 	ListReplicas func(base.ShardID) []base.NodeID
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/admin"
 	"github.com/lirawell/stillpoint/internal/network/auth"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // SafetyMode says whether the replaced contents are snapshotted first.
@@ -77,6 +78,8 @@ type Plan struct {
 	Repository   string          `json:"repository"`
 	// MayHavePartialTransactions is that of the manifest. Later cuts of the restored data have it too.
 	MayHavePartialTransactions bool `json:"may_have_partial_transactions,omitempty"`
+	// TransactionChecksum is the total with which the restored shards start. It is nil without base.FeatureTransactionChecksum.
+	TransactionChecksum *record.Checksum `json:"transaction_checksum,omitempty"`
 	// Recipients can decrypt the snapshot. A cluster without recipients adopts them.
 	Recipients []string `json:"recipients,omitempty"`
 	// NodeCount counts the nodes that receive shards, and ReplicaCount the replicas of each shard.

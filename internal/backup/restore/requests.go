@@ -87,12 +87,12 @@ func (c *Coordinator) planRestore(ctx context.Context, request Request) (Plan, s
 		return node.Mode != topology.ModeActive || !found.isResponsive[node.ID]
 	})
 	unavailableShards := found.listUnseenShards()
-	isMarked := manifest.MayHavePartialTransactions || manifest.IsSalvageCopy() || current.IsUnmarkedCut(manifest.ID, manifest.Generation, manifest.CutTime)
+	isMarked := manifest.IsPartial() || current.IsUnmarkedCut(manifest.ID, manifest.Generation, manifest.CutTime)
 	plan := Plan{
 		SnapshotID: manifest.ID, ManifestHash: manifest.GetLink().Hash, CutTime: manifest.CutTime, Repository: request.Repository, Recipients: manifest.Recipients,
 		MayHavePartialTransactions: isMarked,
 		NodeCount:                  len(nodes), ShardCount: current.GetShardCount(), ReplicaCount: min(current.ReplicationFactor, len(nodes)),
-		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards),
+		HasKeys: found.hasKeys, UnavailableShardCount: len(unavailableShards), TransactionChecksum: planChecksum(manifest, isMarked, current.ClusterVersion),
 	}
 	if err := plan.checkRequest(request); err != nil {
 		return Plan{}, storedPlacement{}, err

@@ -14,7 +14,11 @@ const stagedSourceName = "staged-source"
 
 // encodeSource identifies the contents of the staged groups, which their generation alone does not.
 func (r StageRequest) encodeSource() []byte {
-	return base.AppendBytes(base.AppendUvarints(nil, uint64(r.Generation), uint64(r.ShardCount)), r.ManifestHash[:])
+	source := base.AppendBytes(base.AppendUvarints(nil, uint64(r.Generation), uint64(r.ShardCount)), r.ManifestHash[:])
+	if r.TransactionChecksum != nil {
+		source = base.AppendUvarints(source, uint64(*r.TransactionChecksum))
+	}
+	return source
 }
 
 func hasStagedSource(directory *datadir.Directory, source []byte) (bool, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/network/topology"
 	"github.com/lirawell/stillpoint/internal/repository"
+	"github.com/lirawell/stillpoint/internal/shard/record"
 )
 
 // AssignedShard is one shard that a node stages.
@@ -33,6 +34,8 @@ type StageRequest struct {
 	IsPaced bool
 	// Revision is that of the placement from which Shards is taken.
 	Revision int `json:",omitempty"`
+	// TransactionChecksum is that of the Plan.
+	TransactionChecksum *record.Checksum `json:",omitempty"`
 }
 
 // StagingCounts measures what a node has staged. KeyCount covers only the shards without a Source.

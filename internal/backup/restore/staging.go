@@ -68,6 +68,7 @@ func (c *Coordinator) stageShards(ctx context.Context, operation Operation, layo
 		request := StageRequest{
 			OperationID: operation.ID, Generation: operation.Generation, Repository: operation.Repository, IsPaced: operation.HasKeys,
 			SnapshotID: operation.SnapshotID, ManifestHash: operation.ManifestHash, ShardCount: operation.ShardCount, Shards: shardsByNode[node], Revision: revision,
+			TransactionChecksum: operation.TransactionChecksum,
 		}
 		return c.followStaging(ctx, node, request, func(response StageResponse) {
 			mutex.Lock()

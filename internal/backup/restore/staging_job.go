@@ -192,12 +192,12 @@ func (j *stagingJob) countWorkers(ctx context.Context, snapshot *contents.Snapsh
 type scanFunc func(visit func(recordKey, value []byte) error) error
 
 // visitHeader visits the header record of the shard that has the slots [start, end).
-func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end base.Slot, visit func(recordKey, value []byte) error) error {
+func visitHeader(ctx context.Context, snapshot *contents.Snapshot, start, end base.Slot, share record.Checksum, visit func(recordKey, value []byte) error) error {
 	header, err := snapshot.GetHeader(ctx, start, end)
 	if err != nil {
 		return err
 	}
-	var restored record.Header
+	restored := record.Header{TransactionSum: share}
 	restored.AddRestoreSource(header)
 	return visit(record.AppendKey(nil, start, record.KindHeader, nil), record.AppendHeader(nil, restored))
 }

@@ -127,6 +127,9 @@ func (c *coordinator) describeCluster() catalog.Cluster {
 		IsRecovering: isCopyMarked || c.system.IsRecovering() || len(topology.GetPendingRedo().Shards) > 0}
 	description.MayHavePartialTransactions = c.system.GetTopology().MayHavePartialTransactions() // The end of a recovery sets it.
 	description.IsNetworkOverloaded = c.system.IsNetworkOverloaded()
+	if isBarrierEnabled {
+		description.Checksum = barrier.SelectChecksumMode(topology.ClusterVersion)
+	}
 	description.ListReplicas = func(shard base.ShardID) (nodes []base.NodeID) {
 		for _, replica := range topology.GetShard(shard).Replicas {
 			nodes = append(nodes, replica.Node())

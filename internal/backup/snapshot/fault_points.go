@@ -17,6 +17,8 @@ const (
 	// PointMemberExport is reached before the first upload, and PointMemberPack after the last pack.
 	PointMemberExport = "snapshot.member.export"
 	PointMemberPack   = "snapshot.member.pack"
+	// PointMemberChecksum is reached before a member computes its part of the transaction checksum.
+	PointMemberChecksum = "snapshot.member.checksum"
 	// A failure at PointMemberDefer makes a member act as if it had too much to export in an attempt.
 	PointMemberDefer = "snapshot.member.defer"
 	// PointMemberMerge is reached after the last pack of a merge.

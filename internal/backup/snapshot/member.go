@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
+	"github.com/lirawell/stillpoint/internal/backup/checksum"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/window"
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
@@ -22,7 +23,8 @@ type member struct {
 	*Service
 	id base.NodeID
 
-	mutex    sync.Mutex
+	// mutex is shared by the two members of a node.
+	mutex    *sync.Mutex
 	node     *barrier.Node
 	executor *barrier.Executor
 	timer    *time.Timer
@@ -33,11 +35,19 @@ type member struct {
 	cancelExport context.CancelFunc
 	// clocks belongs to the last hold.
 	clocks kv.CutClocks
+	// statePin and closeStatePin are nil without a state pin.
+	statePin      *checksum.Pin
+	closeStatePin func()
 }
 
-func newMember(service *Service) *member {
-	id := service.config.Member.GetID()
-	m := &member{Service: service, id: id, node: barrier.NewNode(id, rand.Uint64())}
+// newMembers returns one member for cuts and one for checksum rounds, so that neither ends an attempt of the other.
+func newMembers(service *Service) (cutMember, roundMember *member) {
+	node, mutex := barrier.NewNode(service.config.Member.GetID(), rand.Uint64()), new(sync.Mutex)
+	return newMember(service, node, mutex), newMember(service, node.NewSibling(), mutex)
+}
+
+func newMember(service *Service, node *barrier.Node, mutex *sync.Mutex) *member {
+	m := &member{Service: service, id: service.config.Member.GetID(), node: node, mutex: mutex}
 	m.executor = barrier.NewExecutor(m.node, m)
 	m.timer = time.AfterFunc(barrier.Never, func() { m.handle(m.node.Tick) })
 	return m
@@ -73,6 +83,9 @@ func (m *member) GetServingTerm(group base.GroupID) (uint64, bool) {
 func (m *member) ListGroups() (groups []base.GroupID, err error) {
 	if err := m.injectFault(PointMemberPrepare); err != nil {
 		return nil, err
+	}
+	if m.node.GetAttempt().Checksum == barrier.ChecksumOnly {
+		return m.config.Host.ListStableGroups(), nil
 	}
 	// An attempt can have started before the recovery.
 	return slices.DeleteFunc(m.config.Host.ListStableGroups(), m.config.IsRedoPending), nil
@@ -115,9 +128,15 @@ func (m *member) injectFault(point string) error {
 	return injectFault(m.node.GetAttempt().IsRecoveryPoint, point)
 }
 
-// PinShards pins only the changes, which keeps no old version on disk, unless a shard needs a base.
+// PinShards pins only the changes for the export, which keeps no old version on disk, unless a shard needs a base.
 func (m *member) PinShards(action barrier.Pin) (err error) {
 	if err := m.injectFault(PointMemberCut); err != nil {
+		return err
+	}
+	if action.Attempt.Checksum != barrier.ChecksumNone {
+		err = m.pinState(action)
+	}
+	if err != nil || action.Attempt.Checksum == barrier.ChecksumOnly {
 		return err
 	}
 	groups := barrier.ListGroups(action.Generation, action.Leaderships)

@@ -10,8 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
+	"github.com/lirawell/stillpoint/internal/backup/checksum"
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/memory"
 	"github.com/lirawell/stillpoint/internal/base/pace"
@@ -20,6 +23,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/replication/multiraft"
 	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/shard/kv"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
 	"github.com/lirawell/stillpoint/internal/storage"
 )
 
@@ -28,12 +32,13 @@ const priorityDuration = 400 * time.Millisecond
 
 // Config holds the parts of a node that snapshots use.
 type Config struct {
-	Member    *cluster.Member
-	Host      *multiraft.Host
-	Engine    *storage.Engine
-	Store     *kv.Service
-	Transport *transport.Transport
-	Pacer     *pace.Pacer
+	Member       *cluster.Member
+	Host         *multiraft.Host
+	Engine       *storage.Engine
+	Store        *kv.Service
+	Transactions *txn.Service
+	Transport    *transport.Transport
+	Pacer        *pace.Pacer
 	// IsCopyMarked and IsRedoPending are IsSet and IsRedoPending of the node's recovery.CopyMarker.
 	IsCopyMarked  func() bool
 	IsRedoPending func(base.GroupID) bool
@@ -49,7 +54,13 @@ type Config struct {
 type Service struct {
 	config    Config
 	startTime time.Time
-	member    *member
+	// member takes part in cuts, and roundMember in the attempts of ComputeChecksum.
+	member, roundMember *member
+	checksums           *checksum.Exchange
+	// round is the running attempt of ComputeChecksum, or nil. roundPermit allows one, and guards roundCount.
+	round       atomic.Pointer[roundAttempt]
+	roundPermit *semaphore.Weighted
+	roundCount  uint64
 	// scrubMemory is half of config.Memory, because a check holds its buffer for a whole piece.
 	scrubMemory *memory.Account
 	// coordinator is nil unless this node is the coordinator.
@@ -79,7 +90,9 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := &Service{config: config, startTime: time.Now(), repositories: map[string]*repository.Repository{}, merges: map[string]*runningMerge{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.member, s.scrubMemory = newMember(s), config.Memory.NewChild(config.Memory.GetLimitBytes()/2)
+	s.member, s.roundMember = newMembers(s)
+	s.roundPermit, s.scrubMemory = semaphore.NewWeighted(1), config.Memory.NewChild(config.Memory.GetLimitBytes()/2)
+	s.startChecksumExchange()
 	config.Transport.Receive(transport.LaneBarrier, s.receive)
 	handleMethod(s, startMergeMethod, s.startMerge)
 	handleMethod(s, pollMergeMethod, s.pollMerge)
@@ -105,6 +118,7 @@ func handleMethod[Request, Response any](s *Service, method transport.Method[Req
 // Close ends this node's uploads and releases their pins.
 func (s *Service) Close() {
 	s.member.close()
+	s.roundMember.close()
 	s.mergeMutex.Lock()
 	s.stop()
 	s.mergeMutex.Unlock()
@@ -161,9 +175,23 @@ func (s *Service) receive(from base.NodeID, payload []byte) {
 		s.config.Logger.Warn("dropped a barrier message", "peer", from, "error", err)
 		return
 	}
-	if !message.IsForCoordinator(s.member.id) {
-		s.prioritizeHold(message.Kind)
-		s.member.handle(func(now time.Duration) []barrier.Action { return s.member.node.Receive(now, from, message) })
+	if message.IsForCoordinator(s.member.id) {
+		s.receiveResponse(message)
+		return
+	}
+	receiver := s.member
+	if message.Attempt.Checksum == barrier.ChecksumOnly {
+		receiver = s.roundMember
+	}
+	s.prioritizeHold(message.Kind)
+	receiver.handle(func(now time.Duration) []barrier.Action { return receiver.node.Receive(now, from, message) })
+}
+
+func (s *Service) receiveResponse(message barrier.Message) {
+	if message.Attempt.Checksum == barrier.ChecksumOnly {
+		if round := s.round.Load(); round != nil {
+			round.handle(func(now time.Duration) []barrier.Send { return round.barrier.Receive(now, message) })
+		}
 	} else if c := s.coordinator.Load(); c != nil {
 		c.handle(func(now catalog.Clock) []catalog.Action { return c.manager.Receive(now, message) })
 	}

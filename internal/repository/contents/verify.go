@@ -22,9 +22,13 @@ type Verification struct {
 	LogicalBytes int64 `json:"logical_bytes"`
 	// ContentDigest depends only on the keys, values and expiry times.
 	ContentDigest repository.Hash `json:"content_digest"`
+	// HasWholeTransactions means that the total of the transaction checksum is 0, and that the manifest is not partial for another reason.
+	HasWholeTransactions bool `json:"has_whole_transactions"`
+	// TransactionChecksum is that of the manifest, which the stored shards have confirmed.
+	TransactionChecksum string `json:"transaction_checksum,omitempty"`
 }
 
-// Verify reads and checks every byte of every piece, and computes the content digest: SHA-256 over
+// Verify reads and checks every byte of every piece and the transaction checksum, and computes the content digest: SHA-256 over
 // the hashes of all slots, each of which is SHA-256 over the entries of the slot in key order. A slot
 // never spans shards, so the slots are hashed in parallel whatever the shard count. progress may be nil.
 func (s *Snapshot) Verify(ctx context.Context, progress Progress) (Verification, error) {
@@ -45,6 +49,13 @@ func (s *Snapshot) Verify(ctx context.Context, progress Progress) (Verification,
 	}
 	if err := s.CheckPacks(ctx); err != nil {
 		return Verification{}, err
+	}
+	result.HasWholeTransactions, err = s.verifyChecksum(ctx)
+	if err != nil {
+		return Verification{}, err
+	}
+	if total := s.Manifest.TransactionChecksum; total != nil {
+		result.TransactionChecksum = total.String()
 	}
 	result.ContentDigest = sha256.Sum256(slotHashes)
 	return result, nil

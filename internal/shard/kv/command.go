@@ -28,14 +28,16 @@ const (
 	commandAdvance    commandKind = 11
 	commandRetire     commandKind = 12
 	commandRedo       commandKind = 13
+	commandShare      commandKind = 14
 )
 
 // command is a decoded command. Its kind says which fields are set. They alias the encoding.
 type command struct {
 	kind       commandKind
 	timeMillis int64
-	// number is a sequence, a fence epoch or a term.
+	// number is a sequence, a fence epoch, a term or the number of a share.
 	number     uint64
+	share      record.Checksum
 	keys       [][]byte
 	operations []Operation
 	watches    []Watch
@@ -119,6 +121,8 @@ func (c *command) decode(data []byte) error {
 		}
 	case commandCancel, commandUnwatch, commandFence, commandUnfence:
 		c.number = decoder.ReadUvarint()
+	case commandShare:
+		c.number, c.share = decoder.ReadUvarint(), record.Checksum(decoder.ReadUint64())
 	case commandWatch:
 		c.timeMillis, c.number, c.keys = decoder.ReadVarint(), decoder.ReadUvarint(), readList(&decoder)
 	case commandReclaim:

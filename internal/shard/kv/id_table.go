@@ -47,12 +47,13 @@ func (t *idTable) finalize(action *Action) Result {
 	if action.Outcome == record.OutcomeAborted || bucket != t.records.header.OpenBucket {
 		t.delete(action, bucket)
 	}
+	if action.Outcome == record.OutcomeCommitted {
+		t.records.countCommit(action.Key, transaction.Participants)
+		t.evidence.addHome(action.ID, transaction.Attempt, action.Participants)
+	}
 	if action.Outcome != record.OutcomeAborted {
 		transaction.Outcome, transaction.Failure, transaction.Participants = action.Outcome, action.Failure, nil
 		t.store(action, &transaction)
-	}
-	if action.Outcome == record.OutcomeCommitted {
-		t.evidence.addHome(action.ID, transaction.Attempt, action.Participants)
 	}
 	return Result{}
 }
@@ -135,6 +136,8 @@ func (t *idTable) redoRecord(action *Action, set *record.WriteSet) {
 	for index, part := range set.Parts {
 		participants[index].Slot, _ = base.GetSlotRange(part.Shard, t.records.shardCount)
 	}
+	t.records.uncountReplacedCommit(&existing, action.Key, set.Digest, participants)
+	t.records.countCommit(action.Key, participants)
 	t.evidence.addWriteSet(action)
 	t.evidence.addHome(action.ID, attempt, participants)
 }

@@ -87,6 +87,7 @@ func (m *Machine) Apply(writer storage.Writer, input multiraft.Command) ([]byte,
 	m.beginRequest(m.command.timeMillis)
 	result := m.execute(&m.command, input.Data)
 	m.evidence.store()
+	m.records.storeSum()
 	var reply []byte
 	if input.NeedsReply {
 		reply = encodeResult(result)
@@ -161,6 +162,8 @@ func (m *Machine) execute(c *command, data []byte) Result {
 		return m.fence(c.number)
 	case commandRetire:
 		return m.retireRecords(c.retirement)
+	case commandShare:
+		return m.records.addShare(c.number, c.share)
 	case commandUnfence:
 		m.unfence(c.number)
 	case commandCancel:

@@ -142,7 +142,12 @@ func (m *Machine) redoGrant(action *Action, set *record.WriteSet, replaced Attem
 	if result, _ := m.votes.findResult(action.Key); result.Status == StatusPrepared || result.Status == StatusCommitted || result.Status == StatusReclaimed {
 		return false
 	}
-	hasFindings = !m.revokeGrant(replaced, action.ID) && m.applyWriteSet(action, set, false)
+	if m.revokeGrant(replaced, action.ID) {
+		m.records.uncountPart(replaced)
+		m.records.countPart(action.Key)
+	} else {
+		hasFindings = m.applyWriteSet(action, set, false)
+	}
 	m.evidence.addWriteSet(action)
 	m.votes.replace(action, record.VoteCommitted)
 	return hasFindings
@@ -164,7 +169,7 @@ func (m *Machine) applyWriteSet(action *Action, set *record.WriteSet, isInverted
 	if part := set.FindPart(m.group.Shard()); part != nil && !part.OmitsWrites {
 		operations, err := DecodeWrites(part.Writes)
 		hasFindings = m.noteUncertainExpiries(action, operations, set.TimeMicros/1000)
-		if err == nil && m.applyWrites(operations, isInverted) {
+		if err == nil && m.applyWrites(action.Key, operations, isInverted) {
 			return hasFindings
 		}
 	}
@@ -193,8 +198,8 @@ func (m *Machine) noteUncertainExpiries(action *Action, operations []Operation, 
 	return isFound
 }
 
-// applyWrites applies all of operations, or their inverses, or else none.
-func (m *Machine) applyWrites(operations []Operation, isInverted bool) (isApplied bool) {
+// applyWrites applies all of operations, which are the part of key, or their inverses, or else none.
+func (m *Machine) applyWrites(key AttemptKey, operations []Operation, isInverted bool) (isApplied bool) {
 	for index := 0; isInverted && index < len(operations); index++ {
 		if operations[index].Code != CodeIncrement || operations[index].Integer == math.MinInt64 {
 			return false
@@ -206,5 +211,10 @@ func (m *Machine) applyWrites(operations []Operation, isInverted bool) (isApplie
 		return false
 	}
 	m.applyEffects(outcome.effects)
+	if isInverted {
+		m.records.uncountPart(key)
+	} else {
+		m.records.countPart(key)
+	}
 	return true
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -24,20 +25,48 @@ func (s *ShardState) addCountedGrant(vote *Intent) {
 	}
 }
 
-// ChecksumQuery asks the shard that owns Slot about Attempt. With an ID, it asks the home for the record.
-// Without one, it asks a participant for its vote.
+// ReadChecksumState returns the part of a ShardState that the checksum needs. records is a state of the shard
+// that starts at startSlot.
+func ReadChecksumState(records Scanner, startSlot base.Slot) (*ShardState, error) {
+	header, err := ReadHeader(records, startSlot)
+	if err != nil {
+		return nil, err
+	}
+	state := &ShardState{Header: header, grants: map[grantKey]bool{}}
+	var vote Intent
+	scanErr := records.Scan(AppendKey(nil, startSlot, KindIntent, nil), AppendKey(nil, startSlot, KindIntent+1, nil), func(_, data []byte) bool {
+		err = vote.Decode(data)
+		state.grants[grantKey{base.ComputeSlot(vote.ID), vote.Attempt}] = vote.State.IsGrant()
+		state.addCountedGrant(&vote)
+		return err == nil
+	})
+	return state, cmp.Or(scanErr, err)
+}
+
+// ChecksumQueryKind says what a ChecksumQuery asks for. The numbers are sent between nodes.
+type ChecksumQueryKind uint8
+
+const (
+	// queryRecord asks the home for the record of ID.
+	queryRecord ChecksumQueryKind = 0
+	// queryVote asks a participant for its vote, and has no ID.
+	queryVote ChecksumQueryKind = 1
+)
+
+// ChecksumQuery asks the shard that owns Slot about Attempt.
 type ChecksumQuery struct {
+	Kind           ChecksumQueryKind
 	Slot, HomeSlot base.Slot
 	Attempt        Attempt
-	ID             []byte `json:",omitzero"`
+	ID             []byte
 }
 
 // ChecksumAnswer is the zero value if the shard has no record or no grant of the attempt.
 type ChecksumAnswer struct {
-	IsCommitted bool `json:",omitzero"`
+	IsCommitted bool
 	// StagedSlots has the first slot of each participant, if the record is staged.
-	StagedSlots []base.Slot `json:",omitzero"`
-	IsGranted   bool        `json:",omitzero"`
+	StagedSlots []base.Slot
+	IsGranted   bool
 }
 
 // AnswerChecksumQueries returns one answer for each of queries. It reads only the shards that they ask.
@@ -55,7 +84,7 @@ func (q *ChecksumQuery) ReadAnswer(cut Cut) (answer ChecksumAnswer, err error) {
 	if err != nil {
 		return answer, err
 	}
-	if q.ID == nil {
+	if q.Kind == queryVote {
 		return ChecksumAnswer{IsGranted: state.grants[grantKey{q.HomeSlot, q.Attempt}]}, nil
 	}
 	data, _, err := state.Header.FindTransaction(cut, nil, q.ID)
@@ -89,7 +118,7 @@ func ComputeChecksum(states []*ShardState, sendQueries func([]ChecksumQuery) ([]
 	recordQueries := make([]ChecksumQuery, len(grants))
 	for index, grant := range grants {
 		homeSlot := base.ComputeSlot(grant.id)
-		recordQueries[index] = ChecksumQuery{Slot: homeSlot, HomeSlot: homeSlot, Attempt: grant.attempt, ID: grant.id}
+		recordQueries[index] = ChecksumQuery{Kind: queryRecord, Slot: homeSlot, HomeSlot: homeSlot, Attempt: grant.attempt, ID: grant.id}
 	}
 	records, err := sendQueries(recordQueries)
 	if err != nil {
@@ -99,7 +128,7 @@ func ComputeChecksum(states []*ShardState, sendQueries func([]ChecksumQuery) ([]
 	for index, grant := range grants {
 		if grant.isApplied {
 			for _, slot := range records[index].StagedSlots {
-				voteQueries = append(voteQueries, ChecksumQuery{Slot: slot, HomeSlot: recordQueries[index].HomeSlot, Attempt: grant.attempt})
+				voteQueries = append(voteQueries, ChecksumQuery{Kind: queryVote, Slot: slot, HomeSlot: recordQueries[index].HomeSlot, Attempt: grant.attempt})
 			}
 		}
 	}

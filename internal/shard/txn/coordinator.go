@@ -138,7 +138,7 @@ func (c *coordinator) tryStart(job *Transaction) {
 	}
 	c.startTimeouts(job)
 	job.attemptCount, job.attemptTime = job.attemptCount+1, c.now
-	job.key.Sequence, job.key.Term, job.key.Coordinator, job.term = c.allocateSequence(), term, c.node, term
+	job.key.Sequence, job.key.Term, job.key.Coordinator, job.term = c.allocateAttemptSequence(), term, c.node, term
 	c.jobs.addJob(job)
 	if isExecuted || job.pendingIncrementCount == 0 {
 		job.disableOvertaking()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -80,6 +81,8 @@ type Service struct {
 	stop        context.CancelFunc
 	background  sync.WaitGroup
 	readPermits *semaphore.Weighted
+	// checksumHandler is nil until SetChecksumHandler.
+	checksumHandler atomic.Pointer[func(from base.NodeID, packet []byte) error]
 }
 
 // NewService starts coordinating transactions, recovering orphans and reclaiming old ids.
@@ -101,7 +104,7 @@ func NewService(config Config) *Service {
 	coordinating.executor, participating.executor = newExecutors(coordinating.runBatch, participating.runBatch)
 	s.runners = [roleCount]*roleRunner{roleCoordinator: coordinating, roleParticipant: participating}
 	config.Transport.LimitReceiveMemory(transport.LaneTransaction, config.Memory.GetLimitBytes())
-	config.Transport.Receive(transport.LaneTransaction, s.receive)
+	config.Transport.Receive(transport.LaneTransaction, s.dispatchPacket)
 	config.Store.SetTransactionHandler(s)
 	s.background.Go(coordinating.executor.serveWakeups)
 	s.background.Go(participating.executor.serveWakeups)

@@ -101,5 +101,7 @@ func (s *simulation) isReclaimed(startTime time.Duration, finishedMerges []*cata
 			slices.ContainsFunc(finishedMerges, func(merge *catalog.FinishedMerge) bool { return merge.ID == stored.uploadID })
 		return !stored.isDeleted && !stored.isLate && !awaitsCut && !slices.Contains(live, stored)
 	})
-	return !hasGarbage && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && n.process.member.pin != nil })
+	return !hasGarbage && !slices.ContainsFunc(s.nodes, func(n *node) bool {
+		return n.process != nil && (n.process.member.pin != nil || n.process.member.statePin != nil)
+	})
 }

@@ -81,6 +81,7 @@ func (w *ledgerWorkload) checkInstant() {
 		return
 	}
 	values := w.checkLedger("an instant", w.now, shards)
+	w.checkChecksum("an instant", w.getGeneration(), shards)
 	for _, t := range w.transfers {
 		_, isPresent := values[string(t.journalKey)]
 		if !isPresent && (t.wasInCut || t.wasRead) {

@@ -43,6 +43,7 @@ func (w *ledgerWorkload) getLedgerNode(p *process) *ledgerNode {
 	if n == nil {
 		n = &ledgerNode{process: p, workload: w, knownLeaders: map[base.GroupID]base.NodeID{}, waiting: map[waiterID]func(kv.Result, error){}}
 		n.transactions = txn.NewCore(p.node.id, n, w.retention)
+		n.transactions.SetClusterVersionSource(func() base.ClusterVersion { return p.topology.ClusterVersion })
 		w.ledgerNodes[p] = n
 		n.scheduleTick(time.Second)
 	}

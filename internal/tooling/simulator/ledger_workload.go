@@ -64,6 +64,7 @@ type ledgerTransfer struct {
 }
 
 func newLedgerWorkload(s *simulation) *ledgerWorkload {
+	s.enableChecksum()
 	return &ledgerWorkload{simulation: s, retention: txn.DefaultRetention, maxReadGap: 400 * time.Millisecond, ledgerNodes: map[*process]*ledgerNode{}}
 }
 

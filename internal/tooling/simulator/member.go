@@ -23,6 +23,8 @@ type member struct {
 	pin map[base.ShardID]groupState
 	// pinCount identifies the pin, so that a released one ends its export.
 	pinCount int
+	// statePin is nil unless the member answers the queries of the transaction checksum.
+	statePin *statePin
 }
 
 func (p *process) startMember() {
@@ -128,6 +130,7 @@ func (b barrierServer) PinShards(action barrier.Pin) error {
 	for _, group := range barrier.ListGroups(action.Generation, action.Leaderships) {
 		b.member.pin[group.Shard()] = b.node.disk.groups[group].current
 	}
+	b.pinState(action)
 	return nil
 }
 

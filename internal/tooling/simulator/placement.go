@@ -55,8 +55,9 @@ func (s *simulation) startCluster(nodeCount int) {
 		return nodes
 	}
 	editor, layout := topology.New(clusterID, replicaCount, "/repository"), topology.Layout{Generation: firstGeneration}
-	if s.isFinalized {
-		editor.ClusterVersion = base.ClusterVersion3
+	editor.ClusterVersion = base.ClusterVersion(base.FeatureTransactionChecksum) - 1
+	if s.checksum.isEnabled && !s.checksum.isUpgraded {
+		editor.ClusterVersion = base.MaxClusterVersion
 	}
 	for range nodeCount {
 		editor.AddNode(topology.Endpoint{})

@@ -266,6 +266,7 @@ func (s *simulation) publishCut(published *cut) {
 	}
 	s.checkScrubbedPieces(id)
 	s.checkCompleteSnapshot(id, r.startTimes[id])
+	s.checkCutChecksum(published)
 	if published.manifest.Kind != productionrepository.KindPoint {
 		s.CompleteCount++
 		r.snapshotIDs = append(r.snapshotIDs, id)

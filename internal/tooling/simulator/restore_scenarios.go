@@ -43,7 +43,7 @@ func (w *restoreWorkload) runRestores() {
 	} else if draw > 10 {
 		w.runShardRecovery()
 	} else if draw == 10 {
-		w.runResumedRestore()
+		w.runRestoreWithoutStagingNode()
 	} else if draw%2 == 0 {
 		w.runRestoreWithSingleFault()
 	} else {
@@ -311,10 +311,9 @@ func (w *restoreWorkload) runRestoreOverLostMajority(lostNodes []*node) {
 	}
 }
 
-// runResumedRestore stops a staging node for longer than a restore waits, while the coordinator changes
-// more often than that. The restore must fail in time, and a repetition must keep what was staged.
-// With isFinalized, it must complete in that time instead.
-func (w *restoreWorkload) runResumedRestore() {
+// runRestoreWithoutStagingNode stops a staging node for longer than a restore waits, while the coordinator changes
+// more often than that. The restore must complete in time.
+func (w *restoreWorkload) runRestoreWithoutStagingNode() {
 	const outageDuration, termDuration = 60 * time.Second, 5 * time.Second
 	w.faults.onPoint = func(reached point, p *process) {
 		if reached == pointRestoreInstall {
@@ -335,17 +334,5 @@ func (w *restoreWorkload) runResumedRestore() {
 			w.crashNode(p.node, true, 100*time.Millisecond)
 		}
 	}
-	if w.isFinalized {
-		w.requireCompletion(command, 0)
-		return
-	}
-	failed := w.getOutcome(command)
-	if failed.State == restore.StateComplete {
-		return // The node had reported its last shard.
-	}
-	command = w.startRestore(request)
 	w.requireCompletion(command, 0)
-	if resumed := w.getOutcome(command); !resumed.IsResumed || resumed.Generation != failed.Generation {
-		w.fail(fmt.Errorf("restore %+v does not continue restore %+v", resumed, failed))
-	}
 }

@@ -58,6 +58,9 @@ func (n restoreNode) ReadManifest(ctx context.Context, request restore.Request) 
 	if !n.isRestorable(manifest.ID) {
 		return manifest, productionrepository.ErrNotFound
 	}
+	if source := n.repository.cuts[manifest.ID]; source != nil {
+		manifest.TransactionChecksum = source.manifest.TransactionChecksum
+	}
 	manifest.Generation = n.readSource(manifest.ID).generation
 	return manifest, nil
 }
@@ -133,7 +136,7 @@ func (n restoreNode) stageShard(ctx context.Context, request restore.StageReques
 	case n.replicas[group] != nil:
 		n.fail(fmt.Errorf("P5: node %d installs staged %s over its live replica", n.node.id, group))
 	}
-	staged := records{n.formatHeaderKey(shard): record.AppendHeader(nil, record.Header{})}
+	staged := records{n.formatHeaderKey(shard): record.AppendHeader(nil, record.Header{TransactionSum: request.ComputeShare(shard)})}
 	for key, value := range n.readSource(request.SnapshotID).values {
 		if n.findShard(key) == shard {
 			staged.Set(record.AppendValueKey(nil, []byte(key)), record.AppendValue(nil, value))

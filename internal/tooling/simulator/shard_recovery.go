@@ -36,6 +36,7 @@ func (w *restoreWorkload) runShardRecovery() {
 		w.runUntil(recoveryTimeout, "the system group to store its recovery", func() bool { return w.getTopology().Version > editor.Version })
 	}
 	plan := w.planRecovery()
+	w.checksum.lossyGenerations[w.getGeneration()] = true
 	suspects, transactions := w.listSuspects(plan, false), w.excuseLostWrites(plan)
 	w.runOnCoordinator(func(c *coordinator) {
 		c.process.Go(func() { w.fail(c.Update(cluster.Update{Recovery: &plan, RecoveryVersion: c.GetTopology().Version})) })

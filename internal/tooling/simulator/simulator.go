@@ -51,6 +51,9 @@ type Statistics struct {
 	// ContinuedTermCount counts the elections that a coordinator's term outlasted.
 	ContinuedTermCount int
 	LateUploadCount    int
+	// ChecksumCount counts the checked totals of the transaction checksum. CorrectedChecksumCount of them differ from
+	// the sum of the headers, and PartialCutCount belong to a state with half of a transaction.
+	ChecksumCount, CorrectedChecksumCount, PartialCutCount int
 	// Digest covers the time and order of all events, to show that a seed replays.
 	Digest uint64
 }
@@ -72,6 +75,9 @@ func (s *Statistics) Add(other Statistics) {
 	s.MissedCount += other.MissedCount
 	s.ContinuedTermCount += other.ContinuedTermCount
 	s.LateUploadCount += other.LateUploadCount
+	s.ChecksumCount += other.ChecksumCount
+	s.CorrectedChecksumCount += other.CorrectedChecksumCount
+	s.PartialCutCount += other.PartialCutCount
 	s.HoldCount += other.HoldCount
 	s.DamagedCount += other.DamagedCount
 	s.RestoreCount += other.RestoreCount
@@ -90,8 +96,6 @@ type simulation struct {
 	Statistics
 
 	shardCount int
-	// isFinalized gives the topology base.ClusterVersion3, at which a restore continues without a staging node.
-	isFinalized bool
 	// nodes[i] has id i+1. A node that lost its disk stays in the list, retired.
 	nodes         []*node
 	network       network
@@ -101,6 +105,7 @@ type simulation struct {
 	requests      snapshotRequests
 	faults        faultState
 	lifecycle     lifecycle
+	checksum      checksumState
 	workload      workload
 	isLoadStopped bool
 
@@ -135,6 +140,7 @@ func runWorkload(seed uint64, trace io.Writer, createWorkload func(*simulation) 
 	s.startCluster(3 + s.random.IntN(5))
 	s.runUntil(10*time.Second, "the new cluster to serve", s.isWhole)
 	s.workload.start()
+	s.scheduleFinalization()
 	s.runScenario()
 	s.checkElections()
 	s.checkRecovery()

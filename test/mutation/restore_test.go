@@ -33,7 +33,7 @@ func init() {
 	add("applied index of a salvage source", "backup/restore/salvage.go", "if index < 0 {", "if true {", "the exported index = 2",
 		[]string{"./internal/backup/restore", "-run", "TestRestartedSalvageSource"})
 	for _, m := range []struct{ name, file, original, replacement, expectedFailure string }{
-		{"count of missed snapshots", "backup/catalog/schedule.go", "m.catalog.Schedule.MissedCount += count", "", "misses, expected"},
+		{"count of missed snapshots", "backup/catalog/schedule.go", "q.catalog.Schedule.MissedCount += count", "", "misses, expected"},
 	} {
 		add(m.name, m.file, m.original, m.replacement, m.expectedFailure, lifecycleSimulations)
 	}

@@ -12,7 +12,7 @@ func init() {
 		mutant{"search of attempts that commit after a recovery", "internal/backup/recovery/suspects.go", "slices.Sorted(maps.Keys(attempts))", "nil", replayTest},
 		mutant{"votes on attempts of a healthy home", "internal/backup/recovery/evidence.go", "return storedVotes[sequence]", "return false", replayTest},
 		mutant{"second collection of lost grants", "internal/shard/txn/timeouts.go", "|| c.mayHaveLostAllGrants(job)", "", replayTest},
-		mutant{"delay of cuts during a recovery", "internal/backup/catalog/attempt.go", "	if m.cluster.IsRecovering {", "	if m.cluster.IsRecovering = false; false {",
+		mutant{"delay of cuts during a recovery", "internal/backup/catalog/attempt.go", "	if r.cluster.IsRecovering {", "	if r.cluster.IsRecovering = false; false {",
 			[]string{"./internal/backup/catalog", "-run", "TestNoCutIsTakenUntilARecoveryIsFinal"}},
 		mutant{"check of both voter sets in a recovery", "internal/cluster/recovery_plan.go", "|| lacksMajority(outgoing)", "",
 			[]string{"./internal/cluster", "-run", "TestRecoveryNeedsAMajorityInBothVoterSets"}},

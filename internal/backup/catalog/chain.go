@@ -111,104 +111,87 @@ func (c *Chain) mayHaveLostLargeRecords(shard base.ShardID, unmerged pieceTotals
 	return worst.mayBeTooLarge(shard, unmerged) && now.Sub(time.Unix(c.MeasureTime, 0)).Abs() >= interval
 }
 
+// chainExtension is what one attempt adds to the chains.
+type chainExtension struct {
+	// adopted holds the merges that ended before the barrier, so that none ends after its shard's mark.
+	adopted []*mergeJob
+	// afterIndexes and exported hold the start and the result of the export of shard i+1 at index i.
+	afterIndexes   []uint64
+	exported       []repository.Shard
+	sizeDeviations []int64
+}
+
 // planMerge returns what a merge of the shard at index would upload. The merge is due when urgency reaches 1.
-func (m *Manager) planMerge(index int) (planned export.Range, urgency float64) {
-	chain, unmerged, decidedIndex := &m.catalog.Chains[index], m.shards[index].unmerged, m.catalog.DecidedIndexes[index]
+func (s *chainSet) planMerge(index int) (planned export.Range, urgency float64) {
+	chain, unmerged, decidedIndex := &s.catalog.Chains[index], s.shards[index].unmerged, s.catalog.DecidedIndexes[index]
 	planned = export.Range{Shard: base.ShardID(index + 1), AfterIndex: chain.MergeIndex, MinIndex: max(decidedIndex, 1), MinTerm: chain.Epoch}
 	if decidedIndex == 0 {
 		return planned, 0
 	}
 	jitter, chainBytes := chain.computeJitter(planned.Shard), chain.Bytes+unmerged.bytes
-	baseAge := m.now.Wall.Sub(time.Unix(chain.BaseTime, 0))
+	baseAge := s.now.Wall.Sub(time.Unix(chain.BaseTime, 0))
 	switch {
 	case max(float64(baseAge)/float64(maxBaseAge), float64(chain.MergeCount)/maxMergeCount) >= (1+jitter)/2:
 		planned.AfterIndex = 0
 		return planned, 1
 	case unmerged.pieceCount+chain.MergeCount == 0:
 		return planned, 0
-	case chainBytes > maxShortChainBytes && (chain.mayBeTooLarge(planned.Shard, unmerged) || chain.mayHaveLostLargeRecords(planned.Shard, unmerged, m.now.Wall)):
+	case chainBytes > maxShortChainBytes && (chain.mayBeTooLarge(planned.Shard, unmerged) || chain.mayHaveLostLargeRecords(planned.Shard, unmerged, s.now.Wall)):
 		planned.MaxBaseBytes = int64(float64(chainBytes) / rebaseRatio)
 		return planned, 1
 	case unmerged.pieceCount == 0:
 		return planned, 0
 	}
-	mergeAge := m.now.Wall.Sub(time.Unix(chain.MergeTime, 0)).Abs()
-	return planned, max(float64(mergeAge)/float64(m.config.MergeInterval), float64(unmerged.pieceCount)/maxUnmergedCount)
+	mergeAge := s.now.Wall.Sub(time.Unix(chain.MergeTime, 0)).Abs()
+	return planned, max(float64(mergeAge)/float64(s.config.MergeInterval), float64(unmerged.pieceCount)/maxUnmergedCount)
 }
 
-// refreshCluster reads the cluster, and ends the chains whose Raft indexes have lost their meaning:
-// all of them after a restore, and a shard's after its recovery.
-func (m *Manager) refreshCluster() {
-	m.cluster = m.config.GetCluster()
-	m.hasSeenPartialMark = m.hasSeenPartialMark || m.cluster.MayHavePartialTransactions
-	if len(m.catalog.Chains) != m.cluster.ShardCount || m.catalog.Generation != m.cluster.Generation {
-		m.resetAllChains("a restore has replaced the data")
-		m.catalog.Generation, m.shards, m.deferredCount = m.cluster.Generation, make([]shardState, m.cluster.ShardCount), 0
-		m.catalog.Chains, m.catalog.DecidedIndexes = make([]Chain, m.cluster.ShardCount), make([]uint64, m.cluster.ShardCount)
-		m.markChanged()
-	}
-	m.resetChains("a shard has been recovered", func(index int) bool { return m.catalog.Chains[index].Epoch != m.cluster.getEpoch(index) })
+// startGeneration gives each shard of the cluster an empty chain.
+func (s *chainSet) startGeneration() {
+	s.catalog.Generation, s.shards, s.deferredCount = s.cluster.Generation, make([]shardState, s.cluster.ShardCount), 0
+	s.catalog.Chains, s.catalog.DecidedIndexes = make([]Chain, s.cluster.ShardCount), make([]uint64, s.cluster.ShardCount)
+	s.markChanged()
 }
 
-func (m *Manager) resetAllChains(reason string) {
-	m.resetChains(reason, func(int) bool { return true })
-}
-
-// resetChains makes the selected shards start new chains, and ends the uploads that extend their old ones.
-func (m *Manager) resetChains(reason string, isSelected func(index int) bool) {
+// dropChains empties the selected chains, and returns their shards.
+func (s *chainSet) dropChains(isSelected func(index int) bool) map[base.ShardID]bool {
 	isReset := map[base.ShardID]bool{}
-	for index := range m.catalog.Chains {
+	for index := range s.catalog.Chains {
 		if !isSelected(index) {
 			continue
 		}
 		if len(isReset) == 0 {
-			m.catalog.Chains, m.catalog.DecidedIndexes = slices.Clone(m.catalog.Chains), slices.Clone(m.catalog.DecidedIndexes)
+			s.catalog.Chains, s.catalog.DecidedIndexes = slices.Clone(s.catalog.Chains), slices.Clone(s.catalog.DecidedIndexes)
 		}
 		isReset[base.ShardID(index+1)] = true
-		m.catalog.Window.IsOutdated = m.catalog.Window.IsOutdated || m.catalog.DecidedIndexes[index] != 0
-		m.catalog.Chains[index], m.catalog.DecidedIndexes[index] = Chain{Epoch: m.cluster.getEpoch(index)}, 0
-		m.shards[index].unmerged = pieceTotals{}
-		m.endDeferral(&m.shards[index])
+		s.catalog.Window.IsOutdated = s.catalog.Window.IsOutdated || s.catalog.DecidedIndexes[index] != 0
+		s.catalog.Chains[index], s.catalog.DecidedIndexes[index] = Chain{Epoch: s.cluster.getEpoch(index)}, 0
+		s.shards[index].unmerged = pieceTotals{}
+		s.endDeferral(&s.shards[index])
 	}
-	if len(isReset) == 0 {
-		return
-	}
-	m.markChanged()
-	m.hasDeferred = false // The new bases may be too large for an attempt.
-	m.cancelAttempt(reason)
-	m.abandonMergesOf(isReset)
-}
-
-// ResetDamagedChains keeps later cuts from building on the chains of shards. Of the cuts that are
-// not published yet, only the one in Header.Decision can still do so.
-func (m *Manager) ResetDamagedChains(now Clock, isDamaged func(base.ShardID) bool) []Action {
-	m.now = now
-	m.resetChains("the chain of a shard is damaged", func(index int) bool {
-		return m.catalog.DecidedIndexes[index] != 0 && isDamaged(base.ShardID(index+1))
-	})
-	return m.advance()
+	return isReset
 }
 
 // isBaseOverdue reports whether the next cut must not build on chain. Merges are planned only after a cut, so
 // without a schedule none has replaced the base in time. With one, a full copy must not delay the cuts.
-func (m *Manager) isBaseOverdue(chain *Chain) bool {
-	settings := &m.catalog.Settings
-	return settings.Interval == 0 && settings.RecoveryInterval == 0 && chain.BaseTime != 0 && m.now.Wall.Sub(time.Unix(chain.BaseTime, 0)) >= maxBaseAge
+func (s *chainSet) isBaseOverdue(chain *Chain) bool {
+	settings := &s.catalog.Settings
+	return settings.Interval == 0 && settings.RecoveryInterval == 0 && chain.BaseTime != 0 && s.now.Wall.Sub(time.Unix(chain.BaseTime, 0)) >= maxBaseAge
 }
 
-// listAfterIndexes returns where each shard's export starts, if the attempt adopts m.adopted.
-func (m *Manager) listAfterIndexes() []uint64 {
-	indexes := slices.Clone(m.catalog.DecidedIndexes)
+// listAfterIndexes returns where each shard's export starts, if the attempt adopts extension.adopted.
+func (s *chainSet) listAfterIndexes(extension *chainExtension) []uint64 {
+	indexes := slices.Clone(s.catalog.DecidedIndexes)
 	for index := range indexes {
-		chain, shard := &m.catalog.Chains[index], &m.shards[index]
+		chain, shard := &s.catalog.Chains[index], &s.shards[index]
 		if !shard.isMerging && chain.Bytes+shard.unmerged.bytes <= maxShortChainBytes && chain.mayBeTooLarge(base.ShardID(index+1), shard.unmerged) {
 			indexes[index] = 0
 		}
-		if !shard.isMerging && m.isBaseOverdue(chain) {
+		if !shard.isMerging && s.isBaseOverdue(chain) {
 			indexes[index] = 0
 		}
 	}
-	for _, job := range m.adopted {
+	for _, job := range extension.adopted {
 		for _, result := range job.finished.Results {
 			indexes[result.ID-1] = max(indexes[result.ID-1], result.AppliedIndex)
 		}
@@ -218,16 +201,16 @@ func (m *Manager) listAfterIndexes() []uint64 {
 
 // listCutShards combines the attempt's exports with the merges that it adopts. It returns an error
 // unless every chain reaches its mark without a gap, and ends there.
-func (m *Manager) listCutShards() ([]repository.Shard, error) {
-	shards := slices.Clone(m.exported)
+func (s *chainSet) listCutShards(extension *chainExtension) ([]repository.Shard, error) {
+	shards := slices.Clone(extension.exported)
 	for index := range shards {
-		shard, expectedIndex := &shards[index], m.afterIndexes[index]
+		shard, expectedIndex := &shards[index], extension.afterIndexes[index]
 		if int(shard.ID) != index+1 || shard.AppliedIndex < expectedIndex || shard.AfterIndex != expectedIndex && shard.AfterIndex != 0 {
 			return nil, fmt.Errorf("shard %d was exported from index %d to %d, expected shard %d from index %d", shard.ID, shard.AfterIndex, shard.AppliedIndex, index+1, expectedIndex)
 		}
-		shard.AfterIndex = min(m.catalog.DecidedIndexes[index], expectedIndex)
+		shard.AfterIndex = min(s.catalog.DecidedIndexes[index], expectedIndex)
 	}
-	for _, job := range m.adopted {
+	for _, job := range extension.adopted {
 		for _, result := range job.finished.Results {
 			shards[result.ID-1].Pieces = slices.Concat(result.Pieces, shards[result.ID-1].Pieces)
 		}
@@ -236,47 +219,47 @@ func (m *Manager) listCutShards() ([]repository.Shard, error) {
 }
 
 // extendChains records the decided attempt's pieces, and returns the stored bytes of its changes.
-func (m *Manager) extendChains() (uploadedBytes int64) {
-	c := &m.catalog
+func (s *chainSet) extendChains(extension *chainExtension) (uploadedBytes int64) {
+	c := &s.catalog
 	isBase := func(shard repository.Shard) bool {
 		return shard.AfterIndex == 0 && (len(shard.Pieces) > 0 || c.DecidedIndexes[shard.ID-1] != 0)
 	}
-	if len(m.adopted) > 0 || slices.ContainsFunc(m.exported, isBase) {
+	if len(extension.adopted) > 0 || slices.ContainsFunc(extension.exported, isBase) {
 		c.Chains = slices.Clone(c.Chains)
 	}
-	changes := slices.Clone(m.exported)
-	for _, job := range m.adopted {
+	changes := slices.Clone(extension.exported)
+	for _, job := range extension.adopted {
 		for position, result := range job.finished.Results {
 			index, mergeIndex := result.ID-1, result.AppliedIndex
 			if c.DecidedIndexes[index] > mergeIndex {
 				mergeIndex = job.Ranges[position].MinIndex // The next merge must contain the piece that overlaps this one.
 			}
-			c.Chains[index].addMerge(&result, mergeIndex, m.now.Wall)
-			unmerged, merged := &m.shards[index].unmerged, job.merged[position]
+			c.Chains[index].addMerge(&result, mergeIndex, s.now.Wall)
+			unmerged, merged := &s.shards[index].unmerged, job.merged[position]
 			*unmerged = pieceTotals{max(unmerged.pieceCount-merged.pieceCount, 0), max(unmerged.recordCount-merged.recordCount, 0), max(unmerged.bytes-merged.bytes, 0)}
 			if job.IsUrgent {
 				changes = append(changes, result.Shard)
 			}
 		}
-		m.closeMerge(job)
+		s.closeMerge(job)
 	}
 	c.DecidedIndexes = slices.Clone(c.DecidedIndexes)
 	isDropped := map[base.ShardID]bool{}
-	for index, shard := range m.exported {
+	for index, shard := range extension.exported {
 		switch {
 		case shard.AfterIndex > 0:
 			c.DecidedIndexes[index] = shard.AppliedIndex
-			m.shards[index].unmerged.addPieces(shard.Pieces)
+			s.shards[index].unmerged.addPieces(shard.Pieces)
 		case len(shard.Pieces) > 0:
-			c.DecidedIndexes[index], m.shards[index].unmerged = shard.AppliedIndex, pieceTotals{}
-			c.Chains[index].addMerge(&export.Result{Shard: shard, SizeDeviation: m.sizeDeviations[index]}, shard.AppliedIndex, m.now.Wall)
+			c.DecidedIndexes[index], s.shards[index].unmerged = shard.AppliedIndex, pieceTotals{}
+			c.Chains[index].addMerge(&export.Result{Shard: shard, SizeDeviation: extension.sizeDeviations[index]}, shard.AppliedIndex, s.now.Wall)
 		case isBase(shard):
 			// A shard without records needs no chain, and no merge may continue the one that it had.
-			c.DecidedIndexes[index], m.shards[index].unmerged = 0, pieceTotals{}
+			c.DecidedIndexes[index], s.shards[index].unmerged = 0, pieceTotals{}
 			c.Chains[index], isDropped[shard.ID] = Chain{Epoch: c.Chains[index].Epoch}, true
 		}
 	}
-	m.abandonMergesOf(isDropped)
+	s.abandonMergesOf(isDropped)
 	for _, pack := range repository.ListPacks(changes) {
 		uploadedBytes += pack.Size
 	}
@@ -286,10 +269,10 @@ func (m *Manager) extendChains() (uploadedBytes int64) {
 // GetChangeFloor returns the index after which the replicas of group must retain its changes, or 0 if they need not.
 func (m *Manager) GetChangeFloor(group base.GroupID) uint64 {
 	index := int(group.Shard()) - 1
-	if group.Generation() != m.stored.Generation || index < 0 || index >= min(len(m.stored.Chains), len(m.shards)) {
+	if group.Generation() != m.stored.Generation || index < 0 || index >= min(len(m.stored.Chains), len(m.chains.shards)) {
 		return 0
 	}
-	return cmp.Or(m.stored.Chains[index].MergeIndex, m.shards[index].uploadedIndex)
+	return cmp.Or(m.stored.Chains[index].MergeIndex, m.chains.shards[index].uploadedIndex)
 }
 
 // hasChain reports whether any shard has a piece to build on.

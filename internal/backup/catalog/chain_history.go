@@ -65,25 +65,25 @@ func (e *divergedChainsError) hasIndex(index int) bool {
 
 // checkChainHistories returns a *divergedChainsError unless each leader's log has the ends of the pieces that
 // its export builds on. termEnds describes the log of shard i+1 at index i.
-func (m *Manager) checkChainHistories(termEnds [][]base.TermEnd) error {
+func (s *chainSet) checkChainHistories(extension *chainExtension, termEnds [][]base.TermEnd) error {
 	merges := map[base.ShardID]repository.Shard{}
-	for _, job := range m.adopted {
+	for _, job := range extension.adopted {
 		for _, result := range job.finished.Results {
 			merges[result.ID] = result.Shard
 		}
 	}
 	var diverged divergedChainsError
-	for index, exported := range m.exported {
+	for index, exported := range extension.exported {
 		hasEntry := func(term, entryIndex uint64) bool {
 			return termEnds[index] == nil || slices.ContainsFunc(termEnds[index], func(end base.TermEnd) bool { return end.Term == term && end.Index >= entryIndex })
 		}
-		chainTerm, decidedIndex := m.catalog.Chains[index].Term, m.catalog.DecidedIndexes[index]
-		isContinued := !m.catalog.HasChainTerms || chainTerm == 0 || hasEntry(chainTerm, decidedIndex)
+		chainTerm, decidedIndex := s.catalog.Chains[index].Term, s.catalog.DecidedIndexes[index]
+		isContinued := !s.catalog.HasChainTerms || chainTerm == 0 || hasEntry(chainTerm, decidedIndex)
 		if merge, isMerged := merges[exported.ID]; isMerged {
 			isContinued = hasEntry(merge.Term, merge.AppliedIndex) && (isContinued || merge.AfterIndex == 0 && merge.AppliedIndex >= decidedIndex)
 		}
 		// A base replaces all pieces up to its index, whatever their history.
-		if exported.AppliedIndex < m.afterIndexes[index] || exported.AfterIndex != 0 && !isContinued {
+		if exported.AppliedIndex < extension.afterIndexes[index] || exported.AfterIndex != 0 && !isContinued {
 			diverged.indexes = append(diverged.indexes, index)
 		}
 	}
@@ -94,9 +94,9 @@ func (m *Manager) checkChainHistories(termEnds [][]base.TermEnd) error {
 }
 
 // recordChainTerms follows extendChains.
-func (m *Manager) recordChainTerms() {
-	c, isCloned := &m.catalog, false
-	for index, shard := range m.exported {
+func (s *chainSet) recordChainTerms(extension *chainExtension) {
+	c, isCloned := &s.catalog, false
+	for index, shard := range extension.exported {
 		if c.DecidedIndexes[index] == 0 || c.Chains[index].Term == shard.Term {
 			continue
 		}

@@ -6,7 +6,7 @@ import "github.com/lirawell/stillpoint/internal/backup/barrier"
 // that a persistently slow member loses its leaderships while no cut is attempted.
 func (m *Manager) OnChecksumRoundFailed(now Clock, status *barrier.Status) []Action {
 	m.now = now
-	m.refreshCluster()
-	m.blameMember(*status.Failure, status.GetPhase())
+	m.attempts.refreshCluster()
+	m.attempts.retries.blameMember(*status.Failure, status.GetPhase())
 	return m.advance()
 }

@@ -30,9 +30,10 @@ const (
 	maxExpiryInterval = time.Hour
 )
 
-// cleanup is the in-memory state of the deletion of objects. Objects are deleted only on the
+// deleter applies the retention policy and deletes objects. Objects are deleted only on the
 // strength of the stored catalog, and of a statement that it knows to be published.
-type cleanup struct {
+type deleter struct {
+	*termState
 	// finalReclaimTimes holds, by upload id, the time after which one more pass is the last.
 	finalReclaimTimes   map[string]time.Duration
 	reclaimTime         time.Duration
@@ -54,106 +55,121 @@ type cleanup struct {
 	collectRequestVersion, collectStartVersion uint64
 }
 
+// resetTimers follows a change of the target.
+func (d *deleter) resetTimers() { *d = deleter{termState: d.termState} }
+
 // permitDeletions follows the publication of decision.
-func (m *Manager) permitDeletions(decision *Decision) {
-	c := &m.catalog
+func (d *deleter) permitDeletions(decision *Decision) {
+	c := &d.catalog
 	c.Garbage = appendBounded(c.Garbage, maxGarbageCount, decision.AbandonedUploads...)
 	if len(decision.AbandonedUploads) > 0 {
-		m.scheduleReclaim()
+		d.scheduleReclaim()
 	}
 	for index := range c.Deletions {
 		c.Deletions[index].IsPublished = c.Deletions[index].IsPublished || slices.Contains(decision.DeletedIDs, c.Deletions[index].ID)
 	}
-	if len(decision.DeletedIDs) > 0 || decision.OldestNumber > m.stored.Head.OldestNumber {
-		m.requestCollection()
+	if len(decision.DeletedIDs) > 0 || decision.OldestNumber > d.stored.Head.OldestNumber {
+		d.requestCollection()
+	}
+	if decision.Snapshot != nil {
+		d.requestRetention()
+	}
+}
+
+// requestRetention applies the retention policy at once, if there is one.
+func (d *deleter) requestRetention() {
+	if d.catalog.Settings.Retention.IsEnabled() {
+		d.expiryTime = 0
 	}
 }
 
 // scheduleReclaim starts the timers of the garbage that has none.
-func (m *Manager) scheduleReclaim() {
-	finalTimes := make(map[string]time.Duration, len(m.catalog.Garbage))
-	for _, id := range m.catalog.Garbage {
-		finalTimes[id] = cmp.Or(m.finalReclaimTimes[id], m.now.Monotonic+reclaimDuration)
+func (d *deleter) scheduleReclaim() {
+	finalTimes := make(map[string]time.Duration, len(d.catalog.Garbage))
+	for _, id := range d.catalog.Garbage {
+		finalTimes[id] = cmp.Or(d.finalReclaimTimes[id], d.now.Monotonic+reclaimDuration)
 	}
-	m.finalReclaimTimes = finalTimes
-	if !m.isReclaiming && !m.catalog.IsDeletionDenied {
-		m.reclaimTime = min(m.reclaimTime, m.now.Monotonic+reclaimInterval)
+	d.finalReclaimTimes = finalTimes
+	if !d.isReclaiming && !d.catalog.IsDeletionDenied {
+		d.reclaimTime = min(d.reclaimTime, d.now.Monotonic+reclaimInterval)
 	}
-	m.repeatTime, m.repeatInterval = min(m.getRepeatDeadline(), m.now.Monotonic+reclaimDuration), reclaimDuration
+	d.repeatTime, d.repeatInterval = min(d.getRepeatDeadline(), d.now.Monotonic+reclaimDuration), reclaimDuration
 }
 
-func (m *Manager) requestCollection() {
-	m.catalog.NeedsCollection = true
-	m.markChanged()
-	m.collectRequestVersion, m.collectTime = m.version, 0
+func (d *deleter) requestCollection() {
+	d.catalog.NeedsCollection = true
+	d.markChanged()
+	d.collectRequestVersion, d.collectTime = d.version, 0
 }
 
-func (m *Manager) getRepeatDeadline() time.Duration {
-	if m.repeatInterval == 0 {
+func (d *deleter) getRepeatDeadline() time.Duration {
+	if d.repeatInterval == 0 {
 		return barrier.Never
 	}
-	return m.repeatTime
+	return d.repeatTime
 }
 
-func (m *Manager) getCleanupDeadline() time.Duration {
-	deadline := m.getRepeatDeadline()
-	if m.canReclaim() {
-		deadline = min(deadline, m.reclaimTime)
+func (d *deleter) getCleanupDeadline() time.Duration {
+	deadline := d.getRepeatDeadline()
+	if d.canReclaim() {
+		deadline = min(deadline, d.reclaimTime)
 	}
-	if m.canExpire() {
-		deadline = min(deadline, m.expiryTime)
+	if d.canExpire() {
+		deadline = min(deadline, d.expiryTime)
 	}
-	if m.canCollect() {
-		deadline = min(deadline, m.collectTime)
+	if d.canCollect() {
+		deadline = min(deadline, d.collectTime)
 	}
 	return deadline
 }
 
-func (m *Manager) isTargetStored() bool { return m.stored.GetTarget() == m.catalog.GetTarget() }
-
-func (m *Manager) canReclaim() bool {
-	return len(m.stored.Garbage) > 0 && len(m.catalog.Garbage) > 0 && m.isTargetStored()
+func (d *deleter) canReclaim() bool {
+	return len(d.stored.Garbage) > 0 && len(d.catalog.Garbage) > 0 && d.isTargetStored()
 }
 
-func (m *Manager) canExpire() bool { return m.stored.Head.Cut.ID != "" && m.isTargetStored() }
+func (d *deleter) canExpire() bool { return d.stored.Head.Cut.ID != "" && d.isTargetStored() }
 
-func (m *Manager) canCollect() bool {
-	return !m.isCollecting && m.catalog.NeedsCollection && m.storedVersion >= m.collectRequestVersion && m.stored.Head.Number > 0 && m.isTargetStored()
+func (d *deleter) canCollect() bool {
+	isRequestStored := d.catalog.NeedsCollection && d.storedVersion >= d.collectRequestVersion
+	hasStoredHead := d.stored.Head.Number > 0 && d.isTargetStored()
+	return !d.isCollecting && isRequestStored && hasStoredHead
 }
 
-func (m *Manager) advanceCleanup() {
-	now, stored := m.now.Monotonic, &m.stored
-	if now >= m.getRepeatDeadline() {
-		m.repeatInterval = min(2*m.repeatInterval, maxRepeatInterval)
-		m.repeatTime = now + m.repeatInterval
-		if len(m.catalog.Reclaimed) > 0 {
-			m.catalog.Garbage, m.catalog.Reclaimed = slices.Concat(m.catalog.Reclaimed, m.catalog.Garbage), nil
-			m.markChanged()
+func (d *deleter) advanceCleanup() {
+	now, stored := d.now.Monotonic, &d.stored
+	if now >= d.getRepeatDeadline() {
+		d.repeatInterval = min(2*d.repeatInterval, maxRepeatInterval)
+		d.repeatTime = now + d.repeatInterval
+		if len(d.catalog.Reclaimed) > 0 {
+			d.catalog.Garbage, d.catalog.Reclaimed = slices.Concat(d.catalog.Reclaimed, d.catalog.Garbage), nil
+			d.markChanged()
 		}
 	}
-	if m.canReclaim() && now >= m.reclaimTime {
-		m.isReclaiming, m.reclaimStartTime, m.reclaimTime = true, now, now+cleanupTimeout
-		m.actions = append(m.actions, Reclaim{Target: stored.GetTarget(), IDs: stored.Garbage[:min(len(stored.Garbage), maxReclaimCount)]})
+	if d.canReclaim() && now >= d.reclaimTime {
+		d.isReclaiming, d.reclaimStartTime, d.reclaimTime = true, now, now+cleanupTimeout
+		d.actions = append(d.actions, Reclaim{Target: stored.GetTarget(), IDs: stored.Garbage[:min(len(stored.Garbage), maxReclaimCount)]})
 	}
-	if m.canExpire() && now >= m.expiryTime {
-		window := time.Duration(m.catalog.Settings.RecoveryWindow)
-		m.expiryTime = now + min(max(window/expiryBatchCount, minExpiryInterval), maxExpiryInterval)
-		m.actions = append(m.actions, m.PlanExpiry(m.now))
+	if d.canExpire() && now >= d.expiryTime {
+		window := time.Duration(d.catalog.Settings.RecoveryWindow)
+		d.expiryTime = now + min(max(window/expiryBatchCount, minExpiryInterval), maxExpiryInterval)
+		d.actions = append(d.actions, d.planExpiry(d.now))
 	}
-	if m.canCollect() && now >= m.collectTime {
-		m.isCollecting, m.collectStartVersion = true, m.storedVersion
-		m.actions = append(m.actions, stored.PlanCollection(nil))
+	if d.canCollect() && now >= d.collectTime {
+		d.isCollecting, d.collectStartVersion = true, d.storedVersion
+		d.actions = append(d.actions, stored.PlanCollection(nil))
 	}
 }
 
 // PlanExpiry returns the search for the points before the recovery window. While points are on and
 // lag, the window stands still, so that an outage expires nothing.
-func (m *Manager) PlanExpiry(now Clock) FindExpired {
-	c, endTime := &m.catalog, now.Wall
+func (m *Manager) PlanExpiry(now Clock) FindExpired { return m.cleanup.planExpiry(now) }
+
+func (d *deleter) planExpiry(now Clock) FindExpired {
+	c, endTime := &d.catalog, now.Wall
 	if c.Settings.RecoveryInterval != 0 && c.Window.CoveredTime.Before(endTime) {
 		endTime = c.Window.CoveredTime
 	}
-	return FindExpired{Target: m.stored.GetTarget(), Head: m.stored.Head, Before: endTime.Add(-time.Duration(c.Settings.RecoveryWindow))}
+	return FindExpired{Target: d.stored.GetTarget(), Head: d.stored.Head, Before: endTime.Add(-time.Duration(c.Settings.RecoveryWindow))}
 }
 
 // PlanCollection returns the collection that would be due if the snapshots extraIDs were deleted too.
@@ -196,13 +212,13 @@ func (m *Manager) OnReclaimed(now Clock, reclaim Reclaim, err error) []Action {
 	if reclaim.Target != c.GetTarget() {
 		return nil
 	}
-	m.now, m.isReclaiming = now, false
-	m.reclaimFailureCount++
+	m.now, m.cleanup.isReclaiming = now, false
+	m.cleanup.reclaimFailureCount++
 	if err == nil {
-		m.reclaimFailureCount = 0
+		m.cleanup.reclaimFailureCount = 0
 		isReclaimed := convertToSet(reclaim.IDs)
 		c.Garbage = slices.DeleteFunc(c.Garbage, func(id string) bool {
-			if !isReclaimed[id] || m.reclaimStartTime < m.finalReclaimTimes[id] {
+			if !isReclaimed[id] || m.cleanup.reclaimStartTime < m.cleanup.finalReclaimTimes[id] {
 				return false
 			}
 			c.Reclaimed = appendBounded(c.Reclaimed, maxReclaimedCount, id)
@@ -210,7 +226,7 @@ func (m *Manager) OnReclaimed(now Clock, reclaim Reclaim, err error) []Action {
 			return true
 		})
 	}
-	m.reclaimTime = now.Monotonic + computeCleanupDelay(m.reclaimFailureCount)
+	m.cleanup.reclaimTime = now.Monotonic + computeCleanupDelay(m.cleanup.reclaimFailureCount)
 	return m.advance()
 }
 
@@ -222,14 +238,14 @@ func (m *Manager) OnExpiredFound(now Clock, find FindExpired, oldestNumber uint6
 		return nil
 	}
 	m.now = now
-	m.recordDeletionPermission(err)
+	m.cleanup.recordDeletionPermission(err)
 	if err != nil {
 		if !c.IsDeletionDenied {
-			m.expiryTime = min(m.expiryTime, now.Monotonic+maxStatementRetryInterval)
+			m.cleanup.expiryTime = min(m.cleanup.expiryTime, now.Monotonic+maxStatementRetryInterval)
 		}
 		return m.advance()
 	}
-	m.raiseOldestNumber(find, oldestNumber)
+	m.cleanup.raiseOldestNumber(find, oldestNumber)
 	expiredIDs := c.SelectExpired(c.Settings.Retention)
 	m.deleteSnapshots(expiredIDs[:min(len(expiredIDs), max(MaxDeletionCount/2-len(c.Deletions), 0))], "", RetentionReason)
 	return m.advance()
@@ -238,24 +254,25 @@ func (m *Manager) OnExpiredFound(now Clock, find FindExpired, oldestNumber uint6
 // ExpirePoints is a successful OnExpiredFound that deletes no snapshot.
 func (m *Manager) ExpirePoints(now Clock, find FindExpired, oldestNumber uint64) []Action {
 	m.now = now
-	m.raiseOldestNumber(find, oldestNumber)
+	m.cleanup.raiseOldestNumber(find, oldestNumber)
 	return m.advance()
 }
 
 // raiseOldestNumber checks the holds and the window again, because either may have changed since find.
-func (m *Manager) raiseOldestNumber(find FindExpired, oldestNumber uint64) {
-	c := &m.catalog
+func (d *deleter) raiseOldestNumber(find FindExpired, oldestNumber uint64) {
+	c := &d.catalog
 	isPointHeld := slices.ContainsFunc(c.Holds, func(hold Hold) bool { return c.findSnapshotIndex(hold.ID) < 0 })
-	if find.Target == c.GetTarget() && oldestNumber > max(c.Window.OldestNumber, 1) && !isPointHeld && !find.Before.After(m.PlanExpiry(m.now).Before) {
+	isSearchCurrent := find.Target == c.GetTarget() && !find.Before.After(d.planExpiry(d.now).Before)
+	if isSearchCurrent && oldestNumber > max(c.Window.OldestNumber, 1) && !isPointHeld {
 		c.Window.OldestNumber = oldestNumber
-		m.markChanged()
+		d.markChanged()
 	}
 }
 
-func (m *Manager) recordDeletionPermission(err error) {
-	if isDenied := errors.Is(err, repository.ErrAccessDenied); (isDenied || err == nil) && isDenied != m.catalog.IsDeletionDenied {
-		m.catalog.IsDeletionDenied = isDenied
-		m.markChanged()
+func (d *deleter) recordDeletionPermission(err error) {
+	if isDenied := errors.Is(err, repository.ErrAccessDenied); (isDenied || err == nil) && isDenied != d.catalog.IsDeletionDenied {
+		d.catalog.IsDeletionDenied = isDenied
+		d.markChanged()
 	}
 }
 
@@ -265,18 +282,18 @@ func (m *Manager) OnCollected(now Clock, collect Collect, err error) []Action {
 	if collect.Target != c.GetTarget() {
 		return nil
 	}
-	m.now, m.isCollecting = now, false
+	m.now, m.cleanup.isCollecting = now, false
 	if err != nil {
-		m.recordDeletionPermission(err)
-		m.collectFailureCount++
-		m.collectTime = now.Monotonic + computeCleanupDelay(m.collectFailureCount)
+		m.cleanup.recordDeletionPermission(err)
+		m.cleanup.collectFailureCount++
+		m.cleanup.collectTime = now.Monotonic + computeCleanupDelay(m.cleanup.collectFailureCount)
 		return m.advance()
 	}
 	c.Deletions = slices.DeleteFunc(c.Deletions, func(deletion Deletion) bool { return slices.Contains(collect.Deleted, deletion.Link) })
-	c.NeedsCollection, m.collectFailureCount = m.collectRequestVersion > m.collectStartVersion, 0
+	c.NeedsCollection, m.cleanup.collectFailureCount = m.cleanup.collectRequestVersion > m.cleanup.collectStartVersion, 0
 	m.markChanged()
 	if c.NeedsCollection {
-		m.collectRequestVersion = m.version
+		m.cleanup.collectRequestVersion = m.version
 	}
 	return m.advance()
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,20 +57,15 @@ func (m *Manager) UpdateSettings(now Clock, user string, change func(*Settings))
 		m.catalog.Schedule.NextTime, m.catalog.Schedule.IsMissed = time.Time{}, false
 	}
 	if settings.RecoveryWindow != previous.RecoveryWindow {
-		m.expiryTime = 0
+		m.cleanup.expiryTime = 0
 	}
 	if isRecorded {
 		m.recordPolicy(user)
 	}
 	if !slices.Equal(settings.Recipients, previous.Recipients) {
-		m.resetAllChains("the encryption keys were changed during the attempt")
+		m.attempts.resetAllChains("the encryption keys were changed during the attempt")
 	}
 	return m.advance(), nil
-}
-
-func (m *Manager) recordPolicy(user string) {
-	policy, _ := json.Marshal(m.catalog.Settings.selectRecorded()) // Its times are readings of the clock.
-	m.addEvent(repository.Event{Kind: repository.EventPolicy, User: user, Policy: policy})
 }
 
 // AddEvent adds event to the history in the repository.
@@ -79,13 +73,6 @@ func (m *Manager) AddEvent(now Clock, event repository.Event) []Action {
 	m.now = now
 	m.addEvent(event)
 	return m.advance()
-}
-
-func (m *Manager) insertSnapshot(snapshot Snapshot) {
-	snapshots := m.catalog.Snapshots
-	index, _ := slices.BinarySearchFunc(snapshots, snapshot.Number, func(other Snapshot, number uint64) int { return cmp.Compare(other.Number, number) })
-	m.catalog.Snapshots = slices.Concat(snapshots[:index], []Snapshot{snapshot}, snapshots[index:])
-	m.markChanged()
 }
 
 // Delete decides to delete those of ids that are snapshots, none of which may have a hold. It requests a
@@ -100,27 +87,13 @@ func (m *Manager) Delete(now Clock, ids []string, user, reason string) ([]Action
 	// A deletion may succeed where other statements fail, as in a full repository.
 	m.now, m.statementError = now, nil
 	if m.catalog.Decision == nil {
-		m.statementTime = 0
+		m.sequence.statementTime = 0
 	}
 	m.deleteSnapshots(ids, user, reason)
 	if len(ids) == 0 {
-		m.requestCollection()
+		m.cleanup.requestCollection()
 	}
 	return m.advance(), nil
-}
-
-func (m *Manager) deleteSnapshots(ids []string, user, reason string) {
-	if len(ids) == 0 {
-		return
-	}
-	isDeleted := convertToSet(ids)
-	m.catalog.Snapshots = slices.DeleteFunc(slices.Clone(m.catalog.Snapshots), func(snapshot Snapshot) bool {
-		if isDeleted[snapshot.ID] {
-			m.catalog.Deletions = append(m.catalog.Deletions, Deletion{Link: snapshot.Link})
-			m.addEvent(repository.Event{Kind: repository.EventDeletion, Snapshot: snapshot.Link, CutTime: snapshot.CutTime, User: user, Reason: reason})
-		}
-		return isDeleted[snapshot.ID]
-	})
 }
 
 // KeepPoint makes a recovery point a snapshot, unless it already is one, and adds hold to it.

@@ -6,7 +6,7 @@ import "time"
 // new addresses. The series belongs to the original, so the copy leaves it before its first write.
 func (m *Manager) Start(now Clock, copyTime time.Time) []Action {
 	if m.now = now; m.catalog.ForkTime.Before(copyTime) {
-		m.forkSeries("this cluster is a copy of the one that wrote series " + m.catalog.Series)
+		m.sequence.forkSeries("this cluster is a copy of the one that wrote series " + m.catalog.Series)
 		m.catalog.ForkTime = copyTime
 	}
 	return m.Tick(now)

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -92,37 +91,35 @@ type Config struct {
 	MergeInterval time.Duration
 }
 
-// Manager runs snapshots for one coordinator term. It is not safe for concurrent use.
+// Manager runs snapshots for one coordinator term. It takes events and commands, and passes them to its parts. It is
+// not safe for concurrent use.
 type Manager struct {
-	config  Config
-	random  *rand.Rand
-	now     Clock
-	actions []Action
-
-	// catalog is the working copy, storing is in flight to the system group, and stored is durable.
-	// Answers to clients come from stored.
-	catalog, storing, stored               Catalog
-	version, storingVersion, storedVersion uint64
-	// reports and storingReports wait until their attempts' final states are durable: a deposed
-	// coordinator may fail an attempt that its successor has already completed.
-	reports, storingReports []Action
-
+	*termState
+	sequence *publisher
+	attempts *attemptRunner
+	chains   *chainSet
+	cleanup  *deleter
 	// isInCommand postpones advance to the end of RunOnce.
 	isInCommand bool
-	cluster     Cluster
+}
 
-	run
-	retry
-	points
-	merging
-	sequence
-	cleanup
+func connectParts(state *termState) *Manager {
+	now := state.now.Monotonic
+	chains, cleanup := &chainSet{termState: state, planTime: barrier.Never}, &deleter{termState: state}
+	attempts := &attemptRunner{
+		termState: state, requests: requestQueue{state}, restores: restoreWatcher{termState: state}, chains: chains,
+		retries: retryPolicy{termState: state, random: rand.New(rand.NewPCG(state.config.Seed, state.config.Term))},
+		points:  pointSchedule{termState: state, lastAttemptTime: now, pointAttemptCount: maxPointAttemptCount},
+	}
+	sequence := &publisher{termState: state, statementState: statementState{commitDeadline: now + CommitTimeout}, attempts: attempts, chains: chains, cleanup: cleanup}
+	attempts.dropStaging = func() { sequence.staging = nil }
+	return &Manager{termState: state, sequence: sequence, attempts: attempts, chains: chains, cleanup: cleanup}
 }
 
 // NewManager takes over the stored catalog. It finishes a recorded decision and fails any other
 // unfinished attempt. Call Tick next.
 func NewManager(config Config, stored Catalog, now Clock) *Manager {
-	m := &Manager{config: config, random: rand.New(rand.NewPCG(config.Seed, config.Term)), now: now}
+	m := connectParts(&termState{config: config, now: now})
 	m.catalog, m.stored = stored.Clone(), stored.Clone()
 	c := &m.catalog
 	if c.Settings.HoldTimeout == 0 {
@@ -134,44 +131,37 @@ func NewManager(config Config, stored Catalog, now Clock) *Manager {
 		c.Window.CoveredTime = now.Wall
 		m.recordPolicy("")
 	}
-	m.planTime, m.commitDeadline, m.lastAttemptTime, m.pointAttemptCount = barrier.Never, now.Monotonic+CommitTimeout, now.Monotonic, maxPointAttemptCount
-	m.shards = make([]shardState, len(c.Chains))
-	for index, chain := range c.Chains {
-		if c.DecidedIndexes[index] > chain.MergeIndex {
-			m.shards[index].unmerged.pieceCount = 1 // The exact totals only bring a merge forward.
-		}
-	}
 	if c.LastNumber > 0 {
-		m.nextStartTime = now.Monotonic + barrier.MinHoldInterval // The predecessor may just have held writes.
-		m.pointAttemptCount = 0
-		m.scheduleReclaim()
+		m.attempts.retries.nextStartTime = now.Monotonic + barrier.MinHoldInterval // The predecessor may just have held writes.
+		m.attempts.points.pointAttemptCount = 0
+		m.cleanup.scheduleReclaim()
 	}
-	m.recoverMerges()
-	m.recoverAttempt()
+	m.chains.recoverMerges()
+	m.attempts.recoverAttempt()
 	return m
 }
 
 // GetDeadline returns the monotonic time at which Tick must next be called.
 func (m *Manager) GetDeadline() time.Duration {
-	return min(m.getRunDeadline(), m.getSequenceDeadline(), m.planTime, m.getCleanupDeadline(), m.getScheduleDeadline(), m.getRestoreCheckDeadline())
+	return min(m.attempts.getRunDeadline(), m.sequence.getSequenceDeadline(), m.chains.planTime, m.cleanup.getCleanupDeadline(), m.attempts.requests.getScheduleDeadline(), m.attempts.restores.getRestoreCheckDeadline())
 }
 
 // Tick handles the timers that have expired.
 func (m *Manager) Tick(now Clock) []Action {
 	m.now = now
-	if m.step == stepBarrier {
-		m.handleBarrierResult(m.coordinator.Tick(now.Monotonic))
+	if m.attempts.step == stepBarrier {
+		m.attempts.handleBarrierResult(m.attempts.coordinator.Tick(now.Monotonic))
 	}
 	return m.advance()
 }
 
 // Receive handles a barrier message for which IsForCoordinator is true.
 func (m *Manager) Receive(now Clock, message barrier.Message) []Action {
-	if m.step != stepBarrier {
+	if m.attempts.step != stepBarrier {
 		return nil
 	}
 	m.now = now
-	m.handleBarrierResult(m.coordinator.Receive(now.Monotonic, message))
+	m.attempts.handleBarrierResult(m.attempts.coordinator.Receive(now.Monotonic, message))
 	return m.advance()
 }
 
@@ -182,55 +172,15 @@ func (m *Manager) OnStored(now Clock) []Action {
 	return m.advance()
 }
 
-// Submit asks for a snapshot whose cut is after this call. Submitting a known id does nothing, so
-// clients repeat the call until GetOutcome is final, whichever node is the coordinator.
-func (m *Manager) Submit(now Clock, requestID string, maxAttempts int) ([]Action, error) {
-	return m.SubmitForUser(now, requestID, maxAttempts, "")
-}
-
-// SubmitForUser is Submit, and records who asked.
-func (m *Manager) SubmitForUser(now Clock, requestID string, maxAttempts int, user string) ([]Action, error) {
-	switch {
-	case requestID == "" || len(requestID) > 128:
-		return nil, fmt.Errorf("request_id has %d bytes, expected 1 to 128: %w", len(requestID), ErrInvalid)
-	case maxAttempts < 0 || maxAttempts > MaxAttemptsLimit:
-		return nil, fmt.Errorf("max_attempts is %d, expected 1 to %d: %w", maxAttempts, MaxAttemptsLimit, ErrInvalid)
-	case m.catalog.findRequest(requestID) != nil:
-		return nil, nil
-	case m.catalog.countPendingRequests() >= maxPendingRequestCount:
-		return nil, fmt.Errorf("%d snapshot requests are already waiting: %w", maxPendingRequestCount, ErrConflict)
-	}
-	m.now = now
-	m.catalog.Requests = append(m.catalog.Requests, Request{ID: requestID, MaxAttempts: maxAttempts, User: user, State: StateRunning})
-	m.markChanged()
-	return m.advance(), nil
-}
-
-// HasRequest reports whether a request has been submitted.
-func (m *Manager) HasRequest(requestID string) bool { return m.catalog.findRequest(requestID) != nil }
-
-// GetOutcome returns the state of a request. A state other than StateRunning is final and durable.
-func (m *Manager) GetOutcome(now Clock, requestID string) Outcome {
-	request := m.stored.findRequest(requestID)
-	if request == nil {
-		return NewOutcome(StateRunning, "", nil)
-	}
-	outcome := NewOutcome(request.State, request.Reason, m.addProgress(now, m.stored.listAttemptsOf(request)))
-	if request.State == StateRunning {
-		outcome.CatchUp = m.GetCatchUp(now)
-	}
-	return outcome
-}
-
 // ListAttempts returns the recent attempts, oldest first.
 func (m *Manager) ListAttempts(now Clock) []Attempt { return m.addProgress(now, m.stored.Attempts) }
 
 // addProgress copies stored attempts, and adds the live figures of the one that is running.
 func (m *Manager) addProgress(now Clock, stored []Attempt) []Attempt {
 	attempts := slices.Clone(stored)
-	if len(attempts) > 0 && m.coordinator != nil {
-		if last := &attempts[len(attempts)-1]; last.ID == m.plan.ID && last.State == StateRunning {
-			m.describeProgress(now, last)
+	if len(attempts) > 0 && m.attempts.coordinator != nil {
+		if last := &attempts[len(attempts)-1]; last.ID == m.attempts.plan.ID && last.State == StateRunning {
+			m.attempts.describeProgress(now, last)
 		}
 	}
 	return attempts
@@ -246,28 +196,21 @@ func (m *Manager) GetCatalog() Catalog { return m.stored }
 // durable. A command has taken effect once stored reaches the value that current had after it.
 func (m *Manager) GetVersions() (current, stored uint64) { return m.version, m.storedVersion }
 
-func (m *Manager) markChanged() { m.version++ }
-
 // advance starts whatever the state now permits, and returns the pending actions.
 func (m *Manager) advance() []Action {
 	if m.isInCommand {
 		return nil
 	}
-	m.advanceSchedule()
-	m.advancePoints()
-	m.advanceReplacedCuts()
-	m.advanceSequence()
-	m.advanceMerges()
-	m.advanceRun()
-	m.advanceCleanup()
-	if m.version > m.storingVersion && m.storingVersion == m.storedVersion {
-		m.catalog.trim()
-		m.updateMergeList()
-		m.storing, m.storingVersion = m.catalog.Clone(), m.version
-		m.storingReports, m.reports = m.reports, nil
-		m.actions = append(m.actions, Store{Catalog: m.storing})
+	m.attempts.requests.advanceSchedule()
+	m.attempts.points.advancePoints()
+	m.attempts.restores.advanceReplacedCuts()
+	m.sequence.advanceSequence()
+	if m.now.Monotonic >= m.chains.planTime {
+		m.attempts.refreshCluster()
 	}
-	actions := m.actions
-	m.actions = nil
-	return actions
+	m.chains.advanceMerges()
+	m.attempts.advanceRun()
+	m.cleanup.advanceCleanup()
+	m.chains.updateMergeList()
+	return m.takeActions()
 }

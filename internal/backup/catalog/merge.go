@@ -19,8 +19,9 @@ const (
 	mergeRetryInterval   = 10 * time.Second
 )
 
-// merging is the in-memory state of the merges. A successor abandons those that are not finished.
-type merging struct {
+// chainSet extends the chains, and runs the merges that shorten them. A successor abandons the unfinished merges.
+type chainSet struct {
+	*termState
 	merges []*mergeJob
 	// isMergeListOutdated is set until Catalog.Merges has the finished ones of merges.
 	isMergeListOutdated bool
@@ -82,16 +83,16 @@ type CatchUp struct {
 
 // GetCatchUp returns nil unless attempts are waiting for uploads.
 func (m *Manager) GetCatchUp(now Clock) *CatchUp {
-	if m.deferredCount == 0 {
+	if m.chains.deferredCount == 0 {
 		return nil
 	}
 	// Nodes estimate compressed sizes and report uncompressed bytes, so the finished merges correct the total.
-	progress := m.catchUp
-	if finished := m.finishedCatchUp; finished.TotalBytes > 0 && finished.ProcessedBytes > 0 {
+	progress := m.chains.catchUp
+	if finished := m.chains.finishedCatchUp; finished.TotalBytes > 0 && finished.ProcessedBytes > 0 {
 		progress.TotalBytes = int64(float64(progress.TotalBytes) * float64(finished.ProcessedBytes) / float64(finished.TotalBytes))
 	}
-	return &CatchUp{m.deferredCount, progress.ProcessedBytes, max(progress.TotalBytes, progress.ProcessedBytes),
-		estimateRemainingSeconds(progress, now.Monotonic-m.catchUpStartTime)}
+	return &CatchUp{m.chains.deferredCount, progress.ProcessedBytes, max(progress.TotalBytes, progress.ProcessedBytes),
+		estimateRemainingSeconds(progress, now.Monotonic-m.chains.catchUpStartTime)}
 }
 
 func estimateRemainingSeconds(progress barrier.Progress, elapsed time.Duration) float64 {
@@ -103,85 +104,85 @@ func estimateRemainingSeconds(progress barrier.Progress, elapsed time.Duration) 
 
 // deferShards makes attempts wait for merges of the shards that members deferred. A shard whose
 // merge is already uploaded cannot have another before a cut, so the next attempt exports it.
-func (m *Manager) deferShards(pieces []barrier.Piece) {
-	m.catchUp, m.finishedCatchUp = barrier.Progress{}, barrier.Progress{}
-	m.catchUpStartTime, m.planTime = m.now.Monotonic, 0
+func (s *chainSet) deferShards(pieces []barrier.Piece) {
+	s.catchUp, s.finishedCatchUp = barrier.Progress{}, barrier.Progress{}
+	s.catchUpStartTime, s.planTime = s.now.Monotonic, 0
 	for _, piece := range pieces {
-		if shard := &m.shards[piece.Shard-1]; piece.DeferredBytes > 0 && shard.uploadedIndex == 0 {
+		if shard := &s.shards[piece.Shard-1]; piece.DeferredBytes > 0 && shard.uploadedIndex == 0 {
 			shard.deferredBytes, shard.failureCount, shard.retryTime = piece.DeferredBytes, 0, 0
-			m.catchUp.TotalBytes += piece.DeferredBytes
-			m.deferredCount++
+			s.catchUp.TotalBytes += piece.DeferredBytes
+			s.deferredCount++
 		}
 	}
 }
 
-func (m *Manager) endDeferral(shard *shardState) {
+func (s *chainSet) endDeferral(shard *shardState) {
 	if shard.deferredBytes > 0 {
 		shard.deferredBytes = 0
-		m.deferredCount--
+		s.deferredCount--
 	}
 }
 
-func (m *Manager) advanceMerges() {
-	if m.now.Monotonic >= m.planTime {
-		m.planTime = barrier.Never
-		m.planMerges()
-		if m.deferredCount > 0 {
-			m.planTime = m.now.Monotonic + catchUpRetryInterval
+func (s *chainSet) advanceMerges() {
+	if s.now.Monotonic >= s.planTime {
+		s.planTime = barrier.Never
+		s.planMerges()
+		if s.deferredCount > 0 {
+			s.planTime = s.now.Monotonic + catchUpRetryInterval
 		}
 	}
-	for _, job := range m.merges {
-		if !job.isStarted && m.storedVersion >= job.requiredVersion {
+	for _, job := range s.merges {
+		if !job.isStarted && s.storedVersion >= job.requiredVersion {
 			job.isStarted = true
-			m.actions = append(m.actions, job.Merge)
+			s.actions = append(s.actions, job.Merge)
 		}
 	}
 }
 
 // planMerges gives each node at most one job, with the shards that it leads. A node that has one
 // shard due also takes those that are half due, so that they share a pack.
-func (m *Manager) planMerges() {
-	m.refreshCluster()
-	isUrgent := m.deferredCount > 0
+func (s *chainSet) planMerges() {
+	isUrgent := s.deferredCount > 0
 	isBusy := map[base.NodeID]bool{}
-	for _, job := range m.merges {
+	for _, job := range s.merges {
 		if job.finished == nil && (job.IsUrgent || !isUrgent) {
 			isBusy[job.Node] = true
 		}
 	}
 	jobs, urgencies := map[base.NodeID]*mergeJob{}, map[base.NodeID]float64{}
 	var nodes []base.NodeID
-	for index := range m.shards {
-		shard := &m.shards[index]
-		planned, urgency := m.planMerge(index)
+	for index := range s.shards {
+		shard := &s.shards[index]
+		planned, urgency := s.planMerge(index)
 		if isUrgent {
 			planned.MaxBaseBytes, urgency = 0, float64(min(shard.deferredBytes, 1))
 		}
-		if urgency < 0.5 || shard.isMerging || m.now.Monotonic < shard.retryTime {
+		if urgency < 0.5 || shard.isMerging || s.now.Monotonic < shard.retryTime {
 			continue
 		}
-		node := m.cluster.selectReplica(index, shard.failureCount)
+		node := s.cluster.selectReplica(index, shard.failureCount)
 		if jobs[node] == nil {
-			jobs[node], nodes = &mergeJob{Merge: Merge{Node: node, Generation: m.cluster.Generation, IsUrgent: isUrgent}}, append(nodes, node)
+			jobs[node], nodes = &mergeJob{Merge: Merge{Node: node, Generation: s.cluster.Generation, IsUrgent: isUrgent}}, append(nodes, node)
 		}
 		job := jobs[node]
 		job.Ranges, job.merged, urgencies[node] = append(job.Ranges, planned), append(job.merged, shard.unmerged), max(urgencies[node], urgency)
 	}
 	slices.SortStableFunc(nodes, func(a, b base.NodeID) int { return cmp.Compare(urgencies[b], urgencies[a]) })
 	for _, node := range nodes {
-		if urgencies[node] >= 1 && !isBusy[node] && (isUrgent || len(isBusy)*mergingNodeDivisor < len(m.cluster.Candidates)) {
+		isBelowLimit := isUrgent || len(isBusy)*mergingNodeDivisor < len(s.cluster.Candidates)
+		if urgencies[node] >= 1 && !isBusy[node] && isBelowLimit {
 			job := jobs[node]
 			for _, planned := range job.Ranges {
-				m.shards[planned.Shard-1].isMerging = true
+				s.shards[planned.Shard-1].isMerging = true
 			}
-			job.UploadPlan = m.openUpload()
-			job.requiredVersion, isBusy[node], m.merges = m.version, true, append(m.merges, job)
+			job.UploadPlan = s.openUpload()
+			job.requiredVersion, isBusy[node], s.merges = s.version, true, append(s.merges, job)
 		}
 	}
 }
 
-func (m *Manager) findRunningMerge(id string) *mergeJob {
-	for _, job := range m.merges {
+func (s *chainSet) findRunningMerge(id string) *mergeJob {
+	for _, job := range s.merges {
 		if job.ID == id && job.finished == nil {
 			return job
 		}
@@ -191,9 +192,9 @@ func (m *Manager) findRunningMerge(id string) *mergeJob {
 
 // OnMergeProgress takes the bytes that the merge id has processed, and reports whether it is still needed.
 func (m *Manager) OnMergeProgress(id string, processedBytes int64) bool {
-	job := m.findRunningMerge(id)
+	job := m.chains.findRunningMerge(id)
 	if job != nil && job.IsUrgent {
-		m.catchUp.ProcessedBytes += processedBytes - job.processedBytes
+		m.chains.catchUp.ProcessedBytes += processedBytes - job.processedBytes
 		job.processedBytes = processedBytes
 	}
 	return job != nil
@@ -202,27 +203,27 @@ func (m *Manager) OnMergeProgress(id string, processedBytes int64) bool {
 // OnMerged answers Merge. Unless err is set, results has one element for each of the first ranges,
 // and the other ranges are planned again.
 func (m *Manager) OnMerged(now Clock, id string, results []export.Result, err error) []Action {
-	job := m.findRunningMerge(id)
+	job := m.chains.findRunningMerge(id)
 	if job == nil {
 		return nil
 	}
-	m.now, m.planTime = now, 0
+	m.now, m.chains.planTime = now, 0
 	if err == nil && job.isAnsweredBy(results) {
 		for _, planned := range job.Ranges[len(results):] {
-			m.shards[planned.Shard-1].isMerging = false
+			m.chains.shards[planned.Shard-1].isMerging = false
 		}
 		m.closeUpload(job.ID)
-		m.finishMerge(job, &FinishedMerge{job.ID, job.IsUrgent, job.Ranges[:len(results)], results})
+		m.chains.finishMerge(job, &FinishedMerge{job.ID, job.IsUrgent, job.Ranges[:len(results)], results})
 		return m.advance()
 	}
 	m.OnMergeProgress(id, 0)
-	m.abandonMerge(job)
+	m.chains.abandonMerge(job)
 	for _, planned := range job.Ranges {
-		shard := &m.shards[planned.Shard-1]
+		shard := &m.chains.shards[planned.Shard-1]
 		shard.failureCount++
 		shard.retryTime = now.Monotonic + min(mergeRetryInterval*time.Duration(shard.failureCount), m.config.MergeInterval)
 		if shard.failureCount >= maxCatchUpFailures {
-			m.endDeferral(shard)
+			m.chains.endDeferral(shard)
 		} else if shard.deferredBytes > 0 {
 			shard.retryTime = now.Monotonic + catchUpRetryInterval
 		}
@@ -230,70 +231,84 @@ func (m *Manager) OnMerged(now Clock, id string, results []export.Result, err er
 	return m.advance()
 }
 
-func (m *Manager) finishMerge(job *mergeJob, finished *FinishedMerge) {
-	job.Ranges, job.finished, m.isMergeListOutdated = finished.Ranges, finished, true
-	m.finishedCatchUp.ProcessedBytes += job.processedBytes
+func (s *chainSet) finishMerge(job *mergeJob, finished *FinishedMerge) {
+	job.Ranges, job.finished, s.isMergeListOutdated = finished.Ranges, finished, true
+	s.finishedCatchUp.ProcessedBytes += job.processedBytes
 	for _, result := range finished.Results {
-		shard := &m.shards[result.ID-1]
-		m.finishedCatchUp.TotalBytes += shard.deferredBytes
+		shard := &s.shards[result.ID-1]
+		s.finishedCatchUp.TotalBytes += shard.deferredBytes
 		shard.isMerging, shard.failureCount, shard.uploadedIndex = true, 0, result.AppliedIndex
-		m.endDeferral(shard)
+		s.endDeferral(shard)
 	}
 }
 
 // recoverMerges takes over the merges that finished under an earlier coordinator.
-func (m *Manager) recoverMerges() {
-	for _, finished := range m.catalog.Merges {
+func (s *chainSet) recoverMerges() {
+	c := &s.catalog
+	s.shards = make([]shardState, len(c.Chains))
+	for index, chain := range c.Chains {
+		if c.DecidedIndexes[index] > chain.MergeIndex {
+			s.shards[index].unmerged.pieceCount = 1 // The exact totals only bring a merge forward.
+		}
+	}
+	for _, finished := range s.catalog.Merges {
 		job := &mergeJob{Merge: Merge{UploadPlan: UploadPlan{ID: finished.ID}, IsUrgent: finished.IsUrgent}, merged: make([]pieceTotals, len(finished.Ranges)), isStarted: true}
-		m.merges = append(m.merges, job)
-		m.finishMerge(job, finished)
+		s.merges = append(s.merges, job)
+		s.finishMerge(job, finished)
 	}
 }
 
 // updateMergeList precedes each Store, so that a merge is atomically open, finished, adopted or abandoned.
-func (m *Manager) updateMergeList() {
-	if !m.isMergeListOutdated {
+func (s *chainSet) updateMergeList() {
+	if !s.isMergeListOutdated {
 		return
 	}
-	m.catalog.Merges, m.isMergeListOutdated = nil, false
-	for _, job := range m.listFinishedMerges() {
-		m.catalog.Merges = append(m.catalog.Merges, job.finished)
+	s.catalog.Merges, s.isMergeListOutdated = nil, false
+	for _, job := range s.listFinishedMerges() {
+		s.catalog.Merges = append(s.catalog.Merges, job.finished)
 	}
 }
 
 func (j *mergeJob) isAnsweredBy(results []export.Result) bool {
 	return len(results) > 0 && len(results) <= len(j.Ranges) && slices.EqualFunc(results, j.Ranges[:len(results)], func(result export.Result, planned export.Range) bool {
-		return result.ID == planned.Shard && result.AppliedIndex >= planned.MinIndex &&
-			(result.AfterIndex == 0 && len(result.Pieces) > 0 || result.AfterIndex != 0 && result.AfterIndex == planned.AfterIndex)
+		isBase := result.AfterIndex == 0 && len(result.Pieces) > 0
+		isIncrement := result.AfterIndex != 0 && result.AfterIndex == planned.AfterIndex
+		reachesPlannedEnd := result.ID == planned.Shard && result.AppliedIndex >= planned.MinIndex
+		return reachesPlannedEnd && (isBase || isIncrement)
 	})
 }
 
-func (m *Manager) listFinishedMerges() []*mergeJob {
-	return slices.DeleteFunc(slices.Clone(m.merges), func(job *mergeJob) bool { return job.finished == nil })
+// areMergesFinished reports whether there are merges, all of which wait for a cut to adopt them.
+func (s *chainSet) areMergesFinished() bool {
+	return len(s.merges) > 0 && !slices.ContainsFunc(s.merges, func(job *mergeJob) bool { return job.finished == nil })
 }
 
-func (m *Manager) abandonMerge(job *mergeJob) {
-	if slices.Contains(m.merges, job) {
-		m.closeMerge(job)
-		m.closeUpload(job.ID) // It is open if it is still running.
-		m.abandonUpload(job.ID)
+func (s *chainSet) listFinishedMerges() []*mergeJob {
+	return slices.DeleteFunc(slices.Clone(s.merges), func(job *mergeJob) bool { return job.finished == nil })
+}
+
+func (s *chainSet) abandonMerge(job *mergeJob) {
+	if slices.Contains(s.merges, job) {
+		s.closeMerge(job)
+		s.closeUpload(job.ID) // It is open if it is still running.
+		s.abandonUpload(job.ID)
 	}
 }
 
 // abandonMergesOf abandons each merge that includes one of shards.
-func (m *Manager) abandonMergesOf(shards map[base.ShardID]bool) {
-	for _, job := range slices.Clone(m.merges) {
+func (s *chainSet) abandonMergesOf(shards map[base.ShardID]bool) {
+	for _, job := range slices.Clone(s.merges) {
 		if slices.ContainsFunc(job.Ranges, func(planned export.Range) bool { return shards[planned.Shard] }) {
-			m.abandonMerge(job)
+			s.abandonMerge(job)
 		}
 	}
 }
 
-func (m *Manager) closeMerge(job *mergeJob) {
+func (s *chainSet) closeMerge(job *mergeJob) {
 	for _, planned := range job.Ranges {
-		shard := &m.shards[planned.Shard-1]
+		shard := &s.shards[planned.Shard-1]
 		shard.isMerging, shard.uploadedIndex = false, 0
 	}
-	m.merges = slices.DeleteFunc(m.merges, func(other *mergeJob) bool { return other == job })
-	m.isMergeListOutdated = true
+	s.merges = slices.DeleteFunc(s.merges, func(other *mergeJob) bool { return other == job })
+	s.isMergeListOutdated = true
 }

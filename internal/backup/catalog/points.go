@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/barrier"
@@ -20,16 +19,16 @@ const (
 	gapTolerance = 10 * time.Second
 )
 
-// points is the in-memory state of the attempts that no request asks for.
-type points struct {
+// pointSchedule times the attempts that no request asks for.
+type pointSchedule struct {
+	*termState
 	// nextPointTime is the start of the next period, by the wall clock.
 	nextPointTime time.Time
 	// pointAttemptCount is the number of attempts in this period. It is the limit after a success.
 	pointAttemptCount int
 	lastAttemptTime   time.Duration
 	// pointFailure is why the last attempt failed, if it did.
-	pointFailure     string
-	restoreCheckTime time.Duration
+	pointFailure string
 }
 
 // GetPointFailure returns why recovery points are lagging, or "".
@@ -37,74 +36,73 @@ func (m *Manager) GetPointFailure() string {
 	if m.statementError != nil {
 		return truncateText(m.statementError.Error())
 	}
-	return m.pointFailure
+	return m.attempts.points.pointFailure
 }
 
 // advancePoints starts a new period when one is due.
-func (m *Manager) advancePoints() {
-	interval := time.Duration(m.catalog.Settings.RecoveryInterval)
+func (p *pointSchedule) advancePoints() {
+	interval := time.Duration(p.catalog.Settings.RecoveryInterval)
 	if interval == 0 {
 		return
 	}
-	if !m.nextPointTime.IsZero() && !m.now.Wall.Before(m.nextPointTime) {
-		m.pointAttemptCount = 0
+	if !p.nextPointTime.IsZero() && !p.now.Wall.Before(p.nextPointTime) {
+		p.pointAttemptCount = 0
 	}
-	m.nextPointTime = findNextMultiple(m.now.Wall, interval)
+	p.nextPointTime = findNextMultiple(p.now.Wall, interval)
 }
 
-// getPointDeadline returns when an attempt without a request is due. None starts while the
-// repository fails; the retries of the next statement notice when it has returned.
-func (m *Manager) getPointDeadline() time.Duration {
-	settings := &m.catalog.Settings
+// getPointDeadline returns when an attempt without a request is due.
+func (p *pointSchedule) getPointDeadline(areMergesFinished bool) time.Duration {
+	settings := &p.catalog.Settings
 	switch {
-	case m.statementError != nil || m.catalog.Head.Number == 0:
+	case p.catalog.Head.Number == 0:
 		return barrier.Never
-	case settings.RecoveryInterval != 0 && m.pointAttemptCount < maxPointAttemptCount && !m.wouldDelaySchedule():
+	case settings.RecoveryInterval != 0 && p.pointAttemptCount < maxPointAttemptCount && !p.wouldDelaySchedule():
 		return 0
 	case settings.RecoveryInterval != 0:
-		return m.now.Monotonic + m.nextPointTime.Sub(m.now.Wall)
-	case len(m.merges) > 0 && !slices.ContainsFunc(m.merges, func(job *mergeJob) bool { return job.finished == nil }):
-		return m.lastAttemptTime + maxPointDelay // Only a cut can adopt the merges.
-	case settings.Interval != 0 && m.catalog.Head.Cut.ID != "":
-		return m.lastAttemptTime + uploadInterval
+		return p.now.Monotonic + p.nextPointTime.Sub(p.now.Wall)
+	case areMergesFinished:
+		return p.lastAttemptTime + maxPointDelay // Only a cut can adopt the merges.
+	case settings.Interval != 0 && p.catalog.Head.Cut.ID != "":
+		return p.lastAttemptTime + uploadInterval
 	default:
 		return barrier.Never
 	}
 }
 
 // wouldDelaySchedule reports whether a retried or late point could still run when a snapshot is due.
-func (m *Manager) wouldDelaySchedule() bool {
+func (p *pointSchedule) wouldDelaySchedule() bool {
 	minLeadTime := maxPointDelay
-	if m.pointAttemptCount == 0 {
-		minLeadTime = min(minLeadTime, time.Duration(m.catalog.Settings.RecoveryInterval)*3/4)
+	if p.pointAttemptCount == 0 {
+		minLeadTime = min(minLeadTime, time.Duration(p.catalog.Settings.RecoveryInterval)*3/4)
 	}
-	return m.catalog.Settings.Interval != 0 && m.catalog.Schedule.NextTime.Sub(m.now.Wall) < minLeadTime
+	return p.catalog.Settings.Interval != 0 && p.catalog.Schedule.NextTime.Sub(p.now.Wall) < minLeadTime
 }
 
-func (m *Manager) finishPointAttempt(attempt *Attempt) {
-	m.lastAttemptTime, m.pointFailure = m.now.Monotonic, attempt.Reason
+func (p *pointSchedule) finishPointAttempt(attempt *Attempt) {
+	p.lastAttemptTime, p.pointFailure = p.now.Monotonic, attempt.Reason
 	switch {
 	case attempt.Cause == CauseCatchingUp:
-		m.pointAttemptCount = 0
-	case attempt.State != StateFailed && m.pointAttemptCount > 0: // With 0, the next period has begun.
-		m.pointAttemptCount = maxPointAttemptCount
+		p.pointAttemptCount = 0
+	case attempt.State != StateFailed && p.pointAttemptCount > 0: // With 0, the next period has begun.
+		p.pointAttemptCount = maxPointAttemptCount
 	}
 }
 
-func (m *Manager) isIdlePointDue() bool {
-	c := &m.catalog
+func (p *pointSchedule) isIdlePointDue(cutTime time.Time) bool {
+	c := &p.catalog
 	// The tolerance keeps the point from missing its minute by the jitter of the cut time.
-	return m.cut.IsRecoveryPoint && (c.Window.IsOutdated || m.point.CutTime.Sub(c.Window.LatestTime).Abs() >= idlePointInterval-time.Second)
+	return c.Window.IsOutdated || cutTime.Sub(c.Window.LatestTime).Abs() >= idlePointInterval-time.Second
 }
 
 // coverWindow records that nothing had changed by cutTime.
-func (m *Manager) coverWindow(cutTime time.Time) {
-	if m.catalog.Settings.RecoveryInterval != 0 && !m.catalog.Window.IsOutdated && m.catalog.Decision == nil {
-		m.catalog.Window.CoveredTime = cutTime
+func (p *pointSchedule) coverWindow(cutTime time.Time) {
+	if p.catalog.Settings.RecoveryInterval != 0 && !p.catalog.Window.IsOutdated && p.catalog.Decision == nil {
+		p.catalog.Window.CoveredTime = cutTime
 	}
 }
 
-func (m *Manager) isAfterGap(cutTime time.Time) bool {
-	window := &m.catalog.Window
-	return !window.LatestTime.IsZero() && cutTime.Sub(window.CoveredTime) > 2*time.Duration(m.catalog.Settings.RecoveryInterval)+gapTolerance
+func (p *pointSchedule) isAfterGap(cutTime time.Time) bool {
+	window := &p.catalog.Window
+	return !window.LatestTime.IsZero() && cutTime.Sub(window.CoveredTime) > 2*time.Duration(p.catalog.Settings.RecoveryInterval)+gapTolerance
 }

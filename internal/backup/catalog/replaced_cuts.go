@@ -20,13 +20,19 @@ type ReplacedCuts struct {
 	SafetyNumber uint64 `json:"safety_number,omitempty"`
 }
 
-func (m *Manager) addReplacedCut(attempt *Attempt) {
-	cuts := &m.catalog.ReplacedCuts
+// restoreWatcher maintains Header.ReplacedCuts.
+type restoreWatcher struct {
+	*termState
+	restoreCheckTime time.Duration
+}
+
+func (w *restoreWatcher) addReplacedCut(attempt *Attempt, kind repository.Kind) {
+	cuts := &w.catalog.ReplacedCuts
 	if cuts.First == 0 || cuts.Generation != attempt.Generation {
 		cuts.Generation, cuts.First = attempt.Generation, attempt.Number
 	}
 	cuts.Last = attempt.Number
-	if m.cut.Manifest.Kind == repository.KindSafety {
+	if kind == repository.KindSafety {
 		cuts.SafetyNumber = attempt.Number
 	}
 }
@@ -40,20 +46,20 @@ func (c ReplacedCuts) listRanges() []repository.NumberRange {
 	return slices.DeleteFunc(ranges, func(numbers repository.NumberRange) bool { return numbers.First > numbers.Last })
 }
 
-func (m *Manager) getRestoreCheckDeadline() time.Duration {
-	if m.catalog.ReplacedCuts.First == 0 {
+func (w *restoreWatcher) getRestoreCheckDeadline() time.Duration {
+	if w.catalog.ReplacedCuts.First == 0 {
 		return barrier.Never
 	}
-	return m.restoreCheckTime
+	return w.restoreCheckTime
 }
 
 // advanceReplacedCuts lets "latest" and times select those cuts again if the restore has ended without replacing their data.
-func (m *Manager) advanceReplacedCuts() {
-	if m.now.Monotonic < m.getRestoreCheckDeadline() {
+func (w *restoreWatcher) advanceReplacedCuts() {
+	if w.now.Monotonic < w.getRestoreCheckDeadline() {
 		return
 	}
-	c, cluster := &m.catalog, m.config.GetCluster()
-	m.restoreCheckTime = m.now.Monotonic + restoreCheckInterval
+	c, cluster := &w.catalog, w.config.GetCluster()
+	w.restoreCheckTime = w.now.Monotonic + restoreCheckInterval
 	if cluster.Generation == c.ReplacedCuts.Generation {
 		if cluster.IsReplacing {
 			return
@@ -61,5 +67,5 @@ func (m *Manager) advanceReplacedCuts() {
 		c.ReinstatedCuts = append(slices.Clip(c.ReinstatedCuts), c.ReplacedCuts.listRanges()...)
 	}
 	c.ReplacedCuts = ReplacedCuts{}
-	m.markChanged()
+	w.markChanged()
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,8 +33,10 @@ var slowMarkDurations = map[barrier.Cause]time.Duration{
 	barrier.CauseStorage: slowMarkDuration, barrier.CauseRepository: slowMarkDuration,
 }
 
-// retry is the in-memory state that one attempt passes to the next.
-type retry struct {
+// retryPolicy delays the next attempt after a failure, and finds the members at fault.
+type retryPolicy struct {
+	*termState
+	random        *rand.Rand
 	nextStartTime time.Duration
 	backoff       time.Duration
 	// blames holds the member at fault for each abort since the last successful cut.
@@ -43,106 +46,68 @@ type retry struct {
 	exportFailureCount int
 	// delayCount is the number of aborts for a delay since the last attempt that was not aborted.
 	delayCount int
-	// hasDeferred lifts Config.MaxAttemptBytes until the next cut, or a heavy load could defer every attempt.
-	hasDeferred bool
-}
-
-// answerRequests ends the requests that attempt satisfies, or for which it was the last chance.
-func (m *Manager) answerRequests(attempt *Attempt) {
-	for index := range m.catalog.Requests {
-		request := &m.catalog.Requests[index]
-		if request.State == StateRunning && request.LastNumber == attempt.Number && (attempt.State == StateComplete || m.isExhausted(request)) {
-			m.answerRequest(request, attempt.State, attempt.Reason)
-		}
-	}
-}
-
-func (m *Manager) answerRequest(request *Request, state State, reason string) {
-	request.State, request.Reason = state, reason
-	if request.IsScheduled && state != StateComplete {
-		m.recordMisses(1)
-	}
-	m.reports = append(m.reports, ReportRequest{Request: *request, Outcome: NewOutcome(state, reason, m.catalog.listAttemptsOf(request))})
-	m.markChanged()
-}
-
-func (m *Manager) isExhausted(request *Request) bool {
-	attempts := m.catalog.listAttemptsOf(request)
-	if request.MaxAttempts > 0 {
-		return len(attempts) >= request.MaxAttempts
-	}
-	repositoryFailureCount, delayedCount := 0, 0
-	for index := range attempts {
-		switch attempt := &attempts[index]; {
-		case attempt.Cause == barrier.CauseRepository:
-			repositoryFailureCount++
-		case attempt.MemberCount > 0 && (attempt.Cause == barrier.CauseSlowMember || attempt.Cause == barrier.CauseHoldBroken):
-			delayedCount++ // Every shard had a leader, so another attempt can succeed without any repair.
-		}
-	}
-	return len(attempts)-delayedCount >= DefaultMaxAttempts || len(attempts) >= MaxAttemptsLimit || repositoryFailureCount >= defaultMaxRepositoryFailures
 }
 
 // planNextStart applies the jittered backoff, and keeps members from being asked to hold twice
 // within barrier.MinHoldInterval.
-func (m *Manager) planNextStart(attempt *Attempt) {
-	if m.coordinator != nil && !attempt.BarrierTime.IsZero() {
-		lastHoldStart := m.now.Monotonic
+func (r *retryPolicy) planNextStart(attempt *Attempt, ended *run) {
+	if ended.coordinator != nil && !attempt.BarrierTime.IsZero() {
+		lastHoldStart := r.now.Monotonic
 		if !attempt.CutTime.IsZero() {
-			lastHoldStart = m.start.Monotonic + attempt.CutTime.Sub(m.start.Wall)
+			lastHoldStart = ended.start.Monotonic + attempt.CutTime.Sub(ended.start.Wall)
 		}
-		m.nextStartTime = lastHoldStart + barrier.MinHoldInterval + holdIntervalMargin
+		r.nextStartTime = lastHoldStart + barrier.MinHoldInterval + holdIntervalMargin
 	}
 	if attempt.State != StateFailed {
-		m.delayCount = 0
+		r.delayCount = 0
 	}
-	if attempt.State == StateComplete || m.catalog.countPendingRequests() == 0 {
-		m.backoff = 0
+	if attempt.State == StateComplete || r.catalog.countPendingRequests() == 0 {
+		r.backoff = 0
 		return
 	}
-	m.backoff = min(max(2*m.backoff, initialBackoff), maxBackoff)
+	r.backoff = min(max(2*r.backoff, initialBackoff), maxBackoff)
 	// The jitter comes on top of the hold interval, or retries could lock on to a periodic stall.
-	m.nextStartTime = max(m.nextStartTime, m.now.Monotonic) + m.backoff/2 + time.Duration(m.random.Int64N(int64(m.backoff)))
+	r.nextStartTime = max(r.nextStartTime, r.now.Monotonic) + r.backoff/2 + time.Duration(r.random.Int64N(int64(r.backoff)))
 	// Some attempts keep their jitter, because a periodic stall could coincide with the drains.
-	delay := pace.ComputeDrainDelay(m.now.Wall.Add(m.nextStartTime - m.now.Monotonic))
-	if m.cluster.IsNetworkOverloaded && m.delayCount >= searchDelayCount && delay < maxDrainWait {
-		m.nextStartTime += delay
+	delay := pace.ComputeDrainDelay(r.now.Wall.Add(r.nextStartTime - r.now.Monotonic))
+	if r.cluster.IsNetworkOverloaded && r.delayCount >= searchDelayCount && delay < maxDrainWait {
+		r.nextStartTime += delay
 	}
 }
 
 // blameMember marks a member slow after repeated aborts. An abort names only one of many slow members,
 // so repeated aborts that name different ones start a search for all of them.
-func (m *Manager) blameMember(failure barrier.Failure, phase barrier.Phase) {
+func (r *retryPolicy) blameMember(failure barrier.Failure, phase barrier.Phase) {
 	duration, isBlamable := slowMarkDurations[failure.Cause]
-	if failure.Node == 0 || !isBlamable || len(m.cluster.Candidates) < 2 {
+	if failure.Node == 0 || !isBlamable || len(r.cluster.Candidates) < 2 {
 		return
 	}
-	m.blames = append(m.blames[max(len(m.blames)-MaxAttemptsLimit, 0):], failure.Node)
-	others := slices.DeleteFunc(slices.Clone(m.blames), func(node base.NodeID) bool { return node == failure.Node })
+	r.blames = append(r.blames[max(len(r.blames)-MaxAttemptsLimit, 0):], failure.Node)
+	others := slices.DeleteFunc(slices.Clone(r.blames), func(node base.NodeID) bool { return node == failure.Node })
 	if phase == barrier.PhaseExport {
-		if failure.Node != m.exportFailureNode {
-			m.exportFailureNode, m.exportFailureCount = failure.Node, 0
+		if failure.Node != r.exportFailureNode {
+			r.exportFailureNode, r.exportFailureCount = failure.Node, 0
 		}
-		m.exportFailureCount++
+		r.exportFailureCount++
 	}
-	if max(len(m.blames)-len(others), m.exportFailureCount) >= slowBlameCount {
-		m.blames, m.exportFailureCount = others, 0
-		m.actions = append(m.actions, MarkSlow{Node: failure.Node, Duration: duration})
+	if max(len(r.blames)-len(others), r.exportFailureCount) >= slowBlameCount {
+		r.blames, r.exportFailureCount = others, 0
+		r.actions = append(r.actions, MarkSlow{Node: failure.Node, Duration: duration})
 	}
 	if duration != delayMarkDuration {
 		return
 	}
-	m.delayCount++
-	if m.delayCount%searchDelayCount == 0 {
-		m.actions = append(m.actions, MarkSlow{Duration: duration})
+	r.delayCount++
+	if r.delayCount%searchDelayCount == 0 {
+		r.actions = append(r.actions, MarkSlow{Duration: duration})
 	}
 }
 
 // orderCandidates moves suspected nodes to the back, where they are not chosen as relays.
-func (m *Manager) orderCandidates(candidates []base.NodeID) []base.NodeID {
+func (r *retryPolicy) orderCandidates(candidates []base.NodeID) []base.NodeID {
 	var trusted, suspected []base.NodeID
 	for _, node := range candidates {
-		if slices.Contains(m.blames, node) {
+		if slices.Contains(r.blames, node) {
 			suspected = append(suspected, node)
 		} else {
 			trusted = append(trusted, node)

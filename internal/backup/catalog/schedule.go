@@ -11,41 +11,41 @@ import (
 // wallClockCheckInterval bounds how long a step of the wall clock goes unnoticed.
 const wallClockCheckInterval = time.Minute
 
-func (m *Manager) getScheduleDeadline() time.Duration {
-	if m.catalog.Settings.Interval == 0 {
+func (q requestQueue) getScheduleDeadline() time.Duration {
+	if q.catalog.Settings.Interval == 0 {
 		return barrier.Never
 	}
-	return m.now.Monotonic + min(max(m.catalog.Schedule.NextTime.Sub(m.now.Wall), 0), wallClockCheckInterval)
+	return q.now.Monotonic + min(max(q.catalog.Schedule.NextTime.Sub(q.now.Wall), 0), wallClockCheckInterval)
 }
 
 // advanceSchedule submits a request when one is due. Periods that passed without a coordinator,
 // or while the previous scheduled request was still waiting, count as missed and are not made up.
-func (m *Manager) advanceSchedule() {
-	schedule, interval := &m.catalog.Schedule, time.Duration(m.catalog.Settings.Interval)
-	delay := m.now.Wall.Sub(schedule.NextTime)
+func (q requestQueue) advanceSchedule() {
+	schedule, interval := &q.catalog.Schedule, time.Duration(q.catalog.Settings.Interval)
+	delay := q.now.Wall.Sub(schedule.NextTime)
 	switch {
 	case interval == 0:
 	case schedule.NextTime.IsZero() || delay < -2*interval:
-		schedule.NextTime = findNextMultiple(m.now.Wall, interval)
-		m.markChanged()
+		schedule.NextTime = findNextMultiple(q.now.Wall, interval)
+		q.markChanged()
 	case delay >= 0:
 		skippedCount := delay / interval
-		m.recordMisses(int(skippedCount))
-		if slices.ContainsFunc(m.catalog.Requests, func(request Request) bool { return request.IsScheduled && request.State == StateRunning }) {
-			m.recordMisses(1)
+		q.recordMisses(int(skippedCount))
+		if slices.ContainsFunc(q.catalog.Requests, func(request Request) bool { return request.IsScheduled && request.State == StateRunning }) {
+			q.recordMisses(1)
 		} else {
-			id := fmt.Sprintf("%sscheduled-%d-%d", InternalRequestPrefix, m.config.Term, m.version)
-			m.catalog.Requests = append(m.catalog.Requests, Request{ID: id, IsScheduled: true, State: StateRunning})
+			id := fmt.Sprintf("%sscheduled-%d-%d", InternalRequestPrefix, q.config.Term, q.version)
+			q.catalog.Requests = append(q.catalog.Requests, Request{ID: id, IsScheduled: true, State: StateRunning})
 		}
-		schedule.NextTime = findNextMultiple(m.now.Wall, interval)
-		m.markChanged()
+		schedule.NextTime = findNextMultiple(q.now.Wall, interval)
+		q.markChanged()
 	}
 }
 
-func (m *Manager) recordMisses(count int) {
+func (q requestQueue) recordMisses(count int) {
 	if count > 0 {
-		m.catalog.Schedule.MissedCount += count
-		m.catalog.Schedule.IsMissed = true
+		q.catalog.Schedule.MissedCount += count
+		q.catalog.Schedule.IsMissed = true
 	}
 }
 

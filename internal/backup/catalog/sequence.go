@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,9 +54,17 @@ func selectClusterEvents(events []repository.Event) []repository.Event {
 	})
 }
 
-// sequence is the in-memory state of the next statement. One is written at a time: it is staged,
-// decided in the catalog, and then published.
-type sequence struct {
+// publisher writes one statement at a time: it is staged, decided in the catalog, and then published.
+type publisher struct {
+	*termState
+	statementState
+	attempts *attemptRunner
+	chains   *chainSet
+	cleanup  *deleter
+}
+
+// statementState is the in-memory state of the next statement.
+type statementState struct {
 	// staging is the unanswered Stage, or nil.
 	staging    *Stage
 	lastTicket uint64
@@ -66,9 +73,7 @@ type sequence struct {
 	// commitDeadline ends staging. After the decision, it ends the waiting requests.
 	commitDeadline time.Duration
 	// statementTime is the earliest time of the next Publish, or of a Stage without a cut.
-	statementTime time.Duration
-	// statementError is set from a failure until the next statement is published.
-	statementError        error
+	statementTime         time.Duration
 	statementFailureCount int
 }
 
@@ -83,100 +88,67 @@ func (h *Header) needsStatement() bool {
 		h.ReinstatedCuts.GetLastNumber() > h.Head.ReinstatedNumber
 }
 
-// addEvent keeps event.Time only if it is recent, because a node with a wrong clock may have taken it.
-func (m *Manager) addEvent(event repository.Event) {
-	const maxEventAge = 10 * time.Minute
-	if age := m.now.Wall.Sub(event.Time); age < 0 || age > maxEventAge {
-		event.Time = m.now.Wall
-	}
-	event.Time, event.Reason = event.Time.UTC(), truncateText(event.Reason)
-	m.catalog.Events = append(m.catalog.Events, event)
-	m.markChanged()
-}
-
-// openUpload records the id of an attempt or a merge. It must be durable before the upload starts.
-func (m *Manager) openUpload() UploadPlan {
-	c := &m.catalog
-	c.LastNumber++
-	id := m.config.NewUploadID(c.Series, c.LastNumber)
-	c.OpenUploads = append(c.OpenUploads, id)
-	m.markChanged()
-	return UploadPlan{Target: c.GetTarget(), ID: id, Recipients: c.Settings.Recipients}
-}
-
-func (m *Manager) closeUpload(id string) {
-	m.catalog.OpenUploads = slices.DeleteFunc(m.catalog.OpenUploads, func(other string) bool { return other == id })
-	m.markChanged()
-}
-
-// abandonUpload lets the next statement release the objects of id. Until that is published, a copy
-// of this cluster may be the one that continues the sequence, and may adopt them.
-func (m *Manager) abandonUpload(id string) {
-	m.catalog.AbandonedUploads = appendBounded(m.catalog.AbandonedUploads, maxGarbageCount, id)
-	m.markChanged()
-}
-
 // appendBounded drops the oldest elements beyond maxLength.
 func appendBounded[Element any](list []Element, maxLength int, elements ...Element) []Element {
 	list = append(list, elements...)
 	return list[max(len(list)-maxLength, 0):]
 }
 
-func (m *Manager) getSequenceDeadline() time.Duration {
+func (p *publisher) getSequenceDeadline() time.Duration {
 	switch {
-	case m.staging != nil:
-		return m.commitDeadline
-	case m.catalog.Decision != nil && m.storedVersion < m.decisionVersion:
+	case p.staging != nil:
+		return p.commitDeadline
+	case p.catalog.Decision != nil && p.storedVersion < p.decisionVersion:
 		return barrier.Never
-	case m.catalog.Decision != nil:
-		return min(m.commitDeadline, m.statementTime)
-	case m.catalog.needsStatement():
-		return m.statementTime
+	case p.catalog.Decision != nil:
+		return min(p.commitDeadline, p.statementTime)
+	case p.catalog.needsStatement():
+		return p.statementTime
 	default:
 		return barrier.Never
 	}
 }
 
-func (m *Manager) advanceSequence() {
-	c, now := &m.catalog, m.now.Monotonic
-	if m.staging != nil && now >= m.commitDeadline {
-		m.failStaging(fmt.Errorf("the repository did not answer within %v", CommitTimeout))
+func (p *publisher) advanceSequence() {
+	c, now := &p.catalog, p.now.Monotonic
+	if p.staging != nil && now >= p.commitDeadline {
+		p.failStaging(fmt.Errorf("the repository did not answer within %v", CommitTimeout))
 	}
 	switch {
-	case m.staging != nil || m.storedVersion < m.decisionVersion:
+	case p.staging != nil || p.storedVersion < p.decisionVersion:
 	case c.Decision != nil:
-		if now >= m.commitDeadline {
-			m.handlePublishTimeout()
+		if now >= p.commitDeadline {
+			p.handlePublishTimeout()
 		}
-		if now >= m.statementTime {
-			m.statementTime = now + CommitTimeout
-			m.actions = append(m.actions, Publish{Target: c.GetTarget(), Statement: c.Decision.Statement})
+		if now >= p.statementTime {
+			p.statementTime = now + CommitTimeout
+			p.actions = append(p.actions, Publish{Target: c.GetTarget(), Statement: c.Decision.Statement})
 		}
 	case c.Upgrade != nil:
-		if now >= m.statementTime {
-			m.statementTime = now + cleanupTimeout
-			m.actions = append(m.actions, ListLegacySnapshots{Target: c.GetTarget(), LatestID: c.Upgrade.LatestID})
+		if now >= p.statementTime {
+			p.statementTime = now + cleanupTimeout
+			p.actions = append(p.actions, ListLegacySnapshots{Target: c.GetTarget(), LatestID: c.Upgrade.LatestID})
 		}
-	case m.step == stepExported || c.needsStatement() && now >= m.statementTime:
-		m.startStaging()
+	case p.attempts.step == stepExported || c.needsStatement() && now >= p.statementTime:
+		p.startStaging()
 	}
 }
 
-func (m *Manager) startStaging() {
-	c := &m.catalog
-	change := repository.Change{Time: m.now.Wall, OldestNumber: c.Window.OldestNumber, ReinstatedCuts: c.ReinstatedCuts,
+func (p *publisher) startStaging() {
+	c := &p.catalog
+	change := repository.Change{Time: p.now.Wall, OldestNumber: c.Window.OldestNumber, ReinstatedCuts: c.ReinstatedCuts,
 		Events:           slices.Clone(c.Events[:min(len(c.Events), maxStatementEventCount)]),
 		AbandonedUploads: slices.Clone(c.AbandonedUploads[:min(len(c.AbandonedUploads), maxStatementUploadCount)])}
 	if len(change.Events) < len(c.Events) {
 		change.OldestNumber = c.Head.OldestNumber // A later event may make one of the expiring points a snapshot.
 	}
-	if m.step == stepExported {
-		m.step, change.Cut = stepCommitting, m.cut
+	if p.attempts.step == stepExported {
+		p.attempts.step, change.Cut = stepCommitting, p.attempts.cut
 	}
-	m.lastTicket++
-	m.staging = &Stage{Target: c.GetTarget(), Ticket: m.lastTicket, Previous: c.Head, Change: change, Settings: c.Settings}
-	m.commitDeadline = m.now.Monotonic + CommitTimeout
-	m.actions = append(m.actions, *m.staging)
+	p.lastTicket++
+	p.staging = &Stage{Target: c.GetTarget(), Ticket: p.lastTicket, Previous: c.Head, Change: change, Settings: c.Settings}
+	p.commitDeadline = p.now.Monotonic + CommitTimeout
+	p.actions = append(p.actions, *p.staging)
 }
 
 // StageResult is the outcome of a successful Stage.
@@ -189,48 +161,48 @@ type StageResult struct {
 
 // OnStaged answers the Stage with the given ticket.
 func (m *Manager) OnStaged(now Clock, ticket uint64, result StageResult, err error) []Action {
-	if m.staging == nil || m.staging.Ticket != ticket {
+	if m.sequence.staging == nil || m.sequence.staging.Ticket != ticket {
 		return nil
 	}
 	m.now = now
 	switch {
 	case errors.Is(err, repository.ErrForked):
-		m.handleFork()
+		m.sequence.handleFork()
 	case err != nil:
-		m.failStaging(err)
+		m.sequence.failStaging(err)
 	default:
-		m.decide(result)
+		m.sequence.decide(result)
 	}
 	return m.advance()
 }
 
-func (m *Manager) recordStatementError(err error) {
-	m.statementFailureCount++
-	m.statementError = err
-	m.statementTime = m.now.Monotonic + min(statementRetryInterval*time.Duration(1+m.statementFailureCount/10), maxStatementRetryInterval)
+func (p *publisher) recordStatementError(err error) {
+	p.statementFailureCount++
+	p.statementError = err
+	p.statementTime = p.now.Monotonic + min(statementRetryInterval*time.Duration(1+p.statementFailureCount/10), maxStatementRetryInterval)
 }
 
 // failStaging also fails an attempt that needs the statement: for its cut, or as the first of the sequence.
-func (m *Manager) failStaging(err error) {
-	m.staging = nil
-	m.recordStatementError(err)
+func (p *publisher) failStaging(err error) {
+	p.staging = nil
+	p.recordStatementError(err)
 	if missing, isMissing := errors.AsType[*repository.MissingPacksError](err); isMissing {
-		for _, job := range m.adopted {
+		for _, job := range p.attempts.adopted {
 			if slices.ContainsFunc(missing.Packs, func(pack repository.Pack) bool { return pack.SnapshotID == job.ID }) {
-				m.abandonMerge(job)
+				p.chains.abandonMerge(job)
 			}
 		}
 	}
-	if m.step == stepCommitting || m.step == stepRecording && m.catalog.Head.Number == 0 {
-		m.failAttempt(barrier.Failure{Cause: barrier.CauseRepository, Detail: err.Error()})
+	if p.attempts.step == stepCommitting || p.attempts.step == stepRecording && p.catalog.Head.Number == 0 {
+		p.attempts.failAttempt(barrier.Failure{Cause: barrier.CauseRepository, Detail: err.Error()})
 	}
 	if errors.Is(err, repository.ErrChainDamaged) {
-		m.resetAllChains(err.Error())
+		p.attempts.resetAllChains(err.Error())
 	}
 }
 
-func (m *Manager) decide(result StageResult) {
-	c, change := &m.catalog, m.staging.Change
+func (p *publisher) decide(result StageResult) {
+	c, change := &p.catalog, p.staging.Change
 	c.Settings.addUsedSigningKey(result.SigningKey)
 	decision := &Decision{Statement: Statement{c.Head.Number + 1, result.Encoded, result.Cut, change.OldestNumber, change.ReinstatedCuts.GetLastNumber()},
 		ClusterEvents: selectClusterEvents(change.Events), AbandonedUploads: change.AbandonedUploads}
@@ -242,11 +214,11 @@ func (m *Manager) decide(result StageResult) {
 	c.Events = c.Events[len(change.Events):]
 	c.AbandonedUploads = slices.DeleteFunc(c.AbandonedUploads, func(id string) bool { return slices.Contains(change.AbandonedUploads, id) })
 	if change.Cut != nil {
-		m.decideCut(decision)
+		p.attempts.decideCut(decision)
 	}
 	c.Decision = decision
-	m.markChanged()
-	m.staging, m.decisionVersion, m.statementTime, m.commitDeadline = nil, m.version, 0, m.now.Monotonic+CommitTimeout
+	p.markChanged()
+	p.staging, p.decisionVersion, p.statementTime, p.commitDeadline = nil, p.version, 0, p.now.Monotonic+CommitTimeout
 }
 
 // OnPublished answers a Publish.
@@ -258,90 +230,40 @@ func (m *Manager) OnPublished(now Clock, publish Publish, err error) []Action {
 	m.now = now
 	switch {
 	case errors.Is(err, repository.ErrForked):
-		m.handleFork()
+		m.sequence.handleFork()
 	case err != nil:
-		m.recordStatementError(err)
+		m.sequence.recordStatementError(err)
 	default:
 		c.Head, c.Decision = decision.Statement, nil
-		m.statementTime, m.statementError, m.statementFailureCount = 0, nil, 0
+		m.sequence.statementTime, m.statementError, m.sequence.statementFailureCount = 0, nil, 0
 		m.markChanged()
-		m.permitDeletions(decision)
-		m.completeCut(decision)
+		m.cleanup.permitDeletions(decision)
+		m.attempts.completeCut(decision)
 	}
 	return m.advance()
 }
 
 // handlePublishTimeout answers the waiting requests. The attempt itself cannot be failed while a
 // write of its statement may still land.
-func (m *Manager) handlePublishTimeout() {
+func (p *publisher) handlePublishTimeout() {
 	cause := "no answer"
-	if m.statementError != nil {
-		cause = m.statementError.Error()
+	if p.statementError != nil {
+		cause = p.statementError.Error()
 	}
-	m.commitDeadline = m.now.Monotonic + CommitTimeout
-	reason, snapshot := "the repository does not accept the previous statement: "+cause, m.catalog.Decision.Snapshot
+	p.commitDeadline = p.now.Monotonic + CommitTimeout
+	reason, snapshot := "the repository does not accept the previous statement: "+cause, p.catalog.Decision.Snapshot
 	if snapshot != nil {
 		reason = fmt.Sprintf("snapshot %s is decided, and becomes COMPLETE when the repository accepts its manifest: %s", snapshot.ID, cause)
-	} else if !m.isDecided() && m.step != stepIdle {
-		m.abortAttempt(barrier.Failure{Cause: barrier.CauseRepository, Detail: reason})
+	} else if !p.attempts.isDecided() && p.attempts.step != stepIdle {
+		p.attempts.abortAttempt(barrier.Failure{Cause: barrier.CauseRepository, Detail: reason})
 	}
-	for index := range m.catalog.Requests {
-		switch request := &m.catalog.Requests[index]; {
+	for index := range p.catalog.Requests {
+		switch request := &p.catalog.Requests[index]; {
 		case request.State != StateRunning:
 		case snapshot != nil && request.LastNumber == snapshot.Number:
-			m.answerRequest(request, StateCommitting, truncateText(reason))
+			p.attempts.requests.answerRequest(request, StateCommitting, truncateText(reason))
 		default:
-			m.answerRequest(request, StateFailed, truncateText(reason))
+			p.attempts.requests.answerRequest(request, StateFailed, truncateText(reason))
 		}
 	}
-}
-
-func (m *Manager) handleFork() {
-	m.forkSeries("a copy of this cluster has continued series " + m.catalog.Series)
-}
-
-func (m *Manager) forkSeries(reason string) {
-	oldSeries := m.catalog.Series
-	m.restartSequence(reason)
-	m.catalog.ForkTime = m.now.Wall
-	m.addEvent(repository.Event{Kind: repository.EventFork, Reason: reason})
-	m.reports = append(m.reports, ReportFork{OldSeries: oldSeries, NewSeries: m.catalog.Series})
-}
-
-// restartSequence continues under a new series with new bases. The cluster never again changes or
-// deletes an object of the old series.
-func (m *Manager) restartSequence(reason string) {
-	c := &m.catalog
-	events := slices.Concat(cmp.Or(c.Decision, &Decision{}).ClusterEvents, selectClusterEvents(c.Events))
-	c.Decision = nil
-	m.resetAllChains(reason)
-	m.cancelAttempt(reason)
-	if c.Head.Cut.ID != "" {
-		c.PreviousSeries = c.Series
-	}
-	c.Header = Header{LastNumber: c.LastNumber, Series: m.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, Generation: c.Generation,
-		PreviousSeries: c.PreviousSeries, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
-	c.Snapshots, c.Events = nil, events
-	m.sequence, m.cleanup = sequence{lastTicket: m.lastTicket}, cleanup{}
-	m.recordPolicy("")
-}
-
-// SetRepository moves the cluster to the repository at location. Unless hasSequence says that it
-// holds the cluster's statements, the cluster starts a new series there.
-func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []Action {
-	const reason = "the repository was changed"
-	m.now = now
-	if location != m.catalog.Repository {
-		m.catalog.Repository = location
-		m.cancelAttempt(reason)
-		for _, job := range slices.Clone(m.merges) {
-			m.abandonMerge(job)
-		}
-		m.staging, m.statementTime, m.cleanup = nil, 0, cleanup{}
-		m.markChanged()
-	}
-	if !hasSequence {
-		m.restartSequence(reason)
-	}
-	return m.advance()
 }

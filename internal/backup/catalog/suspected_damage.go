@@ -13,7 +13,7 @@ func (m *Manager) AddSuspectedPaths(now Clock, paths []string) []Action {
 
 // RemoveSuspectedPaths follows the scrub of paths.
 func (m *Manager) RemoveSuspectedPaths(now Clock, paths []string) []Action {
-	m.clearedPaths = nil
+	m.cleanup.clearedPaths = nil
 	return m.setSuspectedPaths(now, slices.DeleteFunc(slices.Clone(m.catalog.SuspectedPaths), func(path string) bool { return slices.Contains(paths, path) }))
 }
 
@@ -22,17 +22,15 @@ func (m *Manager) setSuspectedPaths(now Clock, paths []string) []Action {
 		return nil
 	}
 	m.now, m.catalog.SuspectedPaths = now, paths
-	if m.catalog.Settings.Retention.IsEnabled() {
-		m.expiryTime = 0
-	}
+	m.cleanup.requestRetention()
 	m.markChanged()
 	return m.advance()
 }
 
 // SetClearedPaths records that the current chains need no damaged object among paths.
-func (m *Manager) SetClearedPaths(paths []string) { m.clearedPaths = paths }
+func (m *Manager) SetClearedPaths(paths []string) { m.cleanup.clearedPaths = paths }
 
 // AreChainsCleared reports whether a cut is known not to build on a damaged one of the suspected objects.
 func (m *Manager) AreChainsCleared() bool {
-	return !slices.ContainsFunc(m.catalog.SuspectedPaths, func(path string) bool { return !slices.Contains(m.clearedPaths, path) })
+	return !slices.ContainsFunc(m.catalog.SuspectedPaths, func(path string) bool { return !slices.Contains(m.cleanup.clearedPaths, path) })
 }

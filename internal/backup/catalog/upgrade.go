@@ -33,10 +33,10 @@ func (m *Manager) OnLegacySnapshotsListed(now Clock, snapshots []Snapshot, err e
 	}
 	m.now = now
 	if err != nil {
-		m.failStaging(err)
+		m.sequence.failStaging(err)
 		return m.advance()
 	}
-	c.Snapshots, c.Upgrade, m.statementTime = snapshots, nil, 0
+	c.Snapshots, c.Upgrade, m.sequence.statementTime = snapshots, nil, 0
 	c.Holds = slices.DeleteFunc(c.Holds, func(hold Hold) bool { return c.findSnapshotIndex(hold.ID) < 0 })
 	// The last attempt may have published its manifest just before the nodes were stopped.
 	for index := range c.Attempts {

@@ -61,7 +61,7 @@ func (s *Service) AdoptRecipients(ctx context.Context, recipients []string) erro
 func (s *Service) Hold(ctx context.Context, id, reason string) error {
 	_, err := runOnCoordinator(ctx, s, func(c *coordinator) (catalog.Header, error) {
 		header, err := c.update(ctx, func(now catalog.Clock) ([]catalog.Action, error) {
-			return c.manager.AddInternalHold(now, catalog.Hold{ID: id, Reason: reason}, s.config.Member.GetTopology().ClusterVersion)
+			return c.manager.AddInternalHold(now, catalog.Hold{ID: id, Reason: reason})
 		})
 		if err == nil && header.Window.OldestNumber > header.Head.OldestNumber {
 			header = c.waitForPublication(ctx) // The caller's check must see an expiry that is already decided.
@@ -74,7 +74,7 @@ func (s *Service) Hold(ctx context.Context, id, reason string) error {
 // ReleaseHold undoes Hold. It is idempotent.
 func (s *Service) ReleaseHold(ctx context.Context, id, reason string) error {
 	return s.updateCatalog(ctx, func(manager *catalog.Manager, now catalog.Clock) ([]catalog.Action, error) {
-		return manager.RemoveInternalHold(now, catalog.Hold{ID: id, Reason: reason}, s.config.Member.GetTopology().ClusterVersion), nil
+		return manager.RemoveInternalHold(now, catalog.Hold{ID: id, Reason: reason}), nil
 	})
 }
 

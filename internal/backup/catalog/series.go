@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/repository"
+)
+
+func (p *publisher) handleFork() {
+	p.forkSeries("a copy of this cluster has continued series " + p.catalog.Series)
+}
+
+func (p *publisher) forkSeries(reason string) {
+	oldSeries := p.catalog.Series
+	p.restartSequence(reason)
+	p.catalog.ForkTime = p.now.Wall
+	p.addEvent(repository.Event{Kind: repository.EventFork, Reason: reason})
+	p.reports = append(p.reports, ReportFork{OldSeries: oldSeries, NewSeries: p.catalog.Series})
+}
+
+// restartSequence continues under a new series with new bases. The cluster never again changes or
+// deletes an object of the old series.
+func (p *publisher) restartSequence(reason string) {
+	c := &p.catalog
+	events := slices.Concat(cmp.Or(c.Decision, &Decision{}).ClusterEvents, selectClusterEvents(c.Events))
+	c.Decision = nil
+	p.attempts.resetAllChains(reason)
+	p.attempts.cancelAttempt(reason)
+	if c.Head.Cut.ID != "" {
+		c.PreviousSeries = c.Series
+	}
+	c.Header = Header{LastNumber: c.LastNumber, Series: p.config.NewSeries(), Repository: c.Repository, ForkTime: c.ForkTime, Generation: c.Generation,
+		PreviousSeries: c.PreviousSeries, Commands: c.Commands, Settings: c.Settings, Schedule: c.Schedule, Window: WindowState{CoveredTime: c.Window.CoveredTime}}
+	c.Snapshots, c.Events = nil, events
+	p.statementState, p.statementError = statementState{lastTicket: p.lastTicket}, nil
+	p.cleanup.resetTimers()
+	p.recordPolicy("")
+}
+
+// SetRepository moves the cluster to the repository at location. Unless hasSequence says that it
+// holds the cluster's statements, the cluster starts a new series there.
+func (m *Manager) SetRepository(now Clock, location string, hasSequence bool) []Action {
+	const reason = "the repository was changed"
+	m.now = now
+	if location != m.catalog.Repository {
+		m.catalog.Repository = location
+		m.attempts.cancelAttempt(reason)
+		for _, job := range slices.Clone(m.chains.merges) {
+			m.chains.abandonMerge(job)
+		}
+		m.sequence.staging, m.sequence.statementTime = nil, 0
+		m.cleanup.resetTimers()
+		m.markChanged()
+	}
+	if !hasSequence {
+		m.sequence.restartSequence(reason)
+	}
+	return m.advance()
+}

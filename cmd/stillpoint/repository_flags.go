@@ -71,7 +71,7 @@ func (f *repositoryFlags) withSnapshot(command *cobra.Command, selector string, 
 
 // openSnapshot opens the cut that selector stands for, and names it on stderr if selector is a time.
 func (f *repositoryFlags) openSnapshot(command *cobra.Command, source *repository.Repository, selector string) (*contents.Snapshot, error) {
-	isTime := strings.HasPrefix(selector, "@")
+	isTime := repository.IsTimeSelector(selector)
 	if err := repository.ValidateSelector(selector); err != nil && isTime {
 		return nil, usageError{err}
 	}

@@ -3,11 +3,11 @@ package main
 import (
 	"encoding/base64"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lirawell/stillpoint/internal/repository"
 	"github.com/lirawell/stillpoint/internal/repository/contents"
 )
 
@@ -61,7 +61,7 @@ func runSnapshotGet(command *cobra.Command, opened *contents.Snapshot, key []byt
 		return fmt.Errorf("key %.200q is not in snapshot %s", key, opened.Manifest.ID)
 	}
 	text := entry.Value
-	if isJSON(command) && !strings.HasPrefix(command.Flags().Arg(0), "@") {
+	if isJSON(command) && !repository.IsTimeSelector(command.Flags().Arg(0)) {
 		text = append(entry.AppendJSON(nil), '\n')
 	} else if isJSON(command) {
 		fields := entry.AppendJSON(nil)

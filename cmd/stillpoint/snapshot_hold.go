@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
 	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/repository"
 )
 
 func init() { registerCommand("snapshot", newSnapshotHoldCommand) }
@@ -44,7 +44,7 @@ Adding a hold needs the snapshot role, and releasing one the admin role.`,
 			case !*isRelease:
 				previous := holds
 				holds, err = callAdminRoute(command, flags, snapshot.AddHoldRoute, hold)
-				if err == nil && strings.HasPrefix(hold.ID, "@") {
+				if err == nil && repository.IsTimeSelector(hold.ID) {
 					listed, _ := callAdminRoute(command, flags, snapshot.ListRoute, admin.Empty{}) // The hold has succeeded.
 					printHeldCutTimes(command, listed, func(id string) bool {
 						added := catalog.Hold{ID: id, Reason: hold.Reason}

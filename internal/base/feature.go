@@ -18,6 +18,9 @@ const (
 
 	// FeatureWitnessRegisters is the storage of records, fences and notices in numbered objects alone.
 	FeatureWitnessRegisters Feature = 4
+
+	// FeatureCutTimes is the scheduled time in manifests, and the last verification in statements.
+	FeatureCutTimes Feature = 4
 )
 
 // Supports reports whether the nodes of a cluster at version v may use feature.

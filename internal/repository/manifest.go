@@ -50,6 +50,8 @@ type Manifest struct {
 	CutTime      time.Time `json:"cut_time"`
 	CutStartTime time.Time `json:"cut_start_time"`
 	CutEndTime   time.Time `json:"cut_end_time"`
+	// ScheduledTime is when a cut of KindScheduled was due. It needs base.FeatureCutTimes.
+	ScheduledTime time.Time `json:"scheduled_time,omitzero"`
 	// Recipients has the age public keys for which the cut is encrypted. It is empty in format 1.
 	Recipients []string `json:"recipients,omitempty"`
 

@@ -2,7 +2,6 @@ package repository
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -121,12 +120,8 @@ func (s Statement) findGap(limit time.Time, selected Manifest, pointInterval tim
 // readPointInterval returns the recovery_interval of the last policy in the history, or 0 if that is unknown.
 func (s Selector) readPointInterval(ctx context.Context, head Statement) time.Duration {
 	history := newSnapshotHistory(s.repository, head)
-	var policy struct {
-		RecoveryInterval string `json:"recovery_interval"`
-	}
-	if history.readUntil(ctx, func() bool { return history.policy != nil }) != nil || json.Unmarshal(history.policy, &policy) != nil {
+	if history.readUntil(ctx, func() bool { return history.policy != nil }) != nil {
 		return 0
 	}
-	interval, _ := time.ParseDuration(policy.RecoveryInterval)
-	return interval
+	return parsePolicyDuration(history.policy, "recovery_interval")
 }

@@ -55,7 +55,8 @@ func TestCutsOfAFailedRestoreAreSelectedAgain(t *testing.T) {
 	c.expectResolved(Latest, snapshot)
 	c.publishCut(KindPoint)
 	c.publish(Change{OldestNumber: c.head.Number})
-	c.expectResolved(formatTimeSelector(safety.CutTime), snapshot)
+	c.expectResolved(formatTimeSelector(point.CutTime), snapshot)
+	c.expectRefusal(formatTimeSelector(safety.CutTime), ErrTimeInGap, snapshot.ID)
 }
 
 func TestExpiryMayUseTheLastOfTheReserve(t *testing.T) {

@@ -31,9 +31,10 @@ func ParseTime(text string) (time.Time, error) {
 	return time.Time{}, fmt.Errorf(`time %.100q is neither "now" nor an RFC 3339 time with a time zone, such as 2027-03-01T14:36:55Z`, text)
 }
 
-// ValidateSelector returns an error unless selector is an id, Latest or @TIME.
+// ValidateSelector returns an error unless selector is an id, Latest, @TIME or scheduled@TIME.
 func ValidateSelector(selector string) (err error) {
-	if text, isTime := strings.CutPrefix(selector, "@"); isTime {
+	if IsTimeSelector(selector) {
+		_, text, _ := strings.Cut(selector, "@")
 		_, err = ParseTime(text)
 	} else if selector != Latest {
 		_, _, err = ParseID(selector)
@@ -51,14 +52,16 @@ func NewSelector(source *Repository) Selector { return Selector{source} }
 //
 //   - an id: that COMPLETE snapshot or recovery point;
 //   - Latest: the newest COMPLETE snapshot;
-//   - @TIME: the newest recovery point or COMPLETE snapshot whose cut time is at or before TIME.
+//   - @TIME: the newest recovery point or COMPLETE snapshot whose cut time is at or before TIME. Outside
+//     the recovery points, the result is ErrTimeInGap if the next cut is nearer;
+//   - scheduled@TIME: the snapshot that was scheduled for exactly TIME.
 //
-// The last two skip cuts of data that a restore was replacing. They return ErrAmbiguous if several
+// The last three skip cuts of data that a restore was replacing. They return ErrAmbiguous if several
 // clusters have a candidate, unless sourceCluster selects one. If the cut that they would stand for is
 // unreadable they fail, because silently using an older one would lose data. For the same reason they
 // return ErrAmbiguous if sourceCluster has continued under another id, which has a newer candidate.
 func (s Selector) Resolve(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
-	manifest, err := s.ResolveInSeries(ctx, selector, sourceCluster)
+	manifest, err := s.ResolveUserSelector(ctx, selector, sourceCluster)
 	if err != nil || manifest.ID == selector || getClusterID(manifest.ID) != sourceCluster {
 		return manifest, err
 	}
@@ -83,6 +86,9 @@ func (s Selector) Resolve(ctx context.Context, selector, sourceCluster string) (
 func (s Selector) ResolveInSeries(ctx context.Context, selector, sourceCluster string) (Manifest, error) {
 	if err := ValidateSelector(selector); err != nil {
 		return Manifest{}, err
+	}
+	if IsScheduledSelector(selector) {
+		return s.resolveScheduled(ctx, selector, sourceCluster)
 	}
 	text, isTime := strings.CutPrefix(selector, "@")
 	if !isTime && selector != Latest {

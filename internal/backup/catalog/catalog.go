@@ -254,6 +254,8 @@ type Request struct {
 	IsScheduled bool   `json:"is_scheduled,omitempty"`
 	FirstNumber uint64 `json:"first_number,omitempty"`
 	LastNumber  uint64 `json:"last_number,omitempty"`
+	// ScheduledTime is when a request with IsScheduled was due.
+	ScheduledTime time.Time `json:"scheduled_time,omitzero"`
 	// State is StateRunning until the request has its answer.
 	State  State  `json:"state"`
 	Reason string `json:"reason,omitempty"`

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/catalog"
@@ -23,7 +22,7 @@ func (c *coordinator) handleAddHold(ctx context.Context, request HoldRequest) ([
 	} else if err != nil {
 		return nil, err
 	}
-	id, point, err := c.resolveHeldCut(ctx, &stored, request.ID)
+	id, point, err := c.resolveCut(ctx, &stored, request.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -70,10 +69,10 @@ func (c *coordinator) waitForPublishedHolds(ctx context.Context, series string) 
 	return append([]catalog.Hold{}, header.Holds...), err
 }
 
-// resolveHeldCut returns the id that selector stands for, and its manifest if it is not a snapshot yet.
-func (c *coordinator) resolveHeldCut(ctx context.Context, stored *catalog.Catalog, selector string) (string, *repository.Manifest, error) {
+// resolveCut returns the id that selector stands for, and its manifest if it is not a snapshot yet.
+func (c *coordinator) resolveCut(ctx context.Context, stored *catalog.Catalog, selector string) (string, *repository.Manifest, error) {
 	id, snapshotErr := resolveID(stored, selector)
-	if series, _, _ := repository.ParseID(selector); snapshotErr == nil || series != stored.Series && !strings.HasPrefix(selector, "@") {
+	if series, _, _ := repository.ParseID(selector); snapshotErr == nil || series != stored.Series && !repository.IsTimeSelector(selector) {
 		return id, nil, snapshotErr
 	}
 	if err := repository.ValidateSelector(selector); err != nil {
@@ -84,9 +83,11 @@ func (c *coordinator) resolveHeldCut(ctx context.Context, stored *catalog.Catalo
 		return "", nil, err
 	}
 	defer func() { _ = store.Close() }()
-	manifest, err := repository.NewSelector(store).ResolveInSeries(ctx, selector, stored.Series)
+	manifest, err := repository.NewSelector(store).ResolveUserSelector(ctx, selector, stored.Series)
 	if errors.Is(err, repository.ErrNotFound) {
 		err = admin.Errorf(admin.ErrNotFound, "this cluster has no snapshot or recovery point %.100q: %v", selector, err)
+	} else if errors.Is(err, repository.ErrTimeInGap) {
+		err = admin.Errorf(admin.ErrConflict, "%v", err)
 	}
 	if err != nil {
 		return "", nil, err

@@ -66,6 +66,9 @@ func (c *coordinator) deleteSnapshots(ctx context.Context, request DeleteRequest
 	ids := make([]string, 0, len(request.IDs))
 	for _, selector := range request.IDs {
 		id, err := resolveID(&stored, selector)
+		if repository.IsScheduledSelector(selector) {
+			id, _, err = c.resolveCut(ctx, &stored, selector)
+		}
 		switch {
 		case err != nil:
 			return DeleteResponse{}, err

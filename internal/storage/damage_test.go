@@ -6,8 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/testkit"
@@ -146,5 +150,22 @@ func TestEachFileIsScrubbedOncePerInterval(t *testing.T) {
 		if dueCount != 1 {
 			t.Fatalf("file %d is due %d times in a week, expected once", fileNumber, dueCount)
 		}
+	}
+}
+
+func TestDamagedFooterIsNotReadInABusyLoop(t *testing.T) {
+	t.Parallel()
+	var openCount atomic.Int64
+	createDamagedEngine(t, 1, Options{FileSystem: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen {
+			openCount.Add(1)
+		}
+		return nil
+	}))})
+	startTime := time.Now()
+	openCount.Store(0)
+	time.Sleep(500 * time.Millisecond)
+	if count, limit := openCount.Load(), 20+int64(time.Since(startTime)/damagedFileRetryInterval); count > limit {
+		t.Errorf("the engine opened %d files, expected at most %d", count, limit)
 	}
 }

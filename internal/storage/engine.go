@@ -62,6 +62,7 @@ type Engine struct {
 	reserveFileBytes int64
 
 	hasBackgroundError atomic.Bool
+	failedCompaction   atomic.Pointer[pebble.CompactionInfo]
 	sublevels          sublevelCache
 	blockSizer         pebbleutil.CompactionBlockSizer
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -74,6 +75,8 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 			BackgroundError: func(err error) {
 				if !isCorruption(err) {
 					e.disk.recordWriteError(fmt.Errorf("compact storage: %w", err))
+				} else if !e.isCompactionError(err) {
+					time.Sleep(damagedFileRetryInterval)
 				}
 				if !e.hasBackgroundError.Swap(true) {
 					slog.Warn("storage compaction will be retried", "error", err.Error())
@@ -100,6 +103,15 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = blockBytes, indexBlockBytes
 	options.EnsureDefaults()
 	return options
+}
+
+// damagedFileRetryInterval paces Pebble's collector of table statistics, which retries a damaged file without a delay.
+const damagedFileRetryInterval = 20 * time.Millisecond
+
+// isCompactionError reports whether err has ended a compaction. Pebble holds its mutex while it reports such an error.
+func (e *Engine) isCompactionError(err error) bool {
+	failed := e.failedCompaction.Load()
+	return failed != nil && errors.Is(err, failed.Err)
 }
 
 func (e *Engine) getCompactionConcurrency() (lower, upper int) {

@@ -94,7 +94,10 @@ func (e *Engine) refreshFileSets() {
 }
 
 // noteCompactionEnd runs under Pebble's mutex. NewSnapshot takes that too, so the refresh sees the outputs.
-func (e *Engine) noteCompactionEnd(pebble.CompactionInfo) {
+func (e *Engine) noteCompactionEnd(info pebble.CompactionInfo) {
+	if info.Err != nil {
+		e.failedCompaction.Store(&info)
+	}
 	e.blockSizer.CompactionEnd()
 	syncutil.Wake(e.fileSetWakeups)
 }

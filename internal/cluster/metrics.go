@@ -2,14 +2,11 @@ package cluster
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lirawell/stillpoint/internal/cluster/health"
 )
 
 var (
-	finishedMoves = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "stillpoint_cluster_replica_moves_total", Help: "Replica moves that finished while this node was the coordinator.",
-	})
-
 	topologyVersionMetric = prometheus.NewDesc("stillpoint_cluster_topology_version", "Version of this node's topology.", nil, nil)
 	isCoordinatorMetric   = prometheus.NewDesc("stillpoint_cluster_is_coordinator", "1 on the coordinator, else 0.", nil, nil)
 	quarantineMetric      = prometheus.NewDesc("stillpoint_cluster_quarantined_states", "Quarantined states in this node's data directory.", nil, nil)
@@ -37,7 +34,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
 	}
 	emit(topologyVersionMetric, int(c.member.GetTopology().Version))
-	if states, err := c.member.config.Directory.ListQuarantine(); err == nil {
+	if states, err := c.member.Config.Directory.ListQuarantine(); err == nil {
 		emit(quarantineMetric, len(states))
 	}
 	coordinator := c.member.GetCoordinator()
@@ -46,10 +43,10 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	emit(isCoordinatorMetric, 1)
-	coordinator.waitForReports(coordinator.ctx)
+	coordinator.WaitForReports(coordinator.Context())
 	status, upCount := coordinator.GetStatus(), 0
 	for _, node := range status.Nodes {
-		if node.State == StateUp {
+		if node.State == health.StateUp {
 			upCount++
 		}
 	}

@@ -1,5 +1,5 @@
 /*
- * The lease of a node whose shard a restore replaces (internal/cluster/lease.go). The node reaches the
+ * The lease of a node whose shard a restore replaces (internal/cluster/lease). The node reaches the
  * coordinator, the repository and other nodes at arbitrary times, and each reply takes arbitrarily long.
  *
  * is_fenced: the node does not serve the old shard after the switch.

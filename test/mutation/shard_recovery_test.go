@@ -14,7 +14,7 @@ func init() {
 		mutant{"second collection of lost grants", "internal/shard/txn/timeouts.go", "|| c.mayHaveLostAllGrants(job)", "", replayTest},
 		mutant{"delay of cuts during a recovery", "internal/backup/catalog/attempt.go", "	if r.cluster.IsRecovering {", "	if r.cluster.IsRecovering = false; false {",
 			[]string{"./internal/backup/catalog", "-run", "TestNoCutIsTakenUntilARecoveryIsFinal"}},
-		mutant{"check of both voter sets in a recovery", "internal/cluster/recovery_plan.go", "|| lacksMajority(outgoing)", "",
-			[]string{"./internal/cluster", "-run", "TestRecoveryNeedsAMajorityInBothVoterSets"}},
+		mutant{"check of both voter sets in a recovery", "internal/cluster/reform/recovery_plan.go", "|| lacksMajority(outgoing)", "",
+			[]string{"./internal/cluster/reform", "-run", "TestRecoveryNeedsAMajorityInBothVoterSets"}},
 	)
 }

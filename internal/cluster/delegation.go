@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"context"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/lease"
+	"github.com/lirawell/stillpoint/internal/cluster/reconcile"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// RecordDivergence calls [identity.Guard.RecordDivergence].
+func (m *Member) RecordDivergence(cause error) error { return m.guard.RecordDivergence(cause) }
+
+// SetCopyHandler calls [identity.Guard.SetCopyHandler].
+func (m *Member) SetCopyHandler(handleCopy func(isFinal bool) error) {
+	m.guard.SetCopyHandler(handleCopy)
+}
+
+// ReportStop calls [health.Reporter.ReportStop].
+func (m *Member) ReportStop() { m.reporter.ReportStop() }
+
+// SetLoadSource calls [health.Reporter.SetLoadSource].
+func (m *Member) SetLoadSource(getLoad func(base.GroupID) health.ShardLoad) {
+	m.reporter.SetLoadSource(getLoad)
+}
+
+// GetMissedPause calls [lease.Holder.GetMissedPause].
+func (m *Member) GetMissedPause() *lease.MissedPause { return m.lease.GetMissedPause() }
+
+// CollectLogs calls [reform.Service.CollectLogs].
+func (m *Member) CollectLogs(ctx context.Context) (map[base.NodeID][]reform.ReplicaLog, error) {
+	return m.reformer.CollectLogs(ctx)
+}
+
+// ReformSystemGroup calls [reform.Service.ReformSystemGroup].
+func (m *Member) ReformSystemGroup(ctx context.Context, current *topology.Topology, plan reform.RecoveryPlan) error {
+	return m.reformer.ReformSystemGroup(ctx, current, plan)
+}
+
+// SetFenceSource calls [reconcile.Reconciler.SetFenceSource].
+func (m *Member) SetFenceSource(hasFence func(base.GroupID) bool) {
+	m.reconciler.SetFenceSource(hasFence)
+}
+
+// SetRecoveryHandlers calls [reconcile.Reconciler.SetRecoveryHandlers].
+func (m *Member) SetRecoveryHandlers(load reconcile.ShardLoader, dump reconcile.ReplicaDumper) {
+	m.reconciler.SetRecoveryHandlers(load, dump)
+}
+
+// InstallStagedGroup calls [reconcile.Reconciler.InstallStagedGroup].
+func (m *Member) InstallStagedGroup(generation base.Generation, install func() error) error {
+	return m.reconciler.InstallStagedGroup(generation, install)
+}
+
+// WaitUntilRedundant calls [reconcile.Reconciler.WaitUntilRedundant].
+func (m *Member) WaitUntilRedundant(ctx context.Context) error {
+	return m.reconciler.WaitUntilRedundant(ctx)
+}

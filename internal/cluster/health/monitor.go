@@ -1,0 +1,67 @@
+package health
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+// Monitor is the coordinator's view of the health of all nodes during one term.
+type Monitor struct {
+	*system.Coordinator
+	prober       *Prober
+	observations *observations
+}
+
+// BeginTerm returns the Monitor of term. Calls must not overlap.
+func (r *Reporter) BeginTerm(term *system.Coordinator) *Monitor {
+	// Nodes repeat their reports only in a new Raft term.
+	if r.received == nil || !r.received.startTime.Equal(term.ElectionTime) {
+		r.received = &observations{
+			startTime:        term.ElectionTime,
+			reports:          make(map[base.NodeID]nodeReport),
+			released:         make(map[base.GroupID]releasedLeadership),
+			unsavedSequences: make(map[base.NodeID]uint64),
+			probing:          make(map[base.NodeID]bool),
+		}
+	}
+	return &Monitor{Coordinator: term, prober: r.prober, observations: r.received}
+}
+
+// Listen serves this package's calls on peers. getMonitor returns nil unless this node is the coordinator.
+func Listen(peers *transport.Transport, getMonitor func() *Monitor) {
+	pingMethod.Handle(peers, func(context.Context, base.NodeID, struct{}) (struct{}, error) { return struct{}{}, nil })
+	system.ServeRelay(peers, pingMethod)
+	system.HandleAsCoordinator(peers, getMonitor, reportMethod, (*Monitor).handleReport)
+	system.HandleAsCoordinator(peers, getMonitor, suspectMethod, (*Monitor).handleSuspect)
+}
+
+// ReportChanges returns a channel that is closed when a node next reports other leaderships or problems.
+func (m *Monitor) ReportChanges() <-chan struct{} { return m.observations.changes.Changes() }
+
+// DiscardFormerReport drops the report of node, unless the process incarnation has sent it.
+func (m *Monitor) DiscardFormerReport(node base.NodeID, incarnation uint64) {
+	m.observations.mutex.Lock()
+	defer m.observations.mutex.Unlock()
+	if m.observations.reports[node].Incarnation != incarnation {
+		delete(m.observations.reports, node)
+	}
+}
+
+// observations is the coordinator's volatile knowledge. A new Raft term starts it afresh, unless
+// the coordinator term continues.
+type observations struct {
+	startTime        time.Time
+	mutex            sync.Mutex
+	reports          map[base.NodeID]nodeReport
+	released         map[base.GroupID]releasedLeadership
+	unsavedSequences map[base.NodeID]uint64
+	// probing holds the nodes with a probe in flight.
+	probing map[base.NodeID]bool
+	changes syncutil.Notifier
+}

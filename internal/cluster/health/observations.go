@@ -1,0 +1,112 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// Observations is what the coordinator knows beyond the topology. Its methods are deterministic, and
+// the simulator runs them too.
+type Observations struct {
+	// Leaderships is indexed by shard id.
+	Leaderships []Leadership
+	// Health holds the latest report of each node. A node that has sent none in this term is absent.
+	Health map[base.NodeID]NodeHealth
+	// ShardUsage is indexed by shard id. If it is nil, sizes are unknown.
+	ShardUsage []ShardUsage
+	DiskSpace  map[base.NodeID]DiskSpace
+	// SchedulerDelays holds the mean time for which the goroutines of each node wait for a processor.
+	SchedulerDelays map[base.NodeID]time.Duration
+	Coordinator     base.NodeID
+	WallTime        time.Time
+}
+
+// Leadership is the report of the node that serves a group. Node is 0 if none does.
+type Leadership struct {
+	Node base.NodeID
+	GroupReport
+}
+
+// isPlausible reports whether the leader and enough voters are up. Half is enough, because a joint
+// configuration lists one voter more than either of its majorities needs.
+func (l Leadership) isPlausible(current *topology.Topology) bool {
+	upCount := 0
+	for _, node := range l.Voters {
+		if current.IsUp(node) {
+			upCount++
+		}
+	}
+	return current.HasGroup(l.Group) && current.IsUp(l.Node) && 2*upCount >= len(l.Voters) && l.Term >= current.GetShard(l.Group.Shard()).RecoveryTerm
+}
+
+// NewObservations returns observations without any report.
+func NewObservations(current *topology.Topology, coordinator base.NodeID, wallTime time.Time) Observations {
+	return Observations{
+		Leaderships: make([]Leadership, current.GetShardCount()+1), Health: make(map[base.NodeID]NodeHealth),
+		DiskSpace: make(map[base.NodeID]DiskSpace), SchedulerDelays: make(map[base.NodeID]time.Duration), Coordinator: coordinator, WallTime: wallTime,
+	}
+}
+
+// AddLeaderships keeps, for each group, the plausible report with the highest term.
+func (o Observations) AddLeaderships(current *topology.Topology, node base.NodeID, reports []GroupReport) {
+	for _, report := range reports {
+		if candidate := (Leadership{node, report}); candidate.isPlausible(current) && report.Term > o.Leaderships[report.Group.Shard()].Term {
+			o.Leaderships[report.Group.Shard()] = candidate
+		}
+	}
+}
+
+// ListDeadLinks returns the pairs of nodes that are up and cannot reach each other, sorted. It omits
+// saturated nodes: their probes time out by chance, and their leaderships would saturate their followers.
+func (o Observations) ListDeadLinks(current *topology.Topology) (links []topology.Link) {
+	saturatedDelay := computeSaturatedDelay(o.SchedulerDelays)
+	for node, health := range o.Health {
+		for _, peer := range health.UnreachableNodes {
+			if current.IsUp(node) && current.IsUp(peer) && max(o.SchedulerDelays[node], o.SchedulerDelays[peer]) < saturatedDelay {
+				links = append(links, topology.NewLink(node, peer))
+			}
+		}
+	}
+	slices.SortFunc(links, func(a, b topology.Link) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(links)
+}
+
+// ListShardBytes returns the size of each shard, or nil. A shard without a leader has no report, and gets
+// the median size, so that its nodes do not look empty.
+func (o Observations) ListShardBytes() (shardBytes []int64) {
+	var reported []int64
+	for id, usage := range o.ShardUsage {
+		if id != int(topology.SystemShard) && o.Leaderships[id].Node != 0 {
+			reported = append(reported, usage.StoredBytes)
+		}
+	}
+	if len(reported) == 0 {
+		return nil
+	}
+	slices.Sort(reported)
+	for id, usage := range o.ShardUsage {
+		if o.Leaderships[id].Node == 0 {
+			usage.StoredBytes = reported[len(reported)/2]
+		}
+		shardBytes = append(shardBytes, usage.StoredBytes)
+	}
+	return shardBytes
+}
+
+// ListVoters returns the current voters of a group, which differ from its target during a move.
+func (o Observations) ListVoters(current *topology.Topology, id base.ShardID) []base.NodeID {
+	if shard := current.GetShard(id); !shard.IsMoving || o.Leaderships[id].Node == 0 {
+		return shard.ListNodes()
+	}
+	return o.Leaderships[id].Voters
+}
+
+// CanTakeWrites reports whether the replica of group id on node is up to date and has a usable disk.
+func (o Observations) CanTakeWrites(current *topology.Topology, id base.ShardID, node base.NodeID) bool {
+	health := o.Health[node]
+	return current.GetNode(node).IsWorking() && health.DiskError == "" && !health.IsDiskFull && !health.IsStopping && len(health.AwaitedNodes) == 0 &&
+		!slices.Contains(o.Leaderships[id].LaggingVoters, node)
+}

@@ -1,0 +1,278 @@
+package health
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+// computeReportInterval paces each node's reports, so that the coordinator gets at most 2,000 a second.
+func computeReportInterval(current *topology.Topology) time.Duration {
+	return system.ScaleInterval(10*time.Millisecond, 500*time.Microsecond, len(current.Nodes))
+}
+
+// usageIntervalPerNode paces the periodic reports, so that the coordinator gets at most 100 a second.
+const usageIntervalPerNode = 10 * time.Millisecond
+
+var reportMethod = transport.Method[nodeReport, struct{}]{Name: "cluster.report"}
+
+// nodeReport replaces the previous report of Node, which sends one when Groups or Health change, and
+// periodically for the other fields.
+type nodeReport struct {
+	Node base.NodeID
+	// Incarnation and Number order the reports of one process.
+	Incarnation    uint64
+	Number         uint64
+	Groups         []GroupReport
+	Health         NodeHealth
+	LogSequence    uint64
+	DiskSpace      DiskSpace
+	SchedulerDelay time.Duration
+	// Usage has the order of Groups.
+	Usage []ShardUsage
+}
+
+func (r nodeReport) hasSameState(other nodeReport) bool {
+	return reflect.DeepEqual(r.Groups, other.Groups) && reflect.DeepEqual(r.Health, other.Health)
+}
+
+// GroupReport describes a group that the sender serves as leader.
+type GroupReport struct {
+	Group  base.GroupID
+	Term   uint64
+	Voters []base.NodeID
+	// LaggingVoters could not acknowledge a write soon.
+	LaggingVoters []base.NodeID `json:",omitempty"`
+	// ReachedVersion is the version of the shard's placement if the group has reached it, else 0.
+	ReachedVersion uint64 `json:",omitempty"`
+}
+
+// NodeHealth lists the problems of a running node. It is zero if there are none.
+type NodeHealth struct {
+	DiskError  string `json:"disk_error,omitempty"`
+	IsDiskFull bool   `json:"is_disk_full,omitempty"`
+	// IsStopping is set after a stop signal.
+	IsStopping bool `json:"is_stopping,omitempty"`
+	// UnreachableNodes answer other nodes, but not this one.
+	UnreachableNodes []base.NodeID `json:"unreachable_nodes,omitempty"`
+	// AwaitedNodes must confirm that the node's disk is current before it takes part in its groups.
+	AwaitedNodes []base.NodeID `json:"awaited_nodes,omitempty"`
+	// UnsavedShards have a replica on the node that a recovery has replaced, and whose keys are not saved yet.
+	// Until then the node can take no new replica of them.
+	UnsavedShards []base.ShardID `json:"unsaved_shards,omitempty"`
+}
+
+// DiskSpace describes the file system of a data directory. Writes are refused below ReserveBytes.
+type DiskSpace struct{ FreeBytes, ReserveBytes int64 }
+
+// ShardLoad is the recent request rate of one shard.
+type ShardLoad struct {
+	ReadsPerSecond  int64 `json:"reads_per_second"`
+	WritesPerSecond int64 `json:"writes_per_second"`
+}
+
+func (l ShardLoad) SumRates() int64 { return l.ReadsPerSecond + l.WritesPerSecond }
+
+// ShardUsage is what the leader of a shard measures.
+type ShardUsage struct {
+	StoredBytes int64 `json:"stored_bytes"`
+	ShardLoad
+}
+
+// ListGroupReports describes those of replicas that serve a group of current.
+func ListGroupReports(current *topology.Topology, replicas []multiraft.ReplicaStatus) (reports []GroupReport) {
+	for _, replica := range replicas {
+		if !replica.IsServing || !current.HasGroup(replica.Group) {
+			continue
+		}
+		report := GroupReport{Group: replica.Group, Term: replica.Term, Voters: system.ListNodes(replica.Voters), LaggingVoters: system.ListNodes(replica.LaggingVoters)}
+		shard := current.GetShard(replica.Group.Shard())
+		if shard.IsMoving && replica.IsSettled && len(replica.Learners) == 0 && slices.Equal(replica.Voters, slices.Sorted(slices.Values(shard.Replicas))) {
+			report.ReachedVersion = shard.Version
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// SetLoadSource sets the function that measures the shards that this node leads. Call it before Start.
+func (r *Reporter) SetLoadSource(getLoad func(base.GroupID) ShardLoad) {
+	r.loads.getLoad = getLoad
+}
+
+// loadSampleInterval is the shortest time over which a request rate is measured. Reports can be
+// milliseconds apart, and one applied batch would then look like a spike.
+const loadSampleInterval = time.Second
+
+// loadSampler limits the calls of getLoad, which returns a shard's rates since the previous call.
+type loadSampler struct {
+	getLoad    func(base.GroupID) ShardLoad
+	sampleTime time.Time
+	samples    map[base.GroupID]ShardLoad
+}
+
+// sampleLoads returns the rates of the shards in groups, or the previous result if that is recent.
+func (s *loadSampler) sampleLoads(groups []GroupReport, now time.Time) map[base.GroupID]ShardLoad {
+	if s.getLoad == nil || now.Sub(s.sampleTime) < loadSampleInterval {
+		return s.samples
+	}
+	s.sampleTime, s.samples = now, make(map[base.GroupID]ShardLoad, len(groups))
+	for _, led := range groups {
+		if led.Group != base.SystemGroup {
+			s.samples[led.Group] = s.getLoad(led.Group)
+		}
+	}
+	return s.samples
+}
+
+// Reporter keeps the coordinator's view of this node current.
+type Reporter struct {
+	*system.Node
+	prober      *Prober
+	register    func(context.Context) error
+	ensureLease func()
+	loads       loadSampler
+	scheduler   schedulerSampler
+	isStopping  atomic.Bool
+	// received holds the reports of this node's last term as coordinator.
+	received *observations
+}
+
+// NewReporter returns a Reporter. It calls register while the topology has this node as down or with another
+// certificate, and ensureLease before each report of a registered node.
+func NewReporter(prober *Prober, register func(context.Context) error, ensureLease func()) *Reporter {
+	return &Reporter{Node: prober.Node, prober: prober, register: register, ensureLease: ensureLease}
+}
+
+// ReportStop tells the coordinator that this node is about to stop, so that it no longer counts on its replicas.
+func (r *Reporter) ReportStop() {
+	r.isStopping.Store(true)
+	r.NotifyWatchers()
+}
+
+// reportKey holds the facts whose change means that the coordinator may lack this node's report.
+type reportKey struct {
+	coordinatorTerm uint64
+	nodeVersion     uint64
+}
+
+// SendReports must follow the registration of this process. It returns when the node stops or leaves.
+func (r *Reporter) SendReports() {
+	var sent nodeReport
+	var sentKey reportKey
+	var sendTime, sequenceTime time.Time
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for r.Context.Err() == nil {
+		hostChanged, topologyChanged := r.Host.Changes(), r.Changes()
+		current := r.GetTopology()
+		self := current.GetNode(r.GetID())
+		if self == nil {
+			return
+		}
+		_, coordinatorTerm := current.GetCoordinator()
+		if sentKey.coordinatorTerm != 0 && sentKey.coordinatorTerm != coordinatorTerm {
+			// Every node sees the new term at the same moment.
+			_ = syncutil.Sleep(r.Context, rand.N(system.ComputeSpread(current)))
+			sentKey = reportKey{}
+			continue
+		}
+		key, mustRegister := reportKey{coordinatorTerm, self.Version}, self.IsDown || self.CertificateID != r.GetCertificateID()
+		replicas := r.Host.ListReplicas()
+		report := nodeReport{
+			Node: self.ID, Incarnation: r.Incarnation, Number: sent.Number + 1, LogSequence: sent.LogSequence,
+			Groups: ListGroupReports(current, replicas), Health: r.MeasureHealth(),
+		}
+		report.Health.UnsavedShards = listUnsavedShards(current, replicas)
+		isUsageDue := time.Since(sendTime) >= system.ScaleInterval(time.Second/2, usageIntervalPerNode, len(current.Nodes))
+		if mustRegister || isUsageDue || key != sentKey || !report.hasSameState(sent) {
+			isSequenceOld := time.Since(sequenceTime) >= system.ScaleInterval(0, sequenceIntervalPerNode, len(current.Nodes)) || !report.hasSameState(sent)
+			if key != sentKey || (isSequenceOld && r.isSequenceReportDue(sent.LogSequence)) {
+				report.LogSequence, sequenceTime = r.Host.GetLogSequence(), time.Now()
+			}
+			r.measureUsage(&report)
+			sent, sentKey, sendTime = report, key, time.Now()
+			if r.deliverReport(report, mustRegister) != nil {
+				sentKey = reportKey{}
+			}
+			_ = syncutil.Sleep(r.Context, computeReportInterval(current))
+			continue
+		}
+		select {
+		case <-hostChanged:
+		case <-topologyChanged:
+		case <-ticker.C:
+		case <-r.Context.Done():
+		}
+	}
+}
+
+// MeasureHealth returns this node's problems. The storage must be open.
+func (r *Reporter) MeasureHealth() NodeHealth {
+	health := NodeHealth{UnreachableNodes: r.prober.listUnreachableNodes()}
+	health.IsStopping = r.isStopping.Load()
+	if engine := r.Engine.Load(); engine != nil {
+		health.IsDiskFull = engine.IsNearlyFull()
+		if err := cmp.Or(engine.CheckDiskHealth(), r.Host.CheckLogHealth()); err != nil {
+			health.DiskError = err.Error()
+		}
+	}
+	return health
+}
+
+func listUnsavedShards(current *topology.Topology, replicas []multiraft.ReplicaStatus) (shards []base.ShardID) {
+	for _, replica := range replicas {
+		if current.HasGroup(replica.Group) && system.MustSaveReplica(current, replica, false) {
+			shards = append(shards, replica.Group.Shard())
+		}
+	}
+	return shards
+}
+
+func (r *Reporter) measureUsage(report *nodeReport) {
+	engine := r.Engine.Load()
+	space := engine.GetDiskSpace()
+	report.DiskSpace = DiskSpace{FreeBytes: space.FreeBytes, ReserveBytes: space.ReserveBytes}
+	report.SchedulerDelay = r.scheduler.sampleDelay(time.Now())
+	loads := r.loads.sampleLoads(report.Groups, time.Now())
+	for _, led := range report.Groups {
+		report.Usage = append(report.Usage, ShardUsage{StoredBytes: engine.EstimateGroupBytes(led.Group), ShardLoad: loads[led.Group]})
+	}
+}
+
+func (r *Reporter) deliverReport(report nodeReport, mustRegister bool) error {
+	ctx, cancel := context.WithTimeout(r.Context, system.ComputeRetryTimeout(r.GetTopology()))
+	defer cancel()
+	if mustRegister {
+		if err := r.register(ctx); err != nil {
+			return err
+		}
+	}
+	// The report makes `status` count on this node, so the node should answer clients by then.
+	if r.IsRegistered.Load() {
+		r.ensureLease()
+	}
+	_, err := system.CallCoordinator(ctx, r.Node, reportMethod, report)
+	return err
+}
+
+// ReportAwaitedNodes tells the coordinator whom this node awaits, until its disk is confirmed.
+func (r *Reporter) ReportAwaitedNodes() {
+	for r.IsChecking.Load() && syncutil.Sleep(r.Context, system.RetryInterval) == nil {
+		if awaited := r.ListAwaitedNodes(); len(awaited) > 0 {
+			// The next round repeats it.
+			_ = r.deliverReport(nodeReport{Node: r.GetID(), Incarnation: r.Incarnation, Health: NodeHealth{AwaitedNodes: awaited}}, false)
+		}
+	}
+}

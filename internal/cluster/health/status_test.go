@@ -1,0 +1,30 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/placement/placementtest"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+// The leader reports the new voter as soon as it has applied the change, before its followers do.
+func TestGrowingShardIsUnderReplicatedUntilItsMoveIsFinished(t *testing.T) {
+	editor := placementtest.NewTopology(5).Edit()
+	expectUnderReplicated := func(description string, expected bool, voters ...base.NodeID) {
+		t.Helper()
+		if actual := isUnderReplicated(editor.Topology, ShardStatus{ID: 1, Leader: 1, Replicas: voters}); actual != expected {
+			t.Errorf("%s: under-replicated = %t, expected %t", description, actual, expected)
+		}
+	}
+	editor.SetShard(1, topology.NewShard([]base.NodeID{1, 3}))
+	expectUnderReplicated("two voters", true, 1, 3)
+	editor.MoveReplica(1, 0, 4)
+	expectUnderReplicated("third voter known to the leader", true, 1, 3, 4)
+	editor.FinishMove(1)
+	expectUnderReplicated("third voter known to a quorum", false, 1, 3, 4)
+	editor.MoveReplica(1, 4, 5)
+	expectUnderReplicated("replacement of a live voter", false, 1, 3, 4, 5)
+	editor.UpdateNode(4, func(node *topology.Node) { node.IsDown = true })
+	expectUnderReplicated("replacement of a dead voter", true, 1, 3, 5)
+}

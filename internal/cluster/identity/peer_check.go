@@ -1,0 +1,53 @@
+package identity
+
+import (
+	"crypto/x509"
+	"fmt"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+)
+
+// CheckPeer returns an error if the cluster has excluded node, or certificate, for good. node is 0 for a
+// server that has not joined, and certificate is nil without TLS.
+func (g *Guard) CheckPeer(node base.NodeID, certificate *x509.Certificate) error {
+	current := g.GetTopology()
+	if current == nil {
+		return nil
+	}
+	isRevoked := slices.Contains(current.RevokedCertificates, system.ComputeCertificateID(certificate))
+	switch {
+	case slices.Contains(current.LostNodes, node):
+		return fmt.Errorf("%w: %w", newExclusionError(node), system.ErrLost)
+	case isRevoked && slices.Contains(current.RemovedNodes, node):
+		return newRemovalError(current, node)
+	case isRevoked:
+		return fmt.Errorf("certificate of %q: %w", certificate.Subject.CommonName, system.ErrRevoked)
+	}
+	return nil
+}
+
+// newExclusionError names the node that a refusal concerns, because either end of a call can refuse the other.
+func newExclusionError(node base.NodeID) error {
+	return base.NewError(fmt.Sprint("excluded_", node), fmt.Sprintf("node %d is excluded", node))
+}
+
+// enforceExclusions makes the transport follow the cluster version and the excluded peers.
+func (g *Guard) enforceExclusions() {
+	exclusionCount := 0
+	for g.Context.Err() == nil {
+		changed, current := g.Changes(), g.GetTopology()
+		if current != nil {
+			g.Transport.SetClusterVersion(current.ClusterVersion)
+			if count := len(current.LostNodes) + len(current.RevokedCertificates); count != exclusionCount {
+				exclusionCount = count
+				g.Transport.RecheckPeers()
+			}
+		}
+		select {
+		case <-changed:
+		case <-g.Context.Done():
+		}
+	}
+}

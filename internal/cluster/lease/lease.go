@@ -1,0 +1,180 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+// A node answers clients only for leaseDuration after the coordinator or the repository has confirmed that
+// no restore or recovery is replacing its shards. models/backup/lease.pml checks the protocol.
+const (
+	leaseDuration        = 10 * time.Second
+	leaseRenewalInterval = 2 * time.Second
+	// minRemainingLease is the remaining time below which a node asks the repository too.
+	minRemainingLease  = 7 * time.Second
+	leaseRetryInterval = 250 * time.Millisecond
+)
+
+// leaseMethod takes the caller's topology version, and returns the delta since then.
+var leaseMethod = transport.Method[leaseRequest, []byte]{Name: "cluster.lease"}
+
+type leaseRequest struct{ KnownVersion uint64 }
+
+var (
+	errNoLease = errors.New("neither the coordinator nor the repository confirms that this node's shards are current")
+	errFenced  = errors.New("a restore or a recovery has replaced shards in this node's absence")
+)
+
+// Holder maintains this node's lease.
+type Holder struct {
+	*system.Node
+	prober      *health.Prober
+	reformCheck reformCheck
+	// expiryNanoseconds counts from originTime. mutex serializes its changes.
+	originTime        time.Time
+	expiryNanoseconds atomic.Int64
+	mutex             sync.Mutex
+	// missedPause holds the result of readMissedPause until the coordinator grants a lease.
+	missedPause atomic.Pointer[MissedPause]
+}
+
+// Grantor grants leases and publishes fences during one coordinator term.
+type Grantor struct {
+	*system.Coordinator
+	holder *Holder
+}
+
+// NewHolder returns a Holder without a lease.
+func NewHolder(node *system.Node, prober *health.Prober) *Holder {
+	return &Holder{Node: node, prober: prober, originTime: time.Now()}
+}
+
+// BeginTerm returns the Grantor of term.
+func (h *Holder) BeginTerm(term *system.Coordinator) *Grantor { return &Grantor{term, h} }
+
+// Listen serves requests for leases on peers. getGrantor returns nil unless this node is the coordinator.
+func Listen(peers *transport.Transport, getGrantor func() *Grantor) {
+	system.HandleAsCoordinator(peers, getGrantor, leaseMethod, (*Grantor).handleLease)
+}
+
+// Start begins to renew the lease.
+func (h *Holder) Start() {
+	h.Routines.Go(h.renewFromCoordinator)
+	h.Routines.Go(h.renewFromRepository)
+	h.Routines.Go(h.prepareReformChecks)
+	h.Routines.Go(h.reportMissingLease)
+}
+
+// CheckLease fails while this node has no lease.
+func (h *Holder) CheckLease() error {
+	if h.getRemainingTime() <= 0 {
+		return errNoLease
+	}
+	return nil
+}
+
+// RenewIfExpired asks the coordinator once, if this node has no lease.
+func (h *Holder) RenewIfExpired() {
+	if h.getRemainingTime() <= 0 {
+		_ = h.renewWith(h.askCoordinator) // renewFromCoordinator repeats it.
+	}
+}
+
+func (h *Holder) getRemainingTime() time.Duration {
+	return time.Duration(h.expiryNanoseconds.Load()) - time.Since(h.originTime)
+}
+
+// renewWith extends the lease from the start of confirm, if that succeeds.
+func (h *Holder) renewWith(confirm func() error) error {
+	expiry := time.Since(h.originTime) + leaseDuration
+	if err := confirm(); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.expiryNanoseconds.Store(max(h.expiryNanoseconds.Load(), int64(expiry)))
+	return nil
+}
+
+func (h *Holder) askCoordinator() error {
+	ctx, cancel := context.WithTimeout(h.Context, leaseDuration/2)
+	defer cancel()
+	pause := h.missedPause.Load()
+	delta, err := system.CallCoordinator(ctx, h.Node, leaseMethod, leaseRequest{h.GetTopology().Version})
+	if err == nil {
+		err = h.MergeTopology(delta, nil)
+	}
+	if err == nil && !h.GetTopology().IsUp(h.GetID()) {
+		return errFenced
+	}
+	if err == nil {
+		h.missedPause.CompareAndSwap(pause, nil) // It may stem from a copy, or from a history that the cluster has abandoned.
+	}
+	return err
+}
+
+func (h *Holder) askRepository() error {
+	current := h.GetTopology()
+	var pauseRead errgroup.Group
+	pauseRead.Go(func() error { return h.readMissedPause(current) })
+	published, err := h.readFence(h.Context, current)
+	if err == nil && published.excludesNode(current, h.GetID()) {
+		err = errFenced
+	}
+	return cmp.Or(err, pauseRead.Wait())
+}
+
+func (h *Holder) renewFromCoordinator() {
+	for delay := time.Duration(0); syncutil.Sleep(h.Context, delay) == nil; {
+		if delay = leaseRenewalInterval; h.renewWith(h.askCoordinator) != nil {
+			delay = max(leaseRetryInterval, system.ComputeSpread(h.GetTopology()))
+		}
+	}
+}
+
+// reportMissingLease keeps leaderships away from a node that would refuse their clients. The first lease of an ordinary
+// start precedes the first check, and that of a new node is awaited, so that neither moves a leadership.
+func (h *Holder) reportMissingLease() {
+	for wasMissing := false; syncutil.Sleep(h.Context, leaseRetryInterval) == nil; {
+		isNewNode := h.Identity.ClusterID == "" && h.expiryNanoseconds.Load() == 0
+		if isMissing := h.getRemainingTime() <= 0 && !isNewNode; isMissing != wasMissing {
+			h.Host.SetLeaseMissing(isMissing)
+			wasMissing = isMissing
+		}
+	}
+}
+
+func (h *Holder) renewFromRepository() {
+	warning := rate.Sometimes{Interval: leaseDuration}
+	for delay := time.Duration(0); syncutil.Sleep(h.Context, delay) == nil; delay = max(leaseRetryInterval, h.getRemainingTime()-minRemainingLease) {
+		if h.getRemainingTime() > minRemainingLease {
+			continue
+		}
+		if err := h.renewWith(h.askRepository); err != nil && h.getRemainingTime() < 0 && time.Since(h.originTime) > leaseDuration {
+			warning.Do(func() { h.Logger.Warn("refusing clients, because "+errNoLease.Error(), "repository_error", err) })
+		}
+	}
+}
+
+func (g *Grantor) handleLease(from base.NodeID, request leaseRequest) ([]byte, error) {
+	if from == 0 {
+		return nil, system.ErrCallerNotMember
+	}
+	if err := errors.Join(g.CheckFence(), g.Confirm()); err != nil {
+		return nil, err
+	}
+	return g.GetTopology().EncodeDelta(request.KnownVersion), nil
+}

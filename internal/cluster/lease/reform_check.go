@@ -1,0 +1,160 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/reform"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+)
+
+const (
+	// A caller waits for fenceReadTimeout for the read that it starts. The next starts reformCheckInterval later.
+	fenceReadTimeout    = time.Second
+	reformCheckInterval = time.Second
+	// maxReformCheckAge is the longest time from the start of a check to that of a lease that relies on it.
+	maxReformCheckAge = system.WitnessTimeout + 2*leaseRenewalInterval
+	// One read at a time continues after WitnessTimeout, for up to lateFenceReadTimeout.
+	lateFenceReadTimeout = time.Minute
+)
+
+// reformCheck holds the last result of CheckFence.
+type reformCheck struct {
+	mutex     sync.Mutex
+	checkTime time.Time
+	// isReading is set during the read that has lateFenceReadTimeout.
+	isReading atomic.Bool
+
+	// resultMutex guards err, and resultTime, which is the start of the check that produced it.
+	resultMutex sync.Mutex
+	resultTime  time.Time
+	err         error
+	// endedCheckTime is the start of the newest check that has a result, has failed or has exceeded WitnessTimeout.
+	endedCheckTime time.Time
+	endedChecks    syncutil.Notifier
+}
+
+func (r *reformCheck) storeResult(startTime time.Time, err error) {
+	r.resultMutex.Lock()
+	defer r.resultMutex.Unlock()
+	if startTime.After(r.resultTime) {
+		r.resultTime, r.err = startTime, err
+	}
+}
+
+func (r *reformCheck) markAsEnded(startTime time.Time) {
+	r.resultMutex.Lock()
+	defer r.resultMutex.Unlock()
+	if startTime.After(r.endedCheckTime) {
+		r.endedCheckTime = startTime
+		r.endedChecks.Notify()
+	}
+}
+
+func (r *reformCheck) hasEndedCheck(minStartTime time.Time) bool {
+	r.resultMutex.Lock()
+	defer r.resultMutex.Unlock()
+	return r.endedCheckTime.After(minStartTime)
+}
+
+// GetFenceError returns the last result of CheckFence, and does no I/O.
+func (g *Grantor) GetFenceError() error {
+	check := &g.holder.reformCheck
+	check.resultMutex.Lock()
+	defer check.resultMutex.Unlock()
+	return check.err
+}
+
+// isClusterWhole proves that the system group was not re-formed. Its survivor would refuse this node, and
+// stays listed as down after another node has taken its vote.
+func (h *Holder) isClusterWhole() bool {
+	current := h.GetTopology()
+	shard := current.GetShard(topology.SystemShard)
+	return !hasDownNode(current) && h.prober.ReachesNodes(system.ListNodes(slices.Concat(shard.Replicas, shard.Departing))...)
+}
+
+// CheckFence fails if the repository shows that `shard recover` has re-formed the system group from
+// a voter that this node cannot reach. It waits for a check that is at most maxReformCheckAge old. An
+// unreachable repository keeps the last result, because its outage together with that of one voter must not
+// stop the cluster.
+func (g *Grantor) CheckFence() error {
+	check, minStartTime := &g.holder.reformCheck, time.Now().Add(-maxReformCheckAge)
+	g.holder.startReformCheck()
+	for ended := check.endedChecks.Changes(); !check.hasEndedCheck(minStartTime); ended = check.endedChecks.Changes() {
+		select {
+		case <-ended:
+		case <-g.Context().Done():
+			return system.ErrNotCoordinator
+		}
+	}
+	return g.GetFenceError()
+}
+
+// prepareReformChecks keeps the check of each voter recent while a node is down. If the repository hangs, a
+// further coordinator can then grant leases without another WitnessTimeout.
+func (h *Holder) prepareReformChecks() {
+	for syncutil.Sleep(h.Context, leaseRetryInterval) == nil {
+		current := h.GetTopology()
+		isVoter := current.GetShard(topology.SystemShard).FindReplica(h.GetID()) != 0
+		if isVoter && hasDownNode(current) {
+			h.startReformCheck()
+		}
+	}
+}
+
+func hasDownNode(current *topology.Topology) bool {
+	return slices.ContainsFunc(current.Nodes, func(node *topology.Node) bool { return node.IsDown })
+}
+
+// startReformCheck starts a check that ends within WitnessTimeout and two pings, unless one has just started.
+func (h *Holder) startReformCheck() {
+	check := &h.reformCheck
+	check.mutex.Lock()
+	defer check.mutex.Unlock()
+	if time.Since(check.checkTime) < reformCheckInterval {
+		return
+	}
+	startTime := time.Now()
+	defer func() {
+		// After a freeze of the process, this check is too old for the next caller.
+		check.checkTime = startTime.Add(min(time.Since(startTime), health.DirectPingTimeout+fenceReadTimeout))
+	}()
+	if h.isClusterWhole() {
+		check.storeResult(startTime, nil)
+		check.markAsEnded(startTime)
+		return
+	}
+	if check.isReading.Swap(true) {
+		go h.readReformFence(startTime, system.WitnessTimeout)
+		return
+	}
+	ctx, cancel := context.WithTimeout(h.Context, fenceReadTimeout)
+	go func() {
+		defer cancel()
+		defer check.isReading.Store(false)
+		h.readReformFence(startTime, lateFenceReadTimeout)
+	}()
+	<-ctx.Done()
+}
+
+// readReformFence completes the check of startTime.
+func (h *Holder) readReformFence(startTime time.Time, timeout time.Duration) {
+	check := &h.reformCheck
+	defer check.markAsEnded(startTime)
+	timer := time.AfterFunc(system.WitnessTimeout, func() { check.markAsEnded(startTime) })
+	published, err := h.readFenceWithTimeout(h.Context, h.GetTopology(), timeout)
+	timer.Stop()
+	if err != nil {
+		return
+	}
+	if published.version > h.GetTopology().Version+reform.RecoveryGap/2 && !h.prober.ReachesNodes(published.author) {
+		err = errFenced
+	}
+	check.storeResult(startTime, err)
+}

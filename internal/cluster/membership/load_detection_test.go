@@ -1,0 +1,139 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+)
+
+func TestLeaderOfAHotShardPassesItsOtherLeadershipsOn(t *testing.T) {
+	const hotShard, shardRate, hotRate = 100, 170, 7500
+	m := newManagerModel(24, 720)
+	leader := m.GetShard(hotShard).PreferredLeader
+	// runLoad returns the number of shards that leader leads afterwards, and the number of plans that changed the topology.
+	runLoad := func(rate int64, duration time.Duration) (ledCount, changeCount int) {
+		for end := m.elapsed + duration; m.elapsed < end; m.elapsed += time.Second {
+			observed := m.observeTargets()
+			for id := range m.Shards {
+				observed.ShardUsage[id].WritesPerSecond = shardRate
+			}
+			observed.ShardUsage[hotShard].WritesPerSecond = rate
+			if m.planChanges(observed) {
+				changeCount++
+			}
+		}
+		return m.countLedShards(leader), changeCount
+	}
+	runLoad(shardRate, time.Second)
+	runLoad(hotRate, 2*time.Second)
+	if ledCount, _ := runLoad(25*shardRate, time.Minute); ledCount != 30 {
+		t.Fatalf("the node leads %d shards after a burst and a load below a node's, expected 30", ledCount)
+	}
+	if ledCount, _ := runLoad(hotRate, 10*time.Second); ledCount > 3 || m.GetShard(hotShard).PreferredLeader != leader {
+		t.Fatalf("node %d leads %d shards and node %d the hot one, expected at most 3 with the hot one", leader, ledCount, m.GetShard(hotShard).PreferredLeader)
+	}
+	m.manager = NewManager(time.Hour)
+	for _, rate := range []int64{0, hotRate, 10 * hotRate, hotRate / 2} {
+		if _, changeCount := runLoad(rate, time.Minute); changeCount > 0 {
+			t.Errorf("a new coordinator changed the topology %d times at a rate of %d", changeCount, rate)
+		}
+	}
+	if ledCount, _ := runLoad(shardRate, flagClearDelay+10*time.Second); ledCount < 27 {
+		t.Errorf("the node leads %d shards after the load has ended, expected at least 27", ledCount)
+	}
+}
+
+func TestEvenLoadMakesNoShardHot(t *testing.T) {
+	for _, shardCount := range []int{1, 3, 6, 180} {
+		m := newManagerModel(6, shardCount)
+		for ; m.elapsed < 2*flagSetDelay; m.elapsed += time.Second {
+			observed := m.observeTargets()
+			for id := range m.Shards {
+				observed.ShardUsage[id].ReadsPerSecond = 100_000 + int64(id)
+			}
+			m.planChanges(observed)
+		}
+		if m.GetShard(base.ShardID(shardCount)).IsHot {
+			t.Errorf("the busiest of %d shards is hot", shardCount)
+		}
+	}
+}
+
+func TestNodeThatIsShortOfCPULeadsFewerShards(t *testing.T) {
+	const slowNode = 5
+	for name, test := range map[string]struct {
+		shardRate                int64
+		typicalDelay, slowDelay  time.Duration
+		minLedCount, maxLedCount int
+	}{
+		"one slow node":       {170, 100 * time.Microsecond, 500 * time.Microsecond, 16, 20},
+		"all nodes slow":      {170, 400 * time.Microsecond, 500 * time.Microsecond, 30, 30},
+		"negligible delays":   {170, 10 * time.Microsecond, 100 * time.Microsecond, 30, 30},
+		"hardly any requests": {10, 100 * time.Microsecond, 500 * time.Microsecond, 30, 30},
+	} {
+		m := newManagerModel(12, 360)
+		for ; m.elapsed < time.Minute; m.elapsed += time.Second {
+			observed := m.observeTargets()
+			for id, shard := range m.Shards {
+				observed.ShardUsage[id].WritesPerSecond, observed.Leaderships[id].Node = test.shardRate, shard.PreferredLeader
+				observed.SchedulerDelays[shard.PreferredLeader] = test.typicalDelay
+			}
+			observed.SchedulerDelays[slowNode] = test.slowDelay
+			if m.planChanges(observed) && m.elapsed > 2*flagSetDelay {
+				t.Errorf("%s: the topology still changes at %v", name, m.elapsed)
+			}
+		}
+		if ledCount := m.countLedShards(slowNode); ledCount < test.minLedCount || ledCount > test.maxLedCount {
+			t.Errorf("%s: the node leads %d shards, expected %d to %d", name, ledCount, test.minLedCount, test.maxLedCount)
+		}
+	}
+}
+
+func (m *managerModel) countLedShards(node base.NodeID) (count int) {
+	for _, shard := range m.Shards {
+		if shard.PreferredLeader == node {
+			count++
+		}
+	}
+	return count
+}
+
+func TestSaturatedNodeKeepsItsLeadershipsWhenProbesTimeOut(t *testing.T) {
+	for delay, isExcluded := range map[time.Duration]bool{200 * time.Microsecond: true, 4 * time.Millisecond: false} {
+		m := newManagerModel(12, 360)
+		observed := m.observeTargets()
+		for _, node := range m.Nodes {
+			observed.SchedulerDelays[node.ID] = 150 * time.Microsecond
+		}
+		observed.SchedulerDelays[5] = delay
+		observed.Health[2], observed.Health[3] = health.NodeHealth{UnreachableNodes: []base.NodeID{5}}, health.NodeHealth{UnreachableNodes: []base.NodeID{5}}
+		m.planChanges(observed)
+		if m.GetNode(5).IsPartitioned != isExcluded {
+			t.Errorf("IsPartitioned = %t with a scheduler delay of %v", !isExcluded, delay)
+		}
+	}
+}
+
+func TestAtMostATenthOfTheNodesAreCPUBound(t *testing.T) {
+	m := newManagerModel(30, 900)
+	for ; m.elapsed < 5*time.Minute; m.elapsed += 5 * time.Second {
+		observed := m.observeTargets()
+		for id, shard := range m.Shards {
+			observed.ShardUsage[id].WritesPerSecond, observed.Leaderships[id].Node = 170, shard.PreferredLeader
+			observed.SchedulerDelays[shard.PreferredLeader] = 100 * time.Microsecond
+		}
+		observed.SchedulerDelays[base.NodeID(1+m.elapsed/(20*time.Second))] = time.Millisecond
+		m.planChanges(observed)
+	}
+	count := 0
+	for _, node := range m.Nodes {
+		if node.IsCPUBound {
+			count++
+		}
+	}
+	if count != 3 {
+		t.Errorf("%d of 30 nodes are CPU-bound after 15 were slow in turn, expected 3", count)
+	}
+}

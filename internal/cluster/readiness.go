@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+// CheckServing returns why this node must not answer clients, or nil.
+func (m *Member) CheckServing() error {
+	if err := m.guard.CheckSettled(); err != nil {
+		return err
+	}
+	return m.lease.CheckLease()
+}
+
+// CheckReady returns nil if every replica of this node has found its leader and can take writes, so that
+// its groups tolerate the stop of another node.
+func (m *Member) CheckReady() error {
+	if awaited := m.ListAwaitedNodes(); len(awaited) > 0 {
+		if m.GetRepositoryError() != "" {
+			return fmt.Errorf("this node waits for nodes %v, or the repository, to confirm that its disk is current; mount or repair the repository, or, "+
+				"only if it is lost, run `stillpoint node accept-disk` on this node", awaited)
+		}
+		return fmt.Errorf("this node waits for nodes %v to confirm that its disk is current; start them, or, only if they are lost "+
+			"and this disk was not rolled back, run `stillpoint node accept-disk` on this node", awaited)
+	}
+	if !m.gossiper.HasFoundLeaders() {
+		return errors.New("some replicas of this node have not found their leader yet")
+	}
+	if err := m.CheckServing(); err != nil {
+		return err
+	}
+	switch problems := m.reporter.MeasureHealth(); {
+	case problems.DiskError != "":
+		return fmt.Errorf("the disk of this node does not work: %s", problems.DiskError)
+	case problems.IsDiskFull:
+		return errors.New("the disk of this node is nearly full")
+	}
+	current := m.GetTopology()
+	for _, replica := range m.Host.ListReplicas() {
+		if !current.HasGroup(replica.Group) {
+			continue
+		}
+		// A group does not depend on the receiver of a move while its old voters are intact.
+		switch shard := current.GetShard(replica.Group.Shard()); {
+		case shard.IsArriving(replica.Replica) && !health.IsRebuilding(current, shard):
+		case replica.IsCatchingUp:
+			return fmt.Errorf("the replica of %s is catching up", replica.Group)
+		case replica.Group != base.SystemGroup && shard.HasTarget(m.GetID()) && !m.hasLeaderWithMajority(replica):
+			return fmt.Errorf("%s has no leader with a majority", replica.Group)
+		}
+	}
+	return nil
+}
+
+func (m *Member) hasLeaderWithMajority(replica multiraft.ReplicaStatus) bool {
+	if replica.Leader != m.GetID() {
+		return replica.Leader != 0 && m.Host.IsPeerUp(replica.Leader)
+	}
+	return 2*len(slices.DeleteFunc(system.ListNodes(replica.Voters), m.Host.IsPeerUp)) < len(replica.Voters)
+}

@@ -1,0 +1,234 @@
+package reform
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/base/syncutil"
+	"github.com/lirawell/stillpoint/internal/cluster/health"
+	"github.com/lirawell/stillpoint/internal/cluster/system"
+	"github.com/lirawell/stillpoint/internal/network/admin"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+	"github.com/lirawell/stillpoint/internal/shard/txn"
+)
+
+// absenceTimeout is how long a node must be silent before a recovery plans without it.
+const absenceTimeout = txn.AbandonmentTimeout + time.Second
+
+const absenceProbeInterval = 500 * time.Millisecond
+
+// SeparationChecker finds running members that do not answer calls by their id, and so would seem lost.
+type SeparationChecker interface {
+	ResolveAddress(id base.NodeID) string
+	// CheckNodeStopped fails if node is such a member at address.
+	CheckNodeStopped(ctx context.Context, node *topology.Node, address string) error
+	// CheckSeparatedNodes fails if this node has recently heard of such a member of current.
+	CheckSeparatedNodes(ctx context.Context, current *topology.Topology) error
+}
+
+// Service is one node's part in the re-forming of groups.
+type Service struct {
+	*system.Node
+	Prober     *health.Prober
+	Separation SeparationChecker
+	// CheckInviter fails if current lacks a running member that has invited this node.
+	CheckInviter func(ctx context.Context, current *topology.Topology) error
+	// ListLocalLogs describes the replicas of this node.
+	ListLocalLogs func(current *topology.Topology) ([]ReplicaLog, error)
+}
+
+// Listen serves this package's calls.
+func (s *Service) Listen() {
+	inventoryMethod.Handle(s.Transport, s.handleInventory)
+	reformMethod.Handle(s.Transport, s.handleReform)
+}
+
+// Records reads and writes the documents about recoveries during one coordinator term.
+type Records struct{ *system.Coordinator }
+
+// PendingRecoveryKey names a document that exists from the re-forming of shards until they have decided
+// their pending transactions.
+const PendingRecoveryKey = "recovery/pending"
+
+// ErrRestoreRunning refuses to re-form shards during a restore. Their states may lack its fence, so they
+// would acknowledge writes that the restore then discards.
+var ErrRestoreRunning = admin.Errorf(admin.ErrConflict, "a restore is running; wait until it has ended, or run `stillpoint restore cancel`, and then run the command again")
+
+// adoptedTermKey names a document with the RecoveryTerm of the system group at the last MarkSettingsAsAdopted.
+const adoptedTermKey = "recovery/adopted"
+
+// IsRecovering reports whether PendingRecoveryKey may exist, or MayLackSettings holds.
+func (r *Records) IsRecovering() bool {
+	_, isFound, err := r.Node.ReadDocument(PendingRecoveryKey)
+	return isFound || err != nil || r.MayLackSettings()
+}
+
+func (r *Records) formatRecoveryTerm() string {
+	return strconv.FormatUint(r.GetTopology().GetShard(topology.SystemShard).RecoveryTerm, 10)
+}
+
+// MayLackSettings reports whether the system group has been re-formed since the last MarkSettingsAsAdopted.
+func (r *Records) MayLackSettings() bool {
+	document, _, err := r.Node.ReadDocument(adoptedTermKey)
+	return err != nil || cmp.Or(string(document.Value), "0") != r.formatRecoveryTerm()
+}
+
+// MarkSettingsAsAdopted records that the system group has taken over the settings in the repository.
+func (r *Records) MarkSettingsAsAdopted() error {
+	return r.Update(system.Update{Puts: []system.Put{{Key: adoptedTermKey, Value: []byte(r.formatRecoveryTerm())}}})
+}
+
+var (
+	inventoryMethod = transport.Method[uint64, inventory]{Name: "cluster.inventory"}
+	reformMethod    = transport.Method[reformRequest, struct{}]{Name: "cluster.reform"}
+)
+
+// inventory answers a call with the caller's topology version.
+type inventory struct {
+	Delta []byte
+	Logs  []ReplicaLog
+	// IsStarting is set while the node takes part in no group, possibly because it awaits AwaitedNodes.
+	IsStarting   bool
+	AwaitedNodes []base.NodeID
+	// RepositoryError is set if it awaits them only because the repository is unavailable.
+	RepositoryError string `json:",omitempty"`
+}
+
+// reformRequest asks the best surviving voter to re-form the system group.
+type reformRequest struct {
+	// Topology is the encoded topology that Plan was made for.
+	Topology []byte
+	Plan     RecoveryPlan
+}
+
+func (s *Service) handleInventory(ctx context.Context, from base.NodeID, knownVersion uint64) (inventory, error) {
+	current := s.GetTopology()
+	if from == 0 || current == nil {
+		return inventory{}, system.ErrCallerNotMember
+	}
+	if s.Engine.Load() == nil || s.IsChecking.Load() {
+		return inventory{IsStarting: true, AwaitedNodes: s.ListAwaitedNodes(), RepositoryError: s.GetRepositoryError()}, nil
+	}
+	if knownVersion <= current.Version {
+		if err := s.CheckInviter(ctx, current); err != nil {
+			return inventory{}, err
+		}
+	}
+	if err := s.Separation.CheckSeparatedNodes(ctx, current); err != nil {
+		return inventory{}, err
+	}
+	logs, err := s.ListLocalLogs(current)
+	return inventory{Delta: current.EncodeDelta(knownVersion), Logs: logs}, err
+}
+
+// CollectLogs returns the replicas of each node that responds, and merges those nodes' topologies. It
+// needs no coordinator.
+func (s *Service) CollectLogs(ctx context.Context) (map[base.NodeID][]ReplicaLog, error) {
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	var present []base.NodeID
+	current := s.GetTopology()
+	refusals := make([]error, len(current.Nodes))
+	for index, node := range current.Nodes {
+		probes.Go(func() {
+			refusals[index] = s.Separation.CheckNodeStopped(ctx, node, s.Separation.ResolveAddress(node.ID))
+		})
+		probes.Go(func() {
+			for deadline := time.Now().Add(absenceTimeout); node.Mode != topology.ModeLost && time.Now().Before(deadline); {
+				if isDirect, isIndirect := s.Prober.ProbeNode(ctx, node.ID, system.CallTimeout, system.CallTimeout); isDirect || isIndirect {
+					mutex.Lock()
+					defer mutex.Unlock()
+					present = append(present, node.ID)
+					return
+				}
+				if syncutil.Sleep(ctx, absenceProbeInterval) != nil {
+					return
+				}
+			}
+		})
+	}
+	probes.Wait()
+	for index, node := range current.Nodes {
+		if refusals[index] != nil && !slices.Contains(present, node.ID) {
+			return nil, refusals[index]
+		}
+	}
+	logs := make(map[base.NodeID][]ReplicaLog)
+	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, node := range present {
+		calls.Go(func() error {
+			result, err := inventoryMethod.Call(ctx, s.Transport, node, current.Version)
+			switch {
+			case errors.Is(err, system.ErrInvalidRequest):
+				return err
+			case err != nil:
+				return fmt.Errorf("node %d is running, but does not list its replicas: %w", node, err)
+			case result.RepositoryError != "":
+				return system.NewInvalidRequestError("node %d needs the repository to confirm its disk (%s); mount or repair the repository, or, "+
+					"only if it is lost, run `stillpoint node accept-disk` on that node", node, result.RepositoryError)
+			case len(result.AwaitedNodes) > 0:
+				return system.NewInvalidRequestError("node %d waits for nodes %v to confirm its disk; if they are lost, run `stillpoint node accept-disk` on it first", node, result.AwaitedNodes)
+			case result.IsStarting:
+				return admin.Errorf(admin.ErrUnavailable, "node %d is starting", node)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			logs[node] = result.Logs
+			return s.MergeTopology(result.Delta, nil)
+		})
+	}
+	if err := cmp.Or(calls.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	for _, node := range s.GetTopology().Nodes {
+		if probed := current.GetNode(node.ID); probed == nil || probed.PeerAddress != node.PeerAddress {
+			return nil, admin.Errorf(admin.ErrUnavailable, "node %d has joined or moved", node.ID)
+		}
+	}
+	return logs, nil
+}
+
+// ReformSystemGroup carries out the result of RecoveryPlan.SelectSystemGroup, which was made for current.
+func (s *Service) ReformSystemGroup(ctx context.Context, current *topology.Topology, plan RecoveryPlan) error {
+	ctx, cancel := context.WithTimeout(ctx, system.LongCallTimeout)
+	defer cancel()
+	_, err := reformMethod.Call(ctx, s.Transport, plan.Shards[0].Node, reformRequest{current.EncodeDelta(0), plan})
+	return err
+}
+
+// handleReform writes a topology that no system group has committed. That write is the only commit point:
+// the reconciler then re-forms the group, and its first coordinator stores the topology in it.
+func (s *Service) handleReform(_ context.Context, from base.NodeID, request reformRequest) (struct{}, error) {
+	planned, err := topology.Decode(request.Topology)
+	if from == 0 || err != nil {
+		return struct{}{}, cmp.Or(err, system.ErrCallerNotMember)
+	}
+	editor := planned.Edit()
+	request.Plan.EditTopology(editor)
+	excludeUnknownNodes(editor)
+	return struct{}{}, s.ReplaceTopology(func(current *topology.Topology) (*topology.Topology, error) {
+		if status, _ := s.Host.GetStatus(base.SystemGroup); status.Leader != 0 || current.Version > planned.Version {
+			return nil, errors.New("the system group has changed since the recovery was planned")
+		}
+		next, err := current.ApplyDelta(editor.EncodeDelta(0))
+		if err == nil {
+			err = s.SaveVersion(next)
+		}
+		if err == nil {
+			s.Logger.Warn("re-forming the system group from this node's replica", "lost_nodes", request.Plan.LostNodes)
+		}
+		return next, err
+	})
+}

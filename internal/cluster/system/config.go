@@ -1,0 +1,55 @@
+package system
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/lirawell/stillpoint/internal/network/auth"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
+)
+
+// Config configures a Node.
+type Config struct {
+	Directory *datadir.Directory
+	// Endpoint holds the advertised addresses and the zone. NewNode fills in its Token.
+	Endpoint topology.Endpoint
+	// JoinAddresses are peer addresses of other servers. They may include this one.
+	JoinAddresses []string
+	// ClusterID, if set, is the only cluster that the server may belong to.
+	ClusterID string
+	// Certificates is nil without TLS.
+	Certificates *auth.Certificates
+	// RebuildDelay is how long a node stays down before this node, as coordinator, rebuilds its replicas.
+	RebuildDelay time.Duration
+	Logger       *slog.Logger
+}
+
+// ListSeeds returns the sorted join addresses. A server without any is its own seed.
+func (c Config) ListSeeds() []string {
+	if len(c.JoinAddresses) == 0 {
+		return []string{c.Endpoint.PeerAddress}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(c.JoinAddresses)))
+}
+
+// ComputeCertificateID hashes the public key, so that a revocation also covers a reissued certificate
+// of the same key. It returns "" for nil.
+func ComputeCertificateID(certificate *x509.Certificate) string {
+	if certificate == nil {
+		return ""
+	}
+	digest := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
+	return hex.EncodeToString(digest[:16])
+}
+
+func (n *Node) GetCertificateID() string {
+	if config := n.Config.Certificates.NewPeerConfig(""); config != nil {
+		return ComputeCertificateID(config.Certificates[0].Leaf)
+	}
+	return ""
+}

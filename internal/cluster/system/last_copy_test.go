@@ -1,0 +1,36 @@
+package system
+
+import (
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/placement/placementtest"
+	"github.com/lirawell/stillpoint/internal/network/topology"
+	"github.com/lirawell/stillpoint/internal/replication/multiraft"
+)
+
+func TestOnlyReplicasOfShardsThatLoggedTheFenceAreErasedUnsaved(t *testing.T) {
+	editor := placementtest.NewTopology(3).Edit()
+	for _, update := range []Update{
+		{Replacement: &Replacement{IsRunning: true, FencedShards: []base.ShardID{2}}},
+		{Replacement: &Replacement{}, Layout: &topology.Layout{Generation: 3, Shards: [][]base.NodeID{{1, 2, 3}}}},
+	} {
+		if err := update.EditTopology(editor); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, test := range []struct {
+		group              base.GroupID
+		hasFence, expected bool
+	}{
+		{base.NewGroupID(1, 1), false, false},
+		{base.NewGroupID(1, 2), true, true},
+		{base.NewGroupID(2, 1), false, true},
+		{base.NewGroupID(2, 1), true, false},
+		{base.NewGroupID(3, 1), false, false},
+	} {
+		if actual := MustSaveReplica(editor.Topology, multiraft.ReplicaStatus{Group: test.group}, test.hasFence); actual != test.expected {
+			t.Errorf("mustSaveReplica(%v, %t) = %t, expected %t", test.group, test.hasFence, actual, test.expected)
+		}
+	}
+}

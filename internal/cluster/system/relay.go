@@ -1,0 +1,30 @@
+package system
+
+import (
+	"context"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/network/transport"
+)
+
+// relayedRequest asks a node to make a call for one that cannot reach To.
+type relayedRequest[Request any] struct {
+	To      base.NodeID
+	Request Request
+}
+
+func getRelayMethod[Request, Response any](method transport.Method[Request, Response]) transport.Method[relayedRequest[Request], Response] {
+	return transport.Method[relayedRequest[Request], Response]{Name: method.Name + ".relay", IsProbe: method.IsProbe}
+}
+
+// ServeRelay lets members call method on other nodes through this one.
+func ServeRelay[Request, Response any](peers *transport.Transport, method transport.Method[Request, Response]) {
+	HandleFromMember(peers, getRelayMethod(method), func(ctx context.Context, relayed relayedRequest[Request]) (Response, error) {
+		return method.Call(ctx, peers, relayed.To, relayed.Request)
+	})
+}
+
+// CallThrough asks relay to call method on callee.
+func CallThrough[Request, Response any](ctx context.Context, peers *transport.Transport, relay, callee base.NodeID, method transport.Method[Request, Response], request Request) (Response, error) {
+	return getRelayMethod(method).Call(ctx, peers, relay, relayedRequest[Request]{callee, request})
+}

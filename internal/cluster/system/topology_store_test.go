@@ -1,0 +1,31 @@
+package system
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/lirawell/stillpoint/internal/base"
+	"github.com/lirawell/stillpoint/internal/cluster/placement/placementtest"
+	"github.com/lirawell/stillpoint/internal/storage/datadir"
+)
+
+func TestClusterVersionIsDurableBeforeItIsUsed(t *testing.T) {
+	directory, err := datadir.Lock(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, identityErr := directory.LoadIdentity()
+	store := topologyStore{directory: directory}
+	store.id.Store(1)
+	previous := placementtest.NewTopology(3)
+	previous.ClusterVersion = base.MinClusterVersion
+	store.storeTopology(previous)
+	editor := store.GetTopology().Edit()
+	editor.ClusterVersion = base.MaxClusterVersion
+	mergeErr := store.MergeTopology(editor.EncodeDelta(0), nil)
+	data, readErr := directory.ReadTopology()
+	cached, err := DecodeTopology(data)
+	if err := errors.Join(identityErr, mergeErr, readErr, err, directory.Close()); err != nil || cached.ClusterVersion != base.MaxClusterVersion {
+		t.Fatalf("cached topology = %+v with error %v, expected the highest cluster version", cached, err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -48,6 +49,9 @@ func newCSVDecoder(input io.Reader, delimiter rune, timeZone *time.Location) (*c
 	if err == nil && header[0] == "sep=" {
 		header, err = d.rows.Read()
 	}
+	// A file whose header has a space after a separator has one in its rows too. With tabs as separators,
+	// encoding/csv would also trim empty cells.
+	d.rows.TrimLeadingSpace = delimiter != '\t' && len(header) > 1 && strings.HasPrefix(header[1], " ")
 	for _, name := range header {
 		d.header = append(d.header, strings.Join(strings.Fields(strings.ToLower(name)), "_"))
 	}
@@ -121,7 +125,20 @@ func (d *csvDecoder) parseRow(row []string) (Record, error) {
 	if !d.hasColumn("key_base64") && *fields.Key == "" {
 		return Record{}, errors.New("the key is empty; to import the empty key, add the column key_base64")
 	}
+	if fields.Value != nil && isPaddedInteger(string(*fields.Value)) && !d.hasColumn("value_base64") {
+		return Record{}, fmt.Errorf("the value %.64q is an integer with white space around it, which INCRBY refuses; "+
+			"remove the white space or, to keep it, add the column value_base64", *fields.Value)
+	}
 	return fields.buildRecord(d.timeZone)
+}
+
+func isPaddedInteger(cell string) bool {
+	trimmed := strings.TrimSpace(cell)
+	if len(trimmed) == len(cell) {
+		return false
+	}
+	_, err := strconv.ParseInt(trimmed, 10, 64)
+	return err == nil
 }
 
 // lineBreakPreserver adds a CR before each LF in a quoted cell, because encoding/csv removes one.

@@ -27,6 +27,24 @@ func TestReaderAcceptsCommonSpellings(t *testing.T) {
 	}
 }
 
+func TestSpaceAfterACSVSeparatorIsNotImportedSilently(t *testing.T) {
+	for input, expected := range map[string]string{
+		"key, value\nacct:1, 1500\n":              "1500",
+		"key; value\nacct:1; \" a;b\"\n":          " a;b",
+		"key,value\nacct:1, text\n":               " text",
+		"key,value,value_base64\nacct:1, 1500,\n": " 1500",
+	} {
+		if record, err := NewReader(strings.NewReader(input), nil).ReadRecord(); err != nil || record.Value != expected {
+			t.Errorf("input %q: value = %q, %v, expected %q", input, record.Value, err, expected)
+		}
+	}
+	for _, input := range []string{"key,value\nacct:1, 1500\n", "key, value\nacct:1, 1500 \n", "key\t value\nacct:1\t 1500\n"} {
+		if _, err := NewReader(strings.NewReader(input), nil).ReadRecord(); err == nil || !strings.Contains(err.Error(), "white space") {
+			t.Errorf("input %q: error = %v, expected one that names the white space", input, err)
+		}
+	}
+}
+
 func TestImportNamesTheLineAndCauseOfBadRecord(t *testing.T) {
 	for line, expected := range map[string]string{
 		`{"key":"a","value":"","expires_at_ms":0}`:                   "-1 for no expiry",

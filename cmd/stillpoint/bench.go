@@ -69,7 +69,7 @@ status is 1 if a check fails or a snapshot is FAILED. The keys that bench writes
 	flags.DurationVar(&config.SeriesInterval, "series-interval", 0, "add write latency over time to the JSON report, at this resolution")
 	flags.StringVar(&options.reportPath, "report-file", "", "also write the JSON report to this `file`")
 	flags.IntVar(&config.KeyCount, "keys", config.KeyCount, "number of keys, over all instances")
-	flags.StringVar(&config.KeyPrefix, "key-prefix", config.KeyPrefix, "prefix of the keys; nothing else may write keys with it during the run")
+	flags.StringVar(&config.KeyPrefix, "key-prefix", config.KeyPrefix, "prefix of every key and transaction id; nothing else may write keys with it during the run")
 	flags.StringVar(&config.Distribution, "distribution", config.Distribution, "zipfian, hotspot (90% of operations on 1% of keys), uniform or insert")
 	flags.Float64Var(&config.ZipfExponent, "zipf-exponent", config.ZipfExponent, "skew of the zipfian distribution")
 	flags.IntVar(&config.GroupSize, "group-size", 0, "put this many consecutive keys of every instance in one slot")

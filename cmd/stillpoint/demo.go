@@ -179,7 +179,7 @@ func (d *demo) restoreAndAudit(ctx context.Context) error {
 			if !strings.Contains(string(key), result.Load.RunID) {
 				return
 			}
-			if strings.HasPrefix(string(key), workload.JournalPrefix) {
+			if strings.HasPrefix(string(key), workload.DefaultKeyPrefix+workload.JournalPrefix) {
 				result.TransferCount++
 			} else if balance, isInteger := base.ParseInteger(value); isInteger {
 				result.AuditedTotal += balance

@@ -192,6 +192,20 @@ func TestPaymentCheckDecidesTransfersThatTimedOut(t *testing.T) {
 	}
 }
 
+func TestEveryKeyOfEveryWorkloadHasThePrefix(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 1})
+	for _, name := range []string{"set", "ledger", "payment"} {
+		cluster.MustRun(strings.Fields("bench --key-prefix scratch: --rate 200 --accounts 40 --warmup 0s --duration 300ms --workload " + name + " --dir " + cluster.Directory)...)
+	}
+	output, err := cluster.RunOnRepository(t.Context(), "snapshot", "dump", cluster.MustCreateSnapshot().ID)
+	cluster.Must(err)
+	keyCount, prefixedCount := strings.Count(string(output), "\n"), strings.Count(string(output), `{"key":"scratch:`)
+	if prefixedCount != keyCount || !strings.Contains(string(output), "scratch:journal:") {
+		t.Errorf("%d of %d keys have the prefix, expected all of them, with journal keys", prefixedCount, keyCount)
+	}
+}
+
 func TestLedgerCheckFailsWhenATransferIsTwoWrites(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{})

@@ -145,16 +145,18 @@ func (r *runner) newObserver(observations []Observation) func(key, value []byte)
 		instancesByLedger[ledger.Name] = index
 	}
 	return func(key, value []byte) {
-		if bytes.HasPrefix(key, prefix) {
-			if id, isValid := verifier.verifyValue(key, value); !isValid {
-				observations[r.group.index].CheckResult.Addf("P5: key %q holds %.40q, which no write stored there", key, value)
-			} else if id.runID == r.runID && int(id.instance) < len(observations) {
-				observations[id.instance].Writes = append(observations[id.instance].Writes, id.sequence)
-			}
-		} else if name, isLedgerKey := parseLedgerKey(key); isLedgerKey {
+		suffix, hasPrefix := bytes.CutPrefix(key, prefix)
+		if !hasPrefix {
+			return
+		}
+		if name, isLedgerKey := parseLedgerKey(suffix); isLedgerKey {
 			if index, isOurs := instancesByLedger[string(name)]; isOurs {
-				r.ledgers[index].Observe(&observations[index], string(key), string(value))
+				r.ledgers[index].observeBytes(&observations[index], key, value)
 			}
+		} else if id, isValid := verifier.verifyValue(key, value); !isValid {
+			observations[r.group.index].CheckResult.Addf("P5: key %q holds %.40q, which no write stored there", key, value)
+		} else if id.runID == r.runID && int(id.instance) < len(observations) {
+			observations[id.instance].Writes = append(observations[id.instance].Writes, id.sequence)
 		}
 	}
 }

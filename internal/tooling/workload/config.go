@@ -41,6 +41,9 @@ const (
 	maxGroupSize     = 1000
 )
 
+// DefaultKeyPrefix is the default of Config.KeyPrefix.
+const DefaultKeyPrefix = "bench:"
+
 // Config describes a run. All instances of a run have the same Config, and rates and counts are
 // totals over the instances unless stated otherwise.
 type Config struct {
@@ -99,7 +102,7 @@ func NewConfig() Config {
 	return Config{
 		Workload: WorkloadSet, Rate: 10_000, Concurrency: 4096, Timeout: 10 * time.Second, ClockTolerance: 250 * time.Millisecond,
 		Warmup: 2 * time.Second, QuietDuration: 10 * time.Second, SnapshotInterval: 1200 * time.Millisecond,
-		KeyPrefix: "bench:", KeyCount: 1_000_000, Distribution: DistributionZipfian, ZipfExponent: 0.99,
+		KeyPrefix: DefaultKeyPrefix, KeyCount: 1_000_000, Distribution: DistributionZipfian, ZipfExponent: 0.99,
 		ValueSizes: ValueSizes{{Bytes: 200, Weight: 1}}, ReadCommand: ReadGet, ChainCount: 1,
 		AccountCount: 10_000, OpeningBalance: 10_000, MerchantFraction: 0.5, InstanceCount: 1,
 		Payment: PaymentConfig{HotFraction: 0.1, HotRate: 5000, ExpiringFraction: 0.1, JournalTimeToLive: 20 * time.Second},

@@ -9,7 +9,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/tooling/history"
 )
 
-// The prefixes of a ledger's keys.
+// The prefixes of a ledger's keys, which follow Ledger.KeyPrefix.
 const (
 	AccountPrefix = "acct:"
 	JournalPrefix = "journal:"
@@ -26,6 +26,8 @@ const (
 // transfer is a function of its sequence, so a resend is identical and the checker can recompute it.
 type Ledger struct {
 	history.Ledger
+	// KeyPrefix starts every key and transaction id.
+	KeyPrefix string
 	// Name is part of every key and transaction id, and has no colon.
 	Name string
 	Seed uint64
@@ -73,7 +75,7 @@ func (l *Ledger) countOwnAccounts() int {
 }
 
 func (l *Ledger) appendName(buffer []byte, prefix string, tag hashTag, number uint32) []byte {
-	buffer = append(buffer, prefix...)
+	buffer = append(append(buffer, l.KeyPrefix...), prefix...)
 	switch {
 	case l.payment == nil:
 		buffer = append(buffer, l.Name...)
@@ -145,7 +147,8 @@ func splitTransferCommand(command []string) (debit, credit []string) {
 	return command[:boundary], append([]string{"TXN", command[1] + ":credit"}, command[boundary:]...)
 }
 
-// parseLedgerKey returns the name of the ledger that key belongs to, if it has the form of a ledger's key.
+// parseLedgerKey returns the name of the ledger that key, without Ledger.KeyPrefix, belongs to, if it
+// has the form of a ledger's key.
 func parseLedgerKey(key []byte) (name []byte, isLedgerKey bool) {
 	if !bytes.HasPrefix(key, []byte(AccountPrefix)) && !bytes.HasPrefix(key, []byte(JournalPrefix)) {
 		return nil, false
@@ -187,7 +190,7 @@ func (l *Ledger) Observe(observation *Observation, key, value string) {
 func (l *Ledger) observeBytes(observation *Observation, key, value []byte) {
 	parsed, _ := base.ParseInteger(key[bytes.LastIndexByte(key, ':')+1:])
 	number, buffer := uint32(parsed), make([]byte, 0, nameCapacity)
-	if bytes.HasPrefix(key, []byte(AccountPrefix)) {
+	if bytes.HasPrefix(bytes.TrimPrefix(key, []byte(l.KeyPrefix)), []byte(AccountPrefix)) {
 		balance, isInteger := base.ParseInteger(value)
 		if isInteger && int(number) < l.countOwnAccounts() && bytes.Equal(key, l.appendName(buffer, AccountPrefix, l.getAccountTag(number), number)) {
 			observation.setBalance(number, balance)

@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lirawell/stillpoint/internal/base"
@@ -79,5 +80,15 @@ func BenchmarkObserveJournalKey(b *testing.B) {
 	for b.Loop() {
 		ledger.Observe(&observation, command[9], command[10])
 		observation.Writes = observation.Writes[:0]
+	}
+}
+
+func TestEveryTransactionIDHasTheKeyPrefix(t *testing.T) {
+	ledger := &Ledger{Ledger: history.Ledger{AccountCount: 10}, KeyPrefix: "scratch:", Name: "run-0"}
+	debit, credit := splitTransferCommand(ledger.GetTransferCommand(1))
+	for _, command := range [][]string{ledger.GetOpenCommand(1), ledger.getFenceCommand(1), debit, credit} {
+		if !strings.HasPrefix(command[1], ledger.KeyPrefix) {
+			t.Errorf("id = %q, expected the prefix %q", command[1], ledger.KeyPrefix)
+		}
 	}
 }

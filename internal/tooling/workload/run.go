@@ -121,6 +121,7 @@ func (r *runner) agreeOnRun() error {
 	if r.config.Workload != WorkloadSet {
 		for index := range r.group.size {
 			r.ledgers = append(r.ledgers, &Ledger{
+				KeyPrefix:        r.config.KeyPrefix,
 				Ledger:           history.Ledger{AccountCount: r.config.AccountCount / r.group.size, OpeningBalance: r.config.OpeningBalance},
 				Name:             fmt.Sprintf("%08x-%d", r.runID, index),
 				Seed:             uint64(r.runID)<<32 | uint64(index),

@@ -7,7 +7,10 @@ import "fmt"
 // node supports a higher one. Until then a node can return to the previous release.
 type ClusterVersion uint8
 
-// MinClusterVersion and MaxClusterVersion bound the versions in which this build takes part. Data of
+// MaxClusterVersion is the version of a cluster that this build creates.
+const MaxClusterVersion ClusterVersion = 4
+
+// MinClusterVersion is the lowest version in which this build takes part. Data of
 // an earlier version is read as MinClusterVersion, so all nodes of such a cluster must stop for the upgrade.
 const MinClusterVersion ClusterVersion = 3
 

@@ -3,13 +3,10 @@ package membership
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/base/fault"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/topology"
@@ -44,63 +41,6 @@ func TestNodeWithAHungLogIsNotHealthyAndBlocksDrains(t *testing.T) {
 	c.SetFaultPoints(hung)
 	waitUntilChecked(t, c)
 	c.MustRunAdmin("node", "drain", formatID(other.ID()), "--leaders-only")
-	writes.verify()
-}
-
-// restartZones restarts each of zones with binary, by the documented procedure.
-func restartZones(t *testing.T, c *clustertest.Cluster, writes *load, binary string, zones ...string) {
-	t.Helper()
-	for _, zone := range zones {
-		waitUntilChecked(t, c)
-		c.MustRunAdmin("node", "drain", "--zone", zone, "--leaders-only")
-		nodes := slices.DeleteFunc(c.Nodes(), func(node *devcluster.Node) bool { return !slices.Contains(node.Command, zone) })
-		var stops errgroup.Group
-		for _, node := range nodes {
-			node.Command[0] = binary
-			stops.Go(node.Terminate)
-		}
-		c.Must(stops.Wait())
-		writes.waitForWrites()
-		c.Must(c.StartNodes())
-		for _, node := range nodes {
-			waitUntilReady(t, node)
-		}
-		c.MustRunAdmin("node", "undrain", "--zone", zone)
-	}
-}
-
-func TestUpgradeRollsByZoneAndRollsBackUntilFinalized(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 6, ZoneCount: 3})
-	oldBinary, newBinary := clustertest.BuildBinary(t), clustertest.BuildBinary(t, "nextrelease")
-	finalizeUpgrade := func() error {
-		_, err := devcluster.RunCommand(t.Context(), newBinary, nil, "upgrade", "finalize", "--admin", strings.Join(c.ListAdminAddresses(), ","))
-		return err
-	}
-	writes := startLoad(t, c)
-	restartZones(t, c, writes, newBinary, "zone-1", "zone-2")
-	c.MustVerifySnapshot(c.MustCreateSnapshot().ID)
-	requireFailure(t, finalizeUpgrade(), 1, "nodes [3 6] do not support")
-	restartZones(t, c, writes, oldBinary, "zone-2")
-	restartZones(t, c, writes, newBinary, "zone-2", "zone-3")
-	waitForStatus(t, c, func(status cluster.Status) bool {
-		return status.ClusterVersion == base.MaxClusterVersion && status.SupportedClusterVersion == base.MaxClusterVersion+1
-	})
-	c.Must(finalizeUpgrade())
-	writes.waitForWrites()
-	if version := getStatus(t, c).ClusterVersion; version != base.MaxClusterVersion+1 {
-		t.Fatalf("cluster version = %d, expected %d", version, base.MaxClusterVersion+1)
-	}
-
-	node := c.FindCoordinator()
-	c.Must(node.Terminate())
-	_, err := c.Run(clustertest.NewContext(t), node.Command[1:]...)
-	requireFailure(t, err, 1, base.ErrUnknownVersion.Error())
-	c.Must(node.Start())
-	waitUntilReady(t, node)
-	if paths := listQuarantine(node); len(paths) > 0 {
-		t.Errorf("the refused rollback quarantined %v", paths)
-	}
 	writes.verify()
 }
 

@@ -60,12 +60,25 @@ func buildBinary(moduleRoot, tags string) (string, error) {
 			return "", err
 		}
 	}
+	digest := sha256.Sum256([]byte(moduleRoot + "\n" + tags + "\n" + os.Getenv("GOFLAGS")))
+	return buildInCache(fmt.Sprintf("%x", digest[:8]), func(path string) error {
+		command := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", path, "./cmd/stillpoint")
+		command.Dir = moduleRoot
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w\n%s", err, output)
+		}
+		return nil
+	})
+}
+
+// buildInCache returns the path of the executable in the cache directory name, after it has called
+// build with that path under a lock that excludes other test processes.
+func buildInCache(name string, build func(path string) error) (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	digest := sha256.Sum256([]byte(moduleRoot + "\n" + tags + "\n" + os.Getenv("GOFLAGS")))
-	directory := filepath.Join(cacheDirectory, "stillpoint-test", fmt.Sprintf("%x", digest[:8]))
+	directory := filepath.Join(cacheDirectory, "stillpoint-test", name)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return "", err
 	}
@@ -78,10 +91,5 @@ func buildBinary(moduleRoot, tags string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(directory, "stillpoint")
-	command := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", path, "./cmd/stillpoint")
-	command.Dir = moduleRoot
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, output)
-	}
-	return path, nil
+	return path, build(path)
 }

@@ -82,7 +82,10 @@ func (p *Prober) listUnreachableNodes() (nodes []base.NodeID) {
 func (p *Prober) chooseIntermediaries(peer base.NodeID, count int) (chosen []base.NodeID) {
 	nodes, unreachable := p.GetTopology().Nodes, p.listUnreachableNodes()
 	for _, index := range rand.Perm(len(nodes)) {
-		if node := nodes[index]; len(chosen) < count && !node.IsDown && node.ID != peer && node.ID != p.GetID() && !slices.Contains(unreachable, node.ID) {
+		node := nodes[index]
+		isThirdNode := node.ID != peer && node.ID != p.GetID()
+		isReachable := !node.IsDown && !slices.Contains(unreachable, node.ID)
+		if len(chosen) < count && isThirdNode && isReachable {
 			chosen = append(chosen, node.ID)
 		}
 	}
@@ -105,14 +108,14 @@ func (p *Prober) chooseRelays(peer base.NodeID, count int) []base.NodeID {
 func (p *Prober) ProbeNode(ctx context.Context, peer base.NodeID, timeout, relayTimeout time.Duration) (isDirect, isIndirect bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	headStart, endHeadStart := context.WithTimeout(ctx, timeout/8)
+	relayDelay, endRelayDelay := context.WithTimeout(ctx, timeout/8)
 	var relay atomic.Pointer[base.NodeID]
 	var calls sync.WaitGroup
 	for _, intermediary := range p.chooseRelays(peer, intermediaryCount) {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 			defer cancel()
-			<-headStart.Done()
+			<-relayDelay.Done()
 			if ctx.Err() != nil {
 				return
 			}
@@ -125,7 +128,7 @@ func (p *Prober) ProbeNode(ctx context.Context, peer base.NodeID, timeout, relay
 	if err == nil {
 		cancel()
 	}
-	endHeadStart()
+	endRelayDelay()
 	calls.Wait()
 	if err != nil && relay.Load() != nil {
 		p.lastIntermediary.Store(relay.Load())

@@ -22,13 +22,13 @@ func (m *Monitor) handleSuspect(_, id base.NodeID) (struct{}, error) {
 // startProbe marks node as down unless it answers this node or another.
 // Only its own registration marks it as up again.
 func (m *Monitor) startProbe(node *topology.Node) {
-	known := m.observations
-	known.mutex.Lock()
-	defer known.mutex.Unlock()
-	if known.probing[node.ID] {
+	received := m.received
+	received.mutex.Lock()
+	defer received.mutex.Unlock()
+	if received.probing[node.ID] {
 		return
 	}
-	known.probing[node.ID] = true
+	received.probing[node.ID] = true
 	go func() {
 		if isDirect, isIndirect := m.prober.ProbeNode(m.Context(), node.ID, system.CallTimeout, system.CallTimeout); !isDirect && !isIndirect {
 			err := m.EditTopology(func(editor *topology.Editor) error {
@@ -40,9 +40,9 @@ func (m *Monitor) startProbe(node *topology.Node) {
 				m.Node.Logger.Warn("node does not answer", "node", node.ID, "address", node.PeerAddress)
 			}
 		}
-		known.mutex.Lock()
-		defer known.mutex.Unlock()
-		delete(known.probing, node.ID)
+		received.mutex.Lock()
+		defer received.mutex.Unlock()
+		delete(received.probing, node.ID)
 	}()
 }
 

@@ -14,15 +14,15 @@ import (
 // Monitor is the coordinator's view of the health of all nodes during one term.
 type Monitor struct {
 	*system.Coordinator
-	prober       *Prober
-	observations *observations
+	prober   *Prober
+	received *receivedReports
 }
 
 // BeginTerm returns the Monitor of term. Calls must not overlap.
 func (r *Reporter) BeginTerm(term *system.Coordinator) *Monitor {
 	// Nodes repeat their reports only in a new Raft term.
 	if r.received == nil || !r.received.startTime.Equal(term.ElectionTime) {
-		r.received = &observations{
+		r.received = &receivedReports{
 			startTime:        term.ElectionTime,
 			reports:          make(map[base.NodeID]nodeReport),
 			released:         make(map[base.GroupID]releasedLeadership),
@@ -30,7 +30,7 @@ func (r *Reporter) BeginTerm(term *system.Coordinator) *Monitor {
 			probing:          make(map[base.NodeID]bool),
 		}
 	}
-	return &Monitor{Coordinator: term, prober: r.prober, observations: r.received}
+	return &Monitor{Coordinator: term, prober: r.prober, received: r.received}
 }
 
 // Listen serves this package's calls on peers. getMonitor returns nil unless this node is the coordinator.
@@ -42,20 +42,20 @@ func Listen(peers *transport.Transport, getMonitor func() *Monitor) {
 }
 
 // ReportChanges returns a channel that is closed when a node next reports other leaderships or problems.
-func (m *Monitor) ReportChanges() <-chan struct{} { return m.observations.changes.Changes() }
+func (m *Monitor) ReportChanges() <-chan struct{} { return m.received.changes.Changes() }
 
 // DiscardFormerReport drops the report of node, unless the process incarnation has sent it.
 func (m *Monitor) DiscardFormerReport(node base.NodeID, incarnation uint64) {
-	m.observations.mutex.Lock()
-	defer m.observations.mutex.Unlock()
-	if m.observations.reports[node].Incarnation != incarnation {
-		delete(m.observations.reports, node)
+	m.received.mutex.Lock()
+	defer m.received.mutex.Unlock()
+	if m.received.reports[node].Incarnation != incarnation {
+		delete(m.received.reports, node)
 	}
 }
 
-// observations is the coordinator's volatile knowledge. A new Raft term starts it afresh, unless
+// receivedReports is the coordinator's volatile knowledge. A new Raft term starts it afresh, unless
 // the coordinator term continues.
-type observations struct {
+type receivedReports struct {
 	startTime        time.Time
 	mutex            sync.Mutex
 	reports          map[base.NodeID]nodeReport

@@ -39,7 +39,8 @@ func (l Leadership) isPlausible(current *topology.Topology) bool {
 			upCount++
 		}
 	}
-	return current.HasGroup(l.Group) && current.IsUp(l.Node) && 2*upCount >= len(l.Voters) && l.Term >= current.GetShard(l.Group.Shard()).RecoveryTerm
+	isCurrentGroup := current.HasGroup(l.Group) && l.Term >= current.GetShard(l.Group.Shard()).RecoveryTerm
+	return isCurrentGroup && current.IsUp(l.Node) && 2*upCount >= len(l.Voters)
 }
 
 // NewObservations returns observations without any report.
@@ -107,6 +108,7 @@ func (o Observations) ListVoters(current *topology.Topology, id base.ShardID) []
 // CanTakeWrites reports whether the replica of group id on node is up to date and has a usable disk.
 func (o Observations) CanTakeWrites(current *topology.Topology, id base.ShardID, node base.NodeID) bool {
 	health := o.Health[node]
-	return current.GetNode(node).IsWorking() && health.DiskError == "" && !health.IsDiskFull && !health.IsStopping && len(health.AwaitedNodes) == 0 &&
-		!slices.Contains(o.Leaderships[id].LaggingVoters, node)
+	hasUsableDisk := health.DiskError == "" && !health.IsDiskFull && len(health.AwaitedNodes) == 0
+	isRunning := current.GetNode(node).IsWorking() && !health.IsStopping
+	return isRunning && hasUsableDisk && !slices.Contains(o.Leaderships[id].LaggingVoters, node)
 }

@@ -21,23 +21,23 @@ func (m *Monitor) handleReport(from base.NodeID, report nodeReport) (struct{}, e
 	if from == 0 {
 		return struct{}{}, system.ErrCallerNotMember
 	}
-	m.observations.mutex.Lock()
-	defer m.observations.mutex.Unlock()
-	previous := m.observations.reports[report.Node]
+	m.received.mutex.Lock()
+	defer m.received.mutex.Unlock()
+	previous := m.received.reports[report.Node]
 	if previous.Incarnation == report.Incarnation && previous.Number > report.Number {
 		return struct{}{}, nil
 	}
-	m.observations.reports[report.Node] = report
+	m.received.reports[report.Node] = report
 	for _, group := range previous.Groups {
 		if !slices.ContainsFunc(report.Groups, func(other GroupReport) bool { return other.Group == group.Group }) {
-			m.observations.released[group.Group] = releasedLeadership{Leadership{report.Node, group}, time.Now()}
+			m.received.released[group.Group] = releasedLeadership{Leadership{report.Node, group}, time.Now()}
 		}
 	}
 	if report.LogSequence != previous.LogSequence && report.LogSequence != 0 {
-		m.observations.unsavedSequences[report.Node] = report.LogSequence
+		m.received.unsavedSequences[report.Node] = report.LogSequence
 	}
 	if previous.Number == 0 || !report.hasSameState(previous) {
-		m.observations.changes.Notify()
+		m.received.changes.Notify()
 	}
 	return struct{}{}, nil
 }
@@ -46,9 +46,9 @@ func (m *Monitor) handleReport(from base.NodeID, report nodeReport) (struct{}, e
 func (m *Monitor) Observe(current *topology.Topology) Observations {
 	observed := NewObservations(current, m.Node.GetID(), fault.Now())
 	observed.ShardUsage = make([]ShardUsage, len(observed.Leaderships))
-	m.observations.mutex.Lock()
-	defer m.observations.mutex.Unlock()
-	for node, report := range m.observations.reports {
+	m.received.mutex.Lock()
+	defer m.received.mutex.Unlock()
+	for node, report := range m.received.reports {
 		observed.AddLeaderships(current, node, report.Groups)
 		observed.Health[node], observed.SchedulerDelays[node] = report.Health, report.SchedulerDelay
 		if report.DiskSpace != (DiskSpace{}) {
@@ -67,11 +67,11 @@ func (m *Monitor) Observe(current *topology.Topology) Observations {
 // the report of a successor may still be waiting. Otherwise every transfer would look like an outage.
 func (m *Monitor) ObserveForStatus(current *topology.Topology) Observations {
 	observed, maxAge := m.Observe(current), 100*time.Millisecond+2*computeReportInterval(current)
-	m.observations.mutex.Lock()
-	defer m.observations.mutex.Unlock()
-	for group, released := range m.observations.released {
+	m.received.mutex.Lock()
+	defer m.received.mutex.Unlock()
+	for group, released := range m.received.released {
 		if time.Since(released.releaseTime) > maxAge || !current.HasGroup(group) {
-			delete(m.observations.released, group)
+			delete(m.received.released, group)
 		} else if observed.Leaderships[group.Shard()].Node == 0 && released.isPlausible(current) {
 			observed.Leaderships[group.Shard()] = released.Leadership
 		}
@@ -82,15 +82,15 @@ func (m *Monitor) ObserveForStatus(current *topology.Topology) Observations {
 // WaitForReports waits, early in a term, until every node that is up has reported. Without it a
 // new coordinator would describe healthy shards as unavailable.
 func (m *Monitor) WaitForReports(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, m.observations.startTime.Add(system.CallTimeout+2*system.ComputeSpread(m.GetTopology())))
+	ctx, cancel := context.WithDeadline(ctx, m.received.startTime.Add(system.CallTimeout+2*system.ComputeSpread(m.GetTopology())))
 	defer cancel()
 	for ctx.Err() == nil {
-		topologyChanged, reportsChanged := m.Node.Changes(), m.observations.changes.Changes()
-		m.observations.mutex.Lock()
+		topologyChanged, reportsChanged := m.Node.Changes(), m.received.changes.Changes()
+		m.received.mutex.Lock()
 		isMissing := slices.ContainsFunc(m.GetTopology().Nodes, func(node *topology.Node) bool {
-			return !node.IsDown && m.observations.reports[node.ID].Number == 0
+			return !node.IsDown && m.received.reports[node.ID].Number == 0
 		})
-		m.observations.mutex.Unlock()
+		m.received.mutex.Unlock()
 		if !isMissing {
 			return
 		}

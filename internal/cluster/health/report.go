@@ -82,6 +82,7 @@ type ShardLoad struct {
 	WritesPerSecond int64 `json:"writes_per_second"`
 }
 
+// SumRates returns the reads and writes a second.
 func (l ShardLoad) SumRates() int64 { return l.ReadsPerSecond + l.WritesPerSecond }
 
 // ShardUsage is what the leader of a shard measures.
@@ -98,12 +99,16 @@ func ListGroupReports(current *topology.Topology, replicas []multiraft.ReplicaSt
 		}
 		report := GroupReport{Group: replica.Group, Term: replica.Term, Voters: system.ListNodes(replica.Voters), LaggingVoters: system.ListNodes(replica.LaggingVoters)}
 		shard := current.GetShard(replica.Group.Shard())
-		if shard.IsMoving && replica.IsSettled && len(replica.Learners) == 0 && slices.Equal(replica.Voters, slices.Sorted(slices.Values(shard.Replicas))) {
+		if shard.IsMoving && hasReachedPlacement(replica, shard) {
 			report.ReachedVersion = shard.Version
 		}
 		reports = append(reports, report)
 	}
 	return reports
+}
+
+func hasReachedPlacement(leader multiraft.ReplicaStatus, shard *topology.Shard) bool {
+	return leader.IsSettled && len(leader.Learners) == 0 && slices.Equal(leader.Voters, slices.Sorted(slices.Values(shard.Replicas)))
 }
 
 // SetLoadSource sets the function that measures the shards that this node leads. Call it before Start.
@@ -146,7 +151,7 @@ type Reporter struct {
 	scheduler   schedulerSampler
 	isStopping  atomic.Bool
 	// received holds the reports of this node's last term as coordinator.
-	received *observations
+	received *receivedReports
 }
 
 // NewReporter returns a Reporter. It calls register while the topology has this node as down or with another
@@ -196,7 +201,8 @@ func (r *Reporter) SendReports() {
 		}
 		report.Health.UnsavedShards = listUnsavedShards(current, replicas)
 		isUsageDue := time.Since(sendTime) >= system.ScaleInterval(time.Second/2, usageIntervalPerNode, len(current.Nodes))
-		if mustRegister || isUsageDue || key != sentKey || !report.hasSameState(sent) {
+		isSentReportStale := key != sentKey || !report.hasSameState(sent)
+		if mustRegister || isUsageDue || isSentReportStale {
 			isSequenceOld := time.Since(sequenceTime) >= system.ScaleInterval(0, sequenceIntervalPerNode, len(current.Nodes)) || !report.hasSameState(sent)
 			if key != sentKey || (isSequenceOld && r.isSequenceReportDue(sent.LogSequence)) {
 				report.LogSequence, sequenceTime = r.Host.GetLogSequence(), time.Now()

@@ -19,7 +19,8 @@ const (
 	lateRoundTripMargin = 20 * time.Millisecond
 	// referenceNodeCount is the number of nodes from which compareRoundTrips takes that median.
 	referenceNodeCount = 7
-	// A search for late nodes outlasts the interval between two attempts, at which a congested cluster empties its queues.
+	// A search for late nodes outlasts the interval between two snapshot attempts. A congested cluster empties its queues
+	// once in that interval, so only a node that is late by itself is late in every round.
 	searchRoundCount, searchRoundInterval = 16, 200 * time.Millisecond
 )
 

@@ -20,6 +20,7 @@ const (
 	minSequenceStep = 32
 )
 
+// FormatSequenceKey returns the key of the document with the log sequence of node.
 func FormatSequenceKey(node base.NodeID) string { return sequencePrefix + strconv.Itoa(int(node)) }
 
 func (r *Reporter) isSequenceReportDue(reportedSequence uint64) bool {
@@ -35,10 +36,10 @@ func ReadRecordedSequence(local *system.Node, node base.NodeID) (uint64, error) 
 
 // SaveSequences records the sequences that were reported since its last call.
 func (m *Monitor) SaveSequences() error {
-	m.observations.mutex.Lock()
-	sequences := m.observations.unsavedSequences
-	m.observations.unsavedSequences = make(map[base.NodeID]uint64)
-	m.observations.mutex.Unlock()
+	m.received.mutex.Lock()
+	sequences := m.received.unsavedSequences
+	m.received.unsavedSequences = make(map[base.NodeID]uint64)
+	m.received.mutex.Unlock()
 	var update system.Update
 	for node, sequence := range sequences {
 		if m.GetTopology().GetNode(node) != nil {

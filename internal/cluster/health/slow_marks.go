@@ -14,8 +14,8 @@ const (
 	// slowRepetitionInterval of the end of its mark, the new mark lasts slowDurationFactor times as long.
 	slowRepetitionInterval = time.Minute
 	slowDurationFactor     = 3
-	// A mark gives its node's followers half as much load again. In an overloaded network they would be blamed
-	// next, and so on without end. So marks are then congestedMarkInterval apart, in which a backlog can end.
+	// congestedMarkInterval separates the marks in an overloaded network. A mark adds 50% to the load of its node's
+	// followers, which need that time to clear their backlog, or they would be marked next.
 	congestedMarkInterval = 45 * time.Second
 )
 
@@ -45,7 +45,8 @@ func (s slowMarks) findMark(node base.NodeID) slowMark {
 	return slowMark{}
 }
 
-// isTooEarly reports whether a new mark must wait. A longer one than congestedMarkInterval is not for a delay.
+// isTooEarly reports whether a new mark must wait, because the network is overloaded and the last mark is recent.
+// A minDuration of congestedMarkInterval or more stands for a fault other than lateness, and never waits.
 func (s slowMarks) isTooEarly(minDuration time.Duration, isOverloaded bool, now time.Time) bool {
 	return isOverloaded && minDuration < congestedMarkInterval &&
 		slices.ContainsFunc(s, func(mark slowMark) bool { return now.Sub(mark.StartTime).Abs() < congestedMarkInterval })

@@ -34,7 +34,7 @@ func (m *slowMarkModel) blameNode(blamed base.NodeID, lateNodes ...base.NodeID) 
 
 func TestAtMostAThirdOfTheNodesAreMarkedSlow(t *testing.T) {
 	m := newSlowMarkModel(6, 12)
-	m.editTopology(func(editor *topology.Editor) { setSlowFlag(editor, 6, true) }) // As by release 0.2.0.
+	m.editTopology(func(editor *topology.Editor) { setSlowFlag(editor, 6, true) }) // A flag without a mark.
 	for _, step := range []struct {
 		blamed              base.NodeID
 		lateNodes, expected []base.NodeID

@@ -11,7 +11,7 @@ import (
 	"github.com/lirawell/stillpoint/internal/network/topology"
 )
 
-// slowMarksKey names the document with the slowMarks. Release 0.2.0 stores it without reading it.
+// slowMarksKey names the document with the slowMarks.
 const slowMarksKey = "slow_marks"
 
 // SetSlow moves all leaderships, the system group's included, off node, or if that is 0, off the nodes
@@ -66,6 +66,7 @@ func (m *Monitor) logSlowMarks(editor *topology.Editor) {
 	}
 }
 
+// WatchSlowNodes ends the marks of SetSlow when they are due, until the term ends.
 func (m *Monitor) WatchSlowNodes() {
 	for syncutil.Sleep(m.Context(), time.Second) == nil {
 		m.LogFailure("readmit slow nodes", m.readmitSlowNodes())

@@ -103,6 +103,16 @@ type NodeStatus struct {
 	NodeHealth
 }
 
+// IsLeaving reports whether topology.Mode.IsLeaving holds for the node.
+func (s NodeStatus) IsLeaving() bool {
+	for mode := range topology.ModeLost + 1 {
+		if mode.String() == s.Mode {
+			return mode.IsLeaving()
+		}
+	}
+	return false
+}
+
 // ShardStatus describes one shard.
 type ShardStatus struct {
 	ID        base.ShardID `json:"id"`
@@ -157,8 +167,8 @@ func (m *Monitor) GetStatus() Status {
 			status.countShard(current, observed.describeShard(current, id), nodes)
 		}
 	}
-	status.IsHealthy = status.UnavailableShardCount+status.UnderReplicatedShardCount+len(status.DeadLinks) == 0 && !status.IsSystemGroupUnderReplicated &&
-		status.HasRedundancy()
+	isFullyReplicated := status.UnavailableShardCount == 0 && status.UnderReplicatedShardCount == 0 && !status.IsSystemGroupUnderReplicated
+	status.IsHealthy = isFullyReplicated && len(status.DeadLinks) == 0 && status.HasRedundancy()
 	status.IsSystemGroupZoneDependent = IsZoneDependent(current, status.SystemVoters, len(status.SystemVoters))
 	return status
 }
@@ -214,16 +224,16 @@ func (s *Status) countShard(current *topology.Topology, shard ShardStatus, nodes
 
 // IsRebuilding reports whether the running move of shard adds a missing voter or replaces a failed one.
 func IsRebuilding(current *topology.Topology, shard *topology.Shard) bool {
-	return shard.IsMoving && len(shard.Departing) == 0 ||
-		slices.ContainsFunc(shard.Departing, func(replica base.ReplicaID) bool { return !current.GetNode(replica.Node()).IsWorking() })
+	addsVoter := shard.IsMoving && len(shard.Departing) == 0
+	return addsVoter || slices.ContainsFunc(shard.Departing, func(replica base.ReplicaID) bool { return !current.GetNode(replica.Node()).IsWorking() })
 }
 
 // isUnderReplicated reports whether shard tolerates fewer failures than its replica count implies.
 // Until a move is finished, a follower may not know that the change is committed, so an election may
 // need a majority of the old voters too.
 func isUnderReplicated(current *topology.Topology, shard ShardStatus) bool {
-	return IsRebuilding(current, current.GetShard(shard.ID)) || len(shard.LaggingReplicas) > 0 ||
-		shard.ID != topology.SystemShard && len(shard.Replicas) < current.ReplicationFactor
+	lacksVoter := shard.ID != topology.SystemShard && len(shard.Replicas) < current.ReplicationFactor
+	return lacksVoter || len(shard.LaggingReplicas) > 0 || IsRebuilding(current, current.GetShard(shard.ID))
 }
 
 // ListShards describes every shard, in slot order.

@@ -22,7 +22,7 @@ const (
 )
 
 // suspectSampler limits the link probes of a node. In an overloaded cluster most peers are suspects,
-// and probing all of them would add to the load (journal/link-probe-storm.md). A dead link keeps failing, so it is sampled later.
+// and probing all of them would add to the load. A dead link keeps failing, so it is sampled later.
 type suspectSampler struct {
 	backoffRoundCount, remainingRoundCount int
 	sampleTimes                            map[base.NodeID]time.Time

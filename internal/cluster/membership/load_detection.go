@@ -14,7 +14,7 @@ import (
 const (
 	// A shard is hot if it takes as many requests as a whole typical node, and at least minHotRate.
 	minHotRate = 4000
-	// A node is CPU-bound if its goroutines wait CPUBoundRatio times as long as on the median node, and at
+	// A node is CPU-bound if its goroutines wait health.CPUBoundRatio times as long as on the median node, and at
 	// least minCPUBoundDelay. That needs minLoadedNodeCount nodes with at least minLoadedRate.
 	minCPUBoundDelay   = 200 * time.Microsecond
 	minLoadedNodeCount = 8
@@ -99,6 +99,9 @@ func (d *loadDetector) updateNodes(editor *topology.Editor, observed health.Obse
 	slices.Sort(delays)
 	// The followers of a node that is down carry its load only until it returns.
 	isComparable := len(delays) >= minLoadedNodeCount && !slices.ContainsFunc(editor.Nodes, func(node *topology.Node) bool { return node.IsDown })
+	isCandidate := func(node *topology.Node) bool {
+		return node.IsCPUBound || observed.SchedulerDelays[node.ID] >= delays[len(delays)-max(len(delays)/nodesPerCPUBound, 1)]
+	}
 	freeCount := max(2*len(editor.Nodes)/nodesPerCPUBound, 1)
 	for _, node := range editor.Nodes {
 		if node.IsCPUBound {
@@ -107,7 +110,7 @@ func (d *loadDetector) updateNodes(editor *topology.Editor, observed health.Obse
 	}
 	for _, node := range editor.Nodes {
 		ratio := 0.0
-		if isComparable && rates[node.ID] >= minLoadedRate && (node.IsCPUBound || observed.SchedulerDelays[node.ID] >= delays[len(delays)-max(len(delays)/nodesPerCPUBound, 1)]) {
+		if isComparable && rates[node.ID] >= minLoadedRate && isCandidate(node) {
 			ratio = float64(observed.SchedulerDelays[node.ID]) / max(health.CPUBoundRatio*float64(delays[len(delays)/2]), float64(minCPUBoundDelay))
 		}
 		isCPUBound := d.nodes.computeFlag(node.ID, node.IsCPUBound, ratio, elapsed) && (node.IsCPUBound || freeCount > 0)

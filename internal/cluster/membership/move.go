@@ -19,8 +19,9 @@ func (c *Controller) MoveShard(ctx context.Context, request MoveRequest) (Progre
 			}
 			observed := c.monitor.Observe(editor.Topology)
 			space, isReported := observed.DiskSpace[to]
-			if shardBytes := observed.ShardUsage[id].StoredBytes; !editor.GetShard(id).HasTarget(to) &&
-				(observed.Health[to].IsDiskFull || isReported && space.FreeBytes-space.ReserveBytes < shardBytes) {
+			shardBytes := observed.ShardUsage[id].StoredBytes
+			lacksSpace := observed.Health[to].IsDiskFull || isReported && space.FreeBytes-space.ReserveBytes < shardBytes
+			if lacksSpace && !editor.GetShard(id).HasTarget(to) {
 				return false, system.NewInvalidRequestError("the disk of node %d has no space beyond its reserve for the %d bytes of shard %d", to, shardBytes, id)
 			}
 			return StartMove(editor, request, observed.Leaderships[id].Node), nil
@@ -37,8 +38,10 @@ func (c *Controller) MoveShard(ctx context.Context, request MoveRequest) (Progre
 			return progress, system.NewInvalidRequestError("a later change has placed shard %d on nodes %v", id, shard.ListNodes())
 		}
 		progress.addGroup(shard, leader, from)
-		progress.IsDone = isStarted && !shard.IsMoving && leader != 0 && leader != from &&
-			(leader == to || shard.PreferredLeader != to || !current.GetNode(to).CanLead())
+		hasMovedReplica := isStarted && !shard.IsMoving
+		hasOtherLeader := leader != 0 && leader != from
+		awaitsLeaderTransfer := leader != to && shard.PreferredLeader == to && current.GetNode(to).CanLead()
+		progress.IsDone = hasMovedReplica && hasOtherLeader && !awaitsLeaderTransfer
 		return progress, nil
 	})
 }

@@ -59,19 +59,22 @@ func (c *Controller) SetNodeMode(ctx context.Context, request NodeRequest, mode 
 // selectNodes returns the members that r names. A node that has already been removed is left out of a removal.
 func (r NodeRequest) selectNodes(current *topology.Topology, mode topology.Mode) (ids []base.NodeID, err error) {
 	for _, node := range current.Nodes {
-		if node.ID == r.Node || r.Zone != "" && node.Zone == r.Zone && !node.Mode.IsLeaving() {
+		isInZone := r.Zone != "" && node.Zone == r.Zone && !node.Mode.IsLeaving()
+		if node.ID == r.Node || isInZone {
 			ids = append(ids, node.ID)
 		}
 	}
+	isZoneMode := mode == topology.ModeActive || mode == topology.ModeLeadersDrained
+	removesAssignedID := mode == topology.ModeRemoving && r.Node >= 1 && r.Node <= current.LastNodeID
 	switch {
-	case r.Zone != "" && (r.Node != 0 || mode != topology.ModeActive && mode != topology.ModeLeadersDrained):
+	case r.Zone != "" && (r.Node != 0 || !isZoneMode):
 		return nil, system.NewInvalidRequestError("a zone can only be drained of its leaders or undrained, and excludes a node id")
 	case r.Zone != "" && len(ids) == 0:
 		return nil, system.NewInvalidRequestError("the cluster has no node in zone %q", r.Zone)
 	case r.Zone != "":
 		// A node that is drained for longer maintenance stays so through a restart of its zone.
 		return slices.DeleteFunc(ids, func(id base.NodeID) bool { return current.GetNode(id).Mode == topology.ModeDrained }), nil
-	case len(ids) == 0 && (mode != topology.ModeRemoving || r.Node < 1 || r.Node > current.LastNodeID):
+	case len(ids) == 0 && !removesAssignedID:
 		return nil, system.NewInvalidRequestError("the cluster has no node %d", r.Node)
 	}
 	return ids, nil
@@ -80,6 +83,7 @@ func (r NodeRequest) selectNodes(current *topology.Topology, mode topology.Mode)
 func validateNodeMode(current *topology.Topology, ids []base.NodeID, mode topology.Mode, isForced bool) error {
 	members := slices.DeleteFunc(slices.Clone(current.Nodes), func(node *topology.Node) bool { return node.Mode.IsLeaving() })
 	others := slices.DeleteFunc(slices.Clone(members), func(node *topology.Node) bool { return slices.Contains(ids, node.ID) })
+	movesReplicas := mode == topology.ModeRemoving || mode == topology.ModeDrained
 	hasActiveNode := slices.ContainsFunc(others, func(node *topology.Node) bool { return node.Mode == topology.ModeActive })
 	for _, id := range ids {
 		switch node := current.GetNode(id); {
@@ -95,7 +99,7 @@ func validateNodeMode(current *topology.Topology, ids []base.NodeID, mode topolo
 		case mode == topology.ModeRemoving && len(listStoringNodes(others)) < current.ReplicationFactor:
 			return system.NewInvalidRequestError("removing node %d would leave %d nodes that are not drained for %d replicas per shard; undrain or add a node first",
 				id, len(listStoringNodes(others)), current.ReplicationFactor)
-		case (mode == topology.ModeRemoving || mode == topology.ModeDrained) && !isForced && costsZoneIndependence(current, id):
+		case movesReplicas && !isForced && costsZoneIndependence(current, id):
 			return system.NewInvalidRequestError("without node %d, one zone would hold the majority of each shard that it stores; start or add a node to zone %q first, or give --force", id, node.Zone)
 		}
 	}

@@ -42,7 +42,8 @@ func (c *Controller) CommitClusterVersion(version base.ClusterVersion, documents
 	return c.Commit(&system.Writes{Puts: documents}, func(editor *topology.Editor) error {
 		err := raiseClusterVersion(editor, version)
 		for _, node := range editor.Nodes {
-			if err == nil && editor.IsChanged && node.IsDown && !node.Mode.IsLeaving() {
+			mayReturn := node.IsDown && !node.Mode.IsLeaving()
+			if err == nil && editor.IsChanged && mayReturn {
 				return system.NewInvalidRequestError("node %d is down, and could return with the previous release; start or remove it first", node.ID)
 			}
 		}

@@ -64,7 +64,8 @@ func PlanReplicaChanges(current *topology.Topology, node base.NodeID, replicas [
 	}
 	// A restore may have staged groups that this node lost before it saw the switch.
 	for _, group := range storedGroups {
-		if group != base.SystemGroup && group.Generation() <= current.Generation && assigned[group] == 0 && existing[group] == 0 {
+		isUnused := assigned[group] == 0 && existing[group] == 0
+		if isUnused && group != base.SystemGroup && group.Generation() <= current.Generation {
 			changes = append(changes, ReplicaChange{Group: group, DropsState: true})
 		}
 	}
@@ -77,7 +78,9 @@ func BuildTarget(current *topology.Topology, group base.GroupID, node base.NodeI
 	target := multiraft.Target{Version: shard.Version, Voters: shard.Replicas, Leader: placement.ChooseLeader(current, group.Shard(), node)}
 	// A node that is being drained stops leading at once, and then sends its state without delaying a client.
 	for _, replica := range shard.Departing {
-		if source := current.GetNode(replica.Node()); source.IsWorking() && source.Mode != topology.ModeActive && !source.IsSlow && !source.IsPartitioned {
+		source := current.GetNode(replica.Node())
+		canSend := source.IsWorking() && !source.IsSlow && !source.IsPartitioned
+		if canSend && source.Mode != topology.ModeActive {
 			target.StateSource = replica
 		}
 	}

@@ -24,6 +24,7 @@ func EncodeTopology(current *topology.Topology) []byte {
 	return append(base.AppendBytes(nil, current.EncodeDelta(0)), current.EncodeLeaders(0)...)
 }
 
+// DecodeTopology reverses EncodeTopology.
 func DecodeTopology(data []byte) (*topology.Topology, error) {
 	decoder := base.NewDecoder(data)
 	decoded, err := topology.Decode(decoder.ReadBytes())
@@ -44,6 +45,7 @@ type CompressionCache struct {
 	data            []byte
 }
 
+// CompressTopology returns current in the form in which a joining server receives it.
 func (c *CompressionCache) CompressTopology(current *topology.Topology) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -58,6 +60,7 @@ func (c *CompressionCache) CompressTopology(current *topology.Topology) []byte {
 	return c.data
 }
 
+// DecompressTopology reverses CompressTopology.
 func DecompressTopology(compressed []byte) (*topology.Topology, error) {
 	data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), transport.MaxPayloadBytes))
 	if err != nil {
@@ -92,4 +95,17 @@ func (n *Node) saveTopologyLazily() {
 			n.Logger.Warn("cannot save the topology", "error", err)
 		}
 	}
+}
+
+// upgradeCache rewrites the cache, which decodes to cached, if it has an earlier encoding. A release that lacks
+// the cluster version of cached then refuses the data directory.
+func upgradeCache(directory *datadir.Directory, cached *topology.Topology) error {
+	stored, err := directory.ReadTopology()
+	if encoded := EncodeTopology(cached); err == nil && !bytes.Equal(stored, encoded) {
+		err = directory.SaveTopology(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("upgrade the cached topology: %w", err)
+	}
+	return nil
 }

@@ -152,7 +152,9 @@ func (c *Coordinator) GetTopology() *topology.Topology { return c.Node.GetTopolo
 
 // checkTerm returns ErrNotCoordinator if this node knows that the term has ended.
 func (c *Coordinator) checkTerm() error {
-	if status, hasReplica := c.Node.Host.GetStatus(base.SystemGroup); !hasReplica || status.Leader != 0 && status.Leader != c.Node.GetID() {
+	status, hasReplica := c.Node.Host.GetStatus(base.SystemGroup)
+	hasOtherLeader := status.Leader != 0 && status.Leader != c.Node.GetID()
+	if !hasReplica || hasOtherLeader {
 		c.cancel()
 	}
 	if c.ctx.Err() != nil {
@@ -215,7 +217,7 @@ func (c *Coordinator) execute(command *systemCommand) (reply systemReply, err er
 		}
 		err = proposal.Err
 		if errors.Is(err, multiraft.ErrNotProposed) || errors.Is(err, multiraft.ErrNotLeader) {
-			_ = syncutil.Sleep(c.ctx, 10*time.Millisecond)
+			_ = syncutil.Sleep(c.ctx, MinRetryDelay)
 			continue
 		}
 		if err == nil {

@@ -88,6 +88,7 @@ func (n *Node) viewSystemGroup(read func(storage.Reader) error) error {
 	return group.View(read)
 }
 
+// ReadDocument reads the local replica of the system group, which may lag behind the leader.
 func (n *Node) ReadDocument(key string) (document Document, isFound bool, err error) {
 	err = n.viewSystemGroup(func(reader storage.Reader) error {
 		document, isFound, err = getDocument(reader, key)

@@ -25,6 +25,7 @@ var (
 // ErrInvalidRequest is wrapped by errors that repeating the request does not fix.
 var ErrInvalidRequest = base.NewError("invalid_request", "invalid request")
 
+// NewInvalidRequestError formats an error that wraps ErrInvalidRequest.
 func NewInvalidRequestError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidRequest, fmt.Sprintf(format, arguments...))
 }

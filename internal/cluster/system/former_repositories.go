@@ -14,11 +14,13 @@ const (
 	maxFormerRepositoryCount = 4
 )
 
+// ListFormerRepositories returns the former repositories that have no fence yet.
 func ListFormerRepositories(current *topology.Topology) (locations []string) {
 	_ = json.Unmarshal(current.Documents[formerRepositoriesKey], &locations) // It fails only for an absent document.
 	return locations
 }
 
+// EditFormerRepositories changes the result of ListFormerRepositories, which keeps the newest maxFormerRepositoryCount.
 func EditFormerRepositories(editor *topology.Editor, removed string, added ...string) {
 	locations := append(slices.DeleteFunc(ListFormerRepositories(editor.Topology), func(location string) bool { return location == removed }), added...)
 	document, _ := json.Marshal(locations[max(0, len(locations)-maxFormerRepositoryCount):]) // It holds only strings.

@@ -19,6 +19,7 @@ func FindNeededNodes(current *topology.Topology, self base.NodeID) map[base.Node
 	return needed
 }
 
+// ListNodes returns the node of each of replicas.
 func ListNodes(replicas []base.ReplicaID) (nodes []base.NodeID) {
 	for _, replica := range replicas {
 		nodes = append(nodes, replica.Node())

@@ -50,7 +50,9 @@ func MustSaveReplica(current *topology.Topology, replica multiraft.ReplicaStatus
 	if current.HasGroup(group) {
 		// A recovery never chooses a damaged replica, and the one that it has chosen can fail before it is copied.
 		shard := current.GetShard(group.Shard())
-		return replica.Replica < shard.RecoveredReplica && (replica.IsDamaged || shard.RecoverySource == "" && len(replica.Voters) > 0)
+		isReplaced := replica.Replica < shard.RecoveredReplica
+		isUnchosenSurvivor := shard.RecoverySource == "" && len(replica.Voters) > 0
+		return isReplaced && (replica.IsDamaged || isUnchosenSurvivor)
 	}
 	for _, replaced := range listReplacedGenerations(current) {
 		if replaced.Generation == group.Generation() {

@@ -38,7 +38,10 @@ func (s *topologyStore) LoadTopology(directory *datadir.Directory, identity data
 	s.id.Store(uint32(self))
 	s.topology.Store(cached)
 	s.directory, s.savedTopology = directory, cached
-	return err
+	if err != nil || cached == nil {
+		return err
+	}
+	return upgradeCache(directory, cached)
 }
 
 func (s *topologyStore) mergeLeaders(reports []topology.LeaderReport) {
@@ -109,8 +112,12 @@ func (s *topologyStore) WaitForNewTerm(ctx context.Context, term uint64, ignored
 func (s *topologyStore) SaveVersion(current *topology.Topology) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	if saved := s.savedTopology; saved != nil && (saved == current || saved.Version > current.Version || current.GetNode(s.GetID()) == nil) {
-		return nil
+	if saved := s.savedTopology; saved != nil {
+		isSaved := saved == current || saved.Version > current.Version
+		hasLeft := current.GetNode(s.GetID()) == nil
+		if isSaved || hasLeft {
+			return nil
+		}
 	}
 	if err := s.directory.SaveTopology(EncodeTopology(current)); err != nil {
 		return fmt.Errorf("save topology version %d: %w", current.Version, err)

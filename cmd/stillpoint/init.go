@@ -22,7 +22,7 @@ const (
 	// leaderPlacementTimeout bounds the further wait for those leaders to be the preferred ones.
 	leaderPlacementTimeout = 10 * time.Second
 	statusPollInterval     = 100 * time.Millisecond
-	// downNodeTimeout bounds the wait for a node of a new cluster that is down.
+	// downNodeTimeout bounds the wait for a node that is down.
 	downNodeTimeout = time.Minute
 )
 
@@ -78,7 +78,7 @@ and wait until every shard serves. Running it again with the same flags changes 
 		if err := waitUntilServing(command, client); err != nil {
 			return fmt.Errorf("cluster %s is initialized, but does not serve every shard: %w", result.ClusterID, err)
 		}
-		untestedIDs, err := checkRepositoryOnNodes(command, client, !result.WasInitialized)
+		untestedIDs, err := checkRepositoryOnNodes(command, client, downNodeTimeout)
 		if err != nil {
 			return fmt.Errorf("cluster %s is initialized, but its repository does not work; repair it, or give another with "+
 				"`stillpoint snapshot settings --repository`: %w", result.ClusterID, err)
@@ -97,17 +97,17 @@ and wait until every shard serves. Running it again with the same flags changes 
 	return command
 }
 
-// checkRepositoryOnNodes tests the repository from the nodes that are up. With needsAllNodes it repeats that until no
-// node was down before or after a test, and returns those that are still down after downNodeTimeout.
-func checkRepositoryOnNodes(command *cobra.Command, client *admin.Client, needsAllNodes bool) ([]base.NodeID, error) {
+// checkRepositoryOnNodes tests the repository from all nodes. It repeats that until none was down before or after a
+// test, and returns those that are still down after timeout. It does not wait for a node that is leaving the cluster.
+func checkRepositoryOnNodes(command *cobra.Command, client *admin.Client, timeout time.Duration) ([]base.NodeID, error) {
 	display := newProgress(command)
 	defer display.Finish()
-	ctx, deadline := command.Context(), time.Now().Add(downNodeTimeout)
+	ctx, deadline := command.Context(), time.Now().Add(timeout)
 	for isTested := false; ; {
 		status, err := cluster.StatusRoute.Call(ctx, client, admin.Empty{})
 		var downIDs []base.NodeID
 		for _, node := range status.Nodes {
-			if needsAllNodes && node.State == cluster.StateDown {
+			if node.State == cluster.StateDown && !node.IsLeaving() {
 				downIDs = append(downIDs, node.ID)
 			}
 		}

@@ -2,60 +2,36 @@ package main
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lirawell/stillpoint/internal/backup/snapshot"
-	"github.com/lirawell/stillpoint/internal/base/testkit"
+	"github.com/lirawell/stillpoint/internal/base"
 	"github.com/lirawell/stillpoint/internal/cluster"
 	"github.com/lirawell/stillpoint/internal/network/admin"
 )
 
-func TestInitRepeatsARepositoryCheckThatSkippedANode(t *testing.T) {
-	for needsAllNodes, expectedCount := range map[bool]int32{true: 2, false: 1} {
-		// The node is down from the first check on, for two status requests.
-		var checkCount, statusCount atomic.Int32
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == "/healthz" {
-				_, _ = io.WriteString(writer, "ok\n")
-				return
-			}
-			var status cluster.Status
-			if request.URL.Path == snapshot.CheckRepositoryRoute.Path {
-				checkCount.Add(1)
-			} else if request.URL.Path == cluster.StatusRoute.Path && checkCount.Load() > 0 && statusCount.Add(1) <= 2 {
-				status.Nodes = []cluster.NodeStatus{{State: cluster.StateDown}}
-			}
-			writer.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(writer).Encode(status)
-		}))
-		t.Cleanup(server.Close)
-		client, err := admin.NewClient(admin.ClientOptions{Addresses: []string{server.Listener.Addr().String()}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(client.Close)
-		command := newInitCommand()
-		command.SetContext(t.Context())
-		command.SetErr(io.Discard)
-		if ids, err := checkRepositoryOnNodes(command, client, needsAllNodes); err != nil || len(ids) > 0 || checkCount.Load() != expectedCount {
-			t.Errorf("needsAllNodes %t: %d checks, untested nodes %v and error %v, expected %d checks", needsAllNodes, checkCount.Load(), ids, err, expectedCount)
-		}
-	}
-}
-
-func TestKnownIssueRepeatedInitSkipsANodeThatIsDown(t *testing.T) {
+// runRepositoryCheck runs checkRepositoryOnNodes against a server whose status has the result of listNodes.
+func runRepositoryCheck(t *testing.T, timeout time.Duration, listNodes func(checkCount int32) []cluster.NodeStatus) (untestedIDs []base.NodeID, checkCount int32) {
+	var checkCounter atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/healthz" {
+		var status cluster.Status
+		switch request.URL.Path {
+		case "/healthz":
 			_, _ = io.WriteString(writer, "ok\n")
 			return
+		case snapshot.CheckRepositoryRoute.Path:
+			checkCounter.Add(1)
+		case cluster.StatusRoute.Path:
+			status.Nodes = listNodes(checkCounter.Load())
 		}
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(cluster.Status{Nodes: []cluster.NodeStatus{{State: cluster.StateDown}}})
+		_ = json.NewEncoder(writer).Encode(status)
 	}))
 	t.Cleanup(server.Close)
 	client, err := admin.NewClient(admin.ClientOptions{Addresses: []string{server.Listener.Addr().String()}})
@@ -66,14 +42,38 @@ func TestKnownIssueRepeatedInitSkipsANodeThatIsDown(t *testing.T) {
 	command := newInitCommand()
 	command.SetContext(t.Context())
 	command.SetErr(io.Discard)
-	// needsAllNodes is false for a cluster that was already initialized.
-	untestedIDs, err := checkRepositoryOnNodes(command, client, false)
+	untestedIDs, err = checkRepositoryOnNodes(command, client, timeout)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
-	if len(untestedIDs) == 0 {
-		violation = fmt.Errorf("untested nodes = %v, expected the node that is down", untestedIDs)
+	return untestedIDs, checkCounter.Load()
+}
+
+func TestInitRepeatsARepositoryCheckThatSkippedANode(t *testing.T) {
+	// The node is down from the first check on, for two status requests.
+	var statusCount atomic.Int32
+	untestedIDs, checkCount := runRepositoryCheck(t, downNodeTimeout, func(checkCount int32) []cluster.NodeStatus {
+		if checkCount > 0 && statusCount.Add(1) <= 2 {
+			return []cluster.NodeStatus{{State: cluster.StateDown}}
+		}
+		return nil
+	})
+	if len(untestedIDs) > 0 || checkCount != 2 {
+		t.Errorf("%d checks and untested nodes %v, expected 2 checks and no such node", checkCount, untestedIDs)
 	}
-	testkit.ExpectFailure(t, violation)
+}
+
+func TestInitReportsEachNodeThatIsDownAndMayReturn(t *testing.T) {
+	untestedIDs, _ := runRepositoryCheck(t, 0, func(int32) []cluster.NodeStatus {
+		return []cluster.NodeStatus{
+			{ID: 1, State: cluster.StateUp, Mode: "ACTIVE"},
+			{ID: 2, State: cluster.StateDown, Mode: "ACTIVE"},
+			{ID: 3, State: cluster.StateDown, Mode: "DRAINED"},
+			{ID: 4, State: cluster.StateDown, Mode: "REPLACED"},
+			{ID: 5, State: cluster.StateDown, Mode: "LOST"},
+		}
+	})
+	if expected := []base.NodeID{2, 3}; !slices.Equal(untestedIDs, expected) {
+		t.Errorf("untested nodes = %v, expected %v", untestedIDs, expected)
+	}
 }

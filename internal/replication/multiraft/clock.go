@@ -11,7 +11,7 @@ import (
 )
 
 // Each batch carries its sender's wall clock, and a group's time is one that a majority of its
-// voters has reached. Network delay can make it lag, and the group knows a bound of that lag.
+// voters is proven to have reached. Network delay can make it lag but never lead, and the group knows a bound of that lag.
 // Clocks are kept as offsets in milliseconds from the local monotonic time.
 
 const (
@@ -62,15 +62,6 @@ type peerClock struct {
 	highestSample int64
 	// reported has the bounds at the last change.
 	reported clockBounds
-}
-
-// getBounds raises the lower bound to localOffset if the two clocks may be equal. That is too high by at
-// most a round trip, which the commit of an expiry takes before any client can see it.
-func (c *peerClock) getBounds(localOffset int64) clockBounds {
-	if c.lowerBound < localOffset && localOffset <= c.upperBound {
-		return clockBounds{localOffset, c.upperBound}
-	}
-	return c.clockBounds
 }
 
 func (t *peerTable) addClockSample(p *peer, wallMillis int64) {
@@ -177,7 +168,7 @@ func (t *peerTable) getClockOffset(id base.ReplicaID) clockBounds {
 		return clockBounds{t.localClock.offset, t.localClock.offset}
 	}
 	if p := t.peers[id.Node()]; p != nil && p.isHeard {
-		return p.clock.getBounds(t.localClock.offset)
+		return p.clock.clockBounds
 	}
 	return clockBounds{}
 }
